@@ -1,0 +1,68 @@
+package replica
+
+import "context"
+
+// NewClient returns the Replica at the other end of transport.
+func NewClient(transport Transport) Replica { return client{transport} }
+
+type client struct{ Transport }
+
+// selectLane returns LaneRepair for background requests, and otherwise lane.
+func selectLane(lane Lane, background bool) Lane {
+	if background {
+		return LaneRepair
+	}
+	return lane
+}
+
+func (c client) GetStatus(ctx context.Context, request *StatusRequest) (*StatusReply, error) {
+	return call[StatusReply](ctx, c, LaneQuery, methodGetStatus, request)
+}
+
+func (c client) Query(ctx context.Context, request *QueryRequest) (*QueryReply, error) {
+	return call[QueryReply](ctx, c, LaneQuery, methodQuery, request)
+}
+
+func (c client) List(ctx context.Context, request *ListRequest) (*ListReply, error) {
+	return call[ListReply](ctx, c, LaneRead, methodList, request)
+}
+
+func (c client) Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, error) {
+	return call[ApplyReply](ctx, c, selectLane(LaneWrite, request.Background), methodApply, request)
+}
+
+func (c client) ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataReply, error) {
+	return call[DataReply](ctx, c, LaneRead, methodReadBody, request)
+}
+
+func (c client) ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error) {
+	return call[DataReply](ctx, c, LaneBlob, methodReadBlob, request)
+}
+
+func (c client) WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error) {
+	return call[Header](ctx, c, LaneBlob, methodWriteBlob, request)
+}
+
+func (c client) Summarize(ctx context.Context, request *SummarizeRequest) (*SummarizeReply, error) {
+	return call[SummarizeReply](ctx, c, LaneRepair, methodSummarize, request)
+}
+
+func (c client) Scan(ctx context.Context, request *ScanRequest) (*ScanReply, error) {
+	return call[ScanReply](ctx, c, LaneRepair, methodScan, request)
+}
+
+func (c client) Fetch(ctx context.Context, request *FetchRequest) (*FetchReply, error) {
+	return call[FetchReply](ctx, c, selectLane(LaneRead, request.Background), methodFetch, request)
+}
+
+func (c client) ListDamage(ctx context.Context, request *ListDamageRequest) (*ListDamageReply, error) {
+	return call[ListDamageReply](ctx, c, LaneRepair, methodListDamage, request)
+}
+
+func (c client) Confirm(ctx context.Context, request *ConfirmRequest) (*ConfirmReply, error) {
+	return call[ConfirmReply](ctx, c, LaneRepair, methodConfirm, request)
+}
+
+func (c client) Purge(ctx context.Context, request *PurgeRequest) (*Header, error) {
+	return call[Header](ctx, c, LaneRepair, methodPurge, request)
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+
+	"plenum/internal/record"
+)
+
+// Location tells the store that returned it where a body is. It is opaque to
+// other packages and is never sent to a peer.
+type Location struct {
+	File   uint64
+	Offset int64
+	Inline []byte
+}
+
+// LocalEntry is the local state of one key.
+type LocalEntry struct {
+	// Entry has the full record, or the zero Version if the key is absent.
+	Entry
+	Location Location
+}
+
+// Local is the replica on this node. Methods that change state return once the
+// change is durable.
+type Local interface {
+	Replica
+	LocalReader
+	LocalRecovery
+	LocalMaintenance
+}
+
+// LocalReader serves client operations. Its methods never wait for a commit.
+type LocalReader interface {
+	// GetHeader returns the header that a reply would have now.
+	GetHeader() Header
+	// GetOperationEpoch returns the epoch for client operations: the disk
+	// epoch, or (incarnation, 0) if BeginIncarnation has been called since.
+	GetOperationEpoch() record.Epoch
+	// ObserveIncarnations merges a peer's vector in memory. If it names a
+	// higher incarnation of this member than its own, the member stops voting.
+	ObserveIncarnations(incarnations *record.Incarnations)
+
+	// Lookup sets *entry to the state of key.
+	Lookup(key string, entry *LocalEntry) error
+	// ReadLocalBody returns a verified range of the body of an entry from
+	// Lookup. The result aliases *buffer, which is grown as needed, or memory
+	// that never changes. It follows a relocation, and keeps reading an
+	// overwritten body while its segment exists. It returns ErrGone, or records
+	// the damage and returns ErrDamaged.
+	ReadLocalBody(entry *LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error)
+	// ReadLocalBlob is ReadBlob with the buffer contract of ReadLocalBody.
+	ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error)
+	// PinBlobs keeps those of blobs that are on this disk until release.
+	PinBlobs(blobs []record.Blob) (release func())
+}
+
+// LocalRecovery changes whether and under which incarnation the member votes.
+type LocalRecovery interface {
+	// StopVoting removes the witness and makes the member recovering.
+	StopVoting(reason string) error
+	// BeginIncarnation sets the member's incarnation, which must be above the
+	// current one. A voting member keeps voting, and its disk epoch and witness
+	// take the incarnation in the same commit. On a recovering member only the
+	// header and GetOperationEpoch change.
+	BeginIncarnation(incarnation uint64) error
+	// MergeFences raises the minimum epochs and the clock floor.
+	MergeFences(minEpochs *record.Epochs, clockFloor uint64) error
+	// ClearStale ends a drop pass: it raises the disk epoch to epoch and clears
+	// Status.IndexRebuilt.
+	ClearStale(epoch record.Epoch) error
+	// StartVoting gives the disk epoch the member's incarnation and writes the
+	// witness. It fails if that is not the given incarnation, if a higher one
+	// has been observed, or if the disk is stale.
+	StartVoting(incarnation uint64) error
+	// Drop removes each record that still has that version, leaving no
+	// tombstone. It fails on a voting member.
+	Drop(records []record.KeyVersion) error
+}
+
+// LocalMaintenance serves damage repair, tombstone collection and the scrub.
+type LocalMaintenance interface {
+	// MarkSuspect records that this member may have acknowledged those writes
+	// and lost them. Each key reports Entry.Suspect until it holds that version
+	// or a newer one, or until Revert. Keys that already do are skipped.
+	MarkSuspect(writes []record.KeyVersion) error
+	// Revert abandons the unacknowledged write lost, if that is still the
+	// version that the key is damaged at or suspected of. In one commit it
+	// checks origin, clears a suspect mark, removes a damaged record with that
+	// version, and applies replacement unless that is nil.
+	Revert(origin Origin, lost record.KeyVersion, replacement *Item) (ApplyResult, error)
+	// ListTombstones returns up to limit tombstones from version start on, in
+	// version order.
+	ListTombstones(start record.Version, limit int) ([]Entry, error)
+	// ScrubNext verifies the next stretch of stored content or index digests,
+	// about maxBytes long, and records or corrects what it finds wrong. The
+	// position survives a restart.
+	ScrubNext(ctx context.Context, maxBytes int64) (ScrubProgress, error)
+}
+
+// ScrubProgress is the result of one scrub step.
+type ScrubProgress struct {
+	// StepBytes were read by this step; PassBytes of TotalBytes by this pass.
+	StepBytes, PassBytes, TotalBytes int64
+	// PassComplete means that the next step starts a new pass.
+	PassComplete bool
+}

@@ -1,0 +1,329 @@
+package replica
+
+import (
+	"strings"
+
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+// Header starts every reply and says whether the reply can be counted.
+//
+// Voting, Incarnation and DiskEpoch are read before the operation, and the
+// other fields after it. A reply therefore never claims an incarnation that
+// began during the call, and reveals every incarnation recorded before its end.
+type Header struct {
+	Voting bool
+	// Stale means that the disk may predate a tombstone purge, as far as the
+	// member itself knows. No one may take records from it.
+	Stale bool
+	// Incarnation is the member's own. A reply is superseded when any vector
+	// has a higher one for that member.
+	Incarnation  uint64
+	DiskEpoch    record.Epoch
+	Incarnations record.Incarnations
+	// ClockFloor is at least the Time of every confirmed or purged tombstone.
+	ClockFloor uint64
+}
+
+// Reply is any reply of a Replica.
+type Reply interface {
+	wire.Message
+	GetReplyHeader() *Header
+}
+
+// GetReplyHeader implements Reply.
+func (h *Header) GetReplyHeader() *Header { return h }
+
+// Code implements wire.Message.
+func (h *Header) Code(c *wire.Codec) {
+	c.Flags(&h.Voting, &h.Stale)
+	wire.Int(c, &h.Incarnation)
+	h.DiskEpoch.Code(c)
+	h.Incarnations.Code(c)
+	wire.Int(c, &h.ClockFloor)
+}
+
+// Entry is a record with its state on one replica. The state is not part of
+// any digest.
+type Entry struct {
+	record.Record
+	// Confirmed means that all members durably held this tombstone or a newer
+	// record.
+	Confirmed bool
+	// Damaged means that the body or a blob is corrupt or missing.
+	Damaged bool
+	// Suspect, unless zero, is a version above Version that the replica may
+	// have acknowledged and lost.
+	Suspect record.Version
+}
+
+// IsCountable reports whether e is a vote in a read of its key.
+func (e *Entry) IsCountable() bool { return !e.Damaged && e.Suspect.IsZero() }
+
+// GetHighestVersion returns the version that a new write must exceed.
+func (e *Entry) GetHighestVersion() record.Version {
+	if e.Suspect.IsZero() {
+		return e.Version
+	}
+	return e.Suspect
+}
+
+// Code implements wire.Message.
+func (e *Entry) Code(c *wire.Codec) {
+	e.Record.Code(c)
+	suspect := !e.Suspect.IsZero()
+	c.Flags(&e.Confirmed, &e.Damaged, &suspect)
+	if suspect {
+		e.Suspect.Code(c)
+	}
+}
+
+// Item is a record with its body, which is Record.BodySize bytes long.
+type Item struct {
+	Entry
+	Body []byte
+}
+
+// Code implements wire.Message.
+func (i *Item) Code(c *wire.Codec) {
+	i.Entry.Code(c)
+	c.Bytes(&i.Body)
+}
+
+// QueryRequest asks for the state of some keys.
+type QueryRequest struct {
+	// Keys pairs each key with a version whose record the caller has. Pass
+	// record.MaxVersion to receive no records.
+	Keys []record.KeyVersion
+}
+
+// Code implements wire.Message.
+func (r *QueryRequest) Code(c *wire.Codec) { wire.Slice(c, &r.Keys) }
+
+// QueryReply omits each key that is countable and has the requested version.
+type QueryReply struct {
+	Header
+	// Differences is ordered by Index.
+	Differences []Difference
+}
+
+// Code implements wire.Message.
+func (r *QueryReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	wire.Slice(c, &r.Differences)
+}
+
+// Difference is the state of the key at Index in a QueryRequest. Entry has no
+// Key. It has Size, Metadata and Blobs unless the requested version is
+// record.MaxVersion.
+type Difference struct {
+	Index int
+	Entry Entry
+}
+
+// Code implements wire.Message.
+func (d *Difference) Code(c *wire.Codec) {
+	wire.Int(c, &d.Index)
+	d.Entry.Code(c)
+}
+
+// ListRequest asks for one page of entries in key order, tombstones included.
+// A key that has only a suspect mark is included with the zero Version.
+//
+// The page is a function of the request and the records alone, so replicas
+// that hold the same records cut it at the same key. It ends after Limit live
+// entries, or earlier at a fixed bound on its entry count and size.
+type ListRequest struct {
+	// Prefix restricts the page to keys that start with it. It is not empty.
+	Prefix string
+	// Start is the smallest key to return.
+	Start string
+	// Delimiter, if not empty, groups keys by GetCommonPrefix. After the first
+	// live entry of a group, the rest of the group is skipped.
+	Delimiter string
+	Limit     int
+	// Guard, if set, makes the replica return ErrGuardFailed unless it held
+	// that version of that key or a newer one before it read the page.
+	Guard *record.KeyVersion
+	// Known, if set, is the digest of a page that the caller has.
+	Known *record.Digest
+}
+
+// GetCommonPrefix returns key up to and including the first Delimiter after
+// Prefix, or "" if there is none.
+func (r *ListRequest) GetCommonPrefix(key string) string {
+	index := strings.Index(key[len(r.Prefix):], r.Delimiter)
+	if r.Delimiter == "" || index < 0 {
+		return ""
+	}
+	return key[:len(r.Prefix)+index+len(r.Delimiter)]
+}
+
+// Code implements wire.Message.
+func (r *ListRequest) Code(c *wire.Codec) {
+	c.String(&r.Prefix)
+	c.String(&r.Start)
+	c.String(&r.Delimiter)
+	wire.Int(c, &r.Limit)
+	wire.Optional(c, &r.Guard)
+	wire.Optional(c, &r.Known)
+}
+
+// ListReply is one page.
+type ListReply struct {
+	Header
+	// Digest covers the entries of the page.
+	Digest record.Digest
+	// Omitted means that Entries is left out, because Digest equals Known and
+	// every entry is countable.
+	Omitted bool
+	// Truncated means that the page ended at a limit, so more keys may follow.
+	// The page then has at least one entry.
+	Truncated bool
+	Entries   []Entry
+}
+
+// Code implements wire.Message.
+func (r *ListReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	r.Digest.Code(c)
+	c.Flags(&r.Omitted, &r.Truncated)
+	wire.Slice(c, &r.Entries)
+}
+
+// ApplyRequest stores each item whose version is above that of its key, or
+// equal to that of a damaged record, which it repairs. It is the only way in
+// which a record enters a replica, voting or not.
+//
+// The checks of Origin (ErrFenced) and Guard (ErrGuardFailed) come first, are
+// atomic with the commit, and refuse the whole request. A voting replica skips
+// a Confirmed tombstone for an absent key, and answers Stored.
+type ApplyRequest struct {
+	Origin Origin
+	// Guard, if set, refuses the request if the replica holds a newer version
+	// of that key.
+	Guard *record.KeyVersion
+	// Background requests yield to others in the commit queue.
+	Background bool
+	Items      []Item
+}
+
+// Code implements wire.Message.
+func (r *ApplyRequest) Code(c *wire.Codec) {
+	wire.Int(c, &r.Origin.Member)
+	r.Origin.Epoch.Code(c)
+	wire.Optional(c, &r.Guard)
+	c.Flags(&r.Background)
+	wire.Slice(c, &r.Items)
+}
+
+// ApplyOutcome says what became of one item.
+type ApplyOutcome uint8
+
+// Only Stored is an acknowledgment.
+const (
+	// Stored means that the key durably and countably holds the item's version
+	// or a newer one.
+	Stored ApplyOutcome = iota
+	// Uncountable means that the key is damaged at or suspected of a newer
+	// version.
+	Uncountable
+	// BlobsMissing means that nothing was stored, for lack of MissingBlobs. The
+	// grace period of the item's other blobs starts again.
+	BlobsMissing
+)
+
+// ApplyResult is the result for one item.
+type ApplyResult struct {
+	Outcome ApplyOutcome
+	// Changed means that the item replaced or repaired the key's record.
+	Changed bool
+	// MissingBlobs are absent or damaged. Write them and apply again.
+	MissingBlobs []record.Blob
+}
+
+// Code implements wire.Message.
+func (r *ApplyResult) Code(c *wire.Codec) {
+	wire.Int(c, &r.Outcome)
+	c.Flags(&r.Changed)
+	wire.Slice(c, &r.MissingBlobs)
+}
+
+// ApplyReply has one result for each item.
+type ApplyReply struct {
+	Header
+	Results []ApplyResult
+}
+
+// Code implements wire.Message.
+func (r *ApplyReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	wire.Slice(c, &r.Results)
+}
+
+// ReadBodyRequest asks for a range of the body of exactly one version. The
+// errors are ErrGone and ErrDamaged.
+type ReadBodyRequest struct {
+	record.KeyVersion
+	Offset, Length int64
+}
+
+// Code implements wire.Message.
+func (r *ReadBodyRequest) Code(c *wire.Codec) {
+	r.KeyVersion.Code(c)
+	wire.Int(c, &r.Offset)
+	wire.Int(c, &r.Length)
+}
+
+// BlobChunkSize is the unit in which blobs are written and copied.
+const BlobChunkSize = 1 << 20
+
+// ReadBlobRequest asks for up to BlobChunkSize bytes of a complete blob. The
+// errors are ErrGone and ErrDamaged.
+type ReadBlobRequest struct {
+	ID             record.BlobID
+	Offset, Length int64
+}
+
+// Code implements wire.Message.
+func (r *ReadBlobRequest) Code(c *wire.Codec) {
+	r.ID.Code(c)
+	wire.Int(c, &r.Offset)
+	wire.Int(c, &r.Length)
+}
+
+// DataReply has exactly the requested bytes, verified against their checksums.
+type DataReply struct {
+	Header
+	Data []byte
+}
+
+// Code implements wire.Message.
+func (r *DataReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	c.Bytes(&r.Data)
+}
+
+// WriteBlobRequest writes one chunk of a blob. Every chunk but the last has
+// BlobChunkSize bytes; the last has at most that many, and may have none. The
+// last chunk makes the blob durable and complete, replacing a damaged copy.
+//
+// Several senders may write one blob at once, and all send the same bytes. A
+// chunk that the replica already has succeeds, and one that would leave a gap
+// fails with ErrGone. A blob that is unreferenced, unpinned and idle is deleted
+// after a grace period.
+type WriteBlobRequest struct {
+	ID     record.BlobID
+	Offset int64
+	Last   bool
+	Data   []byte
+}
+
+// Code implements wire.Message.
+func (r *WriteBlobRequest) Code(c *wire.Codec) {
+	r.ID.Code(c)
+	wire.Int(c, &r.Offset)
+	c.Flags(&r.Last)
+	c.Bytes(&r.Data)
+}

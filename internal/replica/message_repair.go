@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+// StatusRequest asks for a member's state. It doubles as the heartbeat.
+type StatusRequest struct {
+	// Record, if set, is merged into the member's incarnation vector, durably,
+	// before the status is read.
+	Record *record.Incarnations
+}
+
+// Code implements wire.Message.
+func (r *StatusRequest) Code(c *wire.Codec) { wire.Optional(c, &r.Record) }
+
+// StatusReply is a member's state. Producing it costs no disk access.
+type StatusReply struct {
+	Header
+	// MinEpochs has, for each member, the lowest epoch that this one accepts.
+	MinEpochs record.Epochs
+	// IndexRebuilt makes the disk stale until a drop pass.
+	IndexRebuilt bool
+	DiskFull     bool
+	// Failed means that the store has stopped after a disk error.
+	Failed bool
+	// Reason says why the member does not vote.
+	Reason string
+	// Digest covers all records, tombstones included.
+	Digest record.Digest
+	// DamagedCount counts the keys that are damaged or suspect.
+	ObjectCount, TombstoneCount, DamagedCount uint64
+	// LiveBytes is the content size of all live records. UsedBytes is the size
+	// of the data directory, and FreeBytes the space left on its file system.
+	LiveBytes, UsedBytes, FreeBytes int64
+
+	// CatchingUp means that the member is copying records in bulk. Package
+	// repair sets it and Report.
+	CatchingUp bool
+	// Report is the member's repair progress as JSON.
+	Report []byte
+}
+
+// Code implements wire.Message.
+func (r *StatusReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	r.MinEpochs.Code(c)
+	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp)
+	c.String(&r.Reason)
+	r.Digest.Code(c)
+	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount} {
+		wire.Int(c, count)
+	}
+	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes} {
+		wire.Int(c, size)
+	}
+	c.Bytes(&r.Report)
+}
+
+// SummarizeRequest asks for digests of the version index. All digests in one
+// reply describe the same instant.
+type SummarizeRequest struct {
+	// Ranges are ascending and disjoint.
+	Ranges []record.VersionRange
+	// Split, if above 1, lets the replica divide each range into at most that
+	// many adjacent ranges of roughly equal record count. A range with more
+	// than one distinct version is always divided.
+	Split int
+}
+
+// Code implements wire.Message.
+func (r *SummarizeRequest) Code(c *wire.Codec) {
+	wire.Slice(c, &r.Ranges)
+	wire.Int(c, &r.Split)
+}
+
+// Summary is the digest of the records whose versions lie in Range.
+type Summary struct {
+	Range  record.VersionRange
+	Digest record.Digest
+}
+
+// Code implements wire.Message.
+func (s *Summary) Code(c *wire.Codec) {
+	s.Range.Code(c)
+	s.Digest.Code(c)
+}
+
+// SummarizeReply covers exactly the requested ranges, in ascending order.
+type SummarizeReply struct {
+	Header
+	Summaries []Summary
+}
+
+// Code implements wire.Message.
+func (r *SummarizeReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	wire.Slice(c, &r.Summaries)
+}
+
+// ScanRequest asks for the first Limit keys of a range of the version index, as
+// of one instant.
+type ScanRequest struct {
+	Range record.VersionRange
+	Limit int
+}
+
+// Code implements wire.Message.
+func (r *ScanRequest) Code(c *wire.Codec) {
+	r.Range.Code(c)
+	wire.Int(c, &r.Limit)
+}
+
+// ScanReply lists every record in [Range.Start, End) in version order. End is
+// Range.End unless the limit was reached.
+type ScanReply struct {
+	Header
+	Keys []record.KeyVersion
+	End  record.Version
+}
+
+// Code implements wire.Message.
+func (r *ScanReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	wire.Slice(c, &r.Keys)
+	r.End.Code(c)
+}
+
+// FetchRequest asks for current records with their bodies.
+type FetchRequest struct {
+	// Keys are the keys to fetch, unless Range is set.
+	Keys []string
+	// Range, if set, selects the first Limit keys of that range of the version
+	// index instead, which saves sending each key three times.
+	Range *record.VersionRange
+	Limit int
+	// MaxBytes ends the reply after the item that reaches that size.
+	MaxBytes int64
+	// Background requests are throttled, and do not share a connection with
+	// client operations.
+	Background bool
+}
+
+// Code implements wire.Message.
+func (r *FetchRequest) Code(c *wire.Codec) {
+	wire.SliceFunc(c, &r.Keys, (*wire.Codec).String)
+	wire.Optional(c, &r.Range)
+	wire.Int(c, &r.Limit)
+	wire.Int(c, &r.MaxBytes)
+	c.Flags(&r.Background)
+}
+
+// FetchReply has one item for each of the first len(Items) keys, and at least
+// one if there are keys. An absent key has the zero Version, and a Damaged item
+// has no body. Header.DiskEpoch is the origin epoch for applying the items.
+type FetchReply struct {
+	Header
+	Items []Item
+	// End is as in ScanReply, if the request had a Range.
+	End record.Version
+}
+
+// Code implements wire.Message.
+func (r *FetchReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	wire.Slice(c, &r.Items)
+	r.End.Code(c)
+}
+
+// ListDamageRequest asks for up to Limit damaged or suspect keys from Start on.
+type ListDamageRequest struct {
+	Start string
+	Limit int
+}
+
+// Code implements wire.Message.
+func (r *ListDamageRequest) Code(c *wire.Codec) {
+	c.String(&r.Start)
+	wire.Int(c, &r.Limit)
+}
+
+// ListDamageReply pairs each key, in key order, with Entry.GetHighestVersion.
+// Fewer than Limit keys mean that there are no more.
+type ListDamageReply struct {
+	Header
+	Keys []record.KeyVersion
+}
+
+// Code implements wire.Message.
+func (r *ListDamageReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	wire.Slice(c, &r.Keys)
+}
+
+// ConfirmRequest is the second step of tombstone collection. In one commit the
+// replica advances its epoch, raises its clock floor to the newest tombstone,
+// and marks those that are still current as confirmed. It refuses each key that
+// is not countable or holds an older record. An absent key is accepted.
+type ConfirmRequest struct{ Tombstones []record.KeyVersion }
+
+// Code implements wire.Message.
+func (r *ConfirmRequest) Code(c *wire.Codec) { wire.Slice(c, &r.Tombstones) }
+
+// ConfirmReply has the advanced epoch and the indexes of refused tombstones.
+type ConfirmReply struct {
+	Header
+	Epoch   record.Epoch
+	Refused []int
+}
+
+// Code implements wire.Message.
+func (r *ConfirmReply) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	r.Epoch.Code(c)
+	wire.SliceFunc(c, &r.Refused, wire.Int)
+}
+
+// PurgeRequest is the last step of tombstone collection. In one commit the
+// replica raises its minimum epochs to MinEpochs and its clock floor to the
+// newest tombstone, and drops those that are still current.
+type PurgeRequest struct {
+	MinEpochs  record.Epochs
+	Tombstones []record.KeyVersion
+}
+
+// Code implements wire.Message.
+func (r *PurgeRequest) Code(c *wire.Codec) {
+	r.MinEpochs.Code(c)
+	wire.Slice(c, &r.Tombstones)
+}

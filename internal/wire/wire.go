@@ -1,0 +1,204 @@
+// Package wire is the binary encoding shared by peer messages and stored
+// records. A type describes its fields once, in a Code method that both encodes
+// and decodes. Integers are varints; strings and slices are length-prefixed.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed marks input that no encoder produces.
+var ErrMalformed = errors.New("malformed encoding")
+
+// minReferencedSize is the size from which EncodeBuffers references a byte
+// slice instead of copying it.
+const minReferencedSize = 16 << 10
+
+// Message is a value that can be encoded and decoded.
+type Message interface {
+	// Code passes each field to c in a fixed order. It must not modify the
+	// message while encoding, because one message is encoded concurrently.
+	Code(c *Codec)
+}
+
+// Codec encodes into or decodes from a buffer. After the first decoding error
+// it leaves all further fields untouched.
+type Codec struct {
+	buffer     []byte
+	finished   [][]byte // Buffers that precede buffer; only with referencing.
+	decoding   bool
+	referenced bool
+	err        error
+}
+
+// Append appends the encoding of message to buffer.
+func Append(buffer []byte, message Message) []byte {
+	c := Codec{buffer: buffer}
+	message.Code(&c)
+	return c.buffer
+}
+
+// EncodeBuffers returns prefix and the encoding of message as a list of
+// buffers, which reference the large byte slices of message.
+func EncodeBuffers(prefix []byte, message Message) [][]byte {
+	c := Codec{buffer: append(make([]byte, 0, 512), prefix...), referenced: true}
+	message.Code(&c)
+	return append(c.finished, c.buffer)
+}
+
+// Decode fills message from all of data. Byte slices in message alias data.
+func Decode(data []byte, message Message) error {
+	c := Codec{buffer: data, decoding: true}
+	message.Code(&c)
+	if len(c.buffer) > 0 {
+		c.Fail("%d trailing bytes", len(c.buffer))
+	}
+	return c.err
+}
+
+// IsDecoding reports whether c writes to the fields that it is given.
+func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// Fail records a decoding error unless there is one already.
+func (c *Codec) Fail(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+		c.buffer = nil
+	}
+}
+
+// consume removes size bytes from the input, or fails and returns nil.
+func (c *Codec) consume(size uint64) []byte {
+	if size > uint64(len(c.buffer)) {
+		c.Fail("field of %d bytes with %d bytes remaining", size, len(c.buffer))
+		return nil
+	}
+	field := c.buffer[:size:size]
+	c.buffer = c.buffer[size:]
+	return field
+}
+
+// Int codes an integer as an unsigned varint. Negative values take 10 bytes.
+func Int[T ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](c *Codec, value *T) {
+	if !c.decoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		return
+	}
+	decoded, size := binary.Uvarint(c.buffer)
+	if size <= 0 || uint64(T(decoded)) != decoded {
+		c.Fail("truncated or overflowing varint")
+		return
+	}
+	*value, c.buffer = T(decoded), c.buffer[size:]
+}
+
+// Fixed64 codes an integer as 8 big-endian bytes.
+func (c *Codec) Fixed64(value *uint64) {
+	if !c.decoding {
+		c.buffer = binary.BigEndian.AppendUint64(c.buffer, *value)
+	} else if field := c.consume(8); field != nil {
+		*value = binary.BigEndian.Uint64(field)
+	}
+}
+
+// Array codes a byte array whose length both sides know.
+func (c *Codec) Array(value []byte) {
+	if c.decoding {
+		copy(value, c.consume(uint64(len(value))))
+	} else {
+		c.buffer = append(c.buffer, value...)
+	}
+}
+
+// Flags codes up to 64 booleans as one varint. Unknown bits are an error.
+func (c *Codec) Flags(flags ...*bool) {
+	var bits uint64
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
+	}
+	Int(c, &bits)
+	if !c.decoding {
+		return
+	}
+	if bits>>len(flags) != 0 {
+		c.Fail("flags %#x have more than %d bits", bits, len(flags))
+		return
+	}
+	for index, flag := range flags {
+		*flag = bits&(1<<index) != 0
+	}
+}
+
+// Bytes codes a byte slice. An empty slice decodes as nil.
+func (c *Codec) Bytes(value *[]byte) {
+	size := uint64(len(*value))
+	Int(c, &size)
+	switch {
+	case c.decoding && size == 0:
+		*value = nil
+	case c.decoding:
+		*value = c.consume(size)
+	case c.referenced && size >= minReferencedSize:
+		c.finished = append(c.finished, c.buffer, *value)
+		c.buffer = c.buffer[len(c.buffer):]
+	default:
+		c.buffer = append(c.buffer, *value...)
+	}
+}
+
+// String codes a string.
+func (c *Codec) String(value *string) {
+	size := uint64(len(*value))
+	Int(c, &size)
+	if c.decoding {
+		*value = string(c.consume(size))
+	} else {
+		c.buffer = append(c.buffer, *value...)
+	}
+}
+
+// SliceFunc codes a slice with codeElement, which must code at least one byte.
+// An empty slice decodes as nil.
+func SliceFunc[T any](c *Codec, slice *[]T, codeElement func(*Codec, *T)) {
+	count := uint64(len(*slice))
+	Int(c, &count)
+	if c.decoding {
+		*slice = nil
+		if count > uint64(len(c.buffer)) {
+			c.Fail("slice of %d elements with %d bytes remaining", count, len(c.buffer))
+		} else if count > 0 && c.err == nil {
+			*slice = make([]T, count)
+		}
+	}
+	for index := range *slice {
+		codeElement(c, &(*slice)[index])
+	}
+}
+
+// Pointer constrains *T to be a Message.
+type Pointer[T any] interface {
+	*T
+	Message
+}
+
+// Slice codes a slice of messages.
+func Slice[T any, P Pointer[T]](c *Codec, slice *[]T) {
+	SliceFunc(c, slice, func(c *Codec, element *T) { P(element).Code(c) })
+}
+
+// Optional codes a message pointer that may be nil.
+func Optional[T any, P Pointer[T]](c *Codec, pointer **T) {
+	present := *pointer != nil
+	c.Flags(&present)
+	if !present {
+		return
+	}
+	if c.decoding {
+		*pointer = new(T)
+	}
+	P(*pointer).Code(c)
+}
