@@ -1,0 +1,100 @@
+// Package config reads, validates and generates the configuration file of a node.
+package config
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// FileName is the name that generated configuration files have.
+const FileName = "plenum.toml"
+
+// Config is the configuration of one node. It holds secrets, so it is never
+// logged, and its file must have mode 0600.
+type Config struct {
+	Name        string `toml:"name" comment:"This node's entry in [members]."`
+	LogLevel    string `toml:"log_level" comment:"debug, info, warn or error."`
+	MemoryLimit Size   `toml:"memory_limit" comment:"Heap size at which garbage collection intensifies. Not a hard limit."`
+
+	Cluster Cluster           `toml:"cluster" comment:"Identical on all nodes."`
+	Members map[string]string `toml:"members" comment:"The address at which this node reaches each member's peer port. The names are identical on all nodes."`
+	S3      S3                `toml:"s3"`
+	Peer    Peer              `toml:"peer"`
+	Admin   Admin             `toml:"admin"`
+	Storage Storage           `toml:"storage"`
+	Repair  Repair            `toml:"repair"`
+}
+
+// Cluster holds the identity and the secrets that all nodes share.
+type Cluster struct {
+	ID                  string `toml:"id"`
+	PeerSecret          string `toml:"peer_secret"`
+	AdminToken          string `toml:"admin_token"`
+	RootAccessKeyID     string `toml:"root_access_key_id"`
+	RootSecretAccessKey string `toml:"root_secret_access_key"`
+}
+
+// S3 configures the port that clients use.
+type S3 struct {
+	Listen             string   `toml:"listen"`
+	Region             string   `toml:"region"`
+	Domain             string   `toml:"domain" comment:"If set, BUCKET.DOMAIN addresses a bucket."`
+	TLSCertificateFile string   `toml:"tls_certificate_file" comment:"If both files are set, the port serves HTTPS."`
+	TLSKeyFile         string   `toml:"tls_key_file"`
+	UploadExpiry       Duration `toml:"upload_expiry" comment:"Age at which an unfinished multipart upload is aborted."`
+	DrainDelay         Duration `toml:"drain_delay" comment:"After SIGTERM, how long the node keeps accepting requests while /-/ready answers 503."`
+	DrainTimeout       Duration `toml:"drain_timeout" comment:"How long it then waits for requests in flight."`
+}
+
+// Peer configures the port that other members use.
+type Peer struct {
+	Listen string `toml:"listen"`
+}
+
+// Admin configures the port of the status page, metrics and admin actions.
+type Admin struct {
+	Listen string `toml:"listen"`
+}
+
+// Storage configures the local store.
+type Storage struct {
+	DataDirectory    string `toml:"data_directory" comment:"Relative paths are relative to this file's directory."`
+	WitnessDirectory string `toml:"witness_directory" comment:"Must be memory-backed. Empty selects /dev/shm/plenum-UID."`
+	IndexCacheSize   Size   `toml:"index_cache_size"`
+}
+
+// Repair configures background work. A zero value selects the default of
+// package repair.
+type Repair struct {
+	MaxBytesPerSecond   Size     `toml:"max_bytes_per_second,omitempty"`
+	MinBytesPerSecond   Size     `toml:"min_bytes_per_second,omitempty"`
+	MaxRecordsPerSecond uint32   `toml:"max_records_per_second,omitempty"`
+	MinRecordsPerSecond uint32   `toml:"min_records_per_second,omitempty"`
+	ScrubBytesPerSecond Size     `toml:"scrub_bytes_per_second,omitempty"`
+	TombstoneGrace      Duration `toml:"tombstone_grace,omitempty"`
+}
+
+// getDefaults returns the values of the keys that a file may omit.
+func getDefaults() *Config {
+	return &Config{
+		LogLevel:    "info",
+		MemoryLimit: Size{3 << 30},
+		S3: S3{
+			Listen:       ":9000",
+			Region:       "us-east-1",
+			UploadExpiry: Duration{7 * 24 * time.Hour},
+			DrainDelay:   Duration{time.Second},
+			DrainTimeout: Duration{30 * time.Second},
+		},
+		Peer:    Peer{Listen: ":9100"},
+		Admin:   Admin{Listen: "127.0.0.1:9200"},
+		Storage: Storage{DataDirectory: "data", IndexCacheSize: Size{1 << 30}},
+	}
+}
+
+// GetMemberNames returns the names in the order of their member indexes.
+func (c *Config) GetMemberNames() []string { return slices.Sorted(maps.Keys(c.Members)) }
+
+// GetMemberIndex returns the member index of this node.
+func (c *Config) GetMemberIndex() int { return slices.Index(c.GetMemberNames(), c.Name) }

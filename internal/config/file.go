@@ -1,0 +1,147 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sort"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// maxFileSize bounds a configuration file.
+const maxFileSize = 1 << 20
+
+// Load reads and validates a file, and makes its paths absolute. An error names
+// the key and the line, and never contains a secret.
+func Load(path string) (*Config, error) {
+	document, err := readPrivateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	config, err := decodeDocument(document)
+	if err != nil {
+		return nil, describeDecodeError(path, document, err)
+	}
+	if invalid := config.validate(); invalid != nil {
+		for _, key := range listKeys(document) {
+			if key.name == invalid.key {
+				return nil, fmt.Errorf("%s:%d: %w", path, key.line, invalid)
+			}
+		}
+		return nil, fmt.Errorf("%s: %w", path, invalid)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	for _, value := range []*string{
+		&config.Storage.DataDirectory, &config.Storage.WitnessDirectory, &config.S3.TLSCertificateFile, &config.S3.TLSKeyFile,
+	} {
+		if filepath.IsAbs(*value) {
+			*value = filepath.Clean(*value)
+		} else if *value != "" {
+			*value = filepath.Join(directory, *value)
+		}
+	}
+	return config, nil
+}
+
+// Write creates or replaces the file at path.
+func (c *Config) Write(path string) error {
+	document, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, document, 0o600)
+}
+
+// readPrivateFile returns the text of a file as UTF-8 without a byte order mark.
+func readPrivateFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular() || info.Size() > maxFileSize:
+		return nil, fmt.Errorf("%s: expected a configuration file of at most %d bytes", path, maxFileSize)
+	case info.Mode().Perm()&0o077 != 0:
+		return nil, fmt.Errorf("%s holds secrets but has mode %04o: run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+}
+
+func decodeDocument(document []byte) (*Config, error) {
+	config := getDefaults()
+	return config, toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(config)
+}
+
+// describeDecodeError avoids DecodeError.String, which quotes the neighboring
+// lines and so could reveal a secret.
+func describeDecodeError(path string, document []byte, err error) error {
+	line, name, message := 0, "", err.Error()
+	if cause, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ = cause.Position()
+		name, message = strings.Join(cause.Key(), "."), strings.TrimPrefix(cause.Error(), "toml: ")
+	} else {
+		// A number given for a Size or Duration has no position, so find the
+		// shortest prefix that fails in the same way.
+		lines := bytes.SplitAfter(document, []byte("\n"))
+		line = sort.Search(len(lines), func(lineCount int) bool {
+			_, err := decodeDocument(bytes.Join(lines[:lineCount], nil))
+			return err != nil && err.Error() == message
+		})
+	}
+	if _, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		message = "unknown key"
+	}
+	for _, key := range listKeys(document) {
+		if key.line == line && !strings.HasPrefix(name, key.name) {
+			name = key.name
+		}
+	}
+	if name == "" {
+		return fmt.Errorf("%s:%d: %s", path, line, message)
+	}
+	return fmt.Errorf("%s:%d: %s: %s", path, line, name, message)
+}
+
+// keyPosition is the dotted name and the line of a key or table.
+type keyPosition struct {
+	name string
+	line int
+}
+
+// listKeys returns the keys and tables that precede the first syntax error.
+func listKeys(document []byte) []keyPosition {
+	var parser unstable.Parser
+	var keys []keyPosition
+	table := ""
+	for parser.Reset(document); parser.NextExpression(); {
+		expression := parser.Expression()
+		var parts []string
+		var position unstable.Range
+		for iterator := expression.Key(); iterator.Next(); {
+			parts, position = append(parts, string(iterator.Node().Data)), iterator.Node().Raw
+		}
+		name := strings.Join(parts, ".")
+		if expression.Kind == unstable.KeyValue {
+			name = table + name
+		} else {
+			table = name + "."
+		}
+		keys = append(keys, keyPosition{name, parser.Shape(position).Start.Line})
+	}
+	return keys
+}
