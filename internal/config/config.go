@@ -2,6 +2,7 @@
 package config
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -13,9 +14,9 @@ const FileName = "plenum.toml"
 // Config is the configuration of one node. It holds secrets, so it is never
 // logged, and its file must have mode 0600.
 type Config struct {
-	Name        string `toml:"name" comment:"This node's entry in [members]."`
-	LogLevel    string `toml:"log_level" comment:"debug, info, warn or error."`
-	MemoryLimit Size   `toml:"memory_limit" comment:"Heap size at which garbage collection intensifies. Not a hard limit."`
+	Name        string     `toml:"name" comment:"This node's entry in [members]."`
+	LogLevel    slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+	MemoryLimit Size       `toml:"memory_limit" comment:"Heap size at which garbage collection intensifies. Not a hard limit."`
 
 	Cluster Cluster           `toml:"cluster" comment:"Identical on all nodes."`
 	Members map[string]string `toml:"members" comment:"The address at which this node reaches each member's peer port. The names are identical on all nodes."`
@@ -78,7 +79,6 @@ type Repair struct {
 // getDefaults returns the values of the keys that a file may omit.
 func getDefaults() *Config {
 	return &Config{
-		LogLevel:    "info",
 		MemoryLimit: Size{3 << 30},
 		S3: S3{
 			Listen:       ":9000",

@@ -74,7 +74,7 @@ func TestErrorNamesKeyAndLineAndNoSecret(t *testing.T) {
 		":11: members.a: ":                               minimalDocument + "a = 'host:1'\n",
 		`:1: name: "z" is not in [members]`:              replace(`"b"`, `"z"`),
 		":1: memory_limit: expected at least":            "memory_limit = '1GiB'\n" + minimalDocument,
-		":1: log_level: expected debug":                  "log_level = 'loud'\n" + minimalDocument,
+		":1: log_level: slog: level string":              "log_level = 'loud'\n" + minimalDocument,
 		":4: cluster.peer_secret: expected at least 16":  replace("SECRET-peer-0123456789", "SECRET"),
 		":5: ": replace(`"SECRET-admin-0123456789"`, `"SECRET-admin-0123456789`),
 		":7: ": replace(`"SECRET-root-0123456789"`, `SECRET-root-0123456789`),

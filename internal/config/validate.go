@@ -3,7 +3,6 @@ package config
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
 	"net"
 	"regexp"
 	"strconv"
@@ -58,12 +57,10 @@ func checkAddress(key, address string, isHostRequired bool) *keyError {
 
 // validate returns the first invalid key, or nil.
 func (c *Config) validate() *keyError {
-	var level slog.Level
 	repair := c.Repair
 	return cmp.Or(
 		checkName("name", c.Name),
 		c.validateMembers(),
-		check("log_level", level.UnmarshalText([]byte(c.LogLevel)) == nil, "expected debug, info, warn or error, got %q", c.LogLevel),
 		checkName("cluster.id", c.Cluster.ID),
 		checkSecret("cluster.peer_secret", c.Cluster.PeerSecret),
 		checkSecret("cluster.admin_token", c.Cluster.AdminToken),
