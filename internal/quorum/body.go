@@ -1,0 +1,181 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"sync"
+
+	"plenum/internal/replica"
+)
+
+// chunkSize bounds the memory that one reader of a local body holds.
+const chunkSize = replica.BlobChunkSize
+
+// bufferPools has one pool of *[]byte for each power of two up to chunkSize.
+var bufferPools [22]sync.Pool
+
+// Body streams a range of one version's content, from this node's disk where it
+// can and otherwise from peers. Every byte has passed its stored checksum.
+type Body struct {
+	coordinator *Coordinator
+	ctx         context.Context
+	value       Value
+	// The range [offset, end) is not loaded yet.
+	offset, end int64
+	// loaded is not consumed yet.
+	loaded []byte
+	buffer *[]byte
+	pool   *sync.Pool
+
+	// value.Blobs[blobIndex] starts at blobStart.
+	blobIndex int
+	blobStart int64
+	unpin     func()
+}
+
+// OpenBody returns the range of value's content with its first chunk loaded, so
+// that errors usually come before any byte is sent. The caller must Close it.
+func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length int64) (*Body, error) {
+	if offset < 0 || length < 0 || length > value.Size-offset {
+		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
+	}
+	b := &Body{coordinator: c, ctx: ctx, value: *value, offset: offset, end: offset + length}
+	b.pool = &bufferPools[bits.Len64(uint64(min(length, chunkSize)))]
+	if b.buffer, _ = b.pool.Get().(*[]byte); b.buffer == nil {
+		b.buffer = new([]byte)
+	}
+	if len(value.Blobs) > 0 {
+		b.unpin = c.cluster.Local.PinBlobs(value.Blobs)
+	} else if !value.isLocal {
+		b.retryLocalLookup()
+	}
+	if err := b.load(); err != nil && !errors.Is(err, io.EOF) {
+		_ = b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// retryLocalLookup finds a version that reached this node during the query.
+func (b *Body) retryLocalLookup() {
+	local := b.coordinator.cluster.Local
+	var entry replica.LocalEntry
+	if local.GetHeader().Voting && local.Lookup(b.value.Key, &entry) == nil && entry.Version == b.value.Version {
+		b.value.LocalEntry, b.value.isLocal = entry, !entry.Damaged
+	}
+}
+
+// Next returns the next chunk, which is valid until the next call, or io.EOF.
+func (b *Body) Next() ([]byte, error) {
+	if err := b.load(); err != nil {
+		return nil, err
+	}
+	chunk := b.loaded
+	b.loaded = nil
+	return chunk, nil
+}
+
+// Read implements io.Reader.
+func (b *Body) Read(output []byte) (int, error) {
+	if err := b.load(); err != nil {
+		return 0, err
+	}
+	size := copy(output, b.loaded)
+	b.loaded = b.loaded[size:]
+	return size, nil
+}
+
+// Close releases the buffer and the blobs. It never fails.
+func (b *Body) Close() error {
+	if b.buffer != nil {
+		b.pool.Put(b.buffer)
+		if b.unpin != nil {
+			b.unpin()
+		}
+	}
+	*b = Body{}
+	return nil
+}
+
+// load makes b.loaded non-empty.
+func (b *Body) load() (err error) {
+	switch {
+	case len(b.loaded) > 0:
+		return nil
+	case b.offset == b.end:
+		return io.EOF
+	case len(b.value.Blobs) > 0:
+		b.loaded, err = b.readBlobChunk()
+	default:
+		b.loaded, err = b.readBodyChunk()
+	}
+	b.offset += int64(len(b.loaded))
+	return err
+}
+
+func (b *Body) readBodyChunk() ([]byte, error) {
+	length := b.end - b.offset
+	var localError error
+	if b.value.isLocal {
+		data, err := b.coordinator.cluster.Local.ReadLocalBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
+		if err == nil {
+			return data, nil
+		}
+		localError = err
+	}
+	// A peer sends all that remains, since an overwrite ends its ability to.
+	request := &replica.ReadBodyRequest{KeyVersion: b.value.KeyVersion(), Offset: b.offset, Length: length}
+	return b.readRemotely(localError, length, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
+		return target.ReadBody(ctx, request)
+	})
+}
+
+func (b *Body) readBlobChunk() ([]byte, error) {
+	blobs := b.value.Blobs
+	for b.offset >= b.blobStart+blobs[b.blobIndex].Size {
+		b.blobStart += blobs[b.blobIndex].Size
+		b.blobIndex++
+	}
+	blob, offset := blobs[b.blobIndex], b.offset-b.blobStart
+	length := min(b.end-b.offset, blob.Size-offset, chunkSize-offset%chunkSize)
+	var localError error
+	if local := b.coordinator.cluster.Local; local.GetHeader().Voting {
+		data, err := local.ReadLocalBlob(blob.ID, offset, length, b.buffer)
+		if err == nil {
+			return data, nil
+		}
+		localError = err
+	}
+	request := &replica.ReadBlobRequest{ID: blob.ID, Offset: offset, Length: length}
+	return b.readRemotely(localError, length, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
+		return target.ReadBlob(ctx, request)
+	})
+}
+
+// readRemotely asks the peers that are known to hold the version, then the rest.
+func (b *Body) readRemotely(
+	localError error, length int64,
+	read func(ctx context.Context, target replica.Replica) (*replica.DataReply, error),
+) ([]byte, error) {
+	c := b.coordinator
+	c.counters.remoteBodyReads.Add(1)
+	peers := c.getPeers()
+	failure := localError
+	for _, candidates := range []memberSet{peers & b.value.holders, peers &^ b.value.holders} {
+		reply, err := askAny(b.ctx, c, candidates, length, read)
+		if err == nil {
+			return reply.Data, nil
+		}
+		if failure == nil || errors.Is(err, ErrOverloaded) {
+			failure = err
+		}
+	}
+	// A new read tells an overwrite from damage, which replicas have now recorded.
+	if !errors.Is(failure, ErrOverloaded) {
+		failure = fmt.Errorf("%w: %v", ErrBodyGone, failure) //nolint:errorlint // The cause is only text here.
+	}
+	return nil, fmt.Errorf("read version %s at offset %d: %w", b.value.Version, b.offset, failure)
+}

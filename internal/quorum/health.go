@@ -1,0 +1,91 @@
+package quorum
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	minHedgeDelay = time.Millisecond
+	maxHedgeDelay = 50 * time.Millisecond
+)
+
+// estimate is a moving average of durations. Racing updates may lose a sample.
+type estimate struct{ nanoseconds atomic.Int64 }
+
+func (e *estimate) get() time.Duration { return time.Duration(e.nanoseconds.Load()) }
+
+// observe moves the estimate by 1/inertia of its distance to sample.
+func (e *estimate) observe(sample, inertia time.Duration) {
+	current := e.get()
+	e.nanoseconds.Store(int64(current + (sample-current)/inertia))
+}
+
+// health decides whom to ask first and when to ask more. It affects speed only.
+type health struct {
+	voting [record.MaxMembers]atomic.Bool
+	// stalled members missed a hedge delay and have not replied since.
+	stalled   [record.MaxMembers]atomic.Bool
+	latencies [record.MaxMembers]estimate
+	round     estimate
+}
+
+// getHedgeDelay returns how long a query waits before it asks every member. It
+// follows the usual round time, so that overload does not multiply queries.
+func (h *health) getHedgeDelay() time.Duration {
+	return min(max(3*h.round.get(), minHedgeDelay), maxHedgeDelay)
+}
+
+// observeReply records a member's reply to a query sent at started.
+func (h *health) observeReply(member int, started time.Time, inertia time.Duration) {
+	h.latencies[member].observe(min(time.Since(started), maxHedgeDelay), inertia)
+	h.stalled[member].Store(false)
+}
+
+// observeLag moves back a member that lacked a write, which cost a round trip.
+func (h *health) observeLag(member int) {
+	h.latencies[member].observe(h.getHedgeDelay(), 4)
+}
+
+func (c *Coordinator) isVoting(member int) bool {
+	if member == c.cluster.Self {
+		return c.cluster.Local.GetHeader().Voting
+	}
+	return c.health.voting[member].Load()
+}
+
+// selectFastest returns the best of candidates, which is not empty.
+func (c *Coordinator) selectFastest(candidates memberSet) int {
+	best, bestLatency := 0, time.Duration(math.MaxInt64)
+	for member := range candidates.all() {
+		latency := c.health.latencies[member].get()
+		if !c.isVoting(member) {
+			latency += time.Hour
+		} else if c.health.stalled[member].Load() {
+			latency += time.Second
+		}
+		if latency < bestLatency {
+			best, bestLatency = member, latency
+		}
+	}
+	return best
+}
+
+// sendHeartbeat samples a peer with an empty query, so that one which is not
+// being asked can regain its rank.
+func (c *Coordinator) sendHeartbeat(member int) {
+	ctx, cancel := context.WithTimeout(c.lifetime, queryTimeout)
+	defer cancel()
+	started := time.Now()
+	reply, err := c.cluster.Replicas[member].Query(ctx, &replica.QueryRequest{})
+	c.health.voting[member].Store(err == nil && reply.Voting)
+	if err == nil {
+		c.health.observeReply(member, started, 2)
+		c.cluster.Local.ObserveIncarnations(&reply.Incarnations)
+	}
+}

@@ -1,0 +1,146 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// uploadWindow is the number of chunks by which a member may trail the
+	// reader. It bounds the memory of an upload.
+	uploadWindow = 4
+	// An upload waits for members outside the fastest majority for at most
+	// stragglerDelay plus a quarter of its duration, and then leaves them to
+	// anti-entropy.
+	stragglerDelay = 100 * time.Millisecond
+)
+
+// upload streams one blob to all members, each at its own pace.
+type upload struct {
+	coordinator *Coordinator
+	queues      [record.MaxMembers]chan *replica.WriteBlobRequest
+	results     chan result[struct{}]
+	// active members have not failed or been dropped.
+	active memberSet
+	// unacknowledged counts each member's chunks in flight.
+	unacknowledged [record.MaxMembers]int
+	failure        error
+	started        time.Time
+	// stragglerTime was spent waiting although a majority was ready.
+	stragglerTime time.Duration
+}
+
+// UploadBlob stores content as a new blob on a majority. A record must refer to
+// the blob soon, or it is deleted. An error from content is returned wrapped.
+func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record.Blob, error) {
+	var blob record.Blob
+	c.readRandom(blob.ID[:])
+	u := &upload{
+		coordinator: c,
+		results:     make(chan result[struct{}], uploadWindow*c.cluster.Size()),
+		active:      c.getMembers(),
+		failure:     ErrNoQuorum,
+		started:     time.Now(),
+	}
+	for member := range u.active.all() {
+		u.queues[member] = make(chan *replica.WriteBlobRequest, uploadWindow)
+		go u.send(member)
+		defer close(u.queues[member])
+	}
+	for last := false; !last; {
+		if err := u.waitForMembers(ctx, uploadWindow-1); err != nil {
+			return blob, err
+		}
+		data, err := readChunk(content)
+		if last = errors.Is(err, io.EOF); err != nil && !last {
+			return blob, fmt.Errorf("read content at offset %d: %w", blob.Size, err)
+		}
+		request := &replica.WriteBlobRequest{ID: blob.ID, Offset: blob.Size, Last: last, Data: data}
+		for member := range u.active.all() {
+			u.unacknowledged[member]++
+			u.queues[member] <- request
+		}
+		blob.Size += int64(len(data))
+	}
+	return blob, u.waitForMembers(ctx, 0)
+}
+
+// readChunk differs from io.ReadFull in keeping io.EOF, the end of verified
+// content, apart from io.ErrUnexpectedEOF, a truncated upload.
+func readChunk(content io.Reader) (data []byte, err error) {
+	data = make([]byte, replica.BlobChunkSize)
+	size := 0
+	for size < len(data) && err == nil {
+		var count int
+		count, err = content.Read(data[size:])
+		size += count
+	}
+	return data[:size], err
+}
+
+func (u *upload) send(member int) {
+	c := u.coordinator
+	for request := range u.queues[member] {
+		err := replica.WriteChunk(c.lifetime, c.cluster.Replicas[member], request)
+		if u.results <- (result[struct{}]{member: member, err: err}); err != nil {
+			return
+		}
+	}
+}
+
+// waitForMembers waits until every active member has at most limit chunks in
+// flight, and drops those that fail or straggle.
+func (u *upload) waitForMembers(ctx context.Context, limit int) error {
+	c := u.coordinator
+	for {
+		var ready memberSet
+		for member := range u.active.all() {
+			if u.unacknowledged[member] <= limit {
+				ready.add(member)
+			}
+		}
+		if u.active.count() < c.majority {
+			return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
+				u.failure, u.active.count(), c.cluster.Size(), c.majority)
+		}
+		if ready == u.active {
+			return nil
+		}
+		var deadline <-chan time.Time
+		waitStarted := time.Now()
+		if ready.count() >= c.majority {
+			deadline = time.After(stragglerDelay + waitStarted.Sub(u.started)/4 - u.stragglerTime)
+		}
+		select {
+		case received := <-u.results:
+			u.accept(received.member, received.err)
+		case <-deadline:
+			// The remaining members start with a new allowance.
+			u.active, u.stragglerTime, deadline = ready, 0, nil
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
+		}
+		if deadline != nil {
+			u.stragglerTime += time.Since(waitStarted)
+		}
+	}
+}
+
+func (u *upload) accept(member int, err error) {
+	u.unacknowledged[member]--
+	if err == nil {
+		return
+	}
+	u.active.remove(member)
+	for _, cause := range []error{ErrOverloaded, ErrDiskFull} {
+		if errors.Is(err, cause) {
+			u.failure = cause
+		}
+	}
+}
