@@ -1,0 +1,79 @@
+package repair
+
+// Phase is what a member's repair work is doing.
+type Phase string
+
+// The phases of a voting member, and then those of a recovering one.
+const (
+	PhaseVerifying  Phase = "verifying"   // Periodic anti-entropy passes.
+	PhaseCatchingUp Phase = "catching-up" // Bulk copy, voting or not.
+	PhaseWaiting    Phase = "waiting"     // Too few peers; see Report.Blocker.
+	PhaseDropping   Phase = "dropping"    // Drop pass on a stale disk.
+	PhaseCertifying Phase = "certifying"  // The last passes before voting.
+)
+
+// Report is a member's repair progress, and the JSON type of
+// replica.StatusReply.Report. It has ages instead of timestamps, because the
+// reader's clock may differ from the member's.
+type Report struct {
+	// State is "voting" or "recovering".
+	State string `json:"state"`
+	Phase Phase  `json:"phase"`
+	// Blocker says why recovery cannot finish, and NextAction what the operator
+	// can do about it. Both are empty while recovery advances.
+	Blocker    string `json:"blocker,omitempty"`
+	NextAction string `json:"next_action,omitempty"`
+	// CatchUp counts records. It is nil unless Phase is PhaseCatchingUp.
+	CatchUp *Progress `json:"catch_up,omitempty"`
+	// Peers has one element for each other member.
+	Peers []PeerReport `json:"peers"`
+	// CollectionBlocker says why tombstones are not being collected.
+	CollectionBlocker string `json:"collection_blocker,omitempty"`
+	// Scrub counts bytes. It is nil between scrub passes.
+	Scrub *Progress `json:"scrub,omitempty"`
+	// ThrottleShare is the fraction of the maximum repair rate now allowed.
+	ThrottleShare float64  `json:"throttle_share"`
+	Counters      Counters `json:"counters"`
+}
+
+// Progress describes a long job. SecondsLeft is 0 while the rate is unknown.
+type Progress struct {
+	Done          int64   `json:"done"`
+	Remaining     int64   `json:"remaining"`
+	RatePerSecond float64 `json:"rate_per_second"`
+	SecondsLeft   float64 `json:"seconds_left"`
+}
+
+// PeerReport is what this member knows about one peer.
+type PeerReport struct {
+	Name      string `json:"name"`
+	Reachable bool   `json:"reachable"`
+	// VerifiedAgeSeconds is the time since a pass last pulled everything that
+	// the peer holds. It is nil before the first such pass.
+	VerifiedAgeSeconds *float64 `json:"verified_age_seconds,omitempty"`
+	// BehindSeconds is how long the peer has been unreachable, recovering or
+	// far behind. It is 0 for a healthy peer.
+	BehindSeconds float64 `json:"behind_seconds"`
+	// BytesExchanged counts the encoded requests and replies of this member's
+	// repair calls to the peer, without the periodic status calls.
+	BytesExchanged int64 `json:"bytes_exchanged"`
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	Passes         int64 `json:"passes"`
+	PassesDeferred int64 `json:"passes_deferred"`
+	PassesFailed   int64 `json:"passes_failed"`
+	// RecordsFetched came from peers; RecordsPulled of them changed a key.
+	RecordsFetched int64 `json:"records_fetched"`
+	RecordsPulled  int64 `json:"records_pulled"`
+	// BytesPulled counts the bodies and blobs that came from peers.
+	BytesPulled      int64 `json:"bytes_pulled"`
+	RecordsDropped   int64 `json:"records_dropped"`
+	RecordsRepaired  int64 `json:"records_repaired"`
+	RecordsReverted  int64 `json:"records_reverted"`
+	TombstonesPurged int64 `json:"tombstones_purged"`
+	Recoveries       int64 `json:"recoveries"`
+	BytesScrubbed    int64 `json:"bytes_scrubbed"`
+	ScrubPasses      int64 `json:"scrub_passes"`
+}
