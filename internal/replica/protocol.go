@@ -33,7 +33,7 @@ const (
 type Transport interface {
 	// RoundTrip sends the concatenation of request and returns the reply, which
 	// the caller owns. It may keep reading request after it returns. Its errors
-	// are ErrUnreachable, ErrOverloaded and that of ctx.
+	// are ErrUnreachable, ErrOverloaded, ErrTooLarge and that of ctx.
 	RoundTrip(ctx context.Context, lane Lane, request [][]byte) ([]byte, error)
 }
 
@@ -58,7 +58,7 @@ const (
 // success, and status i+1 is remoteErrors[i].
 var remoteErrors = []error{
 	errors.New("remote error"), ErrOverloaded, ErrNotVoting, ErrFenced, ErrGuardFailed,
-	ErrGone, ErrDamaged, ErrDiskFull, ErrFailed,
+	ErrGone, ErrDamaged, ErrDiskFull, ErrFailed, ErrTooLarge,
 }
 
 // remoteError has the text of a peer's error and the identity of its cause.
@@ -75,11 +75,20 @@ func (e *remoteError) Unwrap() error { return e.cause }
 func Serve(ctx context.Context, target Replica, request []byte) [][]byte {
 	reply, err := dispatch(ctx, target, request)
 	if err == nil {
-		return wire.EncodeBuffers([]byte{0}, reply)
+		buffers := wire.EncodeBuffers([]byte{0}, reply)
+		size := wire.GetSize(buffers)
+		if size <= MaxMessageSize {
+			return buffers
+		}
+		err = fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size)
 	}
 	index := max(0, slices.IndexFunc(remoteErrors, func(cause error) bool { return errors.Is(err, cause) }))
 	return [][]byte{append([]byte{byte(index + 1)}, err.Error()...)}
 }
+
+// IsQuery reports whether an encoded request is a Query, which never waits for
+// a commit.
+func IsQuery(request []byte) bool { return len(request) > 0 && request[0] == methodQuery }
 
 func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message, error) {
 	if len(request) == 0 {

@@ -57,6 +57,8 @@ var (
 	ErrDiskFull = errors.New("disk is full")
 	// ErrFailed means that the store stopped after a disk error or was closed.
 	ErrFailed = errors.New("store has stopped")
+	// ErrTooLarge means that a request or its reply exceeds MaxMessageSize.
+	ErrTooLarge = errors.New("message exceeds the size limit")
 )
 
 // Cluster is one node's view of all members. Member indexes are the positions

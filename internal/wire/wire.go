@@ -48,6 +48,15 @@ func EncodeBuffers(prefix []byte, message Message) [][]byte {
 	return append(c.finished, c.buffer)
 }
 
+// GetSize returns the total length of buffers.
+func GetSize(buffers [][]byte) int {
+	size := 0
+	for _, buffer := range buffers {
+		size += len(buffer)
+	}
+	return size
+}
+
 // Decode fills message from all of data. Byte slices in message alias data.
 func Decode(data []byte, message Message) error {
 	c := Codec{buffer: data, decoding: true}

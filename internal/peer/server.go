@@ -1,0 +1,185 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"plenum/internal/replica"
+)
+
+// inboundLane is the server's state for one member and lane.
+type inboundLane struct {
+	// capacity holds laneLimit.handlerBytes.
+	capacity *semaphore.Weighted
+	// closeCurrent ends the latest connection, which the next one replaces.
+	closeCurrent atomic.Pointer[context.CancelFunc]
+}
+
+// Serve answers the requests of other members from target. It returns nil after
+// Close, and an error if listener is closed by other means. In both cases the
+// listener and its connections are closed and their handlers have returned.
+func (n *Network) Serve(listener net.Listener, target replica.Replica) error {
+	n.mutex.Lock()
+	if n.ctx.Err() != nil {
+		n.mutex.Unlock()
+		return listener.Close()
+	}
+	n.goroutines.Add(1)
+	n.mutex.Unlock()
+	defer n.goroutines.Done()
+
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	goroutines.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	handshakes := semaphore.NewWeighted(maxConcurrentHandshakes)
+	for handshakes.Acquire(ctx, 1) == nil {
+		conn, err := listener.Accept()
+		if err == nil {
+			goroutines.Go(func() { n.serveConnection(ctx, conn, target, handshakes) })
+			continue
+		}
+		handshakes.Release(1)
+		if ctx.Err() != nil {
+			break
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		// Errors such as EMFILE are transient.
+		n.logger.Warn("peer listener failed to accept a connection", "error", err)
+		time.Sleep(heartbeatInterval)
+	}
+	return nil
+}
+
+// serveConnection releases one unit of handshakes after the handshake.
+func (n *Network) serveConnection(ctx context.Context, conn net.Conn, target replica.Replica, handshakes *semaphore.Weighted) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c, sender, lane, err := n.accept(ctx, conn)
+	handshakes.Release(1)
+	if err != nil {
+		if n.logRefusal(err, conn.RemoteAddr().String()) {
+			n.members[n.self].setLastError(err)
+		}
+		return
+	}
+	if lane == laneProbe {
+		sender.requestRedial()
+		return
+	}
+	if c.start(&sender.counters[lane]) != nil {
+		return
+	}
+	inbound := &sender.inbound[lane]
+	if closePrevious := inbound.closeCurrent.Swap(&cancel); closePrevious != nil {
+		(*closePrevious)()
+	}
+	c.release = inbound.capacity.Release
+	s := &server{connection: c, ctx: ctx, cancel: cancel, target: target, limit: laneLimits[lane], capacity: inbound.capacity}
+	s.run()
+}
+
+// server runs the requests of one inbound connection. It reports no errors,
+// because the member that dialed does.
+//
+// A query runs on the reading goroutine, which saves a wake-up and a stack
+// growth per round trip. Two rules keep a slow disk from stalling the lane:
+// after a slow query the next one gets its own goroutine, and each tick hands
+// the reading over to a new goroutine if a query is running on the current one.
+type server struct {
+	*connection
+	ctx        context.Context
+	cancel     context.CancelFunc
+	target     replica.Replica
+	limit      laneLimit
+	capacity   *semaphore.Weighted
+	goroutines sync.WaitGroup
+
+	// inlineID is the ID of the request on the reading goroutine, or 0. Whoever
+	// resets it to 0 continues reading.
+	inlineID         atomic.Uint64
+	wasLastQuerySlow atomic.Bool
+}
+
+func (s *server) run() {
+	s.goroutines.Go(func() {
+		_ = s.writeQueue(s.ctx)
+		s.cancel()
+	})
+	s.goroutines.Go(s.readRequests)
+	_ = runTicks(s.ctx, s.runTick)
+	s.cancel()
+	s.goroutines.Wait()
+}
+
+// runTick sends a heartbeat only if the client's bytes are arriving or this
+// side is too busy to read them. The client thus notices a loss in either
+// direction, and does not mistake back-pressure or a long upload for one.
+func (s *server) runTick() error {
+	if s.inlineID.Swap(0) != 0 {
+		s.wasLastQuerySlow.Store(true)
+		s.goroutines.Go(s.readRequests)
+	}
+	err := s.checkSilence()
+	if s.silentTicks == 0 {
+		s.sendHeartbeat()
+	}
+	return err
+}
+
+func (s *server) readRequests() {
+	for {
+		id, request, err := s.readRequest()
+		if err != nil {
+			s.cancel()
+			return
+		}
+		if !replica.IsQuery(request) || s.wasLastQuerySlow.Load() {
+			s.goroutines.Go(func() { s.handleRequest(id, request) })
+			continue
+		}
+		s.inlineID.Store(id)
+		s.handleRequest(id, request)
+		if !s.inlineID.CompareAndSwap(id, 0) {
+			return
+		}
+	}
+}
+
+// readRequest acquires the cost of the next request before it allocates it.
+func (s *server) readRequest() (id uint64, request []byte, err error) {
+	id, size, err := s.readHeader(replica.MaxMessageSize)
+	if err != nil {
+		return 0, nil, err
+	}
+	cost := s.limit.getHandlerCost(size)
+	if err := s.capacity.Acquire(s.ctx, cost); err != nil {
+		return 0, nil, err
+	}
+	if request, err = s.receivePayload(size); err != nil {
+		s.capacity.Release(cost)
+	}
+	return id, request, err
+}
+
+func (s *server) handleRequest(id uint64, request []byte) {
+	started := time.Now()
+	reply := newFrame(id, replica.Serve(s.ctx, s.target, request))
+	if replica.IsQuery(request) {
+		s.wasLastQuerySlow.Store(time.Since(started) > maxInlineDuration)
+	}
+	reply.cost = s.limit.getHandlerCost(len(request))
+	s.send(reply)
+}
