@@ -1,0 +1,85 @@
+// Package harness runs clusters of real plenum processes for tests. A test
+// package that uses it calls Main from its TestMain.
+package harness
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// waitTimeout is generous because tests must pass on a loaded machine.
+const waitTimeout = 3 * time.Minute
+
+// Binary is the path of the plenum binary that Main built. It honors
+// PLENUM_CLOCK_OFFSET.
+var Binary string
+
+// Main builds the binary, runs the tests and exits.
+func Main(m *testing.M) {
+	directory, err := os.MkdirTemp("", "plenum-binary-")
+	if err != nil {
+		panic(err)
+	}
+	Binary = filepath.Join(directory, "plenum")
+	exitCode := 1
+	if output, err := exec.Command("go", "build", "-tags", "testclock", "-o", Binary, "plenum/cmd/plenum").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "build plenum: %v\n%s", err, output)
+	} else {
+		exitCode = m.Run()
+	}
+	_ = os.RemoveAll(directory)
+	os.Exit(exitCode)
+}
+
+// NewCommand returns a plenum command that is killed if the test process dies.
+func NewCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command(Binary, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Env = append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true")
+	return command
+}
+
+// RequireTool returns the path of an external program. If that is missing it
+// skips the test, or fails it if PLENUM_REQUIRE_TOOLS is set.
+func RequireTool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("PLENUM_REQUIRE_TOOLS") == "" {
+		t.Skipf("%s is not installed", name)
+	}
+	require.NoError(t, err)
+	return path
+}
+
+// ReservePorts returns a base port such that base+I, base+100+I and base+200+I
+// are free for I below 19. Other tests, also in other processes, get others.
+func ReservePorts(t testing.TB) int {
+	t.Helper()
+	const firstPort, blockCount, slotsPerBlock, slotSize = 25000, 24, 5, 20
+	for _, slot := range rand.Perm(blockCount * slotsPerBlock) {
+		base := firstPort + slot/slotsPerBlock*300 + slot%slotsPerBlock*slotSize
+		if lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", base+slotSize-1)); err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+			return base
+		}
+	}
+	t.Fatalf("all port ranges from %d are in use", firstPort)
+	return 0
+}
+
+// WaitUntil polls condition and fails the test if it stays false.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout after %v waiting until %s", waitTimeout, description)
+	}
+}

@@ -1,0 +1,213 @@
+package harness
+
+import (
+	"cmp"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/config"
+)
+
+// Options configure a Cluster.
+type Options struct {
+	// Size is the node count. Zero selects 7.
+	Size int
+	// Configure may change each node before its configuration file is written.
+	Configure func(node *Node)
+	// TLS is the client configuration for nodes that Configure gives a certificate.
+	TLS *tls.Config
+}
+
+// Cluster is a set of plenum processes on loopback addresses.
+type Cluster struct {
+	Nodes      []*Node
+	HTTPClient *http.Client
+	t          testing.TB
+}
+
+// Node is one member. One goroutine at a time may start or signal it.
+type Node struct {
+	Index  int
+	Config *config.Config
+	// Directory holds the configuration file, the log and the data directory.
+	Directory string
+	// ClockOffset shifts the node's wall clock from its next start.
+	ClockOffset time.Duration
+
+	cluster *Cluster
+	process *exec.Cmd
+}
+
+// NewCluster starts a cluster and waits until every node votes. The cluster is
+// killed when the test ends, and its logs are shown if the test failed.
+func NewCluster(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: 64}}}
+	directory, basePort := t.TempDir(), ReservePorts(t)
+	members := make([]config.Member, cmp.Or(options.Size, 7))
+	for index := range members {
+		members[index] = config.Member{Name: fmt.Sprintf("node-%d", index), Host: "127.0.0.1", Port: basePort + index}
+	}
+	configs, err := config.Generate(members)
+	require.NoError(t, err)
+	for index, settings := range configs {
+		node := &Node{Index: index, Config: settings, Directory: filepath.Join(directory, settings.Name), cluster: c}
+		settings.Storage.WitnessDirectory = filepath.Join(node.Directory, "witness")
+		settings.Storage.IndexCacheSize.Bytes = 32 << 20
+		if options.Configure != nil {
+			options.Configure(node)
+		}
+		c.Nodes = append(c.Nodes, node)
+	}
+	require.NoError(t, config.WriteCluster(directory, members, configs))
+	t.Cleanup(func() {
+		c.HTTPClient.CloseIdleConnections()
+		for _, node := range c.Nodes {
+			node.Kill()
+			if log, _ := os.ReadFile(node.getLogPath()); t.Failed() {
+				t.Logf("end of the log of %s:\n%s", node.Config.Name, log[max(0, len(log)-4000):])
+			}
+		}
+	})
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+	c.WaitUntilVoting()
+	return c
+}
+
+// WaitUntilVoting waits until every running node votes and is ready.
+func (c *Cluster) WaitUntilVoting() {
+	c.t.Helper()
+	WaitUntil(c.t, "all running nodes vote and are ready", func() bool {
+		return !slices.ContainsFunc(c.Nodes, func(node *Node) bool {
+			return node.IsRunning() && (!node.Probe("/-/voting") || !node.Probe("/-/ready"))
+		})
+	})
+}
+
+// WaitUntilConverged waits until all nodes vote and have equal digests.
+func (c *Cluster) WaitUntilConverged() []NodeStatus {
+	c.t.Helper()
+	c.WaitUntilVoting()
+	var nodes []NodeStatus
+	WaitUntil(c.t, "all nodes have equal digests", func() bool {
+		nodes = c.Nodes[0].GetStatus()
+		return !slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.State != "voting" || node.Digest != nodes[0].Digest })
+	})
+	return nodes
+}
+
+// GetConfigPath returns the path of the node's configuration file.
+func (n *Node) GetConfigPath() string { return filepath.Join(n.Directory, config.FileName) }
+
+// GetDataDirectory returns the directory that holds everything durable.
+func (n *Node) GetDataDirectory() string { return filepath.Join(n.Directory, "data") }
+
+func (n *Node) getLogPath() string { return filepath.Join(n.Directory, "log") }
+
+// GetEndpoint returns the URL of the node's S3 port.
+func (n *Node) GetEndpoint() string {
+	if n.Config.S3.TLSKeyFile != "" {
+		return "https://" + n.Config.S3.Listen
+	}
+	return "http://" + n.Config.S3.Listen
+}
+
+// IsRunning reports whether the node has been started and not killed.
+func (n *Node) IsRunning() bool { return n.process != nil }
+
+// GetPID returns the process ID of a running node.
+func (n *Node) GetPID() int { return n.process.Process.Pid }
+
+// Start runs plenum serve. It does not wait until the node votes.
+func (n *Node) Start() {
+	t := n.cluster.t
+	require.False(t, n.IsRunning(), "%s is running already", n.Config.Name)
+	log, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	defer log.Close()
+	process := NewCommand("serve", "--config", n.GetConfigPath())
+	process.Env = append(process.Env, "PLENUM_CLOCK_OFFSET="+n.ClockOffset.String())
+	process.Stdout, process.Stderr = log, log
+	require.NoError(t, process.Start())
+	n.process = process
+}
+
+// Signal sends a signal, such as SIGSTOP, to a running node.
+func (n *Node) Signal(signal syscall.Signal) {
+	require.NoError(n.cluster.t, n.process.Process.Signal(signal))
+}
+
+// Stop sends signal and returns the process's exit error.
+func (n *Node) Stop(signal syscall.Signal) error {
+	n.Signal(signal)
+	defer func() { n.process = nil }()
+	return n.process.Wait()
+}
+
+// Kill ends the node's process, if it has one, with SIGKILL.
+func (n *Node) Kill() {
+	if n.IsRunning() {
+		_ = n.Stop(syscall.SIGKILL)
+	}
+}
+
+// RemoveWitness makes the next start of a stopped node look like a reboot.
+func (n *Node) RemoveWitness() {
+	require.NoError(n.cluster.t, os.RemoveAll(n.Config.Storage.WitnessDirectory))
+}
+
+// Probe reports whether an unauthenticated GET of path returns 200.
+func (n *Node) Probe(path string) bool {
+	response, err := n.cluster.HTTPClient.Get(n.GetEndpoint() + path)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// NodeStatus is one node in the output of plenum status --json.
+type NodeStatus struct {
+	Name           string `json:"name"`
+	State          string `json:"state"`
+	ObjectCount    int    `json:"object_count"`
+	TombstoneCount int    `json:"tombstone_count"`
+	Digest         string `json:"digest"`
+}
+
+// GetStatus returns the cluster as this node sees it.
+func (n *Node) GetStatus() []NodeStatus {
+	output, err := NewCommand("status", "--json", "--config", n.GetConfigPath()).Output()
+	var status struct{ Nodes []NodeStatus }
+	require.NoError(n.cluster.t, json.Unmarshal(output, &status), "plenum status: %v", err)
+	return status.Nodes
+}
+
+// NewClient returns an SDK client for this node with the root key. It does not
+// retry, so that tests see every failure.
+func (n *Node) NewClient() *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: aws.String(n.GetEndpoint()),
+		UsePathStyle: true,
+		Region:       n.Config.S3.Region,
+		Credentials:  credentials.NewStaticCredentialsProvider(n.Config.Cluster.RootAccessKeyID, n.Config.Cluster.RootSecretAccessKey, ""),
+		HTTPClient:   n.cluster.HTTPClient,
+		Retryer:      aws.NopRetryer{},
+	})
+}
