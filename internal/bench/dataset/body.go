@@ -3,6 +3,7 @@ package dataset
 import (
 	"bytes"
 	"crypto/subtle"
+	"io"
 	"math/rand/v2"
 	"sync"
 )
@@ -65,4 +66,14 @@ func (body Body) MatchesAt(data []byte, offset int64) bool {
 		offset += int64(length)
 	}
 	return true
+}
+
+// ReadAt implements io.ReaderAt.
+func (body Body) ReadAt(destination []byte, offset int64) (int, error) {
+	length := int(max(0, min(int64(len(destination)), body.Size-offset)))
+	body.Fill(destination[:length], offset)
+	if length < len(destination) {
+		return length, io.EOF
+	}
+	return length, nil
 }

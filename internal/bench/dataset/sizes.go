@@ -29,6 +29,9 @@ type Sizes struct {
 	isPareto         bool
 }
 
+// NewFixedSizes returns the distribution in which every body has size bytes.
+func NewFixedSizes(size int64) Sizes { return Sizes{minimum: size, maximum: size} }
+
 // ParseSizes parses a fixed size ("4KiB"), a uniform range ("1KiB-16KiB") or "lab": 16 KB to 8 MB, mean 333 KB.
 func ParseSizes(text string) (Sizes, error) {
 	if text == "lab" {

@@ -1,0 +1,255 @@
+// Package bench is the load generator behind `plenum bench`. It works against any S3 endpoints and verifies every
+// answer. docs/benchmarking.md describes its use.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/bench/dataset"
+	"plenum/internal/bench/report"
+)
+
+const (
+	// connectConcurrency stays below common listen backlogs.
+	connectConcurrency = 64
+	// connectLeadTime is how long before a given start time the connections are established.
+	connectLeadTime = 3 * time.Second
+	// minPacerSleep bounds the pacer's wake-ups per second, and is the most that it adds to a latency by design.
+	minPacerSleep = 40 * time.Microsecond
+	maxPacerSleep = 100 * time.Millisecond
+	// maxQueueLength bounds the requests that wait for one endpoint's connections.
+	maxQueueLength = 1 << 22
+	// reconnectDelay keeps a closed loop from spinning on an endpoint that refuses connections.
+	reconnectDelay = 100 * time.Millisecond
+)
+
+var errQueueTimeout = &responseError{report.KindTimeout, "no connection became free within the timeout"}
+
+// run is one execution of a workload.
+//
+// Each connection has one goroutine. In an open loop, the pacer assigns scheduled send times to the endpoints in
+// turn and never blocks, and each endpoint has its own queue and connections, so a stalled endpoint delays only its
+// own requests. A channel wakes its receivers in FIFO order, so every connection is used in rotation.
+type run struct {
+	target   *target
+	workload workload
+	model    *model
+	mix      mix
+
+	// Keys that the run creates or deletes are under a prefix of its own.
+	newObjects, multipartObjects *dataset.Dataset
+	partSize                     int64
+	createdCount                 atomic.Uint64
+	created, deleted             objectStack
+
+	// injectFault, if not nil, is called at the start of the measurement.
+	injectFault func(context.Context) error
+	// start is the end of the warm-up.
+	start     time.Time
+	recorders []*report.Recorder
+	queues    []chan time.Duration // of scheduled send times; nil in a closed loop
+}
+
+func newRun(target *target, workload workload, model *model) (*run, error) {
+	run := &run{target: target, workload: workload, model: model}
+	err := workload.validate()
+	if err != nil {
+		return nil, err
+	}
+	if run.mix, err = parseMix(workload.mix); err != nil {
+		return nil, err
+	}
+	if run.partSize, err = dataset.ParseSize(workload.partSize); err != nil {
+		return nil, fmt.Errorf("--part-size: %w", err)
+	}
+	multipartSize, err := dataset.ParseSize(workload.multipartSize)
+	if err != nil {
+		return nil, fmt.Errorf("--multipart-size: %w", err)
+	}
+	if multipartSize > maxPartCount*run.partSize {
+		return nil, fmt.Errorf("--multipart-size %s needs more than %d parts of %s", workload.multipartSize, maxPartCount, workload.partSize)
+	}
+	if !workload.isAnonymous && (target.options.AccessKey == "" || target.options.SecretKey == "") {
+		return nil, errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --anonymous")
+	}
+	prefix := fmt.Sprintf("%srun-%016x/", model.prefix, rand.Uint64())
+	if run.newObjects, err = dataset.New(prefix, workload.seed, model.sizes); err != nil {
+		return nil, err
+	}
+	run.multipartObjects, err = dataset.New(prefix+"scans/", workload.seed, dataset.NewFixedSizes(multipartSize))
+	return run, err
+}
+
+// getConnectionCount returns this generator's share of the connections, and at least one per endpoint.
+func (run *run) getConnectionCount() int {
+	workload := &run.workload
+	return max(len(run.target.endpoints), (workload.connectionCount+workload.generatorIndex)/workload.generatorCount)
+}
+
+// measureLoad runs the warm-up and the measurement. If ctx ends during the latter, the result covers the part before.
+func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
+	workload := &run.workload
+	result := &report.Result{
+		Version:  report.FormatVersion,
+		Workload: fmt.Sprintf("%s; %d keys of %s under %s; skew %g", workload.mix, run.model.keyCount, workload.sizes, run.model.prefix, workload.skew),
+
+		ConnectionCount: run.getConnectionCount(),
+		OfferedRate:     workload.rate / float64(workload.generatorCount),
+	}
+	workers := make([]*worker, result.ConnectionCount)
+	for index := range workers {
+		workers[index] = run.newWorker(index % len(run.target.endpoints))
+		defer workers[index].connection.Close()
+	}
+	if err := run.connectWorkers(ctx, workers); err != nil {
+		return nil, err
+	}
+	for _, endpoint := range run.target.endpoints {
+		run.recorders = append(run.recorders, report.NewRecorder(endpoint.URL, workload.duration))
+		if result.OfferedRate > 0 {
+			// Twice the arrivals within the timeout: older entries have expired.
+			length := 2 * result.OfferedRate / float64(len(run.target.endpoints)) * run.target.options.Timeout.Seconds()
+			run.queues = append(run.queues, make(chan time.Duration, int(min(length+100, maxQueueLength))))
+		}
+	}
+	run.start = time.Now().Add(workload.warmup)
+	result.Start = run.start
+
+	group, ctx := errgroup.WithContext(ctx)
+	for index, worker := range workers {
+		group.Go(func() error {
+			worker.runLoop(ctx, index%len(run.target.endpoints))
+			return nil
+		})
+	}
+	if run.queues != nil {
+		group.Go(func() error { return run.paceRequests(ctx, result.OfferedRate, &result.PacerDelay) })
+	}
+	if waitUntil(ctx, run.start) {
+		if run.injectFault != nil {
+			group.Go(func() error { return run.injectFault(ctx) })
+		}
+		before := readCPUUsage(run.target.serverPIDs)
+		waitUntil(ctx, run.start.Add(workload.duration))
+		result.Seconds = min(time.Since(run.start), workload.duration).Seconds()
+		after := readCPUUsage(run.target.serverPIDs)
+		result.GeneratorUserSeconds, result.GeneratorSystemSeconds = after.user-before.user, after.system-before.system
+		result.ServerCPUSeconds = max(0, after.server-before.server)
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if result.Seconds == 0 {
+		return nil, errors.New("interrupted during the warm-up")
+	}
+	for _, recorder := range run.recorders {
+		recorder.AddToResult(result)
+	}
+	return result, nil
+}
+
+// connectWorkers establishes every connection and then waits for the workload's start time, if it has one.
+func (run *run) connectWorkers(ctx context.Context, workers []*worker) error {
+	startTime := run.workload.startTime
+	waitUntil(ctx, startTime.Add(-connectLeadTime))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(connectConcurrency)
+	for _, worker := range workers {
+		if groupContext.Err() == nil {
+			group.Go(worker.connection.Connect)
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("establish %d connections: %w", len(workers), err)
+	}
+	if !startTime.IsZero() && time.Now().After(startTime) {
+		return fmt.Errorf("--start-at %d passed before the generator was ready", startTime.Unix())
+	}
+	waitUntil(ctx, startTime)
+	return ctx.Err()
+}
+
+// paceRequests queues Poisson arrivals at rate per second until the measurement ends, then closes the queues.
+func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.Histogram) error {
+	for _, queue := range run.queues {
+		defer close(queue)
+	}
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
+	scheduled, endpointIndex := -run.workload.warmup, 0
+	for scheduled < run.workload.duration && ctx.Err() == nil {
+		now := time.Since(run.start)
+		if now < scheduled {
+			if err := timer.Sleep(min(max(scheduled-now, minPacerSleep), maxPacerSleep)); err != nil {
+				return err
+			}
+			continue
+		}
+		if scheduled >= 0 {
+			delays.RecordDuration(now - scheduled)
+		}
+		select {
+		case run.queues[endpointIndex] <- scheduled:
+		default:
+			run.recordQueueTimeout(endpointIndex, scheduled)
+		}
+		endpointIndex = (endpointIndex + 1) % len(run.queues)
+		scheduled += time.Duration(min(rand.ExpFloat64()/rate*float64(time.Second), float64(run.workload.duration-scheduled)))
+	}
+	return nil
+}
+
+func (run *run) recordQueueTimeout(endpointIndex int, scheduled time.Duration) {
+	run.recorders[endpointIndex].RecordOutcome(report.Outcome{
+		Operation: run.mix.selectOperation().name, Scheduled: scheduled, Finished: scheduled + run.target.options.Timeout,
+		ErrorKind: errQueueTimeout.kind, Err: errQueueTimeout,
+	})
+}
+
+func (worker *worker) runLoop(ctx context.Context, endpointIndex int) {
+	if worker.queues != nil {
+		for scheduled := range worker.queues[endpointIndex] {
+			if time.Since(worker.start)-scheduled > worker.target.options.Timeout {
+				worker.recordQueueTimeout(endpointIndex, scheduled)
+			} else {
+				worker.performOperation(endpointIndex, scheduled)
+			}
+		}
+		return
+	}
+	for now := time.Since(worker.start); now < worker.workload.duration && ctx.Err() == nil; now = time.Since(worker.start) {
+		if worker.performOperation(endpointIndex, now) == kindConnection {
+			time.Sleep(reconnectDelay)
+		}
+	}
+}
+
+// performOperation performs and records one operation of the mix, and returns its error kind.
+func (worker *worker) performOperation(endpointIndex int, scheduled time.Duration) string {
+	operation := worker.mix.selectOperation()
+	worker.byteCount = 0
+	err := operation.perform(worker)
+	if errors.Is(err, errNoCandidate) {
+		operation = putOperation
+		err = operation.perform(worker)
+	}
+	if err != nil {
+		worker.finishTime = time.Now()
+	}
+	kind := classifyError(err)
+	worker.recorders[endpointIndex].RecordOutcome(report.Outcome{
+		Operation: operation.name, Scheduled: scheduled, Finished: worker.finishTime.Sub(worker.start),
+		ByteCount: worker.byteCount, ErrorKind: kind, Err: err,
+	})
+	return kind
+}
