@@ -129,7 +129,7 @@ func (r *ChunkReader) readTrailers() error {
 	r.signature = ""
 	for range maxTrailerLines {
 		line, err := r.readLine()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return r.verifyTrailers()
 		}
 		if err != nil {
@@ -175,7 +175,7 @@ func (r *ChunkReader) readLine() (string, error) {
 }
 
 func convertEOF(err error) error {
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}
 	return err

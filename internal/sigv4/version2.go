@@ -12,7 +12,7 @@ import (
 )
 
 // version2Parameters are the query parameters that Version 2 signs, in order.
-// It must include every parameter that selects an operation.
+// It must include every subresource that the server implements.
 var version2Parameters = []string{
 	"acl", "cors", "delete", "location", "partNumber", "policy",
 	"response-cache-control", "response-content-disposition", "response-content-encoding",

@@ -1,0 +1,121 @@
+package s3
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"plenum/internal/replica"
+)
+
+// class is a kind of work with its own memory budget, so that no kind can
+// starve another. A request reserves an estimate of the bytes that it buffers
+// and holds them until its response is sent.
+type class uint8
+
+const (
+	// classOther has listings, XML requests and bucket operations.
+	classOther class = iota
+	// classRead has every GET and HEAD of an object. One with a larger body
+	// moves to classTileBody or classLargeRead once its length is known.
+	classRead
+	classTileBody
+	classLargeRead
+	classWrite
+	classLargeWrite
+	classCount
+)
+
+const (
+	// smallBodyBytes fits in a socket buffer, so a slow client cannot hold it.
+	smallBodyBytes = 32 << 10
+	maxTileBytes   = 8 << 20
+	// streamBytes estimates the buffers of a transfer of several chunks.
+	streamBytes = 2 * replica.BlobChunkSize
+	// xmlExpansion estimates the memory to decode one byte of XML.
+	xmlExpansion = 8
+)
+
+var classes = [classCount]struct {
+	name string
+	// share is in sixteenths of Limits.BufferBytes.
+	share int64
+	// minBytes is the least that a request reserves, and so bounds concurrency.
+	minBytes int64
+	// timeout is how long a request waits in the queue. Clients retry only a few
+	// times, so transfers that take seconds wait for seconds.
+	timeout time.Duration
+}{
+	classOther:      {"listings and other requests", 2, 512 << 10, time.Second},
+	classRead:       {"reads", 2, smallBodyBytes, 50 * time.Millisecond},
+	classTileBody:   {"tile downloads", 5, smallBodyBytes, 250 * time.Millisecond},
+	classLargeRead:  {"large downloads", 2, streamBytes, 10 * time.Second},
+	classWrite:      {"writes", 3, 2 * smallBodyBytes, time.Second},
+	classLargeWrite: {"large uploads and copies", 2, 2 * streamBytes, 20 * time.Second},
+}
+
+type budget struct {
+	*semaphore.Weighted
+	capacity int64
+}
+
+func newBudgets(bufferBytes int64) (budgets [classCount]budget) {
+	for class := range budgets {
+		capacity := max(1, bufferBytes*classes[class].share/16)
+		budgets[class] = budget{semaphore.NewWeighted(capacity), capacity}
+	}
+	return budgets
+}
+
+func (x *exchange) admitRequest() error {
+	class := routes[x.operation].class
+	if x.isRead() {
+		return x.reserveBudget(class, 0)
+	}
+	// The operation reports an invalid length, before it buffers anything.
+	size, _ := x.getContentSize()
+	switch {
+	case class == classOther:
+		return x.reserveBudget(class, xmlExpansion*min(size, maxListXMLBytes))
+	case class == classWrite && size <= maxTileBytes:
+		return x.reserveBudget(class, min(size, classes[classLargeWrite].minBytes))
+	default:
+		return x.reserveBudget(classLargeWrite, 0)
+	}
+}
+
+// admitResponseBody runs before the first chunk of an object is loaded.
+func (x *exchange) admitResponseBody(length int64) error {
+	if length <= smallBodyBytes {
+		return nil
+	}
+	x.releaseBudget(classRead)
+	if length <= maxTileBytes {
+		return x.reserveBudget(classTileBody, min(length, replica.BlobChunkSize))
+	}
+	return x.reserveBudget(classLargeRead, 0)
+}
+
+// reserveBudget replaces what the request holds of that class.
+func (x *exchange) reserveBudget(class class, size int64) error {
+	x.releaseBudget(class)
+	budget := x.server.budgets[class]
+	size = min(max(size, classes[class].minBytes), budget.capacity)
+	if !budget.TryAcquire(size) {
+		ctx, cancel := context.WithTimeout(x.server.ctx, classes[class].timeout)
+		defer cancel()
+		if budget.Acquire(ctx, size) != nil {
+			return codeSlowDown.newError("the node has too many concurrent %s; reduce the request rate", classes[class].name)
+		}
+	}
+	x.reservedBytes[class] = size
+	return nil
+}
+
+func (x *exchange) releaseBudget(class class) {
+	if size := x.reservedBytes[class]; size > 0 {
+		x.server.budgets[class].Release(size)
+		x.reservedBytes[class] = 0
+	}
+}

@@ -1,0 +1,99 @@
+package s3
+
+import (
+	"slices"
+	"strings"
+
+	"plenum/internal/catalog"
+)
+
+const (
+	userMetadataPrefix = "x-amz-meta-"
+	defaultContentType = "binary/octet-stream"
+)
+
+// contentHeaders maps each stored header's lower-case name to its canonical name.
+var contentHeaders = map[string]string{
+	"cache-control":       "Cache-Control",
+	"content-disposition": "Content-Disposition",
+	"content-encoding":    "Content-Encoding",
+	"content-language":    "Content-Language",
+	"content-type":        "Content-Type",
+	"expires":             "Expires",
+}
+
+// parseAttributes returns the headers and tags to store with an object.
+func (x *exchange) parseAttributes() (attributes catalog.Attributes, err error) {
+	if attributes.Headers, err = x.parseStoredHeaders(); err != nil {
+		return attributes, err
+	}
+	attributes.Tags, err = parseTagHeader(x.Headers.Get("x-amz-tagging"))
+	return attributes, err
+}
+
+func (x *exchange) parseStoredHeaders() (stored []catalog.Pair, err error) {
+	var metadataBytes, totalBytes int
+	for _, header := range x.Headers {
+		name, value := header.Name, header.Value
+		if metadataName, isMetadata := strings.CutPrefix(name, userMetadataPrefix); isMetadata {
+			metadataBytes += len(metadataName) + len(value)
+		} else {
+			if name = contentHeaders[name]; name == "Content-Encoding" {
+				value = removeChunkedEncoding(value)
+			}
+			if name == "" || value == "" {
+				continue
+			}
+		}
+		if err := validateHeaderField(name, value); err != nil {
+			return nil, err
+		}
+		totalBytes += len(name) + len(value)
+		if index := slices.IndexFunc(stored, func(pair catalog.Pair) bool { return pair.Name == name }); index >= 0 {
+			stored[index].Value += "," + value
+		} else {
+			stored = append(stored, catalog.Pair{Name: name, Value: value})
+		}
+	}
+	switch {
+	case metadataBytes > maxUserMetadataBytes:
+		return nil, codeMetadataTooLarge.newError("the user metadata has %d bytes, and the limit is %d", metadataBytes, maxUserMetadataBytes)
+	case totalBytes > maxStoredHeaderBytes:
+		return nil, codeMetadataTooLarge.newError("the headers to store have %d bytes, and the limit is %d", totalBytes, maxStoredHeaderBytes)
+	}
+	return stored, nil
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes only the request.
+func removeChunkedEncoding(encodings string) string {
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(kept, ","))
+}
+
+// addStoredHeaders adds the object's headers and the request's overrides of them.
+func (x *exchange) addStoredHeaders(object *catalog.Object) error {
+	for _, header := range object.Headers {
+		x.addHeader(header.Name, header.Value)
+	}
+	if !x.responseHeaders.Has("Content-Type") {
+		x.addHeader("Content-Type", defaultContentType)
+	}
+	for _, parameter := range x.Query {
+		header, isOverride := strings.CutPrefix(parameter.Name, "response-")
+		name := contentHeaders[header]
+		if !isOverride || name == "" || parameter.Value == "" {
+			continue
+		}
+		// Otherwise anyone could link to a public object as text/html.
+		if x.caller.AccessKeyID == "" {
+			return codeInvalidRequest.newError("%s requires a signed request", parameter.Name)
+		}
+		if err := validateHeaderField(parameter.Name, parameter.Value); err != nil {
+			return err
+		}
+		x.setHeader(name, parameter.Value)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package s3
+
+import (
+	"encoding/xml"
+	"strings"
+)
+
+func (x *exchange) createBucket() error {
+	if size, _ := x.getContentSize(); size > 0 {
+		// Every location is accepted, like every region in a signature.
+		var request struct {
+			XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+			LocationConstraint string
+			Others             []xmlElement `xml:",any"`
+		}
+		if err := x.readXML(maxXMLBytes, &request); err != nil {
+			return err
+		}
+		if err := refuseElements(request.Others); err != nil {
+			return err
+		}
+	}
+	x.addHeader("Location", "/"+x.bucket)
+	return x.catalog.CreateBucket(x.ctx, &x.caller, x.bucket)
+}
+
+func (x *exchange) headBucket() error {
+	x.addHeader("x-amz-bucket-region", x.server.options.Region)
+	return x.catalog.HeadBucket(x.ctx, &x.caller, x.bucket)
+}
+
+func (x *exchange) deleteBucket() error {
+	return x.setNoContent(x.catalog.DeleteBucket(x.ctx, &x.caller, x.bucket))
+}
+
+func (x *exchange) getLocation() error {
+	document := newXMLDocument("LocationConstraint")
+	if region := x.server.options.Region; region != defaultRegion {
+		document.appendEscaped(region)
+	}
+	x.setXML(document)
+	return x.headBucket()
+}
+
+// getVersioning answers as S3 does for a bucket that never had versioning.
+func (x *exchange) getVersioning() error {
+	x.setXML(newXMLDocument("VersioningConfiguration"))
+	return x.headBucket()
+}
+
+func (x *exchange) listBuckets() error {
+	limit, err := x.getIntegerParameter("max-buckets", maxBucketPageSize)
+	if err != nil || limit < 1 || limit > maxBucketPageSize {
+		return codeInvalidArgument.newError("max-buckets must be from 1 to %d", maxBucketPageSize)
+	}
+	buckets, err := x.catalog.ListBuckets(x.ctx, &x.caller)
+	if err != nil {
+		return err
+	}
+	region, prefix, last := x.server.options.Region, x.Query.Get("prefix"), x.Query.Get("continuation-token")
+	if filter := x.Query.Get("bucket-region"); filter != "" && filter != region {
+		buckets = nil
+	}
+	document := newXMLDocument("ListAllMyBucketsResult")
+	document.addOwner("Owner")
+	document.openElement("Buckets")
+	token := ""
+	for _, bucket := range buckets {
+		if bucket.Name <= last || !strings.HasPrefix(bucket.Name, prefix) {
+			continue
+		}
+		if limit == 0 {
+			token = last
+			break
+		}
+		limit, last = limit-1, bucket.Name
+		document.openElement("Bucket")
+		document.addText("Name", bucket.Name)
+		document.addTime("CreationDate", bucket.Created)
+		document.addText("BucketRegion", region)
+		document.closeElement("Bucket")
+	}
+	document.closeElement("Buckets")
+	document.addOptionalText("ContinuationToken", token)
+	document.addOptionalText("Prefix", prefix)
+	x.setXML(document)
+	return nil
+}

@@ -1,0 +1,148 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"plenum/internal/catalog"
+	"plenum/internal/sigv4"
+)
+
+// conditions are the preconditions of a read or of the source of a copy.
+type conditions struct {
+	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
+}
+
+// parseConditions reads the headers whose names are prefix + "if-match" and so on.
+func parseConditions(headers sigv4.Fields, prefix string) (c conditions) {
+	for _, header := range headers {
+		name, found := strings.CutPrefix(header.Name, prefix)
+		if !found {
+			continue
+		}
+		switch name {
+		case "if-match":
+			c.ifMatch += "," + header.Value
+		case "if-none-match":
+			c.ifNoneMatch += "," + header.Value
+		case "if-modified-since":
+			c.ifModifiedSince = header.Value
+		case "if-unmodified-since":
+			c.ifUnmodifiedSince = header.Value
+		}
+	}
+	return c
+}
+
+// evaluateConditions follows RFC 9110, section 13.2.2: an ETag condition takes
+// precedence over the corresponding date, and an invalid date is ignored.
+func (c conditions) evaluateConditions(object *catalog.Object) (isNotModified bool, err error) {
+	if c.ifMatch != "" {
+		if !containsETag(c.ifMatch, object, false) {
+			return false, codePreconditionFailed.newError("the If-Match condition does not hold")
+		}
+	} else if date, isValid := parseHTTPDate(c.ifUnmodifiedSince); isValid && object.Modified.Unix() > date.Unix() {
+		return false, codePreconditionFailed.newError("the If-Unmodified-Since condition does not hold")
+	}
+	if c.ifNoneMatch != "" {
+		return containsETag(c.ifNoneMatch, object, true), nil
+	}
+	date, isValid := parseHTTPDate(c.ifModifiedSince)
+	return isValid && object.Modified.Unix() <= date.Unix(), nil
+}
+
+func parseHTTPDate(text string) (date time.Time, isValid bool) {
+	if text == "" {
+		return date, false
+	}
+	date, err := http.ParseTime(text)
+	return date, err == nil
+}
+
+// containsETag accepts ETags without quotes too, as S3 does.
+func containsETag(list string, object *catalog.Object, acceptWeak bool) bool {
+	etag := strings.Trim(formatETag(object.MD5, object.PartCount), `"`)
+	for candidate := range strings.SplitSeq(list, ",") {
+		if candidate = strings.TrimSpace(candidate); acceptWeak {
+			candidate = strings.TrimPrefix(candidate, "W/")
+		}
+		if candidate == "*" || strings.Trim(candidate, `"`) == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// isRangeCurrent evaluates If-Range.
+func isRangeCurrent(validator string, object *catalog.Object) bool {
+	if date, isDate := parseHTTPDate(validator); isDate {
+		return date.Unix() == object.Modified.Unix()
+	}
+	return validator == "" || containsETag(validator, object, false)
+}
+
+// parseByteRange parses bytes=FIRST-LAST. An omitted position is -1.
+func parseByteRange(header string) (first, last int64, isValid bool) {
+	unit, positions, _ := strings.Cut(header, "=")
+	firstText, lastText, hasHyphen := strings.Cut(strings.TrimSpace(positions), "-")
+	first, isFirstValid := parsePosition(firstText)
+	last, isLastValid := parsePosition(lastText)
+	isOrdered := first <= last || last < 0
+	return first, last, strings.EqualFold(unit, "bytes") && hasHyphen && isFirstValid && isLastValid && isOrdered && max(first, last) >= 0
+}
+
+// parsePosition saturates a position that overflows.
+func parsePosition(text string) (position int64, isValid bool) {
+	if text == "" {
+		return -1, true
+	}
+	value, err := strconv.ParseUint(text, 10, 62)
+	return int64(value), err == nil || errors.Is(err, strconv.ErrRange) && strings.Trim(text, "0123456789") == ""
+}
+
+// resolveRange applies a Range header to an object of that size. Like S3, it
+// selects the whole object if the header is invalid or has several ranges.
+func resolveRange(header string, size int64) (selected catalog.Range, isPartial bool, err error) {
+	first, last, isValid := parseByteRange(header)
+	isSuffix := first < 0
+	if !isValid || isSuffix && last > 0 && size == 0 {
+		return catalog.Range{Length: size}, false, nil
+	}
+	if isSuffix {
+		first = max(0, size-last)
+	}
+	if isSuffix || last < 0 || last >= size {
+		last = size - 1
+	}
+	if first >= size {
+		failure := codeInvalidRange.newError("the range %q is not satisfiable for an object of %d bytes", header, size)
+		failure.contentRange = "bytes */" + strconv.FormatInt(size, 10)
+		return selected, false, failure
+	}
+	return catalog.Range{Offset: first, Length: last - first + 1}, true, nil
+}
+
+// resolvePart returns the bytes of the part at that position, counted from 1.
+// An object from a single PUT has one part.
+func resolvePart(number int, object *catalog.Object) (selected catalog.Range, err error) {
+	if partCount := max(1, len(object.Parts)); number > partCount {
+		return selected, codeInvalidPartNumber.newError("partNumber is %d, but the object has %d parts", number, partCount)
+	}
+	if len(object.Parts) == 0 {
+		return catalog.Range{Length: object.Size}, nil
+	}
+	for _, part := range object.Parts[:number] {
+		selected = catalog.Range{Offset: selected.Offset + selected.Length, Length: part.Size}
+	}
+	return selected, nil
+}
+
+func formatContentRange(selected catalog.Range, size int64) string {
+	text := append(make([]byte, 0, 64), "bytes "...)
+	text = append(strconv.AppendInt(text, selected.Offset, 10), '-')
+	text = append(strconv.AppendInt(text, selected.Offset+selected.Length-1, 10), '/')
+	return string(strconv.AppendInt(text, size, 10))
+}

@@ -1,0 +1,222 @@
+package s3
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+	"plenum/internal/sigv4"
+)
+
+// exchange is one request and its response, independent of the HTTP library.
+// The transport fills in the request, calls Server.handleRequest, sends the
+// response and calls release. Its strings are ordinary immutable strings that
+// alias no connection buffer, so the catalog may retain them.
+type exchange struct {
+	server  *Server
+	catalog *catalog.Catalog
+	ctx     context.Context
+
+	// The transport sets Method and Headers of Request, and these fields.
+	sigv4.Request
+	target                 string
+	requestBody            io.Reader
+	exceedsConnectionLimit bool
+
+	requestID                  string
+	scope                      scope
+	bucket, key, virtualBucket string
+	operation                  Operation
+	authorization              sigv4.Authorization
+	caller                     catalog.Caller
+	// reservedBytes is what the request holds of each class's budget.
+	reservedBytes [classCount]int64
+
+	status          int
+	responseHeaders sigv4.Fields
+	// The response has contentLength bytes: body, then the remainder of stream
+	// unless that is nil. The response to HEAD has only the length.
+	contentLength   int64
+	body            []byte
+	stream          *quorum.Body
+	closeConnection bool
+}
+
+// reset prepares x for a new request and keeps the capacity of its lists.
+func (x *exchange) reset(s *Server) {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	*x = exchange{
+		server: s, catalog: s.catalog, ctx: s.ctx, status: http.StatusOK, requestID: hex.EncodeToString(id[:]),
+		Request: sigv4.Request{Headers: x.Headers[:0], Query: x.Query[:0]}, responseHeaders: x.responseHeaders[:0],
+	}
+}
+
+// release frees the buffers and the budget of a response that has been sent.
+func (x *exchange) release() {
+	x.discardBody()
+	for class := range classCount {
+		x.releaseBudget(class)
+	}
+}
+
+func (x *exchange) discardBody() {
+	if x.stream != nil {
+		x.stream.Close()
+	}
+	x.body, x.stream, x.contentLength = nil, nil, 0
+}
+
+// writeBody sends the response body. After an error the transport must abort
+// the connection, so that the client sees fewer than contentLength bytes.
+func (x *exchange) writeBody(write func(chunk []byte) error) error {
+	chunk := x.body
+	for remaining := x.contentLength; ; {
+		if err := write(chunk); err != nil {
+			return err
+		}
+		if remaining -= int64(len(chunk)); remaining <= 0 {
+			return nil
+		}
+		var err error
+		if chunk, err = x.stream.Next(); err != nil {
+			x.logError("response body aborted", err)
+			return err
+		}
+	}
+}
+
+func (x *exchange) isRead() bool { return x.Method == http.MethodGet || x.Method == http.MethodHead }
+
+// parseTarget decodes the request target. It never normalizes the path: "a//b"
+// and "../x" are keys.
+func (x *exchange) parseTarget() error {
+	var query string
+	x.Path, query, _ = strings.Cut(x.target, "?")
+	path, err := url.PathUnescape(x.Path)
+	path, isAbsolute := strings.CutPrefix(path, "/")
+	if err != nil || !isAbsolute {
+		return codeInvalidURI.newError("the path must start with / and be percent-encoded")
+	}
+	if x.virtualBucket = x.getVirtualBucket(); x.virtualBucket != "" {
+		x.bucket, x.key = x.virtualBucket, path
+	} else {
+		x.bucket, x.key, _ = strings.Cut(path, "/")
+	}
+	switch {
+	case x.bucket == "-" && x.virtualBucket == "":
+		x.scope, x.bucket = scopeNone, ""
+	case x.key != "":
+		x.scope = scopeObject
+	case path != "" || x.bucket != "":
+		x.scope = scopeBucket
+	default:
+		x.scope = scopeService
+	}
+	x.Query, err = appendQuery(x.Query, query)
+	return err
+}
+
+func (x *exchange) getVirtualBucket() string {
+	domain := x.server.options.Domain
+	if domain == "" {
+		return ""
+	}
+	host, _, _ := strings.Cut(x.Headers.Get("host"), ":")
+	prefix, hasDomain := strings.CutSuffix(strings.ToLower(host), domain)
+	bucket, hasDot := strings.CutSuffix(prefix, ".")
+	if !hasDomain || !hasDot {
+		return ""
+	}
+	return bucket
+}
+
+// appendQuery decodes a query string and keeps its order.
+func appendQuery(fields sigv4.Fields, query string) (sigv4.Fields, error) {
+	for parameter := range strings.SplitSeq(query, "&") {
+		if parameter == "" {
+			continue
+		}
+		encodedName, encodedValue, _ := strings.Cut(parameter, "=")
+		name, nameErr := url.QueryUnescape(encodedName)
+		value, valueErr := url.QueryUnescape(encodedValue)
+		if nameErr != nil || valueErr != nil {
+			return fields, codeInvalidURI.newError("the parameter %q has invalid percent-encoding", encodedName)
+		}
+		if len(fields) == maxFieldCount {
+			return fields, codeInvalidURI.newError("the query has more than %d parameters", maxFieldCount)
+		}
+		fields = append(fields, sigv4.Field{Name: name, Value: value})
+	}
+	return fields, nil
+}
+
+// moveQueryToHeaders removes the authentication parameters, and turns the
+// x-amz- parameters of a presigned URL into the headers that they stand for.
+// It reports whether it added a header.
+func (x *exchange) moveQueryToHeaders() bool {
+	headerCount := len(x.Headers)
+	x.Query = slices.DeleteFunc(x.Query, func(parameter sigv4.Field) bool {
+		if sigv4.IsAuthenticationParameter(parameter.Name) {
+			return true
+		}
+		name := strings.ToLower(parameter.Name)
+		isHeader := strings.HasPrefix(name, "x-amz-")
+		if isHeader && !x.Headers.Has(name) {
+			x.Headers = append(x.Headers, sigv4.Field{Name: name, Value: parameter.Value})
+		}
+		return isHeader
+	})
+	return len(x.Headers) > headerCount
+}
+
+// getIntegerParameter returns a query parameter that must not be negative.
+func (x *exchange) getIntegerParameter(name string, defaultValue int) (int, error) {
+	text, found := x.Query.Lookup(name)
+	if !found {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, codeInvalidArgument.newError("%s is %q, expected an integer from 0 to 2147483647", name, text)
+	}
+	return int(value), nil
+}
+
+func (x *exchange) addHeader(name, value string) {
+	x.responseHeaders = append(x.responseHeaders, sigv4.Field{Name: name, Value: value})
+}
+
+func (x *exchange) setHeader(name, value string) {
+	x.responseHeaders = slices.DeleteFunc(x.responseHeaders, func(header sigv4.Field) bool { return header.Name == name })
+	x.addHeader(name, value)
+}
+
+func (x *exchange) setBody(contentType string, body []byte) {
+	x.addHeader("Content-Type", contentType)
+	x.body, x.contentLength = body, int64(len(body))
+}
+
+// setNoContent answers 204 unless err is set, and returns err.
+func (x *exchange) setNoContent(err error) error {
+	x.status = http.StatusNoContent
+	return err
+}
+
+func (x *exchange) logError(message string, err error) {
+	x.server.options.Logger.Error(message, "request_id", x.requestID, "operation", x.operation.String(),
+		"bucket", x.bucket, "key", x.key, "error", err)
+}
+
+// formatHTTPDate is time.Format with http.TimeFormat.
+func formatHTTPDate(moment time.Time) string { return moment.UTC().Format(http.TimeFormat) }

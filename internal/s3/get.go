@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"plenum/internal/catalog"
+)
+
+// getObject serves GetObject and HeadObject.
+func (x *exchange) getObject() error {
+	partNumber := 0
+	if x.Query.Has("partNumber") {
+		var err error
+		if partNumber, err = x.getPartNumber(); err != nil {
+			return err
+		}
+		if x.Headers.Has("range") {
+			return codeInvalidRequest.newError("a request cannot have both a Range header and partNumber")
+		}
+	}
+	var selected catalog.Range
+	// Reads have their own timeouts. The server's context would make every read
+	// lock the same Done channel.
+	object, stream, err := x.catalog.GetObject(context.Background(), &x.caller, x.bucket, x.key, func(object *catalog.Object) (_ catalog.Range, err error) {
+		if selected, err = x.selectBytes(object, partNumber); err != nil || x.Method == http.MethodHead {
+			return catalog.Range{}, err
+		}
+		return selected, x.admitResponseBody(selected.Length)
+	})
+	if err != nil {
+		return err
+	}
+	x.stream, x.contentLength = stream, selected.Length
+	if stream != nil {
+		if x.body, err = stream.Next(); err != nil {
+			return err
+		}
+	}
+
+	x.addHeader("ETag", formatETag(object.MD5, object.PartCount))
+	x.addHeader("Last-Modified", formatHTTPDate(object.Modified))
+	x.addHeader("Accept-Ranges", "bytes")
+	if partNumber > 0 && object.PartCount > 0 {
+		x.addHeader("x-amz-mp-parts-count", strconv.Itoa(object.PartCount))
+	}
+	switch {
+	case x.status == http.StatusPartialContent:
+		x.addHeader("Content-Range", formatContentRange(selected, object.Size))
+	case x.status == http.StatusOK && selected.Length == object.Size && strings.EqualFold(x.Headers.Get("x-amz-checksum-mode"), "ENABLED"):
+		x.addObjectChecksumHeaders(object)
+	}
+	return x.addStoredHeaders(object)
+}
+
+// selectBytes applies the conditions and the range, and sets the status.
+func (x *exchange) selectBytes(object *catalog.Object, partNumber int) (selected catalog.Range, err error) {
+	isNotModified, err := parseConditions(x.Headers, "").evaluateConditions(object)
+	if err != nil || isNotModified {
+		x.status = http.StatusNotModified
+		return selected, err
+	}
+	isPartial := false
+	switch header := x.Headers.Get("range"); {
+	case partNumber > 0:
+		selected, err = resolvePart(partNumber, object)
+		isPartial = selected.Length > 0
+	case header != "" && isRangeCurrent(x.Headers.Get("if-range"), object):
+		selected, isPartial, err = resolveRange(header, object.Size)
+	default:
+		selected.Length = object.Size
+	}
+	x.status = http.StatusOK
+	if isPartial {
+		x.status = http.StatusPartialContent
+	}
+	return selected, err
+}

@@ -1,0 +1,60 @@
+package s3
+
+import (
+	"cmp"
+	"time"
+)
+
+// The limits of the S3 API.
+const (
+	maxKeyBytes           = 1024
+	maxUploadBytes        = 5 << 30
+	maxPartNumber         = 10_000
+	maxPageSize           = 1000
+	maxBucketPageSize     = 10_000
+	maxDeleteKeyCount     = 1000
+	maxUserMetadataBytes  = 2 << 10
+	maxStoredHeaderBytes  = 8 << 10
+	maxTagCount           = 10
+	maxTagKeyCharacters   = 128
+	maxTagValueCharacters = 256
+	maxCORSRuleCount      = 100
+	maxPolicyBytes        = 20 << 10
+)
+
+// Limits on the size of a request.
+const (
+	// maxHeaderBytes includes the request line.
+	maxHeaderBytes = 16 << 10
+	// maxFieldCount applies to query parameters.
+	maxFieldCount = 256
+	// maxListXMLBytes applies to lists of keys or parts, maxXMLBytes to other XML.
+	maxListXMLBytes = 4 << 20
+	maxXMLBytes     = 64 << 10
+	// uploadProgressBytes must arrive in each Limits.TransferTimeout.
+	uploadProgressBytes = 64 << 10
+)
+
+// Limits bounds what clients can hold. The zero value of a field is its default.
+type Limits struct {
+	// MaxConnections is the number of connections above which a new one gets SlowDown.
+	MaxConnections int
+	// BufferBytes is the memory for requests in progress, which the classes of
+	// admission control share in fixed proportions.
+	BufferBytes int64
+	// HeaderTimeout bounds the TLS handshake and the arrival of a request's headers.
+	HeaderTimeout time.Duration
+	// IdleTimeout bounds the time between requests on a connection.
+	IdleTimeout time.Duration
+	// TransferTimeout bounds the wait for each 64 KiB of a request body and for
+	// the client to accept each chunk, about 1 MiB, of a response body.
+	TransferTimeout time.Duration
+}
+
+func (l *Limits) setDefaults() {
+	l.MaxConnections = cmp.Or(l.MaxConnections, 16_384)
+	l.BufferBytes = cmp.Or(l.BufferBytes, 1<<30)
+	l.HeaderTimeout = cmp.Or(l.HeaderTimeout, 10*time.Second)
+	l.IdleTimeout = cmp.Or(l.IdleTimeout, 2*time.Minute)
+	l.TransferTimeout = cmp.Or(l.TransferTimeout, 20*time.Second)
+}

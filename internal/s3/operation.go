@@ -1,0 +1,145 @@
+package s3
+
+import "net/http"
+
+// Operation identifies an S3 operation. Values run from 0 to OperationCount - 1.
+type Operation uint8
+
+// OperationCount is the number of operations.
+const OperationCount = 34
+
+// The operations that code refers to by name.
+const (
+	operationUnknown Operation = iota
+	operationHealth
+	operationPreflight
+	OperationGetObject
+	OperationPutObject
+)
+
+// String returns the name in the S3 API reference.
+func (o Operation) String() string { return routes[o].name }
+
+// scope is what the host and path of a request address.
+type scope uint8
+
+const (
+	scopeNone scope = iota
+	scopeService
+	scopeBucket
+	scopeObject
+)
+
+// route selects an operation. The most specific route that matches a request
+// applies, and validateRequest then refuses parameters that it does not name.
+type route struct {
+	name   string
+	method string
+	scope  scope
+	// subresource is a query parameter that must be present.
+	subresource string
+	// isCopy requires the x-amz-copy-source header.
+	isCopy     bool
+	parameters []string
+	class      class
+	run        func(*exchange) error
+}
+
+var (
+	versionParameters = []string{"versionId"}
+	partParameters    = []string{"partNumber"}
+	readParameters    = []string{
+		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+		"response-content-language", "response-content-type", "response-expires",
+	}
+)
+
+func getListParameters(others ...string) []string {
+	return append(others, "prefix", "delimiter", "encoding-type")
+}
+
+// routes is indexed by Operation. init assigns it, because handlers refer to it.
+var routes [OperationCount]route
+
+func init() {
+	const get, head, put, post, remove = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+	const service, bucket, object = scopeService, scopeBucket, scopeObject
+	routes = [...]route{
+		operationUnknown:   {name: "Unknown"},
+		operationHealth:    {name: "Health", run: (*exchange).checkHealth},
+		operationPreflight: {name: "Preflight", run: (*exchange).answerPreflight},
+		OperationGetObject: {name: "GetObject", method: get, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
+		OperationPutObject: {name: "PutObject", method: put, scope: object, class: classWrite, run: (*exchange).putObject},
+
+		{name: "ListParts", method: get, scope: object, subresource: "uploadId", run: (*exchange).listParts,
+			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
+		{name: "GetObjectTagging", method: get, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).getTags},
+		{name: "HeadObject", method: head, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
+		{name: "UploadPartCopy", method: put, scope: object, subresource: "uploadId", isCopy: true, parameters: partParameters,
+			class: classLargeWrite, run: (*exchange).copyPart},
+		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,
+			class: classLargeWrite, run: (*exchange).uploadPart},
+		{name: "PutObjectTagging", method: put, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).putTags},
+		{name: "CopyObject", method: put, scope: object, isCopy: true, class: classLargeWrite, run: (*exchange).copyObject},
+		{name: "CreateMultipartUpload", method: post, scope: object, subresource: "uploads", run: (*exchange).createUpload},
+		{name: "CompleteMultipartUpload", method: post, scope: object, subresource: "uploadId", run: (*exchange).completeUpload},
+		{name: "AbortMultipartUpload", method: remove, scope: object, subresource: "uploadId", run: (*exchange).abortUpload},
+		{name: "DeleteObjectTagging", method: remove, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).deleteTags},
+		{name: "DeleteObject", method: remove, scope: object, parameters: versionParameters, class: classWrite, run: (*exchange).deleteObject},
+
+		{name: "ListObjectsV2", method: get, scope: bucket, subresource: "list-type", run: (*exchange).listObjectsV2,
+			parameters: getListParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
+		{name: "ListObjectVersions", method: get, scope: bucket, subresource: "versions", run: (*exchange).listVersions,
+			parameters: getListParameters("max-keys", "key-marker", "version-id-marker")},
+		{name: "ListMultipartUploads", method: get, scope: bucket, subresource: "uploads", run: (*exchange).listUploads,
+			parameters: getListParameters("max-uploads", "key-marker", "upload-id-marker")},
+		{name: "GetBucketLocation", method: get, scope: bucket, subresource: "location", run: (*exchange).getLocation},
+		{name: "GetBucketVersioning", method: get, scope: bucket, subresource: "versioning", run: (*exchange).getVersioning},
+		{name: "GetBucketPolicy", method: get, scope: bucket, subresource: "policy", run: (*exchange).getPolicy},
+		{name: "GetBucketCors", method: get, scope: bucket, subresource: "cors", run: (*exchange).getCORS},
+		{name: "ListObjects", method: get, scope: bucket, parameters: getListParameters("max-keys", "marker"), run: (*exchange).listObjectsV1},
+		{name: "HeadBucket", method: head, scope: bucket, run: (*exchange).headBucket},
+		{name: "PutBucketPolicy", method: put, scope: bucket, subresource: "policy", run: (*exchange).putPolicy},
+		{name: "PutBucketCors", method: put, scope: bucket, subresource: "cors", run: (*exchange).putCORS},
+		{name: "CreateBucket", method: put, scope: bucket, run: (*exchange).createBucket},
+		{name: "DeleteObjects", method: post, scope: bucket, subresource: "delete", run: (*exchange).deleteObjects},
+		{name: "DeleteBucketPolicy", method: remove, scope: bucket, subresource: "policy", run: (*exchange).deletePolicy},
+		{name: "DeleteBucketCors", method: remove, scope: bucket, subresource: "cors", run: (*exchange).deleteCORS},
+		{name: "DeleteBucket", method: remove, scope: bucket, run: (*exchange).deleteBucket},
+
+		{name: "ListBuckets", method: get, scope: service, run: (*exchange).listBuckets,
+			parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+	}
+}
+
+func (x *exchange) findOperation() Operation {
+	switch {
+	case x.scope == scopeNone && x.isRead():
+		return operationHealth
+	case x.Method == http.MethodOptions:
+		return operationPreflight
+	}
+	best := operationUnknown
+	for index := range routes {
+		r := &routes[index]
+		if r.scope == x.scope && r.method == x.Method && (r.subresource == "" || x.Query.Has(r.subresource)) &&
+			(!r.isCopy || x.Headers.Has(copySourceHeader)) && r.getSpecificity() > routes[best].getSpecificity() {
+			best = Operation(index)
+		}
+	}
+	return best
+}
+
+// getSpecificity ranks a subresource above a copy, and both above a plain method.
+func (r *route) getSpecificity() (rank int) {
+	if r.method != "" {
+		rank++
+	}
+	if r.isCopy {
+		rank++
+	}
+	if r.subresource != "" {
+		rank += 2
+	}
+	return rank
+}

@@ -1,0 +1,220 @@
+// Package s3 serves the S3 HTTP API on top of package catalog.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+	"plenum/internal/sigv4"
+)
+
+const (
+	defaultRegion     = "us-east-1"
+	consistencyHeader = "x-plenum-consistency"
+)
+
+// Options configures a Server. The zero value of each field is its default.
+type Options struct {
+	// Region is reported to clients. Signatures may name any region.
+	Region string
+	// Domain enables virtual-hosted addressing as BUCKET.Domain.
+	Domain string
+	// TLSCertificateFile and TLSKeyFile enable HTTPS. Changes to the files take
+	// effect without a restart.
+	TLSCertificateFile, TLSKeyFile string
+	// IsReady and IsVoting answer /-/ready and /-/voting. nil means true.
+	IsReady, IsVoting func() bool
+	// Observe is called once for each request, when its response is ready to send.
+	Observe func(operation Operation, status int, duration time.Duration)
+	Logger  *slog.Logger
+	Limits
+}
+
+// Server is an S3 endpoint. Every request passes through the same steps in
+// this order: parse, route, authenticate, validate, admit, run. So no body is
+// read and no operation runs before the signature is verified. The catalog
+// authorizes each operation.
+type Server struct {
+	catalog        *catalog.Catalog
+	options        Options
+	verifier       sigv4.Verifier
+	budgets        [classCount]budget
+	tlsConfig      *tls.Config
+	transport      *transport
+	draining       atomic.Bool
+	unavailableLog rate.Sometimes
+	// ctx ends when Shutdown stops waiting for requests.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
+	options.Region = cmp.Or(options.Region, defaultRegion)
+	options.Domain = strings.ToLower(options.Domain)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.setDefaults()
+	s := &Server{catalog: objects, options: options, budgets: newBudgets(options.BufferBytes)}
+	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
+		var err error
+		if s.tlsConfig, err = newTLSConfig(options.TLSCertificateFile, options.TLSKeyFile, options.Logger); err != nil {
+			return nil, err
+		}
+	}
+	s.unavailableLog.Interval = logInterval
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.transport = newTransport(s)
+	return s, nil
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	if s.tlsConfig != nil {
+		listener = tls.NewListener(listener, s.tlsConfig)
+	}
+	return s.transport.serve(listener)
+}
+
+// BeginDrain makes /-/ready answer 503 and every response close its connection.
+func (s *Server) BeginDrain() { s.draining.Store(true) }
+
+// Shutdown closes the listeners and waits for the requests in progress. When
+// ctx ends it aborts them and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.BeginDrain()
+	defer s.cancel()
+	defer context.AfterFunc(ctx, s.cancel)()
+	return s.transport.shutdown(ctx)
+}
+
+// handleRequest fills in the response of x.
+func (s *Server) handleRequest(x *exchange) {
+	start := time.Now()
+	if err := s.runRequest(x, start); err != nil {
+		x.setError(err)
+	}
+	x.addHeader("x-amz-request-id", x.requestID)
+	if x.isRead() && x.status < http.StatusInternalServerError && routes[x.operation].scope != scopeNone {
+		x.addConsistencyHeaders()
+	}
+	if x.bucket != "" && x.Method != http.MethodOptions {
+		x.addCORSHeaders()
+	}
+	x.closeConnection = x.closeConnection || s.draining.Load()
+	if s.options.Observe != nil {
+		s.options.Observe(x.operation, x.status, time.Since(start))
+	}
+}
+
+func (s *Server) runRequest(x *exchange, now time.Time) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	if err := x.parseTarget(); err != nil {
+		return err
+	}
+	x.operation = x.findOperation()
+	if x.exceedsConnectionLimit {
+		x.closeConnection = true
+		return codeSlowDown.newError("the node has reached its limit of %d connections", s.options.MaxConnections)
+	}
+	if x.operation == operationHealth || x.operation == operationPreflight {
+		return routes[x.operation].run(x)
+	}
+	if err := x.authenticate(now); err != nil {
+		return err
+	}
+	if err := x.validateRequest(); err != nil {
+		return err
+	}
+	if err := x.admitRequest(); err != nil {
+		return err
+	}
+	return routes[x.operation].run(x)
+}
+
+func (x *exchange) authenticate(now time.Time) (err error) {
+	if x.authorization, err = sigv4.Parse(&x.Request, now); err != nil {
+		return err
+	}
+	if err := x.parseConsistency(); err != nil {
+		return err
+	}
+	if x.caller.AccessKeyID = x.authorization.AccessKeyID; x.caller.AccessKeyID == "" {
+		if !x.isRead() {
+			return catalog.ErrAccessDenied
+		}
+	} else {
+		secret, err := x.catalog.GetSecret(x.ctx, &x.caller)
+		if err != nil {
+			return err
+		}
+		if err := x.server.verifier.Verify(&x.Request, &x.authorization, secret, x.virtualBucket); err != nil {
+			return err
+		}
+	}
+	if x.moveQueryToHeaders() {
+		x.operation = x.findOperation()
+	}
+	return nil
+}
+
+func (x *exchange) parseConsistency() error {
+	switch value := cmp.Or(x.Headers.Get(consistencyHeader), x.Query.Get(consistencyHeader)); value {
+	case "":
+	case "quorum":
+		x.caller.Consistency = quorum.ConsistencyQuorum
+	case "available":
+		x.caller.Consistency = quorum.ConsistencyAvailable
+	default:
+		return codeInvalidArgument.newError("%s is %q, expected quorum or available", consistencyHeader, value)
+	}
+	return nil
+}
+
+func (x *exchange) addConsistencyHeaders() {
+	if !x.caller.PossiblyStale {
+		x.addHeader(consistencyHeader, "quorum")
+		return
+	}
+	x.addHeader(consistencyHeader, "possibly-stale")
+	x.setHeader("Cache-Control", "no-store")
+}
+
+func (x *exchange) checkHealth() error {
+	options := &x.server.options
+	var isHealthy bool
+	switch x.key {
+	case "live":
+		isHealthy = true
+	case "ready":
+		isHealthy = !x.server.draining.Load() && (options.IsReady == nil || options.IsReady())
+	case "voting":
+		isHealthy = options.IsVoting == nil || options.IsVoting()
+	default:
+		return codeNoSuchKey.newError("the health checks are /-/live, /-/ready and /-/voting")
+	}
+	x.addHeader("Cache-Control", "no-store")
+	if isHealthy {
+		x.setBody("text/plain", []byte(x.key+"\n"))
+	} else {
+		x.status = http.StatusServiceUnavailable
+		x.setBody("text/plain", []byte("not "+x.key+"\n"))
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package s3
+
+import (
+	"encoding/xml"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"plenum/internal/catalog"
+)
+
+func (x *exchange) getTags() error {
+	tags, err := x.catalog.GetTags(x.ctx, &x.caller, x.bucket, x.key)
+	if err != nil {
+		return err
+	}
+	document := newXMLDocument("Tagging")
+	document.openElement("TagSet")
+	for _, tag := range tags {
+		document.openElement("Tag")
+		document.addText("Key", tag.Name)
+		document.addText("Value", tag.Value)
+		document.closeElement("Tag")
+	}
+	document.closeElement("TagSet")
+	x.setXML(document)
+	return nil
+}
+
+func (x *exchange) putTags() error {
+	var request struct {
+		XMLName xml.Name                      `xml:"Tagging"`
+		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	if err := x.readXML(maxXMLBytes, &request); err != nil {
+		return err
+	}
+	var tags []catalog.Pair
+	for _, tag := range request.Tags {
+		tags = append(tags, catalog.Pair{Name: tag.Key, Value: tag.Value})
+	}
+	if err := sortAndValidateTags(tags); err != nil {
+		return err
+	}
+	return x.catalog.SetTags(x.ctx, &x.caller, x.bucket, x.key, tags)
+}
+
+func (x *exchange) deleteTags() error {
+	return x.setNoContent(x.catalog.SetTags(x.ctx, &x.caller, x.bucket, x.key, nil))
+}
+
+// parseTagHeader decodes x-amz-tagging, which has the form of a query string.
+func parseTagHeader(header string) (tags []catalog.Pair, err error) {
+	fields, err := appendQuery(nil, header)
+	if err != nil {
+		return nil, codeInvalidArgument.newError("x-amz-tagging must be a percent-encoded query string")
+	}
+	for _, field := range fields {
+		tags = append(tags, catalog.Pair(field))
+	}
+	return tags, sortAndValidateTags(tags)
+}
+
+func sortAndValidateTags(tags []catalog.Pair) error {
+	if len(tags) > maxTagCount {
+		return codeInvalidTag.newError("the object has %d tags, and the limit is %d", len(tags), maxTagCount)
+	}
+	slices.SortFunc(tags, func(a, b catalog.Pair) int { return strings.Compare(a.Name, b.Name) })
+	for index, tag := range tags {
+		switch {
+		case tag.Name == "" || !isTagTextValid(tag.Name, maxTagKeyCharacters):
+			return codeInvalidTag.newError("a tag key must have 1 to %d characters and no control character", maxTagKeyCharacters)
+		case !isTagTextValid(tag.Value, maxTagValueCharacters):
+			return codeInvalidTag.newError("the value of tag %q must have at most %d characters and no control character", tag.Name, maxTagValueCharacters)
+		case index > 0 && tags[index-1].Name == tag.Name:
+			return codeInvalidTag.newError("the tag key %q occurs twice", tag.Name)
+		}
+	}
+	return nil
+}
+
+func isTagTextValid(text string, maxCharacters int) bool {
+	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxCharacters && !strings.ContainsFunc(text, unicode.IsControl)
+}
