@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"fmt"
+	"slices"
+
+	"plenum/internal/checksum"
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+)
+
+// minPartSize applies to every part but the last.
+const minPartSize = 5 << 20
+
+// CompleteUpload writes an object that references the blobs of the listed parts,
+// and then closes the upload. A retry with the same parts returns the same result
+// and writes nothing, for completedUploadLifetime. The result has no Parts or
+// Attributes.
+func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, key, uploadID string, completion Completion) (*Object, error) {
+	uploadKey, err := parseUploadKey(bucket, key, uploadID)
+	if err != nil {
+		return nil, err
+	}
+	// The parts are read before the upload. They are deleted only after it has
+	// closed, so if it is still open, no cleanup has hidden any from this list.
+	if _, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, ""); err != nil {
+		return nil, err
+	}
+	parts, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, getPartPrefix(uploadKey))
+	if err != nil {
+		return nil, err
+	}
+	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, []string{getObjectKey(bucket, key)}, []string{uploadKey})
+	if err != nil {
+		return nil, err
+	}
+	upload, err := decodeUpload(&write.Values[0].Record, bucketVersion(write.bucket.Version))
+	if err != nil {
+		return nil, err
+	}
+	if upload.result != nil {
+		if upload.result.MD5 != completion.computeMD5() {
+			return nil, fmt.Errorf("%w: it was completed with other parts", ErrNoSuchUpload)
+		}
+		return upload.result, nil
+	}
+	object, blobs, err := assembleObject(upload, uploadKey, parts, &completion)
+	if err != nil {
+		return nil, err
+	}
+	if upload.result, err = c.storeObject(ctx, write, object, nil, blobs); err != nil {
+		return nil, err
+	}
+	// Closing is a separate write: a replica that lacked a blob would store the
+	// closed upload without the object, and a retry would then report success.
+	object.Parts, object.Attributes = nil, Attributes{}
+	if err := c.writeRecord(ctx, record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)}); err != nil {
+		return nil, err
+	}
+	c.deleteParts(ctx, uploadKey)
+	return object, nil
+}
+
+// computeMD5 returns the digest in the ETag of a multipart object.
+func (c *Completion) computeMD5() [16]byte {
+	digests := make([]byte, 0, md5.Size*len(c.Parts))
+	for _, part := range c.Parts {
+		digests = append(digests, part.MD5[:]...)
+	}
+	return md5.Sum(digests)
+}
+
+func (c *Completion) validateOrder() error {
+	if len(c.Parts) == 0 {
+		return fmt.Errorf("%w: the list of parts is empty", ErrInvalidRequest)
+	}
+	for index, part := range c.Parts[1:] {
+		if previous := c.Parts[index].Number; part.Number <= previous {
+			return fmt.Errorf("%w: part %d follows part %d", ErrInvalidPartOrder, part.Number, previous)
+		}
+	}
+	return nil
+}
+
+// assembleObject checks completion against the stored parts, which are in key
+// order, and returns the object and its content.
+func assembleObject(upload *uploadState, uploadKey string, stored []record.Record, completion *Completion) (*Object, []record.Blob, error) {
+	if err := completion.validateOrder(); err != nil {
+		return nil, nil, err
+	}
+	object := &Object{Key: upload.Key, MD5: completion.computeMD5(), PartCount: len(completion.Parts), Attributes: upload.attributes}
+	var blobs []record.Blob
+	for _, requested := range completion.Parts {
+		index, found := slices.BinarySearchFunc(stored, getPartKey(uploadKey, requested.Number), func(part record.Record, key string) int {
+			return cmp.Compare(part.Key, key)
+		})
+		if !found {
+			return nil, nil, fmt.Errorf("%w: part %d was not uploaded", ErrInvalidPart, requested.Number)
+		}
+		var part Part
+		if err := decodeMetadata(&stored[index], (*partMetadata)(&part)); err != nil {
+			return nil, nil, err
+		}
+		if part.MD5 != requested.MD5 || !requested.Checksum.accepts(part.Checksum) {
+			return nil, nil, fmt.Errorf("%w: part %d has another ETag or checksum", ErrInvalidPart, part.Number)
+		}
+		object.Parts, object.Size, blobs = append(object.Parts, part), object.Size+part.Size, append(blobs, stored[index].Blobs...)
+	}
+	for _, part := range object.Parts[:len(object.Parts)-1] {
+		if part.Size < minPartSize {
+			return nil, nil, fmt.Errorf("%w: part %d has %d bytes; the minimum is %d", ErrPartTooSmall, part.Number, part.Size, minPartSize)
+		}
+	}
+	if completion.Size >= 0 && completion.Size != object.Size {
+		return nil, nil, fmt.Errorf("%w: the declared size is %d, but the parts have %d bytes", ErrInvalidRequest, completion.Size, object.Size)
+	}
+	kind := upload.Checksum
+	if kind.Algorithm == checksum.None {
+		kind = completion.Checksum
+	}
+	var err error
+	if object.Checksum, err = combineChecksums(kind, object.Parts); err != nil {
+		return nil, nil, err
+	}
+	if !completion.Checksum.accepts(object.Checksum) {
+		return nil, nil, fmt.Errorf("%w: the object's %s checksum is %x", ErrBadChecksum, object.Checksum.Algorithm, object.Checksum.Value)
+	}
+	return object, blobs, nil
+}
+
+// accepts reports whether s, which a client declared, is zero or equals actual.
+func (s Checksum) accepts(actual Checksum) bool {
+	return s.Algorithm == checksum.None || s.Algorithm == actual.Algorithm && bytes.Equal(s.Value, actual.Value)
+}
+
+// combineChecksums returns the checksum of parts with the algorithm and type of kind.
+func combineChecksums(kind Checksum, parts []Part) (Checksum, error) {
+	if kind.Algorithm == checksum.None {
+		return Checksum{}, nil
+	}
+	combined := Checksum{Algorithm: kind.Algorithm, Composite: kind.Composite || !kind.Algorithm.IsCRC()}
+	composite := kind.Algorithm.NewHash()
+	for _, part := range parts {
+		switch {
+		case part.Checksum.Algorithm != kind.Algorithm:
+			return Checksum{}, fmt.Errorf("%w: part %d has no %s checksum", ErrInvalidRequest, part.Number, kind.Algorithm)
+		case combined.Composite:
+			composite.Write(part.Checksum.Value)
+		default:
+			combined.Value = kind.Algorithm.Combine(combined.Value, part.Checksum.Value, part.Size)
+		}
+	}
+	if combined.Composite {
+		combined.Value = composite.Sum(nil)
+	}
+	return combined, nil
+}

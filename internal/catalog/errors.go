@@ -1,0 +1,19 @@
+package catalog
+
+import "errors"
+
+// Errors of catalog operations, possibly wrapped with details. Operations also
+// return the errors of package quorum.
+var (
+	ErrAccessDenied     = errors.New("access denied")
+	ErrNoSuchAccessKey  = errors.New("the access key does not exist")
+	ErrNoSuchBucket     = errors.New("the bucket does not exist")
+	ErrBucketNotEmpty   = errors.New("the bucket is not empty")
+	ErrNoSuchKey        = errors.New("the key does not exist")
+	ErrNoSuchUpload     = errors.New("the upload does not exist")
+	ErrInvalidPart      = errors.New("invalid part")
+	ErrInvalidPartOrder = errors.New("the parts are not in ascending order")
+	ErrPartTooSmall     = errors.New("a part other than the last is too small")
+	ErrBadChecksum      = errors.New("the checksum does not match")
+	ErrInvalidRequest   = errors.New("invalid request")
+)

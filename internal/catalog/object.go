@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// maxReadAttempts bounds how often one read loses its body to an overwrite.
+const maxReadAttempts = 8
+
+// GetObject returns an object and the bytes that selectRange chooses. The body is
+// nil if selectRange is nil or chooses none; otherwise the caller must close it.
+func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key string, selectRange Selector) (*Object, *quorum.Body, error) {
+	opened, err := c.openObject(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange})
+	return opened.object, opened.body, err
+}
+
+// readObject authorizes an operation on an object, which must be live.
+func (c *Catalog) readObject(ctx context.Context, caller *Caller, bucket, key string, needed permission) (*readResult, error) {
+	if err := validateObjectKey(key); err != nil {
+		return nil, err
+	}
+	result, err := c.readAuthorized(ctx, caller, bucket, needed, getObjectKey(bucket, key))
+	if err == nil && !result.value.IsLive() {
+		return nil, ErrNoSuchKey
+	}
+	return result, err
+}
+
+// openedObject is one version of an object with a selected range of its content.
+type openedObject struct {
+	object   *Object
+	result   *readResult
+	selected Range
+	body     *quorum.Body // Nil if selected is empty.
+}
+
+// openObject sets the object also if source.Select fails.
+func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source) (opened openedObject, err error) {
+	for range maxReadAttempts {
+		opened = openedObject{}
+		if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, permissionRead); err != nil {
+			return opened, err
+		}
+		value := opened.result.value
+		if _, opened.object, err = DecodeObject(&value.Record); err != nil || source.Select == nil {
+			return opened, err
+		}
+		if opened.selected, err = source.Select(opened.object); err != nil || opened.selected.Length == 0 {
+			return opened, err
+		}
+		offset, length := opened.selected.Offset, opened.selected.Length
+		if offset < 0 || length < 0 || length > value.Size-offset {
+			return opened, fmt.Errorf("%w: %d bytes at offset %d are outside an object of %d bytes", ErrInvalidRequest, length, offset, value.Size)
+		}
+		if opened.body, err = c.coordinator.OpenBody(ctx, value, offset, length); !errors.Is(err, quorum.ErrBodyGone) {
+			return opened, err
+		}
+	}
+	return opened, fmt.Errorf("%w: the object was replaced during %d attempts to read it", quorum.ErrOverloaded, maxReadAttempts)
+}
+
+// Read reads the selected range.
+func (o *openedObject) Read(buffer []byte) (int, error) {
+	if o.body == nil {
+		return 0, io.EOF
+	}
+	return o.body.Read(buffer)
+}
+
+func (o *openedObject) close() {
+	if o.body != nil {
+		o.body.Close()
+	}
+}
+
+// PutObject stores content under key. It reads no content before it has
+// authorized the caller.
+func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content) (*Object, error) {
+	write, err := c.beginObjectWrite(ctx, caller, bucket, key)
+	if err != nil {
+		return nil, err
+	}
+	object := &Object{Key: key, Size: content.GetSize(), Attributes: attributes}
+	var body []byte
+	var blobs []record.Blob
+	switch {
+	case object.Size < 0:
+		err = fmt.Errorf("%w: the declared size %d is negative", ErrInvalidRequest, object.Size)
+	case object.Size <= record.MaxBodySize:
+		body, err = c.bufferBody(ctx, content, object.Size)
+		defer c.releaseBody(body)
+	default:
+		blobs, err = c.uploadContent(ctx, content, object.Size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	object.MD5, object.Checksum = content.GetDigests()
+	return c.storeObject(ctx, write, object, body, blobs)
+}
+
+func (c *Catalog) beginObjectWrite(ctx context.Context, caller *Caller, bucket, key string) (*authorizedWrite, error) {
+	if err := validateObjectKey(key); err != nil {
+		return nil, err
+	}
+	return c.beginWrite(ctx, caller, bucket, permissionWrite, []string{getObjectKey(bucket, key)}, nil)
+}
+
+// storeObject dates and writes object, whose content is body or blobs.
+func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, object *Object, body []byte, blobs []record.Blob) (*Object, error) {
+	if err := write.renew(ctx); err != nil {
+		return nil, err
+	}
+	object.Modified = c.getTimestamp()
+	item := NewObjectItem(write.pending.bucket, object, body)
+	item.Blobs = blobs
+	if err := write.commitObject(ctx, item); err != nil {
+		return nil, err
+	}
+	return object, nil
+}
+
+// DeleteObjects deletes keys in one write. An absent key gets a tombstone too,
+// which also defeats a failed PUT that reached only a replica that was asked.
+func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket string, keys []string) error {
+	if len(keys) > batchSize {
+		return fmt.Errorf("%w: %d keys to delete; the limit is %d", ErrInvalidRequest, len(keys), batchSize)
+	}
+	objectKeys := make([]string, len(keys))
+	for index, key := range keys {
+		if err := validateObjectKey(key); err != nil {
+			return err
+		}
+		objectKeys[index] = getObjectKey(bucket, key)
+	}
+	slices.Sort(objectKeys)
+	objectKeys = slices.Compact(objectKeys)
+	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, objectKeys, nil)
+	if err != nil || len(objectKeys) == 0 {
+		return err
+	}
+	items := make([]replica.Item, len(objectKeys))
+	for index, objectKey := range objectKeys {
+		items[index].Record = record.Record{Key: objectKey, Tombstone: true}
+	}
+	return write.Commit(ctx, nil, items)
+}

@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+// A setting's metadata is metadataFormat, the bucket's generation as 8 bytes,
+// and a payload. The fixed layout lets a GET check a policy without decoding.
+const settingHeaderSize = 9
+
+// getSetting returns the payload of setting, or nil unless it applies to bucket.
+func getSetting(setting *record.Record, bucket bucketVersion) []byte {
+	metadata := setting.Metadata
+	if len(metadata) <= settingHeaderSize || metadata[0] != metadataFormat || binary.BigEndian.Uint64(metadata[1:]) != bucket.getGeneration() {
+		return nil
+	}
+	return metadata[settingHeaderSize:]
+}
+
+func (c *Catalog) readSetting(ctx context.Context, caller *Caller, bucket, space string) ([]byte, error) {
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionConfigure, space+bucket)
+	if err != nil {
+		return nil, err
+	}
+	return getSetting(&result.value.Record, result.bucket), nil
+}
+
+// writeSetting stores payload, or deletes the setting if payload is nil.
+func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, space string, payload []byte) error {
+	setting := record.Record{Key: space + bucket, Tombstone: payload == nil}
+	write, err := c.beginWrite(ctx, caller, bucket, permissionConfigure, []string{setting.Key}, nil)
+	if err != nil {
+		return err
+	}
+	if payload != nil {
+		setting.Metadata = append(binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.getGeneration()), payload...)
+	}
+	return write.Commit(ctx, nil, newItems(setting))
+}
+
+// policyGrants is the first byte of a policy's payload. The document follows.
+type policyGrants uint8
+
+const (
+	grantRead policyGrants = 1 << iota
+	grantList
+)
+
+func getPolicyGrants(policy *record.Record, bucket bucketVersion) policyGrants {
+	if payload := getSetting(policy, bucket); payload != nil {
+		return policyGrants(payload[0])
+	}
+	return 0
+}
+
+// GetPolicy returns the bucket's policy, or nil if it has none.
+func (c *Catalog) GetPolicy(ctx context.Context, caller *Caller, bucket string) (*Policy, error) {
+	payload, err := c.readSetting(ctx, caller, bucket, policySpace)
+	if payload == nil {
+		return nil, err
+	}
+	grants := policyGrants(payload[0])
+	return &Policy{PublicRead: grants&grantRead != 0, PublicList: grants&grantList != 0, Document: payload[1:]}, nil
+}
+
+// SetPolicy replaces the bucket's policy, or deletes it if policy is nil.
+func (c *Catalog) SetPolicy(ctx context.Context, caller *Caller, bucket string, policy *Policy) error {
+	var payload []byte
+	if policy != nil {
+		var grants policyGrants
+		if policy.PublicRead {
+			grants |= grantRead
+		}
+		if policy.PublicList {
+			grants |= grantList
+		}
+		payload = append([]byte{byte(grants)}, policy.Document...)
+	}
+	return c.writeSetting(ctx, caller, bucket, policySpace, payload)
+}
+
+type corsPayload []CORSRule
+
+func (p *corsPayload) Code(c *wire.Codec) {
+	wire.SliceFunc(c, (*[]CORSRule)(p), func(c *wire.Codec, rule *CORSRule) {
+		c.String(&rule.ID)
+		for _, list := range []*[]string{&rule.AllowedOrigins, &rule.AllowedMethods, &rule.AllowedHeaders, &rule.ExposeHeaders} {
+			wire.SliceFunc(c, list, (*wire.Codec).String)
+		}
+		wire.Int(c, &rule.MaxAgeSeconds)
+	})
+}
+
+func decodeCORS(payload []byte) (rules []CORSRule, err error) {
+	if payload != nil {
+		err = wire.Decode(payload, (*corsPayload)(&rules))
+	}
+	return rules, err
+}
+
+// GetCORS returns the bucket's CORS rules.
+func (c *Catalog) GetCORS(ctx context.Context, caller *Caller, bucket string) ([]CORSRule, error) {
+	payload, err := c.readSetting(ctx, caller, bucket, corsSpace)
+	if err != nil {
+		return nil, err
+	}
+	return decodeCORS(payload)
+}
+
+// SetCORS replaces the bucket's CORS rules.
+func (c *Catalog) SetCORS(ctx context.Context, caller *Caller, bucket string, rules []CORSRule) error {
+	var payload []byte
+	if len(rules) > 0 {
+		payload = wire.Append(nil, (*corsPayload)(&rules))
+	}
+	defer c.corsRules.Delete(bucket)
+	return c.writeSetting(ctx, caller, bucket, corsSpace, payload)
+}
+
+const (
+	corsCacheLifetime = time.Second
+	corsReadTimeout   = 500 * time.Millisecond
+)
+
+// cachedCORS holds the rules of a live bucket.
+type cachedCORS struct {
+	rules []CORSRule
+	// localVersion is the version that the local disk had before the read.
+	localVersion record.Version
+	loaded       time.Time
+	refreshing   atomic.Bool
+}
+
+// GetEffectiveCORS returns the rules for a browser's request, which the caller
+// must not modify. They change as soon as the local disk does, and on a node that
+// missed the change after corsCacheLifetime. It never fails, because a browser
+// hides even an error response that lacks CORS headers.
+func (c *Catalog) GetEffectiveCORS(ctx context.Context, bucket string) []CORSRule {
+	if len(bucket) > maxBucketNameSize {
+		return nil
+	}
+	var local quorum.Value
+	_ = c.coordinator.ReadLocal(corsSpace+bucket, &local) // After an error only the lifetime applies.
+	var previous []CORSRule
+	if entry, found := c.corsRules.Load(bucket); found {
+		cached := entry.(*cachedCORS)
+		// One request refreshes an expired entry while the others keep using it.
+		if cached.localVersion == local.Version && (time.Since(cached.loaded) < corsCacheLifetime || cached.refreshing.Swap(true)) {
+			return cached.rules
+		}
+		previous = cached.rules
+	}
+	return c.refreshCORS(ctx, bucket, previous, local.Version)
+}
+
+// refreshCORS reads and caches the rules. It keeps previous if the read fails.
+func (c *Catalog) refreshCORS(ctx context.Context, bucket string, previous []CORSRule, localVersion record.Version) []CORSRule {
+	ctx, cancel := context.WithTimeout(ctx, corsReadTimeout)
+	defer cancel()
+	rules := previous
+	keys, values := []string{bucketSpace + bucket, corsSpace + bucket}, make([]quorum.Value, 2)
+	_, err := c.coordinator.Read(ctx, quorum.ConsistencyAvailable, keys, values)
+	if err != nil && previous == nil {
+		err = errors.Join(c.coordinator.ReadLocal(keys[0], &values[0]), c.coordinator.ReadLocal(keys[1], &values[1]))
+	}
+	if version := bucketVersion(values[0].Version); err == nil && version.isLive() {
+		rules, _ = decodeCORS(getSetting(&values[1].Record, version)) // GetCORS reports the error.
+	} else if err == nil || previous == nil {
+		c.corsRules.Delete(bucket) // Requests for arbitrary names must not fill the cache.
+		return nil
+	}
+	c.corsRules.Store(strings.Clone(bucket), &cachedCORS{rules: rules, localVersion: localVersion, loaded: time.Now()})
+	return rules
+}

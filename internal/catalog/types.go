@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"io"
+	"time"
+
+	"plenum/internal/checksum"
+	"plenum/internal/quorum"
+)
+
+// Caller is the authenticated sender of a request. Every operation checks the
+// caller's key and rights itself, at quorum, so a revocation applies at once.
+type Caller struct {
+	// AccessKeyID is empty for an anonymous request.
+	AccessKeyID string
+	// Consistency applies to reads. The zero value selects the key's default.
+	Consistency quorum.Consistency
+	// PossiblyStale is set by a read, also one that fails, whose answer came
+	// from fewer than a majority.
+	PossiblyStale bool
+}
+
+// Right is what an access key may do in a bucket. Each right includes the lower
+// ones. Only the root key creates, deletes and configures buckets.
+type Right uint8
+
+// The rights.
+const (
+	RightNone Right = iota
+	RightRead
+	RightWrite
+)
+
+// AccessKey is a credential other than the root key.
+type AccessKey struct {
+	ID, Secret, Name string
+	Created          time.Time
+	// Rights is indexed by bucket name; "*" applies to every bucket.
+	Rights map[string]Right
+	// Consistency is the default for reads with this key.
+	Consistency quorum.Consistency
+}
+
+// Bucket describes a live bucket.
+type Bucket struct {
+	Name    string
+	Created time.Time
+}
+
+// Policy is a bucket's anonymous access.
+type Policy struct {
+	PublicRead, PublicList bool
+	// Document is the policy as the user sent it.
+	Document []byte
+}
+
+// CORSRule is one rule of a bucket's CORS configuration.
+type CORSRule struct {
+	ID                                                            string
+	AllowedOrigins, AllowedMethods, AllowedHeaders, ExposeHeaders []string
+	MaxAgeSeconds                                                 int
+}
+
+// Pair is a header, an item of user metadata or a tag.
+type Pair struct{ Name, Value string }
+
+// Attributes are what a client sets on an object besides its content.
+type Attributes struct {
+	// Headers has the content headers under their canonical names, such as
+	// Content-Type, and user metadata under lower-case x-amz-meta- names.
+	Headers []Pair
+	Tags    []Pair
+}
+
+// Checksum is an S3 additional checksum. The zero value means none.
+type Checksum struct {
+	Algorithm checksum.Algorithm
+	// Value is the binary checksum.
+	Value []byte
+	// Composite means that Value is the checksum of the parts' checksums.
+	Composite bool
+}
+
+// Content is the body of a PUT or of a part.
+type Content interface {
+	// Reader returns io.EOF only once the body is whole and has passed every
+	// check. Any other error is returned, wrapped, by the operation, which then
+	// has stored nothing.
+	io.Reader
+	// GetSize returns the declared length.
+	GetSize() int64
+	// GetDigests is valid after io.EOF.
+	GetDigests() (md5 [16]byte, checksum Checksum)
+}
+
+// Object describes one version of an object.
+type Object struct {
+	Key      string
+	Size     int64
+	Modified time.Time
+	MD5      [16]byte
+	// Parts is empty unless the object came from a multipart upload, whose
+	// ETag is MD5 followed by the part count. Listings set only PartCount.
+	Parts     []Part
+	PartCount int
+	Checksum  Checksum
+	// Attributes has the tags given when the object was written. Listings leave
+	// it empty.
+	Attributes
+}
+
+// Part describes one part of an upload or object.
+type Part struct {
+	Number   int
+	Size     int64
+	Modified time.Time
+	MD5      [16]byte
+	Checksum Checksum
+}
+
+// Range is Length bytes from Offset.
+type Range struct{ Offset, Length int64 }
+
+// Selector chooses the bytes to read once the object is known; a zero Length
+// reads none. It may run more than once. Its error ends the operation.
+type Selector func(object *Object) (Range, error)
+
+// Source names the object and bytes to copy.
+type Source struct {
+	Bucket, Key string
+	Select      Selector
+}
+
+// ListOptions selects a page. StartAfter may be a key or a common prefix, in
+// which case the page starts after every key under it.
+type ListOptions struct {
+	Prefix, Delimiter, StartAfter string
+	Limit                         int
+}
+
+// Page is one page of a listing. Last is its last key or common prefix.
+type Page[T any] struct {
+	Items          []T
+	CommonPrefixes []string
+	Truncated      bool
+	Last           string
+}
+
+// Upload describes a multipart upload in progress.
+type Upload struct {
+	Key, ID   string
+	Initiated time.Time
+	// Checksum has the algorithm and type of the object's checksum, no Value.
+	Checksum Checksum
+}
+
+// CompletedPart is one element of a CompleteMultipartUpload request.
+type CompletedPart struct {
+	Number int
+	MD5    [16]byte
+	// Checksum, unless zero, must equal the part's.
+	Checksum Checksum
+}
+
+// Completion is a CompleteMultipartUpload request.
+type Completion struct {
+	Parts []CompletedPart
+	// Checksum, unless zero, and Size, unless negative, must equal the object's.
+	Checksum Checksum
+	Size     int64
+}
+
+// CopyOptions says how a copy differs from its source.
+type CopyOptions struct {
+	// Headers and Tags, unless nil, replace those of the source.
+	Headers, Tags *[]Pair
+	// Algorithm, unless None, is that of the copy's checksum.
+	Algorithm checksum.Algorithm
+}

@@ -1,0 +1,228 @@
+package catalog
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"plenum/internal/checksum"
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+const maxPartNumber = 10000
+
+// An upload ID is the initiation time in microseconds and 128 random bits.
+var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{48}$`)
+
+// uploadState is the record of a multipart upload.
+//
+// An open upload is written once. Abort deletes exactly that version, and
+// completion stamps a new one, so completion wins a race between them. A
+// completed upload has only the result for retries, and references no blobs.
+// Parts are separate records, and are garbage unless their upload is open.
+type uploadState struct {
+	Upload
+	generation uint64
+	attributes Attributes
+	// result is nil while the upload is open. It has no Parts or Attributes.
+	result *Object
+}
+
+func (u *uploadState) Code(c *wire.Codec) {
+	wire.Int(c, &u.generation)
+	codeTime(c, &u.Initiated)
+	wire.Int(c, &u.Checksum.Algorithm)
+	completed := u.result != nil
+	c.Flags(&u.Checksum.Composite, &completed)
+	if !completed {
+		wire.SliceFunc(c, &u.attributes.Headers, codeHeader)
+		wire.SliceFunc(c, &u.attributes.Tags, codePair)
+		return
+	}
+	if c.IsDecoding() {
+		u.result = &Object{Key: u.Key}
+	}
+	wire.Int(c, &u.result.Size)
+	(*objectMetadata)(u.result).Code(c)
+}
+
+// getChangeTime returns when the upload was initiated or completed.
+func (u *uploadState) getChangeTime() time.Time {
+	if u.result != nil {
+		return u.result.Modified
+	}
+	return u.Initiated
+}
+
+// decodeUpload returns ErrNoSuchUpload unless source is an upload in bucket.
+func decodeUpload(source *record.Record, bucket bucketVersion) (*uploadState, error) {
+	if !source.IsLive() {
+		return nil, ErrNoSuchUpload
+	}
+	upload := new(uploadState)
+	var objectKey string
+	objectKey, upload.ID = splitChildKey(objectSpace, source.Key)
+	_, upload.Key = splitObjectKey(objectKey)
+	if err := decodeMetadata(source, upload); err != nil {
+		return nil, err
+	}
+	if !bucket.isLive() || upload.generation != bucket.getGeneration() {
+		return nil, ErrNoSuchUpload
+	}
+	return upload, nil
+}
+
+// decodeOpenUpload also returns ErrNoSuchUpload for a completed upload.
+func decodeOpenUpload(source *record.Record, bucket bucketVersion) (*uploadState, error) {
+	upload, err := decodeUpload(source, bucket)
+	if err == nil && upload.result != nil {
+		return nil, ErrNoSuchUpload
+	}
+	return upload, err
+}
+
+// parseUploadKey validates what a client sent and returns the upload's key.
+func parseUploadKey(bucket, key, uploadID string) (string, error) {
+	if err := validateObjectKey(key); err != nil {
+		return "", err
+	}
+	if !uploadIDPattern.MatchString(uploadID) {
+		return "", ErrNoSuchUpload
+	}
+	return getUploadKey(bucket, key, uploadID), nil
+}
+
+// partMetadata codes a Part. The part's record references its one blob.
+type partMetadata Part
+
+func (p *partMetadata) Code(c *wire.Codec) {
+	codeObjectPart(c, (*Part)(p))
+	c.Array(p.MD5[:])
+	codeTime(c, &p.Modified)
+}
+
+// CreateUpload starts a multipart upload. The algorithm and type of sum apply to
+// the object's checksum; only a CRC can cover the full object.
+func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, sum Checksum) (*Upload, error) {
+	if strings.Contains(key, separator) {
+		return nil, fmt.Errorf("%w: the key of a multipart upload cannot contain a NUL byte", ErrInvalidRequest)
+	}
+	if sum.Algorithm != checksum.None && !sum.Composite && !sum.Algorithm.IsCRC() {
+		return nil, fmt.Errorf("%w: a multipart upload cannot have a full-object %s checksum", ErrInvalidRequest, sum.Algorithm)
+	}
+	uploadID := fmt.Sprintf("%016x%s", max(c.options.Now().UnixMicro(), 0), hex.EncodeToString(c.readRandom(16)))
+	uploadKey, err := parseUploadKey(bucket, key, uploadID)
+	if err != nil {
+		return nil, err
+	}
+	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, []string{uploadKey}, nil)
+	if err != nil {
+		return nil, err
+	}
+	upload := &uploadState{
+		Upload:     Upload{Key: key, ID: uploadID, Initiated: c.getTimestamp(), Checksum: Checksum{Algorithm: sum.Algorithm, Composite: sum.Composite}},
+		generation: write.getGeneration(),
+		attributes: attributes,
+	}
+	if err := write.Commit(ctx, nil, newItems(record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})); err != nil {
+		return nil, err
+	}
+	return &upload.Upload, nil
+}
+
+// UploadPart stores a part, replacing any with that number. It calls open once it
+// has authorized the caller. The content must have the upload's checksum, if any.
+func (c *Catalog) UploadPart(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int, open func(*Upload) (Content, error)) (*Part, error) {
+	write, upload, err := c.beginPartWrite(ctx, caller, bucket, key, uploadID, number)
+	if err != nil {
+		return nil, err
+	}
+	content, err := open(upload)
+	if err != nil {
+		return nil, err
+	}
+	part := &Part{Number: number, Size: content.GetSize()}
+	blobs, err := c.uploadContent(ctx, content, part.Size)
+	if err != nil {
+		return nil, err
+	}
+	part.MD5, part.Checksum = content.GetDigests()
+	if expected := upload.Checksum.Algorithm; expected != checksum.None && part.Checksum.Algorithm != expected {
+		return nil, fmt.Errorf("%w: the upload's checksum algorithm is %s, but the part's is %q", ErrInvalidRequest, expected, part.Checksum.Algorithm)
+	}
+	return c.storePart(ctx, write, part, blobs)
+}
+
+// beginPartWrite begins a write of one part that reads the part's upload.
+func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int) (*authorizedWrite, *Upload, error) {
+	if number < 1 || number > maxPartNumber {
+		return nil, nil, fmt.Errorf("%w: part number %d is not between 1 and %d", ErrInvalidRequest, number, maxPartNumber)
+	}
+	uploadKey, err := parseUploadKey(bucket, key, uploadID)
+	if err != nil {
+		return nil, nil, err
+	}
+	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, []string{getPartKey(uploadKey, number)}, []string{uploadKey})
+	if err != nil {
+		return nil, nil, err
+	}
+	upload, err := decodeOpenUpload(&write.Values[0].Record, bucketVersion(write.bucket.Version))
+	if err != nil {
+		return nil, nil, err
+	}
+	return write, &upload.Upload, nil
+}
+
+// storePart dates and writes part. If the upload closes meanwhile, the sweeper
+// deletes the part.
+func (c *Catalog) storePart(ctx context.Context, write *authorizedWrite, part *Part, blobs []record.Blob) (*Part, error) {
+	if err := write.renew(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := decodeOpenUpload(&write.Values[0].Record, bucketVersion(write.bucket.Version)); err != nil {
+		return nil, err
+	}
+	part.Modified = c.getTimestamp()
+	items := newItems(record.Record{Key: write.writeKeys[0], Size: part.Size, Metadata: encodeMetadata((*partMetadata)(part)), Blobs: blobs})
+	if err := write.Commit(ctx, nil, items); err != nil {
+		return nil, err
+	}
+	return part, nil
+}
+
+// AbortUpload deletes an open upload and its parts.
+func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, uploadID string) error {
+	uploadKey, err := parseUploadKey(bucket, key, uploadID)
+	if err != nil {
+		return err
+	}
+	result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, uploadKey)
+	if err != nil {
+		return err
+	}
+	if _, err := decodeOpenUpload(&result.value.Record, result.bucket); err != nil {
+		return err
+	}
+	if err := c.deleteVersions(ctx, result.value.Record); err != nil {
+		return err
+	}
+	c.deleteParts(ctx, uploadKey)
+	return nil
+}
+
+// deleteParts frees the parts of a closed upload without waiting for the sweeper,
+// which makes up for a failure.
+func (c *Catalog) deleteParts(ctx context.Context, uploadKey string) {
+	parts, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, getPartPrefix(uploadKey))
+	if err == nil {
+		err = c.deleteVersions(ctx, parts...)
+	}
+	if err != nil {
+		c.options.Logger.Warn("parts of a closed upload remain until the next sweep", "upload", uploadKey[1:], "error", err)
+	}
+}
