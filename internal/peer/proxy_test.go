@@ -22,6 +22,8 @@ type proxyDirection struct {
 type proxy struct {
 	listener           net.Listener
 	toServer, toClient proxyDirection
+	// isRefusing closes each new connection.
+	isRefusing atomic.Bool
 
 	mutex       sync.Mutex
 	target      string
@@ -38,7 +40,9 @@ func startProxy(t testing.TB, target string) *proxy {
 				return
 			}
 			p.mutex.Lock()
-			if server, err := net.Dial("tcp", p.target); err != nil {
+			if p.isRefusing.Load() {
+				_ = client.Close()
+			} else if server, err := net.Dial("tcp", p.target); err != nil {
 				_ = client.Close()
 			} else {
 				p.connections = append(p.connections, client.(*net.TCPConn), server.(*net.TCPConn))

@@ -181,5 +181,10 @@ func (s *server) handleRequest(id uint64, request []byte) {
 		s.wasLastQuerySlow.Store(time.Since(started) > maxInlineDuration)
 	}
 	reply.cost = s.limit.getHandlerCost(len(request))
+	if s.ctx.Err() != nil {
+		// The caller must see ErrUnreachable, not the handler's cancellation.
+		s.releaseFrame(&reply)
+		return
+	}
 	s.send(reply)
 }

@@ -58,7 +58,7 @@ const (
 // success, and status i+1 is remoteErrors[i].
 var remoteErrors = []error{
 	errors.New("remote error"), ErrOverloaded, ErrNotVoting, ErrFenced, ErrGuardFailed,
-	ErrGone, ErrDamaged, ErrDiskFull, ErrFailed, ErrTooLarge,
+	ErrGone, ErrDamaged, ErrDiskFull, ErrFailed, ErrTooLarge, ErrUnreachable,
 }
 
 // remoteError has the text of a peer's error and the identity of its cause.

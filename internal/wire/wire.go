@@ -16,6 +16,10 @@ var ErrMalformed = errors.New("malformed encoding")
 // slice instead of copying it.
 const minReferencedSize = 16 << 10
 
+// maxUncheckedCount is the longest slice that is allocated without checking that
+// the input can hold that many whole elements.
+const maxUncheckedCount = 256
+
 // Message is a value that can be encoded and decoded.
 type Message interface {
 	// Code passes each field to c in a fixed order. It must not modify the
@@ -24,7 +28,7 @@ type Message interface {
 }
 
 // Codec encodes into or decodes from a buffer. After the first decoding error
-// it leaves all further fields untouched.
+// it consumes no more input, and the message's content is unspecified.
 type Codec struct {
 	buffer     []byte
 	finished   [][]byte // Buffers that precede buffer; only with referencing.
@@ -170,20 +174,27 @@ func (c *Codec) String(value *string) {
 	}
 }
 
-// SliceFunc codes a slice with codeElement, which must code at least one byte.
-// An empty slice decodes as nil.
+// SliceFunc codes a slice with codeElement, which must code at least one byte,
+// and no fewer bytes for any element than for the zero value. An empty slice
+// decodes as nil.
 func SliceFunc[T any](c *Codec, slice *[]T, codeElement func(*Codec, *T)) {
 	count := uint64(len(*slice))
 	Int(c, &count)
 	if c.decoding {
 		*slice = nil
-		if count > uint64(len(c.buffer)) {
+		minElementSize := 1
+		if count > maxUncheckedCount {
+			var encoder Codec
+			codeElement(&encoder, new(T))
+			minElementSize = len(encoder.buffer)
+		}
+		if count > uint64(len(c.buffer)/minElementSize) {
 			c.Fail("slice of %d elements with %d bytes remaining", count, len(c.buffer))
-		} else if count > 0 && c.err == nil {
+		} else if count > 0 {
 			*slice = make([]T, count)
 		}
 	}
-	for index := range *slice {
+	for index := 0; index < len(*slice) && c.err == nil; index++ {
 		codeElement(c, &(*slice)[index])
 	}
 }
