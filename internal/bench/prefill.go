@@ -20,7 +20,7 @@ const (
 
 // createBucket creates the bucket unless it exists. An anonymous client may not be allowed to ask, so it does not.
 func (run *run) createBucket() error {
-	if run.target.options.AccessKey == "" {
+	if run.target.options.Credentials == nil {
 		return nil
 	}
 	worker := run.newWorker(0)
@@ -36,6 +36,16 @@ func (run *run) createBucket() error {
 		return fmt.Errorf("create bucket %s: %w", run.target.bucket, err)
 	}
 	return nil
+}
+
+// setPublicPolicy replaces the bucket's policy with one that lets anyone read its objects.
+func (run *run) setPublicPolicy() error {
+	worker := run.newWorker(0)
+	defer worker.connection.Close()
+	worker.beginBucketRequest(http.MethodPut, "policy=")
+	worker.setDocumentBody(`{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":{"AWS":["*"]},` +
+		`"Action":["s3:GetObject"],"Resource":["arn:aws:s3:::` + run.target.bucket + `/*"]}]}`)
+	return worker.performRequest()
 }
 
 // prefillKeys writes generation 0 of this generator's share of the keys, in index order. If timeLimit is not 0 and

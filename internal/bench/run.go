@@ -76,7 +76,7 @@ func newRun(target *target, workload workload, model *model) (*run, error) {
 	if multipartSize > maxPartCount*run.partSize {
 		return nil, fmt.Errorf("--multipart-size %s needs more than %d parts of %s", workload.multipartSize, maxPartCount, workload.partSize)
 	}
-	if !workload.isAnonymous && (target.options.AccessKey == "" || target.options.SecretKey == "") {
+	if !workload.isAnonymous && target.options.Credentials == nil {
 		return nil, errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --anonymous")
 	}
 	prefix := fmt.Sprintf("%srun-%016x/", model.prefix, rand.Uint64())
@@ -211,7 +211,7 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 
 func (run *run) recordQueueTimeout(endpointIndex int, scheduled time.Duration) {
 	run.recorders[endpointIndex].RecordOutcome(report.Outcome{
-		Operation: run.mix.selectOperation().name, Scheduled: scheduled, Finished: scheduled + run.target.options.Timeout,
+		Operation: run.mix.selectOperation().name, Scheduled: scheduled, Finished: max(time.Since(run.start), scheduled+run.target.options.Timeout),
 		ErrorKind: errQueueTimeout.kind, Err: errQueueTimeout,
 	})
 }

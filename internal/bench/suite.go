@@ -106,7 +106,7 @@ func newSuiteCommand() *cobra.Command {
 	set.StringSliceVar(&suite.caseNames, "cases", nil, "cases to run (default all that the flags allow): "+strings.Join(getCaseNames(), ", "))
 	set.DurationVar(&suite.prefillLimit, "prefill-limit", 20*time.Second, "time after which a prefill stops and the cases use the keys written; 0 for none")
 	set.Float64Var(&suite.labScale, "scale", 1, "factor on the rate and connections of the lab case")
-	set.BoolVar(&suite.isPublic, "public", false, "the bucket permits anonymous reads, so run "+anonymousCase)
+	set.BoolVar(&suite.isPublic, "set-public-policy", false, "replace the bucket's policy with public read access, and run "+anonymousCase)
 	set.StringVar(&suite.pausedProcess, "pause-pid", "", "pid or pid file of the local process that the pause case stops with SIGSTOP")
 	set.StringVar(&suite.pausedEndpoint, "pause-endpoint", "0", "URL or index of that process's endpoint, which the pause case leaves out of its figures")
 	set.DurationVar(&suite.pauseDuration, "pause-duration", 5*time.Second, "length of the pause")
@@ -226,6 +226,11 @@ func (suite *suite) runCases(ctx context.Context, command *cobra.Command) (err e
 
 func (suite *suite) runCase(ctx context.Context, prepared preparedCase) (*report.Report, error) {
 	run := prepared.run
+	if prepared.name == anonymousCase && suite.isPublic {
+		if err := run.setPublicPolicy(); err != nil {
+			return nil, err
+		}
+	}
 	if run.mix.needsPrefill() && !suite.isPrefilled[run.model] {
 		if err := run.prefillKeys(ctx, suite.prefillLimit); err != nil {
 			return nil, err

@@ -33,16 +33,17 @@ type target struct {
 // targetFlags holds a target's command-line form.
 type targetFlags struct {
 	target
-	endpointURLs []string
-	caFile       string
-	processes    []string
+	accessKey, secretKey, region string
+	endpointURLs                 []string
+	caFile                       string
+	processes                    []string
 }
 
 func (flags *targetFlags) addFlags(set *pflag.FlagSet) {
 	set.StringSliceVar(&flags.endpointURLs, "endpoints", nil, "S3 endpoint URLs (default $PLENUM_ENDPOINTS, else $AWS_ENDPOINT_URL)")
-	set.StringVar(&flags.options.AccessKey, "access-key", "", "access key (default $AWS_ACCESS_KEY_ID)")
-	set.StringVar(&flags.options.SecretKey, "secret-key", "", "secret key (default $AWS_SECRET_ACCESS_KEY, which other users cannot see)")
-	set.StringVar(&flags.options.Region, "region", "", "signing region (default $AWS_REGION, else us-east-1)")
+	set.StringVar(&flags.accessKey, "access-key", "", "access key (default $AWS_ACCESS_KEY_ID)")
+	set.StringVar(&flags.secretKey, "secret-key", "", "secret key (default $AWS_SECRET_ACCESS_KEY, which other users cannot see)")
+	set.StringVar(&flags.region, "region", "", "signing region (default $AWS_REGION, else us-east-1)")
 	set.StringVar(&flags.caFile, "ca-file", "", "PEM certificates that HTTPS endpoints are verified with (default $AWS_CA_BUNDLE, else the system's)")
 	set.StringVar(&flags.bucket, "bucket", "plenum-bench", "bucket, created if absent")
 	set.BoolVar(&flags.options.SignPayload, "signed-payload", false, "sign each request body's SHA-256 instead of UNSIGNED-PAYLOAD")
@@ -56,17 +57,20 @@ func (flags *targetFlags) addFlags(set *pflag.FlagSet) {
 func (flags *targetFlags) buildTarget() (*target, error) {
 	built := flags.target
 	options := &built.options
-	options.AccessKey = cmp.Or(options.AccessKey, os.Getenv("AWS_ACCESS_KEY_ID"))
-	options.SecretKey = cmp.Or(options.SecretKey, os.Getenv("AWS_SECRET_ACCESS_KEY"))
-	options.Region = cmp.Or(options.Region, os.Getenv("AWS_REGION"), "us-east-1")
+	accessKey := cmp.Or(flags.accessKey, os.Getenv("AWS_ACCESS_KEY_ID"))
+	secretKey := cmp.Or(flags.secretKey, os.Getenv("AWS_SECRET_ACCESS_KEY"))
+	region := cmp.Or(flags.region, os.Getenv("AWS_REGION"), "us-east-1")
+	if accessKey != "" && secretKey != "" {
+		options.Credentials = client.NewCredentials(accessKey, secretKey, region)
+	}
 	urls := cmp.Or(strings.Join(flags.endpointURLs, ","), os.Getenv("PLENUM_ENDPOINTS"), os.Getenv("AWS_ENDPOINT_URL"))
 	switch {
 	case urls == "":
 		return nil, errors.New("no endpoint: set --endpoints, PLENUM_ENDPOINTS or AWS_ENDPOINT_URL")
 	case !bucketPattern.MatchString(built.bucket):
 		return nil, fmt.Errorf("--bucket %q: expected 3 to 63 lowercase letters, digits, '.' and '-'", built.bucket)
-	case !credentialPattern.MatchString(options.AccessKey) || !credentialPattern.MatchString(options.Region):
-		return nil, fmt.Errorf("access key %q or region %q does not match %s", options.AccessKey, options.Region, credentialPattern)
+	case !credentialPattern.MatchString(accessKey) || !credentialPattern.MatchString(region):
+		return nil, fmt.Errorf("access key %q or region %q does not match %s", accessKey, region, credentialPattern)
 	case options.Timeout <= 0:
 		return nil, fmt.Errorf("--timeout %v: expected a positive duration", options.Timeout)
 	}

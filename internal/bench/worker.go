@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"net"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -34,6 +33,12 @@ type responseError struct {
 
 func (err *responseError) Error() string { return err.message }
 
+// timeoutError is implemented by the timeouts of both net and fasthttp.
+type timeoutError interface {
+	error
+	Timeout() bool
+}
+
 // classifyError returns the kind of err, or "" for nil.
 func classifyError(err error) string {
 	if err == nil {
@@ -42,7 +47,7 @@ func classifyError(err error) string {
 	if response, ok := errors.AsType[*responseError](err); ok {
 		return response.kind
 	}
-	if network, ok := errors.AsType[net.Error](err); ok && network.Timeout() {
+	if network, ok := errors.AsType[timeoutError](err); ok && network.Timeout() {
 		return report.KindTimeout
 	}
 	return kindConnection
@@ -76,7 +81,7 @@ func (worker *worker) beginBucketRequest(method, query string) {
 	worker.request = client.Request{
 		Method: method, Query: query, Headers: worker.request.Headers[:0],
 		Path:        append(append(worker.request.Path[:0], '/'), worker.target.bucket...),
-		IsAnonymous: worker.target.options.AccessKey == "" || (isRead && worker.workload.isAnonymous),
+		IsAnonymous: isRead && worker.workload.isAnonymous,
 	}
 }
 

@@ -23,13 +23,16 @@ const (
 	readBufferSize = 17 << 10
 	// chunkSize lets one system call transfer the header and a 256 KiB body.
 	chunkSize = 260 << 10
+	// maxTargetSize bounds a path with its query, which can hold text from the server, so that a header fits in a chunk.
+	maxTargetSize = 16 << 10
 )
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 // Options are shared by the connections of a run.
 type Options struct {
-	AccessKey, SecretKey, Region string
+	// Credentials is nil for a client whose every request is anonymous.
+	Credentials *Credentials
 	// SignPayload includes the body's SHA-256 in the signature instead of UNSIGNED-PAYLOAD.
 	SignPayload bool
 	// Timeout bounds connecting, and each request with its response.
@@ -100,6 +103,9 @@ func (connection *Connection) SendRequest(request *Request) error {
 	}
 	now := time.Now()
 	connection.isHead = request.Method == http.MethodHead
+	if size := len(request.Path) + len(request.Query); size > maxTargetSize {
+		return fmt.Errorf("request target of %d bytes exceeds %d", size, maxTargetSize)
+	}
 	writeErr := errors.Join(connection.socket.SetDeadline(now.Add(connection.options.Timeout)), connection.writeRequest(request, now))
 	// A server that refuses a request may respond and close before it has read the body.
 	readErr := connection.Response.Read(connection.reader)

@@ -1,21 +1,21 @@
 package client
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"plenum/internal/sigv4"
 )
 
-// signer holds one connection's SigV4 state and buffers.
+// signer holds one connection's buffers. It builds the canonical request itself, because sigv4.Request holds
+// strings, which would cost an allocation per request.
 type signer struct {
-	unixSecond    int64
 	timestamp     []byte
-	scope         string
-	mac           hash.Hash
 	payloadDigest hash.Hash
 	host          []byte
 	payloadHash   []byte
@@ -24,32 +24,44 @@ type signer struct {
 	scratch       []byte
 }
 
-func (signer *signer) updateTime(options *Options, now time.Time) {
-	if now.Unix() == signer.unixSecond {
-		return
+// signingState is what all connections sign with during one second.
+type signingState struct {
+	unixSecond int64
+	timestamp  string
+	key        *sigv4.Key
+}
+
+// Credentials sign requests. They are safe for concurrent use.
+type Credentials struct {
+	accessKey, secretKey, region string
+	state                        atomic.Pointer[signingState]
+}
+
+// NewCredentials returns the credentials of one access key in one region.
+func NewCredentials(accessKey, secretKey, region string) *Credentials {
+	return &Credentials{accessKey: accessKey, secretKey: secretKey, region: region}
+}
+
+func (credentials *Credentials) getState(now time.Time) *signingState {
+	state := credentials.state.Load()
+	if state == nil || state.unixSecond != now.Unix() {
+		timestamp := now.UTC().Format(sigv4.TimeFormat)
+		state = &signingState{now.Unix(), timestamp, sigv4.DeriveKey(credentials.secretKey, timestamp[:8], credentials.region)}
+		credentials.state.Store(state)
 	}
-	signer.unixSecond = now.Unix()
-	signer.timestamp = now.UTC().AppendFormat(signer.timestamp[:0], "20060102T150405Z")
-	if signer.mac != nil && signer.scope[:8] == string(signer.timestamp[:8]) {
-		return
-	}
-	signer.scope = string(signer.timestamp[:8]) + "/" + options.Region + "/s3/aws4_request"
-	signer.mac = hmac.New(sha256.New, []byte("AWS4"+options.SecretKey))
-	for part := range strings.SplitSeq(signer.scope, "/") {
-		signer.mac.Write([]byte(part))
-		signer.mac = hmac.New(sha256.New, signer.mac.Sum(nil))
-	}
+	return state
 }
 
 // signRequest appends the host header to headers and, unless request is anonymous, the SigV4 headers.
 func (signer *signer) signRequest(headers []Header, request *Request, host string, options *Options, now time.Time) []Header {
 	signer.host = append(signer.host[:0], host...)
 	headers = append(headers, Header{"host", signer.host})
-	if request.IsAnonymous {
+	if request.IsAnonymous || options.Credentials == nil {
 		return headers
 	}
-	signer.updateTime(options, now)
-	signer.payloadHash = append(signer.payloadHash[:0], "UNSIGNED-PAYLOAD"...)
+	state := options.Credentials.getState(now)
+	signer.timestamp = append(signer.timestamp[:0], state.timestamp...)
+	signer.payloadHash = append(signer.payloadHash[:0], sigv4.UnsignedPayload...)
 	if options.SignPayload && request.Body != nil {
 		if signer.payloadDigest == nil {
 			signer.payloadDigest = sha256.New()
@@ -69,16 +81,11 @@ func (signer *signer) signRequest(headers []Header, request *Request, host strin
 		signer.signedNames = append(append(signer.signedNames, ';'), header.Name...)
 	}
 	canonical = append(append(append(append(canonical, '\n'), signer.signedNames[1:]...), '\n'), signer.payloadHash...)
-	canonicalHash := sha256.Sum256(canonical)
+	signer.scratch = canonical
+	signature := state.key.SignCanonicalRequest(state.timestamp, canonical)
 
-	stringToSign := append(append(append(canonical[:0], "AWS4-HMAC-SHA256\n"...), signer.timestamp...), '\n')
-	stringToSign = hex.AppendEncode(append(append(stringToSign, signer.scope...), '\n'), canonicalHash[:])
-	signer.mac.Reset()
-	signer.mac.Write(stringToSign)
-	signer.scratch = signer.mac.Sum(stringToSign[:0])
-
-	value := append(append(signer.authorization[:0], "AWS4-HMAC-SHA256 Credential="...), options.AccessKey...)
-	value = append(append(append(append(value, '/'), signer.scope...), ", SignedHeaders="...), signer.signedNames[1:]...)
-	signer.authorization = hex.AppendEncode(append(value, ", Signature="...), signer.scratch)
+	value := append(append(signer.authorization[:0], sigv4.Algorithm+" Credential="...), options.Credentials.accessKey...)
+	value = append(append(append(append(value, '/'), state.key.GetScope()...), ", SignedHeaders="...), signer.signedNames[1:]...)
+	signer.authorization = append(append(value, ", Signature="...), signature[:]...)
 	return append(headers, Header{"authorization", signer.authorization})
 }

@@ -81,7 +81,7 @@ func TestLabSizesHaveTheStatedBoundsAndMean(t *testing.T) {
 }
 
 func TestInvalidParametersAreRefused(t *testing.T) {
-	for _, text := range []string{"", "0", "-1", "4kb", "2KiB-1KiB", "9999999999999GiB", "1-2-3"} {
+	for _, text := range []string{"", "0", "-1", "4 tiles", "2KiB-1KiB", "9999999999999GiB", "1-2-3"} {
 		_, err := ParseSizes(text)
 		require.Error(t, err, text)
 	}

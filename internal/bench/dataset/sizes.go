@@ -3,9 +3,9 @@ package dataset
 import (
 	"fmt"
 	"math"
-	"regexp"
-	"strconv"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 )
 
 // MaxSize is the largest body size in bytes that ParseSize accepts.
@@ -16,11 +16,6 @@ const (
 	labMaximum = 8_000_000
 	// labShape is the exponent for which a Pareto distribution bounded by the two sizes above has a mean of 333 KB.
 	labShape = 0.5257
-)
-
-var (
-	sizePattern = regexp.MustCompile(`^([0-9]{1,13})(|B|KB|MB|GB|KiB|MiB|GiB)$`)
-	unitBytes   = map[string]int64{"": 1, "B": 1, "KB": 1e3, "MB": 1e6, "GB": 1e9, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
 )
 
 // Sizes is a distribution of body sizes.
@@ -57,15 +52,11 @@ func ParseSizes(text string) (Sizes, error) {
 
 // ParseSize parses a positive byte count with an optional unit, such as "16", "333KB" or "4KiB".
 func ParseSize(text string) (int64, error) {
-	match := sizePattern.FindStringSubmatch(text)
-	if match == nil {
-		return 0, fmt.Errorf("size %q: expected an integer with an optional unit B, KB, MB, GB, KiB, MiB or GiB", text)
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size == 0 || size > MaxSize {
+		return 0, fmt.Errorf("size %q: expected 1 byte to 1TiB, with an optional unit such as KB or MiB", text)
 	}
-	count, _ := strconv.ParseInt(match[1], 10, 64) // sizePattern admits at most 13 digits.
-	if count == 0 || count > MaxSize/unitBytes[match[2]] {
-		return 0, fmt.Errorf("size %q: expected 1 to %d bytes", text, int64(MaxSize))
-	}
-	return count * unitBytes[match[2]], nil
+	return int64(size), nil
 }
 
 // labQuantiles holds the inverse distribution function at equal steps. Interpolating it in integers makes sizes
