@@ -36,7 +36,7 @@ func (c client) ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataRe
 }
 
 func (c client) ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error) {
-	return call[DataReply](ctx, c, LaneBlob, methodReadBlob, request)
+	return call[DataReply](ctx, c, selectLane(LaneBlob, request.Background), methodReadBlob, request)
 }
 
 func (c client) WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error) {

@@ -284,6 +284,8 @@ const BlobChunkSize = 1 << 20
 type ReadBlobRequest struct {
 	ID             record.BlobID
 	Offset, Length int64
+	// Background is as in FetchRequest.
+	Background bool
 }
 
 // Code implements wire.Message.
@@ -291,6 +293,7 @@ func (r *ReadBlobRequest) Code(c *wire.Codec) {
 	r.ID.Code(c)
 	wire.Int(c, &r.Offset)
 	wire.Int(c, &r.Length)
+	c.Flags(&r.Background)
 }
 
 // DataReply has exactly the requested bytes, verified against their checksums.

@@ -10,10 +10,20 @@ type StatusRequest struct {
 	// Record, if set, is merged into the member's incarnation vector, durably,
 	// before the status is read.
 	Record *record.Incarnations
+	// Vouch, if set, is an operator's assertion that the disks of some members
+	// are current. It has the incarnation of each of them, and 0 for the others.
+	// Package repair handles it and OmitReport.
+	Vouch *record.Incarnations
+	// OmitReport leaves StatusReply.Report empty.
+	OmitReport bool
 }
 
 // Code implements wire.Message.
-func (r *StatusRequest) Code(c *wire.Codec) { wire.Optional(c, &r.Record) }
+func (r *StatusRequest) Code(c *wire.Codec) {
+	wire.Optional(c, &r.Record)
+	wire.Optional(c, &r.Vouch)
+	c.Flags(&r.OmitReport)
+}
 
 // StatusReply is a member's state. Producing it costs no disk access.
 type StatusReply struct {

@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"plenum/internal/record"
+)
+
+// runAntiEntropy makes passes over the voting peers until the member stops
+// voting. It takes one peer at a time, so that it fetches a record only once.
+func (r *Repairer) runAntiEntropy(ctx context.Context) {
+	// resumeBelow has the end of the range that each deferred pass left over.
+	var resumeBelow [record.MaxMembers]record.Version
+	interval := r.options.PassInterval / time.Duration(max(1, len(r.peers)))
+	for turn := 0; r.isVoting() && ctx.Err() == nil; turn++ {
+		next := time.Now().Add(interval)
+		if len(r.peers) > 0 {
+			member := r.peers[turn%len(r.peers)]
+			if state := r.tracker.getState(); state.peers[member].isDonor() {
+				resumeBelow[member] = r.pullFromPeer(ctx, member, resumeBelow[member])
+			}
+		}
+		for r.isVoting() && time.Now().Before(next) && ctx.Err() == nil {
+			_ = sleep(ctx, min(time.Until(next), r.options.StatusInterval/4))
+		}
+	}
+}
+
+// pullFromPeer makes one pass over the versions below end, or over all if end is
+// zero. It returns the end for the next pass.
+func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Version) record.Version {
+	donor, err := r.openSession(ctx, member)
+	if err == nil && !donor.isDonor() {
+		return end
+	}
+	pull := &pass{session: donor, deferrable: true}
+	if err == nil && !end.IsZero() {
+		err = pull.run(ctx, record.VersionRange{End: end})
+	}
+	if err == nil {
+		end, err = record.Version{}, pull.run(ctx, record.AllVersions)
+	}
+	if errors.Is(err, errDeferred) {
+		end = pull.resumeBelow
+	} else {
+		r.logFailure(ctx, "anti-entropy pass failed", err, "peer", r.cluster.Names[member])
+	}
+	r.recordPass(member, err)
+	return end
+}
+
+func (r *Repairer) recordPass(member int, err error) {
+	r.tracker.update(func(state *trackedState) {
+		peer := &state.peers[member]
+		switch {
+		case err == nil:
+			state.counters.Passes++
+			peer.verifiedAt = r.options.Now()
+			if peer.isDonor() {
+				peer.behindSince = time.Time{}
+			}
+		case errors.Is(err, errDeferred):
+			state.counters.PassesDeferred++
+			peer.markBehind(r.options.Now())
+		default:
+			state.counters.PassesFailed++
+		}
+	})
+}

@@ -1,0 +1,138 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// A range is copied in bulk if the donor has at least bulkThreshold records
+	// in it, and this member at most one for every bulkOverlap of them.
+	bulkThreshold = 1000
+	bulkOverlap   = 8
+	// chunkSize is about the most records that one worker takes at a time.
+	chunkSize = 4096
+	// workersPerDonor lets a donor read one batch while the last one commits.
+	workersPerDonor = 2
+	// sampleSize keys of a chunk show whether it is missing or merely outdated.
+	sampleSize = 4
+)
+
+// copyRange fetches a range that this member nearly lacks, newest chunk first
+// and from all healthy voters at once. It keeps no state: after an interruption,
+// the digests show what is left. The caller compares the range again afterwards.
+func (p *pass) copyRange(ctx context.Context, missing comparison) error {
+	r := p.repairer
+	state := r.tracker.getState()
+	donors := r.selectPeers(&state, (*peerState).isDonor)
+	if !slices.Contains(donors, p.member) {
+		donors = append(donors, p.member)
+	}
+	group, workContext := errgroup.WithContext(ctx)
+	chunks := make(chan record.VersionRange)
+	for range workersPerDonor {
+		for _, member := range donors {
+			group.Go(func() error { return p.copyChunks(workContext, member, chunks) })
+		}
+	}
+	var planned uint64
+	err := p.splitChunks(workContext, missing, func(chunk comparison) error {
+		planned += chunk.donor.Count
+		r.tracker.update(func(state *trackedState) {
+			progress := &state.catchUp
+			unplanned := int64(missing.donor.Count - min(missing.donor.Count, planned))
+			progress.set(r.options.Now(), progress.done, max(int64(p.deficit), progress.done+unplanned))
+		})
+		select {
+		case chunks <- chunk.span:
+			return nil
+		case <-workContext.Done():
+			return workContext.Err()
+		}
+	})
+	close(chunks)
+	return errors.Join(group.Wait(), err)
+}
+
+// splitChunks calls emit for each chunk of a range, from the newest to the
+// oldest, except for chunks whose records this member has overwritten.
+func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(comparison) error) error {
+	split := int(min(max(parent.donor.Count/(chunkSize/2), 4), 4*fanOut))
+	comparisons, err := p.compare(ctx, parent.span, split)
+	if err != nil {
+		return err
+	}
+	for _, chunk := range slices.Backward(comparisons) {
+		switch {
+		case chunk.local.Count >= chunk.donor.Count:
+		case chunk.donor.Count > chunkSize:
+			err = p.splitChunks(ctx, chunk, emit)
+		default:
+			err = p.emitUnlessOutdated(ctx, chunk, emit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) emitUnlessOutdated(ctx context.Context, chunk comparison, emit func(comparison) error) error {
+	sample, err := p.scan(ctx, &replica.ScanRequest{Range: chunk.span, Limit: sampleSize})
+	if err != nil {
+		return err
+	}
+	missing, err := p.repairer.selectMissing(sample.Keys)
+	switch {
+	case err != nil:
+		return err
+	case len(missing) > 0:
+		return emit(chunk)
+	default:
+		return p.addWaste(ctx, int(chunk.donor.Count), chunk.span.Start)
+	}
+}
+
+// copyChunks copies chunks from member until there are no more. When a donor
+// other than that of the pass fails, the donor of the pass replaces it.
+func (p *pass) copyChunks(ctx context.Context, member int, chunks <-chan record.VersionRange) error {
+	donor := p.session
+	if member != p.member {
+		if other, err := p.repairer.openSession(ctx, member); err == nil && other.isVoter() {
+			other.isCurrent, donor = p.isCurrent, other
+		}
+	}
+	for chunk := range chunks {
+		for chunk.Start != chunk.End {
+			end, err := donor.copyBatch(ctx, chunk)
+			switch {
+			case err == nil:
+				chunk.Start = end
+			case donor == p.session:
+				return err
+			default:
+				donor = p.session
+			}
+		}
+	}
+	return nil
+}
+
+// copyBatch copies the first records of span, and returns the version after them.
+func (s *session) copyBatch(ctx context.Context, span record.VersionRange) (record.Version, error) {
+	reply, err := s.fetch(ctx, replica.FetchRequest{Range: &span, Limit: fetchRecordLimit})
+	if err != nil {
+		return record.Version{}, err
+	}
+	_, retry, err := s.apply(ctx, s.repairer.local, reply)
+	if err == nil {
+		_, err = s.pullKeys(ctx, retry)
+	}
+	return reply.End, err
+}

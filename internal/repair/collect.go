@@ -1,0 +1,217 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	collectBatchSize = 2048
+	// confirmConcurrency batches may be in their first two steps at once.
+	confirmConcurrency = 4
+	// graceLimit bounds the tombstones that wait in memory for their purge.
+	graceLimit = 1 << 20
+)
+
+// collector removes tombstones in three steps, each of which ends on all members
+// before the next begins: Apply, Confirm and, after a grace period, Purge. Its
+// schedule only avoids duplicate work; any member may collect any tombstone.
+type collector struct {
+	*Repairer
+	writers [record.MaxMembers]writerSchedule
+	inGrace *semaphore.Weighted
+	purges  sync.WaitGroup
+}
+
+// writerSchedule decides when to collect the tombstones that one member wrote.
+// It compares versions only with versions, because clocks may be hours apart.
+type writerSchedule struct {
+	// highest is the last tombstone of the previous sweep.
+	highest record.Version
+	// lowest has been the first tombstone since lowestSince, when the last one
+	// was stalledEnd.
+	lowest, stalledEnd record.Version
+	lowestSince        time.Time
+}
+
+// beginSweep takes the writer's first tombstone. It returns the last version
+// whose collection has stalled for delay, or zero.
+func (w *writerSchedule) beginSweep(first record.Version, delay time.Duration) (overdueEnd record.Version) {
+	if first == w.lowest {
+		if time.Since(w.lowestSince) < delay {
+			return record.Version{}
+		}
+		overdueEnd = w.stalledEnd
+	}
+	w.lowest, w.lowestSince, w.stalledEnd = first, time.Now(), record.Version{}
+	return overdueEnd
+}
+
+// endSweep takes the writer's last tombstone.
+func (w *writerSchedule) endSweep(last record.Version) {
+	if w.highest = last; w.stalledEnd.IsZero() {
+		w.stalledEnd = last
+	}
+}
+
+func (r *Repairer) runCollection(ctx context.Context) {
+	c := &collector{Repairer: r, inGrace: semaphore.NewWeighted(graceLimit)}
+	defer c.purges.Wait()
+	for delay := r.options.CollectInterval; sleep(ctx, delay) == nil; {
+		started := time.Now()
+		blocker := c.findBlocker()
+		if blocker != "" {
+			// After an outage, each writer goes first again.
+			c.writers = [record.MaxMembers]writerSchedule{}
+		} else if err := c.sweep(ctx); err != nil {
+			blocker = "Tombstone collection failed and is retried: " + err.Error()
+		}
+		r.tracker.update(func(state *trackedState) { state.collectionBlocker = blocker })
+		// Sweeps over millions of tombstones take at most half of the time.
+		delay = max(r.options.CollectInterval, min(time.Since(started), r.options.TombstoneGrace))
+	}
+}
+
+func (c *collector) findBlocker() string {
+	state := c.tracker.getState()
+	blocking := c.selectPeers(&state, func(peer *peerState) bool { return !peer.isDonor() })
+	if !c.isVoting() || state.catchUp.isActive() {
+		blocking = append(blocking, c.cluster.Self)
+	}
+	if len(blocking) == 0 {
+		return ""
+	}
+	slices.Sort(blocking)
+	return fmt.Sprintf("Tombstones are kept until all members vote and have caught up. Waiting for %s.", c.joinNames(blocking))
+}
+
+// getTakeoverDelay staggers the members that take over from writer.
+func (c *collector) getTakeoverDelay(writer int) time.Duration {
+	size := c.cluster.Size()
+	rank := (c.cluster.Self - writer%size + size) % size
+	return c.options.TombstoneGrace + c.options.TakeoverDelay*time.Duration(2+rank)/3
+}
+
+// sweep starts the collection of each tombstone that is due.
+func (c *collector) sweep(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(confirmConcurrency)
+	var last, overdueEnd [record.MaxMembers]record.Version
+	var refusedCount atomic.Int64
+	for start, more := (record.Version{}), true; more && groupContext.Err() == nil; {
+		origin := c.cluster.CaptureOrigin()
+		entries, err := c.local.ListTombstones(start, collectBatchSize)
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		more = len(entries) == collectBatchSize
+		var due []replica.Item
+		for _, entry := range entries {
+			version, writer := entry.Version, entry.Version.Member()%c.cluster.Size()
+			if last[writer].IsZero() {
+				overdueEnd[writer] = c.writers[writer].beginSweep(version, c.getTakeoverDelay(writer))
+			}
+			last[writer], start = version, version.Next()
+			own := writer == c.cluster.Self && !entry.Confirmed && !c.writers[writer].highest.Less(version)
+			if own || !overdueEnd[writer].Less(version) {
+				due = append(due, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
+			}
+		}
+		if len(due) > 0 {
+			group.Go(func() error {
+				count, err := c.collectBatch(ctx, origin, due)
+				refusedCount.Add(int64(count))
+				return err
+			})
+		}
+	}
+	for writer := range c.writers {
+		c.writers[writer].endSweep(last[writer])
+	}
+	if err := group.Wait(); err != nil || refusedCount.Load() == 0 {
+		return err
+	}
+	return fmt.Errorf("members refused %d tombstones, whose keys are damaged there", refusedCount.Load())
+}
+
+// collectBatch confirms tombstones, which were listed under origin, and
+// schedules their purge. It returns how many of them some member refused.
+func (c *collector) collectBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (refusedCount int, err error) {
+	purge, err := c.confirmBatch(ctx, origin, tombstones)
+	if err != nil {
+		return 0, err
+	}
+	count := int64(len(purge.Tombstones))
+	if count > 0 {
+		if err := c.inGrace.Acquire(ctx, count); err != nil {
+			return 0, err
+		}
+		c.purges.Go(func() {
+			defer c.inGrace.Release(count)
+			if sleep(ctx, c.options.TombstoneGrace) == nil {
+				c.logFailure(ctx, "tombstone purge failed", c.purgeBatch(ctx, purge))
+			}
+		})
+	}
+	return len(tombstones) - int(count), c.throttle.wait(ctx, len(tombstones), 0)
+}
+
+// confirmBatch runs the first two steps, and returns the request for the third.
+func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (*replica.PurgeRequest, error) {
+	members := c.getMembers()
+	applied, err := callVoters(ctx, c.Repairer, replica.Replica.Apply, &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones})
+	if err != nil {
+		return nil, fmt.Errorf("apply: %w", err)
+	}
+	confirm := &replica.ConfirmRequest{}
+	for index := range tombstones {
+		if !slices.ContainsFunc(members, func(member int) bool { return applied[member].Results[index].Outcome != replica.Stored }) {
+			confirm.Tombstones = append(confirm.Tombstones, tombstones[index].KeyVersion())
+		}
+	}
+	purge := &replica.PurgeRequest{}
+	if len(confirm.Tombstones) == 0 {
+		return purge, nil
+	}
+	confirmed, err := callVoters(ctx, c.Repairer, replica.Replica.Confirm, confirm)
+	if err != nil {
+		return nil, fmt.Errorf("confirm: %w", err)
+	}
+	refused := make([]bool, len(confirm.Tombstones))
+	for _, member := range members {
+		if confirmed[member].Incarnation != applied[member].Incarnation {
+			return nil, fmt.Errorf("member %s changed its incarnation between apply and confirm", c.cluster.Names[member])
+		}
+		purge.MinEpochs[member] = confirmed[member].Epoch
+		for _, index := range confirmed[member].Refused {
+			refused[index] = true
+		}
+	}
+	for index, tombstone := range confirm.Tombstones {
+		if !refused[index] {
+			purge.Tombstones = append(purge.Tombstones, tombstone)
+		}
+	}
+	return purge, nil
+}
+
+// purgeBatch runs the third step. A member that misses it collects the
+// tombstones again later.
+func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeRequest) error {
+	_, err := callVoters(ctx, c.Repairer, replica.Replica.Purge, request)
+	if err == nil {
+		c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
+	}
+	return err
+}

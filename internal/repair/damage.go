@@ -1,0 +1,219 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// runDamageRepair resolves the damaged and suspect keys of a voting member.
+// After a round that changes nothing it waits for Options.PassInterval, unless
+// the number of such keys changes.
+func (r *Repairer) runDamageRepair(ctx context.Context) {
+	var unresolvedCount uint64
+	var retryAt time.Time
+	for sleep(ctx, r.options.DamageInterval) == nil {
+		status, err := r.getLocalStatus(ctx)
+		if err != nil || !status.Voting || status.DamagedCount == 0 {
+			unresolvedCount = 0
+			continue
+		}
+		if status.DamagedCount == unresolvedCount && time.Now().Before(retryAt) {
+			continue
+		}
+		var failure error
+		err = forEachDamagePage(ctx, r.local.ListDamage, func(lost []record.KeyVersion) error {
+			// A page that fails must not keep later pages from being repaired.
+			if err := r.resolveDamage(ctx, lost, false); err != nil {
+				failure = err
+			}
+			return ctx.Err()
+		})
+		r.logFailure(ctx, "damage repair failed", errors.Join(failure, err))
+		unresolvedCount, retryAt = status.DamagedCount, time.Now().Add(r.options.PassInterval)
+	}
+}
+
+// forEachDamagePage calls visit with each page of a member's uncountable keys.
+func forEachDamagePage(
+	ctx context.Context, list func(context.Context, *replica.ListDamageRequest) (*replica.ListDamageReply, error),
+	visit func([]record.KeyVersion) error,
+) error {
+	for start := ""; ; {
+		page, err := list(ctx, &replica.ListDamageRequest{Start: start, Limit: surveyBatchSize})
+		if err != nil || len(page.Keys) == 0 {
+			return err
+		}
+		if err := visit(page.Keys); err != nil || len(page.Keys) < surveyBatchSize {
+			return err
+		}
+		start = page.Keys[len(page.Keys)-1].Key + "\x00"
+	}
+}
+
+// remedy is what the peers' states allow for one lost write.
+type remedy uint8
+
+const (
+	remedyWait   remedy = iota // The write may have been acknowledged, and no copy is available.
+	remedyPull                 // A peer has the write or a newer one.
+	remedyRevert               // The write was never acknowledged.
+)
+
+// diagnosis is a remedy with the peer that holds the highest intact record.
+type diagnosis struct {
+	remedy remedy
+	// version is zero, and member is meaningless, if no peer holds one.
+	member  int
+	version record.Version
+}
+
+// diagnose decides about the write lost, which is the key at index in surveys.
+// suspect means that this member has only a mark of it, not a damaged record.
+func diagnose(cluster *replica.Cluster, surveys []survey, index int, lost record.Version, suspect bool) diagnosis {
+	// A recovering disk is trusted only if no member could know it to be stale.
+	everyone := len(surveys) == cluster.Size()-1
+	var best diagnosis
+	olderVoterCount, damagedCount, onStaleDisk := 0, 0, false
+	// Starting at a different peer for each key spreads the repair of a segment.
+	for offset := range surveys {
+		peer := &surveys[(index+offset)%len(surveys)]
+		entry := &peer.entries[index]
+		switch {
+		case entry.Damaged:
+			if entry.Version == lost {
+				damagedCount++
+			}
+		case peer.stale:
+			onStaleDisk = onStaleDisk || entry.Version == lost
+		case (peer.isVoter() || everyone) && best.version.Less(entry.Version):
+			best.member, best.version = peer.member, entry.Version
+		}
+		if peer.isVoter() && entry.IsCountable() && entry.Version.Less(lost) {
+			olderVoterCount++
+		}
+	}
+	switch {
+	case !best.version.Less(lost):
+		best.remedy = remedyPull
+	case olderVoterCount >= cluster.Cover(), suspect && everyone && !onStaleDisk && damagedCount < cluster.Majority():
+		best.remedy = remedyRevert
+	}
+	return best
+}
+
+// resolveDamage applies the remedy for each lost write. A damaged record is
+// reverted only under a new incarnation that the surveyed peers have recorded,
+// which voids this member's earlier acknowledgment of it. renewed means that
+// the incarnation began after the damage was found.
+func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, renewed bool) error {
+	if err := r.throttle.wait(ctx, len(lost), 0); err != nil {
+		return err
+	}
+	before := r.local.GetHeader()
+	surveys := r.surveyPeers(ctx, lost)
+	var pulls [record.MaxMembers][]string
+	var afterRenewal []record.KeyVersion
+	var failures error
+	for index, write := range lost {
+		var entry replica.LocalEntry
+		if err := r.local.Lookup(write.Key, &entry); err != nil {
+			return err
+		}
+		if entry.IsCountable() || entry.GetHighestVersion() != write.Version {
+			continue
+		}
+		suspect := !entry.Suspect.IsZero()
+		switch found := diagnose(r.cluster, surveys, index, write.Version, suspect); {
+		case found.remedy == remedyPull:
+			pulls[found.member] = append(pulls[found.member], write.Key)
+		case found.remedy == remedyRevert && !suspect && !renewed:
+			afterRenewal = append(afterRenewal, write)
+		case found.remedy == remedyRevert:
+			if err := r.revertWrite(ctx, write, found, before.Incarnation); err != nil {
+				failures = err
+			}
+		}
+	}
+	_, errs := callEach(r.peers, func(member int) (struct{}, error) { return struct{}{}, r.repairKeys(ctx, member, pulls[member]) })
+	failures = errors.Join(failures, errors.Join(errs...))
+	if len(afterRenewal) == 0 {
+		return failures
+	}
+	_, err := r.beginIncarnation(func(header replica.Header) (uint64, error) {
+		if !before.Voting || !header.Voting || header.Incarnation != before.Incarnation {
+			return 0, errLocalChanged
+		}
+		return header.Incarnation + 1, nil
+	})
+	if err == nil {
+		err = r.resolveDamage(ctx, afterRenewal, true)
+	}
+	return errors.Join(failures, err)
+}
+
+func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	donor, err := r.openSession(ctx, member)
+	if err != nil {
+		return err
+	}
+	changedCount, err := donor.pullKeys(ctx, keys)
+	r.tracker.update(func(state *trackedState) { state.counters.RecordsRepaired += int64(changedCount) })
+	return err
+}
+
+// revertWrite replaces the write lost by the record that found names, unless
+// this member has stopped voting under incarnation.
+func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, found diagnosis, incarnation uint64) error {
+	target := revertTarget{r.local, r, lost, incarnation}
+	if found.version.IsZero() {
+		_, err := target.Apply(ctx, &replica.ApplyRequest{Origin: r.cluster.CaptureOrigin()})
+		return err
+	}
+	donor, err := r.openSession(ctx, found.member)
+	if err != nil {
+		return err
+	}
+	reply, err := donor.fetch(ctx, replica.FetchRequest{Keys: []string{lost.Key}})
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(reply.Items, func(item replica.Item) bool { return item.Version.Less(found.version) }) {
+		return errDonorChanged
+	}
+	_, _, err = donor.apply(ctx, target, reply)
+	return err
+}
+
+// revertTarget turns an Apply of at most one item into a Revert, so that a
+// replacement gets its blobs like any pulled record.
+type revertTarget struct {
+	replica.Replica
+	repairer    *Repairer
+	lost        record.KeyVersion
+	incarnation uint64
+}
+
+func (t revertTarget) Apply(_ context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	r := t.repairer
+	if header := r.local.GetHeader(); !header.Voting || header.Incarnation != t.incarnation {
+		return nil, errLocalChanged
+	}
+	var replacement *replica.Item
+	if len(request.Items) > 0 {
+		replacement = &request.Items[0]
+	}
+	result, err := r.local.Revert(request.Origin, t.lost, replacement)
+	if err == nil && result.Outcome != replica.BlobsMissing {
+		r.options.Logger.Warn("reverted a damaged write that no majority holds", "key", t.lost.Key, "version", t.lost.Version)
+		r.tracker.update(func(state *trackedState) { state.counters.RecordsReverted++ })
+	}
+	return &replica.ApplyReply{Results: []replica.ApplyResult{result}}, err
+}

@@ -1,0 +1,73 @@
+package repair
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+)
+
+// Options configures a Repairer. The zero value of each field selects the
+// production default. No interval affects safety.
+type Options struct {
+	// Now is the clock for the ages and rates in a Report.
+	Now    func() time.Time
+	Logger *slog.Logger
+	// GetForegroundLatency returns a recent high percentile of this node's
+	// quorum read latency, or 0 if it is idle.
+	GetForegroundLatency func() time.Duration
+
+	// The throttle moves between these limits, which apply to the sum of what
+	// the node pulls and donates.
+	MaxBytesPerSecond, MinBytesPerSecond     int64
+	MaxRecordsPerSecond, MinRecordsPerSecond int64
+
+	// CallTimeout bounds each request to a member.
+	CallTimeout time.Duration
+	// StatusInterval separates the status calls of a voting member to a peer,
+	// and RecoveryInterval those of a recovering one.
+	StatusInterval, RecoveryInterval time.Duration
+	// PassInterval separates the anti-entropy passes over one peer.
+	PassInterval time.Duration
+	// SettleDelay is how long a voting member waits for a missing write to
+	// arrive by itself before it fetches the record.
+	SettleDelay time.Duration
+	// DamageInterval separates the rounds of damage repair.
+	DamageInterval time.Duration
+
+	// CollectInterval separates the sweeps over the tombstones. A member
+	// collects its own tombstones in the sweep after the one that found them.
+	CollectInterval time.Duration
+	// TakeoverDelay is how long a writer's collection may stall before the
+	// first other member takes over. The others follow one by one.
+	TakeoverDelay time.Duration
+	// TombstoneGrace separates Confirm from Purge. Operations that are slower
+	// may be fenced.
+	TombstoneGrace time.Duration
+
+	// ScrubBytesPerSecond is the scrub rate. The default reads 60 TB in two weeks.
+	ScrubBytesPerSecond int64
+	// ScrubInterval is the least time between the starts of two scrub passes.
+	ScrubInterval time.Duration
+}
+
+func (o *Options) applyDefaults() {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.MaxBytesPerSecond = cmp.Or(o.MaxBytesPerSecond, max(1<<30, o.MinBytesPerSecond))
+	o.MinBytesPerSecond = cmp.Or(o.MinBytesPerSecond, min(32<<20, o.MaxBytesPerSecond))
+	o.MaxRecordsPerSecond = cmp.Or(o.MaxRecordsPerSecond, max(500_000, o.MinRecordsPerSecond))
+	o.MinRecordsPerSecond = cmp.Or(o.MinRecordsPerSecond, min(25_000, o.MaxRecordsPerSecond))
+	o.CallTimeout = cmp.Or(o.CallTimeout, 15*time.Second)
+	o.StatusInterval = cmp.Or(o.StatusInterval, time.Second)
+	o.RecoveryInterval = cmp.Or(o.RecoveryInterval, 100*time.Millisecond)
+	o.PassInterval = cmp.Or(o.PassInterval, 10*time.Second)
+	o.SettleDelay = cmp.Or(o.SettleDelay, 500*time.Millisecond)
+	o.DamageInterval = cmp.Or(o.DamageInterval, time.Second)
+	o.CollectInterval = cmp.Or(o.CollectInterval, 2*time.Second)
+	o.TakeoverDelay = cmp.Or(o.TakeoverDelay, 30*time.Second)
+	o.TombstoneGrace = cmp.Or(o.TombstoneGrace, 10*time.Second)
+	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 50_000_000)
+	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
+}

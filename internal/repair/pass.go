@@ -1,0 +1,195 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// pendingLimit is the most keys that a pass lists before it fetches them.
+	pendingLimit = 32 << 10
+	// wasteLimit is the most keys that a voting member lists in one pass without
+	// finding anything to pull. Each request counts as requestWaste keys.
+	wasteLimit   = 24_000
+	requestWaste = 128
+)
+
+// errDeferred ends a pass whose differences are mostly the donor's to repair.
+var errDeferred = errors.New("donor is behind")
+
+// pass pulls every record of a version range that the donor has and this member
+// lacks, by descending into the ranges whose digests differ.
+//
+// An ordinary pass goes from new ranges to old ones, because pulling a new
+// record removes the overwritten one from its old range. A certifying pass goes
+// from old to new, and accepts a range only on a reply that was requested after
+// all lower ranges were accepted. An overwrite moves a key upward, so it cannot
+// escape such a pass.
+type pass struct {
+	*session
+	certifying bool
+	// deferrable passes wait for writes in flight, and end at wasteLimit.
+	deferrable bool
+
+	// pending has listed keys that are to be fetched, the first since pendingSince.
+	pending      []record.KeyVersion
+	pendingSince time.Time
+	waste        int
+	// resumeBelow is the end of what a deferred pass left unvisited.
+	resumeBelow record.Version
+	// deficit estimates how many records this member lacks.
+	deficit uint64
+	// tailCount is the donor's count in the last open-ended range that was split.
+	tailCount uint64
+}
+
+func (p *pass) run(ctx context.Context, span record.VersionRange) error {
+	p.tailCount = unknownCount
+	defer p.repairer.tracker.update(func(state *trackedState) { state.catchUp = meter{} })
+	if err := p.walk(ctx, span, unknownCount, true); err != nil {
+		return err
+	}
+	_, err := p.flush(ctx)
+	return err
+}
+
+func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount uint64, mayCopy bool) error {
+	comparisons, err := p.compare(ctx, span, chooseSplit(recordCount))
+	if err != nil {
+		return err
+	}
+	var deficit uint64
+	steps := planSteps(comparisons, func(c *comparison) action {
+		deficit += c.donor.Count - min(c.donor.Count, c.local.Count)
+		return p.chooseAction(c, mayCopy)
+	})
+	p.deficit = max(p.deficit, deficit)
+	if !p.certifying {
+		slices.Reverse(steps)
+	}
+	for index, step := range steps {
+		switch {
+		case step.action == actionSkip && (index == 0 || !p.certifying):
+		case step.action == actionCopy && step.donor.Count >= bulkThreshold:
+			if err = p.copyRange(ctx, step.comparison); err == nil {
+				err = p.walk(ctx, step.span, step.donor.Count, false)
+			}
+		case step.action == actionCopy || step.action == actionList:
+			err = p.listRange(ctx, step.span)
+		default:
+			err = p.walk(ctx, step.span, step.donor.Count, mayCopy)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) chooseAction(c *comparison, mayCopy bool) action {
+	if c.span.End == record.MaxVersion && p.certifying {
+		// Live writes refill the open-ended range. If splitting no longer
+		// shrinks it, only a scan can reach its end.
+		growing := c.donor.Count >= p.tailCount
+		if p.tailCount = c.donor.Count; growing {
+			return actionList
+		}
+	}
+	switch {
+	case c.donor == c.local || c.donor.Count == 0:
+		return actionSkip
+	case mayCopy && c.local.Count <= c.donor.Count/bulkOverlap:
+		return actionCopy
+	default:
+		return c.chooseAction()
+	}
+}
+
+// listRange adds the keys of span that this member lacks to pending.
+func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
+	err := listDifferences(ctx, p.scan, p.repairer.local.Scan, span, func(pageSize int, keys []record.KeyVersion) error {
+		missing, err := p.repairer.selectMissing(keys)
+		if err != nil {
+			return err
+		}
+		if len(missing) == 0 {
+			p.waste += pageSize
+			return nil
+		}
+		p.waste -= requestWaste
+		if len(p.pending) == 0 {
+			p.pendingSince = time.Now()
+		}
+		if p.pending = append(p.pending, missing...); len(p.pending) >= pendingLimit {
+			_, err = p.flush(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return p.addWaste(ctx, requestWaste, span.Start)
+}
+
+// addWaste charges fruitless work, after which everything from visited on has
+// been visited. It returns errDeferred at wasteLimit.
+func (p *pass) addWaste(ctx context.Context, waste int, visited record.Version) error {
+	if p.waste = max(0, p.waste+waste); !p.deferrable || p.waste <= wasteLimit {
+		return nil
+	}
+	// The differences may be local records that the pending ones overwrite.
+	changedCount, err := p.flush(ctx)
+	if p.waste = 0; err != nil || changedCount >= leafSize {
+		return err
+	}
+	p.resumeBelow = visited
+	return errDeferred
+}
+
+// flush fetches the pending keys that are still missing.
+func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
+	if len(p.pending) == 0 {
+		return 0, nil
+	}
+	if p.deferrable {
+		if err := sleep(ctx, p.repairer.options.SettleDelay-time.Since(p.pendingSince)); err != nil {
+			return 0, err
+		}
+	}
+	for batch := range slices.Chunk(p.pending, fetchRecordLimit) {
+		missing, err := p.repairer.selectMissing(batch)
+		if err != nil {
+			return changedCount, err
+		}
+		keys := make([]string, len(missing))
+		for index := range missing {
+			keys[index] = missing[index].Key
+		}
+		count, err := p.pullKeys(ctx, keys)
+		if changedCount += count; err != nil {
+			return changedCount, err
+		}
+	}
+	p.pending = p.pending[:0]
+	return changedCount, nil
+}
+
+// selectMissing returns the writes that are newer than the local record.
+func (r *Repairer) selectMissing(writes []record.KeyVersion) ([]record.KeyVersion, error) {
+	var missing []record.KeyVersion
+	var entry replica.LocalEntry
+	for _, write := range writes {
+		if err := r.local.Lookup(write.Key, &entry); err != nil {
+			return nil, err
+		}
+		if entry.Version.Less(write.Version) {
+			missing = append(missing, write)
+		}
+	}
+	return missing, nil
+}

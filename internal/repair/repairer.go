@@ -1,0 +1,110 @@
+// Package repair keeps one member's replica equal to those of its peers:
+// anti-entropy, bulk catch-up, recovery, damage repair, tombstone collection
+// and the scrub.
+package repair
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// Repairer runs the background work of one member. Its invariants:
+//
+//   - Records are only pulled. Each is applied under the epoch that its donor
+//     had before reading it, so the store fences what predates a purge.
+//   - A member starts to vote only under an incarnation that every certified
+//     donor recorded before its pass.
+//   - A voting member raises its incarnation by one, and only once
+//     Cluster.Cover peers have recorded the current one. A recovering member
+//     therefore exceeds all its earlier incarnations by adding two to the
+//     highest that its donors know.
+//   - A record is removed without a tombstone only from a stale disk or under
+//     damage, and only on the evidence of Cluster.Cover voting peers.
+type Repairer struct {
+	cluster  *replica.Cluster
+	local    replica.Local
+	options  Options
+	throttle *throttle
+	tracker  *tracker
+	// peers has the indexes of the other members, from the next higher one on,
+	// so that members prefer different donors.
+	peers []int
+	// vouched is the last StatusRequest.Vouch that this member received.
+	vouched atomic.Pointer[record.Incarnations]
+	// incarnationLock makes the choice and the start of an incarnation one
+	// step. It is a channel because its holder waits for a commit.
+	incarnationLock chan struct{}
+}
+
+// New returns the Repairer of cluster.Self. It does nothing until Run.
+func New(cluster *replica.Cluster, options Options) *Repairer {
+	options.applyDefaults()
+	r := &Repairer{
+		cluster: cluster, local: cluster.Local, options: options,
+		throttle: newThrottle(&options), tracker: &tracker{state: trackedState{recoveryPhase: PhaseWaiting}},
+		incarnationLock: make(chan struct{}, 1),
+	}
+	for offset := 1; offset < cluster.Size(); offset++ {
+		r.peers = append(r.peers, (cluster.Self+offset)%cluster.Size())
+	}
+	return r
+}
+
+// Run works until ctx ends, and returns once all its goroutines have. It may
+// then be called again.
+func (r *Repairer) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, member := range r.peers {
+		group.Go(func() { r.monitorPeer(ctx, member) })
+	}
+	group.Go(func() { r.throttle.run(ctx) })
+	group.Go(func() { r.runDamageRepair(ctx) })
+	group.Go(func() { r.runCollection(ctx) })
+	group.Go(func() { r.runScrub(ctx) })
+	for ctx.Err() == nil {
+		r.runRecovery(ctx)
+		r.runAntiEntropy(ctx)
+	}
+	group.Wait()
+}
+
+func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }
+
+func (r *Repairer) getLocalStatus(ctx context.Context) (*replica.StatusReply, error) {
+	return r.local.GetStatus(ctx, &replica.StatusRequest{})
+}
+
+// beginIncarnation begins the incarnation that choose returns for the current
+// header, unless choose fails.
+func (r *Repairer) beginIncarnation(choose func(replica.Header) (uint64, error)) (uint64, error) {
+	r.incarnationLock <- struct{}{}
+	defer func() { <-r.incarnationLock }()
+	incarnation, err := choose(r.local.GetHeader())
+	if err != nil {
+		return 0, err
+	}
+	return incarnation, r.local.BeginIncarnation(incarnation)
+}
+
+// logFailure logs err unless it is nil or caused by the end of ctx.
+func (r *Repairer) logFailure(ctx context.Context, message string, err error, attributes ...any) {
+	if err != nil && ctx.Err() == nil {
+		r.options.Logger.Warn(message, append(attributes, "error", err)...)
+	}
+}
+
+// sleep waits for duration, and returns the error of ctx if that ends first.
+func sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

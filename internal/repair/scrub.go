@@ -1,0 +1,49 @@
+package repair
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	scrubStepBytes = 1 << 20
+	// scrubRetryDelay follows a failed step, and is the period at which the scrub
+	// checks whether a catch-up has ended.
+	scrubRetryDelay = 5 * time.Second
+)
+
+// runScrub drives the store's scrub at Options.ScrubBytesPerSecond, or at half
+// of that while the foreground latency is high. It pauses during a catch-up.
+func (r *Repairer) runScrub(ctx context.Context) {
+	passStart := time.Now()
+	for delay := time.Duration(0); sleep(ctx, delay) == nil; {
+		delay = scrubRetryDelay
+		if state := r.tracker.getState(); state.catchUp.isActive() {
+			continue
+		}
+		stepStart := time.Now()
+		progress, err := r.local.ScrubNext(ctx, scrubStepBytes)
+		if err != nil {
+			r.logFailure(ctx, "scrub step failed", err)
+			continue
+		}
+		r.tracker.update(func(state *trackedState) {
+			state.counters.BytesScrubbed += progress.StepBytes
+			state.scrub.set(r.options.Now(), progress.PassBytes, progress.TotalBytes)
+			if progress.PassComplete {
+				state.counters.ScrubPasses++
+				state.scrub = meter{}
+			}
+		})
+		// A step that reads little still costs a share of a full one.
+		delay = time.Duration(max(progress.StepBytes, scrubStepBytes/16)) * time.Second / time.Duration(r.options.ScrubBytesPerSecond)
+		if r.throttle.isCongested() {
+			delay *= 2
+		}
+		delay -= time.Since(stepStart)
+		if progress.PassComplete {
+			delay = max(delay, r.options.ScrubInterval-time.Since(passStart))
+			passStart = time.Now().Add(delay)
+		}
+	}
+}

@@ -1,0 +1,201 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/wire"
+)
+
+const (
+	// One fetch is one commit on the puller, so these limits also bound how
+	// long a client write waits behind repair.
+	fetchRecordLimit = 1024
+	fetchByteLimit   = 1 << 20
+	// fetchAttempts bounds the fetches of a key whose apply was fenced or lacked
+	// blobs. The next fetch has a newer epoch, a newer record or a damage flag.
+	fetchAttempts = 3
+)
+
+var (
+	errDonorChanged = errors.New("donor changed its state or incarnation")
+	errLocalChanged = errors.New("this member changed its state or needs a new incarnation")
+)
+
+// session is a series of calls to one donor, during which the donor's records
+// can only have moved to higher versions.
+type session struct {
+	repairer *Repairer
+	member   int
+	// peerState is the donor's state at the start.
+	peerState
+	// isCurrent reports whether the local reason for the session still holds.
+	isCurrent func() bool
+	// marksDamage makes each damaged or suspect item a local suspect mark.
+	marksDamage bool
+}
+
+// openSession makes member record this member's incarnation durably.
+func (r *Repairer) openSession(ctx context.Context, member int) (*session, error) {
+	voting := r.isVoting()
+	peer, err := r.readPeerState(ctx, member, true)
+	return &session{repairer: r, member: member, peerState: peer, isCurrent: func() bool { return r.isVoting() == voting }}, err
+}
+
+// checkHeader fails if the donor may have lost records since the session began.
+// The disk epoch of a recovering donor changes only at the end of a drop pass.
+func (s *session) checkHeader(header *replica.Header) error {
+	first := &s.status.Header
+	if header.Voting != first.Voting || header.Stale != first.Stale || header.Incarnation != first.Incarnation ||
+		!first.Voting && header.DiskEpoch != first.DiskEpoch {
+		return fmt.Errorf("member %s: %w", s.repairer.cluster.Names[s.member], errDonorChanged)
+	}
+	if !s.isCurrent() {
+		return errLocalChanged
+	}
+	return nil
+}
+
+func callDonor[Q wire.Message, R replica.Reply](
+	ctx context.Context, s *session, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+) (R, error) {
+	reply, err := call(ctx, s.repairer, s.member, method, request)
+	if err != nil {
+		return reply, err
+	}
+	return reply, s.checkHeader(reply.GetReplyHeader())
+}
+
+func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*replica.FetchReply, error) {
+	if s.stale {
+		return nil, fmt.Errorf("member %s has a stale disk", s.repairer.cluster.Names[s.member])
+	}
+	request.MaxBytes, request.Background = fetchByteLimit, true
+	reply, err := callDonor(ctx, s, replica.Replica.Fetch, &request)
+	if err != nil {
+		return nil, err
+	}
+	byteCount := countBodyBytes(reply.Items)
+	s.repairer.tracker.update(func(state *trackedState) {
+		state.counters.RecordsFetched += int64(len(reply.Items))
+		state.counters.BytesPulled += byteCount
+	})
+	return reply, s.repairer.throttle.wait(ctx, len(reply.Items), byteCount)
+}
+
+func countBodyBytes(items []replica.Item) (byteCount int64) {
+	for index := range items {
+		byteCount += int64(len(items[index].Body))
+	}
+	return byteCount
+}
+
+// pullKeys applies the donor's current record of each key, and returns how many
+// of them changed a local key.
+func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int, err error) {
+	for attempt := 0; len(keys) > 0; attempt++ {
+		if attempt == fetchAttempts {
+			return changedCount, fmt.Errorf("%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
+				len(keys), keys[0], fetchAttempts, s.repairer.cluster.Names[s.member])
+		}
+		var failed []string
+		for len(keys) > 0 {
+			reply, err := s.fetch(ctx, replica.FetchRequest{Keys: keys[:min(len(keys), fetchRecordLimit)]})
+			if err != nil {
+				return changedCount, err
+			}
+			count, retry, err := s.apply(ctx, s.repairer.local, reply)
+			if err != nil {
+				return changedCount, err
+			}
+			changedCount, failed, keys = changedCount+count, append(failed, retry...), keys[len(reply.Items):]
+		}
+		keys = failed
+	}
+	return changedCount, nil
+}
+
+// apply applies the intact items of reply to target, with their blobs. It
+// returns the keys that must be fetched again.
+func (s *session) apply(ctx context.Context, target replica.Replica, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
+	r := s.repairer
+	request := &replica.ApplyRequest{
+		Origin:     replica.Origin{Member: s.member, Epoch: reply.DiskEpoch},
+		Background: true, Items: make([]replica.Item, 0, len(reply.Items)),
+	}
+	var suspects []record.KeyVersion
+	for _, item := range reply.Items {
+		if s.marksDamage && !item.IsCountable() {
+			suspects = append(suspects, record.KeyVersion{Key: item.Key, Version: item.GetHighestVersion()})
+		}
+		if !item.Damaged && !item.Version.IsZero() {
+			item.Suspect = record.Version{}
+			request.Items = append(request.Items, item)
+		}
+	}
+	if err := r.markSuspect(suspects); err != nil || len(request.Items) == 0 {
+		return 0, nil, err
+	}
+	applied, err := replica.ApplyWithBlobs(ctx, target, request, s.getBlobSources())
+	fenced := errors.Is(err, replica.ErrFenced)
+	if err != nil && !fenced {
+		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)
+	}
+	for index := range request.Items {
+		if fenced || applied.Results[index].Outcome == replica.BlobsMissing {
+			retry = append(retry, request.Items[index].Key)
+		} else if applied.Results[index].Changed {
+			changedCount++
+		}
+	}
+	r.tracker.update(func(state *trackedState) {
+		state.counters.RecordsPulled += int64(changedCount)
+		if progress := &state.catchUp; progress.isActive() {
+			progress.set(r.options.Now(), progress.done+int64(changedCount), progress.total)
+		}
+	})
+	return changedCount, retry, nil
+}
+
+func (r *Repairer) markSuspect(writes []record.KeyVersion) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	return r.local.MarkSuspect(writes)
+}
+
+// getBlobSources returns the donor and then the other reachable peers. A blob
+// never changes, so any copy will do.
+func (s *session) getBlobSources() []replica.Replica {
+	r := s.repairer
+	state := r.tracker.getState()
+	sources := []replica.Replica{blobSource{repairer: r, member: s.member}}
+	for _, member := range r.selectPeers(&state, (*peerState).isReachable) {
+		if member != s.member {
+			sources = append(sources, blobSource{repairer: r, member: member})
+		}
+	}
+	return sources
+}
+
+// blobSource throttles and counts the blob reads from one peer. It supports no
+// other method.
+type blobSource struct {
+	replica.Replica
+	repairer *Repairer
+	member   int
+}
+
+func (b blobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	background := *request
+	background.Background = true
+	reply, err := call(ctx, b.repairer, b.member, replica.Replica.ReadBlob, &background)
+	if err != nil {
+		return nil, err
+	}
+	b.repairer.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
+	return reply, b.repairer.throttle.wait(ctx, 1, int64(len(reply.Data)))
+}
