@@ -1,0 +1,87 @@
+# Prometheus alert rules for one Plenum cluster, scraped as job "plenum".
+# Every node reports on all members, so the rules aggregate to one alert per cause.
+groups:
+  - name: plenum
+    rules:
+      - alert: PlenumUnavailable
+        expr: max(plenum_ready{job="plenum"}) == 0 or absent(plenum_ready{job="plenum"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No Plenum node can reach a majority, or none can be scraped.
+          action: Run plenum status on any node that is up.
+
+      - alert: PlenumNoFailureTolerance
+        expr: max(plenum_failure_tolerance) == 0 and max(plenum_voting_members) < max(plenum_members)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: One more node failure stops all requests.
+          action: Bring back the nodes that plenum status lists. Restart no voting node.
+
+      - alert: PlenumNodeNotScraped
+        expr: up{job="plenum"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer on its admin port."
+          action: Check the host and the plenum service.
+
+      - alert: PlenumCriticalCondition
+        expr: max by (code, member) (plenum_condition{severity="critical", code!="no_majority"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Condition {{ $labels.code }} {{ $labels.member }}"
+          action: Do what plenum status says.
+
+      - alert: PlenumWarningCondition
+        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Condition {{ $labels.code }} {{ $labels.member }}"
+          action: Do what plenum status says.
+
+      - alert: PlenumCatchUpSlow
+        expr: max by (member) (plenum_condition{code=~"recovering|catching_up"})
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has been catching up for six hours."
+          action: See the time left in plenum status. Consider raising the repair rate limits.
+
+      - alert: PlenumCollectionBlocked
+        expr: max(plenum_collection_blocked) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: Tombstones have not been collected for a day.
+          action: Collection needs every member. plenum status names the one that blocks it.
+
+      - alert: PlenumDiskCorruption
+        expr: increase(plenum_repair_repaired_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} replaced corrupt records from its peers."
+          action: No data was lost. Check the disk's health.
+
+      - alert: PlenumServerErrors
+        expr: |
+          sum(rate(plenum_s3_requests_total{code=~"500|503", operation!="Health"}[5m]))
+            / sum(rate(plenum_s3_requests_total{operation!="Health"}[5m])) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 0.1% of requests fail with 500 or 503.
+          action: Run plenum status, and look for errors in the logs.
+
+      - alert: PlenumSlowReads
+        expr: |
+          histogram_quantile(0.99, sum by (instance, le)
+            (rate(plenum_s3_request_duration_seconds_bucket{operation="GetObject"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "GET p99 on {{ $labels.instance }} is above 50 ms."
+          action: Check that node's disk, network and CPU.

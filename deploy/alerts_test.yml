@@ -1,0 +1,38 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: nodes fail until no majority is left
+    interval: 1m
+    input_series:
+      - {series: 'plenum_ready{job="plenum", instance="a"}', values: 1x19 0x10}
+      - {series: 'plenum_members{job="plenum", instance="a"}', values: 3x30}
+      - {series: 'plenum_voting_members{job="plenum", instance="a"}', values: 3x9 2x9 1x10}
+      - {series: 'plenum_failure_tolerance{job="plenum", instance="a"}', values: 1x9 0x9 -1x10}
+      - {series: 'plenum_condition{instance="a", code="unreachable", severity="warning", member="c"}', values: _x10 1x20}
+      - {series: 'plenum_condition{instance="b", code="unreachable", severity="warning", member="c"}', values: _x10 1x9}
+      - {series: 'plenum_condition{instance="a", code="no_majority", severity="critical"}', values: _x20 1x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 18m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumNoFailureTolerance", alertstate="firing", severity="critical"}', value: 1}
+          - {labels: 'ALERTS{alertname="PlenumWarningCondition", alertstate="firing", severity="warning", code="unreachable", member="c"}', value: 1}
+      - expr: ALERTS{alertstate="firing", severity="critical"}
+        eval_time: 25m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumUnavailable", alertstate="firing", severity="critical"}', value: 1}
+
+  - name: failed requests alert, and failed health checks do not
+    interval: 1m
+    input_series:
+      - {series: 'plenum_s3_requests_total{operation="GetObject", code="2xx"}', values: 0+1000x40}
+      - {series: 'plenum_s3_requests_total{operation="Health", code="503"}', values: 0+1000x40}
+      - {series: 'plenum_s3_requests_total{operation="GetObject", code="503"}', values: 0x19 0+10x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PlenumServerErrors"}', eval_time: 19m, exp_samples: []}
+      - expr: ALERTS{alertname="PlenumServerErrors"}
+        eval_time: 35m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumServerErrors", alertstate="firing", severity="warning"}', value: 1}
