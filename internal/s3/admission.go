@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -30,7 +31,7 @@ const (
 const (
 	// smallBodyBytes fits in a socket buffer, so a slow client cannot hold it.
 	smallBodyBytes = 32 << 10
-	maxTileBytes   = 8 << 20
+	maxTileBytes   = record.MaxBodySize
 	// streamBytes estimates the buffers of a transfer of several chunks.
 	streamBytes = 2 * replica.BlobChunkSize
 	// xmlExpansion estimates the memory to decode one byte of XML.
@@ -52,7 +53,7 @@ var classes = [classCount]struct {
 	classTileBody:   {"tile downloads", 5, smallBodyBytes, 250 * time.Millisecond},
 	classLargeRead:  {"large downloads", 2, streamBytes, 10 * time.Second},
 	classWrite:      {"writes", 3, 2 * smallBodyBytes, time.Second},
-	classLargeWrite: {"large uploads and copies", 2, 2 * streamBytes, 20 * time.Second},
+	classLargeWrite: {"large uploads", 2, 2 * streamBytes, 20 * time.Second},
 }
 
 type budget struct {
@@ -78,10 +79,11 @@ func (x *exchange) admitRequest() error {
 	switch {
 	case class == classOther:
 		return x.reserveBudget(class, xmlExpansion*min(size, maxListXMLBytes))
-	case class == classWrite && size <= maxTileBytes:
-		return x.reserveBudget(class, min(size, classes[classLargeWrite].minBytes))
-	default:
+	case size > maxTileBytes:
 		return x.reserveBudget(classLargeWrite, 0)
+	default:
+		// The catalog has its own budget for the bodies of tiles.
+		return x.reserveBudget(class, 0)
 	}
 }
 

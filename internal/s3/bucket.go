@@ -3,9 +3,14 @@ package s3
 import (
 	"encoding/xml"
 	"strings"
+
+	"plenum/internal/catalog"
 )
 
 func (x *exchange) createBucket() error {
+	if err := catalog.ValidateBucketName(x.bucket); err != nil {
+		return codeInvalidBucketName.newError("%v", err)
+	}
 	if size, _ := x.getContentSize(); size > 0 {
 		// Every location is accepted, like every region in a signature.
 		var request struct {

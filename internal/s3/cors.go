@@ -147,9 +147,6 @@ func (x *exchange) answerPreflight() error {
 }
 
 func (x *exchange) findCORSRule(origin, method string, headers []string) *catalog.CORSRule {
-	if catalog.ValidateBucketName(x.bucket) != nil {
-		return nil
-	}
 	rules := x.catalog.GetEffectiveCORS(x.ctx, x.bucket)
 	for index := range rules {
 		rule := &rules[index]

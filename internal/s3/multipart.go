@@ -50,12 +50,11 @@ func (x *exchange) parseUploadChecksum() (sum catalog.Checksum, err error) {
 	if sum.Algorithm, err = x.getNamedAlgorithm("x-amz-checksum-algorithm"); err != nil {
 		return sum, err
 	}
-	isCRC := sum.Algorithm == checksum.CRC32 || sum.Algorithm == checksum.CRC32C || sum.Algorithm == checksum.CRC64NVME
 	allowsComposite := sum.Algorithm != checksum.None && sum.Algorithm != checksum.CRC64NVME
 	switch checksumType := strings.ToUpper(x.Headers.Get(checksumTypeHeader)); {
 	case checksumType == "" || checksumType == checksumTypeComposite && allowsComposite:
 		sum.Composite = allowsComposite
-	case checksumType != checksumTypeFull || !isCRC:
+	case checksumType != checksumTypeFull || !sum.Algorithm.IsCRC():
 		return sum, codeInvalidRequest.newError("the checksum type %q is not valid with the algorithm %q", checksumType, sum.Algorithm)
 	}
 	return sum, nil

@@ -80,7 +80,7 @@ func init() {
 		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).uploadPart},
 		{name: "PutObjectTagging", method: put, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).putTags},
-		{name: "CopyObject", method: put, scope: object, isCopy: true, class: classLargeWrite, run: (*exchange).copyObject},
+		{name: "CopyObject", method: put, scope: object, isCopy: true, class: classWrite, run: (*exchange).copyObject},
 		{name: "CreateMultipartUpload", method: post, scope: object, subresource: "uploads", run: (*exchange).createUpload},
 		{name: "CompleteMultipartUpload", method: post, scope: object, subresource: "uploadId", run: (*exchange).completeUpload},
 		{name: "AbortMultipartUpload", method: remove, scope: object, subresource: "uploadId", run: (*exchange).abortUpload},

@@ -93,9 +93,6 @@ func (x *exchange) parseCopySource() (source catalog.Source, err error) {
 	if err != nil || source.Key == "" {
 		return source, codeInvalidArgument.newError("%s is %q, expected a percent-encoded BUCKET/KEY", copySourceHeader, header)
 	}
-	if err := validateBucketName(source.Bucket); err != nil {
-		return source, err
-	}
 	source.Select = x.selectCopyBytes
 	return source, validateKey(source.Key)
 }

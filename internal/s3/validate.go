@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"plenum/internal/catalog"
+	"plenum/internal/checksum"
 	"plenum/internal/sigv4"
 )
 
@@ -34,13 +34,10 @@ func (x *exchange) validateRequest() error {
 			return err
 		}
 	}
-	if x.scope == scopeService {
-		return nil
+	if x.scope == scopeObject {
+		return validateKey(x.key)
 	}
-	if err := validateBucketName(x.bucket); err != nil || x.scope == scopeBucket {
-		return err
-	}
-	return validateKey(x.key)
+	return nil
 }
 
 func (x *exchange) isParameterAccepted(parameter sigv4.Field) bool {
@@ -101,14 +98,7 @@ func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 	case "bucket-object-lock-enabled":
 		return strings.EqualFold(value, "false")
 	}
-	return strings.HasPrefix(name, "meta-") || getHeaderAlgorithm("x-amz-"+name) != 0
-}
-
-func validateBucketName(name string) error {
-	if err := catalog.ValidateBucketName(name); err != nil {
-		return codeInvalidBucketName.newError("%v", err)
-	}
-	return nil
+	return strings.HasPrefix(name, "meta-") || getHeaderAlgorithm("x-amz-"+name) != checksum.None
 }
 
 func validateKey(key string) error {
