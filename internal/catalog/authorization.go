@@ -98,6 +98,8 @@ type readResult struct {
 	value       *quorum.Value
 	bucket      bucketVersion
 	consistency quorum.Consistency
+	// isPublic means that only the bucket's policy allowed the read.
+	isPublic bool
 
 	keyStorage   [maxReadKeys]string
 	valueStorage [maxReadKeys]quorum.Value
@@ -110,7 +112,7 @@ func (c *Catalog) readAuthorized(ctx context.Context, caller *Caller, bucket str
 	if err != nil {
 		return nil, err
 	}
-	result := &readResult{consistency: pending.consistency}
+	result := &readResult{consistency: pending.consistency, isPublic: pending.grants != 0}
 	keys := result.keyStorage[:0]
 	if recordKey != "" {
 		keys, result.value = append(keys, recordKey), &result.valueStorage[0]

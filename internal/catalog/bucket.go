@@ -22,8 +22,13 @@ const (
 const (
 	// markBits is the width of the mark count in a bucketVersion.
 	markBits = 24
-	// maxGuardAttempts bounds how often one write meets a changed bucket.
-	maxGuardAttempts = 16
+	// maxBucketAttempts bounds how often one operation meets a changed bucket.
+	maxBucketAttempts = 16
+)
+
+var (
+	errMarkSuperseded  = errors.New("a concurrent DeleteBucket has a higher mark")
+	errBucketContended = fmt.Errorf("%w: the bucket changed %d times during one operation", quorum.ErrOverloaded, maxBucketAttempts)
 )
 
 // bucketVersion is the version of a bucket's record, and also its whole state.
@@ -133,6 +138,16 @@ func (c *Catalog) ListBuckets(ctx context.Context, caller *Caller) ([]Bucket, er
 // DeleteBucket deletes a bucket that has no objects, with its settings and
 // uploads. A concurrent write may keep or restore the bucket, and is never lost.
 func (c *Catalog) DeleteBucket(ctx context.Context, caller *Caller, bucket string) error {
+	for range maxBucketAttempts {
+		if err := c.markAndDelete(ctx, caller, bucket); !errors.Is(err, errMarkSuperseded) {
+			return err
+		}
+	}
+	return errBucketContended
+}
+
+// markAndDelete is one attempt of DeleteBucket.
+func (c *Catalog) markAndDelete(ctx context.Context, caller *Caller, bucket string) error {
 	write, err := c.beginWrite(ctx, caller, bucket, permissionConfigure, nil, nil)
 	if err != nil {
 		return err
@@ -162,15 +177,19 @@ func (c *Catalog) DeleteBucket(ctx context.Context, caller *Caller, bucket strin
 	if err != nil {
 		return err
 	}
-	if current := bucketVersion(values[0].Version); current.hasOutcome(outcomeCancelled) && current.getGeneration() == write.getGeneration() {
+	switch current := bucketVersion(values[0].Version); {
+	case !current.isLive() || current.getGeneration() != write.getGeneration():
+		return nil
+	case current.hasOutcome(outcomeCancelled):
 		return ErrBucketNotEmpty
+	default:
+		return errMarkSuperseded
 	}
-	return nil
 }
 
 func (c *Catalog) checkEmpty(ctx context.Context, bucket string, guard *record.KeyVersion) error {
 	prefix := getObjectKey(bucket, "")
-	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: prefix, Start: prefix, Limit: 1, Guard: guard})
+	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: prefix, Limit: 1, Guard: guard})
 	if err == nil && len(page.Records) > 0 {
 		return ErrBucketNotEmpty
 	}
@@ -185,7 +204,7 @@ func (c *Catalog) checkEmpty(ctx context.Context, bucket string, guard *record.K
 func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) error {
 	items := []replica.Item{item}
 	bucket, bucketWrite := *w.bucket, w.Write
-	for range maxGuardAttempts {
+	for range maxBucketAttempts {
 		if !bucketVersion(bucket.Version).isWritable() {
 			bucket = resolveMark(bucket, outcomeCancelled)
 			if err := bucketWrite.Commit(ctx, nil, newItems(bucket)); err != nil {
@@ -202,5 +221,5 @@ func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) e
 		}
 		bucket = bucketWrite.Values[0].Record
 	}
-	return fmt.Errorf("%w: bucket %q changed %d times during one write", quorum.ErrOverloaded, w.pending.bucket, maxGuardAttempts)
+	return errBucketContended
 }

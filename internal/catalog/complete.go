@@ -25,11 +25,11 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, err
 	}
-	// The parts are read before the upload. They are deleted only after it has
-	// closed, so if it is still open, no cleanup has hidden any from this list.
 	if _, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, ""); err != nil {
 		return nil, err
 	}
+	// The parts are read before the upload. They are deleted only after it has
+	// closed, so if it is still open, no cleanup has hidden any from this list.
 	parts, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, getPartPrefix(uploadKey))
 	if err != nil {
 		return nil, err

@@ -87,6 +87,15 @@ func (c *Catalog) uploadContent(ctx context.Context, content io.Reader, size int
 	return []record.Blob{blob}, checkContentEnd(nil, blob.Size, size)
 }
 
+// getContentDigests refuses a checksum that could not be decoded once stored.
+func getContentDigests(content Content) ([16]byte, Checksum, error) {
+	digest, sum := content.GetDigests()
+	if len(sum.Value) != sum.Algorithm.GetSize() {
+		return digest, sum, fmt.Errorf("%w: a %q checksum has %d bytes, not %d", ErrInvalidRequest, sum.Algorithm, sum.Algorithm.GetSize(), len(sum.Value))
+	}
+	return digest, sum, nil
+}
+
 // digester computes the digests of bytes that are copied within the cluster.
 type digester struct {
 	algorithm     checksum.Algorithm

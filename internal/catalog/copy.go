@@ -42,10 +42,15 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 	if options.Headers != nil {
 		object.Headers = *options.Headers
 	}
-	if options.Tags != nil {
+	switch {
+	case options.Tags != nil:
 		object.Tags = *options.Tags
-	} else if object.Tags, err = c.readTags(ctx, caller, opened.result); err != nil {
-		return nil, err
+	case opened.result.isPublic:
+		object.Tags = nil // A bucket policy does not grant access to tags.
+	default:
+		if object.Tags, err = c.readTags(ctx, caller, opened.result); err != nil {
+			return nil, err
+		}
 	}
 
 	digests := newDigester(options.Algorithm)

@@ -15,7 +15,6 @@ import (
 
 // listPage lists one page and labels caller if it may be stale.
 func (c *Catalog) listPage(ctx context.Context, caller *Caller, consistency quorum.Consistency, options quorum.ListOptions) (*quorum.Page, error) {
-	options.Start = max(options.Start, options.Prefix)
 	page, err := c.coordinator.List(ctx, consistency, options)
 	if err == nil && page.PossiblyStale {
 		caller.PossiblyStale = true

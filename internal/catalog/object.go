@@ -103,7 +103,9 @@ func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key str
 	if err != nil {
 		return nil, err
 	}
-	object.MD5, object.Checksum = content.GetDigests()
+	if object.MD5, object.Checksum, err = getContentDigests(content); err != nil {
+		return nil, err
+	}
 	return c.storeObject(ctx, write, object, body, blobs)
 }
 
@@ -129,7 +131,7 @@ func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, objec
 }
 
 // DeleteObjects deletes keys in one write. An absent key gets a tombstone too,
-// which also defeats a failed PUT that reached only a replica that was asked.
+// so that it supersedes any unfinished PUT which the version query finds.
 func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket string, keys []string) error {
 	if len(keys) > batchSize {
 		return fmt.Errorf("%w: %d keys to delete; the limit is %d", ErrInvalidRequest, len(keys), batchSize)

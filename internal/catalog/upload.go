@@ -151,7 +151,9 @@ func (c *Catalog) UploadPart(ctx context.Context, caller *Caller, bucket, key, u
 	if err != nil {
 		return nil, err
 	}
-	part.MD5, part.Checksum = content.GetDigests()
+	if part.MD5, part.Checksum, err = getContentDigests(content); err != nil {
+		return nil, err
+	}
 	if expected := upload.Checksum.Algorithm; expected != checksum.None && part.Checksum.Algorithm != expected {
 		return nil, fmt.Errorf("%w: the upload's checksum algorithm is %s, but the part's is %q", ErrInvalidRequest, expected, part.Checksum.Algorithm)
 	}
