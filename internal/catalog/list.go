@@ -116,11 +116,13 @@ func (c *Catalog) ListUploads(ctx context.Context, caller *Caller, bucket string
 		return page, nil
 	}
 	root := uploadSpace + bucket + "/"
-	start := record.GetPrefixEnd(root + options.StartAfter + separator)
-	if commonPrefix := options.getCommonPrefix(options.StartAfter); commonPrefix != "" {
+	// No upload's key has a NUL byte, so the marker ends at its first one.
+	afterKey, _, hasNUL := strings.Cut(options.StartAfter, separator)
+	start := record.GetPrefixEnd(root + afterKey + separator)
+	if commonPrefix := options.getCommonPrefix(afterKey); commonPrefix != "" {
 		start = record.GetPrefixEnd(root + commonPrefix)
-	} else if afterUploadID != "" {
-		start = getNextKey(getUploadKey(bucket, options.StartAfter, afterUploadID))
+	} else if afterUploadID != "" && !hasNUL {
+		start = getNextKey(getUploadKey(bucket, afterKey, afterUploadID))
 	}
 	// Keys are grouped here, because a replica would match the delimiter in the
 	// upload ID, and would take a completed upload as proof of a common prefix.
