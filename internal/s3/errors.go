@@ -21,6 +21,7 @@ type errorCode struct {
 var (
 	codeBadDigest            = errorCode{"BadDigest", 400}
 	codeEntityTooLarge       = errorCode{"EntityTooLarge", 400}
+	codeHeadersTooLarge      = errorCode{"RequestHeaderSectionTooLarge", 400}
 	codeIncompleteBody       = errorCode{"IncompleteBody", 400}
 	codeInvalidArgument      = errorCode{"InvalidArgument", 400}
 	codeInvalidBucketName    = errorCode{"InvalidBucketName", 400}

@@ -101,8 +101,17 @@ func (x *exchange) isRead() bool { return x.Method == http.MethodGet || x.Method
 // parseTarget decodes the request target. It never normalizes the path: "a//b"
 // and "../x" are keys.
 func (x *exchange) parseTarget() error {
+	if len(x.Headers) > maxFieldCount {
+		return codeHeadersTooLarge.newError("the request has %d headers, and the limit is %d", len(x.Headers), maxFieldCount)
+	}
 	var query string
 	x.Path, query, _ = strings.Cut(x.target, "?")
+	if !strings.HasPrefix(x.Path, "/") {
+		// A proxy sends the absolute form, SCHEME://HOST/PATH.
+		if elements := strings.SplitN(x.Path, "/", 4); len(elements) == 4 && elements[1] == "" {
+			x.Path = "/" + elements[3]
+		}
+	}
 	path, err := url.PathUnescape(x.Path)
 	path, isAbsolute := strings.CutPrefix(path, "/")
 	if err != nil || !isAbsolute {

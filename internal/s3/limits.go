@@ -26,7 +26,7 @@ const (
 const (
 	// maxHeaderBytes includes the request line.
 	maxHeaderBytes = 16 << 10
-	// maxFieldCount applies to query parameters.
+	// maxFieldCount applies to headers and to query parameters.
 	maxFieldCount = 256
 	// maxListXMLBytes applies to lists of keys or parts, maxXMLBytes to other XML.
 	maxListXMLBytes = 4 << 20

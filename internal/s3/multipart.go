@@ -114,6 +114,9 @@ func (x *exchange) completeUpload() error {
 	if completion.Checksum, err = x.getHeaderChecksum(); err != nil {
 		return err
 	}
+	if strings.EqualFold(x.Headers.Get(checksumTypeHeader), checksumTypeComposite) {
+		completion.Checksum.Composite = true
+	}
 	if text := x.Headers.Get("x-amz-mp-object-size"); text != "" {
 		if completion.Size, err = strconv.ParseInt(text, 10, 64); err != nil || completion.Size < 0 {
 			return codeInvalidRequest.newError("x-amz-mp-object-size is %q, expected a number of bytes", text)

@@ -23,6 +23,7 @@ import (
 
 const (
 	defaultRegion     = "us-east-1"
+	requestIDHeader   = "x-amz-request-id"
 	consistencyHeader = "x-plenum-consistency"
 )
 
@@ -106,7 +107,7 @@ func (s *Server) handleRequest(x *exchange) {
 	if err := s.runRequest(x, start); err != nil {
 		x.setError(err)
 	}
-	x.addHeader("x-amz-request-id", x.requestID)
+	x.addHeader(requestIDHeader, x.requestID)
 	if x.isRead() && x.status < http.StatusInternalServerError && routes[x.operation].scope != scopeNone {
 		x.addConsistencyHeaders()
 	}

@@ -87,12 +87,14 @@ func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 
 	// These ask for nothing, or for what always holds.
 	case "user-agent", "api-version", "te", "request-payer", "bypass-governance-retention",
-		"optional-object-attributes", "confirm-remove-self-bucket-access":
+		"optional-object-attributes", "confirm-remove-self-bucket-access", "object-annotation-directive":
 		return true
 	case "acl":
 		return value == "private" || value == "bucket-owner-full-control"
 	case "storage-class":
 		return value == storageClass
+	case "bucket-namespace":
+		return value == "global"
 	case "object-ownership":
 		return value == "BucketOwnerEnforced"
 	case "bucket-object-lock-enabled":
