@@ -1,0 +1,215 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// minBulkItems is the size from which a background apply waits for the index.
+const minBulkItems = 64
+
+// preparedItem is an item with the work that need not be done in the committer.
+type preparedItem struct {
+	*replica.Item
+	checksums    []byte
+	missingBlobs []record.Blob
+}
+
+func checkKeyVersion(write record.KeyVersion) error {
+	if len(write.Key) == 0 || len(write.Key) > record.MaxKeySize {
+		return fmt.Errorf("key has %d bytes; expected 1 to %d", len(write.Key), record.MaxKeySize)
+	} else if write.Version.IsZero() || write.Version == record.MaxVersion {
+		return fmt.Errorf("key %q has the reserved version %s", write.Key, write.Version)
+	}
+	return nil
+}
+
+func checkItem(item *replica.Item) error {
+	if err := checkKeyVersion(item.KeyVersion()); err != nil {
+		return err
+	}
+	size := int64(len(item.Body))
+	if size != item.BodySize() || size > record.MaxBodySize {
+		return fmt.Errorf("key %q has a body of %d bytes; expected %d, and at most %d", item.Key, size, item.BodySize(), record.MaxBodySize)
+	}
+	for _, blob := range item.Blobs {
+		if size += blob.Size; blob.Size < 0 || size < 0 {
+			return fmt.Errorf("key %q has blob %s of size %d", item.Key, blob.ID, blob.Size)
+		}
+	}
+	if size != item.Size {
+		return fmt.Errorf("key %q has size %d, but its blobs have %d bytes", item.Key, item.Size, size)
+	}
+	return nil
+}
+
+// supersedes reports whether item replaces or repairs current.
+func supersedes(item *replica.Item, current *entry) bool {
+	return current.Version.Less(item.Version) || current.Version == item.Version && current.Damaged
+}
+
+// isNewContent reports whether a full disk refuses item. Tombstones and small
+// catalog records use the reserve, because deleting data takes them.
+func (s *Store) isNewContent(item *replica.Item) bool {
+	return !item.Tombstone && len(item.Blobs) == 0 && (item.Key[0] == record.ObjectKeySpace || item.Size > s.options.MaxInlineBytes)
+}
+
+// commitItems validates and prepares items, and then commits decide. The entries
+// in its prefetch are those of the items and then of extraKey, unless that is "".
+func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
+	decide func(*transaction, prefetch, []preparedItem) error,
+) error {
+	origin := request.Origin
+	if origin.Member < 0 || origin.Member >= s.options.MemberCount {
+		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, s.options.MemberCount)
+	}
+	items, keys := make([]preparedItem, len(request.Items)), make([]string, 0, len(request.Items)+1)
+	var cost int64
+	var blobs []record.Blob
+	for index := range request.Items {
+		item := &request.Items[index]
+		if err := checkItem(item); err != nil {
+			return err
+		}
+		items[index].Item = item
+		if item.BodySize() > s.options.MaxInlineBytes {
+			items[index].checksums = appendChecksums(nil, computeBodySeed(item.Version), item.Body)
+		}
+		keys, blobs = append(keys, item.Key), append(blobs, item.Blobs...)
+		cost += recordCost + int64(len(item.Body)+len(item.Metadata))
+	}
+	if extraKey != "" {
+		keys = append(keys, extraKey)
+	}
+	// The pins last until the references are visible, so no blob is deleted
+	// between its check and the commit.
+	release := s.PinBlobs(blobs)
+	p, err := s.prefetchEntries(keys)
+	for index := 0; index < len(items) && err == nil; index++ {
+		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)
+	}
+	if err != nil {
+		release()
+		return err
+	}
+	return s.commit(ctx, &commitRequest{cost: cost, background: request.Background, finish: release, decide: func(t *transaction) error {
+		if minimum := t.state.minEpochs[origin.Member]; origin.Epoch.Less(minimum) {
+			return fmt.Errorf("member %d sent epoch %s, and the minimum is %s: %w", origin.Member, origin.Epoch, minimum, replica.ErrFenced)
+		}
+		return decide(t, p, items)
+	}})
+}
+
+// Apply implements replica.Replica. On a full disk it returns ErrDiskFull if it
+// had to refuse an item, and still stores the tombstones of the request.
+func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	return serve(s, &replica.ApplyReply{}, func(reply *replica.ApplyReply) error {
+		if request.Background && len(request.Items) >= minBulkItems {
+			if err := s.waitForIndexCompactions(ctx); err != nil {
+				return err
+			}
+		}
+		var guard record.KeyVersion
+		if request.Guard != nil {
+			guard = *request.Guard
+		}
+		full := s.isDiskFull()
+		reply.Results = make([]replica.ApplyResult, len(request.Items))
+		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p prefetch, items []preparedItem) (err error) {
+			if guard.Key != "" {
+				if held := t.get(p, len(items)).GetHighestVersion(); guard.Version.Less(held) {
+					return fmt.Errorf("key %q has version %s, above %s: %w", guard.Key, held, guard.Version, replica.ErrGuardFailed)
+				}
+			}
+			for index := range items {
+				item, current := &items[index], t.get(p, index)
+				switch {
+				case item.Tombstone && item.Confirmed && t.voting && current.isEmpty():
+					reply.Results[index].Outcome = replica.Stored
+				case full && supersedes(item.Item, current) && s.isNewContent(item.Item):
+					err = replica.ErrDiskFull
+				default:
+					reply.Results[index] = t.applyItem(item, current, current)
+				}
+			}
+			return err
+		})
+	})
+}
+
+// applyItem replaces current with the higher of item and base.
+func (t *transaction) applyItem(item *preparedItem, current, base *entry) replica.ApplyResult {
+	if !supersedes(item.Item, base) {
+		return makeResult(base, false)
+	}
+	if len(item.missingBlobs) > 0 {
+		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
+	}
+	next := entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed}}
+	if item.Version.Less(base.Suspect) {
+		next.Suspect = base.Suspect
+	}
+	if next.Confirmed {
+		t.state.clockFloor = max(t.state.clockFloor, item.Version.Time)
+	}
+	if item.checksums != nil {
+		next.Location = t.appendBody(item.Body, item.checksums)
+	} else {
+		next.Location.Inline = item.Body
+	}
+	t.put(current, next)
+	return makeResult(&next, true)
+}
+
+func makeResult(e *entry, changed bool) replica.ApplyResult {
+	if e.IsCountable() {
+		return replica.ApplyResult{Outcome: replica.Stored, Changed: changed}
+	}
+	return replica.ApplyResult{Outcome: replica.Uncountable, Changed: changed}
+}
+
+// Revert implements replica.LocalMaintenance. If the key is no longer damaged at
+// or suspected of lost, nothing changes, and the outcome is Stored only if the
+// key countably holds at least the replacement.
+func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacement *replica.Item) (result replica.ApplyResult, err error) {
+	request := &replica.ApplyRequest{Origin: origin}
+	if err := checkKeyVersion(lost); err != nil {
+		return result, err
+	}
+	if replacement != nil {
+		if replacement.Key != lost.Key {
+			return result, fmt.Errorf("revert key %q: the replacement has key %q", lost.Key, replacement.Key)
+		}
+		request.Items = []replica.Item{*replacement}
+	}
+	if err := s.enter(); err != nil {
+		return result, err
+	}
+	defer s.leave()
+	err = s.commitItems(context.Background(), request, lost.Key, func(t *transaction, p prefetch, items []preparedItem) error {
+		current := t.get(p, len(items))
+		base := *current
+		switch {
+		case current.Suspect == lost.Version:
+			base.Suspect = record.Version{}
+		case current.Damaged && current.Version == lost.Version:
+			base = current.withoutRecord()
+		default:
+			if result = makeResult(current, false); replacement != nil && supersedes(replacement, current) {
+				result.Outcome = replica.Uncountable
+			}
+			return nil
+		}
+		if replacement != nil && supersedes(replacement, &base) {
+			result = t.applyItem(&items[0], current, &base)
+		} else {
+			t.put(current, base)
+			result = makeResult(&base, true)
+		}
+		return nil
+	})
+	return result, err
+}

@@ -1,0 +1,287 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// The name of a blob file is its ID and one of these suffixes. A damaged file is
+// kept until its replacement is complete, since its other blocks may be the last
+// intact copies.
+const (
+	completeSuffix = ""
+	partialSuffix  = ".partial"
+	damagedSuffix  = ".damaged"
+)
+
+// A blob file is one extent for each chunk.
+const storedChunkSize = replica.BlobChunkSize + checksumSize*replica.BlobChunkSize/blockSize
+
+func (s *Store) getBlobPath(id record.BlobID, suffix string) string {
+	return s.getPath(blobsName, id.String()+suffix)
+}
+
+func getChunkExtent(id record.BlobID, chunkIndex, blobSize int64) extent {
+	return extent{
+		offset: chunkIndex * storedChunkSize, size: min(replica.BlobChunkSize, blobSize-chunkIndex*replica.BlobChunkSize),
+		seed: uint32(xxh3.HashSeed(id[:], uint64(chunkIndex))),
+	}
+}
+
+// WriteBlob implements replica.Replica.
+func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
+	return serve(s, &replica.Header{}, func(*replica.Header) error {
+		length := int64(len(request.Data))
+		if request.Offset < 0 || request.Offset%replica.BlobChunkSize != 0 || length > replica.BlobChunkSize || length < replica.BlobChunkSize && !request.Last {
+			return fmt.Errorf("blob %s: %d bytes at offset %d are not a chunk of %d bytes", request.ID, length, request.Offset, replica.BlobChunkSize)
+		}
+		return s.withBlobLock(ctx, request.ID, func(state *blobState) error {
+			s.blobs.markWritten(state)
+			if size, err := s.getFileSize(s.getBlobPath(request.ID, completeSuffix)); err != nil || size >= 0 {
+				return err
+			}
+			switch end := request.Offset + length; {
+			case request.Offset > state.writtenBytes:
+				return fmt.Errorf("blob %s has %d bytes, and the chunk starts at %d: %w", request.ID, state.writtenBytes, request.Offset, replica.ErrGone)
+			case request.Last && end < state.writtenBytes:
+				return fmt.Errorf("blob %s has %d bytes, and its last chunk ends at %d", request.ID, state.writtenBytes, end)
+			case request.Last || end > state.writtenBytes:
+				return s.writeChunk(state, request)
+			default:
+				return nil
+			}
+		})
+	})
+}
+
+// writeChunk appends a chunk that the blob lacks, and completes the blob with
+// the last one.
+func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) error {
+	if s.isDiskFull() {
+		return replica.ErrDiskFull
+	}
+	path, end := s.getBlobPath(request.ID, partialSuffix), request.Offset+int64(len(request.Data))
+	if state.writtenBytes == 0 {
+		if err := s.removeFile(path); err != nil {
+			return err
+		}
+	} else if size, err := s.getFileSize(path); err != nil {
+		return err
+	} else if size < getStoredSize(state.writtenBytes) {
+		state.writtenBytes = 0
+		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", request.ID, replica.ErrGone)
+	}
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return s.handleWriteError(err)
+	}
+	defer file.Close()
+	if end > state.writtenBytes {
+		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
+		if _, err = file.WriteAt(request.Data, chunk.offset); err == nil {
+			_, err = file.WriteAt(appendChecksums(nil, chunk.seed, request.Data), chunk.offset+chunk.size)
+		}
+		if err != nil {
+			return s.handleWriteError(err)
+		}
+		state.writtenBytes = end
+		s.blobs.totalBytes.Add(getStoredSize(chunk.size))
+		s.counters.blobBytes.Add(uint64(chunk.size))
+	}
+	if request.Last {
+		err = file.SyncData()
+	} else {
+		// This waits for the previous chunk's writeback and starts this one's, so
+		// dirty pages do not accumulate ahead of the log's syncs.
+		_, err = file.SyncTo(getStoredSize(end))
+	}
+	if err != nil {
+		return s.fail(fmt.Errorf("sync blob %s: %w", request.ID, err))
+	}
+	if !request.Last {
+		return nil
+	}
+	if err := s.renameBlob(request.ID, partialSuffix, completeSuffix); err != nil {
+		return err
+	}
+	state.writtenBytes = 0
+	return s.removeBlobFile(request.ID, damagedSuffix)
+}
+
+func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error {
+	if err := s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix)); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", replica.ErrGone, err)
+	} else if err != nil {
+		return s.handleWriteError(err)
+	}
+	if err := s.syncDirectory(s.getPath(blobsName)); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+// readStoredBlob reads a range of a blob's complete file, or else of its damaged
+// one. The file's size gives that of the blob, so truncation may show as errBlobRange.
+func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
+	file, err := s.fs.Open(s.getBlobPath(id, completeSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = s.fs.Open(s.getBlobPath(id, damagedSuffix))
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := info.Size() - checksumSize*((info.Size()+blockSize+checksumSize-1)/(blockSize+checksumSize))
+	if err := checkRange(offset, length, size); err != nil || length == 0 {
+		return nil, wrapRangeError(err)
+	}
+	chunkIndex, start := offset/replica.BlobChunkSize, offset%replica.BlobChunkSize
+	firstLength := min(length, replica.BlobChunkSize-start)
+	if firstLength == length {
+		return getChunkExtent(id, chunkIndex, size).read(file, start, length, buffer)
+	}
+	// The second read goes behind the first one's result, and is then moved up.
+	room := growBuffer(buffer, length+4*blockSize)
+	first, err := getChunkExtent(id, chunkIndex, size).read(file, start, firstLength, &room)
+	if err != nil {
+		return nil, err
+	}
+	rest := room[copy(room, first):]
+	second, err := getChunkExtent(id, chunkIndex+1, size).read(file, 0, length-firstLength, &rest)
+	return append(room[:firstLength], second...), err
+}
+
+var errBlobRange = errors.New("blob is too short")
+
+func wrapRangeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errBlobRange, err)
+}
+
+// readBlob is ReadLocalBlob for callers that have entered the store.
+func (s *Store) readBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
+	if length > replica.BlobChunkSize {
+		return nil, fmt.Errorf("read blob %s: length %d is above %d", id, length, replica.BlobChunkSize)
+	}
+	s.blobs.markUsed(id)
+	data, err := s.readStoredBlob(id, offset, length, buffer)
+	if err == nil {
+		return data, nil
+	}
+	// The lock excludes a concurrent replacement or deletion as the cause.
+	err = s.withBlobLock(s.running, id, func(*blobState) (cause error) {
+		if data, cause = s.readStoredBlob(id, offset, length, buffer); cause == nil {
+			return nil
+		}
+		keys, size, err := s.findBlobReferences(id)
+		switch truncated := errors.Is(cause, errBlobRange) && len(keys) > 0 && checkRange(offset, length, size) == nil; {
+		case err != nil:
+			return err
+		case len(keys) == 0 && errors.Is(cause, fs.ErrNotExist):
+			return replica.ErrGone
+		case !truncated && !isDamage(cause):
+			return cause
+		}
+		return errors.Join(replica.ErrDamaged, cause, s.quarantineBlob(id, keys, cause))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read blob %s: %w", id, err)
+	}
+	return data, nil
+}
+
+// ReadLocalBlob implements replica.LocalReader.
+func (s *Store) ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	return s.readBlob(id, offset, length, buffer)
+}
+
+// ReadBlob implements replica.Replica.
+func (s *Store) ReadBlob(_ context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
+		reply.Data, err = s.readBlob(request.ID, request.Offset, request.Length, new([]byte))
+		return err
+	})
+}
+
+// findBlobReferences returns the keys whose records have the blob, and its size.
+func (s *Store) findBlobReferences(id record.BlobID) (keys []string, size int64, err error) {
+	prefix := appendBlobKey(nil, id, "")
+	err = s.index.scan(prefix, []byte(record.GetPrefixEnd(string(prefix))), func(key, value []byte) error {
+		keys, size = append(keys, string(key[len(id):])), int64(binary.BigEndian.Uint64(value))
+		return nil
+	})
+	return keys, size, err
+}
+
+// quarantineBlob makes a blob count as missing and marks the records that have
+// it. The caller holds the blob's lock.
+func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) error {
+	if err := s.renameBlob(id, completeSuffix, damagedSuffix); err != nil && !errors.Is(err, replica.ErrGone) {
+		return err
+	}
+	entries, err := s.index.getEntries(keys)
+	var affected []entry
+	for _, e := range entries {
+		for _, blob := range e.Blobs {
+			if blob.ID == id && !e.Damaged {
+				affected = append(affected, e)
+				break
+			}
+		}
+	}
+	if len(affected) > 0 {
+		s.reportDamage(affected, fmt.Errorf("blob %s: %w", id, cause))
+	}
+	return err
+}
+
+// checkBlob reports whether blob is complete on this disk. If it is not, that is
+// damage to the records that have it.
+func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool, err error) {
+	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
+		fileSize, err := s.getFileSize(s.getBlobPath(blob.ID, completeSuffix))
+		if complete = fileSize == getStoredSize(blob.Size); complete || err != nil {
+			return err
+		}
+		keys, size, err := s.findBlobReferences(blob.ID)
+		switch {
+		case err != nil || len(keys) == 0 && fileSize < 0:
+			return err
+		case len(keys) > 0 && size != blob.Size:
+			return fmt.Errorf("blob %s has %d bytes, not %d", blob.ID, size, blob.Size)
+		}
+		return s.quarantineBlob(blob.ID, keys, errors.New("its file is missing or has the wrong size"))
+	})
+	return complete && err == nil, err
+}
+
+// findMissingBlobs returns those of blobs that are absent or damaged.
+func (s *Store) findMissingBlobs(ctx context.Context, blobs []record.Blob) (missing []record.Blob, err error) {
+	for _, blob := range blobs {
+		if complete, err := s.checkBlob(ctx, blob); err != nil {
+			return nil, err
+		} else if !complete {
+			missing = append(missing, blob)
+		}
+	}
+	return missing, nil
+}

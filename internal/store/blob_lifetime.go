@@ -1,0 +1,249 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"plenum/internal/record"
+)
+
+// fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
+const fullDiskBlobGrace = time.Minute
+
+// blobTable has the blobs that are in use or may be unreferenced. The references
+// are in the index, so other blobs take no memory.
+type blobTable struct {
+	mutex      sync.Mutex
+	entries    map[record.BlobID]*blobState
+	totalBytes atomic.Int64
+}
+
+type blobState struct {
+	// lock serializes changes to the blob's files, and guards writtenBytes, the
+	// content length of the partial file.
+	lock         chan struct{}
+	writtenBytes int64
+
+	// The table's mutex guards the rest. users counts pins and lock holders.
+	users int
+	// useCount rises with each pin, and lets a deletion detect a new reference.
+	useCount uint64
+	lastUse  time.Time
+	// released means that the blob lost a reference and was not written since.
+	released bool
+}
+
+// getState returns the state of a blob, which it adds if necessary. The caller
+// holds the mutex.
+func (t *blobTable) getState(id record.BlobID) *blobState {
+	state := t.entries[id]
+	if state == nil {
+		state = &blobState{lock: make(chan struct{}, 1), lastUse: time.Now()}
+		t.entries[id] = state
+	}
+	return state
+}
+
+// update runs change on the state of each blob.
+func (t *blobTable) update(blobs []record.Blob, change func(*blobState)) {
+	if len(blobs) == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, blob := range blobs {
+		change(t.getState(blob.ID))
+	}
+}
+
+func (state *blobState) touch() { state.useCount, state.lastUse = state.useCount+1, time.Now() }
+
+func (t *blobTable) markReleased(blobs []record.Blob) {
+	t.update(blobs, func(state *blobState) {
+		state.released = true
+		state.touch()
+	})
+}
+
+func (t *blobTable) markWritten(state *blobState) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state.released = false
+	state.touch()
+}
+
+func (t *blobTable) markUsed(id record.BlobID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state := t.entries[id]; state != nil {
+		state.touch()
+	}
+}
+
+// PinBlobs implements replica.LocalReader.
+func (s *Store) PinBlobs(blobs []record.Blob) (release func()) {
+	if len(blobs) == 0 {
+		return func() {}
+	}
+	addUsers := func(count int) {
+		s.blobs.update(blobs, func(state *blobState) {
+			state.users += count
+			state.touch()
+		})
+	}
+	addUsers(1)
+	return sync.OnceFunc(func() { addUsers(-1) })
+}
+
+// withBlobLock runs operation as the only one that changes the blob's files.
+func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation func(*blobState) error) error {
+	var state *blobState
+	blobs := []record.Blob{{ID: id}}
+	s.blobs.update(blobs, func(found *blobState) { state, found.users = found, found.users+1 })
+	defer s.blobs.update(blobs, func(found *blobState) { found.users-- })
+	if err := s.acquire(ctx, state.lock); err != nil {
+		return err
+	}
+	defer func() { <-state.lock }()
+	return operation(state)
+}
+
+func (s *Store) removeBlobFile(id record.BlobID, suffix string) error {
+	path := s.getBlobPath(id, suffix)
+	size, err := s.getFileSize(path)
+	if err != nil || size < 0 {
+		return err
+	}
+	s.blobs.totalBytes.Add(-size)
+	return s.removeFile(path)
+}
+
+// collectBlobs deletes the blobs that are unreferenced and idle.
+func (s *Store) collectBlobs(ctx context.Context) error {
+	t := &s.blobs
+	var idle []record.BlobID
+	t.mutex.Lock()
+	for id, state := range t.entries {
+		if state.users == 0 && time.Since(state.lastUse) >= min(s.options.ReleasedBlobGrace, s.options.NewBlobGrace, fullDiskBlobGrace) {
+			idle = append(idle, id)
+		}
+	}
+	t.mutex.Unlock()
+	slices.SortFunc(idle, func(a, b record.BlobID) int { return bytes.Compare(a[:], b[:]) })
+	for _, id := range idle {
+		var useCount uint64
+		var finished bool
+		err := s.withBlobLock(ctx, id, func(state *blobState) (err error) {
+			useCount, finished, err = s.collectBlob(id, state)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		if state := t.entries[id]; finished && state.users == 0 && state.useCount == useCount {
+			delete(t.entries, id)
+		}
+		t.mutex.Unlock()
+	}
+	return nil
+}
+
+// collectBlob deletes what is no longer needed of a locked blob. It reports
+// whether the table can forget the blob, if useCount is still current.
+func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64, finished bool, err error) {
+	readState := func() (copied blobState) {
+		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) { copied = *found })
+		return copied
+	}
+	before := readState()
+	keys, _, err := s.findBlobReferences(id)
+	// A new reference is made under a pin, so an unused blob has none but these.
+	if after := readState(); err != nil || before.users > 1 || after.useCount != before.useCount {
+		return 0, false, err
+	}
+	idleTime := time.Since(before.lastUse)
+	expired := idleTime >= s.options.NewBlobGrace || before.released && idleTime >= s.options.ReleasedBlobGrace
+	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.isDiskFull() {
+		state.writtenBytes = 0
+		if err := s.removeBlobFile(id, partialSuffix); err != nil {
+			return 0, false, err
+		}
+	}
+	if len(keys) > 0 {
+		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) {
+			found.released = found.released && found.useCount != before.useCount
+		})
+		return before.useCount, state.writtenBytes == 0, nil
+	}
+	// A recovering member may yet pull the records of blobs that it has.
+	if !before.released && !s.membership.Load().voting {
+		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) {
+			if state.writtenBytes == 0 {
+				found.touch()
+			}
+		})
+		return 0, false, nil
+	}
+	if !expired {
+		return 0, false, nil
+	}
+	return before.useCount, true, errors.Join(s.removeBlobFile(id, completeSuffix), s.removeBlobFile(id, damagedSuffix))
+}
+
+// checkBlobs compares the blob files with the references. It marks the records
+// of missing and truncated blobs, and hands all other files to collectBlobs.
+func (s *Store) checkBlobs(ctx context.Context) error {
+	names, err := s.fs.List(s.getPath(blobsName))
+	if err != nil {
+		return err
+	}
+	var totalBytes int64
+	var candidates, suspects []record.Blob
+	completeSizes := map[record.BlobID]int64{}
+	for _, name := range names {
+		digits, _, hasSuffix := strings.Cut(name, ".")
+		decoded, err := hex.DecodeString(digits)
+		if err != nil || len(decoded) != len(record.BlobID{}) {
+			continue
+		}
+		size, err := s.getFileSize(s.getPath(blobsName, name))
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if totalBytes += max(size, 0); hasSuffix {
+			candidates = append(candidates, record.Blob{ID: record.BlobID(decoded)})
+		} else {
+			completeSizes[record.BlobID(decoded)] = size
+		}
+	}
+	s.blobs.totalBytes.Store(totalBytes)
+	var last *record.Blob
+	err = s.index.scanSpace(blobSpace, func(key, value []byte) error {
+		if id := record.BlobID(key); last == nil || id != last.ID {
+			last = &record.Blob{ID: id, Size: int64(binary.BigEndian.Uint64(value))}
+			if size, found := completeSizes[id]; !found || size != getStoredSize(last.Size) {
+				suspects = append(suspects, *last)
+			}
+			delete(completeSizes, id)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for id := range completeSizes {
+		candidates = append(candidates, record.Blob{ID: id})
+	}
+	s.blobs.update(candidates, func(*blobState) {})
+	_, err = s.findMissingBlobs(ctx, suspects)
+	return err
+}

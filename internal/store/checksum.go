@@ -1,0 +1,108 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/record"
+)
+
+const (
+	blockSize    = 32 << 10
+	checksumSize = 4
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errChecksum = errors.New("checksum mismatch")
+)
+
+// extent is a stored body or blob chunk: size contiguous bytes, then one CRC-32C
+// for each block. The CRCs start from seed, which names the content, so intact
+// bytes of other content do not pass.
+type extent struct {
+	offset, size int64
+	seed         uint32
+}
+
+func countBlocks(size int64) int64 { return (size + blockSize - 1) / blockSize }
+
+// getStoredSize returns the size of content with its checksums.
+func getStoredSize(size int64) int64 { return size + checksumSize*countBlocks(size) }
+
+func computeBodySeed(version record.Version) uint32 {
+	var buffer [1 + versionSize]byte
+	return uint32(xxh3.Hash(appendVersionKey(buffer[:0], 0, version, "")))
+}
+
+func (e *entry) getExtent() extent {
+	return extent{offset: e.Location.Offset, size: e.Size, seed: computeBodySeed(e.Version)}
+}
+
+// checksumBlock returns the CRC of the first block of data.
+func checksumBlock(seed uint32, blockIndex int64, data []byte) uint32 {
+	return crc32.Update(seed+uint32(blockIndex), castagnoli, data[:min(blockSize, len(data))])
+}
+
+func appendChecksums(buffer []byte, seed uint32, data []byte) []byte {
+	for index := range countBlocks(int64(len(data))) {
+		buffer = binary.LittleEndian.AppendUint32(buffer, checksumBlock(seed, index, data[index*blockSize:]))
+	}
+	return buffer
+}
+
+// read returns a verified range of the extent, in *buffer. A range that reaches
+// the last block takes one system call, and any other takes two.
+func (x extent) read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]byte, error) {
+	firstBlock, endBlock := offset/blockSize, countBlocks(offset+length)
+	start, end := firstBlock*blockSize, min(endBlock*blockSize, x.size)
+	stored := growBuffer(buffer, end-start+endBlock*checksumSize)
+	data, checksums := stored[:end-start], stored[end-start:]
+	var err error
+	if end == x.size {
+		_, err = file.ReadAt(stored, x.offset+start)
+	} else if _, err = file.ReadAt(data, x.offset+start); err == nil {
+		_, err = file.ReadAt(checksums, x.offset+x.size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index := firstBlock; index < endBlock; index++ {
+		if checksumBlock(x.seed, index, data[index*blockSize-start:]) != binary.LittleEndian.Uint32(checksums[index*checksumSize:]) {
+			return nil, fmt.Errorf("block at offset %d: %w", x.offset+index*blockSize, errChecksum)
+		}
+	}
+	return data[offset-start:][:length:length], nil
+}
+
+func growBuffer(buffer *[]byte, size int64) []byte {
+	if int64(cap(*buffer)) < size {
+		*buffer = make([]byte, size)
+	}
+	return (*buffer)[:size]
+}
+
+// isDamage tells lost content from other read errors, such as a lack of file
+// descriptors.
+func isDamage(err error) bool {
+	for _, cause := range []error{errChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}
+
+func checkRange(offset, length, size int64) error {
+	if offset < 0 || length < 0 || length > size || offset > size-length {
+		return fmt.Errorf("range of %d bytes at offset %d is outside the %d bytes of content", length, offset, size)
+	}
+	return nil
+}

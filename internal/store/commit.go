@@ -1,0 +1,301 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/replica"
+)
+
+const (
+	// The cost of a request is its bytes plus recordCost for each key.
+	recordCost = 1 << 10
+	// maxQueueCost bounds each of the two commit queues.
+	maxQueueCost = 512 << 20
+	// maxGroupCost ends a group. Background requests join a group only below
+	// maxBackgroundGroupCost, which bounds how long they delay the next one.
+	maxGroupCost           = 16 << 20
+	maxBackgroundGroupCost = 2 << 20
+	// maxBypassCount is how many groups in a row may exclude a waiting background
+	// request, if foreground requests fill them.
+	maxBypassCount = 8
+	// maxTailSegments bounds the log that a replay has to read.
+	maxTailSegments = 4
+)
+
+// commitRequest is one atomic step of the committer.
+type commitRequest struct {
+	// The changes that decide makes are committed even if it returns an error.
+	decide func(*transaction) error
+	// finish, if set, runs exactly once, after the request's changes are visible
+	// or have been abandoned, even if the caller no longer waits.
+	finish     func()
+	cost       int64
+	background bool
+	// seal makes the group start a new segment.
+	seal bool
+
+	err  error
+	done chan struct{}
+}
+
+func (r *commitRequest) complete(err error) {
+	r.err = cmp.Or(err, r.err)
+	if r.finish != nil {
+		r.finish()
+	}
+	close(r.done)
+}
+
+type requestList struct {
+	requests []*commitRequest
+	cost     int64
+}
+
+// moveTo appends requests to group while its cost is below limit.
+func (l *requestList) moveTo(group *requestList, limit int64) {
+	for len(l.requests) > 0 && group.cost < limit {
+		request := l.requests[0]
+		l.requests[0] = nil
+		l.requests, l.cost = l.requests[1:], l.cost-request.cost
+		group.requests, group.cost = append(group.requests, request), group.cost+request.cost
+	}
+}
+
+type commitQueue struct {
+	mutex                  sync.Mutex
+	foreground, background requestList
+	bypassCount            int
+	ready                  chan struct{}
+}
+
+// committer is the state that only the committer's goroutine uses, and before it
+// starts, the replay.
+type committer struct {
+	// The next frame goes to offset in segment, whose file may not exist yet.
+	file    vfs.File
+	segment uint64
+	offset  int64
+
+	// lastChange has, by key hash, the last commit that changed such a key. It
+	// validates the lookups that callers made outside the committer.
+	lastChange []uint64
+	// pending maps keys to their last change in the current group.
+	pending map[string]int
+	buffer  []byte
+	changes []change
+
+	// flushed is closed when the last flush that was started has finished.
+	flushed                                <-chan struct{}
+	unflushedIndexBytes, unflushedLogBytes int64
+}
+
+func (c *committer) closeSegment() (err error) {
+	if c.file != nil {
+		err = c.file.Close()
+		c.file, c.segment, c.offset = nil, c.segment+1, 0
+	}
+	return err
+}
+
+// commit queues request and waits until its outcome is durable and visible. If
+// ctx ends first, the request may still take effect.
+func (s *Store) commit(ctx context.Context, request *commitRequest) error {
+	request.done, request.cost = make(chan struct{}), request.cost+recordCost
+	if err := s.enqueue(request); err != nil {
+		request.complete(err)
+		return err
+	}
+	select {
+	case <-request.done:
+		return request.err
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), s.Err())
+	}
+}
+
+// update commits a change that needs no preparation.
+func (s *Store) update(decide func(*transaction) error) error {
+	return s.commit(context.Background(), &commitRequest{decide: decide})
+}
+
+func (s *Store) enqueue(request *commitRequest) error {
+	q := &s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	list := &q.foreground
+	if request.background {
+		list = &q.background
+	}
+	if err := s.Err(); err != nil {
+		return err
+	} else if list.cost >= maxQueueCost {
+		return fmt.Errorf("commit queue has %d requests: %w", len(list.requests), replica.ErrOverloaded)
+	}
+	list.requests, list.cost = append(list.requests, request), list.cost+request.cost
+	notify(q.ready)
+	return nil
+}
+
+func (q *commitQueue) takeGroup() []*commitRequest {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var group requestList
+	if q.bypassCount >= maxBypassCount {
+		q.background.moveTo(&group, 1)
+		q.bypassCount = 0
+	}
+	q.foreground.moveTo(&group, maxGroupCost)
+	if group.cost >= maxBackgroundGroupCost && len(q.background.requests) > 0 {
+		q.bypassCount++
+	}
+	q.background.moveTo(&group, maxBackgroundGroupCost)
+	return group.requests
+}
+
+func (s *Store) runCommitter() {
+	for stopped := false; !stopped; {
+		stopped = waitFor(s.running, s, s.queue.ready) != nil
+		for group := s.queue.takeGroup(); len(group) > 0; group = s.queue.takeGroup() {
+			err := s.Err()
+			if err == nil {
+				err = s.commitGroup(group)
+			}
+			for _, request := range group {
+				request.complete(err)
+			}
+		}
+	}
+}
+
+func (s *Store) commitGroup(group []*commitRequest) error {
+	if err := s.rotateSegment(group); err != nil {
+		return s.fail(err)
+	}
+	t := s.beginTransaction()
+	defer t.recycle()
+	for _, request := range group {
+		request.err = request.decide(t)
+	}
+	if t.err != nil {
+		return t.err
+	}
+	if stateChanged := t.state != s.membership.Load().memberState; stateChanged || t.mustLog || len(t.changes) > 0 {
+		if stateChanged || t.mustLog || t.offset == 0 {
+			t.frame.state = &t.state
+		}
+		t.buffer = s.encodeFrame(&t.frame, t.buffer)
+		if err := s.appendFrame(t.buffer); err != nil {
+			return err
+		}
+		position := s.contents.Load().position.advance(&t.frame)
+		position.diverged = false
+		s.advanceWitness(position.history)
+		if err := s.publish(&t.frame, position); err != nil {
+			return s.fail(err)
+		}
+	}
+	for _, operation := range t.afterPublish {
+		if err := operation(); err != nil {
+			return s.fail(err)
+		}
+	}
+	return nil
+}
+
+// rotateSegment seals the current segment if it is full or a request asks for
+// it. It also seals a truncated one, where an append would hide the loss.
+func (s *Store) rotateSegment(group []*commitRequest) error {
+	c := &s.committer
+	if c.file == nil || c.offset == 0 {
+		return nil
+	}
+	info, err := c.file.Stat()
+	if err != nil {
+		return err
+	}
+	seal := c.offset >= s.options.SegmentBytes || info.Size() < c.offset
+	for _, request := range group {
+		seal = seal || request.seal
+	}
+	if seal {
+		return c.closeSegment()
+	}
+	return nil
+}
+
+// appendFrame makes an encoded frame durable. After ErrDiskFull the next frame
+// overwrites the incomplete one.
+func (s *Store) appendFrame(data []byte) error {
+	c := &s.committer
+	if c.file == nil {
+		file, err := s.fs.Create(s.getSegmentPath(c.segment), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return s.handleWriteError(err)
+		}
+		c.file = file
+		if err := s.syncDirectory(s.getPath(segmentsName)); err != nil {
+			return s.fail(err)
+		}
+	}
+	started := time.Now()
+	if _, err := c.file.WriteAt(data, c.offset); err != nil {
+		return s.handleWriteError(err)
+	}
+	if err := c.file.SyncData(); err != nil {
+		return s.fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
+	}
+	c.offset += int64(len(data))
+	s.counters.commits.Add(1)
+	s.counters.logBytes.Add(uint64(len(data)))
+	s.counters.syncNanoseconds.Add(uint64(time.Since(started)))
+	return nil
+}
+
+// startFlush starts an index flush once the previous one has finished, which
+// bounds both the memtables and the log tail.
+func (s *Store) startFlush() (err error) {
+	c := &s.committer
+	if c.flushed != nil {
+		if err := waitFor(s.running, s, c.flushed); err != nil {
+			return err
+		}
+	}
+	c.unflushedIndexBytes, c.unflushedLogBytes = 0, 0
+	c.flushed, err = s.db.AsyncFlush()
+	return err
+}
+
+// Flush returns when the index files hold every earlier commit, so that the next
+// Open has nothing to replay. Commits are durable without it.
+func (s *Store) Flush(ctx context.Context) error {
+	var flushed <-chan struct{}
+	err := s.runInCommitter(ctx, func() (err error) {
+		c := &s.committer
+		if c.unflushedIndexBytes > 0 {
+			// Unlike startFlush, this must not make the committer wait.
+			c.unflushedIndexBytes, c.unflushedLogBytes = 0, 0
+			c.flushed, err = s.db.AsyncFlush()
+		}
+		flushed = c.flushed
+		return err
+	})
+	if err == nil && flushed != nil {
+		err = waitFor(ctx, s, flushed)
+	}
+	return cmp.Or(err, s.Err())
+}
+
+// runInCommitter runs an operation on derived data between two commits.
+func (s *Store) runInCommitter(ctx context.Context, operation func() error) error {
+	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
+		t.afterPublish = append(t.afterPublish, operation)
+		return nil
+	}})
+}

@@ -1,0 +1,313 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+)
+
+const (
+	// maxRelocationCost is the size of one relocation commit.
+	maxRelocationCost = 1 << 20
+	// fullDiskThreshold replaces Options.CompactionThreshold on a full disk.
+	fullDiskThreshold = 0.1
+	// maxDrainedSegments is how many segments share one index flush.
+	maxDrainedSegments = 8
+)
+
+func (s *Store) logFailure(operation string, err error) {
+	if err != nil && s.Err() == nil {
+		s.options.Logger.Warn(operation+" failed", "error", err)
+	}
+}
+
+// runMaintenance reclaims space and looks for lost files until the store stops.
+func (s *Store) runMaintenance() {
+	s.goroutines.Go(func() {
+		for {
+			s.logFailure("blob check", s.checkBlobs(s.running))
+			if s.sleep(s.running, s.options.CheckInterval) != nil {
+				return
+			}
+			s.logFailure("segment check", s.checkSegments(s.running))
+		}
+	})
+	for s.sleep(s.running, s.options.CompactionInterval) == nil {
+		s.logFailure("compaction", s.reclaimSpace(s.running, s.options.SegmentBytes/16))
+	}
+}
+
+// Compact reclaims dead space now, as the store does periodically. Unlike the
+// periodic pass it includes the current segment however small that is.
+func (s *Store) Compact(ctx context.Context) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.reclaimSpace(ctx, 0)
+}
+
+// withMaintenanceSlot runs operation as the only one that moves bodies or
+// deletes segments.
+func (s *Store) withMaintenanceSlot(ctx context.Context, operation func() error) error {
+	if err := s.acquire(ctx, s.maintenanceSlot); err != nil {
+		return err
+	}
+	defer func() { <-s.maintenanceSlot }()
+	return operation()
+}
+
+// reclaimSpace deletes idle blobs and compacts the segments that are mostly
+// dead, the current one only from minCurrentBytes on.
+func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
+	defer s.measureIndex()
+	if err := s.withMaintenanceSlot(ctx, func() error { return s.collectBlobs(ctx) }); err != nil {
+		return err
+	}
+	threshold := s.options.CompactionThreshold
+	if s.isDiskFull() {
+		threshold, minCurrentBytes = min(threshold, fullDiskThreshold), 0
+	}
+	var victims []segment
+	current := s.contents.Load().position.segment
+	for _, g := range s.segments.list() {
+		stuck := g.liveBytes > 0 && g.liveBytes == g.stuckBytes
+		if g.number > current || stuck || float64(g.size-g.liveBytes) < threshold*float64(g.size) {
+			continue
+		}
+		if g.number == current {
+			// Sealing writes one frame, which must not be a reason to seal again.
+			if g.size < max(minCurrentBytes, recordCost) {
+				continue
+			}
+			if err := s.sealSegment(ctx); err != nil {
+				s.logFailure("sealing a segment", err)
+				continue
+			}
+		}
+		victims = append(victims, g)
+	}
+	// The emptiest go first, since they need the least free space.
+	slices.SortStableFunc(victims, func(a, b segment) int { return int(a.liveBytes - b.liveBytes) })
+	for len(victims) > 0 {
+		count := min(len(victims), maxDrainedSegments)
+		if s.isDiskFull() {
+			count = 1
+		}
+		for count < len(victims) && victims[count].liveBytes == 0 {
+			count++
+		}
+		if err := s.withMaintenanceSlot(ctx, func() error { return s.compactSegments(ctx, victims[:count]) }); err != nil {
+			return err
+		}
+		victims = victims[count:]
+	}
+	return nil
+}
+
+// sealSegment starts a new segment. Its first frame has the member state, so the
+// log always holds that.
+func (s *Store) sealSegment(ctx context.Context) error {
+	return s.commit(ctx, &commitRequest{seal: true, decide: func(t *transaction) error {
+		t.mustLog = true
+		return nil
+	}})
+}
+
+// compactSegments moves the bodies out of sealed segments and deletes them.
+func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
+	var drained []uint64
+	var failure error
+	for _, victim := range victims {
+		empty, err := s.drainSegment(ctx, victim.number)
+		if failure = errors.Join(failure, err); empty {
+			drained = append(drained, victim.number)
+		}
+	}
+	if len(drained) == 0 {
+		return failure
+	}
+	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	for _, number := range drained {
+		started := time.Now()
+		if err := s.removeFile(s.getSegmentPath(number)); err != nil {
+			return err
+		}
+		s.files.forget(number)
+		s.counters.deletedSegments.Add(1)
+		if err := s.pace(ctx, started); err != nil {
+			return err
+		}
+	}
+	return errors.Join(failure, s.runInCommitter(s.running, func() error {
+		u := s.beginIndexUpdate()
+		for _, number := range drained {
+			s.segments.remove(number)
+			u.write(-1, makeSegmentKey(number), nil)
+		}
+		return s.writeIndex(u.batch, &u.contents)
+	}))
+}
+
+// pace limits maintenance to a third of the time, unless space is short.
+func (s *Store) pace(ctx context.Context, started time.Time) error {
+	if !s.serving.Load() || s.isDiskFull() {
+		return errors.Join(ctx.Err(), s.Err())
+	}
+	return s.sleep(ctx, 2*time.Since(started))
+}
+
+// drainSegment relocates the intact bodies of a sealed segment, and reports
+// whether it is then empty.
+func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, err error) {
+	getUsage := func() segment { return s.segments.update(number, func(*segment) {}) }
+	if getUsage().liveBytes == 0 {
+		return true, nil
+	}
+	mover := relocator{store: s, started: time.Now()}
+	err = s.scanFrames(number, 0, func(f *frame) error {
+		for index := range f.changes {
+			if e := &f.changes[index].next; f.containsBody(e) {
+				if err := mover.add(ctx, e); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if err := mover.commit(ctx); err != nil {
+		return false, err
+	}
+	// Damaged frames hide the keys of their bodies.
+	if usage := getUsage(); usage.liveBytes > mover.damagedBytes && !usage.evacuated {
+		if err := s.evacuateSegments(ctx, []uint64{number}); err != nil {
+			return false, err
+		}
+	}
+	return s.segments.update(number, func(g *segment) { g.stuckBytes = g.liveBytes }).liveBytes == 0, nil
+}
+
+// evacuateSegments scans the whole index for the bodies in some sealed segments,
+// which are in ascending order, and relocates or marks each.
+func (s *Store) evacuateSegments(ctx context.Context, numbers []uint64) error {
+	mover := relocator{store: s, started: time.Now()}
+	err := s.index.scanEntries("", func(e *entry) error {
+		if _, found := slices.BinarySearch(numbers, e.Location.File); found {
+			return mover.add(ctx, e)
+		}
+		return errors.Join(ctx.Err(), s.running.Err())
+	})
+	if err == nil {
+		err = mover.commit(ctx)
+	}
+	for _, number := range numbers {
+		s.segments.update(number, func(g *segment) { g.evacuated = err == nil })
+	}
+	return err
+}
+
+// checkSegments finds missing and truncated segments and marks their lost bodies.
+func (s *Store) checkSegments(ctx context.Context) error {
+	return s.withMaintenanceSlot(ctx, func() error {
+		var lost []uint64
+		var seal bool
+		position := s.contents.Load().position
+		for _, g := range s.segments.list() {
+			size, err := s.getFileSize(s.getSegmentPath(g.number))
+			if err != nil {
+				return err
+			}
+			if max(size, 0) >= g.size || g.evacuated {
+				continue
+			}
+			s.files.forget(g.number)
+			if seal = seal || g.number >= position.segment; seal || g.liveBytes > 0 {
+				s.options.Logger.Error("segment is missing or truncated", "segment", g.number, "size", max(size, 0), "expected_size", g.size)
+				lost = append(lost, g.number)
+			}
+		}
+		if len(lost) == 0 {
+			return nil
+		}
+		if seal {
+			if err := s.sealSegment(ctx); err != nil {
+				return err
+			}
+		}
+		// The flush keeps a replay from needing the lost frames.
+		if err := s.Flush(ctx); err != nil {
+			return err
+		}
+		return s.evacuateSegments(ctx, lost)
+	})
+}
+
+// relocator copies bodies to the end of the log, and marks those that it cannot
+// read. Each is a compare-and-swap on the key's version and location.
+type relocator struct {
+	store   *Store
+	entries []entry
+	cost    int64
+	started time.Time
+	// damagedBytes is the segment usage of the current bodies that had to stay.
+	damagedBytes int64
+}
+
+func (r *relocator) add(ctx context.Context, e *entry) error {
+	r.entries = append(r.entries, *e)
+	if r.cost += recordCost + e.Size; r.cost < maxRelocationCost {
+		return nil
+	}
+	return r.commit(ctx)
+}
+
+func (r *relocator) commit(ctx context.Context) error {
+	s, entries, cost := r.store, r.entries, r.cost
+	r.entries, r.cost = nil, 0
+	keys := make([]string, len(entries))
+	for index := range entries {
+		keys[index] = entries[index].Key
+	}
+	p, err := s.prefetchEntries(keys)
+	if err != nil {
+		return err
+	}
+	var damaged []entry
+	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
+	for index := range entries {
+		if e := &entries[index]; e.hasSameBody(&p.entries[index]) {
+			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
+				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.getFootprint().segmentBytes
+			} else if err != nil {
+				return err
+			}
+			checksums[index] = appendChecksums(nil, computeBodySeed(e.Version), bodies[index])
+		}
+	}
+	if err := s.markDamaged(ctx, damaged); err != nil {
+		return err
+	}
+	err = s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
+		for index, body := range bodies {
+			if current := t.get(p, index); body != nil && current.hasSameBody(&entries[index]) {
+				next := *current
+				next.Location, next.Damaged = t.appendBody(body, checksums[index]), false
+				t.put(current, next)
+				s.counters.relocatedBytes.Add(uint64(len(body)))
+			}
+		}
+		return nil
+	}})
+	if err == nil {
+		err = s.pace(ctx, r.started)
+	}
+	r.started = time.Now()
+	return err
+}

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/replica"
+)
+
+// FormatVersion changes with the encoding or meaning of any stored byte.
+const FormatVersion = 1
+
+// The entries of a data directory.
+const (
+	lockName         = "LOCK"
+	identityName     = "IDENTITY"
+	rebuildName      = "REBUILD" // Requests an index rebuild at the next Open.
+	indexName        = "index"
+	corruptIndexName = "index.corrupt"
+	segmentsName     = "segments"
+	blobsName        = "blobs"
+)
+
+const (
+	maxDefaultReserve = 4 << 30
+	// noSpaceBackoff is how long the disk counts as full after ENOSPC.
+	noSpaceBackoff = time.Second
+)
+
+// identity binds a data directory to one member of one cluster.
+type identity struct {
+	Format      int    `json:"format"`
+	ClusterID   string `json:"cluster_id"`
+	Member      int    `json:"member"`
+	MemberCount int    `json:"member_count"`
+	// Salt seeds the log's checksums, so that no body can imitate a frame.
+	Salt     uint64 `json:"salt"`
+	Checksum uint32 `json:"checksum"`
+}
+
+func (i identity) computeChecksum() uint32 {
+	return crc32.Checksum(fmt.Appendf(nil, "%d %s %d %d %d", i.Format, i.ClusterID, i.Member, i.MemberCount, i.Salt), castagnoli)
+}
+
+func (s *Store) getPath(names ...string) string {
+	return s.fs.PathJoin(append([]string{s.options.Directory}, names...)...)
+}
+
+func (s *Store) lockDirectory() (err error) {
+	if s.lock, err = s.fs.Lock(s.getPath(lockName)); err != nil {
+		return fmt.Errorf("lock the data directory, which another process may be using: %w", err)
+	}
+	return nil
+}
+
+// prepareDirectory locks the data directory and creates or checks its identity.
+func (s *Store) prepareDirectory() error {
+	if err := s.createDirectory(s.options.Directory); err != nil {
+		return err
+	}
+	if err := s.lockDirectory(); err != nil {
+		return err
+	}
+	err := s.readIdentity()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.writeIdentity()
+	}
+	if err != nil {
+		return err
+	}
+	if stored, o := s.identity, s.options; stored.ClusterID != o.ClusterID || stored.Member != o.Member || stored.MemberCount != o.MemberCount {
+		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
+			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
+	}
+	// A killed process may have left directory entries that are not durable.
+	for _, path := range []string{s.getPath(segmentsName), s.getPath(blobsName), s.getPath(indexName), s.getPath()} {
+		if err := errors.Join(s.fs.MkdirAll(path, 0o700), s.syncDirectory(path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) readIdentity() error {
+	file, err := s.fs.Open(s.getPath(identityName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	err = json.NewDecoder(io.LimitReader(file, 64<<10)).Decode(&s.identity)
+	switch {
+	case err != nil:
+		return fmt.Errorf("read %s: %w", identityName, err)
+	case s.identity.Format != FormatVersion:
+		return fmt.Errorf("the data directory has format version %d, but this program reads version %d", s.identity.Format, FormatVersion)
+	case s.identity.Checksum != s.identity.computeChecksum():
+		return fmt.Errorf("%s fails its checksum", identityName)
+	}
+	return nil
+}
+
+func (s *Store) writeIdentity() error {
+	if names, _ := s.fs.List(s.getPath(segmentsName)); len(names) > 0 {
+		return fmt.Errorf("the data directory has segments but no %s file; restore that file or empty the directory", identityName)
+	}
+	s.identity = identity{
+		Format: FormatVersion, ClusterID: s.options.ClusterID, Member: s.options.Member, MemberCount: s.options.MemberCount,
+		Salt: rand.Uint64(),
+	}
+	s.identity.Checksum = s.identity.computeChecksum()
+	return s.writeFile(identityName, func(file io.Writer) error { return json.NewEncoder(file).Encode(s.identity) })
+}
+
+// writeFile atomically and durably creates a file in the data directory.
+func (s *Store) writeFile(name string, write func(io.Writer) error) error {
+	temporaryPath := s.getPath(name + ".tmp")
+	file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(temporaryPath, s.getPath(name)); err != nil {
+		return err
+	}
+	return s.syncDirectory(s.getPath())
+}
+
+// createDirectory durably creates path and its missing ancestors.
+func (s *Store) createDirectory(path string) error {
+	parent := s.fs.PathDir(path)
+	if _, err := s.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return nil
+	}
+	if err := s.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := s.fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return s.syncDirectory(parent)
+}
+
+func (s *Store) syncDirectory(path string) error {
+	if path == "." && s.fs.PathDir("/") == "/" {
+		if _, err := s.fs.Stat(path); err != nil {
+			path = "/" // An in-memory file system has no entry for its working directory.
+		}
+	}
+	directory, err := s.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// removeFile removes path if it exists.
+func (s *Store) removeFile(path string) error {
+	if err := s.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// getFileSize returns the size of a file, or -1 if it does not exist.
+func (s *Store) getFileSize(path string) (int64, error) {
+	info, err := s.fs.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return -1, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// getFreeSpace returns the free bytes, and whether new content must be refused.
+func (s *Store) getFreeSpace() (freeBytes int64, full bool) {
+	if last := s.lastNoSpace.Load(); last != nil && time.Since(*last) < noSpaceBackoff {
+		return 0, true
+	}
+	usage, err := s.fs.GetDiskUsage(s.options.Directory)
+	if err != nil {
+		return 0, false // ENOSPC still reveals a full disk.
+	}
+	reserve := s.options.ReserveBytes
+	if reserve == 0 {
+		reserve = min(int64(usage.TotalBytes/20), maxDefaultReserve)
+	}
+	return int64(usage.AvailBytes), int64(usage.AvailBytes) < reserve
+}
+
+func (s *Store) isDiskFull() bool {
+	_, full := s.getFreeSpace()
+	return full
+}
+
+// handleWriteError converts the error of a write that is not a sync. A lack of
+// space is ErrDiskFull, and any other error stops the store.
+func (s *Store) handleWriteError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		s.lastNoSpace.Store(new(time.Now()))
+		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
+	default:
+		return s.fail(err)
+	}
+}

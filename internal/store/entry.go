@@ -1,0 +1,150 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/wire"
+)
+
+// The first byte of an index key. Everything but recordSpace and stateSpace is
+// derived from those two by publish.
+const (
+	blobSpace      = 'b' // Blob ID, key: the blob's size.
+	damageSpace    = 'd' // Key: the highest version of a damaged or suspect key.
+	recordSpace    = 'k' // Key: entry.
+	tombstoneSpace = 't' // Version, key: nothing.
+	versionSpace   = 'v' // Version, key: nothing.
+	runSpace       = 'w' // First version: the run's digest.
+	segmentSpace   = 'x' // Segment number: its usage.
+	positionSpace  = 'y' // The log position and the totals.
+	stateSpace     = 'z' // The member state.
+)
+
+const versionSize = 16
+
+func appendRecordKey(buffer []byte, space byte, key string) []byte {
+	return append(append(buffer, space), key...)
+}
+
+func appendVersionKey(buffer []byte, space byte, version record.Version, key string) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, space), version.Time)
+	return append(binary.BigEndian.AppendUint64(buffer, version.Writer), key...)
+}
+
+func parseVersion(data []byte) record.Version {
+	return record.Version{Time: binary.BigEndian.Uint64(data), Writer: binary.BigEndian.Uint64(data[8:])}
+}
+
+func appendBlobKey(buffer []byte, id record.BlobID, key string) []byte {
+	return append(append(append(buffer, blobSpace), id[:]...), key...)
+}
+
+func makeSegmentKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{segmentSpace}, number)
+}
+
+// entry is the state of one key. Location.File is the number of the segment
+// with the body, or 0 if the body is Location.Inline.
+type entry replica.LocalEntry
+
+// Code covers everything but the key.
+func (e *entry) Code(c *wire.Codec) {
+	suspect, hasBlobs := !e.Suspect.IsZero(), len(e.Blobs) > 0
+	c.Flags(&e.Tombstone, &e.Confirmed, &e.Damaged, &suspect, &hasBlobs)
+	e.Version.Code(c)
+	c.Bytes(&e.Metadata)
+	wire.Int(c, &e.Size)
+	if suspect {
+		e.Suspect.Code(c)
+	}
+	if hasBlobs {
+		wire.Slice(c, &e.Blobs)
+	}
+	if wire.Int(c, &e.Location.File); e.Location.File != 0 {
+		wire.Int(c, &e.Location.Offset)
+	} else {
+		c.Bytes(&e.Location.Inline)
+	}
+}
+
+// isEmpty reports whether the key has neither a record nor a suspect mark.
+func (e *entry) isEmpty() bool { return e.Version.IsZero() && e.Suspect.IsZero() }
+
+// withoutRecord returns e after the removal of its record.
+func (e *entry) withoutRecord() entry {
+	return entry{Entry: replica.Entry{Record: record.Record{Key: e.Key}, Suspect: e.Suspect}}
+}
+
+// hasSameBody reports whether both entries name the same stored copy of a body.
+func (e *entry) hasSameBody(other *entry) bool {
+	return e.Version == other.Version && e.Location.File == other.Location.File && e.Location.Offset == other.Location.Offset
+}
+
+// getRecordSize estimates the encoded size of the record without its body.
+func (e *entry) getRecordSize() int64 {
+	const fixedSize, blobSize = 32, 24
+	return int64(fixedSize + len(e.Key) + len(e.Metadata) + blobSize*len(e.Blobs))
+}
+
+// footprint is what an entry contributes to derived data. The log has the
+// footprint of each replaced entry, so replay needs no lookups.
+type footprint struct {
+	version                record.Version
+	tombstone, uncountable bool
+	size                   int64
+	segment                uint64
+	segmentBytes           int64
+	blobs                  []record.Blob
+}
+
+func (e *entry) getFootprint() footprint {
+	f := footprint{version: e.Version, tombstone: e.Tombstone, uncountable: !e.IsCountable(), size: e.Size, blobs: e.Blobs}
+	if e.Location.File != 0 {
+		f.segment, f.segmentBytes = e.Location.File, getStoredSize(e.Size)+e.getRecordSize()
+	}
+	return f
+}
+
+func (f *footprint) Code(c *wire.Codec) {
+	present := !f.version.IsZero()
+	if c.Flags(&present, &f.tombstone, &f.uncountable); !present {
+		return
+	}
+	f.version.Code(c)
+	wire.Int(c, &f.size)
+	wire.Int(c, &f.segment)
+	wire.Int(c, &f.segmentBytes)
+	wire.Slice(c, &f.blobs)
+}
+
+// change replaces the entry of next.Key. An empty entry removes the key.
+type change struct {
+	previous footprint
+	next     entry
+}
+
+func (ch *change) Code(c *wire.Codec) {
+	c.String(&ch.next.Key)
+	ch.next.Code(c)
+	ch.previous.Code(c)
+}
+
+// totals are sums over all entries.
+type totals struct{ objects, tombstones, damaged, liveBytes int64 }
+
+// add counts a footprint with sign 1, or takes it back with sign -1.
+func (t *totals) add(key string, f *footprint, sign int64) {
+	if f.uncountable {
+		t.damaged += sign
+	}
+	if f.tombstone {
+		t.tombstones += sign
+	} else if !f.version.IsZero() {
+		t.liveBytes += sign * f.size
+		if key[0] == record.ObjectKeySpace {
+			t.objects += sign
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// maxIndexSublevels is the depth of level 0 at which bulk applies wait.
+	maxIndexSublevels = 8
+	// minSkippedKeys is the number of deleted keys in one scan from which the
+	// scanned range is compacted.
+	minSkippedKeys = 4096
+)
+
+func (s *Store) makeIndexOptions() *pebble.Options {
+	memTableBytes := s.options.MemTableBytes
+	options := &pebble.Options{
+		FS: &indexFS{FS: s.fs, store: s}, Logger: indexLogger{s},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		CacheSize:          s.options.CacheBytes,
+		MaxOpenFiles:       8192,
+		// The committer flushes before a memtable is full, and applies its own
+		// backpressure: a write stall in Pebble cannot be interrupted.
+		MemTableSize:                uint64(memTableBytes + memTableBytes/4),
+		MemTableStopWritesThreshold: 1 << 16,
+		L0StopWritesThreshold:       math.MaxInt32,
+		LBaseMaxBytes:               4 * memTableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.failCorrupt(info.Details) },
+		},
+	}
+	options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+s.options.CacheBytes>>26))
+	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10),
+			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+		}
+		// A filter is read and cached whole, so files stay small.
+		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 16<<20)
+	}
+	return options
+}
+
+// openIndex opens the index, or an empty one if a rebuild has been requested.
+func (s *Store) openIndex() error {
+	size, err := s.getFileSize(s.getPath(rebuildName))
+	if err != nil {
+		return err
+	}
+	rebuild := size >= 0
+	if rebuild {
+		if err := s.setIndexAside(); err != nil {
+			return fmt.Errorf("set the corrupt index aside: %w", err)
+		}
+	}
+	if err := s.loadIndex(s.makeIndexOptions()); err != nil || !rebuild {
+		return err
+	}
+	// Once the empty index is durably marked, an interrupted rebuild resumes.
+	empty := *s.contents.Load()
+	empty.position.diverged = true
+	if err := s.writeIndex(s.db.NewBatch(), &empty); err != nil {
+		return err
+	}
+	if err := s.startFlush(); err != nil {
+		return err
+	}
+	if err := waitFor(s.running, s, s.committer.flushed); err != nil {
+		return err
+	}
+	return errors.Join(s.removeFile(s.getPath(rebuildName)), s.syncDirectory(s.getPath()))
+}
+
+func (s *Store) setIndexAside() error {
+	s.options.Logger.Warn("rebuilding the index from the segments", "corrupt_index", s.getPath(corruptIndexName))
+	s.options.Witness.Store(0)
+	if err := s.fs.RemoveAll(s.getPath(corruptIndexName)); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(s.getPath(indexName), s.getPath(corruptIndexName)); err != nil {
+		return err
+	}
+	return s.createDirectory(s.getPath(indexName))
+}
+
+// loadIndex opens Pebble and reads the derived data that is kept in memory.
+func (s *Store) loadIndex(options *pebble.Options) (err error) {
+	if s.db, err = pebble.Open(s.getPath(indexName), options); err != nil {
+		// Pebble does not mark all corruption as such, so every error but that of
+		// a system call counts.
+		if errno, ok := errors.AsType[syscall.Errno](err); s.Err() == nil && (!ok || isDamage(errno)) {
+			return s.failCorrupt(err)
+		}
+		return errors.Join(s.Err(), fmt.Errorf("open index: %w", err))
+	}
+	s.index = indexReader{store: s, source: s.db}
+	return s.loadContents()
+}
+
+// failCorrupt requests a rebuild and stops the store.
+func (s *Store) failCorrupt(cause error) error {
+	if s.Err() == nil && !s.offline {
+		if err := s.writeFile(rebuildName, func(io.Writer) error { return nil }); err != nil {
+			s.options.Logger.Error("cannot request an index rebuild", "error", err)
+		}
+	}
+	return s.fail(fmt.Errorf("%w: %w", ErrReopen, cause))
+}
+
+// handleIndexError converts the error of an index read.
+func (s *Store) handleIndexError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err), errors.Is(err, fs.ErrNotExist), isDamage(err):
+		return s.failCorrupt(err)
+	default:
+		return fmt.Errorf("read index: %w", err)
+	}
+}
+
+func (s *Store) measureIndex() { s.indexBytes.Store(int64(s.db.Metrics().DiskSpaceUsage())) }
+
+// waitForIndexCompactions keeps bulk writes from slowing down every lookup.
+func (s *Store) waitForIndexCompactions(ctx context.Context) error {
+	for s.db.Metrics().Levels[0].Sublevels > maxIndexSublevels {
+		if err := s.sleep(ctx, 20*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deletionRanges has, for each key space, the latest range in which a scan had
+// to skip many of Pebble's deletion markers.
+type deletionRanges struct {
+	mutex  sync.Mutex
+	ranges []pebble.KeyRange
+	ready  chan struct{}
+}
+
+func (d *deletionRanges) add(added pebble.KeyRange) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	defer notify(d.ready)
+	for index := range d.ranges {
+		if d.ranges[index].Start[0] == added.Start[0] {
+			d.ranges[index] = added
+			return
+		}
+	}
+	d.ranges = append(d.ranges, added)
+}
+
+func (d *deletionRanges) takeAll() (ranges []pebble.KeyRange) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	ranges, d.ranges = d.ranges, nil
+	return ranges
+}
+
+// runIndexCompactions compacts deletionRanges, at most a quarter of the time.
+func (s *Store) runIndexCompactions() {
+	for waitFor(s.running, s, s.deletions.ready) == nil {
+		started := time.Now()
+		for _, keys := range s.deletions.takeAll() {
+			s.counters.indexCompactions.Add(1)
+			s.logFailure("index compaction", s.db.Compact(s.running, keys.Start, keys.End, false))
+		}
+		s.deletions.takeAll() // Scans during the compaction reported the same markers.
+		_ = s.sleep(s.running, max(time.Second, 3*time.Since(started)))
+	}
+}
+
+// indexLogger keeps Pebble from ending the process.
+type indexLogger struct{ store *Store }
+
+func (indexLogger) Infof(string, ...any) {}
+
+func (l indexLogger) Errorf(format string, arguments ...any) {
+	if l.store.Err() == nil {
+		l.store.options.Logger.Error("index error", slog.String("error", fmt.Sprintf(format, arguments...)))
+	}
+}
+
+// Fatalf returns. That is safe because indexFS refuses all later writes.
+func (l indexLogger) Fatalf(format string, arguments ...any) {
+	_ = l.store.fail(fmt.Errorf("index: "+format, arguments...))
+}

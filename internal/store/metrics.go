@@ -1,0 +1,62 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+type counters struct {
+	commits, changes, logBytes, syncNanoseconds, blobBytes, replayedCommits atomic.Uint64
+	relocatedBytes, deletedSegments, indexCompactions                       atomic.Uint64
+	damagedRecords, scrubbedBytes, correctedDigests                         atomic.Uint64
+}
+
+// Metrics are a store's counters since Open, and then its gauges.
+type Metrics struct {
+	// Commits counts log syncs, which wrote Changes entries in LogBytes and took
+	// SyncTime.
+	Commits, Changes, LogBytes uint64
+	SyncTime                   time.Duration
+	BlobBytesWritten           uint64
+	ReplayedCommits            uint64
+	// RelocatedBytes were copied by compaction.
+	RelocatedBytes, DeletedSegments uint64
+	// IndexCompactions were started because scans met many deletion markers.
+	IndexCompactions                                uint64
+	DamagedRecords, ScrubbedBytes, CorrectedDigests uint64
+	CacheHits, CacheMisses                          uint64
+
+	QueuedRequests, SegmentCount int
+	// SegmentBytes less LiveSegmentBytes is what compaction could free.
+	SegmentBytes, LiveSegmentBytes, BlobBytes, IndexBytes int64
+	// IndexReadAmplification is the number of files that a lookup may consult.
+	IndexReadAmplification int
+}
+
+// GetMetrics returns the current metrics. It also works on a stopped store.
+func (s *Store) GetMetrics() Metrics {
+	c := &s.counters
+	metrics := Metrics{
+		Commits: c.commits.Load(), Changes: c.changes.Load(), LogBytes: c.logBytes.Load(),
+		SyncTime: time.Duration(c.syncNanoseconds.Load()), BlobBytesWritten: c.blobBytes.Load(),
+		ReplayedCommits: c.replayedCommits.Load(), RelocatedBytes: c.relocatedBytes.Load(),
+		DeletedSegments: c.deletedSegments.Load(), IndexCompactions: c.indexCompactions.Load(),
+		DamagedRecords: c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
+		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.totalBytes.Load(),
+	}
+	for _, g := range s.segments.list() {
+		metrics.SegmentCount++
+		metrics.SegmentBytes += g.size
+		metrics.LiveSegmentBytes += g.liveBytes
+	}
+	s.queue.mutex.Lock()
+	metrics.QueuedRequests = len(s.queue.foreground.requests) + len(s.queue.background.requests)
+	s.queue.mutex.Unlock()
+	if s.enter() == nil {
+		defer s.leave()
+		index := s.db.Metrics()
+		metrics.CacheHits, metrics.CacheMisses = uint64(index.BlockCache.Hits), uint64(index.BlockCache.Misses)
+		metrics.IndexBytes, metrics.IndexReadAmplification = int64(index.DiskSpaceUsage()), index.ReadAmp()
+	}
+	return metrics
+}

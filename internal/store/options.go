@@ -1,0 +1,83 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configure a store. The zero value of each field from Logger on is the
+// production default.
+type Options struct {
+	// FS holds Directory. The default is the operating system's.
+	FS        vfs.FS
+	Directory string
+	// Witness tells a process restart from a rollback of the disk. Without one
+	// the member is recovering after every Open.
+	Witness Witness
+	// ClusterID, Member and MemberCount must equal those of the first Open.
+	ClusterID           string
+	Member, MemberCount int
+
+	Logger *slog.Logger
+	// CacheBytes is the size of the index's block cache, memtables included.
+	// Default 1 GiB.
+	CacheBytes int64
+	// SegmentBytes is the size at which a segment is sealed. Default 256 MiB.
+	SegmentBytes int64
+	// MemTableBytes is the amount of index changes between flushes, which bounds
+	// the replay at Open. Default 64 MiB.
+	MemTableBytes int64
+	// MaxInlineBytes is the largest body that is kept in the index. Default 256;
+	// a negative value keeps all bodies in segments.
+	MaxInlineBytes int64
+	// RunLength is the number of records under one stored digest. Default 1,000.
+	RunLength int
+	// ReserveBytes is the free space below which new content is refused. The
+	// default is 5% of the file system, and at most 4 GiB.
+	ReserveBytes int64
+	// CompactionThreshold is the fraction of dead bytes from which a segment is
+	// compacted. Default 0.5.
+	CompactionThreshold float64
+	// CompactionInterval is the pause between passes that compact segments and
+	// delete blobs. Default 10 s.
+	CompactionInterval time.Duration
+	// CheckInterval is the pause between searches for missing and truncated
+	// files. Default 1 min.
+	CheckInterval time.Duration
+	// NewBlobGrace is how long an idle blob that was never referenced is kept.
+	// Default 1 h.
+	NewBlobGrace time.Duration
+	// ReleasedBlobGrace is how long an idle blob is kept after it lost its last
+	// reference. Default 10 s.
+	ReleasedBlobGrace time.Duration
+}
+
+// WithSmallSizes returns o with sizes for tests and simulations: the store is
+// cheap to open, and a few records exercise segment rotation and run splits.
+func (o Options) WithSmallSizes() Options {
+	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
+	o.MemTableBytes = cmp.Or(o.MemTableBytes, 64<<10)
+	o.RunLength = cmp.Or(o.RunLength, 8)
+	return o
+}
+
+func (o Options) withDefaults() Options {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.Witness = cmp.Or[Witness](o.Witness, NewMemoryWitness())
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<30)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, 256<<20)
+	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 16<<10)
+	o.MaxInlineBytes = max(cmp.Or(o.MaxInlineBytes, 256), 0)
+	o.RunLength = cmp.Or(o.RunLength, 1000)
+	o.CompactionThreshold = cmp.Or(o.CompactionThreshold, 0.5)
+	o.CompactionInterval = cmp.Or(o.CompactionInterval, 10*time.Second)
+	o.CheckInterval = cmp.Or(o.CheckInterval, time.Minute)
+	o.NewBlobGrace = cmp.Or(o.NewBlobGrace, time.Hour)
+	o.ReleasedBlobGrace = cmp.Or(o.ReleasedBlobGrace, 10*time.Second)
+	return o
+}

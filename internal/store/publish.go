@@ -1,0 +1,280 @@
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+// memTableEntryOverhead is what Pebble's skiplist adds to each key.
+const memTableEntryOverhead = 56
+
+// logPosition is the end of the log prefix that the index reflects.
+type logPosition struct {
+	commit  uint64
+	segment uint64
+	offset  int64
+	// history is a hash chain over all frames, and is never zero.
+	history, previousHistory uint64
+	// diverged means that frames are missing from the prefix, so the footprints
+	// in later frames do not describe this index. The first commit after the
+	// replay marks the disk as stale and clears it.
+	diverged bool
+}
+
+func (p logPosition) advance(f *frame) logPosition {
+	var checksum [8]byte
+	binary.LittleEndian.PutUint64(checksum[:], f.checksum)
+	return logPosition{
+		commit: f.commit, segment: f.segment, offset: f.end, diverged: p.diverged || f.commit != p.commit+1,
+		history: xxh3.HashSeed(checksum[:], p.history) | 1, previousHistory: p.history,
+	}
+}
+
+// contents is an immutable summary of the index.
+type contents struct {
+	position logPosition
+	totals   totals
+	runs     *runTree
+}
+
+// Code covers everything but the runs, which have their own index keys.
+func (n *contents) Code(c *wire.Codec) {
+	wire.Int(c, &n.position.commit)
+	wire.Int(c, &n.position.segment)
+	c.Fixed64(&n.position.history)
+	c.Fixed64(&n.position.previousHistory)
+	c.Flags(&n.position.diverged)
+	for _, value := range [...]*int64{&n.position.offset, &n.totals.objects, &n.totals.tombstones, &n.totals.damaged, &n.totals.liveBytes} {
+		wire.Int(c, value)
+	}
+}
+
+// loadContents reads what the store keeps in memory from the index.
+func (s *Store) loadContents() error {
+	loaded := &contents{position: logPosition{history: s.identity.Salt | 1}}
+	loaded.runs = loaded.runs.put(record.Version{}, record.Digest{})
+	var state memberState
+	if err := s.index.get([]byte{positionSpace}, loaded); err != nil {
+		return err
+	}
+	if err := s.index.get([]byte{stateSpace}, &state); err != nil {
+		return err
+	}
+	err := s.index.scanSpace(runSpace, func(key, value []byte) error {
+		var digest record.Digest
+		err := s.index.decode(value, &digest)
+		loaded.runs = loaded.runs.put(parseVersion(key), digest)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.contents.Store(loaded)
+	s.updateMembership(func(m *membership) { m.memberState = state })
+	return s.index.scanSpace(segmentSpace, func(key, value []byte) (err error) {
+		s.segments.update(binary.BigEndian.Uint64(key), func(g *segment) { err = s.index.decode(value, g) })
+		return err
+	})
+}
+
+// indexUpdate builds one atomic index batch and the contents that go with it.
+// Writes to a batch without an index cannot fail.
+type indexUpdate struct {
+	contents
+	batch      *pebble.Batch
+	key, value []byte
+	// runChanges and segmentChanges are differences, by run start and number.
+	runChanges     map[record.Version]record.Digest
+	segmentChanges map[uint64]int64
+	// lastRun saves a search when consecutive versions share a run.
+	lastRun       record.VersionRange
+	releasedBlobs []record.Blob
+}
+
+func (s *Store) beginIndexUpdate() *indexUpdate {
+	return &indexUpdate{
+		contents: *s.contents.Load(), batch: s.db.NewBatch(),
+		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{},
+	}
+}
+
+// write sets key to value with sign 1, and deletes it with sign -1.
+func (u *indexUpdate) write(sign int64, key, value []byte) {
+	if u.key = key[:0]; sign > 0 {
+		_ = u.batch.Set(key, value, nil)
+	} else {
+		_ = u.batch.Delete(key, nil)
+	}
+}
+
+func (u *indexUpdate) set(key []byte, message wire.Message) {
+	u.value = wire.Append(u.value[:0], message)
+	u.write(1, key, u.value)
+}
+
+// publish makes a durable frame visible. It is the only function that changes a
+// record in the index, for commits and replay alike.
+func (s *Store) publish(f *frame, position logPosition) error {
+	u := s.beginIndexUpdate()
+	u.position = position
+	u.segmentChanges[f.segment] = 0
+	for index := range f.changes {
+		u.addChange(&f.changes[index])
+	}
+	for number, difference := range u.segmentChanges {
+		updated := s.segments.update(number, func(g *segment) {
+			if g.liveBytes += difference; number == f.segment {
+				g.size = f.end
+			}
+		})
+		u.set(makeSegmentKey(number), &updated)
+	}
+	longRuns := u.applyRunChanges(uint64(s.options.RunLength))
+	if f.state != nil {
+		u.set([]byte{stateSpace}, f.state)
+		// Whoever sees a purge must see its clock floor, and whoever sees an epoch
+		// must see the records before it.
+		s.updateMembership(func(m *membership) { m.mergeFences(&f.state.minEpochs, f.state.clockFloor) })
+	}
+	s.committer.unflushedLogBytes += f.end - f.offset
+	if err := s.writeIndex(u.batch, &u.contents); err != nil {
+		return err
+	}
+	if f.state != nil {
+		s.updateMembership(func(m *membership) { m.memberState = *f.state })
+	}
+	if s.serving.Load() {
+		s.blobs.markReleased(u.releasedBlobs)
+		s.counters.changes.Add(uint64(len(f.changes)))
+	}
+	for _, start := range longRuns {
+		if err := s.recountRun(start); err != nil {
+			return err
+		}
+	}
+	if c := &s.committer; !s.offline &&
+		(c.unflushedIndexBytes >= s.options.MemTableBytes || c.unflushedLogBytes >= maxTailSegments*s.options.SegmentBytes) {
+		return s.startFlush()
+	}
+	return nil
+}
+
+func (u *indexUpdate) addChange(ch *change) {
+	key, previous, next := ch.next.Key, &ch.previous, ch.next.getFootprint()
+	if ch.next.isEmpty() {
+		u.write(-1, appendRecordKey(u.key, recordSpace, key), nil)
+	} else {
+		u.set(appendRecordKey(u.key, recordSpace, key), &ch.next)
+	}
+	if next.uncountable {
+		u.set(appendRecordKey(u.key, damageSpace, key), new(ch.next.GetHighestVersion()))
+	} else if previous.uncountable {
+		u.write(-1, appendRecordKey(u.key, damageSpace, key), nil)
+	}
+	u.addUsage(key, previous, -1)
+	u.addUsage(key, &next, 1)
+	if previous.version != next.version {
+		u.addVersion(key, previous, -1)
+		u.addVersion(key, &next, 1)
+		u.releasedBlobs = append(u.releasedBlobs, previous.blobs...)
+	}
+}
+
+func (u *indexUpdate) addUsage(key string, f *footprint, sign int64) {
+	u.totals.add(key, f, sign)
+	if f.segment != 0 {
+		u.segmentChanges[f.segment] += sign * f.segmentBytes
+	}
+}
+
+// addVersion adds or removes everything that depends only on key and version.
+func (u *indexUpdate) addVersion(key string, f *footprint, sign int64) {
+	if f.version.IsZero() {
+		return
+	}
+	u.write(sign, appendVersionKey(u.key, versionSpace, f.version, key), nil)
+	if f.tombstone {
+		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.version, key), nil)
+	}
+	for _, blob := range f.blobs {
+		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))
+	}
+	if f.version.Less(u.lastRun.Start) || !f.version.Less(u.lastRun.End) {
+		u.lastRun = u.runs.findVersion(f.version).VersionRange
+	}
+	hash := record.HashRecord(key, f.version)
+	if sign < 0 {
+		hash = record.Digest{}.Subtract(hash)
+	}
+	u.runChanges[u.lastRun.Start] = u.runChanges[u.lastRun.Start].Add(hash)
+}
+
+func (u *indexUpdate) putRun(start record.Version, digest record.Digest) {
+	u.runs = u.runs.put(start, digest)
+	u.set(appendVersionKey(u.key, runSpace, start, ""), &digest)
+}
+
+// applyRunChanges updates the runs, merges short ones into their predecessors,
+// and returns the starts of those that must be split.
+func (u *indexUpdate) applyRunChanges(runLength uint64) (longRuns []record.Version) {
+	for _, start := range slices.SortedFunc(maps.Keys(u.runChanges), record.Version.Compare) {
+		digest := u.runs.findVersion(start).digest.Add(u.runChanges[start])
+		if digest.Count <= runLength/4 && !start.IsZero() {
+			if before := u.runs.findBefore(start); digest.Count == 0 || before.digest.Count+digest.Count <= runLength {
+				u.runs = u.runs.remove(start)
+				u.write(-1, appendVersionKey(u.key, runSpace, start, ""), nil)
+				start, digest = before.Start, before.digest.Add(digest)
+			}
+		} else if digest.Count > runLength+runLength/2 {
+			longRuns = append(longRuns, start)
+		}
+		u.putRun(start, digest)
+	}
+	return longRuns
+}
+
+// recountRun replaces the run that contains version with runs of RunLength
+// records, computed from the version index.
+func (s *Store) recountRun(version record.Version) error {
+	u := s.beginIndexUpdate()
+	old := u.runs.findVersion(version)
+	start, last, digest := old.Start, old.Start, record.Digest{}
+	err := s.index.scanVersions(versionSpace, old.VersionRange, func(version record.Version, key []byte) error {
+		if digest.Count >= uint64(s.options.RunLength) && version != last {
+			u.putRun(start, digest)
+			start, digest = version, record.Digest{}
+		}
+		last, digest = version, digest.Add(hashRecord(key, version))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	u.putRun(start, digest)
+	return s.writeIndex(u.batch, &u.contents)
+}
+
+// writeIndex applies and closes batch, and replaces the contents with next.
+func (s *Store) writeIndex(batch *pebble.Batch, next *contents) (err error) {
+	defer batch.Close()
+	_ = batch.Set([]byte{positionSpace}, wire.Append(make([]byte, 0, 64), next), nil)
+	s.committer.unflushedIndexBytes += int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count())
+	s.publishMutex.Lock()
+	defer s.publishMutex.Unlock()
+	if s.offline {
+		err = s.overlay.Apply(batch, nil)
+	} else {
+		err = s.db.Apply(batch, pebble.NoSync)
+	}
+	if err == nil {
+		s.contents.Store(new(*next))
+	}
+	return err
+}

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// maxPageEntries bounds the entries of any reply.
+	maxPageEntries = 20_000
+	// maxFetchBytes leaves room for one more item in replica.MaxMessageSize.
+	maxFetchBytes = 16 << 20
+)
+
+// Lookup implements replica.LocalReader.
+func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.index.getEntry(key, (*entry)(result))
+}
+
+// Query implements replica.Replica.
+func (s *Store) Query(_ context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
+	return serve(s, &replica.QueryReply{}, func(reply *replica.QueryReply) error {
+		var e entry
+		for index, known := range request.Keys {
+			if err := s.index.getEntry(known.Key, &e); err != nil {
+				return err
+			}
+			if e.IsCountable() && e.Version == known.Version {
+				continue
+			}
+			if e.Key = ""; known.Version == record.MaxVersion {
+				e.Size, e.Metadata, e.Blobs = 0, nil, nil
+			}
+			reply.Differences = append(reply.Differences, replica.Difference{Index: index, Entry: e.Entry})
+		}
+		return nil
+	})
+}
+
+// readStoredBody reads a range of the copy that e names.
+func (s *Store) readStoredBody(e *entry, offset, length int64, buffer *[]byte) ([]byte, error) {
+	if e.Location.File == 0 {
+		return e.Location.Inline[offset : offset+length : offset+length], nil
+	}
+	file, err := s.openSegment(e.Location.File)
+	if err != nil {
+		return nil, err
+	}
+	defer file.release()
+	data, err := e.getExtent().read(file.File, offset, length, buffer)
+	if err != nil {
+		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)
+	}
+	return data, nil
+}
+
+// readBody is ReadLocalBody for callers that have entered the store.
+func (s *Store) readBody(e *entry, offset, length int64, buffer *[]byte) ([]byte, error) {
+	if err := checkRange(offset, length, e.BodySize()); err != nil {
+		return nil, fmt.Errorf("read key %q: %w", e.Key, err)
+	}
+	for {
+		data, cause := s.readStoredBody(e, offset, length, buffer)
+		if cause == nil || !isDamage(cause) {
+			return data, cause
+		}
+		current := new(entry)
+		switch err := s.index.getEntry(e.Key, current); {
+		case err != nil:
+			return nil, err
+		case current.Version != e.Version:
+			return nil, fmt.Errorf("key %q, version %s: %w", e.Key, e.Version, replica.ErrGone)
+		case current.hasSameBody(e):
+			if !current.Damaged {
+				s.reportDamage([]entry{*current}, cause)
+			}
+			return nil, fmt.Errorf("key %q, version %s: %w: %w", e.Key, e.Version, replica.ErrDamaged, cause)
+		}
+		e = current
+	}
+}
+
+// ReadLocalBody implements replica.LocalReader.
+func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	return s.readBody((*entry)(found), offset, length, buffer)
+}
+
+// ReadBody implements replica.Replica.
+func (s *Store) ReadBody(_ context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
+	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
+		var e entry
+		if err := s.index.getEntry(request.Key, &e); err != nil {
+			return err
+		}
+		if e.Version != request.Version || e.Version.IsZero() {
+			return fmt.Errorf("key %q has version %s, not %s: %w", e.Key, e.Version, request.Version, replica.ErrGone)
+		}
+		reply.Data, err = s.readBody(&e, request.Offset, request.Length, new([]byte))
+		return err
+	})
+}
+
+// limitOrMaximum treats a limit that is absent or too high as maximum.
+func limitOrMaximum[T int | int64](limit, maximum T) T {
+	if limit <= 0 {
+		return maximum
+	}
+	return min(limit, maximum)
+}
+
+// Scan implements replica.Replica.
+func (s *Store) Scan(_ context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
+	return serve(s, &replica.ScanReply{}, func(reply *replica.ScanReply) (err error) {
+		reply.Keys, reply.End, err = s.index.listVersions(versionSpace, request.Range, limitOrMaximum(request.Limit, maxPageEntries))
+		return err
+	})
+}
+
+// Fetch implements replica.Replica.
+func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*replica.FetchReply, error) {
+	return serve(s, &replica.FetchReply{}, func(reply *replica.FetchReply) error {
+		entries, err := s.findFetchEntries(request, reply)
+		if err != nil {
+			return err
+		}
+		var size int64
+		for index := range entries {
+			if size >= limitOrMaximum(request.MaxBytes, maxFetchBytes) && (request.Range == nil || entries[index].Version != entries[index-1].Version) {
+				if request.Range != nil {
+					reply.End = entries[index].Version
+				}
+				entries = entries[:index]
+				break
+			}
+			size += entries[index].getRecordSize() + entries[index].BodySize()
+		}
+		reply.Items = make([]replica.Item, len(entries))
+		for _, index := range sortByLocation(entries) {
+			if err := cmp.Or(ctx.Err(), s.readItem(&entries[index], &reply.Items[index])); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// findFetchEntries returns the requested entries, and sets reply.End.
+func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.FetchReply) ([]entry, error) {
+	if request.Range == nil {
+		return s.index.getEntries(request.Keys[:min(len(request.Keys), maxPageEntries)])
+	}
+	view := s.takeSnapshot()
+	defer view.release()
+	keys, end, err := view.listVersions(versionSpace, *request.Range, limitOrMaximum(request.Limit, maxPageEntries))
+	if err != nil {
+		return nil, err
+	}
+	reply.End = end
+	return view.getEntries(getKeys(keys))
+}
+
+// sortByLocation returns the indexes of entries in the disk order of the bodies.
+func sortByLocation(entries []entry) []int {
+	order := make([]int, len(entries))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		first, second := &entries[a].Location, &entries[b].Location
+		return cmp.Or(cmp.Compare(first.File, second.File), cmp.Compare(first.Offset, second.Offset))
+	})
+	return order
+}
+
+// readItem sets *item to e with its body, or to a later state of the key if that
+// body is gone.
+func (s *Store) readItem(e *entry, item *replica.Item) (err error) {
+	for {
+		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
+			return nil
+		}
+		item.Body, err = s.readBody(e, 0, e.Size, new([]byte))
+		if errors.Is(err, replica.ErrDamaged) {
+			e.Damaged = true
+		} else if !errors.Is(err, replica.ErrGone) {
+			return err
+		} else if err := s.index.getEntry(e.Key, e); err != nil {
+			return err
+		}
+	}
+}

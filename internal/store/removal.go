@@ -1,0 +1,94 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// beginCollection is the first part of both steps of tombstone collection.
+func (t *transaction) beginCollection(tombstones []record.KeyVersion) error {
+	if !t.voting {
+		return replica.ErrNotVoting
+	}
+	for _, tombstone := range tombstones {
+		t.state.clockFloor = max(t.state.clockFloor, tombstone.Version.Time)
+	}
+	return nil
+}
+
+// Confirm implements replica.Replica.
+func (s *Store) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {
+	return serve(s, &replica.ConfirmReply{}, func(reply *replica.ConfirmReply) error {
+		return s.updateKeys(ctx, request.Tombstones, func(t *transaction) error {
+			if err := t.beginCollection(request.Tombstones); err != nil {
+				return err
+			}
+			t.state.diskEpoch.Counter++
+			reply.Epoch = t.state.diskEpoch
+			return nil
+		}, func(t *transaction, index int, current *entry) {
+			switch version := request.Tombstones[index].Version; {
+			case !current.IsCountable(), !current.Version.IsZero() && current.Version.Less(version):
+				reply.Refused = append(reply.Refused, index)
+			case current.Version == version && current.Tombstone && !current.Confirmed:
+				next := *current
+				next.Confirmed = true
+				t.put(current, next)
+			}
+		})
+	})
+}
+
+// Purge implements replica.Replica.
+func (s *Store) Purge(ctx context.Context, request *replica.PurgeRequest) (*replica.Header, error) {
+	return serve(s, &replica.Header{}, func(*replica.Header) error {
+		return s.updateKeys(ctx, request.Tombstones, func(t *transaction) error {
+			if err := t.beginCollection(request.Tombstones); err != nil {
+				return err
+			}
+			t.state.minEpochs.Merge(&request.MinEpochs)
+			return nil
+		}, func(t *transaction, index int, current *entry) {
+			if current.Tombstone && current.Version == request.Tombstones[index].Version {
+				t.put(current, current.withoutRecord())
+			}
+		})
+	})
+}
+
+// Drop implements replica.LocalRecovery.
+func (s *Store) Drop(records []record.KeyVersion) error {
+	return s.updateKeys(context.Background(), records, func(t *transaction) error {
+		if t.voting {
+			return errors.New("a voting member must not drop records")
+		}
+		return nil
+	}, func(t *transaction, index int, current *entry) {
+		if !current.Version.IsZero() && current.Version == records[index].Version {
+			t.put(current, current.withoutRecord())
+		}
+	})
+}
+
+// ListTombstones implements replica.LocalMaintenance.
+func (s *Store) ListTombstones(start record.Version, limit int) ([]replica.Entry, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	view := s.takeSnapshot()
+	defer view.release()
+	keys, _, err := view.listVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, limit)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := view.getEntries(getKeys(keys[:min(len(keys), max(limit, 0))]))
+	var tombstones []replica.Entry
+	for index := range entries {
+		tombstones = append(tombstones, entries[index].Entry)
+	}
+	return tombstones, err
+}

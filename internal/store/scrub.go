@@ -1,0 +1,149 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/wire"
+)
+
+// scrubRecordBytes is what the scrub counts for a record's index entries.
+const scrubRecordBytes = 128
+
+// scrubPosition is the next content to verify. The scrub follows the version
+// index, whose order is roughly that of the disk.
+type scrubPosition struct {
+	version record.Version
+	// offset is how much of the blobs of that version has been verified.
+	offset    int64
+	passBytes int64
+}
+
+func (p *scrubPosition) Code(c *wire.Codec) {
+	p.version.Code(c)
+	wire.Int(c, &p.offset)
+	wire.Int(c, &p.passBytes)
+}
+
+type scrubStep struct {
+	store *Store
+	scrubPosition
+	// limit is the value of passBytes at which the step ends.
+	limit  int64
+	buffer []byte
+}
+
+// ScrubNext implements replica.LocalMaintenance.
+func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica.ScrubProgress, err error) {
+	if err := s.enter(); err != nil {
+		return progress, err
+	}
+	defer s.leave()
+	start := s.membership.Load().scrub
+	step := scrubStep{store: s, scrubPosition: start, limit: start.passBytes + min(max(maxBytes, 1), 1<<60)}
+	for step.passBytes < step.limit && step.version != record.MaxVersion {
+		if err := step.verifyRun(ctx); err != nil {
+			return progress, err
+		}
+	}
+	contents := s.contents.Load()
+	progress = replica.ScrubProgress{
+		StepBytes: step.passBytes - start.passBytes, PassBytes: step.passBytes, PassComplete: step.version == record.MaxVersion,
+		TotalBytes: max(step.passBytes, contents.totals.liveBytes+scrubRecordBytes*int64(contents.runs.getSum().Count)),
+	}
+	if progress.PassComplete {
+		step.scrubPosition = scrubPosition{}
+	}
+	s.counters.scrubbedBytes.Add(uint64(progress.StepBytes))
+	return progress, s.commit(ctx, &commitRequest{background: true, decide: func(t *transaction) error {
+		t.state.scrub = step.scrubPosition
+		return nil
+	}})
+}
+
+// verifyRun checks the digest of the current run, and then its records until the
+// step's limit.
+func (step *scrubStep) verifyRun(ctx context.Context) error {
+	s := step.store
+	entries, end, err := step.readRun(ctx)
+	if err != nil {
+		return err
+	}
+	for index := range entries {
+		e := &entries[index]
+		if e.Version != step.version {
+			if step.version, step.offset = e.Version, 0; step.passBytes >= step.limit {
+				return nil
+			}
+		}
+		if len(e.Blobs) == 0 {
+			_, err = s.readBody(e, 0, e.Size, &step.buffer)
+			step.passBytes += e.Size
+		} else if err = step.verifyBlobs(e); err == nil && step.offset < e.Size {
+			return nil
+		}
+		if err != nil && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrGone) {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		step.passBytes += scrubRecordBytes
+	}
+	step.version, step.offset = end, 0
+	return nil
+}
+
+// readRun returns the rest of the current run, and where that ends. It corrects
+// the run's digest, and checks the version index against the records.
+func (step *scrubStep) readRun(ctx context.Context) ([]entry, record.Version, error) {
+	s := step.store
+	view := s.takeSnapshot()
+	defer view.release()
+	current := view.runs.findVersion(step.version)
+	sum, err := view.sumVersions(current.VersionRange)
+	if err == nil && sum != current.digest {
+		s.options.Logger.Error("correcting a digest", "run_start", current.Start, "stored", current.digest, "actual", sum)
+		s.counters.correctedDigests.Add(1)
+		err = s.runInCommitter(ctx, func() error { return s.recountRun(current.Start) })
+	}
+	if err != nil {
+		return nil, current.End, err
+	}
+	// A small step must not look up the whole run.
+	limit := int(min((step.limit-step.passBytes)/scrubRecordBytes+1, 256))
+	keys, end, err := view.listVersions(versionSpace, record.VersionRange{Start: step.version, End: current.End}, limit)
+	if err != nil {
+		return nil, end, err
+	}
+	entries, err := view.getEntries(getKeys(keys))
+	for index := range entries {
+		if e := &entries[index]; e.Version != keys[index].Version {
+			return nil, end, s.failCorrupt(fmt.Errorf("key %q has version %s, but the version index has %s", e.Key, e.Version, keys[index].Version))
+		}
+	}
+	return entries, end, err
+}
+
+// verifyBlobs reads the blobs of e from step.offset until the step's limit. It
+// goes on after a damaged blob, so that one repair replaces them all.
+func (step *scrubStep) verifyBlobs(e *entry) error {
+	var start int64
+	for _, blob := range e.Blobs {
+		for end := start + blob.Size; step.offset < end && step.passBytes < step.limit; {
+			length := min(replica.BlobChunkSize, end-step.offset)
+			_, err := step.store.readBlob(blob.ID, step.offset-start, length, &step.buffer)
+			step.passBytes += length
+			if step.offset += length; errors.Is(err, replica.ErrDamaged) {
+				step.offset = end
+			} else if err != nil {
+				return err
+			}
+		}
+		start += blob.Size
+	}
+	return nil
+}

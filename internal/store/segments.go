@@ -1,0 +1,179 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/wire"
+)
+
+const (
+	segmentSuffix = ".log"
+	// maxOpenSegments bounds the file descriptors that readers keep open.
+	maxOpenSegments = 8192
+)
+
+// segment is the usage of one log file. The index stores size and liveBytes.
+type segment struct {
+	number uint64
+	// size is the end of the last frame. liveBytes is the share of the current
+	// records whose bodies are in the segment.
+	size, liveBytes int64
+
+	// evacuated means that the whole index has been searched for its bodies.
+	evacuated bool
+	// stuckBytes is what the last compaction had to leave, being damaged.
+	stuckBytes int64
+}
+
+func (g *segment) Code(c *wire.Codec) {
+	wire.Int(c, &g.size)
+	wire.Int(c, &g.liveBytes)
+}
+
+// segmentTable has all segments that exist or hold a current body.
+type segmentTable struct {
+	mutex      sync.Mutex
+	entries    map[uint64]*segment
+	totalBytes atomic.Int64
+}
+
+// update changes a segment, which it adds if necessary, and returns a copy.
+func (t *segmentTable) update(number uint64, update func(*segment)) segment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	g := t.entries[number]
+	if g == nil {
+		g = &segment{number: number}
+		t.entries[number] = g
+	}
+	previousSize := g.size
+	update(g)
+	t.totalBytes.Add(g.size - previousSize)
+	return *g
+}
+
+func (t *segmentTable) remove(number uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.totalBytes.Add(-t.entries[number].size)
+	delete(t.entries, number)
+}
+
+// list returns copies of all segments in log order.
+func (t *segmentTable) list() []segment {
+	t.mutex.Lock()
+	segments := make([]segment, 0, len(t.entries))
+	for _, g := range t.entries {
+		segments = append(segments, *g)
+	}
+	t.mutex.Unlock()
+	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(a.number, b.number) })
+	return segments
+}
+
+func (s *Store) getSegmentPath(number uint64) string {
+	return s.getPath(segmentsName, fmt.Sprintf("%010d%s", number, segmentSuffix))
+}
+
+// listSegmentFiles returns the numbers of the segments on disk, ascending.
+func (s *Store) listSegmentFiles() ([]uint64, error) {
+	names, err := s.fs.List(s.getPath(segmentsName))
+	var numbers []uint64
+	for _, name := range names {
+		digits, found := strings.CutSuffix(name, segmentSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); found && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// sharedFile is an open segment. The cache and each reader hold a reference.
+type sharedFile struct {
+	vfs.File
+	references atomic.Int64
+}
+
+func (f *sharedFile) tryRetain() bool {
+	for {
+		if count := f.references.Load(); count == 0 || f.references.CompareAndSwap(count, count+1) {
+			return count > 0
+		}
+	}
+}
+
+func (f *sharedFile) release() {
+	if f.references.Add(-1) == 0 {
+		_ = f.Close() // It was only read.
+	}
+}
+
+// fileCache keeps segments open for readers. A hit takes no lock.
+type fileCache struct {
+	files sync.Map // Segment number to *sharedFile.
+	mutex sync.Mutex
+	// opened is a ring of the cached segments, for first-in, first-out eviction.
+	opened []uint64
+	oldest int
+	// removals counts the segments that were deleted or found missing.
+	removals atomic.Uint64
+}
+
+// openSegment returns a segment for reading, which the caller releases.
+func (s *Store) openSegment(number uint64) (*sharedFile, error) {
+	c := &s.files
+	if cached, ok := c.files.Load(number); ok && cached.(*sharedFile).tryRetain() {
+		return cached.(*sharedFile), nil
+	}
+	removals := c.removals.Load()
+	opened, err := s.fs.Open(s.getSegmentPath(number), vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	file := &sharedFile{File: opened}
+	file.references.Store(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Caching a file that was deleted meanwhile would keep its space in use.
+	if _, cached := c.files.Load(number); cached || removals != c.removals.Load() {
+		return file, nil
+	}
+	if len(c.opened) < maxOpenSegments {
+		c.opened = append(c.opened, number)
+	} else {
+		c.evict(c.opened[c.oldest])
+		c.opened[c.oldest], c.oldest = number, (c.oldest+1)%maxOpenSegments
+	}
+	file.references.Add(1)
+	c.files.Store(number, file)
+	return file, nil
+}
+
+func (c *fileCache) evict(number uint64) {
+	if file, ok := c.files.LoadAndDelete(number); ok {
+		file.(*sharedFile).release()
+	}
+}
+
+// forget closes a segment whose file no longer exists, once its readers finish.
+func (c *fileCache) forget(number uint64) {
+	c.mutex.Lock()
+	c.removals.Add(1)
+	c.mutex.Unlock()
+	c.evict(number)
+}
+
+func (c *fileCache) evictAll() {
+	for _, number := range c.opened {
+		c.evict(number)
+	}
+}

@@ -1,0 +1,272 @@
+// Package store is a member's durable copy of all records: a segment log that
+// holds the bodies and is also the write-ahead log, a Pebble index, and blob
+// files. docs/disk-format.md describes the files.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// ErrReopen marks a stop that Close and Open heal, by rebuilding the index.
+var ErrReopen = errors.New("index is corrupt and must be rebuilt")
+
+var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
+
+// Store implements replica.Local.
+//
+// One goroutine, the committer, decides all changes. It appends each group of
+// decisions to the log as one frame, syncs it, updates the witness, and only
+// then publishes it to the index. So:
+//
+//   - Whatever a reader sees is durable.
+//   - The log holds outcomes, not requests. Replay publishes them again without
+//     deciding anything, and the index is always the result of a prefix of the
+//     log, whose end it stores.
+//   - A segment is deleted only when a flushed index no longer refers to it.
+//   - After a failed sync nothing is written or acknowledged again.
+type Store struct {
+	options  Options
+	fs       vfs.FS
+	identity identity
+	lock     io.Closer
+
+	db *pebble.DB
+	// An offline store modifies no file: overlay receives its index writes.
+	offline bool
+	overlay *pebble.Batch
+	index   indexReader
+	// publishMutex makes an index change and that of contents one step for
+	// takeSnapshot. Lookups do not take it.
+	publishMutex sync.Mutex
+	contents     atomic.Pointer[contents]
+
+	// membershipMutex guards updates of membership, history and the witness.
+	membershipMutex sync.Mutex
+	membership      atomic.Pointer[membership]
+	history         uint64
+
+	queue     commitQueue
+	committer committer
+	segments  segmentTable
+	files     fileCache
+	blobs     blobTable
+	deletions deletionRanges
+	// maintenanceSlot admits one compaction or file check at a time.
+	maintenanceSlot chan struct{}
+
+	counters    counters
+	indexBytes  atomic.Int64
+	lastNoSpace atomic.Pointer[time.Time]
+
+	// running ends when the store stops. Its cause wraps replica.ErrFailed.
+	running context.Context
+	stop    context.CancelCauseFunc
+	// serving is true from the end of Open to the start of Close.
+	serving atomic.Bool
+	// userCount counts the calls that use the index. Close adds closedBias, and
+	// the last call to leave then signals drained.
+	userCount  atomic.Int64
+	drained    chan struct{}
+	goroutines sync.WaitGroup
+	closed     atomic.Bool
+	// closing is closed just before the index is.
+	closing chan struct{}
+}
+
+var _ replica.Local = (*Store)(nil)
+
+const closedBias = -1 << 40
+
+func newStore(options Options) *Store {
+	s := &Store{options: options.withDefaults(), drained: make(chan struct{}, 1), maintenanceSlot: make(chan struct{}, 1)}
+	s.fs, s.closing = s.options.FS, make(chan struct{})
+	s.running, s.stop = context.WithCancelCause(context.Background())
+	s.membership.Store(&membership{})
+	s.contents.Store(&contents{})
+	s.queue.ready = make(chan struct{}, 1)
+	s.deletions.ready = make(chan struct{}, 1)
+	s.segments.entries = map[uint64]*segment{}
+	s.blobs.entries = map[record.BlobID]*blobState{}
+	s.committer.lastChange = make([]uint64, s.options.MemTableBytes/128)
+	s.committer.pending = map[string]int{}
+	return s
+}
+
+// Open opens or creates the store in options.Directory and replays its log.
+func Open(options Options) (*Store, error) {
+	if options.Member < 0 || options.Member >= options.MemberCount || options.MemberCount > record.MaxMembers {
+		return nil, fmt.Errorf("open store: member %d of %d is invalid; a cluster has 1 to %d members",
+			options.Member, options.MemberCount, record.MaxMembers)
+	}
+	s, err := openOnce(options)
+	if errors.Is(err, ErrReopen) {
+		s, err = openOnce(options)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", options.Directory, err)
+	}
+	return s, nil
+}
+
+func openOnce(options Options) (*Store, error) {
+	s := newStore(options)
+	if err := s.start(); err != nil {
+		s.stop(errClosed)
+		_ = s.Close() // The error of start is the cause.
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Store) start() error {
+	for _, step := range []func() error{s.prepareDirectory, s.openIndex, s.replayLog} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	s.goroutines.Go(s.runCommitter)
+	if err := s.restoreMembership(); err != nil {
+		return err
+	}
+	if err := s.checkSegments(s.running); err != nil && !errors.Is(err, replica.ErrDiskFull) {
+		return err
+	}
+	s.serving.Store(true)
+	s.measureIndex()
+	s.goroutines.Go(s.runMaintenance)
+	s.goroutines.Go(s.runIndexCompactions)
+	return s.Err()
+}
+
+// Close flushes the index, ends all goroutines and releases the directory. It
+// keeps the witness, so the member votes again at the next Open.
+func (s *Store) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
+	if s.serving.Swap(false) {
+		_ = s.Flush(context.Background()) // It only shortens the next replay.
+	}
+	s.stop(errClosed)
+	close(s.closing)
+	s.goroutines.Wait()
+	if s.userCount.Add(closedBias) != closedBias {
+		<-s.drained
+	}
+	s.files.evictAll()
+	err := s.committer.closeSegment()
+	if s.overlay != nil {
+		err = errors.Join(err, s.overlay.Close())
+	}
+	if s.db != nil {
+		// Closing a stopped index reports its refused writes, which lose nothing.
+		if closeError := s.db.Close(); closeError != nil {
+			s.options.Logger.Debug("index closed with an error", "error", closeError)
+		}
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}
+
+// Stopped is closed when the store has failed or has been closed.
+func (s *Store) Stopped() <-chan struct{} { return s.running.Done() }
+
+// Err returns why the store stopped, which wraps replica.ErrFailed, or nil.
+func (s *Store) Err() error { return context.Cause(s.running) }
+
+// fail removes the witness and stops the store. It returns Err.
+func (s *Store) fail(cause error) error {
+	s.updateMembership(func(m *membership) {
+		if s.Err() == nil {
+			s.options.Logger.Error("store stopped", "error", cause)
+			m.stopVoting("the store has stopped: " + cause.Error())
+			s.options.Witness.Store(0)
+			s.stop(fmt.Errorf("%w: %w", replica.ErrFailed, cause))
+		}
+	})
+	return s.Err()
+}
+
+// enter keeps the index open until leave, unless it returns an error.
+func (s *Store) enter() error {
+	for {
+		count := s.userCount.Load()
+		if s.running.Err() != nil {
+			return s.Err()
+		}
+		if s.userCount.CompareAndSwap(count, count+1) {
+			return nil
+		}
+	}
+}
+
+func (s *Store) leave() {
+	if s.userCount.Add(-1) == closedBias {
+		s.drained <- struct{}{}
+	}
+}
+
+// serve runs operation, which fills reply, and sets the reply's header.
+func serve[R replica.Reply](s *Store, reply R, operation func(reply R) error) (R, error) {
+	var none R
+	if err := s.enter(); err != nil {
+		return none, err
+	}
+	defer s.leave()
+	before := s.membership.Load()
+	if err := operation(reply); err != nil {
+		return none, err
+	}
+	*reply.GetReplyHeader() = s.membership.Load().getHeaderSince(before)
+	return reply, nil
+}
+
+// waitFor blocks until channel delivers, ctx ends or the store stops.
+func waitFor[T any](ctx context.Context, s *Store, channel <-chan T) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), s.Err())
+	case <-s.running.Done():
+		return s.Err()
+	}
+}
+
+func (s *Store) sleep(ctx context.Context, duration time.Duration) error {
+	return waitFor(ctx, s, time.After(duration))
+}
+
+// acquire takes a one-element semaphore, which the caller releases by receiving.
+func (s *Store) acquire(ctx context.Context, slot chan<- struct{}) error {
+	select {
+	case slot <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), s.Err())
+	case <-s.running.Done():
+		return s.Err()
+	}
+}
+
+// notify wakes the receiver of a one-element channel.
+func notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

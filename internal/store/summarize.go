@@ -1,0 +1,113 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// maxSummaries bounds how far Summarize divides the requested ranges.
+const maxSummaries = 1 << 16
+
+// boundary is a version with the digest of all records below it.
+type boundary struct {
+	version record.Version
+	below   record.Digest
+}
+
+// Summarize implements replica.Replica.
+func (s *Store) Summarize(ctx context.Context, request *replica.SummarizeRequest) (*replica.SummarizeReply, error) {
+	return serve(s, &replica.SummarizeReply{}, func(reply *replica.SummarizeReply) error {
+		view := s.takeSnapshot()
+		defer view.release()
+		var end boundary
+		for index, versions := range request.Ranges {
+			if versions.Start.Less(end.version) || versions.End.Less(versions.Start) {
+				return fmt.Errorf("summarize: range %d, [%s, %s), is not ascending", index, versions.Start, versions.End)
+			}
+			start, err := view.advanceToVersion(end, versions.Start)
+			if err != nil {
+				return err
+			}
+			if end, err = view.advanceToVersion(start, versions.End); err != nil {
+				return err
+			}
+			split := min(request.Split, max(2, maxSummaries/len(request.Ranges)))
+			if reply.Summaries, err = view.appendSummaries(reply.Summaries, start, end, split); cmp.Or(err, ctx.Err()) != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+		return nil
+	})
+}
+
+// skipTo returns the later of from and the start of r.
+func (from boundary) skipTo(r run) boundary {
+	if from.version.Less(r.Start) {
+		return boundary{version: r.Start, below: r.below}
+	}
+	return from
+}
+
+// advanceToVersion returns the boundary at version. It scans at most one run.
+func (v snapshot) advanceToVersion(from boundary, version record.Version) (boundary, error) {
+	if version == record.MaxVersion {
+		return boundary{version: version, below: v.runs.getSum()}, nil
+	}
+	from = from.skipTo(v.runs.findVersion(version))
+	sum, err := v.sumVersions(record.VersionRange{Start: from.version, End: version})
+	return boundary{version: version, below: from.below.Add(sum)}, err
+}
+
+// advanceToRank returns a boundary with about rank records below it, and with
+// more than from. If several records share a version, it may be that of the end.
+func (v snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
+	found := from.skipTo(v.runs.findRank(rank))
+	sum, reached := found.below, false
+	err := v.scanVersions(versionSpace, record.VersionRange{Start: found.version, End: record.MaxVersion}, func(version record.Version, key []byte) error {
+		if version != found.version {
+			found = boundary{version: version, below: sum}
+		}
+		if reached = sum.Count >= rank && found.below.Count > from.below.Count; reached {
+			return errStopScan
+		}
+		sum = sum.Add(hashRecord(key, version))
+		return nil
+	})
+	if !reached {
+		found = boundary{version: record.MaxVersion, below: sum}
+	}
+	return found, err
+}
+
+// appendSummaries divides [start, end) into at most split parts.
+func (v snapshot) appendSummaries(summaries []replica.Summary, start, end boundary, split int) ([]replica.Summary, error) {
+	firstRank, count := start.below.Count, end.below.Count-start.below.Count
+	partCount := min(uint64(max(split, 1)), count)
+	appendPart := func(next boundary) {
+		summaries = append(summaries, replica.Summary{
+			Range: record.VersionRange{Start: start.version, End: next.version}, Digest: next.below.Subtract(start.below),
+		})
+		start = next
+	}
+	for part := uint64(1); part < partCount; part++ {
+		rank := firstRank + count*part/partCount
+		// Large parts end where a run starts, which needs no scan.
+		next := start.skipTo(v.runs.findRank(rank))
+		if count/partCount < 4*uint64(v.store.options.RunLength) || next.below.Count == start.below.Count {
+			var err error
+			if next, err = v.advanceToRank(start, rank); err != nil {
+				return nil, err
+			}
+		}
+		if next.below.Count >= end.below.Count {
+			break
+		}
+		appendPart(next)
+	}
+	appendPart(end)
+	return summaries, nil
+}

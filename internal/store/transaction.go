@@ -1,0 +1,117 @@
+package store
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// transaction collects the decisions of one group. Each request sees those of
+// the requests before it.
+type transaction struct {
+	frame
+	store  *Store
+	state  memberState
+	voting bool
+	// buffer has room for the frame header, and then the bodies.
+	buffer []byte
+	// mustLog writes a frame with the state even if nothing changed.
+	mustLog      bool
+	afterPublish []func() error
+	// err is the first failed lookup, which abandons the whole group.
+	err error
+}
+
+func (s *Store) beginTransaction() *transaction {
+	c, m := &s.committer, s.membership.Load()
+	return &transaction{
+		frame: frame{commit: s.contents.Load().position.commit + 1, segment: c.segment, offset: c.offset, changes: c.changes},
+		store: s, state: m.memberState, voting: m.voting,
+		buffer: append(c.buffer, make([]byte, frameHeaderSize)...),
+	}
+}
+
+// recycle keeps the transaction's buffers for the next one.
+func (t *transaction) recycle() {
+	c := &t.store.committer
+	for index := range t.changes {
+		delete(c.pending, t.changes[index].next.Key)
+	}
+	clear(t.changes)
+	c.buffer, c.changes = t.buffer[:0], t.changes[:0]
+}
+
+// prefetch has entries that a caller looked up at or after a commit.
+type prefetch struct {
+	entries []entry
+	commit  uint64
+}
+
+func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
+	p.commit = s.contents.Load().position.commit
+	p.entries, err = s.index.getEntries(keys)
+	return p, err
+}
+
+func (c *committer) getLastChange(key string) *uint64 {
+	return &c.lastChange[xxh3.HashString(key)%uint64(len(c.lastChange))]
+}
+
+// get returns the current state of a prefetched key. It repeats the lookup only
+// if a key with the same hash has changed since.
+func (t *transaction) get(p prefetch, index int) *entry {
+	c, e := &t.store.committer, &p.entries[index]
+	if *c.getLastChange(e.Key) <= p.commit {
+		return e
+	}
+	if changeIndex, ok := c.pending[e.Key]; ok {
+		*e = t.changes[changeIndex].next
+	} else {
+		t.err = cmp.Or(t.err, t.store.index.getEntry(e.Key, e))
+	}
+	return e
+}
+
+// put replaces current, which must come from get, with next.
+func (t *transaction) put(current *entry, next entry) {
+	c := &t.store.committer
+	*c.getLastChange(next.Key), c.pending[next.Key] = t.commit, len(t.changes)
+	t.changes = append(t.changes, change{previous: current.getFootprint(), next: next})
+}
+
+// appendBody adds an extent to the frame.
+func (t *transaction) appendBody(body, checksums []byte) replica.Location {
+	location := replica.Location{File: t.segment, Offset: t.offset + int64(len(t.buffer))}
+	t.buffer = append(append(t.buffer, body...), checksums...)
+	return location
+}
+
+// updateKeys commits one decision for each of writes. If begin is set, it runs
+// first and may refuse them all.
+func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begin func(*transaction) error,
+	decide func(t *transaction, index int, current *entry),
+) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	p, err := s.prefetchEntries(getKeys(writes))
+	if err != nil {
+		return err
+	}
+	return s.commit(ctx, &commitRequest{cost: recordCost * int64(len(writes)), background: true, decide: func(t *transaction) error {
+		if begin != nil {
+			if err := begin(t); err != nil {
+				return err
+			}
+		}
+		for index := range writes {
+			decide(t, index, t.get(p, index))
+		}
+		return nil
+	}})
+}
