@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -8,8 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// preciseTimer sleeps on a timerfd. time.Sleep in an idle process wakes up to 1 ms late, because the runtime's
-// epoll timeout is in milliseconds; a readable descriptor ends that wait at once (journal/load-generator.md).
+// preciseTimer waits for the first of a timerfd and a runtime timer. In an idle process the runtime timer fires up
+// to 1 ms late, because its epoll timeout is in milliseconds. In a busy process the timerfd is noticed late, because
+// the runtime polls descriptors less often than timers (journal/load-generator.md).
 type preciseTimer struct {
 	descriptor int
 	file       *os.File
@@ -29,8 +31,13 @@ func (timer *preciseTimer) Sleep(duration time.Duration) error {
 	if err := unix.TimerfdSettime(timer.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
 		return fmt.Errorf("set timerfd: %w", err)
 	}
-	_, err := timer.file.Read(timer.expiries[:])
-	return err
+	if err := timer.file.SetReadDeadline(time.Now().Add(duration)); err != nil {
+		return err
+	}
+	if _, err := timer.file.Read(timer.expiries[:]); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return nil
 }
 
 func (timer *preciseTimer) Close() error { return timer.file.Close() }

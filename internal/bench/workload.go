@@ -47,7 +47,7 @@ type workload struct {
 func getDefaultWorkload() workload {
 	return workload{
 		keyCount: 20_000, sizes: "4KiB", seed: 1, mix: "get=10,put=1", skew: 0.99, multipartSize: "32MiB", partSize: "8MiB",
-		connectionCount: 256, warmup: 2 * time.Second, duration: 10 * time.Second, generatorCount: 1,
+		connectionCount: 512, warmup: 2 * time.Second, duration: 10 * time.Second, generatorCount: 1,
 	}
 }
 

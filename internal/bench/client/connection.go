@@ -62,10 +62,8 @@ type Connection struct {
 
 	endpoint Endpoint
 	options  *Options
-	signer   signer
 	socket   net.Conn // nil while disconnected
 	reader   *bufio.Reader
-	headers  []Header
 	isHead   bool
 }
 
@@ -122,14 +120,15 @@ func (connection *Connection) SendRequest(request *Request) error {
 func (connection *Connection) writeRequest(request *Request, now time.Time) error {
 	chunk := chunkPool.Get().(*[chunkSize]byte)
 	defer chunkPool.Put(chunk)
-	connection.headers = append(connection.headers[:0], request.Headers...)
+	signer := signerPool.Get().(*signer)
+	defer signerPool.Put(signer)
 	message := append(append(append(chunk[:0], request.Method...), ' '), request.Path...)
 	if request.Query != "" {
 		message = append(append(message, '?'), request.Query...)
 	}
 	message = append(message, " HTTP/1.1\r\n"...)
-	connection.headers = connection.signer.signRequest(connection.headers, request, connection.endpoint.host, connection.options, now)
-	for _, header := range connection.headers {
+	signer.headers = signer.signRequest(append(signer.headers[:0], request.Headers...), request, connection.endpoint.host, connection.options, now)
+	for _, header := range signer.headers {
 		message = append(append(append(append(message, header.Name...), ": "...), header.Value...), "\r\n"...)
 	}
 	var bodySize int64

@@ -6,15 +6,20 @@ import (
 	"hash"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"plenum/internal/sigv4"
 )
 
-// signer holds one connection's buffers. It builds the canonical request itself, because sigv4.Request holds
+// signerPool keeps a few signers in the CPU caches, instead of a cold one per connection.
+var signerPool = sync.Pool{New: func() any { return new(signer) }}
+
+// signer holds the buffers of one request's headers. It builds the canonical request itself, because sigv4.Request holds
 // strings, which would cost an allocation per request.
 type signer struct {
+	headers       []Header
 	timestamp     []byte
 	payloadDigest hash.Hash
 	host          []byte

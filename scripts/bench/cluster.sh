@@ -1,0 +1,64 @@
+# shellcheck shell=bash
+# Sourced by the scripts beside it: a temporary local cluster on one set of CPUs, and a generator on another.
+#
+#   PLENUM          binary (default: built from this checkout)
+#   SERVER_CPUS     taskset list for the nodes (default: the lower half of the CPUs)
+#   GENERATOR_CPUS  taskset list for the generator (default: the upper half)
+#   BASE_PORT       S3 port of node 0 (default 9000)
+#   TMPDIR          parent of the cluster's data, so it selects the disk under test
+
+readonly NODE_COUNT=7
+readonly READY_TIMEOUT_SECONDS=120
+cpu_count=$(nproc)
+: "${SERVER_CPUS:=0-$(((cpu_count - 1) / 2))}" "${GENERATOR_CPUS:=$((cpu_count / 2))-$((cpu_count - 1))}" "${BASE_PORT:=9000}"
+
+exit_with_error() {
+  echo "$(basename "$0"): $*" >&2
+  exit 1
+}
+
+# Sets output_directory from the first argument.
+create_output_directory() {
+  [[ $# -ge 1 && $1 != -* ]] || exit_with_error "usage: $0 OUTPUT_DIRECTORY [FLAG]..."
+  output_directory=$1
+  mkdir -p "$output_directory"
+}
+
+# Ends this shell's background jobs and deletes the cluster.
+stop_cluster() {
+  local pid
+  for pid in $(jobs -pr); do
+    kill "$pid" || true
+  done
+  wait
+  rm -rf "$work_directory"
+}
+
+# Retries a command until it succeeds.
+wait_until() {
+  local deadline=$((SECONDS + READY_TIMEOUT_SECONDS))
+  until "$@"; do
+    kill -0 "$dev_pid" 2>/dev/null || exit_with_error "plenum dev exited: $(<"$output_directory/dev.log")"
+    ((SECONDS < deadline)) || exit_with_error "'$*' did not succeed within $READY_TIMEOUT_SECONDS s"
+    sleep 0.1
+  done
+}
+
+# Starts the cluster, sets cluster_directory, and exports its endpoints and credentials.
+start_cluster() {
+  work_directory=$(mktemp -d)
+  cluster_directory=$work_directory/cluster
+  trap stop_cluster EXIT
+  if [[ -z ${PLENUM:-} ]]; then
+    PLENUM=$work_directory/plenum
+    go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$(realpath -m "$PLENUM")" ./cmd/plenum
+  fi
+  : >"$output_directory/dev.log"
+  taskset -c "$SERVER_CPUS" "$PLENUM" dev --nodes "$NODE_COUNT" --dir "$cluster_directory" --base-port "$BASE_PORT" \
+    >"$output_directory/dev.log" 2>&1 &
+  dev_pid=$!
+  wait_until grep -q 'Plenum is ready' "$output_directory/dev.log"
+  # shellcheck source=/dev/null
+  source "$cluster_directory/env"
+  generator=(taskset -c "$GENERATOR_CPUS" "$PLENUM" bench)
+}
