@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+
+	"plenum/internal/repair"
+)
+
+// nodeColumns names the cells of a nodeRow.
+var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects", "Tombstones", "Used", "Free", "Digest"}
+
+// view is a Status formatted for people. The command and the page both show it.
+type view struct {
+	*Status
+	Collection string
+	Columns    []string
+	Rows       []nodeRow
+	Jobs       []job
+}
+
+type nodeRow struct {
+	State State
+	Cells []string
+}
+
+// job is a catch-up or scrub in progress.
+type job struct {
+	Node, Name, Detail string
+	Percent            int
+}
+
+func (s *Status) buildView() view {
+	result := view{Status: s, Columns: nodeColumns, Collection: cmp.Or(s.getSelf().Repair.CollectionBlocker, "Not blocked.")}
+	for index := range s.Nodes {
+		node := &s.Nodes[index]
+		result.Rows = append(result.Rows, nodeRow{node.State, s.formatCells(node)})
+		if progress := node.Repair.CatchUp; progress != nil {
+			result.Jobs = append(result.Jobs, formatJob(node.Name, "Catch-up", progress, func(count int64) string { return humanize.Comma(count) + " records" }))
+		}
+		if progress := node.Repair.Scrub; progress != nil {
+			result.Jobs = append(result.Jobs, formatJob(node.Name, "Scrub", progress, formatBytes))
+		}
+	}
+	return result
+}
+
+func (s *Status) formatCells(node *NodeStatus) []string {
+	behind, verified := "-", "not yet"
+	if node.BehindSeconds > 0 {
+		behind = formatSeconds(node.BehindSeconds)
+	}
+	if node.Name == s.Node {
+		verified = "this node"
+	} else if node.VerifiedAgeSeconds != nil {
+		verified = formatSeconds(*node.VerifiedAgeSeconds) + " ago"
+	}
+	cells := []string{node.Name, string(node.State), behind, verified}
+	if node.State == StateUnreachable {
+		return append(cells, "-", "-", "-", "-", "-")
+	}
+	return append(cells, humanize.Comma(int64(node.ObjectCount)), humanize.Comma(int64(node.TombstoneCount)),
+		formatBytes(node.UsedBytes), formatBytes(node.FreeBytes), node.Digest[max(0, len(node.Digest)-8):])
+}
+
+func formatJob(node, name string, progress *repair.Progress, formatAmount func(int64) string) job {
+	detail := formatAmount(progress.Remaining) + " left"
+	if progress.SecondsLeft > 0 {
+		detail += fmt.Sprintf(" at %s/s, about %s", formatAmount(int64(progress.RatePerSecond)), formatSeconds(progress.SecondsLeft))
+	}
+	return job{node, name, detail, int(100 * progress.Done / cmp.Or(progress.Done+progress.Remaining, 1))}
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+func formatSeconds(seconds float64) string {
+	return formatDuration(time.Duration(seconds * float64(time.Second)))
+}
+
+func formatDuration(duration time.Duration) string {
+	switch seconds := int(duration.Seconds()); {
+	case seconds < 120 && seconds != 60:
+		return fmt.Sprintf("%d s", seconds)
+	case seconds < 2*3600:
+		return fmt.Sprintf("%d min", seconds/60)
+	case seconds < 48*3600:
+		return fmt.Sprintf("%d h %d min", seconds/3600, seconds/60%60)
+	default:
+		return fmt.Sprintf("%d days", seconds/86400)
+	}
+}
+
+// WriteText writes the status for a terminal.
+func (s *Status) WriteText(output io.Writer) error {
+	v := s.buildView()
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n\n",
+		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection)
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, strings.ToUpper(strings.Join(v.Columns, "\t")))
+	for _, row := range v.Rows {
+		fmt.Fprintln(table, strings.Join(row.Cells, "\t"))
+	}
+	if len(v.Jobs) > 0 {
+		fmt.Fprintln(table)
+	}
+	for _, job := range v.Jobs {
+		fmt.Fprintf(table, "%s on %s\t%d%%\t%s\n", job.Name, job.Node, job.Percent, job.Detail)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	for _, condition := range v.Conditions {
+		fmt.Fprintf(&text, "\n%s: %s\n  Next: %s\n", strings.ToUpper(string(condition.Severity)), condition.Summary, condition.Action)
+	}
+	// Reasons may quote keys, which must not reach the terminal as control codes.
+	_, err := io.WriteString(output, strings.Map(func(character rune) rune {
+		if character != '\n' && unicode.IsControl(character) {
+			return unicode.ReplacementChar
+		}
+		return character
+	}, text.String()))
+	return err
+}

@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+)
+
+// AccessKey is the JSON form of catalog.AccessKey. Only the reply that creates a
+// key has its Secret.
+type AccessKey struct {
+	ID     string `json:"access_key_id"`
+	Secret string `json:"secret_access_key,omitempty"`
+	Name   string `json:"name"`
+	// Read and Write list bucket names, or "*". Write includes reading.
+	Read        []string  `json:"read,omitempty"`
+	Write       []string  `json:"write,omitempty"`
+	Consistency string    `json:"consistency"`
+	Created     time.Time `json:"created"`
+}
+
+func convertAccessKey(key catalog.AccessKey) AccessKey {
+	result := AccessKey{ID: key.ID, Secret: key.Secret, Name: key.Name, Consistency: "quorum", Created: key.Created}
+	if key.Consistency == quorum.ConsistencyAvailable {
+		result.Consistency = "available"
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(key.Rights)) {
+		if key.Rights[bucket] == catalog.RightWrite {
+			result.Write = append(result.Write, bucket)
+		} else {
+			result.Read = append(result.Read, bucket)
+		}
+	}
+	return result
+}
+
+func (s *Server) createAccessKey(request *http.Request) (any, error) {
+	var input AccessKey
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&input); err != nil {
+		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
+	}
+	template := catalog.AccessKey{Name: input.Name, Rights: map[string]catalog.Right{}}
+	switch input.Consistency {
+	case "", "quorum":
+	case "available":
+		template.Consistency = quorum.ConsistencyAvailable
+	default:
+		return nil, fmt.Errorf("%w: consistency: expected quorum or available, got %q", catalog.ErrInvalidRequest, input.Consistency)
+	}
+	for _, bucket := range input.Read {
+		template.Rights[bucket] = catalog.RightRead
+	}
+	for _, bucket := range input.Write {
+		template.Rights[bucket] = catalog.RightWrite
+	}
+	if len(template.Rights) == 0 {
+		return nil, fmt.Errorf("%w: the key needs read or write access to at least one bucket", catalog.ErrInvalidRequest)
+	}
+	key, err := s.options.Catalog.CreateAccessKey(request.Context(), template)
+	return convertAccessKey(key), err
+}
+
+func (s *Server) listAccessKeys(request *http.Request) (any, error) {
+	keys, err := s.options.Catalog.ListAccessKeys(request.Context())
+	results := []AccessKey{}
+	for _, key := range keys {
+		results = append(results, convertAccessKey(key))
+	}
+	return results, err
+}
+
+func (s *Server) revokeAccessKey(request *http.Request) (any, error) {
+	return nil, s.options.Catalog.RevokeAccessKey(request.Context(), request.PathValue("id"))
+}

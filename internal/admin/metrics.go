@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"plenum/internal/replica"
+)
+
+// laneNames are the values of the lane label.
+var laneNames = [replica.LaneCount]string{
+	replica.LaneQuery: "query", replica.LaneRead: "read", replica.LaneWrite: "write", replica.LaneBlob: "blob", replica.LaneRepair: "repair",
+}
+
+// newRegistry returns all metrics. Apart from those of Traffic, they are read
+// from the layers' own counters at each scrape.
+func (s *Server) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.options.Traffic.requests, s.options.Traffic.durations, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "plenum"}), scrapeCollector{s})
+	return registry
+}
+
+// scrapeCollector is an unchecked collector, because its series vary.
+type scrapeCollector struct{ server *Server }
+
+func (scrapeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c scrapeCollector) Collect(output chan<- prometheus.Metric) {
+	options, writer := &c.server.options, metricWriter(output)
+	writer.addGauge("build_info", "Always 1.", 1, "version", options.Version, "node", options.Cluster.Names[options.Cluster.Self])
+	if status := c.server.monitor.latest.Load(); status != nil {
+		writer.addClusterStatus(status)
+		writer.addNodeStatus(status.getSelf())
+	}
+	writer.addQuorum(options)
+	writer.addPeers(options)
+	writer.addStore(options)
+}
+
+// metricWriter emits metrics named plenum_NAME. Labels alternate names and values.
+type metricWriter chan<- prometheus.Metric
+
+func (w metricWriter) addMetric(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	constantLabels := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		constantLabels[labels[index]] = labels[index+1]
+	}
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("plenum_"+name, help, nil, constantLabels), kind, value)
+}
+
+func (w metricWriter) addGauge(name, help string, value float64, labels ...string) {
+	w.addMetric(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (w metricWriter) addCounter(name, help string, value float64, labels ...string) {
+	w.addMetric(prometheus.CounterValue, name+"_total", help, value, labels)
+}
+
+func (w metricWriter) addFlag(name, help string, isSet bool, labels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.addGauge(name, help, value, labels...)
+}
+
+func (w metricWriter) addClusterStatus(status *Status) {
+	w.addFlag("ready", "1 if quorum requests through this node can succeed.", status.Ready)
+	w.addGauge("members", "Configured members.", float64(len(status.Nodes)))
+	w.addGauge("voting_members", "Members that this node sees voting.", float64(status.VotingCount))
+	w.addGauge("failure_tolerance", "Voting members that may fail without stopping requests; negative without a majority.", float64(status.FailureTolerance))
+	type conditionKey struct{ code, node string }
+	seen := map[conditionKey]bool{}
+	for _, condition := range status.Conditions {
+		if key := (conditionKey{condition.Code, condition.Node}); !seen[key] {
+			seen[key] = true
+			w.addGauge("condition", "1 for each condition that plenum status lists.", 1,
+				"code", condition.Code, "severity", string(condition.Severity), "member", condition.Node)
+		}
+	}
+}
+
+func (w metricWriter) addNodeStatus(node *NodeStatus) {
+	w.addFlag("voting", "1 if this node votes.", node.State == StateVoting)
+	w.addGauge("objects", "Live objects on this node.", float64(node.ObjectCount))
+	w.addGauge("tombstones", "Tombstones on this node.", float64(node.TombstoneCount))
+	w.addGauge("damaged_records", "Records that await repair on this node.", float64(node.DamagedCount))
+	w.addGauge("live_bytes", "Content size of the live records.", float64(node.LiveBytes))
+	w.addGauge("disk_used_bytes", "Size of the data directory.", float64(node.UsedBytes))
+	w.addGauge("disk_free_bytes", "Free space on the data directory's file system.", float64(node.FreeBytes))
+
+	report, counters := &node.Repair, &node.Repair.Counters
+	var catchUpRemaining, scrubRemaining int64
+	if report.CatchUp != nil {
+		catchUpRemaining = report.CatchUp.Remaining
+	}
+	if report.Scrub != nil {
+		scrubRemaining = report.Scrub.Remaining
+	}
+	w.addGauge("catch_up_remaining_records", "Records that this node has yet to copy in bulk.", float64(catchUpRemaining))
+	w.addGauge("scrub_remaining_bytes", "Bytes left in the current scrub pass.", float64(scrubRemaining))
+	w.addFlag("collection_blocked", "1 if tombstones cannot be collected.", report.CollectionBlocker != "")
+	w.addGauge("repair_throttle_ratio", "Share of the maximum repair rate now allowed.", report.ThrottleShare)
+	w.addCounter("repair_passes", "Anti-entropy passes.", float64(counters.Passes))
+	w.addCounter("repair_failed_passes", "Anti-entropy passes that failed.", float64(counters.PassesFailed))
+	w.addCounter("repair_pulled_records", "Records from peers that changed a key.", float64(counters.RecordsPulled))
+	w.addCounter("repair_pulled_bytes", "Content bytes pulled from peers.", float64(counters.BytesPulled))
+	w.addCounter("repair_dropped_records", "Records dropped from a stale disk.", float64(counters.RecordsDropped))
+	w.addCounter("repair_repaired_records", "Damaged records replaced from a peer.", float64(counters.RecordsRepaired))
+	w.addCounter("repair_reverted_records", "Damaged writes, never acknowledged, that were abandoned.", float64(counters.RecordsReverted))
+	w.addCounter("purged_tombstones", "Tombstones collected by this node.", float64(counters.TombstonesPurged))
+	w.addCounter("recoveries", "Recoveries of this node.", float64(counters.Recoveries))
+	w.addCounter("scrub_bytes", "Bytes verified by the scrub.", float64(counters.BytesScrubbed))
+	w.addCounter("scrub_passes", "Completed scrub passes.", float64(counters.ScrubPasses))
+	for _, peer := range report.Peers {
+		w.addGauge("peer_behind_seconds", "How long the peer has been unreachable, recovering or far behind.", peer.BehindSeconds, "peer", peer.Name)
+		w.addCounter("repair_exchanged_bytes", "Bytes of this node's repair calls to the peer.", float64(peer.BytesExchanged), "peer", peer.Name)
+		if peer.VerifiedAgeSeconds != nil {
+			w.addGauge("peer_verified_age_seconds", "Time since this node last pulled everything that the peer holds.", *peer.VerifiedAgeSeconds, "peer", peer.Name)
+		}
+	}
+}
+
+func (w metricWriter) addQuorum(options *Options) {
+	metrics := options.Coordinator.GetMetrics()
+	w.addCounter("quorum_queries", "Version queries.", float64(metrics.Queries))
+	w.addCounter("quorum_rounds", "Batched rounds that answered the queries.", float64(metrics.Rounds))
+	w.addCounter("quorum_hedged_rounds", "Rounds that asked more peers because one was slow.", float64(metrics.HedgedRounds))
+	w.addCounter("quorum_widened_rounds", "Rounds that asked more peers because the first majority disagreed.", float64(metrics.WidenedRounds))
+	w.addCounter("quorum_write_backs", "Reads that had to store the winner on a majority first.", float64(metrics.WriteBacks))
+	w.addCounter("quorum_read_repairs", "Stale copies updated after a read.", float64(metrics.ReadRepairs))
+	w.addCounter("quorum_remote_body_reads", "Bodies read from a peer.", float64(metrics.RemoteBodyReads))
+}
+
+func (w metricWriter) addPeers(options *Options) {
+	for member, peer := range options.GetPeerStats() {
+		if member == options.Cluster.Self {
+			continue
+		}
+		w.addFlag("peer_connected", "1 if this node is connected to the peer.", peer.Connected, "peer", peer.Name)
+		for lane, stats := range peer.Lanes {
+			labels := []string{"peer", peer.Name, "lane", laneNames[lane]}
+			w.addCounter("peer_sent_bytes", "Bytes sent to the peer.", float64(stats.SentBytes), labels...)
+			w.addCounter("peer_received_bytes", "Bytes received from the peer.", float64(stats.ReceivedBytes), labels...)
+			w.addCounter("peer_dropped_calls", "Calls that failed on a full queue or a lost connection.", float64(stats.DroppedCalls), labels...)
+		}
+	}
+}
+
+func (w metricWriter) addStore(options *Options) {
+	metrics := options.GetStoreMetrics()
+	w.addCounter("store_commits", "Syncs of the log.", float64(metrics.Commits))
+	w.addCounter("store_changes", "Entries written by those commits.", float64(metrics.Changes))
+	w.addCounter("store_sync_seconds", "Time spent in those syncs.", metrics.SyncTime.Seconds())
+	w.addCounter("store_log_written_bytes", "Bytes appended to the log.", float64(metrics.LogBytes))
+	w.addCounter("store_blob_written_bytes", "Bytes written to blob files.", float64(metrics.BlobBytesWritten))
+	w.addCounter("store_relocated_bytes", "Bytes copied by segment compaction.", float64(metrics.RelocatedBytes))
+	w.addCounter("store_damaged_records", "Records found damaged.", float64(metrics.DamagedRecords))
+	w.addCounter("store_cache_hits", "Index block reads served by the cache.", float64(metrics.CacheHits))
+	w.addCounter("store_cache_misses", "Index block reads served by the file system.", float64(metrics.CacheMisses))
+	w.addGauge("store_queued_requests", "Requests that wait for a commit.", float64(metrics.QueuedRequests))
+	w.addGauge("store_segment_bytes", "Size of the log segments.", float64(metrics.SegmentBytes))
+	w.addGauge("store_live_segment_bytes", "Bytes in log segments that compaction cannot free.", float64(metrics.LiveSegmentBytes))
+	w.addGauge("store_blob_bytes", "Size of the blob files.", float64(metrics.BlobBytes))
+	w.addGauge("store_index_bytes", "Size of the index.", float64(metrics.IndexBytes))
+	w.addGauge("store_index_read_amplification", "Files that an index lookup may consult.", float64(metrics.IndexReadAmplification))
+}

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// plot is a line chart whose paths span the square from (0, 0) to (1000, 1000).
+type plot struct {
+	Title string
+	// Ticks label the top, the middle and the bottom of the value axis.
+	Ticks [3]string
+	// Span is the length of the time axis, which ends now.
+	Span   string
+	Series []plotSeries
+}
+
+// plotSeries is one line. Class selects its color, and Path is an SVG path.
+type plotSeries struct{ Label, Class, Path, Latest string }
+
+// seriesSource computes a line's value between two samples. NaN leaves a gap.
+type seriesSource struct {
+	label, class string
+	getValue     func(earlier, later *trafficSample) float64
+}
+
+func buildPlots(samples []trafficSample) []plot {
+	rate := func(getCount func(*trafficSample) float64) func(_, _ *trafficSample) float64 {
+		return func(earlier, later *trafficSample) float64 {
+			return (getCount(later) - getCount(earlier)) / later.time.Sub(earlier.time).Seconds()
+		}
+	}
+	return []plot{
+		buildPlot("Requests per second", samples, 0,
+			seriesSource{"GET", "get", rate(func(s *trafficSample) float64 { return s.gets.getTotal() })},
+			seriesSource{"PUT", "put", rate(func(s *trafficSample) float64 { return s.puts.getTotal() })},
+			seriesSource{"Server errors", "error", rate(func(s *trafficSample) float64 { return s.serverErrors })}),
+		buildPlot("Latency in milliseconds", samples, 2,
+			seriesSource{"GET p99", "get", func(earlier, later *trafficSample) float64 { return 1e3 * later.gets.getQuantile(&earlier.gets, .99) }},
+			seriesSource{"GET p50", "median", func(earlier, later *trafficSample) float64 { return 1e3 * later.gets.getQuantile(&earlier.gets, .5) }},
+			seriesSource{"PUT p99", "put", func(earlier, later *trafficSample) float64 { return 1e3 * later.puts.getQuantile(&earlier.puts, .99) }}),
+	}
+}
+
+func buildPlot(title string, samples []trafficSample, decimalCount int, sources ...seriesSource) plot {
+	values := make([][]float64, len(sources))
+	highest := 2.0
+	for line, source := range sources {
+		for index := 1; index < len(samples); index++ {
+			value := source.getValue(&samples[index-1], &samples[index])
+			values[line] = append(values[line], value)
+			if value > highest {
+				highest = value
+			}
+		}
+	}
+	top, span := roundAxisUp(highest), time.Minute
+	if len(samples) > 0 {
+		span = min(samples[len(samples)-1].time.Sub(samples[0].time).Truncate(time.Minute)+time.Minute, plotWindow)
+	}
+	result := plot{Title: title, Span: formatDuration(span), Ticks: [3]string{humanize.Commaf(top), humanize.Commaf(top / 2), "0"}}
+	for line, source := range sources {
+		var path strings.Builder
+		latest := ""
+		for index, value := range values[line] {
+			if math.IsNaN(value) {
+				latest = ""
+				continue
+			}
+			x := 1000 * (1 - samples[len(samples)-1].time.Sub(samples[index+1].time).Seconds()/span.Seconds())
+			y := 1000 * (1 - value/top)
+			if latest == "" {
+				fmt.Fprintf(&path, "M%.0f %.0f", x, y)
+			}
+			fmt.Fprintf(&path, "L%.0f %.0f", x, y)
+			latest = humanize.CommafWithDigits(value, decimalCount)
+		}
+		result.Series = append(result.Series, plotSeries{Label: source.label, Class: source.class, Path: path.String(), Latest: latest})
+	}
+	return result
+}
+
+// roundAxisUp returns a round number, at least value, whose half is round too.
+func roundAxisUp(value float64) float64 {
+	magnitude := math.Pow(10, math.Floor(math.Log10(value)))
+	factors := []float64{1, 2, 4, 6, 8, 10}
+	index, _ := slices.BinarySearch(factors[:len(factors)-1], value/magnitude)
+	return factors[index] * magnitude
+}

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"plenum/internal/config"
+	"plenum/internal/node"
+	"plenum/internal/record"
+)
+
+// Memory settings that let seven nodes share a workstation.
+const (
+	devIndexCacheSize = 256 << 20
+	devMemoryLimit    = 1 << 30
+)
+
+type devOptions struct {
+	directory           string
+	nodeCount, basePort int
+}
+
+func newDevCommand() *cobra.Command {
+	var options devOptions
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster on this machine",
+		Long: `Create or reopen a cluster on loopback addresses, one process per node.
+
+Node I serves S3 on the base port + I, peers on + 100 + I and admin on + 200 + I.
+SIGINT or SIGTERM stops the nodes. A node that dies is reported and not restarted.`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.nodeCount, "nodes", 7, "node count")
+	flags.StringVar(&options.directory, "dir", "plenum-data", "`DIR` for configuration, logs and data")
+	flags.IntVar(&options.basePort, "base-port", config.DefaultPort, "S3 port of node 0")
+	command.RunE = func(*cobra.Command, []string) error {
+		ctx, stop := watchSignals(command)
+		defer stop()
+		if _, err := os.Stat(options.getEnvironmentPath()); errors.Is(err, fs.ErrNotExist) {
+			if err := options.createCluster(); err != nil {
+				return err
+			}
+		}
+		nodes, err := options.loadCluster()
+		if err != nil {
+			return err
+		}
+		if flags.Changed("nodes") && options.nodeCount != len(nodes) {
+			return fmt.Errorf("%s holds a cluster of %d nodes, not %d: omit --nodes or choose another --dir", options.directory, len(nodes), options.nodeCount)
+		}
+		if address := nodes[0].settings.S3.Listen; flags.Changed("base-port") && !strings.HasSuffix(address, fmt.Sprint(":", options.basePort)) {
+			return fmt.Errorf("%s holds a cluster at %s: omit --base-port or choose another --dir", options.directory, address)
+		}
+		output := command.OutOrStdout()
+		return superviseNodes(ctx, nodes, output, func() error { return options.printSummary(output, nodes) })
+	}
+	return command
+}
+
+func (o *devOptions) getEnvironmentPath() string {
+	return filepath.Join(o.directory, config.EnvironmentFileName)
+}
+
+func getDevNodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+
+func (o *devOptions) createCluster() error {
+	if o.nodeCount < 1 || o.nodeCount > record.MaxMembers {
+		return fmt.Errorf("--nodes: expected 1 to %d, got %d", record.MaxMembers, o.nodeCount)
+	}
+	var members []config.Member
+	for index := range o.nodeCount {
+		members = append(members, config.Member{Name: getDevNodeName(index), Host: "127.0.0.1", Port: o.basePort + index})
+	}
+	configs, err := config.Generate(members)
+	if err != nil {
+		return err
+	}
+	for _, settings := range configs {
+		settings.Storage.IndexCacheSize.Bytes, settings.MemoryLimit.Bytes = devIndexCacheSize, devMemoryLimit
+		if err := node.CheckPorts(settings); err != nil {
+			return fmt.Errorf("%s: %w; choose another --base-port", settings.Name, err)
+		}
+	}
+	return config.WriteCluster(o.directory, members, configs)
+}
+
+func (o *devOptions) loadCluster() ([]*devNode, error) {
+	var nodes []*devNode
+	for index := 0; index == 0 || index < len(nodes[0].settings.Members); index++ {
+		directory := filepath.Join(o.directory, getDevNodeName(index))
+		member := &devNode{configPath: filepath.Join(directory, config.FileName), logPath: filepath.Join(directory, "log")}
+		var err error
+		if member.settings, err = config.Load(member.configPath); err != nil {
+			return nil, err
+		}
+		if err := node.CheckPorts(member.settings); err != nil {
+			return nil, fmt.Errorf("%s: %w; is this cluster already running?", member.settings.Name, err)
+		}
+		nodes = append(nodes, member)
+	}
+	return nodes, nil
+}
+
+func (o *devOptions) printSummary(output io.Writer, nodes []*devNode) error {
+	environment, err := os.ReadFile(o.getEnvironmentPath())
+	if err != nil {
+		return err
+	}
+	var summary strings.Builder
+	fmt.Fprintf(&summary, "Plenum is ready: %d nodes vote.\n\n", len(nodes))
+	for _, member := range nodes {
+		scheme := "http"
+		if member.settings.S3.TLSKeyFile != "" {
+			scheme = "https"
+		}
+		fmt.Fprintf(&summary, "  %-7s  S3 %s://%s  status page http://%s\n", member.settings.Name, scheme, member.settings.S3.Listen, member.settings.Admin.Listen)
+	}
+	fmt.Fprintf(&summary, "\n%s\nIn another terminal:\n\n  . %s\n  aws s3 mb s3://tiles\n  echo hello | aws s3 cp - s3://tiles/hello.txt\n"+
+		"  aws s3 cp s3://tiles/hello.txt -\n\nPress Ctrl-C to stop.\n", environment, quoteShell(o.getEnvironmentPath()))
+	_, err = io.WriteString(output, summary.String())
+	return err
+}
+
+var plainShellWord = regexp.MustCompile(`^[A-Za-z0-9_./-]+$`)
+
+// quoteShell returns text as one word of a POSIX shell command.
+func quoteShell(text string) string {
+	if plainShellWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"plenum/internal/admin"
+	"plenum/internal/config"
+)
+
+func newKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "key",
+		Short: "Create, list and revoke access keys",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand())
+	return command
+}
+
+func newKeyCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Create an access key and print its secret, which is never shown again",
+		Example: "  plenum key create viewer --read tiles\n  plenum key create rig-3 --write tiles --read '*'",
+		Args:    cobra.ExactArgs(1),
+	}
+	var template admin.AccessKey
+	flags := command.Flags()
+	flags.StringSliceVar(&template.Read, "read", nil, "allow reading and listing `BUCKET`; * means all buckets")
+	flags.StringSliceVar(&template.Write, "write", nil, "allow reading, writing and deleting in `BUCKET`; * means all buckets")
+	flags.StringVar(&template.Consistency, "consistency", "quorum", "default for reads: quorum or available")
+	isJSON := flags.Bool("json", false, "print JSON")
+	return bindConfig(command, func(arguments []string, settings *config.Config) error {
+		template.Name = arguments[0]
+		key, err := newAdminClient(settings).CreateAccessKey(command.Context(), template)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), key)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", quoteShell(key.ID), quoteShell(key.Secret))
+		return err
+	})
+}
+
+func newKeyListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the access keys, without their secrets"}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	return bindConfig(command, func(_ []string, settings *config.Config) error {
+		keys, err := newAdminClient(settings).ListAccessKeys(command.Context())
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), keys)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED")
+		for _, key := range keys {
+			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\n", key.ID, key.Name, strings.Join(key.Read, ","), strings.Join(key.Write, ","),
+				key.Consistency, key.Created.UTC().Format(time.RFC3339))
+		}
+		return table.Flush()
+	})
+}
+
+func newKeyRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke ID", Short: "Revoke an access key on all nodes", Args: cobra.ExactArgs(1)}
+	return bindConfig(command, func(arguments []string, settings *config.Config) error {
+		if err := newAdminClient(settings).RevokeAccessKey(command.Context(), arguments[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Revoked %s\n", arguments[0])
+		return nil
+	})
+}

@@ -1,0 +1,75 @@
+// Package cli defines the subcommands of the plenum binary.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"plenum/internal/bench"
+	"plenum/internal/config"
+	"plenum/internal/node"
+	"plenum/internal/replica"
+)
+
+// defaultConfigPath is where the systemd unit expects the configuration.
+const defaultConfigPath = "/etc/plenum/" + config.FileName
+
+// NewCommand returns the root command.
+func NewCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "plenum",
+		Short:         "A replicated S3 object store in which every node holds every object",
+		Version:       node.GetVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
+	})
+	root.AddCommand(
+		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newKeyCommand(),
+		newVouchCommand(), newRecoverCommand(), newVerifyCommand(), newExportCommand(), bench.NewCommand(), newVersionCommand(),
+	)
+	return root
+}
+
+// bindConfig gives command a --config flag and makes it call run with that file's content.
+func bindConfig(command *cobra.Command, run func(arguments []string, settings *config.Config) error) *cobra.Command {
+	path := command.Flags().String("config", defaultConfigPath, "the node's configuration `FILE`")
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		settings, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		return run(arguments, settings)
+	}
+	return command
+}
+
+// watchSignals returns a context that ends on the first SIGINT or SIGTERM. A
+// second signal ends the process at once.
+func watchSignals(command *cobra.Command) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintf(command.OutOrStdout(), "plenum %s (peer protocol %d, %s, %s/%s)\n",
+				node.GetVersion(), replica.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"plenum/internal/admin"
+	"plenum/internal/config"
+)
+
+const (
+	votePollInterval = 50 * time.Millisecond
+	// waitNoticeInterval is how often dev says which node it is waiting for.
+	waitNoticeInterval = 10 * time.Second
+	// stopTimeout is how long a node may drain before it is killed.
+	stopTimeout = 10 * time.Second
+)
+
+// devNode is one node of a dev cluster.
+type devNode struct {
+	configPath, logPath string
+	settings            *config.Config
+}
+
+// runProcess runs the node as a child process until it exits or ctx ends.
+func (n *devNode) runProcess(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	process := exec.CommandContext(ctx, executable, "serve", "--config", n.configPath)
+	process.Stdout, process.Stderr = log, log
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	process.WaitDelay = stopTimeout
+	// Setpgid keeps Ctrl-C from reaching the child as a second signal. Pdeathsig
+	// fires when the starting thread ends, so that thread is locked.
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	return process.Run()
+}
+
+// superviseNodes runs nodes until ctx ends. It calls onReady once all of them
+// vote and are ready, and reports each that exits.
+func superviseNodes(ctx context.Context, nodes []*devNode, output io.Writer, onReady func() error) error {
+	var processes sync.WaitGroup
+	defer processes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	exitNotices := make(chan string, len(nodes))
+	for _, member := range nodes {
+		processes.Go(func() {
+			outcome := "exit status 0"
+			if err := member.runProcess(ctx); err != nil {
+				outcome = err.Error()
+			}
+			exitNotices <- fmt.Sprintf("%s exited (%s); see %s. Restart it with: plenum serve --config %s",
+				member.settings.Name, outcome, member.logPath, quoteShell(member.configPath))
+		})
+	}
+	pending := slices.Clone(nodes)
+	poll, notice := time.NewTicker(votePollInterval), time.NewTicker(waitNoticeInterval)
+	defer poll.Stop()
+	defer notice.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case text := <-exitNotices:
+			if ctx.Err() == nil {
+				fmt.Fprintln(output, text)
+			}
+		case <-notice.C:
+			var names []string
+			for _, member := range pending {
+				names = append(names, member.settings.Name)
+			}
+			fmt.Fprintf(output, "Waiting for %s to vote; see: plenum status --config %s\n", strings.Join(names, ", "), quoteShell(pending[0].configPath))
+		case <-poll.C:
+			pending = slices.DeleteFunc(pending, func(member *devNode) bool { return member.isReady(ctx) })
+			if len(pending) > 0 {
+				continue
+			}
+			poll.Stop()
+			notice.Stop()
+			if err := onReady(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// isReady reports whether the node serves quorum requests and sees every member vote.
+func (n *devNode) isReady(ctx context.Context) bool {
+	status, err := newAdminClient(n.settings).GetStatus(ctx)
+	return err == nil && status.Ready && !slices.ContainsFunc(status.Nodes, func(member admin.NodeStatus) bool { return member.State != admin.StateVoting })
+}

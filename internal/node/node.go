@@ -1,0 +1,229 @@
+// Package node wires the layers of one node together and runs its lifecycle.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"plenum/internal/admin"
+	"plenum/internal/catalog"
+	"plenum/internal/config"
+	"plenum/internal/peer"
+	"plenum/internal/quorum"
+	"plenum/internal/repair"
+	"plenum/internal/replica"
+	"plenum/internal/s3"
+	"plenum/internal/store"
+)
+
+// reopenDelay keeps a store that fails again at once from using a whole core.
+const reopenDelay = time.Second
+
+// node is the layers on top of one opening of the store.
+type node struct {
+	settings *config.Config
+	logger   *slog.Logger
+
+	store       *store.Store
+	network     *peer.Network
+	coordinator *quorum.Coordinator
+	repairer    *repair.Repairer
+	catalog     *catalog.Catalog
+	s3          *s3.Server
+	admin       *admin.Server
+}
+
+// Run serves until ctx ends, then drains and returns. When the store asks to be
+// reopened, all layers are rebuilt within the same process.
+func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
+	traffic := admin.NewTraffic()
+	for {
+		n := &node{settings: settings, logger: logger}
+		err := n.run(ctx, traffic)
+		if !errors.Is(err, store.ErrReopen) {
+			return err
+		}
+		logger.Error("reopening the store", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenDelay):
+		}
+	}
+}
+
+// run builds the layers from the bottom up, serves, and closes them from the top down.
+func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
+	now, err := newClock()
+	if err != nil {
+		return err
+	}
+	if n.store, err = n.openStore(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+
+	// The ports open after the store, so that peers and load balancers are
+	// refused, and do not wait, while the log is replayed.
+	ports, err := openListeners(n.settings)
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+
+	// The store's lock guarantees that no running node owns the pid file.
+	pidPath := filepath.Join(filepath.Dir(n.settings.Storage.DataDirectory), "pid")
+	if err := os.WriteFile(pidPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644); err != nil {
+		return fmt.Errorf("write the pid file beside storage.data_directory: %w", err)
+	}
+	defer os.Remove(pidPath)
+
+	cluster, err := n.connectPeers()
+	if err != nil {
+		return err
+	}
+	defer n.network.Close()
+	n.coordinator = quorum.New(cluster, quorum.Options{Now: now, Logger: n.logger})
+	defer n.coordinator.Close()
+	if err := n.buildServices(cluster, now, traffic); err != nil {
+		return err
+	}
+	defer n.admin.Close()
+	return n.serve(ctx, ports)
+}
+
+func (n *node) openStore() (*store.Store, error) {
+	witness, err := openWitness(n.settings)
+	if err != nil {
+		return nil, err
+	}
+	return store.Open(store.Options{
+		Directory:   n.settings.Storage.DataDirectory,
+		Witness:     witness,
+		ClusterID:   n.settings.Cluster.ID,
+		Member:      n.settings.GetMemberIndex(),
+		MemberCount: len(n.settings.Members),
+		CacheBytes:  n.settings.Storage.IndexCacheSize.Bytes,
+		Logger:      n.logger,
+	})
+}
+
+func (n *node) connectPeers() (_ *replica.Cluster, err error) {
+	cluster := &replica.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store}
+	options := peer.Options{Secret: []byte(n.settings.Cluster.PeerSecret), Names: cluster.Names, Self: cluster.Self, Logger: n.logger}
+	for _, name := range cluster.Names {
+		options.Addresses = append(options.Addresses, n.settings.Members[name])
+	}
+	if n.network, err = peer.New(options); err != nil {
+		return nil, err
+	}
+	for member := range cluster.Names {
+		if member == cluster.Self {
+			cluster.Replicas = append(cluster.Replicas, n.store)
+		} else {
+			cluster.Replicas = append(cluster.Replicas, replica.NewClient(n.network.GetTransport(member)))
+		}
+	}
+	return cluster, nil
+}
+
+func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, traffic *admin.Traffic) (err error) {
+	settings := n.settings
+	n.repairer = repair.New(cluster, repair.Options{
+		Now:                  now,
+		Logger:               n.logger,
+		GetForegroundLatency: n.coordinator.GetForegroundLatency,
+		MaxBytesPerSecond:    settings.Repair.MaxBytesPerSecond.Bytes,
+		MinBytesPerSecond:    settings.Repair.MinBytesPerSecond.Bytes,
+		MaxRecordsPerSecond:  int64(settings.Repair.MaxRecordsPerSecond),
+		MinRecordsPerSecond:  int64(settings.Repair.MinRecordsPerSecond),
+		ScrubBytesPerSecond:  settings.Repair.ScrubBytesPerSecond.Bytes,
+		TombstoneGrace:       settings.Repair.TombstoneGrace.Duration,
+	})
+	n.catalog = catalog.New(n.coordinator, catalog.Options{
+		RootAccessKeyID: settings.Cluster.RootAccessKeyID,
+		RootSecret:      settings.Cluster.RootSecretAccessKey,
+		UploadExpiry:    settings.S3.UploadExpiry.Duration,
+		Now:             now,
+		Logger:          n.logger,
+	})
+	n.admin = admin.NewServer(admin.Options{
+		Token:           settings.Cluster.AdminToken,
+		ClusterID:       settings.Cluster.ID,
+		Version:         GetVersion(),
+		Cluster:         cluster,
+		Coordinator:     n.coordinator,
+		Repairer:        n.repairer,
+		Catalog:         n.catalog,
+		Traffic:         traffic,
+		GetStoreMetrics: n.store.GetMetrics,
+		GetPeerStats:    n.network.GetStats,
+		Logger:          n.logger,
+	})
+	n.s3, err = s3.NewServer(n.catalog, s3.Options{
+		Region:             settings.S3.Region,
+		Domain:             settings.S3.Domain,
+		TLSCertificateFile: settings.S3.TLSCertificateFile,
+		TLSKeyFile:         settings.S3.TLSKeyFile,
+		IsReady:            n.coordinator.IsReady,
+		IsVoting:           func() bool { return n.store.GetHeader().Voting },
+		Observe:            traffic.Observe,
+		Logger:             n.logger,
+	})
+	return err
+}
+
+// serve runs the servers and the background work until there is a reason to
+// stop. The node keeps voting until its own requests have drained.
+func (n *node) serve(ctx context.Context, ports *listeners) error {
+	serverErrors := make(chan error, 3)
+	go func() {
+		serverErrors <- fmt.Errorf("peer server: %w", n.network.Serve(ports.peer, n.repairer.GetReplica()))
+	}()
+	go func() { serverErrors <- fmt.Errorf("S3 server: %w", n.s3.Serve(ports.s3)) }()
+	go func() { serverErrors <- fmt.Errorf("admin server: %w", n.admin.Serve(ports.admin)) }()
+
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	workers.Go(func() { n.repairer.Run(background) })
+	workers.Go(func() { n.catalog.RunSweeper(background) })
+	workers.Go(func() { n.admin.RunSampler(background) })
+	n.logger.Info("serving", "version", GetVersion(), "s3", n.settings.S3.Listen, "peer", n.settings.Peer.Listen, "admin", n.settings.Admin.Listen)
+
+	defer n.drain()
+	for storeStopped := n.store.Stopped(); ; storeStopped = nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-serverErrors:
+			return err
+		case <-storeStopped:
+			if errors.Is(n.store.Err(), store.ErrReopen) {
+				return n.store.Err()
+			}
+			n.logger.Error("the store has stopped; serving through peers until the disk is repaired and the node restarted", "error", n.store.Err())
+		}
+	}
+}
+
+// drain lets load balancers see that the node is leaving, and then waits for the
+// requests in flight.
+func (n *node) drain() {
+	n.logger.Info("draining")
+	n.s3.BeginDrain()
+	time.Sleep(n.settings.S3.DrainDelay.Duration)
+	ctx, cancel := context.WithTimeout(context.Background(), n.settings.S3.DrainTimeout.Duration)
+	defer cancel()
+	if err := n.s3.Shutdown(ctx); err != nil {
+		n.logger.Warn("requests were still in flight at s3.drain_timeout", "error", err)
+	}
+}
