@@ -1,0 +1,236 @@
+package s3_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/catalog"
+	"plenum/internal/s3"
+)
+
+const (
+	publicReadPolicy = `{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::tiles/*"}]}`
+	viewerOrigin     = "https://viewer.lab.test"
+	viewerCORS       = `<CORSConfiguration><CORSRule><AllowedOrigin>https://*.lab.test</AllowedOrigin><AllowedMethod>GET</AllowedMethod>
+		<AllowedHeader>range</AllowedHeader><ExposeHeader>ETag</ExposeHeader><MaxAgeSeconds>60</MaxAgeSeconds></CORSRule></CORSConfiguration>`
+)
+
+func TestEveryOperationRequiresItsRight(t *testing.T) {
+	t.Parallel()
+	var observed sync.Map
+	e := startEndpoint(t, s3.Options{Observe: func(operation s3.Operation, status int, _ time.Duration) {
+		if status == http.StatusForbidden {
+			observed.Store(operation.String(), true)
+		}
+	}})
+	e.putBytes("key", []byte("content"))
+	uploadID, abortedID := e.createUpload("scan", "", ""), e.createUpload("scan", "", "")
+	part := e.uploadPart("scan", uploadID, 1, []byte("part"))
+	upload := "/tiles/scan?uploadId=" + *uploadID
+
+	// keys is in ascending order of rights. The first is anonymous.
+	const anyKey, reader, writer, root = 1, 2, 3, 4
+	keys := []aws.Credentials{
+		{},
+		e.createAccessKey(map[string]catalog.Right{"other": catalog.RightWrite}),
+		e.createAccessKey(map[string]catalog.Right{"tiles": catalog.RightRead}),
+		e.createAccessKey(map[string]catalog.Right{"*": catalog.RightWrite}),
+		rootCredentials,
+	}
+	for _, test := range []struct {
+		required             int
+		method, target, body string
+		headers              []string
+	}{
+		{anyKey, "GET", "/", "", nil},
+		{reader, "GET", "/tiles/key", "", nil}, {reader, "HEAD", "/tiles/key", "", nil}, {reader, "GET", "/tiles/key?tagging", "", nil},
+		{reader, "HEAD", "/tiles", "", nil}, {reader, "GET", "/tiles?location", "", nil}, {reader, "GET", "/tiles?versioning", "", nil},
+		{reader, "GET", "/tiles", "", nil}, {reader, "GET", "/tiles?list-type=2", "", nil}, {reader, "GET", "/tiles?versions", "", nil},
+		{reader, "GET", "/tiles?uploads", "", nil}, {reader, "GET", upload, "", nil},
+		{writer, "PUT", "/tiles/key", "content", nil},
+		{writer, "PUT", "/tiles/copy", "", []string{"x-amz-copy-source", "tiles/key"}},
+		{writer, "PUT", "/tiles/key?tagging", "<Tagging><TagSet/></Tagging>", nil}, {writer, "DELETE", "/tiles/key?tagging", "", nil},
+		{writer, "POST", "/tiles/scan?uploads", "", nil}, {writer, "PUT", upload + "&partNumber=2", "part", nil},
+		{writer, "PUT", upload + "&partNumber=3", "", []string{"x-amz-copy-source", "tiles/key"}},
+		{writer, "POST", upload, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + *part.ETag + "</ETag></Part></CompleteMultipartUpload>", nil},
+		{writer, "DELETE", "/tiles/scan?uploadId=" + *abortedID, "", nil}, {writer, "DELETE", "/tiles/copy", "", nil},
+		{writer, "POST", "/tiles?delete", "<Delete><Object><Key>scan</Key></Object></Delete>", nil},
+		{root, "PUT", "/tiles?cors", viewerCORS, nil}, {root, "GET", "/tiles?cors", "", nil}, {root, "DELETE", "/tiles?cors", "", nil},
+		{root, "PUT", "/tiles?policy", publicReadPolicy, nil}, {root, "GET", "/tiles?policy", "", nil}, {root, "DELETE", "/tiles?policy", "", nil},
+		{root, "PUT", "/other", "", nil}, {root, "DELETE", "/other", "", nil},
+	} {
+		for index, key := range keys[:test.required+1] {
+			request := e.newRequest(test.method, test.target, test.body, test.headers...)
+			if index > 0 {
+				e.signRequest(request, key)
+			}
+			if actual := e.send(request); index < test.required {
+				require.Equal(t, http.StatusForbidden, actual.status, "key %d: %s %s", index, test.method, test.target)
+			} else {
+				require.Less(t, actual.status, 300, "%s %s: %s", test.method, test.target, actual.body)
+			}
+		}
+	}
+	for operation := range s3.Operation(s3.OperationCount) {
+		_, isTested := observed.Load(operation.String())
+		require.True(t, isTested || strings.Contains("Unknown Health Preflight", operation.String()), "%v is not tested", operation)
+	}
+
+	e.sendSigned("PUT", "/other", "")
+	stolen := e.newRequest("PUT", "/other/key", "", "x-amz-copy-source", "tiles/key")
+	require.Equal(t, "AccessDenied", e.send(e.signRequest(stolen, keys[anyKey])).code, "a copy reads its source")
+	require.NoError(t, e.cluster.Nodes[2].GetCatalog().RevokeAccessKey(e.ctx, keys[reader].AccessKeyID))
+	require.Equal(t, "InvalidAccessKeyId", e.send(e.signRequest(e.newRequest("GET", "/tiles/key", ""), keys[reader])).code)
+}
+
+func TestPresignedURLs(t *testing.T) {
+	runWithBothSchemes(t, func(t *testing.T, e *endpoint) {
+		presigner := sdk.NewPresignClient(e.Client, sdk.WithPresignClientFromClientOptions(func(options *sdk.Options) { options.Region = "any-region-1" }))
+		put, err := presigner.PresignPutObject(e.ctx, &sdk.PutObjectInput{Bucket: bucket, Key: new("a b+c")})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, e.send(e.newRequest("PUT", strings.TrimPrefix(put.URL, e.url), "content")).status)
+		get, err := presigner.PresignGetObject(e.ctx, &sdk.GetObjectInput{Bucket: bucket, Key: new("a b+c"), ResponseContentType: new("image/png")})
+		require.NoError(t, err)
+		target := strings.TrimPrefix(get.URL, e.url)
+		actual := e.send(e.newRequest("GET", target, ""))
+		require.Equal(t, "content", actual.body)
+		require.Equal(t, "image/png", actual.header.Get("Content-Type"))
+		require.Equal(t, "SignatureDoesNotMatch", e.send(e.newRequest("DELETE", target, "")).code)
+		require.Equal(t, "SignatureDoesNotMatch", e.send(e.newRequest("GET", target+"&tagging", "")).code)
+
+		// botocore's Version 2 signer made these URLs.
+		require.Equal(t, http.StatusOK, e.send(e.newRequest("PUT", "/tiles/d%20e%2Bf?AWSAccessKeyId=TESTROOTACCESSKEY&Signature=5H2SBHRm6FNN0euzSr47Gj3PJFE%3D&x-amz-meta-a=1&Expires=9999999999", "version 2", "x-amz-meta-a", "1")).status)
+		actual = e.send(e.newRequest("GET", "/tiles/d%20e%2Bf?response-content-type=image%2Fpng&AWSAccessKeyId=TESTROOTACCESSKEY&Signature=9THYe%2FvmZF9kMjYxxHX%2FQSBngWo%3D&Expires=9999999999", ""))
+		require.Equal(t, []string{"version 2", "1", "image/png"}, []string{actual.body, actual.header.Get("x-amz-meta-a"), actual.header.Get("Content-Type")})
+		require.Contains(t, e.send(e.newRequest("GET", "/tiles?AWSAccessKeyId=TESTROOTACCESSKEY&Signature=Ovotgx5YtHr8u8v%2FZNSDJyQ3L6I%3D&Expires=9999999999", "")).body, "<Key>d e+f</Key>")
+	})
+}
+
+func TestPublicReadPolicy(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.putBytes("key", []byte("content"))
+	getStatuses := func() (statuses []int) {
+		for _, request := range [][2]string{{"GET", "/tiles/key"}, {"GET", "/tiles/absent"}, {"GET", "/tiles"}, {"DELETE", "/tiles/key"}} {
+			statuses = append(statuses, e.send(e.newRequest(request[0], request[1], "")).status)
+		}
+		return statuses
+	}
+	require.Equal(t, "NoSuchBucketPolicy", e.sendSigned("GET", "/tiles?policy", "").code)
+	for _, test := range [][3]string{
+		{"NotImplemented", `"Allow"`, `"Deny"`},
+		{"NotImplemented", `"*",`, `{"AWS":"arn:aws:iam::1:root"},`},
+		{"NotImplemented", "s3:GetObject", "s3:*"},
+		{"NotImplemented", "tiles/*", "tiles/public/*"},
+		{"NotImplemented", `"Effect"`, `"Condition":{"IpAddress":{}},"Effect"`},
+		{"MalformedPolicy", "tiles/*", "tiles"},
+		{"MalformedPolicy", `"Principal":"*",`, ""},
+		{"MalformedPolicy", "]}", ""},
+	} {
+		require.Equal(t, test[0], e.sendSigned("PUT", "/tiles?policy", strings.Replace(publicReadPolicy, test[1], test[2], 1)).code, test)
+	}
+	require.Equal(t, []int{403, 403, 403, 403}, getStatuses())
+
+	_, err := e.PutBucketPolicy(e.ctx, &sdk.PutBucketPolicyInput{Bucket: bucket, Policy: new(publicReadPolicy)})
+	require.NoError(t, err)
+	require.Equal(t, []int{200, 404, 403, 403}, getStatuses())
+	require.Equal(t, "InvalidRequest", e.send(e.newRequest("GET", "/tiles/key?response-content-type=text/html", "")).code)
+	policy, err := e.GetBucketPolicy(e.ctx, &sdk.GetBucketPolicyInput{Bucket: bucket})
+	require.NoError(t, err)
+	require.Equal(t, publicReadPolicy, *policy.Policy)
+
+	e.sendSigned("PUT", "/tiles?policy", `{"Statement": {"Effect": "Allow", "Principal": {"AWS": ["*"]},
+		"Action": ["s3:GetObject", "s3:ListBucket", "s3:GetBucketLocation"], "Resource": ["arn:aws:s3:::tiles", "arn:aws:s3:::tiles/*"]}}`)
+	require.Equal(t, []int{200, 404, 200, 403}, getStatuses())
+	_, err = e.DeleteBucketPolicy(e.ctx, &sdk.DeleteBucketPolicyInput{Bucket: bucket})
+	require.NoError(t, err)
+	require.Equal(t, []int{403, 403, 403, 403}, getStatuses())
+}
+
+func requireCORSHeaders(t *testing.T, expectedStatus int, actual response) {
+	t.Helper()
+	require.Equal(t, expectedStatus, actual.status, actual.body)
+	require.Equal(t, viewerOrigin, actual.header.Get("Access-Control-Allow-Origin"))
+	require.Equal(t, "ETag, x-plenum-consistency", actual.header.Get("Access-Control-Expose-Headers"))
+	require.Contains(t, actual.header.Get("Vary"), "Origin")
+}
+
+func TestCORS(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.putBytes("key", []byte("content"))
+	sendPreflight := func(origin, method, headers string) response {
+		return e.send(e.newRequest("OPTIONS", "/tiles/key?any", "", "Origin", origin, "Access-Control-Request-Method", method, "Access-Control-Request-Headers", headers))
+	}
+	require.Equal(t, "NoSuchCORSConfiguration", e.sendSigned("GET", "/tiles?cors", "").code)
+	require.Equal(t, http.StatusForbidden, sendPreflight(viewerOrigin, "GET", "").status)
+	for _, change := range [][2]string{{">GET<", ">PATCH<"}, {"*.lab", "*.*"}, {">ETag<", ">a&#10;b<"}, {">60<", ">-1<"}} {
+		require.Equal(t, http.StatusBadRequest, e.sendSigned("PUT", "/tiles?cors", strings.Replace(viewerCORS, change[0], change[1], 1)).status, change)
+	}
+	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles?cors", viewerCORS).status)
+	configuration, err := e.GetBucketCors(e.ctx, &sdk.GetBucketCorsInput{Bucket: bucket})
+	require.NoError(t, err)
+	require.Equal(t, []types.CORSRule{{
+		AllowedOrigins: []string{"https://*.lab.test"}, AllowedMethods: []string{"GET"}, AllowedHeaders: []string{"range"},
+		ExposeHeaders: []string{"ETag"}, MaxAgeSeconds: new(int32(60)),
+	}}, configuration.CORSRules)
+
+	e.cluster.WaitUntil("the rules apply", func() bool { return sendPreflight(viewerOrigin, "GET", "").status == http.StatusOK })
+	preflight := sendPreflight(viewerOrigin, "GET", "Range,x-plenum-consistency")
+	requireCORSHeaders(t, 200, preflight)
+	require.Equal(t, "Range, x-plenum-consistency", preflight.header.Get("Access-Control-Allow-Headers"))
+	require.Equal(t, "60", preflight.header.Get("Access-Control-Max-Age"))
+	for _, refused := range [][3]string{{"https://lab.test.example", "GET", ""}, {viewerOrigin, "PUT", ""}, {viewerOrigin, "GET", "range, authorization"}} {
+		actual := sendPreflight(refused[0], refused[1], refused[2])
+		require.Equal(t, http.StatusForbidden, actual.status, refused)
+		require.Empty(t, actual.header.Get("Access-Control-Allow-Origin"))
+	}
+	requireCORSHeaders(t, 200, e.sendSigned("GET", "/tiles/key", "", "Origin", viewerOrigin))
+	requireCORSHeaders(t, 404, e.sendSigned("GET", "/tiles/absent", "", "Origin", viewerOrigin))
+	requireCORSHeaders(t, 416, e.sendSigned("GET", "/tiles/key", "", "Origin", viewerOrigin, "Range", "bytes=99-"))
+	requireCORSHeaders(t, 403, e.send(e.newRequest("GET", "/tiles/key", "", "Origin", viewerOrigin)))
+	require.Empty(t, e.sendSigned("GET", "/tiles/key", "", "Origin", "https://other.test").header.Get("Access-Control-Allow-Origin"))
+}
+
+// allowViewer makes the bucket public with CORS, on every node.
+func (e *endpoint) allowViewer() {
+	e.sendSigned("PUT", "/tiles?cors", viewerCORS)
+	e.sendSigned("PUT", "/tiles?policy", publicReadPolicy)
+	e.cluster.WaitUntilConverged()
+}
+
+func TestConsistencyWithoutMajority(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.sendSigned("PUT", "/tiles/key", "content", "Cache-Control", "max-age=60")
+	e.allowViewer()
+	reads := [][2]string{{"GET", "/tiles/key?v=1"}, {"HEAD", "/tiles/key?v=1"}, {"GET", "/tiles/absent?v=1"}, {"GET", "/tiles?list-type=2"}}
+	for _, read := range reads {
+		require.Equal(t, "quorum", e.sendSigned(read[0], read[1], "").header.Get("x-plenum-consistency"), read)
+	}
+	require.Equal(t, "InvalidArgument", e.sendSigned("GET", "/tiles/key", "", "x-plenum-consistency", "eventual").code)
+
+	e.cluster.Nodes[1].Kill()
+	e.cluster.Nodes[2].Kill()
+	refused := e.send(e.newRequest("GET", "/tiles/key", "", "Origin", viewerOrigin))
+	requireCORSHeaders(t, 503, refused)
+	require.Equal(t, "ServiceUnavailable", refused.code)
+	require.Equal(t, "ServiceUnavailable", e.sendSigned("PUT", "/tiles/key", "", "x-plenum-consistency", "available").code)
+	for index, read := range reads {
+		for _, actual := range []response{
+			e.sendSigned(read[0], read[1], "", "x-plenum-consistency", "available"), e.sendSigned(read[0], read[1]+"&x-plenum-consistency=available", ""),
+		} {
+			require.Equal(t, []int{200, 200, 404, 200}[index], actual.status, read)
+			require.Equal(t, "possibly-stale", actual.header.Get("x-plenum-consistency"), read)
+			require.Equal(t, []string{"no-store"}, actual.header["Cache-Control"], read)
+		}
+	}
+}
