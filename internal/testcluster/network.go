@@ -1,0 +1,200 @@
+package testcluster
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+// lossTimeout is how long a caller waits for a lost message before it gets
+// replica.ErrUnreachable, as it would from a transport's keep-alive check.
+const lossTimeout = 5 * time.Second
+
+// Link is the condition of the network in one direction between two nodes. The
+// zero Link delivers each message once, with no delay.
+type Link struct {
+	// Cut makes calls fail at once with replica.ErrUnreachable. A call whose
+	// reply meets the cut has taken effect.
+	Cut bool
+	// Each message takes Delay plus a random duration below Jitter.
+	Delay, Jitter time.Duration
+	// Loss is the probability that a message is discarded with no notice to the
+	// caller. A Loss of 1 is a silent partition.
+	Loss float64
+	// Duplication is the probability that a request is delivered a second time,
+	// up to DuplicateDelay later.
+	Duplication    float64
+	DuplicateDelay time.Duration
+}
+
+// Network connects the nodes of a Cluster. A message that has been sent is
+// delivered even if its caller gives up or crashes, and to whichever process
+// the receiver runs by then.
+type Network struct {
+	nodes  []*Node
+	closed <-chan struct{}
+	// tasks has the messages in transit and the shutdowns of crashed processes.
+	tasks sync.WaitGroup
+
+	mutex   sync.Mutex
+	links   [][]Link
+	randoms [][]*rand.Rand
+	rules   []*Rule
+}
+
+func newNetwork(nodes []*Node, seed uint64, closed <-chan struct{}) *Network {
+	network := &Network{nodes: nodes, closed: closed}
+	for from := range nodes {
+		// One source per link keeps the draws of a link independent of the order
+		// in which other links are scheduled.
+		randoms := make([]*rand.Rand, len(nodes))
+		for to := range randoms {
+			randoms[to] = rand.New(rand.NewPCG(seed, uint64(from<<8|to)))
+		}
+		network.links = append(network.links, make([]Link, len(nodes)))
+		network.randoms = append(network.randoms, randoms)
+	}
+	return network
+}
+
+// SetLink sets the condition of the requests and replies that from sends to to.
+func (n *Network) SetLink(from, to int, link Link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.links[from][to] = link
+}
+
+// SetAllLinks sets the condition of every link.
+func (n *Network) SetAllLinks(link Link) {
+	for from := range n.nodes {
+		for to := range n.nodes {
+			n.SetLink(from, to, link)
+		}
+	}
+}
+
+// Partition cuts the links between members and all other nodes, in both
+// directions. Earlier cuts stay.
+func (n *Network) Partition(members ...int) {
+	for _, member := range members {
+		for other := range n.nodes {
+			if !slices.Contains(members, other) {
+				n.SetLink(member, other, Link{Cut: true})
+				n.SetLink(other, member, Link{Cut: true})
+			}
+		}
+	}
+}
+
+// Heal resets every link. Rules stay.
+func (n *Network) Heal() { n.SetAllLinks(Link{}) }
+
+// transit is the outcome of a link's random draws for one message.
+type transit struct {
+	cut, lost, duplicated bool
+	delay, duplicateDelay time.Duration
+}
+
+func (n *Network) drawTransit(from, to int) transit {
+	if from == to {
+		return transit{}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	link, random := n.links[from][to], n.randoms[from][to]
+	return transit{
+		cut:            link.Cut,
+		lost:           random.Float64() < link.Loss,
+		duplicated:     random.Float64() < link.Duplication,
+		delay:          link.Delay + time.Duration(random.Float64()*float64(link.Jitter)),
+		duplicateDelay: time.Duration(random.Float64() * float64(link.DuplicateDelay)),
+	}
+}
+
+// sleep reports whether the network is still open after duration.
+func (n *Network) sleep(duration time.Duration) bool {
+	if duration == 0 {
+		return true
+	}
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-n.closed:
+		return false
+	}
+}
+
+// transmit carries message over its link and through the rules, and reports
+// whether it arrived.
+func (n *Network) transmit(message *Message, outcome transit) bool {
+	switch {
+	case outcome.cut:
+		return false
+	case outcome.lost:
+		n.sleep(lossTimeout)
+		return false
+	}
+	return n.sleep(outcome.delay) && n.applyRules(message)
+}
+
+// handler runs one request on a process.
+type handler func(target *process) (replica.Reply, error)
+
+// call runs a request of the process caller and returns its reply.
+func (n *Network) call(ctx context.Context, caller *process, request Message, handle handler) (replica.Reply, error) {
+	caller.pendingCalls.Add(1)
+	defer caller.pendingCalls.Add(-1)
+	replies := make(chan Message, 1)
+	caller.startTask(&n.tasks, func() {
+		reply, arrived := n.exchange(caller, request, handle)
+		if !arrived {
+			reply = Message{Err: replica.ErrUnreachable}
+		}
+		replies <- reply
+	})
+	select {
+	case reply := <-replies:
+		return reply.Reply, reply.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-caller.ctx.Done():
+		return nil, replica.ErrUnreachable
+	}
+}
+
+func (n *Network) exchange(caller *process, request Message, handle handler) (reply Message, arrived bool) {
+	if !caller.waitUntilRunning() {
+		return reply, false
+	}
+	outcome := n.drawTransit(request.From, request.To)
+	if !n.transmit(&request, outcome) {
+		return reply, false
+	}
+	target := caller
+	if request.From != request.To {
+		target = n.nodes[request.To].getProcess()
+	}
+	if outcome.duplicated {
+		n.tasks.Go(func() {
+			if n.sleep(outcome.duplicateDelay) {
+				n.nodes[request.To].getProcess().serve(request, handle)
+			}
+		})
+	}
+	reply, arrived = target.serve(request, handle)
+	return reply, arrived && n.transmit(&reply, n.drawTransit(request.To, request.From)) && caller.waitUntilRunning()
+}
+
+// serveTransport is the replica.Transport that ends at a replica in this process.
+type serveTransport struct{ target replica.Replica }
+
+func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [][]byte) ([]byte, error) {
+	return bytes.Join(replica.Serve(ctx, t.target, bytes.Join(request, nil)), nil), nil
+}

@@ -1,0 +1,94 @@
+package testcluster
+
+import (
+	"context"
+
+	"plenum/internal/replica"
+)
+
+// peerReplica is the member with index callee as the process caller sees it.
+type peerReplica struct {
+	caller *process
+	callee int
+}
+
+// callPeer sends request over the network. Between two nodes the request and
+// its reply pass through the wire encoding.
+func callPeer[Q any, R replica.Reply](
+	ctx context.Context, p peerReplica, name string, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+) (R, error) {
+	node := p.caller.node
+	message := Message{From: node.Member, To: p.callee, Method: name, Request: request}
+	reply, err := node.cluster.call(ctx, p.caller, message, func(target *process) (replica.Reply, error) {
+		if p.callee == node.Member {
+			return method(target.store, target.ctx, request)
+		}
+		return method(replica.NewClient(serveTransport{target.repairer.GetReplica()}), target.ctx, request)
+	})
+	typed, _ := reply.(R)
+	return typed, err
+}
+
+// localReplica routes a node's Apply calls to its own store through the
+// network, so that rules and pauses affect them, and so that a crashed process
+// gets no acknowledgment from a disk that it no longer has.
+type localReplica struct {
+	replica.Local
+	self peerReplica
+}
+
+func (l localReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	return l.self.Apply(ctx, request)
+}
+
+func (p peerReplica) GetStatus(ctx context.Context, request *replica.StatusRequest) (*replica.StatusReply, error) {
+	return callPeer(ctx, p, "GetStatus", replica.Replica.GetStatus, request)
+}
+
+func (p peerReplica) Query(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
+	return callPeer(ctx, p, "Query", replica.Replica.Query, request)
+}
+
+func (p peerReplica) List(ctx context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
+	return callPeer(ctx, p, "List", replica.Replica.List, request)
+}
+
+func (p peerReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	return callPeer(ctx, p, "Apply", replica.Replica.Apply, request)
+}
+
+func (p peerReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
+	return callPeer(ctx, p, "ReadBody", replica.Replica.ReadBody, request)
+}
+
+func (p peerReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	return callPeer(ctx, p, "ReadBlob", replica.Replica.ReadBlob, request)
+}
+
+func (p peerReplica) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
+	return callPeer(ctx, p, "WriteBlob", replica.Replica.WriteBlob, request)
+}
+
+func (p peerReplica) Summarize(ctx context.Context, request *replica.SummarizeRequest) (*replica.SummarizeReply, error) {
+	return callPeer(ctx, p, "Summarize", replica.Replica.Summarize, request)
+}
+
+func (p peerReplica) Scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
+	return callPeer(ctx, p, "Scan", replica.Replica.Scan, request)
+}
+
+func (p peerReplica) Fetch(ctx context.Context, request *replica.FetchRequest) (*replica.FetchReply, error) {
+	return callPeer(ctx, p, "Fetch", replica.Replica.Fetch, request)
+}
+
+func (p peerReplica) ListDamage(ctx context.Context, request *replica.ListDamageRequest) (*replica.ListDamageReply, error) {
+	return callPeer(ctx, p, "ListDamage", replica.Replica.ListDamage, request)
+}
+
+func (p peerReplica) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {
+	return callPeer(ctx, p, "Confirm", replica.Replica.Confirm, request)
+}
+
+func (p peerReplica) Purge(ctx context.Context, request *replica.PurgeRequest) (*replica.Header, error) {
+	return callPeer(ctx, p, "Purge", replica.Replica.Purge, request)
+}

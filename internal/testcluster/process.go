@@ -1,0 +1,224 @@
+package testcluster
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+	"plenum/internal/repair"
+	"plenum/internal/replica"
+	"plenum/internal/store"
+)
+
+// process is one run of a node's program.
+//
+// Goroutines cannot be killed, so a crash detaches the process instead: the node
+// takes a copy of the file system, and the process shuts down on the original,
+// with no witness and no network.
+type process struct {
+	node        *Node
+	store       *store.Store
+	view        *replica.Cluster
+	coordinator *quorum.Coordinator
+	repairer    *repair.Repairer
+	catalog     *catalog.Catalog
+
+	// ctx ends at the crash.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// crashMutex is held for writing during the crash, which keeps the disk and
+	// the witness as they were at one instant.
+	crashMutex   sync.RWMutex
+	pendingCalls atomic.Int64
+
+	mutex sync.Mutex
+	// resumed is nil unless the process is paused.
+	resumed chan struct{}
+	// endRepair is nil unless repair runs.
+	endRepair func()
+}
+
+func startProcess(n *Node) (*process, error) {
+	c := n.cluster
+	p := &process{node: n}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	logger := c.options.Logger.With("node", n.Member)
+
+	storeOptions := store.Options{
+		FS: errorfs.Wrap(n.GetFS(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
+		Witness: processWitness{n.witness, p}, ClusterID: "test", Member: n.Member, MemberCount: len(c.Nodes), Logger: logger,
+	}.WithSmallSizes()
+	var err error
+	if p.store, err = store.Open(configure(storeOptions, c.options.ConfigureStore)); err != nil {
+		p.cancel()
+		return nil, err
+	}
+
+	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: localReplica{p.store, peerReplica{p, n.Member}}}
+	for member := range c.Nodes {
+		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
+	}
+	p.view.Replicas[n.Member] = p.view.Local
+	p.coordinator = quorum.New(p.view, quorum.Options{Now: n.getTime, Random: n.newRandom("quorum"), Logger: logger})
+	// The intervals are short, but the tombstone grace is that of production, so
+	// that a slow machine does not get operations fenced.
+	p.repairer = repair.New(p.view, configure(repair.Options{
+		Now: n.getTime, Logger: logger, GetForegroundLatency: p.coordinator.GetForegroundLatency,
+		StatusInterval: 500 * time.Millisecond, RecoveryInterval: 50 * time.Millisecond,
+		PassInterval: time.Second, SettleDelay: 50 * time.Millisecond, DamageInterval: 200 * time.Millisecond,
+		CollectInterval: 200 * time.Millisecond, TakeoverDelay: time.Second, ScrubInterval: 20 * time.Second,
+	}, c.options.ConfigureRepair))
+	p.catalog = catalog.New(p.coordinator, configure(catalog.Options{
+		RootAccessKeyID: RootAccessKeyID, RootSecret: RootSecret, Now: n.getTime, Random: n.newRandom("catalog"), Logger: logger,
+	}, c.options.ConfigureCatalog))
+	return p, nil
+}
+
+func configure[T any](options T, change func(*T)) T {
+	if change != nil {
+		change(&options)
+	}
+	return options
+}
+
+// newRandom returns a source that no other process or purpose shares.
+func (n *Node) newRandom(purpose string) io.Reader {
+	return rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %d %d %s", n.cluster.options.Seed, n.Member, n.startCount, purpose)))
+}
+
+// IsLogSync reports whether operation syncs a segment of the store's log.
+func IsLogSync(operation errorfs.Op) bool {
+	return operation.Kind == errorfs.OpFileSyncData && strings.HasPrefix(operation.Path, DataDirectory+"/segments/")
+}
+
+func (p *process) interceptDisk(operation errorfs.Op) (err error) {
+	if hook := p.node.diskHook.Load(); hook != nil && *hook != nil && p.ctx.Err() == nil {
+		err = (*hook)(operation)
+	}
+	if delay := p.node.cluster.options.SyncDelay; delay > 0 && IsLogSync(operation) {
+		time.Sleep(delay)
+	}
+	p.crashMutex.RLock()
+	defer p.crashMutex.RUnlock()
+	return err
+}
+
+// processWitness ignores the updates of a process that has crashed.
+type processWitness struct {
+	store.Witness
+	process *process
+}
+
+func (w processWitness) Store(history uint64) {
+	w.process.crashMutex.RLock()
+	defer w.process.crashMutex.RUnlock()
+	if w.process.ctx.Err() == nil {
+		w.Witness.Store(history)
+	}
+}
+
+// crash detaches the process, and calls copyDisk at that instant. It does
+// nothing if the process has crashed already.
+func (p *process) crash(copyDisk func()) {
+	if p == nil || p.ctx.Err() != nil {
+		return
+	}
+	p.crashMutex.Lock()
+	defer p.crashMutex.Unlock()
+	p.cancel()
+	copyDisk()
+	p.node.cluster.tasks.Go(func() {
+		p.coordinator.Close()
+		p.stopRepair()
+		if err := p.store.Close(); err != nil {
+			p.node.cluster.t.Errorf("close the store of node %d: %v", p.node.Member, err)
+		}
+	})
+}
+
+// startTask runs task in a goroutine of tasks, unless the process has crashed.
+func (p *process) startTask(tasks *sync.WaitGroup, task func()) {
+	p.crashMutex.RLock()
+	defer p.crashMutex.RUnlock()
+	if p.ctx.Err() == nil {
+		tasks.Go(task)
+	}
+}
+
+// serve runs request, and reports whether the process lived to send the reply.
+func (p *process) serve(request Message, handle handler) (reply Message, sent bool) {
+	if p == nil || !p.waitUntilRunning() {
+		return reply, false
+	}
+	reply = request
+	reply.IsReply = true
+	reply.Reply, reply.Err = handle(p)
+	return reply, p.waitUntilRunning()
+}
+
+// waitUntilRunning waits for the end of a pause. It returns false after a crash.
+func (p *process) waitUntilRunning() bool {
+	p.mutex.Lock()
+	resumed := p.resumed
+	p.mutex.Unlock()
+	if resumed != nil {
+		select {
+		case <-resumed:
+		case <-p.ctx.Done():
+		}
+	}
+	return p.ctx.Err() == nil
+}
+
+func (p *process) pause() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.resumed == nil {
+		p.resumed = make(chan struct{})
+	}
+}
+
+func (p *process) resume() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.resumed != nil {
+		close(p.resumed)
+		p.resumed = nil
+	}
+}
+
+func (p *process) startRepair() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.endRepair != nil || p.ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	var workers sync.WaitGroup
+	workers.Go(func() { p.repairer.Run(ctx) })
+	workers.Go(func() { p.catalog.RunSweeper(ctx) })
+	p.endRepair = func() {
+		cancel()
+		workers.Wait()
+	}
+}
+
+func (p *process) stopRepair() {
+	p.mutex.Lock()
+	endRepair := p.endRepair
+	p.endRepair = nil
+	p.mutex.Unlock()
+	if endRepair != nil {
+		endRepair()
+	}
+}
