@@ -61,7 +61,7 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 }
 
 // splitChunks calls emit for each chunk of a range, from the newest to the
-// oldest, except for chunks whose records this member has overwritten.
+// oldest, except for chunks that this member does not need.
 func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(comparison) error) error {
 	split := int(min(max(parent.donor.Count/(chunkSize/2), 4), 4*fanOut))
 	comparisons, err := p.compare(ctx, parent.span, split)
@@ -74,7 +74,12 @@ func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(com
 		case chunk.donor.Count > chunkSize:
 			err = p.splitChunks(ctx, chunk, emit)
 		default:
-			err = p.emitUnlessOutdated(ctx, chunk, emit)
+			var missing bool
+			if missing, err = p.isChunkMissing(ctx, chunk.span); missing {
+				err = emit(chunk)
+			} else if err == nil {
+				err = p.addWaste(ctx, int(chunk.donor.Count), chunk.span.Start)
+			}
 		}
 		if err != nil {
 			return err
@@ -83,20 +88,20 @@ func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(com
 	return nil
 }
 
-func (p *pass) emitUnlessOutdated(ctx context.Context, chunk comparison, emit func(comparison) error) error {
-	sample, err := p.scan(ctx, &replica.ScanRequest{Range: chunk.span, Limit: sampleSize})
+// isChunkMissing samples a chunk. The donor may instead hold records that this
+// member has overwritten, or confirmed tombstones that this member has purged.
+func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bool, error) {
+	sample, err := p.scan(ctx, &replica.ScanRequest{Range: span, Limit: sampleSize})
 	if err != nil {
-		return err
+		return false, err
 	}
 	missing, err := p.repairer.selectMissing(sample.Keys)
-	switch {
-	case err != nil:
-		return err
-	case len(missing) > 0:
-		return emit(chunk)
-	default:
-		return p.addWaste(ctx, int(chunk.donor.Count), chunk.span.Start)
+	if err != nil || len(missing) == 0 || !p.deferrable {
+		return len(missing) > 0, err
 	}
+	request := &replica.QueryRequest{Keys: []record.KeyVersion{{Key: missing[0].Key, Version: record.MaxVersion}}}
+	reply, err := callDonor(ctx, p.session, replica.Replica.Query, request)
+	return err == nil && !slices.ContainsFunc(reply.Differences, func(key replica.Difference) bool { return key.Entry.Confirmed }), err
 }
 
 // copyChunks copies chunks from member until there are no more. When a donor

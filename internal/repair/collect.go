@@ -72,8 +72,10 @@ func (r *Repairer) runCollection(ctx context.Context) {
 		started := time.Now()
 		blocker := c.findBlocker()
 		if blocker != "" {
-			// After an outage, each writer goes first again.
-			c.writers = [record.MaxMembers]writerSchedule{}
+			// An outage does not count as a stall, so each writer still goes first.
+			for writer := range c.writers {
+				c.writers[writer].lowestSince = c.writers[writer].lowestSince.Add(delay)
+			}
 		} else if err := c.sweep(ctx); err != nil {
 			blocker = "Tombstone collection failed and is retried: " + err.Error()
 		}

@@ -212,7 +212,7 @@ func (t revertTarget) Apply(_ context.Context, request *replica.ApplyRequest) (*
 	}
 	result, err := r.local.Revert(request.Origin, t.lost, replacement)
 	if err == nil && result.Outcome != replica.BlobsMissing {
-		r.options.Logger.Warn("reverted a damaged write that no majority holds", "key", t.lost.Key, "version", t.lost.Version)
+		r.options.Logger.Warn("abandoned a damaged write that no majority holds", "key", t.lost.Key, "version", t.lost.Version)
 		r.tracker.update(func(state *trackedState) { state.counters.RecordsReverted++ })
 	}
 	return &replica.ApplyReply{Results: []replica.ApplyResult{result}}, err

@@ -44,12 +44,9 @@ type pass struct {
 	resumeBelow record.Version
 	// deficit estimates how many records this member lacks.
 	deficit uint64
-	// tailCount is the donor's count in the last open-ended range that was split.
-	tailCount uint64
 }
 
 func (p *pass) run(ctx context.Context, span record.VersionRange) error {
-	p.tailCount = unknownCount
 	defer p.repairer.tracker.update(func(state *trackedState) { state.catchUp = meter{} })
 	if err := p.walk(ctx, span, unknownCount, true); err != nil {
 		return err
@@ -58,6 +55,8 @@ func (p *pass) run(ctx context.Context, span record.VersionRange) error {
 	return err
 }
 
+// walk covers span, in which the donor last had recordCount records. In a
+// certifying pass, an equal range that follows a difference is compared again.
 func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount uint64, mayCopy bool) error {
 	comparisons, err := p.compare(ctx, span, chooseSplit(recordCount))
 	if err != nil {
@@ -66,7 +65,7 @@ func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount u
 	var deficit uint64
 	steps := planSteps(comparisons, func(c *comparison) action {
 		deficit += c.donor.Count - min(c.donor.Count, c.local.Count)
-		return p.chooseAction(c, mayCopy)
+		return choosePullAction(c, recordCount, mayCopy)
 	})
 	p.deficit = max(p.deficit, deficit)
 	if !p.certifying {
@@ -91,22 +90,14 @@ func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount u
 	return nil
 }
 
-func (p *pass) chooseAction(c *comparison, mayCopy bool) action {
-	if c.span.End == record.MaxVersion && p.certifying {
-		// Live writes refill the open-ended range. If splitting no longer
-		// shrinks it, only a scan can reach its end.
-		growing := c.donor.Count >= p.tailCount
-		if p.tailCount = c.donor.Count; growing {
-			return actionList
-		}
-	}
+func choosePullAction(c *comparison, parentCount uint64, mayCopy bool) action {
 	switch {
 	case c.donor == c.local || c.donor.Count == 0:
 		return actionSkip
 	case mayCopy && c.local.Count <= c.donor.Count/bulkOverlap:
 		return actionCopy
 	default:
-		return c.chooseAction()
+		return c.chooseAction(parentCount)
 	}
 }
 
@@ -125,8 +116,13 @@ func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
 		if len(p.pending) == 0 {
 			p.pendingSince = time.Now()
 		}
-		if p.pending = append(p.pending, missing...); len(p.pending) >= pendingLimit {
-			_, err = p.flush(ctx)
+		if p.pending = append(p.pending, missing...); len(p.pending) < pendingLimit {
+			return nil
+		}
+		changedCount, err := p.flush(ctx)
+		if changedCount == 0 {
+			// These were confirmed tombstones that the donor has yet to purge.
+			p.waste += pendingLimit
 		}
 		return err
 	})

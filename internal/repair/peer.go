@@ -101,7 +101,7 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 			}
 		})
 		interval := r.options.RecoveryInterval
-		if r.isVoting() && peer.isVoter() {
+		if r.isVoting() {
 			interval = r.options.StatusInterval
 		}
 		if sleep(ctx, interval) != nil {

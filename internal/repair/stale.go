@@ -85,7 +85,7 @@ func (d *dropPass) walk(ctx context.Context, span record.VersionRange, recordCou
 		if c.donor == c.local || c.local.Count == 0 {
 			return actionSkip
 		}
-		return c.chooseAction()
+		return c.chooseAction(recordCount)
 	})
 	for _, step := range slices.Backward(steps) {
 		switch step.action {

@@ -67,10 +67,11 @@ func (s *session) compare(ctx context.Context, span record.VersionRange, split i
 // chooseSplit returns the split for a range of about recordCount records.
 func chooseSplit(recordCount uint64) int { return int(min(max(recordCount/(leafSize/2), 2), fanOut)) }
 
-// chooseAction returns actionList or actionSplit for a range that differs.
-func (c *comparison) chooseAction() action {
+// chooseAction returns actionList or actionSplit for a range that differs. If
+// live writes have made it as large as its parent was, splitting might not end.
+func (c *comparison) chooseAction(parentCount uint64) action {
 	difference := max(c.donor.Count, c.local.Count) - min(c.donor.Count, c.local.Count)
-	if c.donor.Count <= leafSize || c.donor.Count <= denseLeafSize && difference >= denseDifference {
+	if c.donor.Count <= leafSize || c.donor.Count >= parentCount || c.donor.Count <= denseLeafSize && difference >= denseDifference {
 		return actionList
 	}
 	return actionSplit
