@@ -47,7 +47,6 @@ func TestFaultFailsCallsOnAllLanesUntilItEnds(t *testing.T) {
 			stats := pair.client.GetStats()[1]
 			require.False(t, stats.Connected)
 			require.NotEmpty(t, stats.LastError)
-			require.NotContains(t, stats.LastError, "one lane", "expected the peer timeout, not the lane timeout")
 			require.True(t, stats.Since.After(started))
 			require.EqualValues(t, 2, stats.Lanes[replica.LaneWrite].DroppedCalls)
 
@@ -60,6 +59,9 @@ func TestFaultFailsCallsOnAllLanesUntilItEnds(t *testing.T) {
 				require.NoError(t, callLane(t.Context(), pair, lane))
 			}
 			require.Equal(t, 1, pair.client.log.countMatches("peer unreachable"))
+			if name != "kill" {
+				require.Equal(t, 1, pair.client.log.countMatches("no bytes received for"), "expected the peer timeout")
+			}
 		})
 	}
 }

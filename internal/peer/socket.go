@@ -10,7 +10,7 @@ import (
 )
 
 // socketBufferSize is the amount of ciphertext per system call in a transfer.
-const socketBufferSize = 128 << 10
+const socketBufferSize = 512 << 10
 
 // socket is the layer below TLS. It buffers ciphertext in both directions,
 // because crypto/tls makes one system call per 16 KiB record, and it can write

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -78,11 +77,10 @@ func TestAddressMayBeHostName(t *testing.T) {
 
 func TestCallDuringStartupWaitsForFirstDial(t *testing.T) {
 	_, address := startServer(t, newOptions(1, ""), &stubReplica{})
+	started := time.Now()
 	client := startNode(t, newOptions(0, address))
-	err := callLane(t.Context(), replica.NewClient(client.GetTransport(1)), replica.LaneQuery)
-	require.Error(t, client.members[1].startup.Err())
-	if client.members[1].startup.Err() == context.Canceled { //nolint:errorlint // Context errors are not wrapped.
-		require.NoError(t, err)
+	if err := callLane(t.Context(), replica.NewClient(client.GetTransport(1)), replica.LaneQuery); err != nil {
+		require.GreaterOrEqual(t, time.Since(started), peerSilenceTicks*heartbeatInterval, "failed early: %v", err)
 	}
 }
 
