@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +89,10 @@ func (n *Node) Start() {
 	require.False(n.cluster.t, n.getProcess() != nil && n.IsRunning(), "node %d is running already", n.Member)
 	n.startCount++
 	process, err := startProcess(n)
+	if errors.Is(err, errorfs.ErrInjected) {
+		// FailNextSync has hit the replay, and a supervisor would try again.
+		process, err = startProcess(n)
+	}
 	require.NoError(n.cluster.t, err, "start node %d", n.Member)
 	n.process.Store(process)
 	if !n.cluster.options.ManualRepair {

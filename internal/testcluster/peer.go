@@ -29,7 +29,7 @@ func callPeer[Q any, R replica.Reply](
 	return typed, err
 }
 
-// localReplica routes a node's Apply calls to its own store through the
+// localReplica routes a node's writes to its own store through the
 // network, so that rules and pauses affect them, and so that a crashed process
 // gets no acknowledgment from a disk that it no longer has.
 type localReplica struct {
@@ -39,6 +39,14 @@ type localReplica struct {
 
 func (l localReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
 	return l.self.Apply(ctx, request)
+}
+
+func (l localReplica) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {
+	return l.self.Confirm(ctx, request)
+}
+
+func (l localReplica) Purge(ctx context.Context, request *replica.PurgeRequest) (*replica.Header, error) {
+	return l.self.Purge(ctx, request)
 }
 
 func (p peerReplica) GetStatus(ctx context.Context, request *replica.StatusRequest) (*replica.StatusReply, error) {

@@ -8,8 +8,8 @@ import (
 )
 
 // Message is a request or its reply. From is the caller and To the callee in
-// both. A node's Apply calls to its own store are messages too, with From equal
-// to To; its other local calls are not.
+// both. A node's Apply, Confirm and Purge calls to its own store are messages
+// too, with From equal to To; its other local calls are not.
 type Message struct {
 	From, To int
 	// Method is the name of a method of replica.Replica, such as "Apply".
