@@ -52,7 +52,7 @@ func TestDevRunsSevenProcessesAndOutlivesOne(t *testing.T) {
 	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	waitForLine("node-6")
 	status, err := harness.NewCommand("status", "--json", "--config", filepath.Join(directory, "node-0", "plenum.toml")).Output()
-	require.Equal(t, 1, strings.Count(string(status), `"unreachable"`), "%s %v", status, err)
+	require.Equal(t, 1, strings.Count(string(status), `"state": "unreachable"`), "%s %v", status, err)
 
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	for lines.Scan() {

@@ -1,0 +1,85 @@
+package quorum_test
+
+import (
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+)
+
+func TestLaterWriteWinsWhateverTheClocks(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[0].SetClockOffset(1000 * time.Hour)
+		cluster.Nodes[1].SetClockOffset(-100 * 365 * 24 * time.Hour)
+		cluster.Drop(testcluster.Requests("Apply").From(0).To(1))
+		require.NoError(t, writeItems(t, cluster.Nodes[0], newItem("okey", "first")))
+		require.NoError(t, writeItems(t, cluster.Nodes[1], newTombstone("okey")))
+		requireBody(t, cluster.Nodes[0], "okey", "absent")
+		require.NoError(t, writeItems(t, cluster.Nodes[2], newItem("okey", "third")))
+		requireBody(t, cluster.Nodes[1], "okey", "third")
+	})
+}
+
+func TestRefusedCommitKeepsItsVersion(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		plantItems(t, cluster, []int{1, 2}, 20, newItem("bguard", ""))
+		write, err := cluster.Nodes[0].GetCoordinator().BeginWrite(t.Context(), []string{"okey"}, []string{"bguard"})
+		require.NoError(t, err)
+		items := []replica.Item{newItem("okey", "value")}
+		require.ErrorIs(t, write.Commit(t.Context(), &record.KeyVersion{Key: "bguard"}, items), quorum.ErrGuardFailed)
+		first := items[0].Version
+		require.NoError(t, write.Commit(t.Context(), new(write.Values[0].KeyVersion()), items))
+		require.Equal(t, first, items[0].Version)
+		requireBody(t, cluster.Nodes[2], "okey", "value")
+	})
+}
+
+func generateContent(size int) string {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(content)
+	return string(content)
+}
+
+func TestBlobsAreCopiedWhenTheMajorityChanges(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[2].Pause()
+		item, content := newItem("okey", ""), ""
+		for _, size := range []int{6<<20 + 17, 0, 1 << 20, 5} {
+			part := generateContent(size)
+			blob, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), strings.NewReader(part))
+			require.NoError(t, err)
+			item.Blobs, item.Size, content = append(item.Blobs, blob), item.Size+blob.Size, content+part
+		}
+		cluster.Nodes[2].Restart()
+		cluster.Nodes[0].Kill()
+		require.NoError(t, writeItems(t, cluster.Nodes[2], item))
+		cluster.Nodes[0].Start()
+		cluster.Nodes[1].Kill()
+		requireBody(t, cluster.Nodes[0], "okey", content)
+
+		coordinator, values := cluster.Nodes[2].GetCoordinator(), make([]quorum.Value, 1)
+		_, err := coordinator.Read(t.Context(), quorum.ConsistencyQuorum, []string{"okey"}, values)
+		require.NoError(t, err)
+		body, err := coordinator.OpenBody(t.Context(), &values[0], 6<<20, 1<<20+20)
+		require.NoError(t, err)
+		defer body.Close()
+		require.NoError(t, iotest.TestReader(body, []byte(content[6<<20:7<<20+20])))
+	})
+}
+
+func TestTruncatedBlobUploadFails(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		content := io.MultiReader(strings.NewReader(generateContent(2<<20+5)), iotest.ErrReader(io.ErrUnexpectedEOF))
+		_, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), content)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	})
+}
