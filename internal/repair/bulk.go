@@ -96,8 +96,8 @@ func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bo
 		return false, err
 	}
 	missing, err := p.repairer.selectMissing(sample.Keys)
-	if err != nil || len(missing) == 0 || !p.deferrable {
-		return len(missing) > 0, err
+	if mostlyMissing := len(missing) > len(sample.Keys)/2; !mostlyMissing || !p.deferrable {
+		return mostlyMissing, err
 	}
 	request := &replica.QueryRequest{Keys: []record.KeyVersion{{Key: missing[0].Key, Version: record.MaxVersion}}}
 	reply, err := callDonor(ctx, p.session, replica.Replica.Query, request)

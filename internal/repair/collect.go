@@ -98,11 +98,12 @@ func (c *collector) findBlocker() string {
 	return fmt.Sprintf("Tombstones are kept until all members vote and have caught up. Waiting for %s.", c.joinNames(blocking))
 }
 
-// getTakeoverDelay staggers the members that take over from writer.
+// getTakeoverDelay returns how long the collection of writer's tombstones must
+// stall before this member starts it. The writer itself retries first.
 func (c *collector) getTakeoverDelay(writer int) time.Duration {
 	size := c.cluster.Size()
-	rank := (c.cluster.Self - writer%size + size) % size
-	return c.options.TombstoneGrace + c.options.TakeoverDelay*time.Duration(2+rank)/3
+	rank := (c.cluster.Self - writer + size) % size
+	return (c.options.TombstoneGrace + c.options.TakeoverDelay) * time.Duration(1+rank)
 }
 
 // sweep starts the collection of each tombstone that is due.

@@ -37,8 +37,8 @@ type Options struct {
 	// CollectInterval separates the sweeps over the tombstones. A member
 	// collects its own tombstones in the sweep after the one that found them.
 	CollectInterval time.Duration
-	// TakeoverDelay is how long a writer's collection may stall before the
-	// first other member takes over. The others follow one by one.
+	// TakeoverDelay is how long a purge may be overdue before the next member
+	// collects the tombstones again, starting with their writer.
 	TakeoverDelay time.Duration
 	// TombstoneGrace separates Confirm from Purge. Operations that are slower
 	// may be fenced.
@@ -66,7 +66,7 @@ func (o *Options) applyDefaults() {
 	o.SettleDelay = cmp.Or(o.SettleDelay, 500*time.Millisecond)
 	o.DamageInterval = cmp.Or(o.DamageInterval, time.Second)
 	o.CollectInterval = cmp.Or(o.CollectInterval, 2*time.Second)
-	o.TakeoverDelay = cmp.Or(o.TakeoverDelay, 30*time.Second)
+	o.TakeoverDelay = cmp.Or(o.TakeoverDelay, 10*time.Second)
 	o.TombstoneGrace = cmp.Or(o.TombstoneGrace, 10*time.Second)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 50_000_000)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)

@@ -1,0 +1,197 @@
+package repair_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/repair"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+	"plenum/internal/wire"
+)
+
+func TestRecordsOnOneMemberReachAll(t *testing.T) {
+	runSizes(t, []int{2, 3, 5, 7}, func(t *testing.T, h *harness) {
+		var tiles []replica.Item
+		for member := range h.Nodes {
+			tiles = append(tiles, h.newTile(formatKey(member)))
+			h.write([]int{member}, tiles[member])
+		}
+		time.Sleep(30 * time.Second)
+		for member := range h.Nodes {
+			for _, tile := range tiles {
+				h.requireHeld(member, tile)
+			}
+			require.EqualValues(t, len(tiles)-1, h.getReport(member).Counters.RecordsFetched)
+		}
+	})
+}
+
+func TestPassCostFollowsDivergence(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
+		items := h.newItems(0, 30_000, 1)
+		h.write([]int{1, 2}, items...)
+		h.write([]int{0}, slices.DeleteFunc(items, func(item replica.Item) bool { return item.Version.Time/250%1000 == 7 })...)
+		h.StartRepair()
+		time.Sleep(30 * time.Second)
+		require.True(t, h.IsConverged())
+		require.EqualValues(t, 30, h.getReport(0).Counters.RecordsFetched)
+		require.Less(t, h.getBytesExchanged(), int64(300_000))
+
+		byteCount, passCount := h.getBytesExchanged(), h.getReport(0).Counters.Passes
+		calls := h.Observe(testcluster.Requests("Summarize", "Scan", "Fetch").From(0).To(1, 2))
+		time.Sleep(time.Minute)
+		passCount = h.getReport(0).Counters.Passes - passCount
+		require.InDelta(t, 12, passCount, 1)
+		require.InDelta(t, passCount, len(calls.GetMessages()), 1, "an idle pass is one request")
+		require.Less(t, (h.getBytesExchanged()-byteCount)/passCount, int64(2000))
+	})
+}
+
+func TestWritesInFlightAreNotFetched(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		scans := h.Observe(testcluster.Requests("Scan").From(0))
+		var inFlight [][]replica.Item
+		stop := startWrites(func() {
+			inFlight = append(inFlight, h.newItems(len(inFlight), 1, 1))
+			h.write([]int{1, 2}, inFlight[len(inFlight)-1]...)
+			if len(inFlight) > 20 {
+				h.write([]int{0}, inFlight[len(inFlight)-21]...)
+			}
+		})
+		time.Sleep(12 * time.Second)
+		stop()
+		require.NotEmpty(t, scans.GetMessages(), "the passes saw the difference")
+		require.Zero(t, h.getReport(0).Counters.RecordsFetched)
+	})
+}
+
+func TestCatchUpCopiesNewestRangesFirstFromAllDonors(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.write(h.getMembers(), h.newItems(0, 10_000, 1)...)
+		h.Nodes[0].Kill()
+		missed := append(h.newItems(10_000, 27_000, 1), h.newItems(0, 3000, 3)...)
+		h.write(h.getMembers(0), missed...)
+		var missedBytes int64
+		for index := range missed {
+			missedBytes += int64(len(wire.Append(nil, &missed[index])))
+		}
+		fetches := h.Observe(testcluster.Requests("Fetch").From(0).And(func(message *testcluster.Message) bool {
+			return message.Request.(*replica.FetchRequest).Range != nil
+		}))
+		h.Nodes[0].Start()
+		h.WaitUntilConverged()
+
+		require.EqualValues(t, len(missed), h.getReport(0).Counters.RecordsFetched)
+		require.Less(t, float64(h.getBytesExchanged()), 1.3*float64(missedBytes))
+		messages := fetches.GetMessages()
+		for _, donor := range []int{1, 2} {
+			require.True(t, slices.ContainsFunc(messages, func(message testcluster.Message) bool { return message.To == donor }))
+		}
+		first, last := messages[0].Request.(*replica.FetchRequest), messages[len(messages)-1].Request.(*replica.FetchRequest)
+		require.True(t, last.Range.Start.Less(first.Range.Start))
+	})
+}
+
+func limitRecordRate(options *repair.Options) {
+	options.MinRecordsPerSecond, options.MaxRecordsPerSecond = 2000, 2000
+}
+
+func TestCatchUpIsThrottledReportedAndResumed(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ConfigureRepair: limitRecordRate}, func(t *testing.T, h *harness) {
+		h.Nodes[0].Kill()
+		h.write(h.getMembers(0), h.newItems(0, 40_000, 1)...)
+		h.Nodes[0].Start()
+		h.WaitUntil("half is copied", func() bool { return h.Nodes[0].GetStatus().Digest.Count > 20_000 })
+
+		status, err := h.Nodes[1].GetView().Replicas[0].GetStatus(t.Context(), &replica.StatusRequest{})
+		require.NoError(t, err)
+		require.True(t, status.CatchingUp)
+		var report repair.Report
+		require.NoError(t, json.Unmarshal(status.Report, &report))
+		require.Equal(t, repair.PhaseCatchingUp, report.Phase)
+		require.EqualValues(t, 40_000, report.CatchUp.Done+report.CatchUp.Remaining)
+		require.InDelta(t, 1750, report.CatchUp.RatePerSecond, 350)
+		require.Positive(t, report.CatchUp.SecondsLeft)
+		require.Positive(t, h.getReport(1).Peers[0].BehindSeconds)
+
+		h.Nodes[0].Restart()
+		remainingCount := 40_000 - h.Nodes[0].GetStatus().Digest.Count
+		h.WaitUntil("the copy resumes", func() bool { return h.getReport(0).Counters.RecordsPulled > 0 })
+		h.Nodes[2].Kill()
+		h.WaitUntil("all is copied", func() bool { return h.Nodes[0].GetStatus().Digest == h.Nodes[1].GetStatus().Digest })
+		require.Less(t, float64(h.getReport(0).Counters.RecordsFetched), 1.2*float64(remainingCount))
+	})
+}
+
+func TestPassOverOutdatedPeerIsBoundedAndStillFindsItsRecords(t *testing.T) {
+	for name, stride := range map[string]int{"scattered": 50, "contiguous": 1} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+				const recordCount = 60_000
+				unique := h.newItem("ounique", []byte("only on the outdated peer"))
+				h.write([]int{1}, unique)
+				h.write(h.getMembers(), h.newItems(0, recordCount, 1)...)
+				h.write([]int{0}, h.newItems(0, recordCount/stride, stride)...)
+				scans := h.Observe(testcluster.Replies("Scan").From(0))
+				h.Nodes[0].StartRepair()
+				h.WaitUntil("a pass is deferred", func() bool { return h.getReport(0).Counters.PassesDeferred > 0 })
+				listedCount := 0
+				for _, message := range scans.GetMessages() {
+					listedCount += len(message.Reply.(*replica.ScanReply).Keys)
+				}
+				require.Less(t, listedCount, recordCount*2/3)
+
+				h.WaitUntil("the record arrives", func() bool { return h.getEntry(0, unique.Key).Version == unique.Version })
+				require.Positive(t, h.getReport(0).Peers[0].BehindSeconds)
+				require.EqualValues(t, 1, h.getReport(0).Counters.RecordsFetched)
+			})
+		})
+	}
+}
+
+func TestVotingMemberDoesNotPullFromRecoveringPeer(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.Nodes[2].StopRepair()
+		require.NoError(t, h.Nodes[2].GetRepairer().ForceRecovery(t.Context()))
+		tile := h.newTile("okey")
+		h.write([]int{2}, tile)
+		time.Sleep(time.Minute)
+		require.Zero(t, h.getEntry(0, tile.Key).Version)
+
+		h.Nodes[2].StartRepair()
+		h.WaitUntilConverged()
+		h.requireHeld(0, tile)
+	})
+}
+
+func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
+	limitByteRate := func(options *repair.Options) { options.MaxBytesPerSecond = 1 << 20 }
+	runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}, func(t *testing.T, h *harness) {
+		const chunkCount = 6
+		chunk := bytes.Repeat([]byte{7}, replica.BlobChunkSize)
+		item := h.newItem("oscan", nil)
+		item.Size = chunkCount * replica.BlobChunkSize
+		item.Blobs = []record.Blob{{ID: record.BlobID{1}, Size: item.Size}}
+		for index := range int64(chunkCount) {
+			request := &replica.WriteBlobRequest{ID: item.Blobs[0].ID, Offset: index * replica.BlobChunkSize, Last: index == chunkCount-1, Data: chunk}
+			require.NoError(t, replica.WriteChunk(t.Context(), h.Nodes[1].GetStore(), request))
+		}
+		h.write([]int{1}, item)
+		reads := h.Observe(testcluster.Requests("ReadBlob"))
+		h.WaitForMessages(reads, 1)
+		started := time.Now()
+		h.WaitUntilConverged()
+		require.Greater(t, time.Since(started), 4*time.Second)
+		data, err := h.Nodes[0].GetStore().ReadLocalBlob(item.Blobs[0].ID, item.Size-replica.BlobChunkSize, replica.BlobChunkSize, new([]byte))
+		require.NoError(t, err)
+		require.Equal(t, chunk, data)
+		require.Equal(t, item.Size, h.getReport(0).Counters.BytesPulled)
+	})
+}

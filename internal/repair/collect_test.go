@@ -1,0 +1,122 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/repair"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+)
+
+func TestWriterAloneCollectsItsTombstonesWhateverTheClocks(t *testing.T) {
+	runSizes(t, []int{1, 3, 5, 7}, func(t *testing.T, h *harness) {
+		h.Nodes[0].SetClockOffset(-5 * time.Hour)
+		items := h.newItems(0, 5000, 1)
+		h.write(h.getMembers(), items...)
+		tombstones := h.newTombstones(items...)
+		tombstones[0].Version.Time = uint64(time.Now().Add(100 * time.Hour).UnixMicro())
+		confirms := h.Observe(testcluster.Requests("Confirm").To(0))
+		h.write([]int{0}, tombstones...)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, len(items), h.Nodes[0].GetStatus().TombstoneCount, "purged within the grace period")
+		time.Sleep(8 * time.Second)
+		for _, node := range h.Nodes {
+			require.Zero(t, node.GetStatus().Digest)
+		}
+		require.Len(t, confirms.GetMessages(), 3, "three batches")
+		require.EqualValues(t, len(items), h.getReport(0).Counters.TombstonesPurged)
+	})
+}
+
+func TestAnotherMemberTakesOverFromStalledWriter(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 5}, func(t *testing.T, h *harness) {
+		h.Nodes[0].StopRepair()
+		h.write(h.getMembers(), h.newTombstones(h.newItems(0, 10, 1)...)...)
+		h.WaitUntilCollected()
+		time.Sleep(time.Minute)
+		for member := range h.Nodes {
+			require.Equal(t, member == 1, h.getReport(member).Counters.TombstonesPurged > 0, "member %d", member)
+		}
+	})
+}
+
+func TestTombstonesAreKeptWhileMemberIsDown(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		tile := h.newTile("okey")
+		h.write(h.getMembers(), tile)
+		h.Nodes[2].Kill()
+		h.write([]int{0, 1}, h.newTombstones(tile)...)
+		time.Sleep(10 * time.Minute)
+		require.EqualValues(t, 1, h.Nodes[0].GetStatus().TombstoneCount)
+		require.Contains(t, h.getReport(0).CollectionBlocker, "node02")
+
+		h.Nodes[2].Start()
+		h.WaitUntilCollected()
+		require.Zero(t, h.getEntry(2, tile.Key).Version)
+		require.Empty(t, h.getReport(0).CollectionBlocker)
+	})
+}
+
+func TestCollectionEndsAfterEachLostStep(t *testing.T) {
+	for _, method := range []string{"Apply", "Confirm", "Purge"} {
+		t.Run(method, func(t *testing.T) {
+			runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+				items := h.newItems(0, 3000, 1)
+				h.write(h.getMembers(), items...)
+				lost := h.Drop(testcluster.Requests(method).From(0).To(2))
+				h.write([]int{0, 1}, h.newTombstones(items...)...)
+				h.WaitForMessages(lost, 2)
+				lost.Release()
+				h.WaitUntilCollected()
+				require.Zero(t, h.Nodes[0].GetStatus().Digest)
+
+				calls := h.Observe(testcluster.Requests("Apply", "Confirm", "Scan", "Fetch"))
+				time.Sleep(2 * time.Minute)
+				require.Empty(t, calls.GetMessages())
+			})
+		})
+	}
+}
+
+func TestUncountableKeyKeepsOnlyItsOwnTombstone(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		tombstones := h.newTombstones(h.newItems(0, 10, 1)...)
+		h.Nodes[2].StopRepair()
+		held := h.Hold(testcluster.Requests("Confirm").To(2))
+		h.write(h.getMembers(), tombstones...)
+		// One key is uncountable at the Apply step, and one only at Confirm.
+		for _, tombstone := range tombstones[:2] {
+			lost := h.newItem(tombstone.Key, nil)
+			require.NoError(t, h.Nodes[2].GetStore().MarkSuspect([]record.KeyVersion{lost.KeyVersion()}))
+			h.WaitForMessages(held, 1)
+		}
+		held.Release()
+		time.Sleep(3 * time.Minute)
+		require.EqualValues(t, 2, h.Nodes[0].GetStatus().TombstoneCount)
+
+		h.Nodes[2].StartRepair()
+		h.WaitUntilCollected()
+	})
+}
+
+func TestDelayedPullCannotRestorePurgedKey(t *testing.T) {
+	configure := func(options *repair.Options) { options.CallTimeout = time.Hour }
+	runCluster(t, testcluster.Options{Size: 3, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+		tile := h.newTile("okey")
+		held := h.Hold(testcluster.Replies("Fetch").From(2))
+		h.write([]int{0, 1}, tile)
+		h.WaitForMessages(held, 1)
+		h.write(h.getMembers(), h.newTombstones(tile)...)
+		h.WaitUntilCollected()
+		applies := h.Observe(testcluster.Replies("Apply").From(2))
+		held.Release()
+		h.WaitForMessages(applies, 1)
+		require.ErrorIs(t, applies.GetMessages()[0].Err, replica.ErrFenced)
+		time.Sleep(time.Minute)
+		require.Zero(t, h.getEntry(2, tile.Key).Version)
+	})
+}
