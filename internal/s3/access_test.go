@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -33,7 +34,7 @@ func TestEveryOperationRequiresItsRight(t *testing.T) {
 	}})
 	e.putBytes("key", []byte("content"))
 	uploadID, abortedID := e.createUpload("scan", "", ""), e.createUpload("scan", "", "")
-	part := e.uploadPart("scan", uploadID, 1, []byte("part"))
+	part := e.uploadPart(uploadID, 1, []byte("part"))
 	upload := "/tiles/scan?uploadId=" + *uploadID
 
 	// keys is in ascending order of rights. The first is anonymous.
@@ -81,7 +82,7 @@ func TestEveryOperationRequiresItsRight(t *testing.T) {
 	}
 	for operation := range s3.Operation(s3.OperationCount) {
 		_, isTested := observed.Load(operation.String())
-		require.True(t, isTested || strings.Contains("Unknown Health Preflight", operation.String()), "%v is not tested", operation)
+		require.True(t, isTested || slices.Contains([]string{"Unknown", "Health", "Preflight"}, operation.String()), "%v is not tested", operation)
 	}
 
 	e.sendSigned("PUT", "/other", "")

@@ -220,7 +220,7 @@ func readResponse(t *testing.T, raw *http.Response) response {
 
 func (e *endpoint) send(request *http.Request) response {
 	e.t.Helper()
-	raw, err := e.httpClient.Do(request) //nolint:bodyclose // readResponse closes it.
+	raw, err := e.httpClient.Do(request)
 	require.NoError(e.t, err)
 	return readResponse(e.t, raw)
 }
@@ -265,7 +265,7 @@ func (c *connection) sendHeaders(key aws.Credentials, method, target string, hea
 
 func (c *connection) receiveResponse() response {
 	c.e.t.Helper()
-	raw, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // readResponse closes it.
+	raw, err := http.ReadResponse(c.reader, nil)
 	require.NoError(c.e.t, err)
 	return readResponse(c.e.t, raw)
 }

@@ -27,15 +27,15 @@ func (e *endpoint) createUpload(key string, algorithm types.ChecksumAlgorithm, c
 	return upload.UploadId
 }
 
-func (e *endpoint) uploadPart(key string, uploadID *string, number int32, body []byte) types.CompletedPart {
-	part, err := e.UploadPart(e.ctx, &sdk.UploadPartInput{Bucket: bucket, Key: &key, UploadId: uploadID, PartNumber: &number, Body: bytes.NewReader(body)})
+func (e *endpoint) uploadPart(uploadID *string, number int32, body []byte) types.CompletedPart {
+	part, err := e.UploadPart(e.ctx, &sdk.UploadPartInput{Bucket: bucket, Key: new("scan"), UploadId: uploadID, PartNumber: &number, Body: bytes.NewReader(body)})
 	require.NoError(e.t, err)
 	return types.CompletedPart{PartNumber: &number, ETag: part.ETag, ChecksumCRC32: part.ChecksumCRC32}
 }
 
-func (e *endpoint) completeUpload(key string, uploadID *string, parts ...types.CompletedPart) (*sdk.CompleteMultipartUploadOutput, error) {
+func (e *endpoint) completeUpload(uploadID *string, parts ...types.CompletedPart) (*sdk.CompleteMultipartUploadOutput, error) {
 	return e.CompleteMultipartUpload(e.ctx, &sdk.CompleteMultipartUploadInput{
-		Bucket: bucket, Key: &key, UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		Bucket: bucket, Key: new("scan"), UploadId: uploadID, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
 }
 
@@ -56,7 +56,7 @@ func TestMultipartUpload(t *testing.T) {
 			"FULL_OBJECT": base64.StdEncoding.EncodeToString(computeCRC32(whole)),
 		} {
 			uploadID := e.createUpload("scan", "CRC32", checksumType)
-			uploaded := e.uploadPart("scan", uploadID, 1, first)
+			uploaded := e.uploadPart(uploadID, 1, first)
 			copied, err := e.UploadPartCopy(e.ctx, &sdk.UploadPartCopyInput{
 				Bucket: bucket, Key: new("scan"), UploadId: uploadID, PartNumber: new(int32(7)), CopySource: new("tiles/source"), CopySourceRange: new("bytes=2-6"),
 			})
@@ -71,7 +71,7 @@ func TestMultipartUpload(t *testing.T) {
 			require.Equal(t, []int64{minPartBytes, 5}, sizes)
 
 			for range 2 {
-				completed, err := e.completeUpload("scan", uploadID, uploaded, types.CompletedPart{
+				completed, err := e.completeUpload(uploadID, uploaded, types.CompletedPart{
 					PartNumber: new(int32(7)), ETag: new(strings.Trim(*copied.CopyPartResult.ETag, `"`)), ChecksumCRC32: copied.CopyPartResult.ChecksumCRC32,
 				})
 				require.NoError(t, err)
@@ -97,7 +97,7 @@ func TestInvalidMultipartRequests(t *testing.T) {
 	e := startEndpoint(t, s3.Options{})
 	e.putBytes("source", []byte("0123456789"))
 	uploadID := e.createUpload("scan", "CRC32", "")
-	first, second := e.uploadPart("scan", uploadID, 1, []byte("a")), e.uploadPart("scan", uploadID, 2, []byte("b"))
+	first, second := e.uploadPart(uploadID, 1, []byte("a")), e.uploadPart(uploadID, 2, []byte("b"))
 	for _, test := range []struct {
 		code  string
 		parts []types.CompletedPart
@@ -109,7 +109,7 @@ func TestInvalidMultipartRequests(t *testing.T) {
 		{"InvalidPart", []types.CompletedPart{{PartNumber: first.PartNumber, ETag: new("short")}}},
 		{"MalformedXML", nil},
 	} {
-		_, err := e.completeUpload("scan", uploadID, test.parts...)
+		_, err := e.completeUpload(uploadID, test.parts...)
 		requireErrorCode(t, test.code, err)
 	}
 	target := "/tiles/scan?uploadId=" + *uploadID
