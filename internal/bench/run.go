@@ -227,7 +227,7 @@ func (worker *worker) runLoop(ctx context.Context, endpointIndex int) {
 		}
 		return
 	}
-	for now := time.Since(worker.start); now < worker.workload.duration && ctx.Err() == nil; now = time.Since(worker.start) {
+	for now := -worker.workload.warmup; now < worker.workload.duration && ctx.Err() == nil; now = time.Since(worker.start) {
 		if worker.performOperation(endpointIndex, now) == kindConnection {
 			time.Sleep(reconnectDelay)
 		}
