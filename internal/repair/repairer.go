@@ -46,7 +46,7 @@ func New(cluster *replica.Cluster, options Options) *Repairer {
 	options.applyDefaults()
 	r := &Repairer{
 		cluster: cluster, local: cluster.Local, options: options,
-		throttle: newThrottle(&options), tracker: &tracker{state: trackedState{recoveryPhase: PhaseWaiting}},
+		throttle: newThrottle(&options), tracker: &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
 		incarnationLock: make(chan struct{}, 1),
 	}
 	for offset := 1; offset < cluster.Size(); offset++ {

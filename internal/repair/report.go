@@ -23,6 +23,8 @@ type Report struct {
 	// can do about it. Both are empty while recovery advances.
 	Blocker    string `json:"blocker,omitempty"`
 	NextAction string `json:"next_action,omitempty"`
+	// UptimeSeconds is how long a peer without VerifiedAgeSeconds has gone unverified.
+	UptimeSeconds float64 `json:"uptime_seconds"`
 	// CatchUp counts records. It is nil unless Phase is PhaseCatchingUp.
 	CatchUp *Progress `json:"catch_up,omitempty"`
 	// Peers has one element for each other member.

@@ -20,6 +20,7 @@ type trackedState struct {
 	generation uint64
 	peers      [record.MaxMembers]peerState
 
+	startedAt           time.Time
 	recoveryPhase       Phase
 	blocker, nextAction string
 	collectionBlocker   string
@@ -108,7 +109,7 @@ func getAgeSeconds(now, then time.Time) float64 {
 func (r *Repairer) GetReport() Report {
 	state, now := r.tracker.getState(), r.options.Now()
 	report := Report{
-		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{},
+		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
 		CatchUp: state.catchUp.getProgress(now), Scrub: state.scrub.getProgress(now),
 		CollectionBlocker: state.collectionBlocker, ThrottleShare: r.throttle.getShare(), Counters: state.counters,
 	}
