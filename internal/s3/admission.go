@@ -18,8 +18,9 @@ type class uint8
 const (
 	// classOther has listings, XML requests and bucket operations.
 	classOther class = iota
-	// classRead has every GET and HEAD of an object. One with a larger body
-	// moves to classTileBody or classLargeRead once its length is known.
+	// classRead has every GET and HEAD of an object until its response is ready.
+	// One with more than smallBodyBytes moves to classTileBody or classLargeRead
+	// once its length is known.
 	classRead
 	classTileBody
 	classLargeRead
@@ -29,7 +30,6 @@ const (
 )
 
 const (
-	// smallBodyBytes fits in a socket buffer, so a slow client cannot hold it.
 	smallBodyBytes = 32 << 10
 	maxTileBytes   = record.MaxBodySize
 	// streamBytes estimates the buffers of a transfer of several chunks.

@@ -11,6 +11,9 @@ import (
 
 // getObject serves GetObject and HeadObject.
 func (x *exchange) getObject() error {
+	// A client that does not read a small body must not hold the budget of all
+	// reads. The connection limit bounds the memory of such bodies.
+	defer x.releaseBudget(classRead)
 	partNumber := 0
 	if x.Query.Has("partNumber") {
 		var err error
