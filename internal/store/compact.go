@@ -35,6 +35,7 @@ func (s *Store) runMaintenance() {
 		}
 	})
 	for s.sleep(s.running, s.options.CompactionInterval) == nil {
+		s.logFailure("allocating spare space", s.allocateSpareSpace())
 		s.logFailure("compaction", s.reclaimSpace(s.running, s.options.SegmentBytes/16))
 	}
 }

@@ -8,12 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"plenum/internal/replica"
 )
 
 // FormatVersion changes with the encoding or meaning of any stored byte.
@@ -24,16 +20,11 @@ const (
 	lockName         = "LOCK"
 	identityName     = "IDENTITY"
 	rebuildName      = "REBUILD" // Requests an index rebuild at the next Open.
+	spareName        = "SPARE"   // Holds space that is released on ENOSPC.
 	indexName        = "index"
 	corruptIndexName = "index.corrupt"
 	segmentsName     = "segments"
 	blobsName        = "blobs"
-)
-
-const (
-	maxDefaultReserve = 4 << 30
-	// noSpaceBackoff is how long the disk counts as full after ENOSPC.
-	noSpaceBackoff = time.Second
 )
 
 // identity binds a data directory to one member of one cluster.
@@ -152,11 +143,6 @@ func (s *Store) createDirectory(path string) error {
 }
 
 func (s *Store) syncDirectory(path string) error {
-	if path == "." && s.fs.PathDir("/") == "/" {
-		if _, err := s.fs.Stat(path); err != nil {
-			path = "/" // An in-memory file system has no entry for its working directory.
-		}
-	}
 	directory, err := s.fs.OpenDir(path)
 	if err != nil {
 		return err
@@ -181,39 +167,4 @@ func (s *Store) getFileSize(path string) (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-// getFreeSpace returns the free bytes, and whether new content must be refused.
-func (s *Store) getFreeSpace() (freeBytes int64, full bool) {
-	if last := s.lastNoSpace.Load(); last != nil && time.Since(*last) < noSpaceBackoff {
-		return 0, true
-	}
-	usage, err := s.fs.GetDiskUsage(s.options.Directory)
-	if err != nil {
-		return 0, false // ENOSPC still reveals a full disk.
-	}
-	reserve := s.options.ReserveBytes
-	if reserve == 0 {
-		reserve = min(int64(usage.TotalBytes/20), maxDefaultReserve)
-	}
-	return int64(usage.AvailBytes), int64(usage.AvailBytes) < reserve
-}
-
-func (s *Store) isDiskFull() bool {
-	_, full := s.getFreeSpace()
-	return full
-}
-
-// handleWriteError converts the error of a write that is not a sync. A lack of
-// space is ErrDiskFull, and any other error stops the store.
-func (s *Store) handleWriteError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		s.lastNoSpace.Store(new(time.Now()))
-		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
-	default:
-		return s.fail(err)
-	}
 }

@@ -22,12 +22,12 @@ type indexFS struct {
 
 func (f *indexFS) retryWrite(write func() error) error {
 	s := f.store
-	for s.Err() == nil {
+	for attempt := 0; s.Err() == nil; attempt++ {
 		err := s.handleWriteError(write())
 		if !errors.Is(err, replica.ErrDiskFull) {
 			return err
 		}
-		if !s.serving.Load() {
+		if attempt > 0 && !s.serving.Load() {
 			s.stop(errors.Join(replica.ErrFailed, err)) // Open and Close must return.
 		}
 		_ = s.sleep(s.running, indexRetryInterval)

@@ -81,7 +81,7 @@ type Store struct {
 	drained    chan struct{}
 	goroutines sync.WaitGroup
 	closed     atomic.Bool
-	// closing is closed just before the index is.
+	// closing ends the pauses of indexFS, so that the index can be closed.
 	closing chan struct{}
 }
 
@@ -235,11 +235,11 @@ func serve[R replica.Reply](s *Store, reply R, operation func(reply R) error) (R
 	return reply, nil
 }
 
-// waitFor blocks until channel delivers, ctx ends or the store stops.
+// waitFor blocks until channel delivers or ctx ends. It fails on a stopped store.
 func waitFor[T any](ctx context.Context, s *Store, channel <-chan T) error {
 	select {
 	case <-channel:
-		return nil
+		return s.Err()
 	case <-ctx.Done():
 		return errors.Join(ctx.Err(), s.Err())
 	case <-s.running.Done():
