@@ -65,10 +65,15 @@ func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.store, err = n.openStore(); err != nil {
+	if n.store, err = OpenStore(n.settings, n.logger); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
+	stopHook, err := startReplicaHook(n.store)
+	if err != nil {
+		return err
+	}
+	defer stopHook()
 
 	// The ports open after the store, so that peers and load balancers are
 	// refused, and do not wait, while the log is replayed.
@@ -99,19 +104,20 @@ func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 	return n.serve(ctx, ports)
 }
 
-func (n *node) openStore() (*store.Store, error) {
-	witness, err := openWitness(n.settings)
+// OpenStore opens a node's store with its witness. It fails while the node runs.
+func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, error) {
+	witness, err := openWitness(settings)
 	if err != nil {
 		return nil, err
 	}
 	return store.Open(store.Options{
-		Directory:   n.settings.Storage.DataDirectory,
+		Directory:   settings.Storage.DataDirectory,
 		Witness:     witness,
-		ClusterID:   n.settings.Cluster.ID,
-		Member:      n.settings.GetMemberIndex(),
-		MemberCount: len(n.settings.Members),
-		CacheBytes:  n.settings.Storage.IndexCacheSize.Bytes,
-		Logger:      n.logger,
+		ClusterID:   settings.Cluster.ID,
+		Member:      settings.GetMemberIndex(),
+		MemberCount: len(settings.Members),
+		CacheBytes:  settings.Storage.IndexCacheSize.Bytes,
+		Logger:      logger,
 	})
 }
 

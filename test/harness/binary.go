@@ -31,7 +31,7 @@ func Main(m *testing.M) {
 	}
 	Binary = filepath.Join(directory, "plenum")
 	exitCode := 1
-	if output, err := exec.Command("go", "build", "-tags", "testclock", "-o", Binary, "plenum/cmd/plenum").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-tags", "testhooks", "-o", Binary, "plenum/cmd/plenum").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build plenum: %v\n%s", err, output)
 	} else {
 		exitCode = m.Run()
