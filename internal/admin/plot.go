@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -35,19 +36,22 @@ func buildPlots(samples []trafficSample) []plot {
 			return (getCount(later) - getCount(earlier)) / later.time.Sub(earlier.time).Seconds()
 		}
 	}
+	errorRate := rate(func(s *trafficSample) float64 { return s.serverErrors })
 	return []plot{
-		buildPlot("Requests per second", samples, 0,
+		buildPlot("Requests per second", samples, "#,###.",
 			seriesSource{"GET", "get", rate(func(s *trafficSample) float64 { return s.gets.getTotal() })},
 			seriesSource{"PUT", "put", rate(func(s *trafficSample) float64 { return s.puts.getTotal() })},
-			seriesSource{"Server errors", "error", rate(func(s *trafficSample) float64 { return s.serverErrors })}),
-		buildPlot("Latency in milliseconds", samples, 2,
+			seriesSource{"Server errors", "error", func(earlier, later *trafficSample) float64 {
+				return cmp.Or(errorRate(earlier, later), math.NaN()) // No errors, no red line.
+			}}),
+		buildPlot("Latency in milliseconds", samples, "#,###.##",
 			seriesSource{"GET p99", "get", func(earlier, later *trafficSample) float64 { return 1e3 * later.gets.getQuantile(&earlier.gets, .99) }},
 			seriesSource{"GET p50", "median", func(earlier, later *trafficSample) float64 { return 1e3 * later.gets.getQuantile(&earlier.gets, .5) }},
 			seriesSource{"PUT p99", "put", func(earlier, later *trafficSample) float64 { return 1e3 * later.puts.getQuantile(&earlier.puts, .99) }}),
 	}
 }
 
-func buildPlot(title string, samples []trafficSample, decimalCount int, sources ...seriesSource) plot {
+func buildPlot(title string, samples []trafficSample, numberFormat string, sources ...seriesSource) plot {
 	values := make([][]float64, len(sources))
 	highest := 2.0
 	for line, source := range sources {
@@ -78,7 +82,7 @@ func buildPlot(title string, samples []trafficSample, decimalCount int, sources 
 				fmt.Fprintf(&path, "M%.0f %.0f", x, y)
 			}
 			fmt.Fprintf(&path, "L%.0f %.0f", x, y)
-			latest = humanize.CommafWithDigits(value, decimalCount)
+			latest = humanize.FormatFloat(numberFormat, value)
 		}
 		result.Series = append(result.Series, plotSeries{Label: source.label, Class: source.class, Path: path.String(), Latest: latest})
 	}

@@ -62,6 +62,9 @@ func TestVerdict(t *testing.T) {
 			n[4].Repair.CatchUp = &repair.Progress{Done: 1e6, Remaining: 3e6, RatePerSecond: 1e4, SecondsLeft: 300}
 		}, SeverityWarning, 3, "catching_up:n4", "25%  3,000,000 records left at 10,000 records/s, about 5 min"},
 		{"stuck anti-entropy", func(n []NodeStatus) { n[0].Repair.Peers = oldVerification }, SeverityWarning, 3, "unverified:n0", "against n6 for 10 min"},
+		{"anti-entropy that never succeeded", func(n []NodeStatus) {
+			n[0].Repair = repair.Report{UptimeSeconds: 400, Peers: []repair.PeerReport{{Name: "n6", Reachable: true}}}
+		}, SeverityWarning, 3, "unverified:n0", "against n6 for 6 min"},
 		{"an outage explains an old verification", func(n []NodeStatus) { n[0].Repair.Peers = oldVerification; setUnreachable(n[6:]) }, SeverityWarning, 2,
 			"unreachable:n6", "Degraded: 6 of 7"},
 		{"link between two other nodes", func(n []NodeStatus) { n[2].Repair.Peers = []repair.PeerReport{{Name: "n3", BehindSeconds: 90}} }, SeverityWarning, 3,
@@ -118,7 +121,7 @@ func TestPlotsShowRatesAndQuantilesOfEachInterval(t *testing.T) {
 			latest[series.Label] = series.Latest
 		}
 	}
-	require.Equal(t, map[string]string{"GET": "1,000", "PUT": "0", "Server errors": "20", "GET p99": "15", "GET p50": "0.75", "PUT p99": ""}, latest)
+	require.Equal(t, map[string]string{"GET": "1,000", "PUT": "0", "Server errors": "20", "GET p99": "15.00", "GET p50": "0.76", "PUT p99": ""}, latest)
 	require.Equal(t, [3]string{"20", "10", "0"}, plots[1].Ticks)
 	require.Equal(t, "M1000 250L1000 250", plots[1].Series[0].Path)
 }

@@ -161,14 +161,14 @@ func listRepairConditions(nodes []NodeStatus) (conditions []Condition) {
 	for index := range nodes {
 		node := &nodes[index]
 		for _, peer := range node.Repair.Peers {
-			switch age := peer.VerifiedAgeSeconds; {
+			switch age := *cmp.Or(peer.VerifiedAgeSeconds, &node.Repair.UptimeSeconds); {
 			case !peer.Reachable && peer.BehindSeconds > maxLinkOutage.Seconds():
 				conditions = append(conditions, Condition{"link_down", SeverityWarning, node.Name,
 					fmt.Sprintf("%s has not reached %s for %s.", node.Name, peer.Name, formatSeconds(peer.BehindSeconds)),
 					"Check the network between them, and that member's address in the node's [members]."})
-			case age != nil && *age > maxVerifiedAge.Seconds():
+			case age > maxVerifiedAge.Seconds():
 				conditions = append(conditions, Condition{"unverified", SeverityWarning, node.Name,
-					fmt.Sprintf("%s has not verified its records against %s for %s.", node.Name, peer.Name, formatSeconds(*age)),
+					fmt.Sprintf("%s has not verified its records against %s for %s.", node.Name, peer.Name, formatSeconds(age)),
 					"Look for failed repair passes in the node's log."})
 			}
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -182,4 +183,52 @@ func TestInitWritesOneFilePerNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"a": "host-a:9100", "b": "host-b:7100", "c": "host-c:9100"}, settings.Members)
 	require.NotContains(t, output, settings.Cluster.RootSecretAccessKey)
+}
+
+func TestVerifyAndExportReadStoppedNodeAndReportFlippedBit(t *testing.T) {
+	cluster := createDevCluster(t, 1)
+	cluster.start()
+	client, configPath := cluster.newClient(), cluster.getConfigPath(0)
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("tiles")})
+	require.NoError(t, err)
+	getContent := func(key string) string { return strings.Repeat("["+key+"]", 1000) }
+	paths := map[string]string{"a": "a", "a/b": "a%=/b", "../x": "%2E%2E/x", "rotten": "rotten"}
+	for key := range paths {
+		_, err = client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("tiles"), Key: &key, Body: strings.NewReader(getContent(key))})
+		require.NoError(t, err)
+	}
+	_, err = runCommand("verify", "--config", configPath)
+	require.ErrorContains(t, err, "another process")
+	cluster.stop()
+
+	output, err := runCommand("verify", "--config", configPath)
+	require.NoError(t, err)
+	require.Contains(t, output, "Objects:     4\n")
+	dataDirectory := cluster.loadConfig(0).Storage.DataDirectory
+	output, err = runCommand("export", t.TempDir(), "--data-dir", dataDirectory, "--bucket", "tiles", "--prefix", "a")
+	require.NoError(t, err)
+	require.Contains(t, output, "Objects exported: 2 ")
+
+	segmentPaths, err := filepath.Glob(filepath.Join(dataDirectory, "segments", "*"))
+	require.NoError(t, err)
+	for _, path := range segmentPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte("[rotten]"), []byte("[sotten]"), 1), 0o600))
+	}
+	output, err = runCommand("verify", "--config", configPath)
+	require.ErrorContains(t, err, "problems found: 1;")
+	require.Contains(t, output, "tiles/rotten")
+
+	outputDirectory := t.TempDir()
+	output, err = runCommand("export", outputDirectory, "--config", configPath)
+	require.ErrorContains(t, err, "damaged objects skipped: 1;")
+	require.Contains(t, output, `Skipped "tiles/rotten"`)
+	require.NoFileExists(t, filepath.Join(outputDirectory, "tiles", "rotten"))
+	delete(paths, "rotten")
+	for key, path := range paths {
+		content, err := os.ReadFile(filepath.Join(outputDirectory, "tiles", path))
+		require.NoError(t, err)
+		require.Equal(t, getContent(key), string(content))
+	}
 }

@@ -24,7 +24,7 @@ The set of names cannot change later; addresses can.`,
 	nodes := command.Flags().StringArray("node", nil, "a member as `NAME=HOST[:PORT]`; repeat for each")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		// Arguments allow the form --node a=x b=y.
-		texts := append(*nodes, arguments...) //nolint:gocritic // The flag's slice is not used again.
+		texts := append(*nodes, arguments...)
 		if *directory == "" || len(texts) == 0 {
 			return errors.New("init needs --dir and at least one --node")
 		}

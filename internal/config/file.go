@@ -90,7 +90,8 @@ func decodeDocument(document []byte) (*Config, error) {
 // describeDecodeError avoids DecodeError.String, which quotes the neighboring
 // lines and so could reveal a secret.
 func describeDecodeError(path string, document []byte, err error) error {
-	line, name, message := 0, "", err.Error()
+	var line int
+	name, message := "", err.Error()
 	if cause, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ = cause.Position()
 		name, message = strings.Join(cause.Key(), "."), strings.TrimPrefix(cause.Error(), "toml: ")

@@ -87,7 +87,7 @@ type contentReader struct{ io.Reader }
 
 func (r contentReader) Read(output []byte) (int, error) {
 	count, err := r.Reader.Read(output)
-	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF itself.
+	if err != nil && err != io.EOF {
 		err = ContentError{err}
 	}
 	return count, err

@@ -329,3 +329,50 @@ func TestStartFailsWithCause(t *testing.T) {
 	require.NoError(t, os.Chmod(settings.Storage.WitnessDirectory, 0o777))
 	require.ErrorContains(t, Run(t.Context(), &settings, logger), "storage.witness_directory")
 }
+
+func TestCorruptIndexHealsWithoutRestart(t *testing.T) {
+	nodes := newCluster(t, 3)
+	startNodes(nodes)
+	node := nodes[0]
+	node.putTile()
+	require.NoError(t, node.stop())
+	node.settings.Storage.IndexCacheSize.Bytes = 1 // Every lookup reads the file.
+	node.start()
+	waitUntilVoting(nodes)
+
+	paths, err := filepath.Glob(filepath.Join(node.settings.Storage.DataDirectory, "index", "*.sst"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{0xAA}, len(content)), 0o600))
+	}
+	_ = checkTile(node.newRootClient()) // It finds the corruption, and may meet the closed port.
+
+	node.waitForStatus(func(status *admin.Status) bool {
+		return strings.Contains(node.readLog(), "reopening the store") && status.VotingCount == 3 && status.Nodes[0].ObjectCount == 1
+	})
+	require.NoError(t, checkTile(node.newRootClient()))
+}
+
+func TestNodeWithFailedDiskServesThroughPeers(t *testing.T) {
+	nodes := newCluster(t, 3)
+	startNodes(nodes)
+	node := nodes[0]
+	node.putTile()
+	// Without this directory the next large write fails with an I/O error.
+	require.NoError(t, os.RemoveAll(filepath.Join(node.settings.Storage.DataDirectory, "blobs")))
+	_, err := node.newRootClient().PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("tiles"), Key: new("scan"), Body: bytes.NewReader(make([]byte, 16<<20))})
+	require.NoError(t, err)
+
+	for _, observer := range nodes[:2] {
+		observer.waitForStatus(func(status *admin.Status) bool { return hasCondition(status, "disk_failed") && status.VotingCount == 2 })
+	}
+	require.NoError(t, putTile(node.newRootClient()))
+	require.NoError(t, checkTile(node.newRootClient()))
+	for path, expected := range map[string]int{"/-/ready": http.StatusOK, "/-/voting": http.StatusServiceUnavailable} {
+		code, _ := fetchURL(http.MethodGet, "http://"+node.settings.S3.Listen+path)
+		require.Equal(t, expected, code, path)
+	}
+}
