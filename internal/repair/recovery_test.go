@@ -318,3 +318,57 @@ func TestVoterBelowItsMinimumEpochRecovers(t *testing.T) {
 		})
 	})
 }
+
+// Each level of the descent takes so long that the newest range grows past the
+// size of its parent.
+func TestRecoveryEndsWhenWritesOutpaceTheDescent(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {
+		h.SetAllLinks(testcluster.Link{Delay: 400 * time.Millisecond})
+		h.Nodes[0].LosePower()
+		h.Nodes[0].Start()
+		for next := 0; !h.Nodes[0].IsVoting(); next += 300 {
+			require.Less(t, next, 40_000, "recovery does not end")
+			items := h.newItems(next, 300, 1)
+			h.write([]int{1}, items...)
+			h.write([]int{0}, items[1:]...)
+			if next > 3000 {
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}
+
+// Member 0 returns with a record whose tombstone member 1 has confirmed, and
+// purges just before it answers a Summarize of the certifying pass.
+func TestPurgeDuringRecoveryDoesNotRestoreRecord(t *testing.T) {
+	for name, knownStale := range map[string]bool{"stale from the start": true, "stale after the pass": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {
+				tile := h.newTile("okey")
+				h.write(h.getMembers(), tile)
+				disk := h.Nodes[0].CopyDisk()
+				purges := h.Drop(testcluster.Requests("Purge"))
+				h.write(h.getMembers(), h.newTombstones(tile)...)
+				h.WaitForMessages(purges, 2)
+				purge := purges.GetMessages()[0].Request.(*replica.PurgeRequest)
+
+				h.Nodes[0].RestoreDisk(disk)
+				h.Partition(0)
+				h.Nodes[0].Start()
+				if knownStale {
+					require.NoError(t, h.Nodes[0].GetStore().MergeFences(&purge.MinEpochs, 0))
+				}
+				held := h.Hold(testcluster.Requests("Summarize").From(0).And(func(*testcluster.Message) bool {
+					return !h.Nodes[0].GetStatus().Stale
+				}))
+				h.Heal()
+				h.WaitForMessages(held, 1)
+				_, err := h.Nodes[1].GetStore().Purge(t.Context(), purge)
+				require.NoError(t, err)
+				held.Release()
+				h.WaitUntilVoting()
+				require.Zero(t, h.getEntry(0, tile.Key).Version)
+			})
+		})
+	}
+}

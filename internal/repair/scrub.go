@@ -7,6 +7,9 @@ import (
 
 const (
 	scrubStepBytes = 1 << 20
+	// The scrub works at most one part in scrubDutyDivisor of the time. A byte of
+	// index costs far more CPU than a byte of a body (journal/anti-entropy.md).
+	scrubDutyDivisor = 10
 	// scrubRetryDelay follows a failed step, and is the period at which the scrub
 	// checks whether a catch-up has ended.
 	scrubRetryDelay = 5 * time.Second
@@ -37,10 +40,11 @@ func (r *Repairer) runScrub(ctx context.Context) {
 		})
 		// A step that reads little still costs a share of a full one.
 		delay = time.Duration(max(progress.StepBytes, scrubStepBytes/16)) * time.Second / time.Duration(r.options.ScrubBytesPerSecond)
-		if r.throttle.isCongested() {
+		elapsed := time.Since(stepStart)
+		if delay = max(delay, scrubDutyDivisor*elapsed); r.throttle.isCongested() {
 			delay *= 2
 		}
-		delay -= time.Since(stepStart)
+		delay -= elapsed
 		if progress.PassComplete {
 			delay = max(delay, r.options.ScrubInterval-time.Since(passStart))
 			passStart = time.Now().Add(delay)
