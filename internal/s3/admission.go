@@ -19,10 +19,12 @@ const (
 	// classOther has listings, XML requests and bucket operations.
 	classOther class = iota
 	// classRead has every GET and HEAD of an object until its response is ready.
-	// One with more than smallBodyBytes moves to classTileBody or classLargeRead
+	// One with more than smallBodyBytes moves to one of the next three classes
 	// once its length is known.
 	classRead
+	// classTileBody is one chunk, which a socket buffer usually takes at once.
 	classTileBody
+	classLargeTileBody
 	classLargeRead
 	classWrite
 	classLargeWrite
@@ -48,12 +50,13 @@ var classes = [classCount]struct {
 	// times, so transfers that take seconds wait for seconds.
 	timeout time.Duration
 }{
-	classOther:      {"listings and other requests", 2, 512 << 10, time.Second},
-	classRead:       {"reads", 2, smallBodyBytes, 50 * time.Millisecond},
-	classTileBody:   {"tile downloads", 5, smallBodyBytes, 250 * time.Millisecond},
-	classLargeRead:  {"large downloads", 2, streamBytes, 10 * time.Second},
-	classWrite:      {"writes", 3, 2 * smallBodyBytes, time.Second},
-	classLargeWrite: {"large uploads", 2, 2 * streamBytes, 20 * time.Second},
+	classOther:         {"listings and other requests", 2, 512 << 10, time.Second},
+	classRead:          {"reads", 2, smallBodyBytes, 50 * time.Millisecond},
+	classTileBody:      {"tile downloads", 3, smallBodyBytes, 250 * time.Millisecond},
+	classLargeTileBody: {"large tile downloads", 3, replica.BlobChunkSize, time.Second},
+	classLargeRead:     {"large downloads", 2, streamBytes, 10 * time.Second},
+	classWrite:         {"writes", 2, 2 * smallBodyBytes, time.Second},
+	classLargeWrite:    {"large uploads", 2, 2 * streamBytes, 20 * time.Second},
 }
 
 type budget struct {
@@ -93,10 +96,14 @@ func (x *exchange) admitResponseBody(length int64) error {
 		return nil
 	}
 	x.releaseBudget(classRead)
-	if length <= maxTileBytes {
-		return x.reserveBudget(classTileBody, min(length, replica.BlobChunkSize))
+	switch {
+	case length <= replica.BlobChunkSize:
+		return x.reserveBudget(classTileBody, length)
+	case length <= maxTileBytes:
+		return x.reserveBudget(classLargeTileBody, 0)
+	default:
+		return x.reserveBudget(classLargeRead, 0)
 	}
-	return x.reserveBudget(classLargeRead, 0)
 }
 
 // reserveBudget replaces what the request holds of that class.

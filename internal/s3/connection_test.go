@@ -164,10 +164,10 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 	}
 }
 
-// startStalledDownload returns once the response headers of the object "scan" have arrived.
-func (e *endpoint) startStalledDownload() *connection {
+// startStalledDownload returns once the response headers have arrived.
+func (e *endpoint) startStalledDownload(key string) *connection {
 	raw := e.connect()
-	raw.sendHeaders(rootCredentials, "GET", "/tiles/scan")
+	raw.sendHeaders(rootCredentials, "GET", "/tiles/"+key)
 	status, err := raw.reader.ReadString('\n')
 	require.NoError(e.t, err)
 	require.Contains(e.t, status, "200 OK")
@@ -183,7 +183,8 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	e.putBytes("scan", makeBody(unbufferedBytes))
 	e.allowViewer()
 
-	stalled := []*connection{e.startStalledDownload()}
+	e.putBytes("large-tile", makeBody(8<<20))
+	stalled := []*connection{e.startStalledDownload("scan"), e.startStalledDownload("large-tile")}
 	for _, request := range [][3]string{{"PUT", "/tiles/a", "100"}, {"PUT", "/tiles/b", "100000000"}, {"POST", "/tiles?delete", "100"}} {
 		raw := e.connect()
 		raw.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", request[2], "Expect", "100-continue")
@@ -208,7 +209,7 @@ func TestStalledDownloadReleasesItsBudget(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: 2 * time.Second}})
 	e.putBytes("scan", makeBody(unbufferedBytes))
-	stalled := e.startStalledDownload()
+	stalled := e.startStalledDownload("scan")
 	e.cluster.WaitUntil("another download is admitted", func() bool { return e.sendSigned("GET", "/tiles/scan", "").status == 200 })
 	require.Less(t, len(stalled.waitUntilClosed()), unbufferedBytes)
 }
@@ -223,7 +224,7 @@ func TestReadErrorAfterHeadersAbortsTheConnection(t *testing.T) {
 		node.StopRepair()
 		require.Positive(t, node.CorruptContent(body[9<<20+100:][:64]))
 	}
-	raw := e.startStalledDownload()
+	raw := e.startStalledDownload("scan")
 	_, received, _ := strings.Cut(raw.waitUntilClosed(), "\r\n\r\n")
 	require.Less(t, len(received), len(body))
 	require.True(t, strings.HasPrefix(string(body), received))
@@ -288,7 +289,7 @@ func TestShutdownAbortsTransfersWhenItsContextEnds(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{TransferTimeout: time.Hour}})
 	e.putBytes("scan", makeBody(unbufferedBytes))
-	stalled := e.startStalledDownload()
+	stalled := e.startStalledDownload("scan")
 	ctx, cancel := context.WithCancel(e.ctx)
 	cancel()
 	require.ErrorIs(t, e.server.Shutdown(ctx), context.Canceled)
