@@ -85,7 +85,7 @@ type committer struct {
 
 	// lastChange has, by key hash, the last commit that changed such a key. It
 	// validates the lookups that callers made outside the committer.
-	lastChange []uint64
+	lastChange [][8]uint64
 	// pending maps keys to their last change in the current group.
 	pending map[string]int
 	buffer  []byte

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,7 @@ func (s *Store) loadIndex(options *pebble.Options) (err error) {
 		return errors.Join(s.Err(), fmt.Errorf("open index: %w", err))
 	}
 	s.index = indexReader{store: s, source: s.db}
-	return s.loadContents()
+	return cmp.Or(s.Err(), s.loadContents())
 }
 
 // failCorrupt requests a rebuild and stops the store.
@@ -201,7 +202,7 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 	}
 }
 
-// Fatalf returns. That is safe because indexFS refuses all later writes.
+// Fatalf returns. That is safe because indexFS discards all later writes.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
 	_ = l.store.fail(fmt.Errorf("index: "+format, arguments...))
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,14 +14,20 @@ import (
 const indexRetryInterval = 100 * time.Millisecond
 
 // indexFS is the file system as Pebble sees it. Pebble retries a failed flush in
-// a busy loop and treats a failed manifest write as fatal. So a write that lacks
-// space waits for it, any other failure stops the store, and a stopped store
-// refuses every change, which leaves the files as a crash would.
+// a busy loop, and cannot survive a failed change to its manifest. So a write that
+// lacks space waits for it, and any other failure stops the store.
+//
+// A stopped store discards every change, which leaves the files as a crash would.
+// Only writes to tables report that. All else reports success, so callers must
+// check Store.Err after waiting for Pebble.
 type indexFS struct {
 	vfs.FS
 	store *Store
 }
 
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// retryWrite returns nil, or Store.Err if write has not succeeded.
 func (f *indexFS) retryWrite(write func() error) error {
 	s := f.store
 	for attempt := 0; s.Err() == nil; attempt++ {
@@ -35,21 +43,33 @@ func (f *indexFS) retryWrite(write func() error) error {
 	return s.Err()
 }
 
+// tryOnce runs a change that must not be repeated.
+func (f *indexFS) tryOnce(change func() error) {
+	if s := f.store; s.Err() == nil {
+		if err := change(); err != nil {
+			_ = s.fail(err)
+		}
+	}
+}
+
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	var file vfs.File
 	err := f.retryWrite(func() (err error) {
 		file, err = f.FS.Create(name, category)
 		return err
 	})
-	if err != nil {
-		// Pebble calls again at once, until it is closed.
-		select {
-		case <-f.store.closing:
-		case <-time.After(indexRetryInterval):
-		}
-		return nil, err
+	switch {
+	case err == nil:
+		return &indexFile{File: file, fs: f, table: isTable(name)}, nil
+	case !isTable(name):
+		return vfs.NewMem().Create("discarded", category)
 	}
-	return &indexFile{File: file, fs: f}, nil
+	// Pebble calls again at once, until it is closed.
+	select {
+	case <-f.store.closing:
+	case <-time.After(indexRetryInterval):
+	}
+	return nil, err
 }
 
 func (f *indexFS) OpenDir(name string) (vfs.File, error) {
@@ -61,50 +81,53 @@ func (f *indexFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (f *indexFS) Rename(oldName, newName string) error {
-	return f.retryWrite(func() error { return f.FS.Rename(oldName, newName) })
+	_ = f.retryWrite(func() error { return f.FS.Rename(oldName, newName) })
+	return nil
 }
 
 func (f *indexFS) Remove(name string) error {
-	if err := f.store.Err(); err != nil {
-		return err
-	}
-	return f.FS.Remove(name)
+	f.tryOnce(func() error {
+		if err := f.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+	return nil
 }
 
 type indexFile struct {
 	vfs.File
-	fs *indexFS
+	fs    *indexFS
+	table bool
 }
 
-func (f *indexFile) Write(data []byte) (written int, err error) {
-	err = f.fs.retryWrite(func() error {
+func (f *indexFile) Write(data []byte) (int, error) {
+	var written int
+	err := f.fs.retryWrite(func() error {
 		count, err := f.File.Write(data[written:])
 		written += count
 		return err
 	})
-	return written, err
+	if f.table {
+		return written, err
+	}
+	return len(data), nil
 }
 
-// syncOnce reports success even on a stopped store, because Pebble panics when
-// some syncs fail. The refusal of all later changes keeps Pebble from acting on
-// that success, and the store checks Err after each flush.
-func (f *indexFile) syncOnce(sync func() error) error {
-	if s := f.fs.store; s.Err() == nil {
-		if err := sync(); err != nil {
-			_ = s.fail(err)
-		}
-	}
+func (f *indexFile) Sync() error {
+	f.fs.tryOnce(f.File.Sync)
 	return nil
 }
 
-func (f *indexFile) Sync() error { return f.syncOnce(f.File.Sync) }
+func (f *indexFile) SyncData() error {
+	f.fs.tryOnce(f.File.SyncData)
+	return nil
+}
 
-func (f *indexFile) SyncData() error { return f.syncOnce(f.File.SyncData) }
-
-func (f *indexFile) SyncTo(length int64) (fullSync bool, err error) {
-	err = f.syncOnce(func() (err error) {
+func (f *indexFile) SyncTo(length int64) (fullSync bool, _ error) {
+	f.fs.tryOnce(func() (err error) {
 		fullSync, err = f.File.SyncTo(length)
 		return err
 	})
-	return fullSync, err
+	return fullSync, nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,18 +79,14 @@ func (r indexReader) getEntries(keys []string) ([]entry, error) {
 		}
 		return entries, nil
 	}
-	order := make([]int, len(keys))
-	for index, key := range keys {
-		order[index], entries[index].Key = index, key
-	}
-	slices.SortFunc(order, func(a, b int) int { return strings.Compare(keys[a], keys[b]) })
 	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, r.store.handleIndexError(err)
 	}
 	defer iterator.Close()
 	var indexKey []byte
-	for _, index := range order {
+	for _, index := range sortIndexes(len(keys), func(a, b int) int { return strings.Compare(keys[a], keys[b]) }) {
+		entries[index].Key = keys[index]
 		indexKey = appendRecordKey(indexKey[:0], recordSpace, keys[index])
 		if iterator.SeekPrefixGE(indexKey) {
 			err = r.decode(bytes.Clone(iterator.Value()), &entries[index])
@@ -187,6 +184,16 @@ func (r indexReader) sumVersions(versions record.VersionRange) (sum record.Diges
 		return nil
 	})
 	return sum, err
+}
+
+// sortIndexes returns the numbers below count in stable order by compare.
+func sortIndexes(count int, compare func(a, b int) int) []int {
+	order := make([]int, count)
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(compare(a, b), a-b) })
+	return order
 }
 
 func getKeys(writes []record.KeyVersion) []string {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -125,8 +126,9 @@ func (s *Store) publish(f *frame, position logPosition) error {
 	u := s.beginIndexUpdate()
 	u.position = position
 	u.segmentChanges[f.segment] = 0
+	u.writeEntries(f.changes)
 	for index := range f.changes {
-		u.addChange(&f.changes[index])
+		u.writeDerivedData(&f.changes[index])
 	}
 	for number, difference := range u.segmentChanges {
 		updated := s.segments.update(number, func(g *segment) {
@@ -166,13 +168,20 @@ func (s *Store) publish(f *frame, position logPosition) error {
 	return nil
 }
 
-func (u *indexUpdate) addChange(ch *change) {
-	key, previous, next := ch.next.Key, &ch.previous, ch.next.getFootprint()
-	if ch.next.isEmpty() {
-		u.write(-1, appendRecordKey(u.key, recordSpace, key), nil)
-	} else {
-		u.set(appendRecordKey(u.key, recordSpace, key), &ch.next)
+// writeEntries writes in key order, and apart from the version keys, so that
+// each memtable insertion continues the search of the one before.
+func (u *indexUpdate) writeEntries(changes []change) {
+	for _, index := range sortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].next.Key, changes[b].next.Key) }) {
+		if e := &changes[index].next; e.isEmpty() {
+			u.write(-1, appendRecordKey(u.key, recordSpace, e.Key), nil)
+		} else {
+			u.set(appendRecordKey(u.key, recordSpace, e.Key), e)
+		}
 	}
+}
+
+func (u *indexUpdate) writeDerivedData(ch *change) {
+	key, previous, next := ch.next.Key, &ch.previous, ch.next.getFootprint()
 	if next.uncountable {
 		u.set(appendRecordKey(u.key, damageSpace, key), new(ch.next.GetHighestVersion()))
 	} else if previous.uncountable {

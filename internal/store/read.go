@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -175,15 +174,10 @@ func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.F
 
 // sortByLocation returns the indexes of entries in the disk order of the bodies.
 func sortByLocation(entries []entry) []int {
-	order := make([]int, len(entries))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(a, b int) int {
+	return sortIndexes(len(entries), func(a, b int) int {
 		first, second := &entries[a].Location, &entries[b].Location
 		return cmp.Or(cmp.Compare(first.File, second.File), cmp.Compare(first.Offset, second.Offset))
 	})
-	return order
 }
 
 // readItem sets *item to e with its body, or to a later state of the key if that

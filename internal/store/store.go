@@ -99,7 +99,7 @@ func newStore(options Options) *Store {
 	s.deletions.ready = make(chan struct{}, 1)
 	s.segments.entries = map[uint64]*segment{}
 	s.blobs.entries = map[record.BlobID]*blobState{}
-	s.committer.lastChange = make([]uint64, s.options.MemTableBytes/128)
+	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
 	s.committer.pending = map[string]int{}
 	return s
 }

@@ -57,15 +57,19 @@ func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
 	return p, err
 }
 
-func (c *committer) getLastChange(key string) *uint64 {
-	return &c.lastChange[xxh3.HashString(key)%uint64(len(c.lastChange))]
+// getChangeSlots returns two elements of lastChange in one cache line. As in a
+// Bloom filter, the key can have changed only if both have.
+func (c *committer) getChangeSlots(key string) (first, second *uint64) {
+	hash := xxh3.HashString(key)
+	line := &c.lastChange[hash>>8%uint64(len(c.lastChange))]
+	return &line[hash&3], &line[4+hash>>2&3]
 }
 
 // get returns the current state of a prefetched key. It repeats the lookup only
 // if a key with the same hash has changed since.
 func (t *transaction) get(p prefetch, index int) *entry {
 	c, e := &t.store.committer, &p.entries[index]
-	if *c.getLastChange(e.Key) <= p.commit {
+	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.commit {
 		return e
 	}
 	if changeIndex, ok := c.pending[e.Key]; ok {
@@ -79,7 +83,8 @@ func (t *transaction) get(p prefetch, index int) *entry {
 // put replaces current, which must come from get, with next.
 func (t *transaction) put(current *entry, next entry) {
 	c := &t.store.committer
-	*c.getLastChange(next.Key), c.pending[next.Key] = t.commit, len(t.changes)
+	first, second := c.getChangeSlots(next.Key)
+	*first, *second, c.pending[next.Key] = t.commit, t.commit, len(t.changes)
 	t.changes = append(t.changes, change{previous: current.getFootprint(), next: next})
 }
 
