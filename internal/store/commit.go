@@ -27,9 +27,6 @@ const (
 	maxBypassCount = 8
 	// maxTailSegments bounds the log that a replay has to read.
 	maxTailSegments = 4
-	// A frame of up to maxPaddedFrameBytes that extends its file adds paddingBytes.
-	maxPaddedFrameBytes = 64 << 10
-	paddingBytes        = 256 << 10
 )
 
 // commitRequest is one atomic step of the committer.
@@ -85,8 +82,6 @@ type committer struct {
 	file    vfs.File
 	segment uint64
 	offset  int64
-	// paddedEnd is the size of the file, which has zeros from offset on.
-	paddedEnd int64
 
 	// lastChange has, by key hash, the last commit that changed such a key. It
 	// validates the lookups that callers made outside the committer.
@@ -104,7 +99,7 @@ type committer struct {
 func (c *committer) closeSegment() (err error) {
 	if c.file != nil {
 		err = c.file.Close()
-		c.file, c.segment, c.offset, c.paddedEnd = nil, c.segment+1, 0, 0
+		c.file, c.segment, c.offset = nil, c.segment+1, 0
 	}
 	return err
 }
@@ -250,17 +245,9 @@ func (s *Store) appendFrame(data []byte) error {
 		}
 	}
 	started := time.Now()
-	// Small frames overwrite zeros that an earlier commit wrote, so their syncs
-	// need no file system metadata.
-	padded := data
-	if end := c.offset + int64(len(data)); len(data) <= maxPaddedFrameBytes && end > c.paddedEnd {
-		padded = append(data, make([]byte, min(paddingBytes, s.options.SegmentBytes/1024))...)
-	}
-	if _, err := c.file.WriteAt(padded, c.offset); err != nil {
+	if _, err := c.file.WriteAt(data, c.offset); err != nil {
 		return s.handleWriteError(err)
 	}
-	c.paddedEnd = max(c.paddedEnd, c.offset+int64(len(padded)))
-	s.counters.logBytes.Add(uint64(len(padded) - len(data)))
 	if err := c.file.SyncData(); err != nil {
 		return s.fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
 	}
