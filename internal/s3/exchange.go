@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
@@ -75,25 +74,6 @@ func (x *exchange) discardBody() {
 		x.stream.Close()
 	}
 	x.body, x.stream, x.contentLength = nil, nil, 0
-}
-
-// writeBody sends the response body. After an error the transport must abort
-// the connection, so that the client sees fewer than contentLength bytes.
-func (x *exchange) writeBody(write func(chunk []byte) error) error {
-	chunk := x.body
-	for remaining := x.contentLength; ; {
-		if err := write(chunk); err != nil {
-			return err
-		}
-		if remaining -= int64(len(chunk)); remaining <= 0 {
-			return nil
-		}
-		var err error
-		if chunk, err = x.stream.Next(); err != nil {
-			x.logError("response body aborted", err)
-			return err
-		}
-	}
 }
 
 func (x *exchange) isRead() bool { return x.Method == http.MethodGet || x.Method == http.MethodHead }
@@ -226,6 +206,3 @@ func (x *exchange) logError(message string, err error) {
 	x.server.options.Logger.Error(message, "request_id", x.requestID, "operation", x.operation.String(),
 		"bucket", x.bucket, "key", x.key, "error", err)
 }
-
-// formatHTTPDate is time.Format with http.TimeFormat.
-func formatHTTPDate(moment time.Time) string { return moment.UTC().Format(http.TimeFormat) }

@@ -5,108 +5,108 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
-	"strconv"
-	"strings"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
 
-	"plenum/internal/sigv4"
+	"github.com/valyala/fasthttp"
 )
 
-// transport is the only user of the HTTP server library.
+const acceptRetryDelay = 100 * time.Millisecond
+
+// transport owns the connections. It and call are the only users of fasthttp;
+// journal/http-server.md compares it with net/http.
 type transport struct {
-	server          *Server
-	http            http.Server
-	exchanges       sync.Pool
-	connectionCount atomic.Int64
+	server *Server
+	http   fasthttp.Server
+	calls  sync.Pool
+
+	mutex       sync.Mutex
+	connections map[net.Conn]struct{}
+	// connectionClosed is signaled when connections shrinks.
+	connectionClosed sync.Cond
 }
 
-type connectionLimitKey struct{}
-
 func newTransport(s *Server) *transport {
-	t := &transport{server: s}
-	t.exchanges.New = func() any { return new(exchange) }
-	t.http = http.Server{
-		Handler: t, MaxHeaderBytes: maxHeaderBytes, DisableGeneralOptionsHandler: true,
-		ReadHeaderTimeout: s.options.HeaderTimeout, IdleTimeout: s.options.IdleTimeout,
-		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, connectionLimitKey{}, t.connectionCount.Add(1) > int64(s.options.MaxConnections))
-		},
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				t.connectionCount.Add(-1)
-			}
-		},
+	t := &transport{server: s, connections: make(map[net.Conn]struct{})}
+	t.connectionClosed.L = &t.mutex
+	t.calls.New = func() any { return &call{transport: t} }
+	t.http = fasthttp.Server{
+		Handler: t.handleRequest, ExpectHandler: t.handleExpect, ErrorHandler: t.handleParseError, ConnState: t.trackConnection,
+		// The connections above MaxConnections exist to be told SlowDown in a form that
+		// a browser may read. Above this bound fasthttp closes them at once.
+		Concurrency: 2 * s.options.MaxConnections,
+		ReadTimeout: s.options.HeaderTimeout, IdleTimeout: s.options.IdleTimeout, WriteTimeout: s.options.TransferTimeout,
+		ReadBufferSize: maxHeaderBytes,
+		// With streaming, this is how much of a body fasthttp buffers before it calls the handler.
+		MaxRequestBodySize: 1, StreamRequestBody: true, DisablePreParseMultipartForm: true,
+		Name: "Plenum", NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
+		Logger: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+	if s.tlsConfig != nil {
+		// TLS has no vectored write. This puts the headers and a small tile in one record.
+		t.http.WriteBufferSize = 16 << 10
 	}
 	return t
 }
 
 func (t *transport) serve(listener net.Listener) error {
-	if err := t.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	// fasthttp does not close a listener that it gets after its shutdown.
+	defer context.AfterFunc(t.server.ctx, func() { listener.Close() })()
+	return t.http.Serve(retryingListener{listener, t.server.options.Logger})
 }
 
+// shutdown returns once no handler is running.
 func (t *transport) shutdown(ctx context.Context) error {
-	defer t.http.Close()
-	return t.http.Shutdown(ctx)
+	err := t.http.ShutdownWithContext(ctx)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for connection := range t.connections {
+		// Closing a TLS connection may block.
+		go connection.Close()
+	}
+	for len(t.connections) > 0 {
+		t.connectionClosed.Wait()
+	}
+	return err
 }
 
-// ServeHTTP implements http.Handler.
-func (t *transport) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	x := t.exchanges.Get().(*exchange)
-	x.reset(t.server)
-	defer t.exchanges.Put(x)
-	defer x.release()
-
-	controller, timeout := http.NewResponseController(writer), t.server.options.TransferTimeout
-	x.Method, x.target = request.Method, request.RequestURI
-	x.exceedsConnectionLimit = request.Context().Value(connectionLimitKey{}).(bool)
-	x.Headers = append(x.Headers, sigv4.Field{Name: "host", Value: request.Host})
-	for _, encoding := range request.TransferEncoding {
-		x.Headers = append(x.Headers, sigv4.Field{Name: "transfer-encoding", Value: encoding})
-	}
-	for name, values := range request.Header {
-		for _, value := range values {
-			x.Headers = append(x.Headers, sigv4.Field{Name: strings.ToLower(name), Value: value})
-		}
-	}
-	if request.ContentLength != 0 {
-		_ = controller.SetReadDeadline(time.Now().Add(timeout))
-		x.requestBody = &progressReader{source: request.Body, setDeadline: controller.SetReadDeadline, timeout: timeout}
-	} else {
-		x.requestBody = http.NoBody
-		if x.Headers.Has("expect") {
-			// botocore misreads the next response unless it gets this one.
-			writer.WriteHeader(http.StatusContinue)
-		}
-	}
-
-	t.server.handleRequest(x)
-
-	headers := writer.Header()
-	for _, header := range x.responseHeaders {
-		headers[header.Name] = []string{header.Value}
-	}
-	headers["Content-Length"] = []string{strconv.FormatInt(x.contentLength, 10)}
-	if x.closeConnection {
-		headers["Connection"] = []string{"close"}
-	}
-	_ = controller.SetWriteDeadline(time.Now().Add(timeout))
-	writer.WriteHeader(x.status)
-	if len(x.body) == 0 {
+func (t *transport) trackConnection(connection net.Conn, state fasthttp.ConnState) {
+	if state != fasthttp.StateNew && state != fasthttp.StateClosed {
 		return
 	}
-	err := x.writeBody(func(chunk []byte) error {
-		_ = controller.SetWriteDeadline(time.Now().Add(timeout))
-		_, err := writer.Write(chunk)
-		return err
-	})
-	if err != nil {
-		panic(http.ErrAbortHandler)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state == fasthttp.StateNew {
+		t.connections[connection] = struct{}{}
+	} else {
+		delete(t.connections, connection)
+		t.connectionClosed.Broadcast()
+	}
+}
+
+func (t *transport) exceedsConnectionLimit() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.connections) > t.server.options.MaxConnections
+}
+
+// retryingListener waits out a shortage of file descriptors or memory, which
+// fasthttp treats as a permanent failure.
+type retryingListener struct {
+	net.Listener
+	logger *slog.Logger
+}
+
+// Accept implements net.Listener.
+func (l retryingListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		errno, _ := errors.AsType[syscall.Errno](err)
+		if errno != syscall.EMFILE && errno != syscall.ENFILE && errno != syscall.ENOBUFS && errno != syscall.ENOMEM {
+			return connection, err
+		}
+		l.logger.Warn("cannot accept an S3 connection; retrying", "error", err)
+		time.Sleep(acceptRetryDelay)
 	}
 }

@@ -1,0 +1,45 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"net"
+	"time"
+)
+
+// bodyReader reads a request body, and fails unless each uploadProgressBytes
+// arrive within timeout. Only time spent waiting for the client counts, so
+// neither the size of an upload nor a slow disk makes it time out.
+type bodyReader struct {
+	// source is nil for an empty body. openSource, if set, provides it at the first Read.
+	source     io.Reader
+	openSource func() io.Reader
+	connection net.Conn
+	timeout    time.Duration
+
+	totalBytes         int64
+	isAtEnd, hasFailed bool
+	// waited is the time since totalBytes passed a multiple of uploadProgressBytes.
+	waited time.Duration
+}
+
+// Read implements io.Reader.
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if r.openSource != nil {
+		r.source, r.openSource = r.openSource(), nil
+	}
+	if r.source == nil {
+		return 0, io.EOF
+	}
+	start := time.Now()
+	_ = r.connection.SetReadDeadline(start.Add(r.timeout - r.waited)) // Read fails too on a closed connection.
+	count, err := r.source.Read(buffer)
+	r.waited += time.Since(start)
+	if r.totalBytes%uploadProgressBytes+int64(count) >= uploadProgressBytes {
+		r.waited = 0
+	}
+	r.totalBytes += int64(count)
+	r.isAtEnd = errors.Is(err, io.EOF)
+	r.hasFailed = r.hasFailed || err != nil && !r.isAtEnd
+	return count, err
+}
