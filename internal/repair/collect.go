@@ -19,7 +19,7 @@ import (
 const (
 	collectBatchSize = 2048
 	// confirmConcurrency batches may be in their first two steps at once.
-	confirmConcurrency = 4
+	confirmConcurrency = 8
 	// graceLimit bounds the tombstones that wait in memory for their purge.
 	graceLimit = 1 << 20
 )
@@ -37,8 +37,9 @@ type collector struct {
 // writerSchedule decides when to collect the tombstones that one member wrote.
 // It compares versions only with versions, because clocks may be hours apart.
 type writerSchedule struct {
-	// highest is the last tombstone of the previous sweep.
-	highest record.Version
+	// highest is the last tombstone of the previous sweep, and previousHighest
+	// that of the sweep before it.
+	highest, previousHighest record.Version
 	// lowest has been the first tombstone since lowestSince, when the last one
 	// was stalledEnd.
 	lowest, stalledEnd record.Version
@@ -60,9 +61,14 @@ func (w *writerSchedule) beginSweep(first record.Version, delay time.Duration) (
 
 // endSweep takes the writer's last tombstone.
 func (w *writerSchedule) endSweep(last record.Version) {
-	if w.highest = last; w.stalledEnd.IsZero() {
+	if w.highest, w.previousHighest = last, w.highest; w.stalledEnd.IsZero() {
 		w.stalledEnd = last
 	}
+}
+
+// isNew reports whether the previous sweep was the first to reach version.
+func (w *writerSchedule) isNew(version record.Version) bool {
+	return w.previousHighest.Less(version) && !w.highest.Less(version)
 }
 
 func (r *Repairer) runCollection(ctx context.Context) {
@@ -106,38 +112,44 @@ func (c *collector) getTakeoverDelay(writer int) time.Duration {
 	return (c.options.TombstoneGrace + c.options.TakeoverDelay) * time.Duration(1+rank)
 }
 
-// sweep starts the collection of each tombstone that is due.
+// sweep starts the collection of each tombstone that is due. It reads only keys
+// and versions, because most tombstones are another member's to collect.
 func (c *collector) sweep(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(confirmConcurrency)
-	var last, overdueEnd [record.MaxMembers]record.Version
 	var refusedCount atomic.Int64
+	var due []record.KeyVersion
+	startBatch := func() {
+		batch := due
+		due = nil
+		group.Go(func() error {
+			count, err := c.collectBatch(ctx, batch)
+			refusedCount.Add(int64(count))
+			return err
+		})
+	}
+	var last, overdueEnd [record.MaxMembers]record.Version
 	for start, more := (record.Version{}), true; more && groupContext.Err() == nil; {
-		origin := c.cluster.CaptureOrigin()
-		entries, err := c.local.ListTombstones(start, collectBatchSize)
+		tombstones, err := c.local.ListTombstones(start, collectBatchSize)
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		more = len(entries) == collectBatchSize
-		var due []replica.Item
-		for _, entry := range entries {
-			version, writer := entry.Version, entry.Version.Member()%c.cluster.Size()
+		more = len(tombstones) == collectBatchSize
+		for _, tombstone := range tombstones {
+			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
 			if last[writer].IsZero() {
 				overdueEnd[writer] = c.writers[writer].beginSweep(version, c.getTakeoverDelay(writer))
 			}
 			last[writer], start = version, version.Next()
-			own := writer == c.cluster.Self && !entry.Confirmed && !c.writers[writer].highest.Less(version)
-			if own || !overdueEnd[writer].Less(version) {
-				due = append(due, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
+			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {
+				if due = append(due, tombstone); len(due) == collectBatchSize {
+					startBatch()
+				}
 			}
 		}
-		if len(due) > 0 {
-			group.Go(func() error {
-				count, err := c.collectBatch(ctx, origin, due)
-				refusedCount.Add(int64(count))
-				return err
-			})
-		}
+	}
+	if len(due) > 0 {
+		startBatch()
 	}
 	for writer := range c.writers {
 		c.writers[writer].endSweep(last[writer])
@@ -148,9 +160,23 @@ func (c *collector) sweep(ctx context.Context) error {
 	return fmt.Errorf("members refused %d tombstones, whose keys are damaged there", refusedCount.Load())
 }
 
-// collectBatch confirms tombstones, which were listed under origin, and
-// schedules their purge. It returns how many of them some member refused.
-func (c *collector) collectBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (refusedCount int, err error) {
+// collectBatch confirms those of keys that are still current, and schedules
+// their purge. It returns how many of them some member refused.
+func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) (refusedCount int, err error) {
+	origin := c.cluster.CaptureOrigin()
+	var tombstones []replica.Item
+	for _, key := range keys {
+		var entry replica.LocalEntry
+		if err := c.local.Lookup(key.Key, &entry); err != nil {
+			return 0, err
+		}
+		if entry.Version == key.Version {
+			tombstones = append(tombstones, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
+		}
+	}
+	if len(tombstones) == 0 {
+		return 0, nil
+	}
 	purge, err := c.confirmBatch(ctx, origin, tombstones)
 	if err != nil {
 		return 0, err
@@ -170,7 +196,8 @@ func (c *collector) collectBatch(ctx context.Context, origin replica.Origin, tom
 	return len(tombstones) - int(count), c.throttle.wait(ctx, len(tombstones), 0)
 }
 
-// confirmBatch runs the first two steps, and returns the request for the third.
+// confirmBatch runs the first two steps for tombstones that were read under
+// origin, and returns the request for the third.
 func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (*replica.PurgeRequest, error) {
 	members := c.getMembers()
 	applied, err := callVoters(ctx, c.Repairer, replica.Replica.Apply, &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones})

@@ -91,7 +91,7 @@ type LocalMaintenance interface {
 	Revert(origin Origin, lost record.KeyVersion, replacement *Item) (ApplyResult, error)
 	// ListTombstones returns up to limit tombstones from version start on, in
 	// version order.
-	ListTombstones(start record.Version, limit int) ([]Entry, error)
+	ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error)
 	// ScrubNext verifies the next stretch of stored content or index digests,
 	// about maxBytes long, and records or corrects what it finds wrong. The
 	// position survives a restart.

@@ -83,7 +83,7 @@ func (m *model) Purge(t *rapid.T) {
 	require.NoError(t, err)
 	require.Len(t, tombstones, len(expected))
 	for index, key := range expected {
-		require.Equal(t, key, tombstones[index].KeyVersion())
+		require.Equal(t, key, tombstones[index])
 		delete(m.items, key.Key)
 	}
 	_, err = m.h.Purge(background, &replica.PurgeRequest{Tombstones: keys}) // Live records must stay.

@@ -74,7 +74,7 @@ func (s *Store) Drop(records []record.KeyVersion) error {
 }
 
 // ListTombstones implements replica.LocalMaintenance.
-func (s *Store) ListTombstones(start record.Version, limit int) ([]replica.Entry, error) {
+func (s *Store) ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -82,13 +82,5 @@ func (s *Store) ListTombstones(start record.Version, limit int) ([]replica.Entry
 	view := s.takeSnapshot()
 	defer view.release()
 	keys, _, err := view.listVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, limit)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := view.getEntries(getKeys(keys[:min(len(keys), max(limit, 0))]))
-	var tombstones []replica.Entry
-	for index := range entries {
-		tombstones = append(tombstones, entries[index].Entry)
-	}
-	return tombstones, err
+	return keys[:min(len(keys), max(limit, 0))], err
 }
