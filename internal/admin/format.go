@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -20,6 +21,8 @@ var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects",
 // view is a Status formatted for people. The command and the page both show it.
 type view struct {
 	*Status
+	// Notices are the conditions, without repetition.
+	Notices    []Condition
 	Collection string
 	Columns    []string
 	Rows       []nodeRow
@@ -39,6 +42,7 @@ type job struct {
 
 func (s *Status) buildView() view {
 	result := view{Status: s, Columns: nodeColumns, Collection: cmp.Or(s.getSelf().Repair.CollectionBlocker, "Not blocked.")}
+	result.Notices = mergeBlockedRecoveries(s.Conditions)
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.Rows = append(result.Rows, nodeRow{node.State, s.formatCells(node)})
@@ -50,6 +54,22 @@ func (s *Status) buildView() view {
 		}
 	}
 	return result
+}
+
+// mergeBlockedRecoveries joins the nodes whose recovery has the same blocker,
+// which after a power loss is all of them.
+func mergeBlockedRecoveries(conditions []Condition) (merged []Condition) {
+	for _, condition := range conditions {
+		blocker := strings.TrimPrefix(condition.Summary, condition.Node)
+		index := slices.IndexFunc(merged, func(other Condition) bool { return other.Summary == other.Node+blocker })
+		if index < 0 || condition.Code != codeRecoveryBlocked {
+			merged = append(merged, condition)
+			continue
+		}
+		merged[index].Node += ", " + condition.Node
+		merged[index].Summary = merged[index].Node + blocker
+	}
+	return merged
 }
 
 func (s *Status) formatCells(node *NodeStatus) []string {
@@ -73,7 +93,7 @@ func (s *Status) formatCells(node *NodeStatus) []string {
 func formatJob(node, name string, progress *repair.Progress, formatAmount func(int64) string) job {
 	detail := formatAmount(progress.Remaining) + " left"
 	if progress.SecondsLeft > 0 {
-		detail += fmt.Sprintf(" at %s/s, about %s", formatAmount(int64(progress.RatePerSecond)), formatSeconds(progress.SecondsLeft))
+		detail += fmt.Sprintf(" at %s/s, about %s", formatAmount(int64(progress.RatePerSecond)), formatSeconds(max(progress.SecondsLeft, 1)))
 	}
 	return job{node, name, detail, int(100 * progress.Done / cmp.Or(progress.Done+progress.Remaining, 1))}
 }
@@ -117,7 +137,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	for _, condition := range v.Conditions {
+	for _, condition := range v.Notices {
 		fmt.Fprintf(&text, "\n%s: %s\n  Next: %s\n", strings.ToUpper(string(condition.Severity)), condition.Summary, condition.Action)
 	}
 	// Reasons may quote keys, which must not reach the terminal as control codes.

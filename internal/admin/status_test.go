@@ -43,14 +43,15 @@ func TestVerdict(t *testing.T) {
 	}{
 		{"healthy", func([]NodeStatus) {}, SeverityOK, 3, "", "Healthy: 7 of 7 nodes vote"},
 		{"two down", func(n []NodeStatus) { setUnreachable(n[5:]) }, SeverityWarning, 1,
-			"unreachable:n5 unreachable:n6", "n6 has been unreachable for 2 h 0 min: connection refused."},
+			"unreachable:n5 unreachable:n6", "n6 is unreachable (behind for 2 h 0 min): connection refused."},
 		{"three down", func(n []NodeStatus) { setUnreachable(n[4:]) }, SeverityWarning, 0,
 			"unreachable:n4 unreachable:n5 unreachable:n6", "one more failure stops requests"},
 		{"recovering node does not count", func(n []NodeStatus) { setUnreachable(n[4:]); n[3].State = StateRecovering }, SeverityCritical, -1,
 			"no_majority: recovering:n3 unreachable:n4 unreachable:n5 unreachable:n6", "only on the 4 nodes that do not vote"},
 		{"blocked recovery", func(n []NodeStatus) {
 			n[1].State, n[1].Repair = StateRecovering, repair.Report{Blocker: "n6 is down", NextAction: "run plenum vouch"}
-		}, SeverityWarning, 2, "recovery_blocked:n1", "Next: run plenum vouch"},
+			n[2].State, n[2].Repair = n[1].State, n[1].Repair
+		}, SeverityWarning, 1, "recovery_blocked:n1 recovery_blocked:n2", "n1, n2 cannot finish recovering. n6 is down\n  Next: run plenum vouch"},
 		{"critical comes first", func(n []NodeStatus) { n[0].FreeBytes = 1; n[2].State, n[2].DiskFailed = StateRecovering, true }, SeverityCritical, 2,
 			"disk_failed:n2 disk_low:n0", "replace the disk"},
 		{"majority full", func(n []NodeStatus) {

@@ -17,6 +17,8 @@ const (
 	maxLinkOutage = 30 * time.Second
 	// minFreeShare is the share of a disk below which its free space is reported.
 	minFreeShare = 0.1
+
+	codeRecoveryBlocked = "recovery_blocked"
 )
 
 // Severity ranks a condition, or the cluster by its worst condition.
@@ -125,23 +127,23 @@ func listNodeConditions(node *NodeStatus) (conditions []Condition) {
 	const waitAction = "Nothing: it finishes by itself. Wait for it before restarting another node."
 	since := ""
 	if node.BehindSeconds >= 1 {
-		since = " for " + formatSeconds(node.BehindSeconds)
+		since = " (behind for " + formatSeconds(node.BehindSeconds) + ")"
 	}
 	switch {
 	case node.State == StateUnreachable:
-		add("unreachable", SeverityWarning, "Start it, or check its host and network. It catches up by itself, also from an empty disk.",
-			"has been unreachable%s: %s.", since, node.Reason)
+		add("unreachable", SeverityWarning, "Start it, or check its host and network. It catches up by itself.",
+			"is unreachable%s: %s.", since, node.Reason)
 		return conditions
 	case node.DiskFailed:
 		add("disk_failed", SeverityCritical, "Check the kernel log, repair or replace the disk, and restart the node. Until then it serves clients through its peers.",
 			"stopped using its disk: %s.", node.Reason)
 		return conditions
 	case node.State == StateRecovering && node.Repair.Blocker != "":
-		add("recovery_blocked", SeverityWarning, node.Repair.NextAction, "cannot finish recovering. %s", node.Repair.Blocker)
+		add(codeRecoveryBlocked, SeverityWarning, node.Repair.NextAction, "cannot finish recovering. %s", node.Repair.Blocker)
 	case node.State == StateRecovering:
-		add("recovering", SeverityWarning, waitAction, "has been recovering%s: %s.", since, node.Reason)
+		add("recovering", SeverityWarning, waitAction, "is recovering%s: %s.", since, node.Reason)
 	case node.Repair.CatchUp != nil:
-		add("catching_up", SeverityWarning, waitAction, "has been catching up%s: about %s records are left.", since, humanize.Comma(node.Repair.CatchUp.Remaining))
+		add("catching_up", SeverityWarning, waitAction, "is catching up%s: about %s records are left.", since, humanize.Comma(node.Repair.CatchUp.Remaining))
 	}
 	const spaceAction = "Delete objects or enlarge the disk."
 	if node.DiskFull {
