@@ -146,6 +146,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *entry) replic
 		return makeResult(base, false)
 	}
 	if len(item.missingBlobs) > 0 {
+		t.store.blobs.markNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
 	next := entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed}}

@@ -7,9 +7,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +21,7 @@ import (
 
 var (
 	benchmarkRecords = flag.Int("store.records", 2_000_000, "records in BenchmarkLargeIndex")
-	benchmarkCache   = flag.Int64("store.cache", 256<<20, "CacheBytes in benchmarks")
+	benchmarkCache   = flag.Int64("store.cache", 0, "CacheBytes in benchmarks; 0 is the default")
 )
 
 // makeTileKey spreads consecutive numbers over 64 acquisitions in progress.
@@ -91,12 +93,24 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
+// BenchmarkOpenSmall measures what a simulation pays for each store.
+func BenchmarkOpenSmall(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		s, err := Open(Options{FS: vfs.NewCrashableMem(), Directory: "data", MemberCount: 1}.WithSmallSizes())
+		require.NoError(b, err)
+		require.NoError(b, s.StartVoting(0))
+		require.NoError(b, s.Close())
+	}
+}
+
 // BenchmarkLargeIndex seeds tiny records as a catch-up does, and then reads them.
 func BenchmarkLargeIndex(b *testing.B) {
 	const batchSize, bodySize = 1000, 16
 	count := *benchmarkRecords
-	options := Options{Directory: b.TempDir()}
+	options := Options{Directory: b.TempDir(), Witness: NewMemoryWitness()}
 	s := openBenchmarkStore(b, options)
+	require.NoError(b, s.StartVoting(0))
 	started := time.Now()
 	runWorkers(b, 8, count/batchSize, func(batch int) error {
 		items := make([]replica.Item, batchSize)
@@ -108,6 +122,8 @@ func BenchmarkLargeIndex(b *testing.B) {
 		return err
 	})
 	seedTime := time.Since(started)
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	s.stop(errClosed) // Close then skips its flush, as after kill -9.
 	require.NoError(b, s.Close())
 	started = time.Now()
@@ -117,6 +133,8 @@ func BenchmarkLargeIndex(b *testing.B) {
 	metrics := s.GetMetrics()
 	b.Run("Seed", func(b *testing.B) {
 		b.ReportMetric(float64(count)/seedTime.Seconds(), "records/s")
+		b.ReportMetric(float64(usage.Utime.Nano()+usage.Stime.Nano())/1e3/float64(count), "CPU-µs/record")
+		b.ReportMetric(float64(usage.Maxrss>>10), "peak-RSS-MiB")
 		b.ReportMetric(restartTime.Seconds(), "restart-s")
 		b.ReportMetric(float64(replayed), "replayed-commits")
 		b.ReportMetric(float64(s.db.Metrics().Total().TablesSize+metrics.SegmentBytes)/float64(count)-bodySize, "disk-B/record")

@@ -45,7 +45,7 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 			return fmt.Errorf("blob %s: %d bytes at offset %d are not a chunk of %d bytes", request.ID, length, request.Offset, replica.BlobChunkSize)
 		}
 		return s.withBlobLock(ctx, request.ID, func(state *blobState) error {
-			s.blobs.markWritten(state)
+			s.blobs.markNeeded([]record.Blob{{ID: request.ID}})
 			if size, err := s.getFileSize(s.getBlobPath(request.ID, completeSuffix)); err != nil || size >= 0 {
 				return err
 			}
@@ -130,7 +130,7 @@ func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error 
 }
 
 // readStoredBlob reads a range of a blob's complete file, or else of its damaged
-// one. The file's size gives that of the blob, so truncation may show as errBlobRange.
+// one. The file's size gives that of the blob, so truncation may show as errRange.
 func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
 	file, err := s.fs.Open(s.getBlobPath(id, completeSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -146,7 +146,7 @@ func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[
 	}
 	size := info.Size() - checksumSize*((info.Size()+blockSize+checksumSize-1)/(blockSize+checksumSize))
 	if err := checkRange(offset, length, size); err != nil || length == 0 {
-		return nil, wrapRangeError(err)
+		return nil, err
 	}
 	chunkIndex, start := offset/replica.BlobChunkSize, offset%replica.BlobChunkSize
 	firstLength := min(length, replica.BlobChunkSize-start)
@@ -162,15 +162,6 @@ func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[
 	rest := room[copy(room, first):]
 	second, err := getChunkExtent(id, chunkIndex+1, size).read(file, 0, length-firstLength, &rest)
 	return append(room[:firstLength], second...), err
-}
-
-var errBlobRange = errors.New("blob is too short")
-
-func wrapRangeError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", errBlobRange, err)
 }
 
 // readBlob is ReadLocalBlob for callers that have entered the store.
@@ -189,7 +180,7 @@ func (s *Store) readBlob(id record.BlobID, offset, length int64, buffer *[]byte)
 			return nil
 		}
 		keys, size, err := s.findBlobReferences(id)
-		switch truncated := errors.Is(cause, errBlobRange) && len(keys) > 0 && checkRange(offset, length, size) == nil; {
+		switch truncated := errors.Is(cause, errRange) && len(keys) > 0 && checkRange(offset, length, size) == nil; {
 		case err != nil:
 			return err
 		case len(keys) == 0 && errors.Is(cause, fs.ErrNotExist):

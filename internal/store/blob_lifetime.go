@@ -37,7 +37,7 @@ type blobState struct {
 	// useCount rises with each pin, and lets a deletion detect a new reference.
 	useCount uint64
 	lastUse  time.Time
-	// released means that the blob lost a reference and was not written since.
+	// released means that the blob lost a reference and has not been needed since.
 	released bool
 }
 
@@ -73,11 +73,12 @@ func (t *blobTable) markReleased(blobs []record.Blob) {
 	})
 }
 
-func (t *blobTable) markWritten(state *blobState) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	state.released = false
-	state.touch()
+// markNeeded starts the grace period of blobs that are about to be referenced.
+func (t *blobTable) markNeeded(blobs []record.Blob) {
+	t.update(blobs, func(state *blobState) {
+		state.released = false
+		state.touch()
+	})
 }
 
 func (t *blobTable) markUsed(id record.BlobID) {

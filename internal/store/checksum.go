@@ -22,6 +22,7 @@ const (
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	errChecksum = errors.New("checksum mismatch")
+	errRange    = errors.New("range is outside the content")
 )
 
 // extent is a stored body or blob chunk: size contiguous bytes, then one CRC-32C
@@ -102,7 +103,7 @@ func isDamage(err error) bool {
 
 func checkRange(offset, length, size int64) error {
 	if offset < 0 || length < 0 || length > size || offset > size-length {
-		return fmt.Errorf("range of %d bytes at offset %d is outside the %d bytes of content", length, offset, size)
+		return fmt.Errorf("%w: %d bytes at offset %d of %d", errRange, length, offset, size)
 	}
 	return nil
 }

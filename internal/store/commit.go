@@ -19,7 +19,8 @@ const (
 	// maxQueueCost bounds each of the two commit queues.
 	maxQueueCost = 512 << 20
 	// maxGroupCost ends a group. Background requests join a group only below
-	// maxBackgroundGroupCost, which bounds how long they delay the next one.
+	// maxBackgroundGroupCost, or half of it beside foreground requests, which
+	// bounds how long they delay those.
 	maxGroupCost           = 16 << 20
 	maxBackgroundGroupCost = 2 << 20
 	// maxBypassCount is how many groups in a row may exclude a waiting background
@@ -152,10 +153,14 @@ func (q *commitQueue) takeGroup() []*commitRequest {
 		q.bypassCount = 0
 	}
 	q.foreground.moveTo(&group, maxGroupCost)
-	if group.cost >= maxBackgroundGroupCost && len(q.background.requests) > 0 {
+	limit := int64(maxBackgroundGroupCost)
+	if len(group.requests) > 0 {
+		limit /= 2
+	}
+	if group.cost >= limit && len(q.background.requests) > 0 {
 		q.bypassCount++
 	}
-	q.background.moveTo(&group, maxBackgroundGroupCost)
+	q.background.moveTo(&group, limit)
 	return group.requests
 }
 

@@ -225,7 +225,7 @@ func (s *Store) checkSegments(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if max(size, 0) >= g.size || g.evacuated {
+			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
 				continue
 			}
 			s.files.forget(g.number)

@@ -196,6 +196,29 @@ func TestWriteIsInvisibleUntilSynced(t *testing.T) {
 	})
 }
 
+func TestForegroundWriteOvertakesBackgroundWrites(t *testing.T) {
+	runStoreTest(t, Options{SegmentBytes: 1 << 30}, func(t *testing.T, h *harness) {
+		permits := make(chan struct{})
+		h.inject(func(operation errorfs.Op) error {
+			if isSync(operation) {
+				<-permits
+			}
+			return nil
+		})
+		defer close(permits)
+		for index := range uint64(5) {
+			request := &replica.ApplyRequest{Background: index < 4, Items: []replica.Item{makeObject(fmt.Sprint("o", index), 1+index, maxBackgroundGroupCost)}}
+			go func() { _, _ = h.Apply(background, request) }()
+			synctest.Wait()
+		}
+		permits <- struct{}{}
+		permits <- struct{}{}
+		synctest.Wait()
+		require.True(t, h.lookup("o4").IsLive())
+		require.False(t, h.lookup("o1").IsLive())
+	})
+}
+
 func TestKillBetweenSyncAndWitnessUpdateKeepsVoting(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		for _, commit := range []func(){

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
@@ -147,6 +148,42 @@ func TestCorruptIndexIsRebuiltAndStale(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFlippedBitInAnyIndexFileIsNeverSilent(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(20, 100)
+		require.NoError(t, h.Compact(background)) // The index now has the only copies.
+		require.NoError(t, h.syncDirectory(h.getPath(segmentsName)))
+		items = append(items, makeObject("olast", 100, 1000))
+		h.apply(items[20])
+		require.NoError(t, h.Close())
+		original, witnessed := h.disk, h.options.Witness.Load()
+		var staleCount int
+		for _, path := range h.listFiles(indexName, "") {
+			h.disk = original
+			for offset, size := 0, len(h.readFile(path)); offset < size; offset += 1 + size/40 {
+				h.disk = original.CrashClone(vfs.CrashCloneCfg{})
+				h.flipBit(path, int64(offset))
+				h.options.Witness.Store(witnessed)
+				h.open(h.disk)
+				for _, item := range items {
+					var found replica.LocalEntry
+					if err := h.Lookup(item.Key, &found); err != nil {
+						require.ErrorIs(t, err, ErrReopen)
+						h.restart()
+					} else if found.IsLive() {
+						h.requireStored(item)
+					} else {
+						require.True(t, h.GetHeader().Stale, "%s at offset %d", path, offset)
+						staleCount++
+					}
+				}
+				require.NoError(t, h.Close())
+			}
+		}
+		require.NotZero(t, staleCount)
+	})
 }
 
 func TestLostSegmentMarksItsKeys(t *testing.T) {
