@@ -63,12 +63,23 @@ print_sample() {
     END { printf "time=%s", now; for (i = 1; i <= count; i++) printf " %s=%.12g", names[i], sums[names[i]]; print "" }'
 }
 
-# Prints a sample every INTERVAL seconds, COUNT times.
+# Prints a sample every INTERVAL seconds until END_TIME, and one after it.
 watch_node() {
-  for ((sample = 0; sample < $2; sample++)); do
+  while ((EPOCHSECONDS < $2)); do
     print_sample || true
     sleep "$1"
   done
+  print_sample || true
+}
+
+# Times COUNT consecutive ListObjectsV2 requests with the given sorted query.
+measure_listing() {
+  local -r credentials=$(sed -n "s/^root_.*key.* = .\(.*\).$/\1/p" "$config" | paste -sd:)
+  curl --silent --fail --fail-early --max-time 60 --config <(echo "user = $credentials") --aws-sigv4 aws:amz:us-east-1:s3 \
+    --header x-amz-content-sha256:UNSIGNED-PAYLOAD --output /dev/null --write-out '%{time_total}\n' \
+    "http://127.0.0.1:$(get_port s3)/plenum-bench?$2#[1-$1]" | sort -n |
+    awk -v query="$2" '{ ms[NR] = 1000 * $1 }
+      END { printf "%s count=%d p50_ms=%.1f p99_ms=%.1f max_ms=%.1f\n", query, NR, ms[int((NR + 1) / 2)], ms[NR - int(NR / 100)], ms[NR] }'
 }
 
 case $step in
@@ -77,6 +88,7 @@ case $step in
   signal) kill "-$1" "$(<"$directory/pid")" ;;
   wait) wait_until_voting ;;
   restart) measure_restart ;;
+  list) measure_listing "$@" ;;
   metrics) get_metrics ;;
   sample) print_sample ;;
   watch) watch_node "$@" ;;

@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 	var seed seedOptions
 	flags := addCommand("seed", "Apply the history to a stopped node's store", seed.seedStore).Flags()
 	flags.BoolVar(&seed.isBaseOnly, "base-only", false, "leave out the recent writes, which are 80 for every 180 objects")
+	flags.Uint64Var(&seed.firstPosition, "from", 0, "position at which to resume an interrupted run")
 
 	var plant plantOptions
 	flags = addCommand("plant", "Make 30 keys differ on one running node; run it on all nodes at once", plant.plantKeys).Flags()

@@ -36,7 +36,8 @@ type plantOptions struct {
 }
 
 type plantResult struct {
-	// DivergentCount is the number of keys that the victim lacked at the start time.
+	// DivergentCount is the number of keys that the victim lacked before the start time.
+	// Less than 30 means that it started late, and that the measurement is void.
 	DivergentCount int `json:"divergent_count"`
 	// Seconds has, for each kind, the time until the victim held its last key.
 	Seconds [kindCount]float64 `json:"seconds_missing_older_undeleted"`
@@ -98,9 +99,6 @@ func (o *plantOptions) plantKeys(ctx context.Context, t target) (any, error) {
 	shared, missed := t.history.getPlantedItems(o.round)
 	if err := applyItems(shared); err != nil {
 		return nil, err
-	}
-	if time.Now().After(start) {
-		return nil, fmt.Errorf("--start-at %d has passed", o.startUnixSeconds)
 	}
 	if o.isVictim {
 		return measureRepair(ctx, t, local, missed, start)

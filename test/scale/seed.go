@@ -13,16 +13,22 @@ import (
 
 	"plenum/internal/node"
 	"plenum/internal/replica"
+	"plenum/internal/store"
 )
 
 const (
 	seedBatchSize   = 2000
 	seedWorkerCount = 8
+	// maxGarbageBytes is the dead log space at which seeding waits for compaction.
+	maxGarbageBytes = 3 << 30
 	// seedLogInterval is the number of writes between two progress lines.
 	seedLogInterval = 10_000_000
 )
 
-type seedOptions struct{ isBaseOnly bool }
+type seedOptions struct {
+	isBaseOnly    bool
+	firstPosition uint64
+}
 
 type seedResult struct {
 	WriteCount  uint64  `json:"write_count"`
@@ -46,6 +52,7 @@ func (o *seedOptions) seedStore(ctx context.Context, t target) (_ any, err error
 	}
 	origin := replica.Origin{Member: t.settings.GetMemberIndex(), Epoch: local.GetOperationEpoch()}
 	var nextPosition atomic.Uint64
+	nextPosition.Store(o.firstPosition)
 	group, workContext := errgroup.WithContext(ctx)
 	for range seedWorkerCount {
 		group.Go(func() error {
@@ -56,6 +63,9 @@ func (o *seedOptions) seedStore(ctx context.Context, t target) (_ any, err error
 				}
 				if start > 0 && start%seedLogInterval == 0 {
 					logger.Info("seeding", "position", start, "length", length, "index_bytes", local.GetMetrics().IndexBytes)
+				}
+				if err := waitUntil(waitTimeout, func() error { return checkGarbage(local) }); err != nil {
+					return err
 				}
 				items := make([]replica.Item, min(seedBatchSize, length-start))
 				for index := range items {
@@ -74,5 +84,12 @@ func (o *seedOptions) seedStore(ctx context.Context, t target) (_ any, err error
 	if err != nil {
 		return nil, err
 	}
-	return seedResult{WriteCount: length, Seconds: time.Since(started).Seconds(), ObjectCount: status.ObjectCount, Digest: status.Digest.String()}, nil
+	return seedResult{WriteCount: length - min(length, o.firstPosition), Seconds: time.Since(started).Seconds(), ObjectCount: status.ObjectCount, Digest: status.Digest.String()}, nil
+}
+
+func checkGarbage(local *store.Store) error {
+	if metrics := local.GetMetrics(); metrics.SegmentBytes-metrics.LiveSegmentBytes > maxGarbageBytes {
+		return fmt.Errorf("segments have %d bytes, of which %d are live", metrics.SegmentBytes, metrics.LiveSegmentBytes)
+	}
+	return nil
 }
