@@ -22,10 +22,15 @@ type Value struct {
 	holders, laggards memberSet
 	// isLocal means that Location is that of this version's undamaged body.
 	isLocal bool
+	// mayBePurged means that an "absent" vote may stand for a newer tombstone,
+	// which was purged after the holders voted.
+	mayBePurged bool
 }
 
-// adopt replaces the local entry with the winner of t.
-func (v *Value) adopt(t *tally, self int) {
+// adopt replaces the local entry with the winner of t. floor is at least the
+// clock floor of each voter.
+func (v *Value) adopt(t *tally, self int, floor uint64) {
+	v.mayBePurged = t.hasAbsentVote && t.winner.IsLive() && t.winner.Version.Time <= floor
 	v.certainty, v.holders, v.laggards = t.certainty, t.holders, t.laggards
 	if v.isLocal = t.holders.contains(self); !v.isLocal && t.winner != nil {
 		key := v.Key

@@ -121,7 +121,7 @@ func (r *round) finish(q *query, required certainty) bool {
 		if t := &tallies[position]; position < q.writeKeyCount {
 			q.floor = max(q.floor, t.highest.Time)
 		} else {
-			q.values[position].adopt(t, c.cluster.Self)
+			q.values[position].adopt(t, c.cluster.Self, q.floor)
 		}
 	}
 	if voters.count() < c.majority {

@@ -31,6 +31,8 @@ type tally struct {
 	holders, laggards memberSet
 	// highest is the highest version in any vote, countable or not.
 	highest record.Version
+	// hasAbsentVote means that some voter holds no record of the key.
+	hasAbsentVote bool
 }
 
 // count tallies the votes of voters.
@@ -42,6 +44,7 @@ func (v *votes) count(voters memberSet, majority int) tally {
 		if entry.IsCountable() {
 			countable.add(member)
 		}
+		t.hasAbsentVote = t.hasAbsentVote || entry.Version.IsZero()
 		if highest := entry.GetHighestVersion(); t.highest.Less(highest) {
 			t.highest = highest
 		}

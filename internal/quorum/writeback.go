@@ -30,6 +30,11 @@ func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 	for _, value := range values {
 		write, size, holders := value.KeyVersion(), value.BodySize(), value.holders
 		group.Go(func() error {
+			if value.mayBePurged {
+				if err := c.checkStillHeld(ctx, write, holders); err != nil {
+					return err
+				}
+			}
 			if ctx.Err() == nil {
 				select {
 				case result := <-c.writeBacks.DoChan(write.Version.String()+write.Key, func() (any, error) {
@@ -43,6 +48,21 @@ func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 		})
 	}
 	return group.Wait()
+}
+
+// checkStillHeld returns ErrBodyGone unless one of holders has exactly write now.
+// No newer tombstone can then have been purged, since that needs every member.
+// The write-back proves less: it may be shared, and accepts a newer version.
+func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersion, holders memberSet) error {
+	request := &replica.QueryRequest{Keys: []record.KeyVersion{write}}
+	_, err := askAny(ctx, c, holders, 0, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
+		reply, err := target.Query(ctx, request)
+		if err == nil && len(reply.Differences) > 0 && reply.Differences[0].Entry.Version != write.Version {
+			return nil, replica.ErrGone
+		}
+		return reply, err
+	})
+	return err
 }
 
 // writeBack returns ErrBodyGone if the read must start again.
