@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/store"
 )
@@ -52,6 +53,7 @@ type Options struct {
 	Logger *slog.Logger
 	// These may change the options of each process before it starts.
 	ConfigureStore   func(*store.Options)
+	ConfigureQuorum  func(*quorum.Options)
 	ConfigureRepair  func(*repair.Options)
 	ConfigureCatalog func(*catalog.Options)
 }

@@ -69,7 +69,9 @@ func startProcess(n *Node) (*process, error) {
 		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
 	}
 	p.view.Replicas[n.Member] = p.view.Local
-	p.coordinator = quorum.New(p.view, quorum.Options{Now: n.getTime, Random: n.newRandom("quorum"), Logger: logger})
+	p.coordinator = quorum.New(p.view, configure(quorum.Options{
+		Now: n.getTime, Random: n.newRandom("quorum"), Logger: logger,
+	}, c.options.ConfigureQuorum))
 	// The intervals are short, but the tombstone grace is that of production, so
 	// that a slow machine does not get operations fenced.
 	p.repairer = repair.New(p.view, configure(repair.Options{

@@ -1,0 +1,93 @@
+package interleaving
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/testcluster"
+)
+
+// A failed PUT is only on A, and its body is corrupted. Then every node loses
+// power. No one can supply that body, and nothing may wait for it.
+func TestCorruptFailedWriteBlocksNothing(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		runScript(t, size, func(s *script) {
+			s.write(nodeA, key, "acknowledged")
+			s.writeOnly(nodeA, key, "failed", nodeA)
+			s.corruptValue(nodeA, key, "failed")
+			s.requireRead(nodeA, key, "acknowledged")
+			require.Equal(s.t, []string{key}, s.listKeys(nodeA, 10))
+			s.rebootAll()
+			s.requireFinalValue(key, "acknowledged")
+		})
+	}
+}
+
+// A, B and C of five hold a write. A is wiped, B's copy is corrupted and C is
+// unreachable. A certifies B, D and E, none of which can give it the write.
+func TestNodeRecoveredFromDamagedDonorDoesNotVoteOldValue(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		s.write(nodeC, key, "old")
+		s.writeOnly(nodeC, key, "new", nodeA, nodeB, nodeC)
+		s.corruptValue(nodeB, key, "new")
+		s.Partition(nodeC)
+		s.Nodes[nodeA].WipeDisk()
+		s.Nodes[nodeA].Start()
+		s.recoverNode(nodeA)
+
+		s.Partition(nodeB)
+		s.StartRepair()
+		for range 2 {
+			s.requireReadOrRefusal(key, "new", nodeA, nodeD, nodeE)
+			time.Sleep(settleTime)
+		}
+		s.requireFinalValue(key, "new")
+	})
+}
+
+// A acknowledges a write and its copy is corrupted. Its repair finds only the
+// older value on B and C, and installs that. Then B acknowledges the write, which
+// now has one copy.
+func TestAcknowledgmentOfRevertedWriteIsNotCounted(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.write(nodeC, key, "old")
+		old := s.getLocalEntry(nodeA, key).Version
+		delayed := s.Hold(testcluster.Requests("Apply").To(nodeB))
+		s.Drop(testcluster.Requests("Apply").To(nodeC))
+		result := s.startWrite(nodeC, key, "new")
+		s.corruptValue(nodeA, key, "new")
+		s.Nodes[nodeA].StartRepair()
+		s.WaitUntil("A installs the older value", func() bool { return s.getLocalEntry(nodeA, key).Version == old })
+		require.Empty(s.t, result, "the write ended before the last acknowledgment")
+
+		// The writer may send the write to A again, which would be a new copy.
+		s.Drop(testcluster.Requests("Apply").From(nodeC).To(nodeA))
+		delayed.Release()
+		require.Error(s.t, <-result)
+	})
+}
+
+// A has a corrupt failed write with a high version. Before each message of its
+// repair in turn, the key is deleted at a lower version, and collection runs. A
+// must not both accept the tombstone as superseded and then install the deleted
+// value that its repair has read.
+func TestDamageRepairDoesNotRestoreDeletedValue(t *testing.T) {
+	forEachStep(t, 3, func(s *script, step int) bool {
+		s.write(nodeB, key, "deleted")
+		s.Nodes[nodeA].SetClockOffset(time.Hour)
+		s.writeOnly(nodeA, key, "failed", nodeA)
+		s.corruptValue(nodeA, key, "failed")
+		held, reached := s.holdFromStep(nodeA, step, func() bool { return !s.getLocalEntry(nodeA, key).Damaged })
+
+		queries := s.Drop(testcluster.Requests("Query").From(nodeB).To(nodeA))
+		s.write(nodeB, key, absent)
+		queries.Release()
+		s.Nodes[nodeB].StartRepair()
+		time.Sleep(collectionTime)
+		held.Release()
+		s.requireFinalValue(key, absent)
+		return reached
+	})
+}

@@ -1,0 +1,202 @@
+package interleaving
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+)
+
+// A, B and C of five acknowledge a write. A and B reboot onto older disks while
+// C is unreachable. A can reach three peers, but none that has the write, and B
+// is recovering itself.
+func TestRecoveringNodesDoNotCertifyEachOther(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		diskA, diskB := s.Nodes[nodeA].CopyDisk(), s.Nodes[nodeB].CopyDisk()
+		s.writeOnly(nodeC, key, "value", nodeA, nodeB, nodeC)
+		s.Partition(nodeC)
+		s.rebootFrom(nodeA, diskA)
+		s.rebootFrom(nodeB, diskB)
+		s.StartRepair()
+		time.Sleep(settleTime)
+		for _, via := range []int{nodeA, nodeB, nodeD, nodeE} {
+			_, err := s.tryRead(via, key)
+			require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+		}
+		s.requireFinalValue(key, "value")
+	})
+}
+
+// Four of seven acknowledge a write and one of them is wiped. It and the three
+// that missed the write are a majority, before and after its recovery.
+func TestWipedNodeDoesNotVoteAbsent(t *testing.T) {
+	runScript(t, 7, func(s *script) {
+		s.writeOnly(nodeB, key, "value", 0, 1, 2, 3)
+		s.Nodes[nodeA].WipeDisk()
+		s.Nodes[nodeA].Start()
+		s.Partition(0, 4, 5, 6)
+		s.Nodes[nodeA].StartRepair()
+		time.Sleep(settleTime)
+		s.requireReadOrRefusal(key, "value", 0, 4, 5, 6)
+
+		s.Heal()
+		s.recoverNode(nodeA)
+		s.Partition(0, 4, 5, 6)
+		s.requireRead(6, key, "value")
+	})
+}
+
+// All but one node of a majority acknowledge a write. One of them, A, is wiped
+// and recovers from the members that lack the write. Only then does the last
+// acknowledgment arrive, so A's first one no longer stands for a copy.
+func TestAcknowledgmentFromBeforeWipeIsNotCounted(t *testing.T) {
+	for size, early := range map[int][]int{3: {}, 7: {3, 4}} {
+		runScript(t, size, func(s *script) {
+			delayed := s.Hold(testcluster.Requests("Apply").To(nodeB))
+			s.Drop(testcluster.Requests("Apply").To(nodeC, 5, 6))
+			result := s.startWrite(nodeC, key, "value")
+			require.False(s.t, s.getLocalEntry(nodeA, key).Version.IsZero())
+
+			s.Nodes[nodeA].WipeDisk()
+			s.Nodes[nodeA].Start()
+			s.Drop(testcluster.Requests().From(nodeA).To(early...))
+			s.recoverNode(nodeA)
+			require.True(s.t, s.getLocalEntry(nodeA, key).Version.IsZero())
+			require.Empty(s.t, result, "the write ended before the last acknowledgment")
+
+			// The writer may send the write to A again, which would be a new copy.
+			s.Drop(testcluster.Requests("Apply").To(nodeA))
+			delayed.Release()
+			require.ErrorIs(s.t, <-result, quorum.ErrNoQuorum)
+		})
+	}
+}
+
+// Only B has an acknowledged write that the wiped A must recover. Before each
+// message of the recovery in turn, an overwrite on B alone moves the key to
+// another version range, which A may have visited already.
+func TestOverwriteDuringRecoveryDoesNotHideKey(t *testing.T) {
+	for name, advance := range map[string]time.Duration{"next range": 2 * time.Second, "newest range": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			forEachStep(t, 3, func(s *script, step int) bool {
+				s.writeKeys(nodeB, "o/older", 600, 1, "filler")
+				s.writeOnly(nodeB, key, "acknowledged", nodeA, nodeB)
+				acknowledged := s.getLocalEntry(nodeB, key).Version
+				time.Sleep(time.Second)
+				s.writeKeys(nodeB, "o/middle", 600, 1, "filler")
+				time.Sleep(2 * time.Second)
+				s.writeKeys(nodeB, "o/newer", 600, 1, "filler")
+				s.Nodes[nodeA].WipeDisk()
+				s.Nodes[nodeA].Start()
+
+				held, reached := s.holdFromStep(nodeA, step, s.Nodes[nodeA].IsVoting)
+				overwrite := newItem(key, "overwrite")
+				overwrite.Version = acknowledged
+				overwrite.Version.Time += uint64(advance.Microseconds())
+				request := &replica.ApplyRequest{Origin: s.Nodes[nodeB].GetView().CaptureOrigin(), Items: []replica.Item{overwrite}}
+				_, err := s.Nodes[nodeB].GetStore().Apply(s.t.Context(), request)
+				require.NoError(s.t, err)
+
+				// A's background pulls would supply the key after it has begun to vote.
+				s.Drop(testcluster.Requests("Fetch").From(nodeA).And(func(*testcluster.Message) bool { return s.Nodes[nodeA].IsVoting() }))
+				held.Release()
+				s.recoverNode(nodeA)
+				require.False(s.t, s.getLocalEntry(nodeA, key).Version.Less(acknowledged))
+				return reached
+			})
+		})
+	}
+}
+
+// Every node loses power, and B returns with a disk from before a purge. No node
+// votes, so none can certify B, and B's records may not be taken.
+func TestClusterPowerLossWithStaleDiskHeals(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		runScript(t, size, func(s *script) {
+			s.write(nodeA, key, "deleted")
+			disk := s.Nodes[nodeB].CopyDisk()
+			s.write(nodeA, key, absent)
+			s.write(nodeA, "o/kept", "kept")
+			s.requireFinalValue(key, absent)
+
+			s.Nodes[nodeB].RestoreDisk(disk)
+			s.rebootAll()
+			s.requireFinalValue(key, absent)
+			s.requireFinalValue("o/kept", "kept")
+		})
+	}
+}
+
+// Every node loses power right after the acknowledgment, so only what was synced
+// before it remains.
+func TestAcknowledgedWriteSurvivesClusterPowerLoss(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		require.NoError(s.t, s.tryWriteItems(nodeA, newItem(key, "value")))
+		s.rebootAll()
+		s.requireFinalValue(key, "value")
+	})
+}
+
+// A's sync fails and its process restarts. The page cache still has the write,
+// which the disk may not, so A must not vote on what it replays.
+func TestNodeRecoversBeforeVotingAfterFailedSync(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.Nodes[nodeA].FailNextSync()
+		s.write(nodeB, key, "value")
+		s.Nodes[nodeA].Restart()
+		require.False(s.t, s.Nodes[nodeA].IsVoting())
+		s.requireFinalValue(key, "value")
+	})
+}
+
+// A is rolled back, recovers, and acknowledges a write. Then the disk of its
+// abandoned history, which has more commits, is restored under the same witness.
+func TestDiskFromAbandonedHistoryRecoversBeforeVoting(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		early := s.Nodes[nodeA].CopyDisk()
+		for range 100 {
+			s.write(nodeA, key, "abandoned")
+		}
+		abandoned := s.Nodes[nodeA].CopyDisk()
+		s.rebootFrom(nodeA, early)
+		s.recoverNode(nodeA)
+		s.writeOnly(nodeB, key, "value", nodeA, nodeB)
+
+		s.Nodes[nodeA].RestoreDisk(abandoned)
+		s.Nodes[nodeA].Start()
+		require.False(s.t, s.Nodes[nodeA].IsVoting())
+		s.Partition(nodeB)
+		s.requireReadOrRefusal(key, "value", nodeA, nodeC)
+		s.requireFinalValue(key, "value")
+	})
+}
+
+// With only a majority up, A is killed when its log is ahead of its witness. No
+// recovery could finish with one peer, so A must vote as soon as it restarts.
+func TestNodeKilledDuringCommitVotesAtOnce(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.Nodes[nodeC].Kill()
+		killed := make(chan struct{})
+		s.Nodes[nodeA].SetDiskHook(func(operation errorfs.Op) error {
+			if testcluster.IsLogSync(operation) {
+				<-killed
+			}
+			return nil
+		})
+		result := s.startWrite(nodeB, key, "unacknowledged")
+		s.Nodes[nodeA].Kill()
+		close(killed)
+		require.Error(s.t, <-result)
+
+		s.Nodes[nodeA].Start()
+		require.False(s.t, s.getLocalEntry(nodeA, key).Version.IsZero(), "the commit was not replayed")
+		require.True(s.t, s.Nodes[nodeA].IsVoting())
+		s.write(nodeA, key, "value")
+		s.requireRead(nodeB, key, "value")
+	})
+}

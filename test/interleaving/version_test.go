@@ -1,0 +1,143 @@
+package interleaving
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+)
+
+// getVersion returns the version of the first item of an Apply call.
+func getVersion(message testcluster.Message) record.Version {
+	return message.Request.(*replica.ApplyRequest).Items[0].Version
+}
+
+// A writes with a clock that is ahead. B, whose clock is behind, then overwrites
+// or deletes the key without holding A's record itself.
+func TestLaterWriteWinsWhateverTheClocks(t *testing.T) {
+	for _, skew := range []time.Duration{3 * time.Second, 6 * time.Hour} {
+		for _, later := range []string{"second", absent} {
+			runScript(t, 3, func(s *script) {
+				s.Nodes[nodeA].SetClockOffset(skew)
+				s.Nodes[nodeB].SetClockOffset(-skew)
+				s.writeOnly(nodeA, key, "first", nodeA, nodeC)
+				s.write(nodeB, key, later)
+				s.requireRead(nodeC, key, later)
+				s.requireFinalValue(key, later)
+			})
+		}
+	}
+}
+
+// A and B stamp different bodies in the same microsecond, and the members
+// receive them in different orders.
+func TestWritesWithEqualTimestampsHaveOneWinner(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		fromA, fromB := s.Hold(testcluster.Requests("Apply").From(nodeA).To(nodeB, nodeC)), s.Hold(testcluster.Requests("Apply").From(nodeB).To(nodeA, nodeC))
+		local := s.Hold(testcluster.Requests("Apply"))
+		resultA := s.startWrite(nodeA, key, "from A")
+		s.Nodes[nodeB].SetClockOffset(-startDelay)
+		resultB := s.startWrite(nodeB, key, "from B")
+		for _, rule := range []*testcluster.Rule{local, fromA, fromB} {
+			rule.Release()
+			time.Sleep(startDelay)
+		}
+		require.NoError(s.t, <-resultA)
+		require.NoError(s.t, <-resultB)
+
+		versionA, versionB := getVersion(fromA.GetMessages()[0]), getVersion(fromB.GetMessages()[0])
+		require.Equal(s.t, versionA.Time, versionB.Time)
+		winner := "from A"
+		if versionA.Less(versionB) {
+			winner = "from B"
+		}
+		s.requireFinalValue(key, winner)
+	})
+}
+
+// A's PUT reaches only B, where it is read and then deleted. When the PUT's other
+// messages arrive, they meet the newer tombstone. Stamping the PUT again at that
+// point would make it take effect twice.
+func TestPutThatMeetsItsOwnDeleteIsNotStampedAgain(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.Nodes[nodeA].SetClockOffset(-time.Hour)
+		sent := s.Observe(testcluster.Requests("Apply").And(carriesValue("value")))
+		held := s.Hold(testcluster.Requests("Apply").From(nodeA).To(nodeA, nodeC))
+		result := s.startWrite(nodeA, key, "value")
+		queries := s.Drop(testcluster.Requests("Query").To(nodeA))
+		s.requireRead(nodeB, key, "value")
+		queries.Release()
+		s.write(nodeB, key, absent)
+		held.Release()
+		require.NoError(s.t, <-result)
+
+		for _, message := range sent.GetMessages() {
+			require.Equal(s.t, getVersion(sent.GetMessages()[0]), getVersion(message))
+		}
+		s.requireFinalValue(key, absent)
+	})
+}
+
+// A failed PUT is only on A. A read of {A, B} returns it, so a later read of
+// {B, C} must not return the older value.
+func TestFailedWriteStaysVisibleOnceRead(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "old")
+		s.writeOnly(nodeA, key, "new", nodeA)
+		s.Partition(nodeC)
+		s.requireRead(nodeA, key, "new")
+		s.Heal()
+		s.Partition(nodeA)
+		s.requireRead(nodeC, key, "new")
+	})
+}
+
+// Each member misses a different third of the deletes, so their pages end at
+// different keys and each has keys that are deleted elsewhere.
+func TestSmallPagesShowExactlyTheLiveKeys(t *testing.T) {
+	for pageSize := 1; pageSize <= 4; pageSize++ {
+		runScript(t, 3, func(s *script) {
+			var expected []string
+			for index := range 40 {
+				key := fmt.Sprintf("o/%02d", index)
+				holders := []int{index % 3, (index + 1) % 3}
+				if index%7 < 2 {
+					s.writeOnly(nodeA, key, "live", holders...)
+					expected = append(expected, key)
+				} else {
+					s.write(nodeA, key, "deleted")
+					s.writeOnly(nodeA, key, absent, holders...)
+				}
+			}
+			s.Partition(pageSize % 3)
+			require.Equal(s.t, expected, s.listKeys((pageSize+1)%3, pageSize))
+		})
+	}
+}
+
+// A is restored from a copy and writes with the same clock reading as it did
+// after the copy was made. The two writes must not share a version, and the key
+// that was deleted in between must stay deleted.
+func TestRestoredNodeReusesNoVersion(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "deleted")
+		disk, copied := s.Nodes[nodeA].CopyDisk(), time.Now()
+		s.write(nodeA, "o/first", "first")
+		first := s.getLocalEntry(nodeB, "o/first").Version
+		s.write(nodeA, key, absent)
+
+		s.rebootFrom(nodeA, disk)
+		s.Nodes[nodeA].SetClockOffset(time.Until(copied))
+		s.write(nodeA, "o/second", "second")
+		second := s.getLocalEntry(nodeB, "o/second").Version
+		require.Equal(s.t, first.Time, second.Time)
+		require.NotEqual(s.t, first, second)
+		s.requireRead(nodeA, key, absent)
+		s.requireFinalValue(key, absent)
+	})
+}
