@@ -119,31 +119,31 @@ type request struct {
 func (r *Recorder) send(ctx context.Context, operation *Operation, parameters request) (http.Header, []byte) {
 	operation.Bucket = cmp.Or(operation.Bucket, r.bucket)
 	operation.Start = r.GetTime()
-	response, body, err := r.exchange(ctx, operation, parameters)
+	status, header, body, err := r.exchange(ctx, operation, parameters)
 	operation.End = r.GetTime()
 	if err != nil {
 		failure, isNetworkError := errors.AsType[*net.OpError](err)
 		operation.Error, operation.NotSent = err.Error(), isNetworkError && failure.Op == "dial"
 		return nil, nil
 	}
-	operation.Status = response.StatusCode
-	operation.Label, operation.CacheControl = response.Header.Get(consistencyHeader), response.Header.Get("Cache-Control")
+	operation.Status = status
+	operation.Label, operation.CacheControl = header.Get(consistencyHeader), header.Get("Cache-Control")
 	if !operation.IsSuccess() {
 		var document struct{ Code, Message string }
 		_ = xml.Unmarshal(body, &document) // The response to a HEAD has no body.
 		operation.Code, operation.Error = document.Code, document.Message
 	}
-	return response.Header, body
+	return header, body
 }
 
-func (r *Recorder) exchange(ctx context.Context, operation *Operation, parameters request) (*http.Response, []byte, error) {
+func (r *Recorder) exchange(ctx context.Context, operation *Operation, parameters request) (int, http.Header, []byte, error) {
 	address := r.options.Endpoints[operation.Endpoint] + "/" + operation.Bucket
 	if operation.Key != "" && operation.Kind != KindList {
 		address += "/" + operation.Key
 	}
 	message, err := http.NewRequestWithContext(ctx, parameters.method, address, bytes.NewReader(parameters.body))
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, nil, err
 	}
 	message.URL.RawQuery = parameters.query.Encode()
 	message.Header.Set("x-amz-content-sha256", unsignedPayload)
@@ -155,18 +155,18 @@ func (r *Recorder) exchange(ctx context.Context, operation *Operation, parameter
 	}
 	credentials := aws.Credentials{AccessKeyID: r.options.AccessKeyID, SecretAccessKey: r.options.SecretAccessKey}
 	if err := r.signer.SignHTTP(ctx, credentials, message, unsignedPayload, "s3", r.options.Region, time.Now()); err != nil {
-		return nil, nil, err
+		return 0, nil, nil, err
 	}
 	response, err := r.client.Do(message)
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err != nil {
-		return nil, nil, fmt.Errorf("read the body of a %d response: %w", response.StatusCode, err)
+		return 0, nil, nil, fmt.Errorf("read the body of a %d response: %w", response.StatusCode, err)
 	}
-	return response, body, nil
+	return response.StatusCode, response.Header, body, nil
 }
 
 // codeMalformedResponse is the Code of a 2xx response that cannot be parsed.

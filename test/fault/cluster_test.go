@@ -1,0 +1,241 @@
+// Package fault checks Plenum's promises on real processes and sockets, from
+// the histories of clients that run while nodes, disks and links fail.
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/admin"
+	"plenum/test/fault/history"
+	"plenum/test/harness"
+)
+
+const (
+	nodeCount = 7
+	// tombstoneGrace is short, so that collection runs between and during faults.
+	tombstoneGrace   = 200 * time.Millisecond
+	finalReadTimeout = 10 * time.Minute
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// cluster is a set of processes whose peer traffic passes through proxies, and
+// the recorder of its clients.
+type cluster struct {
+	*harness.Cluster
+	t        *testing.T
+	network  *network
+	recorder *history.Recorder
+}
+
+// newCluster starts size nodes and creates the history's bucket. configure may be nil.
+func newCluster(t *testing.T, size int, configure func(*harness.Node)) *cluster {
+	c := &cluster{t: t, network: newNetwork(t)}
+	c.Cluster = harness.NewCluster(t, harness.Options{Size: size, Configure: func(node *harness.Node) {
+		settings := node.Config
+		settings.Repair.TombstoneGrace.Duration = tombstoneGrace
+		settings.S3.DrainDelay.Duration = 100 * time.Millisecond
+		for index, name := range settings.GetMemberNames() {
+			if index != node.Index {
+				settings.Members[name] = c.network.addProxy(t, node.Index, index, settings.Members[name])
+			}
+		}
+		if configure != nil {
+			configure(node)
+		}
+	}})
+	var endpoints []string
+	for _, node := range c.Nodes {
+		endpoints = append(endpoints, node.GetEndpoint())
+	}
+	c.recorder = c.newRecorder(endpoints)
+	t.Cleanup(c.saveEvidence)
+	return c
+}
+
+// newRecorder starts a history and creates its bucket.
+func (c *cluster) newRecorder(endpoints []string) *history.Recorder {
+	secrets := c.Nodes[0].Config.Cluster
+	recorder := history.NewRecorder(history.Options{
+		Endpoints: endpoints, AccessKeyID: secrets.RootAccessKeyID, SecretAccessKey: secrets.RootSecretAccessKey,
+	})
+	c.t.Cleanup(recorder.Close)
+	c.retryUntilSuccess(func() *history.Operation { return recorder.CreateBucket(c.t.Context(), history.Target{}) })
+	return recorder
+}
+
+// saveEvidence keeps the history, the status and the logs of a failed test.
+func (c *cluster) saveEvidence() {
+	if !c.t.Failed() {
+		return
+	}
+	directory, err := os.MkdirTemp("", "plenum-fault-")
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.recorder.GetHistory().Save(filepath.Join(directory, "history.jsonl")))
+	for _, node := range c.Nodes {
+		log, err := os.ReadFile(filepath.Join(node.Directory, "log"))
+		require.NoError(c.t, err)
+		status, _ := runCommand(node, "status", "--json") // Fails for a stopped node.
+		require.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Config.Name+".log"), log, 0o600))
+		require.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Config.Name+".status"), []byte(status), 0o600))
+	}
+	c.t.Logf("the history and the logs are in %s", directory)
+}
+
+// runCommand runs a plenum command with the node's configuration, and returns its output.
+func runCommand(node *harness.Node, arguments ...string) (string, error) {
+	output, err := harness.NewCommand(append(arguments, "--config", node.GetConfigPath())...).Output()
+	return string(output), err
+}
+
+// getStatus returns the members as the first node sees them, or nil if it does not answer.
+func (c *cluster) getStatus() []admin.NodeStatus {
+	output, _ := runCommand(c.Nodes[0], "status", "--json")
+	var status admin.Status
+	_ = json.Unmarshal([]byte(output), &status)
+	return status.Nodes
+}
+
+// waitUntil polls condition, and fails at once if a node exits by itself.
+func (c *cluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	harness.WaitUntil(c.t, description, func() bool {
+		for _, node := range c.Nodes {
+			if node.IsRunning() {
+				state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.GetPID()))
+				require.False(c.t, strings.Contains(string(state), "(zombie)"), "%s has exited", node.Config.Name)
+			}
+		}
+		return condition()
+	})
+}
+
+// waitForStatus waits until all members vote and satisfy condition.
+func (c *cluster) waitForStatus(description string, condition func(node, first *admin.NodeStatus) bool) (nodes []admin.NodeStatus) {
+	c.t.Helper()
+	c.waitUntil(description, func() bool {
+		time.Sleep(200 * time.Millisecond) // Each poll starts a process.
+		nodes = c.getStatus()
+		return nodes != nil && !slices.ContainsFunc(nodes, func(node admin.NodeStatus) bool {
+			return node.State != admin.StateVoting || !condition(&node, &nodes[0])
+		})
+	})
+	return nodes
+}
+
+func (c *cluster) waitUntilConverged() []admin.NodeStatus {
+	c.t.Helper()
+	return c.waitForStatus("all nodes have equal digests and no damaged record", func(node, first *admin.NodeStatus) bool {
+		return node.Digest == first.Digest && node.DamagedCount == 0
+	})
+}
+
+func (c *cluster) waitUntilVoting() {
+	c.t.Helper()
+	c.waitUntil("all running nodes vote", func() bool {
+		return !slices.ContainsFunc(c.Nodes, func(node *harness.Node) bool { return node.IsRunning() && !node.Probe("/-/voting") })
+	})
+}
+
+// retryUntilSuccess makes new requests, each of them recorded, until one succeeds.
+func (c *cluster) retryUntilSuccess(send func() *history.Operation) {
+	c.t.Helper()
+	c.waitUntil("a request succeeds", func() bool {
+		operation := send()
+		return operation != nil && operation.IsSuccess()
+	})
+}
+
+func (c *cluster) putObject(key string, size int64) {
+	c.t.Helper()
+	c.retryUntilSuccess(func() *history.Operation { return c.recorder.Put(c.t.Context(), history.Target{Key: key}, size) })
+}
+
+func (c *cluster) deleteKeys(keys []string) {
+	c.t.Helper()
+	c.retryUntilSuccess(func() *history.Operation { return c.recorder.DeleteKeys(c.t.Context(), 0, keys) })
+}
+
+// startLoad runs load in the background. The returned function cancels and awaits it.
+func (c *cluster) startLoad(load func(ctx context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { load(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// killNodes sends SIGKILL to all the nodes before it waits for any.
+func (c *cluster) killNodes(indexes ...int) {
+	for _, index := range indexes {
+		c.Nodes[index].Signal(syscall.SIGKILL)
+	}
+	for _, index := range indexes {
+		require.EqualError(c.t, c.Nodes[index].Stop(syscall.SIGKILL), "signal: killed", "node-%d had exited by itself", index)
+	}
+}
+
+// pauseNodes returns once all threads of the nodes have stopped.
+func (c *cluster) pauseNodes(indexes ...int) {
+	for _, index := range indexes {
+		c.Nodes[index].Signal(syscall.SIGSTOP)
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(c.Nodes[index].GetPID(), &status, syscall.WUNTRACED, nil)
+		require.NoError(c.t, err)
+		require.True(c.t, status.Stopped(), "node-%d had exited by itself", index)
+	}
+}
+
+func (c *cluster) resumeNodes(indexes ...int) {
+	for _, index := range indexes {
+		c.Nodes[index].Signal(syscall.SIGCONT)
+	}
+}
+
+// checkHistory ends a test whose load has stopped. The nodes must converge with
+// no client request. Then every key is read through every node, first at quorum
+// and then with the nodes isolated, so that each answers from its own disk.
+func (c *cluster) checkHistory() *history.Report {
+	t := c.t
+	ctx, cancel := context.WithTimeout(t.Context(), finalReadTimeout)
+	defer cancel()
+	requireNoViolation := func() *history.Report {
+		report := history.Check(c.recorder.GetHistory())
+		require.True(t, len(report.Violations) == 0, "%s", report)
+		return report
+	}
+	requireNoViolation()
+	c.waitUntilConverged()
+	require.NoError(t, c.recorder.ReadAll(ctx, false))
+	c.waitUntilConverged() // The reads have found the remaining damage.
+
+	c.network.setPartition(func(int, int) linkState { return linkRefused })
+	start := c.recorder.GetTime()
+	require.NoError(t, c.recorder.ReadAll(ctx, true))
+	c.recorder.AddOutage(start, getIndexes(len(c.Nodes)))
+	return requireNoViolation()
+}
+
+func getIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}

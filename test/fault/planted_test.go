@@ -1,0 +1,124 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/test/fault/history"
+	"plenum/test/harness"
+)
+
+// serverBug answers a request, with or without the help of a correct server.
+type serverBug func(request *http.Request, forward func() *httptest.ResponseRecorder) *httptest.ResponseRecorder
+
+func isObjectRequest(request *http.Request, method string) bool {
+	return request.Method == method && request.URL.RawQuery == "" && strings.Count(request.URL.Path, "/") > 1
+}
+
+// newCacheBug repeats the first 200 response to each request that isCached accepts.
+func newCacheBug(isCached func(*http.Request) bool) serverBug {
+	var cache sync.Map
+	return func(request *http.Request, forward func() *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+		response := forward()
+		if !isCached(request) || response.Code != http.StatusOK {
+			return response
+		}
+		first, _ := cache.LoadOrStore(request.URL.String(), response)
+		return first.(*httptest.ResponseRecorder)
+	}
+}
+
+// newDiscardBug acknowledges the object requests with method, and discards them.
+func newDiscardBug(method string) serverBug {
+	return func(request *http.Request, forward func() *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+		if isObjectRequest(request, method) {
+			return httptest.NewRecorder()
+		}
+		return forward()
+	}
+}
+
+// startProxy returns the URL of a server that puts bug in front of node.
+func startProxy(t *testing.T, node *harness.Node, bug serverBug) string {
+	target, err := url.Parse(node.GetEndpoint())
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		response := bug(request, func() *httptest.ResponseRecorder {
+			recorded := httptest.NewRecorder()
+			proxy.ServeHTTP(recorded, request)
+			return recorded
+		})
+		maps.Copy(writer.Header(), response.Header())
+		writer.WriteHeader(response.Code)
+		_, _ = writer.Write(response.Body.Bytes())
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func hasViolation(recorder *history.Recorder, rule history.Rule) bool {
+	return slices.ContainsFunc(history.Check(recorder.GetHistory()).Violations, func(v history.Violation) bool { return v.Rule == rule })
+}
+
+func TestCheckerFindsBugsOfBrokenServers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	runWorkload := func(recorder *history.Recorder) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		recorder.Run(ctx, history.Workload{Seed: uint64(recorder.GetTime()), Interval: 50 * time.Millisecond})
+	}
+	for _, test := range []struct {
+		name string
+		rule history.Rule
+		bug  serverBug
+	}{
+		{"cached objects", history.RuleStaleRead, newCacheBug(func(r *http.Request) bool { return isObjectRequest(r, http.MethodGet) })},
+		{"cached listings", history.RuleStaleRead, newCacheBug(func(r *http.Request) bool { return r.URL.Query().Has("list-type") })},
+		{"discarded PUTs", history.RuleLostWrite, newDiscardBug(http.MethodPut)},
+		{"discarded DELETEs", history.RuleResurrection, newDiscardBug(http.MethodDelete)},
+		{"flipped bits", history.RuleContent, func(r *http.Request, forward func() *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+			response := forward()
+			if body := response.Body.Bytes(); isObjectRequest(r, http.MethodGet) && response.Code == http.StatusPartialContent {
+				body[len(body)/2] ^= 1
+			}
+			return response
+		}},
+	} {
+		recorder := c.newRecorder([]string{startProxy(t, c.Nodes[0], test.bug), c.Nodes[1].GetEndpoint()})
+		c.waitUntil("the checker reports "+test.name, func() bool {
+			runWorkload(recorder)
+			return hasViolation(recorder, test.rule)
+		})
+	}
+
+	// This server answers from its own disk without a majority, and labels that as quorum.
+	recorder := c.newRecorder([]string{startProxy(t, c.Nodes[0], func(r *http.Request, forward func() *httptest.ResponseRecorder) *httptest.ResponseRecorder {
+		response := forward()
+		response.Header().Set(harness.ConsistencyHeader, history.LabelQuorum)
+		return response
+	})})
+	c.waitUntilConverged()
+	c.killNodes(1, 2)
+	start := recorder.GetTime()
+	require.NoError(t, recorder.ReadAll(t.Context(), true))
+	require.False(t, hasViolation(recorder, history.RuleMajority))
+	recorder.AddOutage(start, []int{0})
+	require.True(t, hasViolation(recorder, history.RuleMajority))
+}
