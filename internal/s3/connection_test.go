@@ -148,12 +148,23 @@ func TestContinueWorksAfterConnectionWasIdle(t *testing.T) {
 	raw.Close()
 }
 
-func TestOversizedRequestsAreRefused(t *testing.T) {
+func TestOversizedAndMalformedRequestsAreRefused(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, s3.Options{})
 	raw := e.connect()
 	raw.sendText("GET /tiles/key HTTP/1.1\r\nHost: test\r\nPadding: " + strings.Repeat("x", 32<<10))
-	require.Regexp(t, `^HTTP/1.1 4`, raw.waitUntilClosed())
+	require.Equal(t, "RequestHeaderSectionTooLarge", raw.receiveResponse().code)
+	raw.waitUntilClosed()
+	for code, request := range map[string]string{
+		"RequestHeaderSectionTooLarge": "GET /tiles/key HTTP/1.1\r\nHost: test\r\n" + strings.Repeat("A: b\r\n", 300),
+		"InvalidRequest":               "PUT /tiles/key HTTP/1.1\r\nHost: test\r\nContent-Length: 1\r\nContent-Length: 2\r\n",
+		"InvalidURI":                   "GET /tiles/%zz HTTP/1.1\r\nHost: test\r\n",
+	} {
+		raw = e.connect()
+		raw.sendText(request + "\r\n")
+		require.Equal(t, code, raw.receiveResponse().code)
+		raw.Close()
+	}
 
 	for _, target := range [][2]string{{"POST", "/tiles?delete"}, {"POST", "/tiles/key?uploadId=1"}, {"PUT", "/tiles?cors"}, {"PUT", "/tiles?policy"}} {
 		raw = e.connect()
