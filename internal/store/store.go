@@ -160,13 +160,14 @@ func (s *Store) Close() error {
 		_ = s.Flush(context.Background()) // It only shortens the next replay.
 	}
 	s.stop(errClosed)
-	close(s.closing)
 	s.goroutines.Wait()
 	if s.userCount.Add(closedBias) != closedBias {
 		<-s.drained
 	}
 	s.files.evictAll()
 	err := s.committer.closeSegment()
+	// Pebble retries in a busy loop from here on, so nothing may block before its Close.
+	close(s.closing)
 	if s.overlay != nil {
 		err = errors.Join(err, s.overlay.Close())
 	}
