@@ -31,8 +31,9 @@ type injector struct {
 	// stays set until the disk is replaced, because corruption can stay undetected.
 	lostData, corrupted []bool
 	copies              [][]diskCopy
-	// delayed holds messages until a later episode.
-	delayed []*testcluster.Rule
+	// These rules may hold messages until a later episode: delayed those between
+	// nodes, and delayedLocally a node's calls to its own store.
+	delayed, delayedLocally []*testcluster.Rule
 }
 
 func newInjector(r *run, random *rand.Rand) *injector {
@@ -72,14 +73,15 @@ func (f *injector) runEpisode() {
 	f.endFaults()
 	time.Sleep(drawDuration(f.random, 200*time.Millisecond, 5*time.Second))
 	if f.random.IntN(2) == 0 {
-		f.releaseMessages()
+		f.releaseMessages(&f.delayed)
+		f.releaseMessages(&f.delayedLocally)
 	}
 }
 
 func (f *injector) endFaults() {
 	f.addNote("FAULT end: heal the network, resume and start all nodes")
 	f.cluster.SetAllLinks(f.baseLink)
-	for _, rule := range f.delayed {
+	for _, rule := range slices.Concat(f.delayed, f.delayedLocally) {
 		rule.Disable()
 	}
 	for _, node := range f.cluster.Nodes {
@@ -96,18 +98,20 @@ func (f *injector) endAllFaults() {
 		node.SetDiskHook(nil)
 	}
 	f.endFaults()
+	// A local call has no timeout, so holding one is a disk stall, not a delay.
+	f.releaseMessages(&f.delayedLocally)
 	f.cluster.WaitUntilCollected()
-	f.releaseMessages()
+	f.releaseMessages(&f.delayed)
 	f.cluster.SetAllLinks(testcluster.Link{Delay: time.Millisecond})
 	time.Sleep(time.Second)
 }
 
-func (f *injector) releaseMessages() {
-	for _, rule := range f.delayed {
+func (f *injector) releaseMessages(rules *[]*testcluster.Rule) {
+	for _, rule := range *rules {
 		f.addNote("FAULT end: release a rule that selected %d messages", len(rule.GetMessages()))
 		rule.Release()
 	}
-	f.delayed = nil
+	*rules = nil
 }
 
 // startNodes does a supervisor's work: it restarts what has exited or failed.
@@ -187,7 +191,9 @@ func (f *injector) delayMessages() {
 		filter = testcluster.Replies(method)
 	}
 	f.addNote("FAULT hold %s calls to %v, replies %t", method, members, isReply)
-	f.delayed = append(f.delayed, f.cluster.Hold(filter.To(members...)))
+	filter = filter.To(members...)
+	f.delayed = append(f.delayed, f.cluster.Hold(filter.And(func(m *testcluster.Message) bool { return m.From != m.To })))
+	f.delayedLocally = append(f.delayedLocally, f.cluster.Hold(filter.And(func(m *testcluster.Message) bool { return m.From == m.To })))
 }
 
 func (f *injector) pauseNode() {
