@@ -158,6 +158,7 @@ func TestFlippedBitInAnyIndexFileIsNeverSilent(t *testing.T) {
 		items = append(items, makeObject("olast", 100, 1000))
 		h.apply(items[20])
 		require.NoError(t, h.Close())
+		h.disk = h.cloneDisk()
 		original, witnessed := h.disk, h.options.Witness.Load()
 		var staleCount int
 		for _, path := range h.listFiles(indexName, "") {
