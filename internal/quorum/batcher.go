@@ -119,7 +119,7 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 	for _, q := range queries {
 		keyCount += len(q.values)
 	}
-	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, 0, keyCount)}
+	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, 0, keyCount), SlotDigests: make([]uint64, 0, keyCount)}
 	indexByKey := make(map[record.KeyVersion]int, keyCount)
 	indexes := make([]int, keyCount)
 	for _, q := range queries {
@@ -131,6 +131,7 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 				index = len(request.Keys)
 				indexByKey[key] = index
 				request.Keys = append(request.Keys, key)
+				request.SlotDigests = append(request.SlotDigests, q.values[position].SlotDigest)
 			}
 			q.indexes[position] = index
 		}

@@ -19,6 +19,8 @@ type LocalEntry struct {
 	// Entry has the full record, or the zero Version if the key is absent.
 	Entry
 	Location Location
+	// SlotDigest is for QueryRequest.SlotDigests.
+	SlotDigest uint64
 }
 
 // Local is the replica on this node. Methods that change state return once the

@@ -96,10 +96,17 @@ type QueryRequest struct {
 	// Keys pairs each key with a version whose record the caller has. Pass
 	// record.MaxVersion to receive no records.
 	Keys []record.KeyVersion
+	// SlotDigests, if present, has for each key the LocalEntry.SlotDigest that
+	// came with that version, or 0. A replica with an equal digest holds that
+	// version too, and skips its index lookup.
+	SlotDigests []uint64
 }
 
 // Code implements wire.Message.
-func (r *QueryRequest) Code(c *wire.Codec) { wire.Slice(c, &r.Keys) }
+func (r *QueryRequest) Code(c *wire.Codec) {
+	wire.Slice(c, &r.Keys)
+	wire.SliceFunc(c, &r.SlotDigests, (*wire.Codec).Fixed64)
+}
 
 // QueryReply omits each key that is countable and has the requested version.
 type QueryReply struct {

@@ -35,6 +35,10 @@ type Options struct {
 	MaxInlineBytes int64
 	// RunLength is the number of records under one stored digest. Default 1,000.
 	RunLength int
+	// SlotCount is the size of the in-memory table that answers version queries,
+	// at 8 bytes a slot. It is effective only between members with equal counts.
+	// Default 2^23.
+	SlotCount int
 	// ReserveBytes is the free space below which new content is refused. The
 	// default is 5% of the file system, and at most 4 GiB.
 	ReserveBytes int64
@@ -62,6 +66,7 @@ func (o Options) WithSmallSizes() Options {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, 64<<10)
 	o.RunLength = cmp.Or(o.RunLength, 8)
+	o.SlotCount = cmp.Or(o.SlotCount, 16)
 	return o
 }
 
@@ -74,6 +79,7 @@ func (o Options) withDefaults() Options {
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 16<<10)
 	o.MaxInlineBytes = max(cmp.Or(o.MaxInlineBytes, 256), 0)
 	o.RunLength = cmp.Or(o.RunLength, 1000)
+	o.SlotCount = cmp.Or(o.SlotCount, 1<<23)
 	o.CompactionThreshold = cmp.Or(o.CompactionThreshold, 0.5)
 	o.CompactionInterval = cmp.Or(o.CompactionInterval, 10*time.Second)
 	o.CheckInterval = cmp.Or(o.CheckInterval, time.Minute)

@@ -146,9 +146,11 @@ func (s *Store) publish(f *frame, position logPosition) error {
 		s.updateMembership(func(m *membership) { m.mergeFences(&f.state.minEpochs, f.state.clockFloor) })
 	}
 	s.committer.unflushedLogBytes += f.end - f.offset
+	s.slots.beginChanges(f.changes)
 	if err := s.writeIndex(u.batch, &u.contents); err != nil {
 		return err
 	}
+	s.slots.finishChanges(f.changes)
 	if f.state != nil {
 		s.updateMembership(func(m *membership) { m.memberState = *f.state })
 	}

@@ -23,7 +23,7 @@ func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
 		return err
 	}
 	defer s.leave()
-	return s.index.getEntry(key, (*entry)(result))
+	return s.lookUp(key, (*entry)(result))
 }
 
 // Query implements replica.Replica.
@@ -31,7 +31,10 @@ func (s *Store) Query(_ context.Context, request *replica.QueryRequest) (*replic
 	return serve(s, &replica.QueryReply{}, func(reply *replica.QueryReply) error {
 		var e entry
 		for index, known := range request.Keys {
-			if err := s.index.getEntry(known.Key, &e); err != nil {
+			if index < len(request.SlotDigests) && s.slots.matches(known.Key, request.SlotDigests[index]) {
+				continue
+			}
+			if err := s.lookUp(known.Key, &e); err != nil {
 				return err
 			}
 			if e.IsCountable() && e.Version == known.Version {

@@ -57,6 +57,7 @@ type Store struct {
 	membership      atomic.Pointer[membership]
 	history         uint64
 
+	slots     slotTable
 	queue     commitQueue
 	committer committer
 	segments  segmentTable
@@ -136,6 +137,7 @@ func (s *Store) start() error {
 			return err
 		}
 	}
+	s.startSlotBuild()
 	s.goroutines.Go(s.runCommitter)
 	if err := s.restoreMembership(); err != nil {
 		return err

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/record"
+)
+
+const (
+	// slotsPerStripe gives the default table 32,768 stripes, and so cached entries.
+	slotsPerStripe = 256
+	// maxCachedRecordSize keeps long part lists out of the cache.
+	maxCachedRecordSize = 2 << 10
+)
+
+// slotTable answers most version queries without an index lookup.
+//
+// A key's hash selects a slot, which holds the sum of the hashes of its records.
+// If two members have equal sums in a key's slot, they hold the same version of
+// that key. A key that is damaged or suspect adds a term that differs between
+// members, so its slot matches no other.
+//
+// Slots are grouped into stripes, each with a sequence lock that is odd while a
+// commit changes one of its keys. A reader thus never pairs a sum with a record
+// from another instant, and never sees a sum that is older than the index.
+type slotTable struct {
+	sums    []atomic.Uint64
+	stripes []stripe
+	// damageSeed differs between members.
+	damageSeed uint64
+	// built is false until the sums include the records from before Open.
+	built atomic.Bool
+}
+
+type stripe struct {
+	sequence atomic.Uint64
+	// cached is the stripe's latest lookup, and is valid at its sequence only.
+	cached atomic.Pointer[cachedEntry]
+}
+
+type cachedEntry struct {
+	entry
+	sequence uint64
+}
+
+func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe) {
+	slot := keyHash % uint64(len(t.sums))
+	return &t.sums[slot], &t.stripes[slot/slotsPerStripe]
+}
+
+// getTerm returns what the state of a key contributes to its slot.
+func (t *slotTable) getTerm(key string, version record.Version, uncountable bool) (term uint64) {
+	if !version.IsZero() {
+		term = record.HashRecord(key, version).Low
+	}
+	if uncountable {
+		term += xxh3.HashStringSeed(key, t.damageSeed)
+	}
+	return term
+}
+
+// toSlotDigest keeps zero free to mean "no digest".
+func toSlotDigest(sum uint64) uint64 { return sum | 1 }
+
+// beginChanges must precede the index update that makes changes visible.
+func (t *slotTable) beginChanges(changes []change) {
+	for index := 0; index < len(changes) && t.sums != nil; index++ {
+		_, stripe := t.locate(xxh3.HashString(changes[index].next.Key))
+		stripe.sequence.Or(1)
+	}
+}
+
+// finishChanges must follow that update, and precede any acknowledgment.
+func (t *slotTable) finishChanges(changes []change) {
+	if t.sums == nil {
+		return
+	}
+	for index := range changes {
+		previous, next := &changes[index].previous, &changes[index].next
+		sum, _ := t.locate(xxh3.HashString(next.Key))
+		sum.Add(t.getTerm(next.Key, next.Version, !next.IsCountable()) - t.getTerm(next.Key, previous.version, previous.uncountable))
+	}
+	for index := range changes {
+		_, stripe := t.locate(xxh3.HashString(changes[index].next.Key))
+		stripe.sequence.Add(stripe.sequence.Load() & 1)
+	}
+}
+
+// matches reports whether the slot of key has a peer's digest.
+func (t *slotTable) matches(key string, slotDigest uint64) bool {
+	if !t.built.Load() {
+		return false
+	}
+	sum, stripe := t.locate(xxh3.HashString(key))
+	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest
+}
+
+// lookUp is getEntry through the cache. It sets e.SlotDigest if it can.
+func (s *Store) lookUp(key string, e *entry) error {
+	t := &s.slots
+	if !t.built.Load() {
+		return s.index.getEntry(key, e)
+	}
+	sum, stripe := t.locate(xxh3.HashString(key))
+	sequence := stripe.sequence.Load()
+	if cached := stripe.cached.Load(); cached != nil && cached.sequence == sequence && cached.Key == key {
+		*e = cached.entry
+		return nil
+	}
+	slotDigest := toSlotDigest(sum.Load())
+	if err := s.index.getEntry(key, e); err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence {
+		return err
+	}
+	if e.SlotDigest = slotDigest; e.getRecordSize() <= maxCachedRecordSize {
+		stripe.cached.Store(&cachedEntry{*e, sequence})
+	}
+	return nil
+}
+
+// startSlotBuild runs between the replay and the first commit. Commits add their
+// differences to the sums while the records that precede them are still being
+// added in the background, which works because addition commutes.
+func (s *Store) startSlotBuild() {
+	t, slotCount := &s.slots, s.options.SlotCount
+	t.sums, t.stripes = make([]atomic.Uint64, slotCount), make([]stripe, (slotCount+slotsPerStripe-1)/slotsPerStripe)
+	t.damageSeed = uint64(s.options.Member) + 1
+	view := s.takeSnapshot()
+	s.goroutines.Go(func() {
+		defer view.release()
+		err := view.scanVersions(versionSpace, record.AllVersions, func(version record.Version, key []byte) error {
+			sum, _ := t.locate(xxh3.Hash(key))
+			sum.Add(hashRecord(key, version).Low)
+			return s.running.Err()
+		})
+		if err == nil {
+			err = view.scanSpace(damageSpace, func(key, _ []byte) error {
+				sum, _ := t.locate(xxh3.Hash(key))
+				sum.Add(t.getTerm(string(key), record.Version{}, true))
+				return nil
+			})
+		}
+		s.logFailure("building the slot table", err)
+		t.built.Store(err == nil)
+	})
+}

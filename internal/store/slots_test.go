@@ -1,0 +1,86 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+func (h *harness) getSlotDigest(key string) uint64 {
+	var found replica.LocalEntry
+	require.NoError(h.t, h.Lookup(key, &found))
+	return found.SlotDigest
+}
+
+func TestSlotDigestDependsOnlyOnTheRecords(t *testing.T) {
+	runStoreTest(t, Options{SlotCount: 1}, func(t *testing.T, h *harness) {
+		synctest.Wait()
+		h.apply(makeObject("oa", 10, 500), makeTombstone("ob", 11))
+		before := h.getSlotDigest("oa")
+		require.NotZero(t, before)
+		require.True(t, h.slots.matches("oabsent", before))
+
+		h.apply(makeObject("oc", 12, 5))
+		require.False(t, h.slots.matches("oa", before))
+		h.apply(makeTombstone("oc", 13))
+		_, err := h.Purge(background, &replica.PurgeRequest{Tombstones: []record.KeyVersion{{Key: "oc", Version: makeVersion(13)}}})
+		require.NoError(t, err)
+		require.Equal(t, before, h.getSlotDigest("oa"))
+
+		require.NoError(t, h.MarkSuspect([]record.KeyVersion{{Key: "oa", Version: makeVersion(20)}}))
+		suspect := h.getSlotDigest("oa")
+		require.NotEqual(t, before, suspect)
+		h.crash()
+		synctest.Wait()
+		require.Equal(t, suspect, h.getSlotDigest("oa"), "the table that is built at Open")
+	})
+}
+
+func TestQuerySkipsTheIndexOnlyForAnEqualSlot(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		synctest.Wait()
+		h.apply(makeObject("oa", 10, 5))
+		// The version is deliberately wrong, which only a lookup would notice.
+		request := &replica.QueryRequest{Keys: []record.KeyVersion{{Key: "oa"}}, SlotDigests: []uint64{h.getSlotDigest("oa")}}
+		reply, err := h.Query(background, request)
+		require.NoError(t, err)
+		require.Empty(t, reply.Differences)
+		h.apply(makeObject("oa", 11, 5))
+		reply, err = h.Query(background, request)
+		require.NoError(t, err)
+		require.Equal(t, makeVersion(11), reply.Differences[0].Entry.Version)
+	})
+}
+
+// This runs in real time, so that lookups overlap commits.
+func TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack(t *testing.T) {
+	h := newHarness(t, vfs.NewCrashableMem(), Options{SlotCount: 1})
+	defer h.Close()
+	const lastTime = 3000
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for range 3 {
+		readers.Go(func() {
+			var found, previous replica.LocalEntry
+			for ; found.Version.Time < lastTime && assert.NoError(t, h.Lookup("oa", &found)); previous = found {
+				expected := toSlotDigest(h.slots.getTerm("oa", found.Version, false))
+				if found.Version.Less(previous.Version) || found.SlotDigest != 0 && found.SlotDigest != expected ||
+					previous.Version != found.Version && h.slots.matches("oa", previous.SlotDigest) {
+					assert.Fail(t, fmt.Sprintf("lookup returned %v after %v", found, previous))
+					return
+				}
+			}
+		})
+	}
+	for time := range uint64(lastTime) {
+		h.apply(makeObject("oa", time+1, 5))
+	}
+}
