@@ -116,7 +116,6 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 		if request.Guard != nil {
 			guard = *request.Guard
 		}
-		full := s.isDiskFull()
 		reply.Results = make([]replica.ApplyResult, len(request.Items))
 		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p prefetch, items []preparedItem) (err error) {
 			if guard.Key != "" {
@@ -129,7 +128,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 				switch {
 				case item.Tombstone && item.Confirmed && t.voting && current.isEmpty():
 					reply.Results[index].Outcome = replica.Stored
-				case full && supersedes(item.Item, current) && s.isNewContent(item.Item):
+				case t.diskFull && supersedes(item.Item, current) && s.isNewContent(item.Item):
 					err = replica.ErrDiskFull
 				default:
 					reply.Results[index] = t.applyItem(item, current, current)

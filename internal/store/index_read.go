@@ -14,9 +14,6 @@ import (
 	"plenum/internal/wire"
 )
 
-// minBatchLookups is the key count from which getEntries shares an iterator.
-const minBatchLookups = 8
-
 // errStopScan ends a scan early and without an error.
 var errStopScan = errors.New("stop scan")
 
@@ -71,14 +68,6 @@ func (r indexReader) getEntry(key string, e *entry) error {
 // a single lookup uses the last level's filters, since many may be absent.
 func (r indexReader) getEntries(keys []string) ([]entry, error) {
 	entries := make([]entry, len(keys))
-	if len(keys) < minBatchLookups {
-		for index, key := range keys {
-			if err := r.getEntry(key, &entries[index]); err != nil {
-				return nil, err
-			}
-		}
-		return entries, nil
-	}
 	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, r.store.handleIndexError(err)

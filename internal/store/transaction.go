@@ -14,9 +14,9 @@ import (
 // the requests before it.
 type transaction struct {
 	frame
-	store  *Store
-	state  memberState
-	voting bool
+	store            *Store
+	state            memberState
+	voting, diskFull bool
 	// buffer has room for the frame header, and then the bodies.
 	buffer []byte
 	// mustLog writes a frame with the state even if nothing changed.
@@ -30,7 +30,7 @@ func (s *Store) beginTransaction() *transaction {
 	c, m := &s.committer, s.membership.Load()
 	return &transaction{
 		frame: frame{commit: s.contents.Load().position.commit + 1, segment: c.segment, offset: c.offset, changes: c.changes},
-		store: s, state: m.memberState, voting: m.voting,
+		store: s, state: m.memberState, voting: m.voting, diskFull: s.isDiskFull(),
 		buffer: append(c.buffer, make([]byte, frameHeaderSize)...),
 	}
 }
@@ -45,6 +45,9 @@ func (t *transaction) recycle() {
 	c.buffer, c.changes = t.buffer[:0], t.changes[:0]
 }
 
+// minBatchLookups is the key count from which a prefetch shares an iterator.
+const minBatchLookups = 8
+
 // prefetch has entries that a caller looked up at or after a commit.
 type prefetch struct {
 	entries []entry
@@ -53,7 +56,15 @@ type prefetch struct {
 
 func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
 	p.commit = s.contents.Load().position.commit
-	p.entries, err = s.index.getEntries(keys)
+	if len(keys) >= minBatchLookups {
+		p.entries, err = s.index.getEntries(keys)
+		return p, err
+	}
+	// Every PUT names its bucket, which the cache has.
+	p.entries = make([]entry, len(keys))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		err = s.lookUp(keys[index], &p.entries[index])
+	}
 	return p, err
 }
 
