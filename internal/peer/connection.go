@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 )
@@ -149,12 +150,12 @@ func (c *connection) dropQueue() {
 }
 
 // receivePayload reads and counts the payload that follows a header.
-func (c *connection) receivePayload(size int) ([]byte, error) {
-	payload, err := c.readPayload(size)
+func (c *connection) receivePayload(payload []byte) error {
+	_, err := io.ReadFull(c.source, payload)
 	if err == nil {
-		c.counters.receivedBytes.Add(uint64(frameHeaderSize + size))
+		c.counters.receivedBytes.Add(uint64(frameHeaderSize + len(payload)))
 	}
-	return payload, err
+	return err
 }
 
 // checkSilence updates silentTicks, and fails at laneSilenceTicks. Call it once

@@ -60,9 +60,3 @@ func (r *frameReader) readHeader(maxSize uint32) (id uint64, size int, err error
 		}
 	}
 }
-
-func (r *frameReader) readPayload(size int) ([]byte, error) {
-	payload := make([]byte, size)
-	_, err := io.ReadFull(r.source, payload)
-	return payload, err
-}

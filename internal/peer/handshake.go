@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -91,7 +92,8 @@ func (c *connection) exchangeHello(own *hello) (*hello, error) {
 	if err != nil {
 		return nil, translateAlert(err)
 	}
-	payload, err := c.readPayload(size)
+	payload := make([]byte, size)
+	_, err = io.ReadFull(c.source, payload)
 	if err != nil {
 		return nil, err
 	}

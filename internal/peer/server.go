@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -146,8 +147,11 @@ func (s *server) readRequests() {
 			s.cancel()
 			return
 		}
-		if !replica.IsQuery(request) || s.wasLastQuerySlow.Load() {
-			s.goroutines.Go(func() { s.handleRequest(id, request) })
+		if !replica.IsQuery(*request) || s.wasLastQuerySlow.Load() {
+			s.goroutines.Go(func() {
+				recycle.GrowStack()
+				s.handleRequest(id, request)
+			})
 			continue
 		}
 		s.inlineID.Store(id)
@@ -159,7 +163,7 @@ func (s *server) readRequests() {
 }
 
 // readRequest acquires the cost of the next request before it allocates it.
-func (s *server) readRequest() (id uint64, request []byte, err error) {
+func (s *server) readRequest() (id uint64, request *[]byte, err error) {
 	id, size, err := s.readHeader(replica.MaxMessageSize)
 	if err != nil {
 		return 0, nil, err
@@ -168,14 +172,15 @@ func (s *server) readRequest() (id uint64, request []byte, err error) {
 	if err := s.capacity.Acquire(s.ctx, cost); err != nil {
 		return 0, nil, err
 	}
-	if request, err = s.receivePayload(size); err != nil {
+	request = recycle.GetBuffer(size)
+	if err = s.receivePayload(*request); err != nil {
 		s.capacity.Release(cost)
 	}
 	return id, request, err
 }
 
-func (s *server) handleRequest(id uint64, request []byte) {
-	started := time.Now()
+func (s *server) handleRequest(id uint64, buffer *[]byte) {
+	request, started := *buffer, time.Now()
 	reply := newFrame(id, replica.Serve(s.ctx, s.target, request))
 	if replica.IsQuery(request) {
 		s.wasLastQuerySlow.Store(time.Since(started) > maxInlineDuration)
@@ -185,6 +190,9 @@ func (s *server) handleRequest(id uint64, request []byte) {
 		// The caller must see ErrUnreachable, not the handler's cancellation.
 		s.releaseFrame(&reply)
 		return
+	}
+	if s.ctx.Err() == nil {
+		recycle.PutBuffer(buffer)
 	}
 	s.send(reply)
 }

@@ -94,8 +94,8 @@ func (l *outboundLane) readReplies() error {
 		if err != nil {
 			return err
 		}
-		reply, err := l.receivePayload(size)
-		if err != nil {
+		reply := make([]byte, size)
+		if err := l.receivePayload(reply); err != nil {
 			return err
 		}
 		l.callsMutex.Lock()

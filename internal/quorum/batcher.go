@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -95,6 +96,7 @@ func (c *Coordinator) enqueue(q *query) error {
 
 // dispatch runs rounds until the queue is empty.
 func (c *Coordinator) dispatch() {
+	recycle.GrowStack()
 	b := &c.batcher
 	for {
 		b.mutex.Lock()

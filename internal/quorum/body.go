@@ -5,17 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
-	"sync"
 
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
 // chunkSize bounds the memory that one reader of a local body holds.
 const chunkSize = replica.BlobChunkSize
-
-// bufferPools has one pool of *[]byte for each power of two up to chunkSize.
-var bufferPools [22]sync.Pool
 
 // Body streams a range of one version's content, from this node's disk where it
 // can and otherwise from peers. Every byte has passed its stored checksum.
@@ -28,7 +24,6 @@ type Body struct {
 	// loaded is not consumed yet.
 	loaded []byte
 	buffer *[]byte
-	pool   *sync.Pool
 
 	// value.Blobs[blobIndex] starts at blobStart.
 	blobIndex int
@@ -43,10 +38,8 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
 	b := &Body{coordinator: c, ctx: ctx, value: *value, offset: offset, end: offset + length}
-	b.pool = &bufferPools[bits.Len64(uint64(min(length, chunkSize)))]
-	if b.buffer, _ = b.pool.Get().(*[]byte); b.buffer == nil {
-		b.buffer = new([]byte)
-	}
+	// The store also reads checksums into the buffer.
+	b.buffer = recycle.GetBuffer(int(min(length, chunkSize)) + 1)
 	if len(value.Blobs) > 0 {
 		b.unpin = c.cluster.Local.PinBlobs(value.Blobs)
 	} else if !value.isLocal {
@@ -91,7 +84,7 @@ func (b *Body) Read(output []byte) (int, error) {
 // Close releases the buffer and the blobs. It never fails.
 func (b *Body) Close() error {
 	if b.buffer != nil {
-		b.pool.Put(b.buffer)
+		recycle.PutBuffer(b.buffer)
 		if b.unpin != nil {
 			b.unpin()
 		}

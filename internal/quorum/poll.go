@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -73,6 +74,7 @@ func (p *poll[R]) ask(member int) {
 	p.references.Add(1)
 	go func() {
 		defer p.release()
+		recycle.GrowStack()
 		started := time.Now()
 		reply, err := p.call(p.ctx, p.coordinator.cluster.Replicas[member])
 		if p.timed && err == nil {

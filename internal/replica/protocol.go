@@ -71,7 +71,8 @@ func (e *remoteError) Error() string { return e.text }
 func (e *remoteError) Unwrap() error { return e.cause }
 
 // Serve runs an encoded request on target and returns the encoded reply. The
-// target may retain slices of request.
+// caller may then reuse request, unless ctx has ended: the target copies what
+// it retains or returns, but may still be committing an abandoned request.
 func Serve(ctx context.Context, target Replica, request []byte) [][]byte {
 	reply, err := dispatch(ctx, target, request)
 	if err == nil {
