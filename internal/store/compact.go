@@ -15,6 +15,9 @@ const (
 	fullDiskThreshold = 0.1
 	// maxDrainedSegments is how many segments share one index flush.
 	maxDrainedSegments = 8
+	// Maintenance is not paced while the free space is below minFreePerDeadByte
+	// times what the current compaction pass frees.
+	minFreePerDeadByte = 8
 )
 
 func (s *Store) logFailure(operation string, err error) {
@@ -34,8 +37,11 @@ func (s *Store) runMaintenance() {
 			s.logFailure("segment check", s.checkSegments(s.running))
 		}
 	})
-	for s.sleep(s.running, s.options.CompactionInterval) == nil {
+	for {
 		s.logFailure("allocating spare space", s.allocateSpareSpace())
+		if s.sleep(s.running, s.options.CompactionInterval) != nil {
+			return
+		}
 		s.logFailure("compaction", s.reclaimSpace(s.running, s.options.SegmentBytes/16))
 	}
 }
@@ -72,6 +78,7 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 		threshold, minCurrentBytes = min(threshold, fullDiskThreshold), 0
 	}
 	var victims []segment
+	var deadBytes int64
 	current := s.contents.Load().position.segment
 	for _, g := range s.segments.list() {
 		stuck := g.liveBytes > 0 && g.liveBytes == g.stuckBytes
@@ -89,7 +96,10 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 			}
 		}
 		victims = append(victims, g)
+		deadBytes += g.size - g.liveBytes
 	}
+	s.compactionBacklog.Store(deadBytes)
+	defer s.compactionBacklog.Store(0)
 	// The emptiest go first, since they need the least free space.
 	slices.SortStableFunc(victims, func(a, b segment) int { return int(a.liveBytes - b.liveBytes) })
 	for len(victims) > 0 {
@@ -154,9 +164,11 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 	}))
 }
 
-// pace limits maintenance to a third of the time, unless space is short.
+// pace limits maintenance to a third of the time, unless space is short. Paced
+// compaction is slowest when writes are fastest, because its commits wait behind
+// theirs, so it must not wait for a full disk to catch up.
 func (s *Store) pace(ctx context.Context, started time.Time) error {
-	if !s.serving.Load() || s.isDiskFull() {
+	if freeBytes, full := s.getFreeSpace(); !s.serving.Load() || full || freeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
 		return errors.Join(ctx.Err(), s.Err())
 	}
 	return s.sleep(ctx, 2*time.Since(started))
@@ -168,6 +180,9 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 	getUsage := func() segment { return s.segments.update(number, func(*segment) {}) }
 	if getUsage().liveBytes == 0 {
 		return true, nil
+	}
+	if err := s.makeRoomToRelocate(getUsage().liveBytes); err != nil {
+		return false, err
 	}
 	mover := relocator{store: s, started: time.Now()}
 	err = s.scanFrames(number, 0, func(f *frame) error {

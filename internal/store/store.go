@@ -66,6 +66,8 @@ type Store struct {
 	deletions deletionRanges
 	// maintenanceSlot admits one compaction or file check at a time.
 	maintenanceSlot chan struct{}
+	// compactionBacklog is the dead space that the current compaction pass frees.
+	compactionBacklog atomic.Int64
 
 	counters    counters
 	indexBytes  atomic.Int64
