@@ -61,6 +61,7 @@ func (s *Store) prepareDirectory() error {
 	if err := s.lockDirectory(); err != nil {
 		return err
 	}
+	s.limitSegmentSize()
 	err := s.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.writeIdentity()

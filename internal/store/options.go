@@ -25,7 +25,8 @@ type Options struct {
 	// CacheBytes is the size of the index's block cache, memtables included.
 	// Default 1 GiB.
 	CacheBytes int64
-	// SegmentBytes is the size at which a segment is sealed. Default 256 MiB.
+	// SegmentBytes is the size at which a segment is sealed. Default 256 MiB, and
+	// at most 1/64 of the file system.
 	SegmentBytes int64
 	// MemTableBytes is the amount of index changes between flushes, which bounds
 	// the replay at Open. Default 64 MiB.

@@ -13,6 +13,11 @@ import (
 
 const (
 	maxDefaultReserve = 4 << 30
+	// minSegmentsPerDisk keeps a segment smaller than the default reserve, which
+	// must hold the bodies that its compaction copies.
+	minSegmentsPerDisk = 64
+	// baseSpareBytes is the size of the spare file in an empty store.
+	baseSpareBytes = 32 << 20
 	// noSpaceBackoff is how long the disk counts as full after ENOSPC.
 	noSpaceBackoff = time.Second
 )
@@ -46,23 +51,51 @@ func (s *Store) handleWriteError(err error) error {
 		return nil
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		s.lastNoSpace.Store(new(time.Now()))
-		s.logFailure("releasing spare space", s.removeFile(s.getPath(spareName)))
+		s.releaseSpareSpace()
 		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
 	default:
 		return s.fail(err)
 	}
 }
 
-// allocateSpareSpace restores the spare file if there is room. When another
-// program has used up the reserve, releasing that file lets the store log deletes
-// and flush the index, which must precede freeing any segment.
-func (s *Store) allocateSpareSpace() error {
-	if size, err := s.getFileSize(s.getPath(spareName)); err != nil || size >= 0 || s.isDiskFull() {
-		return err
+// limitSegmentSize scales the segments down on a small file system.
+func (s *Store) limitSegmentSize() {
+	if usage, err := s.fs.GetDiskUsage(s.options.Directory); err == nil && usage.TotalBytes > 0 {
+		s.options.SegmentBytes = min(s.options.SegmentBytes, int64(usage.TotalBytes/minSegmentsPerDisk))
 	}
-	file, err := s.fs.Create(s.getPath(spareName), vfs.WriteCategoryUnspecified)
+}
+
+// allocateSpareSpace restores or grows the spare file if there is room. When another
+// program has used up the reserve, releasing that file lets the store log deletes,
+// copy one segment's bodies and flush the index, which must precede freeing it.
+func (s *Store) allocateSpareSpace() error {
+	if s.isDiskFull() {
+		return nil
+	}
+	file, err := s.fs.OpenReadWrite(s.getPath(spareName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, s.options.SegmentBytes/8), file.Close())
+	size := min(s.options.SegmentBytes*9/8, baseSpareBytes+s.segments.totalBytes.Load())
+	return errors.Join(file.Preallocate(0, size), file.Close())
+}
+
+func (s *Store) releaseSpareSpace() {
+	s.logFailure("releasing spare space", s.removeFile(s.getPath(spareName)))
+}
+
+// makeRoomToRelocate returns ErrDiskFull unless liveBytes can be copied with space
+// left for deletes. A copy that stopped halfway would use up that space and free none.
+func (s *Store) makeRoomToRelocate(liveBytes int64) error {
+	hasRoom := func() bool {
+		usage, err := s.fs.GetDiskUsage(s.options.Directory)
+		return err != nil || int64(usage.AvailBytes) >= liveBytes+s.options.SegmentBytes/16
+	}
+	if hasRoom() {
+		return nil
+	}
+	if s.releaseSpareSpace(); hasRoom() {
+		return nil
+	}
+	return fmt.Errorf("%w: no room to copy %d live bytes", replica.ErrDiskFull, liveBytes)
 }
