@@ -31,6 +31,7 @@ func (s *script) holdPurges() *testcluster.Rule {
 
 // C misses a delete and stays down for much longer than the grace period.
 func TestTombstoneOutlivesOutage(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeA, key, "deleted")
 		s.Nodes[nodeC].Kill()
@@ -52,6 +53,7 @@ func TestTombstoneOutlivesOutage(t *testing.T) {
 // A write's message to C is delayed until the key has been deleted and the
 // tombstone purged.
 func TestWriteDelayedPastPurgeIsRefused(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		delayed := s.Hold(testcluster.Requests("Apply").To(nodeC).And(carriesValue("deleted")))
 		s.write(nodeA, key, "deleted")
@@ -66,6 +68,7 @@ func TestWriteDelayedPastPurgeIsRefused(t *testing.T) {
 // key written again, through a node whose clock is behind the tombstone. The
 // tombstone's Confirm and Purge messages then arrive a second time too.
 func TestOldTombstoneDoesNotDeleteNewObject(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.Nodes[nodeB].SetClockOffset(-time.Hour)
 		s.write(nodeA, key, "deleted")
@@ -86,6 +89,7 @@ func TestOldTombstoneDoesNotDeleteNewObject(t *testing.T) {
 // B acknowledges a tombstone's Apply step, rolls back to the deleted value, and
 // then receives the Confirm step.
 func TestRolledBackNodeDoesNotConfirm(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		disk := s.writeCopyAndDelete(nodeB)
 		confirms := s.Hold(testcluster.Requests("Confirm").To(nodeB))
@@ -107,13 +111,15 @@ func TestRolledBackNodeDoesNotConfirm(t *testing.T) {
 // tombstone before each message of B's recovery in turn, so also after B has
 // read their minimum epochs and found itself not stale.
 func TestPurgeDuringRecoveryDoesNotRestoreValue(t *testing.T) {
-	forEachStep(t, 3, func(s *script, step int) bool { return s.purgeDuringRecovery(step, false) })
+	t.Parallel()
+	forEachStep(t, func(s *script, step int) bool { return s.purgeDuringRecovery(step, false) })
 }
 
 // The same, but B then crashes, possibly with a new incarnation on its disk
 // already, and starts its recovery again.
 func TestCrashDuringRecoveryKeepsDiskStale(t *testing.T) {
-	forEachStep(t, 3, func(s *script, step int) bool { return s.purgeDuringRecovery(step, true) })
+	t.Parallel()
+	forEachStep(t, func(s *script, step int) bool { return s.purgeDuringRecovery(step, true) })
 }
 
 func (s *script) purgeDuringRecovery(step int, crash bool) bool {
@@ -122,7 +128,7 @@ func (s *script) purgeDuringRecovery(step int, crash bool) bool {
 	s.rebootFrom(nodeB, disk)
 	held, reached := s.holdFromStep(nodeB, step, s.Nodes[nodeB].IsVoting)
 	purges.Release()
-	s.waitUntilPurged(key, nodeA, nodeC)
+	s.waitUntilPurged(nodeA, nodeC)
 	if crash {
 		s.Nodes[nodeB].Restart()
 	}
@@ -134,6 +140,7 @@ func (s *script) purgeDuringRecovery(step int, crash bool) bool {
 // B returns with a disk from before a purge. It must drop the deleted object, and
 // must not download the one that it still holds.
 func TestStaleDiskDropsOnlyDeletedRecords(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeA, "o/kept", "kept")
 		disk := s.writeCopyAndDelete(nodeB)
@@ -163,6 +170,7 @@ func getFetchedItems(replies *testcluster.Rule) (items []replica.Item) {
 // Then a message with the deleted value arrives. The rollback must not have cost
 // B the minimum epoch that refuses it.
 func TestRolledBackNodeStillRefusesDelayedWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		delayed := s.Hold(testcluster.Requests("Apply").To(nodeB))
 		s.write(nodeC, key, "deleted")
@@ -183,6 +191,7 @@ func TestRolledBackNodeStillRefusesDelayedWrite(t *testing.T) {
 // rolls back to a lower epoch counter and confirms that value's tombstone. The
 // delayed write-back has the higher counter, but the older incarnation.
 func TestWriteBackFromBeforeRollbackIsRefused(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		disk := s.Nodes[nodeB].CopyDisk()
 		for range 5 {
@@ -210,6 +219,7 @@ func TestWriteBackFromBeforeRollbackIsRefused(t *testing.T) {
 // clock floor. It writes the key after reading "absent" from members that have
 // purged the tombstone, while C still holds it.
 func TestWriteAfterPartialPurgeExceedsTombstone(t *testing.T) {
+	t.Parallel()
 	runScript(t, 5, func(s *script) {
 		s.Nodes[nodeB].SetClockOffset(-time.Hour)
 		disk := s.Nodes[nodeB].CopyDisk()
@@ -220,7 +230,7 @@ func TestWriteAfterPartialPurgeExceedsTombstone(t *testing.T) {
 		toC := s.Drop(testcluster.Requests("Purge").To(nodeC))
 		s.rebootFrom(nodeB, disk)
 		purges.Release()
-		s.waitUntilPurged(key, nodeA, nodeD, nodeE)
+		s.waitUntilPurged(nodeA, nodeD, nodeE)
 
 		// This is the step of recovery that client writes need. B has not yet
 		// learned its peers' clock floors.
@@ -238,12 +248,13 @@ func TestWriteAfterPartialPurgeExceedsTombstone(t *testing.T) {
 // hold the tombstone. If it took the tombstone back, its peers would do the same
 // after their purge, and collection would never end.
 func TestPurgedTombstoneIsNotPulledBack(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeA, key, "deleted")
 		s.write(nodeA, key, absent)
 		purges := s.Drop(testcluster.Requests("Purge").To(nodeB, nodeC))
 		s.StartRepair()
-		s.waitUntilPurged(key, nodeA)
+		s.waitUntilPurged(nodeA)
 		for range settleTime / startDelay {
 			time.Sleep(startDelay)
 			require.True(s.t, s.getLocalEntry(nodeA, key).Version.IsZero())
@@ -263,6 +274,7 @@ func TestPurgedTombstoneIsNotPulledBack(t *testing.T) {
 // query reaches the peers only after the tombstone has been purged, so they vote
 // "absent", and by the time of the write-back C holds a newer object.
 func TestReadThatSpansPurgeDoesNotReturnDeletedValue(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeA, key, "deleted")
 		s.writeOnly(nodeA, key, absent, nodeA, nodeB)
@@ -277,7 +289,7 @@ func TestReadThatSpansPurgeDoesNotReturnDeletedValue(t *testing.T) {
 		queries.Disable()
 
 		s.Nodes[nodeA].StartRepair()
-		s.waitUntilPurged(key, nodeA, nodeB, nodeC)
+		s.waitUntilPurged(nodeA, nodeB, nodeC)
 		s.writeOnly(nodeA, key, "new", nodeC)
 		require.Empty(s.t, result)
 		queries.Release()

@@ -12,11 +12,12 @@ import (
 // A failed PUT is only on A, and its body is corrupted. Then every node loses
 // power. No one can supply that body, and nothing may wait for it.
 func TestCorruptFailedWriteBlocksNothing(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 5} {
 		runScript(t, size, func(s *script) {
 			s.write(nodeA, key, "acknowledged")
 			s.writeOnly(nodeA, key, "failed", nodeA)
-			s.corruptValue(nodeA, key, "failed")
+			s.corruptValue(nodeA, "failed")
 			s.requireRead(nodeA, key, "acknowledged")
 			require.Equal(s.t, []string{key}, s.listKeys(nodeA, 10))
 			s.rebootAll()
@@ -28,10 +29,11 @@ func TestCorruptFailedWriteBlocksNothing(t *testing.T) {
 // A, B and C of five hold a write. A is wiped, B's copy is corrupted and C is
 // unreachable. A certifies B, D and E, none of which can give it the write.
 func TestNodeRecoveredFromDamagedDonorDoesNotVoteOldValue(t *testing.T) {
+	t.Parallel()
 	runScript(t, 5, func(s *script) {
 		s.write(nodeC, key, "old")
 		s.writeOnly(nodeC, key, "new", nodeA, nodeB, nodeC)
-		s.corruptValue(nodeB, key, "new")
+		s.corruptValue(nodeB, "new")
 		s.Partition(nodeC)
 		s.Nodes[nodeA].WipeDisk()
 		s.Nodes[nodeA].Start()
@@ -51,13 +53,14 @@ func TestNodeRecoveredFromDamagedDonorDoesNotVoteOldValue(t *testing.T) {
 // older value on B and C, and installs that. Then B acknowledges the write, which
 // now has one copy.
 func TestAcknowledgmentOfRevertedWriteIsNotCounted(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeC, key, "old")
 		old := s.getLocalEntry(nodeA, key).Version
 		delayed := s.Hold(testcluster.Requests("Apply").To(nodeB))
 		s.Drop(testcluster.Requests("Apply").To(nodeC))
 		result := s.startWrite(nodeC, key, "new")
-		s.corruptValue(nodeA, key, "new")
+		s.corruptValue(nodeA, "new")
 		s.Nodes[nodeA].StartRepair()
 		s.WaitUntil("A installs the older value", func() bool { return s.getLocalEntry(nodeA, key).Version == old })
 		require.Empty(s.t, result, "the write ended before the last acknowledgment")
@@ -74,11 +77,12 @@ func TestAcknowledgmentOfRevertedWriteIsNotCounted(t *testing.T) {
 // must not both accept the tombstone as superseded and then install the deleted
 // value that its repair has read.
 func TestDamageRepairDoesNotRestoreDeletedValue(t *testing.T) {
-	forEachStep(t, 3, func(s *script, step int) bool {
+	t.Parallel()
+	forEachStep(t, func(s *script, step int) bool {
 		s.write(nodeB, key, "deleted")
 		s.Nodes[nodeA].SetClockOffset(time.Hour)
 		s.writeOnly(nodeA, key, "failed", nodeA)
-		s.corruptValue(nodeA, key, "failed")
+		s.corruptValue(nodeA, "failed")
 		held, reached := s.holdFromStep(nodeA, step, func() bool { return !s.getLocalEntry(nodeA, key).Damaged })
 
 		queries := s.Drop(testcluster.Requests("Query").From(nodeB).To(nodeA))

@@ -36,6 +36,7 @@ func (s *script) measureOperations(count int) (longest time.Duration) {
 // One node stops answering without closing its connections. No operation may wait
 // for it, the first included, and the calls to it must not pile up.
 func TestUnresponsiveNodeDelaysNoOperation(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(s *script, node *testcluster.Node){
 		"packet loss": func(s *script, node *testcluster.Node) {
 			for other := range s.Nodes {
@@ -71,6 +72,7 @@ func TestUnresponsiveNodeDelaysNoOperation(t *testing.T) {
 // C returns from an outage while clients keep writing. Its backlog must reach
 // zero under that load, and no operation may wait for the catch-up.
 func TestCatchUpEndsUnderLoad(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		const missedCount = 20000
 		s.SetAllLinks(loadLink)
@@ -90,6 +92,7 @@ func TestCatchUpEndsUnderLoad(t *testing.T) {
 // its old version ranges differ. While it catches up slowly, its peers must not
 // read its whole index on each of their passes.
 func TestPeersDoNotScanLaggingIndexRepeatedly(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		const keyCount = 40000
 		s.writeKeys(nodeA, "o/old", keyCount, 1, "old")

@@ -16,6 +16,7 @@ import (
 // C is unreachable. A can reach three peers, but none that has the write, and B
 // is recovering itself.
 func TestRecoveringNodesDoNotCertifyEachOther(t *testing.T) {
+	t.Parallel()
 	runScript(t, 5, func(s *script) {
 		diskA, diskB := s.Nodes[nodeA].CopyDisk(), s.Nodes[nodeB].CopyDisk()
 		s.writeOnly(nodeC, key, "value", nodeA, nodeB, nodeC)
@@ -35,6 +36,7 @@ func TestRecoveringNodesDoNotCertifyEachOther(t *testing.T) {
 // Four of seven acknowledge a write and one of them is wiped. It and the three
 // that missed the write are a majority, before and after its recovery.
 func TestWipedNodeDoesNotVoteAbsent(t *testing.T) {
+	t.Parallel()
 	runScript(t, 7, func(s *script) {
 		s.writeOnly(nodeB, key, "value", 0, 1, 2, 3)
 		s.Nodes[nodeA].WipeDisk()
@@ -55,6 +57,7 @@ func TestWipedNodeDoesNotVoteAbsent(t *testing.T) {
 // and recovers from the members that lack the write. Only then does the last
 // acknowledgment arrive, so A's first one no longer stands for a copy.
 func TestAcknowledgmentFromBeforeWipeIsNotCounted(t *testing.T) {
+	t.Parallel()
 	for size, early := range map[int][]int{3: {}, 7: {3, 4}} {
 		runScript(t, size, func(s *script) {
 			delayed := s.Hold(testcluster.Requests("Apply").To(nodeB))
@@ -81,9 +84,10 @@ func TestAcknowledgmentFromBeforeWipeIsNotCounted(t *testing.T) {
 // message of the recovery in turn, an overwrite on B alone moves the key to
 // another version range, which A may have visited already.
 func TestOverwriteDuringRecoveryDoesNotHideKey(t *testing.T) {
+	t.Parallel()
 	for name, advance := range map[string]time.Duration{"next range": 2 * time.Second, "newest range": time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			forEachStep(t, 3, func(s *script, step int) bool {
+			forEachStep(t, func(s *script, step int) bool {
 				s.writeKeys(nodeB, "o/older", 600, 1, "filler")
 				s.writeOnly(nodeB, key, "acknowledged", nodeA, nodeB)
 				acknowledged := s.getLocalEntry(nodeB, key).Version
@@ -116,6 +120,7 @@ func TestOverwriteDuringRecoveryDoesNotHideKey(t *testing.T) {
 // Every node loses power, and B returns with a disk from before a purge. No node
 // votes, so none can certify B, and B's records may not be taken.
 func TestClusterPowerLossWithStaleDiskHeals(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 5} {
 		runScript(t, size, func(s *script) {
 			s.write(nodeA, key, "deleted")
@@ -135,6 +140,7 @@ func TestClusterPowerLossWithStaleDiskHeals(t *testing.T) {
 // Every node loses power right after the acknowledgment, so only what was synced
 // before it remains.
 func TestAcknowledgedWriteSurvivesClusterPowerLoss(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		require.NoError(s.t, s.tryWriteItems(nodeA, newItem(key, "value")))
 		s.rebootAll()
@@ -145,6 +151,7 @@ func TestAcknowledgedWriteSurvivesClusterPowerLoss(t *testing.T) {
 // A's sync fails and its process restarts. The page cache still has the write,
 // which the disk may not, so A must not vote on what it replays.
 func TestNodeRecoversBeforeVotingAfterFailedSync(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.Nodes[nodeA].FailNextSync()
 		s.write(nodeB, key, "value")
@@ -157,6 +164,7 @@ func TestNodeRecoversBeforeVotingAfterFailedSync(t *testing.T) {
 // A is rolled back, recovers, and acknowledges a write. Then the disk of its
 // abandoned history, which has more commits, is restored under the same witness.
 func TestDiskFromAbandonedHistoryRecoversBeforeVoting(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		early := s.Nodes[nodeA].CopyDisk()
 		for range 100 {
@@ -179,6 +187,7 @@ func TestDiskFromAbandonedHistoryRecoversBeforeVoting(t *testing.T) {
 // With only a majority up, A is killed when its log is ahead of its witness. No
 // recovery could finish with one peer, so A must vote as soon as it restarts.
 func TestNodeKilledDuringCommitVotesAtOnce(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.Nodes[nodeC].Kill()
 		killed := make(chan struct{})

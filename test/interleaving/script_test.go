@@ -168,7 +168,7 @@ func (s *script) getLocalEntry(member int, key string) replica.Entry {
 }
 
 // waitUntilPurged waits until members hold no record of key.
-func (s *script) waitUntilPurged(key string, members ...int) {
+func (s *script) waitUntilPurged(members ...int) {
 	s.t.Helper()
 	s.WaitUntil("the tombstone is purged", func() bool {
 		return !slices.ContainsFunc(members, func(member int) bool { return !s.getLocalEntry(member, key).Version.IsZero() })
@@ -176,7 +176,7 @@ func (s *script) waitUntilPurged(key string, members ...int) {
 }
 
 // corruptValue flips a bit in member's copy of value, and lets member detect it.
-func (s *script) corruptValue(member int, key, value string) {
+func (s *script) corruptValue(member int, value string) {
 	s.t.Helper()
 	require.Equal(s.t, 1, s.Nodes[member].CorruptContent([]byte("<<"+value+">>")))
 	reply, err := s.Nodes[member].GetStore().Fetch(s.t.Context(), &replica.FetchRequest{Keys: []string{key}, MaxBytes: bodySize})
@@ -266,14 +266,14 @@ func (s *script) writeKeys(via int, prefix string, count, stride int, value stri
 	}
 }
 
-// forEachStep runs steps with step = 1, 2, ... until it reports that the
+// forEachStep runs steps on three nodes with step = 1, 2, ... until it reports that the
 // sequence of messages that it counts is shorter than step.
-func forEachStep(t *testing.T, size int, steps func(s *script, step int) (reached bool)) {
+func forEachStep(t *testing.T, steps func(s *script, step int) (reached bool)) {
 	t.Helper()
 	for step, reached := 1, true; reached; step++ {
 		require.Less(t, step, 500, "the message sequence does not end")
 		if !t.Run(fmt.Sprint(step), func(t *testing.T) {
-			runScript(t, size, func(s *script) { reached = steps(s, step) })
+			runScript(t, 3, func(s *script) { reached = steps(s, step) })
 		}) {
 			return
 		}

@@ -20,6 +20,7 @@ func getVersion(message testcluster.Message) record.Version {
 // A writes with a clock that is ahead. B, whose clock is behind, then overwrites
 // or deletes the key without holding A's record itself.
 func TestLaterWriteWinsWhateverTheClocks(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{3 * time.Second, 6 * time.Hour} {
 		for _, later := range []string{"second", absent} {
 			runScript(t, 3, func(s *script) {
@@ -37,6 +38,7 @@ func TestLaterWriteWinsWhateverTheClocks(t *testing.T) {
 // A and B stamp different bodies in the same microsecond, and the members
 // receive them in different orders.
 func TestWritesWithEqualTimestampsHaveOneWinner(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		fromA, fromB := s.Hold(testcluster.Requests("Apply").From(nodeA).To(nodeB, nodeC)), s.Hold(testcluster.Requests("Apply").From(nodeB).To(nodeA, nodeC))
 		local := s.Hold(testcluster.Requests("Apply"))
@@ -64,6 +66,7 @@ func TestWritesWithEqualTimestampsHaveOneWinner(t *testing.T) {
 // messages arrive, they meet the newer tombstone. Stamping the PUT again at that
 // point would make it take effect twice.
 func TestPutThatMeetsItsOwnDeleteIsNotStampedAgain(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.Nodes[nodeA].SetClockOffset(-time.Hour)
 		sent := s.Observe(testcluster.Requests("Apply").And(carriesValue("value")))
@@ -86,6 +89,7 @@ func TestPutThatMeetsItsOwnDeleteIsNotStampedAgain(t *testing.T) {
 // A failed PUT is only on A. A read of {A, B} returns it, so a later read of
 // {B, C} must not return the older value.
 func TestFailedWriteStaysVisibleOnceRead(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeA, key, "old")
 		s.writeOnly(nodeA, key, "new", nodeA)
@@ -100,6 +104,7 @@ func TestFailedWriteStaysVisibleOnceRead(t *testing.T) {
 // Each member misses a different third of the deletes, so their pages end at
 // different keys and each has keys that are deleted elsewhere.
 func TestSmallPagesShowExactlyTheLiveKeys(t *testing.T) {
+	t.Parallel()
 	for pageSize := 1; pageSize <= 4; pageSize++ {
 		runScript(t, 3, func(s *script) {
 			var expected []string
@@ -124,6 +129,7 @@ func TestSmallPagesShowExactlyTheLiveKeys(t *testing.T) {
 // after the copy was made. The two writes must not share a version, and the key
 // that was deleted in between must stay deleted.
 func TestRestoredNodeReusesNoVersion(t *testing.T) {
+	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.write(nodeA, key, "deleted")
 		disk, copied := s.Nodes[nodeA].CopyDisk(), time.Now()
