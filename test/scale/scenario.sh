@@ -52,29 +52,38 @@ plant_divergence() {
   done
 }
 
-# The victim is stopped at the start, with a lagging or an empty disk. It starts in phase 1.
-start_victim() {
-  ! is_victim || { wait_for_phase 1 && run_step start; }
-}
-
 phase_count=1 action=true data_flags=("${tiny_flags[@]}")
 case $scenario in
   tiny) ;;
   tiles) data_flags=("${tile_flags[@]}") ;;
   failures) phase_count=7 action=inject_failures ;;
   divergence) phase_count=4 action=plant_divergence ;;
-  catch-up) phase_count=${SCALE_CATCH_UP_PHASES:-40} action=start_victim ;;
+  catch-up) phase_count=${SCALE_CATCH_UP_PHASES:-40} ;;
   *) echo "unknown scenario: $scenario" >&2 && exit 2 ;;
 esac
 
 if [[ $role == server ]]; then
+  # Before a catch-up the victim is stopped, with a lagging or an empty disk.
+  if [[ $scenario == catch-up ]] && is_victim; then
+    run_step start
+    echo "started_at=$EPOCHREALTIME"
+  fi
   wait_for_phase 0
   run_step watch 1 "$(get_phase_start "$phase_count")" >"$output_prefix.samples" &
   $action
   wait
 else
   source "$directory/env"
+  for endpoint in ${PLENUM_ENDPOINTS//,/ }; do
+    for _ in {1..6000}; do curl --silent --max-time 5 --output /dev/null "$endpoint/-/ready" && break || sleep 0.1; done
+  done
+  # A single generator may start late, which plenum bench --start-at refuses.
+  start_flags=(--start-at "$start_time")
+  if ((generator_count == 1)); then
+    start_flags=()
+    while ((EPOCHSECONDS < start_time)); do sleep 0.02; done
+  fi
   plenum bench --lab --skip-prefill "${data_flags[@]}" --generator-count "$generator_count" --generator-index "$index" \
-    --start-at "$start_time" --warmup "${warmup_seconds}s" --duration "$((phase_count * phase_seconds))s" \
+    "${start_flags[@]}" --warmup "${warmup_seconds}s" --duration "$((phase_count * phase_seconds))s" \
     --output "$output_prefix.json" "$@"
 fi
