@@ -59,6 +59,7 @@ What it costs:
 | It writes the response after the handler returns, and has no completion callback. | The call is a request user value, whose `Close` fasthttp runs on every path. That releases buffers and budgets. |
 | One deadline covers a whole body. | Deadlines advance per 64 KiB received and per chunk sent. |
 | It closes a connection with unread input at once, and the reset can destroy the error response. | The server half-closes and discards input for up to 2 s. |
+| It holds a response back while part of a pipelined request is in its buffer. | `ReduceMemoryUsage`, which flushes every response. It was added after the measurements above. |
 | `EMFILE` from `accept` ends `Serve`. | A listener wrapper retries. |
 | A panic ends the process. | `runRequest` recovers and answers 500. |
 | Its own response at the connection limit has no CORS headers. | Plenum answers `SlowDown` itself, and fasthttp's limit is twice as high. |
@@ -83,5 +84,4 @@ What it costs:
 
 ## Not tried
 
-- `ReduceMemoryUsage`: fasthttp's source keeps the read buffer when request bodies are streamed, and adds a one-byte read.
 - `sendfile`: every byte must pass its checksum in user space before it leaves the node (I6).

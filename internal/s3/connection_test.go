@@ -90,6 +90,15 @@ func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
 	}
 }
 
+func TestResponseDoesNotWaitForTheNextRequest(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{HeaderTimeout: time.Hour}})
+	raw := e.connect()
+	raw.sendText(liveRequest + "PUT /tiles/key HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n")
+	require.Equal(t, http.StatusOK, raw.receiveResponse().status)
+	raw.Close()
+}
+
 func TestStalledConnectionsAreClosed(t *testing.T) {
 	t.Parallel()
 	const timeout = time.Second

@@ -183,6 +183,10 @@ func TestCopyObject(t *testing.T) {
 		require.Equal(t, *copied.CopyObjectResult.ChecksumSHA256, *output.ChecksumSHA256)
 		require.NotContains(t, e.sendSigned("GET", "/tiles/copy?tagging", "").body, "<Tag>")
 
+		e.putBytes("a+b+?", []byte("other content"))
+		require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/copy", "", "x-amz-copy-source", "tiles/a+b%2B%3F").status)
+		e.requireContent("copy", []byte("content"))
+
 		for _, test := range [][]string{
 			{"NoSuchKey", "tiles/absent"},
 			{"NoSuchBucket", "absent/key"},

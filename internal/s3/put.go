@@ -88,7 +88,8 @@ func (x *exchange) parseCopySource() (source catalog.Source, err error) {
 			return source, err
 		}
 	}
-	path, err := url.PathUnescape(encodedPath)
+	// Unlike in a request path, + is a space here: s5cmd sends one that way.
+	path, err := url.QueryUnescape(encodedPath)
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.Key == "" {
 		return source, codeInvalidArgument.newError("%s is %q, expected a percent-encoded BUCKET/KEY", copySourceHeader, header)

@@ -40,7 +40,9 @@ func newTransport(s *Server) *transport {
 		ReadBufferSize: maxHeaderBytes,
 		// With streaming, this is how much of a body fasthttp buffers before it calls the handler.
 		MaxRequestBodySize: 1, StreamRequestBody: true, DisablePreParseMultipartForm: true,
-		Name: "Plenum", NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
+		// This flushes every response. Otherwise one waits in the buffer for a pipelined request.
+		ReduceMemoryUsage: true,
+		Name:              "Plenum", NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
 		Logger: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	if s.tlsConfig != nil {
