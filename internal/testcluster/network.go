@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"plenum/internal/replica"
 )
 
@@ -37,27 +39,20 @@ type Link struct {
 // the receiver runs by then.
 type Network struct {
 	nodes  []*Node
+	seed   uint64
 	closed <-chan struct{}
 	// tasks has the messages in transit and the shutdowns of crashed processes.
 	tasks sync.WaitGroup
 
-	mutex   sync.Mutex
-	links   [][]Link
-	randoms [][]*rand.Rand
-	rules   []*Rule
+	mutex sync.Mutex
+	links [][]Link
+	rules []*Rule
 }
 
 func newNetwork(nodes []*Node, seed uint64, closed <-chan struct{}) *Network {
-	network := &Network{nodes: nodes, closed: closed}
-	for from := range nodes {
-		// One source per link keeps the draws of a link independent of the order
-		// in which other links are scheduled.
-		randoms := make([]*rand.Rand, len(nodes))
-		for to := range randoms {
-			randoms[to] = rand.New(rand.NewPCG(seed, uint64(from<<8|to)))
-		}
+	network := &Network{nodes: nodes, seed: seed, closed: closed}
+	for range nodes {
 		network.links = append(network.links, make([]Link, len(nodes)))
-		network.randoms = append(network.randoms, randoms)
 	}
 	return network
 }
@@ -100,13 +95,18 @@ type transit struct {
 	delay, duplicateDelay time.Duration
 }
 
-func (n *Network) drawTransit(from, to int) transit {
+// drawTransit derives the outcome from the seed, the link, the method and the time.
+// A shared random source would make it depend on the order in which goroutines
+// send at one instant.
+func (n *Network) drawTransit(from, to int, method string) transit {
 	if from == to {
 		return transit{}
 	}
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	link, random := n.links[from][to], n.randoms[from][to]
+	link := n.links[from][to]
+	n.mutex.Unlock()
+	hash := xxh3.HashStringSeed(method, n.seed<<8|uint64(from<<4|to))
+	random := rand.New(rand.NewPCG(hash, (hash|1)*uint64(time.Now().UnixNano())))
 	return transit{
 		cut:            link.Cut,
 		lost:           random.Float64() < link.Loss,
@@ -173,7 +173,7 @@ func (n *Network) exchange(caller *process, request Message, handle handler) (re
 	if !caller.waitUntilRunning() {
 		return reply, false
 	}
-	outcome := n.drawTransit(request.From, request.To)
+	outcome := n.drawTransit(request.From, request.To, request.Method)
 	if !n.transmit(&request, outcome) {
 		return reply, false
 	}
@@ -189,7 +189,7 @@ func (n *Network) exchange(caller *process, request Message, handle handler) (re
 		})
 	}
 	reply, arrived = target.serve(request, handle)
-	return reply, arrived && n.transmit(&reply, n.drawTransit(request.To, request.From)) && caller.waitUntilRunning()
+	return reply, arrived && n.transmit(&reply, n.drawTransit(request.To, request.From, request.Method)) && caller.waitUntilRunning()
 }
 
 // serveTransport is the replica.Transport that ends at a replica in this process.

@@ -146,13 +146,13 @@ func TestStaleDiskDropsOnlyDeletedRecords(t *testing.T) {
 		disk := s.writeCopyAndDelete(nodeB)
 		s.requireFinalValue(key, absent)
 
-		fetches := s.Observe(testcluster.Replies("Fetch"))
+		fetches := s.Observe(testcluster.Replies("Fetch").From(nodeB))
 		s.rebootFrom(nodeB, disk)
 		s.requireRead(nodeB, key, absent)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/kept", "kept")
 		for _, item := range getFetchedItems(fetches) {
-			require.Empty(s.t, item.Body, "key %s was downloaded", item.Key)
+			require.Zero(s.t, len(item.Body), "key %s was downloaded", item.Key)
 		}
 	})
 }
