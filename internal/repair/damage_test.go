@@ -164,6 +164,22 @@ func TestDamageOnDonorBecomesSuspectMark(t *testing.T) {
 	}
 }
 
+func TestUndetectedBlobDamageDoesNotBlockRecovery(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+		tile := h.newTile("okey")
+		item := replica.Item{Entry: tile.Entry}
+		item.Blobs = []record.Blob{{ID: record.BlobID{1}, Size: tile.Size}}
+		request := &replica.WriteBlobRequest{ID: item.Blobs[0].ID, Last: true, Data: tile.Body}
+		require.NoError(t, replica.WriteChunk(t.Context(), h.Nodes[1].GetStore(), request))
+		h.write([]int{1}, item)
+		h.corrupt(1, tile)
+		h.reboot(0)
+		h.Nodes[0].StartRepair()
+		h.WaitUntilVoting()
+		require.Equal(t, tile.Version, h.getEntry(0, tile.Key).Suspect)
+	})
+}
+
 func TestDonorMarkThatIsResolvedDuringThePassIsNotMissed(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
 		tile := h.newTile("okey")

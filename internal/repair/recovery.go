@@ -120,7 +120,7 @@ func (c *recovery) advance(ctx context.Context) (bool, error) {
 	}
 	// The donors' vectors may name incarnations that only they had recorded.
 	header := c.local.GetHeader()
-	if _, err := c.local.GetStatus(ctx, &replica.StatusRequest{Record: &header.Incarnations}); err != nil {
+	if local, err = c.local.GetStatus(ctx, &replica.StatusRequest{Record: &header.Incarnations}); err != nil || local.Stale {
 		return false, err
 	}
 	err = c.local.StartVoting(c.incarnation)
@@ -280,7 +280,7 @@ func (c *recovery) coverDonor(ctx context.Context, donor *session) error {
 		return err
 	}
 	// The fences are read after the pass, so they cover each purge that the pass
-	// saw. If they make this disk stale, StartVoting fails.
+	// saw. If they make this disk stale, a drop pass comes next.
 	last, err := c.readPeerState(ctx, donor.member, false)
 	if err != nil {
 		return err

@@ -3,11 +3,13 @@ package repair_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -195,6 +197,24 @@ func TestStaleDiskDropsDeletedRecordsAndKeepsTheRest(t *testing.T) {
 	})
 }
 
+func TestLargeStaleDiskPullsBeforeItAsksAboutKeys(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {
+		items := h.newItems(0, 12_000, 1)
+		h.write(h.getMembers(), items...)
+		h.makeStale(items[:10]...)
+		h.write([]int{1}, h.newItems(100, 3000, 1)...)
+		queries := h.Observe(testcluster.Requests("Query").From(0))
+		h.Nodes[0].Start()
+		h.WaitUntilConverged()
+		keyCount := 0
+		for _, message := range queries.GetMessages() {
+			keyCount += len(message.Request.(*replica.QueryRequest).Keys)
+		}
+		require.Less(t, keyCount, 100)
+		require.EqualValues(t, 10, h.getReport(0).Counters.RecordsDropped)
+	})
+}
+
 func TestStaleDiskKeepsRecordThatOnlyOneVoterHolds(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
 		deleted := h.newTile("odeleted")
@@ -319,22 +339,24 @@ func TestVoterBelowItsMinimumEpochRecovers(t *testing.T) {
 	})
 }
 
-// Each level of the descent takes so long that the newest range grows past the
-// size of its parent.
+// Before each look at the newest range, it grows past the size of its parent.
 func TestRecoveryEndsWhenWritesOutpaceTheDescent(t *testing.T) {
-	runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {
-		h.SetAllLinks(testcluster.Link{Delay: 400 * time.Millisecond})
-		h.Nodes[0].LosePower()
-		h.Nodes[0].Start()
-		for next := 0; !h.Nodes[0].IsVoting(); next += 300 {
-			require.Less(t, next, 40_000, "recovery does not end")
-			items := h.newItems(next, 300, 1)
-			h.write([]int{1}, items...)
-			h.write([]int{0}, items[1:]...)
-			if next > 3000 {
-				time.Sleep(time.Second)
+	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+		const roundLimit, roundSize = 8, 4000
+		var roundCount atomic.Int64
+		h.Observe(testcluster.Requests("Summarize").From(0).And(func(message *testcluster.Message) bool {
+			if message.Request.(*replica.SummarizeRequest).Ranges[0].End == record.MaxVersion &&
+				!h.Nodes[0].IsVoting() && roundCount.Load() < roundLimit {
+				items := h.newItems(int(roundCount.Add(1))*roundSize, roundSize, 1)
+				h.write([]int{1}, items...)
+				h.write([]int{0}, items[:roundSize-1]...)
 			}
-		}
+			return false
+		}))
+		h.reboot(0)
+		h.Nodes[0].StartRepair()
+		h.WaitUntilVoting()
+		require.Less(t, roundCount.Load(), int64(roundLimit))
 	})
 }
 

@@ -100,6 +100,9 @@ func (r *Repairer) logFailure(ctx context.Context, message string, err error, at
 
 // sleep waits for duration, and returns the error of ctx if that ends first.
 func sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {

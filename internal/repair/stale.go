@@ -13,7 +13,7 @@ import (
 const (
 	// A stale disk with more than pullFirstThreshold records pulls before its
 	// drop pass, which then need not ask about the records that were overwritten.
-	pullFirstThreshold = 100_000
+	pullFirstThreshold = 10_000
 	// surveyBatchSize is the most keys in one survey of the peers.
 	surveyBatchSize = 512
 )

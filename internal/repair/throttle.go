@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -29,8 +30,10 @@ type throttle struct {
 
 	mutex sync.Mutex
 	// level is 0 at the minimum rates and 1 at the maximum rates.
-	level    float64
-	baseline float64
+	level float64
+	// smoothed is a geometric moving average of the latency. Single samples of a
+	// high percentile are so noisy that they would hold the level near 0.
+	smoothed, baseline float64
 	// floorSeconds is the time that the work since the last adjustment would
 	// take at the minimum rates.
 	floorSeconds float64
@@ -85,6 +88,10 @@ func (t *throttle) adjust(latency float64) {
 	defer t.mutex.Unlock()
 	busy := t.floorSeconds > throttleInterval.Seconds()/4
 	t.floorSeconds = 0
+	if latency > 0 && t.smoothed > 0 {
+		latency = math.Pow(t.smoothed, 0.75) * math.Pow(latency, 0.25)
+	}
+	t.smoothed = latency
 	switch {
 	case latency == 0:
 	case t.baseline == 0:

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -10,10 +11,10 @@ import (
 )
 
 // simulateThrottle gives a throttle ten idle seconds and then unlimited work for
-// five minutes. getLatency maps the record rate to the foreground latency. The
+// twenty minutes. getLatency maps the record rate to the foreground latency. The
 // results are the means of the record rate and the latency under work.
 func simulateThrottle(t *testing.T, getLatency func(recordRate float64) float64) (meanRate, meanLatency float64) {
-	const idleSteps, busySteps = 40, 1200
+	const idleSteps, busySteps = 40, 4800
 	synctest.Test(t, func(t *testing.T) {
 		options := &Options{}
 		options.applyDefaults()
@@ -22,17 +23,16 @@ func simulateThrottle(t *testing.T, getLatency func(recordRate float64) float64)
 			throttle.adjust(getLatency(0))
 		}
 		for range busySteps {
-			recordCount := 0
-			for started := time.Now(); time.Since(started) < throttleInterval; recordCount += 500 {
-				require.NoError(t, throttle.wait(t.Context(), 500, 0))
+			recordCount, started := 0, time.Now()
+			for ; time.Since(started) < throttleInterval; recordCount += 2000 {
+				require.NoError(t, throttle.wait(t.Context(), 2000, 0))
 			}
-			recordRate := float64(recordCount) / throttleInterval.Seconds()
+			recordRate := float64(recordCount) / time.Since(started).Seconds()
 			latency := getLatency(recordRate)
 			throttle.adjust(latency)
 			meanRate, meanLatency = meanRate+recordRate/busySteps, meanLatency+latency/busySteps
 		}
 	})
-	t.Logf("%.0f records/s at latency %.2f", meanRate, meanLatency)
 	return meanRate, meanLatency
 }
 
@@ -46,10 +46,10 @@ func TestThrottleHoldsLatencyNearItsBaseline(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		// 150,000 records/s raise the latency by a quarter.
 		recordRate, latency := simulateThrottle(t, func(recordRate float64) float64 {
-			return (1 + recordRate/600_000) * max(0.1, 1+noise*random.NormFloat64())
+			return (1 + recordRate/600_000) * math.Exp(noise*random.NormFloat64()-noise*noise/2)
 		})
 		require.Less(t, latency, 1.25)
-		require.Greater(t, recordRate, 60_000.0)
+		require.Greater(t, recordRate, 100_000.0)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestThrottleKeepsItsFloorUnderHighLatency(t *testing.T) {
 	growth := 1.0
 	recordRate, _ := simulateThrottle(t, func(recordRate float64) float64 {
 		if recordRate > 0 {
-			growth *= 1.1
+			growth *= 1.05
 		}
 		return growth
 	})
