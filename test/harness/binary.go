@@ -53,11 +53,19 @@ func NewCommand(arguments ...string) *exec.Cmd {
 func RequireTool(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("PLENUM_REQUIRE_TOOLS") == "" {
-		t.Skipf("%s is not installed", name)
+	if err != nil {
+		ReportMissingTool(t, "%v", err)
 	}
-	require.NoError(t, err)
 	return path
+}
+
+// ReportMissingTool skips the test, or fails it if PLENUM_REQUIRE_TOOLS is set.
+func ReportMissingTool(t testing.TB, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv("PLENUM_REQUIRE_TOOLS") == "" {
+		t.Skipf(format, arguments...)
+	}
+	t.Fatalf(format, arguments...)
 }
 
 // ReservePorts returns a base port such that base+I, base+100+I and base+200+I

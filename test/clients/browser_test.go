@@ -1,0 +1,135 @@
+package clients_test
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"plenum/test/harness"
+)
+
+// browserRequest holds the arguments of one call of fetch.
+type browserRequest struct {
+	URL     string            `json:"url"`
+	Method  string            `json:"method,omitempty"`
+	Headers map[string]string `json:"headers,omitempty"`
+}
+
+// browserResponse is what a script can see of a response.
+type browserResponse struct {
+	// Status is 0 if fetch failed, as it does without CORS headers.
+	Status  int
+	Headers map[string]string
+	BodyHex string
+}
+
+// fetchInBrowser sends requests from a page of another origin, and also returns
+// the results of the manual's readRange function for each URL.
+func (d *deployment) fetchInBrowser(t *testing.T, requests ...browserRequest) (responses []browserResponse, manualResults []string) {
+	page, err := os.ReadFile("testdata/viewer.html")
+	require.NoError(t, err)
+	encodedRequests, err := json.Marshal(requests)
+	require.NoError(t, err)
+	script := readSnippets(t, "clients.md", "Browser viewers")[0].code
+	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, strings.NewReplacer("MANUAL_SNIPPET", script, "REQUESTS", string(encodedRequests)).Replace(string(page)))
+	}))
+	defer origin.Close()
+
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=profile",
+		"--virtual-time-budget=60000", "--dump-dom", origin.URL,
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	if d.authority != nil {
+		// Chromium has no option for a CA file, so it trusts this one public key.
+		hash := sha256.Sum256(d.authority.serverCertificate.RawSubjectPublicKeyInfo)
+		arguments = append(arguments, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(hash[:]))
+	}
+	document := d.newShell(t).runScript(`chromium "$@"`, arguments...)
+	match := regexp.MustCompile(`<output>(.+)</output>`).FindStringSubmatch(document)
+	require.NotNil(t, match, document)
+	encodedResults, err := url.PathUnescape(match[1])
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal([]byte(encodedResults), &[]any{&responses, &manualResults}))
+	require.Len(t, responses, len(requests))
+	return responses, manualResults
+}
+
+func TestBrowserReadsTilesFromAnotherOrigin(t *testing.T) {
+	harness.RequireTool(t, "chromium")
+	requireClient(t, "aws")
+	runForEachScheme(t, func(t *testing.T, d *deployment) {
+		bucket, content := d.createBucket(t, "tiles"), generateContent(6, 50_000)
+		require.NoError(t, bucket.Put(t.Context(), "level 0/tile", content))
+		d.newShell(t).runScript(readSnippets(t, "s3-api.md", "Anonymous access and CORS")[0].code)
+		d.createBucket(t, "without-cors")
+		getURL := func(node int, path string) string { return d.Nodes[node].GetEndpoint() + path }
+		const tilePath = "/tiles/level%200/tile"
+		byteRange := map[string]string{"Range": "bytes=100-199"}
+
+		responses, manualResults := d.fetchInBrowser(t,
+			browserRequest{URL: getURL(2, tilePath), Headers: byteRange},
+			// A suffix range needs a preflight request.
+			browserRequest{URL: getURL(3, tilePath), Headers: map[string]string{"Range": "bytes=-16"}},
+			browserRequest{URL: getURL(4, tilePath), Method: http.MethodHead},
+			browserRequest{URL: getURL(5, "/tiles/absent")},
+			browserRequest{URL: getURL(6, "/tiles?list-type=2")},
+			browserRequest{URL: getURL(6, "/without-cors/tile")},
+		)
+		require.Equal(t, []int{206, 206, 200, 404, 403, 0}, getStatuses(responses))
+		require.Equal(t, hex.EncodeToString(content[100:200]), responses[0].BodyHex)
+		require.Equal(t, "bytes 100-199/50000", responses[0].Headers["content-range"])
+		require.Equal(t, hex.EncodeToString(content[len(content)-16:]), responses[1].BodyHex)
+		require.Equal(t, "50000", responses[2].Headers["content-length"])
+		head, err := bucket.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("level 0/tile")})
+		require.NoError(t, err)
+		require.Equal(t, *head.ETag, responses[2].Headers["etag"])
+		for _, response := range responses[:4] {
+			require.Equal(t, "quorum", response.Headers[harness.ConsistencyHeader])
+		}
+		require.Equal(t, "quorum "+hex.EncodeToString(content[:4]), manualResults[0])
+		require.Equal(t, "absent", manualResults[3])
+
+		d.WaitUntilConverged()
+		for _, node := range d.Nodes[3:] {
+			node.Kill()
+		}
+		available := map[string]string{"Range": "bytes=100-199", harness.ConsistencyHeader: "available"}
+		responses, manualResults = d.fetchInBrowser(t,
+			// Nodes 0 and 1 have not served the bucket to a browser yet.
+			browserRequest{URL: getURL(0, tilePath), Headers: byteRange},
+			browserRequest{URL: getURL(2, "/tiles/absent")},
+			browserRequest{URL: getURL(1, tilePath), Headers: available},
+			browserRequest{URL: getURL(2, tilePath+"?"+harness.ConsistencyHeader+"=available"), Headers: byteRange},
+		)
+		require.Equal(t, []int{503, 503, 206, 206}, getStatuses(responses))
+		for _, response := range responses[2:] {
+			require.Equal(t, "possibly-stale", response.Headers[harness.ConsistencyHeader])
+			require.Equal(t, hex.EncodeToString(content[100:200]), response.BodyHex)
+		}
+		require.Contains(t, manualResults[1], "status 503")
+	})
+}
+
+func getStatuses(responses []browserResponse) (statuses []int) {
+	for _, response := range responses {
+		statuses = append(statuses, response.Status)
+	}
+	return statuses
+}
