@@ -25,6 +25,8 @@ type Value struct {
 	// mayBePurged means that an "absent" vote may stand for a newer tombstone,
 	// which was purged after the holders voted.
 	mayBePurged bool
+	// hasAllVotes means that no member can hold a copy that the read did not see.
+	hasAllVotes bool
 }
 
 // adopt replaces the local entry with the winner of t. floor is at least the
@@ -94,6 +96,9 @@ func (c *Coordinator) settle(ctx context.Context, values []Value, options readOp
 		case value.certainty == decided:
 			unsettled = append(unsettled, value)
 		case value.certainty == undecided && !options.allowDamage:
+			if !value.hasAllVotes {
+				return fmt.Errorf("%w: the nodes that answered have only damaged copies of the newest version", ErrNoQuorum)
+			}
 			return fmt.Errorf("%w: no intact copy of the newest version is available", ErrDamaged)
 		case value.certainty == settled && value.laggards != 0:
 			c.scheduleReadRepair(value)

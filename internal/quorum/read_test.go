@@ -155,3 +155,14 @@ func TestDamagedBodyComesFromAPeerOrIsAnError(t *testing.T) {
 		requireBody(t, cluster.Nodes[0], "okey", "replacement")
 	})
 }
+
+func TestDamageIsRetryableWhileAnIntactCopyMayBeUnreachable(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		body := strings.Repeat("x", 1000) + "bytes that will rot"
+		plantItems(t, cluster, []int{0, 1}, 10, newItem("okey", body))
+		require.Equal(t, 1, cluster.Nodes[0].CorruptContent([]byte("bytes that will rot")))
+		cluster.Nodes[1].Kill()
+		_, _, err := readBody(t, cluster.Nodes[2], quorum.ConsistencyQuorum, "okey")
+		require.ErrorIs(t, err, quorum.ErrNoQuorum)
+	})
+}

@@ -122,6 +122,7 @@ func (r *round) finish(q *query, required certainty) bool {
 			q.floor = max(q.floor, t.highest.Time)
 		} else {
 			q.values[position].adopt(t, c.cluster.Self, q.floor)
+			q.values[position].hasAllVotes = voters == c.getMembers()
 		}
 	}
 	if voters.count() < c.majority {
