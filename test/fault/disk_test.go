@@ -5,14 +5,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
-	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/admin"
 	"plenum/test/fault/history"
-	"plenum/test/harness"
 )
 
 // copyDisk copies a running node's data directory as it is at one instant.
@@ -59,22 +58,29 @@ func (s *schedule) waitForCollection() {
 	s.waitUntil("tombstones are purged", func() bool { return getPurgedCount() > initialCount })
 }
 
-// damageFiles applies damage to each nonempty file of the node that matches pattern.
-func damageFiles(t *testing.T, node *harness.Node, pattern string, damage func(file *os.File, size int64) error) (fileCount int) {
-	paths, err := filepath.Glob(filepath.Join(node.GetDataDirectory(), pattern))
-	require.NoError(t, err)
-	for _, path := range paths {
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		require.NoError(t, err)
-		info, err := file.Stat()
-		require.NoError(t, err)
-		if info.Size() > 0 {
-			require.NoError(t, damage(file, info.Size()))
-			fileCount++
+// damageFiles applies damage to each nonempty file that matches a pattern, on a
+// node that is paused or has ended.
+func (s *schedule) damageFiles(index int, damage damageFunction, patterns ...string) {
+	// The files vary between runs, and must not change the rest of the schedule.
+	random, fileCount := rand.New(rand.NewPCG(s.random.Uint64(), 0)), 0
+	for _, pattern := range patterns {
+		paths, err := filepath.Glob(filepath.Join(s.Nodes[index].GetDataDirectory(), pattern))
+		require.NoError(s.t, err)
+		for _, path := range paths {
+			file, err := os.OpenFile(path, os.O_RDWR, 0)
+			require.NoError(s.t, err)
+			info, err := file.Stat()
+			require.NoError(s.t, err)
+			if info.Size() > 0 {
+				require.NoError(s.t, damage(random, file, info.Size()))
+				fileCount++
+			}
+			require.NoError(s.t, file.Close())
 		}
-		require.NoError(t, file.Close())
 	}
-	return fileCount
+	require.Positive(s.t, fileCount, "no file matches %v", patterns)
+	s.t.Logf("        damaged %d files of node-%d", fileCount, index)
+	s.damagedNodes = append(s.damagedNodes, index)
 }
 
 // damageFunction changes one file.
@@ -106,8 +112,7 @@ func removeFile(_ *rand.Rand, file *os.File, _ int64) error { return os.Remove(f
 func newDamage(name string, signals []syscall.Signal, damage damageFunction, patterns ...string) fault {
 	return fault{name, func(s *schedule, nodes []int) {
 		index, signal := s.badDisks[s.random.IntN(len(s.badDisks))], signals[s.random.IntN(len(signals))]
-		// The files vary between runs, and must not change the rest of the schedule.
-		random, node := rand.New(rand.NewPCG(s.random.Uint64(), 0)), s.Nodes[index]
+		node := s.Nodes[index]
 		s.retryUntilSuccess(func() *history.Operation {
 			return s.recorder.PutMultipart(s.t.Context(), history.Target{Endpoint: index, Key: "blob"}, 100<<10)
 		})
@@ -119,12 +124,7 @@ func newDamage(name string, signals []syscall.Signal, damage damageFunction, pat
 		default:
 			require.NoError(s.t, node.Stop(signal))
 		}
-		fileCount := 0
-		for _, pattern := range patterns {
-			fileCount += damageFiles(s.t, node, pattern, func(file *os.File, size int64) error { return damage(random, file, size) })
-		}
-		require.Positive(s.t, fileCount, "no file matches %v", patterns)
-		s.t.Logf("        %d files of node-%d, %v", fileCount, index, signal)
+		s.damageFiles(index, damage, patterns...)
 		if node.IsRunning() {
 			s.resumeNodes(index)
 		} else {
@@ -142,6 +142,11 @@ var (
 
 var diskFaults = []fault{
 	{"wipe a disk", func(s *schedule, nodes []int) { s.replaceDiskOfBareMajority(nodes, "") }},
+	{"restore a recent copy of a disk", func(s *schedule, nodes []int) {
+		// The partition stops collection, so only the witness reveals this copy.
+		s.splitNetwork(nodes[:4], linkRefused)
+		s.replaceDiskOfBareMajority(nodes, s.copyDisk(nodes[0]))
+	}},
 	{"restore an old copy of a disk after tombstones were purged", func(s *schedule, nodes []int) {
 		copyDirectory := s.copyDisk(nodes[0])
 		s.waitForCollection()
@@ -154,6 +159,18 @@ var diskFaults = []fault{
 		s.shutDownHosts(nodes...)
 		s.replaceDisk(nodes[0], copyDirectory)
 		s.startNodes(nodes...)
+	}},
+	{"damage the only reachable copy of the latest writes", func(s *schedule, nodes []int) {
+		position := slices.Index(nodes, s.badDisks[0])
+		nodes[0], nodes[position] = nodes[position], nodes[0]
+		s.splitNetwork(nodes[:4], linkRefused)
+		s.holdFault(nodes[:4], nodes[4:])
+		s.pauseNodes(nodes[0])
+		s.damageFiles(nodes[0], flipBits, "segments/*", "blobs/*")
+		s.splitNetwork(nodes[1:4], linkRefused)
+		s.resumeNodes(nodes[0])
+		s.holdFault(append(nodes[:1:1], nodes[4:]...), nodes[1:4])
+		s.network.heal()
 	}},
 	newDamage("flip bits in segments and blobs", anySignal, flipBits, "segments/*", "blobs/*"),
 	newDamage("truncate segments and blobs", anySignal, truncateFile, "segments/*", "blobs/*"),

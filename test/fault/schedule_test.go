@@ -36,6 +36,8 @@ type schedule struct {
 	// badDisks are the only nodes whose files are damaged. With one more disk
 	// replaced, a majority still includes an intact copy.
 	badDisks []int
+	// damagedNodes are those of badDisks whose files have been damaged.
+	damagedNodes []int
 }
 
 type fault struct {
@@ -53,7 +55,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			stopLoad := s.startLoad(func(ctx context.Context) {
 				s.recorder.Run(ctx, history.Workload{Seed: seed, Interval: *interval})
 			})
-			s.waitForService(getIndexes(nodeCount))
+			s.waitForService()
 			faults := slices.Concat(processFaults, networkFaults, diskFaults)
 			for range *roundCount {
 				for _, index := range s.random.Perm(len(faults)) {
@@ -62,7 +64,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 					faults[index].inject(s, nodes)
 					// The next fault starts before anti-entropy has caught up.
 					s.waitUntilVoting()
-					s.waitForService(nodes)
+					s.waitForService()
 				}
 			}
 			stopLoad()
@@ -72,26 +74,31 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-// waitForOperations waits until each endpoint has served a new request that satisfies condition.
-func (s *schedule) waitForOperations(description string, endpoints []int, condition func(*history.Operation) bool) {
-	s.t.Helper()
+// watchOperations returns a function that reports whether each endpoint has
+// since served a request that satisfies condition.
+func (s *schedule) watchOperations(endpoints []int, condition func(*history.Operation) bool) (isDone func() bool) {
 	start, position, remaining := s.recorder.GetTime(), len(s.recorder.GetHistory().Operations), slices.Clone(endpoints)
-	s.waitUntil(fmt.Sprintf("each of the nodes %v %s", endpoints, description), func() bool {
+	return func() bool {
 		for operations := s.recorder.GetHistory().Operations; position < len(operations); position++ {
 			if operation := &operations[position]; operation.Start > start && condition(operation) {
 				remaining = slices.DeleteFunc(remaining, func(endpoint int) bool { return endpoint == operation.Endpoint })
 			}
 		}
 		return len(remaining) == 0
-	})
+	}
 }
 
-// waitForService waits until each endpoint has acknowledged a new write.
-func (s *schedule) waitForService(endpoints []int) {
+func isAcknowledgedPut(operation *history.Operation) bool {
+	return operation.Kind == history.KindPut && operation.IsSuccess()
+}
+
+func isRefused(operation *history.Operation) bool {
+	return operation.Status == http.StatusServiceUnavailable
+}
+
+func (s *schedule) waitForService() {
 	s.t.Helper()
-	s.waitForOperations("acknowledges a write", endpoints, func(operation *history.Operation) bool {
-		return operation.Kind == history.KindPut && operation.IsSuccess()
-	})
+	s.waitUntil("each node acknowledges a write", s.watchOperations(getIndexes(nodeCount), isAcknowledgedPut))
 }
 
 // holdFault keeps the current fault in place until the serving endpoints have
@@ -99,11 +106,15 @@ func (s *schedule) waitForService(endpoints []int) {
 // the latter had no majority.
 func (s *schedule) holdFault(serving, refusing []int) {
 	s.t.Helper()
-	start := s.recorder.GetTime()
-	s.waitForOperations("answers 503", refusing, func(operation *history.Operation) bool {
-		return operation.Status == http.StatusServiceUnavailable
+	start, haveServed := s.recorder.GetTime(), s.watchOperations(serving, isAcknowledgedPut)
+	s.waitUntil(fmt.Sprintf("nodes %v answer 503", refusing), s.watchOperations(refusing, isRefused))
+	s.waitUntil(fmt.Sprintf("nodes %v acknowledge a write", serving), func() bool {
+		// A node may notice earlier damage only now. It must then stop voting,
+		// which ends a bare majority.
+		return haveServed() || slices.ContainsFunc(s.damagedNodes, func(index int) bool {
+			return slices.Contains(serving, index) && s.Nodes[index].Probe("/-/live") && !s.Nodes[index].Probe("/-/voting")
+		})
 	})
-	s.waitForService(serving)
 	time.Sleep(start + *holdTime - s.recorder.GetTime())
 	s.recorder.AddOutage(start, refusing)
 }
