@@ -131,6 +131,7 @@ func TestCatchUpIsThrottledReportedAndResumed(t *testing.T) {
 }
 
 func TestPassOverOutdatedPeerIsBoundedAndStillFindsItsRecords(t *testing.T) {
+	t.Parallel()
 	for name, stride := range map[string]int{"scattered": 50, "contiguous": 1} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {

@@ -62,6 +62,7 @@ func TestTombstonesAreKeptWhileMemberIsDown(t *testing.T) {
 }
 
 func TestCollectionEndsAfterEachLostStep(t *testing.T) {
+	t.Parallel()
 	for _, method := range []string{"Apply", "Confirm", "Purge"} {
 		t.Run(method, func(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {

@@ -142,6 +142,7 @@ func prepareLostWrite(h *harness) replica.Item {
 }
 
 func TestDamageOnDonorBecomesSuspectMark(t *testing.T) {
+	t.Parallel()
 	for name, breakBody := range map[string]func(*harness, int, replica.Item){"known": (*harness).damage, "undetected": (*harness).corrupt} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 5, ManualRepair: true}, func(t *testing.T, h *harness) {

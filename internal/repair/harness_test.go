@@ -16,6 +16,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/store"
 	"plenum/internal/testcluster"
 )
 
@@ -45,6 +46,10 @@ func newHarness(t testing.TB, options testcluster.Options) *harness {
 // runCluster runs test on a formed cluster, in virtual time.
 func runCluster(t *testing.T, options testcluster.Options, test func(*testing.T, *harness)) {
 	t.Parallel()
+	// Constant index flushes would dominate the tests with many records.
+	options.ConfigureStore = func(options *store.Options) {
+		options.CacheBytes, options.MemTableBytes, options.SegmentBytes, options.RunLength = 64<<20, 16<<20, 1<<20, 100
+	}
 	synctest.Test(t, func(t *testing.T) { test(t, newHarness(t, options)) })
 }
 

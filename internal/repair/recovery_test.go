@@ -363,6 +363,7 @@ func TestRecoveryEndsWhenWritesOutpaceTheDescent(t *testing.T) {
 // Member 0 returns with a record whose tombstone member 1 has confirmed, and
 // purges just before it answers a Summarize of the certifying pass.
 func TestPurgeDuringRecoveryDoesNotRestoreRecord(t *testing.T) {
+	t.Parallel()
 	for name, knownStale := range map[string]bool{"stale from the start": true, "stale after the pass": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {

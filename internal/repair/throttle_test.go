@@ -37,11 +37,13 @@ func simulateThrottle(t *testing.T, getLatency func(recordRate float64) float64)
 }
 
 func TestThrottleReachesMaximumWithoutForegroundLoad(t *testing.T) {
+	t.Parallel()
 	recordRate, _ := simulateThrottle(t, func(float64) float64 { return 0 })
 	require.InEpsilon(t, 500_000, recordRate, 0.02)
 }
 
 func TestThrottleHoldsLatencyNearItsBaseline(t *testing.T) {
+	t.Parallel()
 	for _, noise := range []float64{0, 0.1, 0.3} {
 		random := rand.New(rand.NewPCG(1, 2))
 		// 150,000 records/s raise the latency by a quarter.
@@ -54,6 +56,7 @@ func TestThrottleHoldsLatencyNearItsBaseline(t *testing.T) {
 }
 
 func TestThrottleKeepsItsFloorUnderHighLatency(t *testing.T) {
+	t.Parallel()
 	growth := 1.0
 	recordRate, _ := simulateThrottle(t, func(recordRate float64) float64 {
 		if recordRate > 0 {
@@ -65,6 +68,7 @@ func TestThrottleKeepsItsFloorUnderHighLatency(t *testing.T) {
 }
 
 func TestThrottleAdoptsLatencyThatRepairDoesNotCause(t *testing.T) {
+	t.Parallel()
 	recordRate, _ := simulateThrottle(t, func(recordRate float64) float64 { return 1 + min(recordRate, 1) })
 	require.Greater(t, recordRate, 100_000.0)
 }
