@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -60,7 +61,7 @@ func (f *injector) runEpisode() {
 	faults := []func(){
 		f.partitionNodes, f.partitionNodes, f.cutRandomLinks, f.degradeLinks, f.dropWrites, f.dropWrites, f.delayMessages,
 		f.pauseNode, f.killNodes, f.cutPower, f.cutAllPower, f.failSync, f.stopRepair, f.jumpClock,
-		f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.corruptBodies, f.startNodes,
+		f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.corruptBodies, f.startNodes, f.isolateLaggards, f.isolateLaggards,
 	}
 	for range 1 + f.random.IntN(4) {
 		faults[f.random.IntN(len(faults))]()
@@ -174,12 +175,16 @@ func (f *injector) degradeLinks() {
 
 // dropWrites lets queries pass and keeps records from some members, which leaves
 // writes on a bare majority or on a minority.
-func (f *injector) dropWrites() {
-	members := f.drawMembers()
+func (f *injector) dropWrites() { f.dropWritesTo(f.drawMembers()) }
+
+func (f *injector) dropWritesTo(members []int) []*testcluster.Rule {
 	f.addNote("FAULT drop writes to and pulls by %v", members)
-	f.delayed = append(f.delayed,
+	rules := []*testcluster.Rule{
 		f.cluster.Drop(testcluster.Requests("Apply").To(members...)),
-		f.cluster.Drop(testcluster.Requests("Fetch").From(members...)))
+		f.cluster.Drop(testcluster.Requests("Fetch").From(members...)),
+	}
+	f.delayed = append(f.delayed, rules...)
+	return rules
 }
 
 // delayMessages holds one kind of message, often until tombstones that did not
@@ -282,6 +287,32 @@ func (f *injector) rollBackDisk() {
 	f.addNote("FAULT restore node %d from copy %d of %d", node.Member, index+1, len(copies))
 	node.RestoreDisk(copies[index].disk)
 	f.restartAfterDiskChange(node, copies[index].corrupted)
+}
+
+// isolateLaggards combines faults that rarely coincide by chance. A minority
+// misses some writes, one holder of those loses them, and these nodes, which are
+// a majority, are cut off from the remaining holders.
+func (f *injector) isolateLaggards() {
+	node := f.drawExpendableNode()
+	laggards := slices.DeleteFunc(f.random.Perm(len(f.cluster.Nodes)), func(member int) bool { return member == node.Member })
+	laggards = laggards[:len(f.cluster.Nodes)/2]
+	disk, corrupted := node.CopyDisk(), f.corrupted[node.Member]
+	rules := f.dropWritesTo(laggards)
+	time.Sleep(drawDuration(f.random, 500*time.Millisecond, 2*time.Second))
+
+	f.addNote("FAULT roll back node %d and partition it with %v", node.Member, laggards)
+	f.cluster.Partition(append(laggards, node.Member)...)
+	for _, rule := range rules {
+		rule.Disable()
+	}
+	node.RestoreDisk(disk)
+	f.restartAfterDiskChange(node, corrupted)
+	time.Sleep(drawDuration(f.random, 100*time.Millisecond, 2*time.Second))
+	for _, b := range allBuckets {
+		ctx, cancel := context.WithTimeout(f.t.Context(), 200*time.Millisecond)
+		f.newNodeRequest(ctx, f.cluster.Nodes[laggards[0]], "LIST").listBucket(b)
+		cancel()
+	}
 }
 
 func (f *injector) corruptBodies() {

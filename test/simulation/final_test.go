@@ -14,8 +14,8 @@ import (
 )
 
 // checkFinalState requires that the healed cluster converges with no operator,
-// purges every tombstone and repairs all damage. It then reads every key through
-// every node, which adds to the history.
+// purges every tombstone and repairs all damage. It then reads every key and
+// lists through every node, which adds to the history.
 func (r *run) checkFinalState() {
 	// Reading a body is what detects its corruption, and the reads in turn may
 	// find the last damage, so wait for a scan that is clean.
@@ -38,13 +38,14 @@ func (r *run) checkFinalState() {
 		require.NoError(r.t, checkRecount(items, r.cluster.Nodes[member].GetStatus()), "node %d", member)
 	}
 
-	for _, b := range []bucket{mainBucket, volatileBucket} {
+	for _, b := range allBuckets {
 		// A bucket that is created again would expose objects that were hidden.
 		require.NoError(r.t, r.cluster.Nodes[0].GetCatalog().CreateBucket(r.t.Context(), testcluster.NewRootCaller(), b.name))
+		for index, key := range b.keys {
+			node := r.cluster.Nodes[index%len(r.cluster.Nodes)]
+			require.NoError(r.t, r.newNodeRequest(r.t.Context(), node, "final GET").readKey(b, key, 0))
+		}
 		for _, node := range r.cluster.Nodes {
-			for _, key := range b.keys {
-				require.NoError(r.t, r.newNodeRequest(r.t.Context(), node, "final GET").readKey(b, key, 0))
-			}
 			_, err := r.newNodeRequest(r.t.Context(), node, "final LIST").listPage(b, catalog.ListOptions{Limit: 1000})
 			require.NoError(r.t, err)
 		}

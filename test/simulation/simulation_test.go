@@ -103,7 +103,7 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 		options.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	r.cluster = testcluster.New(t, options)
-	for _, b := range []bucket{mainBucket, volatileBucket} {
+	for _, b := range allBuckets {
 		require.NoError(t, r.cluster.Nodes[0].GetCatalog().CreateBucket(t.Context(), testcluster.NewRootCaller(), b.name))
 	}
 	faults := newInjector(r, rand.New(rand.NewPCG(seed, 1<<32)))

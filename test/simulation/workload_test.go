@@ -3,9 +3,7 @@ package simulation
 import (
 	"context"
 	"crypto/md5"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -26,35 +24,20 @@ var (
 	mainBucket = bucket{"main", []string{"b", "d/1", "e/1", "a", "d/2", "f", "d", "g/x/1", "h", "i", "j", "k"}}
 	// volatileBucket is emptied, deleted and created again throughout a run.
 	volatileBucket = bucket{"volatile", []string{"a", "b"}}
+	// Each key of archiveBucket is written at most once and then deleted at most
+	// once, so no later write conceals a loss or a resurrection.
+	archiveBucket = bucket{"archive", listArchiveKeys()}
+
+	allBuckets = []bucket{mainBucket, volatileBucket, archiveBucket}
 )
 
-// writtenValue is the content of one PUT or upload. No two are equal.
-type writtenValue struct {
-	id   int
-	body []byte
-	// etag is catalog.Object.MD5.
-	etag [md5.Size]byte
-}
+const archiveKeysPerClient = 16
 
-// valueTable holds every value that a client has tried to write.
-type valueTable struct {
-	mutex  sync.Mutex
-	byETag map[[md5.Size]byte]*writtenValue
-}
-
-func (v *valueTable) addValue(value *writtenValue) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.byETag[value.etag] = value
-}
-
-func (v *valueTable) findValue(object *catalog.Object) (*writtenValue, error) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if value := v.byETag[object.MD5]; value != nil {
-		return value, nil
+func listArchiveKeys() (keys []string) {
+	for index := range clientCount * archiveKeysPerClient {
+		keys = append(keys, fmt.Sprintf("%02d", index))
 	}
-	return nil, fmt.Errorf("key %s has ETag %x, which no client wrote", object.Key, object.MD5)
+	return keys
 }
 
 // client issues one operation at a time, each through a random node.
@@ -63,16 +46,8 @@ type client struct {
 	index      int
 	random     *rand.Rand
 	valueCount int
-}
-
-// request is one call of the catalog.
-type request struct {
-	*run
-	ctx     context.Context
-	catalog *catalog.Catalog
-	caller  *catalog.Caller
-	call    time.Duration
-	detail  string
+	// These count the client's keys in archiveBucket.
+	archivedCount, expiredCount int
 }
 
 // newRequest returns a request to a running node, or to any if none runs.
@@ -86,65 +61,15 @@ func (c *client) newRequest(ctx context.Context, name string) *request {
 	return c.newNodeRequest(ctx, node, fmt.Sprintf("client %d %s", c.index, name))
 }
 
-func (r *run) newNodeRequest(ctx context.Context, node *testcluster.Node, name string) *request {
-	return &request{
-		run: r, ctx: ctx, catalog: node.GetCatalog(), caller: testcluster.NewRootCaller(),
-		call: r.getElapsed(), detail: fmt.Sprintf("%s via node %d", name, node.Member),
-	}
-}
-
-func (r *request) recordEvent(kind eventKind, b bucket, key string, value int) {
-	r.addEvent(event{kind: kind, key: b.name + "/" + key, value: value, call: r.call, end: r.getElapsed(), detail: r.detail})
-}
-
-func (r *request) recordNote(err error) {
-	r.addEvent(event{kind: kindNote, call: r.call, end: r.getElapsed(), detail: fmt.Sprintf("%s: %v", r.detail, err)})
-}
-
-func (r *request) recordWrite(b bucket, key string, value int, err error) {
-	switch {
-	case err == nil:
-		r.recordEvent(kindWrite, b, key, value)
-	// A definite refusal must have no effect.
-	case errors.Is(err, catalog.ErrNoSuchBucket):
-		r.recordEvent(kindNoBucket, b, key, absent)
-	case errors.Is(err, catalog.ErrNoSuchUpload), errors.Is(err, catalog.ErrInvalidPart):
-		r.recordNote(err)
-	default:
-		failed := *r
-		failed.detail += ": " + err.Error()
-		failed.recordEvent(kindFailedWrite, b, key, value)
-	}
-}
-
-// recordRead records that key held object, or was absent if object is nil.
-func (r *request) recordRead(kind eventKind, b bucket, key string, object *catalog.Object) {
-	id := absent
-	if object != nil {
-		value, err := r.values.findValue(object)
-		if err != nil {
-			r.addViolation(err)
-			return
-		}
-		id = value.id
-	}
-	if r.caller.PossiblyStale {
-		if r.caller.Consistency != quorum.ConsistencyAvailable {
-			r.addViolation(fmt.Errorf("%s: a quorum read is labeled as possibly stale", r.detail))
-		}
-		kind = kindStaleRead
-	}
-	r.recordEvent(kind, b, key, id)
-}
-
 // runOperations issues operations until stop is closed.
 func (c *client) runOperations(stop <-chan struct{}) {
 	operations := []struct {
 		weight int
 		run    func(context.Context)
 	}{
-		{22, c.putObject}, {36, c.getObject}, {12, c.deleteObject}, {2, c.deleteBatch},
-		{12, c.listObjects}, {5, c.uploadObject}, {5, c.deleteBucket}, {6, c.createBucket},
+		{16, c.putObject}, {28, c.getObject}, {9, c.deleteObject}, {2, c.deleteBatch},
+		{10, c.listObjects}, {5, c.uploadObject}, {4, c.deleteBucket}, {5, c.createBucket},
+		{11, c.putArchiveKey}, {6, c.deleteArchiveKey}, {4, c.listArchive},
 	}
 	for {
 		select {
@@ -213,19 +138,31 @@ func (c *client) deleteObject(ctx context.Context) {
 	c.newRequest(ctx, "DELETE").deleteKeys(b, []string{key})
 }
 
+func (c *client) putArchiveKey(ctx context.Context) {
+	if c.archivedCount < archiveKeysPerClient {
+		c.putKey(ctx, archiveBucket, archiveBucket.keys[c.archivedCount*clientCount+c.index])
+		c.archivedCount++
+	}
+}
+
+// deleteArchiveKey deletes the client's oldest key, unless that is recent.
+func (c *client) deleteArchiveKey(ctx context.Context) {
+	if c.expiredCount+2 < c.archivedCount {
+		c.newRequest(ctx, "DELETE").deleteKeys(archiveBucket, []string{archiveBucket.keys[c.expiredCount*clientCount+c.index]})
+		c.expiredCount++
+	}
+}
+
+func (c *client) listArchive(ctx context.Context) {
+	c.newRequest(ctx, "LIST").listBucket(archiveBucket)
+}
+
 func (c *client) deleteBatch(ctx context.Context) {
 	var keys []string
 	for _, index := range c.random.Perm(len(mainBucket.keys))[:3] {
 		keys = append(keys, mainBucket.keys[index])
 	}
 	c.newRequest(ctx, "DeleteObjects").deleteKeys(mainBucket, keys)
-}
-
-func (r *request) deleteKeys(b bucket, keys []string) {
-	err := r.catalog.DeleteObjects(r.ctx, r.caller, b.name, keys)
-	for _, key := range keys {
-		r.recordWrite(b, key, absent, err)
-	}
 }
 
 func (c *client) getObject(ctx context.Context) {
@@ -237,36 +174,6 @@ func (c *client) getObject(ctx context.Context) {
 	if err := r.readKey(b, key, max(0, 2*c.random.Float64()-1)); err != nil {
 		r.recordNote(err)
 	}
-}
-
-// readKey reads the body from the fraction start of its length on, and records
-// the answer. The error means that there was none.
-func (r *request) readKey(b bucket, key string, start float64) error {
-	var selected catalog.Range
-	object, body, err := r.catalog.GetObject(r.ctx, r.caller, b.name, key, func(object *catalog.Object) (catalog.Range, error) {
-		selected.Offset = int64(start * float64(object.Size))
-		selected.Length = object.Size - selected.Offset
-		return selected, nil
-	})
-	switch {
-	case errors.Is(err, catalog.ErrNoSuchBucket):
-		r.recordRead(kindNoBucket, b, key, nil)
-		return nil
-	case errors.Is(err, catalog.ErrNoSuchKey):
-		r.recordRead(kindRead, b, key, nil)
-		return nil
-	case err != nil:
-		return err
-	}
-	defer body.Close()
-	r.recordRead(kindRead, b, key, object)
-	content, err := io.ReadAll(body)
-	if value, _ := r.values.findValue(object); err == nil && value != nil {
-		if err := checkBody(value, object, selected, content); err != nil {
-			r.addViolation(fmt.Errorf("%s: %w", r.detail, err))
-		}
-	}
-	return err
 }
 
 // listObjects pages through a bucket, with each page from another node.
@@ -288,21 +195,6 @@ func (c *client) listObjects(ctx context.Context) {
 		}
 		options.StartAfter = page.Last
 	}
-}
-
-func (r *request) listPage(b bucket, options catalog.ListOptions) (*catalog.Page[catalog.Object], error) {
-	page, err := r.catalog.ListObjects(r.ctx, r.caller, b.name, options)
-	if err != nil {
-		return nil, err
-	}
-	listed, err := interpretPage(b.keys, options, page)
-	if err != nil {
-		r.addViolation(fmt.Errorf("%s: %w", r.detail, err))
-	}
-	for _, entry := range listed {
-		r.recordRead(entry.kind, b, entry.key, entry.object)
-	}
-	return page, err
 }
 
 func (c *client) createBucket(ctx context.Context) {
