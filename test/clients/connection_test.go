@@ -228,7 +228,7 @@ func checkChunkedBody(t *testing.T, b rawBucket) {
 		requireObject(t, b.Bucket, key, content)
 	}
 	for key, body := range map[string]string{
-		"truncated": chunks[:len(chunks)/2], "ended-early": chunks[:strings.Index(chunks, "\r\n3e5\r\n")] + "\r\n0\r\n\r\n",
+		"truncated": chunks[:len(chunks)/2], "ended-early": "1\r\n4\r\n0\r\n\r\n",
 		"invalid-size": "zz\r\n" + chunks, "overflowing-size": "ffffffffffffffffff\r\n" + chunks,
 	} {
 		c := sendUpload(key, body)
