@@ -170,7 +170,7 @@ func (p *poll[R]) explainFailure(answerCount int, causes ...error) error {
 	if index := slices.IndexFunc(causes, p.hasError); index >= 0 {
 		cause = causes[index]
 	}
-	return fmt.Errorf("%w: %d of %d nodes answered and %d are required", cause, answerCount, c.cluster.Size(), c.majority)
+	return fmt.Errorf("%w: %d of %d nodes succeeded and %d are required", cause, answerCount, c.cluster.Size(), c.majority)
 }
 
 // askAny returns the first reply from a voting member of candidates.
