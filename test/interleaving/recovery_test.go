@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 )
@@ -80,41 +82,54 @@ func TestAcknowledgmentFromBeforeWipeIsNotCounted(t *testing.T) {
 	}
 }
 
-// Only B has an acknowledged write that the wiped A must recover. Before each
-// message of the recovery in turn, an overwrite on B alone moves the key to
-// another version range, which A may have visited already.
+// Only B has an acknowledged write that the rolled-back A must recover. Whenever A
+// asks B about a bounded version range that has the key, an overwrite on B alone
+// first moves the key just above that range. A pass that has visited the higher
+// versions already never finds it.
 func TestOverwriteDuringRecoveryDoesNotHideKey(t *testing.T) {
 	t.Parallel()
-	for name, advance := range map[string]time.Duration{"next range": 2 * time.Second, "newest range": time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			forEachStep(t, func(s *script, step int) bool {
-				s.writeKeys(nodeB, "o/older", 600, 1, "filler")
-				s.writeOnly(nodeB, key, "acknowledged", nodeA, nodeB)
-				acknowledged := s.getLocalEntry(nodeB, key).Version
-				time.Sleep(time.Second)
-				s.writeKeys(nodeB, "o/middle", 600, 1, "filler")
-				time.Sleep(2 * time.Second)
-				s.writeKeys(nodeB, "o/newer", 600, 1, "filler")
-				s.Nodes[nodeA].WipeDisk()
-				s.Nodes[nodeA].Start()
+	runScript(t, 3, func(s *script) {
+		s.writeKeys(nodeB, "o/older", 100, 1, "filler")
+		s.Nodes[nodeC].SetClockOffset(time.Hour)
+		s.writeKeys(nodeC, "o/newer", 4000, 1, "filler")
+		disk := s.Nodes[nodeA].CopyDisk()
+		s.writeOnly(nodeB, key, "acknowledged", nodeA, nodeB)
+		acknowledged := s.getLocalEntry(nodeB, key).Version
+		s.rebootFrom(nodeA, disk)
 
-				held, reached := s.holdFromStep(nodeA, step, s.Nodes[nodeA].IsVoting)
-				overwrite := newItem(key, "overwrite")
-				overwrite.Version = acknowledged
-				overwrite.Version.Time += uint64(advance.Microseconds())
-				request := &replica.ApplyRequest{Origin: s.Nodes[nodeB].GetView().CaptureOrigin(), Items: []replica.Item{overwrite}}
-				_, err := s.Nodes[nodeB].GetStore().Apply(s.t.Context(), request)
-				require.NoError(s.t, err)
+		overwrites := s.Observe(testcluster.Requests().From(nodeA).To(nodeB).And(func(m *testcluster.Message) bool {
+			span, version := getRequestedRange(m), s.getLocalEntry(nodeB, key).Version
+			if version.Less(span.Start) || !version.Less(span.End) || span.End == record.MaxVersion {
+				return false
+			}
+			overwrite := newItem(key, "overwrite")
+			overwrite.Version = span.End.Next()
+			request := &replica.ApplyRequest{Origin: s.Nodes[nodeB].GetView().CaptureOrigin(), Items: []replica.Item{overwrite}}
+			_, err := s.Nodes[nodeB].GetStore().Apply(s.t.Context(), request)
+			return assert.NoError(s.t, err)
+		}))
+		// A's background pulls would supply the key after it has begun to vote.
+		s.Drop(testcluster.Requests("Fetch").From(nodeA).And(func(*testcluster.Message) bool { return s.Nodes[nodeA].IsVoting() }))
+		s.recoverNode(nodeA)
+		require.False(s.t, s.getLocalEntry(nodeA, key).Version.Less(acknowledged))
+		require.Greater(s.t, len(overwrites.GetMessages()), 2)
+	})
+}
 
-				// A's background pulls would supply the key after it has begun to vote.
-				s.Drop(testcluster.Requests("Fetch").From(nodeA).And(func(*testcluster.Message) bool { return s.Nodes[nodeA].IsVoting() }))
-				held.Release()
-				s.recoverNode(nodeA)
-				require.False(s.t, s.getLocalEntry(nodeA, key).Version.Less(acknowledged))
-				return reached
-			})
-		})
+// getRequestedRange returns the version range that m asks about, which is empty
+// for other requests.
+func getRequestedRange(m *testcluster.Message) record.VersionRange {
+	switch request := m.Request.(type) {
+	case *replica.SummarizeRequest:
+		return record.VersionRange{Start: request.Ranges[0].Start, End: request.Ranges[len(request.Ranges)-1].End}
+	case *replica.ScanRequest:
+		return request.Range
+	case *replica.FetchRequest:
+		if request.Range != nil {
+			return *request.Range
+		}
 	}
+	return record.VersionRange{}
 }
 
 // Every node loses power, and B returns with a disk from before a purge. No node
