@@ -15,8 +15,8 @@ var (
 )
 
 // TuneGarbageCollector applies all of the process's garbage collection settings.
-// A node's live heap is a few megabytes, so with the runtime's defaults it would
-// collect many times a second under load.
+// A node's live heap is small, so with the runtime's defaults it would collect
+// four times as often; see journal/garbage-collection.md.
 func TuneGarbageCollector(memoryLimit int64) {
 	ballast = make([]byte, ballastSize)
 	debug.SetMemoryLimit(memoryLimit + int64(len(ballast)))

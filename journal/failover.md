@@ -1,0 +1,39 @@
+# Failover behind one URL
+
+## Problem
+
+A viewer knows one URL. Behind it, a rolling restart, a dead node or a frozen node must fail no GET and delay none by
+over a second (L3). The quorum layer hides a bad peer, but not the node that holds the client's connection.
+
+## Decisions
+
+**A frozen node needs a response timeout, not a health check.** Checks stop new requests within half a second, but the
+requests already sent wait for as long as the freeze lasts. `on-marked-down shutdown-sessions` would end them with an
+error instead of a retry, so it was not tried. Object reads get a 600 ms server timeout and are retried on another
+node: one retry fits in the second, and two do not.
+
+| One node paused for 5 s | Slowest GET |
+|---|--:|
+| Health checks only (one run; the script reports a failure) | 5,092 ms |
+| With the 600 ms timeout (three runs) | 645, 632, 680 ms |
+
+The cost: in HAProxy 2.6 the same timeout also covers a stall in the middle of a body. It does not run while the client
+is the slow side; a 50 MB download whose reader slept for 3 s arrived intact.
+
+**Writes are never retried by the proxy.** A PUT that timed out may have been stored. Sent again, it gets a second
+version, which could undo a DELETE that came between (I4). So a kill fails the writes in flight (10 to 16 at 400
+writes/s), and a pause holds them. The client decides what to do.
+
+**The drain delay protects writes, not reads.** The guess was that a rolling restart without it would fail reads. It
+failed none, because the proxy retries them. It failed 2 writes in one run, against 0 in each of three runs with 1 s.
+
+**Readiness alone would disable available mode.** Without a majority every node answers 503 to `/-/ready`, so the proxy
+would refuse exactly the reads that available mode exists for. A second backend checks `/-/live` and takes over when the
+first is empty. With four of seven nodes killed, a read through the proxy returned 200 and `possibly-stale`.
+
+## What is not known
+
+All runs were at a tenth of the lab load on an oversubscribed 32-vCPU machine. At a quarter (load average up to 220) even
+the healthy case had a GET of 1,113 ms, and the pause pushed the median to 852 ms. Once ordinary reads approach 600 ms,
+retries add load to a cluster that has none to spare. How much of that median was the retries and how much the other
+work on the machine was not separated.
