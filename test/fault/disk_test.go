@@ -36,11 +36,11 @@ func (c *cluster) replaceDisk(index int, copyDirectory string) {
 // the disk of nodes[0], and joins that node to the three that missed the writes.
 // If it voted, those four would answer without them.
 func (s *schedule) replaceDiskOfBareMajority(nodes []int, copyDirectory string) {
-	s.splitNetwork(nodes[:4], linkRefused)
+	s.splitNetwork(nodes[:4])
 	s.holdFault(nodes[:4], nodes[4:])
 	s.killNodes(nodes[0])
 	s.replaceDisk(nodes[0], copyDirectory)
-	s.splitNetwork(nodes[1:4], linkRefused)
+	s.splitNetwork(nodes[1:4])
 	s.startNodes(nodes[0])
 	s.holdFault(nil, nodes)
 	s.network.heal()
@@ -144,7 +144,7 @@ var diskFaults = []fault{
 	{"wipe a disk", func(s *schedule, nodes []int) { s.replaceDiskOfBareMajority(nodes, "") }},
 	{"restore a recent copy of a disk", func(s *schedule, nodes []int) {
 		// The partition stops collection, so only the witness reveals this copy.
-		s.splitNetwork(nodes[:4], linkRefused)
+		s.splitNetwork(nodes[:4])
 		s.replaceDiskOfBareMajority(nodes, s.copyDisk(nodes[0]))
 	}},
 	{"restore an old copy of a disk after tombstones were purged", func(s *schedule, nodes []int) {
@@ -163,11 +163,11 @@ var diskFaults = []fault{
 	{"damage the only reachable copy of the latest writes", func(s *schedule, nodes []int) {
 		position := slices.Index(nodes, s.badDisks[0])
 		nodes[0], nodes[position] = nodes[position], nodes[0]
-		s.splitNetwork(nodes[:4], linkRefused)
+		s.splitNetwork(nodes[:4])
 		s.holdFault(nodes[:4], nodes[4:])
 		s.pauseNodes(nodes[0])
 		s.damageFiles(nodes[0], flipBits, "segments/*", "blobs/*")
-		s.splitNetwork(nodes[1:4], linkRefused)
+		s.splitNetwork(nodes[1:4])
 		s.resumeNodes(nodes[0])
 		s.holdFault(append(nodes[:1:1], nodes[4:]...), nodes[1:4])
 		s.network.heal()

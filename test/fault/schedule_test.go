@@ -134,9 +134,9 @@ func (s *schedule) shutDownHosts(indexes ...int) {
 	}
 }
 
-// splitNetwork sets the links in both directions between group and the other nodes.
-func (s *schedule) splitNetwork(group []int, state linkState) {
-	s.cutLinks(state, func(from, to int) bool { return slices.Contains(group, from) != slices.Contains(group, to) })
+// splitNetwork refuses all connections between group and the other nodes.
+func (s *schedule) splitNetwork(group []int) {
+	s.cutLinks(linkRefused, func(from, to int) bool { return slices.Contains(group, from) != slices.Contains(group, to) })
 }
 
 func (s *schedule) cutLinks(state linkState, isCut func(from, to int) bool) {
@@ -209,7 +209,7 @@ var processFaults = []fault{
 		s.startNodes(nodes[0])
 	}},
 	{"force the recovery of a member of a bare majority", func(s *schedule, nodes []int) {
-		s.splitNetwork(nodes[:4], linkRefused)
+		s.splitNetwork(nodes[:4])
 		s.holdFault(nodes[:4], nodes[4:])
 		_, err := runCommand(s.Nodes[nodes[0]], "recover")
 		require.NoError(s.t, err)
