@@ -22,6 +22,8 @@ const (
 	confirmConcurrency = 8
 	// graceLimit bounds the tombstones that wait in memory for their purge.
 	graceLimit = 1 << 20
+	// purgeAttempts bounds the repetitions of a purge that some member missed.
+	purgeAttempts = 3
 )
 
 // collector removes tombstones in three steps, each of which ends on all members
@@ -236,12 +238,22 @@ func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tom
 	return purge, nil
 }
 
-// purgeBatch runs the third step. A member that misses it collects the
-// tombstones again later.
+// purgeBatch runs the third step. After an outage it repeats the request, because
+// a member that has missed it would otherwise keep the tombstones, and a digest
+// of its own, for the takeover delay.
 func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeRequest) error {
-	_, err := callVoters(ctx, c.Repairer, replica.Replica.Purge, request)
-	if err == nil {
-		c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
+	for attempt := 1; ; attempt++ {
+		_, err := callVoters(ctx, c.Repairer, replica.Replica.Purge, request)
+		if err == nil {
+			c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
+		}
+		if err == nil || attempt == purgeAttempts {
+			return err
+		}
+		for blocked := true; blocked; blocked = c.findBlocker() != "" {
+			if sleep(ctx, c.options.CollectInterval) != nil {
+				return err
+			}
+		}
 	}
-	return err
 }

@@ -83,6 +83,18 @@ func TestCollectionEndsAfterEachLostStep(t *testing.T) {
 	}
 }
 
+func TestMissedPurgeIsRepeatedWithoutATakeover(t *testing.T) {
+	configure := func(options *repair.Options) { options.TakeoverDelay = 24 * time.Hour }
+	runCluster(t, testcluster.Options{Size: 3, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+		lost := h.Drop(testcluster.Requests("Purge").From(0).To(2))
+		h.write(h.getMembers(), h.newTombstones(h.newItems(0, 10, 1)...)...)
+		h.WaitForMessages(lost, 1)
+		lost.Release()
+		time.Sleep(time.Minute)
+		require.Zero(t, h.Nodes[2].GetStatus().TombstoneCount)
+	})
+}
+
 func TestUncountableKeyKeepsOnlyItsOwnTombstone(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
 		tombstones := h.newTombstones(h.newItems(0, 10, 1)...)
