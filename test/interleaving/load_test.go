@@ -55,7 +55,7 @@ func TestUnresponsiveNodeDelaysNoOperation(t *testing.T) {
 	} {
 		for member := nodeB; member <= nodeC; member++ {
 			t.Run(fmt.Sprint(name, " ", member), func(t *testing.T) {
-				runScript(t, 3, func(s *script) {
+				runScriptWithStore(t, 3, useLargeStore, func(s *script) {
 					s.SetAllLinks(loadLink)
 					s.measureOperations(100)
 					fail(s, s.Nodes[member])
@@ -73,7 +73,7 @@ func TestUnresponsiveNodeDelaysNoOperation(t *testing.T) {
 // zero under that load, and no operation may wait for the catch-up.
 func TestCatchUpEndsUnderLoad(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
+	runScriptWithStore(t, 3, useLargeStore, func(s *script) {
 		const missedCount = 20000
 		s.SetAllLinks(loadLink)
 		s.Nodes[nodeC].Kill()
@@ -93,7 +93,7 @@ func TestCatchUpEndsUnderLoad(t *testing.T) {
 // read its whole index on each of their passes.
 func TestPeersDoNotScanLaggingIndexRepeatedly(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
+	runScriptWithStore(t, 3, useLargeStore, func(s *script) {
 		const keyCount = 40000
 		s.writeKeys(nodeA, "o/old", keyCount, 1, "old")
 		s.Nodes[nodeC].Kill()

@@ -17,6 +17,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/store"
 	"plenum/internal/testcluster"
 )
 
@@ -52,9 +53,20 @@ type script struct {
 
 func runScript(t *testing.T, size int, steps func(s *script)) {
 	t.Helper()
+	runScriptWithStore(t, size, nil, steps)
+}
+
+// useLargeStore suits scripts with many records, on which the test cluster's tiny
+// memtables and digest runs would spend most of the time.
+func useLargeStore(options *store.Options) {
+	options.CacheBytes, options.MemTableBytes, options.SegmentBytes, options.RunLength = 32<<20, 8<<20, 256<<10, 256
+}
+
+func runScriptWithStore(t *testing.T, size int, configureStore func(*store.Options), steps func(s *script)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		steps(&script{testcluster.New(t, testcluster.Options{
-			Size: size, ManualRepair: true,
+			Size: size, ManualRepair: true, ConfigureStore: configureStore,
 			ConfigureRepair: func(options *repair.Options) { options.TombstoneGrace = 100 * time.Millisecond },
 		}), t})
 	})
