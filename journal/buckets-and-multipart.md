@@ -67,7 +67,14 @@ anonymous GET would need a second round trip to learn the key.
 
 Rewriting the object record could undo a concurrent PUT or DELETE, so tags are a separate record. With the object's
 version only in the payload, a delayed SetTags on an old version would still overwrite the tags of the new one. The
-version is therefore in the key, and GetTags takes two round trips. The tag count on a GET is that of the original PUT.
+version is therefore in the key, and GetTags reads the object first and its tag record second.
+
+Two reads were not enough. An overwrite and a sweep between them made the tag record look absent, so GetTags and
+CopyObject returned tags that had been replaced before the request began. An absent tag record now counts only if a
+third read still finds the same version of the object. That costs GetTags, and a copy that keeps tags, one round trip.
+
+`x-amz-tagging-count` on GET and HEAD would need those round trips on every tile read. The count from the original PUT
+is free but wrong after PutObjectTagging, so the header is left out.
 
 ## Size and cost
 

@@ -12,17 +12,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
 const (
-	// DefaultUploadExpiry is the default of Options.UploadExpiry.
-	DefaultUploadExpiry = 7 * 24 * time.Hour
-	defaultBufferBytes  = 512 << 20
+	defaultUploadExpiry = 7 * 24 * time.Hour
 	// batchSize bounds the records in one request of a scan or a cleanup.
 	batchSize = 1000
 )
@@ -32,9 +28,7 @@ type Options struct {
 	RootAccessKeyID, RootSecret string
 	// UploadExpiry is the age at which an unfinished multipart upload is aborted.
 	UploadExpiry time.Duration
-	// BufferBytes bounds the total size of the bodies that writes hold in memory.
-	BufferBytes int64
-	Now         func() time.Time
+	Now          func() time.Time
 	// Random must be unpredictable outside tests: it generates secrets.
 	Random io.Reader
 	Logger *slog.Logger
@@ -48,7 +42,6 @@ type Options struct {
 type Catalog struct {
 	coordinator *quorum.Coordinator
 	options     Options
-	buffers     *semaphore.Weighted
 	accessKeys  sync.Map // From ID to *cachedAccessKey.
 	corsRules   sync.Map // From bucket name to *cachedCORS.
 	randomMutex sync.Mutex
@@ -56,8 +49,7 @@ type Catalog struct {
 
 // New returns a catalog that reads and writes through coordinator.
 func New(coordinator *quorum.Coordinator, options Options) *Catalog {
-	options.UploadExpiry = cmp.Or(options.UploadExpiry, DefaultUploadExpiry)
-	options.BufferBytes = cmp.Or(options.BufferBytes, defaultBufferBytes)
+	options.UploadExpiry = cmp.Or(options.UploadExpiry, defaultUploadExpiry)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Now == nil {
 		options.Now = time.Now
@@ -65,7 +57,7 @@ func New(coordinator *quorum.Coordinator, options Options) *Catalog {
 	if options.Random == nil {
 		options.Random = rand.Reader
 	}
-	return &Catalog{coordinator: coordinator, options: options, buffers: semaphore.NewWeighted(options.BufferBytes)}
+	return &Catalog{coordinator: coordinator, options: options}
 }
 
 // getTimestamp returns the wall-clock time at the precision that records keep.

@@ -1,58 +1,20 @@
 package catalog
 
 import (
-	"bufio"
 	"context"
 	"crypto/md5"
 	"fmt"
 	"hash"
 	"io"
-	"time"
 
 	"plenum/internal/checksum"
-	"plenum/internal/quorum"
 	"plenum/internal/record"
 )
 
-const (
-	// A body declared larger than maxUnprovenSize gets its buffer only after
-	// proofSize bytes have arrived.
-	maxUnprovenSize = 256 << 10
-	proofSize       = 4 << 10
-	// bufferTimeout bounds the wait for room in Options.BufferBytes.
-	bufferTimeout = time.Second
-)
-
-// bufferBody reads all of content, which has size bytes, into memory. After a
-// success the caller must pass the body to releaseBody.
-func (c *Catalog) bufferBody(ctx context.Context, content io.Reader, size int64) ([]byte, error) {
-	if size > maxUnprovenSize {
-		buffered := bufio.NewReaderSize(content, proofSize)
-		if received, err := buffered.Peek(proofSize); err != nil {
-			return nil, checkContentEnd(err, int64(len(received)), size)
-		}
-		content = buffered
-	}
-	if !c.buffers.TryAcquire(size) {
-		waitContext, cancel := context.WithTimeout(ctx, bufferTimeout)
-		defer cancel()
-		if c.buffers.Acquire(waitContext, size) != nil {
-			return nil, fmt.Errorf("%w: bodies in progress fill the %d bytes of buffer space", quorum.ErrOverloaded, c.options.BufferBytes)
-		}
-	}
+// readBody reads content of size bytes and requires io.EOF after them. io.ReadFull
+// would drop an error that comes with the last byte, such as a checksum mismatch.
+func readBody(content io.Reader, size int64) ([]byte, error) {
 	body := make([]byte, size)
-	if err := readToEOF(content, body); err != nil {
-		c.releaseBody(body)
-		return nil, err
-	}
-	return body, nil
-}
-
-func (c *Catalog) releaseBody(body []byte) { c.buffers.Release(int64(len(body))) }
-
-// readToEOF fills body and requires io.EOF after it. io.ReadFull would drop an
-// error that comes with the last byte, such as a checksum mismatch.
-func readToEOF(content io.Reader, body []byte) error {
 	var received int
 	var err error
 	for err == nil && received <= len(body) {
@@ -64,7 +26,7 @@ func readToEOF(content io.Reader, body []byte) error {
 		count, err = content.Read(target)
 		received += count
 	}
-	return checkContentEnd(err, int64(received), int64(len(body)))
+	return body, checkContentEnd(err, int64(received), size)
 }
 
 // checkContentEnd judges content that gave received bytes and then readError.

@@ -20,8 +20,11 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 	needsDigests := func(object *Object) bool {
 		return options.Algorithm != checksum.None && options.Algorithm != object.Checksum.Algorithm
 	}
-	caller = newQuorumCaller(caller)
-	opened, err := c.openObject(ctx, caller, Source{Bucket: source.Bucket, Key: source.Key, Select: func(object *Object) (Range, error) {
+	open := c.openTaggedObject
+	if options.Tags != nil {
+		open = c.openObject
+	}
+	opened, err := open(ctx, newQuorumCaller(caller), Source{Bucket: source.Bucket, Key: source.Key, Select: func(object *Object) (Range, error) {
 		if source.Select != nil {
 			if _, err := source.Select(object); err != nil {
 				return Range{}, err
@@ -31,7 +34,7 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 			return Range{}, nil
 		}
 		return Range{Length: object.Size}, nil
-	}})
+	}}, permissionRead)
 	if err != nil {
 		return nil, err
 	}
@@ -42,15 +45,8 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 	if options.Headers != nil {
 		object.Headers = *options.Headers
 	}
-	switch {
-	case options.Tags != nil:
+	if options.Tags != nil {
 		object.Tags = *options.Tags
-	case opened.result.isPublic:
-		object.Tags = nil // A bucket policy does not grant access to tags.
-	default:
-		if object.Tags, err = c.readTags(ctx, caller, opened.result); err != nil {
-			return nil, err
-		}
 	}
 
 	digests := newDigester(options.Algorithm)
@@ -63,8 +59,7 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 	if len(blobs) > 0 {
 		_, err = io.Copy(io.Discard, content)
 	} else {
-		body, err = c.bufferBody(ctx, content, object.Size)
-		defer c.releaseBody(body)
+		body, err = readBody(content, object.Size)
 	}
 	if err != nil {
 		return nil, err
@@ -86,7 +81,7 @@ func (c *Catalog) CopyPart(ctx context.Context, caller *Caller, bucket, key, upl
 	if source.Select == nil {
 		source.Select = func(object *Object) (Range, error) { return Range{Length: object.Size}, nil }
 	}
-	opened, err := c.openObject(ctx, newQuorumCaller(caller), source)
+	opened, err := c.openObject(ctx, newQuorumCaller(caller), source, permissionRead)
 	if err != nil {
 		return nil, err
 	}

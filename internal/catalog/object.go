@@ -12,13 +12,15 @@ import (
 	"plenum/internal/replica"
 )
 
-// maxReadAttempts bounds how often one read loses its body to an overwrite.
+// maxReadAttempts bounds how often one read loses its body or tags to an overwrite.
 const maxReadAttempts = 8
+
+var errObjectContended = fmt.Errorf("%w: the object was replaced during %d attempts to read it", quorum.ErrOverloaded, maxReadAttempts)
 
 // GetObject returns an object and the bytes that selectRange chooses. The body is
 // nil if selectRange is nil or chooses none; otherwise the caller must close it.
 func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key string, selectRange Selector) (*Object, *quorum.Body, error) {
-	opened, err := c.openObject(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange})
+	opened, err := c.openObject(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange}, permissionRead)
 	return opened.object, opened.body, err
 }
 
@@ -43,10 +45,10 @@ type openedObject struct {
 }
 
 // openObject sets the object also if source.Select fails.
-func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source) (opened openedObject, err error) {
+func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source, needed permission) (opened openedObject, err error) {
 	for range maxReadAttempts {
 		opened = openedObject{}
-		if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, permissionRead); err != nil {
+		if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, needed); err != nil {
 			return opened, err
 		}
 		value := opened.result.value
@@ -64,7 +66,7 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source)
 			return opened, err
 		}
 	}
-	return opened, fmt.Errorf("%w: the object was replaced during %d attempts to read it", quorum.ErrOverloaded, maxReadAttempts)
+	return opened, errObjectContended
 }
 
 // Read reads the selected range.
@@ -82,7 +84,8 @@ func (o *openedObject) close() {
 }
 
 // PutObject stores content under key. It reads no content before it has
-// authorized the caller.
+// authorized the caller. It holds content of up to record.MaxBodySize in memory,
+// as CopyObject does, so the caller must bound the total of concurrent calls.
 func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content) (*Object, error) {
 	write, err := c.beginObjectWrite(ctx, caller, bucket, key)
 	if err != nil {
@@ -95,8 +98,7 @@ func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key str
 	case object.Size < 0:
 		err = fmt.Errorf("%w: the declared size %d is negative", ErrInvalidRequest, object.Size)
 	case object.Size <= record.MaxBodySize:
-		body, err = c.bufferBody(ctx, content, object.Size)
-		defer c.releaseBody(body)
+		body, err = readBody(content, object.Size)
 	default:
 		blobs, err = c.uploadContent(ctx, content, object.Size)
 	}

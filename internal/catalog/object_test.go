@@ -17,6 +17,7 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 )
 
@@ -81,27 +82,7 @@ func TestFailedContentStoresNothing(t *testing.T) {
 				f.requireAbsent("key")
 			}
 		}
-		require.NoError(t, f.putObject(0, "key", generateBody(record.MaxBodySize)), "a failure leaked buffer space")
-	}, func(options *catalog.Options) { options.BufferBytes = record.MaxBodySize })
-}
-
-func TestBufferSpaceIsBoundedAndNotReservedByDeclaredSizes(t *testing.T) {
-	const size = 1 << 20
-	runFixture(t, func(t *testing.T, f *fixture) {
-		reader, writer := io.Pipe()
-		slow := startCall(func() error {
-			_, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "slow", catalog.Attributes{}, streamedContent{reader, size})
-			return err
-		})
-		time.Sleep(time.Second)
-		require.NoError(t, f.putObject(0, "other", generateBody(size)))
-		_, err := writer.Write(make([]byte, size/2))
-		require.NoError(t, err)
-		require.ErrorIs(t, f.putObject(0, "other", generateBody(size)), quorum.ErrOverloaded)
-		_, err = writer.Write(make([]byte, size/2))
-		require.NoError(t, errors.Join(err, writer.Close(), <-slow))
-		require.NoError(t, f.putObject(0, "other", generateBody(size)))
-	}, func(options *catalog.Options) { options.BufferBytes = size })
+	})
 }
 
 func TestInvalidNamesAreRefused(t *testing.T) {
@@ -216,4 +197,35 @@ func TestDelayedSetTagsAffectsOnlyTheVersionThatItRead(t *testing.T) {
 		require.Len(t, f.listLocalRecords(1, "t"), 1)
 		requireTags(catalog.Pair{Name: "name", Value: "current"})
 	}, withUploadExpiry(time.Minute))
+}
+
+func TestTagsAreReadAgainAfterAnOverwriteAndSweep(t *testing.T) {
+	for _, key := range []string{"key", "copy"} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")))
+			require.NoError(t, err)
+			require.NoError(t, f.getCatalog(1).SetTags(f.ctx, newRoot(), bucket, "key", nil))
+			f.waitForReplicas()
+			held := f.Hold(testcluster.Requests("Query").From(0).And(func(message *testcluster.Message) bool {
+				return message.Request.(*replica.QueryRequest).Keys[0].Key[0] == 't'
+			}))
+			var tags []catalog.Pair
+			result := startCall(func() (err error) {
+				if key == "copy" {
+					_, err = f.getCatalog(0).CopyObject(f.ctx, newRoot(), bucket, key, catalog.Source{Bucket: bucket, Key: "key"}, catalog.CopyOptions{})
+				}
+				if err == nil {
+					tags, err = f.getCatalog(0).GetTags(f.ctx, newRoot(), bucket, key)
+				}
+				return err
+			})
+			f.WaitForMessages(held, 1)
+			require.NoError(t, f.putObject(1, "key", []byte("second")))
+			f.startSweeper(1)
+			f.WaitUntil("the tags are swept", func() bool { return len(f.listLocalRecords(1, "t"))+len(f.listLocalRecords(2, "t")) == 0 })
+			held.Release()
+			require.NoError(t, <-result)
+			require.Empty(t, tags, "these tags were deleted before the read of %q began", key)
+		}, withUploadExpiry(100*time.Millisecond))
+	}
 }

@@ -18,25 +18,51 @@ func (t *tagMetadata) Code(c *wire.Codec) { wire.SliceFunc(c, (*[]Pair)(t), code
 
 // GetTags returns the current tags of an object. A bucket policy does not grant it.
 func (c *Catalog) GetTags(ctx context.Context, caller *Caller, bucket, key string) ([]Pair, error) {
-	result, err := c.readObject(ctx, caller, bucket, key, permissionInspect)
+	opened, err := c.openTaggedObject(ctx, caller, Source{Bucket: bucket, Key: key}, permissionInspect)
 	if err != nil {
 		return nil, err
 	}
-	return c.readTags(ctx, caller, result)
+	return opened.object.Tags, nil
 }
 
-// readTags returns the tags of the live object in result.
-func (c *Catalog) readTags(ctx context.Context, caller *Caller, result *readResult) (tags []Pair, err error) {
-	values := make([]quorum.Value, 1)
-	if err := c.readValues(ctx, caller, result.consistency, []string{getTagKey(result.value.Key, result.value.Version)}, values); err != nil {
-		return nil, err
+// openTaggedObject is openObject with the current tags in the object.
+func (c *Catalog) openTaggedObject(ctx context.Context, caller *Caller, source Source, needed permission) (openedObject, error) {
+	for range maxReadAttempts {
+		opened, err := c.openObject(ctx, caller, source, needed)
+		if err != nil {
+			return opened, err
+		}
+		isLoaded, err := c.loadTags(ctx, caller, &opened)
+		if isLoaded && err == nil {
+			return opened, nil
+		}
+		opened.close()
+		if err != nil {
+			return openedObject{}, err
+		}
+	}
+	return openedObject{}, errObjectContended
+}
+
+// loadTags updates the tags of opened. It reports false if they are unknown,
+// because the object has been replaced and its tag record may have been swept.
+func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedObject) (isLoaded bool, err error) {
+	if opened.result.isPublic {
+		opened.object.Tags = nil // A bucket policy does not grant access to tags.
+		return true, nil
+	}
+	value, consistency, values := opened.result.value, opened.result.consistency, make([]quorum.Value, 1)
+	if err := c.readValues(ctx, caller, consistency, []string{getTagKey(value.Key, value.Version)}, values); err != nil {
+		return false, err
 	}
 	if values[0].IsLive() {
-		err := decodeMetadata(&values[0].Record, (*tagMetadata)(&tags))
-		return tags, err
+		opened.object.Tags = nil
+		return true, decodeMetadata(&values[0].Record, (*tagMetadata)(&opened.object.Tags))
 	}
-	_, object, err := DecodeObject(&result.value.Record)
-	return object.Tags, err
+	// One read of both keys would not do: it does not order them.
+	values = make([]quorum.Value, 1)
+	err = c.readValues(ctx, caller, consistency, []string{value.Key}, values)
+	return values[0].Version == value.Version, err
 }
 
 // SetTags replaces the tags of the current version of an object.
