@@ -70,8 +70,15 @@ What it costs:
 
 - **One budget for all tile downloads.** With 3,000 stalled readers of a 7 MiB tile on one node, a 256 KiB GET got
   `SlowDown` after 250 ms. Bodies of more than one chunk now have their own class, and the same GET takes 7 ms. With 3,000
-  stalled readers or writers of 7 MiB tiles or of scans, the node's anonymous memory stayed under 1 GiB. A few hundred
-  stalled readers of bodies just under 1 MiB can still fill their class until the 20 s timeout.
+  stalled readers or writers of 7 MiB tiles or of scans, the node's anonymous memory stayed under 1 GiB.
+- **Classes and a timeout alone.** 192 stalled readers of 1 MiB bodies still filled their class for 20 s, and four stalled
+  4 MiB XML uploads filled that of listings. More classes only move the boundary, and a 1 s timeout for everyone would
+  cut off slow links on an idle node. So the short timeout applies only while a request waits for that budget
+  (`stall.go`). The cost is one timer per transfer that holds a budget, and none for a GET of up to 32 KiB. Healthy
+  requests of that class can still get `SlowDown` during the first second of a stall. Not built: dropping the buffer and
+  reading it again later, which needs a write that can time out and resume, and TLS has none.
+- **A second budget in the catalog**, for the bodies of PUTs. It had its own timeout and its own defense against declared
+  sizes that never arrive, and neither budget followed `memory_limit`. A PUT or copy now reserves its size in its class.
 - **A faster timestamp parser.** `time.Parse` was a fifth of authentication in a profile. Rewriting the timestamp to use
   the RFC 3339 fast path gave 1,232 to 1,827 ns per verification against 1,298 to 1,829 ns. Reverted.
 - **The estimate of 2 µs for the whole S3 layer.** Parsing and verifying a signature takes 1.3 to 1.8 µs and no allocation

@@ -132,7 +132,7 @@ func (t *Traffic) readLatencyCounts(operation s3.Operation) (counts latencyCount
 func (t *Traffic) addSample(now time.Time) {
 	sample := trafficSample{time: now, gets: t.readLatencyCounts(s3.OperationGetObject), puts: t.readLatencyCounts(s3.OperationPutObject)}
 	for index := range t.operations {
-		if s3.Operation(index).String() == "Health" {
+		if s3.Operation(index) == s3.OperationHealth {
 			continue // A 503 from a health check is an answer, not an error.
 		}
 		for _, class := range []int{classInternalError, classUnavailable} {

@@ -98,3 +98,9 @@ func (c *Config) GetMemberNames() []string { return slices.Sorted(maps.Keys(c.Me
 
 // GetMemberIndex returns the member index of this node.
 func (c *Config) GetMemberIndex() int { return slices.Index(c.GetMemberNames(), c.Name) }
+
+// GetRequestBufferBytes returns the memory for S3 requests in progress: three
+// quarters of what the index cache leaves of the memory limit.
+func (c *Config) GetRequestBufferBytes() int64 {
+	return (c.MemoryLimit.Bytes - c.Storage.IndexCacheSize.Bytes) / 4 * 3
+}

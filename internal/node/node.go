@@ -181,6 +181,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, tra
 		IsReady:            n.coordinator.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            traffic.Observe,
+		Limits:             s3.Limits{BufferBytes: settings.GetRequestBufferBytes()},
 		Logger:             n.logger,
 	})
 	return err

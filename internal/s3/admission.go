@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,11 +39,13 @@ const (
 	streamBytes = 2 * replica.BlobChunkSize
 	// xmlExpansion estimates the memory to decode one byte of XML.
 	xmlExpansion = 8
+	// shareCount is the sum of the shares of all classes.
+	shareCount = 24
 )
 
 var classes = [classCount]struct {
 	name string
-	// share is in sixteenths of Limits.BufferBytes.
+	// share is in units of Limits.BufferBytes / shareCount.
 	share int64
 	// minBytes is the least that a request reserves, and so bounds concurrency.
 	minBytes int64
@@ -55,19 +58,22 @@ var classes = [classCount]struct {
 	classTileBody:      {"tile downloads", 3, smallBodyBytes, 250 * time.Millisecond},
 	classLargeTileBody: {"large tile downloads", 3, replica.BlobChunkSize, time.Second},
 	classLargeRead:     {"large downloads", 2, streamBytes, 10 * time.Second},
-	classWrite:         {"writes", 2, 2 * smallBodyBytes, time.Second},
+	classWrite:         {"writes", 10, 320 << 10, time.Second},
 	classLargeWrite:    {"large uploads", 2, 2 * streamBytes, 20 * time.Second},
 }
 
 type budget struct {
 	*semaphore.Weighted
 	capacity int64
+	// waiterCount tells stalled transfers that their bytes are needed.
+	waiterCount atomic.Int32
 }
 
-func newBudgets(bufferBytes int64) (budgets [classCount]budget) {
+func newBudgets(bufferBytes int64) []budget {
+	budgets := make([]budget, classCount)
 	for class := range budgets {
-		capacity := max(1, bufferBytes*classes[class].share/16)
-		budgets[class] = budget{semaphore.NewWeighted(capacity), capacity}
+		capacity := max(1, bufferBytes/shareCount*classes[class].share)
+		budgets[class] = budget{Weighted: semaphore.NewWeighted(capacity), capacity: capacity}
 	}
 	return budgets
 }
@@ -84,8 +90,10 @@ func (x *exchange) admitRequest() error {
 		return x.reserveBudget(class, xmlExpansion*min(size, maxListXMLBytes))
 	case size > maxTileBytes:
 		return x.reserveBudget(classLargeWrite, 0)
+	case class == classWrite:
+		// The catalog holds the whole body of a tile in memory.
+		return x.reserveBudget(class, size)
 	default:
-		// The catalog has its own budget for the bodies of tiles.
 		return x.reserveBudget(class, 0)
 	}
 }
@@ -95,7 +103,6 @@ func (x *exchange) admitResponseBody(length int64) error {
 	if length <= smallBodyBytes {
 		return nil
 	}
-	x.releaseBudget(classRead)
 	switch {
 	case length <= replica.BlobChunkSize:
 		return x.reserveBudget(classTileBody, length)
@@ -106,25 +113,28 @@ func (x *exchange) admitResponseBody(length int64) error {
 	}
 }
 
-// reserveBudget replaces what the request holds of that class.
+// reserveBudget replaces what the request holds.
 func (x *exchange) reserveBudget(class class, size int64) error {
-	x.releaseBudget(class)
-	budget := x.server.budgets[class]
+	x.releaseBudget(x.reservedClass)
+	budget := &x.server.budgets[class]
 	size = min(max(size, classes[class].minBytes), budget.capacity)
 	if !budget.TryAcquire(size) {
 		ctx, cancel := context.WithTimeout(x.server.ctx, classes[class].timeout)
 		defer cancel()
+		budget.waiterCount.Add(1)
+		defer budget.waiterCount.Add(-1)
 		if budget.Acquire(ctx, size) != nil {
 			return codeSlowDown.newError("the node has too many concurrent %s; reduce the request rate", classes[class].name)
 		}
 	}
-	x.reservedBytes[class] = size
+	x.reservedClass, x.reservedBytes = class, size
 	return nil
 }
 
+// releaseBudget does nothing unless the request holds bytes of that class.
 func (x *exchange) releaseBudget(class class) {
-	if size := x.reservedBytes[class]; size > 0 {
-		x.server.budgets[class].Release(size)
-		x.reservedBytes[class] = 0
+	if x.reservedBytes > 0 && x.reservedClass == class {
+		x.server.budgets[class].Release(x.reservedBytes)
+		x.reservedBytes = 0
 	}
 }

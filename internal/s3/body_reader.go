@@ -3,19 +3,17 @@ package s3
 import (
 	"errors"
 	"io"
-	"net"
 	"time"
 )
 
 // bodyReader reads a request body, and fails unless each uploadProgressBytes
-// arrive within timeout. Only time spent waiting for the client counts, so
+// arrive within TransferTimeout. Only time spent waiting for the client counts, so
 // neither the size of an upload nor a slow disk makes it time out.
 type bodyReader struct {
 	// source is nil for an empty body. openSource, if set, provides it at the first Read.
 	source     io.Reader
 	openSource func() io.Reader
-	connection net.Conn
-	timeout    time.Duration
+	call       *call
 
 	totalBytes         int64
 	isAtEnd, hasFailed bool
@@ -25,6 +23,8 @@ type bodyReader struct {
 
 // Read implements io.Reader.
 func (r *bodyReader) Read(buffer []byte) (int, error) {
+	r.call.stall.start(r.call, r.waited)
+	defer r.call.stall.stop()
 	if r.openSource != nil {
 		r.source, r.openSource = r.openSource(), nil
 	}
@@ -32,7 +32,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	start := time.Now()
-	_ = r.connection.SetReadDeadline(start.Add(r.timeout - r.waited)) // Read fails too on a closed connection.
+	_ = r.call.connection.SetReadDeadline(start.Add(r.call.server.options.TransferTimeout - r.waited)) // Read fails too on a closed connection.
 	count, err := r.source.Read(buffer)
 	r.waited += time.Since(start)
 	if r.totalBytes%uploadProgressBytes+int64(count) >= uploadProgressBytes {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quorum"
 )
 
 func (x *exchange) createBucket() error {
@@ -16,17 +17,20 @@ func (x *exchange) createBucket() error {
 		var request struct {
 			XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 			LocationConstraint string
-			Others             []xmlElement `xml:",any"`
+			xmlRoot
 		}
 		if err := x.readXML(maxXMLBytes, &request); err != nil {
 			return err
 		}
-		if err := refuseElements(request.Others); err != nil {
-			return err
-		}
 	}
 	x.addHeader("Location", "/"+x.bucket)
-	return x.catalog.CreateBucket(x.ctx, &x.caller, x.bucket)
+	// S3 reports a bucket that exists in every region but us-east-1.
+	x.caller.Consistency = quorum.ConsistencyQuorum
+	isConflict := x.server.options.Region != defaultRegion && x.catalog.HeadBucket(x.ctx, &x.caller, x.bucket) == nil
+	if err := x.catalog.CreateBucket(x.ctx, &x.caller, x.bucket); err != nil || !isConflict {
+		return err
+	}
+	return codeBucketExists.newError("the bucket already exists")
 }
 
 func (x *exchange) headBucket() error {

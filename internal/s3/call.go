@@ -29,6 +29,7 @@ type call struct {
 	transport  *transport
 	connection net.Conn
 	reader     bodyReader
+	stall      stallMonitor
 	// hasUnreadInput means that the client may be sending when the connection closes.
 	hasUnreadInput bool
 
@@ -47,7 +48,7 @@ func (t *transport) beginCall(ctx *fasthttp.RequestCtx) *call {
 	c := t.calls.Get().(*call)
 	c.reset(t.server)
 	c.connection, c.hasUnreadInput, c.finished = ctx.Conn(), false, nil
-	c.reader = bodyReader{connection: c.connection, timeout: t.server.options.TransferTimeout}
+	c.reader = bodyReader{call: c}
 	c.requestBody = &c.reader
 	ctx.SetUserValue(callKey{}, c)
 	return c
@@ -173,6 +174,7 @@ func (c *call) writeResponse(ctx *fasthttp.RequestCtx) {
 	if c.closeConnection || c.hasUnreadInput {
 		response.SetConnectionClose()
 	}
+	c.stall.start(c, 0)
 }
 
 // Close implements io.Closer.
@@ -182,6 +184,7 @@ func (c *call) Close() error {
 		close(c.bodyStreams)
 		<-c.finished
 	}
+	c.stall.stop()
 	c.release()
 	if c.hasUnreadInput {
 		// Closing with unread input resets the connection, and the client could lose the response.
@@ -206,10 +209,12 @@ func (b streamedBody) WriteTo(writer io.Writer) (written int64, err error) {
 	c := b.call
 	for chunk := c.body; ; {
 		_ = c.connection.SetWriteDeadline(time.Now().Add(c.server.options.TransferTimeout))
+		c.stall.start(c, 0)
 		count, err := writer.Write(chunk)
 		if written += int64(count); err != nil || written == c.contentLength {
 			return written, err
 		}
+		c.stall.stop()
 		if chunk, err = c.stream.Next(); err != nil {
 			c.logError("response body aborted", err)
 			return written, err

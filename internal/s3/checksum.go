@@ -65,7 +65,7 @@ func (x *exchange) getHeaderChecksum() (result catalog.Checksum, err error) {
 func parseChecksum(algorithm checksum.Algorithm, text string) (catalog.Checksum, error) {
 	encoded, _, isComposite := strings.Cut(text, "-")
 	value, err := base64.StdEncoding.DecodeString(encoded)
-	if size := algorithm.NewHash().Size(); err != nil || len(value) != size {
+	if size := algorithm.GetSize(); err != nil || len(value) != size {
 		return catalog.Checksum{}, codeInvalidRequest.newError("the %v checksum %.100q is not the base64 form of %d bytes", algorithm, text, size)
 	}
 	return catalog.Checksum{Algorithm: algorithm, Value: value, Composite: isComposite}, nil

@@ -76,12 +76,10 @@ func containsETag(list string, object *catalog.Object, acceptWeak bool) bool {
 	return false
 }
 
-// isRangeCurrent evaluates If-Range.
+// isRangeCurrent evaluates If-Range. A date never matches: two versions can have
+// the same one, and the client would then join bytes of both (RFC 9110, section 13.1.5).
 func isRangeCurrent(validator string, object *catalog.Object) bool {
-	if date, isDate := parseHTTPDate(validator); isDate {
-		return date.Unix() == object.Modified.Unix()
-	}
-	return validator == "" || containsETag(validator, object, false)
+	return validator == "" || strings.Trim(validator, `"`) == strings.Trim(formatETag(object.MD5, object.PartCount), `"`)
 }
 
 // parseByteRange parses bytes=FIRST-LAST. An omitted position is -1.

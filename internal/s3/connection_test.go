@@ -197,7 +197,7 @@ func (e *endpoint) startStalledDownload(key string) *connection {
 func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	t.Parallel()
 	// Each class admits one request.
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: waitTimeout}})
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: waitTimeout, StallTimeout: waitTimeout}})
 	tile := makeBody(256 << 10)
 	e.putBytes("tile", tile)
 	e.putBytes("scan", makeBody(unbufferedBytes))
@@ -225,13 +225,58 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	})
 }
 
+func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
+	t.Parallel()
+	// Writes get 10 MiB.
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 24 << 20, TransferTimeout: time.Hour, StallTimeout: time.Hour}})
+	tile := string(makeBody(6 << 20))
+	require.Equal(t, "BadDigest", e.sendSigned("PUT", "/tiles/tile", tile, "x-amz-checksum-crc32", "AAAAAA==").code)
+	e.cluster.WaitUntil("the failed upload releases its budget", func() bool { return e.sendSigned("PUT", "/tiles/tile", tile).status == 200 })
+	slow := e.connect()
+	slow.sendHeaders(rootCredentials, "PUT", "/tiles/slow", "Content-Length", strconv.Itoa(len(tile)), "Expect", "100-continue")
+	require.Equal(t, http.StatusContinue, slow.receiveResponse().status)
+	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/other", tile, "Expect", "100-continue").code)
+	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").code)
+	e.putBytes("small", makeBody(1<<20))
+	slow.sendText(tile)
+	require.Equal(t, http.StatusOK, slow.receiveResponse().status)
+	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").status)
+}
+
 func TestStalledDownloadReleasesItsBudget(t *testing.T) {
 	t.Parallel()
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: 2 * time.Second}})
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: 2 * time.Second, StallTimeout: time.Hour}})
 	e.putBytes("scan", makeBody(unbufferedBytes))
 	stalled := e.startStalledDownload("scan")
 	e.cluster.WaitUntil("another download is admitted", func() bool { return e.sendSigned("GET", "/tiles/scan", "").status == 200 })
 	require.Less(t, len(stalled.waitUntilClosed()), unbufferedBytes)
+}
+
+func TestStalledClientYieldsItsBudgetOnlyOnDemand(t *testing.T) {
+	t.Parallel()
+	for _, options := range []s3.Options{{}, writeCertificate(t, t.TempDir(), 1)} {
+		options.Limits = s3.Limits{BufferBytes: 1, TransferTimeout: time.Hour}
+		e, tile := startEndpoint(t, options), makeBody(1<<20)
+		e.putBytes("tile", tile)
+		paused := e.connect()
+		paused.sendHeaders(rootCredentials, "GET", "/tiles/tile")
+		time.Sleep(1500 * time.Millisecond)
+		require.Len(t, paused.receiveResponse().body, len(tile), "no other request needed the budget")
+
+		stalled := e.startStalledDownload("tile")
+		e.cluster.WaitUntil("another download is admitted", func() bool { return e.sendSigned("GET", "/tiles/tile", "").status == 200 })
+		require.Less(t, len(stalled.waitUntilClosed()), len(tile))
+
+		for _, request := range [][4]string{{"PUT", "/tiles/a", "PUT", "/tiles/b"}, {"POST", "/tiles?delete", "GET", "/tiles"}} {
+			stalled = e.connect()
+			stalled.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", "100", "Expect", "100-continue")
+			require.Equal(t, http.StatusContinue, stalled.receiveResponse().status)
+			stalled.sendText("<<")
+			e.cluster.WaitUntil("another request is admitted", func() bool { return e.sendSigned(request[2], request[3], "").status == 200 })
+			require.Equal(t, "RequestTimeout", stalled.receiveResponse().code)
+			stalled.Close()
+		}
+	}
 }
 
 func TestReadErrorAfterHeadersAbortsTheConnection(t *testing.T) {

@@ -108,7 +108,11 @@ func (x *exchange) openCheckedContent(maxBytes int64, tooLarge errorCode) (*cont
 		}
 		c.hasTrailer = true
 	}
-	named, err := x.getNamedAlgorithm("x-amz-sdk-checksum-algorithm")
+	header := "x-amz-sdk-checksum-algorithm"
+	if !x.Headers.Has(header) {
+		header = "x-amz-checksum-algorithm"
+	}
+	named, err := x.getNamedAlgorithm(header)
 	if err != nil {
 		return nil, err
 	}

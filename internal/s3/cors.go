@@ -67,6 +67,7 @@ func parseCORSRules(body []byte) (rules []catalog.CORSRule, err error) {
 			MaxAgeSeconds                                             uint32
 			Others                                                    []xmlElement `xml:",any"`
 		} `xml:"CORSRule"`
+		xmlRoot
 	}
 	if err := decodeXML(body, &request); err != nil {
 		return nil, err

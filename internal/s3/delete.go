@@ -15,6 +15,7 @@ type deleteRequest struct {
 		// Conditions has ETag, Size and LastModifiedTime.
 		Conditions []xmlElement `xml:",any"`
 	} `xml:"Object"`
+	xmlRoot
 }
 
 func (x *exchange) deleteObjects() error {

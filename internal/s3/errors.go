@@ -44,6 +44,7 @@ var (
 	codeNoSuchKey            = errorCode{"NoSuchKey", 404}
 	codeNoSuchPolicy         = errorCode{"NoSuchBucketPolicy", 404}
 	codeMethodNotAllowed     = errorCode{"MethodNotAllowed", 405}
+	codeBucketExists         = errorCode{"BucketAlreadyOwnedByYou", 409}
 	codeMissingContentLength = errorCode{"MissingContentLength", 411}
 	codePreconditionFailed   = errorCode{"PreconditionFailed", 412}
 	codeInvalidPartNumber    = errorCode{"InvalidPartNumber", 416}

@@ -38,8 +38,9 @@ type exchange struct {
 	operation                  Operation
 	authorization              sigv4.Authorization
 	caller                     catalog.Caller
-	// reservedBytes is what the request holds of each class's budget.
-	reservedBytes [classCount]int64
+	// reservedBytes is what the request holds of the budget of reservedClass.
+	reservedBytes int64
+	reservedClass class
 
 	status          int
 	responseHeaders sigv4.Fields
@@ -64,9 +65,7 @@ func (x *exchange) reset(s *Server) {
 // release frees the buffers and the budget of a response that has been sent.
 func (x *exchange) release() {
 	x.discardBody()
-	for class := range classCount {
-		x.releaseBudget(class)
-	}
+	x.releaseBudget(x.reservedClass)
 }
 
 func (x *exchange) discardBody() {

@@ -56,6 +56,17 @@ type endpoint struct {
 	tlsConfig    *tls.Config
 }
 
+// smallBufferListener makes a client that does not read block the server within one chunk.
+type smallBufferListener struct{ *net.TCPListener }
+
+func (l smallBufferListener) Accept() (net.Conn, error) {
+	socket, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return socket, socket.SetWriteBuffer(128 << 10)
+}
+
 func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	e := &endpoint{t: t, ctx: t.Context(), cluster: testcluster.New(t, testcluster.Options{Size: 3})}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -74,7 +85,7 @@ func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	e.server, err = s3.NewServer(e.cluster.Nodes[0].GetCatalog(), options)
 	require.NoError(t, err)
 	served := make(chan error)
-	go func() { served <- e.server.Serve(listener) }()
+	go func() { served <- e.server.Serve(smallBufferListener{listener.(*net.TCPListener)}) }()
 	e.httpClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig: e.tlsConfig, DisableCompression: true, ExpectContinueTimeout: waitTimeout,
 		// Every host name, virtual hosts included, reaches the test's own listener.

@@ -49,12 +49,16 @@ type Limits struct {
 	// TransferTimeout bounds the wait for each 64 KiB of a request body and for
 	// the client to accept each chunk, about 1 MiB, of a response body.
 	TransferTimeout time.Duration
+	// StallTimeout replaces TransferTimeout while other requests wait for the
+	// memory that the transfer holds.
+	StallTimeout time.Duration
 }
 
 func (l *Limits) setDefaults() {
 	l.MaxConnections = cmp.Or(l.MaxConnections, 16_384)
-	l.BufferBytes = cmp.Or(l.BufferBytes, 1<<30)
+	l.BufferBytes = cmp.Or(l.BufferBytes, 1536<<20)
 	l.HeaderTimeout = cmp.Or(l.HeaderTimeout, 10*time.Second)
 	l.IdleTimeout = cmp.Or(l.IdleTimeout, 2*time.Minute)
 	l.TransferTimeout = cmp.Or(l.TransferTimeout, 20*time.Second)
+	l.StallTimeout = cmp.Or(l.StallTimeout, time.Second)
 }

@@ -113,6 +113,12 @@ func TestListingParameters(t *testing.T) {
 	require.EqualValues(t, 1000, *page.MaxKeys)
 	require.Contains(t, e.sendSigned("GET", "/tiles/?encoding-type=url&delimiter=", "").body, "<Key>b%20c</Key>")
 	require.Contains(t, e.sendSigned("GET", "/tiles?list-type=2&max-keys=0", "").body, "<IsTruncated>false</IsTruncated><KeyCount>0<")
+	long := strings.Repeat("a", 8000)
+	for _, query := range []string{"marker=", "delimiter=", "list-type=2&start-after="} {
+		require.Contains(t, e.sendSigned("GET", "/tiles?"+query+long, "").body, "<Key>b c</Key>", query)
+	}
+	require.Empty(t, e.sendSigned("GET", "/tiles?uploads&key-marker=a&upload-id-marker="+long, "").code)
+	require.Empty(t, e.sendSigned("PUT", "/tiles", "").code, "CreateBucket on a live bucket in us-east-1")
 	for _, query := range []string{"max-keys=-1", "max-keys=x", "encoding-type=hex", "list-type=3", "list-type=2&continuation-token=*"} {
 		require.Equal(t, "InvalidArgument", e.sendSigned("GET", "/tiles?"+query, "").code, query)
 	}
@@ -121,10 +127,11 @@ func TestListingParameters(t *testing.T) {
 func TestBucketOperations(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, s3.Options{Region: "lab-1"})
-	for _, name := range []string{"scans", "scans", "archive"} {
+	for _, name := range []string{"scans", "archive"} {
 		_, err := e.CreateBucket(e.ctx, &sdk.CreateBucketInput{Bucket: &name, CreateBucketConfiguration: &types.CreateBucketConfiguration{LocationConstraint: "lab-1"}})
 		require.NoError(t, err)
 	}
+	require.Equal(t, "BucketAlreadyOwnedByYou", e.sendSigned("PUT", "/scans", "").code)
 	require.Equal(t, "InvalidBucketName", e.sendSigned("PUT", "/Upper", "").code)
 	listBuckets := func(prefix string) (names []string) {
 		for pages := sdk.NewListBucketsPaginator(e, &sdk.ListBucketsInput{MaxBuckets: new(int32(2)), Prefix: &prefix}); pages.HasMorePages(); {

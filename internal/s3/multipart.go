@@ -159,6 +159,7 @@ func parseCompletedParts(body []byte) ([]catalog.CompletedPart, error) {
 			ETag       string
 			Others     []xmlElement `xml:",any"`
 		} `xml:"Part"`
+		xmlRoot
 	}
 	if err := decodeXML(body, &request); err != nil {
 		return nil, err
@@ -177,7 +178,10 @@ func parseCompletedParts(body []byte) ([]catalog.CompletedPart, error) {
 		copy(part.MD5[:], md5)
 		for _, other := range element.Others {
 			name, isChecksum := strings.CutPrefix(other.XMLName.Local, checksumElementPrefix)
-			if !isChecksum || other.Text == "" {
+			if !isChecksum {
+				return nil, refuseElements([]xmlElement{other})
+			}
+			if other.Text == "" {
 				continue
 			}
 			algorithm := checksum.Parse(name)

@@ -11,6 +11,7 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/s3"
@@ -134,7 +135,8 @@ func TestConditionalReads(t *testing.T) {
 		{412, []string{"If-Unmodified-Since", past}},
 		{200, []string{"If-Unmodified-Since", past, "If-Match", etag}},
 		{206, []string{"Range", "bytes=1-2", "If-Range", etag}},
-		{206, []string{"Range", "bytes=1-2", "If-Range", modified}},
+		{200, []string{"Range", "bytes=1-2", "If-Range", modified}},
+		{200, []string{"Range", "bytes=1-2", "If-Range", "*"}},
 		{200, []string{"Range", "bytes=1-2", "If-Range", `"other"`}},
 	} {
 		for _, method := range []string{"GET", "HEAD"} {
@@ -285,4 +287,42 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	require.Equal(t, "MethodNotAllowed", e.sendSigned("PATCH", "/tiles/key", "").code)
 	require.Equal(t, "InvalidArgument", e.sendSigned("DELETE", "/tiles/key?versionId=7", "").code)
 	require.Equal(t, "content", e.sendSigned("GET", "/tiles/key?versionId=null&x-id=GetObject&v=2", "").body)
+}
+
+func TestInputWithoutEffectIsRefused(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.putBytes("key", []byte("content"))
+	const tag, part = "<Tag><Key>a</Key><Value>1</Value></Tag>", "<Part><PartNumber>1</PartNumber><ETag>00000000000000000000000000000000</ETag>"
+	// The fields are the expected code, method, target, body and headers.
+	for _, test := range [][]string{
+		{"NotImplemented", "GET", "/tiles?prefx=a", ""},
+		{"NotImplemented", "GET", "/tiles?start-after=key", ""},
+		{"NotImplemented", "GET", "/tiles?lifecycle=1", ""},
+		{"NotImplemented", "GET", "/tiles/key?acl=1", ""},
+		{"NotImplemented", "GET", "/tiles/key?versionid=7", ""},
+		{"NotImplemented", "GET", "/tiles/key?response-etag=1", ""},
+		{"NotImplemented", "GET", "/tiles/key?x-plenum-consistancy=available", ""},
+		{"NotImplemented", "GET", "/tiles/key", "", "x-plenum-consistancy", "available"},
+		{"NotImplemented", "GET", "/tiles/key?tagging", "", "If-Match", "other"},
+		{"InvalidArgument", "GET", "/tiles?prefix=a&prefix=b", ""},
+		{"InvalidArgument", "GET", "/tiles/key?versionId=null&versionId=7", ""},
+		{"NotImplemented", "PUT", "/tiles/copy", "", "x-amz-copy-source", "tiles/key", "x-amz-checksum-crc32", "AAAAAA=="},
+		{"NotImplemented", "PUT", "/tiles/copy", "", "x-amz-metadata-directive", "COPY"},
+		{"NotImplemented", "PUT", "/tiles/copy", "", "x-amz-mp-object-size", "7"},
+		{"NotImplemented", "PUT", "/tiles/key?uploadId=1&partNumber=1", "", "x-amz-meta-a", "1"},
+		{"NotImplemented", "POST", "/tiles/key?uploadId=1", "", "x-amz-tagging", "a=1"},
+		{"NotImplemented", "PUT", "/tiles/key?tagging", "<Tagging>" + tag + "</Tagging>"},
+		{"MalformedXML", "PUT", "/tiles/key?tagging", "<Tagging/>"},
+		{"NotImplemented", "POST", "/tiles?delete", "<Delete><DryRun>true</DryRun><Object><Key>key</Key></Object></Delete>"},
+		{"NotImplemented", "POST", "/tiles/key?uploadId=1", "<CompleteMultipartUpload>" + part + "<Size>1</Size></Part></CompleteMultipartUpload>"},
+		{"NotImplemented", "PUT", "/tiles?cors", "<CORSConfiguration><Rule/></CORSConfiguration>"},
+		{"NotImplemented", "PUT", "/tiles?policy", `{"Condition":{},` + publicReadPolicy[1:]},
+	} {
+		assert.Equal(t, test[0], e.sendSigned(test[1], test[2], test[3], test[4:]...).code, test)
+	}
+	require.Equal(t, "content", e.sendSigned("GET", "/tiles/key?_=1&_=2&token=a", "").body, "a viewer's own parameters")
+	require.Contains(t, e.sendSigned("GET", "/tiles?list-type=2&metadata=true", "").body, "<Key>key</Key>", "mc's parameter")
+	named := e.sendSigned("PUT", "/tiles/empty", "", "x-amz-checksum-algorithm", "CRC32")
+	require.Equal(t, "AAAAAA==", named.header.Get("x-amz-checksum-crc32"))
 }

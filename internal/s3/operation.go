@@ -11,7 +11,7 @@ const OperationCount = 34
 // The operations that code refers to by name.
 const (
 	operationUnknown Operation = iota
-	operationHealth
+	OperationHealth
 	operationPreflight
 	OperationGetObject
 	OperationPutObject
@@ -39,10 +39,12 @@ type route struct {
 	// subresource is a query parameter that must be present.
 	subresource string
 	// isCopy requires the x-amz-copy-source header.
-	isCopy     bool
-	parameters []string
-	class      class
-	run        func(*exchange) error
+	isCopy bool
+	// hasAttributes allows user metadata and tags in headers.
+	hasAttributes bool
+	parameters    []string
+	class         class
+	run           func(*exchange) error
 }
 
 var (
@@ -66,10 +68,10 @@ func init() {
 	const service, bucket, object = scopeService, scopeBucket, scopeObject
 	routes = [...]route{
 		operationUnknown:   {name: "Unknown"},
-		operationHealth:    {name: "Health", run: (*exchange).checkHealth},
+		OperationHealth:    {name: "Health", run: (*exchange).checkHealth},
 		operationPreflight: {name: "Preflight", run: (*exchange).answerPreflight},
 		OperationGetObject: {name: "GetObject", method: get, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
-		OperationPutObject: {name: "PutObject", method: put, scope: object, class: classWrite, run: (*exchange).putObject},
+		OperationPutObject: {name: "PutObject", method: put, scope: object, hasAttributes: true, class: classWrite, run: (*exchange).putObject},
 
 		{name: "ListParts", method: get, scope: object, subresource: "uploadId", run: (*exchange).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
@@ -80,15 +82,16 @@ func init() {
 		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).uploadPart},
 		{name: "PutObjectTagging", method: put, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).putTags},
-		{name: "CopyObject", method: put, scope: object, isCopy: true, class: classWrite, run: (*exchange).copyObject},
-		{name: "CreateMultipartUpload", method: post, scope: object, subresource: "uploads", run: (*exchange).createUpload},
+		{name: "CopyObject", method: put, scope: object, isCopy: true, hasAttributes: true, class: classWrite, run: (*exchange).copyObject},
+		{name: "CreateMultipartUpload", method: post, scope: object, subresource: "uploads", hasAttributes: true, run: (*exchange).createUpload},
 		{name: "CompleteMultipartUpload", method: post, scope: object, subresource: "uploadId", run: (*exchange).completeUpload},
 		{name: "AbortMultipartUpload", method: remove, scope: object, subresource: "uploadId", run: (*exchange).abortUpload},
 		{name: "DeleteObjectTagging", method: remove, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).deleteTags},
 		{name: "DeleteObject", method: remove, scope: object, parameters: versionParameters, class: classWrite, run: (*exchange).deleteObject},
 
 		{name: "ListObjectsV2", method: get, scope: bucket, subresource: "list-type", run: (*exchange).listObjectsV2,
-			parameters: getListParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
+			// mc sends MinIO's metadata parameter to every server, and does not depend on it.
+			parameters: getListParameters("max-keys", "continuation-token", "start-after", "fetch-owner", "metadata")},
 		{name: "ListObjectVersions", method: get, scope: bucket, subresource: "versions", run: (*exchange).listVersions,
 			parameters: getListParameters("max-keys", "key-marker", "version-id-marker")},
 		{name: "ListMultipartUploads", method: get, scope: bucket, subresource: "uploads", run: (*exchange).listUploads,
@@ -115,7 +118,7 @@ func init() {
 func (x *exchange) findOperation() Operation {
 	switch {
 	case x.scope == scopeNone && x.isRead():
-		return operationHealth
+		return OperationHealth
 	case x.Method == http.MethodOptions:
 		return operationPreflight
 	}

@@ -53,15 +53,21 @@ type policyStatement map[string]json.RawMessage
 // parsePolicy accepts only a policy whose whole meaning is that everyone may
 // read, or list, all of bucket.
 func parsePolicy(document []byte, bucket string) (*catalog.Policy, error) {
-	var parsed struct{ Statement oneOrMany[policyStatement] }
-	if err := json.Unmarshal(document, &parsed); err != nil {
+	var elements map[string]json.RawMessage
+	if err := json.Unmarshal(document, &elements); err != nil {
 		return nil, codeMalformedPolicy.newError("the policy is not a valid JSON policy document: %v", err)
 	}
-	if len(parsed.Statement) == 0 {
-		return nil, codeMalformedPolicy.newError("the policy has no Statement")
+	for name := range elements {
+		if name != "Version" && name != "Id" && name != "Statement" {
+			return nil, codeNotImplemented.newError("the policy element %.200q is not implemented", name)
+		}
+	}
+	var statements oneOrMany[policyStatement]
+	if json.Unmarshal(elements["Statement"], &statements) != nil || len(statements) == 0 {
+		return nil, codeMalformedPolicy.newError("the policy must have a Statement that is an object or a list of objects")
 	}
 	policy := &catalog.Policy{Document: document}
-	for _, statement := range parsed.Statement {
+	for _, statement := range statements {
 		if err := applyStatement(policy, statement, "arn:aws:s3:::"+bucket); err != nil {
 			return nil, err
 		}

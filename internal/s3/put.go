@@ -117,5 +117,9 @@ func (x *exchange) selectCopyBytes(object *catalog.Object) (catalog.Range, error
 	if selected.Length > maxUploadBytes {
 		return selected, codeInvalidRequest.newError("the source has %d bytes, and the limit of one copy is %d", selected.Length, maxUploadBytes)
 	}
+	if x.reservedClass == classWrite {
+		// CopyObject holds a tile in memory, as PutObject does.
+		return selected, x.reserveBudget(classWrite, min(selected.Length, maxTileBytes))
+	}
 	return selected, nil
 }

@@ -24,7 +24,8 @@ import (
 const (
 	defaultRegion     = "us-east-1"
 	requestIDHeader   = "x-amz-request-id"
-	consistencyHeader = "x-plenum-consistency"
+	extensionPrefix   = "x-plenum-"
+	consistencyHeader = extensionPrefix + "consistency"
 )
 
 // Options configures a Server. The zero value of each field is its default.
@@ -52,7 +53,7 @@ type Server struct {
 	catalog        *catalog.Catalog
 	options        Options
 	verifier       sigv4.Verifier
-	budgets        [classCount]budget
+	budgets        []budget
 	tlsConfig      *tls.Config
 	transport      *transport
 	draining       atomic.Bool
@@ -134,7 +135,7 @@ func (s *Server) runRequest(x *exchange, now time.Time) (err error) {
 		x.closeConnection = true
 		return codeSlowDown.newError("the node has reached its limit of %d connections", s.options.MaxConnections)
 	}
-	if x.operation == operationHealth || x.operation == operationPreflight {
+	if x.operation == OperationHealth || x.operation == operationPreflight {
 		return routes[x.operation].run(x)
 	}
 	if err := x.authenticate(now); err != nil {

@@ -30,14 +30,24 @@ func (x *exchange) getTags() error {
 
 func (x *exchange) putTags() error {
 	var request struct {
-		XMLName xml.Name                      `xml:"Tagging"`
-		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
+		XMLName xml.Name `xml:"Tagging"`
+		TagSet  *struct {
+			Tag    []struct{ Key, Value string }
+			Others []xmlElement `xml:",any"`
+		}
+		xmlRoot
 	}
 	if err := x.readXML(maxXMLBytes, &request); err != nil {
 		return err
 	}
+	if request.TagSet == nil {
+		return codeMalformedXML.newError("the request has no TagSet element")
+	}
+	if err := refuseElements(request.TagSet.Others); err != nil {
+		return err
+	}
 	var tags []catalog.Pair
-	for _, tag := range request.Tags {
+	for _, tag := range request.TagSet.Tag {
 		tags = append(tags, catalog.Pair{Name: tag.Key, Value: tag.Value})
 	}
 	if err := sortAndValidateTags(tags); err != nil {

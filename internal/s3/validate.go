@@ -19,8 +19,14 @@ func (x *exchange) validateRequest() error {
 		}
 		return codeMethodNotAllowed.newError("the method %s is not allowed on this resource", x.Method)
 	}
-	for _, parameter := range x.Query {
-		if !x.isParameterAccepted(parameter) {
+	for index, parameter := range x.Query {
+		switch {
+		case x.isParameterAccepted(parameter.Name):
+			// Only one value could apply, and a Version 2 signature covers only the first.
+			if x.Query[:index].Has(parameter.Name) {
+				return codeInvalidArgument.newError("the parameter %q occurs more than once", parameter.Name)
+			}
+		case routes[x.operation].class != classRead || !isApplicationParameter(parameter):
 			return codeNotImplemented.newError("the subresource or parameter %q is not implemented for this request", parameter.Name)
 		}
 	}
@@ -40,18 +46,31 @@ func (x *exchange) validateRequest() error {
 	return nil
 }
 
-func (x *exchange) isParameterAccepted(parameter sigv4.Field) bool {
+func (x *exchange) isParameterAccepted(name string) bool {
 	r := &routes[x.operation]
-	switch parameter.Name {
+	switch name {
 	case r.subresource, consistencyHeader, "x-id":
 		return true
 	case "content-type", "content-md5":
 		// A Version 2 presigned URL repeats these headers.
 		return x.authorization.Presigned
 	}
-	// Subresources have no value. On a read, anything else is an application's
-	// own parameter, such as ?v=2 to bypass a cache.
-	return slices.Contains(r.parameters, parameter.Name) || x.isRead() && parameter.Value != ""
+	return slices.Contains(r.parameters, name)
+}
+
+// objectParameters has every parameter that S3 defines on an object, in lower
+// case, but for those with the prefix response-.
+var objectParameters = []string{
+	"acl", "annotation", "attributes", "legal-hold", "partnumber", "renameobject", "restore", "retention", "select",
+	"tagging", "torrent", "uploadid", "uploads", "versionid",
+}
+
+// isApplicationParameter reports whether a parameter in an object's URL asks for
+// nothing, such as ?v=2 to bypass a cache. One without a value may be a new subresource.
+func isApplicationParameter(parameter sigv4.Field) bool {
+	name := strings.ToLower(parameter.Name)
+	return parameter.Value != "" && !slices.Contains(objectParameters, name) &&
+		!strings.HasPrefix(name, "response-") && !strings.HasPrefix(name, extensionPrefix)
 }
 
 func (x *exchange) validateHeader(header sigv4.Field) error {
@@ -60,7 +79,11 @@ func (x *exchange) validateHeader(header sigv4.Field) error {
 	switch {
 	case isAmazon:
 		isAccepted = header.Value == "" || x.isAmazonHeaderAccepted(name, header.Value)
+	case strings.HasPrefix(name, extensionPrefix):
+		isAccepted = name == consistencyHeader
 	case x.isRead():
+		// Other reads have no ETag or date. HTTP lets a server answer their other conditions and ranges in full.
+		isAccepted = routes[x.operation].class == classRead || name != "if-match" && name != "if-unmodified-since"
 	case name == "if-match" || name == "if-none-match" || name == "if-modified-since" || name == "if-unmodified-since":
 		return codeNotImplemented.newError("conditional writes are not implemented: remove the %s header", name)
 	case name == "content-range" || name == "range":
@@ -74,16 +97,22 @@ func (x *exchange) validateHeader(header sigv4.Field) error {
 
 // isAmazonHeaderAccepted takes the name of a header without its x-amz- prefix.
 func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
+	r := &routes[x.operation]
 	switch name {
-	case "date", "content-sha256", "decoded-content-length", "trailer", "tagging", "mp-object-size",
-		"checksum-mode", "checksum-algorithm", "checksum-type", "sdk-checksum-algorithm",
-		"metadata-directive", "tagging-directive":
+	case "date", "content-sha256", "decoded-content-length", "trailer",
+		"checksum-mode", "checksum-algorithm", "checksum-type", "sdk-checksum-algorithm":
 		return true
+	case "tagging":
+		return r.hasAttributes
+	case "metadata-directive", "tagging-directive":
+		return r.isCopy
+	case "mp-object-size":
+		return r.method == http.MethodPost && r.subresource == "uploadId"
 	case "copy-source", "copy-source-if-match", "copy-source-if-none-match",
 		"copy-source-if-modified-since", "copy-source-if-unmodified-since":
-		return routes[x.operation].isCopy
+		return r.isCopy
 	case "copy-source-range":
-		return routes[x.operation].isCopy && x.Query.Has("uploadId")
+		return r.isCopy && x.Query.Has("uploadId")
 
 	// These ask for nothing, or for what always holds.
 	case "user-agent", "api-version", "te", "request-payer", "bypass-governance-retention",
@@ -100,7 +129,11 @@ func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 	case "bucket-object-lock-enabled":
 		return strings.EqualFold(value, "false")
 	}
-	return strings.HasPrefix(name, "meta-") || getHeaderAlgorithm("x-amz-"+name) != checksum.None
+	if strings.HasPrefix(name, "meta-") {
+		return r.hasAttributes
+	}
+	// A copy has no body to verify.
+	return getHeaderAlgorithm("x-amz-"+name) != checksum.None && !r.isCopy
 }
 
 func validateKey(key string) error {

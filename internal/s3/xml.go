@@ -117,8 +117,18 @@ func refuseElements(elements []xmlElement) error {
 	return nil
 }
 
+// xmlRoot is embedded in the type of each request document, so that decodeXML
+// can refuse the children that the type does not name.
+type xmlRoot struct {
+	Others []xmlElement `xml:",any"`
+}
+
+func (r *xmlRoot) getOthers() []xmlElement { return r.Others }
+
+type xmlRequest interface{ getOthers() []xmlElement }
+
 // readXML verifies the request body and decodes it into document.
-func (x *exchange) readXML(maxBytes int64, document any) error {
+func (x *exchange) readXML(maxBytes int64, document xmlRequest) error {
 	body, err := x.readBody(maxBytes)
 	if err != nil {
 		return err
@@ -126,9 +136,9 @@ func (x *exchange) readXML(maxBytes int64, document any) error {
 	return decodeXML(body, document)
 }
 
-func decodeXML(body []byte, document any) error {
+func decodeXML(body []byte, document xmlRequest) error {
 	if err := xml.Unmarshal(body, document); err != nil {
 		return codeMalformedXML.newError("the XML is malformed: %.200s", strings.TrimPrefix(err.Error(), "xml: "))
 	}
-	return nil
+	return refuseElements(document.getOthers())
 }
