@@ -3,140 +3,64 @@ package quorum
 import (
 	"fmt"
 	"sync"
+	"time"
 
-	"plenum/internal/record"
 	"plenum/internal/recycle"
-	"plenum/internal/replica"
 )
 
 const (
-	// maxDispatchers is the number of rounds that may wait for their first
-	// majority at once. Queries that arrive meanwhile form the next round, so
-	// batches grow with load and no timer delays a query.
-	maxDispatchers = 2
-	// maxSharedKeys is the size above which a query gets a round of its own,
-	// so that its lookups do not delay tile reads.
-	maxSharedKeys = 16
-	// maxRoundQueries and maxQueuedQueries bound a round and the queue.
-	maxRoundQueries  = 512
-	maxQueuedQueries = 1 << 15
+	maxBatchSize = 512
+	maxQueueSize = 1 << 15
 )
 
-// query is one caller's question to a majority.
-type query struct {
-	// values holds the local state of each key, and receives the winners.
-	values []Value
-	// The first writeKeyCount values need only their highest version.
-	writeKeyCount int
-	available     bool
-	// localIncarnation is that of the local vote, or 0 if there is none.
-	localIncarnation uint64
+// batcher runs one batch at a time. What arrives meanwhile forms the next one,
+// so batches grow with load, and a lone caller never waits for a timer.
+//
+// A batch costs several system calls and wake-ups on each peer. Back-to-back
+// batches would spend all idle CPU time on those, so one that had concurrent
+// callers takes at least busyPeriod. See journal/batching.md.
+type batcher[T any] struct {
+	run        func(batch []T)
+	busyPeriod time.Duration
+	sleep      func(time.Duration) bool
 
-	// The round sets these and then signals done.
-	indexes []int // Of each key in the round's request.
-	// floor is the highest version time of the write keys, or clock floor.
-	floor uint64
-	err   error
-	done  sync.WaitGroup
+	mutex   sync.Mutex
+	queue   []T
+	running bool
 }
 
-// batcher queues the queries that wait for a round.
-type batcher struct {
-	mutex           sync.Mutex
-	queue           []*query
-	dispatcherCount int
-}
-
-// runQuery looks up keys locally and on enough peers. It takes no context,
-// because the round writes to q.values until it ends, within queryTimeout.
-func (c *Coordinator) runQuery(q *query, keys []string) error {
-	c.lookUpLocally(q, keys)
-	q.done.Add(1)
-	if len(keys) > maxSharedKeys {
-		c.runRound([]*query{q})
-	} else if err := c.enqueue(q); err != nil {
-		return err
-	}
-	q.done.Wait()
-	return q.err
-}
-
-func (c *Coordinator) lookUpLocally(q *query, keys []string) {
-	header := c.cluster.Local.GetHeader()
-	voting := header.Voting
-	for index, key := range keys {
-		q.values[index] = Value{}
-		voting = voting && c.cluster.Local.Lookup(key, &q.values[index].LocalEntry) == nil
-	}
-	if voting {
-		q.localIncarnation = header.Incarnation
-	}
-	for index, key := range keys {
-		if !voting {
-			q.values[index].LocalEntry = replica.LocalEntry{}
-		}
-		q.values[index].Key = key
-	}
-}
-
-func (c *Coordinator) enqueue(q *query) error {
-	b := &c.batcher
+func (b *batcher[T]) add(element T) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.queue) >= maxQueuedQueries {
-		return fmt.Errorf("%w: %d version queries are waiting", ErrOverloaded, len(b.queue))
+	if len(b.queue) >= maxQueueSize {
+		return fmt.Errorf("%w: %d operations are waiting", ErrOverloaded, len(b.queue))
 	}
-	b.queue = append(b.queue, q)
-	if b.dispatcherCount < maxDispatchers {
-		b.dispatcherCount++
-		go c.dispatch()
+	b.queue = append(b.queue, element)
+	if !b.running {
+		b.running = true
+		go b.dispatch()
 	}
 	return nil
 }
 
-// dispatch runs rounds until the queue is empty.
-func (c *Coordinator) dispatch() {
+func (b *batcher[T]) dispatch() {
 	recycle.GrowStack()
-	b := &c.batcher
-	for {
-		b.mutex.Lock()
-		count := min(len(b.queue), maxRoundQueries)
-		queries := b.queue[:count:count]
-		b.queue = b.queue[count:]
-		if count == 0 {
-			b.dispatcherCount--
-			b.queue = nil
-			b.mutex.Unlock()
-			return
+	for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
+		started := time.Now()
+		b.run(batch)
+		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && len(batch) > 1 && len(batch) < maxBatchSize {
+			b.sleep(remaining)
 		}
-		b.mutex.Unlock()
-		c.runRound(queries)
 	}
 }
 
-// buildRequest returns the request for queries, with each key and local version
-// once, and sets their indexes.
-func buildRequest(queries []*query) *replica.QueryRequest {
-	keyCount := 0
-	for _, q := range queries {
-		keyCount += len(q.values)
+func (b *batcher[T]) takeBatch() []T {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	size := min(len(b.queue), maxBatchSize)
+	batch := b.queue[:size:size]
+	if b.queue, b.running = b.queue[size:], size > 0; len(b.queue) == 0 {
+		b.queue = nil
 	}
-	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, 0, keyCount), SlotDigests: make([]uint64, 0, keyCount)}
-	indexByKey := make(map[record.KeyVersion]int, keyCount)
-	indexes := make([]int, keyCount)
-	for _, q := range queries {
-		q.indexes, indexes = indexes[:len(q.values)], indexes[len(q.values):]
-		for position := range q.values {
-			key := q.values[position].KeyVersion()
-			index, found := indexByKey[key]
-			if !found {
-				index = len(request.Keys)
-				indexByKey[key] = index
-				request.Keys = append(request.Keys, key)
-				request.SlotDigests = append(request.SlotDigests, q.values[position].SlotDigest)
-			}
-			q.indexes[position] = index
-		}
-	}
-	return request
+	return batch
 }

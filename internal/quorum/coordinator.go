@@ -54,6 +54,9 @@ const (
 	// transferTimeout bounds calls that wait for a disk. The transport reports
 	// an unreachable member much sooner.
 	transferTimeout = 10 * time.Second
+	// These are the busy periods of the two batchers.
+	queryPeriod = 500 * time.Microsecond
+	writePeriod = 4 * time.Millisecond
 )
 
 // Options configure a Coordinator. Zero values select the defaults.
@@ -84,7 +87,8 @@ type Coordinator struct {
 	clock    clock
 	health   health
 	latency  latencyWindow
-	batcher  batcher
+	queries  batcher[*query]
+	writes   batcher[*pendingWrite]
 
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair
@@ -112,6 +116,8 @@ func New(cluster *replica.Cluster, options Options) *Coordinator {
 		random:      cmp.Or(options.Random, rand.Reader),
 		readRepairs: make(chan readRepair, readRepairQueueSize),
 	}
+	c.queries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
+	c.writes = batcher[*pendingWrite]{run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	if c.clock.now = options.Now; options.Now == nil {
 		c.clock.now = time.Now

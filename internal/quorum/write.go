@@ -67,7 +67,7 @@ func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []re
 	if guard != nil {
 		request.Guard = new(*guard)
 	}
-	err := c.replicate(ctx, request)
+	err := c.replicateCombined(ctx, request)
 	if errors.Is(err, replica.ErrFenced) {
 		return fmt.Errorf("%w: the write was delayed past a tombstone collection", ErrNoQuorum)
 	}
@@ -107,7 +107,7 @@ func (c *Coordinator) applyToMajority(
 	for p.askAll(); p.voters.count() < c.majority; p.receive(nil) {
 		if !p.isOpen() || (p.voters|p.pending).count() < c.majority || ctx.Err() != nil {
 			return p.explainFailure(p.voters.count(),
-				ErrGuardFailed, errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded)
+				ErrGuardFailed, errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, ErrDamaged)
 		}
 	}
 	return nil

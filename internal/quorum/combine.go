@@ -1,0 +1,88 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+const (
+	// A write above maxCombinedWriteSize is sent by itself, because its bytes
+	// cost more than its messages. maxCombinedSize bounds a combined request.
+	maxCombinedWriteSize = 64 << 10
+	maxCombinedSize      = 1 << 20
+	// maxCombinedWait is how long a slow batch holds back the next one.
+	maxCombinedWait = 10 * time.Millisecond
+)
+
+// pendingWrite is a small write that waits to share a request with others.
+type pendingWrite struct {
+	request *replica.ApplyRequest
+	size    int
+	result  chan error
+}
+
+// replicateCombined is replicate, in one request with concurrent small writes.
+func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.ApplyRequest) error {
+	write := &pendingWrite{request: request, result: make(chan error, 1)}
+	for index := range request.Items {
+		item := &request.Items[index]
+		if write.size += len(item.Key) + len(item.Metadata) + len(item.Body); len(item.Blobs) > 0 || write.size > maxCombinedWriteSize {
+			return c.replicate(ctx, request)
+		}
+	}
+	if err := c.writes.add(write); err != nil {
+		return err
+	}
+	return <-write.result
+}
+
+// runWrites sends one request for each group of writes that can share it.
+func (c *Coordinator) runWrites(writes []*pendingWrite) {
+	finished, groupCount := make(chan struct{}, len(writes)), 0
+	for ; len(writes) > 0; groupCount++ {
+		var group []*pendingWrite
+		first, size := writes[0].request, 0
+		writes = slices.DeleteFunc(writes, func(write *pendingWrite) bool {
+			joins := size < maxCombinedSize && haveEqualChecks(write.request, first)
+			if joins {
+				group, size = append(group, write), size+write.size
+			}
+			return joins
+		})
+		go func() {
+			c.replicateGroup(group)
+			finished <- struct{}{}
+		}()
+	}
+	for timeout := time.After(maxCombinedWait); groupCount > 0; groupCount-- {
+		select {
+		case <-finished:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func haveEqualChecks(a, b *replica.ApplyRequest) bool {
+	return a.Origin == b.Origin && (a.Guard == b.Guard || a.Guard != nil && b.Guard != nil && *a.Guard == *b.Guard)
+}
+
+func (c *Coordinator) replicateGroup(group []*pendingWrite) {
+	combined := &replica.ApplyRequest{Origin: group[0].request.Origin, Guard: group[0].request.Guard, Items: make([]replica.Item, 0, len(group))}
+	for _, write := range group {
+		combined.Items = append(combined.Items, write.request.Items...)
+	}
+	err := c.replicate(c.lifetime, combined)
+	for _, write := range group {
+		// These two causes can be another write's alone.
+		if len(group) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, ErrDiskFull)) {
+			go func() { write.result <- c.replicate(c.lifetime, write.request) }()
+		} else {
+			write.result <- err
+		}
+	}
+}
