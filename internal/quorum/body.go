@@ -38,8 +38,7 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
 	b := &Body{coordinator: c, ctx: ctx, value: *value, offset: offset, end: offset + length}
-	// The store also reads checksums into the buffer.
-	b.buffer = recycle.GetBuffer(int(min(length, chunkSize)) + 1)
+	b.buffer = recycle.GetBuffer(int(min(length, chunkSize)))
 	if len(value.Blobs) > 0 {
 		b.unpin = c.cluster.Local.PinBlobs(value.Blobs)
 	} else if !value.isLocal {

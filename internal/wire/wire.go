@@ -14,7 +14,7 @@ var ErrMalformed = errors.New("malformed encoding")
 
 // minReferencedSize is the size from which EncodeBuffers references a byte
 // slice instead of copying it.
-const minReferencedSize = 16 << 10
+const minReferencedSize = 512
 
 // maxUncheckedCount is the longest slice that is allocated without checking that
 // the input can hold that many whole elements.
