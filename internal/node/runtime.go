@@ -4,22 +4,18 @@ import (
 	"runtime/debug"
 )
 
-// ballastSize is the least amount of garbage between two collections.
-const ballastSize = 96 << 20
+// gcPercent allows about 100 MiB of garbage, since the live heap is mostly the
+// store's slot table and connection buffers. Collections are then seconds apart
+// under tile load, and streaming a scan adds less than 256 MiB to the process.
+const gcPercent = 75
 
-var (
-	// version is set by the linker in a release build.
-	version string
-	// ballast counts as live heap but is never written, so it takes no physical memory.
-	ballast []byte
-)
+// version is set by the linker in a release build.
+var version string
 
 // TuneGarbageCollector applies all of the process's garbage collection settings.
-// A node's live heap is small, so with the runtime's defaults it would collect
-// four times as often; see journal/garbage-collection.md.
 func TuneGarbageCollector(memoryLimit int64) {
-	ballast = make([]byte, ballastSize)
-	debug.SetMemoryLimit(memoryLimit + int64(len(ballast)))
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(memoryLimit)
 }
 
 // GetVersion returns the release version, or the module version that the Go
