@@ -51,11 +51,12 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 	return b, nil
 }
 
-// retryLocalLookup finds a version that reached this node during the query.
+// retryLocalLookup finds a version that reached this node during the query, or
+// that a write in flight has replaced here.
 func (b *Body) retryLocalLookup() {
 	local := b.coordinator.cluster.Local
 	var entry replica.LocalEntry
-	if local.GetHeader().Voting && local.Lookup(b.value.Key, &entry) == nil && entry.Version == b.value.Version {
+	if local.GetHeader().Voting && local.LookupVersion(b.value.KeyVersion(), &entry) == nil {
 		b.value.LocalEntry, b.value.isLocal = entry, !entry.Damaged
 	}
 }

@@ -45,6 +45,9 @@ type LocalReader interface {
 
 	// Lookup sets *entry to the state of key.
 	Lookup(key string, entry *LocalEntry) error
+	// LookupVersion sets *entry to that of one version, or returns ErrGone. It
+	// may find a version that has been overwritten.
+	LookupVersion(write record.KeyVersion, entry *LocalEntry) error
 	// ReadLocalBody returns a verified range of the body of an entry from
 	// Lookup. The result aliases *buffer, which is grown as needed, or memory
 	// that never changes. It follows a relocation, and keeps reading an

@@ -26,6 +26,15 @@ func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
 	return s.lookUp(key, (*entry)(result))
 }
 
+// LookupVersion implements replica.LocalReader.
+func (s *Store) LookupVersion(write record.KeyVersion, result *replica.LocalEntry) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.lookUpVersion(write, (*entry)(result))
+}
+
 // Query implements replica.Replica.
 func (s *Store) Query(_ context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
 	return serve(s, &replica.QueryReply{}, func(reply *replica.QueryReply) error {
@@ -105,11 +114,8 @@ func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, b
 func (s *Store) ReadBody(_ context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
 	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
 		var e entry
-		if err := s.index.getEntry(request.Key, &e); err != nil {
+		if err := s.lookUpVersion(request.KeyVersion, &e); err != nil {
 			return err
-		}
-		if e.Version != request.Version || e.Version.IsZero() {
-			return fmt.Errorf("key %q has version %s, not %s: %w", e.Key, e.Version, request.Version, replica.ErrGone)
 		}
 		reply.Data, err = s.readBody(&e, request.Offset, request.Length, new([]byte))
 		return err

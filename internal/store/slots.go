@@ -1,11 +1,13 @@
 package store
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
 const (
@@ -38,6 +40,8 @@ type stripe struct {
 	sequence atomic.Uint64
 	// cached is the stripe's latest lookup, and is valid at its sequence only.
 	cached atomic.Pointer[cachedEntry]
+	// replaced is the entry that cached held before its key was overwritten.
+	replaced atomic.Pointer[cachedEntry]
 }
 
 type cachedEntry struct {
@@ -114,9 +118,28 @@ func (s *Store) lookUp(key string, e *entry) error {
 		return err
 	}
 	if e.SlotDigest = slotDigest; e.getRecordSize() <= maxCachedRecordSize {
-		stripe.cached.Store(&cachedEntry{*e, sequence})
+		if old := stripe.cached.Swap(&cachedEntry{*e, sequence}); old != nil && old.Key == key && old.Version != e.Version {
+			stripe.replaced.Store(old)
+		}
 	}
 	return nil
+}
+
+// lookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
+// key is being overwritten, a majority may still vote for its previous version,
+// whose body remains in its segment.
+func (s *Store) lookUpVersion(write record.KeyVersion, e *entry) error {
+	if err := s.lookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {
+		return err
+	}
+	if s.slots.built.Load() {
+		_, stripe := s.slots.locate(xxh3.HashString(write.Key))
+		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
+			*e = old.entry
+			return nil
+		}
+	}
+	return fmt.Errorf("key %q has version %s, not %s: %w", e.Key, e.Version, write.Version, replica.ErrGone)
 }
 
 // startSlotBuild runs between the replay and the first commit. Commits add their
