@@ -7,6 +7,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+
+	"plenum/internal/recycle"
 )
 
 // ErrMalformed marks input that no encoder produces.
@@ -15,6 +18,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // minReferencedSize is the size from which EncodeBuffers references a byte
 // slice instead of copying it.
 const minReferencedSize = 512
+
+// scratchSize holds the encoding of a usual batch, so that it is allocated once.
+const scratchSize = 16 << 10
 
 // maxUncheckedCount is the longest slice that is allocated without checking that
 // the input can hold that many whole elements.
@@ -31,10 +37,16 @@ type Message interface {
 // it consumes no more input, and the message's content is unspecified.
 type Codec struct {
 	buffer     []byte
-	finished   [][]byte // Buffers that precede buffer; only with referencing.
+	references []reference
 	decoding   bool
 	referenced bool
 	err        error
+}
+
+// reference is a byte slice that belongs at offset in the encoding.
+type reference struct {
+	offset int
+	data   []byte
 }
 
 // Append appends the encoding of message to buffer.
@@ -47,9 +59,16 @@ func Append(buffer []byte, message Message) []byte {
 // EncodeBuffers returns prefix and the encoding of message as a list of
 // buffers, which reference the large byte slices of message.
 func EncodeBuffers(prefix []byte, message Message) [][]byte {
-	c := Codec{buffer: append(make([]byte, 0, 512), prefix...), referenced: true}
+	scratch := recycle.GetBuffer(scratchSize)
+	defer recycle.PutBuffer(scratch)
+	c := Codec{buffer: append((*scratch)[:0], prefix...), referenced: true}
 	message.Code(&c)
-	return append(c.finished, c.buffer)
+	encoded, start := slices.Clone(c.buffer), 0
+	buffers := make([][]byte, 0, 2*len(c.references)+1)
+	for _, reference := range c.references {
+		buffers, start = append(buffers, encoded[start:reference.offset], reference.data), reference.offset
+	}
+	return append(buffers, encoded[start:])
 }
 
 // GetSize returns the total length of buffers.
@@ -156,8 +175,7 @@ func (c *Codec) Bytes(value *[]byte) {
 	case c.decoding:
 		*value = c.consume(size)
 	case c.referenced && size >= minReferencedSize:
-		c.finished = append(c.finished, c.buffer, *value)
-		c.buffer = c.buffer[len(c.buffer):]
+		c.references = append(c.references, reference{len(c.buffer), *value})
 	default:
 		c.buffer = append(c.buffer, *value...)
 	}
