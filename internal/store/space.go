@@ -76,7 +76,11 @@ func (s *Store) allocateSpareSpace() error {
 	if err != nil {
 		return err
 	}
-	size := min(s.options.SegmentBytes*9/8, baseSpareBytes+s.segments.totalBytes.Load())
+	var maxLiveBytes int64
+	for _, g := range s.segments.list() {
+		maxLiveBytes = max(maxLiveBytes, g.liveBytes)
+	}
+	size := min(s.options.SegmentBytes*9/8, baseSpareBytes+maxLiveBytes)
 	return errors.Join(file.Preallocate(0, size), file.Close())
 }
 
