@@ -1,0 +1,58 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulation runs the real store, quorum and repair code, but not processes, sockets, HTTP or a real file system.
+`test/fault` covers those, and judges the cluster only by what its clients saw.
+
+## Keeping the search tractable
+
+A write that fails may take effect at any later time, so a plain linearizability search tries every subset of the
+failed writes, and one run has hundreds. Two reductions remove that; no run with the plain search was timed.
+
+- Bodies are unique. A failed PUT that no quorum read saw is left out, and one that was seen ends with the first such read.
+- DELETEs are not unique. A failed one becomes a counter in the model's state, spent only by a read that needs it.
+
+`TestCheckAgreesWithUnreducedSearch` compares both searches on 20,000 random histories. An unspent DELETE excuses one
+wrong 404, so some hot keys are never deleted. A listing page counts as a read of every key in its range.
+
+## Does the test find bugs?
+
+Each row is a one-line change to the server, run once on seed 1.
+
+| Change | Result |
+|---|---|
+| A write ignores the version query | 2,884 violations: stale reads, resurrections, lost writes |
+| A write is acknowledged after one reply | 30 violations |
+| A read does not write back | 1 linearizability violation. That is thin: the deterministic tests are the real guard. |
+| A stale disk drops nothing | 5 resurrections; the restore test fails too |
+| A node ignores a witness that disagrees with its disk | **Passed at first.** Every restored copy also predated a purge, so the epoch check caught it instead. A new fault takes the copy during a partition, which stops collection. The test then fails, because the node serves when it must refuse. |
+
+## What it found
+
+1. **Compaction could make a full disk permanently read-only.** On a 192 MiB tmpfs it started to copy a half-dead
+   segment, ran out of space, freed nothing, and left no room even for tombstones. The store's own tests missed this,
+   because their file system reports a fixed amount of free space. A large disk had the same flaw once another program
+   used up the reserve: the spare file was 32 MiB, and a segment holds up to 256 MiB. Now a copy starts only if it
+   fits, the spare file exists from the start and covers the fullest segment, and a segment is at most 1/64 of the file
+   system. The first fix sized the spare file by all segment bytes, dead ones included, which raised peak disk use
+   under steady overwrites from about 82 to 96 MiB.
+2. **500 for an object that was not lost.** With a bare majority whose only copy of a recent write was damaged, a read
+   reported that no intact copy existed, although three were on unreachable nodes. It now gets 503 unless every member voted.
+
+Neither returned wrong data.
+
+## Figures
+
+One shared 32-core machine with a load average of 40 to 200, `go test -v ./test/fault`.
+
+- A restored copy that still held 24.6 MB and lacked 0.66 MB received 0.84 MB, counted in the proxies. A wiped disk received 25.5 MB.
+- The slowest 503 without a majority took 1.18 s.
+- Three nodes, 3 MiB live, about 48 deletes per second. Disk use includes the 32 MiB spare file and follows the 10 s compaction cycle.
+
+| Time (s) | 9 | 21 | 29 | 41 | 50 | 62 |
+|---|--:|--:|--:|--:|--:|--:|
+| Written (MiB) | 32 | 85 | 121 | 174 | 212 | 265 |
+| On disk (MiB) | 66 | 45 | 81 | 44 | 82 | 44 |
+| Deletes | 350 | 916 | 1,296 | 1,865 | 2,264 | 2,830 |
+| Tombstones | 132 | 175 | 180 | 193 | 211 | 210 |
