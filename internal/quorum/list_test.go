@@ -96,3 +96,21 @@ func TestListingWritesBackWhatItShows(t *testing.T) {
 		require.Equal(t, []string{"onew"}, listAll(t, cluster.Nodes[2], options))
 	})
 }
+
+func TestListingIsRefusedWhileOnlyUnreachableMembersHoldALostWrite(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
+		items := []replica.Item{newItem("okey", "acknowledged")}
+		plantItems(t, cluster, []int{1, 2}, 10, items...)
+		require.NoError(t, cluster.Nodes[0].GetStore().MarkSuspect([]record.KeyVersion{items[0].KeyVersion()}))
+		cluster.Partition(1, 2)
+		options := quorum.ListOptions{Prefix: "o", Limit: 10}
+		_, err := cluster.Nodes[3].GetCoordinator().List(t.Context(), quorum.ConsistencyQuorum, options)
+		require.ErrorIs(t, err, quorum.ErrNoQuorum)
+		page, err := cluster.Nodes[3].GetCoordinator().List(t.Context(), quorum.ConsistencyAvailable, options)
+		require.NoError(t, err)
+		require.True(t, page.PossiblyStale)
+
+		cluster.Heal()
+		require.Equal(t, []string{"okey"}, listAll(t, cluster.Nodes[3], options))
+	})
+}

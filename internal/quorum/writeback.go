@@ -92,9 +92,7 @@ func (c *Coordinator) fetchForApply(write record.KeyVersion, size int64, holders
 	if err != nil {
 		return nil, err
 	}
-	item := reply.Items[0]
-	item.Suspect = record.Version{}
-	return &replica.ApplyRequest{Origin: origin, Items: []replica.Item{item}}, nil
+	return &replica.ApplyRequest{Origin: origin, Items: reply.Items}, nil
 }
 
 // readRepair is a version that a read found missing on some members.
