@@ -56,6 +56,8 @@ type Entry struct {
 	// Suspect, unless zero, is a version above Version that the replica may
 	// have acknowledged and lost.
 	Suspect record.Version
+	// SuspectAfterLoss means that Suspect was set while StatusReply.DataLost was.
+	SuspectAfterLoss bool
 }
 
 // IsCountable reports whether e is a vote in a read of its key.
@@ -73,7 +75,7 @@ func (e *Entry) GetHighestVersion() record.Version {
 func (e *Entry) Code(c *wire.Codec) {
 	e.Record.Code(c)
 	suspect := !e.Suspect.IsZero()
-	c.Flags(&e.Confirmed, &e.Damaged, &suspect)
+	c.Flags(&e.Confirmed, &e.Damaged, &suspect, &e.SuspectAfterLoss)
 	if suspect {
 		e.Suspect.Code(c)
 	}
@@ -205,7 +207,8 @@ func (r *ListReply) Code(c *wire.Codec) {
 //
 // The checks of Origin (ErrFenced) and Guard (ErrGuardFailed) come first, are
 // atomic with the commit, and refuse the whole request. A voting replica skips
-// a Confirmed tombstone for an absent key, and answers Stored.
+// a Confirmed tombstone for an absent key, and answers Stored. The rest of an
+// item's state describes its sender, and is ignored.
 type ApplyRequest struct {
 	Origin Origin
 	// Guard, if set, refuses the request if the replica holds a newer version

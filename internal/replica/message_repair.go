@@ -32,7 +32,10 @@ type StatusReply struct {
 	MinEpochs record.Epochs
 	// IndexRebuilt makes the disk stale until a drop pass.
 	IndexRebuilt bool
-	DiskFull     bool
+	// DataLost means that the disk is known to have been emptied, rolled back or
+	// rebuilt since the member last voted. A reboot alone does not set it.
+	DataLost bool
+	DiskFull bool
 	// Failed means that the store has stopped after a disk error.
 	Failed bool
 	// Reason says why the member does not vote.
@@ -56,7 +59,7 @@ type StatusReply struct {
 func (r *StatusReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	r.MinEpochs.Code(c)
-	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp)
+	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost)
 	c.String(&r.Reason)
 	r.Digest.Code(c)
 	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount} {

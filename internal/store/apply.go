@@ -150,7 +150,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *entry) replic
 	}
 	next := entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed}}
 	if item.Version.Less(base.Suspect) {
-		next.Suspect = base.Suspect
+		next.Suspect, next.SuspectAfterLoss = base.Suspect, base.SuspectAfterLoss
 	}
 	if next.Confirmed {
 		t.state.clockFloor = max(t.state.clockFloor, item.Version.Time)
@@ -194,7 +194,7 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 		base := *current
 		switch {
 		case current.Suspect == lost.Version:
-			base.Suspect = record.Version{}
+			base.Suspect, base.SuspectAfterLoss = record.Version{}, false
 		case current.Damaged && current.Version == lost.Version:
 			base = current.withoutRecord()
 		default:

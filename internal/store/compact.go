@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxRelocationCost is the size of one relocation commit.
-	maxRelocationCost = 1 << 20
 	// fullDiskThreshold replaces Options.CompactionThreshold on a full disk.
 	fullDiskThreshold = 0.1
 	// maxDrainedSegments is how many segments share one index flush.
@@ -20,23 +18,8 @@ const (
 	minFreePerDeadByte = 8
 )
 
-func (s *Store) logFailure(operation string, err error) {
-	if err != nil && s.Err() == nil {
-		s.options.Logger.Warn(operation+" failed", "error", err)
-	}
-}
-
-// runMaintenance reclaims space and looks for lost files until the store stops.
-func (s *Store) runMaintenance() {
-	s.goroutines.Go(func() {
-		for {
-			s.logFailure("blob check", s.checkBlobs(s.running))
-			if s.sleep(s.running, s.options.CheckInterval) != nil {
-				return
-			}
-			s.logFailure("segment check", s.checkSegments(s.running))
-		}
-	})
+// runCompactions reclaims space until the store stops.
+func (s *Store) runCompactions() {
 	for {
 		s.logFailure("allocating spare space", s.allocateSpareSpace())
 		if s.sleep(s.running, s.options.CompactionInterval) != nil {
@@ -208,122 +191,4 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 		}
 	}
 	return s.segments.update(number, func(g *segment) { g.stuckBytes = g.liveBytes }).liveBytes == 0, nil
-}
-
-// evacuateSegments scans the whole index for the bodies in some sealed segments,
-// which are in ascending order, and relocates or marks each.
-func (s *Store) evacuateSegments(ctx context.Context, numbers []uint64) error {
-	mover := relocator{store: s, started: time.Now()}
-	err := s.index.scanEntries("", func(e *entry) error {
-		if _, found := slices.BinarySearch(numbers, e.Location.File); found {
-			return mover.add(ctx, e)
-		}
-		return errors.Join(ctx.Err(), s.running.Err())
-	})
-	if err == nil {
-		err = mover.commit(ctx)
-	}
-	for _, number := range numbers {
-		s.segments.update(number, func(g *segment) { g.evacuated = err == nil })
-	}
-	return err
-}
-
-// checkSegments finds missing and truncated segments and marks their lost bodies.
-func (s *Store) checkSegments(ctx context.Context) error {
-	return s.withMaintenanceSlot(ctx, func() error {
-		var lost []uint64
-		var seal bool
-		position := s.contents.Load().position
-		for _, g := range s.segments.list() {
-			size, err := s.getFileSize(s.getSegmentPath(g.number))
-			if err != nil {
-				return err
-			}
-			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
-				continue
-			}
-			s.files.forget(g.number)
-			if seal = seal || g.number >= position.segment; seal || g.liveBytes > 0 {
-				s.options.Logger.Error("segment is missing or truncated", "segment", g.number, "size", max(size, 0), "expected_size", g.size)
-				lost = append(lost, g.number)
-			}
-		}
-		if len(lost) == 0 {
-			return nil
-		}
-		if seal {
-			if err := s.sealSegment(ctx); err != nil {
-				return err
-			}
-		}
-		// The flush keeps a replay from needing the lost frames.
-		if err := s.Flush(ctx); err != nil {
-			return err
-		}
-		return s.evacuateSegments(ctx, lost)
-	})
-}
-
-// relocator copies bodies to the end of the log, and marks those that it cannot
-// read. Each is a compare-and-swap on the key's version and location.
-type relocator struct {
-	store   *Store
-	entries []entry
-	cost    int64
-	started time.Time
-	// damagedBytes is the segment usage of the current bodies that had to stay.
-	damagedBytes int64
-}
-
-func (r *relocator) add(ctx context.Context, e *entry) error {
-	r.entries = append(r.entries, *e)
-	if r.cost += recordCost + e.Size; r.cost < maxRelocationCost {
-		return nil
-	}
-	return r.commit(ctx)
-}
-
-func (r *relocator) commit(ctx context.Context) error {
-	s, entries, cost := r.store, r.entries, r.cost
-	r.entries, r.cost = nil, 0
-	keys := make([]string, len(entries))
-	for index := range entries {
-		keys[index] = entries[index].Key
-	}
-	p, err := s.prefetchEntries(keys)
-	if err != nil {
-		return err
-	}
-	var damaged []entry
-	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
-	for index := range entries {
-		if e := &entries[index]; e.hasSameBody(&p.entries[index]) {
-			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
-				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.getFootprint().segmentBytes
-			} else if err != nil {
-				return err
-			}
-			checksums[index] = appendChecksums(nil, computeBodySeed(e.Version), bodies[index])
-		}
-	}
-	if err := s.markDamaged(ctx, damaged); err != nil {
-		return err
-	}
-	err = s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
-		for index, body := range bodies {
-			if current := t.get(p, index); body != nil && current.hasSameBody(&entries[index]) {
-				next := *current
-				next.Location, next.Damaged = t.appendBody(body, checksums[index]), false
-				t.put(current, next)
-				s.counters.relocatedBytes.Add(uint64(len(body)))
-			}
-		}
-		return nil
-	}})
-	if err == nil {
-		err = s.pace(ctx, r.started)
-	}
-	r.started = time.Now()
-	return err
 }

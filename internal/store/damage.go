@@ -44,9 +44,15 @@ func (s *Store) MarkSuspect(writes []record.KeyVersion) error {
 		}
 	}
 	return s.updateKeys(context.Background(), writes, nil, func(t *transaction, index int, current *entry) {
-		if current.GetHighestVersion().Less(writes[index].Version) {
-			next := *current
+		if !current.Version.Less(writes[index].Version) {
+			return
+		}
+		next := *current
+		if next.Suspect.Less(writes[index].Version) {
 			next.Suspect = writes[index].Version
+		}
+		next.SuspectAfterLoss = next.SuspectAfterLoss || t.state.hasLostData(s.options.Member)
+		if next.Suspect != current.Suspect || next.SuspectAfterLoss != current.SuspectAfterLoss {
 			t.put(current, next)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
@@ -209,6 +210,7 @@ func TestLostSegmentMarksItsKeys(t *testing.T) {
 						}
 						if restart {
 							h.restart()
+							time.Sleep(time.Second)
 						} else {
 							time.Sleep(time.Minute + time.Second)
 						}
@@ -343,5 +345,26 @@ func TestOfflineToolsIncludeLogTailAndModifyNothing(t *testing.T) {
 		require.Equal(t, 1, h.verify().ProblemCount)
 		h.flipBit(h.listFiles(indexName, ".sst")[0], 20)
 		require.Contains(t, h.verify().Problems[0], "index is corrupt")
+	})
+}
+
+func TestOpenDoesNotWaitForTheSearchOfALostSegment(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(30, 3000)
+		lostPath := h.getSegmentPath(h.lookup(items[0].Key).Location.File)
+		require.NoError(t, h.Close())
+		require.NoError(t, h.disk.Remove(lostPath))
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Path == lostPath {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		started := time.Now()
+		h.open(h.disk)
+		require.Zero(t, time.Since(started))
+		require.True(t, h.GetHeader().Voting)
+		_, err := h.read(items[0].Key)
+		require.ErrorIs(t, err, replica.ErrDamaged)
 	})
 }

@@ -52,7 +52,7 @@ type entry replica.LocalEntry
 // Code covers everything but the key.
 func (e *entry) Code(c *wire.Codec) {
 	suspect, hasBlobs := !e.Suspect.IsZero(), len(e.Blobs) > 0
-	c.Flags(&e.Tombstone, &e.Confirmed, &e.Damaged, &suspect, &hasBlobs)
+	c.Flags(&e.Tombstone, &e.Confirmed, &e.Damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss)
 	e.Version.Code(c)
 	c.Bytes(&e.Metadata)
 	wire.Int(c, &e.Size)
@@ -74,7 +74,7 @@ func (e *entry) isEmpty() bool { return e.Version.IsZero() && e.Suspect.IsZero()
 
 // withoutRecord returns e after the removal of its record.
 func (e *entry) withoutRecord() entry {
-	return entry{Entry: replica.Entry{Record: record.Record{Key: e.Key}, Suspect: e.Suspect}}
+	return entry{Entry: replica.Entry{Record: record.Record{Key: e.Key}, Suspect: e.Suspect, SuspectAfterLoss: e.SuspectAfterLoss}}
 }
 
 // hasSameBody reports whether both entries name the same stored copy of a body.

@@ -19,7 +19,9 @@ type memberState struct {
 	minEpochs    record.Epochs
 	clockFloor   uint64
 	indexRebuilt bool
-	scrub        scrubPosition
+	// rolledBack means that the disk was found old since the member last voted.
+	rolledBack bool
+	scrub      scrubPosition
 }
 
 func (m *memberState) Code(c *wire.Codec) {
@@ -28,7 +30,7 @@ func (m *memberState) Code(c *wire.Codec) {
 	m.incarnations.Code(c)
 	m.minEpochs.Code(c)
 	wire.Int(c, &m.clockFloor)
-	c.Flags(&m.indexRebuilt)
+	c.Flags(&m.indexRebuilt, &m.rolledBack)
 	m.scrub.Code(c)
 }
 
@@ -39,6 +41,11 @@ func (m *memberState) mergeFences(minEpochs *record.Epochs, clockFloor uint64) {
 
 func (m *memberState) isStale(self int) bool {
 	return m.indexRebuilt || m.diskEpoch.Less(m.minEpochs[self])
+}
+
+// hasLostData is replica.StatusReply.DataLost. A disk without an epoch has never voted.
+func (m *memberState) hasLostData(self int) bool {
+	return m.rolledBack || m.diskEpoch == record.Epoch{} || m.isStale(self)
 }
 
 // membership is an immutable snapshot of everything that a header reports.
@@ -109,6 +116,7 @@ func (s *Store) advanceWitness(history uint64) {
 // can be one commit ahead of the witness, which is updated after the sync.
 func (s *Store) restoreMembership() error {
 	position, witnessed := s.contents.Load().position, s.options.Witness.Load()
+	disagrees := witnessed != 0 && witnessed != position.history && witnessed != position.previousHistory
 	var reason string
 	switch {
 	case position.diverged:
@@ -117,7 +125,7 @@ func (s *Store) restoreMembership() error {
 		reason = "the data directory is empty"
 	case witnessed == 0:
 		reason = "there is no witness: the machine restarted, or the member was not voting"
-	case witnessed != position.history && witnessed != position.previousHistory:
+	case disagrees:
 		reason = fmt.Sprintf("the log, which ends at commit %d, disagrees with the witness: the disk is old or damaged", position.commit)
 	}
 	s.advanceWitness(position.history)
@@ -127,16 +135,17 @@ func (s *Store) restoreMembership() error {
 	if s.membership.Load().voting {
 		return nil
 	}
-	s.options.Witness.Store(0)
-	if position.diverged {
+	if position.diverged || disagrees {
 		err := s.update(func(t *transaction) error {
-			t.state.indexRebuilt, t.mustLog = true, true
+			t.state.indexRebuilt = t.state.indexRebuilt || position.diverged
+			t.state.rolledBack, t.mustLog = true, true
 			return nil
 		})
 		if err != nil {
 			return err
 		}
 	}
+	s.options.Witness.Store(0)
 	// After a failed sync the replayed frames may exist only in the page cache.
 	return s.Flush(s.running)
 }
@@ -208,7 +217,8 @@ func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 // ClearStale implements replica.LocalRecovery.
 func (s *Store) ClearStale(epoch record.Epoch) error {
 	return s.update(func(t *transaction) error {
-		t.state.diskEpoch, t.state.indexRebuilt = raiseEpoch(t.state.diskEpoch, epoch), false
+		t.state.diskEpoch = raiseEpoch(t.state.diskEpoch, epoch)
+		t.state.indexRebuilt, t.state.rolledBack = false, true
 		return nil
 	})
 }
@@ -227,7 +237,8 @@ func (s *Store) StartVoting(incarnation uint64) error {
 		if err := check(&membership{memberState: t.state, observed: s.membership.Load().observed}); err != nil {
 			return err
 		}
-		t.state.diskEpoch, t.mustLog = raiseEpoch(t.state.diskEpoch, record.Epoch{Incarnation: incarnation}), true
+		t.state.diskEpoch = raiseEpoch(t.state.diskEpoch, record.Epoch{Incarnation: incarnation})
+		t.state.rolledBack, t.mustLog = false, true
 		return nil
 	})
 	if err != nil {
@@ -257,7 +268,7 @@ func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (
 	}
 	contents, m := s.contents.Load(), s.membership.Load()
 	reply := &replica.StatusReply{
-		Header: m.getHeaderSince(before), MinEpochs: m.minEpochs, IndexRebuilt: m.indexRebuilt,
+		Header: m.getHeaderSince(before), MinEpochs: m.minEpochs, IndexRebuilt: m.indexRebuilt, DataLost: m.hasLostData(s.options.Member),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.runs.getSum(),
 		ObjectCount: uint64(contents.totals.objects), TombstoneCount: uint64(contents.totals.tombstones),
 		DamagedCount: uint64(contents.totals.damaged), LiveBytes: contents.totals.liveBytes,

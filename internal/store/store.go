@@ -144,12 +144,10 @@ func (s *Store) start() error {
 	if err := s.restoreMembership(); err != nil {
 		return err
 	}
-	if err := s.checkSegments(s.running); err != nil && !errors.Is(err, replica.ErrDiskFull) {
-		return err
-	}
 	s.serving.Store(true)
 	s.measureIndex()
-	s.goroutines.Go(s.runMaintenance)
+	s.goroutines.Go(s.runCompactions)
+	s.goroutines.Go(s.runFileChecks)
 	s.goroutines.Go(s.runIndexCompactions)
 	return s.Err()
 }
@@ -204,6 +202,12 @@ func (s *Store) fail(cause error) error {
 		}
 	})
 	return s.Err()
+}
+
+func (s *Store) logFailure(operation string, err error) {
+	if err != nil && s.Err() == nil {
+		s.options.Logger.Warn(operation+" failed", "error", err)
+	}
 }
 
 // enter keeps the index open until leave, unless it returns an error.

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// runFileChecks looks for lost files until the store stops. Open does not wait
+// for it: like any damage, a loss that it has not found yet fails the read.
+func (s *Store) runFileChecks() {
+	for running := true; running; running = s.sleep(s.running, s.options.CheckInterval) == nil {
+		s.logFailure("blob check", s.checkBlobs(s.running))
+		s.logFailure("segment check", s.checkSegments(s.running))
+	}
+}
+
+// checkSegments finds missing and truncated segments and marks their lost bodies.
+func (s *Store) checkSegments(ctx context.Context) error {
+	return s.withMaintenanceSlot(ctx, func() error {
+		var lost []uint64
+		var seal bool
+		position := s.contents.Load().position
+		for _, g := range s.segments.list() {
+			size, err := s.getFileSize(s.getSegmentPath(g.number))
+			if err != nil {
+				return err
+			}
+			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
+				continue
+			}
+			s.files.forget(g.number)
+			if seal = seal || g.number >= position.segment; seal || g.liveBytes > 0 {
+				s.options.Logger.Error("segment is missing or truncated", "segment", g.number, "size", max(size, 0), "expected_size", g.size)
+				lost = append(lost, g.number)
+			}
+		}
+		if len(lost) == 0 {
+			return nil
+		}
+		if seal {
+			if err := s.sealSegment(ctx); err != nil {
+				return err
+			}
+		}
+		// The flush keeps a replay from needing the lost frames.
+		if err := s.Flush(ctx); err != nil {
+			return err
+		}
+		return s.evacuateSegments(ctx, lost)
+	})
+}
+
+// evacuateSegments scans the whole index for the bodies in some sealed segments,
+// which are in ascending order, and relocates or marks each.
+func (s *Store) evacuateSegments(ctx context.Context, numbers []uint64) error {
+	mover := relocator{store: s}
+	var e entry
+	err := s.index.scanSpace(recordSpace, func(key, value []byte) error {
+		// Nearly all entries are skipped, so only a match is copied.
+		e = entry{}
+		err := s.index.decode(value, &e)
+		if _, found := slices.BinarySearch(numbers, e.Location.File); err != nil || !found {
+			return cmp.Or(err, ctx.Err(), s.running.Err())
+		}
+		e.Key, e.Metadata = string(key), bytes.Clone(e.Metadata)
+		mover.started = time.Now() // The scan is not paced, because repair waits for it.
+		return mover.add(ctx, &e)
+	})
+	if err == nil {
+		mover.started = time.Now()
+		err = mover.commit(ctx)
+	}
+	for _, number := range numbers {
+		s.segments.update(number, func(g *segment) { g.evacuated = err == nil })
+	}
+	return err
+}
