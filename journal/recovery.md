@@ -74,14 +74,36 @@ A survey of 512 keys goes to all peers, and each key is fetched from a peer with
 revert takes a second survey under a new incarnation. Clearing a suspect mark needs no new incarnation, because the
 member has never acknowledged that write under its current one.
 
+## Telling a lost write from a failed one
+
+A failed write whose only copy rots leaves a mark on every member after a power loss, so no cover is countable. The
+first rule cleared a mark once all members had been read and fewer than a majority held the write damaged. Review
+showed that this also matches an acknowledged write of which one copy was wiped and the others rotted: at every
+cluster size the key fell back to its previous version, where it should give 500.
+
+| Option | Result |
+|---|---|
+| Never clear without a cover of countable voters | The failed write blocks its key until the next PUT |
+| Count every marked member as a possible holder | The same, since all are marked |
+| Distrust marks that came from a cover of voters | After a power loss the later members get theirs that way too |
+| Count the marks of disks that are *known* to have lost data (kept) | Covers empty and stale disks, and those that disagree with their witness |
+| Clear only if at most one copy is damaged (kept) | Covers an old disk restored across a reboot, from four members on |
+
+The store remembers a known loss until it votes again, and copies that flag into each mark. Both are new flag bits,
+so existing directories stay readable. `plenum vouch` uses the same flag: it needs a cover of disks without it. The
+disk epoch alone was not enough, because an empty disk takes its peers' minimum as soon as it learns of a purge.
+
+Two more wrong answers came from the same review. A listing on a majority that knew an acknowledged key only from a
+mark left it out; it is now refused until the other members answer. And an index rebuild that found no record at all
+skipped the drop pass, so a single node voted with an empty store; it now needs a voter like any other rebuild.
+
 ## Known limits
 
-- A failed write whose only copy rots leaves a mark on every member after a power loss. Marks are cleared when all
-  members have been read and fewer than a majority hold the write damaged. An acknowledged write of which one copy
-  was wiped and all others rotted looks the same, and the key then falls back to its previous version.
+- With three members or fewer, an acknowledged write that rots on one disk while the other is rolled back across a
+  reboot cannot be told from a failed write. The key falls back to its previous version.
+- A failed write that rots on two members just before a power loss gives 500 until the key is written again.
 - If fewer than N - M + 1 disks are current, a stale disk with a record that they lack waits for the operator to
   export and empty it. That includes a single-node cluster whose index was rebuilt.
-- Vouch cannot tell an emptied disk from a current one.
 
 ## Measurements
 

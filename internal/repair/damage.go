@@ -55,57 +55,6 @@ func forEachDamagePage(
 	}
 }
 
-// remedy is what the peers' states allow for one lost write.
-type remedy uint8
-
-const (
-	remedyWait   remedy = iota // The write may have been acknowledged, and no copy is available.
-	remedyPull                 // A peer has the write or a newer one.
-	remedyRevert               // The write was never acknowledged.
-)
-
-// diagnosis is a remedy with the peer that holds the highest intact record.
-type diagnosis struct {
-	remedy remedy
-	// version is zero, and member is meaningless, if no peer holds one.
-	member  int
-	version record.Version
-}
-
-// diagnose decides about the write lost, which is the key at index in surveys.
-// suspect means that this member has only a mark of it, not a damaged record.
-func diagnose(cluster *replica.Cluster, surveys []survey, index int, lost record.Version, suspect bool) diagnosis {
-	// A recovering disk is trusted only if no member could know it to be stale.
-	everyone := len(surveys) == cluster.Size()-1
-	var best diagnosis
-	olderVoterCount, damagedCount, onStaleDisk := 0, 0, false
-	// Starting at a different peer for each key spreads the repair of a segment.
-	for offset := range surveys {
-		peer := &surveys[(index+offset)%len(surveys)]
-		entry := &peer.entries[index]
-		switch {
-		case entry.Damaged:
-			if entry.Version == lost {
-				damagedCount++
-			}
-		case peer.stale:
-			onStaleDisk = onStaleDisk || entry.Version == lost
-		case (peer.isVoter() || everyone) && best.version.Less(entry.Version):
-			best.member, best.version = peer.member, entry.Version
-		}
-		if peer.isVoter() && entry.IsCountable() && entry.Version.Less(lost) {
-			olderVoterCount++
-		}
-	}
-	switch {
-	case !best.version.Less(lost):
-		best.remedy = remedyPull
-	case olderVoterCount >= cluster.Cover(), suspect && everyone && !onStaleDisk && damagedCount < cluster.Majority():
-		best.remedy = remedyRevert
-	}
-	return best
-}
-
 // resolveDamage applies the remedy for each lost write. A damaged record is
 // reverted only under a new incarnation that the surveyed peers have recorded,
 // which voids this member's earlier acknowledgment of it. renewed means that
@@ -128,7 +77,7 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 			continue
 		}
 		suspect := !entry.Suspect.IsZero()
-		switch found := diagnose(r.cluster, surveys, index, write.Version, suspect); {
+		switch found := diagnose(r.cluster, surveys, index, &entry.Entry); {
 		case found.remedy == remedyPull:
 			pulls[found.member] = append(pulls[found.member], write.Key)
 		case found.remedy == remedyRevert && !suspect && !renewed:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
@@ -198,4 +199,45 @@ func TestDonorMarkThatIsResolvedDuringThePassIsNotMissed(t *testing.T) {
 		h.WaitUntilVoting()
 		require.Equal(t, tile.Version, h.getEntry(0, tile.Key).GetHighestVersion())
 	})
+}
+
+func TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted(t *testing.T) {
+	t.Parallel()
+	losses := map[string]func(*testcluster.Node, testcluster.Disk){
+		"wiped":    func(node *testcluster.Node, _ testcluster.Disk) { node.LosePower(); node.WipeDisk() },
+		"restored": (*testcluster.Node).RestoreDisk,
+		// Nothing shows this loss, so it takes two damaged copies to rule out a failed write.
+		"restored and rebooted": func(node *testcluster.Node, disk testcluster.Disk) { node.LosePower(); node.RestoreDisk(disk) },
+	}
+	for name, loseWrite := range losses {
+		sizes := []int{2, 3, 5}
+		if name == "restored and rebooted" {
+			sizes = []int{4, 5}
+		}
+		t.Run(name, func(t *testing.T) {
+			runSizes(t, sizes, func(t *testing.T, h *harness) {
+				h.StopRepair()
+				older, tile := h.newTile("okey"), h.newTile("okey")
+				holders := h.getMembers()[:h.Nodes[0].GetView().Majority()]
+				h.write(h.getMembers(), older)
+				disk := h.Nodes[0].CopyDisk()
+				h.write(holders, tile)
+				for _, member := range holders[1:] {
+					h.damage(member, tile)
+				}
+				loseWrite(h.Nodes[0], disk)
+				h.Nodes[0].Start()
+				h.StartRepair()
+				for range 2 {
+					time.Sleep(time.Minute)
+					h.WaitUntilVoting()
+					for _, node := range h.Nodes {
+						_, err := node.GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{tile.Key}, make([]quorum.Value, 1))
+						require.ErrorIs(t, err, quorum.ErrDamaged)
+					}
+					h.reboot(h.getMembers()...)
+				}
+			})
+		})
+	}
 }

@@ -20,9 +20,10 @@ const vouchSettleRounds = 30
 // only the unreachable members hold are missing until those return.
 //
 // Vouch fails unless a majority is reachable with disks that are not stale, and
-// a stale disk still needs its drop pass. The assertion lapses when one of the
-// members restarts. Vouch returns when a majority votes, or after a few seconds
-// if the members have accepted the assertion and are still copying records.
+// Cluster.Cover of them are not known to have lost data. A stale disk still needs
+// its drop pass. The assertion lapses when one of the members restarts. Vouch
+// returns when a majority votes, or after a few seconds if the members have
+// accepted the assertion and are still copying records.
 func (r *Repairer) Vouch(ctx context.Context) error {
 	var previous record.Incarnations
 	for settledRounds := 0; settledRounds < vouchSettleRounds; settledRounds++ {
@@ -33,6 +34,7 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 			minEpochs.Merge(&statuses[member].MinEpochs)
 		}
 		var vouched record.Incarnations
+		var emptied []int
 		voterCount, currentCount := 0, 0
 		for _, member := range reachable {
 			status := statuses[member]
@@ -42,11 +44,18 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 			}
 			if status.Voting || !isStale(member, status, &minEpochs) {
 				currentCount++
+				if status.DataLost {
+					emptied = append(emptied, member)
+				}
 			}
 		}
 		if currentCount < r.cluster.Majority() {
 			return fmt.Errorf("vouch needs %d reachable members whose disks are not stale, and there are %d (reachable: %s)",
 				r.cluster.Majority(), currentCount, r.joinNames(reachable))
+		}
+		if completeCount := currentCount - len(emptied); completeCount < r.cluster.Cover() {
+			return fmt.Errorf("vouch needs %d reachable members whose disks have lost no data, and there are %d (emptied or restored: %s); "+
+				"start the unreachable members, with empty disks if theirs are lost for good", r.cluster.Cover(), completeCount, r.joinNames(emptied))
 		}
 		if voterCount >= r.cluster.Majority() {
 			return nil

@@ -134,6 +134,8 @@ func (r *Repairer) selectPeers(state *trackedState, condition func(*peerState) b
 func (p *peerState) isReachable() bool   { return p.status != nil }
 func (p *peerState) isUnreachable() bool { return p.status == nil }
 
+func (p *peerState) hasLostData() bool { return p.status != nil && (p.status.DataLost || p.stale) }
+
 // isDonor reports whether the peer votes and is not itself far behind.
 func (p *peerState) isDonor() bool { return p.isVoter() && !p.status.CatchingUp }
 

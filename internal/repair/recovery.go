@@ -89,7 +89,7 @@ func (c *recovery) advance(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	if c.incarnation == 0 {
-		c.reportMissingPeers(&state)
+		c.reportMissingPeers(&state, local)
 		return false, nil
 	}
 	// Healthy voters come first: they have the most to give, and they hold each
@@ -114,7 +114,7 @@ func (c *recovery) advance(ctx context.Context) (bool, error) {
 	}
 	if !c.isCertified(everyone) {
 		if len(voters) < c.cluster.Cover() && !reachable {
-			c.reportMissingPeers(&state)
+			c.reportMissingPeers(&state, local)
 		}
 		return false, failures
 	}
@@ -304,13 +304,17 @@ func (c *recovery) setBlocker(blocker, nextAction string) {
 	})
 }
 
-func (c *recovery) reportMissingPeers(state *trackedState) {
+func (c *recovery) reportMissingPeers(state *trackedState, local *replica.StatusReply) {
 	unreachable := c.selectPeers(state, (*peerState).isUnreachable)
 	names := c.joinNames(unreachable)
 	blocker := fmt.Sprintf("Recovery needs %d voting peers, or all members in any state. Voting peers: %d. Unreachable: %s.",
 		c.cluster.Cover(), len(c.selectPeers(state, (*peerState).isVoter)), names)
 	nextAction := fmt.Sprintf("Start or reconnect %s.", names)
-	if c.cluster.Size()-len(unreachable) >= c.cluster.Majority() {
+	reachableCount, lostCount := c.cluster.Size()-len(unreachable), len(c.selectPeers(state, (*peerState).hasLostData))
+	if local.DataLost {
+		lostCount++
+	}
+	if reachableCount >= c.cluster.Majority() && reachableCount-lostCount >= c.cluster.Cover() {
 		nextAction += " If that is impossible and no reachable member's disk was replaced or restored from a copy, " +
 			"run `plenum vouch --config FILE` on one of them."
 	}

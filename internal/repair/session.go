@@ -132,7 +132,6 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 			suspects = append(suspects, record.KeyVersion{Key: item.Key, Version: item.GetHighestVersion()})
 		}
 		if !item.Damaged && !item.Version.IsZero() {
-			item.Suspect = record.Version{}
 			request.Items = append(request.Items, item)
 		}
 	}

@@ -24,7 +24,8 @@ var errTooFewVoters = errors.New("too few voting peers")
 // local, the status from before that pass, has for it.
 func (c *recovery) clearStale(ctx context.Context, local *replica.StatusReply, voters []int) error {
 	c.certificates = [record.MaxMembers]*certificate{}
-	if local.Digest.Count > 0 {
+	// A rebuild may have lost every record, and only a voter can supply them.
+	if local.Digest.Count > 0 || local.IndexRebuilt {
 		err := errTooFewVoters
 		if len(voters) > 0 {
 			// A voter that fails is not the first choice in the next attempt.
@@ -32,11 +33,7 @@ func (c *recovery) clearStale(ctx context.Context, local *replica.StatusReply, v
 			err = c.makeDropPass(ctx, voters[(c.dropAttempts-1)%len(voters)], local.Digest.Count, len(voters))
 		}
 		if errors.Is(err, errTooFewVoters) {
-			c.setBlocker(
-				fmt.Sprintf("This disk is stale: it may hold deleted objects. Finding them needs %d voting peers, and there are %d.",
-					c.cluster.Cover(), len(voters)),
-				"Get the other members voting. If too many disks are stale for that, save this node's objects with `plenum export`, "+
-					"and start it with an empty data directory.")
+			c.reportStaleDisk(local, len(voters))
 			return sleep(ctx, c.options.StatusInterval)
 		}
 		if err != nil {
@@ -45,6 +42,17 @@ func (c *recovery) clearStale(ctx context.Context, local *replica.StatusReply, v
 	}
 	c.options.Logger.Info("stale disk cleared", "epoch", local.MinEpochs[c.cluster.Self])
 	return c.local.ClearStale(local.MinEpochs[c.cluster.Self])
+}
+
+func (c *recovery) reportStaleDisk(local *replica.StatusReply, voterCount int) {
+	cause := "it may hold deleted objects"
+	if local.IndexRebuilt {
+		cause = "its index was rebuilt, so it may hold deleted objects and lack small ones"
+	}
+	c.setBlocker(
+		fmt.Sprintf("This disk is stale: %s. Checking it needs %d voting peers, and there are %d.", cause, c.cluster.Cover(), voterCount),
+		"Get the other members voting. If too few of them have a current disk, save this node's objects with `plenum export`, "+
+			"and start it with a backup of its data directory or an empty one.")
 }
 
 func (c *recovery) makeDropPass(ctx context.Context, member int, recordCount uint64, voterCount int) error {
