@@ -47,14 +47,11 @@ func (s *Server) createAccessKey(request *http.Request) (any, error) {
 	if err := decoder.Decode(&input); err != nil {
 		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
 	}
-	template := catalog.AccessKey{Name: input.Name, Rights: map[string]catalog.Right{}}
-	switch input.Consistency {
-	case "", "quorum":
-	case "available":
-		template.Consistency = quorum.ConsistencyAvailable
-	default:
-		return nil, fmt.Errorf("%w: consistency: expected quorum or available, got %q", catalog.ErrInvalidRequest, input.Consistency)
+	consistency, err := quorum.ParseConsistency(input.Consistency)
+	if err != nil {
+		return nil, fmt.Errorf("%w: consistency: %w", catalog.ErrInvalidRequest, err)
 	}
+	template := catalog.AccessKey{Name: input.Name, Rights: map[string]catalog.Right{}, Consistency: consistency}
 	for _, bucket := range input.Read {
 		template.Rights[bucket] = catalog.RightRead
 	}

@@ -25,7 +25,8 @@ const (
 
 const (
 	maxBucketNameSize = 63
-	maxObjectKeySize  = 1024
+	// MaxObjectKeySize bounds the key of an object, in bytes.
+	MaxObjectKeySize = 1024
 )
 
 var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*[a-z0-9]$`)
@@ -46,8 +47,8 @@ func ValidateBucketName(name string) error {
 }
 
 func validateObjectKey(key string) error {
-	if key == "" || len(key) > maxObjectKeySize {
-		return fmt.Errorf("%w: a key has 1 to %d bytes, not %d", ErrInvalidRequest, maxObjectKeySize, len(key))
+	if key == "" || len(key) > MaxObjectKeySize {
+		return fmt.Errorf("%w: a key has 1 to %d bytes, not %d", ErrInvalidRequest, MaxObjectKeySize, len(key))
 	}
 	return nil
 }

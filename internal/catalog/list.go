@@ -74,7 +74,7 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 		return nil, err
 	}
 	page := &Page[Object]{}
-	if options.Limit <= 0 || len(options.Prefix) > maxObjectKeySize {
+	if options.Limit <= 0 || len(options.Prefix) > MaxObjectKeySize {
 		return page, nil
 	}
 	root := getObjectKey(bucket, "")
@@ -112,7 +112,7 @@ func (c *Catalog) ListUploads(ctx context.Context, caller *Caller, bucket string
 		return nil, err
 	}
 	page := &Page[Upload]{}
-	if options.Limit <= 0 || len(options.Prefix) > maxObjectKeySize || strings.Contains(options.Prefix, separator) {
+	if options.Limit <= 0 || len(options.Prefix) > MaxObjectKeySize || strings.Contains(options.Prefix, separator) {
 		return page, nil
 	}
 	root := uploadSpace + bucket + "/"
@@ -168,7 +168,7 @@ func (c *Catalog) ListParts(ctx context.Context, caller *Caller, bucket, key, up
 		return nil, nil, err
 	}
 	page := &Page[Part]{}
-	if limit <= 0 || afterNumber >= maxPartNumber {
+	if limit <= 0 || afterNumber >= MaxPartNumber {
 		return &upload.Upload, page, nil
 	}
 	listed, err := c.listPage(ctx, caller, result.consistency, quorum.ListOptions{

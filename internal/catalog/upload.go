@@ -14,7 +14,8 @@ import (
 	"plenum/internal/wire"
 )
 
-const maxPartNumber = 10000
+// MaxPartNumber is the highest number of a part.
+const MaxPartNumber = 10000
 
 // An upload ID is the initiation time in microseconds and 128 random bits.
 var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{48}$`)
@@ -162,8 +163,8 @@ func (c *Catalog) UploadPart(ctx context.Context, caller *Caller, bucket, key, u
 
 // beginPartWrite begins a write of one part that reads the part's upload.
 func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int) (*authorizedWrite, *Upload, error) {
-	if number < 1 || number > maxPartNumber {
-		return nil, nil, fmt.Errorf("%w: part number %d is not between 1 and %d", ErrInvalidRequest, number, maxPartNumber)
+	if number < 1 || number > MaxPartNumber {
+		return nil, nil, fmt.Errorf("%w: part number %d is not between 1 and %d", ErrInvalidRequest, number, MaxPartNumber)
 	}
 	uploadKey, err := parseUploadKey(bucket, key, uploadID)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
@@ -45,6 +46,20 @@ const (
 	// ConsistencyAvailable answers from the voting members that it can reach.
 	ConsistencyAvailable
 )
+
+// ParseConsistency returns the consistency that users call name, or the default for "".
+func ParseConsistency(name string) (Consistency, error) {
+	switch name {
+	case "":
+		return ConsistencyDefault, nil
+	case "quorum":
+		return ConsistencyQuorum, nil
+	case "available":
+		return ConsistencyAvailable, nil
+	default:
+		return ConsistencyDefault, fmt.Errorf("expected quorum or available, got %q", name)
+	}
+}
 
 const (
 	// queryTimeout keeps a refusal within 2 s even if peers stay silent.

@@ -3,13 +3,15 @@ package s3
 import (
 	"cmp"
 	"time"
+
+	"plenum/internal/catalog"
 )
 
 // The limits of the S3 API.
 const (
-	maxKeyBytes           = 1024
+	maxKeyBytes           = catalog.MaxObjectKeySize
 	maxUploadBytes        = 5 << 30
-	maxPartNumber         = 10_000
+	maxPartNumber         = catalog.MaxPartNumber
 	maxPageSize           = 1000
 	maxBucketPageSize     = 10_000
 	maxDeleteKeyCount     = 1000

@@ -154,8 +154,8 @@ func (x *exchange) authenticate(now time.Time) (err error) {
 	if x.authorization, err = sigv4.Parse(&x.Request, now); err != nil {
 		return err
 	}
-	if err := x.parseConsistency(); err != nil {
-		return err
+	if x.caller.Consistency, err = quorum.ParseConsistency(cmp.Or(x.Headers.Get(consistencyHeader), x.Query.Get(consistencyHeader))); err != nil {
+		return codeInvalidArgument.newError("%s: %v", consistencyHeader, err)
 	}
 	if x.caller.AccessKeyID = x.authorization.AccessKeyID; x.caller.AccessKeyID == "" {
 		if !x.isRead() {
@@ -172,19 +172,6 @@ func (x *exchange) authenticate(now time.Time) (err error) {
 	}
 	if x.moveQueryToHeaders() {
 		x.operation = x.findOperation()
-	}
-	return nil
-}
-
-func (x *exchange) parseConsistency() error {
-	switch value := cmp.Or(x.Headers.Get(consistencyHeader), x.Query.Get(consistencyHeader)); value {
-	case "":
-	case "quorum":
-		x.caller.Consistency = quorum.ConsistencyQuorum
-	case "available":
-		x.caller.Consistency = quorum.ConsistencyAvailable
-	default:
-		return codeInvalidArgument.newError("%s is %q, expected quorum or available", consistencyHeader, value)
 	}
 	return nil
 }
