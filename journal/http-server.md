@@ -75,7 +75,9 @@ What it costs:
   4 MiB XML uploads filled that of listings. More classes only move the boundary, and a 1 s timeout for everyone would
   cut off slow links on an idle node. So the short timeout applies only while a request waits for that budget
   (`stall.go`). The cost is one timer per transfer that holds a budget, and none for a GET of up to 32 KiB. Healthy
-  requests of that class can still get `SlowDown` during the first second of a stall. Not built: dropping the buffer and
+  requests of that class can still get `SlowDown` for about a second after the last client stalls: with 400 stalled
+  connections of 8 pipelined GETs each on a `plenum dev` node, a healthy reader had 6 refusals in the first 2 s and none
+  in the next 6 s. Not built: dropping the buffer and
   reading it again later, which needs a write that can time out and resume, and TLS has none.
 - **A second budget in the catalog**, for the bodies of PUTs. It had its own timeout and its own defense against declared
   sizes that never arrive, and neither budget followed `memory_limit`. A PUT or copy now reserves its size in its class.
