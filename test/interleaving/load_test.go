@@ -102,9 +102,12 @@ func TestPeersDoNotScanLaggingIndexRepeatedly(t *testing.T) {
 
 		scans, fetches := s.Observe(testcluster.Replies("Scan").To(nodeC)), s.Observe(testcluster.Replies("Fetch").To(nodeC))
 		slowed := s.Hold(testcluster.Requests("Fetch").From(nodeC))
+		// Tombstone collection would otherwise push the deletes to C at once.
+		pushes := s.Drop(testcluster.Requests("Apply").To(nodeC))
 		s.StartRepair()
 		time.Sleep(settleTime)
 		slowed.Release()
+		pushes.Release()
 		s.WaitUntilConverged()
 
 		readCount := len(getFetchedItems(fetches))
