@@ -27,15 +27,15 @@ type Value struct {
 	mayBePurged bool
 	// hasAllVotes means that no member can hold a copy that the read did not see.
 	hasAllVotes bool
-	// lacksNewest means that the highest version is known only from a suspect mark.
-	lacksNewest bool
+	// These are those of the tally.
+	hasSuspectVote, isIrrevocable bool
 }
 
 // adopt replaces the local entry with the winner of t. floor is at least the
 // clock floor of each voter.
 func (v *Value) adopt(t *tally, self int, floor uint64) {
 	v.mayBePurged = t.hasAbsentVote && t.winner.IsLive() && t.winner.Version.Time <= floor
-	v.lacksNewest = t.winner != nil && t.winner.Version.Less(t.highest)
+	v.hasSuspectVote, v.isIrrevocable = t.hasSuspectVote, t.isIrrevocable
 	v.certainty, v.holders, v.laggards = t.certainty, t.holders, t.laggards
 	if v.isLocal = t.holders.contains(self); !v.isLocal && t.winner != nil {
 		key := v.Key
@@ -66,8 +66,8 @@ type readOptions struct {
 	// The first writeKeyCount keys only contribute to the floor.
 	writeKeyCount int
 	available     bool
-	// allowDamage accepts the best record of a key that damage leaves undecided,
-	// unless a member that did not vote may have the record of a newer version.
+	// allowDamage accepts the newest record of a key that damage leaves undecided,
+	// unless a missing vote or a pending suspect mark may yet change the outcome.
 	allowDamage bool
 }
 
@@ -83,7 +83,7 @@ func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, o
 			return q.floor, false, nil
 		case errors.Is(err, ErrBodyGone):
 			continue
-		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.holders == 0 }):
+		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.holders == 0 && (!options.allowDamage || !v.Damaged) }):
 			return 0, true, nil
 		default:
 			return 0, false, err
@@ -99,9 +99,10 @@ func (c *Coordinator) settle(ctx context.Context, values []Value, options readOp
 		switch value := &values[index]; {
 		case value.certainty == decided:
 			unsettled = append(unsettled, value)
-		case value.certainty == undecided && !value.hasAllVotes && (!options.allowDamage || value.lacksNewest):
+		case value.certainty == undecided && options.allowDamage && (value.isIrrevocable || value.hasAllVotes && !value.hasSuspectVote):
+		case value.certainty == undecided && (options.allowDamage || !value.hasAllVotes):
 			return fmt.Errorf("%w: the nodes that answered have no intact copy of the newest version", ErrNoQuorum)
-		case value.certainty == undecided && !options.allowDamage:
+		case value.certainty == undecided:
 			return fmt.Errorf("%w: no intact copy of the newest version is available", ErrDamaged)
 		case value.certainty == settled && value.laggards != 0:
 			c.scheduleReadRepair(value)

@@ -33,6 +33,11 @@ type tally struct {
 	highest record.Version
 	// hasAbsentVote means that some voter holds no record of the key.
 	hasAbsentVote bool
+	// hasSuspectVote means that some voter has a suspect mark for it.
+	hasSuspectVote bool
+	// isIrrevocable is set only while the key is undecided. It means that a majority
+	// holds the winner, intact or not, so damage repair will not revert it.
+	isIrrevocable bool
 }
 
 // count tallies the votes of voters.
@@ -45,6 +50,7 @@ func (v *votes) count(voters memberSet, majority int) tally {
 			countable.add(member)
 		}
 		t.hasAbsentVote = t.hasAbsentVote || entry.Version.IsZero()
+		t.hasSuspectVote = t.hasSuspectVote || !entry.Suspect.IsZero()
 		if highest := entry.GetHighestVersion(); t.highest.Less(highest) {
 			t.highest = highest
 		}
@@ -82,6 +88,13 @@ func (v *votes) count(voters memberSet, majority int) tally {
 				t.winner = v[member]
 			}
 		}
+		copyCount := 0
+		for member := range voters.all() {
+			if v[member].Version == t.winner.Version && v[member].Suspect.IsZero() {
+				copyCount++
+			}
+		}
+		t.isIrrevocable = copyCount >= majority
 	}
 	t.holders = v.selectHolders(voters, t.winner.Version)
 	for member := range voters.all() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
 )
 
@@ -93,5 +94,27 @@ func TestDamageRepairDoesNotRestoreDeletedValue(t *testing.T) {
 		held.Release()
 		s.requireFinalValue(key, absent)
 		return reached
+	})
+}
+
+// A failed PUT is only on A, and its body is corrupted. With C unreachable, A and
+// B cannot tell whether it was acknowledged. If a listing showed the key, the key
+// would later vanish with no delete, when A's repair reverts the write.
+func TestListingDoesNotShowWriteThatIsLaterReverted(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.writeOnly(nodeA, key, "failed", nodeA)
+		s.corruptValue(nodeA, "failed")
+		s.Partition(nodeC)
+		coordinator, options := s.Nodes[nodeB].GetCoordinator(), quorum.ListOptions{Prefix: "o/", Limit: 10}
+		_, err := coordinator.List(s.t.Context(), quorum.ConsistencyQuorum, options)
+		require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+		page, err := coordinator.List(s.t.Context(), quorum.ConsistencyAvailable, options)
+		require.NoError(s.t, err)
+		require.True(s.t, page.PossiblyStale)
+
+		s.Heal()
+		require.Empty(s.t, s.listKeys(nodeB, 10))
+		s.requireFinalValue(key, absent)
 	})
 }
