@@ -1,0 +1,44 @@
+# shellcheck shell=bash
+# Sourced after cluster.sh: runs the lab load while a command starts each phase.
+#
+#   PHASE_SECONDS  length of each phase (default 10)
+
+readonly PHASE_SECONDS=${PHASE_SECONDS:-10} WARMUP_SECONDS=3 CONNECT_SECONDS=5
+
+sleep_until() {
+  while ((EPOCHSECONDS < $1)); do
+    sleep 0.02
+  done
+}
+
+# Usage: run_timeline NAME TITLE EXCLUDED_NODES [flags of plenum bench]
+# PHASES holds LABEL:COMMAND for each phase. Writes NAME.json, NAME.svg, events.txt and phases.txt.
+run_timeline() {
+  local name=$1 title=$2 selection=(${3:+--exclude "$3"})
+  shift 3
+  local result_file=$output_directory/$name.json start_time generator_pid phase_index exit_status=0
+  "${generator[@]}" --lab --prefill-only "$@"
+  rm -f "$result_file"
+  start_time=$((EPOCHSECONDS + CONNECT_SECONDS))
+  "${generator[@]}" --lab --skip-prefill --start-at "$start_time" --warmup "${WARMUP_SECONDS}s" \
+    --duration "$((${#PHASES[@]} * PHASE_SECONDS))s" --output "$result_file" "$@" &
+  generator_pid=$!
+  for phase_index in "${!PHASES[@]}"; do
+    sleep_until $((start_time + WARMUP_SECONDS + phase_index * PHASE_SECONDS))
+    kill -0 "$generator_pid" 2>/dev/null || exit_with_error "the generator exited before phase $phase_index"
+    echo "${EPOCHREALTIME/,/.} ${PHASES[phase_index]%%:*}"
+    ${PHASES[phase_index]#*:}
+  done >"$output_directory/events.txt"
+  wait "$generator_pid" || exit_status=$?
+
+  "$PLENUM" bench plot "$result_file" "${selection[@]}" --events "$output_directory/events.txt" \
+    --operations get,put --title "$title" >"$output_directory/$name.svg"
+  for phase_index in "${!PHASES[@]}"; do
+    echo "== ${PHASES[phase_index]%%:*}"
+    # Only the table: the lines after it describe the whole run.
+    "$PLENUM" bench merge "$result_file" "${selection[@]}" --from $((phase_index * PHASE_SECONDS)) \
+      --to $(((phase_index + 1) * PHASE_SECONDS)) | sed -n '/ operation /,/ total /p' || exit_status=$?
+  done >"$output_directory/phases.txt"
+  cat "$output_directory/phases.txt"
+  return "$exit_status"
+}
