@@ -20,7 +20,7 @@ import (
 // Memory settings that let seven nodes share a workstation.
 const (
 	devIndexCacheSize = 256 << 20
-	devMemoryLimit    = 1 << 30
+	devMemoryLimit    = 2 << 30
 )
 
 type devOptions struct {
