@@ -21,8 +21,9 @@ const ObjectKeySpace = 'o'
 // Record is the state of one key: a value or a tombstone. Two records with the
 // same key and version have the same content. Records are immutable once shared.
 type Record struct {
-	Key       string
-	Version   Version
+	Key     string
+	Version Version
+	// Tombstone means that the key is deleted. The fields below are then empty.
 	Tombstone bool
 	// Size is the content length: that of the body, or the sum over Blobs.
 	Size int64

@@ -31,6 +31,9 @@ func checkItem(item *replica.Item) error {
 	if err := checkKeyVersion(item.KeyVersion()); err != nil {
 		return err
 	}
+	if item.Tombstone && (item.Size != 0 || len(item.Metadata)+len(item.Blobs) > 0) {
+		return fmt.Errorf("the tombstone of key %q has content or metadata", item.Key)
+	}
 	size := int64(len(item.Body))
 	if size != item.BodySize() || size > record.MaxBodySize {
 		return fmt.Errorf("key %q has a body of %d bytes; expected %d, and at most %d", item.Key, size, item.BodySize(), record.MaxBodySize)
@@ -66,7 +69,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	if origin.Member < 0 || origin.Member >= s.options.MemberCount {
 		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, s.options.MemberCount)
 	}
-	items, keys := make([]preparedItem, len(request.Items)), make([]string, 0, len(request.Items)+1)
+	items, writes := make([]preparedItem, len(request.Items)), make([]record.KeyVersion, 0, len(request.Items)+1)
 	var cost int64
 	var blobs []record.Blob
 	for index := range request.Items {
@@ -78,16 +81,16 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		if item.BodySize() > s.options.MaxInlineBytes {
 			items[index].checksums = appendChecksums(nil, computeBodySeed(item.Version), item.Body)
 		}
-		keys, blobs = append(keys, item.Key), append(blobs, item.Blobs...)
+		writes, blobs = append(writes, item.KeyVersion()), append(blobs, item.Blobs...)
 		cost += recordCost + int64(len(item.Body)+len(item.Metadata))
 	}
 	if extraKey != "" {
-		keys = append(keys, extraKey)
+		writes = append(writes, record.KeyVersion{Key: extraKey})
 	}
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
 	release := s.PinBlobs(blobs)
-	p, err := s.prefetchEntries(keys)
+	p, err := s.prefetchWrites(writes)
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)
 	}

@@ -79,8 +79,6 @@ func (s *Store) ListTombstones(start record.Version, limit int) ([]record.KeyVer
 		return nil, err
 	}
 	defer s.leave()
-	view := s.takeSnapshot()
-	defer view.release()
-	keys, _, err := view.listVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, limit)
+	keys, _, err := s.index.listVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, limit)
 	return keys[:min(len(keys), max(limit, 0))], err
 }

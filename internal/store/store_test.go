@@ -302,3 +302,39 @@ func writeAndCheck(ctx context.Context, s *Store, item replica.Item) error {
 	}
 	return nil
 }
+
+func TestTombstoneBatchesSeeOverwritesAndMarks(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		var tombstones []replica.Item
+		var writes []record.KeyVersion
+		for index := range uint64(4 * minBatchLookups) {
+			tombstones = append(tombstones, makeTombstone(fmt.Sprintf("o%02d", index), 100-index))
+			writes = append(writes, tombstones[index].KeyVersion())
+		}
+		older, newer := makeObject("o00", 1, 10), makeObject("o05", 200, 10)
+		h.apply(append([]replica.Item{older, newer}, tombstones[1:]...)...)
+		requireRefused := func(expected ...int) {
+			reply, err := h.Confirm(background, &replica.ConfirmRequest{Tombstones: writes})
+			require.NoError(t, err)
+			require.Equal(t, expected, reply.Refused)
+		}
+		requireRefused(0)
+		require.True(t, h.lookup("o09").Confirmed)
+		require.False(t, h.apply(tombstones[1:]...).Changed)
+		require.True(t, h.lookup("o01").Confirmed)
+
+		lost := record.KeyVersion{Key: "o09", Version: makeVersion(300)}
+		require.NoError(t, h.MarkSuspect([]record.KeyVersion{lost}))
+		requireRefused(0, 9)
+		_, err := h.Revert(replica.Origin{}, lost, nil)
+		require.NoError(t, err)
+		h.purge(tombstones...)
+		h.requireStored(older, newer)
+		require.EqualValues(t, 2, h.getStatus().Digest.Count)
+		require.Empty(t, h.verify().Problems)
+
+		tombstones[0].Metadata = []byte{1}
+		_, err = h.tryApply(tombstones[0])
+		require.ErrorContains(t, err, "has content or metadata")
+	})
+}

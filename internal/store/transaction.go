@@ -45,29 +45,6 @@ func (t *transaction) recycle() {
 	c.buffer, c.changes = t.buffer[:0], t.changes[:0]
 }
 
-// minBatchLookups is the key count from which a prefetch shares an iterator.
-const minBatchLookups = 8
-
-// prefetch has entries that a caller looked up at or after a commit.
-type prefetch struct {
-	entries []entry
-	commit  uint64
-}
-
-func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
-	p.commit = s.contents.Load().position.commit
-	if len(keys) >= minBatchLookups {
-		p.entries, err = s.index.getEntries(keys)
-		return p, err
-	}
-	// Every PUT names its bucket, which the cache has.
-	p.entries = make([]entry, len(keys))
-	for index := 0; index < len(keys) && err == nil; index++ {
-		err = s.lookUp(keys[index], &p.entries[index])
-	}
-	return p, err
-}
-
 // getChangeSlots returns two elements of lastChange in one cache line. As in a
 // Bloom filter, the key can have changed only if both have.
 func (c *committer) getChangeSlots(key string) (first, second *uint64) {
@@ -115,7 +92,7 @@ func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begi
 		return err
 	}
 	defer s.leave()
-	p, err := s.prefetchEntries(getKeys(writes))
+	p, err := s.prefetchWrites(writes)
 	if err != nil {
 		return err
 	}
