@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/replica"
 	"plenum/internal/store"
 	"plenum/internal/testcluster"
@@ -130,6 +131,18 @@ func BenchmarkIdlePasses(b *testing.B) {
 	b.ReportMetric(float64(h.getBytesExchanged()-byteCount)/float64(h.getReport(0).Counters.Passes-passCount), "B/pass")
 }
 
+// waitForFastListing returns how long it takes until a one-key quorum listing of
+// the deleted keys needs less than 10 ms.
+func (h *harness) waitForFastListing() time.Duration {
+	started := time.Now()
+	h.WaitUntil("a listing is fast", func() bool {
+		listStarted := time.Now()
+		_, err := h.Nodes[0].GetCoordinator().List(h.t.Context(), quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: "olab/", Limit: 1})
+		return err == nil && time.Since(listStarted) < 10*time.Millisecond
+	})
+	return time.Since(started)
+}
+
 // BenchmarkMassDelete times the collection of tombstones that one member wrote.
 func BenchmarkMassDelete(b *testing.B) {
 	h := startBenchmarkCluster(b)
@@ -138,8 +151,13 @@ func BenchmarkMassDelete(b *testing.B) {
 		tombstones := h.newTombstones(h.newItems(0, *benchmarkRecordCount, 1)...)
 		h.write(h.getMembers(), tombstones...)
 		b.StartTimer()
+		cpuSeconds := getCPUSeconds(b)
 		h.StartRepair()
 		h.WaitUntilCollected()
+		b.StopTimer()
+		b.ReportMetric(1e6*(getCPUSeconds(b)-cpuSeconds)/float64(len(tombstones)*len(h.Nodes)), "CPU-µs/copy")
+		b.ReportMetric(h.waitForFastListing().Seconds(), "slow-list-s")
 		h.StopRepair()
+		b.StartTimer()
 	}
 }

@@ -18,8 +18,9 @@ import (
 
 const (
 	collectBatchSize = 2048
-	// confirmConcurrency batches may be in their first two steps at once.
-	confirmConcurrency = 8
+	// collectConcurrency batches may be in their first two steps at once, and as
+	// many in the third. More would overflow the commit queue of a slow member.
+	collectConcurrency = 8
 	// graceLimit bounds the tombstones that wait in memory for their purge.
 	graceLimit = 1 << 20
 	// purgeAttempts bounds the repetitions of a purge that some member missed.
@@ -32,8 +33,9 @@ const (
 type collector struct {
 	*Repairer
 	writers [record.MaxMembers]writerSchedule
-	inGrace *semaphore.Weighted
-	purges  sync.WaitGroup
+	// inGrace counts tombstones, and inPurge batches.
+	inGrace, inPurge *semaphore.Weighted
+	purges           sync.WaitGroup
 }
 
 // writerSchedule decides when to collect the tombstones that one member wrote.
@@ -74,7 +76,7 @@ func (w *writerSchedule) isNew(version record.Version) bool {
 }
 
 func (r *Repairer) runCollection(ctx context.Context) {
-	c := &collector{Repairer: r, inGrace: semaphore.NewWeighted(graceLimit)}
+	c := &collector{Repairer: r, inGrace: semaphore.NewWeighted(graceLimit), inPurge: semaphore.NewWeighted(collectConcurrency)}
 	defer c.purges.Wait()
 	for delay := r.options.CollectInterval; sleep(ctx, delay) == nil; {
 		started := time.Now()
@@ -118,7 +120,7 @@ func (c *collector) getTakeoverDelay(writer int) time.Duration {
 // and versions, because most tombstones are another member's to collect.
 func (c *collector) sweep(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(confirmConcurrency)
+	group.SetLimit(collectConcurrency)
 	var refusedCount atomic.Int64
 	var due []record.KeyVersion
 	startBatch := func() {
@@ -243,7 +245,11 @@ func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tom
 // of its own, for the takeover delay.
 func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeRequest) error {
 	for attempt := 1; ; attempt++ {
+		if err := c.inPurge.Acquire(ctx, 1); err != nil {
+			return err
+		}
 		_, err := callVoters(ctx, c.Repairer, replica.Replica.Purge, request)
+		c.inPurge.Release(1)
 		if err == nil {
 			c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
 		}

@@ -133,3 +133,16 @@ func TestDelayedPullCannotRestorePurgedKey(t *testing.T) {
 		require.Zero(t, h.getEntry(2, tile.Key).Version)
 	})
 }
+
+func TestPurgesWaitForSlowMember(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+		h.write(h.getMembers(), h.newTombstones(h.newItems(0, 30_000, 1)...)...)
+		held := h.Hold(testcluster.Requests("Purge").To(1))
+		h.StartRepair()
+		h.WaitForMessages(held, 1)
+		time.Sleep(5 * time.Second)
+		require.Len(t, held.GetMessages(), 8, "of 15 batches")
+		held.Release()
+		h.WaitUntilCollected()
+	})
+}
