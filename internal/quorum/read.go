@@ -28,14 +28,14 @@ type Value struct {
 	// hasAllVotes means that no member can hold a copy that the read did not see.
 	hasAllVotes bool
 	// These are those of the tally.
-	hasSuspectVote, isIrrevocable bool
+	hasPendingMark, isIrrevocable bool
 }
 
 // adopt replaces the local entry with the winner of t. floor is at least the
 // clock floor of each voter.
 func (v *Value) adopt(t *tally, self int, floor uint64) {
 	v.mayBePurged = t.hasAbsentVote && t.winner.IsLive() && t.winner.Version.Time <= floor
-	v.hasSuspectVote, v.isIrrevocable = t.hasSuspectVote, t.isIrrevocable
+	v.hasPendingMark, v.isIrrevocable = t.hasPendingMark, t.isIrrevocable
 	v.certainty, v.holders, v.laggards = t.certainty, t.holders, t.laggards
 	if v.isLocal = t.holders.contains(self); !v.isLocal && t.winner != nil {
 		key := v.Key
@@ -99,7 +99,7 @@ func (c *Coordinator) settle(ctx context.Context, values []Value, options readOp
 		switch value := &values[index]; {
 		case value.certainty == decided:
 			unsettled = append(unsettled, value)
-		case value.certainty == undecided && options.allowDamage && (value.isIrrevocable || value.hasAllVotes && !value.hasSuspectVote):
+		case value.certainty == undecided && options.allowDamage && (value.isIrrevocable || value.hasAllVotes && !value.hasPendingMark):
 		case value.certainty == undecided && (options.allowDamage || !value.hasAllVotes):
 			return fmt.Errorf("%w: the nodes that answered have no intact copy of the newest version", ErrNoQuorum)
 		case value.certainty == undecided:

@@ -33,11 +33,10 @@ type tally struct {
 	highest record.Version
 	// hasAbsentVote means that some voter holds no record of the key.
 	hasAbsentVote bool
-	// hasSuspectVote means that some voter has a suspect mark for it.
-	hasSuspectVote bool
-	// isIrrevocable is set only while the key is undecided. It means that a majority
-	// holds the winner, intact or not, so damage repair will not revert it.
-	isIrrevocable bool
+	// hasPendingMark and isIrrevocable are set only while the key is undecided. The
+	// first means that damage repair may yet clear a suspect mark, and the second
+	// that it will not revert the winner.
+	hasPendingMark, isIrrevocable bool
 }
 
 // count tallies the votes of voters.
@@ -50,7 +49,6 @@ func (v *votes) count(voters memberSet, majority int) tally {
 			countable.add(member)
 		}
 		t.hasAbsentVote = t.hasAbsentVote || entry.Version.IsZero()
-		t.hasSuspectVote = t.hasSuspectVote || !entry.Suspect.IsZero()
 		if highest := entry.GetHighestVersion(); t.highest.Less(highest) {
 			t.highest = highest
 		}
@@ -83,18 +81,7 @@ func (v *votes) count(voters memberSet, majority int) tally {
 			t.certainty = settled
 		}
 	default:
-		for member := range voters.all() {
-			if t.winner.Version.Less(v[member].Version) {
-				t.winner = v[member]
-			}
-		}
-		copyCount := 0
-		for member := range voters.all() {
-			if v[member].Version == t.winner.Version && v[member].Suspect.IsZero() {
-				copyCount++
-			}
-		}
-		t.isIrrevocable = copyCount >= majority
+		v.assessDamage(&t, voters, majority)
 	}
 	t.holders = v.selectHolders(voters, t.winner.Version)
 	for member := range voters.all() {
@@ -103,6 +90,29 @@ func (v *votes) count(voters memberSet, majority int) tally {
 		}
 	}
 	return t
+}
+
+// assessDamage completes an undecided tally, whose winner is the preferred entry.
+func (v *votes) assessDamage(t *tally, voters memberSet, majority int) {
+	var evidence replica.LossEvidence
+	if !t.winner.Damaged {
+		evidence.Intact = t.winner.Version
+	}
+	for member := range voters.all() {
+		evidence.Add(v[member], false)
+		if t.winner.Version.Less(v[member].Version) {
+			t.winner = v[member]
+		}
+	}
+	marksStay, copyCount := evidence.MayBeAcknowledged(majority), 0
+	for member := range voters.all() {
+		if entry := v[member]; !entry.Suspect.IsZero() && !marksStay {
+			t.hasPendingMark = true
+		} else if entry.GetHighestVersion() == t.winner.Version {
+			copyCount++
+		}
+	}
+	t.isIrrevocable = copyCount >= majority
 }
 
 // isPreferred orders entries: undamaged first, then newer, then confirmed.

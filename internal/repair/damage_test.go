@@ -234,6 +234,9 @@ func TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted(t *testing.T) {
 					for _, node := range h.Nodes {
 						_, err := node.GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{tile.Key}, make([]quorum.Value, 1))
 						require.ErrorIs(t, err, quorum.ErrDamaged)
+						page, err := node.GetCoordinator().List(t.Context(), quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: "o", Limit: 1})
+						require.NoError(t, err)
+						require.Equal(t, []record.Record{tile.Record}, page.Records)
 					}
 					h.reboot(h.getMembers()...)
 				}

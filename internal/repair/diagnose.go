@@ -51,29 +51,17 @@ func diagnose(cluster *replica.Cluster, surveys []survey, index int, local *repl
 	return best
 }
 
-// isFailedWrite decides about a suspect mark that so many members have, as after
-// a power loss of the whole cluster, that no cover of them is countable. surveys
-// has all peers, and intact is the highest version that they can supply.
-//
-// No member can prove that it never held the write. It counts as failed only if
-// there is at most one damaged copy of anything above intact, and that copy and
-// the members known to have lost data are a minority.
+// isFailedWrite decides about the suspect mark of local. surveys has all peers,
+// and intact is the highest version that they can supply.
 func isFailedWrite(cluster *replica.Cluster, surveys []survey, index int, local *replica.Entry, intact record.Version) bool {
-	damagedCount, lostCount := 0, 0
-	countMember := func(entry *replica.Entry, dataLost bool) {
-		if entry.Damaged && intact.Less(entry.Version) {
-			damagedCount++
-		} else if dataLost || entry.SuspectAfterLoss {
-			lostCount++
-		}
-	}
-	countMember(local, false)
+	evidence := replica.LossEvidence{Intact: intact}
+	evidence.Add(local, false)
 	for _, peer := range surveys {
 		entry := &peer.entries[index]
 		if peer.stale && !entry.Damaged && entry.Version == local.Suspect {
 			return false // Its drop pass keeps that copy.
 		}
-		countMember(entry, peer.hasLostData())
+		evidence.Add(entry, peer.hasLostData())
 	}
-	return damagedCount <= 1 && damagedCount+lostCount < cluster.Majority()
+	return !evidence.MayBeAcknowledged(cluster.Majority())
 }
