@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -90,7 +91,13 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
 	release := s.PinBlobs(blobs)
-	p, err := s.prefetchWrites(writes)
+	var p prefetch
+	var err error
+	if request.Background && extraKey == "" && !slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
+		p, err = s.prefetchWrites(writes) // A collection's tombstones are usually here already.
+	} else {
+		p, err = s.prefetchEntries(getKeys(writes))
+	}
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)
 	}
