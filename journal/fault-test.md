@@ -47,7 +47,7 @@ Neither returned wrong data.
 One shared 32-core machine with a load average of 40 to 200, `go test -v ./test/fault`.
 
 - A restored copy that still held 24.6 MB and lacked 0.66 MB received 0.84 MB, counted in the proxies. A wiped disk received 25.5 MB.
-- The slowest 503 without a majority took 1.18 s.
+- The slowest 503 without a majority took 1.20 s.
 - Three nodes, 3 MiB live, about 48 deletes per second. Disk use includes the 32 MiB spare file and follows the 10 s compaction cycle.
 
 | Time (s) | 9 | 21 | 29 | 41 | 50 | 62 |
