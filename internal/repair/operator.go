@@ -95,9 +95,6 @@ func (r *Repairer) broadcastStatus(ctx context.Context, members []int, request *
 	return statuses
 }
 
-// getMembers returns the indexes of all members.
-func (r *Repairer) getMembers() []int { return append([]int{r.cluster.Self}, r.peers...) }
-
 // ForceRecovery makes the member stop voting and recover as after a reboot. It
 // is for a machine that was restored with its memory, and so with its witness.
 func (r *Repairer) ForceRecovery(context.Context) error {

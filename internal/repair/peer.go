@@ -4,46 +4,14 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/wire"
 )
 
 // statusTimeout is how long a peer may take to answer the monitor.
 const statusTimeout = 2 * time.Second
-
-// call sends one request to member under Options.CallTimeout, counts its bytes
-// and observes the incarnations in the reply.
-func call[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, member int, method func(replica.Replica, context.Context, Q) (R, error), request Q,
-) (R, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
-	defer cancel()
-	reply, err := method(r.cluster.Replicas[member], ctx, request)
-	if err != nil {
-		return reply, fmt.Errorf("member %s: %w", r.cluster.Names[member], err)
-	}
-	if member != r.cluster.Self {
-		r.local.ObserveIncarnations(&reply.GetReplyHeader().Incarnations)
-		size := wire.GetSize(wire.EncodeBuffers(nil, request)) + wire.GetSize(wire.EncodeBuffers(nil, reply))
-		r.tracker.update(func(state *trackedState) { state.peers[member].bytesExchanged += int64(size) })
-	}
-	return reply, nil
-}
-
-// callEach runs action for all members at once. The results are indexed by member.
-func callEach[R any](members []int, action func(member int) (R, error)) (results [record.MaxMembers]R, errs []error) {
-	errs = make([]error, record.MaxMembers)
-	var group sync.WaitGroup
-	for _, member := range members {
-		group.Go(func() { results[member], errs[member] = action(member) })
-	}
-	group.Wait()
-	return results, errs
-}
 
 // isSuperseded reports whether member is known to have left that incarnation.
 func (r *Repairer) isSuperseded(member int, incarnation uint64) bool {
@@ -145,62 +113,4 @@ func (r *Repairer) joinNames(members []int) string {
 		names[index] = r.cluster.Names[member]
 	}
 	return strings.Join(names, ", ")
-}
-
-// survey is one peer's state of some keys.
-type survey struct {
-	member int
-	peerState
-	// entries has one element for each key, without metadata.
-	entries []replica.Entry
-}
-
-// surveyPeers reads keys from each reachable peer, which first records this
-// member's incarnation. It omits peers that fail or whose reply is superseded.
-func (r *Repairer) surveyPeers(ctx context.Context, keys []record.KeyVersion) []survey {
-	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys))}
-	for index, key := range keys {
-		request.Keys[index] = record.KeyVersion{Key: key.Key, Version: record.MaxVersion}
-	}
-	state := r.tracker.getState()
-	members := r.selectPeers(&state, (*peerState).isReachable)
-	results, errs := callEach(members, func(member int) (survey, error) {
-		donor, err := r.openSession(ctx, member)
-		if err != nil {
-			return survey{}, err
-		}
-		reply, err := callDonor(ctx, donor, replica.Replica.Query, request)
-		if err != nil {
-			return survey{}, err
-		}
-		result := survey{member: member, peerState: donor.peerState, entries: make([]replica.Entry, len(keys))}
-		for _, difference := range reply.Differences {
-			result.entries[difference.Index] = difference.Entry
-		}
-		return result, nil
-	})
-	var surveys []survey
-	for _, member := range members {
-		if errs[member] == nil && !r.isSuperseded(member, results[member].status.Incarnation) {
-			surveys = append(surveys, results[member])
-		}
-	}
-	return surveys
-}
-
-// callVoters sends request to all members. It fails unless each of them answers
-// as a voter, under an incarnation that no reply supersedes.
-func callVoters[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, method func(replica.Replica, context.Context, Q) (R, error), request Q,
-) ([record.MaxMembers]R, error) {
-	replies, errs := callEach(r.getMembers(), func(member int) (R, error) { return call(ctx, r, member, method, request) })
-	for member, name := range r.cluster.Names {
-		if errs[member] != nil {
-			return replies, errs[member]
-		}
-		if header := replies[member].GetReplyHeader(); !header.Voting || r.isSuperseded(member, header.Incarnation) {
-			return replies, fmt.Errorf("member %s: %w", name, replica.ErrNotVoting)
-		}
-	}
-	return replies, nil
 }

@@ -73,6 +73,9 @@ func (r *Repairer) Run(ctx context.Context) {
 	group.Wait()
 }
 
+// getMembers returns the indexes of all members.
+func (r *Repairer) getMembers() []int { return append([]int{r.cluster.Self}, r.peers...) }
+
 func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }
 
 func (r *Repairer) getLocalStatus(ctx context.Context) (*replica.StatusReply, error) {

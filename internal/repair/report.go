@@ -79,3 +79,35 @@ type Counters struct {
 	BytesScrubbed    int64 `json:"bytes_scrubbed"`
 	ScrubPasses      int64 `json:"scrub_passes"`
 }
+
+// GetReport returns the member's current repair progress.
+func (r *Repairer) GetReport() Report {
+	state, now := r.tracker.getState(), r.options.Now()
+	report := Report{
+		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
+		CatchUp: state.catchUp.getProgress(now), Scrub: state.scrub.getProgress(now),
+		CollectionBlocker: state.collectionBlocker, ThrottleShare: r.throttle.getShare(), Counters: state.counters,
+	}
+	if !r.isVoting() {
+		report.State, report.Phase = "recovering", state.recoveryPhase
+		report.Blocker, report.NextAction = state.blocker, state.nextAction
+	}
+	if report.CatchUp != nil {
+		report.Phase = PhaseCatchingUp
+	}
+	for member, name := range r.cluster.Names {
+		if member == r.cluster.Self {
+			continue
+		}
+		peer := &state.peers[member]
+		entry := PeerReport{
+			Name: name, Reachable: peer.status != nil,
+			BehindSeconds: getAgeSeconds(now, peer.behindSince), BytesExchanged: peer.bytesExchanged,
+		}
+		if !peer.verifiedAt.IsZero() {
+			entry.VerifiedAgeSeconds = new(getAgeSeconds(now, peer.verifiedAt))
+		}
+		report.Peers = append(report.Peers, entry)
+	}
+	return report
+}

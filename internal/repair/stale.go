@@ -10,13 +10,9 @@ import (
 	"plenum/internal/replica"
 )
 
-const (
-	// A stale disk with more than pullFirstThreshold records pulls before its
-	// drop pass, which then need not ask about the records that were overwritten.
-	pullFirstThreshold = 10_000
-	// surveyBatchSize is the most keys in one survey of the peers.
-	surveyBatchSize = 512
-)
+// A stale disk with more than pullFirstThreshold records pulls before its drop
+// pass, which then need not ask about the records that were overwritten.
+const pullFirstThreshold = 10_000
 
 var errTooFewVoters = errors.New("too few voting peers")
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,30 +9,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
-
-// maxProblems bounds the descriptions in a VerifyReport.
-const maxProblems = 1000
-
-// VerifyReport is the result of Verify.
-type VerifyReport struct {
-	// RecordCount includes tombstones, and Digest covers the same records.
-	RecordCount, ObjectCount, TombstoneCount uint64
-	Digest                                   record.Digest
-	// VerifiedBytes is the content that passed its checksums.
-	VerifiedBytes int64
-	// Stale means that the directory may hold deleted objects or lack records.
-	Stale bool
-	// ProblemCount is zero for an intact directory. Problems describes the first
-	// thousand.
-	ProblemCount int
-	Problems     []string
-}
-
-func (r *VerifyReport) addProblem(format string, arguments ...any) {
-	if r.ProblemCount++; r.ProblemCount <= maxProblems {
-		r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
-	}
-}
 
 // withOfflineStore runs use on a stopped node's directory, with the log tail
 // replayed in memory.
@@ -127,110 +102,4 @@ func Walk(ctx context.Context, options Options, prefix string, visit func(*recor
 			return visit(&e.Record, s.newContentReader(e, &buffer))
 		})
 	})
-}
-
-// Verify checks the index, the digests and all content of a stopped node. The
-// error is for a directory that cannot be checked; damage is in the report.
-// Verify modifies no data, and needs only the FS and Directory of options.
-func Verify(ctx context.Context, options Options) (report VerifyReport, err error) {
-	err = withOfflineStore(options, func(s *Store) error { return s.verify(ctx, &report) })
-	if errors.Is(err, ErrReopen) {
-		report.addProblem("%v", err)
-		return report, nil
-	}
-	return report, err
-}
-
-// derivedSums has an order-independent hash of each derived key space.
-type derivedSums map[byte]record.Digest
-
-func (d derivedSums) add(indexKey []byte) {
-	d[indexKey[0]] = d[indexKey[0]].Add(hashRecord(indexKey[1:], record.Version{}))
-}
-
-func (d derivedSums) addEntry(e *entry) {
-	if !e.Version.IsZero() {
-		d.add(appendVersionKey(nil, versionSpace, e.Version, e.Key))
-	}
-	if e.Tombstone {
-		d.add(appendVersionKey(nil, tombstoneSpace, e.Version, e.Key))
-	}
-	if !e.IsCountable() {
-		d.add(appendRecordKey(nil, damageSpace, e.Key))
-	}
-	seen := map[record.BlobID]bool{}
-	for _, blob := range e.Blobs {
-		if !seen[blob.ID] {
-			seen[blob.ID] = true
-			d.add(appendBlobKey(nil, blob.ID, e.Key))
-		}
-	}
-}
-
-func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
-	stored := s.contents.Load()
-	if report.Stale = s.membership.Load().stale || stored.position.diverged; stored.position.diverged {
-		report.addProblem("commits are missing from the log")
-	}
-	var counted totals
-	var buffer []byte
-	sums, liveBytes := derivedSums{}, map[uint64]int64{}
-	err := s.index.scanEntries("", func(e *entry) error {
-		f := e.getFootprint()
-		counted.add(e.Key, &f, 1)
-		liveBytes[f.segment] += f.segmentBytes
-		sums.addEntry(e)
-		if !e.Version.IsZero() {
-			report.Digest = report.Digest.Add(record.HashRecord(e.Key, e.Version))
-		}
-		size, err := io.Copy(io.Discard, s.newContentReader(e, &buffer))
-		if report.VerifiedBytes += size; err != nil {
-			report.addProblem("%v", err)
-		} else if !e.IsCountable() {
-			report.addProblem("key %q awaits the repair of version %s", e.Key, e.GetHighestVersion())
-		}
-		return ctx.Err()
-	})
-	if err != nil {
-		return err
-	}
-	report.RecordCount, report.ObjectCount, report.TombstoneCount = report.Digest.Count, uint64(counted.objects), uint64(counted.tombstones)
-	if counted != stored.totals {
-		report.addProblem("the stored totals are %+v, but the records have %+v", stored.totals, counted)
-	}
-	for _, g := range s.segments.list() {
-		if g.liveBytes != liveBytes[g.number] {
-			report.addProblem("segment %d has %d live bytes, but the records have %d", g.number, g.liveBytes, liveBytes[g.number])
-		}
-	}
-	return s.verifyDerivedKeys(ctx, report, sums)
-}
-
-func (s *Store) verifyDerivedKeys(ctx context.Context, report *VerifyReport, expected derivedSums) error {
-	actual := derivedSums{}
-	for _, space := range []byte{blobSpace, damageSpace, tombstoneSpace, versionSpace} {
-		err := s.index.scanSpace(space, func(key, _ []byte) error {
-			actual.add(bytes.Join([][]byte{{space}, key}, nil))
-			return ctx.Err()
-		})
-		if err != nil {
-			return err
-		}
-		if actual[space] != expected[space] {
-			report.addProblem("index key space %q has digest %s, but the records imply %s", space, actual[space], expected[space])
-		}
-	}
-	runs := s.contents.Load().runs
-	for version := (record.Version{}); version != record.MaxVersion; {
-		current := runs.findVersion(version)
-		sum, err := s.index.sumVersions(current.VersionRange)
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		if sum != current.digest {
-			report.addProblem("the run at version %s has digest %s, but its records have %s", current.Start, current.digest, sum)
-		}
-		version = current.End
-	}
-	return nil
 }

@@ -1,0 +1,71 @@
+package quorum
+
+import (
+	"context"
+	"time"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// A read repair waits readRepairDelay, by which time a write that was only
+	// in flight has landed. The queue size thus limits repairs to 256 a second;
+	// anti-entropy covers those that overflow.
+	readRepairDelay     = 250 * time.Millisecond
+	readRepairQueueSize = 64
+)
+
+// readRepair is a version that a read found missing on some members.
+type readRepair struct {
+	write             record.KeyVersion
+	size              int64
+	holders, laggards memberSet
+	due               time.Time
+}
+
+func (c *Coordinator) scheduleReadRepair(value *Value) {
+	for member := range (value.laggards & c.getPeers()).all() {
+		c.health.observeLag(member)
+	}
+	select {
+	case c.readRepairs <- readRepair{value.KeyVersion(), value.BodySize(), value.holders, value.laggards, time.Now().Add(readRepairDelay)}:
+	default:
+	}
+}
+
+func (c *Coordinator) runReadRepairs() {
+	for {
+		select {
+		case repair := <-c.readRepairs:
+			if c.sleep(time.Until(repair.due)) {
+				for member := range repair.laggards.all() {
+					if err := c.repairMember(&repair, c.cluster.Replicas[member]); err != nil {
+						c.logger.Debug("read repair failed", "member", c.cluster.Names[member], "error", err)
+					}
+				}
+			}
+		case <-c.lifetime.Done():
+			return
+		}
+	}
+}
+
+// repairMember sends the record to target if that still lacks it. It leaves
+// missing blobs to anti-entropy, which throttles them.
+func (c *Coordinator) repairMember(repair *readRepair, target replica.Replica) error {
+	ctx, cancel := context.WithTimeout(c.lifetime, transferTimeout)
+	defer cancel()
+	reply, err := target.Query(ctx, &replica.QueryRequest{Keys: []record.KeyVersion{repair.write}})
+	if err != nil || len(reply.Differences) == 0 || repair.write.Version.Less(reply.Differences[0].Entry.Version) {
+		return err
+	}
+	request, err := c.fetchForApply(repair.write, repair.size, repair.holders)
+	if err != nil {
+		return err
+	}
+	c.counters.readRepairs.Add(1)
+	request.Background = true
+	_, err = target.Apply(ctx, request)
+	return err
+}
