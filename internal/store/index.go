@@ -48,6 +48,11 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 	}
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+s.options.CacheBytes>>26))
+	// Pebble's defaults start a second compaction only at a depth that bulk applies
+	// never reach. Level 0 is compacted at half of its threshold (journal/scale.md).
+	options.L0CompactionThreshold = maxIndexSublevels
+	options.Experimental.L0CompactionConcurrency = maxIndexSublevels / 2
+	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableBytes)
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
