@@ -15,7 +15,9 @@ shift 2
 get_port() { sed -n "/^\[$1\]/,/^listen/s/^listen.*:\([0-9]*\).$/\1/p" "$config"; }
 get_time() { date +%s.%3N; }
 get_metrics() { curl --silent --fail --max-time 5 "http://127.0.0.1:$(get_port admin)/metrics"; }
-is_running() { [[ -s $directory/pid && $(ps -o stat= -p "$(<"$directory/pid")") == [^Z]* ]]; }
+# A killed process holds its lock and ports until its last thread has ended.
+has_threads() { ps -L -o stat= -p "$1" | grep --invert-match '^Z' >/dev/null; }
+is_running() { [[ -s $directory/pid ]] && has_threads "$(<"$directory/pid")"; }
 
 start_node() {
   PLENUM_REPLICA_SOCKET=$directory/socket plenum serve --config "$config" >>"$directory/log" 2>&1 </dev/null &
@@ -27,7 +29,7 @@ stop_node() {
     local pid
     pid=$(<"$directory/pid")
     kill "-${1:-TERM}" "$pid"
-    while [[ $(ps -o stat= -p "$pid") == [^Z]* ]]; do sleep 0.05; done
+    while has_threads "$pid"; do sleep 0.05; done
   fi
 }
 

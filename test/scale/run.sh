@@ -4,7 +4,8 @@
 #   run.sh OUTPUT_DIRECTORY HOST_DIRECTORY SERVER[:PORT],... GENERATOR,...
 #
 # Hosts are reached with ssh, except for 127.0.0.1. HOST_DIRECTORY must not exist
-# on them. It is kept, but the nodes are stopped at the end.
+# on them. It is kept, but the nodes are stopped at the end. The programs are
+# built into OUTPUT_DIRECTORY/bin unless they are there already.
 set -euo pipefail
 
 (($# == 4)) || { sed -n '4s/^# */usage: /p' "$0" >&2 && exit 2; }
@@ -72,7 +73,7 @@ run_scenario() {
 [[ $output_directory == /* ]] || { echo "OUTPUT_DIRECTORY $output_directory: expected an absolute path" >&2 && exit 2; }
 mkdir -p "$binary_directory"
 cd "$(dirname "$0")"
-CGO_ENABLED=0 go build -tags testhooks -o "$binary_directory" plenum/cmd/plenum plenum/test/scale
+[[ -x $binary_directory/scale ]] || CGO_ENABLED=0 go build -tags testhooks -o "$binary_directory" plenum/cmd/plenum plenum/test/scale
 cp host.sh scenario.sh "$binary_directory"
 members=()
 for index in "${server_indexes[@]}"; do members+=(--node "node-$index=${servers[index]}"); done
