@@ -69,9 +69,10 @@ func readBody(t *testing.T, node *testcluster.Node, consistency quorum.Consisten
 	return string(content), possiblyStale, err
 }
 
-func requireBody(t *testing.T, node *testcluster.Node, key, expected string) {
+// requireBody reads the key "okey" at quorum.
+func requireBody(t *testing.T, node *testcluster.Node, expected string) {
 	t.Helper()
-	body, possiblyStale, err := readBody(t, node, quorum.ConsistencyQuorum, key)
+	body, possiblyStale, err := readBody(t, node, quorum.ConsistencyQuorum, "okey")
 	require.NoError(t, err)
 	require.False(t, possiblyStale)
 	require.True(t, expected == body, "expected %.40q (%d bytes), got %.40q (%d bytes)", expected, len(expected), body, len(body))

@@ -24,7 +24,7 @@ func TestEveryClusterSizeToleratesAMinority(t *testing.T) {
 					node.Kill()
 				}
 				require.NoError(t, writeItems(t, cluster.Nodes[0], newItem("okey", "value")))
-				requireBody(t, cluster.Nodes[majority-1], "okey", "value")
+				requireBody(t, cluster.Nodes[majority-1], "value")
 				if size == 1 {
 					return
 				}
@@ -43,7 +43,7 @@ func TestReadWritesBackAMinorityWinner(t *testing.T) {
 		plantItems(t, cluster, []int{1}, 20, newItem("okey", "new"))
 		cluster.Nodes[3].Kill()
 		cluster.Nodes[4].Kill()
-		requireBody(t, cluster.Nodes[0], "okey", "new")
+		requireBody(t, cluster.Nodes[0], "new")
 		require.Equal(t, 3, countHolders(t, cluster, "okey", 20))
 	})
 }
@@ -51,7 +51,7 @@ func TestReadWritesBackAMinorityWinner(t *testing.T) {
 func TestReadRepairsALaggard(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
 		plantItems(t, cluster, []int{1, 2, 3, 4}, 20, newItem("okey", "new"))
-		requireBody(t, cluster.Nodes[0], "okey", "new")
+		requireBody(t, cluster.Nodes[0], "new")
 		require.Zero(t, cluster.Nodes[0].GetCoordinator().GetMetrics().WriteBacks)
 		cluster.WaitUntil("node 0 holds the record", func() bool { return countHolders(t, cluster, "okey", 20) == 5 })
 	})
@@ -66,7 +66,7 @@ func TestPausedPeersDelayAReadByOneHedgeAndOnlyOnce(t *testing.T) {
 		}
 		started := time.Now()
 		for range 100 {
-			requireBody(t, cluster.Nodes[0], "okey", "value")
+			requireBody(t, cluster.Nodes[0], "value")
 		}
 		require.Less(t, time.Since(started), 5*time.Millisecond, "virtual time")
 		require.EqualValues(t, 1, cluster.Nodes[0].GetCoordinator().GetMetrics().HedgedRounds)
@@ -100,7 +100,7 @@ func TestRecoveringNodeNeitherVotesNorAnswersFromItsDisk(t *testing.T) {
 		plantItems(t, cluster, []int{0, 1, 2}, 10, newItem("okey", "old"))
 		plantItems(t, cluster, []int{1, 2}, 20, newItem("okey", "new"))
 		require.NoError(t, cluster.Nodes[0].GetStore().StopVoting("test"))
-		requireBody(t, cluster.Nodes[0], "okey", "new")
+		requireBody(t, cluster.Nodes[0], "new")
 		cluster.Nodes[1].Kill()
 		_, _, err := readBody(t, cluster.Nodes[2], quorum.ConsistencyQuorum, "okey")
 		require.ErrorIs(t, err, quorum.ErrNoQuorum)
@@ -137,7 +137,7 @@ func TestDamagedBodyComesFromAPeerOrIsAnError(t *testing.T) {
 		body := strings.Repeat("x", 3<<20) + marker
 		plantItems(t, cluster, []int{0, 1, 2}, 10, newItem("okey", body))
 		require.Equal(t, 1, cluster.Nodes[0].CorruptContent([]byte(marker)))
-		requireBody(t, cluster.Nodes[0], "okey", body)
+		requireBody(t, cluster.Nodes[0], body)
 
 		for _, node := range cluster.Nodes {
 			node.CorruptContent([]byte(marker))
@@ -152,7 +152,7 @@ func TestDamagedBodyComesFromAPeerOrIsAnError(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.Records, 1)
 		require.NoError(t, writeItems(t, cluster.Nodes[2], newItem("okey", "replacement")))
-		requireBody(t, cluster.Nodes[0], "okey", "replacement")
+		requireBody(t, cluster.Nodes[0], "replacement")
 	})
 }
 

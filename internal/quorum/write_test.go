@@ -23,9 +23,9 @@ func TestLaterWriteWinsWhateverTheClocks(t *testing.T) {
 		cluster.Drop(testcluster.Requests("Apply").From(0).To(1))
 		require.NoError(t, writeItems(t, cluster.Nodes[0], newItem("okey", "first")))
 		require.NoError(t, writeItems(t, cluster.Nodes[1], newTombstone("okey")))
-		requireBody(t, cluster.Nodes[0], "okey", "absent")
+		requireBody(t, cluster.Nodes[0], "absent")
 		require.NoError(t, writeItems(t, cluster.Nodes[2], newItem("okey", "third")))
-		requireBody(t, cluster.Nodes[1], "okey", "third")
+		requireBody(t, cluster.Nodes[1], "third")
 	})
 }
 
@@ -39,7 +39,7 @@ func TestRefusedCommitKeepsItsVersion(t *testing.T) {
 		first := items[0].Version
 		require.NoError(t, write.Commit(t.Context(), new(write.Values[0].KeyVersion()), items))
 		require.Equal(t, first, items[0].Version)
-		requireBody(t, cluster.Nodes[2], "okey", "value")
+		requireBody(t, cluster.Nodes[2], "value")
 	})
 }
 
@@ -64,7 +64,7 @@ func TestBlobsAreCopiedWhenTheMajorityChanges(t *testing.T) {
 		require.NoError(t, writeItems(t, cluster.Nodes[2], item))
 		cluster.Nodes[0].Start()
 		cluster.Nodes[1].Kill()
-		requireBody(t, cluster.Nodes[0], "okey", content)
+		requireBody(t, cluster.Nodes[0], content)
 
 		coordinator, values := cluster.Nodes[2].GetCoordinator(), make([]quorum.Value, 1)
 		_, err := coordinator.Read(t.Context(), quorum.ConsistencyQuorum, []string{"okey"}, values)

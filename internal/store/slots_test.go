@@ -14,9 +14,10 @@ import (
 	"plenum/internal/replica"
 )
 
-func (h *harness) getSlotDigest(key string) uint64 {
+// getSlotDigest returns the digest of the slot of the key "oa".
+func (h *harness) getSlotDigest() uint64 {
 	var found replica.LocalEntry
-	require.NoError(h.t, h.Lookup(key, &found))
+	require.NoError(h.t, h.Lookup("oa", &found))
 	return found.SlotDigest
 }
 
@@ -24,7 +25,7 @@ func TestSlotDigestDependsOnlyOnTheRecords(t *testing.T) {
 	runStoreTest(t, Options{SlotCount: 1}, func(t *testing.T, h *harness) {
 		synctest.Wait()
 		h.apply(makeObject("oa", 10, 500), makeTombstone("ob", 11))
-		before := h.getSlotDigest("oa")
+		before := h.getSlotDigest()
 		require.NotZero(t, before)
 		require.True(t, h.slots.matches("oabsent", before))
 
@@ -33,14 +34,14 @@ func TestSlotDigestDependsOnlyOnTheRecords(t *testing.T) {
 		h.apply(makeTombstone("oc", 13))
 		_, err := h.Purge(background, &replica.PurgeRequest{Tombstones: []record.KeyVersion{{Key: "oc", Version: makeVersion(13)}}})
 		require.NoError(t, err)
-		require.Equal(t, before, h.getSlotDigest("oa"))
+		require.Equal(t, before, h.getSlotDigest())
 
 		require.NoError(t, h.MarkSuspect([]record.KeyVersion{{Key: "oa", Version: makeVersion(20)}}))
-		suspect := h.getSlotDigest("oa")
+		suspect := h.getSlotDigest()
 		require.NotEqual(t, before, suspect)
 		h.crash()
 		synctest.Wait()
-		require.Equal(t, suspect, h.getSlotDigest("oa"), "the table that is built at Open")
+		require.Equal(t, suspect, h.getSlotDigest(), "the table that is built at Open")
 	})
 }
 
@@ -49,7 +50,7 @@ func TestQuerySkipsTheIndexOnlyForAnEqualSlot(t *testing.T) {
 		synctest.Wait()
 		h.apply(makeObject("oa", 10, 5))
 		// The version is deliberately wrong, which only a lookup would notice.
-		request := &replica.QueryRequest{Keys: []record.KeyVersion{{Key: "oa"}}, SlotDigests: []uint64{h.getSlotDigest("oa")}}
+		request := &replica.QueryRequest{Keys: []record.KeyVersion{{Key: "oa"}}, SlotDigests: []uint64{h.getSlotDigest()}}
 		reply, err := h.Query(background, request)
 		require.NoError(t, err)
 		require.Empty(t, reply.Differences)
