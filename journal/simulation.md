@@ -1,0 +1,137 @@
+# Simulation and interleaving tests
+
+## The problem
+
+The promises P1 to P7 fail only under rare orderings: a disk that rolls back between two steps of a tombstone collection, or a
+message that arrives after a purge. Tests on real processes reach few of these, and take seconds for each timeout. We needed
+thousands of fault schedules against the real code, and evidence that the checks would notice a wrong answer.
+
+There are three parts:
+
+| Part | What it does |
+|---|---|
+| `internal/testcluster` | Real store, quorum, repair and catalog on N in-process nodes, with control of messages, disks and clocks |
+| `test/interleaving` | One scripted ordering per test; some repeat a fault before every message of a recovery or repair |
+| `test/simulation` | Five clients and six episodes of random faults per seed, at N = 3, 5 or 7, then the checks |
+
+## Decisions
+
+**Virtual time comes from `testing/synctest`.** The alternative, a scheduler of our own, would replay exactly, but the product and
+Pebble would have to be written against it. We did not build it. The cost of `synctest` is that the order of goroutines, timers and
+`select` cases at one instant is not seeded. Two runs each of seeds 1 to 20, with `GOMAXPROCS=1`:
+
+| Source of a message's delay and loss | Same sequence of faults | Identical history |
+|---|---|---|
+| One random source per link | 20 | 5 |
+| A hash of seed, link, method and virtual time (kept) | 20 | 11 |
+
+With a source per link, two messages sent at the same instant could swap their draws. Reproducibility with more threads was not
+measured and is probably lower. A failing seed therefore prints its whole history, and may need `-count` to fail again.
+
+**A killed process keeps its page cache.** Pebble's `CrashClone` can drop unsynced writes or make them durable, but cannot leave them
+readable and unsynced. That state is the one in which a replay that forgets to sync loses data at the next power loss, so the test
+cluster builds it from three clones. Goroutines cannot be killed: the node takes the copy, and the old process shuts down on the
+original with no network and no witness.
+
+**The fault model is enforced by the injector.** Any number of nodes may be down or partitioned, but at most a minority has lost or
+corrupted data. A wiped or rolled-back node counts until it votes. A node with corrupted bodies counts until its disk is replaced,
+because the corruption may be undetected.
+
+**Everything is checked as a per-key register.** A listing page becomes one read of each key that it covers, so a skipped key is a
+read of "absent". "No such bucket" is a read that may hide only an unacknowledged PUT. A multipart completion is a write, and a retry
+after its acknowledgment is no event, so a retry that writes shows as a resurrection. A failed write may take effect at any later time.
+At the end all nodes must vote, purge every tombstone and return equal full scans whose recount matches their digests. Held messages
+are delivered only after that purge.
+
+## What went wrong in the tests
+
+**The search did not end.** Porcupine timed out after two minutes on 2 of the first 300 seeds, and took 46% of the CPU time. Each
+failed write stays open forever, so k of them give 2^k subsets. Failed deletes are interchangeable, so they are now taken in call
+order, and a failed PUT that was read must precede the end of that read. No search has timed out since. A timeout fails the seed.
+
+**2,000 passing seeds said nothing about recovery.** With the recovery gate removed, none of 60 seeds failed. We had guessed that
+random partitions and rollbacks would coincide often enough. They do not, and the next write to a busy key concealed any loss. We added
+keys that are written once and deleted once, and one compound fault: a minority misses writes, a holder rolls back, and these nodes are
+partitioned from the rest. The two were added together and not measured apart.
+
+| Removed | Failing seeds of 60, before | After |
+|---|---|---|
+| Recovery gate | 0 | 36 |
+| Stale drop | 1 | 12 |
+| Witness | 1 | 33 |
+
+**Two scripted tests were nearly vacuous.** The test of an overwrite during recovery passed with the ascending order removed: a recovery
+makes two passes, and one overwrite cannot escape both. It now moves the key ahead of every range request. The test that peers do not
+rescan a lagging node read 40,004 keys with deferral removed, against a limit of 40,000, because tombstone collection pushed the missed
+deletes at once. With those pushes dropped it reads 4.8 million. The intact code then exceeded the limit in 8 of 15 runs, with 50,304 keys:
+each of two peers made one bounded pass of 25,152 before it learned that the node was behind. The limit of one index now applies to each
+peer instead of their sum.
+
+**Three of about 800 seeds never converged, through the injector's fault.** It held a node's writes to its own store until convergence. That is a
+disk stalled forever, not a delayed message: repair has no timeout on a local apply. Local calls are now released first.
+
+## Bugs found in the product
+
+**A quorum read could return a deleted value.** C misses an acknowledged delete, and reads the key. Its own vote is the old value. Its
+query reaches the peers after the tombstone has been collected, so they vote "absent", and the old value wins. The write-back fetches the
+key from C, which by then has a newer object, accepts that, and the read returns the old version. It takes a query that outlasts the
+grace period, which the default timeouts exclude unless a process is paused; I3 forbids relying on that. The epoch check does not help,
+even with an epoch from before the query, because members that have not purged yet acknowledge the write-back. Now, if there is an "absent"
+vote and the winner is not above the clock floor, the read asks a holder whether it still has exactly that version, and restarts otherwise.
+This was found by reading the code and confirmed by `TestReadThatSpansPurgeDoesNotReturnDeletedValue`. The simulation does not reach it.
+
+**A listing showed a write that later vanished.** Seed 6042 was the one failure in the first run of 10,008 seeds, and failed 20 times in 20. A
+failed PUT was only on A, where its body was corrupted. With C down, a listing of A and B could not decide the key, and showed the newest record,
+on the rule that damage never blocks a listing. When C returned, A's repair rightly reverted the write, and the key was gone with no delete.
+Hiding the record is no better, since C might hold it and it might be acknowledged. We could have exempted this case in the checker, as P6
+only promises that listings show acknowledged writes. We changed the rule instead: an undecided record is listed if a majority holds its version,
+intact or not, or if all members voted and none has a suspect mark. Otherwise a quorum listing is refused, as a GET of that key is, and an
+available one is labeled. The cost is that damage to every reachable copy, together with an outage, blocks the pages that contain the key.
+`TestListingDoesNotShowWriteThatIsLaterReverted` has the ordering.
+
+**Closing a store could spin.** A stopped store refuses new index files, and Pebble retries at once. `Close` ended the pause between retries
+before it waited for a log sync in progress. In real time that costs a core until the sync returns; in virtual time the sync never returned,
+and two of about 800 seeds hung.
+
+## Removing each safeguard
+
+`scripts/check-safeguards.sh` at commit 07db5c3. The seed counts vary by a few between runs.
+
+| Safeguard removed | Failing seeds of 60 | Failing interleaving tests | One of them |
+|---|---|---|---|
+| Version query | 25 | 2 | `TestLaterWriteWinsWhateverTheClocks` |
+| Write-back | 12 | 3 | `TestFailedWriteStaysVisibleOnceRead` |
+| `fsync` of the log | 27 | 4 | `TestAcknowledgedWriteSurvivesClusterPowerLoss` |
+| Epoch check | 10 | 3 | `TestWriteDelayedPastPurgeIsRefused` |
+| Recovery gate | 36 | 6 | `TestRecoveringNodesDoNotCertifyEachOther` |
+| Stale drop | 12 | 4 | `TestStaleDiskDropsOnlyDeletedRecords` |
+| Witness | 33 | 7 | `TestDiskFromAbandonedHistoryRecoversBeforeVoting` |
+| Incarnation check on acknowledgments | 0 | 2 | `TestAcknowledgmentFromBeforeWipeIsNotCounted` |
+| Clock floor in "absent" replies | 0 | 2 | `TestWriteAfterPartialPurgeExceedsTombstone` |
+| Purge check in reads | 0 | 1 | `TestReadThatSpansPurgeDoesNotReturnDeletedValue` |
+| Ascending certification pass | 0 | 1 | `TestOverwriteDuringRecoveryDoesNotHideKey` |
+| Suspect marks | 0 | 1 | `TestNodeRecoveredFromDamagedDonorDoesNotVoteOldValue` |
+| Bucket guard | 20 | 0 | |
+
+Five safeguards are covered by scripted tests and by none of these 60 seeds. Passing seeds are weak evidence about orderings that rare.
+
+## The long run
+
+| Commit | Seeds | Result | Wall time |
+|---|---|---|---|
+| 22c624a | 1 to 10,008 | One failure: seed 6042, above | 643 s in 9 processes |
+| e15694e | 1 to 10,010 | All pass | 510 s in 11 processes |
+
+A third of the seeds each have N = 3, 5 and 7. Each process ran a range of seeds with `GOMAXPROCS=1`, on a shared 32-core AMD EPYC machine,
+so a seed takes about 0.56 s of one core. It covers 12 to 35 s of virtual time and records 600 to 1,900 events (measured on 20 seeds, before the
+write-once keys were added). In one process:
+
+    go test ./test/simulation -run Seeds -seeds 10010 -timeout 0
+
+## Not simulated
+
+- The peer transport and the HTTP layer. Messages pass through the wire encoding, but no queue ever fills.
+- A full disk, and corruption of the index or of log headers. The store's own tests cover them. Simulated bit rot hits bodies and blobs.
+- A true pause. A paused node's messages and writes wait, but its timers run.
+- A failed sync that loses the page: the data stays in the page cache until a power loss.
+- Large data. A run has about a hundred keys, and an upload has one small part, so bulk copy and multi-chunk blobs do not occur.
