@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
@@ -19,13 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-const (
-	// maxIndexSublevels is the depth of level 0 at which bulk applies wait.
-	maxIndexSublevels = 8
-	// minSkippedKeys is the number of deleted keys in one scan from which the
-	// scanned range is compacted.
-	minSkippedKeys = 4096
-)
+// maxIndexSublevels is the depth of level 0 at which bulk applies wait.
+const maxIndexSublevels = 8
 
 func (s *Store) makeIndexOptions() *pebble.Options {
 	memTableBytes := s.options.MemTableBytes
@@ -153,47 +147,6 @@ func (s *Store) waitForIndexCompactions(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// deletionRanges has, for each key space, the latest range in which a scan had
-// to skip many of Pebble's deletion markers.
-type deletionRanges struct {
-	mutex  sync.Mutex
-	ranges []pebble.KeyRange
-	ready  chan struct{}
-}
-
-func (d *deletionRanges) add(added pebble.KeyRange) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	defer notify(d.ready)
-	for index := range d.ranges {
-		if d.ranges[index].Start[0] == added.Start[0] {
-			d.ranges[index] = added
-			return
-		}
-	}
-	d.ranges = append(d.ranges, added)
-}
-
-func (d *deletionRanges) takeAll() (ranges []pebble.KeyRange) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	ranges, d.ranges = d.ranges, nil
-	return ranges
-}
-
-// runIndexCompactions compacts deletionRanges, at most a quarter of the time.
-func (s *Store) runIndexCompactions() {
-	for waitFor(s.running, s, s.deletions.ready) == nil {
-		started := time.Now()
-		for _, keys := range s.deletions.takeAll() {
-			s.counters.indexCompactions.Add(1)
-			s.logFailure("index compaction", s.db.Compact(s.running, keys.Start, keys.End, false))
-		}
-		s.deletions.takeAll() // Scans during the compaction reported the same markers.
-		_ = s.sleep(s.running, max(time.Second, 3*time.Since(started)))
-	}
 }
 
 // indexLogger keeps Pebble from ending the process.

@@ -106,7 +106,7 @@ func (r indexReader) iterate(lower, upper []byte, use func(*pebble.Iterator) err
 		if iterator.Valid() {
 			upper = append(bytes.Clone(iterator.Key()), 0)
 		}
-		r.store.deletions.add(pebble.KeyRange{Start: lower, End: upper})
+		r.store.scheduleIndexCompaction(pebble.KeyRange{Start: lower, End: upper})
 	}
 	return r.store.handleIndexError(iterator.Error())
 }

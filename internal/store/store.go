@@ -63,7 +63,8 @@ type Store struct {
 	segments  segmentTable
 	files     fileCache
 	blobs     blobTable
-	deletions deletionRanges
+
+	listingDeletions, backgroundDeletions deletionRanges
 	// maintenanceSlot admits one compaction or file check at a time.
 	maintenanceSlot chan struct{}
 	// compactionBacklog is the dead space that the current compaction pass frees.
@@ -99,7 +100,7 @@ func newStore(options Options) *Store {
 	s.membership.Store(&membership{})
 	s.contents.Store(&contents{})
 	s.queue.ready = make(chan struct{}, 1)
-	s.deletions.ready = make(chan struct{}, 1)
+	s.listingDeletions.ready, s.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.segments.entries = map[uint64]*segment{}
 	s.blobs.entries = map[record.BlobID]*blobState{}
 	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
@@ -148,7 +149,8 @@ func (s *Store) start() error {
 	s.measureIndex()
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runFileChecks)
-	s.goroutines.Go(s.runIndexCompactions)
+	s.goroutines.Go(func() { s.runIndexCompactions(&s.listingDeletions, maxListingPause) })
+	s.goroutines.Go(func() { s.runIndexCompactions(&s.backgroundDeletions, maxBackgroundPause) })
 	return s.Err()
 }
 

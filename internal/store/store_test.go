@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -233,7 +235,7 @@ func TestFullDiskRefusesContentButFreesSpace(t *testing.T) {
 }
 
 func TestListingSkipsNoDeletionMarkersSoonAfterMassPurge(t *testing.T) {
-	runStoreTest(t, Options{MemTableBytes: 16 << 20, RunLength: 1000}, func(t *testing.T, h *harness) {
+	runStoreTest(t, Options{MemTableBytes: 16 << 20, SegmentBytes: 64 << 20, RunLength: 1000}, func(t *testing.T, h *harness) {
 		var tombstones []replica.Item
 		for index := range uint64(maxPageEntries + 1) {
 			tombstones = append(tombstones, makeTombstone(fmt.Sprintf("o%06d", index), index+1))
@@ -249,11 +251,44 @@ func TestListingSkipsNoDeletionMarkersSoonAfterMassPurge(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "oz", page.Entries[0].Key)
 		time.Sleep(5 * time.Second)
-		require.NoError(t, h.index.iterate([]byte{recordSpace}, []byte{recordSpace + 1}, func(iterator *pebble.Iterator) error {
-			require.True(t, iterator.First())
-			require.Zero(t, iterator.Stats().ForwardStepCount[pebble.InternalIterCall])
+		h.requireNoSkippedMarkers()
+	})
+}
+
+// requireNoSkippedMarkers checks that no deletion marker precedes the first record.
+func (h *harness) requireNoSkippedMarkers() {
+	require.NoError(h.t, h.index.iterate([]byte{recordSpace}, []byte{recordSpace + 1}, func(iterator *pebble.Iterator) error {
+		require.True(h.t, iterator.First())
+		require.Zero(h.t, iterator.Stats().ForwardStepCount[pebble.InternalIterCall])
+		return nil
+	}))
+}
+
+func TestListingDoesNotWaitForThePauseAfterASlowCompaction(t *testing.T) {
+	runStoreTest(t, Options{MemTableBytes: 16 << 20, SegmentBytes: 64 << 20, RunLength: 1000, CompactionInterval: time.Hour}, func(t *testing.T, h *harness) {
+		tombstones := []replica.Item{makeObject("oz", 1<<20, 10)}
+		for index := range uint64(4 * minSkippedKeys) {
+			tombstones = append(tombstones, makeTombstone(fmt.Sprintf("o%06d", index), index+1))
+		}
+		h.apply(tombstones...)
+		h.purge(tombstones[:len(tombstones)/2]...)
+		var delayed atomic.Bool
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && isTable(operation.Path) && !delayed.Swap(true) {
+				time.Sleep(20 * time.Second)
+			}
 			return nil
-		}))
+		})
+		_, err := h.ListTombstones(record.Version{}, 1)
+		require.NoError(t, err)
+		time.Sleep(21 * time.Second)
+		require.True(t, delayed.Load())
+
+		h.purge(tombstones[len(tombstones)/2:]...)
+		_, err = h.List(background, &replica.ListRequest{Prefix: "o", Limit: 1})
+		require.NoError(t, err)
+		time.Sleep(6 * time.Second)
+		h.requireNoSkippedMarkers()
 	})
 }
 
@@ -320,13 +355,15 @@ func TestTombstoneBatchesSeeOverwritesAndMarks(t *testing.T) {
 		}
 		requireRefused(0)
 		require.True(t, h.lookup("o09").Confirmed)
-		require.False(t, h.apply(tombstones[1:]...).Changed)
+		reply, err := h.Apply(background, &replica.ApplyRequest{Background: true, Items: tombstones[1:]})
+		require.NoError(t, err)
+		require.Equal(t, make([]replica.ApplyResult, len(tombstones)-1), reply.Results)
 		require.True(t, h.lookup("o01").Confirmed)
 
 		lost := record.KeyVersion{Key: "o09", Version: makeVersion(300)}
 		require.NoError(t, h.MarkSuspect([]record.KeyVersion{lost}))
 		requireRefused(0, 9)
-		_, err := h.Revert(replica.Origin{}, lost, nil)
+		_, err = h.Revert(replica.Origin{}, lost, nil)
 		require.NoError(t, err)
 		h.purge(tombstones...)
 		h.requireStored(older, newer)
