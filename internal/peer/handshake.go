@@ -93,8 +93,7 @@ func (c *connection) exchangeHello(own *hello) (*hello, error) {
 		return nil, translateAlert(err)
 	}
 	payload := make([]byte, size)
-	_, err = io.ReadFull(c.source, payload)
-	if err != nil {
+	if _, err := io.ReadFull(c.source, payload); err != nil {
 		return nil, err
 	}
 	if version != replica.ProtocolVersion {

@@ -19,7 +19,7 @@ const maxReadAttempts = 5
 type Value struct {
 	replica.LocalEntry
 	certainty         certainty
-	holders, laggards memberSet
+	holders, outdated memberSet
 	// isLocal means that Location is that of this version's undamaged body.
 	isLocal bool
 	// mayBePurged means that an "absent" vote may stand for a newer tombstone,
@@ -36,7 +36,7 @@ type Value struct {
 func (v *Value) adopt(t *tally, self int, floor uint64) {
 	v.mayBePurged = t.hasAbsentVote && t.winner.IsLive() && t.winner.Version.Time <= floor
 	v.hasPendingMark, v.isIrrevocable = t.hasPendingMark, t.isIrrevocable
-	v.certainty, v.holders, v.laggards = t.certainty, t.holders, t.laggards
+	v.certainty, v.holders, v.outdated = t.certainty, t.holders, t.outdated
 	if v.isLocal = t.holders.contains(self); !v.isLocal && t.winner != nil {
 		key := v.Key
 		v.Entry, v.Location = *t.winner, replica.Location{}
@@ -104,7 +104,7 @@ func (c *Coordinator) settle(ctx context.Context, values []Value, options readOp
 			return fmt.Errorf("%w: the nodes that answered have no intact copy of the newest version", ErrNoQuorum)
 		case value.certainty == undecided:
 			return fmt.Errorf("%w: no intact copy of the newest version is available", ErrDamaged)
-		case value.certainty == settled && value.laggards != 0:
+		case value.certainty == settled && value.outdated != 0:
 			c.scheduleReadRepair(value)
 		}
 	}

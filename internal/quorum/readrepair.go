@@ -20,16 +20,16 @@ const (
 type readRepair struct {
 	write             record.KeyVersion
 	size              int64
-	holders, laggards memberSet
+	holders, outdated memberSet
 	due               time.Time
 }
 
 func (c *Coordinator) scheduleReadRepair(value *Value) {
-	for member := range (value.laggards & c.getPeers()).all() {
+	for member := range (value.outdated & c.getPeers()).all() {
 		c.health.observeLag(member)
 	}
 	select {
-	case c.readRepairs <- readRepair{value.KeyVersion(), value.BodySize(), value.holders, value.laggards, time.Now().Add(readRepairDelay)}:
+	case c.readRepairs <- readRepair{value.KeyVersion(), value.BodySize(), value.holders, value.outdated, time.Now().Add(readRepairDelay)}:
 	default:
 	}
 }
@@ -39,7 +39,7 @@ func (c *Coordinator) runReadRepairs() {
 		select {
 		case repair := <-c.readRepairs:
 			if c.sleep(time.Until(repair.due)) {
-				for member := range repair.laggards.all() {
+				for member := range repair.outdated.all() {
 					if err := c.repairMember(&repair, c.cluster.Replicas[member]); err != nil {
 						c.logger.Debug("read repair failed", "member", c.cluster.Names[member], "error", err)
 					}

@@ -27,8 +27,8 @@ type tally struct {
 	// winner is nil if there are no votes. While the key is undecided it is the
 	// newest entry, which may be damaged.
 	winner *replica.Entry
-	// holders have the winner undamaged, and laggards have older versions.
-	holders, laggards memberSet
+	// holders have the winner undamaged, and outdated members have older versions.
+	holders, outdated memberSet
 	// highest is the highest version in any vote, countable or not.
 	highest record.Version
 	// hasAbsentVote means that some voter holds no record of the key.
@@ -86,7 +86,7 @@ func (v *votes) count(voters memberSet, majority int) tally {
 	t.holders = v.selectHolders(voters, t.winner.Version)
 	for member := range voters.all() {
 		if v[member].Version.Less(t.winner.Version) && !t.winner.Confirmed {
-			t.laggards.add(member)
+			t.outdated.add(member)
 		}
 	}
 	return t

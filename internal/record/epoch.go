@@ -25,6 +25,14 @@ func (e Epoch) Less(other Epoch) bool {
 	return cmp.Or(cmp.Compare(e.Incarnation, other.Incarnation), cmp.Compare(e.Counter, other.Counter)) < 0
 }
 
+// Max returns the higher of e and other.
+func (e Epoch) Max(other Epoch) Epoch {
+	if e.Less(other) {
+		return other
+	}
+	return e
+}
+
 func (e Epoch) String() string { return fmt.Sprintf("%d.%d", e.Incarnation, e.Counter) }
 
 // Code implements wire.Message.
@@ -39,9 +47,7 @@ type Epochs [MaxMembers]Epoch
 // Merge raises each element of e to that of other.
 func (e *Epochs) Merge(other *Epochs) {
 	for member, epoch := range other {
-		if e[member].Less(epoch) {
-			e[member] = epoch
-		}
+		e[member] = e[member].Max(epoch)
 	}
 }
 

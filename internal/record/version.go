@@ -81,6 +81,15 @@ type KeyVersion struct {
 	Version Version
 }
 
+// GetKeys returns the key of each of writes.
+func GetKeys(writes []KeyVersion) []string {
+	keys := make([]string, len(writes))
+	for index := range writes {
+		keys[index] = writes[index].Key
+	}
+	return keys
+}
+
 // Code implements wire.Message.
 func (k *KeyVersion) Code(c *wire.Codec) {
 	c.String(&k.Key)

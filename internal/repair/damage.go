@@ -55,7 +55,7 @@ func forEachDamagePage(
 	}
 }
 
-// resolveDamage applies the remedy for each lost write. A damaged record is
+// resolveDamage applies the resolution for each lost write. A damaged record is
 // reverted only under a new incarnation that the surveyed peers have recorded,
 // which voids this member's earlier acknowledgment of it. renewed means that
 // the incarnation began after the damage was found.
@@ -77,12 +77,12 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 			continue
 		}
 		suspect := !entry.Suspect.IsZero()
-		switch found := diagnose(r.cluster, surveys, index, &entry.Entry); {
-		case found.remedy == remedyPull:
+		switch found := chooseResolution(r.cluster, surveys, index, &entry.Entry); {
+		case found.resolution == resolutionPull:
 			pulls[found.member] = append(pulls[found.member], write.Key)
-		case found.remedy == remedyRevert && !suspect && !renewed:
+		case found.resolution == resolutionRevert && !suspect && !renewed:
 			afterRenewal = append(afterRenewal, write)
-		case found.remedy == remedyRevert:
+		case found.resolution == resolutionRevert:
 			if err := r.revertWrite(ctx, write, found, before.Incarnation); err != nil {
 				failures = err
 			}
@@ -120,7 +120,7 @@ func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) er
 
 // revertWrite replaces the write lost by the record that found names, unless
 // this member has stopped voting under incarnation.
-func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, found diagnosis, incarnation uint64) error {
+func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, found damageDecision, incarnation uint64) error {
 	target := revertTarget{r.local, r, lost, incarnation}
 	if found.version.IsZero() {
 		_, err := target.Apply(ctx, &replica.ApplyRequest{Origin: r.cluster.CaptureOrigin()})

@@ -162,11 +162,7 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 		if err != nil {
 			return changedCount, err
 		}
-		keys := make([]string, len(missing))
-		for index := range missing {
-			keys[index] = missing[index].Key
-		}
-		count, err := p.pullKeys(ctx, keys)
+		count, err := p.pullKeys(ctx, record.GetKeys(missing))
 		if changedCount += count; err != nil {
 			return changedCount, err
 		}

@@ -21,7 +21,7 @@ func (r *Repairer) isSuperseded(member int, incarnation uint64) bool {
 // isStale reports whether member's disk may predate a purge. minEpochs must
 // have been read before status, or a current disk could look stale.
 func isStale(member int, status *replica.StatusReply, minEpochs *record.Epochs) bool {
-	return status.Stale || status.IndexRebuilt || status.DiskEpoch.Less(minEpochs[member])
+	return status.Stale || status.DiskEpoch.Less(minEpochs[member])
 }
 
 // readPeerState returns the status and staleness of member. If recordVector is

@@ -101,7 +101,7 @@ func (r *Repairer) GetReport() Report {
 		}
 		peer := &state.peers[member]
 		entry := PeerReport{
-			Name: name, Reachable: peer.status != nil,
+			Name: name, Reachable: peer.isReachable(),
 			BehindSeconds: getAgeSeconds(now, peer.behindSince), BytesExchanged: peer.bytesExchanged,
 		}
 		if !peer.verifiedAt.IsZero() {

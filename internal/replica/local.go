@@ -32,7 +32,8 @@ type Local interface {
 	LocalMaintenance
 }
 
-// LocalReader serves client operations. Its methods never wait for a commit.
+// LocalReader serves client operations. Its methods wait for a commit only to
+// record damage, and then briefly.
 type LocalReader interface {
 	// GetHeader returns the header that a reply would have now.
 	GetHeader() Header
@@ -87,7 +88,7 @@ type LocalRecovery interface {
 type LocalMaintenance interface {
 	// MarkSuspect records that this member may have acknowledged those writes
 	// and lost them. Each key reports Entry.Suspect until it holds that version
-	// or a newer one, or until Revert. Keys that already do are skipped.
+	// or a newer one, or until Revert. Keys that already hold one are skipped.
 	MarkSuspect(writes []record.KeyVersion) error
 	// Revert abandons the unacknowledged write lost, if that is still the
 	// version that the key is damaged at or suspected of. In one commit it

@@ -96,7 +96,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	if request.Background && extraKey == "" && !slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
 		p, err = s.prefetchWrites(writes) // A collection's tombstones are usually here already.
 	} else {
-		p, err = s.prefetchEntries(getKeys(writes))
+		p, err = s.prefetchEntries(record.GetKeys(writes))
 	}
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
@@ -122,7 +121,7 @@ func findFrameMagic(file io.ReaderAt, offset, fileSize int64) (int64, error) {
 	window := make([]byte, 16<<10)
 	for ; offset < fileSize; offset += int64(len(window) - len(frameMagic)) {
 		count, err := file.ReadAt(window, offset)
-		if err != nil && !errors.Is(err, io.EOF) && !isDamage(err) {
+		if err != nil && !isDamage(err) {
 			return 0, err
 		}
 		if index := bytes.Index(window[:count], []byte(frameMagic)); index >= 0 {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"math"
 	"runtime"
@@ -130,7 +129,7 @@ func (s *Store) handleIndexError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err), errors.Is(err, fs.ErrNotExist), isDamage(err):
+	case pebble.IsCorruptionError(err), isDamage(err):
 		return s.failCorrupt(err)
 	default:
 		return fmt.Errorf("read index: %w", err)

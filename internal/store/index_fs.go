@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"strings"
 	"time"
 
@@ -86,12 +85,7 @@ func (f *indexFS) Rename(oldName, newName string) error {
 }
 
 func (f *indexFS) Remove(name string) error {
-	f.tryOnce(func() error {
-		if err := f.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
-	})
+	f.tryOnce(func() error { return f.store.removeFile(name) })
 	return nil
 }
 

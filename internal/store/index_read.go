@@ -184,11 +184,3 @@ func sortIndexes(count int, compare func(a, b int) int) []int {
 	slices.SortFunc(order, func(a, b int) int { return cmp.Or(compare(a, b), a-b) })
 	return order
 }
-
-func getKeys(writes []record.KeyVersion) []string {
-	keys := make([]string, len(writes))
-	for index := range writes {
-		keys[index] = writes[index].Key
-	}
-	return keys
-}

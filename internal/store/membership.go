@@ -59,8 +59,8 @@ type membership struct {
 
 func (m *membership) stopVoting(reason string) { m.voting, m.reason = false, reason }
 
-// findObstacle returns why the member must not vote, or "".
-func (m *membership) findObstacle(self int) string {
+// findVotingBlocker returns why the member must not vote, or "".
+func (m *membership) findVotingBlocker(self int) string {
 	switch {
 	case m.indexRebuilt:
 		return "the index was rebuilt"
@@ -91,8 +91,8 @@ func (s *Store) updateMembership(update func(*membership)) {
 	update(&next)
 	next.observed.Merge(&next.incarnations)
 	next.stale = next.isStale(s.options.Member)
-	if obstacle := next.findObstacle(s.options.Member); next.voting && obstacle != "" {
-		next.stopVoting(obstacle)
+	if blocker := next.findVotingBlocker(s.options.Member); next.voting && blocker != "" {
+		next.stopVoting(blocker)
 	}
 	if next.voting {
 		s.options.Witness.Store(s.history)
@@ -159,14 +159,7 @@ func (s *Store) GetHeader() replica.Header {
 // GetOperationEpoch implements replica.LocalReader.
 func (s *Store) GetOperationEpoch() record.Epoch {
 	m := s.membership.Load()
-	return raiseEpoch(m.diskEpoch, record.Epoch{Incarnation: m.incarnation})
-}
-
-func raiseEpoch(epoch, minimum record.Epoch) record.Epoch {
-	if epoch.Less(minimum) {
-		return minimum
-	}
-	return epoch
+	return m.diskEpoch.Max(record.Epoch{Incarnation: m.incarnation})
 }
 
 func coversIncarnations(known record.Incarnations, other *record.Incarnations) bool {
@@ -217,7 +210,7 @@ func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 // ClearStale implements replica.LocalRecovery.
 func (s *Store) ClearStale(epoch record.Epoch) error {
 	return s.update(func(t *transaction) error {
-		t.state.diskEpoch = raiseEpoch(t.state.diskEpoch, epoch)
+		t.state.diskEpoch = t.state.diskEpoch.Max(epoch)
 		t.state.indexRebuilt, t.state.rolledBack = false, true
 		return nil
 	})
@@ -228,8 +221,8 @@ func (s *Store) StartVoting(incarnation uint64) error {
 	check := func(m *membership) error {
 		if m.incarnation != incarnation {
 			return fmt.Errorf("start voting: the incarnation is %d, not %d", m.incarnation, incarnation)
-		} else if obstacle := m.findObstacle(s.options.Member); obstacle != "" {
-			return errors.New("start voting: " + obstacle)
+		} else if blocker := m.findVotingBlocker(s.options.Member); blocker != "" {
+			return errors.New("start voting: " + blocker)
 		}
 		return s.Err()
 	}
@@ -237,7 +230,7 @@ func (s *Store) StartVoting(incarnation uint64) error {
 		if err := check(&membership{memberState: t.state, observed: s.membership.Load().observed}); err != nil {
 			return err
 		}
-		t.state.diskEpoch = raiseEpoch(t.state.diskEpoch, record.Epoch{Incarnation: incarnation})
+		t.state.diskEpoch = t.state.diskEpoch.Max(record.Epoch{Incarnation: incarnation})
 		t.state.rolledBack, t.mustLog = false, true
 		return nil
 	})

@@ -39,7 +39,7 @@ func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
 	current := s.contents.Load()
 	// tombstoneSpace does not show suspect marks.
 	if len(writes) < minBatchLookups || current.totals.tombstones == 0 || current.totals.damaged > 0 {
-		return s.prefetchEntries(getKeys(writes))
+		return s.prefetchEntries(record.GetKeys(writes))
 	}
 	held, err := s.index.findTombstones(writes)
 	if err != nil {

@@ -178,7 +178,7 @@ func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.F
 		return nil, err
 	}
 	reply.End = end
-	return view.getEntries(getKeys(keys))
+	return view.getEntries(record.GetKeys(keys))
 }
 
 // sortByLocation returns the indexes of entries in the disk order of the bodies.

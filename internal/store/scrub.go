@@ -119,7 +119,7 @@ func (step *scrubStep) readRun(ctx context.Context) ([]entry, record.Version, er
 	if err != nil {
 		return nil, end, err
 	}
-	entries, err := view.getEntries(getKeys(keys))
+	entries, err := view.getEntries(record.GetKeys(keys))
 	for index := range entries {
 		if e := &entries[index]; e.Version != keys[index].Version {
 			return nil, end, s.failCorrupt(fmt.Errorf("key %q has version %s, but the version index has %s", e.Key, e.Version, keys[index].Version))

@@ -5,30 +5,30 @@ import (
 	"plenum/internal/replica"
 )
 
-// remedy is what the peers' states allow for one lost write.
-type remedy uint8
+// resolution is what the peers' states allow for one lost write.
+type resolution uint8
 
 const (
-	remedyWait   remedy = iota // The write may have been acknowledged, and no copy is available.
-	remedyPull                 // A peer has the write or a newer one.
-	remedyRevert               // The write was never acknowledged.
+	resolutionWait   resolution = iota // The write may have been acknowledged, and no copy is available.
+	resolutionPull                     // A peer has the write or a newer one.
+	resolutionRevert                   // The write was never acknowledged.
 )
 
-// diagnosis is a remedy with the peer that holds the highest intact record.
-type diagnosis struct {
-	remedy remedy
+// damageDecision is a resolution with the peer that holds the highest intact record.
+type damageDecision struct {
+	resolution resolution
 	// version is zero, and member is meaningless, if no peer holds one.
 	member  int
 	version record.Version
 }
 
-// diagnose decides about the highest version of local, which is uncountable and
+// chooseResolution decides about the highest version of local, which is uncountable and
 // is the key at index in surveys.
-func diagnose(cluster *replica.Cluster, surveys []survey, index int, local *replica.Entry) diagnosis {
+func chooseResolution(cluster *replica.Cluster, surveys []survey, index int, local *replica.Entry) damageDecision {
 	lost := local.GetHighestVersion()
 	// A recovering disk is trusted only if no member could know it to be stale.
 	everyone := len(surveys) == cluster.Size()-1
-	var best diagnosis
+	var best damageDecision
 	olderVoterCount := 0
 	// Starting at a different peer for each key spreads the repair of a segment.
 	for offset := range surveys {
@@ -43,10 +43,10 @@ func diagnose(cluster *replica.Cluster, surveys []survey, index int, local *repl
 	}
 	switch {
 	case !best.version.Less(lost):
-		best.remedy = remedyPull
+		best.resolution = resolutionPull
 	case olderVoterCount >= cluster.Cover(),
 		!local.Suspect.IsZero() && everyone && isFailedWrite(cluster, surveys, index, local, best.version):
-		best.remedy = remedyRevert
+		best.resolution = resolutionRevert
 	}
 	return best
 }
