@@ -129,6 +129,9 @@ func assembleObject(upload *uploadState, uploadKey string, stored []record.Recor
 	if !completion.Checksum.accepts(object.Checksum) {
 		return nil, nil, fmt.Errorf("%w: the object's %s checksum is %x", ErrBadChecksum, object.Checksum.Algorithm, object.Checksum.Value)
 	}
+	if declared := completion.IsComposite; declared != nil && kind.Algorithm != checksum.None && *declared != object.Checksum.Composite {
+		return nil, nil, fmt.Errorf("%w: the declared checksum type is not that of the upload", ErrBadChecksum)
+	}
 	return object, blobs, nil
 }
 

@@ -24,9 +24,9 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 	if options.Tags != nil {
 		open = c.openObject
 	}
-	opened, err := open(ctx, newQuorumCaller(caller), Source{Bucket: source.Bucket, Key: source.Key, Select: func(object *Object) (Range, error) {
+	opened, err := open(ctx, newQuorumCaller(caller), Source{Bucket: source.Bucket, Key: source.Key, Select: func(object *Object, isUnchunked bool) (Range, error) {
 		if source.Select != nil {
-			if _, err := source.Select(object); err != nil {
+			if _, err := source.Select(object, isUnchunked); err != nil {
 				return Range{}, err
 			}
 		}
@@ -79,7 +79,7 @@ func (c *Catalog) CopyPart(ctx context.Context, caller *Caller, bucket, key, upl
 		return nil, err
 	}
 	if source.Select == nil {
-		source.Select = func(object *Object) (Range, error) { return Range{Length: object.Size}, nil }
+		source.Select = func(object *Object, _ bool) (Range, error) { return Range{Length: object.Size}, nil }
 	}
 	opened, err := c.openObject(ctx, newQuorumCaller(caller), source, permissionRead)
 	if err != nil {

@@ -81,7 +81,7 @@ func (f *fixture) recreateBucket() {
 	require.NoError(f.t, f.getCatalog(1).CreateBucket(f.ctx, newRoot(), bucket))
 }
 
-func selectAll(object *catalog.Object) (catalog.Range, error) {
+func selectAll(object *catalog.Object, _ bool) (catalog.Range, error) {
 	return catalog.Range{Length: object.Size}, nil
 }
 

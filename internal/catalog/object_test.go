@@ -47,7 +47,7 @@ func TestSelectorChoosesTheBytes(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.putObject(0, "key", []byte("0123456789")))
 		getRange := func(selected catalog.Range, selectError error) (*quorum.Body, error) {
-			_, body, err := f.getCatalog(1).GetObject(f.ctx, newRoot(), bucket, "key", func(*catalog.Object) (catalog.Range, error) { return selected, selectError })
+			_, body, err := f.getCatalog(1).GetObject(f.ctx, newRoot(), bucket, "key", func(*catalog.Object, bool) (catalog.Range, error) { return selected, selectError })
 			return body, err
 		}
 		body, err := getRange(catalog.Range{Offset: 7, Length: 3}, nil)
@@ -105,11 +105,11 @@ func TestReadRestartsWhenItsVersionIsOverwritten(t *testing.T) {
 		f.Drop(selectWrites("o").To(2))
 		require.NoError(t, f.putObject(0, "key", generateBody(5000)))
 		var sizes []int64
-		_, body, err := f.getCatalog(2).GetObject(f.ctx, newRoot(), bucket, "key", func(object *catalog.Object) (catalog.Range, error) {
+		_, body, err := f.getCatalog(2).GetObject(f.ctx, newRoot(), bucket, "key", func(object *catalog.Object, _ bool) (catalog.Range, error) {
 			if sizes = append(sizes, object.Size); len(sizes) == 1 {
 				require.NoError(t, f.putObject(0, "key", []byte("second")))
 			}
-			return selectAll(object)
+			return selectAll(object, false)
 		})
 		require.NoError(t, err)
 		defer body.Close()
@@ -148,7 +148,7 @@ func TestCopyKeepsOrReplacesAttributes(t *testing.T) {
 			_, err = f.getCatalog(1).CopyObject(f.ctx, newRoot(), bucket, "changed", source,
 				catalog.CopyOptions{Headers: new([]catalog.Pair), Tags: new([]catalog.Pair), Algorithm: checksum.SHA256})
 			require.NoError(t, err)
-			source.Select = func(*catalog.Object) (catalog.Range, error) { return catalog.Range{}, errors.ErrUnsupported }
+			source.Select = func(*catalog.Object, bool) (catalog.Range, error) { return catalog.Range{}, errors.ErrUnsupported }
 			_, err = f.getCatalog(1).CopyObject(f.ctx, newRoot(), bucket, "refused", source, catalog.CopyOptions{})
 			require.ErrorIs(t, err, errors.ErrUnsupported)
 			require.Empty(t, blobWrites.GetMessages())

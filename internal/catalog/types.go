@@ -123,7 +123,8 @@ type Range struct{ Offset, Length int64 }
 
 // Selector chooses the bytes to read once the object is known; a zero Length
 // reads none. It may run more than once. Its error ends the operation.
-type Selector func(object *Object) (Range, error)
+// isUnchunked is that of quorum.Value.IsUnchunked.
+type Selector func(object *Object, isUnchunked bool) (Range, error)
 
 // Source names the object and bytes to copy.
 type Source struct {
@@ -168,6 +169,8 @@ type Completion struct {
 	// Checksum, unless zero, and Size, unless negative, must equal the object's.
 	Checksum Checksum
 	Size     int64
+	// IsComposite, unless nil, must be the type of the object's checksum, if it has one.
+	IsComposite *bool
 }
 
 // CopyOptions says how a copy differs from its source.

@@ -136,7 +136,7 @@ func TestCopyPartSharesAWholeBlobAndCopiesOtherRanges(t *testing.T) {
 		for index, selected := range []catalog.Range{{Length: minPartSize}, {Length: minPartSize}, {Offset: minPartSize - 2, Length: 4}} {
 			blobWrites := f.Observe(testcluster.Requests("WriteBlob").From(2))
 			part, err := f.getCatalog(2).CopyPart(f.ctx, newRoot(), bucket, "copy", upload.ID, index+1,
-				catalog.Source{Bucket: bucket, Key: "source", Select: func(*catalog.Object) (catalog.Range, error) { return selected, nil }})
+				catalog.Source{Bucket: bucket, Key: "source", Select: func(*catalog.Object, bool) (catalog.Range, error) { return selected, nil }})
 			require.NoError(t, err)
 			require.Equal(t, selected.Offset == 0, len(blobWrites.GetMessages()) == 0)
 			body := slices.Concat(first, tile)[selected.Offset:][:selected.Length]

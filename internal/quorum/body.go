@@ -31,6 +31,10 @@ type Body struct {
 	unpin     func()
 }
 
+// IsUnchunked reports whether a Body of v is expected to hold its whole range in
+// memory instead of one chunk, because a peer sends it in one reply.
+func (v *Value) IsUnchunked() bool { return !v.isLocal && len(v.Blobs) == 0 }
+
 // OpenBody returns the range of value's content with its first chunk loaded, so
 // that errors usually come before any byte is sent. The caller must Close it.
 func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length int64) (*Body, error) {

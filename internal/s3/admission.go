@@ -99,13 +99,15 @@ func (x *exchange) admitRequest() error {
 }
 
 // admitResponseBody runs before the first chunk of an object is loaded.
-func (x *exchange) admitResponseBody(length int64) error {
+func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 	if length <= smallBodyBytes {
 		return nil
 	}
 	switch {
 	case length <= replica.BlobChunkSize:
 		return x.reserveBudget(classTileBody, length)
+	case isUnchunked:
+		return x.reserveBudget(classLargeTileBody, length)
 	case length <= maxTileBytes:
 		return x.reserveBudget(classLargeTileBody, 0)
 	default:

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
@@ -241,6 +242,23 @@ func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
 	slow.sendText(tile)
 	require.Equal(t, http.StatusOK, slow.receiveResponse().status)
 	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").status)
+}
+
+func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
+	t.Parallel()
+	// Large tile downloads get 9 MiB.
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 72 << 20, TransferTimeout: time.Hour, StallTimeout: time.Hour}})
+	e.cluster.StopRepair()
+	e.putBytes("local", makeBody(8<<20))
+	e.cluster.WaitUntilConverged()
+	// Node 0 must not acquire the second tile by read repair either.
+	e.cluster.Nodes[0].GetFS().TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40})
+	e.cluster.WaitUntil("the disk of node 0 is full", func() bool { return e.cluster.Nodes[0].GetStatus().DiskFull })
+	e.putBytes("remote", makeBody(8<<20))
+
+	defer e.startStalledDownload("remote").Close()
+	require.Equal(t, "SlowDown", e.sendSigned("GET", "/tiles/remote", "").code)
+	require.Equal(t, http.StatusOK, e.sendSigned("GET", "/tiles/local", "").status)
 }
 
 func TestStalledDownloadReleasesItsBudget(t *testing.T) {

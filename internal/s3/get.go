@@ -27,11 +27,11 @@ func (x *exchange) getObject() error {
 	var selected catalog.Range
 	// Reads have their own timeouts. The server's context would make every read
 	// lock the same Done channel.
-	object, stream, err := x.catalog.GetObject(context.Background(), &x.caller, x.bucket, x.key, func(object *catalog.Object) (_ catalog.Range, err error) {
+	object, stream, err := x.catalog.GetObject(context.Background(), &x.caller, x.bucket, x.key, func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
 		if selected, err = x.selectBytes(object, partNumber); err != nil || x.Method == http.MethodHead {
 			return catalog.Range{}, err
 		}
-		return selected, x.admitResponseBody(selected.Length)
+		return selected, x.admitResponseBody(selected.Length, isUnchunked)
 	})
 	if err != nil {
 		return err

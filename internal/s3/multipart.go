@@ -114,8 +114,14 @@ func (x *exchange) completeUpload() error {
 	if completion.Checksum, err = x.getHeaderChecksum(); err != nil {
 		return err
 	}
-	if strings.EqualFold(x.Headers.Get(checksumTypeHeader), checksumTypeComposite) {
-		completion.Checksum.Composite = true
+	switch checksumType := strings.ToUpper(x.Headers.Get(checksumTypeHeader)); checksumType {
+	case "":
+	case checksumTypeComposite:
+		completion.IsComposite, completion.Checksum.Composite = new(true), true
+	case checksumTypeFull:
+		completion.IsComposite = new(false)
+	default:
+		return codeInvalidRequest.newError("%s is %.100q, expected %s or %s", checksumTypeHeader, checksumType, checksumTypeComposite, checksumTypeFull)
 	}
 	if text := x.Headers.Get("x-amz-mp-object-size"); text != "" {
 		if completion.Size, err = strconv.ParseInt(text, 10, 64); err != nil || completion.Size < 0 {

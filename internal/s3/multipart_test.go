@@ -132,6 +132,24 @@ func TestInvalidMultipartRequests(t *testing.T) {
 	e.requireAbsent("scan")
 }
 
+func TestCompletionChecksTheDeclaredChecksumType(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	for actual, other := range map[types.ChecksumType]types.ChecksumType{"COMPOSITE": "FULL_OBJECT", "FULL_OBJECT": "COMPOSITE"} {
+		uploadID := e.createUpload("scan", "CRC32", actual)
+		parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{e.uploadPart(uploadID, 1, []byte("a"))}}
+		completeAs := func(declared types.ChecksumType) error {
+			_, err := e.CompleteMultipartUpload(e.ctx, &sdk.CompleteMultipartUploadInput{
+				Bucket: bucket, Key: new("scan"), UploadId: uploadID, MultipartUpload: parts, ChecksumType: declared,
+			})
+			return err
+		}
+		requireErrorCode(t, "BadDigest", completeAs(other))
+		requireErrorCode(t, "InvalidRequest", completeAs("UNKNOWN"))
+		require.NoError(t, completeAs(actual))
+	}
+}
+
 func TestListMultipartUploads(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, s3.Options{})

@@ -98,7 +98,7 @@ func (x *exchange) parseCopySource() (source catalog.Source, err error) {
 	return source, validateKey(source.Key)
 }
 
-func (x *exchange) selectCopyBytes(object *catalog.Object) (catalog.Range, error) {
+func (x *exchange) selectCopyBytes(object *catalog.Object, _ bool) (catalog.Range, error) {
 	selected := catalog.Range{Length: object.Size}
 	isNotModified, err := parseConditions(x.Headers, copySourceHeader+"-").evaluateConditions(object)
 	if err != nil {

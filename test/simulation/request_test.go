@@ -122,7 +122,7 @@ func (r *request) deleteKeys(b bucket, keys []string) {
 // the answer. The error means that there was none.
 func (r *request) readKey(b bucket, key string, start float64) error {
 	var selected catalog.Range
-	object, body, err := r.catalog.GetObject(r.ctx, r.caller, b.name, key, func(object *catalog.Object) (catalog.Range, error) {
+	object, body, err := r.catalog.GetObject(r.ctx, r.caller, b.name, key, func(object *catalog.Object, _ bool) (catalog.Range, error) {
 		selected.Offset = int64(start * float64(object.Size))
 		selected.Length = object.Size - selected.Offset
 		return selected, nil
