@@ -35,6 +35,24 @@ type browserResponse struct {
 	BodyHex string
 }
 
+// renderInBrowser returns the DOM of a page after its scripts have run for a minute of virtual time.
+func (d *deployment) renderInBrowser(t *testing.T, pageURL string) string {
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=profile",
+		"--virtual-time-budget=60000", "--dump-dom", pageURL,
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	if d.authority != nil {
+		// Chromium has no option for a CA file, so it trusts this one public key.
+		hash := sha256.Sum256(d.authority.serverCertificate.RawSubjectPublicKeyInfo)
+		arguments = append(arguments, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(hash[:]))
+	}
+	return d.newShell(t).runScript(`chromium "$@"`, arguments...)
+}
+
 // fetchInBrowser sends requests from a page of another origin, and also returns
 // the results of the manual's readRange function for each URL.
 func (d *deployment) fetchInBrowser(t *testing.T, requests ...browserRequest) (responses []browserResponse, manualResults []string) {
@@ -48,20 +66,7 @@ func (d *deployment) fetchInBrowser(t *testing.T, requests ...browserRequest) (r
 	}))
 	defer origin.Close()
 
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=profile",
-		"--virtual-time-budget=60000", "--dump-dom", origin.URL,
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	if d.authority != nil {
-		// Chromium has no option for a CA file, so it trusts this one public key.
-		hash := sha256.Sum256(d.authority.serverCertificate.RawSubjectPublicKeyInfo)
-		arguments = append(arguments, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(hash[:]))
-	}
-	document := d.newShell(t).runScript(`chromium "$@"`, arguments...)
+	document := d.renderInBrowser(t, origin.URL)
 	match := regexp.MustCompile(`<output>(.+)</output>`).FindStringSubmatch(document)
 	require.NotNil(t, match, document)
 	encodedResults, err := url.PathUnescape(match[1])
