@@ -39,8 +39,8 @@ and a bulk copy would block the collection that ends it. The sample before each 
 
 ## Mass deletes
 
-Batches have 2,048 tombstones. Eight are in their first two steps at a time, and up to a million tombstones wait
-for their purge.
+Batches have 2,048 tombstones. Eight are in their first two steps at a time and eight in the third, and up to a
+million tombstones wait for their purge.
 
 `go test ./internal/repair -run '^$' -bench MassDelete -benchtime 1x -records COUNT` runs seven members in one
 process. The VM had 32 vCPUs and a load average of 60 to 180 from other jobs, so the figures are poor and noisy.
@@ -52,5 +52,32 @@ They include 14 s of sweep delay and grace.
 | A sweep reads keys and versions only; eight batches at a time (kept) | 28 s, 32 s, 25 s | 176 s |
 
 In the first version's profile the sweeps took 21% of all CPU, mostly on members that collected nothing. The two
-changes were not timed apart, and the runs with 2 million were at different loads. The goal of millions of tombstones
-in a minute is not shown. What remains is in the store: three index lookups for each tombstone on each member.
+changes were not timed apart, and the runs with 2 million were at different loads.
+
+### What made it slow
+
+The first guess was the three index lookups for each tombstone on each member, which were 35% of the profile. They
+were only part of it. Printing each member's tombstone count and queue length every 2 s showed the rest.
+
+1. **Unbounded purges.** They started at the rate of the confirmations but take longer, so up to 256 of them filled a
+   member's commit queue. A refused batch then waited for a takeover delay, 20 to 140 s. That is why one million took
+   26 s in one run and 78 s in another. At most eight purges are now in flight. Side by side with 8 cores each, one
+   million took 44 s; without the bound 131,000 were left after 60 s.
+2. **Random lookups.** A batch is scattered in key order but contiguous in the index of tombstones by version, and a
+   tombstone has no other fields. All three steps now read it there. By itself that cut the CPU time for each copy
+   from 84 to 40 µs, in one pair of runs with one million whose retries differed too. The shortcut is off while any key is damaged, because
+   that index does not show suspect marks.
+3. **Listings waited for an unrelated pause.** One goroutine compacted all ranges with many deletion markers, and then
+   paused three times as long. In one run a one-key listing stayed slow for 64 s after the last
+   purge. Listings now have their own goroutine, which pauses for at most 5 s.
+
+Two million tombstones, old and new version at the same time, at a load average of 40 to 60:
+
+| | Before | After |
+|---|---|---|
+| Collection | 103 s, 103 s | 62 s, 51 s |
+| CPU time for each copy | 61 µs, 58 µs | 35 µs, 34 µs |
+| Then, until a one-key listing takes under 10 ms | 35 s, 0 s | 0.6 s, 0.9 s |
+
+A third run of the old version took 108 s, and its listing was fast at once. What remains is Pebble's own work: four
+index writes for each copy, and their compactions. Until the purge, a listing has to page through the tombstones.
