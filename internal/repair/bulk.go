@@ -22,6 +22,9 @@ const (
 	workersPerDonor = 2
 	// sampleSize keys of a chunk show whether it is missing or merely outdated.
 	sampleSize = 4
+	// chunksPerSample chunks are copied for each sample that finds missing records.
+	// A sample takes two round trips, which would otherwise bound the copy rate.
+	chunksPerSample = 16
 )
 
 // copyRange fetches a range that this member nearly lacks, newest chunk first
@@ -68,14 +71,19 @@ func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(com
 	if err != nil {
 		return err
 	}
+	unsampledCount := 0
 	for _, chunk := range slices.Backward(comparisons) {
 		switch {
 		case chunk.local.Count >= chunk.donor.Count:
 		case chunk.donor.Count > chunkSize:
 			err = p.splitChunks(ctx, chunk, emit)
+		case unsampledCount > 0 && chunk.local.Count == 0:
+			unsampledCount--
+			err = emit(chunk)
 		default:
 			var missing bool
 			if missing, err = p.isChunkMissing(ctx, chunk.span); missing {
+				unsampledCount = chunksPerSample - 1
 				err = emit(chunk)
 			} else if err == nil {
 				err = p.addWaste(ctx, int(chunk.donor.Count), chunk.span.Start)

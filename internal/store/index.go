@@ -44,8 +44,8 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 	// Pebble's defaults start a second compaction only at a depth that bulk applies
 	// never reach. Level 0 is compacted at half of its threshold (journal/scale.md).
 	options.L0CompactionThreshold = maxIndexSublevels
-	options.Experimental.L0CompactionConcurrency = maxIndexSublevels / 2
-	options.Experimental.CompactionDebtConcurrency = uint64(8 * memTableBytes)
+	options.Experimental.L0CompactionConcurrency = 2
+	options.Experimental.CompactionDebtConcurrency = uint64(2 * memTableBytes)
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
