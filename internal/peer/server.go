@@ -191,8 +191,6 @@ func (s *server) handleRequest(id uint64, buffer *[]byte) {
 		s.releaseFrame(&reply)
 		return
 	}
-	if s.ctx.Err() == nil {
-		recycle.PutBuffer(buffer)
-	}
+	recycle.PutBuffer(buffer)
 	s.send(reply)
 }

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,7 +38,12 @@ func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.Ap
 	if err := c.writes.add(write); err != nil {
 		return err
 	}
-	return <-write.result
+	select {
+	case err := <-write.result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
+	}
 }
 
 // runWrites sends one request for each group of writes that can share it.

@@ -68,10 +68,15 @@ func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []re
 		request.Guard = new(*guard)
 	}
 	err := c.replicateCombined(ctx, request)
-	if errors.Is(err, replica.ErrFenced) {
+	switch {
+	case errors.Is(err, replica.ErrFenced):
 		return fmt.Errorf("%w: the write was delayed past a tombstone collection", ErrNoQuorum)
+	case errors.Is(err, ErrDamaged):
+		// A retry is stamped above the damaged version, and succeeds.
+		return fmt.Errorf("%w: a node holds a newer version that is damaged", ErrNoQuorum)
+	default:
+		return err
 	}
-	return err
 }
 
 // errBlobsMissing means that a member would acknowledge if it had the blobs.
@@ -104,8 +109,10 @@ func (c *Coordinator) applyToMajority(
 		return reply, checkResults(reply.Results)
 	})
 	defer p.release()
+	// ctx cancels the calls only until a majority has answered.
+	defer context.AfterFunc(ctx, p.cancel)()
 	for p.askAll(); p.voters.count() < c.majority; p.receive(nil) {
-		if !p.isOpen() || (p.voters|p.pending).count() < c.majority || ctx.Err() != nil {
+		if !p.isOpen() || (p.voters|p.pending).count() < c.majority {
 			return p.explainFailure(p.voters.count(),
 				ErrGuardFailed, errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, ErrDamaged)
 		}

@@ -1,11 +1,15 @@
 package quorum_test
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -81,5 +85,55 @@ func TestTruncatedBlobUploadFails(t *testing.T) {
 		content := io.MultiReader(strings.NewReader(generateContent(2<<20+5)), iotest.ErrReader(io.ErrUnexpectedEOF))
 		_, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), content)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	})
+}
+
+func TestConcurrentWritesShareRequestsAndFailSeparately(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		writes := make([]*quorum.Write, 20)
+		for index := range writes {
+			var err error
+			writes[index], err = cluster.Nodes[0].GetCoordinator().BeginWrite(t.Context(), []string{fmt.Sprint("o", index)}, nil)
+			require.NoError(t, err)
+		}
+		for _, node := range cluster.Nodes[1:] {
+			require.NoError(t, node.GetStore().MarkSuspect([]record.KeyVersion{{Key: "o7", Version: record.Version{Time: 1 << 60}}}))
+		}
+		held := cluster.Hold(testcluster.Requests("Apply").To(1, 2))
+		failures := make([]error, len(writes))
+		var writers sync.WaitGroup
+		for index, write := range writes {
+			writers.Go(func() {
+				failures[index] = write.Commit(t.Context(), nil, []replica.Item{newItem(fmt.Sprint("o", index), "value")})
+			})
+			synctest.Wait()
+		}
+		cluster.WaitForMessages(held, 4)
+		require.Len(t, held.GetMessages(), 4, "the first write and one combined request, to two peers")
+		held.Release()
+		writers.Wait()
+		for index, err := range failures {
+			if index == 7 {
+				require.ErrorIs(t, err, quorum.ErrNoQuorum)
+			} else {
+				require.NoError(t, err)
+				requireBody(t, cluster.Nodes[1], fmt.Sprint("o", index), "value")
+			}
+		}
+	})
+}
+
+func TestCancelledWriteStopsWaiting(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Hold(testcluster.Requests("Apply"))
+		for _, size := range []int{10, 1 << 20} {
+			write, err := cluster.Nodes[0].GetCoordinator().BeginWrite(t.Context(), []string{"okey"}, nil)
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			started := time.Now()
+			require.ErrorIs(t, write.Commit(ctx, nil, []replica.Item{newItem("okey", generateContent(size))}), quorum.ErrNoQuorum)
+			require.Equal(t, time.Second, time.Since(started), "virtual time")
+			cancel()
+		}
 	})
 }
