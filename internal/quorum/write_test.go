@@ -117,7 +117,9 @@ func TestConcurrentWritesShareRequestsAndFailSeparately(t *testing.T) {
 				require.ErrorIs(t, err, quorum.ErrNoQuorum)
 			} else {
 				require.NoError(t, err)
-				requireBody(t, cluster.Nodes[1], fmt.Sprint("o", index), "value")
+				body, _, err := readBody(t, cluster.Nodes[1], quorum.ConsistencyQuorum, fmt.Sprint("o", index))
+				require.NoError(t, err)
+				require.Equal(t, "value", body)
 			}
 		}
 	})
