@@ -7,7 +7,7 @@
 #   BASE_PORT       S3 port of node 0 (default 9000)
 #   TMPDIR          parent of the cluster's data, so it selects the disk under test
 
-readonly NODE_COUNT=7
+readonly CLUSTER_SIZE=7
 readonly READY_TIMEOUT_SECONDS=120
 cpu_count=$(nproc)
 : "${SERVER_CPUS:=0-$(((cpu_count - 1) / 2))}" "${GENERATOR_CPUS:=$((cpu_count / 2))-$((cpu_count - 1))}" "${BASE_PORT:=9000}"
@@ -54,7 +54,7 @@ start_cluster() {
     go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$(realpath -m "$PLENUM")" ./cmd/plenum
   fi
   : >"$output_directory/dev.log"
-  taskset -c "$SERVER_CPUS" "$PLENUM" dev --nodes "$NODE_COUNT" --dir "$cluster_directory" --base-port "$BASE_PORT" \
+  taskset -c "$SERVER_CPUS" "$PLENUM" dev --nodes "$CLUSTER_SIZE" --dir "$cluster_directory" --base-port "$BASE_PORT" \
     >"$output_directory/dev.log" 2>&1 &
   dev_pid=$!
   wait_until grep -q 'Plenum is ready' "$output_directory/dev.log"

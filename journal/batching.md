@@ -1,0 +1,56 @@
+# Batching queries and writes
+
+## Problem
+
+The first complete cluster could not sustain the lab load on 16 vCPUs: GET p99 was 3.5 s, at 355 µs of CPU per request.
+A kernel profile showed no hot function. Socket calls and thread wake-ups took a third of the time, and a wake-up is
+expensive in this virtual machine: a bare handler costs 23 µs per request when saturated and 84 µs at 44,000/s. A PUT
+made 24 socket calls across the cluster and cost 900 to 1,080 µs, so 4,000 writes a second cost more than 40,000 reads.
+
+All figures are from seven nodes on 16 vCPUs. Unless stated each is a single 5 s run, and p99 varies twofold between
+equal runs, so only large differences mean anything.
+
+## What each change gained
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Concurrent small writes share one `Apply` request | 19,000 PUT/s at 779 µs | 38,900 at 350 µs | Yes |
+| Slot digests and the entry cache, 100,000 uniform keys | 122,000 GET/s at 121 µs | 134,000 at 110 µs | Yes |
+| Recycled request buffers, one-step stack growth, guard from the cache (measured together with fasthttp and commit pacing) | 13,700 PUT/s at 1,078 µs | 15,900 at 903 µs | Yes |
+| Bodies of 512 bytes or more are referenced by a message, not copied | A third of all bytes allocated | Gone from the profile | Yes |
+| One query round in flight instead of two | 125,700 GET/s, lab p99 39 ms | 124,400, 36 ms | One: simpler, no difference |
+| At least 2 ms between commits | 707 commits/s, lab p99 10.8 ms | 414 to 444, p99 9.5 to 14.3 ms | No |
+| Hedging at 2 x the round time instead of 3 x | 13 hedges/s, p99 9.5 to 14.3 ms | 58 hedges/s, p99 10.2 ms | No |
+| `GOGC=300` instead of 75 | p99 11.5 ms, maximum 57 ms | 8.1 ms, 18 ms | No: a scan upload would grow a node by more than 256 MiB |
+
+The slot table gains little in that test because the index fits in its cache. It exists for the lab's size, where a
+lookup costs 25 µs instead of 2.8 and a plain quorum read does four. That case was run only with the table on.
+
+Combining is at the quorum layer, not in the transport. Coalescing frames would save the system calls only. One
+request also saves six encodings, seven goroutines and six handlers per write, and it reaches all peers together,
+which shortens the time during which replicas disagree about a busy key.
+
+## A busy key that is being overwritten
+
+In the lab load the busiest key is overwritten about 90 times a second, so its replicas often disagree, and about one
+round in ten needs a second query. When the local disk already had the new version and a majority still held the old one,
+the body came from a peer, which might have lost it too: 2.6% of reads took that path, enough to set the p99. The store now
+remembers the location of the version that it just replaced. The gain was not measured by itself.
+
+## Wrong guesses
+
+- **Fewer threads.** `GOMAXPROCS=3` turned the 3.5 s p99 into 39 ms, so it looked like the fix. It only hid overload.
+  After the changes above the default was as good on 16 vCPUs (11.5 against 14.3 ms with 4) and better on 26 (4.2 against
+  6.4), probably because a collection ends sooner. With 2, the nodes fell behind. Nothing sets it.
+- **CPU use as the measure.** It stays near 12 of 16 cores from half load to full load, because batches shrink to fill
+  idle time. Only the saturated figure says what a request costs.
+- **Page faults.** `copy_folio_from_iter_atomic` and `clear_page_erms` led one profile with 12%. The guest's memory is
+  backed on first touch. Later runs touched 32 GiB or more beforehand, and both left the profile.
+- **256 KiB PUT at 80 MB/s** looked like a serial committer. The disk has a burst allowance, and `dd` falls to the same
+  rate.
+
+## Still open
+
+Garbage collection sets the maximum latency. Recycling blob chunks on both sides of a transfer would allow a larger
+heap without breaking the scan's memory bound, but a request may still be read after its call returns, so that needs
+ownership rules in the transport first.
