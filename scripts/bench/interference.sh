@@ -10,7 +10,7 @@ source "$(dirname "$0")/timeline.sh"
 readonly PHASES=(
   "healthy:true"
   "listings:start_background --lab --skip-prefill --mix list --rate 100 --connections 7"
-  "mass delete:start_background --sizes 4KiB --mix delete-objects --rate 2 --connections 7"
+  "mass delete:start_background --sizes 1KiB --mix put=100,delete-objects=1 --rate 5000 --connections 140"
   "collection and compaction:true"
   "scan upload:start_background --mix multipart --multipart-size 64MiB --rate 1 --connections 7"
   "healthy again:true"
