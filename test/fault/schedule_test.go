@@ -109,11 +109,12 @@ func (s *schedule) holdFault(serving, refusing []int) {
 	start, haveServed := s.recorder.GetTime(), s.watchOperations(serving, isAcknowledgedPut)
 	s.waitUntil(fmt.Sprintf("nodes %v answer 503", refusing), s.watchOperations(refusing, isRefused))
 	s.waitUntil(fmt.Sprintf("nodes %v acknowledge a write", serving), func() bool {
-		// A node may notice earlier damage only now. It must then stop voting,
-		// which ends a bare majority.
-		return haveServed() || slices.ContainsFunc(s.damagedNodes, func(index int) bool {
-			return slices.Contains(serving, index) && s.Nodes[index].Probe("/-/live") && !s.Nodes[index].Probe("/-/voting")
+		// A node may notice earlier damage only now, and must then stop voting.
+		// That excuses the others only if they are no longer a majority.
+		voters := slices.DeleteFunc(slices.Clone(serving), func(index int) bool {
+			return slices.Contains(s.damagedNodes, index) && s.Nodes[index].Probe("/-/live") && !s.Nodes[index].Probe("/-/voting")
 		})
+		return haveServed() || len(voters) <= nodeCount/2
 	})
 	time.Sleep(start + *holdTime - s.recorder.GetTime())
 	s.recorder.AddOutage(start, refusing)
@@ -253,7 +254,8 @@ var networkFaults = []fault{
 		s.cutLinks(linkSilent, func(from, to int) bool {
 			return from != nodes[3] && to != nodes[3] && slices.Contains(nodes[:3], from) != slices.Contains(nodes[:3], to)
 		})
-		s.holdFault(nodes, nil)
+		s.holdFault(nodes[:4], nil)
+		s.holdFault(nodes[3:], nil)
 		s.network.heal()
 	}},
 	{"isolate every node", func(s *schedule, nodes []int) {

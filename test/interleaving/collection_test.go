@@ -54,14 +54,18 @@ func TestTombstoneOutlivesOutage(t *testing.T) {
 // tombstone purged.
 func TestWriteDelayedPastPurgeIsRefused(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
-		delayed := s.Hold(testcluster.Requests("Apply").To(nodeC).And(carriesValue("deleted")))
-		s.write(nodeA, key, "deleted")
-		s.write(nodeB, key, absent)
-		s.requireFinalValue(key, absent)
-		s.requireFenced(delayed, "deleted")
-		s.requireFinalValue(key, absent)
-	})
+	for name, receiver := range map[string]int{"to a peer": nodeC, "to the writer's own store": nodeA} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				delayed := s.Hold(testcluster.Requests("Apply").To(receiver).And(carriesValue("deleted")))
+				s.write(nodeA, key, "deleted")
+				s.write(nodeB, key, absent)
+				s.requireFinalValue(key, absent)
+				s.requireFenced(delayed, "deleted")
+				s.requireFinalValue(key, absent)
+			})
+		})
+	}
 }
 
 // A delete's message to C is delayed until the tombstone has been purged and the
