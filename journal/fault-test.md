@@ -56,3 +56,31 @@ One shared 32-core machine with a load average of 40 to 200, `go test -v ./test/
 | On disk (MiB) | 66 | 45 | 81 | 44 | 82 | 44 |
 | Deletes | 350 | 916 | 1,296 | 1,865 | 2,264 | 2,830 |
 | Tombstones | 132 | 175 | 180 | 193 | 211 | 210 |
+
+## Independent check at commit a3bb10c
+
+By a reviewer who wrote none of the code, on a 32-core machine that also ran 22 simulation processes.
+
+`go test ./test/fault -seeds 3 -timeout 20m -v` passed at the first attempt: 78 faults, 108,682 recorded operations, no violation.
+
+No test asserts the 2 s limit on a 503 with real processes, so a one-off program measured it. Four of seven nodes were paused or
+killed, and 18 clients used the other three without retries. Each row has three new clusters, and gives the slowest response in ms.
+In the loaded rows, requests were in flight when the signal was sent. Every request that started after it got `ServiceUnavailable`.
+
+| Fault | GET | List | DELETE | PUT 20 KiB | PUT 1 MiB | PUT 12 MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| Paused, idle before | 1,036 | 1,037 | 1,037 | 1,036 | 1,036 | 1,035 |
+| Paused, loaded | 1,048 | 1,084 | 1,043 | 1,081 | 1,072 | 1,230 |
+| Killed, idle before | 46 | 24 | 26 | 40 | 31 | 60 |
+| Killed, loaded | 56 | 81 | 58 | 70 | 61 | 108 |
+
+From 2 s after the signal, when the peers are known to be down, no small request took over 68 ms. The limit rests on the transport's
+heartbeats: a majority that answers them while its disks stall would hold a write or a listing for the 10 s transfer timeout. That
+follows from the code and was not measured.
+
+**One change to the test had been too lenient.** `holdFault` stopped waiting for acknowledged writes as soon as any previously damaged
+node did not vote, even with six voters left. It now does so only if the remaining nodes are not a majority, and the partition into two
+majorities checks each of them. Seeds 1 to 3 pass with that too.
+
+The manual promised too much in three places, now corrected: damage can cause a 503 for a listing or a write although a majority answers,
+a Complete that overlaps an Abort can succeed, and a revocation does not stop a request that has already been authorized.

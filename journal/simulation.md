@@ -121,12 +121,27 @@ Five safeguards are covered by scripted tests and by none of these 60 seeds. Pas
 |---|---|---|---|
 | 22c624a | 1 to 10,008 | One failure: seed 6042, above | 643 s in 9 processes |
 | e15694e | 1 to 10,010 | All pass | 510 s in 11 processes |
+| a3bb10c | 1 to 10,010 | All pass | 262 s in 22 processes |
 
 A third of the seeds each have N = 3, 5 and 7. Each process ran a range of seeds with `GOMAXPROCS=1`, on a shared 32-core AMD EPYC machine,
 so a seed takes about 0.56 s of one core. It covers 12 to 35 s of virtual time and records 600 to 1,900 events (measured on 20 seeds, before the
 write-once keys were added). In one process:
 
     go test ./test/simulation -run Seeds -seeds 10010 -timeout 0
+
+## Independent check at commit a3bb10c
+
+A reviewer who wrote none of the code made the last run above, and ran `scripts/check-safeguards.sh`. All 13 patches still apply, and each
+is caught. Failing seeds of 60: version query 27, write-back 17, `fsync` 28, epoch check 11, recovery gate 36, stale drop 12, witness 33,
+bucket guard 25. The other five are again caught only by scripted tests.
+
+The review also covered three changes that had relaxed a test:
+
+| Change | Finding |
+|---|---|
+| The limit on reads of a lagging index applies to each peer | Twice the old total, but it admits one bounded pass and not two. Ignoring `CatchingUp` reads 1.4 million keys, and removing the waste limit reads exactly the limit of 40,000. Each fails 3 runs of 3. |
+| The stale disk test counts only the stale node's downloads | It still fails, 3 runs of 3 each, if the node drops every record or none. |
+| Local calls are released before convergence | Justified, but a write to the node's own store no longer arrived after the final purge. `TestWriteDelayedPastPurgeIsRefused` now has that case, which fails without the epoch check. |
 
 ## Not simulated
 
