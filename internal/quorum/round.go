@@ -47,13 +47,16 @@ func (c *Coordinator) runRound(queries []*query) {
 	}
 	timer := time.NewTimer(r.hedgeDelay)
 	defer timer.Stop()
-	for r.askAll(); r.isOpen() && r.voters.count() < peerCount; {
+	for r.askFastest(peerCount); r.isOpen(); r.askFastest(peerCount) {
 		if !r.receive(timer.C) {
 			break
 		}
 	}
 	if r.timed {
 		c.health.round.observe(time.Since(r.started), 16)
+		for member := range r.pending.all() {
+			c.health.stalled[member].Store(true)
+		}
 	}
 	if r.answer(settled); len(r.queries) == 0 {
 		r.release()
