@@ -30,6 +30,19 @@ Combining is at the quorum layer, not in the transport. Coalescing frames would 
 request also saves six encodings, seven goroutines and six handlers per write, and it reaches all peers together,
 which shortens the time during which replicas disagree about a busy key.
 
+## Two trade-offs, three alternating runs each
+
+| Variant | Lab GET p99, ms | Lab PUT p99, ms | Saturated GET/s |
+|---|---|---|---|
+| Fastest majority with hedging; busy batches take at least 0.5 ms (queries) and 4 ms (writes) | 12.0, 9.5, 8.5 | 23, 17, 15 | 164,000, 174,000, 173,000 |
+| No minimum period | 12.5, 15.6, 21.5 | 20, 29, 30 | 167,000, 177,000, 179,000 |
+| Ask all six peers, take the first three (`40e0a1a`) | 21.5, 15.6, 15.1 | 39, 30, 29 | 188,000, 193,000, 198,000 |
+
+The first row stays, because p99 comes before peak rate. Its lead over the second is not certain: an earlier single run
+had them the other way round, 21 against 13.6 ms. Asking everyone was expected to lose on both counts. It wins at
+saturation and has a better median, since a round no longer waits for one descheduled peer, but its extra messages cost
+CPU that the tail needs.
+
 ## A busy key that is being overwritten
 
 In the lab load the busiest key is overwritten about 90 times a second, so its replicas often disagree, and about one
