@@ -13,7 +13,7 @@ it, so collections come often, and each can delay reads.
 | `GOGC=off` with a memory limit | Not tried. Memory would always grow to the limit, also during one large upload. |
 | A 96 MiB allocation that is never written, and a memory limit | Chosen first, and removed later. It adds a constant to the garbage allowed between collections. |
 
-96 MiB keeps a node's growth during a large upload well under 256 MiB.
+96 MiB was expected to keep a node's growth during a large upload well under 256 MiB.
 
 ## Measurement
 
