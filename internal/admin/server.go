@@ -39,9 +39,11 @@ type Options struct {
 	Repairer                  *repair.Repairer
 	Catalog                   *catalog.Catalog
 	Traffic                   *Traffic
-	GetStoreMetrics           func() store.Metrics
-	GetPeerStats              func() []peer.Stats
-	Logger                    *slog.Logger
+	// MaxConnections bounds the connections to the admin port. Zero selects the default.
+	MaxConnections  int
+	GetStoreMetrics func() store.Metrics
+	GetPeerStats    func() []peer.Stats
+	Logger          *slog.Logger
 }
 
 // Server is the HTTP server of the admin port.

@@ -42,7 +42,7 @@ func listOperations(f *fixture) []operation {
 		{"ListUploads", readers, func(u caller, b string) error { return getError(c.ListUploads(ctx, u, b, page, "")) }},
 		{"ListParts", readers, func(u caller, b string) error { return getLastError(c.ListParts(ctx, u, b, "scan", shared.ID, 0, 1)) }},
 		{"PutObject", writers, func(u caller, b string) error {
-			return getError(c.PutObject(ctx, u, b, "new", catalog.Attributes{}, newContent(nil)))
+			return getError(c.PutObject(ctx, u, b, "new", catalog.Attributes{}, newContent(nil), catalog.Condition{}))
 		}},
 		{"CopyObject", writers, func(u caller, b string) error {
 			return getError(c.CopyObject(ctx, u, b, "new", source, catalog.CopyOptions{}))
@@ -165,7 +165,8 @@ func TestRevocationAppliesAtOnceOnANodeThatMissedIt(t *testing.T) {
 		_, err = f.getCatalog(1).PutObject(f.ctx, caller, bucket, "slow", catalog.Attributes{}, &hookedContent{newContent(nil), func() {
 			require.NoError(t, f.getCatalog(0).RevokeAccessKey(f.ctx, key.ID))
 			time.Sleep(2 * time.Second)
-		}})
+		}}, catalog.Condition{})
+
 		require.ErrorIs(t, err, catalog.ErrNoSuchAccessKey)
 		for _, operation := range listOperations(f) {
 			if operation.allowed != nil {

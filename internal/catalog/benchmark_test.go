@@ -14,7 +14,7 @@ func BenchmarkGetObject(b *testing.B) {
 	c, ctx := testcluster.New(b, testcluster.Options{Size: 1, ManualRepair: true}).Nodes[0].GetCatalog(), b.Context()
 	require.NoError(b, c.CreateBucket(ctx, newRoot(), bucket))
 	require.NoError(b, c.SetPolicy(ctx, newRoot(), bucket, publicPolicy))
-	require.NoError(b, getError(c.PutObject(ctx, newRoot(), bucket, "key", newTile().Attributes, newContent(generateBody(16<<10)))))
+	require.NoError(b, getError(c.PutObject(ctx, newRoot(), bucket, "key", newTile().Attributes, newContent(generateBody(16<<10)), catalog.Condition{})))
 	key, err := c.CreateAccessKey(ctx, catalog.AccessKey{Rights: map[string]catalog.Right{bucket: catalog.RightRead}})
 	require.NoError(b, err)
 	for _, subject := range []catalog.Pair{{Name: "root", Value: testcluster.RootAccessKeyID}, {Name: "key", Value: key.ID}, {Name: "anonymous"}} {

@@ -51,7 +51,7 @@ func TestBucketLifecycle(t *testing.T) {
 		require.NoError(t, c.CreateBucket(f.ctx, newRoot(), bucket))
 		require.Empty(t, writes.GetMessages())
 		require.NoError(t, c.CreateBucket(f.ctx, newRoot(), "tiles-2"))
-		require.NoError(t, getError(c.PutObject(f.ctx, newRoot(), "tiles-2", "key", catalog.Attributes{}, newContent(tile))))
+		require.NoError(t, getError(c.PutObject(f.ctx, newRoot(), "tiles-2", "key", catalog.Attributes{}, newContent(tile), catalog.Condition{})))
 		require.Equal(t, []string{bucket, "tiles-2"}, listNames(newRoot()))
 		require.Equal(t, []string{bucket}, listNames(f.createKeyWithRight(bucket, catalog.RightRead)))
 		require.ErrorIs(t, getError(c.ListBuckets(f.ctx, &catalog.Caller{})), catalog.ErrAccessDenied)
@@ -181,7 +181,8 @@ func TestNothingSurvivesRecreation(t *testing.T) {
 		_, err := c.PutObject(f.ctx, newRoot(), bucket, "slow", catalog.Attributes{}, &hookedContent{newContent(tile), func() {
 			f.recreateBucket()
 			time.Sleep(2 * time.Second)
-		}})
+		}}, catalog.Condition{})
+
 		require.ErrorIs(t, err, catalog.ErrNoSuchBucket)
 
 		require.ErrorIs(t, getLastError(f.readObject(2, &catalog.Caller{}, "key")), catalog.ErrAccessDenied)

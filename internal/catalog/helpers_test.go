@@ -64,7 +64,7 @@ func (f *fixture) getCatalog(member int) *catalog.Catalog { return f.Nodes[membe
 func (f *fixture) waitForReplicas() { f.WaitUntilConverged() }
 
 func (f *fixture) putObject(member int, key string, body []byte) error {
-	_, err := f.getCatalog(member).PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(body))
+	_, err := f.getCatalog(member).PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(body), catalog.Condition{})
 	return err
 }
 

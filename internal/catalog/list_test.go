@@ -87,7 +87,7 @@ func TestListingsMatchAModel(t *testing.T) {
 		var objectKeys, uploadKeys []string
 		for _, key := range rapid.SliceOfN(rapid.OneOf(generateName(1, 4), generateName(1, 2), rapid.Just(strings.Repeat("a/", 512))), 0, 20).Draw(t, "keys") {
 			objectKeys = slices.DeleteFunc(objectKeys, func(other string) bool { return other == key })
-			require.NoError(t, getError(c.PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(nil))))
+			require.NoError(t, getError(c.PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(nil), catalog.Condition{})))
 			upload, err := c.CreateUpload(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, catalog.Checksum{})
 			require.Equal(t, strings.Contains(key, "\x00"), err != nil)
 			if rapid.IntRange(0, 3).Draw(t, "fate") == 3 {

@@ -86,7 +86,7 @@ func (o *openedObject) close() {
 // PutObject stores content under key. It reads no content before it has
 // authorized the caller. It holds content of up to record.MaxBodySize in memory,
 // as CopyObject does, so the caller must bound the total of concurrent calls.
-func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content) (*Object, error) {
+func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, _ Condition) (*Object, error) {
 	write, err := c.beginObjectWrite(ctx, caller, bucket, key)
 	if err != nil {
 		return nil, err

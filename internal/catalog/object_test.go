@@ -31,7 +31,7 @@ func TestObjectsOfEverySizeClassRoundTrip(t *testing.T) {
 		for _, size := range []int{0, 1, 300 << 10, record.MaxBodySize, record.MaxBodySize + 1} {
 			body := generateBody(size)
 			sum := computeChecksum(checksum.CRC64NVME, body)
-			stored, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, checksummedContent{newContent(body), sum})
+			stored, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, checksummedContent{newContent(body), sum}, catalog.Condition{})
 			require.NoError(t, err)
 			require.Equal(t, &catalog.Object{
 				Key: "key", Size: int64(size), Modified: time.Now().Truncate(time.Second).UTC(), MD5: md5.Sum(body), Checksum: sum, Attributes: testAttributes,
@@ -77,7 +77,7 @@ func TestFailedContentStoresNothing(t *testing.T) {
 				{streamedContent{bytes.NewReader(body), -1}, catalog.ErrInvalidRequest},
 				{checksummedContent{newContent(body), catalog.Checksum{Algorithm: checksum.CRC32}}, catalog.ErrInvalidRequest},
 			} {
-				_, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "key", catalog.Attributes{}, failure.content)
+				_, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "key", catalog.Attributes{}, failure.content, catalog.Condition{})
 				require.ErrorIs(t, err, failure.expected)
 				f.requireAbsent("key")
 			}
@@ -126,7 +126,8 @@ func TestSlowPutGetsItsVersionAfterItsBody(t *testing.T) {
 			f.StartRepair()
 			f.WaitUntilCollected()
 			time.Sleep(2 * time.Second)
-		}})
+		}}, catalog.Condition{})
+
 		require.NoError(t, err)
 		f.requireBody("key", []byte("slow"))
 	})
@@ -136,7 +137,7 @@ func TestCopyKeepsOrReplacesAttributes(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for _, size := range []int{0, 5000, record.MaxBodySize + 1} {
 			body := generateBody(size)
-			original, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "source", testAttributes, newContent(body))
+			original, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "source", testAttributes, newContent(body), catalog.Condition{})
 			require.NoError(t, err)
 			tags := []catalog.Pair{{Name: "project", Value: "second"}}
 			require.NoError(t, f.getCatalog(0).SetTags(f.ctx, newRoot(), bucket, "source", tags))
@@ -177,7 +178,7 @@ func TestDelayedSetTagsAffectsOnlyTheVersionThatItRead(t *testing.T) {
 			require.Equal(t, expected, tags)
 		}
 		require.ErrorIs(t, setTag(0, "absent"), catalog.ErrNoSuchKey)
-		_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")))
+		_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")), catalog.Condition{})
 		require.NoError(t, err)
 		requireTags(testAttributes.Tags...)
 		require.NoError(t, f.getCatalog(1).SetTags(f.ctx, newRoot(), bucket, "key", nil))
@@ -202,7 +203,7 @@ func TestDelayedSetTagsAffectsOnlyTheVersionThatItRead(t *testing.T) {
 func TestTagsAreReadAgainAfterAnOverwriteAndSweep(t *testing.T) {
 	for _, key := range []string{"key", "copy"} {
 		runFixture(t, func(t *testing.T, f *fixture) {
-			_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")))
+			_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")), catalog.Condition{})
 			require.NoError(t, err)
 			require.NoError(t, f.getCatalog(1).SetTags(f.ctx, newRoot(), bucket, "key", nil))
 			f.waitForReplicas()

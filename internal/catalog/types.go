@@ -18,6 +18,27 @@ type Caller struct {
 	// PossiblyStale is set by a read, also one that fails, whose answer came
 	// from fewer than a majority.
 	PossiblyStale bool
+	// IsDisconnected, unless nil, reports whether the client has closed its
+	// connection. A write calls it on the request's goroutine before it stores a
+	// version anywhere, and fails with quorum.ErrAbandoned if it returns true.
+	IsDisconnected func() bool
+}
+
+// Condition is the precondition of a write. The zero value has none.
+type Condition struct {
+	// IfAbsent requires that the key has no object. Otherwise the write fails with
+	// ErrPreconditionFailed.
+	IfAbsent bool
+	// IfMatch, unless nil, requires an object for which it returns true. The write
+	// fails with ErrNoSuchKey if there is no object, and with ErrPreconditionFailed
+	// if there is another. It may run more than once.
+	IfMatch func(current *Object) bool
+}
+
+// ConditionalDelete is one key of DeleteObjectsIf.
+type ConditionalDelete struct {
+	Key       string
+	Condition Condition
 }
 
 // Right is what an access key may do in a bucket. Each right includes the lower
@@ -171,12 +192,16 @@ type Completion struct {
 	Size     int64
 	// IsComposite, unless nil, must be the type of the object's checksum, if it has one.
 	IsComposite *bool
+	// Condition applies to the object that the upload replaces.
+	Condition Condition
 }
 
 // CopyOptions says how a copy differs from its source.
 type CopyOptions struct {
 	// Headers and Tags, unless nil, replace those of the source.
 	Headers, Tags *[]Pair
+	// Condition applies to the object that the copy replaces.
+	Condition Condition
 	// Algorithm, unless None, is that of the copy's checksum.
 	Algorithm checksum.Algorithm
 }

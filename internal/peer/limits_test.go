@@ -106,3 +106,5 @@ func (f transportFunc) RoundTrip(_ context.Context, _ replica.Lane, request [][]
 	f(request)
 	return nil, replica.ErrUnreachable
 }
+
+func (transportFunc) GetProtocolVersion() int { return replica.ProtocolVersion }

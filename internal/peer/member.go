@@ -193,3 +193,6 @@ func (m *member) setLastError(err error) {
 	defer m.mutex.Unlock()
 	m.lastError = err
 }
+
+// GetProtocolVersion implements replica.Transport.
+func (m *member) GetProtocolVersion() int { return replica.ProtocolVersion }

@@ -17,7 +17,10 @@ type Stats struct {
 	// LastError is the cause of the latest failed session or dial attempt. It
 	// remains after a reconnect.
 	LastError string
-	Lanes     [replica.LaneCount]LaneStats
+	// ConfigurationDifferences names the cluster-wide configuration keys whose
+	// values differ between the member and this node.
+	ConfigurationDifferences []string
+	Lanes                    [replica.LaneCount]LaneStats
 }
 
 // LaneStats counts the traffic of one lane since the Network was created.

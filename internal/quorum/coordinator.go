@@ -30,6 +30,11 @@ var (
 	ErrDiskFull    = replica.ErrDiskFull
 	ErrDamaged     = replica.ErrDamaged
 	ErrGuardFailed = replica.ErrGuardFailed
+	// ErrAbandoned means that a write stopped because its client had disconnected.
+	ErrAbandoned = errors.New("the client has disconnected")
+	// ErrConflict means that concurrent writes kept a conditional write from being
+	// sent until its timeout. It has not taken effect, and never will.
+	ErrConflict = errors.New("concurrent writes to the key conflict")
 	// ErrBodyGone means that the version was overwritten. Read the key again.
 	ErrBodyGone = replica.ErrGone
 )

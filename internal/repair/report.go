@@ -27,6 +27,13 @@ type Report struct {
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	// CatchUp counts records. It is nil unless Phase is PhaseCatchingUp.
 	CatchUp *Progress `json:"catch_up,omitempty"`
+	// CatchUpBytes counts the content of those records. It is nil if CatchUp is.
+	CatchUpBytes *Progress `json:"catch_up_bytes,omitempty"`
+	// Stalls has the background jobs that have work to do and make no progress.
+	Stalls []Stall `json:"stalls,omitempty"`
+	// PossibleDataLoss, unless empty, says why acknowledged writes may have been
+	// lost, and what the operator can do. It stays until an operator clears it.
+	PossibleDataLoss string `json:"possible_data_loss,omitempty"`
 	// Peers has one element for each other member.
 	Peers []PeerReport `json:"peers"`
 	// CollectionBlocker says why tombstones are not being collected.
@@ -36,6 +43,13 @@ type Report struct {
 	// ThrottleShare is the fraction of the maximum repair rate now allowed.
 	ThrottleShare float64  `json:"throttle_share"`
 	Counters      Counters `json:"counters"`
+}
+
+// Stall is a background job that has made no progress for Seconds.
+type Stall struct {
+	Job     string  `json:"job"`
+	Cause   string  `json:"cause"`
+	Seconds float64 `json:"seconds"`
 }
 
 // Progress describes a long job. SecondsLeft is 0 while the rate is unknown.
@@ -86,7 +100,7 @@ func (r *Repairer) GetReport() Report {
 	report := Report{
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
 		CatchUp: state.catchUp.getProgress(now), Scrub: state.scrub.getProgress(now),
-		CollectionBlocker: state.collectionBlocker, ThrottleShare: r.throttle.getShare(), Counters: state.counters,
+		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss, ThrottleShare: r.throttle.getShare(), Counters: state.counters,
 	}
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase

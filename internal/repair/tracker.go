@@ -24,6 +24,7 @@ type trackedState struct {
 	recoveryPhase       Phase
 	blocker, nextAction string
 	collectionBlocker   string
+	possibleDataLoss    string
 	catchUp, scrub      meter
 	counters            Counters
 }

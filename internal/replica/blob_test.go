@@ -144,3 +144,5 @@ func TestReadChunkJoinsErrorsOfAllSources(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnreachable)
 	require.ErrorIs(t, err, ErrGone)
 }
+
+func (transportFunc) GetProtocolVersion() int { return ProtocolVersion }

@@ -45,8 +45,9 @@ type StatusReply struct {
 	// DamagedCount counts the keys that are damaged or suspect.
 	ObjectCount, TombstoneCount, DamagedCount uint64
 	// LiveBytes is the content size of all live records. UsedBytes is the size
-	// of the data directory, and FreeBytes the space left on its file system.
-	LiveBytes, UsedBytes, FreeBytes int64
+	// of the data directory, FreeBytes the space left on its file system, and
+	// TotalBytes the size of that file system.
+	LiveBytes, UsedBytes, FreeBytes, TotalBytes int64
 
 	// CatchingUp means that the member is copying records in bulk. Package
 	// repair sets it and Report.
@@ -65,7 +66,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount} {
 		wire.Int(c, count)
 	}
-	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes} {
+	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes, &r.TotalBytes} {
 		wire.Int(c, size)
 	}
 	c.Bytes(&r.Report)

@@ -19,7 +19,7 @@ func (x *exchange) putObject() error {
 	if err != nil {
 		return err
 	}
-	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body)
+	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, catalog.Condition{})
 	if err != nil {
 		return err
 	}

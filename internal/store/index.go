@@ -27,7 +27,7 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		CacheSize:          s.options.CacheBytes,
-		MaxOpenFiles:       8192,
+		MaxOpenFiles:       s.options.MaxOpenFiles / 2,
 		// The committer flushes before a memtable is full, and applies its own
 		// backpressure: a write stall in Pebble cannot be interrupted.
 		MemTableSize:                uint64(memTableBytes + memTableBytes/4),

@@ -270,6 +270,6 @@ func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (
 	if reply.Failed {
 		reply.Voting, reply.Reason = false, cmp.Or(reply.Reason, s.Err().Error())
 	}
-	reply.FreeBytes, reply.DiskFull = s.getFreeSpace()
+	s.describeSpace(reply)
 	return reply, nil
 }

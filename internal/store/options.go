@@ -25,6 +25,9 @@ type Options struct {
 	// CacheBytes is the size of the index's block cache, memtables included.
 	// Default 1 GiB.
 	CacheBytes int64
+	// MaxOpenFiles bounds the file descriptors that the store keeps open for
+	// reading, half for the index and half for segments. Default 16,384.
+	MaxOpenFiles int
 	// SegmentBytes is the size at which a segment is sealed. Default 256 MiB, and
 	// at most 1/64 of the file system.
 	SegmentBytes int64
@@ -76,6 +79,7 @@ func (o Options) withDefaults() Options {
 	o.Witness = cmp.Or[Witness](o.Witness, NewMemoryWitness())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<30)
+	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 16_384)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 256<<20)
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 16<<10)
 	o.MaxInlineBytes = max(cmp.Or(o.MaxInlineBytes, 256), 0)

@@ -16,8 +16,6 @@ import (
 
 const (
 	segmentSuffix = ".log"
-	// maxOpenSegments bounds the file descriptors that readers keep open.
-	maxOpenSegments = 8192
 )
 
 // segment is the usage of one log file. The index stores size and liveBytes.
@@ -147,11 +145,11 @@ func (s *Store) openSegment(number uint64) (*sharedFile, error) {
 	if _, cached := c.files.Load(number); cached || removals != c.removals.Load() {
 		return file, nil
 	}
-	if len(c.opened) < maxOpenSegments {
+	if len(c.opened) < max(1, s.options.MaxOpenFiles/2) {
 		c.opened = append(c.opened, number)
 	} else {
 		c.evict(c.opened[c.oldest])
-		c.opened[c.oldest], c.oldest = number, (c.oldest+1)%maxOpenSegments
+		c.opened[c.oldest], c.oldest = number, (c.oldest+1)%len(c.opened)
 	}
 	file.references.Add(1)
 	c.files.Store(number, file)

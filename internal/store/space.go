@@ -103,3 +103,11 @@ func (s *Store) makeRoomToRelocate(liveBytes int64) error {
 	}
 	return fmt.Errorf("%w: no room to copy %d live bytes", replica.ErrDiskFull, liveBytes)
 }
+
+// describeSpace sets the fields of status that describe the file system.
+func (s *Store) describeSpace(status *replica.StatusReply) {
+	status.FreeBytes, status.DiskFull = s.getFreeSpace()
+	if usage, err := s.fs.GetDiskUsage(s.options.Directory); err == nil {
+		status.TotalBytes = int64(usage.TotalBytes)
+	}
+}

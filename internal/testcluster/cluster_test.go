@@ -17,7 +17,7 @@ func TestClusterServesInRealAndVirtualTime(t *testing.T) {
 	run := func(t *testing.T) {
 		c := New(t, Options{Size: 3})
 		require.NoError(t, c.Nodes[0].GetCatalog().CreateBucket(t.Context(), NewRootCaller(), "bucket"))
-		_, err := c.Nodes[1].GetCatalog().PutObject(t.Context(), NewRootCaller(), "bucket", "key", catalog.Attributes{}, NewContent([]byte("body")))
+		_, err := c.Nodes[1].GetCatalog().PutObject(t.Context(), NewRootCaller(), "bucket", "key", catalog.Attributes{}, NewContent([]byte("body")), catalog.Condition{})
 		require.NoError(t, err)
 
 		c.Nodes[0].Restart()

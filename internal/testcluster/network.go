@@ -198,3 +198,5 @@ type serveTransport struct{ target replica.Replica }
 func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [][]byte) ([]byte, error) {
 	return bytes.Join(replica.Serve(ctx, t.target, bytes.Join(request, nil)), nil), nil
 }
+
+func (serveTransport) GetProtocolVersion() int { return replica.ProtocolVersion }

@@ -166,3 +166,6 @@ func measureRepair(ctx context.Context, t target, local replica.Replica, missed 
 	}
 	return result, t.addRepairBytes(ctx, result.BytesPerPeer, 1)
 }
+
+// GetProtocolVersion implements replica.Transport.
+func (*socketTransport) GetProtocolVersion() int { return replica.ProtocolVersion }

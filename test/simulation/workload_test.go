@@ -129,7 +129,7 @@ func (c *client) putObject(ctx context.Context) {
 func (c *client) putKey(ctx context.Context, b bucket, key string) {
 	value, r := c.newValue(), c.newRequest(ctx, "PUT")
 	c.values.addValue(value)
-	_, err := r.catalog.PutObject(ctx, r.caller, b.name, key, catalog.Attributes{}, testcluster.NewContent(value.body))
+	_, err := r.catalog.PutObject(ctx, r.caller, b.name, key, catalog.Attributes{}, testcluster.NewContent(value.body), catalog.Condition{})
 	r.recordWrite(b, key, value.id, err)
 }
 

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"plenum/internal/wire"
+)
+
+// A request is a method byte and a message. The values are part of the protocol.
+const (
+	methodGetStatus byte = iota
+	methodQuery
+	methodList
+	methodApply
+	methodReadBody
+	methodReadBlob
+	methodWriteBlob
+	methodSummarize
+	methodScan
+	methodFetch
+	methodListDamage
+	methodConfirm
+	methodPurge
+)
+
+// IsQuery reports whether an encoded request is a Query, which never waits for
+// a commit.
+func IsQuery(request []byte) bool { return len(request) > 0 && request[0] == methodQuery }
+
+func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message, error) {
+	if len(request) == 0 {
+		return nil, fmt.Errorf("%w: empty request", wire.ErrMalformed)
+	}
+	switch method, data := request[0], request[1:]; method {
+	case methodGetStatus:
+		return invoke(ctx, target.GetStatus, data)
+	case methodQuery:
+		return invoke(ctx, target.Query, data)
+	case methodList:
+		return invoke(ctx, target.List, data)
+	case methodApply:
+		return invoke(ctx, target.Apply, data)
+	case methodReadBody:
+		return invoke(ctx, target.ReadBody, data)
+	case methodReadBlob:
+		return invoke(ctx, target.ReadBlob, data)
+	case methodWriteBlob:
+		return invoke(ctx, target.WriteBlob, data)
+	case methodSummarize:
+		return invoke(ctx, target.Summarize, data)
+	case methodScan:
+		return invoke(ctx, target.Scan, data)
+	case methodFetch:
+		return invoke(ctx, target.Fetch, data)
+	case methodListDamage:
+		return invoke(ctx, target.ListDamage, data)
+	case methodConfirm:
+		return invoke(ctx, target.Confirm, data)
+	case methodPurge:
+		return invoke(ctx, target.Purge, data)
+	default:
+		return nil, fmt.Errorf("%w: unknown method %d", wire.ErrMalformed, method)
+	}
+}
