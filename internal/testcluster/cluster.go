@@ -14,6 +14,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -49,6 +50,8 @@ type Options struct {
 	ManualRepair bool
 	// SyncDelay is how long each sync of a log segment takes.
 	SyncDelay time.Duration
+	// DiskBytes is the capacity of each disk. Default 1 TiB. See Node.SetDiskBytes.
+	DiskBytes int64
 	// Logger receives the logs of all nodes. Nil discards them.
 	Logger *slog.Logger
 	// These may change the options of each process before it starts.
@@ -78,7 +81,8 @@ func New(t testing.TB, options Options) *Cluster {
 	c := &Cluster{t: t, options: options}
 	for member := range options.Size {
 		node := &Node{Member: member, cluster: c, witness: store.NewMemoryWitness()}
-		node.setFS(vfs.NewCrashableMem())
+		node.SetDiskBytes(cmp.Or(options.DiskBytes, defaultDiskBytes))
+		node.setFS(vfs.NewCrashableMem(), nil)
 		c.Nodes = append(c.Nodes, node)
 		c.names = append(c.names, fmt.Sprintf("node%02d", member))
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -15,8 +17,8 @@ import (
 // DataDirectory is the store's directory on every node's file system.
 const DataDirectory = "/data"
 
-// diskUsage is what every file system reports: far from full.
-var diskUsage = vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}
+// defaultDiskBytes is the default of Options.DiskBytes.
+const defaultDiskBytes = 1 << 40
 
 // Disk is a copy of a node's disk.
 type Disk struct{ files *vfs.MemFS }
@@ -29,33 +31,102 @@ func (n *Node) CopyDisk() Disk { return Disk{n.GetFS().CrashClone(vfs.CrashClone
 // witness stays; call LosePower too for a reboot.
 func (n *Node) RestoreDisk(disk Disk) {
 	n.Kill()
-	n.setFS(disk.files.CrashClone(vfs.CrashCloneCfg{}))
+	n.setFS(disk.files.CrashClone(vfs.CrashCloneCfg{}), nil)
 }
 
 // WipeDisk kills the node's process and empties its disk. The witness stays.
 func (n *Node) WipeDisk() { n.RestoreDisk(Disk{vfs.NewCrashableMem()}) }
 
+// SetDiskBytes sets the capacity of the node's disk. A write that does not fit
+// stores what does, and fails with ENOSPC. Files occupy whole blocks of
+// BlockBytes, and a removed file keeps them until it is closed.
+func (n *Node) SetDiskBytes(capacityBytes int64) { n.diskSize.capacityBytes.Store(capacityBytes) }
+
+// GetUsedBytes returns the space that the node's own files occupy.
+func (n *Node) GetUsedBytes() int64 { return n.getVolume().getUsedBytes() }
+
+// FillDisk lets another program occupy all but freeBytes of the disk. Space that
+// the node frees afterwards is available again. Like the capacity, the other
+// program's files outlast crashes, restores and wipes.
+func (n *Node) FillDisk(freeBytes int64) {
+	n.diskSize.externalBytes.Store(max(0, n.diskSize.capacityBytes.Load()-n.GetUsedBytes()-freeBytes))
+}
+
+// FreeDisk undoes FillDisk.
+func (n *Node) FreeDisk() { n.diskSize.externalBytes.Store(0) }
+
+// LimitDescriptors lets the node's process open only freeCount more files than it
+// has open now. Further attempts fail with EMFILE, until ReleaseDescriptors or a crash.
+func (n *Node) LimitDescriptors(freeCount int) { n.getVolume().setFreeDescriptors(freeCount) }
+
+// ReleaseDescriptors undoes LimitDescriptors.
+func (n *Node) ReleaseDescriptors() { n.LimitDescriptors(math.MaxInt) }
+
+// CorruptIndex flips a bit in every 64 bytes of each table and manifest of the
+// node's index, and returns the number of those files. The next Start detects it.
+// A running process detects it only when it reads a block that it has not cached.
+func (n *Node) CorruptIndex() int {
+	return n.corruptFiles(DataDirectory+"/index", func(path string, data []byte) (offsets []int) {
+		if !strings.HasSuffix(path, ".sst") && !strings.Contains(path, "/MANIFEST-") {
+			return nil
+		}
+		for offset := 0; offset < len(data); offset += 64 {
+			offsets = append(offsets, offset)
+		}
+		return offsets
+	}).fileCount
+}
+
+// CorruptIndexTables flips one random bit in each table of the node's index, and
+// returns the number of tables. The damage may stay undetected for any time.
+func (n *Node) CorruptIndexTables(random *rand.Rand) int {
+	return n.corruptFiles(DataDirectory+"/index", func(path string, data []byte) []int {
+		if !strings.HasSuffix(path, ".sst") || len(data) == 0 {
+			return nil
+		}
+		return []int{random.IntN(len(data))}
+	}).fileCount
+}
+
 // CorruptContent flips a bit in each occurrence of content on the node's disk,
 // and returns their number. Pass some bytes that only one body has. A body that
 // is small enough for the index may not be found, or may corrupt the index.
 func (n *Node) CorruptContent(content []byte) int {
-	files, count := n.GetFS(), 0
-	require.NoError(n.cluster.t, walkFiles(files, "/", func(path string, isDirectory bool) error {
+	return n.corruptFiles("/", func(_ string, data []byte) (offsets []int) {
+		for offset := 0; ; offset++ {
+			index := bytes.Index(data[offset:], content)
+			if index < 0 {
+				return offsets
+			}
+			offset += index
+			offsets = append(offsets, offset)
+		}
+	}).bitCount
+}
+
+type corruption struct{ fileCount, bitCount int }
+
+// corruptFiles durably flips one bit at each offset that selectOffsets returns for
+// a file under directory.
+func (n *Node) corruptFiles(directory string, selectOffsets func(path string, data []byte) []int) (result corruption) {
+	files := n.GetFS()
+	require.NoError(n.cluster.t, walkFiles(files, directory, func(path string, isDirectory bool) error {
 		if isDirectory {
 			return nil
 		}
 		data, err := readFile(files, path)
-		for offset := 0; err == nil; count++ {
-			index := bytes.Index(data[offset:], content)
-			if index < 0 {
-				break
-			}
-			offset += index + 1
-			err = writeSynced(files, path, []byte{content[0] ^ 1}, int64(offset-1))
+		if err != nil {
+			return err
 		}
+		offsets := selectOffsets(path, data)
+		for _, offset := range offsets {
+			err = errors.Join(err, writeSynced(files, path, []byte{data[offset] ^ 1}, int64(offset)))
+		}
+		result.fileCount += min(1, len(offsets))
+		result.bitCount += len(offsets)
 		return err
 	}))
-	return count
+	return result
 }
 
 // walkFiles visits directory and everything under it in a fixed order, parents

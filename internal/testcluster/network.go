@@ -10,7 +10,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
+	"plenum/internal/wire"
 )
 
 // lossTimeout is how long a caller waits for a lost message before it gets
@@ -196,7 +198,21 @@ func (n *Network) exchange(caller *process, request Message, handle handler) (re
 type serveTransport struct{ target replica.Replica }
 
 func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [][]byte) ([]byte, error) {
-	return bytes.Join(replica.Serve(ctx, t.target, bytes.Join(request, nil)), nil), nil
+	buffer := recycle.GetBuffer(wire.GetSize(request))
+	encoded := (*buffer)[:0]
+	for _, part := range request {
+		encoded = append(encoded, part...)
+	}
+	reply := replica.Serve(ctx, t.target, encoded)
+	if ctx.Err() == nil {
+		// The peer server too recycles the request before it sends the reply. The
+		// overwrite makes a retained alias fail without another user of the buffer.
+		for index := range encoded {
+			encoded[index] = 0xdb
+		}
+		recycle.PutBuffer(buffer)
+	}
+	return bytes.Join(reply, nil), nil
 }
 
 func (serveTransport) GetProtocolVersion() int { return replica.ProtocolVersion }

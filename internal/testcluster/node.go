@@ -28,10 +28,11 @@ type Node struct {
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
 	diskHook    atomic.Pointer[errorfs.InjectorFunc]
+	diskSize    diskSize
 	startCount  uint64
 
 	mutex   sync.Mutex
-	files   *vfs.MemFS
+	volume  *volume
 	witness *store.MemoryWitness
 }
 
@@ -52,18 +53,22 @@ func (n *Node) GetRepairer() *repair.Repairer { return n.getProcess().repairer }
 // GetCatalog returns the node's catalog.
 func (n *Node) GetCatalog() *catalog.Catalog { return n.getProcess().catalog }
 
-// GetFS returns the node's file system. A crash replaces it.
-func (n *Node) GetFS() *vfs.MemFS {
+// GetFS returns the node's file system, without its limits. A crash replaces it.
+func (n *Node) GetFS() *vfs.MemFS { return n.getVolume().MemFS }
+
+func (n *Node) getVolume() *volume {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.files
+	return n.volume
 }
 
-func (n *Node) setFS(files *vfs.MemFS) {
-	files.TestingSetDiskUsage(diskUsage)
+// setFS replaces the node's files. previous, unless nil, is what they derive from.
+func (n *Node) setFS(files *vfs.MemFS, previous *volume) {
+	v, err := newVolume(files, &n.diskSize, previous)
+	require.NoError(n.cluster.t, err, "measure the disk of node %d", n.Member)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.files = files
+	n.volume = v
 }
 
 // GetStatus returns the status of the store of a running node.
@@ -85,19 +90,26 @@ func (n *Node) IsVoting() bool { return n.IsRunning() && n.GetStore().GetHeader(
 
 // Start starts a process on a node that has none. It does not wait until the
 // node votes. Repair runs unless Options.ManualRepair is set.
-func (n *Node) Start() {
+func (n *Node) Start() { require.NoError(n.cluster.t, n.TryStart(), "start node %d", n.Member) }
+
+// TryStart is Start, but returns the error with which the process exits at once.
+func (n *Node) TryStart() error {
 	require.False(n.cluster.t, n.getProcess() != nil && n.IsRunning(), "node %d is running already", n.Member)
 	n.startCount++
 	process, err := startProcess(n)
-	if errors.Is(err, errorfs.ErrInjected) {
-		// FailNextSync has hit the replay, and a supervisor would try again.
+	// A node opens its store again after ErrReopen, and a supervisor would try
+	// again after FailNextSync has hit the replay.
+	for attempt := 0; attempt < 2 && (errors.Is(err, store.ErrReopen) || errors.Is(err, errorfs.ErrInjected)); attempt++ {
 		process, err = startProcess(n)
 	}
-	require.NoError(n.cluster.t, err, "start node %d", n.Member)
+	if err != nil {
+		return err
+	}
 	n.process.Store(process)
 	if !n.cluster.options.ManualRepair {
 		n.StartRepair()
 	}
+	return nil
 }
 
 // Kill ends the node's process, if it has one, as SIGKILL does: the witness
@@ -106,7 +118,7 @@ func (n *Node) Kill() {
 	n.getProcess().crash(func() {
 		files, err := cloneWithPageCache(n.GetFS())
 		require.NoError(n.cluster.t, err, "copy the page cache of node %d", n.Member)
-		n.setFS(files)
+		n.setFS(files, n.getVolume())
 	})
 }
 
@@ -118,7 +130,7 @@ func (n *Node) LosePower() { n.LosePowerDuringWriteBack(0) }
 // directory entry has reached the disk with a probability of percent.
 func (n *Node) LosePowerDuringWriteBack(percent int) {
 	n.Kill()
-	n.setFS(cloneAfterPowerLoss(n.GetFS(), percent, n.cluster.options.Seed+n.startCount))
+	n.setFS(cloneAfterPowerLoss(n.GetFS(), percent, n.cluster.options.Seed+n.startCount), n.getVolume())
 	n.witness = store.NewMemoryWitness()
 }
 

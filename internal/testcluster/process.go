@@ -55,7 +55,7 @@ func startProcess(n *Node) (*process, error) {
 	logger := c.options.Logger.With("node", n.Member)
 
 	storeOptions := store.Options{
-		FS: errorfs.Wrap(n.GetFS(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
+		FS: errorfs.Wrap(n.getVolume(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
 		Witness: processWitness{n.witness, p}, ClusterID: "test", Member: n.Member, MemberCount: len(c.Nodes), Logger: logger,
 	}.WithSmallSizes()
 	var err error
