@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/admin"
-	"plenum/test/fault/history"
 	"plenum/test/harness"
+	"plenum/test/history"
 )
 
 const (

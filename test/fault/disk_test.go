@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/admin"
-	"plenum/test/fault/history"
+	"plenum/test/history"
 )
 
 // copyDisk copies a running node's data directory as it is at one instant.

@@ -17,8 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/test/fault/history"
 	"plenum/test/harness"
+	"plenum/test/history"
 )
 
 // serverBug answers a request, with or without the help of a correct server.

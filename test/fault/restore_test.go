@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/admin"
-	"plenum/test/fault/history"
+	"plenum/test/history"
 )
 
 func TestRestoredCopyDropsPurgedKeysAndDownloadsOnlyTheDifference(t *testing.T) {

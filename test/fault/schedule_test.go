@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/test/fault/history"
+	"plenum/test/history"
 )
 
 var (

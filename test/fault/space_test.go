@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/admin"
-	"plenum/test/fault/history"
 	"plenum/test/harness"
+	"plenum/test/history"
 )
 
 // measureDiskUse returns the bytes that the file system has allocated to the node.

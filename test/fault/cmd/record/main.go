@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"plenum/test/fault/history"
+	"plenum/test/history"
 )
 
 func main() {
