@@ -25,8 +25,12 @@ func GetBuffer(size int) *[]byte {
 }
 
 // PutBuffer recycles a buffer from GetBuffer, which may have been replaced by a
-// larger one. Nothing may refer to its bytes any more.
-func PutBuffer(buffer *[]byte) { pools[bits.Len(uint(cap(*buffer)-slack))-1].Put(buffer) }
+// larger one. Nothing may refer to its bytes any more. Builds with the tag race
+// or testhooks overwrite them.
+func PutBuffer(buffer *[]byte) {
+	poisonBuffer(*buffer)
+	pools[bits.Len(uint(cap(*buffer)-slack))-1].Put(buffer)
+}
 
 // GrowStack gives a new goroutine a stack that suffices for an index lookup or a
 // TLS write. Growing it now copies one frame; growing on demand copies a deep

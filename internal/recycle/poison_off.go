@@ -1,0 +1,5 @@
+//go:build !race && !testhooks
+
+package recycle
+
+func poisonBuffer([]byte) {}
