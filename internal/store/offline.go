@@ -5,20 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
-// withOfflineStore runs use on a stopped node's directory, with the log tail
-// replayed in memory.
-func withOfflineStore(options Options, use func(*Store) error) error {
+// Reader reads a stopped node's directory, with the log tail replayed in memory.
+// It is not safe for concurrent use.
+type Reader struct {
+	store *Store
+	// indexed is the position of the index files, before the replay.
+	indexed logPosition
+	buffer  []byte
+}
+
+// ReadDirectory runs use on a stopped node's directory. It writes nothing there,
+// and needs only the FS and Directory of options.
+func ReadDirectory(options Options, use func(*Reader) error) error {
 	options.Witness = nil
 	s := newStore(options)
-	s.offline = true
-	err := s.openOffline()
+	s.offline, s.fs = true, sharedLockFS{s.fs}
+	indexed, err := s.openOffline()
 	if err == nil {
-		err = use(s)
+		err = use(&Reader{store: s, indexed: indexed})
 	}
 	if err := errors.Join(err, s.Close()); err != nil {
 		return fmt.Errorf("read store in %s: %w", options.Directory, err)
@@ -26,27 +39,88 @@ func withOfflineStore(options Options, use func(*Store) error) error {
 	return nil
 }
 
-func (s *Store) openOffline() error {
+func (s *Store) openOffline() (indexed logPosition, err error) {
 	if err := s.readIdentity(); err != nil {
-		return err
+		return indexed, err
 	}
 	s.options.Member = s.identity.Member
 	if err := s.lockDirectory(); err != nil {
-		return err
+		return indexed, err
 	}
 	if size, err := s.getFileSize(s.getPath(rebuildName)); err != nil {
-		return err
+		return indexed, err
 	} else if size >= 0 {
-		return ErrReopen
+		return indexed, ErrReopen
 	}
 	options := s.makeIndexOptions()
 	options.ReadOnly = true
 	if err := s.loadIndex(options); err != nil {
-		return err
+		return indexed, err
 	}
 	s.overlay = s.db.NewIndexedBatch()
 	s.index.source = s.overlay
-	return s.replayLog()
+	indexed = s.contents.Load().position
+	return indexed, s.replayLog()
+}
+
+// sharedLockFS takes locks without write access. They still exclude a running node.
+type sharedLockFS struct{ vfs.FS }
+
+func (f sharedLockFS) Lock(name string) (io.Closer, error) {
+	file, err := f.Open(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return io.NopCloser(nil), nil // A running node would have created the file.
+	case err != nil:
+		return nil, err
+	case file.Fd() == vfs.InvalidFd:
+		_ = file.Close() // It was only opened.
+		return f.FS.Lock(name)
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// GetRecord returns the live record of key, or nil.
+func (r *Reader) GetRecord(key string) (*record.Record, error) {
+	e := new(entry)
+	if err := r.store.index.getEntry(key, e); err != nil || !e.IsLive() {
+		return nil, err
+	}
+	return &e.Record, nil
+}
+
+// ScanRecords visits, in key order, the live records whose keys start with prefix.
+func (r *Reader) ScanRecords(prefix string, visit func(*record.Record) error) error {
+	return r.store.index.scanEntries(prefix, func(e *entry) error {
+		if !e.IsLive() {
+			return nil
+		}
+		return visit(&e.Record)
+	})
+}
+
+// OpenContent returns the content of the record of key. The result is valid until
+// the next call, and returns verified content or replica.ErrDamaged.
+func (r *Reader) OpenContent(key string) (io.Reader, error) {
+	e := new(entry)
+	err := r.store.index.getEntry(key, e)
+	return r.store.newContentReader(e, &r.buffer), err
+}
+
+// ListSuspectKeys returns the keys of which the node may have lost a newer version.
+func (r *Reader) ListSuspectKeys() (keys []string, err error) {
+	err = r.store.index.scanSpace(damageSpace, func(key, _ []byte) error {
+		var e entry
+		err := r.store.index.getEntry(string(key), &e)
+		if !e.Suspect.IsZero() {
+			keys = append(keys, e.Key)
+		}
+		return err
+	})
+	return keys, err
 }
 
 // contentReader streams the verified content of one record.
@@ -93,13 +167,12 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 // or replica.ErrDamaged. Walk modifies no data, and needs only the FS and
 // Directory of options.
 func Walk(ctx context.Context, options Options, prefix string, visit func(*record.Record, io.Reader) error) error {
-	return withOfflineStore(options, func(s *Store) error {
-		var buffer []byte
-		return s.index.scanEntries(prefix, func(e *entry) error {
+	return ReadDirectory(options, func(r *Reader) error {
+		return r.store.index.scanEntries(prefix, func(e *entry) error {
 			if err := ctx.Err(); err != nil || !e.IsLive() {
 				return err
 			}
-			return visit(&e.Record, s.newContentReader(e, &buffer))
+			return visit(&e.Record, r.store.newContentReader(e, &r.buffer))
 		})
 	})
 }

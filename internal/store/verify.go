@@ -20,15 +20,24 @@ type VerifyReport struct {
 	Digest                                   record.Digest
 	// VerifiedBytes is the content that passed its checksums.
 	VerifiedBytes int64
+	DirectoryReport
+}
+
+// DirectoryReport says whether the index and the log are the whole of one store.
+type DirectoryReport struct {
 	// Stale means that the directory may hold deleted objects or lack records.
 	Stale bool
+	// Incomplete means that the node lost data and had not finished recovering.
+	Incomplete bool
+	// TornBytes follow the last readable commit, as they may after a crash.
+	TornBytes int64
 	// ProblemCount is zero for an intact directory. Problems describes the first
 	// thousand.
 	ProblemCount int
 	Problems     []string
 }
 
-func (r *VerifyReport) addProblem(format string, arguments ...any) {
+func (r *DirectoryReport) addProblem(format string, arguments ...any) {
 	if r.ProblemCount++; r.ProblemCount <= maxProblems {
 		r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
 	}
@@ -38,12 +47,61 @@ func (r *VerifyReport) addProblem(format string, arguments ...any) {
 // error is for a directory that cannot be checked; damage is in the report.
 // Verify modifies no data, and needs only the FS and Directory of options.
 func Verify(ctx context.Context, options Options) (report VerifyReport, err error) {
-	err = withOfflineStore(options, func(s *Store) error { return s.verify(ctx, &report) })
+	err = ReadDirectory(options, func(r *Reader) (err error) {
+		if report.DirectoryReport, err = r.CheckDirectory(); err != nil {
+			return err
+		}
+		return r.store.verify(ctx, &report)
+	})
 	if errors.Is(err, ErrReopen) {
 		report.addProblem("%v", err)
 		return report, nil
 	}
 	return report, err
+}
+
+// CheckDirectory compares the index with the log. It reads no content.
+func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
+	s := r.store
+	end, member := s.contents.Load().position, s.membership.Load()
+	report.Stale, report.Incomplete = member.stale || end.diverged, member.hasLostData(s.options.Member)
+	if end.diverged {
+		report.addProblem("commits are missing from the log")
+	}
+	if end.commit == 0 {
+		report.addProblem("the directory has no commit: its log is missing, or its node has never reached a peer")
+	}
+	problems := make([]string, 2)
+	if problems[0], err = s.findLogEndProblem(); err == nil && r.indexed != end {
+		problems[1], err = s.findPositionProblem(r.indexed)
+	}
+	if err != nil {
+		return report, err
+	}
+	for _, problem := range problems {
+		if problem != "" {
+			report.addProblem("%s", problem)
+		}
+	}
+	if report.ProblemCount == 0 {
+		report.TornBytes, err = s.countBytesAfter(end)
+	}
+	return report, err
+}
+
+// countBytesAfter returns the size of the log beyond end.
+func (s *Store) countBytesAfter(end logPosition) (int64, error) {
+	byteCount := -end.offset
+	for _, g := range s.segments.list() {
+		if g.number >= end.segment {
+			size, err := s.getFileSize(s.getSegmentPath(g.number))
+			if err != nil {
+				return 0, err
+			}
+			byteCount += max(size, 0)
+		}
+	}
+	return byteCount, nil
 }
 
 // derivedSums has an order-independent hash of each derived key space.
@@ -74,9 +132,6 @@ func (d derivedSums) addEntry(e *entry) {
 
 func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
 	stored := s.contents.Load()
-	if report.Stale = s.membership.Load().stale || stored.position.diverged; stored.position.diverged {
-		report.addProblem("commits are missing from the log")
-	}
 	var counted totals
 	var buffer []byte
 	sums, liveBytes := derivedSums{}, map[uint64]int64{}
