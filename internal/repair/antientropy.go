@@ -54,6 +54,7 @@ func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Vers
 func (r *Repairer) recordPass(member int, err error) {
 	r.tracker.update(func(state *trackedState) {
 		peer := &state.peers[member]
+		peer.passFailure = nil
 		switch {
 		case err == nil:
 			state.counters.Passes++
@@ -66,6 +67,8 @@ func (r *Repairer) recordPass(member int, err error) {
 			peer.markBehind(r.options.Now())
 		default:
 			state.counters.PassesFailed++
+			peer.passFailure = err
 		}
+		state.pullFailure = peer.passFailure
 	})
 }

@@ -47,11 +47,17 @@ type pass struct {
 }
 
 func (p *pass) run(ctx context.Context, span record.VersionRange) error {
-	defer p.repairer.tracker.update(func(state *trackedState) { state.catchUp = meter{} })
-	if err := p.walk(ctx, span, unknownCount, true); err != nil {
-		return err
+	before := p.repairer.tracker.getState()
+	err := p.walk(ctx, span, unknownCount, true)
+	if err == nil {
+		_, err = p.flush(ctx)
 	}
-	_, err := p.flush(ctx)
+	p.repairer.tracker.update(func(state *trackedState) {
+		state.catchUp = meter{}
+		if err != nil && !errors.Is(err, errDeferred) && state.counters.RecordsPulled == before.counters.RecordsPulled {
+			state.failedPullProgress += state.getPullProgress() - before.getPullProgress()
+		}
+	})
 	return err
 }
 

@@ -100,7 +100,8 @@ func (r *Repairer) GetReport() Report {
 	report := Report{
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
 		CatchUp: state.catchUp.getProgress(now), Scrub: state.scrub.getProgress(now),
-		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss, ThrottleShare: r.throttle.getShare(), Counters: state.counters,
+		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
+		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: r.throttle.getShare(), Counters: state.counters,
 	}
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase

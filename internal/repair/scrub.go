@@ -1,8 +1,12 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
+
+	"plenum/internal/replica"
 )
 
 const (
@@ -18,6 +22,10 @@ const (
 // runScrub drives the store's scrub at Options.ScrubBytesPerSecond, or at half
 // of that while the foreground latency is high. It pauses during a catch-up.
 func (r *Repairer) runScrub(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { r.runWatchdog(ctx) })
+	defer r.watchJob(r.getScrubJobState)()
 	passStart := time.Now()
 	for delay := time.Duration(0); sleep(ctx, delay) == nil; {
 		delay = scrubRetryDelay
@@ -25,7 +33,9 @@ func (r *Repairer) runScrub(ctx context.Context) {
 			continue
 		}
 		stepStart := time.Now()
+		r.tracker.update(func(state *trackedState) { state.isScrubStepDue = true })
 		progress, err := r.local.ScrubNext(ctx, scrubStepBytes)
+		r.tracker.update(func(state *trackedState) { state.isScrubStepDue, state.scrubFailure = err != nil, err })
 		if err != nil {
 			r.logFailure(ctx, "scrub step failed", err)
 			continue
@@ -49,5 +59,14 @@ func (r *Repairer) runScrub(ctx context.Context) {
 			delay = max(delay, r.options.ScrubInterval-time.Since(passStart))
 			passStart = time.Now().Add(delay)
 		}
+	}
+}
+
+func (r *Repairer) getScrubJobState() replica.JobState {
+	state := r.tracker.getState()
+	return replica.JobState{
+		Name: "scrub", HasWork: state.isScrubStepDue,
+		Progress: uint64(state.counters.BytesScrubbed + state.counters.ScrubPasses),
+		Cause:    cmp.Or(describeFailure(state.scrubFailure), "A read of stored content has not returned."),
 	}
 }

@@ -12,6 +12,8 @@ import (
 type tracker struct {
 	mutex sync.Mutex
 	state trackedState
+
+	watchdog watchdog
 }
 
 type trackedState struct {
@@ -27,6 +29,22 @@ type trackedState struct {
 	possibleDataLoss    string
 	catchUp, scrub      meter
 	counters            Counters
+
+	// pullFailure, damageFailure and scrubFailure are the errors of the last pass,
+	// round of damage repair and scrub step.
+	pullFailure, damageFailure, scrubFailure error
+	// isScrubStepDue holds from the start of a scrub step until one succeeds.
+	isScrubStepDue bool
+	// indexReadCount counts the Summarize and Scan replies from donors.
+	indexReadCount uint64
+	// failedPullProgress is the progress of the passes that failed and pulled nothing.
+	failedPullProgress uint64
+}
+
+// getPullProgress rises with each reply that a pass receives. It falls back when
+// the pass fails without a result, so that repeating such a pass is no progress.
+func (s *trackedState) getPullProgress() uint64 {
+	return s.indexReadCount + uint64(s.counters.RecordsFetched+s.counters.BytesPulled) - s.failedPullProgress
 }
 
 type peerState struct {
@@ -37,6 +55,8 @@ type peerState struct {
 
 	verifiedAt, behindSince time.Time
 	bytesExchanged          int64
+	// passFailure is the error of the last pass over the peer.
+	passFailure error
 }
 
 func (p *peerState) isVoter() bool { return p.status != nil && p.status.Voting && !p.stale }

@@ -49,6 +49,7 @@ func (s *session) compare(ctx context.Context, span record.VersionRange, split i
 	if err != nil {
 		return nil, err
 	}
+	s.countIndexRead()
 	request := &replica.SummarizeRequest{}
 	for _, summary := range remote.Summaries {
 		request.Ranges = append(request.Ranges, summary.Range)
@@ -97,7 +98,15 @@ func planSteps(comparisons []comparison, choose func(*comparison) action) []step
 type scanFunc func(context.Context, *replica.ScanRequest) (*replica.ScanReply, error)
 
 func (s *session) scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
-	return callDonor(ctx, s, replica.Replica.Scan, request)
+	reply, err := callDonor(ctx, s, replica.Replica.Scan, request)
+	if err == nil {
+		s.countIndexRead()
+	}
+	return reply, err
+}
+
+func (s *session) countIndexRead() {
+	s.repairer.tracker.update(func(state *trackedState) { state.indexReadCount++ })
 }
 
 // listDifferences pages through span on source in ascending order. It calls

@@ -35,9 +35,7 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               4 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.failCorrupt(info.Details) },
-		},
+		EventListener:               s.makeIndexListener(),
 	}
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+s.options.CacheBytes>>26))
@@ -56,6 +54,28 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 16<<20)
 	}
 	return options
+}
+
+// makeIndexListener returns callbacks that may run under Pebble's locks.
+func (s *Store) makeIndexListener() *pebble.EventListener {
+	flush, compaction := &s.counters.jobs.indexFlush, &s.counters.jobs.indexCompaction
+	return &pebble.EventListener{
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.failCorrupt(info.Details) },
+		FlushBegin:      func(pebble.FlushInfo) { flush.beginStep() },
+		FlushEnd:        func(pebble.FlushInfo) { flush.endStep(nil) }, // Only a stopped store fails a flush.
+		CompactionBegin: func(pebble.CompactionInfo) { compaction.beginStep() },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			if errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+				info.Err = nil
+			}
+			compaction.endStep(info.Err)
+		},
+		TableCreated: func(info pebble.TableCreateInfo) {
+			if info.Reason == "compacting" {
+				compaction.recordProgress()
+			}
+		},
+	}
 }
 
 // openIndex opens the index, or an empty one if a rebuild has been requested.

@@ -57,7 +57,9 @@ func (s *Store) runIndexCompactions(d *deletionRanges, maxPause time.Duration) {
 		started := time.Now()
 		for _, keys := range d.takeAll() {
 			s.counters.indexCompactions.Add(1)
-			s.logFailure("index compaction", s.db.Compact(s.running, keys.Start, keys.End, false))
+			s.logFailure("index compaction", s.counters.jobs.indexCompaction.runStep(func() error {
+				return s.db.Compact(s.running, keys.Start, keys.End, false)
+			}))
 		}
 		d.takeAll() // Scans during the compaction reported the same markers.
 		_ = s.sleep(s.running, min(max(time.Second, 3*time.Since(started)), maxPause))

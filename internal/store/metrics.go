@@ -9,6 +9,8 @@ type counters struct {
 	commits, changes, logBytes, syncNanoseconds, blobBytes, replayedCommits atomic.Uint64
 	relocatedBytes, deletedSegments, indexCompactions                       atomic.Uint64
 	damagedRecords, scrubbedBytes, correctedDigests                         atomic.Uint64
+
+	jobs jobMeters
 }
 
 // Metrics are a store's counters since Open, and then its gauges.

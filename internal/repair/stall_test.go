@@ -1,0 +1,97 @@
+package repair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/repair"
+	"plenum/internal/testcluster"
+)
+
+// waitForStall returns the stall of job once member 0 reports it.
+func (h *harness) waitForStall(job string) repair.Stall {
+	h.t.Helper()
+	for range 300 {
+		stalls := h.getReport(0).Stalls
+		if index := slices.IndexFunc(stalls, func(stall repair.Stall) bool { return stall.Job == job }); index >= 0 {
+			return stalls[index]
+		}
+		time.Sleep(time.Second)
+	}
+	require.FailNow(h.t, "no stall of "+job, "member 0 reports %v", h.getReport(0).Stalls)
+	return repair.Stall{}
+}
+
+func (h *harness) waitUntilNoStall() {
+	h.WaitUntil("no job is stalled", func() bool { return len(h.getReport(0).Stalls) == 0 })
+}
+
+func TestHealthyClusterReportsNoStall(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ConfigureRepair: limitRecordRate}, func(t *testing.T, h *harness) {
+		h.Nodes[0].LosePower()
+		items := h.newItems(0, 150_000, 1) // The recovery takes longer than a stall's timeout.
+		h.write(h.getMembers(0), items...)
+		h.Nodes[0].Start()
+		for second := range 400 {
+			if second >= 100 {
+				h.write(h.getMembers(), h.newTombstones(items[second])...)
+			}
+			time.Sleep(time.Second)
+			for member := range h.Nodes {
+				require.Empty(t, h.getReport(member).Stalls, "member %d after %d s", member, second)
+			}
+		}
+	})
+}
+
+func TestFailingPassesOverOnePeerAreReportedAsStall(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		summaries := h.Drop(testcluster.Requests("Summarize").From(0).To(2))
+		name := h.Nodes[0].GetView().Names[2]
+		stall := h.waitForStall("anti-entropy with " + name)
+		require.Contains(t, stall.Cause, "member "+name)
+		require.Len(t, h.getReport(0).Stalls, 1)
+		summaries.Release()
+		h.waitUntilNoStall()
+	})
+}
+
+func TestRecoveryThatRepeatsFailingPassIsReportedAsStall(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.Nodes[0].LosePower()
+		h.write(h.getMembers(0), h.newItems(0, 10, 1)...)
+		fetches := h.Drop(testcluster.Requests("Fetch").From(0))
+		h.Nodes[0].Start()
+		require.Contains(t, h.waitForStall("recovery").Cause, "member ")
+		fetches.Release()
+		h.WaitUntilVoting()
+		h.waitUntilNoStall()
+	})
+}
+
+func TestDamageWithoutReachableCopyIsReportedAsStall(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		tile := h.newTile("okey")
+		h.write(h.getMembers(), tile)
+		h.Partition(0)
+		h.damage(0, tile)
+		require.Contains(t, h.waitForStall("damage repair").Cause, "intact copy of 1 damaged")
+		h.Heal()
+		h.waitUntilNoStall()
+		h.requireHeld(0, tile)
+	})
+}
+
+func TestCollectionThatWaitsForMemberIsReportedAsStall(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.Nodes[2].Kill()
+		h.write(h.getMembers(2), h.newTombstones(h.newItems(0, 1, 1)...)...)
+		require.Contains(t, h.waitForStall("tombstone collection").Cause, h.Nodes[0].GetView().Names[2])
+		h.Nodes[2].Start()
+		h.WaitUntilCollected()
+		h.waitUntilNoStall()
+	})
+}

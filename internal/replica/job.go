@@ -1,0 +1,24 @@
+package replica
+
+import "time"
+
+// JobState is one sample of a background job. A watchdog compares samples, so
+// the job itself need not notice that it is stuck.
+type JobState struct {
+	// Name identifies the job in the status, and is the same in all its samples.
+	Name    string
+	HasWork bool
+	// Progress advances when it exceeds all its values since HasWork became true.
+	Progress uint64
+	// Timeout is how long the job may have work without progress. Zero selects the
+	// watchdog's default.
+	Timeout time.Duration
+	// Cause is a sentence that says what the job waits for, or why it last failed.
+	Cause string
+}
+
+// JobReporter is a component with background jobs.
+type JobReporter interface {
+	// GetJobStates reads only memory, and takes no lock that is held during I/O.
+	GetJobStates() []JobState
+}
