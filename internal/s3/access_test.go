@@ -106,14 +106,6 @@ func TestPresignedURLs(t *testing.T) {
 		require.Equal(t, "image/png", actual.header.Get("Content-Type"))
 		require.Equal(t, "SignatureDoesNotMatch", e.send(e.newRequest("DELETE", target, "")).code)
 		require.Equal(t, "SignatureDoesNotMatch", e.send(e.newRequest("GET", target+"&tagging", "")).code)
-
-		// botocore's Version 2 signer made these URLs.
-		require.Equal(t, http.StatusOK, e.send(e.newRequest("PUT", "/tiles/d%20e%2Bf?AWSAccessKeyId=TESTROOTACCESSKEY&Signature=5H2SBHRm6FNN0euzSr47Gj3PJFE%3D&x-amz-meta-a=1&Expires=9999999999", "version 2", "x-amz-meta-a", "1")).status)
-		target = "/tiles/d%20e%2Bf?response-content-type=image%2Fpng&AWSAccessKeyId=TESTROOTACCESSKEY&Signature=9THYe%2FvmZF9kMjYxxHX%2FQSBngWo%3D&Expires=9999999999"
-		require.Equal(t, "InvalidArgument", e.send(e.newRequest("GET", target+"&response-content-type=text%2Fhtml", "")).code, "only the first value is signed")
-		actual = e.send(e.newRequest("GET", target, ""))
-		require.Equal(t, []string{"version 2", "1", "image/png"}, []string{actual.body, actual.header.Get("x-amz-meta-a"), actual.header.Get("Content-Type")})
-		require.Contains(t, e.send(e.newRequest("GET", "/tiles?AWSAccessKeyId=TESTROOTACCESSKEY&Signature=Ovotgx5YtHr8u8v%2FZNSDJyQ3L6I%3D&Expires=9999999999", "")).body, "<Key>d e+f</Key>")
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"plenum/internal/checksum"
+	"plenum/internal/quorum"
 	"plenum/internal/sigv4"
 )
 
@@ -30,10 +31,17 @@ func (x *exchange) validateRequest() error {
 			return codeNotImplemented.newError("the subresource or parameter %q is not implemented for this request", parameter.Name)
 		}
 	}
-	for _, header := range x.Headers {
+	for index, header := range x.Headers {
 		if err := x.validateHeader(header); err != nil {
 			return err
 		}
+		// Two values have the signature of one with a comma, which may be part of a key.
+		if header.Name == copySourceHeader && x.Headers[:index].Has(header.Name) {
+			return codeInvalidArgument.newError("the header %s occurs more than once", header.Name)
+		}
+	}
+	if err := x.validateSignatureCoverage(); err != nil {
+		return err
 	}
 	if version, found := x.Query.Lookup("versionId"); found {
 		if err := validateVersionID(version); err != nil {
@@ -42,6 +50,28 @@ func (x *exchange) validateRequest() error {
 	}
 	if x.scope == scopeObject {
 		return validateKey(x.key)
+	}
+	return nil
+}
+
+// validateSignatureCoverage refuses a presigned URL whose holder could change what it grants.
+func (x *exchange) validateSignatureCoverage() error {
+	signature, r := &x.authorization, &routes[x.operation]
+	if !signature.Presigned {
+		return nil
+	}
+	// An absent parameter counts too, because the holder may have removed it.
+	isUnsigned := func(name string) bool { return name != "" && !signature.IsParameterSigned(name) }
+	if isUnsigned(r.subresource) || slices.ContainsFunc(r.parameters, isUnsigned) {
+		return codeAccessDenied.newError(
+			`Signature Version 2 does not sign the parameters of %s; presign with signature_version="s3v4"`, r.name)
+	}
+	isConsistencySigned := signature.IsParameterSigned(consistencyHeader)
+	if x.Headers.Get(consistencyHeader) != "" {
+		isConsistencySigned = signature.IsHeaderListed(consistencyHeader)
+	}
+	if x.caller.Consistency == quorum.ConsistencyAvailable && !isConsistencySigned {
+		return codeAccessDenied.newError("a presigned URL must sign %s: available, with Version 4", consistencyHeader)
 	}
 	return nil
 }

@@ -177,14 +177,21 @@ func cutLastElement(path string) (prefix, element string) {
 func (a *Authorization) checkSignedHeaders(request *Request) error {
 	for _, header := range request.Headers {
 		required := header.Name == "host" || strings.HasPrefix(header.Name, "x-amz-") && header.Name != "x-amz-content-sha256"
-		if required && !a.isSigned(header.Name) {
+		if required && !a.IsHeaderListed(header.Name) {
 			return fmt.Errorf("%w: %s", ErrUnsignedHeader, header.Name)
 		}
 	}
 	return nil
 }
 
-func (a *Authorization) isSigned(header string) bool {
+// IsParameterSigned reports whether the signature covers the value or the absence
+// of that query parameter.
+func (a *Authorization) IsParameterSigned(name string) bool {
+	return !a.isVersion2 || slices.Contains(version2Parameters, name)
+}
+
+// IsHeaderListed reports whether SignedHeaders, of Version 4, has that header.
+func (a *Authorization) IsHeaderListed(header string) bool {
 	for name := range strings.SplitSeq(a.signedHeaders, ";") {
 		if name == header {
 			return true

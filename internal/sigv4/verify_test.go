@@ -114,8 +114,10 @@ func TestVersion2PresignedURL(t *testing.T) {
 	require.NoError(t, verify(1175139620))
 	require.ErrorIs(t, verify(1175139621), ErrExpired)
 	for _, name := range []string{"tagging", "response-content-type", "X-Amz-Copy-Source"} {
-		require.ErrorIs(t, verify(0, Field{name, "value"}), ErrMismatch, name)
+		require.ErrorIs(t, verify(1175139620, Field{name, "value"}), ErrMismatch, name)
 	}
+	require.NoError(t, verify(1175139620-7*24*3600))
+	require.ErrorIs(t, verify(1175139620-7*24*3600-901), ErrMalformedQuery)
 }
 
 func TestAppendAuthorizationMatchesExample(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 )
 
 // version2Parameters are the query parameters that Version 2 signs, in order.
-// It must include every subresource that the server implements.
 var version2Parameters = []string{
 	"acl", "cors", "delete", "location", "partNumber", "policy",
 	"response-cache-control", "response-content-disposition", "response-content-encoding",
@@ -30,8 +29,45 @@ func (a *Authorization) parseVersion2Query(request *Request, now time.Time) erro
 		return fmt.Errorf("%w: AWSAccessKeyId, Signature and a numeric Expires are required", ErrMalformedQuery)
 	case now.Unix() > expiry:
 		return ErrExpired
+	case expiry > now.Add(MaxPresignLifetime+MaxClockSkew).Unix():
+		// The URL has no signing time, so only its remaining lifetime is known.
+		return fmt.Errorf("%w: Expires must be at most %.0f seconds from now",
+			ErrMalformedQuery, MaxPresignLifetime.Seconds())
+	}
+	return checkVersion2Fields(request)
+}
+
+// checkVersion2Fields refuses fields that have the same string to sign as other
+// fields would. Version 2 joins names and values without escaping its separators.
+func checkVersion2Fields(request *Request) error {
+	headers := getVersion2Headers(request)
+	for index, header := range headers {
+		isRepeated := index > 0 && headers[index-1].Name == header.Name
+		if isRepeated || strings.ContainsAny(header.Name, ":\n") || strings.Contains(header.Value, "\n") {
+			return fmt.Errorf("%w: with Version 2, %q must have one value and no separator", ErrMalformedQuery, header.Name)
+		}
+	}
+	for _, name := range version2Parameters {
+		for _, element := range strings.Split(request.Query.Get(name), "&")[1:] {
+			if other, _, _ := strings.Cut(element, "="); slices.Contains(version2Parameters, other) {
+				return fmt.Errorf("%w: with Version 2, the value of %s cannot contain &%s", ErrMalformedQuery, name, other)
+			}
+		}
 	}
 	return nil
+}
+
+// getVersion2Headers returns the x-amz- headers in order. A query parameter with
+// such a name stands for a header, and may repeat one.
+func getVersion2Headers(request *Request) (headers Fields) {
+	for _, field := range slices.Concat(request.Headers, request.Query) {
+		field.Name = strings.ToLower(field.Name)
+		if strings.HasPrefix(field.Name, "x-amz-") && !slices.Contains(headers, field) {
+			headers = append(headers, field)
+		}
+	}
+	slices.SortFunc(headers, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
+	return headers
 }
 
 func (a *Authorization) verifyVersion2(request *Request, secret, virtualBucket string) error {
@@ -49,23 +85,8 @@ func (a *Authorization) verifyVersion2(request *Request, secret, virtualBucket s
 
 func (a *Authorization) matchesVersion2(request *Request, secret, resource string) bool {
 	message := appendLines(nil, request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), a.timestamp)
-
-	// An x-amz- query parameter stands for a header, and may repeat one.
-	var headers Fields
-	for _, field := range slices.Concat(request.Headers, request.Query) {
-		field.Name = strings.ToLower(field.Name)
-		if strings.HasPrefix(field.Name, "x-amz-") && !slices.Contains(headers, field) {
-			headers = append(headers, field)
-		}
-	}
-	slices.SortStableFunc(headers, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
-	for index, header := range headers {
-		if index > 0 && headers[index-1].Name == header.Name {
-			message[len(message)-1] = ','
-		} else {
-			message = append(append(message, header.Name...), ':')
-		}
-		message = appendLines(message, strings.TrimSpace(header.Value))
+	for _, header := range getVersion2Headers(request) {
+		message = appendLines(message, header.Name+":"+strings.TrimSpace(header.Value))
 	}
 
 	message = append(message, resource...)
