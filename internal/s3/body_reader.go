@@ -39,7 +39,10 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		r.waited = 0
 	}
 	r.totalBytes += int64(count)
-	r.isAtEnd = errors.Is(err, io.EOF)
+	if !r.isAtEnd && errors.Is(err, io.EOF) {
+		r.isAtEnd = true
+		r.call.waitForQueuedClose(r.totalBytes)
+	}
 	r.hasFailed = r.hasFailed || err != nil && !r.isAtEnd
 	return count, err
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -28,10 +29,13 @@ type call struct {
 	exchange
 	transport  *transport
 	connection net.Conn
+	tracked    *trackedConnection
 	reader     bodyReader
 	stall      stallMonitor
 	// hasUnreadInput means that the client may be sending when the connection closes.
 	hasUnreadInput bool
+	// isDisconnected is the method value of isClientDisconnected, allocated once.
+	isDisconnected func() bool
 
 	// The channels are set for Expect: 100-continue. See handleExpect.
 	bodyRequested, finished chan struct{}
@@ -48,6 +52,9 @@ func (t *transport) beginCall(ctx *fasthttp.RequestCtx) *call {
 	c := t.calls.Get().(*call)
 	c.reset(t.server)
 	c.connection, c.hasUnreadInput, c.finished = ctx.Conn(), false, nil
+	c.tracked = t.connections.getConnection(c.connection)
+	c.tracked.markBusy()
+	c.caller.IsDisconnected = c.isDisconnected
 	c.reader = bodyReader{call: c}
 	c.requestBody = &c.reader
 	ctx.SetUserValue(callKey{}, c)
@@ -144,7 +151,21 @@ func (c *call) readRequest(ctx *fasthttp.RequestCtx) {
 	for rest := offsets[1:]; len(rest) > 1; rest = rest[2:] {
 		c.Headers = append(c.Headers, sigv4.Field{Name: copied[rest[0]:rest[1]], Value: copied[rest[1]:rest[2]]})
 	}
-	c.exceedsConnectionLimit = ctx.ConnRequestNum() <= 1 && c.transport.exceedsConnectionLimit()
+	if !c.isRead() && header.ContentLength() <= 0 && !hasContentLength(header) {
+		// fasthttp invents Content-Length: 0, with which a PUT would empty the object.
+		c.Headers = slices.DeleteFunc(c.Headers, func(field sigv4.Field) bool { return field.Name == "content-length" })
+	}
+	c.exceedsConnectionLimit = !c.transport.connections.admitConnection(c.tracked)
+}
+
+// hasContentLength reports whether the client framed the body with that header.
+func hasContentLength(header *fasthttp.RequestHeader) bool {
+	for name := range header.AllInOrder() {
+		if string(name) == fasthttp.HeaderContentLength {
+			return header.ContentLength() != chunkedLength
+		}
+	}
+	return false
 }
 
 func (c *call) writeResponse(ctx *fasthttp.RequestCtx) {
@@ -165,10 +186,20 @@ func (c *call) writeResponse(ctx *fasthttp.RequestCtx) {
 		response.SetBodyStream(streamedBody{call: c}, int(c.contentLength))
 	}
 
+	if c.stream == nil && len(c.body) <= smallBodyBytes {
+		// The connection limit bounds the memory of such responses.
+		c.releaseBudget(c.reservedClass)
+		c.transport.connections.markIdle(c.tracked)
+	}
 	length := int64(ctx.Request.Header.ContentLength())
-	if unreadBytes := length - c.reader.totalBytes; c.reader.hasFailed || unreadBytes > maxDiscardBytes || length == chunkedLength && !c.reader.isAtEnd {
+	unreadBytes := length - c.reader.totalBytes
+	switch {
+	case c.reader.hasFailed, unreadBytes > maxDiscardBytes, length == chunkedLength && !c.reader.isAtEnd:
 		c.hasUnreadInput = true
-	} else if unreadBytes > 0 {
+	case unreadBytes > 0 && (c.reservedBytes > 0 || c.stream != nil):
+		// The response's memory would stay in use for as long as the client delays the body.
+		c.hasUnreadInput = true
+	case unreadBytes > 0:
 		_ = c.connection.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
 	}
 	if c.closeConnection || c.hasUnreadInput {
@@ -186,6 +217,7 @@ func (c *call) Close() error {
 	}
 	c.stall.stop()
 	c.release()
+	c.transport.connections.markIdle(c.tracked)
 	if c.hasUnreadInput {
 		// Closing with unread input resets the connection, and the client could lose the response.
 		if connection, ok := c.connection.(interface{ CloseWrite() error }); ok && connection.CloseWrite() == nil {

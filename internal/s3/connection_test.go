@@ -313,33 +313,6 @@ func TestReadErrorAfterHeadersAbortsTheConnection(t *testing.T) {
 	require.True(t, strings.HasPrefix(string(body), received))
 }
 
-func TestConnectionLimit(t *testing.T) {
-	t.Parallel()
-	const limit = 8
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{MaxConnections: limit}})
-	sendOnNewConnection := func() (*connection, response) {
-		raw := e.connect()
-		raw.sendText(liveRequest)
-		return raw, raw.receiveResponse()
-	}
-	var admitted []*connection
-	for range limit {
-		raw, actual := sendOnNewConnection()
-		require.Equal(t, http.StatusOK, actual.status)
-		admitted = append(admitted, raw)
-	}
-	excess, actual := sendOnNewConnection()
-	require.Equal(t, "SlowDown", actual.code)
-	excess.waitUntilClosed()
-	admitted[0].sendText(liveRequest)
-	require.Equal(t, http.StatusOK, admitted[0].receiveResponse().status)
-	admitted[0].Close()
-	e.cluster.WaitUntil("a connection is admitted", func() bool {
-		_, actual := sendOnNewConnection()
-		return actual.status == http.StatusOK
-	})
-}
-
 func TestHealthChecksAndDrain(t *testing.T) {
 	t.Parallel()
 	var isReady, isVoting atomic.Bool

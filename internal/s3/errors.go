@@ -72,6 +72,7 @@ var sentinelCodes = []struct {
 	{catalog.ErrBadChecksum, codeBadDigest},
 	{catalog.ErrInvalidRequest, codeInvalidRequest},
 	{quorum.ErrDiskFull, errorCode{"InsufficientStorage", 507}},
+	{quorum.ErrAbandoned, codeServiceUnavailable},
 	{quorum.ErrOverloaded, codeSlowDown},
 	{quorum.ErrNoQuorum, codeServiceUnavailable},
 	{quorum.ErrDamaged, codeInternalError},

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
@@ -32,6 +33,7 @@ type exchange struct {
 	requestBody            io.Reader
 	exceedsConnectionLimit bool
 
+	startTime                  time.Time
 	requestID                  string
 	scope                      scope
 	bucket, key, virtualBucket string

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"encoding/xml"
+	"errors"
 	"io"
 	"log/slog"
 	"math/big"
@@ -17,6 +18,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,27 +54,37 @@ type endpoint struct {
 	ctx          context.Context
 	cluster      *testcluster.Cluster
 	server       *s3.Server
+	listener     *testListener
 	address, url string
 	httpClient   *http.Client
 	tlsConfig    *tls.Config
 }
 
-// smallBufferListener makes a client that does not read block the server within one chunk.
-type smallBufferListener struct{ *net.TCPListener }
+// testListener makes a client that does not read block the server within one chunk.
+// It records the highest number of its connections that were open at once.
+type testListener struct {
+	*net.TCPListener
+	sockets      []*net.TCPConn
+	maxOpenCount atomic.Int64
+}
 
-func (l smallBufferListener) Accept() (net.Conn, error) {
+func (l *testListener) Accept() (net.Conn, error) {
 	socket, err := l.AcceptTCP()
 	if err != nil {
 		return nil, err
 	}
-	return socket, socket.SetWriteBuffer(128 << 10)
+	l.sockets = slices.DeleteFunc(append(l.sockets, socket), func(other *net.TCPConn) bool {
+		return errors.Is(other.SetWriteBuffer(128<<10), net.ErrClosed)
+	})
+	l.maxOpenCount.Store(max(int64(len(l.sockets)), l.maxOpenCount.Load()))
+	return socket, nil
 }
 
 func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	e := &endpoint{t: t, ctx: t.Context(), cluster: testcluster.New(t, testcluster.Options{Size: 3})}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	e.address = listener.Addr().String()
+	e.listener, e.address = &testListener{TCPListener: listener.(*net.TCPListener)}, listener.Addr().String()
 	e.url = "http://" + e.address
 	if options.TLSCertificateFile != "" {
 		certificate, err := os.ReadFile(options.TLSCertificateFile)
@@ -85,7 +98,7 @@ func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	e.server, err = s3.NewServer(e.cluster.Nodes[0].GetCatalog(), options)
 	require.NoError(t, err)
 	served := make(chan error)
-	go func() { served <- e.server.Serve(smallBufferListener{listener.(*net.TCPListener)}) }()
+	go func() { served <- e.server.Serve(e.listener) }()
 	e.httpClient = &http.Client{Transport: &http.Transport{
 		TLSClientConfig: e.tlsConfig, DisableCompression: true, ExpectContinueTimeout: waitTimeout,
 		// Every host name, virtual hosts included, reaches the test's own listener.

@@ -39,7 +39,8 @@ const (
 
 // Limits bounds what clients can hold. The zero value of a field is its default.
 type Limits struct {
-	// MaxConnections is the number of connections above which a new one gets SlowDown.
+	// MaxConnections is the number of connections above which a new one replaces an
+	// idle one, or else gets SlowDown. See also ConnectionMargin.
 	MaxConnections int
 	// BufferBytes is the memory for requests in progress, which the classes of
 	// admission control share in fixed proportions.

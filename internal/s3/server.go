@@ -104,8 +104,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // handleRequest fills in the response of x.
 func (s *Server) handleRequest(x *exchange) {
-	start := time.Now()
-	if err := s.runRequest(x, start); err != nil {
+	x.startTime = time.Now()
+	if err := s.runRequest(x); err != nil {
 		x.setError(err)
 	}
 	x.addHeader(requestIDHeader, x.requestID)
@@ -117,11 +117,11 @@ func (s *Server) handleRequest(x *exchange) {
 	}
 	x.closeConnection = x.closeConnection || s.draining.Load()
 	if s.options.Observe != nil {
-		s.options.Observe(x.operation, x.status, time.Since(start))
+		s.options.Observe(x.operation, x.status, time.Since(x.startTime))
 	}
 }
 
-func (s *Server) runRequest(x *exchange, now time.Time) (err error) {
+func (s *Server) runRequest(x *exchange) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -138,7 +138,7 @@ func (s *Server) runRequest(x *exchange, now time.Time) (err error) {
 	if x.operation == OperationHealth || x.operation == operationPreflight {
 		return routes[x.operation].run(x)
 	}
-	if err := x.authenticate(now); err != nil {
+	if err := x.authenticate(); err != nil {
 		return err
 	}
 	if err := x.validateRequest(); err != nil {
@@ -150,8 +150,8 @@ func (s *Server) runRequest(x *exchange, now time.Time) (err error) {
 	return routes[x.operation].run(x)
 }
 
-func (x *exchange) authenticate(now time.Time) (err error) {
-	if x.authorization, err = sigv4.Parse(&x.Request, now); err != nil {
+func (x *exchange) authenticate() (err error) {
+	if x.authorization, err = sigv4.Parse(&x.Request, x.startTime); err != nil {
 		return err
 	}
 	if x.caller.Consistency, err = quorum.ParseConsistency(cmp.Or(x.Headers.Get(consistencyHeader), x.Query.Get(consistencyHeader))); err != nil {

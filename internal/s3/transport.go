@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"syscall"
@@ -12,7 +13,10 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-const acceptRetryDelay = 100 * time.Millisecond
+const (
+	acceptRetryDelay   = 100 * time.Millisecond
+	evictionRetryDelay = 5 * time.Millisecond
+)
 
 // transport owns the connections. It and call are the only users of fasthttp;
 // journal/http-server.md compares it with net/http.
@@ -21,21 +25,21 @@ type transport struct {
 	http   fasthttp.Server
 	calls  sync.Pool
 
-	mutex       sync.Mutex
-	connections map[net.Conn]struct{}
-	// connectionClosed is signaled when connections shrinks.
-	connectionClosed sync.Cond
+	connections *connectionTable
+	pauses      pauseDetector
 }
 
 func newTransport(s *Server) *transport {
-	t := &transport{server: s, connections: make(map[net.Conn]struct{})}
-	t.connectionClosed.L = &t.mutex
-	t.calls.New = func() any { return &call{transport: t} }
+	t := &transport{server: s, connections: newConnectionTable(s.options.MaxConnections)}
+	t.calls.New = func() any {
+		c := &call{transport: t}
+		c.isDisconnected = c.isClientDisconnected
+		return c
+	}
 	t.http = fasthttp.Server{
 		Handler: t.handleRequest, ExpectHandler: t.handleExpect, ErrorHandler: t.handleParseError, ConnState: t.trackConnection,
-		// The connections above MaxConnections exist to be told SlowDown in a form that
-		// a browser may read. Above this bound fasthttp closes them at once.
-		Concurrency: 2 * s.options.MaxConnections,
+		// The connection table has the limit.
+		Concurrency: math.MaxInt32,
 		ReadTimeout: s.options.HeaderTimeout, IdleTimeout: s.options.IdleTimeout, WriteTimeout: s.options.TransferTimeout,
 		ReadBufferSize: maxHeaderBytes,
 		// With streaming, this is how much of a body fasthttp buffers before it calls the handler.
@@ -55,60 +59,48 @@ func newTransport(s *Server) *transport {
 func (t *transport) serve(listener net.Listener) error {
 	// fasthttp does not close a listener that it gets after its shutdown.
 	defer context.AfterFunc(t.server.ctx, func() { listener.Close() })()
-	return t.http.Serve(retryingListener{listener, t.server.options.Logger})
+	ctx, cancel := context.WithCancel(t.server.ctx)
+	defer cancel()
+	go t.pauses.detectPauses(ctx)
+	return t.http.Serve(limitedListener{listener, t})
 }
 
 // shutdown returns once no handler is running.
 func (t *transport) shutdown(ctx context.Context) error {
-	err := t.http.ShutdownWithContext(ctx)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for connection := range t.connections {
-		// Closing a TLS connection may block.
-		go connection.Close()
-	}
-	for len(t.connections) > 0 {
-		t.connectionClosed.Wait()
-	}
-	return err
+	defer t.connections.closeAllConnections()
+	return t.http.ShutdownWithContext(ctx)
 }
 
 func (t *transport) trackConnection(connection net.Conn, state fasthttp.ConnState) {
-	if state != fasthttp.StateNew && state != fasthttp.StateClosed {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if state == fasthttp.StateNew {
-		t.connections[connection] = struct{}{}
-	} else {
-		delete(t.connections, connection)
-		t.connectionClosed.Broadcast()
+	switch state {
+	case fasthttp.StateNew:
+		t.connections.addConnection(connection)
+	case fasthttp.StateClosed:
+		t.connections.removeConnection(connection)
+	default:
 	}
 }
 
-func (t *transport) exceedsConnectionLimit() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.connections) > t.server.options.MaxConnections
-}
-
-// retryingListener waits out a shortage of file descriptors or memory, which
+// limitedListener leaves connections in the kernel's backlog while the connection
+// table is full. It also waits out a shortage of file descriptors or memory, which
 // fasthttp treats as a permanent failure.
-type retryingListener struct {
+type limitedListener struct {
 	net.Listener
-	logger *slog.Logger
+	transport *transport
 }
 
 // Accept implements net.Listener.
-func (l retryingListener) Accept() (net.Conn, error) {
+func (l limitedListener) Accept() (net.Conn, error) {
+	for !l.transport.connections.makeRoom() {
+		time.Sleep(evictionRetryDelay)
+	}
 	for {
 		connection, err := l.Listener.Accept()
 		errno, _ := errors.AsType[syscall.Errno](err)
 		if errno != syscall.EMFILE && errno != syscall.ENFILE && errno != syscall.ENOBUFS && errno != syscall.ENOMEM {
 			return connection, err
 		}
-		l.logger.Warn("cannot accept an S3 connection; retrying", "error", err)
+		l.transport.server.options.Logger.Warn("cannot accept an S3 connection; retrying", "error", err)
 		time.Sleep(acceptRetryDelay)
 	}
 }

@@ -1,0 +1,55 @@
+package s3
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func connectSockets(t *testing.T) (client *net.TCPConn, server net.Conn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err = net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	server, err = listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		client.Close()
+		server.Close()
+	})
+	return client, server
+}
+
+func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
+	t.Parallel()
+	for name, disconnect := range map[string]func(client *net.TCPConn, server net.Conn){
+		"close":      func(client *net.TCPConn, _ net.Conn) { client.Close() },
+		"half-close": func(client *net.TCPConn, _ net.Conn) { _ = client.CloseWrite() },
+		"eviction":   func(_ *net.TCPConn, server net.Conn) { server.Close() },
+		"reset": func(client *net.TCPConn, _ net.Conn) {
+			_ = client.SetLinger(0)
+			client.Close()
+		},
+		"close behind unread input": func(client *net.TCPConn, _ net.Conn) {
+			_ = client.SetWriteDeadline(time.Now().Add(200 * time.Millisecond))
+			_, _ = client.Write(make([]byte, 32<<20))
+			client.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, server := connectSockets(t)
+			plain, encrypted := &call{connection: server}, &call{connection: tls.Server(server, nil)}
+			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected())
+			_, err := client.Write([]byte("GET / HTTP/1.1\r\n"))
+			require.NoError(t, err)
+			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected(), "a pipelined request")
+			disconnect(client, server)
+			require.Eventually(t, plain.isClientDisconnected, time.Minute, time.Millisecond)
+			require.True(t, encrypted.isClientDisconnected())
+		})
+	}
+}
