@@ -22,6 +22,7 @@ var operations = []*operation{
 	{"not-found", false, (*worker).getAbsentObject},
 	{"get-new", false, (*worker).getCreatedObject},
 	putOperation,
+	{"put-if-absent", false, (*worker).putNewObjectIfAbsent},
 	{"overwrite", true, (*worker).overwritePopularObject},
 	{"delete", false, (*worker).deleteCreatedObject},
 	{"delete-objects", false, (*worker).deleteCreatedBatch},

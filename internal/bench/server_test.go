@@ -134,6 +134,9 @@ func (server *testServer) putObject(writer http.ResponseWriter, request *http.Re
 	}
 	previous, exists := server.objects[key]
 	switch {
+	case request.Header.Get("If-None-Match") == "*" && (exists || server.bug == "false 412"):
+		writeError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
+		return
 	case server.bug == "lost put", server.bug == "stale read" && exists:
 	case server.bug == "stale body with new metadata" && exists:
 		server.objects[key] = storedObject{previous.body, stored.etag, stored.generation}

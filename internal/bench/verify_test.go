@@ -80,6 +80,8 @@ func TestPlantedBugsAreWrongAnswers(t *testing.T) {
 		{"wrong ETag", "put", "ETag", 1},
 		{"wrong ETag", "multipart", "ETag", 1},
 		{"lost put", "put get-new", "status 404", 1},
+		{"lost put", "put-if-absent get-new", "status 404", 1},
+		{"false 412", "put put-if-absent", "status 412", 1},
 		{"lost delete", "put delete not-found", "deleted or never written", 1},
 		{"lost delete", fullBatch + " not-found", "deleted or never written", 1},
 		{"unreported delete", fullBatch, "not reported", 1},

@@ -22,12 +22,17 @@ const (
 )
 
 func (worker *worker) putObject(object object, generation uint64) error {
-	body := object.content.GetBody(object.contentIndex, generation)
 	worker.beginObjectRequest(http.MethodPut, object, "")
-	worker.request.Body = worker.getSection(body, 0, body.Size)
 	if generation != 0 {
 		worker.setHeader(dataset.GenerationHeader, strconv.AppendUint(worker.headerValue[:0], generation, 10))
 	}
+	return worker.sendObjectBody(object, generation)
+}
+
+// sendObjectBody completes and performs the PUT that has been begun.
+func (worker *worker) sendObjectBody(object object, generation uint64) error {
+	body := object.content.GetBody(object.contentIndex, generation)
+	worker.request.Body = worker.getSection(body, 0, body.Size)
 	if err := worker.performRequest(); err != nil {
 		return err
 	}
@@ -47,6 +52,21 @@ func (worker *worker) putNewObject() error {
 	}
 	worker.created.pushObjects(object)
 	return nil
+}
+
+// putNewObjectIfAbsent is an uncontended conditional write, so its condition always holds.
+func (worker *worker) putNewObjectIfAbsent() error {
+	object := worker.allocateObject(worker.newObjects)
+	worker.beginObjectRequest(http.MethodPut, object, "")
+	worker.setHeader("if-none-match", append(worker.headerValue[:0], '*'))
+	err := worker.sendObjectBody(object, 0)
+	if classifyError(err) == "412 PreconditionFailed" {
+		return worker.newWrongAnswer("status 412 for a key that was never written")
+	}
+	if err == nil {
+		worker.created.pushObjects(object)
+	}
+	return err
 }
 
 func (worker *worker) overwritePopularObject() error {
