@@ -4,10 +4,11 @@
 #   PLENUM          binary (default: built from this checkout)
 #   SERVER_CPUS     taskset list for the nodes (default: the lower half of the CPUs)
 #   GENERATOR_CPUS  taskset list for the generator (default: the upper half)
+#   CLUSTER_SIZE    number of nodes (default 7)
 #   BASE_PORT       S3 port of node 0 (default 9000)
 #   TMPDIR          parent of the cluster's data, so it selects the disk under test
 
-readonly CLUSTER_SIZE=7
+readonly CLUSTER_SIZE=${CLUSTER_SIZE:-7}
 readonly READY_TIMEOUT_SECONDS=120
 cpu_count=$(nproc)
 : "${SERVER_CPUS:=0-$(((cpu_count - 1) / 2))}" "${GENERATOR_CPUS:=$((cpu_count / 2))-$((cpu_count - 1))}" "${BASE_PORT:=9000}"
