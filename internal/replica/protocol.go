@@ -9,9 +9,6 @@ import (
 	"plenum/internal/wire"
 )
 
-// ProtocolVersion changes with the encoding or meaning of any message.
-const ProtocolVersion = 1
-
 // MaxMessageSize bounds an encoded request or reply.
 const MaxMessageSize = 32 << 20
 
@@ -32,6 +29,7 @@ const (
 // Transport carries requests to one member's Serve function.
 type Transport interface {
 	// GetProtocolVersion returns the version in which to encode the next request.
+	// A reconnect can change it at any time.
 	GetProtocolVersion() int
 	// RoundTrip sends the concatenation of request and returns the reply, which
 	// the caller owns. It may keep reading request after it returns. Its errors
@@ -39,10 +37,14 @@ type Transport interface {
 	RoundTrip(ctx context.Context, lane Lane, request [][]byte) ([]byte, error)
 }
 
-// A reply is a status byte and then a message or an error text. Status 0 is
-// success, and status i+1 is remoteErrors[i].
+// errUnsupportedVersion means that the request had no effect because of its protocol version.
+var errUnsupportedVersion = errors.New("unsupported protocol version")
+
+// A request is a method byte, a protocol version byte and a message. A reply is a
+// status byte and then an error text, or a message in the request's version.
+// Status 0 is success, and status i+1 is remoteErrors[i], so that list only grows.
 var remoteErrors = []error{
-	errors.New("remote error"), ErrOverloaded, ErrNotVoting, ErrFenced, ErrGuardFailed,
+	errors.New("remote error"), errUnsupportedVersion, ErrOverloaded, ErrNotVoting, ErrFenced, ErrGuardFailed,
 	ErrGone, ErrDamaged, ErrDiskFull, ErrFailed, ErrTooLarge, ErrUnreachable,
 }
 
@@ -59,31 +61,57 @@ func (e *remoteError) Unwrap() error { return e.cause }
 // caller may then reuse request, unless ctx has ended: the target copies what
 // it retains or returns, but may still be committing an abandoned request.
 func Serve(ctx context.Context, target Replica, request []byte) [][]byte {
-	reply, err := dispatch(ctx, target, request)
-	if err == nil {
-		buffers := wire.EncodeBuffers([]byte{0}, reply)
-		size := wire.GetSize(buffers)
-		if size <= MaxMessageSize {
-			return buffers
-		}
-		err = fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size)
+	if len(request) < 2 {
+		return encodeError(fmt.Errorf("%w: request of %d bytes", wire.ErrMalformed, len(request)))
 	}
+	version := int(request[1])
+	if !SupportedVersions.Contains(version) {
+		return encodeError(fmt.Errorf("%w %d, expected %v", errUnsupportedVersion, version, SupportedVersions))
+	}
+	reply, err := dispatch(ctx, target, request)
+	if err != nil {
+		return encodeError(err)
+	}
+	buffers := wire.Version(version).EncodeBuffers([]byte{0}, reply)
+	if size := wire.GetSize(buffers); size > MaxMessageSize {
+		return encodeError(fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size))
+	}
+	return buffers
+}
+
+func encodeError(err error) [][]byte {
 	index := max(0, slices.IndexFunc(remoteErrors, func(cause error) bool { return errors.Is(err, cause) }))
 	return [][]byte{append([]byte{byte(index + 1)}, err.Error()...)}
 }
 
+// invoke decodes data, which is a request without its method byte, and passes it to method.
 func invoke[Q any, P wire.Pointer[Q], R Reply](
 	ctx context.Context, method func(context.Context, P) (R, error), data []byte,
 ) (wire.Message, error) {
 	request := P(new(Q))
-	if err := wire.Decode(data, request); err != nil {
+	if err := wire.Version(data[0]).Decode(data[1:], request); err != nil {
 		return nil, err
 	}
 	return method(ctx, request)
 }
 
-func call[R any, P wire.Pointer[R]](ctx context.Context, c client, lane Lane, method byte, request wire.Message) (*R, error) {
-	data, err := c.RoundTrip(ctx, lane, wire.EncodeBuffers([]byte{method}, request))
+// call encodes request again if a reconnect reached a program that lacks the version of the first encoding.
+func call[R any, P wire.Pointer[R]](
+	ctx context.Context, c client, lane Lane, method byte, request wire.Message,
+) (*R, error) {
+	for {
+		version := c.GetProtocolVersion()
+		reply, err := callInVersion[R, P](ctx, c, lane, method, wire.Version(version), request)
+		if !errors.Is(err, errUnsupportedVersion) || c.GetProtocolVersion() == version {
+			return reply, err
+		}
+	}
+}
+
+func callInVersion[R any, P wire.Pointer[R]](
+	ctx context.Context, c client, lane Lane, method byte, version wire.Version, request wire.Message,
+) (*R, error) {
+	data, err := c.RoundTrip(ctx, lane, version.EncodeBuffers([]byte{method, byte(version)}, request))
 	switch {
 	case err != nil:
 		return nil, err
@@ -93,7 +121,7 @@ func call[R any, P wire.Pointer[R]](ctx context.Context, c client, lane Lane, me
 		return nil, &remoteError{text: string(data[1:]), cause: remoteErrors[data[0]-1]}
 	}
 	reply := new(R)
-	if err := wire.Decode(data[1:], P(reply)); err != nil {
+	if err := version.Decode(data[1:], P(reply)); err != nil {
 		return nil, fmt.Errorf("reply to method %d: %w", method, err)
 	}
 	return reply, nil

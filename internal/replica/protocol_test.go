@@ -142,7 +142,10 @@ func TestErrorsKeepTextAndIdentity(t *testing.T) {
 }
 
 func TestMalformedRequestNeverReachesTarget(t *testing.T) {
-	for _, request := range [][]byte{nil, {200}, {methodQuery}, {methodQuery, 5}, {methodGetStatus, 0, 0}} {
+	for _, request := range [][]byte{
+		nil, {200, ProtocolVersion}, {methodQuery}, {methodQuery, ProtocolVersion}, {methodQuery, ProtocolVersion, 5},
+		append(wire.Append([]byte{methodGetStatus, ProtocolVersion}, &StatusRequest{}), 0),
+	} {
 		target, _ := newRecorder()
 		reply := slices.Concat(Serve(t.Context(), target, request)...)
 		require.NotZero(t, reply[0])
@@ -188,7 +191,7 @@ func FuzzServe(f *testing.F) {
 		reply := slices.Concat(Serve(t.Context(), target, request)...)
 		require.Equal(t, reply[0] == 0, target.request != nil)
 		if accepted, ok := target.request.(wire.Message); ok {
-			Serve(t.Context(), target, wire.Append([]byte{request[0]}, accepted))
+			Serve(t.Context(), target, slices.Concat(wire.Version(request[1]).EncodeBuffers(request[:2], accepted)...))
 			require.NotSame(t, accepted, target.request)
 			require.Equal(t, accepted, target.request)
 		}

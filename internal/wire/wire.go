@@ -1,6 +1,9 @@
 // Package wire is the binary encoding shared by peer messages and stored
 // records. A type describes its fields once, in a Code method that both encodes
 // and decodes. Integers are varints; strings and slices are length-prefixed.
+//
+// Append and Decode handle stored encodings, which have no protocol version. The
+// methods of Version handle peer messages.
 package wire
 
 import (
@@ -33,11 +36,15 @@ type Message interface {
 	Code(c *Codec)
 }
 
+// Version is the protocol version of a peer message. Zero selects the stored encoding.
+type Version int
+
 // Codec encodes into or decodes from a buffer. After the first decoding error
 // it consumes no more input, and the message's content is unspecified.
 type Codec struct {
 	buffer     []byte
 	references []reference
+	version    Version
 	decoding   bool
 	referenced bool
 	err        error
@@ -56,12 +63,17 @@ func Append(buffer []byte, message Message) []byte {
 	return c.buffer
 }
 
+// EncodeBuffers is Version.EncodeBuffers without a protocol version.
+func EncodeBuffers(prefix []byte, message Message) [][]byte {
+	return Version(0).EncodeBuffers(prefix, message)
+}
+
 // EncodeBuffers returns prefix and the encoding of message as a list of
 // buffers, which reference the large byte slices of message.
-func EncodeBuffers(prefix []byte, message Message) [][]byte {
+func (v Version) EncodeBuffers(prefix []byte, message Message) [][]byte {
 	scratch := recycle.GetBuffer(scratchSize)
 	defer recycle.PutBuffer(scratch)
-	c := Codec{buffer: append((*scratch)[:0], prefix...), referenced: true}
+	c := Codec{buffer: append((*scratch)[:0], prefix...), version: v, referenced: true}
 	message.Code(&c)
 	encoded, start := slices.Clone(c.buffer), 0
 	buffers := make([][]byte, 0, 2*len(c.references)+1)
@@ -80,9 +92,12 @@ func GetSize(buffers [][]byte) int {
 	return size
 }
 
+// Decode is Version.Decode without a protocol version.
+func Decode(data []byte, message Message) error { return Version(0).Decode(data, message) }
+
 // Decode fills message from all of data. Byte slices in message alias data.
-func Decode(data []byte, message Message) error {
-	c := Codec{buffer: data, decoding: true}
+func (v Version) Decode(data []byte, message Message) error {
+	c := Codec{buffer: data, version: v, decoding: true}
 	message.Code(&c)
 	if len(c.buffer) > 0 {
 		c.Fail("%d trailing bytes", len(c.buffer))
@@ -92,6 +107,17 @@ func Decode(data []byte, message Message) error {
 
 // IsDecoding reports whether c writes to the fields that it is given.
 func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// GetVersion returns the protocol version. A field that version 3 adds is coded under
+// "if c.GetVersion() >= 3", and is therefore never part of a stored encoding.
+func (c *Codec) GetVersion() Version { return c.version }
+
+// SkipRemainder discards the rest of the input, which may hold fields of a later version.
+func (c *Codec) SkipRemainder() {
+	if c.decoding {
+		c.buffer = nil
+	}
+}
 
 // Fail records a decoding error unless there is one already.
 func (c *Codec) Fail(format string, arguments ...any) {
@@ -202,7 +228,7 @@ func SliceFunc[T any](c *Codec, slice *[]T, codeElement func(*Codec, *T)) {
 		*slice = nil
 		minElementSize := 1
 		if count > maxUncheckedCount {
-			var encoder Codec
+			encoder := Codec{version: c.version}
 			codeElement(&encoder, new(T))
 			minElementSize = len(encoder.buffer)
 		}

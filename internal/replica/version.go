@@ -1,0 +1,33 @@
+package replica
+
+import "fmt"
+
+// A change to the encoding or meaning of any message raises ProtocolVersion, and applies only where
+// wire.Codec.GetVersion or Transport.GetProtocolVersion is at least the new version. Raising MinProtocolVersion
+// ends rolling upgrades from the releases that have no higher version.
+const (
+	ProtocolVersion    = 2
+	MinProtocolVersion = 2
+)
+
+// VersionRange is an inclusive range of protocol versions, which are at most 255.
+type VersionRange struct{ Min, Max int }
+
+// SupportedVersions has the versions that this program implements.
+var SupportedVersions = VersionRange{Min: MinProtocolVersion, Max: ProtocolVersion}
+
+// Contains reports whether version is in r.
+func (r VersionRange) Contains(version int) bool { return r.Min <= version && version <= r.Max }
+
+// SelectVersion returns the highest version that is in both r and other, if there is one.
+func (r VersionRange) SelectVersion(other VersionRange) (version int, found bool) {
+	version = min(r.Max, other.Max)
+	return version, r.Contains(version) && other.Contains(version)
+}
+
+func (r VersionRange) String() string {
+	if r.Min == r.Max {
+		return fmt.Sprint(r.Max)
+	}
+	return fmt.Sprintf("%d to %d", r.Min, r.Max)
+}

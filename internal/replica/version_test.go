@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/wire"
+)
+
+func TestSelectVersionReturnsHighestCommonVersion(t *testing.T) {
+	var ranges []VersionRange
+	for first := 1; first <= 4; first++ {
+		for last := 1; last <= 4; last++ {
+			ranges = append(ranges, VersionRange{first, last})
+		}
+	}
+	for _, own := range ranges {
+		for _, other := range ranges {
+			expected := 4
+			for expected > 0 && (!own.Contains(expected) || !other.Contains(expected)) {
+				expected--
+			}
+			version, found := own.SelectVersion(other)
+			require.Equal(t, expected > 0, found, "%v and %v", own, other)
+			require.True(t, !found || version == expected, "%v and %v: got %d", own, other, version)
+		}
+	}
+}
+
+func TestRequestInUnsupportedVersionNeverReachesTarget(t *testing.T) {
+	for _, version := range []byte{MinProtocolVersion - 1, ProtocolVersion + 1} {
+		target, _ := newRecorder()
+		client := NewClient(transportFunc(func(Lane, []byte) ([]byte, error) {
+			request := wire.Append([]byte{methodQuery, version}, &QueryRequest{})
+			return slices.Concat(Serve(t.Context(), target, request)...), nil
+		}))
+		_, err := client.Query(t.Context(), &QueryRequest{})
+		require.ErrorIs(t, err, errUnsupportedVersion)
+		require.Nil(t, target.request)
+	}
+}
