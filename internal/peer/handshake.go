@@ -6,17 +6,17 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"time"
 
 	"plenum/internal/replica"
-	"plenum/internal/wire"
 )
 
 // ErrRefused marks a handshake that failed because the two sides are not
@@ -25,15 +25,12 @@ var ErrRefused = errors.New("handshake refused")
 
 var errOtherSecret = fmt.Errorf("%w: the two sides have different cluster secrets", ErrRefused)
 
-const (
-	maxHelloSize = 64 << 10
-	// laneProbe names a connection that ends after its handshake.
-	laneProbe = replica.LaneCount
-)
-
 // newTLSConfig returns the configuration of both client and server. All members
 // derive the same key pair, and accept exactly that public key. Nothing else in
 // a certificate is checked, so there is no expiry and no dependence on clocks.
+//
+// The server name is derived from the secret too. It authenticates nothing, but
+// it lets handshakeTable tell members from other clients by their first message.
 func newTLSConfig(secret []byte) (*tls.Config, error) {
 	seed, err := hkdf.Key(sha256.New, secret, nil, "plenum peer TLS key", ed25519.SeedSize)
 	if err != nil {
@@ -45,7 +42,18 @@ func newTLSConfig(secret []byte) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	nameBytes, err := hkdf.Key(sha256.New, secret, nil, "plenum peer TLS server name", 16)
+	if err != nil {
+		return nil, err
+	}
+	serverName := hex.EncodeToString(nameBytes)
 	return &tls.Config{
+		ServerName: serverName,
+		GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
+			isEqual := subtle.ConstantTimeCompare([]byte(info.ServerName), []byte(serverName)) == 1
+			info.Conn.(*socket).hasServerName.Store(isEqual)
+			return nil, nil
+		},
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -61,54 +69,6 @@ func newTLSConfig(secret []byte) (*tls.Config, error) {
 	}, nil
 }
 
-// hello is the first frame in each direction. Its frame ID is the protocol
-// version, which therefore stays readable when the payload changes.
-type hello struct {
-	names  []string
-	sender string
-	// Only the client sets recipient and lane.
-	recipient string
-	lane      replica.Lane
-}
-
-// Code implements wire.Message.
-func (h *hello) Code(c *wire.Codec) {
-	wire.SliceFunc(c, &h.names, (*wire.Codec).String)
-	c.String(&h.sender)
-	c.String(&h.recipient)
-	wire.Int(c, &h.lane)
-}
-
-// exchangeHello runs the TLS handshake, sends own, and returns the other side's
-// hello if its version and member list match. Both sides send before they
-// check, so both can name the cause of a refusal.
-func (c *connection) exchangeHello(own *hello) (*hello, error) {
-	f := newFrame(replica.ProtocolVersion, wire.EncodeBuffers(nil, own))
-	f.writeTo(c.plaintext)
-	if err := c.plaintext.Flush(); err != nil {
-		return nil, translateAlert(err)
-	}
-	version, size, err := c.readHeader(maxHelloSize)
-	if err != nil {
-		return nil, translateAlert(err)
-	}
-	payload := make([]byte, size)
-	if _, err := io.ReadFull(c.source, payload); err != nil {
-		return nil, err
-	}
-	if version != replica.ProtocolVersion {
-		return nil, fmt.Errorf("%w: the other side has protocol version %d, expected %d", ErrRefused, version, replica.ProtocolVersion)
-	}
-	var other hello
-	if err := wire.Decode(payload, &other); err != nil {
-		return nil, fmt.Errorf("%w: hello: %w", ErrRefused, err)
-	}
-	if !slices.Equal(other.names, own.names) {
-		return nil, fmt.Errorf("%w: %q has the member list %q, expected %q", ErrRefused, other.sender, other.names, own.names)
-	}
-	return &other, nil
-}
-
 // translateAlert names the cause of the TLS alert that the other side sends
 // when its VerifyConnection fails. crypto/tls does not export the alert's type.
 func translateAlert(err error) error {
@@ -118,43 +78,46 @@ func translateAlert(err error) error {
 	return err
 }
 
-// dial opens an authenticated connection to m, which is closed when ctx ends.
-func (m *member) dial(ctx context.Context, lane replica.Lane) (*connection, error) {
-	n := m.network
+// dial opens an authenticated connection to m at address, and returns m's hello.
+// The connection is closed when ctx ends, also after an error.
+func (m *member) dial(
+	ctx context.Context, address string, lane replica.Lane, sessionID uint64,
+) (*connection, *hello, error) {
 	dialer := net.Dialer{Timeout: handshakeTimeout}
-	conn, err := dialer.DialContext(ctx, "tcp", m.address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	c := newConnection(conn, n.tlsConfig, tls.Client)
-	other, err := c.runHandshake(ctx, &hello{names: n.names, sender: n.names[n.self], recipient: m.name, lane: lane})
+	c, own := newConnection(conn, m.network.tlsConfig, tls.Client), m.network.newHello()
+	own.recipient, own.lane, own.sessionID = m.name, lane, sessionID
+	other, err := c.runHandshake(ctx, own)
 	if err == nil && other.sender != m.name {
 		err = fmt.Errorf("%w: address %s belongs to member %q, expected %q", ErrRefused, m.address, other.sender, m.name)
 	}
-	return c, err
+	return c, other, err
 }
 
-// accept authenticates an inbound connection, which is closed when ctx ends.
-func (n *Network) accept(ctx context.Context, conn net.Conn) (*connection, *member, replica.Lane, error) {
-	c := newConnection(conn, n.tlsConfig, tls.Server)
-	c.socket.writeTimeout = replyWriteTimeout
-	ownName := n.names[n.self]
-	other, err := c.runHandshake(ctx, &hello{names: n.names, sender: ownName})
+// accept authenticates an inbound connection, which is closed when ctx ends, and
+// returns the member that dialed it and its hello.
+func (n *Network) accept(ctx context.Context, c *connection) (*member, *hello, error) {
+	own := n.newHello()
+	own.settings = n.agreement.getFingerprints()
+	other, err := c.runHandshake(ctx, own)
 	if err != nil {
-		return nil, nil, 0, err
+		return nil, nil, err
 	}
-	index := slices.Index(n.names, other.sender)
+	index := slices.Index(n.options.Names, other.sender)
 	switch {
-	case other.recipient != ownName:
-		err = fmt.Errorf("%w: %q dialed member %q but reached %q", ErrRefused, other.sender, other.recipient, ownName)
-	case index < 0 || index == n.self:
+	case other.recipient != own.sender:
+		err = fmt.Errorf("%w: %q dialed member %q but reached %q", ErrRefused, other.sender, other.recipient, own.sender)
+	case index < 0 || index == n.options.Self:
 		err = fmt.Errorf("%w: sender %q is not another member", ErrRefused, other.sender)
-	case other.lane > laneProbe:
+	case other.lane >= replica.LaneCount && other.lane != laneProbe:
 		err = fmt.Errorf("%w: %q requested unknown lane %d", ErrRefused, other.sender, other.lane)
 	default:
-		return c, n.members[index], other.lane, nil
+		return n.members[index], other, nil
 	}
-	return nil, nil, 0, err
+	return nil, nil, err
 }
 
 // runHandshake ties c to ctx and runs exchangeHello under handshakeTimeout.

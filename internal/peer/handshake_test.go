@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/replica"
-	"plenum/internal/wire"
 )
 
 func (n *testNode) waitForError(t *testing.T, member int, expected string) {
@@ -64,8 +63,9 @@ func sendFrames(t *testing.T, c *connection, frames ...frame) {
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
-func newHelloFrame(version uint64, sender string, lane replica.Lane) frame {
-	return newFrame(version, wire.EncodeBuffers(nil, &hello{names: testNames, sender: sender, recipient: "b", lane: lane}))
+func newHelloFrame(version int, sender string, lane replica.Lane) frame {
+	versions := replica.VersionRange{Min: version, Max: version}
+	return (&hello{versions: versions, names: testNames, sender: sender, recipient: "b", lane: lane}).encodeFrame()
 }
 
 func TestServerRefusesInvalidHello(t *testing.T) {
@@ -118,7 +118,7 @@ func TestSilentConnectionsTimeOutAndFreeHandshakeSlots(t *testing.T) {
 	t.Parallel()
 	_, address := startServer(t, newOptions(1, ""), &stubReplica{})
 	first := dialAddress(t, address)
-	for range maxConcurrentHandshakes {
+	for range defaultMaxHandshakes {
 		dialAddress(t, address)
 	}
 	startNode(t, newOptions(0, address)).waitUntilConnected(t, true)

@@ -182,17 +182,21 @@ type testPair struct {
 	proxy          *proxy
 }
 
-func startPair(t testing.TB, target replica.Replica) *testPair {
+func startPair(t testing.TB, target replica.Replica, changes ...func(client *Options)) *testPair {
 	server, address := startServer(t, newOptions(1, ""), target)
 	proxy := startProxy(t, address)
-	client := startNode(t, newOptions(0, proxy.listener.Addr().String()))
+	options := newOptions(0, proxy.listener.Addr().String())
+	for _, change := range changes {
+		change(&options)
+	}
+	client := startNode(t, options)
 	client.waitUntilConnected(t, true)
 	return &testPair{Replica: replica.NewClient(client.GetTransport(1)), client: client, server: server, proxy: proxy}
 }
 
 func (n *testNode) waitUntilConnected(t testing.TB, expected bool) {
 	t.Helper()
-	waitUntil(t, func() bool { return n.GetStats()[1-n.self].Connected == expected })
+	waitUntil(t, func() bool { return n.GetStats()[1-n.options.Self].Connected == expected })
 }
 
 func waitUntil(t testing.TB, condition func() bool) {

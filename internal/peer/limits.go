@@ -16,16 +16,36 @@ const (
 	// laneSilenceTicks without a byte on one connection end that connection.
 	laneSilenceTicks = 66
 
-	// handshakeTimeout bounds name resolution, connect, TLS and the hello.
+	// lookupTimeout bounds a name lookup, which can try several name servers.
+	lookupTimeout = time.Minute
+	// handshakeTimeout bounds a connect, and then TLS and the hello.
 	handshakeTimeout = 3 * time.Second
-	// maxConcurrentHandshakes bounds inbound handshakes per listener.
-	maxConcurrentHandshakes = 256
+	// maxConcurrentProbes lets each tick probe a member that does not answer.
+	maxConcurrentProbes = int(handshakeTimeout/heartbeatInterval) + 1
+	// defaultMaxHandshakes is the default of Options.MaxHandshakes.
+	defaultMaxHandshakes = 256
+	// minEvictionAge is the time in which an accepted connection's ClientHello is
+	// read. It also bounds the rate at which other clients' connections are accepted.
+	minEvictionAge = 10 * time.Millisecond
 	// replyWriteTimeout ends a connection whose client has stopped reading.
 	replyWriteTimeout = 30 * time.Second
 	// maxInlineDuration is the longest handler run after which the next request
 	// on LaneQuery still runs on the reading goroutine.
 	maxInlineDuration = time.Millisecond
 )
+
+// RFC 8446 allows 2^24.5 full records, about 390 GB, under one AES-GCM key.
+const (
+	// defaultKeyRenewalBytes of ciphertext in either direction start a renewal.
+	defaultKeyRenewalBytes = 64 << 30
+	// keyLimitFactor times that amount fail the session.
+	keyLimitFactor = 4
+)
+
+// DescriptorsPerPeer bounds the file descriptors for one other member, apart from
+// Options.MaxHandshakes: outbound probes or lanes, inbound lanes, and a name lookup.
+// A lane has two connections during a key renewal.
+const DescriptorsPerPeer = max(maxConcurrentProbes, 2*int(replica.LaneCount)) + 2*int(replica.LaneCount) + 2
 
 // laneLimit bounds one lane between two members.
 type laneLimit struct {

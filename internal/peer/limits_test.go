@@ -83,7 +83,7 @@ func TestDirectWritesSurviveFullSocket(t *testing.T) {
 	const callCount, size = 1000, maxDirectSize - 1024
 	gate := newGate()
 	pair := startPair(t, &stubReplica{onRequest: gate.block})
-	lane := pair.client.members[1].session.Load()[replica.LaneBlob]
+	lane := pair.client.members[1].session.Load().lanes[replica.LaneBlob]
 	var replies []<-chan []byte
 	client := replica.NewClient(transportFunc(func(request [][]byte) {
 		reply, err := lane.startCall(newFrame(0, request))

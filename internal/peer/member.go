@@ -16,12 +16,20 @@ import (
 // implements replica.Transport.
 type member struct {
 	network       *Network
+	index         int
 	name, address string
 	counters      [replica.LaneCount]laneCounters
-	inbound       [replica.LaneCount]inboundLane
+	// handlerCapacity holds laneLimit.handlerBytes for the member's requests.
+	handlerCapacity [replica.LaneCount]*semaphore.Weighted
+	inboundSession  inboundSession
 
 	// session is nil while the member is down. It changes under mutex.
 	session atomic.Pointer[session]
+	// protocolVersion is that of the latest session, and at first the lowest supported.
+	protocolVersion atomic.Int32
+	// resolvedAddresses has the result of the latest successful lookup of address.
+	resolvedAddresses atomic.Pointer[[]string]
+	isLookupRunning   atomic.Bool
 	// startup ends when the first dial attempt has an outcome or is overdue.
 	startup    context.Context
 	endStartup context.CancelFunc
@@ -33,11 +41,15 @@ type member struct {
 	lastError error
 }
 
-func newMember(network *Network, name, address string) *member {
-	m := &member{network: network, name: name, address: address, since: time.Now(), redial: make(chan struct{}, 1)}
-	m.startup, m.endStartup = context.WithTimeout(network.ctx, peerSilenceTicks*heartbeatInterval)
+func newMember(network *Network, index int) *member {
+	m := &member{
+		network: network, index: index, name: network.options.Names[index], address: network.options.Addresses[index],
+		since: time.Now(), redial: make(chan struct{}, 1),
+	}
+	m.protocolVersion.Store(int32(network.options.versions.Min))
+	m.startup, m.endStartup = context.WithCancel(network.startup)
 	for lane, limit := range laneLimits {
-		m.inbound[lane].capacity = semaphore.NewWeighted(int64(limit.handlerBytes))
+		m.handlerCapacity[lane] = semaphore.NewWeighted(int64(limit.handlerBytes))
 	}
 	return m
 }
@@ -62,7 +74,7 @@ func (m *member) RoundTrip(ctx context.Context, lane replica.Lane, request [][]b
 	if current == nil {
 		return nil, m.dropCall(lane, replica.ErrUnreachable)
 	}
-	replies, err := current[lane].startCall(f)
+	replies, err := current.lanes[lane].startCall(f)
 	if err != nil {
 		return nil, m.dropCall(lane, err)
 	}
@@ -95,81 +107,29 @@ func (m *member) requestRedial() {
 func (m *member) maintainSession() {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	for m.requestRedial(); m.waitUntilReachable(ticker); {
-		m.runSession()
-	}
-}
-
-// waitUntilReachable starts a probe on each tick until one succeeds, and
-// returns false after Close. Probes overlap, because one whose packets were
-// dropped stays in TCP's retransmission backoff after the network has healed.
-func (m *member) waitUntilReachable(ticker *time.Ticker) bool {
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	ctx, stopProbing := context.WithCancel(m.network.ctx)
-	defer stopProbing()
-	for {
-		select {
-		case <-ctx.Done():
-			return m.network.ctx.Err() == nil
-		case <-ticker.C:
-		case <-m.redial:
+	for m.requestRedial(); ; {
+		address, found := m.waitUntilReachable(ticker)
+		if !found {
+			return
 		}
-		probes.Go(func() {
-			probeContext, closeProbe := context.WithCancel(ctx)
-			defer closeProbe()
-			if _, err := m.dial(probeContext, laneProbe); err == nil {
-				stopProbing()
-			} else if ctx.Err() == nil {
-				m.markDown(err)
-			}
-		})
+		m.runSession(address)
 	}
 }
 
-// runSession dials all lanes and uses them until one fails or the peer is silent.
-func (m *member) runSession() {
-	ctx, fail := context.WithCancelCause(m.network.ctx)
-	defer fail(nil)
-	var current session
-	var goroutines sync.WaitGroup
-	for lane := range replica.LaneCount {
-		goroutines.Go(func() {
-			c, err := m.dial(ctx, lane)
-			if err == nil {
-				err = c.start(&m.counters[lane])
-			}
-			if err != nil {
-				fail(err)
-			}
-			current[lane] = &outboundLane{connection: c, limit: laneLimits[lane], calls: map[uint64]call{}}
-		})
-	}
-	goroutines.Wait()
-	if ctx.Err() != nil {
-		m.markDown(context.Cause(ctx))
-		return
-	}
-	for _, lane := range current {
-		goroutines.Go(func() { fail(lane.writeQueue(ctx)) })
-		goroutines.Go(func() { fail(lane.readReplies()) })
-	}
-	m.markUp(&current)
-	fail(current.exchangeHeartbeats(ctx))
-	m.markDown(fmt.Errorf("connection lost: %w", context.Cause(ctx)))
-	for _, lane := range current {
-		lane.failCalls()
-	}
-	goroutines.Wait()
-}
-
-func (m *member) markUp(current *session) {
+// markUp directs calls to current, whose handshakes returned other.
+func (m *member) markUp(current *session, other *hello) {
+	n := m.network
 	m.mutex.Lock()
+	n.agreement.markConnected(m.index, other.settings)
+	m.protocolVersion.Store(int32(other.version))
 	m.session.Store(current)
 	m.since = time.Now()
 	m.mutex.Unlock()
 	m.endStartup()
-	m.network.logger.Info("peer connected", "member", m.name, "address", m.address)
+	n.options.Logger.Info("peer connected", "member", m.name, "address", m.address, "protocol_version", other.version)
+	if keys := n.agreement.getDifferences(m.index); len(keys) > 0 {
+		n.options.Logger.Warn("peer has a different cluster-wide configuration", "member", m.name, "keys", keys)
+	}
 }
 
 // markDown records cause, and logs it if it starts an outage or is a new refusal.
@@ -179,12 +139,13 @@ func (m *member) markDown(cause error) {
 	startsOutage := wasConnected || m.lastError == nil
 	if wasConnected {
 		m.since = time.Now()
+		m.network.agreement.markDisconnected(m.index)
 	}
 	m.lastError = cause
 	m.mutex.Unlock()
 	m.endStartup()
 	if n := m.network; !n.logRefusal(cause, m.address) && startsOutage && n.ctx.Err() == nil {
-		n.logger.Warn("peer unreachable", "member", m.name, "address", m.address, "error", cause)
+		n.options.Logger.Warn("peer unreachable", "member", m.name, "address", m.address, "error", cause)
 	}
 }
 
@@ -195,4 +156,4 @@ func (m *member) setLastError(err error) {
 }
 
 // GetProtocolVersion implements replica.Transport.
-func (m *member) GetProtocolVersion() int { return replica.ProtocolVersion }
+func (m *member) GetProtocolVersion() int { return int(m.protocolVersion.Load()) }

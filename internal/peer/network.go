@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 
 	"plenum/internal/record"
@@ -31,8 +32,33 @@ type Options struct {
 	// Addresses has the HOST:PORT at which this member reaches each member.
 	// Addresses[Self] is not used.
 	Addresses []string
+	// Settings has the values, by configuration key, that must be equal on all
+	// members. Only keyed hashes of them are sent or stored.
+	Settings map[string]string
+	// HistoryPath, if set, is the file that remembers which values of Settings the
+	// cluster has used, so that a new value can be told from a retired one.
+	HistoryPath string
+	// MaxHandshakes bounds the inbound connections of a listener that have not
+	// authenticated. Zero selects the default.
+	MaxHandshakes int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// Only tests set the remaining fields.
+	versions        replica.VersionRange
+	keyRenewalBytes uint64
+	lookUpHost      func(ctx context.Context, host string) ([]string, error)
+}
+
+func (o Options) withDefaults() Options {
+	o.MaxHandshakes = cmp.Or(o.MaxHandshakes, defaultMaxHandshakes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.versions = cmp.Or(o.versions, replica.SupportedVersions)
+	o.keyRenewalBytes = cmp.Or(o.keyRenewalBytes, defaultKeyRenewalBytes)
+	if o.lookUpHost == nil {
+		o.lookUpHost = net.DefaultResolver.LookupHost
+	}
+	return o
 }
 
 // Network is one member's connections to and from all other members.
@@ -46,11 +72,13 @@ type Options struct {
 //   - A request counts against the server's limits until its reply is written.
 //     Those limits belong to the member and lane, so they survive a reconnect.
 type Network struct {
-	names     []string
-	self      int
+	options   Options
 	members   []*member
 	tlsConfig *tls.Config
-	logger    *slog.Logger
+	agreement *agreement
+	// startup ends when the first dial attempts are overdue.
+	startup    context.Context
+	endStartup context.CancelFunc
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -76,15 +104,21 @@ func New(options Options) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("derive the peer TLS key: %w", err)
 	}
-	n := &Network{
-		names: options.Names, self: options.Self, tlsConfig: tlsConfig,
-		logger: cmp.Or(options.Logger, slog.Default()), loggedRefusals: map[string]bool{},
-	}
+	n := &Network{options: options.withDefaults(), tlsConfig: tlsConfig, loggedRefusals: map[string]bool{}}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
-	for index, name := range options.Names {
-		m := newMember(n, name, options.Addresses[index])
+	n.startup, n.endStartup = context.WithTimeout(n.ctx, peerSilenceTicks*heartbeatInterval)
+	history, err := readHistory(options.HistoryPath)
+	if err != nil {
+		n.options.Logger.Warn("ignoring the history of the cluster-wide configuration", "error", err)
+	}
+	n.agreement = newAgreement(&n.options, history)
+	if options.HistoryPath != "" {
+		n.goroutines.Go(n.saveHistory)
+	}
+	for index := range options.Names {
+		m := newMember(n, index)
 		n.members = append(n.members, m)
-		if index != n.self {
+		if index != options.Self {
 			n.goroutines.Go(m.maintainSession)
 		}
 	}
@@ -101,6 +135,7 @@ func (n *Network) Close() error {
 	n.mutex.Lock()
 	n.cancel(errClosed)
 	n.mutex.Unlock()
+	n.endStartup()
 	n.goroutines.Wait()
 	return nil
 }
@@ -118,7 +153,7 @@ func (n *Network) logRefusal(err error, address string) bool {
 	}
 	n.mutex.Unlock()
 	if isNew {
-		n.logger.Error("peer handshake failed", "address", address, "error", err)
+		n.options.Logger.Error("peer handshake failed", "address", address, "error", err)
 	}
 	return true
 }

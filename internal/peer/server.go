@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -14,12 +15,27 @@ import (
 	"plenum/internal/replica"
 )
 
-// inboundLane is the server's state for one member and lane.
-type inboundLane struct {
-	// capacity holds laneLimit.handlerBytes.
-	capacity *semaphore.Weighted
-	// closeCurrent ends the latest connection, which the next one replaces.
-	closeCurrent atomic.Pointer[context.CancelFunc]
+// inboundSession is the server's state for a member's latest session.
+type inboundSession struct {
+	mutex  sync.Mutex
+	id     uint64
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// joinSession returns a context that ends when a session other than id starts. The
+// member has then given up the connections of id, even if no packet has said so.
+func (s *inboundSession) joinSession(id uint64) context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx == nil || s.id != id {
+		if s.ctx != nil {
+			s.cancel()
+		}
+		s.id = id
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+	}
+	return s.ctx
 }
 
 // Serve answers the requests of other members from target. It returns nil after
@@ -43,39 +59,46 @@ func (n *Network) Serve(listener net.Listener, target replica.Replica) error {
 		<-ctx.Done()
 		_ = listener.Close()
 	})
-	handshakes := semaphore.NewWeighted(maxConcurrentHandshakes)
-	for handshakes.Acquire(ctx, 1) == nil {
+	if err := deferAccept(listener); err != nil {
+		n.options.Logger.Warn("cannot set TCP_DEFER_ACCEPT on the peer listener", "error", err)
+	}
+	handshakes := &handshakeTable{capacity: n.options.MaxHandshakes}
+	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			goroutines.Go(func() { n.serveConnection(ctx, conn, target, handshakes) })
+			c := newConnection(conn, n.tlsConfig, tls.Server)
+			handshakes.addSocket(ctx, c.socket)
+			goroutines.Go(func() { n.serveConnection(ctx, c, target, handshakes) })
 			continue
 		}
-		handshakes.Release(1)
 		if ctx.Err() != nil {
-			break
+			return nil
 		}
 		if errors.Is(err, net.ErrClosed) {
 			return err
 		}
 		// Errors such as EMFILE are transient.
-		n.logger.Warn("peer listener failed to accept a connection", "error", err)
+		n.options.Logger.Warn("peer listener failed to accept a connection", "error", err)
 		time.Sleep(heartbeatInterval)
 	}
-	return nil
 }
 
-// serveConnection releases one unit of handshakes after the handshake.
-func (n *Network) serveConnection(ctx context.Context, conn net.Conn, target replica.Replica, handshakes *semaphore.Weighted) {
+// serveConnection removes c from handshakes after the handshake.
+func (n *Network) serveConnection(
+	ctx context.Context, c *connection, target replica.Replica, handshakes *handshakeTable,
+) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c, sender, lane, err := n.accept(ctx, conn)
-	handshakes.Release(1)
+	c.socket.writeTimeout = replyWriteTimeout
+	sender, other, err := n.accept(ctx, c)
+	handshakes.removeSocket(c.socket)
 	if err != nil {
-		if n.logRefusal(err, conn.RemoteAddr().String()) {
-			n.members[n.self].setLastError(err)
+		if n.logRefusal(err, c.socket.RemoteAddr().String()) {
+			n.members[n.options.Self].setLastError(err)
 		}
 		return
 	}
+	lane := other.lane
 	if lane == laneProbe {
 		sender.requestRedial()
 		return
@@ -83,12 +106,11 @@ func (n *Network) serveConnection(ctx context.Context, conn net.Conn, target rep
 	if c.start(&sender.counters[lane]) != nil {
 		return
 	}
-	inbound := &sender.inbound[lane]
-	if closePrevious := inbound.closeCurrent.Swap(&cancel); closePrevious != nil {
-		(*closePrevious)()
-	}
-	c.release = inbound.capacity.Release
-	s := &server{connection: c, ctx: ctx, cancel: cancel, target: target, limit: laneLimits[lane], capacity: inbound.capacity}
+	leaveSession := context.AfterFunc(sender.inboundSession.joinSession(other.sessionID), cancel)
+	defer leaveSession()
+	capacity := sender.handlerCapacity[lane]
+	c.release = capacity.Release
+	s := &server{connection: c, ctx: ctx, cancel: cancel, target: target, limit: laneLimits[lane], capacity: capacity}
 	s.run()
 }
 

@@ -2,34 +2,107 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"plenum/internal/replica"
-	"plenum/internal/wire"
 )
 
-// session is one set of outbound connections to a member.
-type session [replica.LaneCount]*outboundLane
+// session is one set of outbound lanes to a member.
+type session struct {
+	member *member
+	// address is the IP address and port that a probe has reached.
+	address string
+	id      uint64
+	lanes   [replica.LaneCount]*outboundLane
 
-// exchangeHeartbeats returns when ctx ends or the peer is silent. Any byte on
-// any lane is a sign of life, so a saturated or lossy lane is not a failure.
-func (s *session) exchangeHeartbeats(ctx context.Context) error {
-	return runTicks(ctx, func() error {
-		silentTicks := laneSilenceTicks
-		for _, lane := range s {
-			if err := lane.checkSilence(); err != nil {
+	ctx        context.Context
+	fail       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+}
+
+// runSession dials all lanes at address and uses them until one fails or the peer is silent.
+func (m *member) runSession(address string) {
+	s := &session{member: m, address: address, id: rand.Uint64()}
+	s.ctx, s.fail = context.WithCancelCause(m.network.ctx)
+	defer s.goroutines.Wait()
+	other := s.openLanes()
+	if s.ctx.Err() != nil {
+		m.markDown(context.Cause(s.ctx))
+		return
+	}
+	m.markUp(s, other)
+	s.goroutines.Go(func() { _ = runTicks(s.ctx, s.renewKeys) })
+	s.fail(runTicks(s.ctx, s.exchangeHeartbeats))
+	m.markDown(fmt.Errorf("connection lost: %w", context.Cause(s.ctx)))
+	for _, lane := range s.lanes {
+		lane.failCalls()
+	}
+}
+
+// openLanes returns the member's hello, or fails the session.
+func (s *session) openLanes() *hello {
+	var dials sync.WaitGroup
+	var hellos [replica.LaneCount]*hello
+	for id := range replica.LaneCount {
+		lane := &outboundLane{id: id, limit: laneLimits[id], calls: map[uint64]call{}}
+		s.lanes[id] = lane
+		dials.Go(func() {
+			c, other, err := s.openConnection(lane)
+			if err != nil {
+				s.fail(err)
+				return
+			}
+			lane.replaceConnection(c)
+			hellos[id] = other
+		})
+	}
+	dials.Wait()
+	return hellos[0]
+}
+
+// openConnection returns a running connection for lane, whose failure fails the session.
+func (s *session) openConnection(lane *outboundLane) (*outboundConnection, *hello, error) {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	dialed, other, err := s.member.dial(ctx, s.address, lane.id, s.id)
+	if err == nil {
+		err = dialed.start(&s.member.counters[lane.id])
+	}
+	if err != nil {
+		cancel(err)
+		return nil, nil, err
+	}
+	c := &outboundConnection{connection: dialed, cancel: cancel}
+	reportFailure := func(err error) {
+		if !errors.Is(context.Cause(ctx), errReplaced) {
+			s.fail(err)
+		}
+	}
+	s.goroutines.Go(func() { reportFailure(c.writeQueue(ctx)) })
+	s.goroutines.Go(func() { reportFailure(lane.readReplies(c)) })
+	return c, other, nil
+}
+
+// exchangeHeartbeats is a tick that fails if the peer is silent. Any byte on any lane is a sign of life, so a
+// saturated or lossy lane is not a failure.
+func (s *session) exchangeHeartbeats() error {
+	silentTicks := laneSilenceTicks
+	for _, lane := range s.lanes {
+		for _, c := range lane.getConnections() {
+			if err := errors.Join(c.checkSilence(), s.checkKeyUsage(c.connection)); err != nil {
 				return err
 			}
-			silentTicks = min(silentTicks, lane.silentTicks)
-			lane.sendHeartbeat()
+			silentTicks = min(silentTicks, c.silentTicks)
+			c.sendHeartbeat()
 		}
-		if silentTicks >= peerSilenceTicks {
-			return fmt.Errorf("no bytes received for %v", peerSilenceTicks*heartbeatInterval)
-		}
-		return nil
-	})
+	}
+	if silentTicks >= peerSilenceTicks {
+		return fmt.Errorf("no bytes received for %v", peerSilenceTicks*heartbeatInterval)
+	}
+	return nil
 }
 
 // runTicks calls tick once per heartbeatInterval until it fails or ctx ends.
@@ -46,76 +119,4 @@ func runTicks(ctx context.Context, tick func() error) error {
 			return err
 		}
 	}
-}
-
-// call is a request that awaits its reply.
-type call struct {
-	// replies receives the reply, or is closed when the session fails.
-	replies     chan []byte
-	requestSize int
-}
-
-// outboundLane matches the replies on one connection with their calls.
-type outboundLane struct {
-	*connection
-	limit laneLimit
-
-	callsMutex sync.Mutex
-	calls      map[uint64]call // Nil once the session has failed.
-	callBytes  int
-	lastID     uint64
-}
-
-// startCall assigns request an ID and sends it.
-func (l *outboundLane) startCall(request frame) (<-chan []byte, error) {
-	replies := make(chan []byte, 1)
-	l.callsMutex.Lock()
-	switch {
-	case l.calls == nil:
-		l.callsMutex.Unlock()
-		return nil, replica.ErrUnreachable
-	case len(l.calls) >= l.limit.callCount || l.callBytes+request.size > l.limit.callBytes:
-		l.callsMutex.Unlock()
-		return nil, replica.ErrOverloaded
-	}
-	l.lastID++
-	request.id = l.lastID
-	l.calls[request.id] = call{replies: replies, requestSize: request.size}
-	l.callBytes += request.size
-	l.callsMutex.Unlock()
-	l.send(request)
-	return replies, nil
-}
-
-// readReplies completes calls until the connection fails.
-func (l *outboundLane) readReplies() error {
-	for {
-		id, size, err := l.readHeader(replica.MaxMessageSize)
-		if err != nil {
-			return err
-		}
-		reply := make([]byte, size)
-		if err := l.receivePayload(reply); err != nil {
-			return err
-		}
-		l.callsMutex.Lock()
-		completed, found := l.calls[id]
-		delete(l.calls, id)
-		l.callBytes -= completed.requestSize
-		l.callsMutex.Unlock()
-		if !found {
-			return fmt.Errorf("%w: reply to unknown request %d", wire.ErrMalformed, id)
-		}
-		completed.replies <- reply
-	}
-}
-
-// failCalls fails all outstanding and future calls.
-func (l *outboundLane) failCalls() {
-	l.callsMutex.Lock()
-	defer l.callsMutex.Unlock()
-	for _, outstanding := range l.calls {
-		close(outstanding.replies)
-	}
-	l.calls = nil
 }

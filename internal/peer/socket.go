@@ -23,6 +23,10 @@ type socket struct {
 	writeTimeout time.Duration
 
 	hasReceived, isReading atomic.Bool
+	// hasServerName means that the client's ClientHello had the members' server name.
+	hasServerName atomic.Bool
+	// readBytes and writtenBytes count ciphertext after the handshake.
+	readBytes, writtenBytes atomic.Uint64
 
 	mutex  sync.Mutex // TLS also writes alerts from the reading goroutine.
 	output []byte
@@ -46,6 +50,7 @@ func (s *socket) Read(data []byte) (int, error) {
 	}
 	s.isReading.Store(true)
 	size, err := s.input.Read(data)
+	s.readBytes.Add(uint64(size))
 	s.hasReceived.Store(true)
 	s.isReading.Store(false)
 	return size, err
@@ -55,11 +60,16 @@ func (s *socket) Read(data []byte) (int, error) {
 // since the last check. A side that is not reading cannot blame its peer.
 func (s *socket) checkSilence() bool { return s.isReading.Load() && !s.hasReceived.Swap(false) }
 
+// getKeyUsage returns the bytes under the more used of the two directions' keys.
+// Each record's overhead exceeds a cipher block, so small records count in full.
+func (s *socket) getKeyUsage() uint64 { return max(s.readBytes.Load(), s.writtenBytes.Load()) }
+
 // Write blocks only once socketBufferSize bytes are buffered.
 func (s *socket) Write(data []byte) (int, error) {
 	if s.input == nil {
 		return s.Conn.Write(data)
 	}
+	s.writtenBytes.Add(uint64(len(data)))
 	s.mutex.Lock()
 	s.output = append(s.output, data...)
 	isFull := len(s.output) >= socketBufferSize

@@ -18,7 +18,7 @@ type Stats struct {
 	// remains after a reconnect.
 	LastError string
 	// ConfigurationDifferences names the cluster-wide configuration keys whose
-	// values differ between the member and this node.
+	// values differ between the member, when it was last connected, and this node.
 	ConfigurationDifferences []string
 	Lanes                    [replica.LaneCount]LaneStats
 }
@@ -42,7 +42,8 @@ func (n *Network) GetStats() []Stats {
 		m.mutex.Lock()
 		stats := Stats{
 			Name: m.name, Address: m.address, Since: m.since,
-			Connected: index == n.self || m.session.Load() != nil,
+			Connected:                index == n.options.Self || m.session.Load() != nil,
+			ConfigurationDifferences: n.agreement.getDifferences(index),
 		}
 		if m.lastError != nil {
 			stats.LastError = m.lastError.Error()

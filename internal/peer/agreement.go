@@ -1,0 +1,216 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// ErrUndecided means that too few members have been heard to tell whether the cluster uses a setting's value.
+var ErrUndecided = errors.New("too few members have confirmed this node's value")
+
+// verdict says whether the cluster uses this member's value of a setting.
+type verdict int32
+
+const (
+	verdictUndecided verdict = iota
+	verdictCurrent
+	verdictRetired
+)
+
+// ownSetting is this member's value of a setting.
+type ownSetting struct {
+	settingFingerprints
+	// predecessor is the value that the cluster last used, while current is one that it has never used. This member
+	// is then among the first of a rolling change.
+	predecessor string
+	verdict     atomic.Int32
+}
+
+// memberSettings is what a member's latest hello said.
+type memberSettings struct {
+	byKey       map[string]settingFingerprints
+	isConnected bool
+}
+
+// agreement compares this member's cluster-wide settings with those of the others. A member's settings change only
+// with a restart, so each session's hello is valid for that session.
+type agreement struct {
+	settings map[string]*ownSetting // The map is constant.
+	// historyChanged is signaled when history needs to be saved.
+	historyChanged chan struct{}
+
+	mutex   sync.Mutex
+	members []memberSettings // The element of this member is empty.
+	history settingHistory
+	// updated is closed and replaced after each update of the verdicts.
+	updated chan struct{}
+}
+
+func newAgreement(options *Options, history settingHistory) *agreement {
+	a := &agreement{
+		settings: map[string]*ownSetting{}, historyChanged: make(chan struct{}, 1),
+		members: make([]memberSettings, len(options.Names)), history: settingHistory{}, updated: make(chan struct{}),
+	}
+	for key, value := range options.Settings {
+		current, used := computeFingerprint(options.Secret, key, value), history[key]
+		retired := slices.DeleteFunc(slices.Clone(used), func(fingerprint string) bool { return fingerprint == current })
+		setting := &ownSetting{settingFingerprints: settingFingerprints{key: key, current: current, retired: retired}}
+		if len(used) > 0 && len(retired) == len(used) {
+			setting.predecessor = used[len(used)-1]
+		}
+		a.settings[key], a.history[key] = setting, used
+	}
+	a.updateVerdicts()
+	return a
+}
+
+// getFingerprints returns the settings for this member's hello.
+func (a *agreement) getFingerprints() (all []settingFingerprints) {
+	for _, setting := range a.settings {
+		all = append(all, setting.settingFingerprints)
+	}
+	return all
+}
+
+// markConnected records the settings in the hello of the member with that index.
+func (a *agreement) markConnected(index int, settings []settingFingerprints) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.members[index] = memberSettings{byKey: map[string]settingFingerprints{}, isConnected: true}
+	for _, setting := range settings {
+		a.members[index].byKey[setting.key] = setting
+	}
+	a.updateVerdicts()
+}
+
+func (a *agreement) markDisconnected(index int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.members[index].isConnected = false
+	a.updateVerdicts()
+}
+
+// getDifferences returns the sorted keys for which the member with that index last had another value.
+func (a *agreement) getDifferences(index int) (keys []string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for key, other := range a.members[index].byKey {
+		if own := a.settings[key]; own != nil && own.current != other.current {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (a *agreement) updateVerdicts() {
+	majority := len(a.members)/2 + 1
+	for _, setting := range a.settings {
+		// With this many agreeing members, no majority can have another value.
+		requiredCount, predecessor := len(a.members)-majority+1, setting.predecessor
+		if slices.ContainsFunc(a.members, func(member memberSettings) bool {
+			return slices.Contains(member.byKey[setting.key].retired, setting.current)
+		}) {
+			requiredCount, predecessor = majority, ""
+		}
+		if equalCount, _ := a.countMembers(setting, ""); equalCount >= requiredCount {
+			a.recordUse(setting)
+		}
+		switch agreeingCount, disagreeingCount := a.countMembers(setting, predecessor); {
+		case agreeingCount >= requiredCount:
+			setting.verdict.Store(int32(verdictCurrent))
+		case disagreeingCount >= majority:
+			setting.verdict.Store(int32(verdictRetired))
+		default:
+			setting.verdict.Store(int32(verdictUndecided))
+		}
+	}
+	close(a.updated)
+	a.updated = make(chan struct{})
+}
+
+// countMembers counts this member and those that have the value of setting, or predecessor, as agreeing.
+//
+// A member that is down may have changed since. Its agreement counts only while no connected member disagrees. So a
+// node that is cut off keeps its verdict, and one that can reach a majority never relies on outdated agreement.
+func (a *agreement) countMembers(setting *ownSetting, predecessor string) (agreeingCount, disagreeingCount int) {
+	disconnectedAgreeingCount, isDisputed := 0, false
+	for _, member := range a.members {
+		other, isKnown := member.byKey[setting.key]
+		switch {
+		case !isKnown:
+		case other.current != setting.current && other.current != predecessor:
+			disagreeingCount++
+			isDisputed = isDisputed || member.isConnected
+		case member.isConnected:
+			agreeingCount++
+		default:
+			disconnectedAgreeingCount++
+		}
+	}
+	if !isDisputed {
+		agreeingCount += disconnectedAgreeingCount
+	}
+	return agreeingCount + 1, disagreeingCount
+}
+
+// recordUse makes the value of setting the latest in the history.
+func (a *agreement) recordUse(setting *ownSetting) {
+	setting.predecessor = ""
+	if used := a.history[setting.key]; len(used) > 0 && used[len(used)-1] == setting.current {
+		return
+	}
+	used := slices.Concat(setting.retired, []string{setting.current})
+	a.history[setting.key] = used[max(0, len(used)-maxHistoryLength):]
+	select {
+	case a.historyChanged <- struct{}{}:
+	default:
+	}
+}
+
+// saveHistory writes each change of the history, until Close. Without the file, this member only refuses a new value
+// until most members have it.
+func (n *Network) saveHistory() {
+	a := n.agreement
+	for n.ctx.Err() == nil || len(a.historyChanged) > 0 {
+		select {
+		case <-n.ctx.Done():
+		case <-a.historyChanged:
+			a.mutex.Lock()
+			history := maps.Clone(a.history)
+			a.mutex.Unlock()
+			if err := writeHistory(n.options.HistoryPath, history); err != nil {
+				n.options.Logger.Warn("cannot save the history of the cluster-wide configuration", "error", err)
+			}
+		}
+	}
+}
+
+// IsSettingCurrent reports whether the cluster uses, or is changing to, this member's value of key, which must be in
+// Options.Settings. It returns ErrUndecided if too few members have been heard, after waiting for the first sessions.
+func (n *Network) IsSettingCurrent(ctx context.Context, key string) (bool, error) {
+	a := n.agreement
+	setting := a.settings[key]
+	for {
+		if known := verdict(setting.verdict.Load()); known != verdictUndecided {
+			return known == verdictCurrent, nil
+		}
+		a.mutex.Lock()
+		updated, isUndecided := a.updated, verdict(setting.verdict.Load()) == verdictUndecided
+		a.mutex.Unlock()
+		if !isUndecided {
+			continue
+		}
+		select {
+		case <-updated:
+		case <-n.startup.Done():
+			return false, ErrUndecided
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}

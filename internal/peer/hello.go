@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"plenum/internal/replica"
+	"plenum/internal/wire"
+)
+
+const (
+	maxHelloSize = 64 << 10
+	// laneProbe names a connection that ends after its handshake. Later versions can add lanes below it.
+	laneProbe replica.Lane = 255
+	// minNegotiatingVersion is the first protocol version whose hello has a version range.
+	minNegotiatingVersion = 2
+)
+
+// hello is the first frame in each direction. Its frame ID is versions.Max. The receiver decodes it in the lower of
+// that version and its own highest, and skips the remainder, so later versions may only append fields.
+type hello struct {
+	versions replica.VersionRange
+	names    []string
+	sender   string
+
+	// Only the client sets recipient, lane and sessionID.
+	recipient string
+	lane      replica.Lane
+	sessionID uint64
+	// Only the server sets settings.
+	settings []settingFingerprints
+
+	// version is the negotiated protocol version. It is set in a received hello, and not coded.
+	version int
+}
+
+// Code implements wire.Message.
+func (h *hello) Code(c *wire.Codec) {
+	wire.Int(c, &h.versions.Min)
+	wire.SliceFunc(c, &h.names, (*wire.Codec).String)
+	c.String(&h.sender)
+	c.String(&h.recipient)
+	wire.Int(c, &h.lane)
+	c.Fixed64(&h.sessionID)
+	wire.Slice(c, &h.settings)
+	c.SkipRemainder()
+}
+
+func (h *hello) encodeFrame() frame {
+	return newFrame(uint64(h.versions.Max), wire.Version(h.versions.Max).EncodeBuffers(nil, h))
+}
+
+// newHello returns the fields that both client and server send.
+func (n *Network) newHello() *hello {
+	return &hello{versions: n.options.versions, names: n.options.Names, sender: n.options.Names[n.options.Self]}
+}
+
+// exchangeHello runs the TLS handshake, sends own, and returns the other side's hello if the two have a common
+// version and equal member lists. Both sides send before they check, so both can name the cause of a refusal.
+func (c *connection) exchangeHello(own *hello) (*hello, error) {
+	f := own.encodeFrame()
+	f.writeTo(c.plaintext)
+	if err := c.plaintext.Flush(); err != nil {
+		return nil, translateAlert(err)
+	}
+	maxVersion, size, err := c.readHeader(maxHelloSize)
+	if err != nil {
+		return nil, translateAlert(err)
+	}
+	payload := make([]byte, size)
+	if _, err := io.ReadFull(c.source, payload); err != nil {
+		return nil, err
+	}
+	return decodeHello(own, int(maxVersion), payload)
+}
+
+func decodeHello(own *hello, maxVersion int, payload []byte) (*hello, error) {
+	if maxVersion < minNegotiatingVersion {
+		return nil, fmt.Errorf("%w: the other side has protocol version %d and this node has %v: "+
+			"stop all nodes, upgrade them together and start them again", ErrRefused, maxVersion, own.versions)
+	}
+	other := &hello{versions: replica.VersionRange{Max: maxVersion}}
+	if err := wire.Version(min(maxVersion, own.versions.Max)).Decode(payload, other); err != nil {
+		return nil, fmt.Errorf("%w: hello: %w", ErrRefused, err)
+	}
+	version, found := own.versions.SelectVersion(other.versions)
+	if !found {
+		return nil, fmt.Errorf("%w: %q has protocol version %v and this node has %v: upgrade the older of the two",
+			ErrRefused, other.sender, other.versions, own.versions)
+	}
+	if !slices.Equal(other.names, own.names) {
+		return nil, fmt.Errorf("%w: %q has the member list %q, expected %q",
+			ErrRefused, other.sender, other.names, own.names)
+	}
+	other.version = version
+	return other, nil
+}

@@ -1,0 +1,94 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/replica"
+)
+
+// nextVersions is the range of a later release that can still run beside this one.
+var nextVersions = replica.VersionRange{Min: replica.ProtocolVersion, Max: replica.ProtocolVersion + 1}
+
+func TestMembersUseHighestCommonVersion(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		client, server replica.VersionRange
+		expected       int
+	}{
+		{replica.SupportedVersions, nextVersions, replica.ProtocolVersion},
+		{nextVersions, replica.SupportedVersions, replica.ProtocolVersion},
+		{nextVersions, nextVersions, nextVersions.Max},
+	} {
+		options := newOptions(1, "")
+		options.versions = test.server
+		_, address := startServer(t, options, &stubReplica{})
+		options = newOptions(0, address)
+		options.versions = test.client
+		client := startNode(t, options)
+		client.waitUntilConnected(t, true)
+		require.Equal(t, test.expected, client.GetTransport(1).GetProtocolVersion())
+	}
+}
+
+func TestHelloOfLaterVersionMayHaveMoreFields(t *testing.T) {
+	sent := &hello{versions: nextVersions, names: testNames, sender: "a", recipient: "b", sessionID: 7}
+	payload := append(slices.Concat(sent.encodeFrame().payload...), "later fields"...)
+	received, err := decodeHello(&hello{versions: replica.SupportedVersions, names: testNames}, nextVersions.Max, payload)
+	require.NoError(t, err)
+	sent.version = replica.ProtocolVersion
+	require.Equal(t, sent, received)
+}
+
+func TestNodeWithProtocolVersion1IsRefusedWithUpgradeAdvice(t *testing.T) {
+	server, address := startServer(t, newOptions(1, ""), &stubReplica{})
+	// The hello of version 1: the names "a" and "b", sender "a", recipient "b" and lane 0.
+	payload, err := hex.DecodeString("02016101620161016200")
+	require.NoError(t, err)
+	sendFrames(t, newConnection(dialAddress(t, address), server.tlsConfig, tls.Client), newFrame(1, [][]byte{payload}))
+	server.waitForError(t, 1, "stop all nodes, upgrade them together")
+}
+
+// interceptedTransport calls beforeSend with each encoded request.
+type interceptedTransport struct {
+	replica.Transport
+	beforeSend func(request []byte)
+}
+
+func (i interceptedTransport) RoundTrip(ctx context.Context, lane replica.Lane, request [][]byte) ([]byte, error) {
+	i.beforeSend(slices.Concat(request...))
+	return i.Transport.RoundTrip(ctx, lane, request)
+}
+
+func TestRequestIsEncodedAgainWhenPeerIsDowngradedBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	options := newOptions(1, "")
+	options.versions = nextVersions
+	newServer, address := startServer(t, options, &stubReplica{})
+	proxy := startProxy(t, address)
+	options = newOptions(0, proxy.listener.Addr().String())
+	options.versions = nextVersions
+	client := startNode(t, options)
+	client.waitUntilConnected(t, true)
+
+	var sentVersions []int
+	transport := interceptedTransport{client.GetTransport(1), func(request []byte) {
+		sentVersions = append(sentVersions, int(request[1]))
+		if len(sentVersions) == 1 {
+			require.NoError(t, newServer.Close())
+			client.waitUntilConnected(t, false)
+			_, address := startServer(t, newOptions(1, ""), &stubReplica{})
+			proxy.setTarget(address)
+			client.waitUntilConnected(t, true)
+		}
+	}}
+	reply, err := replica.NewClient(transport).Query(t.Context(), newQuery(42))
+	require.NoError(t, err)
+	require.EqualValues(t, 42, reply.ClockFloor)
+	require.Equal(t, []int{nextVersions.Max, replica.ProtocolVersion}, sentVersions)
+}
