@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -11,6 +12,7 @@ import (
 	"unicode"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"plenum/internal/repair"
 )
@@ -41,33 +43,47 @@ type job struct {
 }
 
 func (s *Status) buildView() view {
-	result := view{Status: s, Columns: nodeColumns, Collection: cmp.Or(s.getSelf().Repair.CollectionBlocker, "Not blocked.")}
-	result.Notices = mergeBlockedRecoveries(s.Conditions)
+	result := view{Status: s, Columns: nodeColumns, Collection: s.describeCollection(), Notices: mergeConditions(s.Conditions)}
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.Rows = append(result.Rows, nodeRow{node.State, s.formatCells(node)})
-		if progress := node.Repair.CatchUp; progress != nil {
-			result.Jobs = append(result.Jobs, formatJob(node.Name, "Catch-up", progress, func(count int64) string { return humanize.Comma(count) + " records" }))
+		addJob := func(name string, progress *repair.Progress, formatAmount func(int64) string) {
+			if progress != nil {
+				result.Jobs = append(result.Jobs, formatJob(node.Name, name, progress, formatAmount))
+			}
 		}
-		if progress := node.Repair.Scrub; progress != nil {
-			result.Jobs = append(result.Jobs, formatJob(node.Name, "Scrub", progress, formatBytes))
-		}
+		addJob("Catch-up (records)", node.Repair.CatchUp, formatRecords)
+		addJob("Catch-up (bytes)", node.Repair.CatchUpBytes, formatBytes)
+		addJob("Scrub", node.Repair.Scrub, formatBytes)
 	}
 	return result
 }
 
-// mergeBlockedRecoveries joins the nodes whose recovery has the same blocker,
-// which after a power loss is all of them.
-func mergeBlockedRecoveries(conditions []Condition) (merged []Condition) {
+// describeCollection prefers the reporting node's blocker to those of the others.
+func (s *Status) describeCollection() string {
+	blocker := s.getSelf().Repair.CollectionBlocker
+	for _, node := range s.Nodes {
+		if blocker == "" && node.Repair.CollectionBlocker != "" {
+			blocker = "On " + node.Name + ": " + node.Repair.CollectionBlocker
+		}
+	}
+	return cmp.Or(blocker, "Not blocked.")
+}
+
+// mergeConditions joins the nodes that have the same recovery blocker or report
+// the same loss, which after a power loss is all of them.
+func mergeConditions(conditions []Condition) (merged []Condition) {
 	for _, condition := range conditions {
-		blocker := strings.TrimPrefix(condition.Summary, condition.Node)
-		index := slices.IndexFunc(merged, func(other Condition) bool { return other.Summary == other.Node+blocker })
-		if index < 0 || condition.Code != codeRecoveryBlocked {
+		predicate := strings.TrimPrefix(condition.Summary, condition.Node)
+		index := slices.IndexFunc(merged, func(other Condition) bool {
+			return other.Summary == other.Node+predicate && other.Action == condition.Action
+		})
+		if index < 0 || condition.Code != codeRecoveryBlocked && condition.Code != codePossibleDataLoss {
 			merged = append(merged, condition)
 			continue
 		}
 		merged[index].Node += ", " + condition.Node
-		merged[index].Summary = merged[index].Node + blocker
+		merged[index].Summary = merged[index].Node + predicate
 	}
 	return merged
 }
@@ -93,10 +109,25 @@ func (s *Status) formatCells(node *NodeStatus) []string {
 func formatJob(node, name string, progress *repair.Progress, formatAmount func(int64) string) job {
 	detail := formatAmount(progress.Remaining) + " left"
 	if progress.SecondsLeft > 0 {
-		detail += fmt.Sprintf(" at %s/s, about %s", formatAmount(int64(progress.RatePerSecond)), formatSeconds(max(progress.SecondsLeft, 1)))
+		detail += fmt.Sprintf(" at %s/s, about %s",
+			formatAmount(int64(math.Ceil(progress.RatePerSecond))), formatSeconds(max(progress.SecondsLeft, 1)))
 	}
 	return job{node, name, detail, int(100 * progress.Done / cmp.Or(progress.Done+progress.Remaining, 1))}
 }
+
+// formatBacklog describes what a catch-up has yet to copy.
+func formatBacklog(report *repair.Report) string {
+	backlog := formatRecords(report.CatchUp.Remaining)
+	if report.CatchUpBytes != nil {
+		backlog += " and " + formatBytes(report.CatchUpBytes.Remaining)
+	}
+	return backlog
+}
+
+// formatSentence gives a text from another package a final period.
+func formatSentence(text string) string { return strings.TrimSuffix(text, ".") + "." }
+
+func formatRecords(count int64) string { return english.Plural(int(count), "record", "") }
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
 

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"io"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/common/expfmt"
 
 	"plenum/internal/replica"
 )
@@ -14,24 +17,41 @@ var laneNames = [replica.LaneCount]string{
 
 // newRegistry returns all metrics. Apart from those of Traffic, they are read
 // from the layers' own counters at each scrape.
-func (s *Server) newRegistry() *prometheus.Registry {
+func newRegistry(options *Options, monitor *monitor) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(s.options.Traffic.requests, s.options.Traffic.durations, collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "plenum"}), scrapeCollector{s})
+	registry.MustRegister(options.Traffic.requests, options.Traffic.durations, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "plenum"}), scrapeCollector{options, monitor})
 	return registry
 }
 
+// writeMetrics writes the text exposition format.
+func writeMetrics(output io.Writer, gatherer prometheus.Gatherer) error {
+	families, err := gatherer.Gather()
+	for _, family := range families {
+		if _, err := expfmt.MetricFamilyToText(output, family); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 // scrapeCollector is an unchecked collector, because its series vary.
-type scrapeCollector struct{ server *Server }
+type scrapeCollector struct {
+	options *Options
+	monitor *monitor
+}
 
 func (scrapeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c scrapeCollector) Collect(output chan<- prometheus.Metric) {
-	options, writer := &c.server.options, metricWriter(output)
+	options, writer := c.options, metricWriter(output)
 	writer.addGauge("build_info", "Always 1.", 1, "version", options.Version, "node", options.Cluster.Names[options.Cluster.Self])
-	if status := c.server.monitor.latest.Load(); status != nil {
+	if status := c.monitor.latest.Load(); status != nil {
 		writer.addClusterStatus(status)
-		writer.addNodeStatus(status.getSelf())
+		// A node that cannot read its own status has no values, rather than zeros.
+		if self := status.getSelf(); self.State != StateUnreachable {
+			writer.addNodeStatus(self)
+		}
 	}
 	writer.addQuorum(options)
 	writer.addPeers(options)
@@ -69,7 +89,16 @@ func (w metricWriter) addClusterStatus(status *Status) {
 	w.addFlag("ready", "1 if quorum requests through this node can succeed.", status.Ready)
 	w.addGauge("members", "Configured members.", float64(len(status.Nodes)))
 	w.addGauge("voting_members", "Members that this node sees voting.", float64(status.VotingCount))
-	w.addGauge("failure_tolerance", "Voting members that may fail without stopping requests; negative without a majority.", float64(status.FailureTolerance))
+	w.addGauge("failure_tolerance", "Members that may fail without stopping requests; negative unless a majority votes and has free space.",
+		float64(status.FailureTolerance))
+	for _, node := range status.Nodes {
+		if node.Name != status.Node {
+			w.addGauge("peer_behind_seconds", "How long the peer has been unreachable, recovering or far behind.",
+				node.BehindSeconds, "peer", node.Name)
+			w.addGauge("peer_configuration_differences", "Cluster-wide configuration keys whose values differ on the peer.",
+				float64(len(node.ConfigurationDifferences)), "peer", node.Name)
+		}
+	}
 	type conditionKey struct{ code, node string }
 	seen := map[conditionKey]bool{}
 	for _, condition := range status.Conditions {
@@ -89,17 +118,22 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addGauge("live_bytes", "Content size of the live records.", float64(node.LiveBytes))
 	w.addGauge("disk_used_bytes", "Size of the data directory.", float64(node.UsedBytes))
 	w.addGauge("disk_free_bytes", "Free space on the data directory's file system.", float64(node.FreeBytes))
+	w.addGauge("disk_total_bytes", "Size of that file system.", float64(node.TotalBytes))
 
 	report, counters := &node.Repair, &node.Repair.Counters
-	var catchUpRemaining, scrubRemaining int64
-	if report.CatchUp != nil {
-		catchUpRemaining = report.CatchUp.Remaining
+	w.addGauge("catch_up_remaining_records", "Records that this node has yet to copy.", float64(getProgress(report.CatchUp).Remaining))
+	w.addGauge("catch_up_remaining_bytes", "Content size of those records.", float64(getProgress(report.CatchUpBytes).Remaining))
+	w.addGauge("catch_up_remaining_seconds", "Estimated time to copy them; 0 if unknown.", getCatchUpSecondsLeft(report))
+	w.addGauge("scrub_remaining_bytes", "Bytes left in the current scrub pass.", float64(getProgress(report.Scrub).Remaining))
+	w.addFlag("possible_data_loss", "1 if acknowledged writes may have been lost.", report.PossibleDataLoss != "")
+	stalledSeconds := map[string]float64{}
+	for _, stall := range report.Stalls {
+		stalledSeconds[stall.Job] = max(stalledSeconds[stall.Job], stall.Seconds)
 	}
-	if report.Scrub != nil {
-		scrubRemaining = report.Scrub.Remaining
+	for task, seconds := range stalledSeconds {
+		// Prometheus reserves the label name job.
+		w.addGauge("stalled_seconds", "How long a background job has made no progress.", seconds, "task", task)
 	}
-	w.addGauge("catch_up_remaining_records", "Records that this node has yet to copy in bulk.", float64(catchUpRemaining))
-	w.addGauge("scrub_remaining_bytes", "Bytes left in the current scrub pass.", float64(scrubRemaining))
 	w.addFlag("collection_blocked", "1 if tombstones cannot be collected.", report.CollectionBlocker != "")
 	w.addGauge("repair_throttle_ratio", "Share of the maximum repair rate now allowed.", report.ThrottleShare)
 	w.addCounter("repair_passes", "Anti-entropy passes.", float64(counters.Passes))
@@ -114,7 +148,6 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addCounter("scrub_bytes", "Bytes verified by the scrub.", float64(counters.BytesScrubbed))
 	w.addCounter("scrub_passes", "Completed scrub passes.", float64(counters.ScrubPasses))
 	for _, peer := range report.Peers {
-		w.addGauge("peer_behind_seconds", "How long the peer has been unreachable, recovering or far behind.", peer.BehindSeconds, "peer", peer.Name)
 		w.addCounter("repair_exchanged_bytes", "Bytes of this node's repair calls to the peer.", float64(peer.BytesExchanged), "peer", peer.Name)
 		if peer.VerifiedAgeSeconds != nil {
 			w.addGauge("peer_verified_age_seconds", "Time since this node last pulled everything that the peer holds.", *peer.VerifiedAgeSeconds, "peer", peer.Name)

@@ -4,17 +4,25 @@
 package admin
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
+	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/expfmt"
+	"golang.org/x/time/rate"
 
 	"plenum/internal/catalog"
 	"plenum/internal/peer"
@@ -27,6 +35,8 @@ import (
 const (
 	maxRequestSize = 64 << 10
 	readTimeout    = 10 * time.Second
+	// computeTimeout bounds the wait for a status or for the metrics.
+	computeTimeout = 5 * time.Second
 	// sampleInterval is how often the members' status and the traffic are sampled.
 	sampleInterval = 2 * time.Second
 )
@@ -39,6 +49,9 @@ type Options struct {
 	Repairer                  *repair.Repairer
 	Catalog                   *catalog.Catalog
 	Traffic                   *Traffic
+	// IsTokenCurrent reports whether the cluster still uses this node's Token. It fails
+	// while too few members have been heard to tell. Nil means that the token is current.
+	IsTokenCurrent func(ctx context.Context) (bool, error)
 	// MaxConnections bounds the connections to the admin port. Zero selects the default.
 	MaxConnections  int
 	GetStoreMetrics func() store.Metrics
@@ -46,21 +59,55 @@ type Options struct {
 	Logger          *slog.Logger
 }
 
-// Server is the HTTP server of the admin port.
+// Server is the HTTP server of the admin port. Requests without the token share
+// their polls and their rendered responses, and are limited in rate, so their cost
+// does not grow with the number of clients.
 type Server struct {
-	options Options
-	monitor *monitor
-	http    *http.Server
+	options     Options
+	monitor     *monitor
+	statuses    sharedResult[*renderedStatus]
+	metrics     sharedResult[document]
+	connections connectionTable
+	limiter     *rate.Limiter
+	http        *http.Server
 }
+
+// document is a response body, or the reason why there is none.
+type document struct {
+	body []byte
+	err  error
+}
+
+func renderDocument(write func(io.Writer) error) document {
+	var body bytes.Buffer
+	err := write(&body)
+	return document{body.Bytes(), err}
+}
+
+// renderedStatus renders each form of one poll's result at most once.
+type renderedStatus struct{ getJSON, getPage func() document }
 
 // NewServer returns a server that has not started.
 func NewServer(options Options) *Server {
-	s := &Server{options: options, monitor: newMonitor(options)}
+	monitor := newMonitor(options)
+	return newServer(options, monitor, newRegistry(&options, monitor))
+}
+
+func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) *Server {
+	s := &Server{options: options, monitor: monitor, limiter: newAnonymousLimiter()}
+	s.connections.limit = cmp.Or(options.MaxConnections, defaultMaxConnections)
+	s.statuses.compute = s.pollStatus
+	s.metrics.compute = func() document {
+		return renderDocument(func(output io.Writer) error { return writeMetrics(output, registry) })
+	}
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /{$}", s.servePage)
+	routes.Handle("GET /{$}", serveShared(s, &s.statuses, "text/html; charset=utf-8",
+		func(status *renderedStatus) document { return status.getPage() }))
+	routes.Handle("GET /v1/status", serveShared(s, &s.statuses, "application/json",
+		func(status *renderedStatus) document { return status.getJSON() }))
+	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)),
+		func(metrics document) document { return metrics }))
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
-	routes.Handle("GET /metrics", promhttp.HandlerFor(s.newRegistry(), promhttp.HandlerOpts{}))
-	routes.Handle("GET /v1/status", serveJSON(func(request *http.Request) (any, error) { return s.monitor.poll(request.Context()), nil }))
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /v1/keys":         serveJSON(s.listAccessKeys),
 		"POST /v1/keys":        serveJSON(s.createAccessKey),
@@ -78,17 +125,20 @@ func NewServer(options Options) *Server {
 	}
 	s.http = &http.Server{
 		// A browser that has cached the token must not send actions for another site.
-		Handler:           http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxRequestSize)),
+		Handler:           s.limitRequests(http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxRequestSize))),
 		ReadHeaderTimeout: readTimeout,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    maxRequestSize,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
+	s.connections.attachTo(s.http)
 	return s
 }
 
 // Serve answers requests until Close.
-func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
+func (s *Server) Serve(listener net.Listener) error {
+	return s.http.Serve(s.connections.limitListener(listener))
+}
 
 // Close closes the listener and all connections.
 func (s *Server) Close() error { return s.http.Close() }
@@ -99,7 +149,7 @@ func (s *Server) RunSampler(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		s.options.Traffic.addSample(time.Now())
-		s.monitor.poll(ctx)
+		_, _ = s.statuses.get(ctx, 0) // It fails only when ctx has ended.
 		select {
 		case <-ctx.Done():
 			return
@@ -108,15 +158,96 @@ func (s *Server) RunSampler(ctx context.Context) {
 	}
 }
 
-// requireToken admits requests whose basic authentication password is the admin
-// token, and logs them.
+func (s *Server) pollStatus() *renderedStatus {
+	status := s.monitor.poll()
+	renderOnce := func(write func(io.Writer) error) func() document {
+		return sync.OnceValue(func() document { return renderDocument(write) })
+	}
+	return &renderedStatus{
+		getJSON: renderOnce(func(output io.Writer) error { return json.NewEncoder(output).Encode(status) }),
+		getPage: renderOnce(func(output io.Writer) error { return writePage(output, status, s.options.Traffic.getSamples()) }),
+	}
+}
+
+// serveShared answers from a computation that starts after the request. While
+// clients wait for a connection slot, a recent one suffices.
+func serveShared[T any](s *Server, source *sharedResult[T], contentType string, render func(T) document) http.HandlerFunc {
+	getDocument := func(request *http.Request) document {
+		defer s.connections.protect(request)()
+		var maxAge time.Duration
+		if s.connections.isContended() && !s.hasToken(request) {
+			maxAge = sampleInterval
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), computeTimeout)
+		defer cancel()
+		value, err := source.get(ctx, maxAge)
+		if err != nil {
+			return document{err: fmt.Errorf("the node did not compute %s within %s: %w", request.URL.Path, computeTimeout, err)}
+		}
+		return render(value)
+	}
+	return func(response http.ResponseWriter, request *http.Request) {
+		result := getDocument(request)
+		if result.err != nil {
+			http.Error(response, result.err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		header := response.Header()
+		header.Set("Content-Type", contentType)
+		header.Set("Content-Length", strconv.Itoa(len(result.body)))
+		header.Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		header.Set("Cache-Control", "no-store")
+		_, _ = response.Write(result.body) // It fails only if the client has left.
+	}
+}
+
+// limitRequests paces the requests without the token, and frees each connection's
+// slot after one request while clients wait for a slot.
+func (s *Server) limitRequests(next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if s.connections.isContended() {
+			response.Header().Set("Connection", "close")
+		}
+		if !s.hasToken(request) {
+			release := s.connections.protect(request)
+			err := s.limiter.Wait(request.Context())
+			release()
+			if err != nil {
+				http.Error(response, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		next.ServeHTTP(response, request)
+	}
+}
+
+// hasToken reports whether the basic authentication password is the admin token.
+func (s *Server) hasToken(request *http.Request) bool {
+	_, token, _ := request.BasicAuth()
+	return token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(s.options.Token)) == 1
+}
+
+// requireToken admits and logs the requests that have the cluster's current token.
 func (s *Server) requireToken(next http.HandlerFunc) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		_, token, _ := request.BasicAuth()
-		if token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(s.options.Token)) != 1 {
+		refuse := func(reason string) {
 			response.Header().Set("WWW-Authenticate", `Basic realm="plenum"`)
-			http.Error(response, "the password must be this node's cluster.admin_token", http.StatusUnauthorized)
+			http.Error(response, reason, http.StatusUnauthorized)
+		}
+		if !s.hasToken(request) {
+			refuse("the password must be this node's cluster.admin_token")
 			return
+		}
+		defer s.connections.protect(request)()
+		if s.options.IsTokenCurrent != nil {
+			if isCurrent, err := s.options.IsTokenCurrent(request.Context()); err != nil {
+				http.Error(response, err.Error(), http.StatusServiceUnavailable)
+				return
+			} else if !isCurrent {
+				refuse("this node's cluster.admin_token differs from that of the other members; " +
+					"correct its configuration file and restart it")
+				return
+			}
 		}
 		s.options.Logger.Info("admin request", "method", request.Method, "path", request.URL.Path, "client", request.RemoteAddr)
 		next(response, request)

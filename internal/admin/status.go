@@ -1,19 +1,12 @@
 package admin
 
 import (
-	"context"
-	"encoding/json"
+	"cmp"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"plenum/internal/repair"
-	"plenum/internal/replica"
 )
-
-// pollTimeout is how long a member may take to answer before it counts as unreachable.
-const pollTimeout = time.Second
 
 // State is whether a member counts toward quorums.
 type State string
@@ -53,11 +46,16 @@ type NodeStatus struct {
 	LiveBytes   int64  `json:"live_bytes"`
 	UsedBytes   int64  `json:"used_bytes"`
 	FreeBytes   int64  `json:"free_bytes"`
+	TotalBytes  int64  `json:"total_bytes"`
 	DiskFull    bool   `json:"disk_full"`
 	DiskFailed  bool   `json:"disk_failed"`
-	// BehindSeconds and VerifiedAgeSeconds are from the reporting node's
-	// repair.PeerReport about this member.
-	BehindSeconds      float64  `json:"behind_seconds"`
+	// DiskIncomplete means that the disk was emptied, restored or rebuilt since the member last voted.
+	DiskIncomplete bool `json:"disk_incomplete"`
+	// ConfigurationDifferences has the keys whose values differ from the reporting node's.
+	ConfigurationDifferences []string `json:"configuration_differences,omitempty"`
+	// BehindSeconds is how long the member has been unreachable, recovering or far behind.
+	BehindSeconds float64 `json:"behind_seconds"`
+	// VerifiedAgeSeconds is from the reporting node's repair.PeerReport about this member.
 	VerifiedAgeSeconds *float64 `json:"verified_age_seconds,omitempty"`
 	// Repair is the member's own report.
 	Repair repair.Report `json:"repair,omitzero"`
@@ -68,67 +66,54 @@ func (s *Status) getSelf() *NodeStatus {
 	return &s.Nodes[slices.IndexFunc(s.Nodes, func(node NodeStatus) bool { return node.Name == s.Node })]
 }
 
-// monitor collects the Status.
-type monitor struct {
-	options  Options
-	replicas []replica.Replica
-	// latest is nil before the first poll.
-	latest atomic.Pointer[Status]
+func (n *NodeStatus) isVoting() bool { return n.State == StateVoting }
+
+// isDonor reports whether the other members make anti-entropy passes over this one.
+func (n *NodeStatus) isDonor() bool { return n.isVoting() && n.Repair.CatchUp == nil }
+
+// getPeerReport returns what this member knows about another, or nil.
+func (n *NodeStatus) getPeerReport(name string) *repair.PeerReport {
+	index := slices.IndexFunc(n.Repair.Peers, func(report repair.PeerReport) bool { return report.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &n.Repair.Peers[index]
 }
 
-func newMonitor(options Options) *monitor {
-	replicas := slices.Clone(options.Cluster.Replicas)
-	replicas[options.Cluster.Self] = options.Repairer.GetReplica()
-	return &monitor{options: options, replicas: replicas}
-}
-
-// poll asks all members for their state. It ignores the cancellation of ctx,
-// which would make them look unreachable in the metrics.
-func (m *monitor) poll(ctx context.Context) *Status {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
-	defer cancel()
-	cluster := m.options.Cluster
-	status := &Status{
-		Node: cluster.Names[cluster.Self], ClusterID: m.options.ClusterID, Version: m.options.Version,
-		Time: time.Now().UTC(), Nodes: make([]NodeStatus, cluster.Size()),
-	}
-	var calls sync.WaitGroup
-	for member := range m.replicas {
-		calls.Go(func() { status.Nodes[member] = m.pollMember(ctx, member) })
-	}
-	calls.Wait()
-	for _, peer := range status.getSelf().Repair.Peers {
-		node := &status.Nodes[slices.Index(cluster.Names, peer.Name)]
-		node.BehindSeconds, node.VerifiedAgeSeconds = peer.BehindSeconds, peer.VerifiedAgeSeconds
-	}
-	status.Ready = m.options.Coordinator.IsReady()
-	status.Verdict = evaluateNodes(status.Nodes)
-	m.latest.Store(status)
-	return status
-}
-
-func (m *monitor) pollMember(ctx context.Context, member int) NodeStatus {
-	name := m.options.Cluster.Names[member]
-	reply, err := m.replicas[member].GetStatus(ctx, &replica.StatusRequest{})
-	if err != nil {
-		reason := err.Error()
-		if connection := m.options.GetPeerStats()[member]; !connection.Connected && connection.LastError != "" {
-			reason = connection.LastError
-		} else if ctx.Err() != nil {
-			reason = "no answer within " + pollTimeout.String()
+// mergePeerReports sets the ages of each node from the other nodes' reports.
+func (s *Status) mergePeerReports() {
+	for index := range s.Nodes {
+		node := &s.Nodes[index]
+		own := cmp.Or(s.getSelf().getPeerReport(node.Name), &repair.PeerReport{})
+		node.BehindSeconds, node.VerifiedAgeSeconds = own.BehindSeconds, own.VerifiedAgeSeconds
+		if own.VerifiedAgeSeconds != nil {
+			continue
 		}
-		return NodeStatus{Name: name, State: StateUnreachable, Reason: reason}
+		node.BehindSeconds = s.estimateBehindSeconds(node.Name)
+		if !node.isDonor() {
+			node.BehindSeconds = max(node.BehindSeconds, own.BehindSeconds)
+		}
 	}
-	node := NodeStatus{
-		Name: name, State: StateRecovering, Reason: reply.Reason,
-		ObjectCount: reply.ObjectCount, TombstoneCount: reply.TombstoneCount, DamagedCount: reply.DamagedCount,
-		Digest: reply.Digest.String(), Incarnation: reply.Incarnation,
-		LiveBytes: reply.LiveBytes, UsedBytes: reply.UsedBytes, FreeBytes: reply.FreeBytes,
-		DiskFull: reply.DiskFull, DiskFailed: reply.Failed,
+}
+
+// estimateBehindSeconds is for a member that the reporting node has not verified
+// since it started. A node that has verified it knows when that member fell
+// behind, or an earlier time if their link failed first. Any other node has
+// counted only since its own start.
+func (s *Status) estimateBehindSeconds(name string) float64 {
+	var upperBounds []float64
+	var lowerBound float64
+	for index := range s.Nodes {
+		switch report := s.Nodes[index].getPeerReport(name); {
+		case report == nil:
+		case report.VerifiedAgeSeconds != nil:
+			upperBounds = append(upperBounds, report.BehindSeconds)
+		default:
+			lowerBound = max(lowerBound, report.BehindSeconds)
+		}
 	}
-	if reply.Voting && !reply.Failed {
-		node.State = StateVoting
+	if len(upperBounds) > 0 {
+		return slices.Min(upperBounds)
 	}
-	_ = json.Unmarshal(reply.Report, &node.Repair) // During an upgrade, fields of another type stay empty.
-	return node
+	return lowerBound
 }

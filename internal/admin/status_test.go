@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/http"
@@ -14,16 +15,33 @@ import (
 	"plenum/internal/s3"
 )
 
-// newStatus returns the status of seven healthy nodes after change.
-func newStatus(change func(nodes []NodeStatus)) *Status {
-	status := &Status{Node: "n0"}
+// newNodes returns seven healthy nodes after change.
+func newNodes(change func(nodes []NodeStatus)) (nodes []NodeStatus) {
 	for index := range 7 {
-		status.Nodes = append(status.Nodes, NodeStatus{Name: fmt.Sprint("n", index), State: StateVoting, UsedBytes: 50, FreeBytes: 50})
+		node := NodeStatus{Name: fmt.Sprint("n", index), State: StateVoting, UsedBytes: 50, FreeBytes: 50, TotalBytes: 100}
+		node.Repair.UptimeSeconds = 86400
+		for peer := range 7 {
+			if peer != index {
+				node.Repair.Peers = append(node.Repair.Peers,
+					repair.PeerReport{Name: fmt.Sprint("n", peer), Reachable: true, VerifiedAgeSeconds: new(5.0)})
+			}
+		}
+		nodes = append(nodes, node)
 	}
-	change(status.Nodes)
-	status.Verdict = evaluateNodes(status.Nodes)
+	change(nodes)
+	return nodes
+}
+
+// evaluateAfter returns n0's status of newNodes(change), elapsed after its last evaluation.
+func evaluateAfter(past *history, elapsed time.Duration, change func(nodes []NodeStatus)) *Status {
+	status := &Status{Node: "n0", Ready: true, Nodes: newNodes(change)}
+	past.advance(cmp.Or(past.now, time.Now()).Add(elapsed))
+	status.Verdict = evaluateStatus(status, past)
 	return status
 }
+
+// newStatus returns the first status of a node that has just started.
+func newStatus(change func(nodes []NodeStatus)) *Status { return evaluateAfter(&history{}, 0, change) }
 
 func setUnreachable(nodes []NodeStatus) {
 	for index := range nodes {
@@ -31,62 +49,225 @@ func setUnreachable(nodes []NodeStatus) {
 	}
 }
 
+// setLinkDown makes node report that it has not reached or verified peer for seconds.
+func setLinkDown(node *NodeStatus, peer string, seconds float64) {
+	*node.getPeerReport(peer) = repair.PeerReport{Name: peer, BehindSeconds: seconds, VerifiedAgeSeconds: &seconds}
+}
+
+// setRestarted makes node report no pass since it started, seconds ago.
+func setRestarted(node *NodeStatus, seconds float64) {
+	node.Repair.UptimeSeconds = seconds
+	for index := range node.Repair.Peers {
+		node.Repair.Peers[index].VerifiedAgeSeconds = nil
+	}
+}
+
+func setDisksFull(nodes []NodeStatus) {
+	for index := range nodes {
+		nodes[index].DiskFull = true
+	}
+}
+
+func formatConditions(status *Status) string {
+	var conditions []string
+	for _, condition := range status.Conditions {
+		conditions = append(conditions, condition.Code+":"+condition.Node)
+	}
+	return strings.Join(conditions, " ")
+}
+
 func TestVerdict(t *testing.T) {
-	oldVerification := []repair.PeerReport{{Name: "n6", Reachable: true, VerifiedAgeSeconds: new(600.0)}}
+	setCatchUp := func(node *NodeStatus) {
+		node.Repair.CatchUp = &repair.Progress{Done: 1e6, Remaining: 3e6, RatePerSecond: 1e4, SecondsLeft: 300}
+	}
+	setLargeCatchUp := func(node *NodeStatus) {
+		node.Repair.CatchUp = &repair.Progress{Done: 90, Remaining: 10, RatePerSecond: 10, SecondsLeft: 1}
+		node.Repair.CatchUpBytes = &repair.Progress{Done: 1 << 30, Remaining: 9 << 30, RatePerSecond: 8 << 20, SecondsLeft: 1152}
+		node.FreeBytes, node.TotalBytes = 20<<30, 40<<30
+	}
+	const finishes = "finishes by itself"
 	for _, test := range []struct {
 		name       string
 		change     func(nodes []NodeStatus)
 		severity   Severity
 		tolerance  int
 		conditions string
-		text       string
+		// text must be in the command's output, and falseText, unless empty, must not.
+		text, falseText string
 	}{
-		{"healthy", func([]NodeStatus) {}, SeverityOK, 3, "", "Healthy: 7 of 7 nodes vote"},
+		{"healthy", func([]NodeStatus) {}, SeverityOK, 3, "", "Healthy: 7 of 7 nodes vote", ""},
 		{"two down", func(n []NodeStatus) { setUnreachable(n[5:]) }, SeverityWarning, 1,
-			"unreachable:n5 unreachable:n6", "n6 is unreachable (behind for 2 h 0 min): connection refused."},
+			"unreachable:n5 unreachable:n6", "n6 is unreachable (behind for 2 h 0 min): connection refused.", ""},
 		{"three down", func(n []NodeStatus) { setUnreachable(n[4:]) }, SeverityWarning, 0,
-			"unreachable:n4 unreachable:n5 unreachable:n6", "one more failure stops requests"},
-		{"recovering node does not count", func(n []NodeStatus) { setUnreachable(n[4:]); n[3].State = StateRecovering }, SeverityCritical, -1,
-			"no_majority: recovering:n3 unreachable:n4 unreachable:n5 unreachable:n6", "only on the 4 nodes that do not vote"},
+			"unreachable:n4 unreachable:n5 unreachable:n6", "one more failure stops requests", ""},
+		{"unreachable only from this node", func(n []NodeStatus) { setUnreachable(n[6:]); setLinkDown(&n[0], "n6", 60) },
+			SeverityWarning, 2, "unreachable:n6", "answers n1, n2, n3, n4, n5. Check the network between it and n0", "Start it"},
+		{"recovering node does not count", func(n []NodeStatus) { setUnreachable(n[4:]); n[3].State = StateRecovering },
+			SeverityCritical, -1, "no_majority: recovering:n3 unreachable:n4 unreachable:n5 unreachable:n6",
+			"only on the 4 nodes that do not vote", "Safe"},
 		{"blocked recovery", func(n []NodeStatus) {
 			n[1].State, n[1].Repair = StateRecovering, repair.Report{Blocker: "n6 is down", NextAction: "run plenum vouch"}
 			n[2].State, n[2].Repair = n[1].State, n[1].Repair
-		}, SeverityWarning, 1, "recovery_blocked:n1 recovery_blocked:n2", "n1, n2 cannot finish recovering. n6 is down\n  Next: run plenum vouch"},
-		{"critical comes first", func(n []NodeStatus) { n[0].FreeBytes = 1; n[2].State, n[2].DiskFailed = StateRecovering, true }, SeverityCritical, 2,
-			"disk_failed:n2 disk_low:n0", "replace the disk"},
-		{"majority full", func(n []NodeStatus) {
-			n[0].DiskFull, n[1].DiskFull, n[2].DiskFull, n[3].DiskFull = true, true, true, true
-		}, SeverityCritical, 3,
-			"no_space: disk_full:n0 disk_full:n1 disk_full:n2 disk_full:n3", "Read-only"},
-		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 3, "damaged:n4", "damaged copies on 1 node"},
-		{"catch-up", func(n []NodeStatus) {
-			n[4].Repair.CatchUp = &repair.Progress{Done: 1e6, Remaining: 3e6, RatePerSecond: 1e4, SecondsLeft: 300}
-		}, SeverityWarning, 3, "catching_up:n4", "25%  3,000,000 records left at 10,000 records/s, about 5 min"},
-		{"stuck anti-entropy", func(n []NodeStatus) { n[0].Repair.Peers = oldVerification }, SeverityWarning, 3, "unverified:n0", "against n6 for 10 min"},
-		{"anti-entropy that never succeeded", func(n []NodeStatus) {
-			n[0].Repair = repair.Report{UptimeSeconds: 400, Peers: []repair.PeerReport{{Name: "n6", Reachable: true}}}
-		}, SeverityWarning, 3, "unverified:n0", "against n6 for 6 min"},
-		{"an outage explains an old verification", func(n []NodeStatus) { n[0].Repair.Peers = oldVerification; setUnreachable(n[6:]) }, SeverityWarning, 2,
-			"unreachable:n6", "Degraded: 6 of 7"},
-		{"link between two other nodes", func(n []NodeStatus) { n[2].Repair.Peers = []repair.PeerReport{{Name: "n3", BehindSeconds: 90}} }, SeverityWarning, 3,
-			"link_down:n2", "n2 has not reached n3 for 90 s"},
+		}, SeverityWarning, 1, "recovery_blocked:n1 recovery_blocked:n2",
+			"n1, n2 cannot finish recovering. n6 is down\n  Next: run plenum vouch", finishes},
+		{"emptied disks", func(n []NodeStatus) {
+			n[1].State, n[1].DiskIncomplete, n[2].State, n[2].DiskIncomplete = StateRecovering, true, StateRecovering, true
+		}, SeverityWarning, 1, "recovering:n1 recovering:n2", "may be on only 2 of 7 disks", "Safe"},
+		{"possible data loss", func(n []NodeStatus) {
+			n[1].Repair.PossibleDataLoss, n[2].Repair.PossibleDataLoss = "4 disks were empty.", "4 disks were empty."
+		}, SeverityCritical, 3, "possible_data_loss:n1 possible_data_loss:n2",
+			"n1, n2 found that acknowledged writes may have been lost.\n  Next: 4 disks were empty.\n", "Safe"},
+		{"critical comes first", func(n []NodeStatus) { n[0].FreeBytes = 1; n[2].State, n[2].DiskFailed = StateRecovering, true },
+			SeverityCritical, 2, "disk_failed:n2 disk_low:n0", "replace the disk", "Safe"},
+		{"other files fill the disk", func(n []NodeStatus) { n[3].TotalBytes = 1000 }, SeverityWarning, 3,
+			"disk_low:n3", "n3 has only 50 B of 1000 B free, and its data uses 50 B.", ""},
+		{"unknown disk size", func(n []NodeStatus) { n[3].FreeBytes, n[3].TotalBytes = 0, 0 }, SeverityOK, 3, "", "Healthy", ""},
+		{"two disks full", func(n []NodeStatus) { setDisksFull(n[:2]) }, SeverityCritical, 1,
+			"disk_full:n0 disk_full:n1", "1 more node can fail without stopping uploads, and 3 without stopping reads.", ""},
+		{"three disks full", func(n []NodeStatus) { setDisksFull(n[:3]) }, SeverityCritical, 0,
+			"disk_full:n0 disk_full:n1 disk_full:n2", "one more failure or full disk stops uploads", "can fail"},
+		{"majority full", func(n []NodeStatus) { setDisksFull(n[:4]) }, SeverityCritical, -1,
+			"no_space: disk_full:n0 disk_full:n1 disk_full:n2 disk_full:n3", "Read-only", "can fail"},
+		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 3, "damaged:n4", "damaged copies on 1 node", "Safe"},
+		{"catch-up", func(n []NodeStatus) { setCatchUp(&n[4]) }, SeverityWarning, 3,
+			"catching_up:n4", "25%  3,000,000 records left at 10,000 records/s, about 5 min", ""},
+		{"catch-up of few large objects", func(n []NodeStatus) { setLargeCatchUp(&n[4]) }, SeverityWarning, 3,
+			"catching_up:n4", "about 10 records and 9.0 GiB left.\n  Next: Nothing: it finishes by itself, in about 19 min.", ""},
+		{"catch-up that exceeds the free space", func(n []NodeStatus) { setLargeCatchUp(&n[4]); n[4].FreeBytes = 5 << 30 },
+			SeverityWarning, 3, "catching_up:n4", "9.0 GiB to copy and only 5.0 GiB free", finishes},
+		{"recovery on a full disk", func(n []NodeStatus) { n[4].State, n[4].DiskFull = StateRecovering, true },
+			SeverityCritical, 2, "disk_full:n4 recovering:n4", "until it has free space", finishes},
+		{"stalled catch-up", func(n []NodeStatus) {
+			setCatchUp(&n[4])
+			n[4].Repair.Stalls = []repair.Stall{{Job: "index compaction", Cause: "The disk is slow.", Seconds: 1200}}
+		}, SeverityWarning, 3, "catching_up:n4 stalled:n4",
+			"n4 has made no progress in index compaction for 20 min. The disk is slow.\n", finishes},
+		{"collection waits for a catch-up", func(n []NodeStatus) {
+			setCatchUp(&n[4])
+			n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}}
+			n[4].Repair.CollectionBlocker = "Waiting for n4."
+		}, SeverityWarning, 3, "catching_up:n4", "Tombstone collection:  On n4: Waiting for n4.", "Resolve"},
+		{"stalled collection", func(n []NodeStatus) { n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}} },
+			SeverityWarning, 3, "stalled:n4", "no progress in tombstone collection for 10 min", ""},
+		{"restarted node that missed writes", func(n []NodeStatus) { setRestarted(&n[2], 1); n[2].Digest = "old" },
+			SeverityWarning, 3, "catching_up:n2", "has yet to compare", ""},
+		{"restarted node that missed nothing", func(n []NodeStatus) { setRestarted(&n[2], 1) }, SeverityOK, 3, "", "Healthy", ""},
+		{"different configuration", func(n []NodeStatus) { n[5].ConfigurationDifferences = []string{"cluster.admin_token", "s3.region"} },
+			SeverityWarning, 3, "configuration_differs:n5", "n5 and n0 have different values of cluster.admin_token, s3.region.", ""},
+		{"stuck anti-entropy", func(n []NodeStatus) { n[0].getPeerReport("n6").VerifiedAgeSeconds = new(600.0) },
+			SeverityWarning, 3, "unverified:n0", "against n6 for 10 min", ""},
+		{"anti-entropy that never succeeded", func(n []NodeStatus) { setRestarted(&n[0], 400) },
+			SeverityWarning, 3, "unverified:n0", "against n1, n2, n3, n4, n5, n6 for 6 min", ""},
+		{"an outage explains an old verification", func(n []NodeStatus) { setLinkDown(&n[0], "n6", 600); setUnreachable(n[6:]) },
+			SeverityWarning, 2, "unreachable:n6", "Degraded: 6 of 7", ""},
+		{"link between two other nodes", func(n []NodeStatus) { setLinkDown(&n[2], "n3", 90) },
+			SeverityWarning, 3, "link_down:n2", "n2 has not reached n3 for 90 s", ""},
+		{"no condition hides another", func(n []NodeStatus) {
+			setRestarted(&n[1], 1200)
+			setLinkDown(&n[2], "n3", 400)
+			setCatchUp(&n[4])
+			n[5].FreeBytes = 1
+		}, SeverityWarning, 3, "unverified:n1 link_down:n2 unverified:n2 catching_up:n4 disk_low:n5",
+			"n1 has not verified its records against n0, n2, n3, n5, n6 for 20 min", ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			status := newStatus(test.change)
-			var conditions []string
+			require.Equal(t, test.conditions, formatConditions(status))
 			for _, condition := range status.Conditions {
-				conditions = append(conditions, condition.Code+":"+condition.Node)
 				require.NotEmpty(t, condition.Action)
 			}
-			require.Equal(t, test.conditions, strings.Join(conditions, " "))
 			require.Equal(t, test.severity, status.Severity)
+			require.Equal(t, test.severity == SeverityOK, strings.HasPrefix(status.Headline, "Healthy"))
 			require.Equal(t, test.tolerance, status.FailureTolerance)
 			var text, page strings.Builder
 			require.NoError(t, status.WriteText(&text))
 			require.Contains(t, text.String(), test.text)
 			require.NoError(t, writePage(&page, status, nil))
 			require.Contains(t, page.String(), "<h1>"+status.Headline+"</h1>")
+			if test.falseText != "" {
+				require.NotContains(t, text.String()+page.String(), test.falseText)
+			}
 		})
+	}
+}
+
+func TestNodeThatRefusesRequestsIsNotHealthy(t *testing.T) {
+	status, past := &Status{Node: "n0", Nodes: newNodes(func([]NodeStatus) {})}, &history{}
+	past.advance(time.Now())
+	status.Verdict = evaluateStatus(status, past)
+	require.Equal(t, "not_ready:n0", formatConditions(status))
+}
+
+func TestReturnOfNodeCausesNoLinkWarningUnlessLinkStaysDown(t *testing.T) {
+	for name, uptimeSeconds := range map[string]float64{"restart": 1, "end of a partition": 86400} {
+		t.Run(name, func(t *testing.T) {
+			past := &history{}
+			evaluateAfter(past, 0, func(n []NodeStatus) { setUnreachable(n[6:]) })
+			// n2 has yet to notice that n6 has returned.
+			evaluateReturn := func(elapsed time.Duration) string {
+				uptimeSeconds += elapsed.Seconds()
+				return formatConditions(evaluateAfter(past, elapsed, func(n []NodeStatus) {
+					setLinkDown(&n[2], "n6", 3600)
+					n[6].Repair.UptimeSeconds = uptimeSeconds
+				}))
+			}
+			evaluateAfter(past, time.Hour, func(n []NodeStatus) { setUnreachable(n[6:]) })
+			require.Empty(t, evaluateReturn(time.Second))
+			require.Empty(t, evaluateReturn(5*time.Second))
+			require.Equal(t, "link_down:n2 unverified:n2", evaluateReturn(rejoinPeriod))
+		})
+	}
+}
+
+func TestNodeWithoutAnyPassIsReportedWhileItsPeersRestart(t *testing.T) {
+	status := newStatus(func(n []NodeStatus) {
+		for index := range n {
+			n[index].Repair.UptimeSeconds = 10
+		}
+		setRestarted(&n[3], 301)
+	})
+	require.Equal(t, "unverified:n3", formatConditions(status))
+}
+
+func TestDigestsMayDifferOnlyWhileTheyChange(t *testing.T) {
+	past := &history{}
+	evaluateDigest := func(elapsed time.Duration, digest string) string {
+		return formatConditions(evaluateAfter(past, elapsed, func(n []NodeStatus) { n[3].Digest = digest }))
+	}
+	require.Empty(t, evaluateDigest(0, "a"))
+	require.Empty(t, evaluateDigest(time.Hour, "b"))
+	require.Empty(t, evaluateDigest(maxVerifiedAge, "b"))
+	require.Equal(t, "diverged:", evaluateDigest(time.Second, "b"))
+}
+
+func TestDowntimeSurvivesRestartOfReportingNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(nodes []NodeStatus)
+		expected float64
+	}{
+		"others saw the failure": {func([]NodeStatus) {}, 7200},
+		"one link failed before": {func(n []NodeStatus) { setLinkDown(&n[3], "n6", 50_000) }, 7200},
+		"all have restarted": {func(n []NodeStatus) {
+			for index := 1; index < 6; index++ {
+				*n[index].getPeerReport("n6") = repair.PeerReport{Name: "n6", BehindSeconds: float64(100 * index)}
+			}
+		}, 500},
+	} {
+		status := &Status{Node: "n0", Nodes: newNodes(func(n []NodeStatus) {
+			for index := range 6 {
+				setLinkDown(&n[index], "n6", 7200)
+			}
+			setUnreachable(n[6:])
+			// The first call to each peer fails, because it is not connected yet.
+			for index := range n[0].Repair.Peers {
+				n[0].Repair.Peers[index].BehindSeconds = 3
+			}
+			setRestarted(&n[0], 3)
+			test.change(n)
+		})}
+		status.mergePeerReports()
+		require.Equal(t, test.expected, status.Nodes[6].BehindSeconds, name)
+		require.Zero(t, status.Nodes[1].BehindSeconds, name)
 	}
 }
 

@@ -4,21 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
-)
-
-const (
-	// maxVerifiedAge is the time within which anti-entropy must find any divergence.
-	maxVerifiedAge = 5 * time.Minute
-	// maxLinkOutage exceeds the time that members take to reconnect after a restart.
-	maxLinkOutage = 30 * time.Second
-	// minFreeShare is the share of a disk below which its free space is reported.
-	minFreeShare = 0.1
-
-	codeRecoveryBlocked = "recovery_blocked"
 )
 
 // Severity ranks a condition, or the cluster by its worst condition.
@@ -42,8 +29,8 @@ type Verdict struct {
 	Tolerance   string `json:"tolerance"`
 	VotingCount int    `json:"voting_count"`
 	Majority    int    `json:"majority"`
-	// FailureTolerance is the number of voting nodes that may fail without
-	// stopping requests. It is negative when no majority votes.
+	// FailureTolerance is the number of nodes that may fail without stopping any
+	// kind of request. It is negative when no majority both votes and has free space.
 	FailureTolerance int `json:"failure_tolerance"`
 	// Conditions has the critical ones first.
 	Conditions []Condition `json:"conditions"`
@@ -60,120 +47,92 @@ type Condition struct {
 	Action  string `json:"action"`
 }
 
-// evaluateNodes computes the verdict. A condition that another one explains is left out.
-func evaluateNodes(nodes []NodeStatus) Verdict {
-	v := Verdict{Majority: len(nodes)/2 + 1, Conditions: []Condition{}}
-	var writableCount, damagedNodeCount int
+// selectNames returns the names of the nodes that satisfy condition.
+func selectNames(nodes []NodeStatus, condition func(*NodeStatus) bool) (names []string) {
 	for index := range nodes {
-		node := &nodes[index]
-		v.Conditions = append(v.Conditions, listNodeConditions(node)...)
-		if node.DamagedCount > 0 {
-			damagedNodeCount++
-		}
-		if node.State == StateVoting {
-			v.VotingCount++
-			if !node.DiskFull {
-				writableCount++
-			}
+		if condition(&nodes[index]) {
+			names = append(names, nodes[index].Name)
 		}
 	}
-	v.FailureTolerance = v.VotingCount - v.Majority
-	if len(v.Conditions) == 0 {
-		v.Conditions = append(v.Conditions, listRepairConditions(nodes)...)
-	}
+	return names
+}
 
-	votes := fmt.Sprintf("%d of %d nodes vote", v.VotingCount, len(nodes))
-	v.Safety = fmt.Sprintf("Safe: every acknowledged write was stored on at least %d of %d disks.", v.Majority, len(nodes))
-	v.Tolerance = fmt.Sprintf("%s can fail without stopping requests.", english.Plural(v.FailureTolerance, "more node", ""))
-	var outage *Condition
-	switch {
-	case v.FailureTolerance < 0:
-		v.Headline = "Unavailable: " + votes
-		v.Safety = fmt.Sprintf("Unconfirmed: some acknowledged writes may exist only on the %s that do not vote. Do not erase their disks.",
-			english.Plural(len(nodes)-v.VotingCount, "node", ""))
-		v.Tolerance = fmt.Sprintf("None: %s must vote before requests succeed.", english.Plural(-v.FailureTolerance, "more node", ""))
-		outage = &Condition{Code: "no_majority", Summary: "No majority votes, so writes and quorum reads are refused.",
-			Action: "Bring back the nodes below. Meanwhile, reads with x-plenum-consistency: available are served by any voting node."}
-	case writableCount < v.Majority:
-		v.Headline = "Read-only: too many disks are full"
-		outage = &Condition{Code: "no_space", Summary: "No majority has free space, so uploads are refused.", Action: "Delete objects or enlarge the disks."}
-	case len(v.Conditions) > 0:
-		v.Headline = "Degraded: " + votes
-	default:
-		v.Headline = "Healthy: " + votes
-	}
-	if v.FailureTolerance == 0 {
-		v.Tolerance = "None: one more failure stops requests. Do not restart a voting node."
-	}
-	if v.FailureTolerance >= 0 && damagedNodeCount > 0 {
-		v.Safety = fmt.Sprintf("Check: damaged copies on %s. They are never served, and intact copies replace them.", english.Plural(damagedNodeCount, "node", ""))
-	}
-	if outage != nil {
-		outage.Severity = SeverityCritical
-		v.Conditions = slices.Insert(v.Conditions, 0, *outage)
-	}
+func countNodes(nodes []NodeStatus, condition func(*NodeStatus) bool) int {
+	return len(selectNames(nodes, condition))
+}
+
+// evaluateStatus computes the verdict for the nodes of status, and updates past.
+func evaluateStatus(status *Status, past *history) Verdict {
+	nodes := status.Nodes
+	v := Verdict{Majority: len(nodes)/2 + 1, VotingCount: countNodes(nodes, (*NodeStatus).isVoting)}
+	v.FailureTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isVoting() && !n.DiskFull }) - v.Majority
+	v.Conditions = listConditions(status, &v, past)
 	slices.SortStableFunc(v.Conditions, func(a, b Condition) int { return cmp.Compare(a.Severity, b.Severity) })
 	v.Severity = SeverityOK
 	if len(v.Conditions) > 0 {
 		v.Severity = v.Conditions[0].Severity
 	}
+	v.Headline, v.Safety, v.Tolerance = v.describeState(nodes), v.describeSafety(nodes), v.describeTolerance()
 	return v
 }
 
-func listNodeConditions(node *NodeStatus) (conditions []Condition) {
-	add := func(code string, severity Severity, action, format string, arguments ...any) {
-		conditions = append(conditions, Condition{code, severity, node.Name, node.Name + " " + fmt.Sprintf(format, arguments...), action})
-	}
-	const waitAction = "Nothing: it finishes by itself. Wait for it before restarting another node."
-	since := ""
-	if node.BehindSeconds >= 1 {
-		since = " (behind for " + formatSeconds(node.BehindSeconds) + ")"
-	}
-	switch {
-	case node.State == StateUnreachable:
-		add("unreachable", SeverityWarning, "Start it, or check its host and network. It catches up by itself.",
-			"is unreachable%s: %s.", since, node.Reason)
-		return conditions
-	case node.DiskFailed:
-		add("disk_failed", SeverityCritical, "Check the kernel log, repair or replace the disk, and restart the node. Until then it serves clients through its peers.",
-			"stopped using its disk: %s.", node.Reason)
-		return conditions
-	case node.State == StateRecovering && node.Repair.Blocker != "":
-		add(codeRecoveryBlocked, SeverityWarning, node.Repair.NextAction, "cannot finish recovering. %s", node.Repair.Blocker)
-	case node.State == StateRecovering:
-		add("recovering", SeverityWarning, waitAction, "is recovering%s: %s.", since, node.Reason)
-	case node.Repair.CatchUp != nil:
-		add("catching_up", SeverityWarning, waitAction, "is catching up%s: about %s records are left.", since, humanize.Comma(node.Repair.CatchUp.Remaining))
-	}
-	const spaceAction = "Delete objects or enlarge the disk."
-	if node.DiskFull {
-		add("disk_full", SeverityCritical, spaceAction, "has a full disk and stores no new objects.")
-	} else if float64(node.FreeBytes) < minFreeShare*float64(node.UsedBytes+node.FreeBytes) {
-		add("disk_low", SeverityWarning, spaceAction, "has only %s of disk space left.", formatBytes(node.FreeBytes))
-	}
-	if node.DamagedCount > 0 {
-		add("damaged", SeverityWarning, "Repair is automatic. If the count grows, replace the disk. If it stays, no reachable node has an intact copy: upload or delete those objects.",
-			"has %s.", english.Plural(int(node.DamagedCount), "damaged record", ""))
-	}
-	return conditions
+func (v *Verdict) hasCondition(code string) bool {
+	return slices.ContainsFunc(v.Conditions, func(condition Condition) bool { return condition.Code == code })
 }
 
-// listRepairConditions reports background work that is stuck although every node looks well.
-func listRepairConditions(nodes []NodeStatus) (conditions []Condition) {
-	for index := range nodes {
-		node := &nodes[index]
-		for _, peer := range node.Repair.Peers {
-			switch age := *cmp.Or(peer.VerifiedAgeSeconds, &node.Repair.UptimeSeconds); {
-			case !peer.Reachable && peer.BehindSeconds > maxLinkOutage.Seconds():
-				conditions = append(conditions, Condition{"link_down", SeverityWarning, node.Name,
-					fmt.Sprintf("%s has not reached %s for %s.", node.Name, peer.Name, formatSeconds(peer.BehindSeconds)),
-					"Check the network between them, and that member's address in the node's [members]."})
-			case age > maxVerifiedAge.Seconds():
-				conditions = append(conditions, Condition{"unverified", SeverityWarning, node.Name,
-					fmt.Sprintf("%s has not verified its records against %s for %s.", node.Name, peer.Name, formatSeconds(age)),
-					"Look for failed repair passes in the node's log."})
-			}
-		}
+func (v *Verdict) describeState(nodes []NodeStatus) string {
+	votes := fmt.Sprintf("%d of %d nodes vote", v.VotingCount, len(nodes))
+	switch {
+	case v.VotingCount < v.Majority:
+		return "Unavailable: " + votes
+	case v.FailureTolerance < 0:
+		return "Read-only: too many disks are full"
+	case v.hasCondition(codePossibleDataLoss):
+		return "Possible data loss: " + votes
+	case len(v.Conditions) > 0:
+		return "Degraded: " + votes
+	default:
+		return "Healthy: " + votes
 	}
-	return conditions
 }
+
+func (v *Verdict) describeSafety(nodes []NodeStatus) string {
+	damagedCount := countNodes(nodes, func(n *NodeStatus) bool { return n.DamagedCount > 0 })
+	lostCount := countNodes(nodes, func(n *NodeStatus) bool { return n.DiskFailed || n.DiskIncomplete })
+	switch {
+	case v.hasCondition(codePossibleDataLoss):
+		return "At risk: some acknowledged writes may have been lost. Do not erase any disk or backup."
+	case v.VotingCount < v.Majority:
+		return fmt.Sprintf("Unconfirmed: some acknowledged writes may exist only on the %s that do not vote. "+
+			"Do not erase their disks.", formatNodeCount(len(nodes)-v.VotingCount))
+	case damagedCount > 0:
+		return fmt.Sprintf("Check: damaged copies on %s. They are never served, and intact copies replace them.",
+			formatNodeCount(damagedCount))
+	case lostCount > 0:
+		return fmt.Sprintf("Fewer copies: %s lost data, so some acknowledged writes may be on only %d of %d disks. "+
+			"Do not erase another disk.", formatNodeCount(lostCount), v.Majority-lostCount, len(nodes))
+	default:
+		return fmt.Sprintf("Safe: every acknowledged write was stored on at least %d of %d disks.", v.Majority, len(nodes))
+	}
+}
+
+func (v *Verdict) describeTolerance() string {
+	formatMore := func(count int) string { return english.Plural(count, "more node", "") }
+	switch readTolerance := v.VotingCount - v.Majority; {
+	case readTolerance < 0:
+		return fmt.Sprintf("None: %s must vote before requests succeed.", formatMore(-readTolerance))
+	case v.FailureTolerance < 0:
+		return fmt.Sprintf("None: %s must vote and have free space before uploads succeed.", formatMore(-v.FailureTolerance))
+	case readTolerance == 0:
+		return "None: one more failure stops requests. Do not restart a voting node."
+	case v.FailureTolerance == 0:
+		return "None: one more failure or full disk stops uploads. Do not restart a node that has free space."
+	case v.FailureTolerance < readTolerance:
+		return fmt.Sprintf("%s can fail without stopping uploads, and %d without stopping reads.",
+			formatMore(v.FailureTolerance), readTolerance)
+	default:
+		return formatMore(v.FailureTolerance) + " can fail without stopping requests."
+	}
+}
+
+func formatNodeCount(count int) string { return english.Plural(count, "node", "") }

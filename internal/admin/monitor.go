@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"plenum/internal/peer"
+	"plenum/internal/replica"
+)
+
+// pollTimeout is how long a member may take to answer before it counts as unreachable.
+const pollTimeout = time.Second
+
+// monitor collects the Status.
+type monitor struct {
+	// template has the fields of a Status that never change.
+	template     Status
+	members      []polledMember
+	isReady      func() bool
+	getPeerStats func() []peer.Stats
+	history      history
+	// latest is nil before the first poll.
+	latest atomic.Pointer[Status]
+}
+
+type polledMember struct {
+	name      string
+	getStatus func(context.Context, *replica.StatusRequest) (*replica.StatusReply, error)
+	// pending delivers the result of the last call. It is nil once that has been received.
+	pending chan pollResult
+}
+
+type pollResult struct {
+	reply *replica.StatusReply
+	err   error
+}
+
+func newMonitor(options Options) *monitor {
+	cluster := options.Cluster
+	m := &monitor{
+		template: Status{Node: cluster.Names[cluster.Self], ClusterID: options.ClusterID, Version: options.Version},
+		isReady:  options.Coordinator.IsReady, getPeerStats: options.GetPeerStats,
+	}
+	for member, target := range cluster.Replicas {
+		if member == cluster.Self {
+			target = options.Repairer.GetReplica()
+		}
+		m.members = append(m.members, polledMember{name: cluster.Names[member], getStatus: target.GetStatus})
+	}
+	return m
+}
+
+// poll asks all members for their state. Calls must not overlap.
+func (m *monitor) poll() *Status {
+	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
+	defer cancel()
+	status := new(m.template)
+	started := time.Now()
+	status.Time, status.Nodes = started.UTC(), make([]NodeStatus, len(m.members))
+	var calls sync.WaitGroup
+	for member := range m.members {
+		calls.Go(func() { status.Nodes[member] = m.pollMember(ctx, member) })
+	}
+	calls.Wait()
+	status.mergePeerReports()
+	status.Ready = m.isReady()
+	m.history.advance(started)
+	status.Verdict = evaluateStatus(status, &m.history)
+	m.latest.Store(status)
+	return status
+}
+
+// callMember returns when ctx ends even if the call does not, as on a hung local
+// disk. It starts no other call until that one has returned.
+func (p *polledMember) callMember(ctx context.Context) pollResult {
+	for {
+		isCurrent := p.pending == nil
+		if isCurrent {
+			results := make(chan pollResult, 1)
+			p.pending = results
+			go func() {
+				reply, err := p.getStatus(ctx, &replica.StatusRequest{})
+				results <- pollResult{reply, err}
+			}()
+		}
+		select {
+		case result := <-p.pending:
+			p.pending = nil
+			if isCurrent {
+				return result
+			}
+		case <-ctx.Done():
+			return pollResult{err: ctx.Err()}
+		}
+	}
+}
+
+func (m *monitor) pollMember(ctx context.Context, member int) NodeStatus {
+	result := m.members[member].callMember(ctx)
+	node, connection := NodeStatus{State: StateUnreachable}, m.getPeerStats()[member]
+	switch {
+	case result.err == nil:
+		node = convertReply(result.reply)
+	case !connection.Connected && connection.LastError != "":
+		node.Reason = connection.LastError
+	case ctx.Err() != nil:
+		node.Reason = "no answer within " + pollTimeout.String()
+	default:
+		node.Reason = result.err.Error()
+	}
+	node.Name, node.ConfigurationDifferences = m.members[member].name, connection.ConfigurationDifferences
+	return node
+}
+
+func convertReply(reply *replica.StatusReply) NodeStatus {
+	node := NodeStatus{
+		State: StateRecovering, Reason: reply.Reason,
+		ObjectCount: reply.ObjectCount, TombstoneCount: reply.TombstoneCount, DamagedCount: reply.DamagedCount,
+		Digest: reply.Digest.String(), Incarnation: reply.Incarnation,
+		LiveBytes: reply.LiveBytes, UsedBytes: reply.UsedBytes, FreeBytes: reply.FreeBytes, TotalBytes: reply.TotalBytes,
+		DiskFull: reply.DiskFull, DiskFailed: reply.Failed, DiskIncomplete: reply.DataLost,
+	}
+	if reply.Voting && !reply.Failed {
+		node.State = StateVoting
+	}
+	_ = json.Unmarshal(reply.Report, &node.Repair) // During an upgrade, fields of another type stay empty.
+	return node
+}
