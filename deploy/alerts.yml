@@ -12,12 +12,19 @@ groups:
           action: Run plenum status on any node that is up.
 
       - alert: PlenumNoFailureTolerance
-        expr: max(plenum_failure_tolerance) == 0 and max(plenum_voting_members) < max(plenum_members)
+        expr: max(plenum_failure_tolerance) == 0 and max(plenum_members) > 2
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: One more node failure stops all requests.
-          action: Bring back the nodes that plenum status lists. Restart no voting node.
+          summary: One more node failure stops uploads, or all requests.
+          action: Bring back or free space on the nodes that plenum status lists. Restart no other node.
+
+      - alert: PlenumPossibleDataLoss
+        expr: max(plenum_possible_data_loss) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Acknowledged writes may have been lost.
+          action: Erase no disk and no backup. plenum status gives the cause and the next step.
 
       - alert: PlenumNodeNotScraped
         expr: up{job="plenum"} == 0
@@ -28,7 +35,7 @@ groups:
           action: Check the host and the plenum service.
 
       - alert: PlenumCriticalCondition
-        expr: max by (code, member) (plenum_condition{severity="critical", code!="no_majority"})
+        expr: max by (code, member) (plenum_condition{severity="critical", code!~"no_majority|possible_data_loss"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -36,12 +43,20 @@ groups:
           action: Do what plenum status says.
 
       - alert: PlenumWarningCondition
-        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up"})
+        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up|stalled"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Condition {{ $labels.code }} {{ $labels.member }}"
           action: Do what plenum status says.
+
+      - alert: PlenumStalled
+        expr: max by (member) (plenum_condition{code="stalled"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Background work on {{ $labels.member }} makes no progress."
+          action: plenum status names the job and the cause.
 
       - alert: PlenumCatchUpSlow
         expr: max by (member) (plenum_condition{code=~"recovering|catching_up"})

@@ -36,3 +36,28 @@ tests:
         eval_time: 35m
         exp_samples:
           - {labels: 'ALERTS{alertname="PlenumServerErrors", alertstate="firing", severity="warning"}', value: 1}
+
+  - name: all nodes vote, but disks are full, work stalls, configurations differ and writes were lost
+    interval: 1m
+    input_series:
+      - {series: 'plenum_ready{job="plenum", instance="a"}', values: 1x30}
+      - {series: 'plenum_members{instance="a"}', values: 7x30}
+      - {series: 'plenum_voting_members{instance="a"}', values: 7x30}
+      - {series: 'plenum_failure_tolerance{instance="a"}', values: 3x4 0x25}
+      - {series: 'plenum_condition{instance="a", code="stalled", severity="warning", member="b"}', values: _x5 1x25}
+      - {series: 'plenum_condition{instance="a", code="configuration_differs", severity="warning", member="c"}', values: _x5 1x25}
+      - {series: 'plenum_condition{instance="a", code="possible_data_loss", severity="critical", member="a"}', values: _x5 1x25}
+      - {series: 'plenum_possible_data_loss{instance="a"}', values: 0x4 1x25}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumPossibleDataLoss", alertstate="firing", severity="critical"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 15m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumPossibleDataLoss", alertstate="firing", severity="critical"}', value: 1}
+          - {labels: 'ALERTS{alertname="PlenumNoFailureTolerance", alertstate="firing", severity="critical"}', value: 1}
+          - {labels: 'ALERTS{alertname="PlenumStalled", alertstate="firing", severity="warning", member="b"}', value: 1}
+          - {labels: 'ALERTS{alertname="PlenumWarningCondition", alertstate="firing", severity="warning", code="configuration_differs", member="c"}', value: 1}

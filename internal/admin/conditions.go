@@ -218,7 +218,7 @@ func (e *evaluation) checkDisk(node *NodeStatus) {
 // listStalls leaves out a collection that waits for a member, which is the
 // designed behavior and has its own line in the summary.
 func (e *evaluation) listStalls(node *NodeStatus) []repair.Stall {
-	isMemberAwaited := countNodes(e.Nodes, (*NodeStatus).isDonor) < len(e.Nodes)
+	isMemberAwaited := slices.ContainsFunc(e.Nodes, func(member NodeStatus) bool { return !e.isSettled[member.Name] })
 	return slices.DeleteFunc(slices.Clone(node.Repair.Stalls), func(stall repair.Stall) bool {
 		return isMemberAwaited && stall.Job == collectionJob
 	})

@@ -11,11 +11,11 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/test/harness"
@@ -34,39 +34,71 @@ func TestStatusPageRefreshesInBrowser(t *testing.T) {
 	adminURL := &url.URL{Scheme: "http", Host: d.Nodes[0].Config.Admin.Listen}
 	var healthyPage string
 	harness.WaitUntil(t, "the page shows three voting nodes", func() bool {
-		healthyPage = d.renderInBrowser(t, adminURL.String())
+		response, err := d.HTTPClient.Get(adminURL.String())
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		healthyPage = string(body)
 		return strings.Contains(healthyPage, "<h1>Healthy: 3 of 3 nodes vote</h1>")
 	})
-	require.Regexp(t, `<p id="offline"[^>]* hidden`, healthyPage)
+	livePage := d.renderInBrowser(t, adminURL.String())
+	require.Regexp(t, `<p id="offline"[^>]* hidden`, livePage)
+	require.NotContains(t, livePage, `id="static"`)
 
-	// The browser navigates to the old page, so only the page's script can show a change.
+	// renderOldPage opens the old page with a script added, so only the page's own
+	// script can show a change. serveRefresh answers its requests for a new page.
 	proxy := httputil.NewSingleHostReverseProxy(adminURL)
 	proxy.ErrorLog = log.New(t.Output(), "", 0)
-	var isAnswering atomic.Bool
-	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.Header.Get("Sec-Fetch-Mode") == "navigate":
-			_, _ = io.WriteString(writer, healthyPage)
-		case request.URL.Path != "/" || isAnswering.Load():
-			proxy.ServeHTTP(writer, request)
-		default:
-			writer.WriteHeader(http.StatusBadGateway)
-		}
-	}))
-	defer origin.Close()
+	renderOldPage := func(script string, serveRefresh http.HandlerFunc) string {
+		origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Header.Get("Sec-Fetch-Mode") == "navigate":
+				_, _ = io.WriteString(writer, strings.Replace(healthyPage, "</body>", "<script>"+script+"</script></body>", 1))
+			case request.URL.Path != "/":
+				proxy.ServeHTTP(writer, request)
+			default:
+				serveRefresh(writer, request)
+			}
+		}))
+		defer origin.Close()
+		return d.renderInBrowser(t, origin.URL)
+	}
 
-	page := d.renderInBrowser(t, origin.URL)
-	require.Contains(t, page, "<title>No answer · Plenum</title>")
-	require.Contains(t, page, `<p id="offline" role="alert">`)
+	for name, serveRefresh := range map[string]http.HandlerFunc{
+		"error": func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) },
+		"foreign page": func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, "<main>Log in</main>")
+		},
+	} {
+		page := renderOldPage("", serveRefresh)
+		assert.Contains(t, page, "<title>No answer · Plenum</title>", name)
+		assert.Regexp(t, `<p id="offline"[^>]* role="alert">node-0 does not answer`, page, name)
+	}
 
-	isAnswering.Store(true)
+	// Virtual time stands still during a real request, so a stub must hang instead.
+	page := renderOldPage(`fetch = () => new Promise(() => {});`, proxy.ServeHTTP)
+	assert.Contains(t, page, "<title>Out of date · Plenum</title>")
+	assert.Regexp(t, `<p id="offline"[^>]* role="alert">This page is out of date`, page)
+
+	// A suspended tab runs no timers. The notice must be there before its first paint.
+	page = renderOldPage(`
+		setTimeout(() => {
+			document.dispatchEvent(new Event("visibilitychange"));
+			document.body.dataset.warned = !document.getElementById("offline").hidden;
+		}, 30000);
+		setTimeout = setInterval = () => {};`, proxy.ServeHTTP)
+	assert.Contains(t, page, `data-warned="true"`)
+
 	d.Nodes[2].Kill()
-	harness.WaitUntil(t, "the page shows the killed node", func() bool {
-		page = d.renderInBrowser(t, origin.URL)
-		return strings.Contains(page, "<h1>Degraded: 2 of 3 nodes vote</h1>")
-	})
+	page = renderOldPage(`
+		getSelection().selectAllChildren(document.querySelector("h1 + dl dt"));
+		setInterval(() => { document.body.dataset.selection = getSelection(); }, 1000);`, proxy.ServeHTTP)
+	require.Contains(t, page, "<h1>Degraded: 2 of 3 nodes vote</h1>")
+	require.Contains(t, page, `data-selection="Data"`)
 	require.Regexp(t, `<tr class="unreachable"><td>node-2</td>`, page)
 	require.Contains(t, page, "one more failure stops requests")
+	require.Regexp(t, `<p id="offline"[^>]* hidden`, page)
 }
 
 func TestHAProxyRetriesReadsOnAnotherNode(t *testing.T) {
