@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"log/slog"
+	"os/signal"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,9 +20,18 @@ func newServeCommand() *cobra.Command {
 		Long: `Run one node, logging JSON lines to standard error.
 
 SIGTERM or SIGINT drains it: /-/ready turns 503, and the node exits once the
-requests in flight have finished. A second signal ends it at once, which is safe.`,
+requests in flight have finished. A second signal ends it at once, which is safe.
+SIGHUP is ignored.`,
 	}
-	return bindConfig(command, func(_ []string, settings *config.Config) error {
+	stateDirectory := command.Flags().String("state-dir", "",
+		"`DIR` outside the data disk in which to record its mount point (default: that of the configuration file)")
+	return bindConfig(command, func(_ []string, settings *config.Config) (err error) {
+		configDirectory := filepath.Dir(command.Flag("config").Value.String())
+		if settings.StateDirectory, err = filepath.Abs(cmp.Or(*stateDirectory, configDirectory)); err != nil {
+			return err
+		}
+		// Log rotation sends SIGHUP, and a log reader that exits causes SIGPIPE.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 		ctx, stop := watchSignals(command)
 		defer stop()
 		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel}))

@@ -25,6 +25,10 @@ type Config struct {
 	Admin   Admin             `toml:"admin"`
 	Storage Storage           `toml:"storage"`
 	Repair  Repair            `toml:"repair"`
+
+	// StateDirectory, if set, is the absolute path of the directory in which the node records its data disk's mount
+	// point. It comes from the command line, since it depends on how the node is run.
+	StateDirectory string `toml:"-"`
 }
 
 // Cluster holds the identity and the secrets that all nodes share.
@@ -103,4 +107,25 @@ func (c *Config) GetMemberIndex() int { return slices.Index(c.GetMemberNames(), 
 // quarters of what the index cache leaves of the memory limit.
 func (c *Config) GetRequestBufferBytes() int64 {
 	return (c.MemoryLimit.Bytes - c.Storage.IndexCacheSize.Bytes) / 4 * 3
+}
+
+// The keys of the credentials in GetClusterSettings.
+const (
+	RootSecretKey = "cluster.root_secret_access_key"
+	AdminTokenKey = "cluster.admin_token"
+)
+
+// GetClusterSettings returns, by key, the values that must be equal on all nodes. The peer secret and the member
+// names are absent, because nodes that differ in them do not connect.
+func (c *Config) GetClusterSettings() map[string]string {
+	return map[string]string{
+		"cluster.id":                 c.Cluster.ID,
+		"cluster.root_access_key_id": c.Cluster.RootAccessKeyID,
+		// With its ID, the secret stands for the whole root key.
+		RootSecretKey:      c.Cluster.RootAccessKeyID + " " + c.Cluster.RootSecretAccessKey,
+		AdminTokenKey:      c.Cluster.AdminToken,
+		"s3.region":        c.S3.Region,
+		"s3.domain":        c.S3.Domain,
+		"s3.upload_expiry": c.S3.UploadExpiry.String(),
+	}
 }

@@ -30,6 +30,9 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, describeDecodeError(path, document, err)
 	}
+	if len(listKeys(document)) == 0 {
+		return nil, fmt.Errorf("%s is empty: copy this node's file from the output of plenum init", path)
+	}
 	if invalid := config.validate(); invalid != nil {
 		for _, key := range listKeys(document) {
 			if key.name == invalid.key {

@@ -26,10 +26,14 @@ import (
 // reopenDelay keeps a store that fails again at once from using a whole core.
 const reopenDelay = time.Second
 
+// settingHistoryName is the file of peer.Options.HistoryPath in the data directory.
+const settingHistoryName = "SETTINGS"
+
 // node is the layers on top of one opening of the store.
 type node struct {
-	settings *config.Config
-	logger   *slog.Logger
+	settings    *config.Config
+	logger      *slog.Logger
+	descriptors descriptorBudget
 
 	store       *store.Store
 	network     *peer.Network
@@ -43,9 +47,15 @@ type node struct {
 // Run serves until ctx ends, then drains and returns. When the store asks to be
 // reopened, all layers are rebuilt within the same process.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) error {
+	descriptors, err := getDescriptorBudget(len(settings.Members))
+	if err != nil {
+		return err
+	}
+	logger.Info("divided the limit on open files", "s3_connections", descriptors.s3Connections,
+		"admin_connections", descriptors.adminConnections, "store_files", descriptors.storeFiles)
 	traffic := admin.NewTraffic()
 	for {
-		n := &node{settings: settings, logger: logger}
+		n := &node{settings: settings, logger: logger, descriptors: descriptors}
 		err := n.run(ctx, traffic)
 		if !errors.Is(err, store.ErrReopen) {
 			return err
@@ -63,6 +73,9 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 	now, err := newClock()
 	if err != nil {
+		return err
+	}
+	if err := checkMount(n.settings, n.logger); err != nil {
 		return err
 	}
 	if n.store, err = OpenStore(n.settings, n.logger); err != nil {
@@ -86,9 +99,10 @@ func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 	// The store's lock guarantees that no running node owns the pid file.
 	pidPath := filepath.Join(filepath.Dir(n.settings.Storage.DataDirectory), "pid")
 	if err := os.WriteFile(pidPath, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644); err != nil {
-		return fmt.Errorf("write the pid file beside storage.data_directory: %w", err)
+		n.logger.Warn("cannot write the pid file beside storage.data_directory", "error", err)
+	} else {
+		defer os.Remove(pidPath)
 	}
-	defer os.Remove(pidPath)
 
 	cluster, err := n.connectPeers()
 	if err != nil {
@@ -106,24 +120,37 @@ func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 
 // OpenStore opens a node's store with its witness. It fails while the node runs.
 func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, error) {
+	descriptors, err := getDescriptorBudget(len(settings.Members))
+	if err != nil {
+		return nil, err
+	}
 	witness, err := openWitness(settings)
 	if err != nil {
 		return nil, err
 	}
 	return store.Open(store.Options{
-		Directory:   settings.Storage.DataDirectory,
-		Witness:     witness,
-		ClusterID:   settings.Cluster.ID,
-		Member:      settings.GetMemberIndex(),
-		MemberCount: len(settings.Members),
-		CacheBytes:  settings.Storage.IndexCacheSize.Bytes,
-		Logger:      logger,
+		Directory:    settings.Storage.DataDirectory,
+		Witness:      witness,
+		ClusterID:    settings.Cluster.ID,
+		Member:       settings.GetMemberIndex(),
+		MemberCount:  len(settings.Members),
+		CacheBytes:   settings.Storage.IndexCacheSize.Bytes,
+		MaxOpenFiles: descriptors.storeFiles,
+		Logger:       logger,
 	})
 }
 
 func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 	cluster := &replica.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store}
-	options := peer.Options{Secret: []byte(n.settings.Cluster.PeerSecret), Names: cluster.Names, Self: cluster.Self, Logger: n.logger}
+	options := peer.Options{
+		Secret:        []byte(n.settings.Cluster.PeerSecret),
+		Names:         cluster.Names,
+		Self:          cluster.Self,
+		Settings:      n.settings.GetClusterSettings(),
+		HistoryPath:   filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
+		MaxHandshakes: n.descriptors.peerHandshakes,
+		Logger:        n.logger,
+	}
 	for _, name := range cluster.Names {
 		options.Addresses = append(options.Addresses, n.settings.Members[name])
 	}
@@ -162,6 +189,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, tra
 	})
 	n.admin = admin.NewServer(admin.Options{
 		Token:           settings.Cluster.AdminToken,
+		IsTokenCurrent:  n.newSettingCheck(config.AdminTokenKey),
 		ClusterID:       settings.Cluster.ID,
 		Version:         GetVersion(),
 		Cluster:         cluster,
@@ -169,6 +197,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, tra
 		Repairer:        n.repairer,
 		Catalog:         n.catalog,
 		Traffic:         traffic,
+		MaxConnections:  n.descriptors.adminConnections,
 		GetStoreMetrics: n.store.GetMetrics,
 		GetPeerStats:    n.network.GetStats,
 		Logger:          n.logger,
@@ -181,10 +210,23 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, tra
 		IsReady:            n.coordinator.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            traffic.Observe,
-		Limits:             s3.Limits{BufferBytes: settings.GetRequestBufferBytes()},
-		Logger:             n.logger,
+		Limits: s3.Limits{
+			BufferBytes: settings.GetRequestBufferBytes(), MaxConnections: n.descriptors.s3Connections,
+		},
+		Logger: n.logger,
 	})
 	return err
+}
+
+// newSettingCheck returns a function that reports whether the cluster uses this node's value of key.
+func (n *node) newSettingCheck(key string) func(context.Context) (bool, error) {
+	return func(ctx context.Context) (bool, error) {
+		isCurrent, err := n.network.IsSettingCurrent(ctx, key)
+		if errors.Is(err, peer.ErrUndecided) {
+			err = fmt.Errorf("%w: %s: %w", quorum.ErrNoQuorum, key, err)
+		}
+		return isCurrent, err
+	}
 }
 
 // serve runs the servers and the background work until there is a reason to
