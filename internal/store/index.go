@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,20 +9,16 @@ import (
 	"math"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// maxIndexSublevels is the depth of level 0 at which bulk applies wait.
-const maxIndexSublevels = 8
-
 func (s *Store) makeIndexOptions() *pebble.Options {
 	memTableBytes := s.options.MemTableBytes
 	options := &pebble.Options{
-		FS: &indexFS{FS: s.fs, store: s}, Logger: indexLogger{s},
+		FS: flushLimitFS{FS: &indexFS{FS: s.fs, store: s}, store: s}, Logger: indexLogger{s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		CacheSize:          s.options.CacheBytes,
@@ -33,6 +28,8 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 		MemTableSize:                uint64(memTableBytes + memTableBytes/4),
 		MemTableStopWritesThreshold: 1 << 16,
 		L0StopWritesThreshold:       math.MaxInt32,
+		L0CompactionFileThreshold:   level0FileThreshold,
+		L0CompactionThreshold:       2 * level0FileThreshold, // Pebble halves this one.
 		LBaseMaxBytes:               4 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		EventListener:               s.makeIndexListener(),
@@ -40,8 +37,7 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+s.options.CacheBytes>>26))
 	// Pebble's defaults start a second compaction only at a depth that bulk applies
-	// never reach. Level 0 is compacted at half of its threshold (journal/scale.md).
-	options.L0CompactionThreshold = maxIndexSublevels
+	// never reach (journal/scale.md).
 	options.Experimental.L0CompactionConcurrency = 2
 	options.Experimental.CompactionDebtConcurrency = uint64(2 * memTableBytes)
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
@@ -157,16 +153,6 @@ func (s *Store) handleIndexError(err error) error {
 }
 
 func (s *Store) measureIndex() { s.indexBytes.Store(int64(s.db.Metrics().DiskSpaceUsage())) }
-
-// waitForIndexCompactions keeps bulk writes from slowing down every lookup.
-func (s *Store) waitForIndexCompactions(ctx context.Context) error {
-	for s.db.Metrics().Levels[0].Sublevels > maxIndexSublevels {
-		if err := s.sleep(ctx, 20*time.Millisecond); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // indexLogger keeps Pebble from ending the process.
 type indexLogger struct{ store *Store }

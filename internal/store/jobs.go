@@ -55,6 +55,8 @@ func (m *jobMeter) getState(name, waitCause string) replica.JobState {
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, indexFlush, indexCompaction, segmentCompaction, fileCheck jobMeter
+	// level0WaiterCount counts the flushes and applies in waitForIndexCompactions.
+	level0WaiterCount atomic.Int64
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -64,18 +66,28 @@ func (s *Store) GetJobStates() []replica.JobState {
 	}
 	jobs := &s.counters.jobs
 	diskCause := "A read or write in " + s.options.Directory + " has not returned."
-	if last := s.lastNoSpace.Load(); last != nil && time.Since(*last) < noSpaceBackoff {
+	if s.hasWriteLackedSpace() {
 		diskCause = "The file system of " + s.options.Directory + " has no free space."
 	}
-	commit := jobs.commit.getState("log commit", diskCause)
+	indexCompaction, flushCause := jobs.indexCompaction.getState("index compaction", diskCause), diskCause
+	if jobs.level0WaiterCount.Load() > 0 {
+		indexCompaction.HasWork, flushCause = true, "Level 0 of the index is full until a compaction ends."
+	}
+	commit := jobs.commit.getState("log commit", flushCause)
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.getState("segment compaction", diskCause)
 	segmentCompaction.Progress += s.counters.relocatedBytes.Load() + s.counters.deletedSegments.Load()
 	return []replica.JobState{
 		commit,
-		jobs.indexFlush.getState("index flush", diskCause),
-		jobs.indexCompaction.getState("index compaction", diskCause),
+		jobs.indexFlush.getState("index flush", flushCause),
+		indexCompaction,
 		segmentCompaction,
 		jobs.fileCheck.getState("file check", diskCause),
 	}
+}
+
+// hasWriteLackedSpace reports whether a write has just failed for lack of space.
+func (s *Store) hasWriteLackedSpace() bool {
+	last := s.lastNoSpace.Load()
+	return last != nil && time.Since(*last) < noSpaceBackoff
 }

@@ -31,7 +31,8 @@ type Metrics struct {
 	QueuedRequests, SegmentCount int
 	// SegmentBytes less LiveSegmentBytes is what compaction could free.
 	SegmentBytes, LiveSegmentBytes, BlobBytes, IndexBytes int64
-	// IndexReadAmplification is the number of files that a lookup may consult.
+	// IndexReadAmplification is the number of files that a lookup may consult. It is
+	// at most maxReadAmplification, unless compactions fail or lack space.
 	IndexReadAmplification int
 }
 

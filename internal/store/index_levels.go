@@ -1,0 +1,74 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A lookup may consult one file in each sublevel of level 0 and in each lower level.
+// Two rules bound their sum for every key order (journal/index-read-amplification.md):
+//
+//   - Pebble compacts level 0 from level0FileThreshold files on. Its other trigger, the
+//     overlap at one key, can stay low while the sublevels grow without limit.
+//   - A flush, which adds at most one sublevel, waits while level 0 is full. A full
+//     level 0 has more sublevels, and so more files, than that threshold. No wait
+//     therefore depends on a compaction that Pebble has no reason to start.
+const (
+	// maxReadAmplification holds for up to four levels below level 0, which is an
+	// index of about 280 GB with the default MemTableBytes.
+	maxReadAmplification = 9
+	level0FileThreshold  = 4
+	level0PollInterval   = 20 * time.Millisecond
+	// flushWriteCategory is how Pebble labels the files of a flush.
+	flushWriteCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+)
+
+// isLevel0Full reports whether one more flush could exceed maxReadAmplification.
+func isLevel0Full(metrics *pebble.Metrics) bool {
+	// A compaction can fill the empty levels below the first one in use, and begin
+	// one above it.
+	levelCount := 1
+	for _, level := range metrics.Levels[1:] {
+		if levelCount > 1 || level.TablesCount > 0 {
+			levelCount++
+		}
+	}
+	sublevelCount := int(metrics.Levels[0].Sublevels)
+	return sublevelCount > level0FileThreshold && sublevelCount+levelCount >= maxReadAmplification
+}
+
+// waitForIndexCompactions returns when level 0 is not full. It does not wait for
+// compactions that fail or lack space: freeing space takes deletes and a flush.
+func (s *Store) waitForIndexCompactions(ctx context.Context) error {
+	jobs := &s.counters.jobs
+	mustWait := func() bool {
+		return isLevel0Full(s.db.Metrics()) && !s.hasWriteLackedSpace() && jobs.indexCompaction.failure.Load() == nil
+	}
+	if !mustWait() {
+		return nil
+	}
+	jobs.level0WaiterCount.Add(1)
+	defer jobs.level0WaiterCount.Add(-1)
+	for {
+		if err := s.sleep(ctx, level0PollInterval); err != nil || !mustWait() {
+			return err
+		}
+	}
+}
+
+// flushLimitFS delays flushes, whatever started them, while level 0 is full. Bulk
+// applies stop at the same moment, which leaves the next memtable to client writes.
+type flushLimitFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (f flushLimitFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushWriteCategory && f.store.Err() == nil {
+		_ = f.store.waitForIndexCompactions(f.store.running) // indexFS handles a stopped store.
+	}
+	return f.FS.Create(name, category)
+}
