@@ -20,6 +20,9 @@ func (r *Repairer) runAntiEntropy(ctx context.Context) {
 			member := r.peers[turn%len(r.peers)]
 			if state := r.tracker.getState(); state.peers[member].isDonor() {
 				resumeBelow[member] = r.pullFromPeer(ctx, member, resumeBelow[member])
+			} else if len(r.selectPeers(&state, (*peerState).isDonor)) == 0 {
+				// Members that all catch up would otherwise wait for each other.
+				r.tracker.update((*trackedState).endCatchUp)
 			}
 		}
 		for r.isVoting() && time.Now().Before(next) && ctx.Err() == nil {

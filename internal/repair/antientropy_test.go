@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -172,19 +173,31 @@ func TestVotingMemberDoesNotPullFromRecoveringPeer(t *testing.T) {
 	})
 }
 
-func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
-	limitByteRate := func(options *repair.Options) { options.MaxBytesPerSecond = 1 << 20 }
-	runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}, func(t *testing.T, h *harness) {
-		const chunkCount = 6
-		chunk := bytes.Repeat([]byte{7}, replica.BlobChunkSize)
-		item := h.newItem("oscan", nil)
-		item.Size = chunkCount * replica.BlobChunkSize
-		item.Blobs = []record.Blob{{ID: record.BlobID{1}, Size: item.Size}}
-		for index := range int64(chunkCount) {
-			request := &replica.WriteBlobRequest{ID: item.Blobs[0].ID, Offset: index * replica.BlobChunkSize, Last: index == chunkCount-1, Data: chunk}
-			require.NoError(t, replica.WriteChunk(t.Context(), h.Nodes[1].GetStore(), request))
+func limitByteRate(options *repair.Options) { options.MaxBytesPerSecond = 1 << 20 }
+
+var scanChunk = bytes.Repeat([]byte{7}, replica.BlobChunkSize)
+
+// writeScan writes an object whose one blob repeats scanChunk.
+func (h *harness) writeScan(members []int, key string, chunkCount int64) replica.Item {
+	item := h.newItem(key, nil)
+	item.Size = chunkCount * replica.BlobChunkSize
+	item.Blobs = []record.Blob{{Size: item.Size}}
+	binary.BigEndian.PutUint64(item.Blobs[0].ID[:], item.Version.Time)
+	for _, member := range members {
+		for index := range chunkCount {
+			request := &replica.WriteBlobRequest{
+				ID: item.Blobs[0].ID, Offset: index * replica.BlobChunkSize, Last: index == chunkCount-1, Data: scanChunk,
+			}
+			require.NoError(h.t, replica.WriteChunk(h.t.Context(), h.Nodes[member].GetStore(), request))
 		}
-		h.write([]int{1}, item)
+	}
+	h.write(members, item)
+	return item
+}
+
+func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}, func(t *testing.T, h *harness) {
+		item := h.writeScan([]int{1}, "oscan", 6)
 		reads := h.Observe(testcluster.Requests("ReadBlob"))
 		h.WaitForMessages(reads, 1)
 		started := time.Now()
@@ -192,7 +205,32 @@ func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
 		require.Greater(t, time.Since(started), 4*time.Second)
 		data, err := h.Nodes[0].GetStore().ReadLocalBlob(item.Blobs[0].ID, item.Size-replica.BlobChunkSize, replica.BlobChunkSize, new([]byte))
 		require.NoError(t, err)
-		require.Equal(t, chunk, data)
+		require.Equal(t, scanChunk, data)
 		require.Equal(t, item.Size, h.getReport(0).Counters.BytesPulled)
+	})
+}
+
+func TestBodyThatOutlastsCallTimeoutAtThrottledRateIsCopied(t *testing.T) {
+	configure := func(options *repair.Options) { options.MaxBytesPerSecond = 64 << 10 }
+	runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+		item := h.newItem("otile", bytes.Repeat([]byte{7}, 2<<20))
+		started := time.Now()
+		h.write([]int{1}, item)
+		h.WaitUntilConverged()
+		h.requireHeld(0, item)
+		require.Greater(t, time.Since(started), 30*time.Second, "2 MiB at 64 KiB/s")
+	})
+}
+
+func TestScatteredRecordsAbovePendingLimitAreFetchedOnce(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+		items := h.newItems(0, 80_000, 1)
+		h.write([]int{1}, items...)
+		h.write([]int{0}, slices.DeleteFunc(items, func(item replica.Item) bool { return item.Version.Time/250%2 == 0 })...)
+		passCount := h.getReport(0).Counters.Passes
+		h.Nodes[0].StartRepair()
+		h.WaitUntil("a pass ends", func() bool { return h.getReport(0).Counters.Passes > passCount })
+		require.True(t, h.IsConverged())
+		require.EqualValues(t, 40_000, h.getReport(0).Counters.RecordsFetched)
 	})
 }

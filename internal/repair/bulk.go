@@ -47,11 +47,10 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 	var planned uint64
 	err := p.splitChunks(workContext, missing, func(chunk comparison) error {
 		planned += chunk.donor.Count
-		r.tracker.update(func(state *trackedState) {
-			progress := &state.catchUp
-			unplanned := int64(missing.donor.Count - min(missing.donor.Count, planned))
-			progress.set(r.options.Now(), progress.done, max(int64(p.deficit), progress.done+unplanned))
-		})
+		if err := p.expectRecords(ctx, missing.donor.Count-min(missing.donor.Count, planned)); err != nil {
+			return err
+		}
+		r.tracker.update((*trackedState).measureCatchUp)
 		select {
 		case chunks <- chunk.span:
 			return nil
@@ -125,7 +124,7 @@ func (p *pass) copyChunks(ctx context.Context, member int, chunks <-chan record.
 		for chunk.Start != chunk.End {
 			end, err := donor.copyBatch(ctx, chunk)
 			switch {
-			case err == nil:
+			case err == nil, donor == p.session && p.deferFailure(err):
 				chunk.Start = end
 			case donor == p.session:
 				return err

@@ -25,12 +25,22 @@ func (d donorReplica) GetStatus(ctx context.Context, request *replica.StatusRequ
 	if request.Vouch != nil && request.Vouch[d.repairer.cluster.Self] == stored.Incarnation {
 		d.repairer.vouched.Store(request.Vouch)
 	}
-	status, state := *stored, d.repairer.tracker.getState()
-	status.CatchingUp = state.catchUp.isActive()
+	status := *stored
+	status.CatchingUp = d.repairer.isCatchingUp()
 	if !request.OmitReport {
 		status.Report, err = json.Marshal(d.repairer.GetReport())
 	}
 	return &status, err
+}
+
+// delayReply waits for the throttle, but only for a fraction of the caller's timeout.
+// A reply that costs more at the current rate would otherwise never arrive. The
+// caller's own throttle, which has no timeout, still charges all of it.
+func (d donorReplica) delayReply(ctx context.Context, recordCount int, byteCount int64) error {
+	delayContext, cancel := context.WithTimeout(ctx, d.repairer.options.CallTimeout/4)
+	defer cancel()
+	_ = d.repairer.throttle.wait(delayContext, recordCount, byteCount)
+	return ctx.Err()
 }
 
 func (d donorReplica) Scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
@@ -38,7 +48,7 @@ func (d donorReplica) Scan(ctx context.Context, request *replica.ScanRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return reply, d.repairer.throttle.wait(ctx, len(reply.Keys)/listedPerRecord, 0)
+	return reply, d.delayReply(ctx, len(reply.Keys)/listedPerRecord, 0)
 }
 
 func (d donorReplica) Fetch(ctx context.Context, request *replica.FetchRequest) (*replica.FetchReply, error) {
@@ -46,7 +56,7 @@ func (d donorReplica) Fetch(ctx context.Context, request *replica.FetchRequest) 
 	if err != nil || !request.Background {
 		return reply, err
 	}
-	return reply, d.repairer.throttle.wait(ctx, len(reply.Items), countBodyBytes(reply.Items))
+	return reply, d.delayReply(ctx, len(reply.Items), countBodyBytes(reply.Items))
 }
 
 func (d donorReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
@@ -54,5 +64,5 @@ func (d donorReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobReq
 	if err != nil || !request.Background {
 		return reply, err
 	}
-	return reply, d.repairer.throttle.wait(ctx, 1, int64(len(reply.Data)))
+	return reply, d.delayReply(ctx, 1, int64(len(reply.Data)))
 }

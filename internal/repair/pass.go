@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/record"
@@ -17,10 +18,16 @@ const (
 	// finding anything to pull. Each request counts as requestWaste keys.
 	wasteLimit   = 24_000
 	requestWaste = 128
+	// A donor that lacks behindThreshold of this member's records is behind. Its
+	// other peers then see the same differences, so they share one wasteLimit.
+	behindThreshold = 4000
 )
 
 // errDeferred ends a pass whose differences are mostly the donor's to repair.
 var errDeferred = errors.New("donor is behind")
+
+// unpulledKeysError says that some keys could not be pulled, and all others were.
+type unpulledKeysError struct{ error }
 
 // pass pulls every record of a version range that the donor has and this member
 // lacks, by descending into the ranges whose digests differ.
@@ -44,21 +51,62 @@ type pass struct {
 	resumeBelow record.Version
 	// deficit estimates how many records this member lacks.
 	deficit uint64
+	// surplus estimates how many records the donor lacks.
+	surplus uint64
+	// hasEstimate means that the tracker's pullEstimate is that of this run.
+	hasEstimate bool
+	// keyFailure fails the run at its end, so that a few keys do not block the rest.
+	keyFailure atomic.Pointer[unpulledKeysError]
 }
 
 func (p *pass) run(ctx context.Context, span record.VersionRange) error {
 	before := p.repairer.tracker.getState()
+	p.deficit, p.surplus, p.hasEstimate = 0, 0, false
 	err := p.walk(ctx, span, unknownCount, true)
 	if err == nil {
 		_, err = p.flush(ctx)
 	}
+	isFinished := err == nil || errors.Is(err, errDeferred)
+	if failure := p.keyFailure.Swap(nil); failure != nil && err == nil {
+		err = *failure
+	}
 	p.repairer.tracker.update(func(state *trackedState) {
-		state.catchUp = meter{}
+		// After a failure the member is as far behind as before, and the next pass goes on.
+		if isFinished {
+			state.endCatchUp()
+		}
 		if err != nil && !errors.Is(err, errDeferred) && state.counters.RecordsPulled == before.counters.RecordsPulled {
 			state.failedPullProgress += state.getPullProgress() - before.getPullProgress()
 		}
 	})
 	return err
+}
+
+// deferFailure reports whether err concerns only some keys, and then keeps it for
+// the end of the run.
+func (p *pass) deferFailure(err error) bool {
+	failure, ok := errors.AsType[unpulledKeysError](err)
+	if ok {
+		p.keyFailure.Store(&failure)
+	}
+	return ok
+}
+
+// expectRecords tells the tracker that at least remainingCount records are left to pull.
+func (p *pass) expectRecords(ctx context.Context, remainingCount uint64) error {
+	r := p.repairer
+	if !p.hasEstimate {
+		local, err := r.getLocalStatus(ctx)
+		if err != nil {
+			return err
+		}
+		r.tracker.update(func(state *trackedState) { state.beginEstimate(p.status, local) })
+		p.hasEstimate = true
+	}
+	r.tracker.update(func(state *trackedState) {
+		state.pull.recordCount = max(int64(p.deficit), state.getPulledRecordCount()+int64(remainingCount))
+	})
+	return nil
 }
 
 // walk covers span, in which the donor last had recordCount records. In a
@@ -68,12 +116,13 @@ func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount u
 	if err != nil {
 		return err
 	}
-	var deficit uint64
+	var deficit, surplus uint64
 	steps := planSteps(comparisons, func(c *comparison) action {
 		deficit += c.donor.Count - min(c.donor.Count, c.local.Count)
+		surplus += c.local.Count - min(c.donor.Count, c.local.Count)
 		return choosePullAction(c, recordCount, mayCopy)
 	})
-	p.deficit = max(p.deficit, deficit)
+	p.deficit, p.surplus = max(p.deficit, deficit), max(p.surplus, surplus)
 	if !p.certifying {
 		slices.Reverse(steps)
 	}
@@ -141,12 +190,18 @@ func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
 // addWaste charges fruitless work, after which everything from visited on has
 // been visited. It returns errDeferred at wasteLimit.
 func (p *pass) addWaste(ctx context.Context, waste int, visited record.Version) error {
-	if p.waste = max(0, p.waste+waste); !p.deferrable || p.waste <= wasteLimit {
+	limit := wasteLimit
+	if p.surplus >= behindThreshold {
+		limit /= len(p.repairer.peers)
+	}
+	p.waste = max(0, p.waste+waste)
+	if !p.deferrable || p.waste <= limit {
 		return nil
 	}
 	// The differences may be local records that the pending ones overwrite.
 	changedCount, err := p.flush(ctx)
-	if p.waste = 0; err != nil || changedCount >= leafSize {
+	p.waste = 0
+	if err != nil || changedCount >= leafSize {
 		return err
 	}
 	p.resumeBelow = visited
@@ -163,13 +218,19 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 			return 0, err
 		}
 	}
+	if err := p.expectRecords(ctx, uint64(len(p.pending))); err != nil {
+		return 0, err
+	}
+	p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = true })
+	defer p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = false })
 	for batch := range slices.Chunk(p.pending, fetchRecordLimit) {
 		missing, err := p.repairer.selectMissing(batch)
 		if err != nil {
 			return changedCount, err
 		}
 		count, err := p.pullKeys(ctx, record.GetKeys(missing))
-		if changedCount += count; err != nil {
+		changedCount += count
+		if err != nil && !p.deferFailure(err) {
 			return changedCount, err
 		}
 	}

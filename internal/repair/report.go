@@ -6,7 +6,7 @@ type Phase string
 // The phases of a voting member, and then those of a recovering one.
 const (
 	PhaseVerifying  Phase = "verifying"   // Periodic anti-entropy passes.
-	PhaseCatchingUp Phase = "catching-up" // Bulk copy, voting or not.
+	PhaseCatchingUp Phase = "catching-up" // A bulk copy or a long pull, voting or not.
 	PhaseWaiting    Phase = "waiting"     // Too few peers; see Report.Blocker.
 	PhaseDropping   Phase = "dropping"    // Drop pass on a stale disk.
 	PhaseCertifying Phase = "certifying"  // The last passes before voting.
@@ -83,6 +83,9 @@ type Counters struct {
 	// RecordsFetched came from peers; RecordsPulled of them changed a key.
 	RecordsFetched int64 `json:"records_fetched"`
 	RecordsPulled  int64 `json:"records_pulled"`
+	// ContentBytesFetched is the size of the fetched records' content, which
+	// includes blobs that are yet to be copied.
+	ContentBytesFetched int64 `json:"content_bytes_fetched"`
 	// BytesPulled counts the bodies and blobs that came from peers.
 	BytesPulled      int64 `json:"bytes_pulled"`
 	RecordsDropped   int64 `json:"records_dropped"`
@@ -99,7 +102,7 @@ func (r *Repairer) GetReport() Report {
 	state, now := r.tracker.getState(), r.options.Now()
 	report := Report{
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
-		CatchUp: state.catchUp.getProgress(now), Scrub: state.scrub.getProgress(now),
+		Scrub:             state.scrub.getProgress(now),
 		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
 		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: r.throttle.getShare(), Counters: state.counters,
 	}
@@ -107,6 +110,7 @@ func (r *Repairer) GetReport() Report {
 		report.State, report.Phase = "recovering", state.recoveryPhase
 		report.Blocker, report.NextAction = state.blocker, state.nextAction
 	}
+	report.CatchUp, report.CatchUpBytes = r.getCatchUpProgress()
 	if report.CatchUp != nil {
 		report.Phase = PhaseCatchingUp
 	}

@@ -29,7 +29,7 @@ func (r *Repairer) runScrub(ctx context.Context) {
 	passStart := time.Now()
 	for delay := time.Duration(0); sleep(ctx, delay) == nil; {
 		delay = scrubRetryDelay
-		if state := r.tracker.getState(); state.catchUp.isActive() {
+		if r.isCatchingUp() {
 			continue
 		}
 		stepStart := time.Now()

@@ -15,6 +15,8 @@ const (
 	watchdogInterval = time.Second
 	// defaultStallTimeout exceeds several calls that each run into CallTimeout.
 	defaultStallTimeout = time.Minute
+
+	catchUpJob = "catch-up"
 )
 
 // watchdog finds the jobs that have work and make no progress. It counts samples
@@ -98,12 +100,17 @@ func (w *watchdog) getStalls() []Stall {
 	return slices.Clone(w.stalls)
 }
 
+func (w *watchdog) isStalled(job string) bool {
+	return slices.ContainsFunc(w.getStalls(), func(stall Stall) bool { return stall.Job == job })
+}
+
 // runWatchdog keeps Report.Stalls current. The store's jobs come first, because
 // a stall there stalls the others.
 func (r *Repairer) runWatchdog(ctx context.Context) {
 	w := &r.tracker.watchdog
 	defer w.observeJobs(nil)
 	for sleep(ctx, watchdogInterval) == nil {
+		r.tracker.update((*trackedState).refreshCatchUp)
 		var jobs []replica.JobState
 		if store, ok := r.local.(replica.JobReporter); ok {
 			jobs = store.GetJobStates()
@@ -133,7 +140,7 @@ func (r *Repairer) getJobStates(local *replica.StatusReply) []replica.JobState {
 		Name: "recovery", HasWork: !local.Voting, Cause: cmp.Or(state.blocker, pullCause),
 		Progress: state.getPullProgress() + uint64(counters.RecordsDropped),
 	}, {
-		Name: "catch-up", HasWork: local.Voting && catchingUp, Progress: state.getPullProgress(), Cause: pullCause,
+		Name: catchUpJob, HasWork: local.Voting && catchingUp, Progress: state.getPullProgress(), Cause: pullCause,
 	}, {
 		Name: "anti-entropy", HasWork: local.Voting && !catchingUp && len(donors) > 0, Timeout: passTimeout,
 		Progress: state.getPullProgress(), Cause: pullCause,

@@ -30,6 +30,11 @@ type trackedState struct {
 	catchUp, scrub      meter
 	counters            Counters
 
+	// catchUp counts records, and catchUpBytes their content. They are active from
+	// when pull turns out to be long until a pass ends without a failure.
+	catchUpBytes meter
+	pull         pullEstimate
+
 	// pullFailure, damageFailure and scrubFailure are the errors of the last pass,
 	// round of damage repair and scrub step.
 	pullFailure, damageFailure, scrubFailure error

@@ -100,7 +100,7 @@ func TestPeersDoNotScanLaggingIndexRepeatedly(t *testing.T) {
 		s.writeKeys(nodeA, "o/old", keyCount, 3, absent)
 		s.Nodes[nodeC].Start()
 
-		replies := s.Observe(testcluster.Replies("Scan", "Fetch").To(nodeC).And(func(m *testcluster.Message) bool { return m.Err == nil }))
+		scans, fetches := s.Observe(testcluster.Replies("Scan").To(nodeC)), s.Observe(testcluster.Replies("Fetch").To(nodeC))
 		slowed := s.Hold(testcluster.Requests("Fetch").From(nodeC))
 		// Tombstone collection would otherwise push the deletes to C at once.
 		pushes := s.Drop(testcluster.Requests("Apply").To(nodeC))
@@ -110,18 +110,12 @@ func TestPeersDoNotScanLaggingIndexRepeatedly(t *testing.T) {
 		pushes.Release()
 		s.WaitUntilConverged()
 
-		// Each peer may make one bounded pass before it learns that C is behind.
-		readCounts := map[int]int{}
-		for _, message := range replies.GetMessages() {
-			switch reply := message.Reply.(type) {
-			case *replica.ScanReply:
-				readCounts[message.From] += len(reply.Keys)
-			case *replica.FetchReply:
-				readCounts[message.From] += len(reply.Items)
+		readCount := len(getFetchedItems(fetches))
+		for _, message := range scans.GetMessages() {
+			if message.Err == nil {
+				readCount += len(message.Reply.(*replica.ScanReply).Keys)
 			}
 		}
-		for peer, readCount := range readCounts {
-			require.Less(s.t, readCount, keyCount, "keys that node %d read in all its passes", peer)
-		}
+		require.Less(s.t, readCount, keyCount)
 	})
 }
