@@ -1,0 +1,16 @@
+# Noticing that the data disk is not mounted
+
+An empty mount point and a new disk both look like an empty directory. The second must refill by itself, and the first
+must not, because 60 TB would go to the root file system.
+
+| Option | Verdict |
+|---|---|
+| Require a command before any start on an empty directory | Adds a step to the first start and to each disk replacement. |
+| Refuse the root file system | Breaks `plenum dev` and hosts with one disk. |
+| Remember the disk's UUID | Refuses a replacement disk. |
+| Look the mount point up in `/proc/self/mountinfo` | systemd's sandbox bind-mounts the state directory, so it is listed without a disk too. |
+| **Remember, on another file system, where the device number changed along the path** | Chosen. |
+
+The record is beside the configuration file. The unit makes `/etc` read-only, so it passes a second state directory.
+A host that has never seen its disk has no record, and only logs a warning. A container cannot see that the host
+directory behind its volume has lost its disk.
