@@ -20,6 +20,8 @@ const (
 	minReceiveWindowBytes = 32 << 10
 	// minClientTimeout is the age from which a request's client may have timed out.
 	minClientTimeout = 500 * time.Millisecond
+	// minPauseDuration is the shortest gap in the process's execution that counts as a pause.
+	minPauseDuration = 200 * time.Millisecond
 	// closeWaitDuration is how long a FIN may take to follow the last byte of a body.
 	closeWaitDuration = 50 * time.Millisecond
 	// backlogDuration bounds the time to start the requests that arrived during a pause.
@@ -87,21 +89,25 @@ type pauseDetector struct {
 
 // detectPauses returns when ctx ends.
 func (d *pauseDetector) detectPauses(ctx context.Context) {
-	ticker := time.NewTicker(minClientTimeout / 5)
+	ticker := time.NewTicker(minPauseDuration / 4)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
+	for {
 		now := time.Now()
 		if d.isTickOverdue(now) {
 			d.lastResume.Store(&now)
 		}
 		d.lastTick.Store(&now)
-		<-ticker.C
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
 func (d *pauseDetector) isTickOverdue(now time.Time) bool {
 	lastTick := d.lastTick.Load()
-	return lastTick != nil && now.Sub(*lastTick) >= minClientTimeout
+	return lastTick != nil && now.Sub(*lastTick) >= minPauseDuration
 }
 
 func (d *pauseDetector) wasPausedRecently() bool {

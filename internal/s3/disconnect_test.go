@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +54,31 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 			require.True(t, encrypted.isClientDisconnected())
 		})
 	}
+}
+
+func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &call{transport: new(transport)}
+		getWait := func(age time.Duration, bodyBytes int64) time.Duration {
+			start := time.Now()
+			c.startTime = start.Add(-age)
+			c.waitForQueuedClose(bodyBytes)
+			return time.Since(start)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		go c.transport.pauses.detectPauses(ctx)
+		time.Sleep(time.Second)
+		require.Zero(t, getWait(minClientTimeout-1, 8<<20))
+		require.Zero(t, getWait(time.Minute, 16<<10))
+		require.Equal(t, closeWaitDuration, getWait(minClientTimeout, 8<<20))
+
+		cancel()
+		time.Sleep(time.Second)
+		require.Equal(t, closeWaitDuration, getWait(0, 8<<20), "a request may run before the detector does")
+		go c.transport.pauses.detectPauses(t.Context())
+		time.Sleep(time.Second)
+		require.Equal(t, closeWaitDuration, getWait(0, 8<<20))
+		time.Sleep(backlogDuration)
+		require.Zero(t, getWait(0, 8<<20))
+	})
 }

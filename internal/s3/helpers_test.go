@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,6 +67,8 @@ type testListener struct {
 	*net.TCPListener
 	sockets      []*net.TCPConn
 	maxOpenCount atomic.Int64
+	// acceptMutex, while a test holds it, keeps new connections from the server.
+	acceptMutex sync.Mutex
 }
 
 func (l *testListener) Accept() (net.Conn, error) {
@@ -73,6 +76,8 @@ func (l *testListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.acceptMutex.Lock()
+	defer l.acceptMutex.Unlock()
 	l.sockets = slices.DeleteFunc(append(l.sockets, socket), func(other *net.TCPConn) bool {
 		return errors.Is(other.SetWriteBuffer(128<<10), net.ErrClosed)
 	})

@@ -83,11 +83,15 @@ func (a *authority) writeServerCertificate(t *testing.T, key *ecdsa.PrivateKey) 
 
 // dialNode opens a connection to the node's S3 port, with TLS if the node uses it.
 func (d *deployment) dialNode(t *testing.T, node *harness.Node) net.Conn {
+	return d.dialAddress(t, node.Config.S3.Listen)
+}
+
+func (d *deployment) dialAddress(t *testing.T, address string) net.Conn {
 	dial := new(net.Dialer).DialContext
 	if d.authority != nil {
 		dial = (&tls.Dialer{Config: d.HTTPClient.Transport.(*http.Transport).TLSClientConfig}).DialContext
 	}
-	connection, err := dial(t.Context(), "tcp", node.Config.S3.Listen)
+	connection, err := dial(t.Context(), "tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(scriptTimeout)))

@@ -95,7 +95,12 @@ type rawBucket struct {
 }
 
 func (b rawBucket) presignTarget(t *testing.T, method, key string) string {
-	presigner, ctx := s3.NewPresignClient(b.Nodes[0].NewClient()), t.Context()
+	return presignTarget(t, b.Nodes[0].OpenBucket(b.Name), method, key)
+}
+
+// presignTarget returns the path and query of a presigned URL for the endpoint of b.
+func presignTarget(t *testing.T, b harness.Bucket, method, key string) string {
+	presigner, ctx := s3.NewPresignClient(b.Client), t.Context()
 	request, err := presigner.PresignGetObject(ctx, &s3.GetObjectInput{Bucket: &b.Name, Key: &key})
 	switch method {
 	case "HEAD":
@@ -106,7 +111,7 @@ func (b rawBucket) presignTarget(t *testing.T, method, key string) string {
 		request, err = presigner.PresignDeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.Name, Key: &key})
 	}
 	require.NoError(t, err)
-	return strings.TrimPrefix(request.URL, b.Nodes[0].GetEndpoint())
+	return strings.TrimPrefix(request.URL, *b.Options().BaseEndpoint)
 }
 
 // formatSigned returns the head of a presigned request for key.

@@ -33,15 +33,17 @@ type deployment struct {
 	authority *authority
 }
 
-func newDeployment(t *testing.T, scheme string) *deployment {
+func newDeployment(t *testing.T, scheme string) *deployment { return newDeploymentOfSize(t, scheme, 7) }
+
+func newDeploymentOfSize(t *testing.T, scheme string, size int) *deployment {
 	if scheme == "http" {
-		return &deployment{Cluster: harness.NewCluster(t, harness.Options{})}
+		return &deployment{Cluster: harness.NewCluster(t, harness.Options{Size: size})}
 	}
 	ca := newAuthority(t)
 	roots := x509.NewCertPool()
 	roots.AddCert(ca.certificate)
 	return &deployment{authority: ca, Cluster: harness.NewCluster(t, harness.Options{
-		TLS: &tls.Config{RootCAs: roots},
+		Size: size, TLS: &tls.Config{RootCAs: roots},
 		Configure: func(node *harness.Node) {
 			node.Config.S3.TLSCertificateFile, node.Config.S3.TLSKeyFile = ca.serverCertificatePath, ca.serverKeyPath
 		},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"plenum/internal/config"
 )
@@ -153,6 +155,17 @@ func (n *Node) Signal(signal syscall.Signal) {
 	require.NoError(n.cluster.t, n.process.Process.Signal(signal))
 }
 
+// Pause returns once every thread of the node has stopped. SIGCONT resumes it.
+func (n *Node) Pause() {
+	n.Signal(syscall.SIGSTOP)
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, n.GetPID(), &info, unix.WSTOPPED, nil)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Waitid(unix.P_PID, n.GetPID(), &info, unix.WSTOPPED, nil)
+	}
+	require.NoError(n.cluster.t, err)
+}
+
 // Stop sends signal and returns the process's exit error.
 func (n *Node) Stop(signal syscall.Signal) error {
 	n.Signal(signal)
@@ -173,8 +186,10 @@ func (n *Node) RemoveWitness() {
 }
 
 // Probe reports whether an unauthenticated GET of path returns 200.
-func (n *Node) Probe(path string) bool {
-	response, err := n.cluster.HTTPClient.Get(n.GetEndpoint() + path)
+func (n *Node) Probe(path string) bool { return n.cluster.probeURL(n.GetEndpoint() + path) }
+
+func (c *Cluster) probeURL(url string) bool {
+	response, err := c.HTTPClient.Get(url)
 	if err != nil {
 		return false
 	}
