@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"plenum/internal/peer"
 	"plenum/internal/repair"
 )
 
@@ -55,6 +56,7 @@ func listConditions(status *Status, verdict *Verdict, past *history) []Condition
 		node := &e.Nodes[index]
 		e.checkState(node)
 		e.checkConfiguration(node)
+		e.checkDataLoss(node)
 		if node.State != StateUnreachable {
 			e.checkDisk(node)
 			e.checkBackgroundWork(node)
@@ -86,7 +88,8 @@ func (e *evaluation) checkAvailability() {
 			"Delete objects or enlarge the disks.")
 	}
 	if !e.Ready {
-		e.addCondition("not_ready", SeverityWarning, e.getSelf(), "gets no timely answers from a majority, and refuses requests.",
+		e.addCondition("not_ready", SeverityWarning, e.getSelf(),
+			"gets no timely answers from a majority, and refuses requests.",
 			"If this lasts, check its network and the load on the other nodes.")
 	}
 }
@@ -138,6 +141,9 @@ func (e *evaluation) checkState(node *NodeStatus) {
 }
 
 func (e *evaluation) chooseUnreachableAction(node *NodeStatus) string {
+	if strings.Contains(node.Reason, peer.ErrRefused.Error()) {
+		return "A process answers at its address, but the handshake fails. Correct what the error names."
+	}
 	observers := selectNames(e.Nodes, func(other *NodeStatus) bool {
 		report := other.getPeerReport(node.Name)
 		return report != nil && report.Reachable
@@ -152,7 +158,8 @@ func (e *evaluation) chooseUnreachableAction(node *NodeStatus) string {
 func (e *evaluation) chooseCatchUpAction(node *NodeStatus) string {
 	switch report, stalls := &node.Repair, e.listStalls(node); {
 	case len(stalls) > 0:
-		return fmt.Sprintf("Resolve the stall in %s, or it may not finish. %s", stalls[0].Job, formatSentence(stalls[0].Cause))
+		return fmt.Sprintf("Resolve the stall in %s, or it may not finish. %s", stalls[0].Job,
+			formatSentence(stalls[0].Cause))
 	case node.DiskFull:
 		return "It cannot copy new objects until it has free space. " + spaceAction
 	case report.CatchUpBytes != nil && node.TotalBytes > 0 && report.CatchUpBytes.Remaining > node.FreeBytes:
@@ -195,11 +202,14 @@ func (e *evaluation) checkConfiguration(node *NodeStatus) {
 	}
 }
 
-func (e *evaluation) checkDisk(node *NodeStatus) {
+func (e *evaluation) checkDataLoss(node *NodeStatus) {
 	if node.Repair.PossibleDataLoss != "" {
 		e.addCondition(codePossibleDataLoss, SeverityCritical, node, "found that acknowledged writes may have been lost.",
 			formatSentence(node.Repair.PossibleDataLoss))
 	}
+}
+
+func (e *evaluation) checkDisk(node *NodeStatus) {
 	if node.DiskFull {
 		e.addCondition("disk_full", SeverityCritical, node, "has a full disk and stores no new objects.", spaceAction)
 	} else if float64(node.FreeBytes) < minFreeShare*float64(node.TotalBytes) {

@@ -43,7 +43,8 @@ type job struct {
 }
 
 func (s *Status) buildView() view {
-	result := view{Status: s, Columns: nodeColumns, Collection: s.describeCollection(), Notices: mergeConditions(s.Conditions)}
+	result := view{Status: s, Columns: nodeColumns, Collection: s.describeCollection()}
+	result.Notices = mergeConditions(s.Conditions)
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.Rows = append(result.Rows, nodeRow{node.State, s.formatCells(node)})

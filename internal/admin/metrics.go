@@ -20,7 +20,8 @@ var laneNames = [replica.LaneCount]string{
 func newRegistry(options *Options, monitor *monitor) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(options.Traffic.requests, options.Traffic.durations, collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "plenum"}), scrapeCollector{options, monitor})
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "plenum"}),
+		scrapeCollector{options, monitor})
 	return registry
 }
 
@@ -89,7 +90,8 @@ func (w metricWriter) addClusterStatus(status *Status) {
 	w.addFlag("ready", "1 if quorum requests through this node can succeed.", status.Ready)
 	w.addGauge("members", "Configured members.", float64(len(status.Nodes)))
 	w.addGauge("voting_members", "Members that this node sees voting.", float64(status.VotingCount))
-	w.addGauge("failure_tolerance", "Members that may fail without stopping requests; negative unless a majority votes and has free space.",
+	w.addGauge("failure_tolerance",
+		"Members that may fail without stopping requests; negative unless a majority votes and has free space.",
 		float64(status.FailureTolerance))
 	for _, node := range status.Nodes {
 		if node.Name != status.Node {
@@ -121,10 +123,13 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addGauge("disk_total_bytes", "Size of that file system.", float64(node.TotalBytes))
 
 	report, counters := &node.Repair, &node.Repair.Counters
-	w.addGauge("catch_up_remaining_records", "Records that this node has yet to copy.", float64(getProgress(report.CatchUp).Remaining))
-	w.addGauge("catch_up_remaining_bytes", "Content size of those records.", float64(getProgress(report.CatchUpBytes).Remaining))
+	w.addGauge("catch_up_remaining_records", "Records that this node has yet to copy.",
+		float64(getProgress(report.CatchUp).Remaining))
+	w.addGauge("catch_up_remaining_bytes", "Content size of those records.",
+		float64(getProgress(report.CatchUpBytes).Remaining))
 	w.addGauge("catch_up_remaining_seconds", "Estimated time to copy them; 0 if unknown.", getCatchUpSecondsLeft(report))
-	w.addGauge("scrub_remaining_bytes", "Bytes left in the current scrub pass.", float64(getProgress(report.Scrub).Remaining))
+	w.addGauge("scrub_remaining_bytes", "Bytes left in the current scrub pass.",
+		float64(getProgress(report.Scrub).Remaining))
 	w.addFlag("possible_data_loss", "1 if acknowledged writes may have been lost.", report.PossibleDataLoss != "")
 	stalledSeconds := map[string]float64{}
 	for _, stall := range report.Stalls {

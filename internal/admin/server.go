@@ -123,9 +123,10 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 	} {
 		routes.Handle(pattern, s.requireToken(handler))
 	}
+	// A browser that has cached the token must not send actions for another site.
+	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxRequestSize))
 	s.http = &http.Server{
-		// A browser that has cached the token must not send actions for another site.
-		Handler:           s.limitRequests(http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxRequestSize))),
+		Handler:           s.limitRequests(guarded),
 		ReadHeaderTimeout: readTimeout,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    maxRequestSize,
@@ -165,13 +166,17 @@ func (s *Server) pollStatus() *renderedStatus {
 	}
 	return &renderedStatus{
 		getJSON: renderOnce(func(output io.Writer) error { return json.NewEncoder(output).Encode(status) }),
-		getPage: renderOnce(func(output io.Writer) error { return writePage(output, status, s.options.Traffic.getSamples()) }),
+		getPage: renderOnce(func(output io.Writer) error {
+			return writePage(output, status, s.options.Traffic.getSamples())
+		}),
 	}
 }
 
 // serveShared answers from a computation that starts after the request. While
 // clients wait for a connection slot, a recent one suffices.
-func serveShared[T any](s *Server, source *sharedResult[T], contentType string, render func(T) document) http.HandlerFunc {
+func serveShared[T any](
+	s *Server, source *sharedResult[T], contentType string, render func(T) document,
+) http.HandlerFunc {
 	getDocument := func(request *http.Request) document {
 		defer s.connections.protect(request)()
 		var maxAge time.Duration

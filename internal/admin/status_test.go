@@ -82,7 +82,8 @@ func TestVerdict(t *testing.T) {
 	}
 	setLargeCatchUp := func(node *NodeStatus) {
 		node.Repair.CatchUp = &repair.Progress{Done: 90, Remaining: 10, RatePerSecond: 10, SecondsLeft: 1}
-		node.Repair.CatchUpBytes = &repair.Progress{Done: 1 << 30, Remaining: 9 << 30, RatePerSecond: 8 << 20, SecondsLeft: 1152}
+		node.Repair.CatchUpBytes = &repair.Progress{Done: 1 << 30, Remaining: 9 << 30, RatePerSecond: 8 << 20,
+			SecondsLeft: 1152}
 		node.FreeBytes, node.TotalBytes = 20<<30, 40<<30
 	}
 	const finishes = "finishes by itself"
@@ -102,6 +103,8 @@ func TestVerdict(t *testing.T) {
 			"unreachable:n4 unreachable:n5 unreachable:n6", "one more failure stops requests", ""},
 		{"unreachable only from this node", func(n []NodeStatus) { setUnreachable(n[6:]); setLinkDown(&n[0], "n6", 60) },
 			SeverityWarning, 2, "unreachable:n6", "answers n1, n2, n3, n4, n5. Check the network between it and n0", "Start it"},
+		{"refused handshake", func(n []NodeStatus) { setUnreachable(n[6:]); n[6].Reason = "handshake refused: wrong secret" },
+			SeverityWarning, 2, "unreachable:n6", "Correct what the error names", "Start it"},
 		{"recovering node does not count", func(n []NodeStatus) { setUnreachable(n[4:]); n[3].State = StateRecovering },
 			SeverityCritical, -1, "no_majority: recovering:n3 unreachable:n4 unreachable:n5 unreachable:n6",
 			"only on the 4 nodes that do not vote", "Safe"},
@@ -117,22 +120,26 @@ func TestVerdict(t *testing.T) {
 			n[1].Repair.PossibleDataLoss, n[2].Repair.PossibleDataLoss = "4 disks were empty.", "4 disks were empty."
 		}, SeverityCritical, 3, "possible_data_loss:n1 possible_data_loss:n2",
 			"n1, n2 found that acknowledged writes may have been lost.\n  Next: 4 disks were empty.\n", "Safe"},
-		{"critical comes first", func(n []NodeStatus) { n[0].FreeBytes = 1; n[2].State, n[2].DiskFailed = StateRecovering, true },
+		{"critical comes first",
+			func(n []NodeStatus) { n[0].FreeBytes = 1; n[2].State, n[2].DiskFailed = StateRecovering, true },
 			SeverityCritical, 2, "disk_failed:n2 disk_low:n0", "replace the disk", "Safe"},
 		{"other files fill the disk", func(n []NodeStatus) { n[3].TotalBytes = 1000 }, SeverityWarning, 3,
 			"disk_low:n3", "n3 has only 50 B of 1000 B free, and its data uses 50 B.", ""},
-		{"unknown disk size", func(n []NodeStatus) { n[3].FreeBytes, n[3].TotalBytes = 0, 0 }, SeverityOK, 3, "", "Healthy", ""},
+		{"unknown disk size", func(n []NodeStatus) { n[3].FreeBytes, n[3].TotalBytes = 0, 0 }, SeverityOK, 3, "", "Healthy",
+			""},
 		{"two disks full", func(n []NodeStatus) { setDisksFull(n[:2]) }, SeverityCritical, 1,
 			"disk_full:n0 disk_full:n1", "1 more node can fail without stopping uploads, and 3 without stopping reads.", ""},
 		{"three disks full", func(n []NodeStatus) { setDisksFull(n[:3]) }, SeverityCritical, 0,
 			"disk_full:n0 disk_full:n1 disk_full:n2", "one more failure or full disk stops uploads", "can fail"},
 		{"majority full", func(n []NodeStatus) { setDisksFull(n[:4]) }, SeverityCritical, -1,
 			"no_space: disk_full:n0 disk_full:n1 disk_full:n2 disk_full:n3", "Read-only", "can fail"},
-		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 3, "damaged:n4", "damaged copies on 1 node", "Safe"},
+		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 3, "damaged:n4",
+			"damaged copies on 1 node", "Safe"},
 		{"catch-up", func(n []NodeStatus) { setCatchUp(&n[4]) }, SeverityWarning, 3,
 			"catching_up:n4", "25%  3,000,000 records left at 10,000 records/s, about 5 min", ""},
 		{"catch-up of few large objects", func(n []NodeStatus) { setLargeCatchUp(&n[4]) }, SeverityWarning, 3,
-			"catching_up:n4", "about 10 records and 9.0 GiB left.\n  Next: Nothing: it finishes by itself, in about 19 min.", ""},
+			"catching_up:n4", "about 10 records and 9.0 GiB left.\n  Next: Nothing: it finishes by itself, in about 19 min.",
+			""},
 		{"catch-up that exceeds the free space", func(n []NodeStatus) { setLargeCatchUp(&n[4]); n[4].FreeBytes = 5 << 30 },
 			SeverityWarning, 3, "catching_up:n4", "9.0 GiB to copy and only 5.0 GiB free", finishes},
 		{"recovery on a full disk", func(n []NodeStatus) { n[4].State, n[4].DiskFull = StateRecovering, true },
@@ -147,18 +154,23 @@ func TestVerdict(t *testing.T) {
 			n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}}
 			n[4].Repair.CollectionBlocker = "Waiting for n4."
 		}, SeverityWarning, 3, "catching_up:n4", "Tombstone collection:  On n4: Waiting for n4.", "Resolve"},
-		{"stalled collection", func(n []NodeStatus) { n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}} },
+		{"stalled collection",
+			func(n []NodeStatus) { n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}} },
 			SeverityWarning, 3, "stalled:n4", "no progress in tombstone collection for 10 min", ""},
 		{"restarted node that missed writes", func(n []NodeStatus) { setRestarted(&n[2], 1); n[2].Digest = "old" },
 			SeverityWarning, 3, "catching_up:n2", "has yet to compare", ""},
-		{"restarted node that missed nothing", func(n []NodeStatus) { setRestarted(&n[2], 1) }, SeverityOK, 3, "", "Healthy", ""},
-		{"different configuration", func(n []NodeStatus) { n[5].ConfigurationDifferences = []string{"cluster.admin_token", "s3.region"} },
-			SeverityWarning, 3, "configuration_differs:n5", "n5 and n0 have different values of cluster.admin_token, s3.region.", ""},
+		{"restarted node that missed nothing", func(n []NodeStatus) { setRestarted(&n[2], 1) }, SeverityOK, 3, "",
+			"Healthy", ""},
+		{"different configuration",
+			func(n []NodeStatus) { n[5].ConfigurationDifferences = []string{"cluster.admin_token", "s3.region"} },
+			SeverityWarning, 3, "configuration_differs:n5",
+			"n5 and n0 have different values of cluster.admin_token, s3.region.", ""},
 		{"stuck anti-entropy", func(n []NodeStatus) { n[0].getPeerReport("n6").VerifiedAgeSeconds = new(600.0) },
 			SeverityWarning, 3, "unverified:n0", "against n6 for 10 min", ""},
 		{"anti-entropy that never succeeded", func(n []NodeStatus) { setRestarted(&n[0], 400) },
 			SeverityWarning, 3, "unverified:n0", "against n1, n2, n3, n4, n5, n6 for 6 min", ""},
-		{"an outage explains an old verification", func(n []NodeStatus) { setLinkDown(&n[0], "n6", 600); setUnreachable(n[6:]) },
+		{"an outage explains an old verification",
+			func(n []NodeStatus) { setLinkDown(&n[0], "n6", 600); setUnreachable(n[6:]) },
 			SeverityWarning, 2, "unreachable:n6", "Degraded: 6 of 7", ""},
 		{"link between two other nodes", func(n []NodeStatus) { setLinkDown(&n[2], "n3", 90) },
 			SeverityWarning, 3, "link_down:n2", "n2 has not reached n3 for 90 s", ""},

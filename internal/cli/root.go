@@ -68,8 +68,8 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "plenum %s (peer protocol %d, %s, %s/%s)\n",
-				node.GetVersion(), replica.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintf(command.OutOrStdout(), "plenum %s (peer protocol %v, %s, %s/%s)\n",
+				node.GetVersion(), replica.SupportedVersions, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

@@ -1,23 +1,21 @@
 package clients_test
 
 import (
-	"fmt"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/admin"
 	"plenum/test/harness"
 )
 
@@ -101,27 +99,38 @@ func TestStatusPageRefreshesInBrowser(t *testing.T) {
 	require.Regexp(t, `<p id="offline"[^>]* hidden`, page)
 }
 
+func TestStatusKeepsDowntimeWhenReportingNodeRestarts(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 3})
+	getNodes := func(index int) []admin.NodeStatus {
+		settings := cluster.Nodes[index].Config
+		status, err := admin.NewClient(settings.Admin.Listen, "").GetStatus(t.Context())
+		if err != nil {
+			return make([]admin.NodeStatus, len(cluster.Nodes))
+		}
+		return status.Nodes
+	}
+	cluster.Nodes[2].Kill()
+	harness.WaitUntil(t, "node-1 has missed node-2 for 5 s", func() bool { return getNodes(1)[2].BehindSeconds > 5 })
+	cluster.Nodes[0].Kill()
+	cluster.Nodes[0].Start()
+	var nodes []admin.NodeStatus
+	harness.WaitUntil(t, "node-0 reaches node-1", func() bool {
+		nodes = getNodes(0)
+		return nodes[1].State == admin.StateVoting
+	})
+	require.Greater(t, nodes[2].BehindSeconds, 5.0)
+}
+
 func TestHAProxyRetriesReadsOnAnotherNode(t *testing.T) {
 	t.Parallel()
-	command := exec.Command(harness.RequireTool(t, "haproxy"), "-db", "-f", "../../deploy/haproxy.cfg")
+	harness.RequireTool(t, "haproxy")
 	d := newDeployment(t, "http")
 	bucket, content := d.createBucket(t, "tiles"), generateContent(7, 50_000)
 	require.NoError(t, bucket.Put(t.Context(), "tile", content))
 	d.WaitUntilConverged()
 
-	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
-	command.Env = append(os.Environ(), "PLENUM_BIND="+address)
-	for _, node := range d.Nodes {
-		command.Env = append(command.Env, fmt.Sprintf("PLENUM_NODE_%d=%s", node.Index, node.Config.S3.Listen))
-	}
-	command.Stderr, command.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, command.Start())
-	defer func() {
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	}()
-	bucket.Client = s3.New(bucket.Options(), func(options *s3.Options) { options.BaseEndpoint = new("http://" + address) })
-	harness.WaitUntil(t, "the proxy serves", func() bool { return bucket.Get(t.Context(), "tile").Err == nil })
+	bucket = d.StartProxy(d.Nodes).OpenBucket("tiles")
 
 	// The client never retries, and round robin reaches the failed node before
 	// the health checks exclude it. A paused node stays paused, so a read that
