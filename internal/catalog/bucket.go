@@ -213,7 +213,7 @@ func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) e
 		}
 		guard := bucket.KeyVersion()
 		err := w.Commit(ctx, &guard, items)
-		if !errors.Is(err, quorum.ErrGuardFailed) {
+		if !errors.Is(err, quorum.ErrGuardOutdated) {
 			return err
 		}
 		if bucketWrite, err = w.coordinator.BeginWrite(ctx, nil, []string{bucket.Key}); err != nil {

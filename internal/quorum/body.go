@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
+	"plenum/internal/cluster"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
@@ -29,11 +31,14 @@ type Body struct {
 	blobIndex int
 	blobStart int64
 	unpin     func()
+	isClosed  bool
 }
 
 // IsUnchunked reports whether a Body of v is expected to hold its whole range in
-// memory instead of one chunk, because a peer sends it in one reply.
-func (v *Value) IsUnchunked() bool { return !v.isLocal && len(v.Blobs) == 0 }
+// memory instead of one chunk, because a peer sends it in one reply or already has.
+func (v *Value) IsUnchunked() bool {
+	return len(v.Blobs) == 0 && (!v.isLocal || len(v.Location.Inline) > chunkSize)
+}
 
 // OpenBody returns the range of value's content with its first chunk loaded, so
 // that errors usually come before any byte is sent. The caller must Close it.
@@ -93,13 +98,15 @@ func (b *Body) Close() error {
 			b.unpin()
 		}
 	}
-	*b = Body{}
+	*b = Body{isClosed: true}
 	return nil
 }
 
 // load makes b.loaded non-empty.
 func (b *Body) load() (err error) {
 	switch {
+	case b.isClosed:
+		return fs.ErrClosed
 	case len(b.loaded) > 0:
 		return nil
 	case b.offset == b.end:
@@ -116,6 +123,9 @@ func (b *Body) load() (err error) {
 func (b *Body) readBodyChunk() ([]byte, error) {
 	length := b.end - b.offset
 	var localError error
+	if location := &b.value.Location; b.value.isLocal && location.File == 0 {
+		return location.Inline[b.offset:b.end], nil
+	}
 	if b.value.isLocal {
 		data, err := b.coordinator.cluster.Local.ReadLocalBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
 		if err == nil {
@@ -161,7 +171,7 @@ func (b *Body) readRemotely(
 	c.counters.remoteBodyReads.Add(1)
 	peers := c.getPeers()
 	failure := localError
-	for _, candidates := range []memberSet{peers & b.value.holders, peers &^ b.value.holders} {
+	for _, candidates := range []cluster.Set{peers & b.value.holders, peers &^ b.value.holders} {
 		reply, err := askAny(b.ctx, c, candidates, length, read)
 		if err == nil {
 			return reply.Data, nil

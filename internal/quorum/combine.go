@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,27 +22,29 @@ const (
 type pendingWrite struct {
 	request *replica.ApplyRequest
 	size    int
-	result  chan error
+	result  chan []error
 }
 
 // replicateCombined is replicate, in one request with concurrent small writes.
-func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.ApplyRequest) error {
-	write := &pendingWrite{request: request, result: make(chan error, 1)}
+func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.ApplyRequest) []error {
+	write := &pendingWrite{request: request, result: make(chan []error, 1)}
 	for index := range request.Items {
 		item := &request.Items[index]
-		if write.size += len(item.Key) + len(item.Metadata) + len(item.Body); len(item.Blobs) > 0 || write.size > maxCombinedWriteSize {
+		write.size += len(item.Key) + len(item.Metadata) + len(item.Body)
+		if len(item.Blobs) > 0 || write.size > maxCombinedWriteSize {
 			return c.replicate(ctx, request)
 		}
 	}
-	if err := c.writes.add(write); err != nil {
-		return err
+	err := c.writes.add(write)
+	if err == nil {
+		select {
+		case results := <-write.result:
+			return results
+		case <-ctx.Done():
+			err = fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
+		}
 	}
-	select {
-	case err := <-write.result:
-		return err
-	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
-	}
+	return slices.Repeat([]error{err}, len(request.Items))
 }
 
 // runWrites sends one request for each group of writes that can share it.
@@ -82,13 +83,10 @@ func (c *Coordinator) replicateGroup(group []*pendingWrite) {
 	for _, write := range group {
 		combined.Items = append(combined.Items, write.request.Items...)
 	}
-	err := c.replicate(c.lifetime, combined)
+	results := c.replicate(c.lifetime, combined)
 	for _, write := range group {
-		// These two causes can be another write's alone.
-		if len(group) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, ErrDiskFull)) {
-			go func() { write.result <- c.replicate(c.lifetime, write.request) }()
-		} else {
-			write.result <- err
-		}
+		itemCount := len(write.request.Items)
+		write.result <- results[:itemCount:itemCount]
+		results = results[itemCount:]
 	}
 }

@@ -1,7 +1,7 @@
-// Package quorum runs client operations against a majority of the members. Each
-// key is a multi-writer ABD register: a write asks a majority for the key's
-// version and stores a higher one on a majority, and a read returns only a
-// version that a majority holds, writing it back first if necessary.
+// Package quorum runs client operations against a majority of the members. A write
+// proposes a version to a majority and stores its record on a majority. A read
+// returns only a version for which a majority has voted, and commits it first if
+// necessary. Package register makes the decisions.
 package quorum
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -97,14 +98,20 @@ type Metrics struct {
 	// first-choice peer and WidenedRounds found the first majority divided.
 	Queries, Rounds, HedgedRounds, WidenedRounds uint64
 	WriteBacks, ReadRepairs, RemoteBodyReads     uint64
+	// WaitingRounds had a proposal that waited for a commit. Retries followed a
+	// conflict with a promise, and Reproposals gave a record a new version.
+	WaitingRounds, Retries, Reproposals uint64
 }
 
 // Coordinator runs the client operations of one node.
 type Coordinator struct {
-	cluster  *replica.Cluster
-	majority int
-	logger   *slog.Logger
-	clock    clock
+	cluster       *replica.Cluster
+	configuration cluster.Configuration
+	logger        *slog.Logger
+	now           func() time.Time
+	// writer is that of every version that this process stamps.
+	writer   uint64
+	keyLocks keyLocks
 	health   health
 	latency  latencyWindow
 	queries  batcher[*query]
@@ -119,6 +126,7 @@ type Coordinator struct {
 	counters struct {
 		queries, rounds, hedgedRounds, widenedRounds atomic.Uint64
 		writeBacks, readRepairs, remoteBodyReads     atomic.Uint64
+		waitingRounds, retries, reproposals          atomic.Uint64
 	}
 
 	// lifetime ends at Close. Calls that outlive their request derive from it.
@@ -128,30 +136,32 @@ type Coordinator struct {
 }
 
 // New starts a Coordinator.
-func New(cluster *replica.Cluster, options Options) *Coordinator {
+func New(view *replica.Cluster, options Options) *Coordinator {
 	c := &Coordinator{
-		cluster:     cluster,
-		majority:    cluster.Majority(),
-		logger:      cmp.Or(options.Logger, slog.Default()),
-		random:      cmp.Or(options.Random, rand.Reader),
-		readRepairs: make(chan readRepair, readRepairQueueSize),
+		cluster:       view,
+		configuration: view.GetConfiguration(),
+		now:           options.Now,
+		keyLocks:      keyLocks{locks: map[string]*keyLock{}},
+		logger:        cmp.Or(options.Logger, slog.Default()),
+		random:        cmp.Or(options.Random, rand.Reader),
+		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
 	c.queries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.writes = batcher[*pendingWrite]{run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	if c.clock.now = options.Now; options.Now == nil {
-		c.clock.now = time.Now
+	if c.now == nil {
+		c.now = time.Now
 	}
 	var writer [8]byte
 	c.readRandom(writer[:])
-	c.clock.writer = record.NewWriter(binary.BigEndian.Uint64(writer[:]), cluster.Self)
+	c.writer = record.NewWriter(binary.BigEndian.Uint64(writer[:]), view.Self)
 
 	interval := cmp.Or(options.HeartbeatInterval, 200*time.Millisecond)
-	for member := range cluster.Size() {
-		if member != cluster.Self {
-			c.workers.Go(func() { c.repeat(interval, func() { c.sendHeartbeat(member) }) })
-		}
+	for member := range c.getPeers().All() {
+		c.workers.Go(func() { c.repeat(interval, func() { c.sendHeartbeat(member) }) })
 	}
+	c.workers.Go(func() { c.repeat(interval, c.observeWallClock) })
+	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
 	c.workers.Go(func() { c.repeat(interval, c.latency.rotate) })
 	c.workers.Go(c.runReadRepairs)
 	return c
@@ -164,14 +174,20 @@ func (c *Coordinator) Close() {
 }
 
 // IsReady reports whether a majority was voting at the last contact.
-func (c *Coordinator) IsReady() bool {
-	voterCount := 0
-	for member := range c.cluster.Size() {
+func (c *Coordinator) IsReady() bool { return c.configuration.IsMajority(c.getVoters()) }
+
+// getVoters returns the members that were voting at the last contact.
+func (c *Coordinator) getVoters() (voters cluster.Set) {
+	for member := range c.configuration.Members.All() {
 		if c.isVoting(member) {
-			voterCount++
+			voters.Add(member)
 		}
 	}
-	return voterCount >= c.majority
+	return voters
+}
+
+func (c *Coordinator) getPeers() cluster.Set {
+	return c.configuration.Members &^ cluster.NewSet(c.cluster.Self)
 }
 
 // GetForegroundLatency returns the 99th percentile of the reads in the last
@@ -188,6 +204,9 @@ func (c *Coordinator) GetMetrics() Metrics {
 		WriteBacks:      c.counters.writeBacks.Load(),
 		ReadRepairs:     c.counters.readRepairs.Load(),
 		RemoteBodyReads: c.counters.remoteBodyReads.Load(),
+		WaitingRounds:   c.counters.waitingRounds.Load(),
+		Retries:         c.counters.retries.Load(),
+		Reproposals:     c.counters.reproposals.Load(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -20,10 +21,10 @@ type estimate struct{ nanoseconds atomic.Int64 }
 
 func (e *estimate) get() time.Duration { return time.Duration(e.nanoseconds.Load()) }
 
-// observe moves the estimate by 1/inertia of its distance to sample.
-func (e *estimate) observe(sample, inertia time.Duration) {
+// observe moves the estimate by 1/smoothingDivisor of its distance to sample.
+func (e *estimate) observe(sample, smoothingDivisor time.Duration) {
 	current := e.get()
-	e.nanoseconds.Store(int64(current + (sample-current)/inertia))
+	e.nanoseconds.Store(int64(current + (sample-current)/smoothingDivisor))
 }
 
 // health decides whom to ask first and when to ask more. It affects speed only.
@@ -42,8 +43,8 @@ func (h *health) getHedgeDelay() time.Duration {
 }
 
 // observeReply records a member's reply to a query sent at started.
-func (h *health) observeReply(member int, started time.Time, inertia time.Duration) {
-	h.latencies[member].observe(min(time.Since(started), maxHedgeDelay), inertia)
+func (h *health) observeReply(member int, started time.Time, smoothingDivisor time.Duration) {
+	h.latencies[member].observe(min(time.Since(started), maxHedgeDelay), smoothingDivisor)
 	h.stalled[member].Store(false)
 }
 
@@ -60,9 +61,9 @@ func (c *Coordinator) isVoting(member int) bool {
 }
 
 // selectFastest returns the best of candidates, which is not empty.
-func (c *Coordinator) selectFastest(candidates memberSet) int {
+func (c *Coordinator) selectFastest(candidates cluster.Set) int {
 	best, bestLatency := 0, time.Duration(math.MaxInt64)
-	for member := range candidates.all() {
+	for member := range candidates.All() {
 		latency := c.health.latencies[member].get()
 		if !c.isVoting(member) {
 			latency += time.Hour
@@ -87,5 +88,6 @@ func (c *Coordinator) sendHeartbeat(member int) {
 	if err == nil {
 		c.health.observeReply(member, started, 2)
 		c.cluster.Local.ObserveIncarnations(&reply.Incarnations)
+		c.cluster.Local.ObserveClock(reply.Clock)
 	}
 }

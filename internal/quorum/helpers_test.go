@@ -41,10 +41,13 @@ func writeItems(t *testing.T, node *testcluster.Node, items ...replica.Item) err
 	return write.Commit(t.Context(), nil, items)
 }
 
-// plantItems stores items, with versions from time on, directly on each of members.
-func plantItems(t require.TestingT, cluster *testcluster.Cluster, members []int, time uint64, items ...replica.Item) {
+// plantedTime is above the clock of every test cluster, and so above its promises.
+const plantedTime = 1 << 53
+
+// applyItemsDirectly stores items, with versions from plantedTime + time on, directly on each of members.
+func applyItemsDirectly(t require.TestingT, cluster *testcluster.Cluster, members []int, time uint64, items ...replica.Item) {
 	for index := range items {
-		items[index].Version = record.Version{Time: time + uint64(index), Writer: 1 << 8}
+		items[index].Version = record.Version{Time: plantedTime + time + uint64(index), Writer: 1 << 8}
 	}
 	for _, member := range members {
 		node := cluster.Nodes[member]
@@ -84,7 +87,7 @@ func countHolders(t *testing.T, cluster *testcluster.Cluster, key string, time u
 		if node.IsRunning() {
 			require.NoError(t, node.GetStore().Lookup(key, &entry))
 		}
-		if entry.Version.Time == time && !entry.Damaged {
+		if entry.Version.Time == plantedTime+time && !entry.Damaged {
 			count++
 		}
 	}

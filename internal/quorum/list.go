@@ -102,14 +102,14 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 		return target.List(ctx, &peerRequest)
 	})
 	defer p.cancel()
-	p.repeated.add(self) // A second local page would not match Known.
+	p.repeated.Add(self) // A second local page would not match Known.
 	p.accept(self, localPage, localError)
-	if !p.collect(c.majority, listHedgeDelay+c.health.getHedgeDelay()) && (!available || p.voters == 0) {
-		return nil, p.explainFailure(p.voters.count(), ErrGuardFailed, ErrOverloaded)
+	if !p.collect(c.configuration.GetMajoritySize(), listHedgeDelay+c.health.getHedgeDelay()) && (!available || p.Voters == 0) {
+		return nil, p.explainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
 	}
 
-	m := merger{request: &request, voters: p.voters, majority: c.majority}
-	for member := range p.voters.all() {
+	m := merger{request: &request, voters: p.Voters, configuration: c.configuration}
+	for member := range p.Voters.All() {
 		reply := p.replies[member]
 		m.pages[member] = reply.Entries
 		if reply.Omitted {
@@ -120,11 +120,12 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 		}
 	}
 	candidates, disputedKeys := m.merge()
-	possiblyStale := p.voters.count() < c.majority
+	possiblyStale := !c.configuration.IsMajority(p.Voters)
 	values := make([]Value, len(disputedKeys))
 	if len(disputedKeys) > 0 {
 		var err error
-		if _, possiblyStale, err = c.read(ctx, disputedKeys, values, readOptions{available: available, allowDamage: true}); err != nil {
+		possiblyStale, err = c.read(ctx, disputedKeys, values, readOptions{available: available, allowDamage: true})
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -135,7 +136,7 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 
 // withoutLocalState returns entries as a peer with an equal digest holds them.
 func withoutLocalState(entries []replica.Entry) []replica.Entry {
-	if !slices.ContainsFunc(entries, func(entry replica.Entry) bool { return !entry.IsCountable() }) {
+	if !slices.ContainsFunc(entries, func(entry replica.Entry) bool { return !entry.IsVote() }) {
 		return entries
 	}
 	copied := make([]replica.Entry, len(entries))

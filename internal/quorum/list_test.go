@@ -50,7 +50,7 @@ func TestListingMatchesAModelWhenReplicasDiverge(t *testing.T) {
 				if live[key] = random.IntN(5) < 2; live[key] {
 					item = newItem(key, "value")
 				}
-				plantItems(t, cluster, random.Perm(5)[:3], 10+time, item)
+				applyItemsDirectly(t, cluster, random.Perm(5)[:3], 10+time, item)
 			}
 			cluster.Nodes[4].Kill()
 			options := quorum.ListOptions{Prefix: []string{"o", "oa"}[seed%2], Delimiter: []string{"", "/", "/", "ab"}[random.IntN(4)], Limit: 1 + random.IntN(5)}
@@ -76,8 +76,8 @@ func TestListingCrossesAnOutdatedGroupInFewRoundTrips(t *testing.T) {
 			key := fmt.Sprintf("odeleted/%04d", index)
 			items, tombstones = append(items, newItem(key, "value")), append(tombstones, newTombstone(key))
 		}
-		plantItems(t, cluster, []int{0, 1, 2}, 10, append(items, newItem("olive/key", "value"))...)
-		plantItems(t, cluster, []int{1, 2}, 10_000, tombstones...)
+		applyItemsDirectly(t, cluster, []int{0, 1, 2}, 10, append(items, newItem("olive/key", "value"))...)
+		applyItemsDirectly(t, cluster, []int{1, 2}, 10_000, tombstones...)
 		requests := cluster.Observe(testcluster.Requests("List"))
 		require.Equal(t, []string{"olive/"}, listAll(t, cluster.Nodes[0], quorum.ListOptions{Prefix: "o", Delimiter: "/", Limit: 1}))
 		require.Less(t, len(requests.GetMessages()), 30)
@@ -86,8 +86,8 @@ func TestListingCrossesAnOutdatedGroupInFewRoundTrips(t *testing.T) {
 
 func TestListingWritesBackWhatItShows(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		plantItems(t, cluster, []int{0, 1, 2}, 10, newItem("odeleted", "value"))
-		plantItems(t, cluster, []int{0}, 20, newTombstone("odeleted"), newItem("onew", "value"))
+		applyItemsDirectly(t, cluster, []int{0, 1, 2}, 10, newItem("odeleted", "value"))
+		applyItemsDirectly(t, cluster, []int{0}, 20, newTombstone("odeleted"), newItem("onew", "value"))
 		cluster.Nodes[2].Kill()
 		options := quorum.ListOptions{Prefix: "o", Limit: 10}
 		require.Equal(t, []string{"onew"}, listAll(t, cluster.Nodes[1], options))
@@ -100,7 +100,7 @@ func TestListingWritesBackWhatItShows(t *testing.T) {
 func TestListingIsRefusedWhileOnlyUnreachableMembersHoldALostWrite(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
 		items := []replica.Item{newItem("okey", "acknowledged")}
-		plantItems(t, cluster, []int{1, 2}, 10, items...)
+		applyItemsDirectly(t, cluster, []int{1, 2}, 10, items...)
 		require.NoError(t, cluster.Nodes[0].GetStore().MarkSuspect([]record.KeyVersion{items[0].KeyVersion()}))
 		cluster.Partition(1, 2)
 		options := quorum.ListOptions{Prefix: "o", Limit: 10}

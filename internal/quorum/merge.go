@@ -1,7 +1,9 @@
 package quorum
 
 import (
+	"plenum/internal/cluster"
 	"plenum/internal/record"
+	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
@@ -22,10 +24,10 @@ type step struct {
 
 // merger combines the pages of several members.
 type merger struct {
-	request  *replica.ListRequest
-	pages    [record.MaxMembers][]replica.Entry
-	voters   memberSet
-	majority int
+	request       *replica.ListRequest
+	pages         [record.MaxMembers][]replica.Entry
+	voters        cluster.Set
+	configuration cluster.Configuration
 	// last, unless empty, is the last key that every page covers.
 	last string
 }
@@ -51,7 +53,7 @@ func (m *merger) merge() (candidates []candidate, disputedKeys []string) {
 	absent := &replica.Entry{}
 	for {
 		key := ""
-		for member := range m.voters.all() {
+		for member := range m.voters.All() {
 			if page := m.pages[member]; len(page) > 0 && (key == "" || page[0].Key < key) {
 				key = page[0].Key
 			}
@@ -59,21 +61,25 @@ func (m *merger) merge() (candidates []candidate, disputedKeys []string) {
 		if key == "" || m.last != "" && key > m.last {
 			return candidates, disputedKeys
 		}
-		var votes votes
+		var entries register.Entries
 		var next candidate
-		for member := range m.voters.all() {
-			votes[member] = absent
+		for member := range m.voters.All() {
+			entries[member] = absent
 			if page := m.pages[member]; len(page) > 0 && page[0].Key == key {
 				entry := &page[0]
-				votes[member], m.pages[member] = entry, page[1:]
+				entries[member], m.pages[member] = entry, page[1:]
 				if entry.IsLive() && (next.newestLive == nil || next.newestLive.Version.Less(entry.Version)) {
 					next.newestLive = &entry.Record
 				}
 			}
 		}
-		if t := votes.count(m.voters, m.majority); t.certainty == settled || m.voters.count() < m.majority {
-			next.winner = &t.winner.Record
-		} else if disputedKeys = append(disputedKeys, key); len(disputedKeys) == maxDisputedKeys {
+		t := entries.Count(m.voters, m.configuration)
+		if t.Certainty == register.Committed || !m.configuration.IsMajority(m.voters) {
+			next.winner = &t.Winner.Record
+		} else {
+			disputedKeys = append(disputedKeys, key)
+		}
+		if len(disputedKeys) == maxDisputedKeys {
 			m.cutAfter(key)
 		}
 		if next.winner == nil || next.newestLive != nil {

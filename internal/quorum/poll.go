@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,20 +9,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
-// poll sends one request to several members and decides whose replies count.
-//
-// A reply counts if its sender votes and no reply in the poll knows a higher
-// incarnation of that sender. A member that answered, lost its disk and
-// recovered while the poll ran is thus not counted for what it has forgotten.
-//
+// poll sends one request to several members and collects the replies that count.
 // Only one goroutine uses a poll at a time.
 type poll[R replica.Reply] struct {
+	cluster.Replies
 	coordinator *Coordinator
+	// localHeader is this member's at the start.
+	localHeader replica.Header
 	call        func(ctx context.Context, target replica.Replica) (R, error)
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -32,10 +32,9 @@ type poll[R replica.Reply] struct {
 	timed bool
 
 	// unasked holds the members that the poll may still ask.
-	unasked, pending, voters, repeated memberSet
-	replies                            [record.MaxMembers]R
-	errors                             [record.MaxMembers]error
-	incarnations                       record.Incarnations
+	unasked, pending, repeated cluster.Set
+	replies                    [record.MaxMembers]R
+	errors                     [record.MaxMembers]error
 }
 
 type result[R any] struct {
@@ -47,16 +46,17 @@ type result[R any] struct {
 // newPoll returns a poll of candidates that has asked no one yet. End it with
 // cancel, which stops the calls in flight, or release, which lets them finish.
 func newPoll[R replica.Reply](
-	ctx context.Context, c *Coordinator, candidates memberSet, timeout time.Duration,
+	ctx context.Context, c *Coordinator, candidates cluster.Set, timeout time.Duration,
 	call func(ctx context.Context, target replica.Replica) (R, error),
 ) *poll[R] {
 	p := &poll[R]{
-		coordinator:  c,
-		call:         call,
-		results:      make(chan result[R], candidates.count()),
-		unasked:      candidates,
-		incarnations: c.cluster.Local.GetHeader().Incarnations,
+		coordinator: c,
+		call:        call,
+		results:     make(chan result[R], candidates.Count()),
+		unasked:     candidates,
+		localHeader: c.cluster.Local.GetHeader(),
 	}
+	p.Known = p.localHeader.Incarnations
 	p.ctx, p.cancel = context.WithTimeout(ctx, timeout)
 	p.references.Store(1)
 	return p
@@ -69,16 +69,19 @@ func (p *poll[R]) release() {
 }
 
 func (p *poll[R]) ask(member int) {
-	p.unasked.remove(member)
-	p.pending.add(member)
+	p.unasked.Remove(member)
+	p.pending.Add(member)
 	p.references.Add(1)
 	go func() {
 		defer p.release()
 		recycle.GrowStack()
 		started := time.Now()
 		reply, err := p.call(p.ctx, p.coordinator.cluster.Replicas[member])
-		if p.timed && err == nil {
-			p.coordinator.health.observeReply(member, started, 8)
+		if err == nil {
+			p.coordinator.cluster.Local.ObserveClock(reply.GetReplyHeader().Clock)
+			if p.timed {
+				p.coordinator.health.observeReply(member, started, 8)
+			}
 		}
 		p.results <- result[R]{member, reply, err}
 	}()
@@ -86,7 +89,7 @@ func (p *poll[R]) ask(member int) {
 
 // askFastest asks further members until voterCount have answered or may yet.
 func (p *poll[R]) askFastest(voterCount int) {
-	for p.unasked != 0 && (p.voters|p.pending).count() < voterCount {
+	for p.unasked != 0 && (p.Voters|p.pending).Count() < voterCount {
 		p.ask(p.coordinator.selectFastest(p.unasked))
 	}
 }
@@ -111,8 +114,9 @@ func (p *poll[R]) receive(timer <-chan time.Time) bool {
 // accept records a member's reply and discards the replies that it supersedes.
 func (p *poll[R]) accept(member int, reply R, err error) {
 	c := p.coordinator
-	p.pending.remove(member)
-	if p.errors[member] = err; err != nil {
+	p.pending.Remove(member)
+	p.errors[member] = err
+	if err != nil {
 		if errors.Is(err, replica.ErrUnreachable) {
 			c.health.voting[member].Store(false)
 		}
@@ -121,23 +125,18 @@ func (p *poll[R]) accept(member int, reply R, err error) {
 	header := reply.GetReplyHeader()
 	p.replies[member] = reply
 	if header.Voting {
-		p.voters.add(member)
+		p.AddVoter(member, header.Incarnation)
 	} else {
 		p.errors[member] = replica.ErrNotVoting
 		c.health.voting[member].Store(false)
 	}
-	if header.Incarnations != p.incarnations {
-		p.incarnations.Merge(&header.Incarnations)
+	if header.Incarnations != p.Known {
 		c.cluster.Local.ObserveIncarnations(&header.Incarnations)
 	}
-	for voter := range p.voters.all() {
-		if p.replies[voter].GetReplyHeader().Incarnation >= p.incarnations[voter] {
-			continue
-		}
-		p.voters.remove(voter)
+	for voter := range p.Observe(&header.Incarnations).All() {
 		p.errors[voter] = replica.ErrNotVoting
-		if !p.repeated.contains(voter) {
-			p.repeated.add(voter)
+		if !p.repeated.Contains(voter) {
+			p.repeated.Add(voter)
 			p.ask(voter)
 		}
 	}
@@ -146,8 +145,9 @@ func (p *poll[R]) accept(member int, reply R, err error) {
 // collect waits for voterCount voters, and asks one more member whenever
 // hedgeDelay passes without a reply. It reports whether it got them.
 func (p *poll[R]) collect(voterCount int, hedgeDelay time.Duration) bool {
-	for askedCount := voterCount; p.voters.count() < voterCount; {
-		if p.askFastest(askedCount); !p.isOpen() {
+	for askedCount := voterCount; p.Voters.Count() < voterCount; {
+		p.askFastest(askedCount)
+		if !p.isOpen() {
 			return false
 		}
 		if !p.receive(time.After(hedgeDelay)) {
@@ -157,39 +157,40 @@ func (p *poll[R]) collect(voterCount int, hedgeDelay time.Duration) bool {
 	return true
 }
 
-// hasError reports whether any member's call failed with cause.
-func (p *poll[R]) hasError(cause error) bool {
-	return slices.ContainsFunc(p.errors[:], func(err error) bool { return errors.Is(err, cause) })
+// findCause returns the first of causes that is among failures, or nil.
+func findCause(failures []error, causes ...error) error {
+	for _, cause := range causes {
+		if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, cause) }) {
+			return cause
+		}
+	}
+	return nil
 }
 
-// explainFailure returns the error of a poll in which only answerCount members
-// gave a usable answer: the first of causes that occurred, or ErrNoQuorum.
-func (p *poll[R]) explainFailure(answerCount int, causes ...error) error {
-	c := p.coordinator
-	cause := ErrNoQuorum
-	if index := slices.IndexFunc(causes, p.hasError); index >= 0 {
-		cause = causes[index]
-	}
-	return fmt.Errorf("%w: %d of %d nodes succeeded and %d are required", cause, answerCount, c.cluster.Size(), c.majority)
+// explainFailure returns the error of a poll in which only succeeded gave a usable
+// answer: the first of causes that occurred, or ErrNoQuorum.
+func (p *poll[R]) explainFailure(succeeded cluster.Set, causes ...error) error {
+	return p.coordinator.describeFailure(findCause(p.errors[:], causes...), succeeded)
+}
+
+// describeFailure wraps cause, or ErrNoQuorum if that is nil.
+func (c *Coordinator) describeFailure(cause error, succeeded cluster.Set) error {
+	return fmt.Errorf("%w: %d of %d nodes succeeded and %d are required",
+		cmp.Or(cause, ErrNoQuorum), succeeded.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
 }
 
 // askAny returns the first reply from a voting member of candidates.
 func askAny[R replica.Reply](
-	ctx context.Context, c *Coordinator, candidates memberSet, size int64,
+	ctx context.Context, c *Coordinator, candidates cluster.Set, size int64,
 	call func(ctx context.Context, target replica.Replica) (R, error),
 ) (reply R, err error) {
 	p := newPoll(ctx, c, candidates, transferTimeout, call)
 	defer p.cancel()
 	// The allowance for size is that of a 100 MB/s link.
 	if p.collect(1, 2*c.health.getHedgeDelay()+time.Duration(size)*10) {
-		return p.replies[c.selectFastest(p.voters)], nil
+		return p.replies[c.selectFastest(p.Voters)], nil
 	}
-	for _, cause := range []error{replica.ErrGone, replica.ErrDamaged, replica.ErrOverloaded} {
-		if p.hasError(cause) {
-			return reply, cause
-		}
-	}
-	return reply, errHoldersUnavailable
+	return reply, cmp.Or(findCause(p.errors[:], ErrBodyGone, ErrDamaged, ErrOverloaded), errHoldersUnavailable)
 }
 
 // errHoldersUnavailable makes a read start again, which finds other holders or

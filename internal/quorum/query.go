@@ -1,36 +1,41 @@
 package quorum
 
 import (
-	"sync"
-
+	"errors"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"sync"
 )
 
 // maxSharedKeys is the size above which a query gets a round of its own, so that
 // its lookups do not delay tile reads.
 const maxSharedKeys = 16
 
+// errDeferred means that a majority answered a query, but not all of its proposals.
+var errDeferred = errors.New("a proposal must wait for a commit")
+
 // query is one caller's question to a majority.
 type query struct {
 	// values holds the local state of each key, and receives the winners.
 	values []Value
-	// The first writeKeyCount values need only their highest version.
-	writeKeyCount int
-	available     bool
+	// proposals belong to the first values, and are fenced by origin.
+	proposals []replica.Proposal
+	origin    replica.Origin
+	available bool
+
 	// localIncarnation is that of the local vote, or 0 if there is none.
 	localIncarnation uint64
+	localOutcome     replica.ProposalOutcome
 
 	// The round sets these and then signals done.
-	indexes []int // Of each key in the round's request.
-	// floor is the highest version time of the write keys, or clock floor.
-	floor uint64
-	err   error
-	done  sync.WaitGroup
+	indexes       []int // Of each key in the round's request.
+	firstProposal int   // Its index in the round's request.
+	err           error
+	done          sync.WaitGroup
 }
 
 // runQuery looks up keys locally and on enough peers. It takes no context,
-// because the round writes to q.values until it ends, within queryTimeout.
+// because the round writes to q.values until it ends, within its timeout.
 func (c *Coordinator) runQuery(q *query, keys []string) error {
 	c.lookUpLocally(q, keys)
 	q.done.Add(1)
@@ -40,25 +45,49 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 		return err
 	}
 	q.done.Wait()
+	if errors.Is(q.err, errDeferred) {
+		// Shared rounds never wait for a disk, because tile reads are in them.
+		q.clearLocalState(keys)
+		q.done.Add(1)
+		c.runWaitingRound(q)
+	}
 	return q.err
 }
 
 func (c *Coordinator) lookUpLocally(q *query, keys []string) {
-	header := c.cluster.Local.GetHeader()
+	local := c.cluster.Local
+	header := local.GetHeader()
 	voting := header.Voting
-	for index, key := range keys {
-		q.values[index] = Value{}
-		voting = voting && c.cluster.Local.Lookup(key, &q.values[index].LocalEntry) == nil
+	for index := 0; index < len(keys) && voting; index++ {
+		value := &q.values[index]
+		*value = Value{}
+		if index < len(q.proposals) {
+			outcome, err := local.LookupAndPropose(q.origin, keys[index], q.proposals[index], &value.LocalEntry)
+			q.localOutcome, voting = max(q.localOutcome, outcome), err == nil
+		} else {
+			voting = local.Lookup(keys[index], &value.LocalEntry) == nil
+		}
+		value.Key = keys[index]
 	}
 	if voting {
 		q.localIncarnation = header.Incarnation
+	} else {
+		q.clearLocalState(keys)
 	}
+}
+
+func (q *query) clearLocalState(keys []string) {
+	q.localIncarnation, q.localOutcome, q.err = 0, replica.ProposalAccepted, nil
 	for index, key := range keys {
-		if !voting {
-			q.values[index].LocalEntry = replica.LocalEntry{}
-		}
+		q.values[index] = Value{}
 		q.values[index].Key = key
 	}
+}
+
+// needsRecord reports whether the caller needs the winner of the key at position,
+// and not only its highest version.
+func (q *query) needsRecord(position int) bool {
+	return position >= len(q.proposals) || q.proposals[position].Mode != replica.ModePropose
 }
 
 // buildRequest returns the request for queries, with each key and local version
@@ -84,6 +113,19 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 			}
 			q.indexes[position] = index
 		}
+		addProposals(request, q)
 	}
 	return request
+}
+
+// addProposals gives request the lowest origin of its queries. If that is fenced, each
+// of them finds out in a round of its own whether it is the cause.
+func addProposals(request *replica.QueryRequest, q *query) {
+	q.firstProposal = len(request.Proposals)
+	if len(q.proposals) > 0 && (q.firstProposal == 0 || q.origin.Epoch.Less(request.Origin.Epoch)) {
+		request.Origin = q.origin
+	}
+	for position, proposal := range q.proposals {
+		request.Proposals = append(request.Proposals, replica.KeyProposal{Index: q.indexes[position], Proposal: proposal})
+	}
 }

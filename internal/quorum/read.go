@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
@@ -18,29 +21,62 @@ const maxReadAttempts = 5
 // absent.
 type Value struct {
 	replica.LocalEntry
-	certainty         certainty
-	holders, outdated memberSet
+	certainty         register.Certainty
+	holders, outdated cluster.Set
 	// isLocal means that Location is that of this version's undamaged body.
 	isLocal bool
-	// mayBePurged means that an "absent" vote may stand for a newer tombstone,
-	// which was purged after the holders voted.
+	// mayBePurged means that an absent entry may stand for a newer tombstone,
+	// which was purged after the holders answered.
 	mayBePurged bool
-	// hasAllVotes means that no member can hold a copy that the read did not see.
-	hasAllVotes bool
-	// These are those of the tally.
+	// hasAllEntries means that no member can hold a copy that the read did not see.
+	hasAllEntries bool
+	// hasPendingMark and isIrrevocable are as in register.Tally.
 	hasPendingMark, isIrrevocable bool
+	// isBelowFloor and highest are as in register.Observation, if the key had a proposal.
+	isBelowFloor bool
+	highest      record.Version
 }
 
-// adopt replaces the local entry with the winner of t. floor is at least the
-// clock floor of each voter.
-func (v *Value) adopt(t *tally, self int, floor uint64) {
-	v.mayBePurged = t.hasAbsentVote && t.winner.IsLive() && t.winner.Version.Time <= floor
-	v.hasPendingMark, v.isIrrevocable = t.hasPendingMark, t.isIrrevocable
-	v.certainty, v.holders, v.outdated = t.certainty, t.holders, t.outdated
-	if v.isLocal = t.holders.contains(self); !v.isLocal && t.winner != nil {
+// setFromTally replaces the local entry with the winner of t, unless isLocal says
+// that it is the winner. clockFloor is at least that of each voter.
+func (v *Value) setFromTally(t *register.Tally, isLocal bool, clockFloor uint64) {
+	v.mayBePurged = t.HasAbsentEntry && t.Winner.IsLive() && t.Winner.Version.Time <= clockFloor
+	v.hasPendingMark, v.isIrrevocable = t.HasPendingMark, t.IsIrrevocable
+	v.certainty, v.holders, v.outdated, v.isLocal = t.Certainty, t.Holders, t.Outdated, isLocal
+	if !isLocal && t.Winner != nil {
 		key := v.Key
-		v.Entry, v.Location = *t.winner, replica.Location{}
+		v.Entry, v.Location = *t.Winner, replica.Location{}
 		v.Key = key
+	}
+}
+
+// setCommitted makes v the record of item, for which a majority has voted. keepsBody
+// saves reading the body again, which on a busy key may be gone by then.
+func (v *Value) setCommitted(item *replica.Item, keepsBody bool) {
+	if keepsBody {
+		v.Location, v.isLocal = replica.Location{Inline: item.Body}, true
+	} else if item.Version != v.Version {
+		v.Location, v.isLocal = replica.Location{}, false
+	}
+	v.Entry, v.certainty = replica.Entry{Record: item.Record}, register.Committed
+}
+
+func (v *Value) getObservation() *register.Observation {
+	return &register.Observation{
+		Current: &v.Record, IsCommitted: v.certainty == register.Committed, Highest: v.highest, IsBelowFloor: v.isBelowFloor,
+	}
+}
+
+// checkDecided returns an error if damage may hide the key's newest committed
+// version. allowDamage is that of readOptions.
+func (v *Value) checkDecided(allowDamage bool) error {
+	switch {
+	case v.certainty != register.Undecided, allowDamage && (v.isIrrevocable || v.hasAllEntries && !v.hasPendingMark):
+		return nil
+	case allowDamage || !v.hasAllEntries:
+		return fmt.Errorf("%w: the nodes that answered have no intact copy of the newest version", ErrNoQuorum)
+	default:
+		return fmt.Errorf("%w: no intact copy of the newest version is available", ErrDamaged)
 	}
 }
 
@@ -49,7 +85,7 @@ func (v *Value) adopt(t *tally, self int, floor uint64) {
 // possiblyStale is true, which needs ConsistencyAvailable.
 func (c *Coordinator) Read(ctx context.Context, consistency Consistency, keys []string, values []Value) (possiblyStale bool, err error) {
 	started := time.Now()
-	_, possiblyStale, err = c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
+	possiblyStale, err = c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
 	if len(keys) <= maxSharedKeys {
 		c.latency.observe(time.Since(started))
 	}
@@ -63,52 +99,52 @@ func (c *Coordinator) ReadLocal(key string, value *Value) error {
 }
 
 type readOptions struct {
-	// The first writeKeyCount keys only contribute to the floor.
-	writeKeyCount int
-	available     bool
+	// proposals and origin are those of query. A key with a proposal is left to its
+	// operation, and is not written back.
+	proposals []replica.Proposal
+	origin    replica.Origin
+	available bool
 	// allowDamage accepts the newest record of a key that damage leaves undecided,
 	// unless a missing vote or a pending suspect mark may yet change the outcome.
 	allowDamage bool
 }
 
-// read returns the time that a write to the write keys must exceed.
-func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, options readOptions) (floor uint64, possiblyStale bool, err error) {
+func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, options readOptions) (possiblyStale bool, err error) {
 	for range maxReadAttempts {
-		q := &query{values: values, writeKeyCount: options.writeKeyCount, available: options.available}
-		if err = c.runQuery(q, keys); err == nil {
-			err = c.settle(ctx, values[options.writeKeyCount:], options)
+		q := &query{values: values, proposals: options.proposals, origin: options.origin, available: options.available}
+		err = c.runQuery(q, keys)
+		if err == nil {
+			err = c.commitValues(ctx, values[len(options.proposals):], options)
 		}
 		switch {
 		case err == nil:
-			return q.floor, false, nil
+			return false, nil
 		case errors.Is(err, ErrBodyGone):
 			continue
 		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.holders == 0 && (!options.allowDamage || !v.Damaged) }):
-			return 0, true, nil
+			return true, nil
 		default:
-			return 0, false, err
+			return false, err
 		}
 	}
-	return 0, false, fmt.Errorf("%w: the newest version could not be fetched in %d attempts", ErrNoQuorum, maxReadAttempts)
+	return false, fmt.Errorf("%w: the newest version could not be fetched in %d attempts", ErrNoQuorum, maxReadAttempts)
 }
 
-// settle writes back the values that a majority may not hold yet.
-func (c *Coordinator) settle(ctx context.Context, values []Value, options readOptions) error {
-	var unsettled []*Value
+// commitValues writes back the values that may not be committed yet.
+func (c *Coordinator) commitValues(ctx context.Context, values []Value, options readOptions) error {
+	var uncommitted []*Value
 	for index := range values {
-		switch value := &values[index]; {
-		case value.certainty == decided:
-			unsettled = append(unsettled, value)
-		case value.certainty == undecided && options.allowDamage && (value.isIrrevocable || value.hasAllVotes && !value.hasPendingMark):
-		case value.certainty == undecided && (options.allowDamage || !value.hasAllVotes):
-			return fmt.Errorf("%w: the nodes that answered have no intact copy of the newest version", ErrNoQuorum)
-		case value.certainty == undecided:
-			return fmt.Errorf("%w: no intact copy of the newest version is available", ErrDamaged)
-		case value.certainty == settled && value.outdated != 0:
+		value := &values[index]
+		if err := value.checkDecided(options.allowDamage); err != nil {
+			return err
+		}
+		if value.certainty == register.NeedsWriteBack {
+			uncommitted = append(uncommitted, value)
+		} else if value.certainty == register.Committed && value.outdated != 0 {
 			c.scheduleReadRepair(value)
 		}
 	}
-	if len(unsettled) == 0 {
+	if len(uncommitted) == 0 {
 		return nil
 	}
 	if options.available {
@@ -116,5 +152,5 @@ func (c *Coordinator) settle(ctx context.Context, values []Value, options readOp
 		ctx, cancel = context.WithTimeout(ctx, availableTimeout)
 		defer cancel()
 	}
-	return c.writeBackAll(ctx, unsettled)
+	return c.writeBackAll(ctx, uncommitted)
 }

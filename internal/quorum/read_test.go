@@ -39,8 +39,8 @@ func TestEveryClusterSizeToleratesAMinority(t *testing.T) {
 
 func TestReadWritesBackAMinorityWinner(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
-		plantItems(t, cluster, []int{0, 1, 2, 3, 4}, 10, newItem("okey", "old"))
-		plantItems(t, cluster, []int{1}, 20, newItem("okey", "new"))
+		applyItemsDirectly(t, cluster, []int{0, 1, 2, 3, 4}, 10, newItem("okey", "old"))
+		applyItemsDirectly(t, cluster, []int{1}, 20, newItem("okey", "new"))
 		cluster.Nodes[3].Kill()
 		cluster.Nodes[4].Kill()
 		requireBody(t, cluster.Nodes[0], "new")
@@ -50,7 +50,7 @@ func TestReadWritesBackAMinorityWinner(t *testing.T) {
 
 func TestReadRepairsALaggard(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
-		plantItems(t, cluster, []int{1, 2, 3, 4}, 20, newItem("okey", "new"))
+		applyItemsDirectly(t, cluster, []int{1, 2, 3, 4}, 20, newItem("okey", "new"))
 		requireBody(t, cluster.Nodes[0], "new")
 		require.Zero(t, cluster.Nodes[0].GetCoordinator().GetMetrics().WriteBacks)
 		cluster.WaitUntil("node 0 holds the record", func() bool { return countHolders(t, cluster, "okey", 20) == 5 })
@@ -75,12 +75,12 @@ func TestPausedPeersDelayAReadByOneHedgeAndOnlyOnce(t *testing.T) {
 
 func TestSilentMajorityIsRefusedInTimeAndAvailableModeIsLabeled(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		plantItems(t, cluster, []int{0, 1, 2}, 10, newItem("okey", "old"))
+		applyItemsDirectly(t, cluster, []int{0, 1, 2}, 10, newItem("okey", "old"))
 		_, possiblyStale, err := readBody(t, cluster.Nodes[0], quorum.ConsistencyAvailable, "okey")
 		require.NoError(t, err)
 		require.False(t, possiblyStale)
 
-		plantItems(t, cluster, []int{1, 2}, 20, newItem("okey", "new"))
+		applyItemsDirectly(t, cluster, []int{1, 2}, 20, newItem("okey", "new"))
 		cluster.Nodes[1].Pause()
 		cluster.Nodes[2].Pause()
 		started := time.Now()
@@ -97,8 +97,8 @@ func TestSilentMajorityIsRefusedInTimeAndAvailableModeIsLabeled(t *testing.T) {
 
 func TestRecoveringNodeNeitherVotesNorAnswersFromItsDisk(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		plantItems(t, cluster, []int{0, 1, 2}, 10, newItem("okey", "old"))
-		plantItems(t, cluster, []int{1, 2}, 20, newItem("okey", "new"))
+		applyItemsDirectly(t, cluster, []int{0, 1, 2}, 10, newItem("okey", "old"))
+		applyItemsDirectly(t, cluster, []int{1, 2}, 20, newItem("okey", "new"))
 		require.NoError(t, cluster.Nodes[0].GetStore().StopVoting("test"))
 		requireBody(t, cluster.Nodes[0], "new")
 		cluster.Nodes[1].Kill()
@@ -113,7 +113,7 @@ func TestRecoveringNodeNeitherVotesNorAnswersFromItsDisk(t *testing.T) {
 func TestConcurrentReadsShareRounds(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		for index := range 100 {
-			plantItems(t, cluster, []int{0, 1, 2}, uint64(10+index), newItem(fmt.Sprint("o", index), fmt.Sprint(index)))
+			applyItemsDirectly(t, cluster, []int{0, 1, 2}, uint64(10+index), newItem(fmt.Sprint("o", index), fmt.Sprint(index)))
 		}
 		held := cluster.Hold(testcluster.Requests("Query"))
 		var readers sync.WaitGroup
@@ -135,7 +135,7 @@ func TestDamagedBodyComesFromAPeerOrIsAnError(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		const marker = "bytes that will rot"
 		body := strings.Repeat("x", 3<<20) + marker
-		plantItems(t, cluster, []int{0, 1, 2}, 10, newItem("okey", body))
+		applyItemsDirectly(t, cluster, []int{0, 1, 2}, 10, newItem("okey", body))
 		require.Equal(t, 1, cluster.Nodes[0].CorruptContent([]byte(marker)))
 		requireBody(t, cluster.Nodes[0], body)
 
@@ -159,7 +159,7 @@ func TestDamagedBodyComesFromAPeerOrIsAnError(t *testing.T) {
 func TestDamageIsRetryableWhileAnIntactCopyMayBeUnreachable(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		body := strings.Repeat("x", 1000) + "bytes that will rot"
-		plantItems(t, cluster, []int{0, 1}, 10, newItem("okey", body))
+		applyItemsDirectly(t, cluster, []int{0, 1}, 10, newItem("okey", body))
 		require.Equal(t, 1, cluster.Nodes[0].CorruptContent([]byte("bytes that will rot")))
 		cluster.Nodes[1].Kill()
 		_, _, err := readBody(t, cluster.Nodes[2], quorum.ConsistencyQuorum, "okey")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -20,12 +21,12 @@ const (
 type readRepair struct {
 	write             record.KeyVersion
 	size              int64
-	holders, outdated memberSet
+	holders, outdated cluster.Set
 	due               time.Time
 }
 
 func (c *Coordinator) scheduleReadRepair(value *Value) {
-	for member := range (value.outdated & c.getPeers()).all() {
+	for member := range (value.outdated & c.getPeers()).All() {
 		c.health.observeLag(member)
 	}
 	select {
@@ -39,7 +40,7 @@ func (c *Coordinator) runReadRepairs() {
 		select {
 		case repair := <-c.readRepairs:
 			if c.sleep(time.Until(repair.due)) {
-				for member := range repair.outdated.all() {
+				for member := range repair.outdated.All() {
 					if err := c.repairMember(&repair, c.cluster.Replicas[member]); err != nil {
 						c.logger.Debug("read repair failed", "member", c.cluster.Names[member], "error", err)
 					}
@@ -66,6 +67,7 @@ func (c *Coordinator) repairMember(repair *readRepair, target replica.Replica) e
 	}
 	c.counters.readRepairs.Add(1)
 	request.Background = true
+	request.Items[0].Committed = request.Items[0].Version == repair.write.Version
 	_, err = target.Apply(ctx, request)
 	return err
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/cluster"
+	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
@@ -18,30 +20,44 @@ type round struct {
 	*poll[*replica.QueryReply]
 	// queries are those not yet answered.
 	queries    []*query
-	localFloor uint64
 	hedgeDelay time.Duration
 	started    time.Time
 }
 
-// runRound asks the fastest majority. If that is late or divided, the round
-// continues in the background with all members, and frees its dispatcher.
-func (c *Coordinator) runRound(queries []*query) {
+// newRound returns a round that asks candidates with method.
+func (c *Coordinator) newRound(
+	queries []*query, candidates cluster.Set, timeout time.Duration,
+	method func(replica.Replica, context.Context, *replica.QueryRequest) (*replica.QueryReply, error),
+) *round {
 	c.counters.rounds.Add(1)
 	c.counters.queries.Add(uint64(len(queries)))
 	request := buildRequest(queries)
 	r := &round{
 		queries:    queries,
-		localFloor: c.cluster.Local.GetHeader().ClockFloor,
 		hedgeDelay: c.health.getHedgeDelay() + time.Duration(len(request.Keys))*lookupAllowance,
 		started:    time.Now(),
 	}
-	r.poll = newPoll(c.lifetime, c, c.getPeers(), queryTimeout,
-		func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
-			return target.Query(ctx, request)
-		})
+	r.poll = newPoll(c.lifetime, c, candidates, timeout, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
+		return method(target, ctx, request)
+	})
+	request.Clock = r.localHeader.Clock
+	return r
+}
+
+// runWaitingRound answers q, whose proposals need a commit on some members. It asks
+// this member like any other, so that no one disk can hold it up.
+func (c *Coordinator) runWaitingRound(q *query) {
+	c.counters.waitingRounds.Add(1)
+	c.newRound([]*query{q}, c.configuration.Members, transferTimeout, replica.Replica.Propose).queryAllMembers()
+}
+
+// runRound asks the fastest majority. If that is late or divided, the round
+// continues in the background with all members, and frees its dispatcher.
+func (c *Coordinator) runRound(queries []*query) {
+	r := c.newRound(queries, c.getPeers(), queryTimeout, replica.Replica.Query)
 	r.timed = len(queries[0].values) <= maxSharedKeys
 
-	peerCount := c.majority - 1
+	peerCount := c.configuration.GetMajoritySize() - 1
 	if slices.ContainsFunc(queries, func(q *query) bool { return q.localIncarnation == 0 }) {
 		peerCount++
 	}
@@ -54,11 +70,12 @@ func (c *Coordinator) runRound(queries []*query) {
 	}
 	if r.timed {
 		c.health.round.observe(time.Since(r.started), 16)
-		for member := range r.pending.all() {
+		for member := range r.pending.All() {
 			c.health.stalled[member].Store(true)
 		}
 	}
-	if r.answer(settled); len(r.queries) == 0 {
+	r.answer(register.Committed)
+	if len(r.queries) == 0 {
 		r.release()
 		return
 	}
@@ -67,89 +84,118 @@ func (c *Coordinator) runRound(queries []*query) {
 	} else {
 		c.counters.widenedRounds.Add(1)
 	}
-	go r.widen()
+	go r.queryAllMembers()
 }
 
-// widen asks all members. It accepts a winner that needs a write-back only
-// after giving the slower members time to show that a majority agrees already.
-func (r *round) widen() {
+// queryAllMembers accepts a winner that needs a write-back only after
+// giving the slower members time to show that a majority agrees already.
+func (r *round) queryAllMembers() {
 	defer r.release()
 	r.askAll()
-	r.waitForAnswers(settled, time.After(r.hedgeDelay))
-	r.waitForAnswers(decided, time.After(availableTimeout-time.Since(r.started)))
-	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return q.available && r.finish(q, undecided) })
-	r.waitForAnswers(decided, nil)
-	r.answer(undecided)
+	r.waitForAnswers(register.Committed, time.After(r.hedgeDelay))
+	r.waitForAnswers(register.NeedsWriteBack, time.After(availableTimeout-time.Since(r.started)))
+	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return q.available && r.finish(q, register.Undecided) })
+	r.waitForAnswers(register.NeedsWriteBack, nil)
+	r.answer(register.Undecided)
 }
 
 // waitForAnswers answers each query as it reaches required, until timer fires.
-func (r *round) waitForAnswers(required certainty, timer <-chan time.Time) {
+func (r *round) waitForAnswers(required register.Certainty, timer <-chan time.Time) {
 	for r.answer(required); len(r.queries) > 0 && r.isOpen() && r.receive(timer); {
 		r.answer(required)
 	}
 }
 
-func (r *round) answer(required certainty) {
+func (r *round) answer(required register.Certainty) {
 	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return r.finish(q, required) })
 }
 
 // finish completes q and returns true if all its keys have reached required.
-func (r *round) finish(q *query, required certainty) bool {
+func (r *round) finish(q *query, required register.Certainty) bool {
 	c := r.coordinator
-	voters := r.voters
-	if q.localIncarnation != 0 && q.localIncarnation >= r.incarnations[c.cluster.Self] {
-		voters.add(c.cluster.Self)
+	self, isMajority := c.cluster.Self, c.configuration.IsMajority
+	answered := r.Voters
+	hasLocalVote := q.localIncarnation != 0 && q.localIncarnation >= r.Known[self]
+	if hasLocalVote {
+		answered.Add(self)
 	}
-	if voters.count() < c.majority && required != undecided {
+	if !isMajority(answered) && required != register.Undecided {
 		return false
 	}
-	var storage [4]tally
+	voters, isBelowFloor := r.selectProposalVoters(q, answered)
+	if isMajority(answered) && !isMajority(voters) {
+		q.err = errDeferred
+		q.done.Done()
+		return true
+	}
+	var storage [4]register.Tally
 	tallies := storage[:0]
 	for position := range q.values {
-		t := r.countVotes(&q.values[position].Entry, q.indexes[position], voters)
-		if position >= q.writeKeyCount && t.certainty < required {
+		t := r.countEntries(&q.values[position].Entry, q.indexes[position], voters)
+		if t.Certainty < required && q.needsRecord(position) {
 			return false
 		}
 		tallies = append(tallies, t)
 	}
-
-	q.floor = r.localFloor
-	for member := range r.voters.all() {
-		q.floor = max(q.floor, r.replies[member].ClockFloor)
+	clockFloor := r.localHeader.ClockFloor
+	for member := range r.Voters.All() {
+		clockFloor = max(clockFloor, r.replies[member].ClockFloor)
 	}
 	for position := range tallies {
-		if t := &tallies[position]; position < q.writeKeyCount {
-			q.floor = max(q.floor, t.highest.Time)
-		} else {
-			q.values[position].adopt(t, c.cluster.Self, q.floor)
-			q.values[position].hasAllVotes = voters == c.getMembers()
+		value, t := &q.values[position], &tallies[position]
+		if q.needsRecord(position) {
+			value.setFromTally(t, hasLocalVote && t.Holders.Contains(self), clockFloor)
+			value.hasAllEntries = voters == c.configuration.Members
+		}
+		if position < len(q.proposals) {
+			value.highest = t.Highest
+			value.isBelowFloor = isBelowFloor || q.proposals[position].Version.Time <= clockFloor
+			c.cluster.Local.ObserveClock(max(t.Highest.Time, clockFloor))
 		}
 	}
-	if voters.count() < c.majority {
-		q.err = r.explainFailure(voters.count(), ErrOverloaded)
+	if !isMajority(voters) {
+		q.err = r.explainFailure(voters, replica.ErrFenced, ErrDiskFull, ErrOverloaded)
 	}
 	q.done.Done()
 	return true
 }
 
-// countVotes tallies the key at index in the request, whose local entry is local.
-func (r *round) countVotes(local *replica.Entry, index int, voters memberSet) tally {
-	c := r.coordinator
-	var votes votes
-	for member := range voters.all() {
-		votes[member] = local
-		if member == c.cluster.Self {
-			continue
+// selectProposalVoters returns those of answered that have recorded all proposals of
+// q, and whether any of them had seen a higher one.
+func (r *round) selectProposalVoters(q *query, answered cluster.Set) (voters cluster.Set, isBelowFloor bool) {
+	if len(q.proposals) == 0 {
+		return answered, false
+	}
+	for member := range answered.All() {
+		outcome := q.localOutcome
+		if r.Voters.Contains(member) {
+			outcome = slices.Max(r.replies[member].Outcomes[q.firstProposal:][:len(q.proposals)])
+		}
+		if outcome != replica.ProposalDeferred {
+			voters.Add(member)
+			isBelowFloor = isBelowFloor || outcome == replica.ProposalBelowFloor
+		}
+	}
+	return voters, isBelowFloor
+}
+
+// countEntries tallies the key at index in the request, whose local entry is local.
+func (r *round) countEntries(local *replica.Entry, index int, voters cluster.Set) register.Tally {
+	var entries register.Entries
+	for member := range voters.All() {
+		entries[member] = local
+		if !r.Voters.Contains(member) {
+			continue // It is this member, which was not sent the request.
 		}
 		differences := r.replies[member].Differences
 		position, found := slices.BinarySearchFunc(differences, index, func(d replica.Difference, index int) int {
 			return cmp.Compare(d.Index, index)
 		})
 		if found {
-			votes[member] = &differences[position].Entry
-		} else if !local.IsCountable() {
-			votes[member] = &replica.Entry{Record: local.Record}
+			entries[member] = &differences[position].Entry
+		} else if !local.IsVote() {
+			entries[member] = &replica.Entry{Record: local.Record}
 		}
 	}
-	return votes.count(voters, c.majority)
+	return entries.Count(voters, r.coordinator.configuration)
 }

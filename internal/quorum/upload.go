@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -27,7 +28,7 @@ type upload struct {
 	queues      [record.MaxMembers]chan *replica.WriteBlobRequest
 	results     chan result[struct{}]
 	// active members have not failed or been dropped.
-	active memberSet
+	active cluster.Set
 	// unacknowledged counts each member's chunks in flight.
 	unacknowledged [record.MaxMembers]int
 	failure        error
@@ -44,11 +45,11 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 	u := &upload{
 		coordinator: c,
 		results:     make(chan result[struct{}], uploadWindow*c.cluster.Size()),
-		active:      c.getMembers(),
+		active:      c.configuration.Members,
 		failure:     ErrNoQuorum,
 		started:     time.Now(),
 	}
-	for member := range u.active.all() {
+	for member := range u.active.All() {
 		u.queues[member] = make(chan *replica.WriteBlobRequest, uploadWindow)
 		go u.send(member)
 		defer close(u.queues[member])
@@ -62,7 +63,7 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 			return blob, fmt.Errorf("read content at offset %d: %w", blob.Size, err)
 		}
 		request := &replica.WriteBlobRequest{ID: blob.ID, Offset: blob.Size, Last: last, Data: data}
-		for member := range u.active.all() {
+		for member := range u.active.All() {
 			u.unacknowledged[member]++
 			u.queues[member] <- request
 		}
@@ -99,22 +100,22 @@ func (u *upload) send(member int) {
 func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 	c := u.coordinator
 	for {
-		var ready memberSet
-		for member := range u.active.all() {
+		var ready cluster.Set
+		for member := range u.active.All() {
 			if u.unacknowledged[member] <= limit {
-				ready.add(member)
+				ready.Add(member)
 			}
 		}
-		if u.active.count() < c.majority {
+		if !c.configuration.IsMajority(u.active) {
 			return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
-				u.failure, u.active.count(), c.cluster.Size(), c.majority)
+				u.failure, u.active.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
 		}
 		if ready == u.active {
 			return nil
 		}
 		var deadline <-chan time.Time
 		waitStarted := time.Now()
-		if ready.count() >= c.majority {
+		if c.configuration.IsMajority(ready) {
 			deadline = time.After(stragglerDelay + waitStarted.Sub(u.started)/4 - u.stragglerTime)
 		}
 		select {
@@ -137,7 +138,7 @@ func (u *upload) accept(member int, err error) {
 	if err == nil {
 		return
 	}
-	u.active.remove(member)
+	u.active.Remove(member)
 	for _, cause := range []error{ErrOverloaded, ErrDiskFull} {
 		if errors.Is(err, cause) {
 			u.failure = cause

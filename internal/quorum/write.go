@@ -4,132 +4,200 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"plenum/internal/record"
+	"plenum/internal/register"
+	"plenum/internal/replica"
 	"slices"
+	"sync"
 	"time"
 
-	"plenum/internal/record"
-	"plenum/internal/replica"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// writeLifetime keeps a write well inside the grace period after which
 	// tombstone collection fences its epoch.
 	writeLifetime = time.Second
-	// blobCopyTimeout bounds copying blobs to complete a majority.
-	blobCopyTimeout = 15 * time.Minute
+	// maxParallelRetries bounds the keys of one write that are retried at once.
+	maxParallelRetries = 64
 )
 
-// Write is a write whose version query is done.
-type Write struct {
+// ErrGuardOutdated means that a write is committed, and that its guard's key may
+// have had a newer version by then. Read that key again.
+var ErrGuardOutdated = errors.New("the write is committed, but its guard may be outdated")
+
+// pendingCommit is the state between the first query of a write and its commit.
+type pendingCommit struct {
 	// Values are those of the read keys.
 	Values []Value
+	// IsAbandoned, unless nil, reports whether the client has disconnected. Set it
+	// before the commit, which calls it from one goroutine at a time.
+	IsAbandoned func() bool
 
-	coordinator *Coordinator
-	origin      replica.Origin
-	floor       uint64
-	started     time.Time
+	coordinator  *Coordinator
+	origin       replica.Origin
+	started      time.Time
+	abandonMutex sync.Mutex
 }
 
-// BeginWrite asks a majority for the versions of writeKeys, and reads readKeys
-// at quorum, in one round trip.
+// IsExpired reports whether the write is old enough to risk being fenced. Begin
+// again in that case, but only before the commit.
+func (p *pendingCommit) IsExpired() bool { return time.Since(p.started) > writeLifetime }
+
+func (p *pendingCommit) begin(c *Coordinator) {
+	p.coordinator, p.origin, p.started = c, c.cluster.CaptureOrigin(), time.Now()
+}
+
+// checkClient must pass after a majority has seen a new version of the write, and
+// before that version is sent. A client that gives up later starts its next write
+// later too, and so gets a higher version for it.
+func (p *pendingCommit) checkClient(ctx context.Context) error {
+	p.abandonMutex.Lock()
+	defer p.abandonMutex.Unlock()
+	if ctx.Err() != nil || p.IsAbandoned != nil && p.IsAbandoned() {
+		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrAbandoned)
+	}
+	return nil
+}
+
+// Write is a plain write whose versions a majority has seen.
+type Write struct {
+	pendingCommit
+	keys       []string
+	operations []register.Operation
+}
+
+// BeginWrite proposes a version for each of writeKeys to a majority, and reads
+// readKeys at quorum. That takes one round trip, or two if a member has seen a
+// higher version.
 func (c *Coordinator) BeginWrite(ctx context.Context, writeKeys, readKeys []string) (*Write, error) {
-	w := &Write{coordinator: c, origin: c.cluster.CaptureOrigin(), started: time.Now()}
-	keys := slices.Concat(writeKeys, readKeys)
-	values := make([]Value, len(keys))
-	floor, _, err := c.read(ctx, keys, values, readOptions{writeKeyCount: len(writeKeys)})
+	w := &Write{keys: writeKeys, operations: make([]register.Operation, len(writeKeys))}
+	w.begin(c)
+	for index := range w.operations {
+		w.operations[index] = register.Operation{Kind: register.Plain, Proposal: replica.Proposal{Mode: replica.ModePropose}}
+	}
+	values, isProposed, err := w.propose(ctx, slices.Concat(writeKeys, readKeys))
+	if err == nil && !isProposed {
+		_, _, err = w.propose(ctx, writeKeys)
+	}
 	if err != nil {
 		return nil, err
 	}
-	w.floor, w.Values = floor, values[len(writeKeys):]
+	w.Values = values[len(writeKeys):]
 	return w, nil
 }
 
-// IsExpired reports whether w is old enough to risk being fenced. Begin again
-// in that case, but only before the first Commit.
-func (w *Write) IsExpired() bool { return time.Since(w.started) > writeLifetime }
-
-// Commit stores items, whose keys are among the write keys, durably on a
-// majority. It stamps each item that has the zero Version, in place, so a
-// repeated Commit resends the same versions: a write that may have been stored
-// anywhere must never get a second one. Bodies must not change afterwards,
-// since slower members still receive them.
-//
-// It returns ErrGuardFailed if too many members hold a version of the guard's
-// key above the guard's.
-func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error {
+// propose stamps the operations and queries keys, which start with the write keys.
+// It reports whether all operations may be sent, as they always may the second time.
+func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isProposed bool, err error) {
 	c := w.coordinator
+	options := readOptions{origin: w.origin, proposals: make([]replica.Proposal, len(w.operations))}
+	version := c.stampVersions(len(w.operations))
+	for index := range w.operations {
+		w.operations[index].Proposal.Version = version
+		options.proposals[index] = w.operations[index].Proposal
+		version.Time++
+	}
+	values = make([]Value, len(keys))
+	if _, err := c.read(ctx, keys, values, options); err != nil {
+		return nil, false, err
+	}
+	isProposed = true
+	for index := range w.operations {
+		isProposed = w.operations[index].Decide(values[index].getObservation()).Step == register.Send && isProposed
+	}
+	return values, isProposed, nil
+}
+
+// Commit stores items durably on a majority. An item with the zero Version must
+// have one of the write keys, and gets its version in place; each key can be
+// committed once. An item with a version must be in a key space without promises.
+// Bodies must not change afterwards, since slower members still receive them.
+//
+// If guard is set, nil means that a majority stored the items before it held any
+// newer version of the guard's key. Otherwise the error is ErrGuardOutdated.
+func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error {
+	if err := w.checkClient(ctx); err != nil {
+		return err
+	}
+	operations := make([]*register.Operation, len(items))
 	for index := range items {
-		if items[index].Version.IsZero() {
-			items[index].Version = c.clock.stamp(w.floor)
+		if item := &items[index]; item.Version.IsZero() {
+			operations[index] = w.findOperation(item.Key, index)
+			if operations[index] == nil || operations[index].WasSent() {
+				return fmt.Errorf("key %q is not a write key, or has been committed", item.Key)
+			}
+			item.Record = operations[index].BeginSend(item.Record, nil)
 		}
 	}
-	request := &replica.ApplyRequest{Origin: w.origin, Items: slices.Clone(items)}
+	results := w.coordinator.replicateCombined(ctx, newApplyRequest(w.origin, guard, items...))
+
+	var retries errgroup.Group
+	retries.SetLimit(maxParallelRetries)
+	deadline := time.Now().Add(operationTimeout)
+	for index, result := range results {
+		if errors.Is(result, errDenied) && operations[index] != nil {
+			retries.Go(func() error {
+				o := &operation{Operation: *operations[index], pendingCommit: &w.pendingCommit, own: items[index], guard: guard, deadline: deadline}
+				_, results[index] = o.run(ctx, true, nil)
+				return nil
+			})
+		}
+	}
+	_ = retries.Wait() // The errors are in results.
+	return explainWriteFailure(selectFailure(results))
+}
+
+// findOperation returns the operation of key, which is usually at index, or nil.
+func (w *Write) findOperation(key string, index int) *register.Operation {
+	if index >= len(w.keys) || w.keys[index] != key {
+		index = slices.Index(w.keys, key)
+	}
+	if index < 0 {
+		return nil
+	}
+	return &w.operations[index]
+}
+
+// newApplyRequest copies its arguments, which slower members read after the commit.
+func newApplyRequest(origin replica.Origin, guard *record.KeyVersion, items ...replica.Item) *replica.ApplyRequest {
+	request := &replica.ApplyRequest{Origin: origin, Items: slices.Clone(items)}
 	if guard != nil {
 		request.Guard = new(*guard)
 	}
-	err := c.replicateCombined(ctx, request)
+	return request
+}
+
+// selectFailure returns the result of a write to several keys. ErrGuardOutdated is
+// that only if all of them are committed.
+func selectFailure(results []error) (failure error) {
+	for _, result := range results {
+		if result != nil && (failure == nil || errors.Is(failure, ErrGuardOutdated)) {
+			failure = result
+		}
+	}
+	return failure
+}
+
+// explainWriteFailure converts the causes that a client's retry overcomes.
+func explainWriteFailure(err error) error {
 	switch {
 	case errors.Is(err, replica.ErrFenced):
 		return fmt.Errorf("%w: the write was delayed past a tombstone collection", ErrNoQuorum)
-	case errors.Is(err, ErrDamaged):
-		// A retry is stamped above the damaged version, and succeeds.
+	case errors.Is(err, errNewerIsDamaged):
+		// A retry is stamped above the damaged version.
 		return fmt.Errorf("%w: a node holds a newer version that is damaged", ErrNoQuorum)
 	default:
 		return err
 	}
 }
 
-// errBlobsMissing means that a member would acknowledge if it had the blobs.
-var errBlobsMissing = fmt.Errorf("%w: too few nodes hold the content", ErrNoQuorum)
-
-// replicate sends request to all members and waits for a majority. It copies
-// blobs only if the majority depends on that.
-func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyRequest) error {
-	err := c.applyToMajority(ctx, transferTimeout, func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-		return target.Apply(ctx, request)
-	})
-	if !errors.Is(err, errBlobsMissing) {
-		return err
-	}
-	sources := append([]replica.Replica{c.cluster.Local}, c.cluster.Replicas...)
-	return c.applyToMajority(ctx, blobCopyTimeout, func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-		return replica.ApplyWithBlobs(ctx, target, request, sources)
-	})
+// stampVersions returns a new version. Those with the next count-1 times are new too.
+func (c *Coordinator) stampVersions(count int) record.Version {
+	c.observeWallClock()
+	return record.Version{Time: c.cluster.Local.ReserveTimes(count), Writer: c.writer}
 }
 
-func (c *Coordinator) applyToMajority(
-	ctx context.Context, timeout time.Duration,
-	apply func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error),
-) error {
-	p := newPoll(c.lifetime, c, c.getMembers(), timeout, func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-		reply, err := apply(ctx, target)
-		if err != nil {
-			return nil, err
-		}
-		return reply, checkResults(reply.Results)
-	})
-	defer p.release()
-	// ctx cancels the calls only until a majority has answered.
-	defer context.AfterFunc(ctx, p.cancel)()
-	for p.askAll(); p.voters.count() < c.majority; p.receive(nil) {
-		if !p.isOpen() || (p.voters|p.pending).count() < c.majority {
-			return p.explainFailure(p.voters.count(),
-				ErrGuardFailed, errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, ErrDamaged)
-		}
-	}
-	return nil
-}
-
-// checkResults returns nil if results acknowledge every item.
-func checkResults(results []replica.ApplyResult) error {
-	for _, result := range results {
-		switch result.Outcome {
-		case replica.Stored:
-		case replica.BlobsMissing:
-			return errBlobsMissing
-		default:
-			return replica.ErrDamaged
-		}
-	}
-	return nil
+func (c *Coordinator) observeWallClock() {
+	c.cluster.Local.ObserveClock(uint64(max(0, c.now().UnixMicro())))
 }

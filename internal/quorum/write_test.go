@@ -33,17 +33,20 @@ func TestLaterWriteWinsWhateverTheClocks(t *testing.T) {
 	})
 }
 
-func TestRefusedCommitKeepsItsVersion(t *testing.T) {
+func TestCommitReportsAnOutdatedGuard(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		plantItems(t, cluster, []int{1, 2}, 20, newItem("bguard", ""))
-		write, err := cluster.Nodes[0].GetCoordinator().BeginWrite(t.Context(), []string{"okey"}, []string{"bguard"})
-		require.NoError(t, err)
-		items := []replica.Item{newItem("okey", "value")}
-		require.ErrorIs(t, write.Commit(t.Context(), &record.KeyVersion{Key: "bguard"}, items), quorum.ErrGuardFailed)
-		first := items[0].Version
-		require.NoError(t, write.Commit(t.Context(), new(write.Values[0].KeyVersion()), items))
-		require.Equal(t, first, items[0].Version)
-		requireBody(t, cluster.Nodes[2], "value")
+		applyItemsDirectly(t, cluster, []int{1, 2}, 20, newItem("bguard", ""))
+		for body, expected := range map[string]error{"outdated": quorum.ErrGuardOutdated, "current": nil} {
+			write, err := cluster.Nodes[0].GetCoordinator().BeginWrite(t.Context(), []string{"okey"}, []string{"bguard"})
+			require.NoError(t, err)
+			guard := write.Values[0].KeyVersion()
+			if expected != nil {
+				guard.Version.Time--
+			}
+			require.ErrorIs(t, write.Commit(t.Context(), &guard, []replica.Item{newItem("okey", body)}), expected)
+			requireBody(t, cluster.Nodes[2], body)
+			require.ErrorContains(t, write.Commit(t.Context(), nil, []replica.Item{newItem("okey", "again")}), "has been committed")
+		}
 	})
 }
 

@@ -4,18 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
+	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
 // maxParallelWriteBacks bounds the write-backs of one read or listing.
 const maxParallelWriteBacks = 16
 
-// writeBackAll makes a majority hold each value or a newer version. Concurrent
-// readers of one version share one write-back.
+// writeBackAll replaces each value with a committed one: itself if possible.
+// Concurrent readers of one version share one write-back.
 func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelWriteBacks)
@@ -30,8 +33,11 @@ func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 			if ctx.Err() == nil {
 				select {
 				case result := <-c.writeBacks.DoChan(write.Version.String()+write.Key, func() (any, error) {
-					return nil, c.writeBack(write, size, holders)
+					return c.writeBack(write, size, holders)
 				}):
+					if result.Err == nil {
+						value.setCommitted(result.Val.(*replica.Item), len(values) == 1)
+					}
 					return result.Err
 				case <-ctx.Done():
 				}
@@ -45,7 +51,7 @@ func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 // checkStillHeld returns ErrBodyGone unless one of holders has exactly write now.
 // No newer tombstone can then have been purged, since that needs every member.
 // The write-back proves less: it may be shared, and accepts a newer version.
-func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersion, holders memberSet) error {
+func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersion, holders cluster.Set) error {
 	request := &replica.QueryRequest{Keys: []record.KeyVersion{write}}
 	_, err := askAny(ctx, c, holders, 0, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 		reply, err := target.Query(ctx, request)
@@ -57,21 +63,62 @@ func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersio
 	return err
 }
 
-// writeBack returns ErrBodyGone if the read must start again.
-func (c *Coordinator) writeBack(write record.KeyVersion, size int64, holders memberSet) error {
+// writeBack returns a record that is committed, and at least as new as any that was
+// committed when a query found write to be the highest. It returns ErrBodyGone if the
+// read must start again.
+func (c *Coordinator) writeBack(write record.KeyVersion, size int64, holders cluster.Set) (*replica.Item, error) {
 	c.counters.writeBacks.Add(1)
 	request, err := c.fetchForApply(write, size, holders)
-	if err == nil {
-		err = c.replicate(c.lifetime, request)
+	if err != nil {
+		return nil, err
 	}
-	if errors.Is(err, replica.ErrFenced) || errors.Is(err, replica.ErrDamaged) {
-		return ErrBodyGone
+	request.WriteBack = true
+	err = c.commitItem(c.lifetime, request)
+	switch {
+	case errors.Is(err, errDenied):
+		return c.readUnderContention(write.Key)
+	case errors.Is(err, replica.ErrFenced):
+		return nil, ErrBodyGone
 	}
-	return err
+	return &request.Items[0], err
+}
+
+// readUnderContention returns a committed record of key after promises have denied a
+// write-back. The write that holds them usually commits a record meanwhile; if not, the
+// highest record is reproposed.
+func (c *Coordinator) readUnderContention(key string) (*replica.Item, error) {
+	o := &operation{pendingCommit: &pendingCommit{}, deadline: time.Now().Add(operationTimeout)}
+	o.Kind, o.own.Key = register.Read, key
+	o.begin(c)
+	value, err := o.run(c.lifetime, true, nil)
+	if err != nil {
+		return nil, err
+	}
+	item := &replica.Item{Entry: value.Entry}
+	item.Body, err = c.readWholeBody(c.lifetime, value)
+	return item, err
+}
+
+// readWholeBody returns the body of exactly value's version, or ErrBodyGone.
+func (c *Coordinator) readWholeBody(ctx context.Context, value *Value) ([]byte, error) {
+	size := value.BodySize()
+	if size == 0 || value.isLocal && value.Location.File == 0 {
+		return value.Location.Inline, nil
+	}
+	request := &replica.ReadBodyRequest{KeyVersion: value.KeyVersion(), Length: size}
+	reply, err := askAny(ctx, c, value.holders, size, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
+		return target.ReadBody(ctx, request)
+	})
+	if errors.Is(err, ErrDamaged) {
+		return nil, ErrBodyGone // The holders have recorded the damage for the next query.
+	} else if err != nil {
+		return nil, err
+	}
+	return reply.Data, nil
 }
 
 // fetchForApply returns a request that stores write or a newer version.
-func (c *Coordinator) fetchForApply(write record.KeyVersion, size int64, holders memberSet) (*replica.ApplyRequest, error) {
+func (c *Coordinator) fetchForApply(write record.KeyVersion, size int64, holders cluster.Set) (*replica.ApplyRequest, error) {
 	origin := c.cluster.CaptureOrigin()
 	request := &replica.FetchRequest{Keys: []string{write.Key}, MaxBytes: record.MaxBodySize}
 	reply, err := askAny(c.lifetime, c, holders, size, func(ctx context.Context, target replica.Replica) (*replica.FetchReply, error) {

@@ -14,15 +14,24 @@ const (
 	MaxKeySize = 1200
 )
 
-// The first byte of a key is its key space. Package catalog defines all but
-// ObjectKeySpace, whose live records a node reports as its object count.
-const ObjectKeySpace = 'o'
+// The first byte of a key is its key space. Package catalog defines the others.
+const (
+	// ObjectKeySpace has the records that a node reports as its object count.
+	ObjectKeySpace = 'o'
+	BucketKeySpace = 'b'
+)
+
+// HasPromises reports whether key can be written conditionally. A replica votes
+// for every version of any other key.
+func HasPromises(key string) bool { return key[0] == ObjectKeySpace }
 
 // Record is the state of one key: a value or a tombstone. Two records with the
 // same key and version have the same content. Records are immutable once shared.
 type Record struct {
 	Key     string
 	Version Version
+	// Lineage is nil for a plain write under its own version.
+	Lineage *Lineage
 	// Tombstone means that the key is deleted. The fields below are then empty.
 	Tombstone bool
 	// Size is the content length: that of the body, or the sum over Blobs.
@@ -51,7 +60,9 @@ func (r *Record) KeyVersion() KeyVersion { return KeyVersion{Key: r.Key, Version
 func (r *Record) Code(c *wire.Codec) {
 	c.String(&r.Key)
 	r.Version.Code(c)
-	c.Flags(&r.Tombstone)
+	hasLineage := r.Lineage != nil
+	c.Flags(&r.Tombstone, &hasLineage)
+	r.CodeLineage(c, hasLineage)
 	wire.Int(c, &r.Size)
 	c.Bytes(&r.Metadata)
 	wire.Slice(c, &r.Blobs)

@@ -52,6 +52,14 @@ func (v Version) Compare(other Version) int {
 // Less reports whether v is below other.
 func (v Version) Less(other Version) bool { return v.Compare(other) < 0 }
 
+// Max returns the higher of v and other.
+func (v Version) Max(other Version) Version {
+	if v.Less(other) {
+		return other
+	}
+	return v
+}
+
 // IsZero reports whether v stands for an absent key.
 func (v Version) IsZero() bool { return v == Version{} }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -200,11 +201,37 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 	return len(tombstones) - int(count), c.throttle.wait(ctx, len(tombstones), 0)
 }
 
+// applyTombstones asks all members for their votes. Those that have promised a higher
+// version are asked again with the proof that the others have given.
+func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, tombstones []replica.Item) ([record.MaxMembers]*replica.ApplyReply, error) {
+	request := &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones}
+	applied, err := callVoters(ctx, c.Repairer, replica.Replica.Apply, request)
+	if err != nil {
+		return applied, err
+	}
+	configuration, isRepeated := c.cluster.GetConfiguration(), false
+	proven := &replica.ApplyRequest{Origin: origin, Background: true, Items: slices.Clone(tombstones)}
+	for index := range tombstones {
+		var votes cluster.Set
+		for member := range configuration.Members.All() {
+			if applied[member].Results[index].Outcome == replica.Stored {
+				votes.Add(member)
+			}
+		}
+		proven.Items[index].Committed = configuration.IsMajority(votes)
+		isRepeated = isRepeated || configuration.IsMajority(votes) && votes != configuration.Members
+	}
+	if !isRepeated {
+		return applied, nil
+	}
+	return callVoters(ctx, c.Repairer, replica.Replica.Apply, proven)
+}
+
 // confirmBatch runs the first two steps for tombstones that were read under
 // origin, and returns the request for the third.
 func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (*replica.PurgeRequest, error) {
 	members := c.getMembers()
-	applied, err := callVoters(ctx, c.Repairer, replica.Replica.Apply, &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones})
+	applied, err := c.applyTombstones(ctx, origin, tombstones)
 	if err != nil {
 		return nil, fmt.Errorf("apply: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
+	"plenum/internal/register"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/store"
@@ -25,7 +26,7 @@ import (
 type harness struct {
 	*testcluster.Cluster
 	t     testing.TB
-	clock atomic.Uint64
+	clock register.Clock
 }
 
 // newHarness starts a cluster whose repair has the production defaults, except
@@ -39,7 +40,6 @@ func newHarness(t testing.TB, options testcluster.Options) *harness {
 		}
 	}
 	h := &harness{Cluster: testcluster.New(t, options), t: t}
-	h.clock.Store(1 << 40)
 	return h
 }
 
@@ -66,13 +66,17 @@ func formatKey(index int) string {
 
 // newItem returns a record with the next version, written by member 0.
 func (h *harness) newItem(key string, body []byte) replica.Item {
-	version := record.Version{Time: h.clock.Add(250), Writer: record.NewWriter(1, 0)}
+	// Like a real write, it is above the promises of all members.
+	for _, node := range h.Nodes {
+		h.clock.Observe(node.GetStore().GetHeader().Clock)
+	}
+	version := record.Version{Time: h.clock.Reserve(250), Writer: record.NewWriter(1, 0)}
 	return replica.Item{Entry: replica.Entry{Record: record.Record{Key: key, Version: version, Size: int64(len(body))}}, Body: body}
 }
 
 // newTile returns a record whose unique body is too large for the index.
 func (h *harness) newTile(key string) replica.Item {
-	return h.newItem(key, append(fmt.Appendf(nil, "<tile %016d>", h.clock.Add(1)), bytes.Repeat([]byte{'.'}, 4096)...))
+	return h.newItem(key, append(fmt.Appendf(nil, "<tile %016d>", h.clock.Reserve(1)), bytes.Repeat([]byte{'.'}, 4096)...))
 }
 
 // newItems returns tiny records for count keys: first, first+stride, and so on.
@@ -147,7 +151,7 @@ func (h *harness) getEntry(member int, key string) *replica.LocalEntry {
 func (h *harness) requireHeld(member int, item replica.Item) {
 	h.t.Helper()
 	entry := h.getEntry(member, item.Key)
-	require.Equal(h.t, item.Version, entry.Version, "version of %q on member %d", item.Key, member)
+	require.Equal(h.t, item.Version, entry.GetWriteVersion(), "version of %q on member %d", item.Key, member)
 	require.True(h.t, entry.IsCountable(), "%q is uncountable on member %d", item.Key, member)
 	if len(item.Body) > 0 {
 		body, err := h.Nodes[member].GetStore().ReadLocalBody(entry, 0, item.Size, new([]byte))

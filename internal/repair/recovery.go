@@ -31,6 +31,9 @@ type recovery struct {
 type certificate struct {
 	incarnation uint64
 	voting      bool
+	// mark is above every promise that the donor made before it recorded this
+	// member's incarnation, and so above those that this member has forgotten.
+	mark uint64
 }
 
 // runRecovery returns when the member votes, ctx ends or recovery is restarted.
@@ -121,6 +124,15 @@ func (c *recovery) advance(ctx context.Context) (bool, error) {
 	// The donors' vectors may name incarnations that only they had recorded.
 	header := c.local.GetHeader()
 	if local, err = c.local.GetStatus(ctx, &replica.StatusRequest{Record: &header.Incarnations}); err != nil || local.Stale {
+		return false, err
+	}
+	var mark uint64
+	for _, held := range c.certificates {
+		if held != nil {
+			mark = max(mark, held.mark)
+		}
+	}
+	if err := c.local.MergeMark(mark); err != nil {
 		return false, err
 	}
 	err = c.local.StartVoting(c.incarnation)
@@ -257,7 +269,7 @@ func (c *recovery) certifyPeer(ctx context.Context, member int, selected *peerSt
 			return err
 		}
 	}
-	c.certificates[member] = &certificate{incarnation: donor.status.Incarnation, voting: donor.isVoter()}
+	c.certificates[member] = &certificate{incarnation: donor.status.Incarnation, voting: donor.isVoter(), mark: donor.status.Mark}
 	return nil
 }
 

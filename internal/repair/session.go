@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -138,7 +139,11 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 	if err := r.markSuspect(suspects); err != nil || len(request.Items) == 0 {
 		return 0, nil, err
 	}
+	s.proveItems(ctx, request.Items, reply)
 	applied, err := replica.ApplyWithBlobs(ctx, target, request, s.getBlobSources())
+	if err == nil && slices.ContainsFunc(applied.Results, func(result replica.ApplyResult) bool { return result.Outcome == replica.NoSpace }) {
+		err = replica.ErrDiskFull
+	}
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)

@@ -23,6 +23,10 @@ func (c client) Query(ctx context.Context, request *QueryRequest) (*QueryReply, 
 	return call[QueryReply](ctx, c, LaneQuery, methodQuery, request)
 }
 
+func (c client) Propose(ctx context.Context, request *QueryRequest) (*QueryReply, error) {
+	return call[QueryReply](ctx, c, LaneWrite, methodPropose, request)
+}
+
 func (c client) List(ctx context.Context, request *ListRequest) (*ListReply, error) {
 	return call[ListReply](ctx, c, LaneRead, methodList, request)
 }

@@ -28,6 +28,7 @@ type LocalEntry struct {
 type Local interface {
 	Replica
 	LocalReader
+	LocalProposer
 	LocalRecovery
 	LocalMaintenance
 }

@@ -24,6 +24,8 @@ type Header struct {
 	Incarnations record.Incarnations
 	// ClockFloor is at least the Time of every confirmed or purged tombstone.
 	ClockFloor uint64
+	// Clock is at least the Time of every proposal that the member has seen.
+	Clock uint64
 }
 
 // Reply is any reply of a Replica.
@@ -42,6 +44,7 @@ func (h *Header) Code(c *wire.Codec) {
 	h.DiskEpoch.Code(c)
 	h.Incarnations.Code(c)
 	wire.Int(c, &h.ClockFloor)
+	wire.Int(c, &h.Clock)
 }
 
 // Entry is a record with its state on one replica. The state is not part of
@@ -51,6 +54,9 @@ type Entry struct {
 	// Confirmed means that all members durably held this tombstone or a newer
 	// record.
 	Confirmed bool
+	// Tentative means that the replica stored the record without voting for it,
+	// because it had promised a higher version or was recovering.
+	Tentative bool
 	// Damaged means that the body or a blob is corrupt or missing.
 	Damaged bool
 	// Suspect, unless zero, is a version above Version that the replica may
@@ -60,8 +66,12 @@ type Entry struct {
 	SuspectAfterLoss bool
 }
 
-// IsCountable reports whether e is a vote in a read of its key.
+// IsCountable reports whether e counts toward the majority in a read of its key:
+// the replica has lost nothing of it.
 func (e *Entry) IsCountable() bool { return !e.Damaged && e.Suspect.IsZero() }
+
+// IsVote reports whether e also counts toward a majority for its version.
+func (e *Entry) IsVote() bool { return e.IsCountable() && !e.Tentative }
 
 // GetHighestVersion returns the version that a new write must exceed.
 func (e *Entry) GetHighestVersion() record.Version {
@@ -75,7 +85,7 @@ func (e *Entry) GetHighestVersion() record.Version {
 func (e *Entry) Code(c *wire.Codec) {
 	e.Record.Code(c)
 	suspect := !e.Suspect.IsZero()
-	c.Flags(&e.Confirmed, &e.Damaged, &suspect, &e.SuspectAfterLoss)
+	c.Flags(&e.Confirmed, &e.Damaged, &suspect, &e.SuspectAfterLoss, &e.Tentative)
 	if suspect {
 		e.Suspect.Code(c)
 	}
@@ -85,13 +95,64 @@ func (e *Entry) Code(c *wire.Codec) {
 type Item struct {
 	Entry
 	Body []byte
+	// Committed means that the sender has seen a cover of the members hold this
+	// version as votes. Every later prepare then finds it, so it gets a vote
+	// whatever the receiver has promised.
+	Committed bool
 }
 
 // Code implements wire.Message.
 func (i *Item) Code(c *wire.Codec) {
 	i.Entry.Code(c)
 	c.Bytes(&i.Body)
+	c.Flags(&i.Committed)
 }
+
+// QueryMode is the effect that a write's query has on a replica.
+type QueryMode uint8
+
+const (
+	// ModeRead has none.
+	ModeRead QueryMode = iota
+	// ModePropose gives every write that starts later a higher version.
+	ModePropose
+	// ModePrepare also makes the replica promise not to vote for a lower version.
+	ModePrepare
+)
+
+// Proposal is the query of one write to one key.
+type Proposal struct {
+	Mode    QueryMode
+	Version record.Version
+}
+
+// KeyProposal is a Proposal for the key at Index in a QueryRequest.
+type KeyProposal struct {
+	Index int
+	Proposal
+}
+
+// Code implements wire.Message.
+func (p *KeyProposal) Code(c *wire.Codec) {
+	wire.Int(c, &p.Index)
+	wire.Int(c, &p.Mode)
+	p.Version.Code(c)
+}
+
+// ProposalOutcome is a replica's answer to a Proposal. A higher one overrides a
+// lower one in a write to several keys.
+type ProposalOutcome uint8
+
+const (
+	// ProposalAccepted means that the replica had seen no higher proposal.
+	ProposalAccepted ProposalOutcome = iota
+	// ProposalBelowFloor means that it had, with a Time of at most Header.Clock.
+	// The proposal is recorded all the same.
+	ProposalBelowFloor
+	// ProposalDeferred is no answer: the replica would have to wait for a commit,
+	// or the origin is fenced. Replica.Propose gives one.
+	ProposalDeferred
+)
 
 // QueryRequest asks for the state of some keys.
 type QueryRequest struct {
@@ -102,29 +163,40 @@ type QueryRequest struct {
 	// came with that version, or 0. A replica with an equal digest holds that
 	// version too, and skips its index lookup.
 	SlotDigests []uint64
+	// Proposals take effect before the keys are read. Origin applies to them only.
+	Proposals []KeyProposal
+	Origin    Origin
+	// Clock is the sender's.
+	Clock uint64
 }
 
 // Code implements wire.Message.
 func (r *QueryRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &r.Keys)
 	wire.SliceFunc(c, &r.SlotDigests, (*wire.Codec).Fixed64)
+	wire.Slice(c, &r.Proposals)
+	r.Origin.Code(c)
+	wire.Int(c, &r.Clock)
 }
 
-// QueryReply omits each key that is countable and has the requested version.
+// QueryReply omits each key that is a vote for the requested version.
 type QueryReply struct {
 	Header
 	// Differences is ordered by Index.
 	Differences []Difference
+	// Outcomes has one element for each proposal.
+	Outcomes []ProposalOutcome
 }
 
 // Code implements wire.Message.
 func (r *QueryReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	wire.Slice(c, &r.Differences)
+	wire.SliceFunc(c, &r.Outcomes, wire.Int)
 }
 
 // Difference is the state of the key at Index in a QueryRequest. Entry has no
-// Key. It has Size, Metadata and Blobs unless the requested version is
+// Key. It has Lineage, Size, Metadata and Blobs unless the requested version is
 // record.MaxVersion.
 type Difference struct {
 	Index int
@@ -185,7 +257,7 @@ type ListReply struct {
 	// Digest covers the entries of the page.
 	Digest record.Digest
 	// Omitted means that Entries is left out, because Digest equals Known and
-	// every entry is countable.
+	// every entry is a vote.
 	Omitted bool
 	// Truncated means that the page ended at a limit, so more keys may follow.
 	// The page then has at least one entry.
@@ -205,36 +277,43 @@ func (r *ListReply) Code(c *wire.Codec) {
 // equal to that of a damaged record, which it repairs. It is the only way in
 // which a record enters a replica, voting or not.
 //
-// The checks of Origin (ErrFenced) and Guard (ErrGuardFailed) come first, are
-// atomic with the commit, and refuse the whole request. A voting replica skips
-// a Confirmed tombstone for an absent key, and answers Stored. The rest of an
-// item's state describes its sender, and is ignored.
+// The check of Origin (ErrFenced) is atomic with the commit, and refuses the whole
+// request. A voting replica skips a Confirmed tombstone for an absent key, and
+// answers Stored. Apart from Committed, the rest of an item's state describes its
+// sender, and is ignored.
 type ApplyRequest struct {
 	Origin Origin
-	// Guard, if set, refuses the request if the replica holds a newer version
-	// of that key.
+	// Guard, if set, is the record to which ApplyReply.IsGuardOutdated refers.
 	Guard *record.KeyVersion
 	// Background requests yield to others in the commit queue.
 	Background bool
-	Items      []Item
+	// WriteBack means that the items are not new writes: a read or a refused
+	// condition waits for their votes.
+	WriteBack bool
+	Items     []Item
+}
+
+// Code implements wire.Message.
+func (o *Origin) Code(c *wire.Codec) {
+	wire.Int(c, &o.Member)
+	o.Epoch.Code(c)
 }
 
 // Code implements wire.Message.
 func (r *ApplyRequest) Code(c *wire.Codec) {
-	wire.Int(c, &r.Origin.Member)
-	r.Origin.Epoch.Code(c)
+	r.Origin.Code(c)
 	wire.Optional(c, &r.Guard)
-	c.Flags(&r.Background)
+	c.Flags(&r.Background, &r.WriteBack)
 	wire.Slice(c, &r.Items)
 }
 
 // ApplyOutcome says what became of one item.
 type ApplyOutcome uint8
 
-// Only Stored is an acknowledgment.
+// Only Stored is a vote.
 const (
 	// Stored means that the key durably and countably holds the item's version
-	// or a newer one.
+	// or a newer one, and that no promise forbade the vote.
 	Stored ApplyOutcome = iota
 	// Uncountable means that the key is damaged at or suspected of a newer
 	// version.
@@ -242,6 +321,10 @@ const (
 	// BlobsMissing means that nothing was stored, for lack of MissingBlobs. The
 	// grace period of the item's other blobs starts again.
 	BlobsMissing
+	// Denied means that the key holds the item's version as tentative, or a newer one.
+	Denied
+	// NoSpace means that nothing was stored, because the disk is full.
+	NoSpace
 )
 
 // ApplyResult is the result for one item.
@@ -264,12 +347,16 @@ func (r *ApplyResult) Code(c *wire.Codec) {
 type ApplyReply struct {
 	Header
 	Results []ApplyResult
+	// IsGuardOutdated means that the replica held a newer version of the guard's key
+	// when it stored the items.
+	IsGuardOutdated bool
 }
 
 // Code implements wire.Message.
 func (r *ApplyReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	wire.Slice(c, &r.Results)
+	c.Flags(&r.IsGuardOutdated)
 }
 
 // ReadBodyRequest asks for a range of the body of exactly one version. The

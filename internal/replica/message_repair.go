@@ -30,6 +30,8 @@ type StatusReply struct {
 	Header
 	// MinEpochs has, for each member, the lowest epoch that this one accepts.
 	MinEpochs record.Epochs
+	// Mark is above the Time of every proposal that the member has answered.
+	Mark uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
 	IndexRebuilt bool
 	// DataLost means that the disk is known to have been emptied, rolled back or
@@ -43,7 +45,7 @@ type StatusReply struct {
 	// Digest covers all records, tombstones included.
 	Digest record.Digest
 	// DamagedCount counts the keys that are damaged or suspect.
-	ObjectCount, TombstoneCount, DamagedCount uint64
+	ObjectCount, TombstoneCount, DamagedCount, TentativeCount uint64
 	// LiveBytes is the content size of all live records. UsedBytes is the size
 	// of the data directory, FreeBytes the space left on its file system, and
 	// TotalBytes the size of that file system.
@@ -60,10 +62,11 @@ type StatusReply struct {
 func (r *StatusReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	r.MinEpochs.Code(c)
+	wire.Int(c, &r.Mark)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost)
 	c.String(&r.Reason)
 	r.Digest.Code(c)
-	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount} {
+	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount, &r.TentativeCount} {
 		wire.Int(c, count)
 	}
 	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes, &r.TotalBytes} {
@@ -93,12 +96,15 @@ func (r *SummarizeRequest) Code(c *wire.Codec) {
 type Summary struct {
 	Range  record.VersionRange
 	Digest record.Digest
+	// HasTentative means that some of the records are not votes.
+	HasTentative bool
 }
 
 // Code implements wire.Message.
 func (s *Summary) Code(c *wire.Codec) {
 	s.Range.Code(c)
 	s.Digest.Code(c)
+	c.Flags(&s.HasTentative)
 }
 
 // SummarizeReply covers exactly the requested ranges, in ascending order.
@@ -118,12 +124,15 @@ func (r *SummarizeReply) Code(c *wire.Codec) {
 type ScanRequest struct {
 	Range record.VersionRange
 	Limit int
+	// OnlyTentative omits the records that are votes.
+	OnlyTentative bool
 }
 
 // Code implements wire.Message.
 func (r *ScanRequest) Code(c *wire.Codec) {
 	r.Range.Code(c)
 	wire.Int(c, &r.Limit)
+	c.Flags(&r.OnlyTentative)
 }
 
 // ScanReply lists every record in [Range.Start, End) in version order. End is

@@ -21,6 +21,7 @@ const (
 	methodListDamage
 	methodConfirm
 	methodPurge
+	methodPropose
 )
 
 // IsQuery reports whether an encoded request is a Query, which never waits for
@@ -36,6 +37,8 @@ func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message
 		return invoke(ctx, target.GetStatus, data)
 	case methodQuery:
 		return invoke(ctx, target.Query, data)
+	case methodPropose:
+		return invoke(ctx, target.Propose, data)
 	case methodList:
 		return invoke(ctx, target.List, data)
 	case methodApply:

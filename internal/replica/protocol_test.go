@@ -270,3 +270,7 @@ func (r *recorder) Confirm(_ context.Context, request *ConfirmRequest) (*Confirm
 func (r *recorder) Purge(_ context.Context, request *PurgeRequest) (*Header, error) {
 	return recordCall[Header](r, request)
 }
+
+func (r *recorder) Propose(_ context.Context, request *QueryRequest) (*QueryReply, error) {
+	return recordCall[QueryReply](r, request)
+}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 )
 
@@ -19,6 +20,9 @@ type Replica interface {
 
 	// Client operations.
 	Query(ctx context.Context, request *QueryRequest) (*QueryReply, error)
+	// Propose is Query, except that it waits for commits instead of deferring a
+	// proposal, and returns ErrFenced for a fenced origin.
+	Propose(ctx context.Context, request *QueryRequest) (*QueryReply, error)
 	List(ctx context.Context, request *ListRequest) (*ListReply, error)
 	Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, error)
 	ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataReply, error)
@@ -74,11 +78,14 @@ type Cluster struct {
 // Size returns the member count.
 func (c *Cluster) Size() int { return len(c.Replicas) }
 
+// GetConfiguration returns the rules for quorums of the members.
+func (c *Cluster) GetConfiguration() cluster.Configuration { return cluster.NewConfiguration(c.Size()) }
+
 // Majority returns the number of members in a quorum.
-func (c *Cluster) Majority() int { return c.Size()/2 + 1 }
+func (c *Cluster) Majority() int { return c.GetConfiguration().GetMajoritySize() }
 
 // Cover returns the smallest number of members that intersects every majority.
-func (c *Cluster) Cover() int { return c.Size() - c.Majority() + 1 }
+func (c *Cluster) Cover() int { return c.GetConfiguration().GetCoverSize() }
 
 // Origin names the operation that a record comes from.
 type Origin struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"plenum/internal/record"
+	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
@@ -55,6 +56,11 @@ func supersedes(item *replica.Item, current *entry) bool {
 	return current.Version.Less(item.Version) || current.Version == item.Version && current.Damaged
 }
 
+// isReproposalOf reports whether item can refer to the stored content of current.
+func isReproposalOf(item *replica.Item, current *entry) bool {
+	return current.IsLive() && !current.Damaged && item.GetWriteVersion() == current.GetWriteVersion()
+}
+
 // isNewContent reports whether a full disk refuses item. Tombstones and small
 // catalog records use the reserve, because deleting data takes them.
 func (s *Store) isNewContent(item *replica.Item) bool {
@@ -66,10 +72,6 @@ func (s *Store) isNewContent(item *replica.Item) bool {
 func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
 	decide func(*transaction, prefetch, []preparedItem) error,
 ) error {
-	origin := request.Origin
-	if origin.Member < 0 || origin.Member >= s.options.MemberCount {
-		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, s.options.MemberCount)
-	}
 	items, writes := make([]preparedItem, len(request.Items)), make([]record.KeyVersion, 0, len(request.Items)+1)
 	var cost int64
 	var blobs []record.Blob
@@ -80,7 +82,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		}
 		items[index].Item = item
 		if item.BodySize() > s.options.MaxInlineBytes {
-			items[index].checksums = appendChecksums(nil, computeBodySeed(item.Version), item.Body)
+			items[index].checksums = appendChecksums(nil, computeBodySeed(item.GetWriteVersion()), item.Body)
 		}
 		writes, blobs = append(writes, item.KeyVersion()), append(blobs, item.Blobs...)
 		cost += recordCost + int64(len(item.Body)+len(item.Metadata))
@@ -106,15 +108,14 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		return err
 	}
 	return s.commit(ctx, &commitRequest{cost: cost, background: request.Background, finish: release, decide: func(t *transaction) error {
-		if minimum := t.state.minEpochs[origin.Member]; origin.Epoch.Less(minimum) {
-			return fmt.Errorf("member %d sent epoch %s, and the minimum is %s: %w", origin.Member, origin.Epoch, minimum, replica.ErrFenced)
+		if err := s.checkOrigin(request.Origin, &t.state); err != nil {
+			return err
 		}
 		return decide(t, p, items)
 	}})
 }
 
-// Apply implements replica.Replica. On a full disk it returns ErrDiskFull if it
-// had to refuse an item, and still stores the tombstones of the request.
+// Apply implements replica.Replica.
 func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
 	return serve(s, &replica.ApplyReply{}, func(reply *replica.ApplyReply) error {
 		if request.Background && len(request.Items) >= minBulkItems {
@@ -127,58 +128,66 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 			guard = *request.Guard
 		}
 		reply.Results = make([]replica.ApplyResult, len(request.Items))
-		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p prefetch, items []preparedItem) (err error) {
-			if guard.Key != "" {
-				if held := t.get(p, len(items)).GetHighestVersion(); guard.Version.Less(held) {
-					return fmt.Errorf("key %q has version %s, above %s: %w", guard.Key, held, guard.Version, replica.ErrGuardFailed)
-				}
-			}
+		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p prefetch, items []preparedItem) error {
+			reply.IsGuardOutdated = guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
 			for index := range items {
 				item, current := &items[index], t.get(p, index)
 				switch {
 				case item.Tombstone && item.Confirmed && t.voting && current.isEmpty():
 					reply.Results[index].Outcome = replica.Stored
-				case t.diskFull && supersedes(item.Item, current) && s.isNewContent(item.Item):
-					err = replica.ErrDiskFull
+				case t.diskFull && supersedes(item.Item, current) && s.isNewContent(item.Item) && !isReproposalOf(item.Item, current):
+					reply.Results[index].Outcome = replica.NoSpace
 				default:
 					reply.Results[index] = t.applyItem(item, current, current)
 				}
 			}
-			return err
+			return nil
 		})
 	})
 }
 
 // applyItem replaces current with the higher of item and base.
 func (t *transaction) applyItem(item *preparedItem, current, base *entry) replica.ApplyResult {
+	isVote := register.IsVote(&base.Entry, item.Version, t.isVoteAllowed(item.Item))
 	if !supersedes(item.Item, base) {
-		return makeResult(base, false)
+		if base.Version == item.Version {
+			t.setTentative(current, !isVote)
+		}
+		return makeResult(base, false, isVote)
 	}
 	if len(item.missingBlobs) > 0 {
 		t.store.blobs.markNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
-	next := entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed}}
+	next := entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed, Tentative: !isVote}}
 	if item.Version.Less(base.Suspect) {
 		next.Suspect, next.SuspectAfterLoss = base.Suspect, base.SuspectAfterLoss
 	}
 	if next.Confirmed {
 		t.state.clockFloor = max(t.state.clockFloor, item.Version.Time)
 	}
-	if item.checksums != nil {
+	switch {
+	case isReproposalOf(item.Item, base):
+		next.Location = base.Location
+	case item.checksums != nil:
 		next.Location = t.appendBody(item.Body, item.checksums)
-	} else {
+	default:
 		next.Location.Inline = item.Body
 	}
+	t.store.clock.Observe(item.Version.Time)
 	t.put(current, next)
-	return makeResult(&next, true)
+	return makeResult(&next, true, isVote)
 }
 
-func makeResult(e *entry, changed bool) replica.ApplyResult {
-	if e.IsCountable() {
+func makeResult(e *entry, changed, isVote bool) replica.ApplyResult {
+	switch {
+	case !e.IsCountable():
+		return replica.ApplyResult{Outcome: replica.Uncountable, Changed: changed}
+	case !isVote:
+		return replica.ApplyResult{Outcome: replica.Denied, Changed: changed}
+	default:
 		return replica.ApplyResult{Outcome: replica.Stored, Changed: changed}
 	}
-	return replica.ApplyResult{Outcome: replica.Uncountable, Changed: changed}
 }
 
 // Revert implements replica.LocalMaintenance. If the key is no longer damaged at
@@ -208,7 +217,7 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 		case current.Damaged && current.Version == lost.Version:
 			base = current.withoutRecord()
 		default:
-			if result = makeResult(current, false); replacement != nil && supersedes(replacement, current) {
+			if result = makeResult(current, false, !current.Tentative); replacement != nil && supersedes(replacement, current) {
 				result.Outcome = replica.Uncountable
 			}
 			return nil
@@ -217,7 +226,7 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 			result = t.applyItem(&items[0], current, &base)
 		} else {
 			t.put(current, base)
-			result = makeResult(&base, true)
+			result = makeResult(&base, true, !base.Tentative)
 		}
 		return nil
 	})

@@ -44,7 +44,7 @@ func computeBodySeed(version record.Version) uint32 {
 }
 
 func (e *entry) getExtent() extent {
-	return extent{offset: e.Location.Offset, size: e.Size, seed: computeBodySeed(e.Version)}
+	return extent{offset: e.Location.Offset, size: e.Size, seed: computeBodySeed(e.GetWriteVersion())}
 }
 
 // checksumBlock returns the CRC of the first block of data.

@@ -87,6 +87,7 @@ type committer struct {
 	// lastChange has, by key hash, the last commit that changed such a key. It
 	// validates the lookups that callers made outside the committer.
 	lastChange [][8]uint64
+	groupCount uint64
 	// pending maps keys to their last change in the current group.
 	pending map[string]int
 	buffer  []byte
@@ -184,7 +185,7 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		return s.fail(err)
 	}
 	t := s.beginTransaction()
-	defer t.recycle()
+	defer t.finish()
 	for _, request := range group {
 		request.err = request.decide(t)
 	}

@@ -155,10 +155,9 @@ func TestSpareSpaceLetsDeletesProceedAfterNoSpace(t *testing.T) {
 			}
 			return nil
 		})
-		for range 2 {
-			_, err := h.tryApply(makeObject("onew", 2, 1000))
-			require.ErrorIs(t, err, replica.ErrDiskFull)
-		}
+		_, err := h.tryApply(makeObject("onew", 2, 1000))
+		require.ErrorIs(t, err, replica.ErrDiskFull)
+		require.Equal(t, replica.NoSpace, h.apply(makeObject("onew", 2, 1000)).Outcome)
 		h.apply(makeTombstone("o", 3))
 		require.NoError(t, h.Compact(background))
 		require.EqualValues(t, 1, h.GetMetrics().DeletedSegments)

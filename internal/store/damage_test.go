@@ -307,6 +307,7 @@ func TestSuspectAndRevert(t *testing.T) {
 		withMissingBlob := makeBlobObject("o", 2, record.Blob{Size: 1})
 		require.Equal(t, replica.BlobsMissing, revert(&withMissingBlob).Outcome)
 		require.Equal(t, lost.Version, h.lookup("o").Version)
+		older.Committed = true
 		require.Equal(t, replica.ApplyResult{Changed: true}, revert(&older))
 		h.crash()
 		h.requireStored(older)

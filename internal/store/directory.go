@@ -12,8 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// FormatVersion changes with the encoding or meaning of any stored byte.
-const FormatVersion = 1
+// FormatVersion changes with the encoding or meaning of any stored byte. Each
+// version so far only adds flag bits and key spaces, so all older data decodes.
+const FormatVersion = 2
 
 // The entries of a data directory.
 const (
@@ -73,6 +74,13 @@ func (s *Store) prepareDirectory() error {
 		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
 			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
 	}
+	// An older program must refuse the directory before it has anything new.
+	if s.identity.Format < FormatVersion {
+		s.options.Logger.Info("upgrading the data directory", "from_format", s.identity.Format, "to_format", FormatVersion)
+		if err := s.saveIdentity(); err != nil {
+			return fmt.Errorf("upgrade %s: %w", identityName, err)
+		}
+	}
 	// A killed process may have left directory entries that are not durable.
 	for _, path := range []string{s.getPath(segmentsName), s.getPath(blobsName), s.getPath(indexName), s.getPath()} {
 		if err := errors.Join(s.fs.MkdirAll(path, 0o700), s.syncDirectory(path)); err != nil {
@@ -92,8 +100,8 @@ func (s *Store) readIdentity() error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("read %s: %w", identityName, err)
-	case s.identity.Format != FormatVersion:
-		return fmt.Errorf("the data directory has format version %d, but this program reads version %d", s.identity.Format, FormatVersion)
+	case s.identity.Format < 1 || s.identity.Format > FormatVersion:
+		return fmt.Errorf("the data directory has format version %d, but this program reads versions 1 to %d", s.identity.Format, FormatVersion)
 	case s.identity.Checksum != s.identity.computeChecksum():
 		return fmt.Errorf("%s fails its checksum", identityName)
 	}
@@ -105,9 +113,15 @@ func (s *Store) writeIdentity() error {
 		return fmt.Errorf("the data directory has segments but no %s file; restore that file or empty the directory", identityName)
 	}
 	s.identity = identity{
-		Format: FormatVersion, ClusterID: s.options.ClusterID, Member: s.options.Member, MemberCount: s.options.MemberCount,
+		ClusterID: s.options.ClusterID, Member: s.options.Member, MemberCount: s.options.MemberCount,
 		Salt: rand.Uint64(),
 	}
+	return s.saveIdentity()
+}
+
+// saveIdentity writes s.identity with the current format version.
+func (s *Store) saveIdentity() error {
+	s.identity.Format = FormatVersion
 	s.identity.Checksum = s.identity.computeChecksum()
 	return s.writeFile(identityName, func(file io.Writer) error { return json.NewEncoder(file).Encode(s.identity) })
 }

@@ -14,7 +14,8 @@ const (
 	blobSpace      = 'b' // Blob ID, key: the blob's size.
 	damageSpace    = 'd' // Key: the highest version of a damaged or suspect key.
 	recordSpace    = 'k' // Key: entry.
-	tombstoneSpace = 't' // Version, key: nothing.
+	tentativeSpace = 'n' // Version, key: nothing.
+	tombstoneSpace = 't' // Version, key: lineageMarker if the tombstone has a lineage.
 	versionSpace   = 'v' // Version, key: nothing.
 	runSpace       = 'w' // First version: the run's digest.
 	segmentSpace   = 'x' // Segment number: its usage.
@@ -23,6 +24,8 @@ const (
 )
 
 const versionSize = 16
+
+var lineageMarker = []byte{1}
 
 func appendRecordKey(buffer []byte, space byte, key string) []byte {
 	return append(append(buffer, space), key...)
@@ -51,9 +54,10 @@ type entry replica.LocalEntry
 
 // Code covers everything but the key.
 func (e *entry) Code(c *wire.Codec) {
-	suspect, hasBlobs := !e.Suspect.IsZero(), len(e.Blobs) > 0
-	c.Flags(&e.Tombstone, &e.Confirmed, &e.Damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss)
+	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
+	c.Flags(&e.Tombstone, &e.Confirmed, &e.Damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage)
 	e.Version.Code(c)
+	e.CodeLineage(c, hasLineage)
 	c.Bytes(&e.Metadata)
 	wire.Int(c, &e.Size)
 	if suspect {
@@ -77,9 +81,11 @@ func (e *entry) withoutRecord() entry {
 	return entry{Entry: replica.Entry{Record: record.Record{Key: e.Key}, Suspect: e.Suspect, SuspectAfterLoss: e.SuspectAfterLoss}}
 }
 
-// hasSameBody reports whether both entries name the same stored copy of a body.
+// hasSameBody reports whether both entries name the same stored copy of a body,
+// which a reproposal shares with its base.
 func (e *entry) hasSameBody(other *entry) bool {
-	return e.Version == other.Version && e.Location.File == other.Location.File && e.Location.Offset == other.Location.Offset
+	return e.GetWriteVersion() == other.GetWriteVersion() &&
+		e.Location.File == other.Location.File && e.Location.Offset == other.Location.Offset
 }
 
 // getRecordSize estimates the encoded size of the record without its body.
@@ -91,16 +97,19 @@ func (e *entry) getRecordSize() int64 {
 // footprint is what an entry contributes to derived data. The log has the
 // footprint of each replaced entry, so replay needs no lookups.
 type footprint struct {
-	version                record.Version
-	tombstone, uncountable bool
-	size                   int64
-	segment                uint64
-	segmentBytes           int64
-	blobs                  []record.Blob
+	version                           record.Version
+	tombstone, uncountable, tentative bool
+	size                              int64
+	segment                           uint64
+	segmentBytes                      int64
+	blobs                             []record.Blob
 }
 
 func (e *entry) getFootprint() footprint {
-	f := footprint{version: e.Version, tombstone: e.Tombstone, uncountable: !e.IsCountable(), size: e.Size, blobs: e.Blobs}
+	f := footprint{
+		version: e.Version, tombstone: e.Tombstone, uncountable: !e.IsCountable(), tentative: e.Tentative,
+		size: e.Size, blobs: e.Blobs,
+	}
 	if e.Location.File != 0 {
 		f.segment, f.segmentBytes = e.Location.File, getStoredSize(e.Size)+e.getRecordSize()
 	}
@@ -109,7 +118,8 @@ func (e *entry) getFootprint() footprint {
 
 func (f *footprint) Code(c *wire.Codec) {
 	present := !f.version.IsZero()
-	if c.Flags(&present, &f.tombstone, &f.uncountable); !present {
+	c.Flags(&present, &f.tombstone, &f.uncountable, &f.tentative)
+	if !present {
 		return
 	}
 	f.version.Code(c)
@@ -132,12 +142,15 @@ func (ch *change) Code(c *wire.Codec) {
 }
 
 // totals are sums over all entries.
-type totals struct{ objects, tombstones, damaged, liveBytes int64 }
+type totals struct{ objects, tombstones, damaged, tentative, liveBytes int64 }
 
 // add counts a footprint with sign 1, or takes it back with sign -1.
 func (t *totals) add(key string, f *footprint, sign int64) {
 	if f.uncountable {
 		t.damaged += sign
+	}
+	if f.tentative {
+		t.tentative += sign
 	}
 	if f.tombstone {
 		t.tombstones += sign

@@ -131,6 +131,11 @@ func makeBlobObject(key string, time uint64, blobs ...record.Blob) replica.Item 
 }
 
 func (h *harness) tryApply(items ...replica.Item) (*replica.ApplyReply, error) {
+	// The proof makes each item a vote, also after a restart has raised the promises.
+	items = slices.Clone(items)
+	for index := range items {
+		items[index].Committed = true
+	}
 	return h.Apply(background, &replica.ApplyRequest{Origin: replica.Origin{Epoch: h.GetOperationEpoch()}, Items: items})
 }
 

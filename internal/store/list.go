@@ -34,8 +34,9 @@ func (s *Store) List(_ context.Context, request *replica.ListRequest) (*replica.
 		lower := appendRecordKey(nil, recordSpace, max(request.Prefix, request.Start))
 		return s.index.iterate(lower, getRecordPrefixEnd(request.Prefix), func(iterator *pebble.Iterator) error {
 			if request.Known != nil {
-				countable, err := s.readPage(iterator, request, reply, false)
-				if reply.Omitted = countable && reply.Digest == *request.Known; reply.Omitted || err != nil {
+				areVotes, err := s.readPage(iterator, request, reply, false)
+				reply.Omitted = areVotes && reply.Digest == *request.Known
+				if reply.Omitted || err != nil {
 					return err
 				}
 			}
@@ -51,10 +52,10 @@ func getRecordPrefixEnd(prefix string) []byte {
 }
 
 // readPage sets the digest and extent of a page, and with materialize also its
-// entries. It reports whether all entries are countable.
+// entries. It reports whether all entries are votes.
 func (s *Store) readPage(iterator *pebble.Iterator, request *replica.ListRequest, reply *replica.ListReply, materialize bool) (bool, error) {
 	*reply = replica.ListReply{}
-	countable := true
+	areVotes := true
 	var entryCount, liveCount int
 	var size int64
 	var e entry
@@ -75,7 +76,7 @@ func (s *Store) readPage(iterator *pebble.Iterator, request *replica.ListRequest
 		if !e.Version.IsZero() {
 			reply.Digest = reply.Digest.Add(record.HashRecord(e.Key, e.Version))
 		}
-		countable = countable && e.IsCountable()
+		areVotes = areVotes && e.IsVote()
 		entryCount, size = entryCount+1, size+e.getRecordSize()
 		var group string
 		if e.IsLive() {
@@ -84,12 +85,12 @@ func (s *Store) readPage(iterator *pebble.Iterator, request *replica.ListRequest
 		switch {
 		case liveCount >= max(request.Limit, 1) || entryCount >= maxPageEntries || size >= maxPageBytes:
 			reply.Truncated = true
-			return countable, nil
+			return areVotes, nil
 		case group != "":
 			valid = iterator.SeekGE(getRecordPrefixEnd(group))
 		default:
 			valid = iterator.Next()
 		}
 	}
-	return countable, s.handleIndexError(iterator.Error())
+	return areVotes, s.handleIndexError(iterator.Error())
 }

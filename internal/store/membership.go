@@ -18,6 +18,8 @@ type memberState struct {
 	incarnations record.Incarnations
 	minEpochs    record.Epochs
 	clockFloor   uint64
+	// mark is above the Time of every proposal that the member has answered.
+	mark         uint64
 	indexRebuilt bool
 	// rolledBack means that the disk was found old since the member last voted.
 	rolledBack bool
@@ -30,7 +32,11 @@ func (m *memberState) Code(c *wire.Codec) {
 	m.incarnations.Code(c)
 	m.minEpochs.Code(c)
 	wire.Int(c, &m.clockFloor)
-	c.Flags(&m.indexRebuilt, &m.rolledBack)
+	hasMark := m.mark != 0
+	c.Flags(&m.indexRebuilt, &m.rolledBack, &hasMark)
+	if hasMark {
+		wire.Int(c, &m.mark)
+	}
 	m.scrub.Code(c)
 }
 
@@ -72,12 +78,13 @@ func (m *membership) findVotingBlocker(self int) string {
 	return ""
 }
 
-// getHeaderSince returns the header for an operation that ran from before to m.
-func (m *membership) getHeaderSince(before *membership) replica.Header {
+// getHeaderSince returns the header for an operation that ran from before until now.
+func (s *Store) getHeaderSince(before *membership) replica.Header {
+	m := s.membership.Load()
 	return replica.Header{
 		Voting: before.voting && m.voting, Stale: before.stale || m.stale,
 		Incarnation: before.incarnation, DiskEpoch: before.diskEpoch,
-		Incarnations: m.observed, ClockFloor: m.clockFloor,
+		Incarnations: m.observed, ClockFloor: m.clockFloor, Clock: s.clock.Get(),
 	}
 }
 
@@ -151,10 +158,7 @@ func (s *Store) restoreMembership() error {
 }
 
 // GetHeader implements replica.LocalReader.
-func (s *Store) GetHeader() replica.Header {
-	m := s.membership.Load()
-	return m.getHeaderSince(m)
-}
+func (s *Store) GetHeader() replica.Header { return s.getHeaderSince(s.membership.Load()) }
 
 // GetOperationEpoch implements replica.LocalReader.
 func (s *Store) GetOperationEpoch() record.Epoch {
@@ -261,10 +265,12 @@ func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (
 	}
 	contents, m := s.contents.Load(), s.membership.Load()
 	reply := &replica.StatusReply{
-		Header: m.getHeaderSince(before), MinEpochs: m.minEpochs, IndexRebuilt: m.indexRebuilt, DataLost: m.hasLostData(s.options.Member),
+		Header: s.getHeaderSince(before), MinEpochs: m.minEpochs, Mark: m.mark,
+		IndexRebuilt: m.indexRebuilt, DataLost: m.hasLostData(s.options.Member),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.runs.getSum(),
 		ObjectCount: uint64(contents.totals.objects), TombstoneCount: uint64(contents.totals.tombstones),
-		DamagedCount: uint64(contents.totals.damaged), LiveBytes: contents.totals.liveBytes,
+		DamagedCount: uint64(contents.totals.damaged), TentativeCount: uint64(contents.totals.tentative),
+		LiveBytes: contents.totals.liveBytes,
 		UsedBytes: s.segments.totalBytes.Load() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
 	}
 	if reply.Failed {

@@ -37,8 +37,9 @@ func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
 // decision must not store it again without that flag.
 func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
 	current := s.contents.Load()
-	// tombstoneSpace does not show suspect marks.
-	if len(writes) < minBatchLookups || current.totals.tombstones == 0 || current.totals.damaged > 0 {
+	// tombstoneSpace does not show suspect marks and tentative flags.
+	totals := &current.totals
+	if len(writes) < minBatchLookups || totals.tombstones == 0 || totals.damaged > 0 || totals.tentative > 0 {
 		return s.prefetchEntries(record.GetKeys(writes))
 	}
 	held, err := s.index.findTombstones(writes)
@@ -66,7 +67,8 @@ func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
 	return p, nil
 }
 
-// findTombstones reports for each of writes whether it is a current tombstone.
+// findTombstones reports for each of writes whether it is a current tombstone
+// without a lineage.
 func (r indexReader) findTombstones(writes []record.KeyVersion) ([]bool, error) {
 	held := make([]bool, len(writes))
 	order := sortIndexes(len(writes), func(a, b int) int { return writes[a].Version.Compare(writes[b].Version) })
@@ -82,7 +84,9 @@ func (r indexReader) findTombstones(writes []record.KeyVersion) ([]bool, error) 
 					break
 				}
 			}
-			if held[index] = bytes.Equal(iterator.Key(), indexKey); held[index] && !iterator.Next() {
+			isCurrent := bytes.Equal(iterator.Key(), indexKey)
+			held[index] = isCurrent && len(iterator.Value()) == 0
+			if isCurrent && !iterator.Next() {
 				break
 			}
 		}

@@ -51,7 +51,11 @@ func (n *contents) Code(c *wire.Codec) {
 	wire.Int(c, &n.position.segment)
 	c.Fixed64(&n.position.history)
 	c.Fixed64(&n.position.previousHistory)
-	c.Flags(&n.position.diverged)
+	hasTentative := n.totals.tentative != 0
+	c.Flags(&n.position.diverged, &hasTentative)
+	if hasTentative {
+		wire.Int(c, &n.totals.tentative)
+	}
 	for _, value := range [...]*int64{&n.position.offset, &n.totals.objects, &n.totals.tombstones, &n.totals.damaged, &n.totals.liveBytes} {
 		wire.Int(c, value)
 	}
@@ -189,11 +193,21 @@ func (u *indexUpdate) writeDerivedData(ch *change) {
 	} else if previous.uncountable {
 		u.write(-1, appendRecordKey(u.key, damageSpace, key), nil)
 	}
+	if previous.tentative {
+		u.write(-1, appendVersionKey(u.key, tentativeSpace, previous.version, key), nil)
+	}
+	if next.tentative {
+		u.write(1, appendVersionKey(u.key, tentativeSpace, next.version, key), nil)
+	}
 	u.addUsage(key, previous, -1)
 	u.addUsage(key, &next, 1)
 	if previous.version != next.version {
-		u.addVersion(key, previous, -1)
-		u.addVersion(key, &next, 1)
+		var marker []byte
+		if ch.next.Lineage != nil {
+			marker = lineageMarker
+		}
+		u.addVersion(key, previous, -1, nil)
+		u.addVersion(key, &next, 1, marker)
 		u.releasedBlobs = append(u.releasedBlobs, previous.blobs...)
 	}
 }
@@ -206,13 +220,13 @@ func (u *indexUpdate) addUsage(key string, f *footprint, sign int64) {
 }
 
 // addVersion adds or removes everything that depends only on key and version.
-func (u *indexUpdate) addVersion(key string, f *footprint, sign int64) {
+func (u *indexUpdate) addVersion(key string, f *footprint, sign int64, tombstoneValue []byte) {
 	if f.version.IsZero() {
 		return
 	}
 	u.write(sign, appendVersionKey(u.key, versionSpace, f.version, key), nil)
 	if f.tombstone {
-		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.version, key), nil)
+		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.version, key), tombstoneValue)
 	}
 	for _, blob := range f.blobs {
 		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))

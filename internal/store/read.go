@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -36,26 +37,66 @@ func (s *Store) LookupVersion(write record.KeyVersion, result *replica.LocalEntr
 }
 
 // Query implements replica.Replica.
-func (s *Store) Query(_ context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
-	return serve(s, &replica.QueryReply{}, func(reply *replica.QueryReply) error {
-		var e entry
-		for index, known := range request.Keys {
-			if index < len(request.SlotDigests) && s.slots.matches(known.Key, request.SlotDigests[index]) {
-				continue
+func (s *Store) Query(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
+	return s.answerQuery(ctx, request, false)
+}
+
+// Propose implements replica.Replica.
+func (s *Store) Propose(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
+	return s.answerQuery(ctx, request, true)
+}
+
+func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, mayWait bool) (*replica.QueryReply, error) {
+	return serve(s, &replica.QueryReply{}, func(reply *replica.QueryReply) (err error) {
+		if request.Clock != 0 {
+			s.ObserveClock(request.Clock)
+		}
+		reply.Outcomes = slices.Grow(reply.Outcomes, len(request.Proposals))
+		for _, proposal := range request.Proposals {
+			if proposal.Index < 0 || proposal.Index >= len(request.Keys) {
+				return fmt.Errorf("a proposal names key %d of %d", proposal.Index, len(request.Keys))
 			}
-			if err := s.lookUp(known.Key, &e); err != nil {
+			outcome, err := s.recordProposal(ctx, request.Keys[proposal.Index].Key, proposal.Proposal, mayWait)
+			if err != nil {
 				return err
 			}
-			if e.IsCountable() && e.Version == known.Version {
-				continue
-			}
-			if e.Key = ""; known.Version == record.MaxVersion {
-				e.Size, e.Metadata, e.Blobs = 0, nil, nil
-			}
-			reply.Differences = append(reply.Differences, replica.Difference{Index: index, Entry: e.Entry})
+			reply.Outcomes = append(reply.Outcomes, outcome)
+		}
+		reply.Differences, err = s.findDifferences(request)
+		if err != nil || len(request.Proposals) == 0 {
+			return err
+		}
+		// The fence is read last, so it covers each purge that a lookup saw.
+		err = s.checkOrigin(request.Origin, &s.membership.Load().memberState)
+		if err == nil || mayWait {
+			return err
+		}
+		for index := range reply.Outcomes {
+			reply.Outcomes[index] = replica.ProposalDeferred
 		}
 		return nil
 	})
+}
+
+func (s *Store) findDifferences(request *replica.QueryRequest) (differences []replica.Difference, err error) {
+	var e entry
+	for index, known := range request.Keys {
+		if index < len(request.SlotDigests) && s.slots.matches(known.Key, request.SlotDigests[index]) {
+			continue
+		}
+		if err := s.lookUp(known.Key, &e); err != nil {
+			return nil, err
+		}
+		if e.IsVote() && e.Version == known.Version {
+			continue
+		}
+		e.Key = ""
+		if known.Version == record.MaxVersion {
+			e.Lineage, e.Size, e.Metadata, e.Blobs = nil, 0, nil, nil
+		}
+		differences = append(differences, replica.Difference{Index: index, Entry: e.Entry})
+	}
+	return differences, nil
 }
 
 // readStoredBody reads a range of the copy that e names.
@@ -89,7 +130,7 @@ func (s *Store) readBody(e *entry, offset, length int64, buffer *[]byte) ([]byte
 		switch err := s.index.getEntry(e.Key, current); {
 		case err != nil:
 			return nil, err
-		case current.Version != e.Version:
+		case current.GetWriteVersion() != e.GetWriteVersion():
 			return nil, fmt.Errorf("key %q, version %s: %w", e.Key, e.Version, replica.ErrGone)
 		case current.hasSameBody(e):
 			if !current.Damaged {
@@ -133,7 +174,14 @@ func limitOrMaximum[T int | int64](limit, maximum T) T {
 // Scan implements replica.Replica.
 func (s *Store) Scan(_ context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
 	return serve(s, &replica.ScanReply{}, func(reply *replica.ScanReply) (err error) {
-		reply.Keys, reply.End, err = s.index.listVersions(versionSpace, request.Range, limitOrMaximum(request.Limit, maxPageEntries))
+		limit := limitOrMaximum(request.Limit, maxPageEntries)
+		if request.OnlyTentative {
+			view := s.takeSnapshot()
+			defer view.release()
+			reply.Keys, reply.End, err = view.listTentative(request.Range, limit)
+		} else {
+			reply.Keys, reply.End, err = s.index.listVersions(versionSpace, request.Range, limit)
+		}
 		return err
 	})
 }

@@ -47,7 +47,7 @@ func (r *relocator) commit(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			checksums[index] = appendChecksums(nil, computeBodySeed(e.Version), bodies[index])
+			checksums[index] = appendChecksums(nil, computeBodySeed(e.GetWriteVersion()), bodies[index])
 		}
 	}
 	if err := s.markDamaged(ctx, damaged); err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -21,8 +22,8 @@ const (
 //
 // A key's hash selects a slot, which holds the sum of the hashes of its records.
 // If two members have equal sums in a key's slot, they hold the same version of
-// that key. A key that is damaged or suspect adds a term that differs between
-// members, so its slot matches no other.
+// that key. Each flag that keeps an entry from being a vote adds a term that
+// differs between members, so its slot matches no other.
 //
 // Slots are grouped into stripes, each with a sequence lock that is odd while a
 // commit changes one of its keys. A reader thus never pairs a sum with a record
@@ -30,8 +31,8 @@ const (
 type slotTable struct {
 	sums    []atomic.Uint64
 	stripes []stripe
-	// damageSeed differs between members.
-	damageSeed uint64
+	// flagSeed differs between members.
+	flagSeed uint64
 	// built is false until the sums include the records from before Open.
 	built atomic.Bool
 }
@@ -55,12 +56,14 @@ func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe) {
 }
 
 // getTerm returns what the state of a key contributes to its slot.
-func (t *slotTable) getTerm(key string, version record.Version, uncountable bool) (term uint64) {
-	if !version.IsZero() {
-		term = record.HashRecord(key, version).Low
+func (t *slotTable) getTerm(key string, f *footprint) (term uint64) {
+	if !f.version.IsZero() {
+		term = record.HashRecord(key, f.version).Low
 	}
-	if uncountable {
-		term += xxh3.HashStringSeed(key, t.damageSeed)
+	for _, isSet := range [...]bool{f.uncountable, f.tentative} {
+		if isSet {
+			term += xxh3.HashStringSeed(key, t.flagSeed)
+		}
 	}
 	return term
 }
@@ -84,7 +87,7 @@ func (t *slotTable) finishChanges(changes []change) {
 	for index := range changes {
 		previous, next := &changes[index].previous, &changes[index].next
 		sum, _ := t.locate(xxh3.HashString(next.Key))
-		sum.Add(t.getTerm(next.Key, next.Version, !next.IsCountable()) - t.getTerm(next.Key, previous.version, previous.uncountable))
+		sum.Add(t.getTerm(next.Key, new(next.getFootprint())) - t.getTerm(next.Key, previous))
 	}
 	for index := range changes {
 		_, stripe := t.locate(xxh3.HashString(changes[index].next.Key))
@@ -148,7 +151,7 @@ func (s *Store) lookUpVersion(write record.KeyVersion, e *entry) error {
 func (s *Store) startSlotBuild() {
 	t, slotCount := &s.slots, s.options.SlotCount
 	t.sums, t.stripes = make([]atomic.Uint64, slotCount), make([]stripe, (slotCount+slotsPerStripe-1)/slotsPerStripe)
-	t.damageSeed = uint64(s.options.Member) + 1
+	t.flagSeed = uint64(s.options.Member) + 1
 	view := s.takeSnapshot()
 	s.goroutines.Go(func() {
 		defer view.release()
@@ -157,13 +160,14 @@ func (s *Store) startSlotBuild() {
 			sum.Add(hashRecord(key, version).Low)
 			return s.running.Err()
 		})
-		if err == nil {
-			err = view.scanSpace(damageSpace, func(key, _ []byte) error {
-				sum, _ := t.locate(xxh3.Hash(key))
-				sum.Add(t.getTerm(string(key), record.Version{}, true))
-				return nil
-			})
+		addFlag := func(key []byte) error {
+			sum, _ := t.locate(xxh3.Hash(key))
+			sum.Add(t.getTerm(string(key), &footprint{uncountable: true}))
+			return nil
 		}
+		err = errors.Join(err,
+			view.scanSpace(damageSpace, func(key, _ []byte) error { return addFlag(key) }),
+			view.scanSpace(tentativeSpace, func(key, _ []byte) error { return addFlag(key[versionSize:]) }))
 		s.logFailure("building the slot table", err)
 		t.built.Store(err == nil)
 	})

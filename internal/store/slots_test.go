@@ -72,7 +72,7 @@ func TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack(t *testing.T) {
 		readers.Go(func() {
 			var found, previous replica.LocalEntry
 			for ; found.Version.Time < lastTime && assert.NoError(t, h.Lookup("oa", &found)); previous = found {
-				expected := toSlotDigest(h.slots.getTerm("oa", found.Version, false))
+				expected := toSlotDigest(h.slots.getTerm("oa", &footprint{version: found.Version}))
 				if found.Version.Less(previous.Version) || found.SlotDigest != 0 && found.SlotDigest != expected ||
 					previous.Version != found.Version && h.slots.matches("oa", previous.SlotDigest) {
 					assert.Fail(t, fmt.Sprintf("lookup returned %v after %v", found, previous))

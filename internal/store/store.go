@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/record"
+	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
@@ -56,6 +57,12 @@ type Store struct {
 	membershipMutex sync.Mutex
 	membership      atomic.Pointer[membership]
 	history         uint64
+
+	clock    register.Clock
+	promises *register.Promises
+	// markDue wakes runMarkUpdates. activeGroup is nil between commit groups.
+	markDue     chan struct{}
+	activeGroup atomic.Pointer[commitGroupState]
 
 	slots     slotTable
 	queue     commitQueue
@@ -99,7 +106,7 @@ func newStore(options Options) *Store {
 	s.running, s.stop = context.WithCancelCause(context.Background())
 	s.membership.Store(&membership{})
 	s.contents.Store(&contents{})
-	s.queue.ready = make(chan struct{}, 1)
+	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.listingDeletions.ready, s.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.segments.entries = map[uint64]*segment{}
 	s.blobs.entries = map[record.BlobID]*blobState{}
@@ -135,7 +142,7 @@ func openOnce(options Options) (*Store, error) {
 }
 
 func (s *Store) start() error {
-	for _, step := range []func() error{s.prepareDirectory, s.openIndex, s.replayLog} {
+	for _, step := range []func() error{s.prepareDirectory, s.openIndex, s.replayLog, s.restorePromises} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -147,6 +154,7 @@ func (s *Store) start() error {
 	}
 	s.serving.Store(true)
 	s.measureIndex()
+	s.goroutines.Go(s.runMarkUpdates)
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runFileChecks)
 	s.goroutines.Go(func() { s.runIndexCompactions(&s.listingDeletions, maxListingPause) })
@@ -242,7 +250,7 @@ func serve[R replica.Reply](s *Store, reply R, operation func(reply R) error) (R
 	if err := operation(reply); err != nil {
 		return none, err
 	}
-	*reply.GetReplyHeader() = s.membership.Load().getHeaderSince(before)
+	*reply.GetReplyHeader() = s.getHeaderSince(before)
 	return reply, nil
 }
 

@@ -39,8 +39,8 @@ func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
 		requireRefused("member 3 of 3 is invalid", func(o *Options) { o.Member = 3 })
 		path := h.getPath(identityName)
 		original := h.readFile(path)
-		h.replaceFile(path, bytes.Replace(original, []byte(`"format":1`), []byte(`"format":2`), 1))
-		requireRefused("format version 2", func(*Options) {})
+		h.replaceFile(path, bytes.Replace(original, []byte(`"format":2`), []byte(`"format":3`), 1))
+		requireRefused("format version 3", func(*Options) {})
 		h.replaceFile(path, bytes.Replace(original, []byte(`"member":0`), []byte(`"member":1`), 1))
 		requireRefused("checksum", func(*Options) {})
 		require.NoError(t, h.disk.Remove(path))
@@ -95,6 +95,7 @@ func TestIncarnationsAndEpochs(t *testing.T) {
 		require.Equal(t, record.Epoch{Incarnation: 3}, h.GetOperationEpoch())
 		require.Equal(t, replica.Header{
 			Stale: true, Incarnation: 3, DiskEpoch: record.Epoch{Incarnation: 1}, Incarnations: record.Incarnations{3, 4}, ClockFloor: 77,
+			Clock: 78,
 		}, h.GetHeader())
 		require.ErrorContains(t, h.StartVoting(3), "below the minimum")
 		require.NoError(t, h.ClearStale(minimum))
@@ -137,9 +138,10 @@ func TestGuardsAndQueries(t *testing.T) {
 		h.apply(bucket)
 		for guardTime := uint64(4); guardTime <= 6; guardTime++ {
 			guard := &record.KeyVersion{Key: "b", Version: makeVersion(guardTime)}
-			_, err := h.Apply(background, &replica.ApplyRequest{Guard: guard, Items: []replica.Item{makeObject("o", 10+guardTime, 10)}})
-			require.Equal(t, guardTime < 5, errors.Is(err, replica.ErrGuardFailed))
-			require.Equal(t, guardTime >= 5, h.lookup("o").IsLive())
+			applied, err := h.Apply(background, &replica.ApplyRequest{Guard: guard, Items: []replica.Item{makeObject("o", 10+guardTime, 10)}})
+			require.NoError(t, err)
+			require.Equal(t, guardTime < 5, applied.IsGuardOutdated)
+			require.Equal(t, makeVersion(10+guardTime), h.lookup("o").Version)
 			_, err = h.List(background, &replica.ListRequest{Prefix: "o", Limit: 1, Guard: guard})
 			require.Equal(t, guardTime > 5, errors.Is(err, replica.ErrGuardFailed))
 		}
@@ -224,8 +226,9 @@ func TestFullDiskRefusesContentButFreesSpace(t *testing.T) {
 		require.Equal(t, replica.Stored, h.apply(items[0]).Outcome)
 		usedBytes := h.segments.totalBytes.Load()
 		for index := 0; index < len(items); index += 3 {
-			_, err := h.tryApply(makeObject("onew", 100, 10), makeTombstone(items[index].Key, uint64(200+index)))
-			require.ErrorIs(t, err, replica.ErrDiskFull)
+			reply, err := h.tryApply(makeObject("onew", 100, 10), makeTombstone(items[index].Key, uint64(200+index)))
+			require.NoError(t, err)
+			require.Equal(t, []replica.ApplyResult{{Outcome: replica.NoSpace}, {Changed: true}}, reply.Results)
 		}
 		time.Sleep(time.Minute)
 		require.Less(t, h.segments.totalBytes.Load(), usedBytes*3/4)

@@ -40,6 +40,14 @@ func (s *Store) Summarize(ctx context.Context, request *replica.SummarizeRequest
 				return cmp.Or(err, ctx.Err())
 			}
 		}
+		for index := range reply.Summaries {
+			summary := &reply.Summaries[index]
+			keys, _, err := view.listTentative(summary.Range, 1)
+			if err != nil {
+				return err
+			}
+			summary.HasTentative = len(keys) > 0
+		}
 		return nil
 	})
 }

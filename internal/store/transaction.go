@@ -15,6 +15,7 @@ import (
 type transaction struct {
 	frame
 	store            *Store
+	group            *commitGroupState
 	state            memberState
 	voting, diskFull bool
 	// buffer has room for the frame header, and then the bodies.
@@ -28,15 +29,21 @@ type transaction struct {
 
 func (s *Store) beginTransaction() *transaction {
 	c, m := &s.committer, s.membership.Load()
+	c.groupCount++
+	group := &commitGroupState{number: c.groupCount, finished: make(chan struct{})}
+	s.activeGroup.Store(group)
 	return &transaction{
 		frame: frame{commit: s.contents.Load().position.commit + 1, segment: c.segment, offset: c.offset, changes: c.changes},
-		store: s, state: m.memberState, voting: m.voting, diskFull: s.isDiskFull(),
+		store: s, group: group, state: m.memberState, voting: m.voting, diskFull: s.isDiskFull(),
 		buffer: append(c.buffer, make([]byte, frameHeaderSize)...),
 	}
 }
 
-// recycle keeps the transaction's buffers for the next one.
-func (t *transaction) recycle() {
+// finish releases the prepares that wait for the transaction, and keeps its buffers
+// for the next one.
+func (t *transaction) finish() {
+	t.store.activeGroup.Store(nil)
+	close(t.group.finished)
 	c := &t.store.committer
 	for index := range t.changes {
 		delete(c.pending, t.changes[index].next.Key)

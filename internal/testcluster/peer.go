@@ -100,3 +100,7 @@ func (p peerReplica) Confirm(ctx context.Context, request *replica.ConfirmReques
 func (p peerReplica) Purge(ctx context.Context, request *replica.PurgeRequest) (*replica.Header, error) {
 	return callPeer(ctx, p, "Purge", replica.Replica.Purge, request)
 }
+
+func (p peerReplica) Propose(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
+	return callPeer(ctx, p, "Propose", replica.Replica.Propose, request)
+}

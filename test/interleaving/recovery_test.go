@@ -90,10 +90,13 @@ func TestOverwriteDuringRecoveryDoesNotHideKey(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.writeKeys(nodeB, "o/older", 100, 1, "filler")
-		s.Nodes[nodeC].SetClockOffset(time.Hour)
+		s.Drop(testcluster.Requests("Apply").To(nodeC).And(carriesValue("acknowledged")))
+		held := s.Hold(testcluster.Requests("Apply").To(nodeA).And(carriesValue("acknowledged")))
+		result := s.startWrite(nodeB, key, "acknowledged")
 		s.writeKeys(nodeC, "o/newer", 4000, 1, "filler")
 		disk := s.Nodes[nodeA].CopyDisk()
-		s.writeOnly(nodeB, key, "acknowledged", nodeA, nodeB)
+		held.Release()
+		require.NoError(s.t, <-result)
 		acknowledged := s.getLocalEntry(nodeB, key).Version
 		s.rebootFrom(nodeA, disk)
 

@@ -1,0 +1,169 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"plenum/internal/record"
+	"plenum/internal/register"
+	"plenum/internal/replica"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
+)
+
+// conditionalSlotCount is the size of the table of last conditional writes. Two
+// keys in one slot can only cause a second prepare.
+const conditionalSlotCount = 1 << 14
+
+// Condition makes a write conditional.
+type Condition struct {
+	// Check returns nil if the write may replace current, which is not live if the
+	// key is absent or deleted. It runs more than once, and must not block.
+	Check func(current *record.Record) error
+	// IsSlow means that the commit will come much later, as after a blob upload. The
+	// first query then makes no promise.
+	IsSlow bool
+}
+
+// ConditionalWrite is a write to one key that depends on the key's current record.
+type ConditionalWrite struct {
+	pendingCommit
+	operation register.Operation
+	// current is the result of the first query.
+	current Value
+}
+
+// BeginConditionalWrite prepares a write to key, for which record.HasPromises must
+// be true, and reads readKeys at quorum, in one round trip.
+func (c *Coordinator) BeginConditionalWrite(ctx context.Context, key string, readKeys []string, condition Condition) (*ConditionalWrite, error) {
+	if key == "" || !record.HasPromises(key) {
+		return nil, fmt.Errorf("key %q is not in a key space with conditional writes", key)
+	}
+	w := &ConditionalWrite{operation: register.Operation{Kind: register.Conditional, Check: condition.Check}}
+	w.begin(c)
+	// A prepare denies the votes of concurrent writes, so one that is likely to
+	// fail its condition starts with a read.
+	var local replica.LocalEntry
+	if !condition.IsSlow && !c.keyLocks.isLocked(key) && c.cluster.Local.Lookup(key, &local) == nil && condition.Check(&local.Record) == nil {
+		w.operation.Proposal = replica.Proposal{Mode: replica.ModePrepare, Version: c.stampVersions(1)}
+	}
+	keys := append([]string{key}, readKeys...)
+	values := make([]Value, len(keys))
+	options := readOptions{origin: w.origin, proposals: []replica.Proposal{w.operation.Proposal}}
+	if _, err := c.read(ctx, keys, values, options); err != nil {
+		return nil, explainWriteFailure(err)
+	}
+	w.current, w.Values = values[0], values[1:]
+	return w, nil
+}
+
+// GetRefusal returns the error of the condition if the first query has shown that
+// to be the answer. The caller then needs no content and no Commit.
+func (w *ConditionalWrite) GetRefusal() error {
+	if w.current.certainty != register.Committed {
+		return nil
+	}
+	return w.operation.Check(&w.current.Record)
+}
+
+// Commit replaces the key's record with item, in one atomic step with the check of
+// the condition. If it returns the condition's error or ErrConflict, item never
+// takes effect. Call it once. guard and item.Body are as in Write.Commit.
+func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion, item replica.Item) error {
+	if item.Key != w.current.Key {
+		return fmt.Errorf("the item has key %q, and the write has key %q", item.Key, w.current.Key)
+	}
+	if err := w.GetRefusal(); err != nil {
+		return err
+	}
+	locks := &w.coordinator.keyLocks
+	o := &operation{
+		Operation: w.operation, pendingCommit: &w.pendingCommit, own: item, guard: guard, deadline: time.Now().Add(operationTimeout),
+	}
+	hasWaited, err := locks.lock(ctx, item.Key, o.deadline)
+	if err != nil {
+		return err
+	}
+	defer func() { locks.unlock(item.Key, o.Proposal.Version, o.WasSent()) }()
+
+	first := &w.current
+	if hasWaited {
+		first, o.Proposal.Mode = nil, replica.ModeRead
+	} else if o.Proposal.Mode == replica.ModePrepare && o.Proposal.Version.Time <= locks.getLastSent(item.Key) {
+		// This member's entry in the lineage could be that of the other write.
+		first = nil
+	}
+	_, err = o.run(ctx, false, first)
+	return explainWriteFailure(err)
+}
+
+// keyLocks lets a member run one conditional write on a key at a time, in order of
+// arrival, and with ascending versions. A lineage can then name each member's last
+// conditional write without a list of all of them.
+type keyLocks struct {
+	mutex sync.Mutex
+	locks map[string]*keyLock
+	// lastSent has, by key hash, a time that no finished write's version exceeds.
+	lastSent [conditionalSlotCount]uint64
+}
+
+type keyLock struct {
+	semaphore *semaphore.Weighted
+	// userCount counts the holder and those that wait.
+	userCount int
+}
+
+func (k *keyLocks) isLocked(key string) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.locks[key] != nil
+}
+
+func (k *keyLocks) getLastSent(key string) uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.lastSent[xxh3.HashString(key)%conditionalSlotCount]
+}
+
+// changeUserCount returns the lock of key, which exists while it has users.
+func (k *keyLocks) changeUserCount(key string, difference int) *keyLock {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	lock := k.locks[key]
+	if lock == nil {
+		lock = &keyLock{semaphore: semaphore.NewWeighted(1)}
+		k.locks[key] = lock
+	}
+	lock.userCount += difference
+	if lock.userCount == 0 {
+		delete(k.locks, key)
+	}
+	return lock
+}
+
+func (k *keyLocks) lock(ctx context.Context, key string, deadline time.Time) (hasWaited bool, err error) {
+	lock := k.changeUserCount(key, 1)
+	if lock.semaphore.TryAcquire(1) {
+		return false, nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := lock.semaphore.Acquire(ctx, 1); err != nil {
+		k.changeUserCount(key, -1)
+		return true, fmt.Errorf("%w: earlier conditional writes through this node did not finish: %w", ErrConflict, err)
+	}
+	return true, nil
+}
+
+// unlock ends a write whose highest version is last.
+func (k *keyLocks) unlock(key string, last record.Version, wasSent bool) {
+	if wasSent {
+		k.mutex.Lock()
+		slot := &k.lastSent[xxh3.HashString(key)%conditionalSlotCount]
+		*slot = max(*slot, last.Time)
+		k.mutex.Unlock()
+	}
+	k.changeUserCount(key, -1).semaphore.Release(1)
+}

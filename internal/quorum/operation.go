@@ -1,0 +1,144 @@
+package quorum
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"plenum/internal/record"
+	"plenum/internal/register"
+	"plenum/internal/replica"
+	"time"
+)
+
+// operationTimeout ends the retries of an operation that keeps being denied.
+const operationTimeout = 5 * time.Second
+
+// operation carries out the decisions of a register.Operation.
+type operation struct {
+	register.Operation
+	*pendingCommit
+	// own has the key, and unless Kind is register.Read the content to write.
+	own      replica.Item
+	guard    *record.KeyVersion
+	deadline time.Time
+}
+
+// run returns the committed record on which the answer rests. wasDenied makes it
+// start with a retry. first, unless nil, is the result of querying o.Proposal.
+func (o *operation) run(ctx context.Context, wasDenied bool, first *Value) (*Value, error) {
+	for current := first; ; current = nil {
+		var err error
+		if wasDenied {
+			err = o.backOff(ctx)
+		}
+		if err == nil && current == nil {
+			current, err = o.query(ctx)
+		}
+		if err == nil {
+			var isFinished bool
+			isFinished, err = o.advance(ctx, current)
+			if isFinished {
+				return current, err
+			}
+		}
+		wasDenied = errors.Is(err, errDenied) || errors.Is(err, ErrBodyGone)
+		if errors.Is(err, replica.ErrFenced) && !o.WasSent() {
+			// Only what has been sent ties an operation to its first epoch.
+			o.origin, wasDenied = o.coordinator.cluster.CaptureOrigin(), true
+		}
+		if err != nil && !wasDenied {
+			return nil, err
+		}
+	}
+}
+
+// advance takes the step that follows a query. If that finishes the operation, the
+// error is its answer. Otherwise a nil error asks for the next query at once.
+func (o *operation) advance(ctx context.Context, current *Value) (isFinished bool, err error) {
+	if err := current.checkDecided(false); err != nil {
+		return false, err
+	}
+	wasPrepare := o.Proposal.Mode == replica.ModePrepare
+	decision := o.Decide(current.getObservation())
+	switch decision.Step {
+	case register.Query:
+		if wasPrepare {
+			return false, errDenied
+		}
+		return false, nil
+	case register.Send:
+		err = o.send(ctx, current)
+		return err == nil || errors.Is(err, ErrGuardOutdated), err
+	case register.WriteBack:
+		err = o.commitBase(ctx, current, current.Record)
+	case register.Repropose:
+		o.coordinator.counters.reproposals.Add(1)
+		err = o.commitBase(ctx, current, current.Repropose(o.Proposal.Version))
+	}
+	switch {
+	case err != nil:
+		return false, err
+	case errors.Is(decision.Result, register.ErrOutcomeUnknown):
+		return true, fmt.Errorf("%w: %w", ErrNoQuorum, decision.Result)
+	case decision.Result == nil && o.guard != nil:
+		// Another operation has committed the write, and had no guard.
+		return true, ErrGuardOutdated
+	default:
+		return true, decision.Result
+	}
+}
+
+// backOff waits before the query that follows a conflict.
+func (o *operation) backOff(ctx context.Context) error {
+	c := o.coordinator
+	c.counters.retries.Add(1)
+	if time.Now().After(o.deadline) {
+		if o.Kind == register.Conditional && !o.WasSent() {
+			return fmt.Errorf("%w: no version was accepted within %v", ErrConflict, operationTimeout)
+		}
+		return fmt.Errorf("%w: concurrent writes denied every version for %v", ErrNoQuorum, operationTimeout)
+	}
+	var random [8]byte
+	c.readRandom(random[:])
+	if !c.sleep(time.Duration(binary.BigEndian.Uint64(random[:]) % uint64(o.Retry()))) {
+		return fmt.Errorf("%w: %w", ErrNoQuorum, c.lifetime.Err())
+	}
+	return o.checkClient(ctx)
+}
+
+// query asks a majority about the key, with a new version unless it only reads.
+func (o *operation) query(ctx context.Context) (*Value, error) {
+	if o.Proposal.Mode != replica.ModeRead {
+		o.Proposal.Version = o.coordinator.stampVersions(1)
+	}
+	values := make([]Value, 1)
+	options := readOptions{origin: o.origin, proposals: []replica.Proposal{o.Proposal}}
+	_, err := o.coordinator.read(ctx, []string{o.own.Key}, values, options)
+	return &values[0], err
+}
+
+// send commits the operation's own write on top of base.
+func (o *operation) send(ctx context.Context, base *Value) error {
+	if err := o.checkClient(ctx); err != nil {
+		return err
+	}
+	item := o.own
+	item.Record = o.BeginSend(item.Record, &base.Record)
+	return o.coordinator.replicateCombined(ctx, newApplyRequest(o.origin, o.guard, item))[0]
+}
+
+// commitBase commits the content of base as committed, and updates base to that.
+func (o *operation) commitBase(ctx context.Context, base *Value, committed record.Record) error {
+	c := o.coordinator
+	body, err := c.readWholeBody(ctx, base)
+	if err != nil {
+		return err
+	}
+	item := replica.Item{Entry: replica.Entry{Record: committed}, Body: body}
+	err = c.commitItem(ctx, &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{item}})
+	if err == nil {
+		base.setCommitted(&item, true)
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"plenum/internal/cluster"
+	"plenum/internal/replica"
+	"slices"
+	"time"
+)
+
+// blobCopyTimeout bounds copying blobs to complete a majority.
+const blobCopyTimeout = 15 * time.Minute
+
+// The causes for which a member that answers does not vote for an item.
+var (
+	errDenied         = fmt.Errorf("%w: nodes have promised a higher version", ErrNoQuorum)
+	errBlobsMissing   = fmt.Errorf("%w: too few nodes hold the content", ErrNoQuorum)
+	errNewerIsDamaged = errors.New("a node holds a newer version that is damaged")
+)
+
+var outcomeErrors = map[replica.ApplyOutcome]error{
+	replica.Uncountable: errNewerIsDamaged, replica.BlobsMissing: errBlobsMissing,
+	replica.Denied: errDenied, replica.NoSpace: ErrDiskFull,
+}
+
+// applyFunc sends one ApplyRequest to target.
+type applyFunc func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error)
+
+// replicate sends request to all members. It returns one result for each item, which
+// is nil or ErrGuardOutdated if a majority has voted for that item. It copies blobs
+// only if a majority depends on that.
+func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyRequest) []error {
+	results := c.applyToMajority(ctx, len(request.Items), transferTimeout,
+		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			return target.Apply(ctx, request)
+		})
+	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
+		return results
+	}
+	sources := append([]replica.Replica{c.cluster.Local}, c.cluster.Replicas...)
+	return c.applyToMajority(ctx, len(request.Items), blobCopyTimeout,
+		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			return replica.ApplyWithBlobs(ctx, target, request, sources)
+		})
+}
+
+// commitItem is replicate for the one item of a write-back or reproposal. It returns
+// ErrBodyGone if a new query may find another record to commit.
+func (c *Coordinator) commitItem(ctx context.Context, request *replica.ApplyRequest) error {
+	err := c.replicate(ctx, request)[0]
+	if errors.Is(err, errNewerIsDamaged) {
+		return ErrBodyGone
+	}
+	return err
+}
+
+func (c *Coordinator) applyToMajority(ctx context.Context, itemCount int, timeout time.Duration, apply applyFunc) []error {
+	p := newPoll(c.lifetime, c, c.configuration.Members, timeout, apply)
+	defer p.release()
+	// ctx cancels the calls only until a majority has answered.
+	defer context.AfterFunc(ctx, p.cancel)()
+
+	started := time.Now()
+	var denialTimer <-chan time.Time
+	for p.askAll(); p.isOpen(); {
+		isOpen, isDenied := c.assessVotes(p, itemCount)
+		if !isOpen {
+			break
+		}
+		// A retry is cheaper than waiting for a slow member that may yet vote.
+		if isDenied && denialTimer == nil {
+			denialTimer = time.After(time.Since(started) + c.health.getHedgeDelay())
+		} else if !isDenied {
+			denialTimer = nil
+		}
+		if !p.receive(denialTimer) {
+			break
+		}
+	}
+	results := make([]error, itemCount)
+	for index := range results {
+		results[index] = c.getItemResult(p, index)
+	}
+	return results
+}
+
+// selectByOutcome returns the counted members whose result for an item is outcome.
+func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.ApplyOutcome) (members cluster.Set) {
+	for member := range p.Voters.All() {
+		if p.replies[member].Results[index].Outcome == outcome {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// assessVotes reports whether more replies can commit another item, and whether only
+// promises keep all such items from being committed already.
+func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (isOpen, isDenied bool) {
+	isMajority := c.configuration.IsMajority
+	isDenied = true
+	for index := range itemCount {
+		votes := selectByOutcome(p, index, replica.Stored)
+		if isMajority(votes) || !isMajority(votes|p.pending) {
+			continue
+		}
+		if !isMajority(votes | selectByOutcome(p, index, replica.Denied)) {
+			return true, false
+		}
+		isOpen = true
+	}
+	return isOpen, isOpen
+}
+
+func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) error {
+	votes := selectByOutcome(p, index, replica.Stored)
+	if c.configuration.IsMajority(votes) {
+		for member := range votes.All() {
+			if p.replies[member].IsGuardOutdated {
+				return ErrGuardOutdated
+			}
+		}
+		return nil
+	}
+	failures := p.errors
+	for member := range p.Voters.All() {
+		failures[member] = outcomeErrors[p.replies[member].Results[index].Outcome]
+	}
+	// A denial is the cause only if a higher version could get a majority.
+	cause := findCause(failures[:], errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, errNewerIsDamaged)
+	denials := selectByOutcome(p, index, replica.Denied)
+	if denials != 0 && !errors.Is(cause, errBlobsMissing) && c.configuration.IsMajority(votes|denials|p.pending) {
+		cause = errDenied
+	}
+	return c.describeFailure(cause, votes)
+}

@@ -1,0 +1,75 @@
+package register
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const promiseLockCount = 256
+
+// Promises is what a replica remembers of the versions that it has seen in
+// queries. Keys share slots by hash, which can only cause a retry.
+//
+// The table is volatile. Its owner answers only proposals below a durable mark,
+// and calls RaiseAll with that mark before it votes again.
+type Promises struct {
+	slots []promiseSlot
+	locks [promiseLockCount]sync.Mutex
+	// minimum is a time that applies to both versions of every slot.
+	minimum atomic.Uint64
+}
+
+type promiseSlot struct {
+	// proposed is the highest version in any query, and promised that in any prepare.
+	proposed, promised record.Version
+	// lastGroup is the last commit group that checked promised.
+	lastGroup uint64
+}
+
+// NewPromises returns an empty table.
+func NewPromises(slotCount int) *Promises { return &Promises{slots: make([]promiseSlot, slotCount)} }
+
+// RaiseAll treats every version with a Time below mark as proposed and promised.
+func (p *Promises) RaiseAll(mark uint64) { raise(&p.minimum, mark) }
+
+func (p *Promises) lockSlot(key string) (*promiseSlot, *sync.Mutex) {
+	index := xxh3.HashString(key) % uint64(len(p.slots))
+	lock := &p.locks[index%promiseLockCount]
+	lock.Lock()
+	return &p.slots[index], lock
+}
+
+// Propose records a query for key. It reports whether an earlier query had a
+// higher version. A prepare may read the key only after the commit group lastGroup
+// has finished, because that may hold a vote for a lower version.
+func (p *Promises) Propose(key string, mode replica.QueryMode, version record.Version) (isBelowFloor bool, lastGroup uint64) {
+	slot, lock := p.lockSlot(key)
+	defer lock.Unlock()
+	isBelowFloor = version.Less(slot.proposed) || version.Time < p.minimum.Load()
+	slot.proposed = slot.proposed.Max(version)
+	if mode == replica.ModePrepare {
+		slot.promised = slot.promised.Max(version)
+	}
+	return isBelowFloor, slot.lastGroup
+}
+
+// Allows reports whether no promise forbids a vote for write. A commit group that
+// may cast the vote passes its number, which is above 0. Any other caller passes 0.
+func (p *Promises) Allows(write record.KeyVersion, group uint64) bool {
+	slot, lock := p.lockSlot(write.Key)
+	defer lock.Unlock()
+	slot.lastGroup = max(slot.lastGroup, group)
+	return !write.Version.Less(slot.promised) && write.Version.Time >= p.minimum.Load()
+}
+
+// IsVote reports whether a replica that holds current votes for version. isAllowed
+// means that its promises permit that, or that version is proven to be committed.
+// A version that current supersedes gets a vote too, on the same condition.
+func IsVote(current *replica.Entry, version record.Version, isAllowed bool) bool {
+	return isAllowed || current.Version == version && !current.Tentative
+}

@@ -1,0 +1,127 @@
+package repair
+
+import (
+	"context"
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"slices"
+)
+
+// minRangeProofItems is the batch size from which a proof compares one range digest
+// before it looks up keys.
+const minRangeProofItems = 64
+
+// proveItems sets Committed on each item that this member could otherwise store only
+// as tentative, if a cover of the voters holds it as votes. source is the donor's reply
+// with those items. Without a proof the record is still stored, so no error is returned.
+func (s *session) proveItems(ctx context.Context, items []replica.Item, source *replica.FetchReply) {
+	r := s.repairer
+	var unproven []*replica.Item
+	for index := range items {
+		if item := &items[index]; !item.Confirmed && r.local.NeedsProof(item.KeyVersion()) {
+			unproven = append(unproven, item)
+		}
+	}
+	if len(unproven) == 0 {
+		return
+	}
+	p := &proof{Repairer: r, votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
+	for index, item := range unproven {
+		p.writes = append(p.writes, item.KeyVersion())
+		if item.IsVote() {
+			p.votes[index].Add(s.member)
+		}
+	}
+	p.countReply(s.member, &source.Header)
+
+	// Each donor's batches start at another voter, which spreads the queries.
+	state := r.tracker.getState()
+	candidates := r.selectPeers(&state, (*peerState).isVoter)
+	position := slices.Index(candidates, s.member)
+	candidates = slices.Concat(candidates[position+1:], candidates[:max(position, 0)])
+	firstCount := min(r.cluster.Cover()-1, len(candidates))
+	p.askVoters(ctx, candidates[:firstCount])
+	p.askVoters(ctx, candidates[firstCount:])
+	for index, item := range unproven {
+		item.Committed = p.isProven(index)
+	}
+}
+
+// summarizeFetch returns the summary of the range that a fetch has covered, or nil if
+// it was by key or is small.
+func summarizeFetch(reply *replica.FetchReply) *replica.Summary {
+	if reply.End.IsZero() || len(reply.Items) < minRangeProofItems || !reply.Items[0].Version.Less(reply.End) {
+		return nil
+	}
+	summary := &replica.Summary{Range: record.VersionRange{Start: reply.Items[0].Version, End: reply.End}}
+	for index := range reply.Items {
+		summary.Digest = summary.Digest.Add(record.HashRecord(reply.Items[index].Key, reply.Items[index].Version))
+	}
+	return summary
+}
+
+// proof collects the votes for some writes.
+type proof struct {
+	*Repairer
+	replies cluster.Replies
+	writes  []record.KeyVersion
+	// votes has the members that hold each write as a vote.
+	votes []cluster.Set
+	// summary, unless nil, is that of a range with all writes.
+	summary *replica.Summary
+}
+
+func (p *proof) countReply(member int, header *replica.Header) {
+	if header.Voting {
+		p.replies.AddVoter(member, header.Incarnation)
+	}
+	p.replies.Observe(new(p.local.GetHeader().Incarnations))
+}
+
+func (p *proof) isProven(index int) bool {
+	return p.cluster.GetConfiguration().IsCover(p.votes[index] & p.replies.Voters)
+}
+
+// askVoters asks members about the writes that are not proven yet.
+func (p *proof) askVoters(ctx context.Context, members []int) {
+	var indexes []int
+	request := &replica.QueryRequest{}
+	for index, write := range p.writes {
+		if !p.isProven(index) {
+			indexes, request.Keys = append(indexes, index), append(request.Keys, write)
+		}
+	}
+	if len(indexes) == 0 {
+		return
+	}
+	replies, errs := callEach(members, func(member int) (*replica.QueryReply, error) { return p.askVoter(ctx, member, request) })
+	for _, member := range members {
+		if errs[member] != nil {
+			continue
+		}
+		p.countReply(member, &replies[member].Header)
+		for _, index := range indexes {
+			p.votes[index].Add(member)
+		}
+		for _, difference := range replies[member].Differences {
+			p.votes[indexes[difference.Index]].Remove(member)
+		}
+	}
+}
+
+// askVoter returns member's reply to request. An equal digest stands for one with no
+// differences, and costs a short scan instead of a lookup for each key.
+func (p *proof) askVoter(ctx context.Context, member int, request *replica.QueryRequest) (*replica.QueryReply, error) {
+	if p.summary != nil && len(request.Keys) >= minRangeProofItems {
+		summarize := &replica.SummarizeRequest{Ranges: []record.VersionRange{p.summary.Range}}
+		reply, err := call(ctx, p.Repairer, member, replica.Replica.Summarize, summarize)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Equal(reply.Summaries, []replica.Summary{*p.summary}) {
+			return &replica.QueryReply{Header: reply.Header}, nil
+		}
+	}
+	return call(ctx, p.Repairer, member, replica.Replica.Query, request)
+}

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"context"
+	"plenum/internal/record"
+)
+
+// LocalProposer is the member's clock, promises and votes.
+type LocalProposer interface {
+	// ObserveClock raises the member's logical clock to time. Call it with the wall
+	// clock at least once a second, which keeps the durable mark ahead of proposals.
+	ObserveClock(time uint64)
+	// ReserveTimes returns the first of count new, consecutive times of that clock.
+	ReserveTimes(count int) uint64
+	// LookupAndPropose is Query for one key with one proposal, and returns the entry
+	// as LocalReader.Lookup does.
+	LookupAndPropose(origin Origin, key string, proposal Proposal, entry *LocalEntry) (ProposalOutcome, error)
+	// MergeMark durably raises the mark to a donor's StatusReply.Mark, and treats all
+	// versions below that as promised.
+	MergeMark(mark uint64) error
+	// NeedsProof reports whether write would now be stored as tentative, unless it
+	// is Item.Committed.
+	NeedsProof(write record.KeyVersion) bool
+	// SetTentative sets the flag of each record that still has that version. Clear it
+	// only on the evidence that Item.Committed needs.
+	SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error
+}
