@@ -160,7 +160,7 @@ func (c *Cluster) WaitUntilVoting() {
 // damage.
 func (c *Cluster) IsConverged() bool {
 	return !slices.ContainsFunc(c.Nodes, func(node *Node) bool {
-		return !node.IsVoting() || node.GetStatus().DamagedCount > 0 || node.GetStatus().Digest != c.Nodes[0].GetStatus().Digest
+		return !node.IsVoting() || node.GetStatus().DamagedCount+node.GetStatus().TentativeCount > 0 || node.GetStatus().Digest != c.Nodes[0].GetStatus().Digest
 	})
 }
 
