@@ -234,3 +234,21 @@ func TestScatteredRecordsAbovePendingLimitAreFetchedOnce(t *testing.T) {
 		require.EqualValues(t, 40_000, h.getReport(0).Counters.RecordsFetched)
 	})
 }
+
+func TestSlowPeerDoesNotDelayPassesOverOthers(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
+		const recordCount, stride = 50_000, 500
+		h.write(h.getMembers(), h.newItems(0, recordCount, 1)...)
+		h.write(h.getMembers(1), h.newItems(0, recordCount/stride, stride)...)
+		// Every call to the outdated member 1 takes 1.8 s, just within its timeout.
+		h.SetLink(0, 1, testcluster.Link{Delay: 1800 * time.Millisecond})
+		scans := h.Observe(testcluster.Requests("Scan").From(0).To(1))
+		h.Nodes[0].StartRepair()
+		h.WaitForMessages(scans, 1)
+
+		tile, writtenAt := h.newTile("okey"), time.Now()
+		h.write([]int{2}, tile)
+		h.WaitUntil("the record arrives", func() bool { return h.getEntry(0, tile.Key).Version == tile.Version })
+		require.Less(t, time.Since(writtenAt), time.Minute)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,13 +54,16 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 		r.tracker.update((*trackedState).measureCatchUp)
 		select {
 		case chunks <- chunk.span:
+			p.searchingSince = time.Now()
 			return nil
 		case <-workContext.Done():
 			return workContext.Err()
 		}
 	})
 	close(chunks)
-	return errors.Join(group.Wait(), err)
+	err = errors.Join(group.Wait(), err)
+	p.searchingSince = time.Now()
+	return err
 }
 
 // splitChunks calls emit for each chunk of a range, from the newest to the

@@ -21,6 +21,9 @@ const (
 	// A donor that lacks behindThreshold of this member's records is behind. Its
 	// other peers then see the same differences, so they share one wasteLimit.
 	behindThreshold = 4000
+	// searchTimeout is how long a voting member searches one donor without pulling
+	// from it. A slow donor would otherwise delay the passes over all others.
+	searchTimeout = 30 * time.Second
 )
 
 // errDeferred ends a pass whose differences are mostly the donor's to repair.
@@ -40,13 +43,15 @@ type unpulledKeysError struct{ error }
 type pass struct {
 	*session
 	certifying bool
-	// deferrable passes wait for writes in flight, and end at wasteLimit.
+	// deferrable passes wait for writes in flight, and end at wasteLimit or searchTimeout.
 	deferrable bool
 
 	// pending has listed keys that are to be fetched, the first since pendingSince.
 	pending      []record.KeyVersion
 	pendingSince time.Time
 	waste        int
+	// searchingSince is the start of the run, or the end of its last pull.
+	searchingSince time.Time
 	// resumeBelow is the end of what a deferred pass left unvisited.
 	resumeBelow record.Version
 	// deficit estimates how many records this member lacks.
@@ -61,7 +66,7 @@ type pass struct {
 
 func (p *pass) run(ctx context.Context, span record.VersionRange) error {
 	before := p.repairer.tracker.getState()
-	p.deficit, p.surplus, p.hasEstimate = 0, 0, false
+	p.deficit, p.surplus, p.hasEstimate, p.searchingSince = 0, 0, false, time.Now()
 	err := p.walk(ctx, span, unknownCount, true)
 	if err == nil {
 		_, err = p.flush(ctx)
@@ -75,6 +80,7 @@ func (p *pass) run(ctx context.Context, span record.VersionRange) error {
 		if isFinished {
 			state.endCatchUp()
 		}
+		state.passBytes += state.counters.BytesPulled - before.counters.BytesPulled
 		if err != nil && !errors.Is(err, errDeferred) && state.counters.RecordsPulled == before.counters.RecordsPulled {
 			state.failedPullProgress += state.getPullProgress() - before.getPullProgress()
 		}
@@ -188,14 +194,14 @@ func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
 }
 
 // addWaste charges fruitless work, after which everything from visited on has
-// been visited. It returns errDeferred at wasteLimit.
+// been visited. It returns errDeferred at wasteLimit or searchTimeout.
 func (p *pass) addWaste(ctx context.Context, waste int, visited record.Version) error {
 	limit := wasteLimit
 	if p.surplus >= behindThreshold {
 		limit /= len(p.repairer.peers)
 	}
 	p.waste = max(0, p.waste+waste)
-	if !p.deferrable || p.waste <= limit {
+	if !p.deferrable || p.waste <= limit && time.Since(p.searchingSince) <= searchTimeout {
 		return nil
 	}
 	// The differences may be local records that the pending ones overwrite.
@@ -234,7 +240,7 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 			return changedCount, err
 		}
 	}
-	p.pending = p.pending[:0]
+	p.pending, p.searchingSince = p.pending[:0], time.Now()
 	return changedCount, nil
 }
 

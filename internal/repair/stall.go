@@ -146,7 +146,7 @@ func (r *Repairer) getJobStates(local *replica.StatusReply) []replica.JobState {
 		Progress: state.getPullProgress(), Cause: pullCause,
 	}, {
 		Name: "damage repair", HasWork: local.Voting && local.DamagedCount > 0, Timeout: passTimeout,
-		Progress: uint64(counters.RecordsRepaired + counters.RecordsReverted + counters.BytesPulled),
+		Progress: uint64(counters.RecordsRepaired + counters.RecordsReverted + counters.BytesPulled - state.passBytes),
 		Cause: cmp.Or(describeFailure(state.damageFailure),
 			fmt.Sprintf("No reachable member has an intact copy of %d damaged keys.", local.DamagedCount)),
 	}, {

@@ -42,6 +42,8 @@ type trackedState struct {
 	isScrubStepDue bool
 	// indexReadCount counts the Summarize and Scan replies from donors.
 	indexReadCount uint64
+	// passBytes is the part of Counters.BytesPulled from during the passes that have ended.
+	passBytes int64
 	// failedPullProgress is the progress of the passes that failed and pulled nothing.
 	failedPullProgress uint64
 }
