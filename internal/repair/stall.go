@@ -109,6 +109,9 @@ func (w *watchdog) isStalled(job string) bool {
 func (r *Repairer) runWatchdog(ctx context.Context) {
 	w := &r.tracker.watchdog
 	defer w.observeJobs(nil)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { r.watchTentativeRecords(ctx) })
 	for sleep(ctx, watchdogInterval) == nil {
 		r.tracker.update((*trackedState).refreshCatchUp)
 		var jobs []replica.JobState

@@ -2,11 +2,15 @@ package repair_test
 
 import (
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/testcluster"
 )
@@ -94,4 +98,43 @@ func TestCollectionThatWaitsForMemberIsReportedAsStall(t *testing.T) {
 		h.WaitUntilCollected()
 		h.waitUntilNoStall()
 	})
+}
+
+func TestUnresolvedTentativeRecordIsReportedAsStall(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		tile := h.newTile("okey")
+		h.write(h.getMembers(), tile)
+		queries := h.Drop(testcluster.Requests("Query").From(0))
+		require.NoError(t, h.Nodes[0].GetStore().SetTentative(t.Context(), []record.KeyVersion{tile.KeyVersion()}, true))
+		require.Contains(t, h.waitForStall("tentative records").Cause, tile.Key)
+		queries.Release()
+		h.waitUntilNoStall()
+		require.Zero(t, h.Nodes[0].GetStatus().TentativeCount)
+	})
+}
+
+func TestHungReadOfScrubIsReportedAsStall(t *testing.T) {
+	configure := func(options *repair.Options) { options.ScrubInterval = 10 * time.Second }
+	runCluster(t, testcluster.Options{Size: 1, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+		h.write(h.getMembers(), h.newTile("okey"))
+		resume := h.hangDisk(func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "/segments/")
+		})
+		defer resume()
+		require.Contains(t, h.waitForStall("scrub").Cause, "has not returned")
+		resume()
+		h.waitUntilNoStall()
+	})
+}
+
+// hangDisk blocks the selected file operations of member 0 until resume is called.
+func (h *harness) hangDisk(isSelected func(errorfs.Op) bool) (resume func()) {
+	resumed := make(chan struct{})
+	h.Nodes[0].SetDiskHook(func(operation errorfs.Op) error {
+		if isSelected(operation) {
+			<-resumed
+		}
+		return nil
+	})
+	return sync.OnceFunc(func() { close(resumed) })
 }
