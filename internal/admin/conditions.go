@@ -77,6 +77,10 @@ func (e *evaluation) addCondition(code string, severity Severity, node *NodeStat
 	e.conditions = append(e.conditions, condition)
 }
 
+func (e *evaluation) areSettled(a, b *NodeStatus) bool {
+	return e.isSettled[a.Name] && e.isSettled[b.Name]
+}
+
 func (e *evaluation) checkAvailability() {
 	switch v := e.verdict; {
 	case v.VotingCount < v.Majority:
@@ -189,9 +193,9 @@ func (e *evaluation) mayHaveMissedWrites(node *NodeStatus) bool {
 	uncomparedCount := countNodes(e.Nodes, func(peer *NodeStatus) bool {
 		report := node.getPeerReport(peer.Name)
 		return report != nil && peer.isDonor() && peer.Digest != node.Digest &&
-			(report.VerifiedAgeSeconds == nil || report.BehindSeconds > 0)
+			(report.VerifiedAgeSeconds == nil || report.BehindSeconds > 0) && !e.areSettled(node, peer)
 	})
-	return !e.isSettled[node.Name] && uncomparedCount >= e.verdict.Majority
+	return uncomparedCount >= e.verdict.Majority
 }
 
 func (e *evaluation) checkConfiguration(node *NodeStatus) {
@@ -274,7 +278,7 @@ func (e *evaluation) checkAntiEntropy(node *NodeStatus) {
 	var ages []float64
 	for _, peer := range e.Nodes {
 		// After an outage, a node that makes passes gets rejoinPeriod for this one.
-		isDue := !hasRecentPass || e.isSettled[node.Name] && e.isSettled[peer.Name]
+		isDue := !hasRecentPass || e.areSettled(node, &peer)
 		if age := getAge(&peer); isDue && age > maxVerifiedAge.Seconds() {
 			names, ages = append(names, peer.Name), append(ages, age)
 		}

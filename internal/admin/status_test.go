@@ -231,6 +231,18 @@ func TestReturnOfNodeCausesNoLinkWarningUnlessLinkStaysDown(t *testing.T) {
 	}
 }
 
+func TestNodeThatWasCutOffIsNotHealthyBeforeItHasComparedRecords(t *testing.T) {
+	past := &history{}
+	evaluateAfter(past, 0, func(n []NodeStatus) { setUnreachable(n[1:]) })
+	status := evaluateAfter(past, time.Minute, func(n []NodeStatus) {
+		n[0].Digest = "old"
+		for index := range n[0].Repair.Peers {
+			n[0].Repair.Peers[index].BehindSeconds = 60
+		}
+	})
+	require.Equal(t, "catching_up:n0", formatConditions(status))
+}
+
 func TestNodeWithoutAnyPassIsReportedWhileItsPeersRestart(t *testing.T) {
 	status := newStatus(func(n []NodeStatus) {
 		for index := range n {
