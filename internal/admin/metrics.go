@@ -117,6 +117,8 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addGauge("objects", "Live objects on this node.", float64(node.ObjectCount))
 	w.addGauge("tombstones", "Tombstones on this node.", float64(node.TombstoneCount))
 	w.addGauge("damaged_records", "Records that await repair on this node.", float64(node.DamagedCount))
+	w.addGauge("tentative_records", "Records that this node does not yet know to be committed.",
+		float64(node.TentativeCount))
 	w.addGauge("live_bytes", "Content size of the live records.", float64(node.LiveBytes))
 	w.addGauge("disk_used_bytes", "Size of the data directory.", float64(node.UsedBytes))
 	w.addGauge("disk_free_bytes", "Free space on the data directory's file system.", float64(node.FreeBytes))
@@ -166,6 +168,9 @@ func (w metricWriter) addQuorum(options *Options) {
 	w.addCounter("quorum_rounds", "Batched rounds that answered the queries.", float64(metrics.Rounds))
 	w.addCounter("quorum_hedged_rounds", "Rounds that asked more peers because one was slow.", float64(metrics.HedgedRounds))
 	w.addCounter("quorum_widened_rounds", "Rounds that asked more peers because the first majority disagreed.", float64(metrics.WidenedRounds))
+	w.addCounter("quorum_waiting_rounds", "Rounds whose proposal waited for a commit.", float64(metrics.WaitingRounds))
+	w.addCounter("quorum_retries", "Attempts repeated after a conflict with a promise.", float64(metrics.Retries))
+	w.addCounter("quorum_reproposals", "Records that were committed under a new version.", float64(metrics.Reproposals))
 	w.addCounter("quorum_write_backs", "Reads that had to store the winner on a majority first.", float64(metrics.WriteBacks))
 	w.addCounter("quorum_read_repairs", "Stale copies updated after a read.", float64(metrics.ReadRepairs))
 	w.addCounter("quorum_remote_body_reads", "Bodies read from a peer.", float64(metrics.RemoteBodyReads))

@@ -123,7 +123,7 @@ func convertReply(reply *replica.StatusReply) NodeStatus {
 	node := NodeStatus{
 		State: StateRecovering, Reason: reply.Reason,
 		ObjectCount: reply.ObjectCount, TombstoneCount: reply.TombstoneCount, DamagedCount: reply.DamagedCount,
-		Digest: reply.Digest.String(), Incarnation: reply.Incarnation,
+		TentativeCount: reply.TentativeCount, Digest: reply.Digest.String(), Incarnation: reply.Incarnation,
 		LiveBytes: reply.LiveBytes, UsedBytes: reply.UsedBytes, FreeBytes: reply.FreeBytes, TotalBytes: reply.TotalBytes,
 		DiskFull: reply.DiskFull, DiskFailed: reply.Failed, DiskIncomplete: reply.DataLost,
 	}

@@ -40,6 +40,8 @@ type NodeStatus struct {
 	ObjectCount    uint64 `json:"object_count"`
 	TombstoneCount uint64 `json:"tombstone_count"`
 	DamagedCount   uint64 `json:"damaged_count"`
+	// TentativeCount counts the records that the member does not yet know to be committed.
+	TentativeCount uint64 `json:"tentative_count"`
 	// Digest is equal on members that hold identical records.
 	Digest      string `json:"digest"`
 	Incarnation uint64 `json:"incarnation"`

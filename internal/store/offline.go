@@ -123,6 +123,9 @@ func (r *Reader) ListSuspectKeys() (keys []string, err error) {
 	return keys, err
 }
 
+// GetTentativeCount returns how many records the node does not know to be committed.
+func (r *Reader) GetTentativeCount() int64 { return r.store.contents.Load().totals.tentative }
+
 // contentReader streams the verified content of one record.
 type contentReader struct {
 	store *Store

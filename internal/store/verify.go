@@ -118,6 +118,9 @@ func (d derivedSums) addEntry(e *entry) {
 	if e.Tombstone {
 		d.add(appendVersionKey(nil, tombstoneSpace, e.Version, e.Key))
 	}
+	if e.Tentative {
+		d.add(appendVersionKey(nil, tentativeSpace, e.Version, e.Key))
+	}
 	if !e.IsCountable() {
 		d.add(appendRecordKey(nil, damageSpace, e.Key))
 	}
@@ -168,7 +171,7 @@ func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
 
 func (s *Store) verifyDerivedKeys(ctx context.Context, report *VerifyReport, expected derivedSums) error {
 	actual := derivedSums{}
-	for _, space := range []byte{blobSpace, damageSpace, tombstoneSpace, versionSpace} {
+	for _, space := range []byte{blobSpace, damageSpace, tentativeSpace, tombstoneSpace, versionSpace} {
 		err := s.index.scanSpace(space, func(key, _ []byte) error {
 			actual.add(bytes.Join([][]byte{{space}, key}, nil))
 			return ctx.Err()
