@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/base32"
 	"fmt"
@@ -57,13 +58,22 @@ func (k *accessKeyMetadata) Code(c *wire.Codec) {
 // key, which the operation itself then refuses.
 func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error) {
 	if c.isRoot(caller) {
-		return c.options.RootSecret, nil
+		return c.getRootSecret(ctx)
 	}
 	key, err := c.loadAccessKey(ctx, caller)
 	if err != nil {
 		return "", err
 	}
 	return key.Secret, nil
+}
+
+func (c *Catalog) getRootSecret(ctx context.Context) (string, error) {
+	if c.options.IsRootKeyCurrent != nil {
+		if isCurrent, err := c.options.IsRootKeyCurrent(ctx); err != nil || !isCurrent {
+			return "", cmp.Or(err, ErrNoSuchAccessKey)
+		}
+	}
+	return c.options.RootSecret, nil
 }
 
 func (c *Catalog) isRoot(caller *Caller) bool {

@@ -26,6 +26,28 @@ var (
 	permissionConfigure = permission{right: rightRoot}
 )
 
+// Action is a kind of operation that Authorize checks.
+type Action uint8
+
+const (
+	// ActionWrite writes or deletes objects, tags and uploads.
+	ActionWrite Action = iota
+	// ActionConfigure changes the settings of a bucket.
+	ActionConfigure
+)
+
+// Authorize returns nil if bucket is live and caller may perform action in it. It
+// costs one round trip to a majority, and lets a server refuse a request before it
+// reads the body. The operation itself authorizes again.
+func (c *Catalog) Authorize(ctx context.Context, caller *Caller, bucket string, action Action) error {
+	needed := permissionConfigure
+	if action == ActionWrite {
+		needed = permissionWrite
+	}
+	_, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, needed, "")
+	return err
+}
+
 // authorization is a pending decision on one operation. The records that decide
 // it are read in the same round trip as those of the operation.
 type authorization struct {
@@ -136,7 +158,7 @@ func (c *Catalog) readValues(ctx context.Context, caller *Caller, consistency qu
 
 // newQuorumCaller returns caller for the reads on which a write depends.
 func newQuorumCaller(caller *Caller) *Caller {
-	return &Caller{AccessKeyID: caller.AccessKeyID, Consistency: quorum.ConsistencyQuorum}
+	return &Caller{AccessKeyID: caller.AccessKeyID, Consistency: quorum.ConsistencyQuorum, IsDisconnected: caller.IsDisconnected}
 }
 
 // authorizedWrite is a write in a bucket. Values starts with those of the

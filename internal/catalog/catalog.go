@@ -26,6 +26,9 @@ const (
 // Options configures a Catalog. Only the root credentials are required.
 type Options struct {
 	RootAccessKeyID, RootSecret string
+	// IsRootKeyCurrent reports whether the cluster still uses this node's root key. It fails while too few
+	// members have been heard to tell. Nil means that the key is current.
+	IsRootKeyCurrent func(ctx context.Context) (bool, error)
 	// UploadExpiry is the age at which an unfinished multipart upload is aborted.
 	UploadExpiry time.Duration
 	Now          func() time.Time

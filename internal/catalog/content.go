@@ -14,13 +14,18 @@ import (
 // readBody reads content of size bytes and requires io.EOF after them. io.ReadFull
 // would drop an error that comes with the last byte, such as a checksum mismatch.
 func readBody(content io.Reader, size int64) ([]byte, error) {
+	// The first Read may wait for memory, so it precedes the allocation.
+	probe := make([]byte, 1)
+	received, err := content.Read(probe)
+	if received == 0 && err != nil {
+		return []byte{}, checkContentEnd(err, 0, size)
+	}
 	body := make([]byte, size)
-	var received int
-	var err error
+	copy(body, probe[:received])
 	for err == nil && received <= len(body) {
 		target := body[received:]
 		if len(target) == 0 {
-			target = make([]byte, 1)
+			target = probe
 		}
 		var count int
 		count, err = content.Read(target)

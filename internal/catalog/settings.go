@@ -53,6 +53,7 @@ type policyGrants uint8
 const (
 	grantRead policyGrants = 1 << iota
 	grantList
+	grantAvailable
 )
 
 func getPolicyGrants(policy *record.Record, bucket bucketVersion) policyGrants {
@@ -65,11 +66,18 @@ func getPolicyGrants(policy *record.Record, bucket bucketVersion) policyGrants {
 // GetPolicy returns the bucket's policy, or nil if it has none.
 func (c *Catalog) GetPolicy(ctx context.Context, caller *Caller, bucket string) (*Policy, error) {
 	payload, err := c.readSetting(ctx, caller, bucket, policySpace)
+	return decodePolicy(payload), err
+}
+
+func decodePolicy(payload []byte) *Policy {
 	if payload == nil {
-		return nil, err
+		return nil
 	}
 	grants := policyGrants(payload[0])
-	return &Policy{PublicRead: grants&grantRead != 0, PublicList: grants&grantList != 0, Document: payload[1:]}, nil
+	return &Policy{
+		PublicRead: grants&grantRead != 0, PublicList: grants&grantList != 0, AllowsAvailable: grants&grantAvailable != 0,
+		Document: payload[1:],
+	}
 }
 
 // SetPolicy replaces the bucket's policy, or deletes it if policy is nil.
@@ -82,6 +90,9 @@ func (c *Catalog) SetPolicy(ctx context.Context, caller *Caller, bucket string, 
 		}
 		if policy.PublicList {
 			grants |= grantList
+		}
+		if policy.AllowsAvailable {
+			grants |= grantAvailable
 		}
 		payload = append([]byte{byte(grants)}, policy.Document...)
 	}

@@ -16,6 +16,12 @@ type tagMetadata []Pair
 
 func (t *tagMetadata) Code(c *wire.Codec) { wire.SliceFunc(c, (*[]Pair)(t), codePair) }
 
+// decodeTags replaces the tags of object with those of a live tag record.
+func decodeTags(source *record.Record, object *Object) error {
+	object.Tags = nil
+	return decodeMetadata(source, (*tagMetadata)(&object.Tags))
+}
+
 // GetTags returns the current tags of an object. A bucket policy does not grant it.
 func (c *Catalog) GetTags(ctx context.Context, caller *Caller, bucket, key string) ([]Pair, error) {
 	opened, err := c.openTaggedObject(ctx, caller, Source{Bucket: bucket, Key: key}, permissionInspect)
@@ -56,8 +62,7 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 		return false, err
 	}
 	if values[0].IsLive() {
-		opened.object.Tags = nil
-		return true, decodeMetadata(&values[0].Record, (*tagMetadata)(&opened.object.Tags))
+		return true, decodeTags(&values[0].Record, opened.object)
 	}
 	// One read of both keys would not do: it does not order them.
 	values = make([]quorum.Value, 1)

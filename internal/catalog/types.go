@@ -71,6 +71,8 @@ type Bucket struct {
 // Policy is a bucket's anonymous access.
 type Policy struct {
 	PublicRead, PublicList bool
+	// AllowsAvailable permits available mode for what PublicRead and PublicList grant.
+	AllowsAvailable bool
 	// Document is the policy as the user sent it.
 	Document []byte
 }
@@ -106,7 +108,8 @@ type Checksum struct {
 type Content interface {
 	// Reader returns io.EOF only once the body is whole and has passed every
 	// check. Any other error is returned, wrapped, by the operation, which then
-	// has stored nothing.
+	// has stored nothing. The first Read follows authorization, and precedes any
+	// allocation that depends on the size, so it may wait for memory.
 	io.Reader
 	// GetSize returns the declared length.
 	GetSize() int64
