@@ -124,10 +124,19 @@ func (s *Store) advanceWitness(history uint64) {
 func (s *Store) restoreMembership() error {
 	position, witnessed := s.contents.Load().position, s.options.Witness.Load()
 	disagrees := witnessed != 0 && witnessed != position.history && witnessed != position.previousHistory
-	var reason string
+	var reason, logProblem string
+	if witnessed == 0 && !position.diverged {
+		var err error
+		if logProblem, err = s.findLogEndProblem(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case position.diverged:
 		reason = "the index was rebuilt, or part of the log is damaged"
+	case logProblem != "":
+		reason = logProblem
+		s.options.Logger.Error("the data directory is incomplete", "problem", logProblem)
 	case position.commit == 0:
 		reason = "the data directory is empty"
 	case witnessed == 0:
@@ -142,7 +151,7 @@ func (s *Store) restoreMembership() error {
 	if s.membership.Load().voting {
 		return nil
 	}
-	if position.diverged || disagrees {
+	if position.diverged || disagrees || logProblem != "" {
 		err := s.update(func(t *transaction) error {
 			t.state.indexRebuilt = t.state.indexRebuilt || position.diverged
 			t.state.rolledBack, t.mustLog = true, true
