@@ -8,10 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"plenum/internal/catalog"
 	"plenum/internal/config"
 	"plenum/internal/export"
-	"plenum/internal/record"
 	"plenum/internal/store"
 )
 
@@ -35,11 +33,31 @@ func bindDataDirectory(command *cobra.Command, run func(arguments []string, opti
 	return command
 }
 
+func printDirectoryReport(output io.Writer, report *store.DirectoryReport) {
+	for _, problem := range report.Problems {
+		fmt.Fprintln(output, "Damaged:", problem)
+	}
+	switch {
+	case report.Stale:
+		fmt.Fprintln(output,
+			"The directory is stale: until the node has recovered, it may hold deleted objects or lack some.")
+	case report.Incomplete:
+		fmt.Fprintln(output,
+			"The directory is incomplete: it was empty or restored, and the node has not finished recovering.")
+	}
+	if report.TornBytes > 0 {
+		fmt.Fprintf(output, "The last %d bytes of the log are not a whole commit and were ignored. "+
+			"That is normal after a crash, and in a copy of a running node.\n", report.TornBytes)
+	}
+}
+
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Check a stopped node's data directory",
-		Long:  "Check the index, the digests and every checksum in a stopped node's data directory.\nNothing is modified. The exit status is 1 if anything is damaged.",
+		Long: `Check every checksum and digest in a stopped node's data directory, and that its
+index, log and blobs belong together. Nothing is modified. The exit status is 1
+if anything is damaged or missing.`,
 	}
 	return bindDataDirectory(command, func(_ []string, options store.Options) error {
 		report, err := store.Verify(command.Context(), options)
@@ -47,14 +65,9 @@ func newVerifyCommand() *cobra.Command {
 			return err
 		}
 		output := command.OutOrStdout()
-		for _, problem := range report.Problems {
-			fmt.Fprintln(output, "Damaged:", problem)
-		}
+		printDirectoryReport(output, &report.DirectoryReport)
 		fmt.Fprintf(output, "Objects:     %d\nTombstones:  %d\nVerified:    %s\nDigest:      %s\n",
 			report.ObjectCount, report.TombstoneCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.Digest)
-		if report.Stale {
-			fmt.Fprintln(output, "The directory is stale: until the node has recovered, it may hold deleted objects or lack some.")
-		}
 		if report.ProblemCount > 0 {
 			return fmt.Errorf("problems found: %d; start the node to repair them from its peers", report.ProblemCount)
 		}
@@ -68,55 +81,74 @@ func newExportCommand() *cobra.Command {
 		Use:   "export OUTPUT_DIR",
 		Short: "Copy a stopped node's objects to plain files",
 		Long: `Copy a stopped node's objects to OUTPUT_DIR/BUCKET/KEY, verifying each, with no cluster.
+The data directory may be read-only.
 
-OUTPUT_DIR must be empty or absent. Keys that cannot be paths are escaped, and
-` + export.ManifestName + ` maps each file to its key. Damaged objects are listed and
-skipped, and the exit status is then 1.`,
+OUTPUT_DIR must be absent, or empty but for lost+found. Keys that cannot be paths are
+escaped. ` + export.ManifestName + ` has each file's key, headers, tags and checksums, and
+` + export.BucketListName + ` each bucket's settings. The exit status is 1 if damaged objects were
+skipped, or if the data directory is known to be stale or incomplete.`,
 		Args: cobra.ExactArgs(1),
 	}
-	bucket := command.Flags().String("bucket", "", "export only this `BUCKET`")
-	keyPrefix := command.Flags().String("prefix", "", "export only the keys in --bucket that start with `PREFIX`")
+	var selection export.Options
+	command.Flags().StringVar(&selection.Bucket, "bucket", "", "export only this `BUCKET`")
+	command.Flags().StringVar(&selection.KeyPrefix, "prefix", "",
+		"export only the keys in --bucket that start with `PREFIX`")
+	selection.ReportSkipped = func(bucket, key string, cause error) {
+		command.PrintErrf("Skipped %q: %v\n", bucket+"/"+key, cause)
+	}
 	return bindDataDirectory(command, func(arguments []string, options store.Options) error {
-		prefix := string(record.ObjectKeySpace)
-		if *bucket != "" {
-			prefix = catalog.NewObjectItem(*bucket, &catalog.Object{Key: *keyPrefix}, nil).Key
-		} else if *keyPrefix != "" {
+		if selection.Bucket == "" && selection.KeyPrefix != "" {
 			return errors.New("--prefix needs --bucket")
 		}
-		return exportObjects(command, options, prefix, arguments[0])
-	})
-}
-
-func exportObjects(command *cobra.Command, options store.Options, prefix, outputDirectory string) (err error) {
-	// The writer is created at the first object, so that a refused export leaves nothing behind.
-	var writer *export.Writer
-	var objectCount, byteCount, skippedCount int64
-	err = store.Walk(command.Context(), options, prefix, func(source *record.Record, content io.Reader) error {
-		bucket, object, err := catalog.DecodeObject(source)
-		if err == nil && writer == nil {
-			writer, err = export.NewWriter(outputDirectory)
-		}
+		selection.OutputDirectory = arguments[0]
+		var summary export.Summary
+		var isSourceComplete bool
+		err := store.ReadDirectory(options, func(source *store.Reader) (err error) {
+			if isSourceComplete, err = checkExportSource(command.ErrOrStderr(), source); err != nil {
+				return err
+			}
+			summary, err = export.Run(command.Context(), source, selection)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		err = writer.WriteObject(bucket, object, content)
-		if errors.As(err, new(export.ContentError)) {
-			skippedCount++
-			command.PrintErrf("Skipped %q: %v\n", bucket+"/"+object.Key, err)
-			return nil
+		printExportSummary(command.OutOrStdout(), &summary)
+		switch {
+		case summary.SkippedCount > 0:
+			return fmt.Errorf("damaged objects skipped: %d; export them from another node", summary.SkippedCount)
+		case !isSourceComplete:
+			return errors.New("the data directory is stale or incomplete, and so is the export; export from another node")
 		}
-		objectCount, byteCount = objectCount+1, byteCount+object.Size
-		return err
+		return nil
 	})
-	if writer != nil {
-		err = errors.Join(err, writer.Close())
-	}
+}
+
+// checkExportSource prints what source is known to lack, and reports whether that is nothing.
+func checkExportSource(output io.Writer, source *store.Reader) (isComplete bool, err error) {
+	report, err := source.CheckDirectory()
 	if err != nil {
-		return err
+		return false, err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Objects exported: %d (%s)\n", objectCount, humanize.IBytes(uint64(byteCount)))
-	if skippedCount > 0 {
-		return fmt.Errorf("damaged objects skipped: %d; export them from another node", skippedCount)
+	printDirectoryReport(output, &report)
+	if count := source.GetTentativeCount(); count > 0 {
+		fmt.Fprintf(output, "Unconfirmed writes and deletes, which the export treats as successful: %d\n", count)
 	}
-	return nil
+	suspectKeys, err := source.ListSuspectKeys()
+	for _, key := range suspectKeys {
+		fmt.Fprintf(output, "Damaged: the latest version of key %q may be missing\n", key)
+	}
+	return report.ProblemCount == 0 && !report.Stale && !report.Incomplete && len(suspectKeys) == 0, err
+}
+
+func printExportSummary(output io.Writer, summary *export.Summary) {
+	fmt.Fprintf(output, "Objects exported: %d (%s)\n", summary.ObjectCount, humanize.IBytes(uint64(summary.ByteCount)))
+	if summary.ObsoleteCount > 0 {
+		fmt.Fprintf(output, "Objects of deleted buckets left out: %d\n", summary.ObsoleteCount)
+	}
+	if summary.UploadCount > 0 {
+		fmt.Fprintf(output, "Incomplete multipart uploads left out: %d\n", summary.UploadCount)
+	}
+	fmt.Fprintln(output, "Access keys are not exported.\n"+
+		"This is one node's disk. It lacks the writes, and still has the objects of the deletes, that the node missed.")
 }

@@ -1,124 +1,82 @@
-// Package export writes objects to plain files, one directory per bucket.
+// Package export writes a stopped node's objects to plain files, one directory per bucket.
 package export
 
 import (
-	"bufio"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path"
-	"time"
-
-	"golang.org/x/sys/unix"
+	"slices"
 
 	"plenum/internal/catalog"
+	"plenum/internal/record"
+	"plenum/internal/store"
 )
 
-// ManifestName is not a valid bucket name, so no bucket's directory can take it.
-const ManifestName = "_manifest.jsonl"
-
-// manifestEntry is one line of the manifest.
-type manifestEntry struct {
-	Path     string            `json:"path"`
-	Bucket   string            `json:"bucket"`
-	Key      string            `json:"key"`
-	Size     int64             `json:"size"`
-	Modified time.Time         `json:"modified"`
-	Headers  map[string]string `json:"headers,omitempty"`
+// Options select what Run exports, and where to.
+type Options struct {
+	// Bucket is empty for all buckets. KeyPrefix applies to the keys of Bucket.
+	Bucket, KeyPrefix string
+	OutputDirectory   string
+	// ReportSkipped is called for each object whose content is damaged.
+	ReportSkipped func(bucket, key string, cause error)
 }
 
-// ContentError means that an object could not be read. The Writer remains usable.
-type ContentError struct{ error }
-
-// Writer fills one output directory. All its file operations go through an
-// os.Root, so no key can reach outside. It never replaces a file.
-type Writer struct {
-	root     *os.Root
-	manifest *os.File
-	buffer   *bufio.Writer
+// Summary counts what Run exported, and what it left out.
+type Summary struct {
+	ObjectCount, ByteCount int64
+	// SkippedCount objects were damaged, and ObsoleteCount were in a deleted bucket.
+	SkippedCount, ObsoleteCount int
+	// UploadCount multipart uploads were incomplete.
+	UploadCount int
 }
 
-// NewWriter creates directory, which must be absent or empty.
-func NewWriter(directory string) (*Writer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if entries, err := os.ReadDir(directory); err != nil {
-		return nil, err
-	} else if len(entries) > 0 {
-		return nil, fmt.Errorf("output directory %s is not empty", directory)
-	}
-	root, err := os.OpenRoot(directory)
+// Run exports the selected objects and the settings of their buckets. If there
+// are neither, it creates nothing.
+func Run(ctx context.Context, source *store.Reader, options Options) (summary Summary, err error) {
+	buckets, err := catalog.ListStoredBuckets(source)
 	if err != nil {
-		return nil, err
+		return summary, err
 	}
-	manifest, err := root.Create(ManifestName)
-	if err != nil {
-		return nil, errors.Join(err, root.Close())
+	buckets = slices.DeleteFunc(buckets, func(bucket catalog.StoredBucket) bool {
+		return options.Bucket != "" && bucket.Name != options.Bucket
+	})
+	for _, bucket := range buckets {
+		summary.UploadCount += bucket.UploadCount
 	}
-	return &Writer{root: root, manifest: manifest, buffer: bufio.NewWriter(manifest)}, nil
-}
-
-// WriteObject stores one object. If it fails, it leaves no partial file.
-func (w *Writer) WriteObject(bucket string, object *catalog.Object, content io.Reader) error {
-	file, filePath, err := w.createFile(encodeKey(bucket + "/" + object.Key))
-	if err != nil {
+	// A disk that is behind can have objects without their bucket's record.
+	var writer *Writer
+	openWriter := func() (err error) {
+		if writer != nil {
+			return nil
+		}
+		if writer, err = NewWriter(options.OutputDirectory); err != nil {
+			return err
+		}
+		return writer.WriteBuckets(buckets)
+	}
+	exportObject := func(bucket string, object *catalog.Object, stored *record.Record) error {
+		content, err := source.OpenContent(stored.Key)
+		if err := errors.Join(err, ctx.Err(), openWriter()); err != nil {
+			return err
+		}
+		err = writer.WriteObject(bucket, object, content)
+		if errors.As(err, new(ContentError)) {
+			summary.SkippedCount++
+			options.ReportSkipped(bucket, object.Key, err)
+			return nil
+		}
+		summary.ObjectCount, summary.ByteCount = summary.ObjectCount+1, summary.ByteCount+object.Size
 		return err
 	}
-	_, err = io.Copy(file, contentReader{content})
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, w.root.Remove(filePath))
+	summary.ObsoleteCount, err = catalog.WalkStoredObjects(source, options.Bucket, options.KeyPrefix, exportObject)
+	if err == nil && len(buckets) > 0 {
+		err = openWriter()
 	}
-	if err := w.root.Chtimes(filePath, time.Time{}, object.Modified); err != nil {
-		return err
+	switch {
+	case writer != nil:
+		return summary, errors.Join(err, writer.Close())
+	case err == nil && options.Bucket != "":
+		return summary, fmt.Errorf("the data directory has no bucket %q", options.Bucket)
 	}
-	entry := manifestEntry{filePath, bucket, object.Key, object.Size, object.Modified.UTC(), map[string]string{}}
-	for _, header := range object.Headers {
-		entry.Headers[header.Name] = header.Value
-	}
-	return json.NewEncoder(w.buffer).Encode(entry)
-}
-
-// contentReader tells read errors from write errors.
-type contentReader struct{ io.Reader }
-
-func (r contentReader) Read(output []byte) (int, error) {
-	count, err := r.Reader.Read(output)
-	if err != nil && err != io.EOF {
-		err = ContentError{err}
-	}
-	return count, err
-}
-
-// createFile creates the directories and the file that names lists.
-func (w *Writer) createFile(names []string) (*os.File, string, error) {
-	directory, fileName := path.Join(names[:len(names)-1]...), names[len(names)-1]
-	if w.root.MkdirAll(directory, 0o755) != nil {
-		directory = ""
-		for _, name := range names[:len(names)-1] {
-			directory = path.Join(directory, name)
-			if info, err := w.root.Lstat(directory); err == nil && !info.IsDir() {
-				directory += conflictMarker
-			}
-		}
-		if err := w.root.MkdirAll(directory, 0o755); err != nil {
-			return nil, "", err
-		}
-	}
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
-	filePath := path.Join(directory, fileName)
-	file, err := w.root.OpenFile(filePath, flags, 0o644)
-	if errors.Is(err, fs.ErrExist) {
-		filePath += conflictMarker
-		file, err = w.root.OpenFile(filePath, flags, 0o644)
-	}
-	return file, filePath, err
-}
-
-// Close makes all written files durable.
-func (w *Writer) Close() error {
-	return errors.Join(w.buffer.Flush(), unix.Syncfs(int(w.manifest.Fd())), w.manifest.Close(), w.root.Close())
+	return summary, err
 }

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -18,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"plenum/internal/catalog"
+	"plenum/internal/checksum"
 )
 
 // decodePath follows the rule in docs/operations.md.
@@ -89,21 +89,29 @@ func TestRandomKeysAreReversible(t *testing.T) {
 
 func TestOrdinaryKeyKeepsItsPathAndUnreadableObjectLeavesNoFile(t *testing.T) {
 	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
 	writer, err := NewWriter(directory)
 	require.NoError(t, err)
 	broken := io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(errors.New("checksum mismatch")))
 	require.ErrorAs(t, writer.WriteObject("tiles", &catalog.Object{Key: "broken"}, broken), new(ContentError))
 	object := &catalog.Object{Key: "scan 1.zarr/0/c/0.1", Size: 4, Modified: time.Unix(1e9, 0)}
 	object.Headers = []catalog.Pair{{Name: "Content-Type", Value: "image/tiff"}}
+	object.Headers = append(object.Headers, catalog.Pair{Name: "x-amz-meta-unit", Value: "\xb5m"})
+	object.Tags, object.MD5 = []catalog.Pair{{Name: "stain", Value: "DAPI"}}, [16]byte{0xab}
+	object.Checksum = catalog.Checksum{Algorithm: checksum.CRC32, Value: []byte{0, 0, 0, 1}, Composite: true}
+	object.PartCount, object.Parts = 1, []catalog.Part{{Number: 3, Size: 4}}
 	require.NoError(t, writer.WriteObject("tiles", object, strings.NewReader("tile")))
 	require.NoError(t, writer.Close())
 
 	files := readTree(t, directory)
 	require.Len(t, files, 2)
 	require.Equal(t, "tile", files["tiles/scan 1.zarr/0/c/0.1"])
-	var entry manifestEntry
-	require.NoError(t, json.Unmarshal([]byte(files[ManifestName]), &entry))
-	require.Equal(t, manifestEntry{"tiles/" + object.Key, "tiles", object.Key, 4, object.Modified.UTC(), map[string]string{"Content-Type": "image/tiff"}}, entry)
+	require.JSONEq(t, `{
+		"path": "tiles/scan 1.zarr/0/c/0.1", "bucket": "tiles", "key": "scan 1.zarr/0/c/0.1", "size": 4,
+		"modified": "2001-09-09T01:46:40Z", "etag": "ab000000000000000000000000000000-1",
+		"headers": {"Content-Type": "image/tiff"}, "headers_base64": {"x-amz-meta-unit": "tW0="}, "tags": {"stain": "DAPI"},
+		"checksum": {"algorithm": "CRC32", "value": "AAAAAQ==", "composite": true}, "parts": [{"number": 3, "size": 4}]
+	}`, files[ManifestName])
 
 	_, err = NewWriter(directory)
 	require.ErrorContains(t, err, "is not empty")

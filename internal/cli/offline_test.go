@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+)
+
+// putTile creates the bucket tiles, and in it an object with the tag stain=DAPI.
+func putTile(t *testing.T, client *s3.Client, key string) {
+	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("tiles")})
+	require.NoError(t, err)
+	_, err = client.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: new("tiles"), Key: &key, Body: strings.NewReader("tile"), Tagging: new("stain=DAPI"),
+	})
+	require.NoError(t, err)
+}
+
+func readLines(t *testing.T, path string) []string {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return strings.Split(strings.TrimSpace(string(text)), "\n")
+}
+
+func TestExportKeepsTagsAndSettingsAndNamesWhatItLeavesOut(t *testing.T) {
+	cluster := createDevCluster(t, 1)
+	cluster.start()
+	client, ctx, bucket := cluster.newClient(), t.Context(), new("tiles")
+	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
+	for _, key := range []string{"a", "b", "c", "d"} {
+		putTile(t, client, key)
+	}
+	for _, key := range []string{"b", "d"} {
+		tagging := &types.Tagging{TagSet: []types.Tag{{Key: new("review"), Value: new("done")}}}
+		requireSuccess(client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: bucket, Key: &key, Tagging: tagging}))
+	}
+	requireSuccess(client.DeleteObjectTagging(ctx, &s3.DeleteObjectTaggingInput{Bucket: bucket, Key: new("c")}))
+	putTile(t, client, "d")
+	requireSuccess(client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: new("e")}))
+	requireSuccess(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("empty")}))
+	rules := []types.CORSRule{{AllowedOrigins: []string{"*"}, AllowedMethods: []string{"GET"}}}
+	requireSuccess(client.PutBucketCors(ctx, &s3.PutBucketCorsInput{
+		Bucket: bucket, CORSConfiguration: &types.CORSConfiguration{CORSRules: rules},
+	}))
+	requireSuccess(client.PutBucketPolicy(ctx, &s3.PutBucketPolicyInput{Bucket: bucket, Policy: new(`{"Statement": [
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::tiles/*"}]}`)}))
+	cluster.stop()
+
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
+	_, err := runCommand("export", directory, "--config", cluster.getConfigPath(0), "--bucket", "tiless")
+	require.ErrorContains(t, err, `no bucket "tiless"`)
+	output, err := runCommand("export", directory, "--config", cluster.getConfigPath(0))
+	require.NoError(t, err)
+	require.Contains(t, output, "Incomplete multipart uploads left out: 1\n")
+
+	objects := readLines(t, filepath.Join(directory, "_manifest.jsonl"))
+	require.Len(t, objects, 4)
+	require.Contains(t, objects[0], `"tags":{"stain":"DAPI"}`)
+	require.Contains(t, objects[1], `"tags":{"review":"done"}`)
+	require.NotContains(t, objects[2], `"tags"`)
+	require.Contains(t, objects[3], `"tags":{"stain":"DAPI"}`)
+	buckets := readLines(t, filepath.Join(directory, "_buckets.jsonl"))
+	require.Len(t, buckets, 2)
+	require.Contains(t, buckets[1], "s3:GetObject")
+	require.Contains(t, buckets[1], `"cors":[{"AllowedOrigins":["*"],"AllowedMethods":["GET"]`)
+	require.DirExists(t, filepath.Join(directory, "empty"))
+}
