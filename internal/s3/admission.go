@@ -17,7 +17,7 @@ import (
 type class uint8
 
 const (
-	// classOther has listings, XML requests and bucket operations.
+	// classOther has listings, and other requests that have no body.
 	classOther class = iota
 	// classRead has every GET and HEAD of an object until its response is ready.
 	// One with more than smallBodyBytes moves to one of the next three classes
@@ -78,24 +78,35 @@ func newBudgets(bufferBytes int64) []budget {
 	return budgets
 }
 
+// admitRequest precedes authorization, so it reserves nothing for a request body.
 func (x *exchange) admitRequest() error {
 	class := routes[x.operation].class
-	if x.isRead() {
-		return x.reserveBudget(class, 0)
+	if x.operation == OperationPutObject {
+		// The operation reports an invalid length.
+		size, _ := x.getContentSize()
+		class = x.getUploadClass(size)
 	}
-	// The operation reports an invalid length, before it buffers anything.
-	size, _ := x.getContentSize()
-	switch {
-	case class == classOther:
-		return x.reserveBudget(class, xmlExpansion*min(size, maxListXMLBytes))
-	case size > maxTileBytes:
+	if class == classLargeWrite {
+		// Its few slots are for bodies, and admitUpload takes one.
+		return nil
+	}
+	return x.reserveBudget(class, 0)
+}
+
+func (x *exchange) getUploadClass(size int64) class {
+	if size > maxTileBytes {
+		return classLargeWrite
+	}
+	return routes[x.operation].class
+}
+
+// admitUpload runs once the caller is authorized, before size bytes are received or copied.
+func (x *exchange) admitUpload(size int64) error {
+	if x.getUploadClass(size) == classLargeWrite {
 		return x.reserveBudget(classLargeWrite, 0)
-	case class == classWrite:
-		// The catalog holds the whole body of a tile in memory.
-		return x.reserveBudget(class, size)
-	default:
-		return x.reserveBudget(class, 0)
 	}
+	// The catalog holds the whole body of a tile in memory.
+	return x.reserveBudget(classWrite, size)
 }
 
 // admitResponseBody runs before the first chunk of an object is loaded.
@@ -117,9 +128,12 @@ func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 
 // reserveBudget replaces what the request holds.
 func (x *exchange) reserveBudget(class class, size int64) error {
-	x.releaseBudget(x.reservedClass)
 	budget := &x.server.budgets[class]
 	size = min(max(size, classes[class].minBytes), budget.capacity)
+	if class == x.reservedClass && size == x.reservedBytes {
+		return nil
+	}
+	x.releaseBudget(x.reservedClass)
 	if !budget.TryAcquire(size) {
 		ctx, cancel := context.WithTimeout(x.server.ctx, classes[class].timeout)
 		defer cancel()

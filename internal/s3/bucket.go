@@ -19,7 +19,7 @@ func (x *exchange) createBucket() error {
 			LocationConstraint string
 			xmlRoot
 		}
-		if err := x.readXML(maxXMLBytes, &request); err != nil {
+		if err := x.readXML(catalog.ActionConfigure, maxXMLBytes, &request); err != nil {
 			return err
 		}
 	}

@@ -195,6 +195,14 @@ func (e *endpoint) startStalledDownload(key string) *connection {
 	return raw
 }
 
+// startStalledListing stores keys whose listing exceeds the socket buffers.
+func (e *endpoint) startStalledListing() *connection {
+	for index := range 200 {
+		e.putBytes(strings.Repeat(`"`, 1000)+strconv.Itoa(index), nil)
+	}
+	return e.startStalledDownload("")
+}
+
 func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	t.Parallel()
 	// Each class admits one request.
@@ -205,8 +213,8 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	e.allowViewer()
 
 	e.putBytes("large-tile", makeBody(8<<20))
-	stalled := []*connection{e.startStalledDownload("scan"), e.startStalledDownload("large-tile")}
-	for _, request := range [][3]string{{"PUT", "/tiles/a", "100"}, {"PUT", "/tiles/b", "100000000"}, {"POST", "/tiles?delete", "100"}} {
+	stalled := []*connection{e.startStalledDownload("scan"), e.startStalledDownload("large-tile"), e.startStalledListing()}
+	for _, request := range [][3]string{{"PUT", "/tiles/a", "100"}, {"PUT", "/tiles/b", "100000000"}} {
 		raw := e.connect()
 		raw.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", request[2], "Expect", "100-continue")
 		require.Equal(t, http.StatusContinue, raw.receiveResponse().status)
@@ -285,15 +293,18 @@ func TestStalledClientYieldsItsBudgetOnlyOnDemand(t *testing.T) {
 		e.cluster.WaitUntil("another download is admitted", func() bool { return e.sendSigned("GET", "/tiles/tile", "").status == 200 })
 		require.Less(t, len(stalled.waitUntilClosed()), len(tile))
 
-		for _, request := range [][4]string{{"PUT", "/tiles/a", "PUT", "/tiles/b"}, {"POST", "/tiles?delete", "GET", "/tiles"}} {
+		for _, request := range [][2]string{{"PUT", "/tiles/a"}, {"POST", "/tiles?delete"}} {
 			stalled = e.connect()
 			stalled.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", "100", "Expect", "100-continue")
 			require.Equal(t, http.StatusContinue, stalled.receiveResponse().status)
 			stalled.sendText("<<")
-			e.cluster.WaitUntil("another request is admitted", func() bool { return e.sendSigned(request[2], request[3], "").status == 200 })
+			e.cluster.WaitUntil("another request is admitted", func() bool { return e.sendSigned("PUT", "/tiles/b", "").status == 200 })
 			require.Equal(t, "RequestTimeout", stalled.receiveResponse().code)
 			stalled.Close()
 		}
+		stalled = e.startStalledListing()
+		e.cluster.WaitUntil("another listing is admitted", func() bool { return e.sendSigned("GET", "/tiles", "").status == 200 })
+		require.NotContains(t, stalled.waitUntilClosed(), "</ListBucketResult>")
 	}
 }
 

@@ -28,6 +28,8 @@ type content struct {
 	chunks               *sigv4.ChunkReader
 	size, remainingBytes int64
 	err                  error
+	// admit, unless nil, is called with size by the first Read.
+	admit func(size int64) error
 
 	// payloadHash and checksumHash may be nil.
 	md5Hash, payloadHash, checksumHash hash.Hash
@@ -132,13 +134,41 @@ func (c *content) requireAlgorithm(algorithm checksum.Algorithm) error {
 	return nil
 }
 
+// openUpload opens the body of an object or a part. The catalog reads it only once
+// it has authorized the caller, so the first Read reserves its memory.
+func (x *exchange) openUpload() (*content, error) {
+	c, err := x.openCheckedContent(maxUploadBytes, codeEntityTooLarge)
+	if err != nil {
+		return nil, err
+	}
+	c.admit = x.admitUpload
+	return c, nil
+}
+
 // readBody returns the verified body of a request that is not an upload.
-func (x *exchange) readBody(maxBytes int64) ([]byte, error) {
+func (x *exchange) readBody(action catalog.Action, maxBytes int64) ([]byte, error) {
 	c, err := x.openCheckedContent(maxBytes, codeMessageTooLong)
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(c)
+	return x.readDocument(c, action)
+}
+
+// readDocument authorizes action, and only then reserves memory for c and reads it.
+func (x *exchange) readDocument(c *content, action catalog.Action) ([]byte, error) {
+	err := x.catalog.Authorize(x.ctx, &x.caller, x.bucket, action)
+	if err != nil && (x.operation != operationCreateBucket || !errors.Is(err, catalog.ErrNoSuchBucket)) {
+		return nil, err
+	}
+	if err := x.reserveBudget(classWrite, c.size); err != nil {
+		return nil, err
+	}
+	document := bytes.NewBuffer(make([]byte, 0, c.size+bytes.MinRead))
+	if _, err := document.ReadFrom(c); err != nil {
+		return nil, err
+	}
+	// The client's speed does not decide how long the memory for decoding is held.
+	return document.Bytes(), x.reserveBudget(classWrite, xmlExpansion*c.size)
 }
 
 // GetSize implements catalog.Content.
@@ -149,7 +179,10 @@ func (c *content) GetDigests() ([md5.Size]byte, catalog.Checksum) { return c.md5
 
 // Read implements catalog.Content.
 func (c *content) Read(buffer []byte) (count int, err error) {
-	if c.err != nil {
+	if c.admit != nil {
+		c.err, c.admit = c.admit(c.size), nil
+	}
+	if c.err != nil || len(buffer) == 0 {
 		return 0, c.err
 	}
 	if c.remainingBytes > 0 {

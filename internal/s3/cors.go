@@ -43,7 +43,7 @@ func (x *exchange) getCORS() error {
 }
 
 func (x *exchange) putCORS() error {
-	body, err := x.readBody(maxXMLBytes)
+	body, err := x.readBody(catalog.ActionConfigure, maxXMLBytes)
 	if err != nil {
 		return err
 	}

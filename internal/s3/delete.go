@@ -1,6 +1,10 @@
 package s3
 
-import "encoding/xml"
+import (
+	"encoding/xml"
+
+	"plenum/internal/catalog"
+)
 
 func (x *exchange) deleteObject() error {
 	return x.setNoContent(x.catalog.DeleteObjects(x.ctx, &x.caller, x.bucket, []string{x.key}))
@@ -20,7 +24,7 @@ type deleteRequest struct {
 
 func (x *exchange) deleteObjects() error {
 	var request deleteRequest
-	if err := x.readXML(maxListXMLBytes, &request); err != nil {
+	if err := x.readXML(catalog.ActionWrite, maxListXMLBytes, &request); err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {

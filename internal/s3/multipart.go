@@ -3,7 +3,6 @@ package s3
 import (
 	"encoding/hex"
 	"encoding/xml"
-	"io"
 	"strconv"
 	"strings"
 
@@ -65,7 +64,7 @@ func (x *exchange) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	body, err := x.openCheckedContent(maxUploadBytes, codeEntityTooLarge)
+	body, err := x.openUpload()
 	if err != nil {
 		return err
 	}
@@ -132,7 +131,7 @@ func (x *exchange) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	body, err := io.ReadAll(reader)
+	body, err := x.readDocument(reader, catalog.ActionWrite)
 	if err != nil {
 		return err
 	}

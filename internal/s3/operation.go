@@ -15,6 +15,7 @@ const (
 	operationPreflight
 	OperationGetObject
 	OperationPutObject
+	operationCreateBucket
 )
 
 // String returns the name in the S3 API reference.
@@ -43,8 +44,9 @@ type route struct {
 	// hasAttributes allows user metadata and tags in headers.
 	hasAttributes bool
 	parameters    []string
-	class         class
-	run           func(*exchange) error
+	// class is the one that admits the request. A body may move it to another.
+	class class
+	run   func(*exchange) error
 }
 
 var (
@@ -72,6 +74,8 @@ func init() {
 		operationPreflight: {name: "Preflight", run: (*exchange).answerPreflight},
 		OperationGetObject: {name: "GetObject", method: get, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
 		OperationPutObject: {name: "PutObject", method: put, scope: object, hasAttributes: true, class: classWrite, run: (*exchange).putObject},
+
+		operationCreateBucket: {name: "CreateBucket", method: put, scope: bucket, run: (*exchange).createBucket},
 
 		{name: "ListParts", method: get, scope: object, subresource: "uploadId", run: (*exchange).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
@@ -104,7 +108,6 @@ func init() {
 		{name: "HeadBucket", method: head, scope: bucket, run: (*exchange).headBucket},
 		{name: "PutBucketPolicy", method: put, scope: bucket, subresource: "policy", run: (*exchange).putPolicy},
 		{name: "PutBucketCors", method: put, scope: bucket, subresource: "cors", run: (*exchange).putCORS},
-		{name: "CreateBucket", method: put, scope: bucket, run: (*exchange).createBucket},
 		{name: "DeleteObjects", method: post, scope: bucket, subresource: "delete", run: (*exchange).deleteObjects},
 		{name: "DeleteBucketPolicy", method: remove, scope: bucket, subresource: "policy", run: (*exchange).deletePolicy},
 		{name: "DeleteBucketCors", method: remove, scope: bucket, subresource: "cors", run: (*exchange).deleteCORS},

@@ -22,7 +22,7 @@ func (x *exchange) getPolicy() error {
 }
 
 func (x *exchange) putPolicy() error {
-	document, err := x.readBody(maxPolicyBytes)
+	document, err := x.readBody(catalog.ActionConfigure, maxPolicyBytes)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func (x *exchange) putObject() error {
 	if err != nil {
 		return err
 	}
-	body, err := x.openCheckedContent(maxUploadBytes, codeEntityTooLarge)
+	body, err := x.openUpload()
 	if err != nil {
 		return err
 	}
@@ -117,9 +117,6 @@ func (x *exchange) selectCopyBytes(object *catalog.Object, _ bool) (catalog.Rang
 	if selected.Length > maxUploadBytes {
 		return selected, codeInvalidRequest.newError("the source has %d bytes, and the limit of one copy is %d", selected.Length, maxUploadBytes)
 	}
-	if x.reservedClass == classWrite {
-		// CopyObject holds a tile in memory, as PutObject does.
-		return selected, x.reserveBudget(classWrite, min(selected.Length, maxTileBytes))
-	}
-	return selected, nil
+	// CopyObject holds a tile in memory, as PutObject does, and streams or shares larger content.
+	return selected, x.admitUpload(min(selected.Length, maxTileBytes))
 }

@@ -46,9 +46,9 @@ type Options struct {
 }
 
 // Server is an S3 endpoint. Every request passes through the same steps in
-// this order: parse, route, authenticate, validate, admit, run. So no body is
-// read and no operation runs before the signature is verified. The catalog
-// authorizes each operation.
+// this order: parse, route, authenticate, validate, admit, run. So no operation
+// runs before the signature is verified. The catalog authorizes each operation,
+// before its body is read or has memory reserved.
 type Server struct {
 	catalog        *catalog.Catalog
 	options        Options

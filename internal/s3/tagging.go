@@ -37,7 +37,7 @@ func (x *exchange) putTags() error {
 		}
 		xmlRoot
 	}
-	if err := x.readXML(maxXMLBytes, &request); err != nil {
+	if err := x.readXML(catalog.ActionWrite, maxXMLBytes, &request); err != nil {
 		return err
 	}
 	if request.TagSet == nil {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"plenum/internal/catalog"
 )
 
 const (
@@ -128,8 +130,8 @@ func (r *xmlRoot) getOthers() []xmlElement { return r.Others }
 type xmlRequest interface{ getOthers() []xmlElement }
 
 // readXML verifies the request body and decodes it into document.
-func (x *exchange) readXML(maxBytes int64, document xmlRequest) error {
-	body, err := x.readBody(maxBytes)
+func (x *exchange) readXML(action catalog.Action, maxBytes int64, document xmlRequest) error {
+	body, err := x.readBody(action, maxBytes)
 	if err != nil {
 		return err
 	}
