@@ -2,7 +2,7 @@ package s3_test
 
 import (
 	"net/http"
-	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,24 +25,21 @@ func TestIdleConnectionsDoNotLockOutClients(t *testing.T) {
 				t.Parallel()
 				options.Limits = s3.Limits{MaxConnections: connectionLimit, HeaderTimeout: time.Hour, IdleTimeout: time.Hour}
 				e := startEndpoint(t, options)
-				var background sync.WaitGroup
-				defer background.Wait()
 
 				uploading := e.connect()
 				uploading.sendHeaders(rootCredentials, "PUT", "/tiles/slow", "Content-Length", "1", "Expect", "100-continue")
 				require.Equal(t, http.StatusContinue, uploading.receiveResponse().status)
-				for range 3 * (connectionLimit + s3.ConnectionMargin) {
+				for range 2 * (connectionLimit + s3.ConnectionMargin) {
 					raw := e.connect()
 					defer raw.Close()
 					if text != "" {
-						// The node may close the connection at any time.
-						background.Go(func() { _, _ = raw.Write([]byte(text)) })
+						raw.sendText(text)
+					}
+					if strings.Contains(text, "\r\n\r\n") {
+						require.NotEqual(t, "SlowDown", raw.receiveResponse().code)
 					}
 				}
-				// A client's request may lose against the first requests of the others.
-				e.cluster.WaitUntil("a new client is served", func() bool {
-					return e.sendSigned("PUT", "/tiles/key", "content").status == http.StatusOK
-				})
+				require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/key", "content").status)
 				uploading.sendText("x")
 				require.Equal(t, http.StatusOK, uploading.receiveResponse().status)
 				require.LessOrEqual(t, int(e.listener.maxOpenCount.Load()), connectionLimit+s3.ConnectionMargin)
