@@ -39,13 +39,12 @@ func newStatusCommand() *cobra.Command {
 func newVouchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "vouch",
-		Short: "Let the reachable nodes vote again although some members are lost",
-		Long: `Declare that no reachable node's disk has been replaced or restored from a copy, so
-that those nodes may vote without the members that recovery is waiting for. They
-must be a majority.
+		Short: "Let the reachable nodes vote again although other members or their data are lost",
+		Long: `Declare that the reachable members' current disks hold every acknowledged write, so
+that recovery stops waiting for other disks.
 
-Run it once, on any of them, and only when plenum status says so. If the declaration
-is false, acknowledged writes can be missing until the other members return.`,
+Run it once, on any of them, and only when plenum status asks for it. If the
+declaration is false, acknowledged writes can be missing.`,
 	}
 	return bindConfig(command, func(_ []string, settings *config.Config) error {
 		if err := newAdminClient(settings).Vouch(command.Context()); err != nil {
