@@ -203,6 +203,7 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		position := s.contents.Load().position.advance(&t.frame)
 		position.diverged = false
 		s.advanceWitness(position.history)
+		s.markContinuation(&t.frame)
 		if err := s.publish(&t.frame, position); err != nil {
 			return s.fail(err)
 		}
