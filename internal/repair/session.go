@@ -83,6 +83,9 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	s.repairer.tracker.update(func(state *trackedState) {
 		state.counters.RecordsFetched += int64(len(reply.Items))
 		state.counters.BytesPulled += byteCount
+		for index := range reply.Items {
+			state.counters.ContentBytesFetched += reply.Items[index].Size
+		}
 	})
 	return reply, s.repairer.throttle.wait(ctx, len(reply.Items), byteCount)
 }
@@ -99,8 +102,9 @@ func countBodyBytes(items []replica.Item) (byteCount int64) {
 func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int, err error) {
 	for attempt := 0; len(keys) > 0; attempt++ {
 		if attempt == fetchAttempts {
-			return changedCount, fmt.Errorf("%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
-				len(keys), keys[0], fetchAttempts, s.repairer.cluster.Names[s.member])
+			return changedCount, unpulledKeysError{fmt.Errorf(
+				"%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
+				len(keys), keys[0], fetchAttempts, s.repairer.cluster.Names[s.member])}
 		}
 		var failed []string
 		for len(keys) > 0 {
@@ -155,12 +159,7 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 			changedCount++
 		}
 	}
-	r.tracker.update(func(state *trackedState) {
-		state.counters.RecordsPulled += int64(changedCount)
-		if progress := &state.catchUp; progress.isActive() {
-			progress.set(r.options.Now(), progress.done+int64(changedCount), progress.total)
-		}
-	})
+	r.tracker.update(func(state *trackedState) { state.counters.RecordsPulled += int64(changedCount) })
 	return changedCount, retry, nil
 }
 

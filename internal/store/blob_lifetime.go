@@ -149,6 +149,9 @@ func (s *Store) collectBlobs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if finished {
+			s.recordMaintenanceProgress()
+		}
 		t.mutex.Lock()
 		if state := t.entries[id]; finished && state.users == 0 && state.useCount == useCount {
 			delete(t.entries, id)
@@ -220,7 +223,9 @@ func (s *Store) checkBlobs(ctx context.Context) error {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		if totalBytes += max(size, 0); hasSuffix {
+		s.counters.jobs.fileCheck.recordProgress()
+		totalBytes += max(size, 0)
+		if hasSuffix {
 			candidates = append(candidates, record.Blob{ID: record.BlobID(decoded)})
 		} else {
 			completeSizes[record.BlobID(decoded)] = size

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -12,8 +13,9 @@ import (
 // for it: like any damage, a loss that it has not found yet fails the read.
 func (s *Store) runFileChecks() {
 	for running := true; running; running = s.sleep(s.running, s.options.CheckInterval) == nil {
-		s.logFailure("blob check", s.checkBlobs(s.running))
-		s.logFailure("segment check", s.checkSegments(s.running))
+		s.logFailure("file check", s.counters.jobs.fileCheck.runStep(func() error {
+			return errors.Join(s.checkBlobs(s.running), s.checkSegments(s.running))
+		}))
 	}
 }
 
@@ -28,6 +30,7 @@ func (s *Store) checkSegments(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			s.counters.jobs.fileCheck.recordProgress()
 			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
 				continue
 			}
@@ -61,6 +64,7 @@ func (s *Store) evacuateSegments(ctx context.Context, numbers []uint64) error {
 	err := s.index.scanSpace(recordSpace, func(key, value []byte) error {
 		// Nearly all entries are skipped, so only a match is copied.
 		e = entry{}
+		s.recordMaintenanceProgress()
 		err := s.index.decode(value, &e)
 		if _, found := slices.BinarySearch(numbers, e.Location.File); err != nil || !found {
 			return cmp.Or(err, ctx.Err(), s.running.Err())

@@ -171,7 +171,9 @@ func (s *Store) runCommitter() {
 		for group := s.queue.takeGroup(); len(group) > 0; group = s.queue.takeGroup() {
 			err := s.Err()
 			if err == nil {
+				s.counters.jobs.commit.beginStep()
 				err = s.commitGroup(group)
+				s.counters.jobs.commit.endStep(nil) // The callers receive the error.
 			}
 			for _, request := range group {
 				request.complete(err)

@@ -25,7 +25,9 @@ func (s *Store) runCompactions() {
 		if s.sleep(s.running, s.options.CompactionInterval) != nil {
 			return
 		}
-		s.logFailure("compaction", s.reclaimSpace(s.running, s.options.SegmentBytes/16))
+		s.logFailure("compaction", s.counters.jobs.segmentCompaction.runStep(func() error {
+			return s.reclaimSpace(s.running, s.options.SegmentBytes/16)
+		}))
 	}
 }
 
@@ -47,6 +49,13 @@ func (s *Store) withMaintenanceSlot(ctx context.Context, operation func() error)
 	}
 	defer func() { <-s.maintenanceSlot }()
 	return operation()
+}
+
+// recordMaintenanceProgress counts for both jobs, since either may be waiting for
+// the other's maintenanceSlot.
+func (s *Store) recordMaintenanceProgress() {
+	s.counters.jobs.segmentCompaction.recordProgress()
+	s.counters.jobs.fileCheck.recordProgress()
 }
 
 // reclaimSpace deletes idle blobs and compacts the segments that are mostly
