@@ -56,8 +56,8 @@ func listConditions(status *Status, verdict *Verdict, past *history) []Condition
 		node := &e.Nodes[index]
 		e.checkState(node)
 		e.checkConfiguration(node)
-		e.checkDataLoss(node)
 		if node.State != StateUnreachable {
+			e.checkDataLoss(node)
 			e.checkDisk(node)
 			e.checkBackgroundWork(node)
 			e.checkLinks(node)

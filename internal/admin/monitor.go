@@ -112,10 +112,6 @@ func (m *monitor) pollMember(ctx context.Context, member int) NodeStatus {
 		node.Reason = result.err.Error()
 	}
 	node.Name, node.ConfigurationDifferences = m.members[member].name, connection.ConfigurationDifferences
-	// Stopping the node that reported a loss must not make the data look safe.
-	if previous := m.latest.Load(); previous != nil && result.err != nil {
-		node.Repair.PossibleDataLoss = previous.Nodes[member].Repair.PossibleDataLoss
-	}
 	return node
 }
 

@@ -205,21 +205,6 @@ func TestHungLocalDiskEndsHealthyStatusAndAccumulatesNoCalls(t *testing.T) {
 	})
 }
 
-func TestPossibleDataLossStaysWhileItsNodeIsUnreachable(t *testing.T) {
-	m := newTestMonitor(nil)
-	pollWith := func(report string, err error) string {
-		m.members[0].getStatus = func(context.Context, *replica.StatusRequest) (*replica.StatusReply, error) {
-			return &replica.StatusReply{Header: replica.Header{Voting: true}, Report: []byte(report)}, err
-		}
-		return formatConditions(m.poll())
-	}
-	require.Equal(t, "possible_data_loss:n0", pollWith(`{"possible_data_loss": "4 disks were empty"}`, nil))
-	for range 2 {
-		require.Contains(t, pollWith("", replica.ErrUnreachable), "possible_data_loss:n0")
-	}
-	require.Empty(t, pollWith("{}", nil))
-}
-
 type collectorFunc func(metricWriter)
 
 func (collectorFunc) Describe(chan<- *prometheus.Desc) {}
