@@ -49,11 +49,9 @@ func (c *Coordinator) BeginConditionalWrite(ctx context.Context, key string, rea
 	if !condition.IsSlow && !c.keyLocks.isLocked(key) && c.cluster.Local.Lookup(key, &local) == nil && condition.Check(&local.Record) == nil {
 		w.operation.Proposal = replica.Proposal{Mode: replica.ModePrepare, Version: c.stampVersions(1)}
 	}
-	keys := append([]string{key}, readKeys...)
-	values := make([]Value, len(keys))
-	options := readOptions{origin: w.origin, proposals: []replica.Proposal{w.operation.Proposal}}
-	if _, err := c.read(ctx, keys, values, options); err != nil {
-		return nil, explainWriteFailure(err)
+	values, err := w.queryFirst(ctx, append([]string{key}, readKeys...), []replica.Proposal{w.operation.Proposal})
+	if err != nil {
+		return nil, err
 	}
 	w.current, w.Values = values[0], values[1:]
 	return w, nil

@@ -48,6 +48,18 @@ func (p *pendingCommit) begin(c *Coordinator) {
 	p.coordinator, p.origin, p.started = c, c.cluster.CaptureOrigin(), time.Now()
 }
 
+// queryFirst runs a query before anything has been sent. If the origin is fenced, as
+// after a pause, the write can therefore still begin again.
+func (p *pendingCommit) queryFirst(ctx context.Context, keys []string, proposals []replica.Proposal) ([]Value, error) {
+	values := make([]Value, len(keys))
+	_, err := p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
+	if errors.Is(err, replica.ErrFenced) {
+		p.begin(p.coordinator)
+		_, err = p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
+	}
+	return values, explainWriteFailure(err)
+}
+
 // checkClient must pass after a majority has seen a new version of the write, and
 // before that version is sent. A client that gives up later starts its next write
 // later too, and so gets a higher version for it.
@@ -90,16 +102,15 @@ func (c *Coordinator) BeginWrite(ctx context.Context, writeKeys, readKeys []stri
 // propose stamps the operations and queries keys, which start with the write keys.
 // It reports whether all operations may be sent, as they always may the second time.
 func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isProposed bool, err error) {
-	c := w.coordinator
-	options := readOptions{origin: w.origin, proposals: make([]replica.Proposal, len(w.operations))}
-	version := c.stampVersions(len(w.operations))
+	proposals := make([]replica.Proposal, len(w.operations))
+	version := w.coordinator.stampVersions(len(w.operations))
 	for index := range w.operations {
 		w.operations[index].Proposal.Version = version
-		options.proposals[index] = w.operations[index].Proposal
+		proposals[index] = w.operations[index].Proposal
 		version.Time++
 	}
-	values = make([]Value, len(keys))
-	if _, err := c.read(ctx, keys, values, options); err != nil {
+	values, err = w.queryFirst(ctx, keys, proposals)
+	if err != nil {
 		return nil, false, err
 	}
 	isProposed = true

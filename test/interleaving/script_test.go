@@ -49,6 +49,8 @@ const (
 type script struct {
 	*testcluster.Cluster
 	t *testing.T
+	// heartbeats is the rule that drops them in a protocol script.
+	heartbeats *testcluster.Rule
 }
 
 func runScript(t *testing.T, size int, steps func(s *script)) {
@@ -65,10 +67,10 @@ func useLargeStore(options *store.Options) {
 func runScriptWithStore(t *testing.T, size int, configureStore func(*store.Options), steps func(s *script)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		steps(&script{testcluster.New(t, testcluster.Options{
+		steps(&script{t: t, Cluster: testcluster.New(t, testcluster.Options{
 			Size: size, ManualRepair: true, ConfigureStore: configureStore,
 			ConfigureRepair: func(options *repair.Options) { options.TombstoneGrace = 100 * time.Millisecond },
-		}), t})
+		})})
 	})
 }
 
@@ -81,7 +83,7 @@ func encodeValue(value string) []byte {
 func newItem(key, value string) replica.Item {
 	item := replica.Item{Entry: replica.Entry{Record: record.Record{Key: key, Tombstone: value == absent}}}
 	if value != absent {
-		item.Body, item.Size = encodeValue(value), bodySize
+		item.Body, item.Size, item.Metadata = encodeValue(value), bodySize, []byte(value)
 	}
 	return item
 }

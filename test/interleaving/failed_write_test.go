@@ -1,0 +1,146 @@
+package interleaving
+
+import (
+	"fmt"
+	"plenum/internal/quorum"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// deleteWithoutA deletes the key through B and C, of which C has not heard from A.
+// The failed write on A must then lose.
+func (s *script) deleteWithoutA() {
+	s.t.Helper()
+	s.Heal()
+	s.Partition(nodeA)
+	s.write(nodeC, key, absent)
+	s.requireOutcome(absent)
+}
+
+func TestFailedWriteFromFastClockLosesToLaterDelete(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		s.Partition(nodeC)
+		s.Nodes[nodeA].SetClockOffset(3 * time.Second)
+		s.writeOnly(nodeA, key, "failed", nodeA)
+		s.deleteWithoutA()
+	})
+}
+
+// B has seen a higher version, so A stamps its write again, after its clock has jumped.
+func TestRestampedFailedWriteLosesToLaterDelete(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		s.Partition(nodeC)
+		s.Nodes[nodeB].SetClockOffset(time.Minute)
+		time.Sleep(time.Second)
+		s.promise(nodeB)
+		s.Observe(testcluster.Replies("Query", "Propose").From(nodeA).And(func(*testcluster.Message) bool {
+			s.Nodes[nodeA].SetClockOffset(time.Hour)
+			return false
+		}))
+		s.writeOnly(nodeA, key, "failed", nodeA)
+		s.deleteWithoutA()
+	})
+}
+
+func TestFailedWriteLosesAfterItsVotersRestart(t *testing.T) {
+	for name, crash := range map[string]func(*testcluster.Node){"kill": (*testcluster.Node).Kill, "wipe": (*testcluster.Node).WipeDisk} {
+		t.Run(name, func(t *testing.T) {
+			runProtocolScript(t, func(s *script) {
+				s.Partition(nodeC)
+				s.Nodes[nodeA].SetClockOffset(time.Hour)
+				write, err := s.Nodes[nodeA].GetCoordinator().BeginWrite(s.t.Context(), []string{key}, nil)
+				require.NoError(s.t, err)
+				s.Heal()
+				crash(s.Nodes[nodeB])
+				s.Nodes[nodeB].Start()
+				s.recoverNode(nodeB)
+				s.Partition(nodeA)
+				require.Error(s.t, write.Commit(s.t.Context(), nil, []replica.Item{newItem(key, "failed")}))
+				s.deleteWithoutA()
+			})
+		})
+	}
+}
+
+// One DELETE from a clock that is 14 minutes ahead raises the clock floor of all nodes,
+// so their clocks are counters long after that clock has been corrected.
+func TestPastClockErrorDoesNotReorderWrites(t *testing.T) {
+	for failed, expected := range map[string]string{"failed": absent, absent: "acknowledged"} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, 3, func(s *script) {
+				s.Nodes[nodeC].SetClockOffset(14 * time.Minute)
+				s.write(nodeC, "o/unrelated", absent)
+				s.Nodes[nodeC].SetClockOffset(0)
+				s.requireFinalValue("o/unrelated", absent)
+				s.StopRepair()
+				for _, node := range s.Nodes {
+					node.Restart()
+				}
+				s.write(nodeB, key, "initial")
+				s.writeKeys(nodeA, "o/load", 10, 1, "load")
+				s.writeOnly(nodeA, key, failed, nodeA)
+				s.Nodes[nodeA].Kill()
+				time.Sleep(10 * time.Minute)
+				s.write(nodeB, key, expected)
+				s.Nodes[nodeA].Start()
+				s.requireFinalValue(key, expected)
+			})
+		})
+	}
+}
+
+// The client disconnects while its write prepares for a retry, whose version could be
+// above that of the client's next write.
+func TestAbandonedWriteIsNotSentAgain(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		var isDisconnected atomic.Bool
+		write, err := s.Nodes[nodeA].GetCoordinator().BeginWrite(s.t.Context(), []string{key}, nil)
+		require.NoError(s.t, err)
+		write.IsAbandoned = isDisconnected.Load
+		require.NoError(s.t, <-s.startConditional(nodeC, "conditional", "initial"))
+		s.Observe(testcluster.Requests("Query").From(nodeA).And(func(m *testcluster.Message) bool {
+			proposals := m.Request.(*replica.QueryRequest).Proposals
+			isDisconnected.CompareAndSwap(false, len(proposals) > 0 && proposals[0].Mode == replica.ModePrepare)
+			return false
+		}))
+		require.ErrorIs(s.t, write.Commit(s.t.Context(), nil, []replica.Item{newItem(key, "abandoned")}), quorum.ErrAbandoned)
+		s.requireOutcome("conditional")
+	})
+}
+
+func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		s.Nodes[nodeC].SetClockOffset(3 * time.Second)
+		time.Sleep(time.Second)
+		s.write(nodeA, key, "0")
+		const writeCount = 100
+		commits := s.Nodes[nodeD].GetStore().GetMetrics().Commits
+		applies := s.Observe(testcluster.Requests("Apply").From(nodeA, nodeB, nodeC, nodeE).To(nodeD))
+		getRoundCount := func() (count uint64) {
+			for _, node := range s.Nodes {
+				count += node.GetCoordinator().GetMetrics().Rounds
+			}
+			return count
+		}
+		rounds := getRoundCount()
+		for index := range writeCount {
+			via, value := index%len(s.Nodes), fmt.Sprint(index+1)
+			if index%2 == 0 {
+				s.write(via, key, value)
+			} else {
+				require.NoError(s.t, <-s.startConditional(via, value, fmt.Sprint(index)))
+			}
+		}
+		require.EqualValues(s.t, writeCount, getRoundCount()-rounds)
+		require.Len(s.t, applies.GetMessages(), writeCount*4/5)
+		// The writes take 10 s, in which the mark is synced twice in the background.
+		require.InDelta(s.t, writeCount+2, s.Nodes[nodeD].GetStore().GetMetrics().Commits-commits, 1)
+	})
+}
