@@ -1,97 +1,172 @@
 #!/usr/bin/env bash
-# Removes each safeguard in turn from a copy of its source file, and requires that
-# the interleaving tests or the simulation then fail. The checkout is not changed.
+# Removes each safeguard in turn from a copy of its source file, and requires that a
+# test then fails. The checkout is not changed.
 #
 # Usage: scripts/check-safeguards.sh [SAFEGUARD...]
-# SEEDS sets the number of simulation seeds for each safeguard (default 60).
+# SEEDS sets the number of simulation seeds for each safeguard (default 60). With
+# SEEDS=0 the simulation runs, with 60 seeds, only if no other test has failed.
+# JOBS sets how many safeguards are checked at once (default: one for 8 cores).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 selected=("$@")
-checked_count=0
-exit_code=0
+checked=()
+seed_count=${SEEDS:-60}
+job_count=${JOBS:-$((($(nproc) + 7) / 8))}
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-# run_suites [GO_TEST_FLAG...] writes the output of each suite to work_directory.
+# run_suites DIRECTORY [GO_TEST_FLAG...] writes the output of all tests to DIRECTORY/output.
 run_suites() {
-	go test "$@" ./test/interleaving >"$work_directory/interleaving" 2>&1 || true
-	go test "$@" ./test/simulation -run Seeds -seeds "${SEEDS:-60}" >"$work_directory/simulation" 2>&1 || true
-}
-
-report_problem() {
-	echo "  PROBLEM: $1"
-	exit_code=1
-}
-
-# check_safeguard NAME FILE OLD NEW runs the suites with the text OLD, which must
-# occur exactly once in FILE, replaced by NEW.
-check_safeguard() {
-	local name=$1 file=$2 old=$3 new=$4 source failed_tests failed_seeds
-	if ((${#selected[@]} > 0)) && [[ " ${selected[*]} " != *" $name "* ]]; then
-		return
+	local output=$1/output
+	shift
+	if go test "$@" -timeout 3m ./test/interleaving ./internal/store ./internal/quorum >"$output" 2>&1 || ((seed_count > 0)); then
+		go test "$@" ./test/simulation -run Seeds -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
 	fi
-	checked_count=$((checked_count + 1))
-	echo "$name"
+}
+
+# remove_safeguard NAME FILE OLD NEW prints which tests fail with the text OLD, which
+# must occur exactly once in FILE, replaced by NEW.
+remove_safeguard() {
+	local directory=$work_directory/$1 file=$2 old=$3 new=$4 source failed_tests failed_seeds
+	echo "$1"
 	source=$(<"$file")
 	if [[ $source != *"$old"* || $source == *"$old"*"$old"* ]]; then
-		report_problem "expected exactly one occurrence in $file of: $old"
+		echo "  PROBLEM: expected exactly one occurrence in $file of: $old"
 		return
 	fi
-	printf '%s\n' "${source%%"$old"*}$new${source#*"$old"}" >"$work_directory/patched.go"
-	printf '{"Replace": {"%s": "%s"}}\n' "$file" "$work_directory/patched.go" >"$work_directory/overlay.json"
-	if ! go build -overlay "$work_directory/overlay.json" "./$(dirname "$file")"; then
-		report_problem "the patched $file does not compile"
+	mkdir "$directory"
+	printf '%s\n' "${source%%"$old"*}$new${source#*"$old"}" >"$directory/patched.go"
+	printf '{"Replace": {"%s": "%s"}}\n' "$file" "$directory/patched.go" >"$directory/overlay.json"
+	if ! go build -overlay "$directory/overlay.json" "./$(dirname "$file")"; then
+		echo "  PROBLEM: the patched $file does not compile"
 		return
 	fi
-	run_suites -overlay "$work_directory/overlay.json" -vet off
-	failed_tests=$(sed -n 's/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$work_directory/interleaving")
-	failed_seeds=$(sed -n 's|^ *--- FAIL: TestSeeds/\([0-9]*\) .*|\1|p' "$work_directory/simulation" | sort -n | xargs)
-	echo "  failed interleaving tests: $(wc -w <<<"$failed_tests")${failed_tests:+$'\n'$failed_tests}"
-	echo "  failed seeds: $(wc -w <<<"$failed_seeds") of ${SEEDS:-60}${failed_seeds:+ ($failed_seeds)}"
+	run_suites "$directory" -overlay "$directory/overlay.json" -vet off
+	failed_tests=$(sed -n '/TestSeeds/d; s/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$directory/output")
+	failed_seeds=$(sed -n 's|^ *--- FAIL: TestSeeds/\([0-9]*\) .*|\1|p' "$directory/output" | sort -n | xargs)
+	echo "  failed tests: $(wc -w <<<"$failed_tests")${failed_tests:+$'\n'$failed_tests}"
+	echo "  failed seeds: $(wc -w <<<"$failed_seeds")${failed_seeds:+ ($failed_seeds)}"
 	if [[ -z $failed_tests$failed_seeds ]]; then
-		report_problem "no test failed"
+		echo "  PROBLEM: no test failed"
 	fi
 }
 
-run_suites
-for suite in interleaving simulation; do
-	if ! grep -q '^ok' "$work_directory/$suite"; then
-		cat "$work_directory/$suite"
-		echo "test/$suite fails with every safeguard in place" >&2
-		exit 1
+# check_safeguard starts remove_safeguard in the background, if that one is selected.
+check_safeguard() {
+	if ((${#selected[@]} > 0)) && [[ " ${selected[*]} " != *" $1 "* ]]; then
+		return
 	fi
-done
+	while (($(jobs -pr | wc -l) >= job_count)); do
+		wait -n
+	done
+	checked+=("$work_directory/$1.report")
+	remove_safeguard "$@" >"$work_directory/$1.report" 2>&1 &
+}
 
-check_safeguard version-query internal/quorum/write.go \
-	'c.clock.stamp(w.floor)' 'c.clock.stamp(0)'
+run_suites "$work_directory"
+if grep -q '^FAIL' "$work_directory/output"; then
+	cat "$work_directory/output"
+	echo "a test fails with every safeguard in place" >&2
+	exit 1
+fi
+
+# The order of writes
+check_safeguard proposed-floor internal/register/promises.go \
+	'version.Less(slot.proposed) ||' 'false ||'
+check_safeguard second-proposal internal/quorum/write.go \
+	'_, _, err = w.propose(ctx, writeKeys)' 'for i := range w.operations { w.operations[i].Proposal.Version = c.stampVersions(1) }'
+check_safeguard mark-at-start internal/store/promise.go \
+	$'maxPromiseSlots))\n\ts.raisePromises(mark)' 'maxPromiseSlots))'
+check_safeguard durable-mark internal/store/promise.go \
+	'if proposal.Version.Time >= s.membership.Load().mark {' 'if false {'
+check_safeguard clock-floor internal/quorum/round.go \
+	'q.proposals[position].Version.Time <= clockFloor' 'false'
+check_safeguard client-check internal/quorum/write.go \
+	'p.IsAbandoned != nil && p.IsAbandoned()' 'false'
+
+# Promises and votes
+check_safeguard promise internal/register/promises.go \
+	'!write.Version.Less(slot.promised) &&' ''
+check_safeguard promise-after-restart internal/register/promises.go \
+	' && write.Version.Time >= p.minimum.Load()' ''
+check_safeguard prepare-waits internal/store/promise.go \
+	'group.number == lastGroup' 'group.number < lastGroup'
+check_safeguard above-base internal/register/operation.go \
+	'o.Proposal.Version.Less(observed.Highest)' 'false'
+check_safeguard superseded-vote internal/register/promises.go \
+	'return isAllowed ||' 'return isAllowed || version.Less(current.Version) ||'
+check_safeguard tentative-flag internal/store/apply.go \
+	'Tentative: !isVote' 'Tentative: false'
+check_safeguard proof internal/repair/proof.go \
+	'item.Committed = p.isProven(index)' 'item.Committed = index >= 0'
+
+# Answers and retries
 check_safeguard write-back internal/quorum/read.go \
-	'return c.writeBackAll(ctx, unsettled)' 'return nil'
+	'return c.writeBackAll(ctx, uncommitted)' 'return nil'
+check_safeguard commit-before-refusal internal/register/operation.go \
+	'canAnswer && observed.IsCommitted' 'canAnswer && (observed.IsCommitted || o.Kind != Read)'
+check_safeguard lineage internal/record/lineage.go \
+	'new(r.GetLineage())' 'nil'
+check_safeguard key-lock internal/quorum/conditional.go \
+	'semaphore.NewWeighted(1)' 'semaphore.NewWeighted(1000)'
+check_safeguard last-sent internal/quorum/conditional.go \
+	'o.Proposal.Version.Time <= locks.getLastSent(item.Key)' 'false'
+check_safeguard plain-once internal/register/operation.go \
+	'lineage.Root.Less(o.firstSent), nil' 'true, nil'
+check_safeguard skipped-write internal/register/operation.go \
+	'lineage.Root.Less(o.firstSent), nil' 'current.Version.Less(o.firstSent), nil'
+check_safeguard applied internal/register/operation.go \
+	'!lineage.GetApplied(o.firstSent.Member()).Less(o.firstSent)' 'false'
+check_safeguard unknown-outcome internal/register/operation.go \
+	'o.firstSent.Less(lineage.Root)' 'false'
+check_safeguard above-own-write internal/register/operation.go \
+	'!observed.Current.Version.Less(o.lastSent)' 'true'
+check_safeguard conflict-unsent internal/quorum/operation.go \
+	'o.Kind == register.Conditional && !o.WasSent()' 'o.Kind == register.Conditional'
+check_safeguard backoff internal/register/operation.go \
+	$'o.retryCount++\n' $'o.retryCount, backoffLimit = retriesPerPrepare, 1\n'
+
+# Tombstone collection
+check_safeguard epoch-check internal/store/promise.go \
+	'origin.Epoch.Less(minimum)' 'false'
+check_safeguard query-fence internal/store/read.go \
+	'if err != nil || len(request.Proposals) == 0 {' 'if true {'
+check_safeguard collect-votes internal/repair/collect.go \
+	'proven.Items[index].Committed = configuration.IsMajority(votes)' 'proven.Items[index].Committed, isRepeated = true, true'
+check_safeguard purge-check internal/quorum/writeback.go \
+	'if value.mayBePurged {' 'if false {'
+
+# Disks and recovery
 check_safeguard fsync internal/store/commit.go \
 	'c.file.SyncData()' 'error(nil)'
-check_safeguard epoch-check internal/store/apply.go \
-	'origin.Epoch.Less(minimum)' 'false'
 check_safeguard recovery-gate internal/repair/recovery.go \
 	'return voterCount >= c.cluster.Cover() ||' 'return voterCount >= 0 ||'
 check_safeguard stale-drop internal/repair/stale.go \
 	'r.local.Drop(unheld)' 'r.local.Drop(nil)'
 check_safeguard witness internal/store/membership.go \
 	'm.voting, m.reason = reason == "", reason' 'm.voting, m.reason = reason == "" || position.commit > 0, reason'
-check_safeguard incarnation-check internal/quorum/poll.go \
-	'.Incarnation >= p.incarnations[voter]' '.Incarnation >= 0'
-check_safeguard clock-floor internal/quorum/round.go \
-	'r.replies[member].ClockFloor' '0*r.replies[member].ClockFloor'
-check_safeguard purge-check internal/quorum/writeback.go \
-	'if value.mayBePurged {' 'if false {'
+check_safeguard incarnation-check internal/cluster/replies.go \
+	'r.incarnations[member] < r.Known[member]' 'false'
 check_safeguard ascending-pass internal/repair/recovery.go \
 	'certifying: true' 'certifying: false'
 check_safeguard suspect-mark internal/repair/session.go \
 	'r.local.MarkSuspect(writes)' 'nil'
-check_safeguard bucket-guard internal/store/apply.go \
-	'guard.Version.Less(held)' 'false'
+check_safeguard donor-mark internal/repair/recovery.go \
+	'c.local.MergeMark(mark)' 'c.local.MergeMark(0 * mark)'
+check_safeguard recovering-vote internal/store/promise.go \
+	't.group.number) && t.voting' 't.group.number)'
 
-if ((checked_count < ${#selected[@]})); then
+# Buckets and progress
+check_safeguard bucket-guard internal/quorum/replicate.go \
+	'if p.replies[member].IsGuardOutdated {' 'if member < 0 {'
+check_safeguard majority-suffices internal/quorum/replicate.go \
+	$'replica.Stored)\n\tif c.configuration.IsMajority(votes) {' $'replica.Stored)\n\tif votes|p.pending == c.configuration.Members {'
+
+wait
+if ((${#checked[@]} < ${#selected[@]})); then
 	echo "unknown safeguard among: ${selected[*]}" >&2
 	exit 2
 fi
-exit "$exit_code"
+cat "${checked[@]}"
+! grep -q PROBLEM "${checked[@]}"

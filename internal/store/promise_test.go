@@ -1,5 +1,16 @@
 package store
 
+import (
+	"fmt"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
 func makeProposal(key string, mode replica.QueryMode, time uint64) *replica.QueryRequest {
 	return &replica.QueryRequest{
 		Keys:      []record.KeyVersion{{Key: key}},
