@@ -182,7 +182,7 @@ func (c *content) Read(buffer []byte) (count int, err error) {
 	if c.admit != nil {
 		c.err, c.admit = c.admit(c.size), nil
 	}
-	if c.err != nil || len(buffer) == 0 {
+	if c.err != nil {
 		return 0, c.err
 	}
 	if c.remainingBytes > 0 {

@@ -51,7 +51,7 @@ func (list *oneOrMany[T]) UnmarshalJSON(data []byte) error {
 type policyStatement map[string]json.RawMessage
 
 // parsePolicy accepts only a policy whose whole meaning is that everyone may
-// read, or list, all of bucket.
+// read, or list, all of bucket, optionally in available mode.
 func parsePolicy(document []byte, bucket string) (*catalog.Policy, error) {
 	var elements map[string]json.RawMessage
 	if err := json.Unmarshal(document, &elements); err != nil {
@@ -78,7 +78,8 @@ func parsePolicy(document []byte, bucket string) (*catalog.Policy, error) {
 func applyStatement(policy *catalog.Policy, statement policyStatement, bucketARN string) error {
 	objectsARN := bucketARN + "/*"
 	refuse := func(element, value string) error {
-		return codeNotImplemented.newError(`the policy has the %s %.200s; a policy can only allow the principal "*" s3:GetObject on %s and s3:ListBucket on %s`,
+		return codeNotImplemented.newError(`the policy has the %s %.200s; a policy can only allow the principal "*" `+
+			`s3:GetObject on %s, s3:ListBucket on %s and plenum:ReadAvailable on either`,
 			element, value, objectsARN, bucketARN)
 	}
 	for name := range statement {
@@ -113,6 +114,11 @@ func applyStatement(policy *catalog.Policy, statement policyStatement, bucketARN
 		case "s3:listbucket":
 			policy.PublicList = true
 		case "s3:getbucketlocation":
+		case "plenum:readavailable":
+			policy.AllowsAvailable = true
+			if slices.Contains(resources, objectsARN) {
+				requiredARN = objectsARN
+			}
 		default:
 			return refuse("action", action)
 		}
