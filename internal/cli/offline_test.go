@@ -71,3 +71,28 @@ func TestExportKeepsTagsAndSettingsAndNamesWhatItLeavesOut(t *testing.T) {
 	require.Contains(t, buckets[1], `"cors":[{"AllowedOrigins":["*"],"AllowedMethods":["GET"]`)
 	require.DirExists(t, filepath.Join(directory, "empty"))
 }
+
+func TestVerifyAndExportFailOnCopyThatLacksItsLastSegment(t *testing.T) {
+	cluster, copied := createDevCluster(t, 1), filepath.Join(t.TempDir(), "data")
+	dataDirectory := cluster.loadConfig(0).Storage.DataDirectory
+	copyDirectory := func(name string) {
+		require.NoError(t, os.CopyFS(filepath.Join(copied, name), os.DirFS(filepath.Join(dataDirectory, name))))
+	}
+	cluster.start()
+	putTile(t, cluster.newClient(), "first")
+	cluster.stop()
+	copyDirectory(".")
+	cluster.start()
+	putTile(t, cluster.newClient(), "second")
+	cluster.stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(copied, "segments")))
+	copyDirectory("segments")
+	require.NoError(t, os.Remove(filepath.Join(copied, "segments", "0000000002.log")))
+
+	output, err := runCommand("verify", "--data-dir", copied)
+	require.ErrorContains(t, err, "problems found: 1;")
+	require.Contains(t, output, "the segments after segment 1 are missing")
+	output, err = runCommand("export", t.TempDir(), "--data-dir", copied)
+	require.ErrorContains(t, err, "stale or incomplete")
+	require.Contains(t, output, "Objects exported: 1 ")
+}
