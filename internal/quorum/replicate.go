@@ -100,7 +100,6 @@ func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.Ap
 // promises keep all such items from being committed already.
 func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (isOpen, isDenied bool) {
 	isMajority := c.configuration.IsMajority
-	isDenied = true
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
 		if isMajority(votes) || !isMajority(votes|p.pending) {

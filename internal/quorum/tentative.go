@@ -49,22 +49,24 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	if err := c.runQuery(q, record.GetKeys(writes)); err != nil {
 		return err
 	}
-	var committed []record.KeyVersion
 	var uncommitted []*Value
 	for index := range q.values {
-		value := &q.values[index]
-		if value.certainty == register.Committed && value.Version == writes[index].Version {
-			committed = append(committed, writes[index])
-		} else if value.certainty == register.NeedsWriteBack {
-			uncommitted = append(uncommitted, value)
+		if q.values[index].certainty == register.NeedsWriteBack {
+			uncommitted = append(uncommitted, &q.values[index])
 		}
 	}
 	var err error
-	if len(committed) > 0 {
-		err = c.cluster.Local.SetTentative(c.lifetime, committed, false)
-	}
 	if c.getVoters() == c.configuration.Members {
-		err = errors.Join(err, c.writeBackAll(c.lifetime, uncommitted))
+		err = c.writeBackAll(c.lifetime, uncommitted)
 	}
-	return err
+	var committed []record.KeyVersion
+	for index := range q.values {
+		if value := &q.values[index]; value.certainty == register.Committed && value.Version == writes[index].Version {
+			committed = append(committed, writes[index])
+		}
+	}
+	if len(committed) == 0 {
+		return err
+	}
+	return errors.Join(err, c.cluster.Local.SetTentative(c.lifetime, committed, false))
 }

@@ -11,16 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func makeProposal(key string, mode replica.QueryMode, time uint64) *replica.QueryRequest {
+func makeProposal(mode replica.QueryMode, time uint64) *replica.QueryRequest {
 	return &replica.QueryRequest{
-		Keys:      []record.KeyVersion{{Key: key}},
+		Keys:      []record.KeyVersion{{Key: "o"}},
 		Proposals: []replica.KeyProposal{{Proposal: replica.Proposal{Mode: mode, Version: makeVersion(time)}}},
 		Origin:    replica.Origin{Member: 1},
 	}
 }
 
-func (h *harness) propose(key string, mode replica.QueryMode, time uint64) replica.ProposalOutcome {
-	reply, err := h.Propose(background, makeProposal(key, mode, time))
+func (h *harness) propose(mode replica.QueryMode, time uint64) replica.ProposalOutcome {
+	reply, err := h.Propose(background, makeProposal(mode, time))
 	require.NoError(h.t, err)
 	return reply.Outcomes[0]
 }
@@ -42,17 +42,17 @@ func TestProposalIsAnsweredOnlyBelowTheDurableMark(t *testing.T) {
 			}
 			return nil
 		})
-		reply, err := h.Query(background, makeProposal("o", replica.ModePropose, proposedTime))
+		reply, err := h.Query(background, makeProposal(replica.ModePropose, proposedTime))
 		close(synced)
 		require.NoError(t, err)
 		require.Equal(t, []replica.ProposalOutcome{replica.ProposalDeferred}, reply.Outcomes)
-		require.Equal(t, replica.ProposalAccepted, h.propose("o", replica.ModePropose, proposedTime))
-		require.Equal(t, replica.ProposalBelowFloor, h.propose("o", replica.ModePropose, proposedTime-1))
+		require.Equal(t, replica.ProposalAccepted, h.propose(replica.ModePropose, proposedTime))
+		require.Equal(t, replica.ProposalBelowFloor, h.propose(replica.ModePropose, proposedTime-1))
 		require.Equal(t, replica.Stored, h.requestVote(makeObject("o", 1, 10)), "a proposal promises nothing")
 
 		h.crash()
 		require.Greater(t, h.GetHeader().Clock, uint64(proposedTime))
-		require.Equal(t, replica.ProposalBelowFloor, h.propose("o", replica.ModePropose, proposedTime-1))
+		require.Equal(t, replica.ProposalBelowFloor, h.propose(replica.ModePropose, proposedTime-1))
 		require.Equal(t, replica.Denied, h.requestVote(makeObject("o", proposedTime-1, 10)))
 	})
 }
@@ -60,7 +60,7 @@ func TestProposalIsAnsweredOnlyBelowTheDurableMark(t *testing.T) {
 func TestTentativeRecordIsDurableAndMatchesNoDigest(t *testing.T) {
 	runStoreTest(t, Options{SlotCount: 1}, func(t *testing.T, h *harness) {
 		item := makeObject("o", 10, 1000)
-		h.propose("o", replica.ModePrepare, 20)
+		h.propose(replica.ModePrepare, 20)
 		require.Equal(t, replica.Denied, h.requestVote(item))
 		voteDigest := toSlotDigest(record.HashRecord(item.Key, item.Version).Low)
 		requireTentative := func(expected bool) {

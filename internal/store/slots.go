@@ -163,7 +163,7 @@ func (s *Store) startSlotBuild() {
 		addFlag := func(key []byte) error {
 			sum, _ := t.locate(xxh3.Hash(key))
 			sum.Add(t.getTerm(string(key), &footprint{uncountable: true}))
-			return nil
+			return s.running.Err()
 		}
 		err = errors.Join(err,
 			view.scanSpace(damageSpace, func(key, _ []byte) error { return addFlag(key) }),

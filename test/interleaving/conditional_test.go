@@ -22,7 +22,7 @@ import (
 
 func TestPromiseSurvivesRestart(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
-		s.cutLink(nodeA, nodeC)
+		s.separateFromC(nodeA)
 		heldFirst, first := s.holdConditional(nodeA, "first", "initial", nodeB)
 		heldSecond, second := s.holdConditional(nodeC, "second", "initial", nodeB)
 		s.Nodes[nodeB].Restart()
@@ -34,7 +34,7 @@ func TestPromiseSurvivesRestart(t *testing.T) {
 
 func TestPrepareWaitsForTheVoteThatIsBeingSynced(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
-		s.cutLink(nodeA, nodeC)
+		s.separateFromC(nodeA)
 		synced := make(chan struct{})
 		s.Nodes[nodeB].SetDiskHook(func(operation errorfs.Op) error {
 			if testcluster.IsLogSync(operation) {
@@ -87,7 +87,7 @@ func TestPlainWriteIsNotLostUnderAConditionalOne(t *testing.T) {
 
 func TestRecordPulledAfterAPromiseIsNoVote(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
-		s.cutLink(nodeA, nodeC)
+		s.separateFromC(nodeA)
 		heldFirst, first := s.holdConditional(nodeA, "first", "initial", nodeB)
 		heldSecond, second := s.holdConditional(nodeC, "second", "initial", nodeB, nodeC)
 		s.applyDirectly(nodeB, heldFirst.GetMessages()[0].Request.(*replica.ApplyRequest).Items[0])
@@ -115,7 +115,7 @@ func TestRefusalCommitsTheRecordThatCausedIt(t *testing.T) {
 // The conditional write has skipped the plain one, and a read then gives it a new version.
 func TestReproposalIsNoOverwriteOfASkippedWrite(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
-		s.cutLink(nodeA, nodeC)
+		s.separateFromC(nodeA)
 		heldPlain, plain := s.holdPlain(nodeA, "plain", nodeA, nodeB)
 		heldConditional, conditional := s.holdConditional(nodeC, "conditional", "initial", nodeB)
 		s.promise(nodeB, nodeC)
@@ -153,7 +153,7 @@ func TestConditionalWriteDoesNotMistakeALaterOneOfItsNodeForItself(t *testing.T)
 // that, and makes B and C deny the votes that are still on their way.
 func (s *script) readAndOverwrite(value string) {
 	s.t.Helper()
-	s.cutLink(nodeB, nodeC)
+	s.separateFromC(nodeB)
 	s.requireRead(nodeB, key, value)
 	s.Heal()
 	s.write(nodeB, key, "overwrite")
@@ -184,7 +184,7 @@ func TestConditionalWriteRecognizesItsReproposal(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
 		held, conditional := s.holdConditional(nodeA, "conditional", "initial", nodeB, nodeC)
 		s.promise(nodeB, nodeC)
-		s.cutLink(nodeB, nodeC)
+		s.separateFromC(nodeB)
 		s.requireRead(nodeB, key, "conditional")
 		s.Heal()
 		require.NoError(s.t, <-s.startConditional(nodeB, "next", "conditional"))
@@ -248,7 +248,7 @@ func (s *script) startCollection(member int) *testcluster.Rule {
 // The tombstone has one vote, and C holds a conditional write on the value before it.
 func TestUncommittedTombstoneIsNotPurged(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
-		s.cutLink(nodeA, nodeC)
+		s.separateFromC(nodeA)
 		heldDelete, deleted := s.holdPlain(nodeA, absent, nodeB)
 		heldConditional, conditional := s.holdConditional(nodeC, "conditional", "initial", nodeB)
 		s.Heal()

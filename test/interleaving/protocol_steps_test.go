@@ -50,11 +50,11 @@ func (s *script) getOutcome() string {
 	return value
 }
 
-// cutLink cuts the link between two nodes, and restores all others.
-func (s *script) cutLink(first, second int) {
+// separateFromC cuts the link between member and C, and restores all others.
+func (s *script) separateFromC(member int) {
 	s.Heal()
-	s.SetLink(first, second, testcluster.Link{Cut: true})
-	s.SetLink(second, first, testcluster.Link{Cut: true})
+	s.SetLink(member, nodeC, testcluster.Link{Cut: true})
+	s.SetLink(nodeC, member, testcluster.Link{Cut: true})
 }
 
 // beginConditional prepares a write that may replace any of expected.
