@@ -1,11 +1,15 @@
 package quorum
 
-import "context"
+import (
+	"context"
+	"plenum/internal/replica"
+)
 
 // StoreLocally makes this node's disk hold value, which a read has returned, or a
 // newer version. Unlike a read repair it is never dropped, and it is durable on return.
 func (c *Coordinator) StoreLocally(value *Value) error {
-	if value.isLocal || value.Version.IsZero() {
+	var local replica.LocalEntry
+	if c.cluster.Local.Lookup(value.Key, &local) == nil && !local.Version.Less(value.Version) {
 		return nil
 	}
 	request, err := c.fetchForApply(value.KeyVersion(), value.BodySize(), value.holders)
