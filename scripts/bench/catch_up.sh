@@ -5,7 +5,7 @@
 # as after a reboot. Prints one line for each phase. Fails on a wrong answer, unequal digests, a catch-up that stops,
 # or an index read amplification of 10 or more. cluster.sh lists more environment variables.
 #
-#   WRITE_COUNT    writes that the node misses (default 12000000, which takes about 8 GB)
+#   WRITE_COUNT    writes that the node misses (default 12000000, which takes about 6 GB)
 #   LOAD_SCALE     fraction of the lab load during a catch-up (default 0.1)
 #   STALL_SECONDS  time without a copied record after which a catch-up has stopped (default 120)
 #   CLUSTER_SIZE   number of nodes (default 3)
@@ -100,7 +100,7 @@ has_equal_digests() {
 
 # Usage: measure_catch_up PHASE
 measure_catch_up() {
-  local phase=$1 start_time seconds load_pid
+  local phase=$1 start_time seconds cpu_seconds load_pid
   "${generator[@]}" "${load_flags[@]}" --skip-prefill --warmup 0s --duration 1h >"$output_directory/$phase.txt" &
   load_pid=$!
   sleep 5 # The throttle measures its baseline.
@@ -108,11 +108,12 @@ measure_catch_up() {
   taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$last_directory/plenum.toml" >>"$last_directory/log" 2>&1 &
   disown # Its kill is no news.
   wait_for_catch_up
-  seconds=$((EPOCHSECONDS - start_time))
+  seconds=$((EPOCHSECONDS - start_time)) cpu_seconds=$(get_metric "$LAST_NODE" process_cpu_seconds_total)
   kill "$load_pid"
   wait "$load_pid" || exit_with_error "the load failed; see $output_directory/$phase.txt"
   wait_until has_equal_digests
-  echo "phase=$phase writers=$writer_count seconds=$seconds read_amplification=$(format_peaks "$start_time")" \
+  echo "phase=$phase writers=$writer_count seconds=$seconds cpu_seconds=$cpu_seconds" \
+    "read_amplification=$(format_peaks "$start_time")" \
     "recoveries=$(get_metric "$LAST_NODE" recoveries_total) equal_digests=$digest"
   sed -n '/ operation /p; / total /p' "$output_directory/$phase.txt"
 }

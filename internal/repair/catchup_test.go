@@ -1,0 +1,105 @@
+package repair_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/repair"
+	"plenum/internal/testcluster"
+)
+
+func TestCatchUpOfFewLargeObjectsIsReportedWithTimeLeft(t *testing.T) {
+	t.Parallel()
+	const totalBytes = 40 << 20
+	writeTiles := func(h *harness, members []int) {
+		for index := range 40 {
+			h.write(members, h.newItem(formatKey(index), bytes.Repeat([]byte{7}, 1<<20)))
+		}
+	}
+	writeScans := func(h *harness, members []int) {
+		for index := range 2 {
+			h.writeScan(members, formatKey(index), 20)
+		}
+	}
+	for name, write := range map[string]func(*harness, []int){"tiles": writeTiles, "scans": writeScans} {
+		for _, isOverwrite := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/overwrite=%t", name, isOverwrite), func(t *testing.T) {
+				runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}, func(t *testing.T, h *harness) {
+					h.Nodes[0].StopRepair()
+					if isOverwrite {
+						write(h, h.getMembers())
+					}
+					write(h, []int{1})
+					h.Nodes[1].StopRepair()
+					h.Nodes[0].StartRepair()
+					h.WaitUntil("a third is copied", func() bool { return h.getReport(0).Counters.BytesPulled > totalBytes/3 })
+
+					report, reportedAt := h.getReport(0), time.Now()
+					require.Equal(t, repair.PhaseCatchingUp, report.Phase)
+					require.Positive(t, report.CatchUp.Remaining)
+					require.EqualValues(t, totalBytes, report.CatchUpBytes.Done+report.CatchUpBytes.Remaining)
+					h.WaitUntil("the catch-up ends", func() bool { return h.getReport(0).CatchUp == nil })
+					require.True(t, h.IsConverged())
+					require.InEpsilon(t, time.Since(reportedAt).Seconds(), report.CatchUp.SecondsLeft, 0.25)
+				})
+			})
+		}
+	}
+}
+
+func TestTimeLeftIncludesLargeObjectsThatAreCopiedLast(t *testing.T) {
+	configure := func(options *repair.Options) {
+		limitByteRate(options)
+		limitRecordRate(options)
+	}
+	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+		h.writeScan([]int{1}, "oscan", 60)
+		h.write([]int{1}, h.newItems(0, 30_000, 1)...)
+		h.Nodes[0].StartRepair()
+		h.WaitUntil("half is copied", func() bool { return h.getReport(0).Counters.RecordsPulled > 15_000 })
+		report, reportedAt := h.getReport(0), time.Now()
+		h.WaitUntilConverged()
+		require.InEpsilon(t, time.Since(reportedAt).Seconds(), report.CatchUp.SecondsLeft, 0.35)
+	})
+}
+
+func TestStalledCatchUpIsReportedAndPeersStillPullFromIt(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+		h.write([]int{1}, h.newItems(0, 2000, 1)...)
+		fetches := h.Drop(testcluster.Requests("Fetch").From(0))
+		h.StartRepair()
+		h.WaitUntil("the catch-up starts", func() bool { return h.getReport(0).CatchUp != nil })
+		tile := h.newTile("okey")
+		h.write([]int{0}, tile)
+		require.Contains(t, h.waitForStall("catch-up").Cause, "member "+h.Nodes[0].GetView().Names[1])
+		h.WaitUntil("the peer pulls", func() bool { return h.getEntry(1, tile.Key).Version == tile.Version })
+		fetches.Release()
+		h.WaitUntilConverged()
+		h.waitUntilNoStall()
+	})
+}
+
+func TestKeyWithoutReadableBlobDoesNotBlockOlderRecords(t *testing.T) {
+	t.Parallel()
+	for _, olderCount := range []int{10, 20_000} {
+		t.Run(fmt.Sprint(olderCount), func(t *testing.T) {
+			runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
+				h.write([]int{1}, h.newItems(0, olderCount, 1)...)
+				h.write(h.getMembers(), h.newItems(olderCount, 5000, 1)...)
+				h.writeScan([]int{1}, "oscan", 1)
+				h.write([]int{1}, h.newItems(olderCount+5000, 2000, 1)...)
+				reads := h.Drop(testcluster.Requests("ReadBlob"))
+				h.Nodes[0].StartRepair()
+				h.WaitUntil("a pass fails", func() bool { return h.getReport(0).Counters.PassesFailed > 0 })
+				require.EqualValues(t, olderCount+2000, h.getReport(0).Counters.RecordsPulled)
+				require.Contains(t, h.waitForStall("anti-entropy with "+h.Nodes[0].GetView().Names[1]).Cause, "oscan")
+				reads.Release()
+				h.WaitUntilConverged()
+			})
+		})
+	}
+}
