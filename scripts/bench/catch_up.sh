@@ -73,12 +73,14 @@ write_missed_objects() {
     "read_amplification=$(format_peaks "$start_time")"
 }
 
-# Returns when the last node votes and holds as many objects as the first held a moment before.
+# Returns when the last node votes, has nothing left to copy, and holds as many objects as the first held at the start.
 wait_for_catch_up() {
   local expected_count count pulled_count last_pulled_count=0 deadline=$((SECONDS + STALL_SECONDS))
+  expected_count=$(get_metric 0 objects)
   while sleep 0.25; do
-    expected_count=$(get_metric 0 objects) count=$(get_metric "$LAST_NODE" objects)
-    if ((count >= expected_count && expected_count > 0 && $(get_metric "$LAST_NODE" voting))); then
+    count=$(get_metric "$LAST_NODE" objects)
+    if ((count >= expected_count && $(get_metric "$LAST_NODE" voting))) &&
+      (($(get_metric "$LAST_NODE" catch_up_remaining_records) == 0)); then
       return
     fi
     pulled_count=$(get_metric "$LAST_NODE" repair_pulled_records_total)
