@@ -19,16 +19,19 @@ type AccessKey struct {
 	Secret string `json:"secret_access_key,omitempty"`
 	Name   string `json:"name"`
 	// Read and Write list bucket names, or "*". Write includes reading.
-	Read        []string  `json:"read,omitempty"`
-	Write       []string  `json:"write,omitempty"`
-	Consistency string    `json:"consistency"`
-	Created     time.Time `json:"created"`
+	Read        []string `json:"read,omitempty"`
+	Write       []string `json:"write,omitempty"`
+	Consistency string   `json:"consistency"`
+	// AllowAvailable lets a request select available mode. A Consistency of available implies it.
+	AllowAvailable bool      `json:"allow_available"`
+	Created        time.Time `json:"created"`
 }
 
 func convertAccessKey(key catalog.AccessKey) AccessKey {
 	result := AccessKey{ID: key.ID, Secret: key.Secret, Name: key.Name, Consistency: "quorum", Created: key.Created}
+	result.AllowAvailable = key.AllowsAvailable
 	if key.Consistency == quorum.ConsistencyAvailable {
-		result.Consistency = "available"
+		result.Consistency, result.AllowAvailable = "available", true
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(key.Rights)) {
 		if key.Rights[bucket] == catalog.RightWrite {
@@ -51,7 +54,9 @@ func (s *Server) createAccessKey(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: consistency: %w", catalog.ErrInvalidRequest, err)
 	}
-	template := catalog.AccessKey{Name: input.Name, Rights: map[string]catalog.Right{}, Consistency: consistency}
+	template := catalog.AccessKey{
+		Name: input.Name, Rights: map[string]catalog.Right{}, Consistency: consistency, AllowsAvailable: input.AllowAvailable,
+	}
 	for _, bucket := range input.Read {
 		template.Rights[bucket] = catalog.RightRead
 	}

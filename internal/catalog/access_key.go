@@ -34,12 +34,22 @@ func (k *AccessKey) getRight(bucket string) Right { return max(k.Rights[bucket],
 // accessKeyMetadata codes an AccessKey.
 type accessKeyMetadata AccessKey
 
+// flagAllowsAvailable shares a byte with the key's consistency.
+const flagAllowsAvailable = 1 << 6
+
 func (k *accessKeyMetadata) Code(c *wire.Codec) {
 	c.String(&k.ID)
 	c.String(&k.Secret)
 	c.String(&k.Name)
 	codeTime(c, &k.Created)
-	wire.Int(c, &k.Consistency)
+	mode := k.Consistency
+	if k.AllowsAvailable {
+		mode |= flagAllowsAvailable
+	}
+	wire.Int(c, &mode)
+	if c.IsDecoding() {
+		k.Consistency, k.AllowsAvailable = mode&^flagAllowsAvailable, mode&flagAllowsAvailable != 0
+	}
 	buckets := slices.Sorted(maps.Keys(k.Rights))
 	if c.IsDecoding() {
 		k.Rights = map[string]Right{}
@@ -116,7 +126,8 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, template AccessKey) (Acce
 	key.ID = accessKeyIDPrefix + base32.StdEncoding.EncodeToString(c.readRandom(10))
 	key.Secret = base32.StdEncoding.EncodeToString(c.readRandom(25))
 	key.Created = c.getTimestamp()
-	if err := c.writeRecord(ctx, record.Record{Key: accessKeySpace + key.ID, Metadata: encodeMetadata((*accessKeyMetadata)(&key))}); err != nil {
+	created := record.Record{Key: accessKeySpace + key.ID, Metadata: encodeMetadata((*accessKeyMetadata)(&key))}
+	if err := c.writeRecords(ctx, new(Caller), created); err != nil {
 		return AccessKey{}, err
 	}
 	return key, nil
@@ -171,5 +182,5 @@ func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
 	if !values[0].IsLive() {
 		return ErrNoSuchAccessKey
 	}
-	return c.writeRecord(ctx, record.Record{Key: accessKeySpace + id, Tombstone: true})
+	return c.writeRecords(ctx, new(Caller), record.Record{Key: accessKeySpace + id, Tombstone: true})
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -44,71 +45,113 @@ func (c *Catalog) Authorize(ctx context.Context, caller *Caller, bucket string, 
 	if action == ActionWrite {
 		needed = permissionWrite
 	}
-	_, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, needed, "")
+	_, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, needed, nil)
 	return err
 }
+
+var errAvailableDenied = fmt.Errorf("%w: available mode needs the root key, a key created with --allow-available, "+
+	"or a bucket policy that allows plenum:ReadAvailable", ErrAccessDenied)
 
 // authorization is a pending decision on one operation. The records that decide
 // it are read in the same round trip as those of the operation.
 type authorization struct {
-	bucket string
+	bucket, bucketKey string
+	// scope is a guess until decide has verified it.
+	scope string
 	// accessKey is nil for the root key and for anonymous callers.
 	accessKey *cachedAccessKey
-	// grants, unless zero, means that the caller depends on the bucket's policy.
-	grants      policyGrants
-	consistency quorum.Consistency
+	// grants, unless zero, means that the caller depends on the bucket's policy, and gets
+	// denial if that has none of them.
+	grants policyGrants
+	denial error
+	// needsAvailableGrant means that the policy must have grantAvailable too.
+	needsAvailableGrant bool
+	consistency         quorum.Consistency
+}
+
+// newAuthorization returns an authorization that needs only a live bucket.
+func (c *Catalog) newAuthorization(bucket string, consistency quorum.Consistency) authorization {
+	bucketKey := bucketSpace + bucket
+	return authorization{bucket: bucket, bucketKey: bucketKey, scope: c.guessScope(bucketKey), consistency: consistency}
 }
 
 // beginAuthorization refuses what no stored state could allow.
-func (c *Catalog) beginAuthorization(ctx context.Context, caller *Caller, bucket string, needed permission) (authorization, error) {
-	pending := authorization{bucket: bucket, consistency: caller.Consistency}
-	right := RightNone
+func (c *Catalog) beginAuthorization(
+	ctx context.Context, caller *Caller, bucket string, needed permission,
+) (pending authorization, err error) {
+	var key *cachedAccessKey
+	right, consistency, allowsAvailable := RightNone, caller.Consistency, false
 	if c.isRoot(caller) {
-		right = rightRoot
+		right, allowsAvailable = rightRoot, true
 	} else if caller.AccessKeyID != "" {
-		key, err := c.loadAccessKey(ctx, caller)
-		if err != nil {
+		if key, err = c.loadAccessKey(ctx, caller); err != nil {
 			return pending, err
 		}
-		right, pending.accessKey, pending.consistency = key.getRight(bucket), key, cmp.Or(caller.Consistency, key.Consistency)
+		right, consistency = key.getRight(bucket), cmp.Or(consistency, key.Consistency)
+		allowsAvailable = key.AllowsAvailable || key.Consistency == quorum.ConsistencyAvailable
 	}
+	needsAvailableGrant := consistency == quorum.ConsistencyAvailable && !allowsAvailable
+	var denial error
 	if right < needed.right {
-		if needed.grants == 0 || len(bucket) > maxBucketNameSize {
-			return pending, ErrAccessDenied
-		}
-		pending.grants = needed.grants
+		denial = ErrAccessDenied
+	} else if needsAvailableGrant {
+		denial = errAvailableDenied
 	}
-	if len(bucket) > maxBucketNameSize {
-		return pending, ErrNoSuchBucket
+	switch {
+	case len(bucket) > maxBucketNameSize:
+		return pending, cmp.Or(denial, ErrNoSuchBucket)
+	case denial != nil && needed.grants == 0:
+		return pending, denial
+	}
+	pending = c.newAuthorization(bucket, consistency)
+	pending.accessKey = key
+	if denial != nil {
+		pending.grants, pending.denial, pending.needsAvailableGrant = needed.grants, denial, needsAvailableGrant
 	}
 	return pending, nil
 }
 
 // appendKeys appends the keys whose values decide needs, the bucket's first.
 func (a *authorization) appendKeys(keys []string) []string {
-	keys = append(keys, bucketSpace+a.bucket)
+	keys = append(keys, a.bucketKey)
 	if a.accessKey != nil {
 		keys = append(keys, a.accessKey.recordKey)
 	}
 	if a.grants != 0 {
-		keys = append(keys, policySpace+a.bucket)
+		keys = append(keys, policySpace+a.scope)
 	}
 	return keys
 }
 
-// decide returns nil if the operation may proceed. A caller without rights does
-// not learn whether the bucket exists.
-func (a *authorization) decide(values []quorum.Value) error {
-	bucket := bucketVersion(values[0].Version)
-	switch {
-	case a.accessKey != nil && !values[1].IsLive():
-		return ErrNoSuchAccessKey
-	case a.grants != 0 && (!bucket.isLive() || getPolicyGrants(&values[len(values)-1].Record, bucket)&a.grants == 0):
-		return ErrAccessDenied
-	case !bucket.isLive():
-		return ErrNoSuchBucket
+// decide returns no error if the operation may proceed. If a.scope was wrong, it corrects
+// that and returns errBucketChanged. A caller without rights does not learn whether the
+// bucket exists.
+func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStale bool) (bucketState, error) {
+	for index := range values {
+		c.reconcile(&values[index], isPossiblyStale)
 	}
-	return nil
+	bucket, err := decodeBucket(&values[0].Record)
+	switch scope := bucket.getScope(a.bucket); {
+	case a.accessKey != nil && !values[1].IsLive():
+		return bucket, ErrNoSuchAccessKey
+	case err != nil:
+		return bucket, err
+	case !bucket.isLive():
+		return bucket, cmp.Or(a.denial, ErrNoSuchBucket)
+	case scope != a.scope:
+		a.scope = scope
+		return bucket, errBucketChanged
+	case a.grants == 0:
+		return bucket, nil
+	}
+	switch grants := getPolicyGrants(&values[len(values)-1].Record, bucket); {
+	case grants&a.grants == 0:
+		return bucket, a.denial
+	case a.needsAvailableGrant && grants&grantAvailable == 0:
+		return bucket, errAvailableDenied
+	default:
+		return bucket, nil
+	}
 }
 
 // maxReadKeys has room for one key of the operation and those of appendKeys.
@@ -117,9 +160,11 @@ const maxReadKeys = 4
 // readResult is the result of an authorized read.
 type readResult struct {
 	// value is that of the key given to readAuthorized, if any.
-	value       *quorum.Value
-	bucket      bucketVersion
-	consistency quorum.Consistency
+	value        *quorum.Value
+	bucketRecord *record.Record
+	bucket       bucketState
+	scope        string
+	consistency  quorum.Consistency
 	// isPublic means that only the bucket's policy allowed the read.
 	isPublic bool
 
@@ -127,26 +172,39 @@ type readResult struct {
 	valueStorage [maxReadKeys]quorum.Value
 }
 
-// readAuthorized authorizes an operation and reads recordKey, unless that is
-// empty, in one round trip.
-func (c *Catalog) readAuthorized(ctx context.Context, caller *Caller, bucket string, needed permission, recordKey string) (*readResult, error) {
+// readAuthorized authorizes an operation and reads the key that selectKey returns, unless
+// that is nil, in one round trip.
+func (c *Catalog) readAuthorized(
+	ctx context.Context, caller *Caller, bucket string, needed permission, selectKey keySelector,
+) (*readResult, error) {
 	pending, err := c.beginAuthorization(ctx, caller, bucket, needed)
 	if err != nil {
 		return nil, err
 	}
-	result := &readResult{consistency: pending.consistency, isPublic: pending.grants != 0}
-	keys := result.keyStorage[:0]
-	if recordKey != "" {
-		keys, result.value = append(keys, recordKey), &result.valueStorage[0]
-	}
-	bucketIndex := len(keys)
-	keys = pending.appendKeys(keys)
-	values := result.valueStorage[:len(keys)]
-	if err := c.readValues(ctx, caller, pending.consistency, keys, values); err != nil {
-		return nil, err
-	}
-	result.bucket = bucketVersion(values[bucketIndex].Version)
-	return result, pending.decide(values[bucketIndex:])
+	return c.readAndDecide(ctx, caller, &pending, selectKey)
+}
+
+func (c *Catalog) readAndDecide(
+	ctx context.Context, caller *Caller, pending *authorization, selectKey keySelector,
+) (result *readResult, err error) {
+	err = retryWhileBucketChanges(func() (err error) {
+		result = &readResult{scope: pending.scope, consistency: pending.consistency, isPublic: pending.grants != 0}
+		keys := result.keyStorage[:0]
+		if selectKey != nil {
+			keys, result.value = append(keys, selectKey(pending.scope)), &result.valueStorage[0]
+		}
+		bucketIndex := len(keys)
+		keys = pending.appendKeys(keys)
+		values := result.valueStorage[:len(keys)]
+		if err := c.readValues(ctx, caller, pending.consistency, keys, values); err != nil {
+			c.refreshKnown(pending.bucketKey) // The cause may be a damaged record in a wrong scope.
+			return err
+		}
+		result.bucketRecord = &values[bucketIndex].Record
+		result.bucket, err = c.decide(pending, values[bucketIndex:], caller.PossiblyStale)
+		return err
+	})
+	return result, err
 }
 
 // readValues reads keys and labels caller if the answer may be stale.
@@ -158,56 +216,7 @@ func (c *Catalog) readValues(ctx context.Context, caller *Caller, consistency qu
 
 // newQuorumCaller returns caller for the reads on which a write depends.
 func newQuorumCaller(caller *Caller) *Caller {
-	return &Caller{AccessKeyID: caller.AccessKeyID, Consistency: quorum.ConsistencyQuorum, IsDisconnected: caller.IsDisconnected}
-}
-
-// authorizedWrite is a write in a bucket. Values starts with those of the
-// operation's readKeys.
-type authorizedWrite struct {
-	*quorum.Write
-	bucket *record.Record
-
-	coordinator         *quorum.Coordinator
-	pending             authorization
-	writeKeys, readKeys []string
-}
-
-// beginWrite authorizes an operation, queries the versions of writeKeys and
-// reads readKeys, in one round trip.
-func (c *Catalog) beginWrite(ctx context.Context, caller *Caller, bucket string, needed permission, writeKeys, readKeys []string) (*authorizedWrite, error) {
-	pending, err := c.beginAuthorization(ctx, newQuorumCaller(caller), bucket, needed)
-	if err != nil {
-		return nil, err
-	}
-	write := &authorizedWrite{coordinator: c.coordinator, pending: pending, writeKeys: writeKeys, readKeys: readKeys}
-	return write, write.begin(ctx)
-}
-
-func (w *authorizedWrite) begin(ctx context.Context) (err error) {
-	keys := w.pending.appendKeys(append(make([]string, 0, maxReadKeys), w.readKeys...))
-	if w.Write, err = w.coordinator.BeginWrite(ctx, w.writeKeys, keys); err != nil {
-		return err
-	}
-	w.bucket = &w.Values[len(w.readKeys)].Record
-	return w.pending.decide(w.Values[len(w.readKeys):])
-}
-
-func (w *authorizedWrite) getGeneration() uint64 {
-	return bucketVersion(w.bucket.Version).getGeneration()
-}
-
-// renew begins and authorizes the write again if it has expired. It must precede
-// the first Commit. A write does not move into a re-created bucket.
-func (w *authorizedWrite) renew(ctx context.Context) error {
-	if !w.IsExpired() {
-		return nil
-	}
-	generation := w.getGeneration()
-	if err := w.begin(ctx); err != nil {
-		return err
-	}
-	if w.getGeneration() != generation {
-		return ErrNoSuchBucket
-	}
-	return nil
+	copied := *caller
+	copied.Consistency, copied.PossiblyStale = quorum.ConsistencyQuorum, false
+	return &copied
 }

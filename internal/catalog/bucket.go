@@ -2,99 +2,104 @@ package catalog
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
-	"plenum/internal/replica"
-	"plenum/internal/wire"
 )
 
-// The outcomes of a version, in ascending order of precedence.
-const (
-	outcomeDeleted   = 1
-	outcomeCancelled = 2
-)
-
-const (
-	// markBits is the width of the mark count in a bucketVersion.
-	markBits = 24
-	// maxBucketAttempts bounds how often one operation meets a changed bucket.
-	maxBucketAttempts = 16
-)
+// maxBucketAttempts bounds how often one operation meets a changed bucket.
+const maxBucketAttempts = 16
 
 var (
-	errMarkSuperseded  = errors.New("a concurrent DeleteBucket has a higher mark")
-	errBucketContended = fmt.Errorf("%w: the bucket changed %d times during one operation", quorum.ErrOverloaded, maxBucketAttempts)
+	// errBucketChanged asks for another attempt of retryWhileBucketChanges.
+	errBucketChanged   = errors.New("the bucket has changed")
+	errBucketContended = fmt.Errorf("%w: concurrent requests keep changing the bucket", quorum.ErrOverloaded)
 )
 
-// bucketVersion is the version of a bucket's record, and also its whole state.
-//
-// The record is never a tombstone, and no clock stamps it. Time is (generation,
-// mark count): CreateBucket takes the generation after the one that it read, and
-// DeleteBucket marks the bucket with the next mark count. So concurrent creates
-// agree on the generation, and a delayed write cannot restore an earlier one.
-// Settings and uploads are valid only in the generation that they name.
-//
-// A marked bucket is live. The mark ends in outcomeDeleted or outcomeCancelled,
-// which anyone may write. All three have the same metadata.
-type bucketVersion record.Version
-
-func (v bucketVersion) getGeneration() uint64 { return v.Time >> markBits }
-
-func (v bucketVersion) hasOutcome(outcome uint8) bool {
-	return record.Version(v) == record.Version(v).WithOutcome(outcome)
+// retryWhileBucketChanges returns the first result of attempt other than errBucketChanged.
+func retryWhileBucketChanges(attempt func() error) error {
+	for range maxBucketAttempts {
+		if err := attempt(); !errors.Is(err, errBucketChanged) {
+			return err
+		}
+	}
+	return errBucketContended
 }
 
-func (v bucketVersion) isLive() bool { return v.Time != 0 && !v.hasOutcome(outcomeDeleted) }
-
-// isWritable reports whether v is live and no DeleteBucket can act on it without
-// writing a higher version first.
-func (v bucketVersion) isWritable() bool {
-	return v.Time%(1<<markBits) == 0 || v.hasOutcome(outcomeCancelled)
+// changeBucket writes next, unless the bucket has been written since current was read.
+func (c *Catalog) changeBucket(ctx context.Context, caller *Caller, bucket string, current, next bucketState) error {
+	changed := record.Record{Key: bucketSpace + bucket, Metadata: next.encode()}
+	condition := quorum.Condition{Check: func(stored *record.Record) error {
+		if stored.GetWriteVersion() != current.writeVersion {
+			return errBucketChanged
+		}
+		return nil
+	}}
+	write, err := c.coordinator.BeginConditionalWrite(ctx, changed.Key, nil, condition)
+	if err != nil {
+		return err
+	}
+	write.IsAbandoned = caller.IsDisconnected
+	err = write.Commit(ctx, nil, newItem(changed))
+	if errors.Is(err, quorum.ErrConflict) {
+		return errBucketContended // The client has set no condition.
+	}
+	return err
 }
 
-type bucketMetadata struct{ created time.Time }
-
-func (b *bucketMetadata) Code(c *wire.Codec) { codeTime(c, &b.created) }
-
-func (c *Catalog) newBucketVersion(logicalTime uint64) record.Version {
-	return record.Version{Time: logicalTime, Writer: record.NewWriter(binary.BigEndian.Uint64(c.readRandom(8)), 0)}
+// keepBucket returns nil once generation has been active at some time during the call,
+// and ErrNoSuchBucket if it is deleted. After nil, a DeleteBucket must mark and list the
+// bucket again, and so finds every object that was committed before the call.
+func (c *Catalog) keepBucket(ctx context.Context, caller *Caller, bucket string, generation uint64) error {
+	return retryWhileBucketChanges(func() error {
+		values, err := c.readRecords(ctx, bucketSpace+bucket)
+		if err != nil {
+			return err
+		}
+		switch state, err := decodeBucket(&values[0].Record); {
+		case err != nil:
+			return err
+		case !state.isLive() || state.generation != generation:
+			return ErrNoSuchBucket
+		case state.phase == phaseMarked:
+			return c.changeBucket(ctx, caller, bucket, state, state.withPhase(phaseActive))
+		default:
+			return nil
+		}
+	})
 }
 
-// resolveMark returns the record for an outcome of mark.
-func resolveMark(mark record.Record, outcome uint8) record.Record {
-	mark.Version = mark.Version.WithOutcome(outcome)
-	return mark
-}
-
-// CreateBucket creates a bucket, or writes nothing if it is live. Only the root
-// key creates; a key that may write in a live bucket succeeds too, because some
-// clients send CreateBucket before each upload.
+// CreateBucket creates a bucket, or succeeds if it is live. Only the root key creates;
+// a key that may write in a live bucket succeeds too, because some clients send
+// CreateBucket before each upload.
 func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket string) error {
 	if err := ValidateBucketName(bucket); err != nil {
 		return err
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, nil, nil)
-	if !errors.Is(err, ErrNoSuchBucket) {
-		return err
-	}
-	if !c.isRoot(caller) {
-		return ErrAccessDenied
-	}
-	return write.Commit(ctx, nil, newItems(record.Record{
-		Key:      bucketSpace + bucket,
-		Version:  c.newBucketVersion((write.getGeneration() + 1) << markBits),
-		Metadata: encodeMetadata(&bucketMetadata{created: c.getTimestamp()}),
-	}))
+	return retryWhileBucketChanges(func() error {
+		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, nil)
+		switch {
+		case err == nil && result.bucket.phase == phaseMarked:
+			// The last write of a failed DeleteBucket must not take effect afterwards.
+			return c.changeBucket(ctx, caller, bucket, result.bucket, result.bucket.withPhase(phaseActive))
+		case !errors.Is(err, ErrNoSuchBucket):
+			return err
+		case !c.isRoot(caller):
+			return ErrAccessDenied
+		}
+		previous := result.bucket
+		return c.changeBucket(ctx, caller, bucket, previous, bucketState{
+			phase: phaseActive, generation: previous.generation + 1, hasGenerationInKeys: previous.generation > 0,
+			created: uint64(c.getTimestamp().Unix()),
+		})
+	})
 }
 
 // HeadBucket returns nil if the bucket is live and caller may read or list it.
 func (c *Catalog) HeadBucket(ctx context.Context, caller *Caller, bucket string) error {
-	_, err := c.readAuthorized(ctx, caller, bucket, permissionHead, "")
+	_, err := c.readAuthorized(ctx, caller, bucket, permissionHead, nil)
 	return err
 }
 
@@ -112,6 +117,7 @@ func (c *Catalog) ListBuckets(ctx context.Context, caller *Caller) ([]Bucket, er
 		if err := c.readValues(ctx, caller, pending.consistency, []string{pending.accessKey.recordKey}, values); err != nil {
 			return nil, err
 		}
+		c.reconcile(&values[0], caller.PossiblyStale)
 		if !values[0].IsLive() {
 			return nil, ErrNoSuchAccessKey
 		}
@@ -122,104 +128,55 @@ func (c *Catalog) ListBuckets(ctx context.Context, caller *Caller) ([]Bucket, er
 	}
 	var buckets []Bucket
 	for _, listed := range records {
-		name := listed.Key[1:]
-		if !bucketVersion(listed.Version).isLive() || pending.accessKey != nil && pending.accessKey.getRight(name) == RightNone {
-			continue
-		}
-		var metadata bucketMetadata
-		if err := decodeMetadata(&listed, &metadata); err != nil {
+		state, err := decodeBucket(&listed)
+		if err != nil {
 			return nil, err
 		}
-		buckets = append(buckets, Bucket{Name: name, Created: metadata.created})
+		name := listed.Key[1:]
+		if state.isLive() && (pending.accessKey == nil || pending.accessKey.getRight(name) != RightNone) {
+			buckets = append(buckets, state.describe(name))
+		}
 	}
 	return buckets, nil
 }
 
-// DeleteBucket deletes a bucket that has no objects, with its settings and
-// uploads. A concurrent write may keep or restore the bucket, and is never lost.
+// DeleteBucket deletes a bucket that has no objects, with its settings and uploads. Of
+// it and a concurrent write of an object, at most one succeeds.
 func (c *Catalog) DeleteBucket(ctx context.Context, caller *Caller, bucket string) error {
-	for range maxBucketAttempts {
-		if err := c.markAndDelete(ctx, caller, bucket); !errors.Is(err, errMarkSuperseded) {
+	var generation uint64
+	return retryWhileBucketChanges(func() error {
+		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionConfigure, nil)
+		switch {
+		case generation != 0 && (errors.Is(err, ErrNoSuchBucket) || err == nil && result.bucket.generation != generation):
+			return nil // A concurrent DeleteBucket has finished first.
+		case err != nil:
 			return err
 		}
-	}
-	return errBucketContended
+		generation = result.bucket.generation
+		return c.advanceDeletion(ctx, caller, bucket, result)
+	})
 }
 
-// markAndDelete is one attempt of DeleteBucket.
-func (c *Catalog) markAndDelete(ctx context.Context, caller *Caller, bucket string) error {
-	write, err := c.beginWrite(ctx, caller, bucket, permissionConfigure, nil, nil)
+// advanceDeletion marks an empty bucket and returns errBucketChanged, or deletes an empty
+// bucket that is marked. A mark that is not acted on stays until a write cancels it.
+func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket string, read *readResult) error {
+	// A member that holds the mark reports that to each write that began before it, so a
+	// majority of such members shows every write that will not read the bucket again.
+	// The listing before the mark only keeps a hopeless request from disturbing writes.
+	options := quorum.ListOptions{Prefix: getObjectKey(read.scope, ""), Limit: 1}
+	next := phaseMarked
+	if read.bucket.phase == phaseMarked {
+		options.Guard, next = new(read.bucketRecord.KeyVersion()), phaseDeleted
+	}
+	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 	if err != nil {
 		return err
-	}
-	// This check keeps a hopeless request from disturbing writes in progress.
-	if err := c.checkEmpty(ctx, bucket, nil); err != nil {
-		return err
-	}
-	if err := write.renew(ctx); err != nil {
-		return err
-	}
-	mark := *write.bucket
-	mark.Version = c.newBucketVersion(mark.Version.Time + 1)
-	if err := write.Commit(ctx, nil, newItems(mark)); err != nil {
-		return err
-	}
-	// A replica that holds the mark refuses writes that began before it, so a
-	// majority of such replicas shows every write that can be acknowledged.
-	guard := mark.KeyVersion()
-	if err := c.checkEmpty(ctx, bucket, &guard); err != nil {
-		return err // The mark stays until the next write cancels it.
-	}
-	if err := write.Commit(ctx, nil, newItems(resolveMark(mark, outcomeDeleted))); err != nil {
-		return err
-	}
-	values, err := c.readRecords(ctx, mark.Key)
-	if err != nil {
-		return err
-	}
-	switch current := bucketVersion(values[0].Version); {
-	case !current.isLive() || current.getGeneration() != write.getGeneration():
-		return nil
-	case current.hasOutcome(outcomeCancelled):
+	} else if len(page.Records) > 0 {
 		return ErrBucketNotEmpty
-	default:
-		return errMarkSuperseded
 	}
-}
-
-func (c *Catalog) checkEmpty(ctx context.Context, bucket string, guard *record.KeyVersion) error {
-	prefix := getObjectKey(bucket, "")
-	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: prefix, Limit: 1, Guard: guard})
-	if err == nil && len(page.Records) > 0 {
-		return ErrBucketNotEmpty
+	err = c.changeBucket(ctx, caller, bucket, read.bucket, read.bucket.withPhase(next))
+	if err == nil && next == phaseMarked {
+		return errBucketChanged
 	}
 	return err
-}
-
-// commitObject writes an object's item so that no DeleteBucket can hide it.
-//
-// After a refusal the item may be stored on some replicas, from where it would
-// spread. So the write goes on, with the same version, even if the bucket has
-// been deleted meanwhile: cancelling the mark restores the bucket.
-func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) error {
-	items := []replica.Item{item}
-	bucket, bucketWrite := *w.bucket, w.Write
-	for range maxBucketAttempts {
-		if !bucketVersion(bucket.Version).isWritable() {
-			bucket = resolveMark(bucket, outcomeCancelled)
-			if err := bucketWrite.Commit(ctx, nil, newItems(bucket)); err != nil {
-				return err
-			}
-		}
-		guard := bucket.KeyVersion()
-		err := w.Commit(ctx, &guard, items)
-		if !errors.Is(err, quorum.ErrGuardOutdated) {
-			return err
-		}
-		if bucketWrite, err = w.coordinator.BeginWrite(ctx, nil, []string{bucket.Key}); err != nil {
-			return err
-		}
-		bucket = bucketWrite.Values[0].Record
-	}
-	return errBucketContended
 }

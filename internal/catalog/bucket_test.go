@@ -19,11 +19,17 @@ var (
 	publicPolicy = &catalog.Policy{PublicRead: true, Document: []byte(`{"Statement":[]}`)}
 )
 
-// selectOutcome selects writes of a bucket record: 0 is a creation or a mark, 1 a deletion.
-func selectOutcome(outcome uint8) testcluster.Filter {
+// The second byte of a bucket's metadata.
+const (
+	phaseDeleted = 0
+	phaseMarked  = 2
+)
+
+// selectPhase selects the writes that give a bucket that phase.
+func selectPhase(phase byte) testcluster.Filter {
 	return selectWrites("b").And(func(message *testcluster.Message) bool {
-		version := getFirstItem(message).Version
-		return version == version.WithOutcome(outcome)
+		item := getFirstItem(message)
+		return item.IsLive() && item.Metadata[1] == phase
 	})
 }
 
@@ -31,8 +37,8 @@ func (f *fixture) holdPut(member int) (resume func() error) {
 	return f.holdCall(selectWrites("o").From(member), func() error { return f.putObject(member, "key", tile) })
 }
 
-func (f *fixture) holdDeleteBucket(member int, outcome uint8) (resume func() error) {
-	return f.holdCall(selectOutcome(outcome).From(member), func() error { return f.deleteBucket(member) })
+func (f *fixture) holdDeleteBucket(member int, phase byte) (resume func() error) {
+	return f.holdCall(selectPhase(phase).From(member), func() error { return f.deleteBucket(member) })
 }
 
 func TestBucketLifecycle(t *testing.T) {
@@ -69,8 +75,8 @@ func TestBucketLifecycle(t *testing.T) {
 func TestEmptinessCheckAsksOnlyMarkedReplicas(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		// The deleter is past its first check, and its mark never reaches node 2.
-		f.Drop(selectOutcome(0).To(2))
-		marks := f.Hold(selectOutcome(0))
+		f.Drop(selectPhase(phaseMarked).To(2))
+		marks := f.Hold(selectPhase(phaseMarked))
 		deleted := startCall(func() error { return f.deleteBucket(0) })
 		f.WaitForMessages(marks, 2)
 		// Node 1 stores the PUT and is then marked. Node 2 has yet to receive the PUT.
@@ -92,7 +98,7 @@ func TestEmptinessCheckAsksOnlyMarkedReplicas(t *testing.T) {
 
 func TestPutCancelsTheMarkOfAPausedDeleter(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		resumeDelete := f.holdDeleteBucket(0, 1)
+		resumeDelete := f.holdDeleteBucket(0, phaseDeleted)
 		f.requireAbsent("key") // A marked bucket is live.
 		require.NoError(t, f.putObject(1, "key", tile))
 		require.ErrorIs(t, resumeDelete(), catalog.ErrBucketNotEmpty)
@@ -100,7 +106,7 @@ func TestPutCancelsTheMarkOfAPausedDeleter(t *testing.T) {
 	})
 }
 
-func TestDelayedPutIsNotHiddenByDeleteBucket(t *testing.T) {
+func TestPutThatIsDelayedPastDeleteBucketFailsAndStaysInvisible(t *testing.T) {
 	for name, interleave := range map[string]func(f *fixture){
 		"deleted":    func(f *fixture) { require.NoError(f.t, f.deleteBucket(1)) },
 		"re-created": func(f *fixture) { f.recreateBucket() },
@@ -111,16 +117,26 @@ func TestDelayedPutIsNotHiddenByDeleteBucket(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				writes := f.Observe(selectWrites("o"))
-				resumePut := f.holdPut(0)
+				c := f.getCatalog(2)
+				resumePut := f.holdCall(selectWrites("o").From(0), func() error { return f.putObject(0, "group/key", tile) })
 				interleave(f)
-				require.NoError(t, resumePut())
-				f.requireBody("key", tile)
-				messages := writes.GetMessages()
-				require.Greater(t, len(messages), len(f.Nodes))
-				for _, message := range messages {
-					require.Equal(t, getFirstItem(&messages[0]).Version, getFirstItem(&message).Version)
+				require.ErrorIs(t, resumePut(), catalog.ErrNoSuchBucket)
+				f.waitForReplicas()
+				require.Len(t, f.listLocalRecords(2, "o"), 1)
+
+				require.NoError(t, c.CreateBucket(f.ctx, newRoot(), bucket))
+				f.requireAbsent("group/key")
+				for _, delimiter := range []string{"", "/"} {
+					page, err := c.ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Delimiter: delimiter, Limit: 10})
+					require.NoError(t, err)
+					require.Equal(t, &catalog.Page[catalog.Object]{}, page)
 				}
+				source := catalog.Source{Bucket: bucket, Key: "group/key"}
+				_, err := c.CopyObject(f.ctx, newRoot(), bucket, "copy", source, catalog.CopyOptions{})
+				require.ErrorIs(t, err, catalog.ErrNoSuchKey)
+				f.recreateBucket()
+				require.NoError(t, f.putObjectIf(1, "group/key", []byte("new"), ifAbsent))
+				f.requireBody("group/key", []byte("new"))
 			})
 		})
 	}
@@ -129,7 +145,7 @@ func TestDelayedPutIsNotHiddenByDeleteBucket(t *testing.T) {
 func TestSettingsAndRefusedDeletesDoNotFailPuts(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		resumePut := f.holdPut(0)
-		resumeDelete := f.holdDeleteBucket(1, 0)
+		resumeDelete := f.holdDeleteBucket(1, phaseMarked)
 		require.NoError(t, f.getCatalog(2).SetPolicy(f.ctx, newRoot(), bucket, publicPolicy))
 		require.NoError(t, f.putObject(2, "other", tile))
 		require.ErrorIs(t, resumeDelete(), catalog.ErrBucketNotEmpty)
@@ -141,8 +157,8 @@ func TestSettingsAndRefusedDeletesDoNotFailPuts(t *testing.T) {
 
 func TestConcurrentDeletesAgreeWithTheBucketState(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		resumeFirst := f.holdDeleteBucket(0, 1)
-		resumeSecond := f.holdDeleteBucket(1, 1)
+		resumeFirst := f.holdDeleteBucket(0, phaseDeleted)
+		resumeSecond := f.holdDeleteBucket(1, phaseDeleted)
 		require.NoError(t, resumeFirst())
 		require.ErrorIs(t, f.putObject(2, "key", tile), catalog.ErrNoSuchBucket)
 		require.NoError(t, resumeSecond())
@@ -205,7 +221,7 @@ func TestNothingSurvivesRecreation(t *testing.T) {
 
 func TestDelayedBucketWritesCannotRestoreAPublicPolicy(t *testing.T) {
 	for name, holdWrite := range map[string]func(f *fixture) func() error{
-		"mark": func(f *fixture) func() error { return f.holdDeleteBucket(0, 0) },
+		"mark": func(f *fixture) func() error { return f.holdDeleteBucket(0, phaseMarked) },
 		"creation": func(f *fixture) func() error {
 			require.NoError(f.t, f.deleteBucket(1))
 			resume := f.holdCall(selectWrites("b").From(0), func() error { return f.getCatalog(0).CreateBucket(f.ctx, newRoot(), bucket) })

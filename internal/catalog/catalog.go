@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"plenum/internal/quorum"
-	"plenum/internal/record"
-	"plenum/internal/replica"
 )
 
 const (
@@ -39,15 +37,18 @@ type Options struct {
 
 // Catalog is one node's access to the S3 data model.
 //
-// The quorum layer offers registers, not compare-and-swap, so no operation here
-// rewrites a record on the strength of having read it. A change that must lose
-// to any concurrent write takes a version derived from the one that it read.
+// Objects and buckets have conditional writes. No operation rewrites any other record
+// on the strength of having read it: a deletion that must lose to any concurrent write
+// takes a version derived from the one that it read.
 type Catalog struct {
 	coordinator *quorum.Coordinator
 	options     Options
 	accessKeys  sync.Map // From ID to *cachedAccessKey.
 	corsRules   sync.Map // From bucket name to *cachedCORS.
-	randomMutex sync.Mutex
+	// knownRecords maps a key to a *record.Record; see getKnown. Writers hold knownMutex.
+	knownRecords sync.Map
+	knownMutex   sync.Mutex
+	randomMutex  sync.Mutex
 }
 
 // New returns a catalog that reads and writes through coordinator.
@@ -81,38 +82,4 @@ func (c *Catalog) readRecords(ctx context.Context, keys ...string) ([]quorum.Val
 	values := make([]quorum.Value, len(keys))
 	_, err := c.coordinator.Read(ctx, quorum.ConsistencyQuorum, keys, values)
 	return values, err
-}
-
-// writeRecord stamps and writes one record, without authorization.
-func (c *Catalog) writeRecord(ctx context.Context, written record.Record) error {
-	write, err := c.coordinator.BeginWrite(ctx, []string{written.Key}, nil)
-	if err != nil {
-		return err
-	}
-	return write.Commit(ctx, nil, newItems(written))
-}
-
-// deleteVersions deletes exactly these stamped versions: any later write to one
-// of the keys survives, even if it is concurrent.
-func (c *Catalog) deleteVersions(ctx context.Context, records ...record.Record) error {
-	for len(records) > 0 {
-		batch := records[:min(len(records), batchSize)]
-		records = records[len(batch):]
-		items := make([]replica.Item, len(batch))
-		for index, deleted := range batch {
-			items[index].Record = record.Record{Key: deleted.Key, Version: deleted.Version.WithOutcome(outcomeDeleted), Tombstone: true}
-		}
-		write, err := c.coordinator.BeginWrite(ctx, nil, nil)
-		if err != nil {
-			return err
-		}
-		if err := write.Commit(ctx, nil, items); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func newItems(written record.Record) []replica.Item {
-	return []replica.Item{{Entry: replica.Entry{Record: written}}}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,13 +20,13 @@ const minPartSize = 5 << 20
 // CompleteUpload writes an object that references the blobs of the listed parts,
 // and then closes the upload. A retry with the same parts returns the same result
 // and writes nothing, for completedUploadLifetime. The result has no Parts or
-// Attributes.
+// Attributes. If the condition fails, the upload stays open.
 func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, key, uploadID string, completion Completion) (*Object, error) {
 	uploadKey, err := parseUploadKey(bucket, key, uploadID)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, ""); err != nil {
+	if _, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, nil); err != nil {
 		return nil, err
 	}
 	// The parts are read before the upload. They are deleted only after it has
@@ -34,35 +35,83 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, err
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, []string{getObjectKey(bucket, key)}, []string{uploadKey})
+	plan := newObjectPlan(key, completion.convertCondition(uploadID))
+	plan.readKeys = []string{uploadKey}
+	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
 		return nil, err
 	}
-	upload, err := decodeUpload(&write.Values[0].Record, bucketVersion(write.bucket.Version))
+	upload, err := decodeUpload(&write.values[0].Record, write.bucket)
 	if err != nil {
 		return nil, err
 	}
-	if upload.result != nil {
-		if upload.result.MD5 != completion.computeMD5() {
-			return nil, fmt.Errorf("%w: it was completed with other parts", ErrNoSuchUpload)
+	if upload.result == nil {
+		if upload.result, err = c.storeCompletion(ctx, write, upload, parts, &completion); err != nil {
+			return nil, err
 		}
-		return upload.result, nil
+		if err := c.closeUpload(ctx, uploadKey, upload); err != nil {
+			return nil, err
+		}
 	}
-	object, blobs, err := assembleObject(upload, uploadKey, parts, &completion)
+	if upload.result.MD5 != completion.computeMD5() {
+		return nil, fmt.Errorf("%w: it was completed with other parts", ErrNoSuchUpload)
+	}
+	return upload.result, nil
+}
+
+// alreadyStoredError means that another request has written the upload's object, and has
+// not closed the upload yet.
+type alreadyStoredError struct{ object *Object }
+
+func (e *alreadyStoredError) Error() string { return "the object of the upload is already stored" }
+
+// convertCondition returns the condition of the write, or nil. It keeps a retry from
+// failing its condition on its own object.
+func (c *Completion) convertCondition(uploadID string) *quorum.Condition {
+	if c.Condition.isZero() {
+		return nil
+	}
+	return &quorum.Condition{Check: func(current *record.Record) error {
+		if current.IsLive() {
+			if _, object, err := DecodeObject(current); err == nil && object.uploadID == uploadID {
+				return &alreadyStoredError{object}
+			}
+		}
+		return c.Condition.check(current)
+	}}
+}
+
+// storeCompletion returns the stored object of an open upload.
+func (c *Catalog) storeCompletion(
+	ctx context.Context, write *authorizedWrite, upload *uploadState, parts []record.Record, completion *Completion,
+) (*Object, error) {
+	object, blobs, err := assembleObject(upload, write.readKeys[0], parts, completion)
 	if err != nil {
 		return nil, err
 	}
-	if upload.result, err = c.storeObject(ctx, write, object, nil, blobs); err != nil {
-		return nil, err
+	if write.condition != nil {
+		object.uploadID = upload.ID
 	}
-	// Closing is a separate write: a replica that lacked a blob would store the
-	// closed upload without the object, and a retry would then report success.
-	object.Parts, object.Attributes = nil, Attributes{}
-	if err := c.writeRecord(ctx, record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)}); err != nil {
-		return nil, err
+	object, err = c.storeObject(ctx, write, object, nil, blobs)
+	if stored, isStored := errors.AsType[*alreadyStoredError](err); isStored {
+		return stored.object, write.protectObject(ctx)
 	}
-	c.deleteParts(ctx, uploadKey)
-	return object, nil
+	return object, err
+}
+
+// closeUpload stores upload with its result. A retry would otherwise write the object
+// again, so a disconnect of the client does not stop this.
+//
+// It is a write of its own: a replica that lacked a blob would store the closed upload
+// without the object, and a retry would then report success.
+func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, upload *uploadState) error {
+	ctx = context.WithoutCancel(ctx)
+	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
+	err := c.writeRecords(ctx, new(Caller), record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
+	if err == nil {
+		c.deleteParts(ctx, uploadKey)
+	}
+	return err
 }
 
 // computeMD5 returns the digest in the ETag of a multipart object.

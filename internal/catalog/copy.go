@@ -2,21 +2,83 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 
 	"plenum/internal/checksum"
+	"plenum/internal/quorum"
 	"plenum/internal/record"
+)
+
+// maxSelfCopyAttempts bounds how often a copy onto its own key loses to another write.
+const maxSelfCopyAttempts = 32
+
+var (
+	errSourceReplaced    = errors.New("the source of the copy has been replaced")
+	errSelfCopyContended = fmt.Errorf("%w: concurrent writes keep replacing the object", quorum.ErrOverloaded)
 )
 
 // CopyObject copies a whole object; source.Select, if set, may only refuse it.
 // The copy shares the source's blobs, and keeps its ETag, parts and checksum. A
 // different checksum algorithm costs a read of the content, and makes the copy a
-// single-part object.
-func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key string, source Source, options CopyOptions) (*Object, error) {
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key)
+// single-part object. A copy onto its own key is one atomic step.
+func (c *Catalog) CopyObject(
+	ctx context.Context, caller *Caller, bucket, key string, source Source, options CopyOptions,
+) (*Object, error) {
+	if source.Bucket == bucket && source.Key == key {
+		return c.copyOntoSource(ctx, caller, source, options)
+	}
+	write, err := c.beginObjectWrite(ctx, caller, bucket, key, options.Condition.convert(true))
 	if err != nil {
 		return nil, err
 	}
+	copied, err := c.readCopy(ctx, caller, source, permissionRead, options)
+	if err != nil {
+		return nil, err
+	}
+	copied.object.Key, copied.object.tagVersion = key, record.Version{}
+	return c.storeObject(ctx, write, &copied.object, copied.body, copied.source.Blobs)
+}
+
+// copyOntoSource replaces exactly the write that it has read, or reads again.
+func (c *Catalog) copyOntoSource(ctx context.Context, caller *Caller, source Source, options CopyOptions) (*Object, error) {
+	for range maxSelfCopyAttempts {
+		copied, err := c.readCopy(ctx, caller, source, permissionWrite, options)
+		if err != nil {
+			return nil, err
+		}
+		condition := &quorum.Condition{Check: func(current *record.Record) error {
+			if current.GetWriteVersion() != copied.source.GetWriteVersion() {
+				return errSourceReplaced
+			}
+			return options.Condition.check(current)
+		}}
+		var object *Object
+		write, err := c.beginObjectWrite(ctx, caller, source.Bucket, source.Key, condition)
+		if err == nil {
+			object, err = c.storeObject(ctx, write, &copied.object, copied.body, copied.source.Blobs)
+		}
+		if errors.Is(err, quorum.ErrConflict) && options.Condition.isZero() {
+			break
+		} else if !errors.Is(err, errSourceReplaced) {
+			return object, err
+		}
+	}
+	return nil, errSelfCopyContended
+}
+
+// objectCopy is a copy that is ready to be written onto the key of source.
+type objectCopy struct {
+	source *record.Record
+	object Object
+	body   []byte
+}
+
+// readCopy reads source, and applies options other than the condition.
+func (c *Catalog) readCopy(
+	ctx context.Context, caller *Caller, source Source, needed permission, options CopyOptions,
+) (*objectCopy, error) {
 	needsDigests := func(object *Object) bool {
 		return options.Algorithm != checksum.None && options.Algorithm != object.Checksum.Algorithm
 	}
@@ -24,9 +86,10 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 	if options.Tags != nil {
 		open = c.openObject
 	}
-	opened, err := open(ctx, newQuorumCaller(caller), Source{Bucket: source.Bucket, Key: source.Key, Select: func(object *Object, isUnchunked bool) (Range, error) {
-		if source.Select != nil {
-			if _, err := source.Select(object, isUnchunked); err != nil {
+	checkSource := source.Select
+	source.Select = func(object *Object, isUnchunked bool) (Range, error) {
+		if checkSource != nil {
+			if _, err := checkSource(object, isUnchunked); err != nil {
 				return Range{}, err
 			}
 		}
@@ -34,41 +97,39 @@ func (c *Catalog) CopyObject(ctx context.Context, caller *Caller, bucket, key st
 			return Range{}, nil
 		}
 		return Range{Length: object.Size}, nil
-	}}, permissionRead)
+	}
+	opened, err := open(ctx, newQuorumCaller(caller), source, needed)
 	if err != nil {
 		return nil, err
 	}
 	defer opened.close()
 
-	object := *opened.object
-	object.Key = key
+	copied := &objectCopy{source: &opened.result.value.Record, object: *opened.object}
+	object := &copied.object
+	// Sharing the source's tag record preserves a concurrent SetTags.
+	object.tagVersion, object.uploadID = object.getTagVersion(copied.source), ""
 	if options.Headers != nil {
 		object.Headers = *options.Headers
 	}
 	if options.Tags != nil {
-		object.Tags = *options.Tags
+		object.Tags, object.tagVersion = *options.Tags, record.Version{}
 	}
 
 	digests := newDigester(options.Algorithm)
 	content := io.Reader(&opened)
-	if needsDigests(&object) {
+	if needsDigests(object) {
 		content = io.TeeReader(content, digests)
 	}
-	var body []byte
-	blobs := opened.result.value.Blobs
-	if len(blobs) > 0 {
+	if len(copied.source.Blobs) > 0 {
 		_, err = io.Copy(io.Discard, content)
 	} else {
-		body, err = readBody(content, object.Size)
+		copied.body, err = readBody(content, object.Size)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if needsDigests(&object) {
+	if needsDigests(object) {
 		object.MD5, object.Checksum = digests.getDigests()
 		object.Parts, object.PartCount = nil, 0
 	}
-	return c.storeObject(ctx, write, &object, body, blobs)
+	return copied, err
 }
 
 // CopyPart stores a range of an object as a part; a nil source.Select means all

@@ -10,16 +10,23 @@ import (
 	"plenum/internal/wire"
 )
 
-// metadataFormat is the first byte of the metadata of every live record.
+// metadataFormat is the first byte of the metadata of every live record but a bucket's.
 const metadataFormat = 1
 
 func encodeMetadata(message wire.Message) []byte {
 	return wire.Append(append(make([]byte, 0, 48), metadataFormat), message)
 }
 
-func decodeMetadata(source *record.Record, message wire.Message) error {
+func checkMetadataFormat(source *record.Record) error {
 	if len(source.Metadata) == 0 || source.Metadata[0] != metadataFormat {
 		return fmt.Errorf("record %q: %w: the metadata does not have format %d", source.Key, wire.ErrMalformed, metadataFormat)
+	}
+	return nil
+}
+
+func decodeMetadata(source *record.Record, message wire.Message) error {
+	if err := checkMetadataFormat(source); err != nil {
+		return err
 	}
 	if err := wire.Decode(source.Metadata[1:], message); err != nil {
 		return fmt.Errorf("record %q: %w", source.Key, err)
@@ -28,7 +35,8 @@ func decodeMetadata(source *record.Record, message wire.Message) error {
 }
 
 // NewObjectItem returns the unstamped item that PutObject would write for object,
-// whose content is body. It serves tools that fill a store directly.
+// whose content is body, in the first generation of bucket. It serves tools that fill
+// a store directly.
 func NewObjectItem(bucket string, object *Object, body []byte) replica.Item {
 	item := replica.Item{Body: body}
 	item.Record = record.Record{Key: getObjectKey(bucket, object.Key), Size: object.Size, Metadata: encodeMetadata((*objectMetadata)(object))}
@@ -37,9 +45,9 @@ func NewObjectItem(bucket string, object *Object, body []byte) replica.Item {
 
 // DecodeObject decodes a live record in record.ObjectKeySpace.
 func DecodeObject(source *record.Record) (bucket string, object *Object, err error) {
-	object = &Object{Size: source.Size}
-	bucket, object.Key = splitObjectKey(source.Key)
-	return bucket, object, decodeMetadata(source, (*objectMetadata)(object))
+	scope, key := splitObjectKey(source.Key)
+	object = &Object{Key: key, Size: source.Size}
+	return getBucketName(scope), object, decodeMetadata(source, (*objectMetadata)(object))
 }
 
 // objectMetadata codes an Object but for its Key and Size, which the record has.
@@ -50,6 +58,8 @@ const (
 	flagComposite uint8 = 8 << iota
 	flagParts
 	flagTags
+	flagTagVersion
+	flagUploadID
 )
 
 func (o *objectMetadata) Code(c *wire.Codec) {
@@ -63,6 +73,12 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if len(o.Tags) > 0 {
 		flags |= flagTags
 	}
+	if !o.tagVersion.IsZero() {
+		flags |= flagTagVersion
+	}
+	if o.uploadID != "" {
+		flags |= flagUploadID
+	}
 	wire.Int(c, &flags)
 	if c.IsDecoding() {
 		o.Checksum = Checksum{Algorithm: checksum.Algorithm(flags % flagComposite), Composite: flags&flagComposite != 0}
@@ -73,6 +89,12 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &o.Headers, codeHeader)
 	if flags&flagTags != 0 {
 		wire.SliceFunc(c, &o.Tags, codePair)
+	}
+	if flags&flagTagVersion != 0 {
+		o.tagVersion.Code(c)
+	}
+	if flags&flagUploadID != 0 {
+		c.String(&o.uploadID)
 	}
 	if flags&flagParts != 0 {
 		wire.Int(c, &o.PartCount)

@@ -64,7 +64,13 @@ func (f *fixture) getCatalog(member int) *catalog.Catalog { return f.Nodes[membe
 func (f *fixture) waitForReplicas() { f.WaitUntilConverged() }
 
 func (f *fixture) putObject(member int, key string, body []byte) error {
-	_, err := f.getCatalog(member).PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(body), catalog.Condition{})
+	return f.putObjectIf(member, key, body, catalog.Condition{})
+}
+
+var ifAbsent = catalog.Condition{IfAbsent: true}
+
+func (f *fixture) putObjectIf(member int, key string, body []byte, condition catalog.Condition) error {
+	_, err := f.getCatalog(member).PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(body), condition)
 	return err
 }
 

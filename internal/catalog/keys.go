@@ -9,18 +9,20 @@ import (
 	"plenum/internal/record"
 )
 
-// The key spaces and what follows them. They are part of the disk format.
+// The key spaces and what follows them. They are part of the disk format. A scope
+// names one generation of a bucket; see bucketState.getScope.
 const (
-	objectSpace    = string(record.ObjectKeySpace) // bucket "/" key
-	tagSpace       = "t"                           // bucket "/" key NUL object version
+	objectSpace    = string(record.ObjectKeySpace) // scope "/" key
+	tagSpace       = "t"                           // scope "/" key NUL write version
 	uploadSpace    = "u"                           // bucket "/" key NUL upload ID
 	partSpace      = "m"                           // bucket "/" key NUL upload ID NUL part number
-	bucketSpace    = "b"                           // bucket
-	policySpace    = "p"                           // bucket
-	corsSpace      = "c"                           // bucket
+	bucketSpace    = string(record.BucketKeySpace) // bucket
+	policySpace    = "p"                           // scope
+	corsSpace      = "c"                           // scope
 	accessKeySpace = "k"                           // access key ID
 
-	separator = "\x00"
+	separator           = "\x00"
+	generationSeparator = ":"
 )
 
 const (
@@ -53,7 +55,23 @@ func validateObjectKey(key string) error {
 	return nil
 }
 
-func getObjectKey(bucket, key string) string { return objectSpace + bucket + "/" + key }
+// keySelector returns the key of a record, given the scope of its bucket.
+type keySelector func(scope string) string
+
+func selectObjectKey(key string) keySelector {
+	return func(scope string) string { return getObjectKey(scope, key) }
+}
+
+func selectSettingKey(space string) keySelector {
+	return func(scope string) string { return space + scope }
+}
+
+// selectFixedKey is for the key spaces without scopes.
+func selectFixedKey(recordKey string) keySelector {
+	return func(string) string { return recordKey }
+}
+
+func getObjectKey(scope, key string) string { return objectSpace + scope + "/" + key }
 
 func getUploadKey(bucket, key, uploadID string) string {
 	return uploadSpace + bucket + "/" + key + separator + uploadID
@@ -74,14 +92,21 @@ func getPartKey(uploadKey string, number int) string {
 	return getChildKey(partSpace, uploadKey, fmt.Sprintf("%05d", number))
 }
 
-func getTagKey(objectKey string, version record.Version) string {
-	return getChildKey(tagSpace, objectKey, version.String())
+// splitObjectKey is the inverse of getObjectKey.
+func splitObjectKey(objectKey string) (scope, key string) {
+	scope, key, _ = strings.Cut(objectKey[1:], "/")
+	return scope, key
 }
 
-// splitObjectKey is the inverse of getObjectKey.
-func splitObjectKey(objectKey string) (bucket, key string) {
-	bucket, key, _ = strings.Cut(objectKey[1:], "/")
-	return bucket, key
+func getBucketName(scope string) string {
+	bucket, _, _ := strings.Cut(scope, generationSeparator)
+	return bucket
+}
+
+// getBucketKey returns the key of the bucket that owns recordKey.
+func getBucketKey(recordKey string) string {
+	scope, _ := splitObjectKey(recordKey)
+	return bucketSpace + getBucketName(scope)
 }
 
 func getPartPrefix(uploadKey string) string { return getChildKey(partSpace, uploadKey, "") }

@@ -69,7 +69,7 @@ func (o *ListOptions) getCommonPrefix(key string) string {
 // ListObjects returns one page of objects and common prefixes. As in S3, a common
 // prefix is listed only if it sorts after options.StartAfter.
 func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string, options ListOptions) (*Page[Object], error) {
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionList, "")
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionList, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 	if options.Limit <= 0 || len(options.Prefix) > MaxObjectKeySize {
 		return page, nil
 	}
-	root := getObjectKey(bucket, "")
+	root := getObjectKey(result.scope, "")
 	start := getNextKey(root + options.StartAfter)
 	if commonPrefix := options.getCommonPrefix(options.StartAfter); commonPrefix != "" {
 		start = record.GetPrefixEnd(root + commonPrefix)
@@ -107,7 +107,7 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 // ListUploads returns one page of open uploads, ordered by key and then by ID. If
 // afterUploadID is set, the page includes the later uploads of options.StartAfter.
 func (c *Catalog) ListUploads(ctx context.Context, caller *Caller, bucket string, options ListOptions, afterUploadID string) (*Page[Upload], error) {
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionInspect, "")
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionInspect, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +159,7 @@ func (c *Catalog) ListParts(ctx context.Context, caller *Caller, bucket, key, up
 	if err != nil {
 		return nil, nil, err
 	}
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionInspect, uploadKey)
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionInspect, selectFixedKey(uploadKey))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
-	"plenum/internal/replica"
 )
 
 // maxReadAttempts bounds how often one read loses its body or tags to an overwrite.
@@ -29,7 +27,7 @@ func (c *Catalog) readObject(ctx context.Context, caller *Caller, bucket, key st
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
 	}
-	result, err := c.readAuthorized(ctx, caller, bucket, needed, getObjectKey(bucket, key))
+	result, err := c.readAuthorized(ctx, caller, bucket, needed, selectObjectKey(key))
 	if err == nil && !result.value.IsLive() {
 		return nil, ErrNoSuchKey
 	}
@@ -84,10 +82,10 @@ func (o *openedObject) close() {
 }
 
 // PutObject stores content under key. It reads no content before it has
-// authorized the caller. It holds content of up to record.MaxBodySize in memory,
+// authorized the caller, nor if condition fails then. It holds content of up to record.MaxBodySize in memory,
 // as CopyObject does, so the caller must bound the total of concurrent calls.
-func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, _ Condition) (*Object, error) {
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key)
+func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition) (*Object, error) {
+	write, err := c.beginObjectWrite(ctx, caller, bucket, key, condition.convert(content.GetSize() > record.MaxBodySize))
 	if err != nil {
 		return nil, err
 	}
@@ -111,11 +109,23 @@ func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key str
 	return c.storeObject(ctx, write, object, body, blobs)
 }
 
-func (c *Catalog) beginObjectWrite(ctx context.Context, caller *Caller, bucket, key string) (*authorizedWrite, error) {
+// beginObjectWrite returns the error of condition, which may be nil, if the first query
+// shows that it fails. Authorization is decided first.
+func (c *Catalog) beginObjectWrite(
+	ctx context.Context, caller *Caller, bucket, key string, condition *quorum.Condition,
+) (*authorizedWrite, error) {
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
 	}
-	return c.beginWrite(ctx, caller, bucket, permissionWrite, []string{getObjectKey(bucket, key)}, nil)
+	write, err := c.beginWrite(ctx, caller, bucket, newObjectPlan(key, condition))
+	if err != nil {
+		return nil, err
+	}
+	return write, write.getRefusal()
+}
+
+func newObjectPlan(key string, condition *quorum.Condition) writePlan {
+	return writePlan{needed: permissionWrite, keySelectors: []keySelector{selectObjectKey(key)}, condition: condition}
 }
 
 // storeObject dates and writes object, whose content is body or blobs.
@@ -124,36 +134,10 @@ func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, objec
 		return nil, err
 	}
 	object.Modified = c.getTimestamp()
-	item := NewObjectItem(write.pending.bucket, object, body)
+	item := NewObjectItem(write.pending.scope, object, body)
 	item.Blobs = blobs
 	if err := write.commitObject(ctx, item); err != nil {
 		return nil, err
 	}
 	return object, nil
-}
-
-// DeleteObjects deletes keys in one write. An absent key gets a tombstone too,
-// so that it supersedes any unfinished PUT which the version query finds.
-func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket string, keys []string) error {
-	if len(keys) > batchSize {
-		return fmt.Errorf("%w: %d keys to delete; the limit is %d", ErrInvalidRequest, len(keys), batchSize)
-	}
-	objectKeys := make([]string, len(keys))
-	for index, key := range keys {
-		if err := validateObjectKey(key); err != nil {
-			return err
-		}
-		objectKeys[index] = getObjectKey(bucket, key)
-	}
-	slices.Sort(objectKeys)
-	objectKeys = slices.Compact(objectKeys)
-	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, objectKeys, nil)
-	if err != nil || len(objectKeys) == 0 {
-		return err
-	}
-	items := make([]replica.Item, len(objectKeys))
-	for index, objectKey := range objectKeys {
-		items[index].Record = record.Record{Key: objectKey, Tombstone: true}
-	}
-	return write.Commit(ctx, nil, items)
 }

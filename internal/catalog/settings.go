@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,20 +15,21 @@ import (
 )
 
 // A setting's metadata is metadataFormat, the bucket's generation as 8 bytes,
-// and a payload. The fixed layout lets a GET check a policy without decoding.
+// and a payload. The fixed layout lets a GET check a policy without decoding. The
+// generations that disk format 1 created share a scope, so the key does not suffice.
 const settingHeaderSize = 9
 
 // getSetting returns the payload of setting, or nil unless it applies to bucket.
-func getSetting(setting *record.Record, bucket bucketVersion) []byte {
+func getSetting(setting *record.Record, bucket bucketState) []byte {
 	metadata := setting.Metadata
-	if len(metadata) <= settingHeaderSize || metadata[0] != metadataFormat || binary.BigEndian.Uint64(metadata[1:]) != bucket.getGeneration() {
+	if len(metadata) <= settingHeaderSize || metadata[0] != metadataFormat || binary.BigEndian.Uint64(metadata[1:]) != bucket.generation {
 		return nil
 	}
 	return metadata[settingHeaderSize:]
 }
 
 func (c *Catalog) readSetting(ctx context.Context, caller *Caller, bucket, space string) ([]byte, error) {
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionConfigure, space+bucket)
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionConfigure, selectSettingKey(space))
 	if err != nil {
 		return nil, err
 	}
@@ -36,15 +38,16 @@ func (c *Catalog) readSetting(ctx context.Context, caller *Caller, bucket, space
 
 // writeSetting stores payload, or deletes the setting if payload is nil.
 func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, space string, payload []byte) error {
-	setting := record.Record{Key: space + bucket, Tombstone: payload == nil}
-	write, err := c.beginWrite(ctx, caller, bucket, permissionConfigure, []string{setting.Key}, nil)
+	setting := record.Record{Tombstone: payload == nil}
+	plan := writePlan{needed: permissionConfigure, keySelectors: []keySelector{selectSettingKey(space)}}
+	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
 		return err
 	}
 	if payload != nil {
-		setting.Metadata = append(binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.getGeneration()), payload...)
+		setting.Metadata = append(binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.bucket.generation), payload...)
 	}
-	return write.Commit(ctx, nil, newItems(setting))
+	return write.commit(ctx, nil, newItem(setting))
 }
 
 // policyGrants is the first byte of a policy's payload. The document follows.
@@ -56,7 +59,7 @@ const (
 	grantAvailable
 )
 
-func getPolicyGrants(policy *record.Record, bucket bucketVersion) policyGrants {
+func getPolicyGrants(policy *record.Record, bucket bucketState) policyGrants {
 	if payload := getSetting(policy, bucket); payload != nil {
 		return policyGrants(payload[0])
 	}
@@ -160,7 +163,8 @@ func (c *Catalog) GetEffectiveCORS(ctx context.Context, bucket string) []CORSRul
 		return nil
 	}
 	var local quorum.Value
-	_ = c.coordinator.ReadLocal(corsSpace+bucket, &local) // After an error only the lifetime applies.
+	// After an error only the lifetime applies.
+	_ = c.coordinator.ReadLocal(corsSpace+c.guessScope(bucketSpace+bucket), &local)
 	var previous []CORSRule
 	if entry, found := c.corsRules.Load(bucket); found {
 		cached := entry.(*cachedCORS)
@@ -178,17 +182,30 @@ func (c *Catalog) refreshCORS(ctx context.Context, bucket string, previous []COR
 	ctx, cancel := context.WithTimeout(ctx, corsReadTimeout)
 	defer cancel()
 	rules := previous
-	keys, values := []string{bucketSpace + bucket, corsSpace + bucket}, make([]quorum.Value, 2)
-	_, err := c.coordinator.Read(ctx, quorum.ConsistencyAvailable, keys, values)
-	if err != nil && previous == nil {
-		err = errors.Join(c.coordinator.ReadLocal(keys[0], &values[0]), c.coordinator.ReadLocal(keys[1], &values[1]))
+	pending := c.newAuthorization(bucket, quorum.ConsistencyAvailable)
+	result, err := c.readAndDecide(ctx, new(Caller), &pending, selectSettingKey(corsSpace))
+	isDeleted := errors.Is(err, ErrNoSuchBucket)
+	if err != nil && !isDeleted && previous == nil {
+		result, err = c.readLocalCORS(bucket)
 	}
-	if version := bucketVersion(values[0].Version); err == nil && version.isLive() {
-		rules, _ = decodeCORS(getSetting(&values[1].Record, version)) // GetCORS reports the error.
-	} else if err == nil || previous == nil {
+	if err == nil {
+		rules, _ = decodeCORS(getSetting(&result.value.Record, result.bucket)) // GetCORS reports the error.
+	} else if isDeleted || previous == nil {
 		c.corsRules.Delete(bucket) // Requests for arbitrary names must not fill the cache.
 		return nil
 	}
 	c.corsRules.Store(strings.Clone(bucket), &cachedCORS{rules: rules, localVersion: localVersion, loaded: time.Now()})
 	return rules
+}
+
+// readLocalCORS reads the CORS record of a live bucket from a disk that need not be voting.
+func (c *Catalog) readLocalCORS(bucket string) (result *readResult, err error) {
+	result = &readResult{value: new(quorum.Value)}
+	if known := c.refreshKnown(bucketSpace + bucket); known != nil {
+		result.bucket, err = decodeBucket(known)
+	}
+	if !result.bucket.isLive() {
+		return nil, cmp.Or(err, ErrNoSuchBucket)
+	}
+	return result, c.coordinator.ReadLocal(corsSpace+result.bucket.getScope(bucket), result.value)
 }

@@ -28,16 +28,12 @@ type StoredBucket struct {
 // ListStoredBuckets returns the live buckets of source in name order.
 func ListStoredBuckets(source RecordSource) (buckets []StoredBucket, err error) {
 	err = source.ScanRecords(bucketSpace, func(stored *record.Record) error {
-		state := bucketVersion(stored.Version)
+		state, err := decodeBucket(stored)
 		if !state.isLive() {
-			return nil
-		}
-		var metadata bucketMetadata
-		if err := decodeMetadata(stored, &metadata); err != nil {
 			return err
 		}
-		bucket := StoredBucket{Bucket: Bucket{Name: stored.Key[1:], Created: metadata.created}}
-		err := bucket.loadDetails(source, state)
+		bucket := StoredBucket{Bucket: state.describe(stored.Key[1:])}
+		err = bucket.loadDetails(source, state)
 		buckets = append(buckets, bucket)
 		return err
 	})
@@ -45,14 +41,14 @@ func ListStoredBuckets(source RecordSource) (buckets []StoredBucket, err error) 
 }
 
 // loadDetails sets the fields other than Bucket.
-func (b *StoredBucket) loadDetails(source RecordSource, state bucketVersion) error {
-	policy, err := source.GetRecord(policySpace + b.Name)
+func (b *StoredBucket) loadDetails(source RecordSource, state bucketState) error {
+	policy, err := source.GetRecord(policySpace + state.getScope(b.Name))
 	if err != nil {
 		return err
 	} else if policy != nil {
 		b.Policy = decodePolicy(getSetting(policy, state))
 	}
-	rules, err := source.GetRecord(corsSpace + b.Name)
+	rules, err := source.GetRecord(corsSpace + state.getScope(b.Name))
 	if rules != nil && err == nil {
 		b.CORS, err = decodeCORS(getSetting(rules, state))
 	}
@@ -72,39 +68,61 @@ func (b *StoredBucket) loadDetails(source RecordSource, state bucketVersion) err
 
 // WalkStoredObjects visits the objects whose keys start with keyPrefix, with their
 // current tags, in bucket or, if that is "", in all buckets. It skips and counts the
-// objects of deleted buckets. An object is visited if source lacks its bucket's record.
+// objects of deleted generations. An object is visited if its generation is newer than
+// the bucket's record in source.
 func WalkStoredObjects(
 	source RecordSource, bucket, keyPrefix string, visit func(bucket string, object *Object, stored *record.Record) error,
 ) (obsoleteCount int, err error) {
-	prefix := objectSpace
+	prefixes := []string{objectSpace}
 	if bucket != "" {
-		prefix = getObjectKey(bucket, keyPrefix)
+		prefixes = []string{getObjectKey(bucket, keyPrefix), objectSpace + bucket + generationSeparator}
 	}
-	var bucketName string
-	var bucketRecord *record.Record
-	err = source.ScanRecords(prefix, func(stored *record.Record) error {
-		name, object, err := DecodeObject(stored)
-		if err != nil || !strings.HasPrefix(object.Key, keyPrefix) {
+	var lastScope string
+	var state bucketState
+	visitRecord := func(stored *record.Record) (err error) {
+		scope, key := splitObjectKey(stored.Key)
+		if scope != lastScope {
+			lastScope = scope
+			state, err = readStoredState(source, getBucketKey(stored.Key))
+		}
+		switch {
+		case err != nil || !strings.HasPrefix(key, keyPrefix):
 			return err
-		}
-		if name != bucketName {
-			bucketName = name
-			if bucketRecord, err = source.GetRecord(bucketSpace + name); err != nil {
-				return err
-			}
-		}
-		if bucketRecord != nil && !bucketVersion(bucketRecord.Version).isLive() {
+		case state.isObsolete(scope):
 			obsoleteCount++
 			return nil
 		}
-		tags, err := source.GetRecord(getTagKey(stored.Key, stored.Version))
-		if tags != nil && err == nil {
-			err = decodeTags(tags, object)
-		}
+		object, err := readStoredObject(source, stored)
 		if err != nil {
 			return err
 		}
-		return visit(name, object, stored)
-	})
-	return obsoleteCount, err
+		return visit(getBucketName(scope), object, stored)
+	}
+	for _, prefix := range prefixes {
+		if err := source.ScanRecords(prefix, visitRecord); err != nil {
+			return obsoleteCount, err
+		}
+	}
+	return obsoleteCount, nil
+}
+
+func readStoredState(source RecordSource, bucketKey string) (bucketState, error) {
+	stored, err := source.GetRecord(bucketKey)
+	if stored == nil || err != nil {
+		return bucketState{}, err
+	}
+	return decodeBucket(stored)
+}
+
+// readStoredObject returns the object in stored with its current tags.
+func readStoredObject(source RecordSource, stored *record.Record) (*Object, error) {
+	_, object, err := DecodeObject(stored)
+	if err != nil {
+		return nil, err
+	}
+	tags, err := source.GetRecord(object.getTagKey(stored))
+	if tags == nil || err != nil {
+		return object, err
+	}
+	return object, decodeTags(tags, object)
 }

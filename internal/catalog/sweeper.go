@@ -28,12 +28,12 @@ type sweeper struct {
 	*Catalog
 	// firstSeen has the monotonic time at which each upload record was first listed.
 	firstSeen map[record.KeyVersion]time.Time
-	// tagStart is the key at which the next sweep of tags starts.
-	tagStart string
+	// tagStart and bucketStart are the keys at which the next sweep of each starts.
+	tagStart, bucketStart string
 }
 
-// RunSweeper expires uploads, and deletes the parts of closed uploads and the
-// tags of replaced objects, until ctx ends.
+// RunSweeper expires uploads, and deletes the parts of closed uploads, the tags of
+// replaced objects and what deleted buckets have left, until ctx ends.
 func (c *Catalog) RunSweeper(ctx context.Context) {
 	state := sweeper{Catalog: c}
 	ticker := time.NewTicker(max(min(c.options.UploadExpiry/16, maxSweepInterval), time.Millisecond))
@@ -45,23 +45,91 @@ func (c *Catalog) RunSweeper(ctx context.Context) {
 		case <-ticker.C:
 		}
 		if err := state.sweepAll(ctx); err != nil && ctx.Err() == nil {
-			c.options.Logger.Warn("the sweep of uploads, parts and tags failed and will be repeated", "error", err)
+			c.options.Logger.Warn("the sweep of unreachable records failed and will be repeated", "error", err)
 		}
 	}
 }
 
 func (s *sweeper) sweepAll(ctx context.Context) error {
-	return errors.Join(s.sweepUploads(ctx), s.sweepParts(ctx), s.sweepTags(ctx))
+	return errors.Join(s.sweepUploads(ctx), s.sweepParts(ctx), s.sweepObjects(ctx), s.sweepTags(ctx),
+		s.sweepSettings(ctx, policySpace), s.sweepSettings(ctx, corsSpace))
+}
+
+// sweepObjects deletes the objects that writes have left in deleted generations, for one
+// batch of buckets. A bucket that has never been deleted costs no listing.
+func (s *sweeper) sweepObjects(ctx context.Context) error {
+	options := quorum.ListOptions{Prefix: bucketSpace, Start: s.bucketStart, Limit: batchSize}
+	page, err := s.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
+	if err != nil {
+		return err
+	}
+	for _, listed := range page.Records {
+		s.bucketStart = getNextKey(listed.Key)
+		if err := s.sweepBucket(ctx, &listed); err != nil {
+			return err
+		}
+	}
+	if !page.Truncated {
+		s.bucketStart = ""
+	}
+	return nil
+}
+
+func (s *sweeper) sweepBucket(ctx context.Context, listed *record.Record) error {
+	state, err := decodeBucket(listed)
+	if err != nil {
+		return err
+	}
+	bucket := listed.Key[1:]
+	roots := []string{getObjectKey(bucket, "")}
+	if state.hasGenerationInKeys {
+		// Each generation with an object is one common prefix.
+		options := quorum.ListOptions{Prefix: objectSpace + bucket + generationSeparator, Delimiter: "/", Limit: batchSize}
+		page, err := s.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
+		if err != nil {
+			return err
+		}
+		roots = append(roots, page.CommonPrefixes...)
+	}
+	for _, root := range roots {
+		if scope, _ := splitObjectKey(root); state.isObsolete(scope) {
+			err = errors.Join(err, s.deletePrefix(ctx, root))
+		}
+	}
+	return err
+}
+
+func (s *sweeper) deletePrefix(ctx context.Context, prefix string) error {
+	for records, err := range s.scanPages(ctx, new(Caller), quorum.ConsistencyQuorum, prefix, "") {
+		if err != nil {
+			return err
+		}
+		for index := range records {
+			records[index] = record.Record{Key: records[index].Key, Tombstone: true}
+		}
+		if err := s.writeRecords(ctx, new(Caller), records...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sweeper) sweepSettings(ctx context.Context, space string) error {
+	_, err := s.sweepSpace(ctx, space, "", math.MaxInt, getBucketKey, func(listed, bucket *record.Record) bool {
+		state, err := decodeBucket(bucket)
+		return err == nil && state.isObsolete(listed.Key[1:])
+	})
+	return err
 }
 
 func (s *sweeper) sweepUploads(ctx context.Context) error {
 	firstSeen := map[record.KeyVersion]time.Time{}
-	getBucketKey := func(uploadKey string) string {
-		bucket, _ := splitObjectKey(uploadKey)
-		return bucketSpace + bucket
-	}
 	_, err := s.sweepSpace(ctx, uploadSpace, "", math.MaxInt, getBucketKey, func(listed, bucket *record.Record) bool {
-		upload, err := decodeUpload(listed, bucketVersion(bucket.Version))
+		state, err := decodeBucket(bucket)
+		if err != nil {
+			return false
+		}
+		upload, err := decodeUpload(listed, state)
 		if err != nil {
 			return errors.Is(err, ErrNoSuchUpload)
 		}
@@ -106,7 +174,11 @@ func (s *sweeper) sweepTags(ctx context.Context) (err error) {
 		return objectKey
 	}
 	s.tagStart, err = s.sweepSpace(ctx, tagSpace, s.tagStart, maxTagBatches, getParentKey, func(listed, object *record.Record) bool {
-		return listed.Key != getTagKey(getParentKey(listed.Key), object.Version)
+		if !object.IsLive() {
+			return true
+		}
+		_, decoded, err := DecodeObject(object)
+		return err == nil && listed.Key != decoded.getTagKey(object)
 	})
 	return err
 }
@@ -137,7 +209,7 @@ func (s *sweeper) sweepSpace(
 				garbage = append(garbage, listed)
 			}
 		}
-		if err := s.deleteVersions(ctx, garbage...); err != nil {
+		if err := s.deleteVersions(ctx, new(Caller), garbage...); err != nil {
 			return start, err
 		}
 		start = getNextKey(records[len(records)-1].Key)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"plenum/internal/quorum"
@@ -9,12 +10,21 @@ import (
 )
 
 // tagMetadata overrides the tags of one version of an object. It is a separate
-// record, because rewriting the object could undo a concurrent PUT or DELETE.
-// The version is in its key, so a delayed SetTags cannot replace the tags of a
-// later version either.
+// record, so that a change does not rewrite the body. The object's write version is in
+// its key, so a delayed SetTags cannot replace the tags of a later write.
 type tagMetadata []Pair
 
 func (t *tagMetadata) Code(c *wire.Codec) { wire.SliceFunc(c, (*[]Pair)(t), codePair) }
+
+// getTagVersion returns the version in the key of the tag record of o, which was decoded
+// from source.
+func (o *Object) getTagVersion(source *record.Record) record.Version {
+	return cmp.Or(o.tagVersion, source.GetWriteVersion())
+}
+
+func (o *Object) getTagKey(source *record.Record) string {
+	return getChildKey(tagSpace, source.Key, o.getTagVersion(source).String())
+}
 
 // decodeTags replaces the tags of object with those of a live tag record.
 func decodeTags(source *record.Record, object *Object) error {
@@ -58,7 +68,7 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 		return true, nil
 	}
 	value, consistency, values := opened.result.value, opened.result.consistency, make([]quorum.Value, 1)
-	if err := c.readValues(ctx, caller, consistency, []string{getTagKey(value.Key, value.Version)}, values); err != nil {
+	if err := c.readValues(ctx, caller, consistency, []string{opened.object.getTagKey(&value.Record)}, values); err != nil {
 		return false, err
 	}
 	if values[0].IsLive() {
@@ -67,14 +77,15 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 	// One read of both keys would not do: it does not order them.
 	values = make([]quorum.Value, 1)
 	err = c.readValues(ctx, caller, consistency, []string{value.Key}, values)
-	return values[0].Version == value.Version, err
+	return values[0].GetWriteVersion() == value.GetWriteVersion(), err
 }
 
 // SetTags replaces the tags of the current version of an object.
 func (c *Catalog) SetTags(ctx context.Context, caller *Caller, bucket, key string, tags []Pair) error {
-	result, err := c.readObject(ctx, newQuorumCaller(caller), bucket, key, permissionWrite)
+	opened, err := c.openObject(ctx, newQuorumCaller(caller), Source{Bucket: bucket, Key: key}, permissionWrite)
 	if err != nil {
 		return err
 	}
-	return c.writeRecord(ctx, record.Record{Key: getTagKey(result.value.Key, result.value.Version), Metadata: encodeMetadata((*tagMetadata)(&tags))})
+	tagKey := opened.object.getTagKey(&opened.result.value.Record)
+	return c.writeRecords(ctx, caller, record.Record{Key: tagKey, Metadata: encodeMetadata((*tagMetadata)(&tags))})
 }

@@ -6,6 +6,7 @@ import (
 
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 )
 
 // Caller is the authenticated sender of a request. Every operation checks the
@@ -19,7 +20,7 @@ type Caller struct {
 	// from fewer than a majority.
 	PossiblyStale bool
 	// IsDisconnected, unless nil, reports whether the client has closed its
-	// connection. A write calls it on the request's goroutine before it stores a
+	// connection. A write calls it, from one goroutine at a time, before it stores a
 	// version anywhere, and fails with quorum.ErrAbandoned if it returns true.
 	IsDisconnected func() bool
 }
@@ -60,6 +61,9 @@ type AccessKey struct {
 	Rights map[string]Right
 	// Consistency is the default for reads with this key.
 	Consistency quorum.Consistency
+	// AllowsAvailable lets a request select available mode. A default of
+	// quorum.ConsistencyAvailable implies that.
+	AllowsAvailable bool
 }
 
 // Bucket describes a live bucket.
@@ -131,6 +135,11 @@ type Object struct {
 	// Attributes has the tags given when the object was written. Listings leave
 	// it empty.
 	Attributes
+
+	// tagVersion, unless zero, replaces the write version in the key of the tag record.
+	tagVersion record.Version
+	// uploadID names the upload of an object that a conditional completion wrote.
+	uploadID string
 }
 
 // Part describes one part of an upload or object.

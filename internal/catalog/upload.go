@@ -61,7 +61,7 @@ func (u *uploadState) getChangeTime() time.Time {
 }
 
 // decodeUpload returns ErrNoSuchUpload unless source is an upload in bucket.
-func decodeUpload(source *record.Record, bucket bucketVersion) (*uploadState, error) {
+func decodeUpload(source *record.Record, bucket bucketState) (*uploadState, error) {
 	if !source.IsLive() {
 		return nil, ErrNoSuchUpload
 	}
@@ -72,14 +72,14 @@ func decodeUpload(source *record.Record, bucket bucketVersion) (*uploadState, er
 	if err := decodeMetadata(source, upload); err != nil {
 		return nil, err
 	}
-	if !bucket.isLive() || upload.generation != bucket.getGeneration() {
+	if !bucket.isLive() || upload.generation != bucket.generation {
 		return nil, ErrNoSuchUpload
 	}
 	return upload, nil
 }
 
 // decodeOpenUpload also returns ErrNoSuchUpload for a completed upload.
-func decodeOpenUpload(source *record.Record, bucket bucketVersion) (*uploadState, error) {
+func decodeOpenUpload(source *record.Record, bucket bucketState) (*uploadState, error) {
 	upload, err := decodeUpload(source, bucket)
 	if err == nil && upload.result != nil {
 		return nil, ErrNoSuchUpload
@@ -121,16 +121,17 @@ func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key 
 	if err != nil {
 		return nil, err
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, []string{uploadKey}, nil)
+	plan := writePlan{needed: permissionWrite, keySelectors: []keySelector{selectFixedKey(uploadKey)}}
+	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
 		return nil, err
 	}
 	upload := &uploadState{
 		Upload:     Upload{Key: key, ID: uploadID, Initiated: c.getTimestamp(), Checksum: Checksum{Algorithm: sum.Algorithm, Composite: sum.Composite}},
-		generation: write.getGeneration(),
+		generation: write.bucket.generation,
 		attributes: attributes,
 	}
-	if err := write.Commit(ctx, nil, newItems(record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})); err != nil {
+	if err := write.commit(ctx, nil, newItem(record.Record{Metadata: encodeMetadata(upload)})); err != nil {
 		return nil, err
 	}
 	return &upload.Upload, nil
@@ -170,11 +171,14 @@ func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, nil, err
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, permissionWrite, []string{getPartKey(uploadKey, number)}, []string{uploadKey})
+	write, err := c.beginWrite(ctx, caller, bucket, writePlan{
+		needed: permissionWrite, keySelectors: []keySelector{selectFixedKey(getPartKey(uploadKey, number))},
+		readKeys: []string{uploadKey},
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	upload, err := decodeOpenUpload(&write.Values[0].Record, bucketVersion(write.bucket.Version))
+	upload, err := decodeOpenUpload(&write.values[0].Record, write.bucket)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -187,12 +191,12 @@ func (c *Catalog) storePart(ctx context.Context, write *authorizedWrite, part *P
 	if err := write.renew(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := decodeOpenUpload(&write.Values[0].Record, bucketVersion(write.bucket.Version)); err != nil {
+	if _, err := decodeOpenUpload(&write.values[0].Record, write.bucket); err != nil {
 		return nil, err
 	}
 	part.Modified = c.getTimestamp()
-	items := newItems(record.Record{Key: write.writeKeys[0], Size: part.Size, Metadata: encodeMetadata((*partMetadata)(part)), Blobs: blobs})
-	if err := write.Commit(ctx, nil, items); err != nil {
+	item := newItem(record.Record{Size: part.Size, Metadata: encodeMetadata((*partMetadata)(part)), Blobs: blobs})
+	if err := write.commit(ctx, nil, item); err != nil {
 		return nil, err
 	}
 	return part, nil
@@ -204,14 +208,14 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 	if err != nil {
 		return err
 	}
-	result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, uploadKey)
+	result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, selectFixedKey(uploadKey))
 	if err != nil {
 		return err
 	}
 	if _, err := decodeOpenUpload(&result.value.Record, result.bucket); err != nil {
 		return err
 	}
-	if err := c.deleteVersions(ctx, result.value.Record); err != nil {
+	if err := c.deleteVersions(ctx, caller, result.value.Record); err != nil {
 		return err
 	}
 	c.deleteParts(ctx, uploadKey)
@@ -223,7 +227,7 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 func (c *Catalog) deleteParts(ctx context.Context, uploadKey string) {
 	parts, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, getPartPrefix(uploadKey))
 	if err == nil {
-		err = c.deleteVersions(ctx, parts...)
+		err = c.deleteVersions(ctx, new(Caller), parts...)
 	}
 	if err != nil {
 		c.options.Logger.Warn("parts of a closed upload remain until the next sweep", "upload", uploadKey[1:], "error", err)

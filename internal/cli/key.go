@@ -35,6 +35,8 @@ func newKeyCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&template.Read, "read", nil, "allow reading and listing `BUCKET`; * means all buckets")
 	flags.StringSliceVar(&template.Write, "write", nil, "allow reading, writing and deleting in `BUCKET`; * means all buckets")
 	flags.StringVar(&template.Consistency, "consistency", "quorum", "default for reads: quorum or available")
+	flags.BoolVar(&template.AllowAvailable, "allow-available", false,
+		"let requests select available mode, in which a node without a majority may not know of a revocation")
 	isJSON := flags.Bool("json", false, "print JSON")
 	return bindConfig(command, func(arguments []string, settings *config.Config) error {
 		template.Name = arguments[0]
@@ -62,10 +64,10 @@ func newKeyListCommand() *cobra.Command {
 			return printJSON(command.OutOrStdout(), keys)
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED")
+		fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED\tAVAILABLE")
 		for _, key := range keys {
-			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\n", key.ID, key.Name, strings.Join(key.Read, ","), strings.Join(key.Write, ","),
-				key.Consistency, key.Created.UTC().Format(time.RFC3339))
+			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\t%t\n", key.ID, key.Name, strings.Join(key.Read, ","),
+				strings.Join(key.Write, ","), key.Consistency, key.Created.UTC().Format(time.RFC3339), key.AllowAvailable)
 		}
 		return table.Flush()
 	})

@@ -23,7 +23,7 @@ const (
 
 // HasPromises reports whether key can be written conditionally. A replica votes
 // for every version of any other key.
-func HasPromises(key string) bool { return key[0] == ObjectKeySpace }
+func HasPromises(key string) bool { return key[0] == ObjectKeySpace || key[0] == BucketKeySpace }
 
 // Record is the state of one key: a value or a tombstone. Two records with the
 // same key and version have the same content. Records are immutable once shared.

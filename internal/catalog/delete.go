@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// maxParallelDeletes bounds the writes that one DeleteObjectsIf runs at once.
+const maxParallelDeletes = 64
+
+// DeleteObjects deletes keys in one write. An absent key gets a tombstone too,
+// so that it supersedes any unfinished PUT.
+func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket string, keys []string) error {
+	if err := validateDeletedKeys(keys); err != nil {
+		return err
+	}
+	return c.deleteKeys(ctx, caller, bucket, slices.Compact(slices.Sorted(slices.Values(keys))), Condition{})
+}
+
+func validateDeletedKeys(keys []string) error {
+	if len(keys) > batchSize {
+		return fmt.Errorf("%w: %d keys to delete; the limit is %d", ErrInvalidRequest, len(keys), batchSize)
+	}
+	for _, key := range keys {
+		if err := validateObjectKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteKeys deletes distinct keys in one write. condition must be zero unless there is one
+// key. It leaves a mark on the bucket in place, since it can only make the bucket emptier.
+func (c *Catalog) deleteKeys(ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition) error {
+	plan := writePlan{needed: permissionWrite, condition: condition.convert(false)}
+	tombstones := make([]replica.Item, len(keys))
+	for index, key := range keys {
+		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
+		tombstones[index] = newItem(record.Record{Tombstone: true})
+	}
+	write, err := c.beginWrite(ctx, caller, bucket, plan)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	return write.send(ctx, nil, tombstones...)
+}
+
+// DeleteObjectsIf deletes each key whose condition holds, and returns the result of each.
+// The keys without a condition share one write. A failure that is not specific to a key,
+// such as a denial or the lack of a majority, is the result of all keys that have not been
+// started, and is returned as err if no key has a result of its own.
+func (c *Catalog) DeleteObjectsIf(
+	ctx context.Context, caller *Caller, bucket string, deletes []ConditionalDelete,
+) (results []error, err error) {
+	var allKeys, plainKeys []string
+	for _, deleted := range deletes {
+		allKeys = append(allKeys, deleted.Key)
+		if deleted.Condition.isZero() {
+			plainKeys = append(plainKeys, deleted.Key)
+		}
+	}
+	if err := validateDeletedKeys(allKeys); err != nil {
+		return nil, err
+	}
+	caller = newConcurrentCaller(caller)
+	var group deleteGroup
+	group.SetLimit(maxParallelDeletes)
+	var plainResult error
+	if len(plainKeys) > 0 || len(deletes) == 0 {
+		group.start(&plainResult, func() error { return c.DeleteObjects(ctx, caller, bucket, plainKeys) })
+	}
+	results = make([]error, len(deletes))
+	for index, deleted := range deletes {
+		if !deleted.Condition.isZero() {
+			group.start(&results[index], func() error {
+				return c.deleteKeys(ctx, caller, bucket, []string{deleted.Key}, deleted.Condition)
+			})
+		}
+	}
+	if failure := group.Wait(); !group.hasKeyResult.Load() {
+		return nil, failure
+	}
+	for index, deleted := range deletes {
+		if deleted.Condition.isZero() {
+			results[index] = plainResult
+		}
+	}
+	return results, nil
+}
+
+// deleteGroup runs the writes of one DeleteObjectsIf.
+type deleteGroup struct {
+	errgroup.Group
+	failure      atomic.Pointer[error]
+	hasKeyResult atomic.Bool
+}
+
+// start sets *result to that of write, or to the failure of an earlier one.
+func (g *deleteGroup) start(result *error, write func() error) {
+	g.Go(func() error {
+		if failure := g.failure.Load(); failure != nil {
+			*result = *failure
+			return nil
+		}
+		*result = write()
+		if isKeyResult(*result) {
+			g.hasKeyResult.Store(true)
+			return nil
+		}
+		g.failure.Store(result)
+		return *result
+	})
+}
+
+func isKeyResult(result error) bool {
+	return result == nil || errors.Is(result, ErrPreconditionFailed) || errors.Is(result, ErrNoSuchKey) ||
+		errors.Is(result, quorum.ErrConflict) || errors.Is(result, quorum.ErrDamaged)
+}
+
+// newConcurrentCaller returns caller for writes that run in parallel.
+func newConcurrentCaller(caller *Caller) *Caller {
+	copied := *caller
+	if caller.IsDisconnected != nil {
+		var mutex sync.Mutex
+		copied.IsDisconnected = func() bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return caller.IsDisconnected()
+		}
+	}
+	return &copied
+}

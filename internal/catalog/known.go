@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+)
+
+// getKnown returns the newest version that this process has seen of a bucket, access key
+// or policy record, or nil.
+func (c *Catalog) getKnown(key string) *record.Record {
+	known, _ := c.knownRecords.Load(key)
+	found, _ := known.(*record.Record)
+	return found
+}
+
+// remember reports whether seen is newer than the known version, which it then replaces.
+// An absent record never is, so requests for arbitrary names use no memory.
+func (c *Catalog) remember(seen *record.Record) bool {
+	isNewer := func() bool {
+		known := c.getKnown(seen.Key)
+		return known == nil || known.Version.Less(seen.Version)
+	}
+	if seen.Version.IsZero() || !isNewer() {
+		return false
+	}
+	c.knownMutex.Lock()
+	defer c.knownMutex.Unlock()
+	if !isNewer() {
+		return false
+	}
+	copied := *seen
+	copied.Key, copied.Metadata = strings.Clone(seen.Key), slices.Clone(seen.Metadata)
+	c.knownRecords.Store(copied.Key, &copied)
+	return true
+}
+
+// refreshKnown is getKnown after a look at the local disk, which need not be voting.
+func (c *Catalog) refreshKnown(key string) *record.Record {
+	var local quorum.Value
+	if c.coordinator.ReadLocal(key, &local) == nil {
+		local.Key = key
+		c.remember(&local.Record)
+	}
+	return c.getKnown(key)
+}
+
+// reconcile takes the value of a record that grants access. A node never forgets a
+// revocation: it stores a new version on its own disk before it acts on it, and replaces
+// a possibly stale value with the newest version that it has seen.
+func (c *Catalog) reconcile(value *quorum.Value, isPossiblyStale bool) {
+	if c.remember(&value.Record) {
+		if err := c.coordinator.StoreLocally(value); err != nil {
+			c.options.Logger.Warn("a record that controls access is only in memory until repair copies it",
+				"key", value.Key, "error", err)
+		}
+	}
+	if isPossiblyStale && value.IsLive() {
+		value.Record = *c.refreshKnown(value.Key)
+	}
+}
+
+// guessScope returns the scope of the bucket with bucketKey without a round trip. It is
+// wrong if this node has not seen the latest creation of the bucket.
+func (c *Catalog) guessScope(bucketKey string) string {
+	known := c.getKnown(bucketKey)
+	if known == nil {
+		known = c.refreshKnown(bucketKey)
+	}
+	var state bucketState
+	if known != nil {
+		state, _ = decodeBucket(known) // The read that verifies the guess reports the error.
+	}
+	return state.getScope(bucketKey[1:])
+}

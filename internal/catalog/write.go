@@ -1,0 +1,188 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// writePlan describes a write in a bucket.
+type writePlan struct {
+	needed       permission
+	keySelectors []keySelector
+	readKeys     []string
+	// condition, unless nil, applies to the only write key.
+	condition *quorum.Condition
+}
+
+// authorizedWrite is a write whose caller has been authorized at quorum.
+type authorizedWrite struct {
+	writePlan
+	catalog *Catalog
+	caller  *Caller
+	pending authorization
+
+	// begin sets these. values starts with those of readKeys, and the bucket's follows.
+	writeKeys   []string
+	values      []quorum.Value
+	bucket      bucketState
+	plain       *quorum.Write
+	conditional *quorum.ConditionalWrite
+	isExpired   func() bool
+}
+
+// beginWrite authorizes an operation, proposes versions for its write keys and reads its
+// read keys, in one round trip.
+func (c *Catalog) beginWrite(ctx context.Context, caller *Caller, bucket string, plan writePlan) (*authorizedWrite, error) {
+	caller = newQuorumCaller(caller)
+	pending, err := c.beginAuthorization(ctx, caller, bucket, plan.needed)
+	if err != nil {
+		return nil, err
+	}
+	write := &authorizedWrite{writePlan: plan, catalog: c, caller: caller, pending: pending}
+	return write, write.begin(ctx)
+}
+
+func (w *authorizedWrite) begin(ctx context.Context) error {
+	return retryWhileBucketChanges(func() (err error) {
+		w.writeKeys = make([]string, len(w.keySelectors))
+		for index, selectKey := range w.keySelectors {
+			w.writeKeys[index] = selectKey(w.pending.scope)
+		}
+		if err := w.query(ctx, w.pending.appendKeys(append(make([]string, 0, maxReadKeys), w.readKeys...))); err != nil {
+			w.catalog.refreshKnown(w.pending.bucketKey) // The cause may be a damaged record in a wrong scope.
+			return err
+		}
+		w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false)
+		return err
+	})
+}
+
+func (w *authorizedWrite) query(ctx context.Context, readKeys []string) (err error) {
+	coordinator := w.catalog.coordinator
+	if w.condition == nil {
+		if w.plain, err = coordinator.BeginWrite(ctx, w.writeKeys, readKeys); err == nil {
+			w.plain.IsAbandoned, w.values, w.isExpired = w.caller.IsDisconnected, w.plain.Values, w.plain.IsExpired
+		}
+		return err
+	}
+	if w.conditional, err = coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, *w.condition); err == nil {
+		w.conditional.IsAbandoned = w.caller.IsDisconnected
+		w.values, w.isExpired = w.conditional.Values, w.conditional.IsExpired
+	}
+	return err
+}
+
+// getRefusal returns the error of the condition if that is already known to be the answer.
+func (w *authorizedWrite) getRefusal() error {
+	if w.condition == nil {
+		return nil
+	}
+	return w.conditional.GetRefusal()
+}
+
+// renew begins and authorizes the write again if it has expired. The commit must follow
+// at once. A write does not move into a re-created bucket.
+func (w *authorizedWrite) renew(ctx context.Context) error {
+	if !w.isExpired() {
+		return nil
+	}
+	if w.condition != nil {
+		w.condition = &quorum.Condition{Check: w.condition.Check}
+	}
+	generation := w.bucket.generation
+	if err := w.begin(ctx); err != nil {
+		return err
+	}
+	if w.bucket.generation != generation {
+		return ErrNoSuchBucket
+	}
+	return nil
+}
+
+// send commits one item for each write key, in the same order, whatever the bucket's phase.
+func (w *authorizedWrite) send(ctx context.Context, guard *record.KeyVersion, items ...replica.Item) error {
+	for index := range items {
+		items[index].Key = w.writeKeys[index]
+	}
+	if w.condition != nil {
+		return w.conditional.Commit(ctx, guard, items[0])
+	}
+	return w.plain.Commit(ctx, guard, items)
+}
+
+// commit is send after cancelling any mark that the write has seen. The last write of a
+// failed DeleteBucket could otherwise undo this one.
+func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, item replica.Item) error {
+	if err := w.getRefusal(); err != nil {
+		return err
+	}
+	if w.bucket.phase == phaseMarked {
+		if err := w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation); err != nil {
+			return err
+		}
+	}
+	return w.send(ctx, guard, item)
+}
+
+// commitObject returns nil only if no DeleteBucket can miss the object. After
+// ErrNoSuchBucket it may be stored, but in a scope that nothing reads.
+func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) error {
+	guard := w.values[len(w.readKeys)].KeyVersion()
+	if err := w.commit(ctx, &guard, item); !errors.Is(err, quorum.ErrGuardOutdated) {
+		return err
+	}
+	return w.protectObject(ctx)
+}
+
+// protectObject keeps the bucket of a committed object. Readers may have seen that
+// object, so a disconnect of the client does not stop this.
+func (w *authorizedWrite) protectObject(ctx context.Context) error {
+	return w.catalog.keepBucket(context.WithoutCancel(ctx), new(Caller), w.pending.bucket, w.bucket.generation)
+}
+
+// writeRecords writes records in one request, without authorization. Those without a
+// version are stamped. Of caller it uses only IsDisconnected.
+func (c *Catalog) writeRecords(ctx context.Context, caller *Caller, records ...record.Record) error {
+	var writeKeys []string
+	items := make([]replica.Item, len(records))
+	for index, written := range records {
+		items[index] = newItem(written)
+		if written.Version.IsZero() {
+			writeKeys = append(writeKeys, written.Key)
+		}
+	}
+	write, err := c.coordinator.BeginWrite(ctx, writeKeys, nil)
+	if err != nil {
+		return err
+	}
+	write.IsAbandoned = caller.IsDisconnected
+	return write.Commit(ctx, nil, items)
+}
+
+// outcomeDeleted makes the version of a tombstone from that of the record that it deletes.
+const outcomeDeleted = 1
+
+// deleteVersions deletes exactly these versions, in key spaces without promises: any
+// later write to one of the keys survives, even if it is concurrent.
+func (c *Catalog) deleteVersions(ctx context.Context, caller *Caller, records ...record.Record) error {
+	for batch := range slices.Chunk(records, batchSize) {
+		tombstones := make([]record.Record, len(batch))
+		for index, deleted := range batch {
+			version := deleted.Version.WithOutcome(outcomeDeleted)
+			tombstones[index] = record.Record{Key: deleted.Key, Version: version, Tombstone: true}
+		}
+		if err := c.writeRecords(ctx, caller, tombstones...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newItem(written record.Record) replica.Item {
+	return replica.Item{Entry: replica.Entry{Record: written}}
+}
