@@ -126,13 +126,15 @@ type ScanRequest struct {
 	Limit int
 	// OnlyTentative omits the records that are votes.
 	OnlyTentative bool
+	// OnlyTombstones, which excludes OnlyTentative, omits the live records.
+	OnlyTombstones bool
 }
 
 // Code implements wire.Message.
 func (r *ScanRequest) Code(c *wire.Codec) {
 	r.Range.Code(c)
 	wire.Int(c, &r.Limit)
-	c.Flags(&r.OnlyTentative)
+	c.Flags(&r.OnlyTentative, &r.OnlyTombstones)
 }
 
 // ScanReply lists every record in [Range.Start, End) in version order. End is

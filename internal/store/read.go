@@ -175,11 +175,14 @@ func limitOrMaximum[T int | int64](limit, maximum T) T {
 func (s *Store) Scan(_ context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
 	return serve(s, &replica.ScanReply{}, func(reply *replica.ScanReply) (err error) {
 		limit := limitOrMaximum(request.Limit, maxPageEntries)
-		if request.OnlyTentative {
+		switch {
+		case request.OnlyTentative:
 			view := s.takeSnapshot()
 			defer view.release()
 			reply.Keys, reply.End, err = view.listTentative(request.Range, limit)
-		} else {
+		case request.OnlyTombstones:
+			reply.Keys, reply.End, err = s.index.listVersions(tombstoneSpace, request.Range, limit)
+		default:
 			reply.Keys, reply.End, err = s.index.listVersions(versionSpace, request.Range, limit)
 		}
 		return err
