@@ -20,7 +20,7 @@ trap 'rm -rf "$work_directory"' EXIT
 run_suites() {
 	local output=$1/output
 	shift
-	if go test "$@" -timeout 3m ./test/interleaving ./internal/store ./internal/quorum >"$output" 2>&1 || ((seed_count > 0)); then
+	if go test "$@" -timeout 3m ./test/interleaving ./internal/{store,quorum,register} >"$output" 2>&1 || ((seed_count > 0)); then
 		go test "$@" ./test/simulation -run Seeds -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
 	fi
 }

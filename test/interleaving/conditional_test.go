@@ -294,9 +294,17 @@ func TestPrepareThatSpansAPurgeIsFenced(t *testing.T) {
 func TestContendedIncrementsAreNeitherLostNorDoubled(t *testing.T) {
 	t.Parallel()
 	runScript(t, 7, func(s *script) {
-		const clientCount, incrementCount = 21, 5
+		const clientCount, incrementCount = 28, 3
 		s.write(nodeA, key, "0")
 		s.SetAllLinks(testcluster.Link{Delay: 100 * time.Microsecond, Jitter: 300 * time.Microsecond})
+		for _, node := range s.Nodes {
+			node.SetDiskHook(func(operation errorfs.Op) error {
+				if testcluster.IsLogSync(operation) {
+					time.Sleep(time.Millisecond)
+				}
+				return nil
+			})
+		}
 		var clients sync.WaitGroup
 		for client := range clientCount {
 			clients.Go(func() {

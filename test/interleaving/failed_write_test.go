@@ -3,12 +3,14 @@ package interleaving
 import (
 	"fmt"
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -142,5 +144,51 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 		require.Len(s.t, applies.GetMessages(), writeCount*4/5)
 		// The writes take 10 s, in which the mark is synced twice in the background.
 		require.InDelta(s.t, writeCount+2, s.Nodes[nodeD].GetStore().GetMetrics().Commits-commits, 1)
+	})
+}
+
+// A read finds the value on A after its deletion was acknowledged, and nothing on B after
+// the purge. The write-back of an earlier read, which it could share, still succeeds.
+func TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		startRead := func() <-chan string {
+			result := make(chan string, 1)
+			go func() {
+				value, err := s.tryRead(nodeA, key)
+				assert.NoError(s.t, err)
+				result <- value
+			}()
+			time.Sleep(startDelay)
+			return result
+		}
+		s.writeOnly(nodeA, key, "deleted", nodeA)
+		s.separateFromC(nodeA)
+		writeBack := s.Hold(testcluster.Replies("Apply").From(nodeA).And(carriesValue("deleted")))
+		earlier := startRead()
+		s.Heal()
+		heldDelete, deleted := s.holdPlain(nodeB, absent, nodeA)
+		require.NoError(s.t, <-deleted)
+
+		queries := s.Hold(testcluster.Requests("Query").From(nodeA))
+		later := startRead()
+		heldDelete.Release()
+		s.startCollection(nodeB)
+		s.waitUntilPurged(nodeA, nodeB, nodeC)
+		release(queries)
+		release(writeBack)
+		require.Equal(s.t, absent, <-later)
+		require.Equal(s.t, "deleted", <-earlier)
+	})
+}
+
+// Tombstones of format 1 were never proposed, so only the clock floor remembers them.
+func TestWriteIsStampedAboveTheClockFloorOfItsVoters(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		clockFloor := s.getNextVersion().Time + uint64(time.Hour.Microseconds())
+		for _, member := range []int{nodeB, nodeC} {
+			require.NoError(s.t, s.Nodes[member].GetStore().MergeFences(&record.Epochs{}, clockFloor))
+		}
+		s.write(nodeA, key, "value")
+		require.Greater(s.t, s.getLocalEntry(nodeA, key).Version.Time, clockFloor)
 	})
 }
