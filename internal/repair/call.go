@@ -1,10 +1,13 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/wire"
@@ -40,19 +43,33 @@ func callEach[R any](members []int, action func(member int) (R, error)) (results
 	return results, errs
 }
 
-// callVoters sends request to all members. It fails unless each of them answers
-// as a voter, under an incarnation that no reply supersedes.
+// callVoters sends request to members. voters have answered as voters, under
+// incarnations that no reply supersedes, and err explains the first of the others.
 func callVoters[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, method func(replica.Replica, context.Context, Q) (R, error), request Q,
-) ([record.MaxMembers]R, error) {
-	replies, errs := callEach(r.getMembers(), func(member int) (R, error) { return call(ctx, r, member, method, request) })
-	for member, name := range r.cluster.Names {
-		if errs[member] != nil {
-			return replies, errs[member]
-		}
-		if header := replies[member].GetReplyHeader(); !header.Voting || r.isSuperseded(member, header.Incarnation) {
-			return replies, fmt.Errorf("member %s: %w", name, replica.ErrNotVoting)
+	ctx context.Context, r *Repairer, members cluster.Set,
+	method func(replica.Replica, context.Context, Q) (R, error), request Q,
+) (replies [record.MaxMembers]R, voters cluster.Set, err error) {
+	replies, errs := callEach(slices.Collect(members.All()), func(member int) (R, error) {
+		return call(ctx, r, member, method, request)
+	})
+	var valid cluster.Replies
+	for member := range members.All() {
+		if errs[member] == nil && replies[member].GetReplyHeader().Voting {
+			valid.AddVoter(member, replies[member].GetReplyHeader().Incarnation)
 		}
 	}
-	return replies, nil
+	valid.Observe(new(r.local.GetHeader().Incarnations))
+	if failed := members &^ valid.Voters; failed != 0 {
+		member := failed.First()
+		err = cmp.Or(errs[member], fmt.Errorf("member %s: %w", r.cluster.Names[member], replica.ErrNotVoting))
+	}
+	return replies, valid.Voters, err
+}
+
+// callAllMembers fails unless each member answers request as a voter.
+func callAllMembers[Q wire.Message, R replica.Reply](
+	ctx context.Context, r *Repairer, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+) ([record.MaxMembers]R, error) {
+	replies, _, err := callVoters(ctx, r, r.cluster.GetConfiguration().Members, method, request)
+	return replies, err
 }

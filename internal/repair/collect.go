@@ -26,6 +26,10 @@ const (
 	graceLimit = 1 << 20
 	// purgeAttempts bounds the repetitions of a purge that some member missed.
 	purgeAttempts = 3
+	// maxTakeoverRank makes all members but the writer and its successor take over at the
+	// same time. A member that has missed a purge is the only one with those tombstones,
+	// so its delay must not grow with the cluster.
+	maxTakeoverRank = 2
 )
 
 // collector removes tombstones in three steps, each of which ends on all members
@@ -45,29 +49,39 @@ type writerSchedule struct {
 	// highest is the last tombstone of the previous sweep, and previousHighest
 	// that of the sweep before it.
 	highest, previousHighest record.Version
-	// lowest has been the first tombstone since lowestSince, when the last one
-	// was stalledEnd.
-	lowest, stalledEnd record.Version
-	lowestSince        time.Time
+	// lowest has been the first tombstone since lowestSince.
+	lowest      record.Version
+	lowestSince time.Time
+	// recentSweeps are too young for their last tombstones to be overdue, and overdueEnd
+	// is the last tombstone of the sweep before them.
+	recentSweeps []sweepEnd
+	overdueEnd   record.Version
 }
 
-// beginSweep takes the writer's first tombstone. It returns the last version
-// whose collection has stalled for delay, or zero.
+type sweepEnd struct {
+	last    record.Version
+	endedAt time.Time
+}
+
+// beginSweep takes the writer's first tombstone. If that has not changed for delay, it
+// returns the last overdue version, and otherwise zero.
 func (w *writerSchedule) beginSweep(first record.Version, delay time.Duration) (overdueEnd record.Version) {
 	if first == w.lowest {
 		if time.Since(w.lowestSince) < delay {
 			return record.Version{}
 		}
-		overdueEnd = w.stalledEnd
+		overdueEnd = w.overdueEnd.Max(first)
 	}
-	w.lowest, w.lowestSince, w.stalledEnd = first, time.Now(), record.Version{}
+	w.lowest, w.lowestSince = first, time.Now()
 	return overdueEnd
 }
 
-// endSweep takes the writer's last tombstone.
-func (w *writerSchedule) endSweep(last record.Version) {
-	if w.highest, w.previousHighest = last, w.highest; w.stalledEnd.IsZero() {
-		w.stalledEnd = last
+// endSweep takes the writer's last tombstone, which is overdue after collectionTime.
+func (w *writerSchedule) endSweep(last record.Version, collectionTime time.Duration) {
+	w.highest, w.previousHighest = last, w.highest
+	w.recentSweeps = append(w.recentSweeps, sweepEnd{last, time.Now()})
+	for len(w.recentSweeps) > 0 && time.Since(w.recentSweeps[0].endedAt) >= collectionTime {
+		w.overdueEnd, w.recentSweeps = w.recentSweeps[0].last, w.recentSweeps[1:]
 	}
 }
 
@@ -90,7 +104,7 @@ func (r *Repairer) runCollection(ctx context.Context) {
 		} else if err := c.sweep(ctx); err != nil {
 			blocker = "Tombstone collection failed and is retried: " + err.Error()
 		}
-		r.tracker.update(func(state *trackedState) { state.collectionBlocker = blocker })
+		c.setBlocker(blocker)
 		// Sweeps over millions of tombstones take at most half of the time.
 		delay = max(r.options.CollectInterval, min(time.Since(started), r.options.TombstoneGrace))
 	}
@@ -98,29 +112,32 @@ func (r *Repairer) runCollection(ctx context.Context) {
 
 func (c *collector) findBlocker() string {
 	state := c.tracker.getState()
-	blocking := c.selectPeers(&state, func(peer *peerState) bool { return !peer.isDonor() })
-	if !c.isVoting() || state.catchUp.isActive() {
-		blocking = append(blocking, c.cluster.Self)
+	blocking := cluster.NewSet(c.selectPeers(&state, func(peer *peerState) bool { return !peer.isDonor() })...)
+	if !c.isVoting() || c.isCatchingUp() {
+		blocking.Add(c.cluster.Self)
 	}
-	if len(blocking) == 0 {
+	if blocking == 0 {
 		return ""
 	}
-	slices.Sort(blocking)
 	return fmt.Sprintf("Tombstones are kept until all members vote and have caught up. Waiting for %s.", c.joinNames(blocking))
+}
+
+func (c *collector) setBlocker(blocker string) {
+	c.tracker.update(func(state *trackedState) { state.collectionBlocker = blocker })
 }
 
 // getTakeoverDelay returns how long the collection of writer's tombstones must
 // stall before this member starts it. The writer itself retries first.
 func (c *collector) getTakeoverDelay(writer int) time.Duration {
 	size := c.cluster.Size()
-	rank := (c.cluster.Self - writer + size) % size
-	return (c.options.TombstoneGrace + c.options.TakeoverDelay) * time.Duration(1+rank)
+	rank := min((c.cluster.Self-writer+size)%size, maxTakeoverRank)
+	return c.options.getCollectionTime() * time.Duration(1+rank)
 }
 
 // sweep starts the collection of each tombstone that is due. It reads only keys
 // and versions, because most tombstones are another member's to collect.
 func (c *collector) sweep(ctx context.Context) error {
-	group, groupContext := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(collectConcurrency)
 	var refusedCount atomic.Int64
 	var due []record.KeyVersion
@@ -134,7 +151,11 @@ func (c *collector) sweep(ctx context.Context) error {
 		})
 	}
 	var last, overdueEnd [record.MaxMembers]record.Version
-	for start, more := (record.Version{}), true; more && groupContext.Err() == nil; {
+	for start, more := (record.Version{}), true; more; {
+		// After an incomplete sweep, the next one finds the same tombstones new.
+		if ctx.Err() != nil || c.findBlocker() != "" {
+			return group.Wait()
+		}
 		tombstones, err := c.local.ListTombstones(start, collectBatchSize)
 		if err != nil {
 			return errors.Join(err, group.Wait())
@@ -157,7 +178,7 @@ func (c *collector) sweep(ctx context.Context) error {
 		startBatch()
 	}
 	for writer := range c.writers {
-		c.writers[writer].endSweep(last[writer])
+		c.writers[writer].endSweep(last[writer], c.options.getCollectionTime())
 	}
 	if err := group.Wait(); err != nil || refusedCount.Load() == 0 {
 		return err
@@ -188,8 +209,11 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 	}
 	count := int64(len(purge.Tombstones))
 	if count > 0 {
-		if err := c.inGrace.Acquire(ctx, count); err != nil {
-			return 0, err
+		if !c.inGrace.TryAcquire(count) {
+			c.setBlocker(fmt.Sprintf("About %d confirmed tombstones wait for their purge on all members.", graceLimit))
+			if err := c.inGrace.Acquire(ctx, count); err != nil {
+				return 0, err
+			}
 		}
 		c.purges.Go(func() {
 			defer c.inGrace.Release(count)
@@ -205,7 +229,7 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 // version are asked again with the proof that the others have given.
 func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, tombstones []replica.Item) ([record.MaxMembers]*replica.ApplyReply, error) {
 	request := &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones}
-	applied, err := callVoters(ctx, c.Repairer, replica.Replica.Apply, request)
+	applied, err := callAllMembers(ctx, c.Repairer, replica.Replica.Apply, request)
 	if err != nil {
 		return applied, err
 	}
@@ -224,13 +248,13 @@ func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, 
 	if !isRepeated {
 		return applied, nil
 	}
-	return callVoters(ctx, c.Repairer, replica.Replica.Apply, proven)
+	return callAllMembers(ctx, c.Repairer, replica.Replica.Apply, proven)
 }
 
 // confirmBatch runs the first two steps for tombstones that were read under
 // origin, and returns the request for the third.
 func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (*replica.PurgeRequest, error) {
-	members := c.getMembers()
+	members := slices.Collect(c.cluster.GetConfiguration().Members.All())
 	applied, err := c.applyTombstones(ctx, origin, tombstones)
 	if err != nil {
 		return nil, fmt.Errorf("apply: %w", err)
@@ -245,7 +269,7 @@ func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tom
 	if len(confirm.Tombstones) == 0 {
 		return purge, nil
 	}
-	confirmed, err := callVoters(ctx, c.Repairer, replica.Replica.Confirm, confirm)
+	confirmed, err := callAllMembers(ctx, c.Repairer, replica.Replica.Confirm, confirm)
 	if err != nil {
 		return nil, fmt.Errorf("confirm: %w", err)
 	}
@@ -275,7 +299,7 @@ func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeReques
 		if err := c.inPurge.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		_, err := callVoters(ctx, c.Repairer, replica.Replica.Purge, request)
+		_, err := callAllMembers(ctx, c.Repairer, replica.Replica.Purge, request)
 		c.inPurge.Release(1)
 		if err == nil {
 			c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"plenum/internal/record"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
@@ -33,7 +34,9 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 			}
 			return ctx.Err()
 		})
-		r.logFailure(ctx, "damage repair failed", errors.Join(failure, err))
+		failure = errors.Join(failure, err)
+		r.logFailure(ctx, "damage repair failed", failure)
+		r.tracker.update(func(state *trackedState) { state.damageFailure = failure })
 		unresolvedCount, retryAt = status.DamagedCount, time.Now().Add(r.options.PassInterval)
 	}
 }
@@ -64,7 +67,10 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 		return err
 	}
 	before := r.local.GetHeader()
-	surveys := r.surveyPeers(ctx, lost)
+	peers, err := r.queryPeerEntries(ctx, lost)
+	if err != nil {
+		return err
+	}
 	var pulls [record.MaxMembers][]string
 	var afterRenewal []record.KeyVersion
 	var failures error
@@ -77,12 +83,12 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 			continue
 		}
 		suspect := !entry.Suspect.IsZero()
-		switch found := chooseResolution(r.cluster, surveys, index, &entry.Entry); {
-		case found.resolution == resolutionPull:
-			pulls[found.member] = append(pulls[found.member], write.Key)
-		case found.resolution == resolutionRevert && !suspect && !renewed:
+		switch found := peers.ResolveDamage(&entry.Entry, &peers.entries[index], index); {
+		case found.Resolution == recovery.ResolutionPull:
+			pulls[found.Member] = append(pulls[found.Member], write.Key)
+		case found.Resolution == recovery.ResolutionRevert && !suspect && !renewed:
 			afterRenewal = append(afterRenewal, write)
-		case found.resolution == resolutionRevert:
+		case found.Resolution == recovery.ResolutionRevert:
 			if err := r.revertWrite(ctx, write, found, before.Incarnation); err != nil {
 				failures = err
 			}
@@ -93,11 +99,8 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 	if len(afterRenewal) == 0 {
 		return failures
 	}
-	_, err := r.beginIncarnation(func(header replica.Header) (uint64, error) {
-		if !before.Voting || !header.Voting || header.Incarnation != before.Incarnation {
-			return 0, errLocalChanged
-		}
-		return header.Incarnation + 1, nil
+	err = r.beginIncarnation(ctx, before.Incarnation+1, func(header replica.Header) bool {
+		return before.Voting && header.Voting && header.Incarnation == before.Incarnation
 	})
 	if err == nil {
 		err = r.resolveDamage(ctx, afterRenewal, true)
@@ -120,13 +123,13 @@ func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) er
 
 // revertWrite replaces the write lost by the record that found names, unless
 // this member has stopped voting under incarnation.
-func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, found damageDecision, incarnation uint64) error {
+func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, found recovery.DamageDecision, incarnation uint64) error {
 	target := revertTarget{r.local, r, lost, incarnation}
-	if found.version.IsZero() {
+	if found.Version.IsZero() {
 		_, err := target.Apply(ctx, &replica.ApplyRequest{Origin: r.cluster.CaptureOrigin()})
 		return err
 	}
-	donor, err := r.openSession(ctx, found.member)
+	donor, err := r.openSession(ctx, found.Member)
 	if err != nil {
 		return err
 	}
@@ -134,7 +137,7 @@ func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, foun
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(reply.Items, func(item replica.Item) bool { return item.Version.Less(found.version) }) {
+	if slices.ContainsFunc(reply.Items, func(item replica.Item) bool { return item.Version.Less(found.Version) }) {
 		return errDonorChanged
 	}
 	_, _, err = donor.apply(ctx, target, reply)

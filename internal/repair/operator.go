@@ -6,93 +6,107 @@ import (
 	"slices"
 	"time"
 
-	"plenum/internal/record"
+	"plenum/internal/cluster"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
-// vouchSettleRounds is the number of rounds with unchanged incarnations after
-// which Vouch leaves the members to finish a long recovery by themselves.
-const vouchSettleRounds = 30
+const (
+	// vouchSettleRounds is the number of rounds with unchanged incarnations after
+	// which Vouch leaves the members to finish a long recovery by themselves.
+	vouchSettleRounds = 30
+	// unreachableTimeout is how long a command waits for a member that the monitor
+	// finds unreachable.
+	unreachableTimeout = 250 * time.Millisecond
+)
 
-// Vouch asserts that the reachable members' disks hold every acknowledged write.
-// Each recovering one among them then votes once it has certified the others,
-// as if there were no further members. If the assertion is false, writes that
-// only the unreachable members hold are missing until those return.
+// Vouch asserts that the current disks among the reachable members hold every
+// acknowledged write. Each recovering member then votes once it has synced with the
+// others, as if there were no further members. If all members are reachable, stale
+// disks drop the records that no current one holds.
 //
-// Vouch fails unless a majority is reachable with disks that are not stale, and
-// Cluster.Cover of them are not known to have lost data. A stale disk still needs
-// its drop pass. The assertion lapses when one of the members restarts. Vouch
-// returns when a majority votes, or after a few seconds if the members have
-// accepted the assertion and are still copying records.
+// Vouch fails as recovery.View.CheckVouch does. The assertion lapses when one of the
+// members restarts. Vouch returns when a majority votes, or after a few seconds if the
+// members have accepted the assertion and are still copying records.
 func (r *Repairer) Vouch(ctx context.Context) error {
-	var previous record.Incarnations
+	var previous replica.VouchRequest
+	// The first round merges what the members know about each other's disks.
+	if _, err := r.pollMembers(ctx); err != nil {
+		return err
+	}
 	for settledRounds := 0; settledRounds < vouchSettleRounds; settledRounds++ {
-		statuses := r.broadcastStatus(ctx, r.getMembers(), &replica.StatusRequest{OmitReport: true})
-		var minEpochs record.Epochs
-		reachable := slices.DeleteFunc(r.getMembers(), func(member int) bool { return statuses[member] == nil || statuses[member].Failed })
+		view, err := r.pollMembers(ctx)
+		if err == nil {
+			err = view.CheckVouch()
+		}
+		if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) {
+			return err
+		}
+		reachable := slices.Collect(view.SelectReachable().All())
+		var request replica.VouchRequest
 		for _, member := range reachable {
-			minEpochs.Merge(&statuses[member].MinEpochs)
-		}
-		var vouched record.Incarnations
-		var emptied []int
-		voterCount, currentCount := 0, 0
-		for _, member := range reachable {
-			status := statuses[member]
-			vouched[member] = status.Incarnation
-			if status.Voting {
-				voterCount++
-			}
-			if status.Voting || !isStale(member, status, &minEpochs) {
-				currentCount++
-				if status.DataLost {
-					emptied = append(emptied, member)
-				}
-			}
-		}
-		if currentCount < r.cluster.Majority() {
-			return fmt.Errorf("vouch needs %d reachable members whose disks are not stale, and there are %d (reachable: %s)",
-				r.cluster.Majority(), currentCount, r.joinNames(reachable))
-		}
-		if completeCount := currentCount - len(emptied); completeCount < r.cluster.Cover() {
-			return fmt.Errorf("vouch needs %d reachable members whose disks have lost no data, and there are %d (emptied or restored: %s); "+
-				"start the unreachable members, with empty disks if theirs are lost for good", r.cluster.Cover(), completeCount, r.joinNames(emptied))
-		}
-		if voterCount >= r.cluster.Majority() {
-			return nil
+			request.Incarnations[member] = view.States[member].Status.Incarnation
 		}
 		// A member without an incarnation could not be told from an unreachable one.
-		complete := !slices.ContainsFunc(reachable, func(member int) bool { return vouched[member] == 0 })
-		if complete {
-			accepted := r.broadcastStatus(ctx, reachable, &replica.StatusRequest{Vouch: &vouched, OmitReport: true})
-			complete = !slices.ContainsFunc(reachable, func(member int) bool { return accepted[member] == nil })
+		isAccepted := !slices.ContainsFunc(reachable, func(member int) bool { return request.Incarnations[member] == 0 })
+		if isAccepted {
+			_, errs := callEach(reachable, func(member int) (*replica.Header, error) {
+				return call(ctx, r, member, replica.Replica.Vouch, &request)
+			})
+			isAccepted = !slices.ContainsFunc(errs, func(err error) bool { return err != nil })
 		}
-		if !complete || vouched != previous {
-			settledRounds, previous = 0, vouched
+		if !isAccepted || request != previous {
+			settledRounds, previous = 0, request
 		}
 		if err := sleep(ctx, r.options.RecoveryInterval); err != nil {
-			return fmt.Errorf("vouch for %s: %w", r.joinNames(reachable), err)
+			return fmt.Errorf("vouch for %s: %w", r.joinNames(view.SelectReachable()), err)
 		}
 	}
 	return nil
 }
 
-// broadcastStatus returns the reply of each of members, or nil if it failed.
-// It does not wait long for members that the monitor finds unreachable.
-func (r *Repairer) broadcastStatus(ctx context.Context, members []int, request *replica.StatusRequest) [record.MaxMembers]*replica.StatusReply {
-	state := r.tracker.getState()
-	statuses, _ := callEach(members, func(member int) (*replica.StatusReply, error) {
-		if member == r.cluster.Self {
-			return r.GetReplica().GetStatus(ctx, request)
-		}
+// pollMembers reads and merges the state of all members now.
+func (r *Repairer) pollMembers(ctx context.Context) (*recovery.View, error) {
+	state, view := r.tracker.getState(), r.newView()
+	peers, _ := callEach(r.peers, func(member int) (peerState, error) {
 		timeout := statusTimeout
-		if state.peers[member].isUnreachable() {
-			timeout = 250 * time.Millisecond
+		if !state.peers[member].isReachable() {
+			timeout = unreachableTimeout
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return r.cluster.Replicas[member].GetStatus(ctx, request)
+		return r.readPeerState(ctx, member, false)
 	})
-	return statuses
+	for _, member := range r.peers {
+		view.States[member] = peers[member].getMember()
+	}
+	for member := range view.SelectReachable().All() {
+		if err := r.mergeStatus(ctx, view.States[member].Status); err != nil {
+			return nil, fmt.Errorf("store the state of member %s: %w", r.cluster.Names[member], err)
+		}
+	}
+	return view, r.refreshView(ctx, view)
+}
+
+// AcknowledgeDataLoss clears Report.PossibleDataLoss on all members. Those that are
+// unreachable learn of that from their peers.
+func (r *Repairer) AcknowledgeDataLoss(ctx context.Context) error {
+	view, err := r.pollMembers(ctx)
+	if err != nil {
+		return err
+	}
+	gossip := &replica.Gossip{DataLoss: view.States[view.Self].Status.DataLoss}
+	if !gossip.DataLoss.IsPending() {
+		return nil
+	}
+	gossip.DataLoss.AcknowledgedAt = gossip.DataLoss.DetectedAt
+	if _, err := r.mergeGossip(ctx, gossip); err != nil {
+		return fmt.Errorf("store the acknowledgment: %w", err)
+	}
+	r.options.Logger.Warn("an operator acknowledged the possible data loss")
+	_, err = r.sendGossip(ctx, view.SelectReachable()&view.GetPeers(), gossip, func(cluster.Set) bool { return false })
+	r.logFailure(ctx, "some members will learn of the acknowledgment later", err)
+	return nil
 }
 
 // ForceRecovery makes the member stop voting and recover as after a reboot. It

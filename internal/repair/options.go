@@ -37,8 +37,8 @@ type Options struct {
 	// CollectInterval separates the sweeps over the tombstones. A member
 	// collects its own tombstones in the sweep after the one that found them.
 	CollectInterval time.Duration
-	// TakeoverDelay is how long a purge may be overdue before the next member
-	// collects the tombstones again, starting with their writer.
+	// TakeoverDelay is how long a purge may be late before the tombstones are
+	// collected again: by their writer, then by its successor, then by any member.
 	TakeoverDelay time.Duration
 	// TombstoneGrace separates Confirm from Purge. Operations that are slower
 	// may be fenced.
@@ -49,6 +49,9 @@ type Options struct {
 	// ScrubInterval is the least time between the starts of two scrub passes.
 	ScrubInterval time.Duration
 }
+
+// getCollectionTime returns the time after which a tombstone's purge is overdue.
+func (o *Options) getCollectionTime() time.Duration { return o.TombstoneGrace + o.TakeoverDelay }
 
 func (o *Options) applyDefaults() {
 	if o.Now == nil {

@@ -3,10 +3,10 @@ package repair
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
-	"plenum/internal/record"
+	"plenum/internal/cluster"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
@@ -15,29 +15,29 @@ const statusTimeout = 2 * time.Second
 
 // isSuperseded reports whether member is known to have left that incarnation.
 func (r *Repairer) isSuperseded(member int, incarnation uint64) bool {
-	return incarnation < r.local.GetHeader().Incarnations[member]
+	var replies cluster.Replies
+	replies.AddVoter(member, incarnation)
+	return replies.Observe(new(r.local.GetHeader().Incarnations)) != 0
 }
 
-// isStale reports whether member's disk may predate a purge. minEpochs must
-// have been read before status, or a current disk could look stale.
-func isStale(member int, status *replica.StatusReply, minEpochs *record.Epochs) bool {
-	return status.Stale || status.DiskEpoch.Less(minEpochs[member])
-}
-
-// readPeerState returns the status and staleness of member. If recordVector is
-// set, the member first records this member's incarnation vector durably.
-func (r *Repairer) readPeerState(ctx context.Context, member int, recordVector bool) (peerState, error) {
+// readPeerState returns the status of member and the state of its disk. If
+// recordIncarnation is set, member first stores this member's incarnation vector, and
+// the incarnation of its checkpoint.
+func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnation bool) (peerState, error) {
 	local, err := r.getLocalStatus(ctx)
 	if err != nil {
 		return peerState{}, err
 	}
-	request := &replica.StatusRequest{OmitReport: true}
-	if recordVector {
-		request.Record = &local.Incarnations
-	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
 	defer cancel()
-	status, err := r.cluster.Replicas[member].GetStatus(ctx, request)
+	var status *replica.StatusReply
+	if recordIncarnation {
+		gossip := &replica.Gossip{Incarnations: local.Incarnations}
+		gossip.Checkpoints[r.cluster.Self].Incarnation = local.Checkpoint.Incarnation
+		status, err = r.cluster.Replicas[member].MergeGossip(ctx, gossip)
+	} else {
+		status, err = r.cluster.Replicas[member].GetStatus(ctx, &replica.StatusRequest{OmitReport: true})
+	}
 	if err == nil && status.Failed {
 		err = replica.ErrFailed
 	}
@@ -45,7 +45,39 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordVector b
 		return peerState{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
 	}
 	r.local.ObserveIncarnations(&status.Incarnations)
-	return peerState{status: status, stale: isStale(member, status, &local.MinEpochs)}, nil
+	disk := recovery.ClassifyDisk(member, status, local)
+	return peerState{status: status, disk: disk, stale: disk == recovery.DiskStale}, nil
+}
+
+// newView returns a view in which all members are unreachable.
+func (r *Repairer) newView() *recovery.View {
+	return &recovery.View{
+		Configuration: r.cluster.GetConfiguration(), Self: r.cluster.Self, Names: r.cluster.Names,
+		Known: r.local.GetHeader().Incarnations,
+	}
+}
+
+// getTrackedView returns a view of the peers as the monitor last saw them.
+func (r *Repairer) getTrackedView() *recovery.View {
+	view, state := r.newView(), r.tracker.getState()
+	for _, member := range r.peers {
+		view.States[member] = state.peers[member].getMember()
+	}
+	return view
+}
+
+// refreshView sets the parts of view that come from this member's store.
+func (r *Repairer) refreshView(ctx context.Context, view *recovery.View) error {
+	local, err := r.getLocalStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if local.Failed {
+		return fmt.Errorf("%w: %s", replica.ErrFailed, local.Reason)
+	}
+	view.States[view.Self] = recovery.Member{Status: local, Disk: recovery.ClassifyDisk(view.Self, local, local)}
+	view.Known, view.Vouched = local.Incarnations, r.local.GetVouched()
+	return nil
 }
 
 // monitorPeer keeps the tracked status of member current. That status selects
@@ -54,15 +86,15 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	for {
 		generation := r.tracker.getState().generation
 		statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		peer, err := r.readPeerState(statusContext, member, !r.isVoting())
+		peer, err := r.readPeerState(statusContext, member, false)
 		cancel()
 		if err == nil {
-			r.checkOwnEpoch(ctx, member, peer.status)
+			r.checkOwnDisk(ctx, member, peer.status)
 		}
 		r.tracker.update(func(state *trackedState) {
 			tracked := &state.peers[member]
 			if state.generation == generation {
-				tracked.status, tracked.stale = peer.status, peer.stale
+				tracked.setStatus(peer)
 			}
 			if !peer.isVoter() || peer.status.CatchingUp {
 				tracked.markBehind(r.options.Now())
@@ -78,12 +110,13 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	}
 }
 
-// checkOwnEpoch stops voting if a peer has purged tombstones under an epoch that
-// this disk never had, which happens when the witness is restored with the disk.
-func (r *Repairer) checkOwnEpoch(ctx context.Context, member int, status *replica.StatusReply) {
-	header, minimum := r.local.GetHeader(), status.MinEpochs[r.cluster.Self]
-	if header.Voting && header.DiskEpoch.Less(minimum) {
-		reason := fmt.Sprintf("disk epoch %s is below the minimum %s of member %s", header.DiskEpoch, minimum, r.cluster.Names[member])
+// checkOwnDisk stops voting if a peer has seen an epoch or a checkpoint that this disk
+// never had, which happens when the witness is restored with the disk.
+func (r *Repairer) checkOwnDisk(ctx context.Context, member int, peer *replica.StatusReply) {
+	local, err := r.getLocalStatus(ctx)
+	if err == nil && local.Voting && recovery.ClassifyDisk(r.cluster.Self, local, peer) != recovery.DiskVoting {
+		reason := fmt.Sprintf("the disk is an old copy: member %s has seen a later state of it", r.cluster.Names[member])
+		r.options.Logger.Error("stopped voting", "reason", reason)
 		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(reason))
 	}
 }
@@ -99,18 +132,20 @@ func (r *Repairer) selectPeers(state *trackedState, condition func(*peerState) b
 	return members
 }
 
-func (p *peerState) isReachable() bool   { return p.status != nil }
-func (p *peerState) isUnreachable() bool { return p.status == nil }
+func (p *peerState) isReachable() bool { return p.status != nil }
 
-func (p *peerState) hasLostData() bool { return p.status != nil && (p.status.DataLost || p.stale) }
+func (p *peerState) getMember() recovery.Member {
+	return recovery.Member{Status: p.status, Disk: p.disk}
+}
+
+// setStatus copies the result of readPeerState.
+func (p *peerState) setStatus(read peerState) {
+	p.status, p.disk, p.stale = read.status, read.disk, read.stale
+}
 
 // isDonor reports whether the peer votes and is not itself far behind.
 func (p *peerState) isDonor() bool { return p.isVoter() && !p.status.CatchingUp }
 
-func (r *Repairer) joinNames(members []int) string {
-	names := make([]string, len(members))
-	for index, member := range members {
-		names[index] = r.cluster.Names[member]
-	}
-	return strings.Join(names, ", ")
+func (r *Repairer) joinNames(members cluster.Set) string {
+	return recovery.JoinNames(r.cluster.Names, members)
 }

@@ -4,36 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
-// recovery makes a recovering member vote. It holds what one attempt has
-// established, and nothing in it needs to survive a restart.
-type recovery struct {
+// recoveryRun carries out the decisions of one recovery.Attempt.
+type recoveryRun struct {
 	*Repairer
+	recovery.Attempt
 	generation uint64
-	// incarnation is 0 until one is begun. It exceeds all that the surveyed
-	// peers knew of this member, and only those peers are used as donors.
-	incarnation uint64
-	surveyed    [record.MaxMembers]bool
-	// certificates were all earned under incarnation, after the last drop pass.
-	certificates [record.MaxMembers]*certificate
 	// pulled means that an ordinary pass has finished.
 	pulled       bool
 	dropAttempts int
-}
-
-// certificate says that this member holds each record that a donor had when it
-// recorded this member's incarnation, or a newer one, or a suspect mark.
-type certificate struct {
-	incarnation uint64
-	voting      bool
-	// mark is above every promise that the donor made before it recorded this
-	// member's incarnation, and so above those that this member has forgotten.
-	mark uint64
 }
 
 // runRecovery returns when the member votes, ctx ends or recovery is restarted.
@@ -41,19 +26,24 @@ func (r *Repairer) runRecovery(ctx context.Context) {
 	if r.isVoting() {
 		return
 	}
-	attempt := &recovery{Repairer: r, generation: r.restartRecovery()}
-	for lastFailure := ""; ctx.Err() == nil && !attempt.isAbandoned(); {
-		voted, err := attempt.advance(ctx)
+	run := &recoveryRun{Repairer: r, generation: r.restartRecovery()}
+	for lastFailure := ""; ctx.Err() == nil && !run.isAbandoned(); {
+		voted, err := run.advance(ctx)
 		if voted {
 			r.tracker.update(func(state *trackedState) { state.counters.Recoveries++ })
-			attempt.setPhase(PhaseWaiting)
-			r.options.Logger.Info("voting", "incarnation", attempt.incarnation)
+			run.setPhase(PhaseWaiting)
+			r.options.Logger.Info("voting", "incarnation", run.Incarnation)
 			return
 		}
-		if err != nil && !errors.Is(err, errLocalChanged) && !errors.Is(err, errDonorChanged) && err.Error() != lastFailure {
-			lastFailure = err.Error()
-			r.logFailure(ctx, "recovery step failed", err)
-			attempt.setBlocker(lastFailure, "Recovery retries by itself. If this persists, see the logs of this node and of the named member.")
+		if err != nil && !errors.Is(err, errLocalChanged) && !errors.Is(err, errDonorChanged) {
+			if err.Error() != lastFailure {
+				lastFailure = err.Error()
+				r.logFailure(ctx, "recovery step failed", err)
+			}
+			run.setAdvice(recovery.Advice{
+				Blocker:    lastFailure,
+				NextAction: "Recovery retries by itself. If this persists, see the logs of this node and of the named member.",
+			})
 		}
 		_ = sleep(ctx, r.options.RecoveryInterval)
 	}
@@ -62,189 +52,111 @@ func (r *Repairer) runRecovery(ctx context.Context) {
 // restartRecovery discards all that earlier recoveries have established, and
 // returns the new generation.
 func (r *Repairer) restartRecovery() (generation uint64) {
-	r.vouched.Store(nil)
 	r.tracker.update(func(state *trackedState) {
 		state.generation++
 		generation = state.generation
 		for member := range state.peers {
-			state.peers[member].status = nil
+			state.peers[member].setStatus(peerState{})
 		}
 	})
 	return generation
 }
 
-func (c *recovery) isAbandoned() bool { return c.tracker.getState().generation != c.generation }
+func (c *recoveryRun) isAbandoned() bool { return c.tracker.getState().generation != c.generation }
 
 // advance does all that the reachable peers allow, and reports whether the
 // member now votes.
-func (c *recovery) advance(ctx context.Context) (bool, error) {
-	state := c.tracker.getState()
-	for _, member := range c.selectPeers(&state, (*peerState).isReachable) {
-		if err := c.mergeStatus(ctx, state.peers[member].status); err != nil {
+func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
+	view, err := c.prepareView(ctx)
+	switch {
+	case err != nil:
+		return false, err
+	case !c.HasValidIncarnation(view):
+		c.setAdvice(view.Advise())
+		return false, nil
+	case view.States[view.Self].Disk == recovery.DiskStale:
+		return false, c.clearStale(ctx, view)
+	}
+	var failures error
+	for _, member := range c.PlanSyncs(view) {
+		if c.IsComplete(view, view.Members) {
+			break
+		}
+		failures = errors.Join(failures, c.syncWithPeer(ctx, member, view.States[member]))
+		if err := c.refreshView(ctx, view); err != nil {
 			return false, err
 		}
 	}
-	if err := c.updateIncarnation(ctx, &state); err != nil {
-		return false, err
-	}
-	local, err := c.getLocalStatus(ctx)
-	if err != nil {
-		return false, err
-	}
-	if c.incarnation == 0 {
-		c.reportMissingPeers(&state, local)
-		return false, nil
-	}
-	// Healthy voters come first: they have the most to give, and they hold each
-	// tombstone or fence that an old disk among the others may lack.
-	voters := c.selectPeers(&state, (*peerState).isDonor)
-	voters = append(voters, c.selectPeers(&state, func(peer *peerState) bool { return peer.isVoter() && !peer.isDonor() })...)
-	if isStale(c.cluster.Self, local, &local.MinEpochs) {
-		return false, c.clearStale(ctx, local, voters)
-	}
-
-	donors := voters
-	everyone, reachable := c.selectEveryone(&state)
-	if len(voters) < c.cluster.Cover() && reachable {
-		donors = append(donors, slices.DeleteFunc(slices.Clone(everyone), func(member int) bool { return slices.Contains(voters, member) })...)
-	}
-	var failures error
-	for _, member := range donors {
-		held := c.getCertificate(member)
-		if !c.isCertified(everyone) && (held == nil || !held.voting && state.peers[member].isVoter()) {
-			failures = errors.Join(failures, c.certifyPeer(ctx, member, &state.peers[member]))
-		}
-	}
-	if !c.isCertified(everyone) {
-		if len(voters) < c.cluster.Cover() && !reachable {
-			c.reportMissingPeers(&state, local)
+	if !c.IsComplete(view, view.Members) {
+		if failures == nil && view.States[view.Self].Disk != recovery.DiskStale {
+			c.setAdvice(view.Advise())
 		}
 		return false, failures
 	}
-	// The donors' vectors may name incarnations that only they had recorded.
-	header := c.local.GetHeader()
-	if local, err = c.local.GetStatus(ctx, &replica.StatusRequest{Record: &header.Incarnations}); err != nil || local.Stale {
-		return false, err
-	}
-	var mark uint64
-	for _, held := range c.certificates {
-		if held != nil {
-			mark = max(mark, held.mark)
-		}
-	}
-	if err := c.local.MergeMark(mark); err != nil {
-		return false, err
-	}
-	err = c.local.StartVoting(c.incarnation)
+	err = c.completeRecovery(ctx, view)
 	return err == nil, err
 }
 
-// mergeStatus durably merges a peer's minimum epochs and clock floor.
-func (c *recovery) mergeStatus(ctx context.Context, peer *replica.StatusReply) error {
-	local, err := c.getLocalStatus(ctx)
-	if err != nil {
-		return err
-	}
-	merged := local.MinEpochs
-	if merged.Merge(&peer.MinEpochs); merged == local.MinEpochs && peer.ClockFloor <= local.ClockFloor {
-		return nil
-	}
-	return c.local.MergeFences(&peer.MinEpochs, peer.ClockFloor)
-}
-
-// needsIncarnation reports whether a peer knows, or may have known before this
-// recovery, an incarnation of this member that is not below the current one.
-func (c *recovery) needsIncarnation(state *trackedState) bool {
-	if header := c.local.GetHeader(); c.incarnation != 0 && header.Incarnations[c.cluster.Self] > c.incarnation {
-		return true
-	}
-	return slices.ContainsFunc(c.peers, func(member int) bool { return state.peers[member].isReachable() && !c.surveyed[member] }) ||
-		c.incarnation == 0 && len(c.peers) == 0
-}
-
-// updateIncarnation begins an incarnation as soon as one peer has answered,
-// because client writes need it, and another whenever one more peer does.
-func (c *recovery) updateIncarnation(ctx context.Context, state *trackedState) error {
-	if !c.needsIncarnation(state) {
-		return nil
-	}
-	local, err := c.getLocalStatus(ctx)
-	if err != nil {
-		return err
-	}
-	self := c.cluster.Self
-	incarnation, err := c.beginIncarnation(func(header replica.Header) (uint64, error) {
-		return max(header.Incarnation, header.Incarnations[self], local.MinEpochs[self].Incarnation) + 2, nil
-	})
-	if err != nil {
-		return fmt.Errorf("begin incarnation %d: %w", incarnation, err)
-	}
-	c.incarnation, c.certificates = incarnation, [record.MaxMembers]*certificate{}
-	for _, member := range c.selectPeers(state, (*peerState).isReachable) {
-		c.surveyed[member] = true
-	}
-	return nil
-}
-
-// selectEveryone returns the peers whose disks, in any state, together hold all
-// acknowledged writes: all peers, or those that an operator has vouched for. It
-// also reports whether all of them are reachable.
-func (c *recovery) selectEveryone(state *trackedState) (members []int, reachable bool) {
-	if vouched := c.vouched.Load(); vouched != nil && vouched[c.cluster.Self] == c.incarnation {
-		members = slices.DeleteFunc(slices.Clone(c.peers), func(member int) bool { return vouched[member] == 0 })
-		// A member that has restarted since may have another disk.
-		if !slices.ContainsFunc(members, func(member int) bool {
-			peer := &state.peers[member]
-			return !peer.isVoter() && (peer.isUnreachable() || peer.status.Incarnation != vouched[member])
-		}) {
-			return members, true
+// prepareView merges what the reachable peers know, begins an incarnation if that
+// is necessary, and returns the view that results.
+func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
+	view := c.getTrackedView()
+	for member := range view.SelectReachable().All() {
+		if err := c.mergeStatus(ctx, view.States[member].Status); err != nil {
+			return nil, err
 		}
 	}
-	return c.peers, len(c.selectPeers(state, (*peerState).isUnreachable)) == 0
+	err := c.refreshView(ctx, view)
+	if err != nil || !c.NeedsIncarnation(view) {
+		return view, err
+	}
+	incarnation := recovery.ChooseIncarnation(view)
+	if err := c.reserveIncarnation(ctx, view, incarnation); err != nil {
+		return nil, fmt.Errorf("reserve a new incarnation: %w", err)
+	}
+	if err := c.beginIncarnation(ctx, incarnation, func(replica.Header) bool { return true }); err != nil {
+		return nil, fmt.Errorf("begin a new incarnation: %w", err)
+	}
+	c.BeginIncarnation(view, incarnation)
+	return view, c.refreshView(ctx, view)
 }
 
-// getCertificate returns the certificate of member, unless it is superseded.
-func (c *recovery) getCertificate(member int) *certificate {
-	if held := c.certificates[member]; held != nil && !c.isSuperseded(member, held.incarnation) {
-		return held
+// reserveIncarnation makes a majority know incarnation. Client writes carry it as
+// soon as it has begun, and only a higher one can fence them after this disk is lost.
+func (c *recoveryRun) reserveIncarnation(ctx context.Context, view *recovery.View, incarnation uint64) error {
+	request := &replica.Gossip{}
+	request.Incarnations[view.Self] = incarnation
+	informed, err := c.sendGossip(ctx, view.SelectReachable()&view.GetPeers(), request, view.IsMajority)
+	if view.IsMajority(informed) {
+		return nil
 	}
-	return nil
-}
-
-// isCertified reports whether the certificates cover every acknowledged write.
-func (c *recovery) isCertified(everyone []int) bool {
-	voterCount := 0
-	for _, member := range c.peers {
-		if held := c.getCertificate(member); held != nil && held.voting {
-			voterCount++
-		}
-	}
-	return voterCount >= c.cluster.Cover() ||
-		!slices.ContainsFunc(everyone, func(member int) bool { return c.getCertificate(member) == nil })
+	return err
 }
 
 // openDonor opens a session that ends when the member needs a new incarnation.
-// The donor must still be in the state for which it was selected.
-func (c *recovery) openDonor(ctx context.Context, member int, voter bool) (*session, error) {
+// The donor must still have the incarnation and the vote for which it was selected.
+func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recovery.Member) (*session, error) {
 	donor, err := c.openSession(ctx, member)
 	if err != nil {
 		return nil, err
 	}
 	donor.isCurrent = func() bool {
-		state := c.tracker.getState()
-		return state.generation == c.generation && !c.needsIncarnation(&state)
+		view := c.getTrackedView()
+		view.States[view.Self].Disk = recovery.DiskIntact // Only its being reachable matters.
+		return !c.isAbandoned() && c.HasValidIncarnation(view) && !c.NeedsIncarnation(view)
 	}
 	switch {
 	case !donor.isCurrent():
 		return nil, errLocalChanged
-	case voter && !donor.isVoter() || c.isSuperseded(member, donor.status.Incarnation):
+	case c.isSuperseded(member, donor.status.Incarnation),
+		!donor.isVoter() && (selected.Disk == recovery.DiskVoting || donor.status.Incarnation != selected.Status.Incarnation):
 		return nil, errDonorChanged
 	}
 	return donor, c.mergeStatus(ctx, donor.status)
 }
 
 // pullOnce makes an ordinary pass, unless this recovery has made one.
-func (c *recovery) pullOnce(ctx context.Context, donor *session) error {
+func (c *recoveryRun) pullOnce(ctx context.Context, donor *session) error {
 	if c.pulled {
 		return nil
 	}
@@ -253,28 +165,27 @@ func (c *recovery) pullOnce(ctx context.Context, donor *session) error {
 	return err
 }
 
-// certifyPeer earns the certificate of member. A stale disk counts as empty.
-func (c *recovery) certifyPeer(ctx context.Context, member int, selected *peerState) error {
-	donor, err := c.openDonor(ctx, member, selected.isVoter())
+// syncWithPeer establishes the recovery.CompletedSync of member.
+func (c *recoveryRun) syncWithPeer(ctx context.Context, member int, selected recovery.Member) error {
+	donor, err := c.openDonor(ctx, member, selected)
 	if err != nil {
 		return err
 	}
-	if !donor.isVoter() && donor.status.Incarnation != selected.status.Incarnation {
-		return errDonorChanged
-	}
 	if !donor.stale {
 		c.setPhase(PhaseCertifying)
-		err = c.coverDonor(ctx, donor)
-		if c.recordPass(member, err); err != nil {
+		err = c.pullAllFromPeer(ctx, donor)
+		c.recordPass(member, err)
+		if err != nil {
 			return err
 		}
 	}
-	c.certificates[member] = &certificate{incarnation: donor.status.Incarnation, voting: donor.isVoter(), mark: donor.status.Mark}
+	status := donor.status
+	c.Syncs[member] = recovery.CompletedSync{Disk: donor.disk, Incarnation: status.Incarnation, Mark: status.Mark}
 	return nil
 }
 
-// coverDonor makes the passes that a certificate stands for.
-func (c *recovery) coverDonor(ctx context.Context, donor *session) error {
+// pullAllFromPeer makes the passes that a completed sync stands for.
+func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *session) error {
 	if err := c.pullOnce(ctx, donor); err != nil {
 		return err
 	}
@@ -291,44 +202,70 @@ func (c *recovery) coverDonor(ctx context.Context, donor *session) error {
 	if err := (&pass{session: donor, certifying: true}).run(ctx, record.AllVersions); err != nil {
 		return err
 	}
-	// The fences are read after the pass, so they cover each purge that the pass
-	// saw. If they make this disk stale, a drop pass comes next.
-	last, err := c.readPeerState(ctx, donor.member, false)
+	// If the fences make this disk stale, a drop pass comes next.
+	last, err := donor.mergeFences(ctx)
+	if err == nil && last.stale {
+		return errDonorChanged
+	}
+	return err
+}
+
+// completeRecovery takes the steps from the last sync to the first vote.
+func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View) error {
+	completion := c.PlanCompletion(view, uint64(max(0, c.options.Now().UnixMicro())))
+	if completion.NeedsProof {
+		if err := c.proveVotes(ctx, record.AllVersions, unknownCount); err != nil {
+			return fmt.Errorf("check the votes on an old disk: %w", err)
+		}
+	}
+	if completion.DataLoss.IsPending() {
+		c.options.Logger.Error("acknowledged writes may have been lost",
+			"empty_or_old_disks", c.joinNames(completion.DataLoss.Members))
+	}
+	// The donors' vectors may name incarnations that only they had recorded.
+	gossip := &replica.Gossip{Incarnations: c.local.GetHeader().Incarnations, DataLoss: completion.DataLoss}
+	if _, err := c.mergeGossip(ctx, gossip); err != nil {
+		return err
+	}
+	if err := c.local.MergeMark(completion.Mark); err != nil {
+		return err
+	}
+	if err := c.local.CommitRecovery(c.Incarnation); err != nil {
+		return err
+	}
+	if err := c.announceCheckpoint(ctx, view); err != nil {
+		return err
+	}
+	return c.local.StartVoting(c.Incarnation)
+}
+
+// announceCheckpoint makes the donors record the checkpoint of this recovery, so that
+// the next one recognizes any earlier copy of this disk, whose votes it must not trust.
+func (c *recoveryRun) announceCheckpoint(ctx context.Context, view *recovery.View) error {
+	local, err := c.getLocalStatus(ctx)
 	if err != nil {
 		return err
 	}
-	if last.stale {
+	isEnough := func(informed cluster.Set) bool {
+		view.Known = c.local.GetHeader().Incarnations
+		return c.IsComplete(view, informed)
+	}
+	informed, err := c.sendGossip(ctx, c.SelectDonors(view), local.GetGossip(), isEnough)
+	switch {
+	case isEnough(informed):
+		return nil
+	case err == nil:
 		return errDonorChanged
 	}
-	if err := donor.checkHeader(&last.status.Header); err != nil {
-		return err
-	}
-	return c.mergeStatus(ctx, last.status)
+	return fmt.Errorf("announce the end of recovery: %w", err)
 }
 
-func (c *recovery) setPhase(phase Phase) {
+func (c *recoveryRun) setPhase(phase Phase) {
 	c.tracker.update(func(state *trackedState) { state.recoveryPhase, state.blocker, state.nextAction = phase, "", "" })
 }
 
-func (c *recovery) setBlocker(blocker, nextAction string) {
+func (c *recoveryRun) setAdvice(advice recovery.Advice) {
 	c.tracker.update(func(state *trackedState) {
-		state.recoveryPhase, state.blocker, state.nextAction = PhaseWaiting, blocker, nextAction
+		state.recoveryPhase, state.blocker, state.nextAction = PhaseWaiting, advice.Blocker, advice.NextAction
 	})
-}
-
-func (c *recovery) reportMissingPeers(state *trackedState, local *replica.StatusReply) {
-	unreachable := c.selectPeers(state, (*peerState).isUnreachable)
-	names := c.joinNames(unreachable)
-	blocker := fmt.Sprintf("Recovery needs %d voting peers, or all members in any state. Voting peers: %d. Unreachable: %s.",
-		c.cluster.Cover(), len(c.selectPeers(state, (*peerState).isVoter)), names)
-	nextAction := fmt.Sprintf("Start or reconnect %s.", names)
-	reachableCount, lostCount := c.cluster.Size()-len(unreachable), len(c.selectPeers(state, (*peerState).hasLostData))
-	if local.DataLost {
-		lostCount++
-	}
-	if reachableCount >= c.cluster.Majority() && reachableCount-lostCount >= c.cluster.Cover() {
-		nextAction += " If that is impossible and no reachable member's disk was replaced or restored from a copy, " +
-			"run `plenum vouch --config FILE` on one of them."
-	}
-	c.setBlocker(blocker, nextAction)
 }

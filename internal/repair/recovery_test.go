@@ -295,9 +295,7 @@ func TestOneVouchRestoresTheReachableMajority(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.False(t, h.Nodes[0].IsVoting())
 		require.Contains(t, h.getReport(0).NextAction, "`plenum vouch --config FILE`")
-		vouches := h.Observe(testcluster.Requests("GetStatus").And(func(message *testcluster.Message) bool {
-			return message.Request.(*replica.StatusRequest).Vouch != nil
-		}))
+		vouches := h.Observe(testcluster.Requests("Vouch"))
 		require.NoError(t, h.Nodes[0].GetRepairer().Vouch(t.Context()))
 		for _, member := range survivors {
 			require.True(t, h.Nodes[member].IsVoting())
@@ -306,8 +304,9 @@ func TestOneVouchRestoresTheReachableMajority(t *testing.T) {
 
 		h.reboot(survivors...)
 		time.Sleep(time.Second)
+		require.NotEmpty(t, vouches.GetMessages())
 		for _, message := range vouches.GetMessages() {
-			_, err := h.Nodes[message.To].GetRepairer().GetReplica().GetStatus(t.Context(), message.Request.(*replica.StatusRequest))
+			_, err := h.Nodes[message.To].GetRepairer().GetReplica().Vouch(t.Context(), message.Request.(*replica.VouchRequest))
 			require.NoError(t, err)
 		}
 		time.Sleep(5 * time.Second)

@@ -17,14 +17,8 @@ import (
 //
 //   - Records are only pulled. Each is applied under the epoch that its donor
 //     had before reading it, so the store fences what predates a purge.
-//   - A member starts to vote only under an incarnation that every certified
-//     donor recorded before its pass.
-//   - A voting member raises its incarnation by one, and only once
-//     Cluster.Cover peers have recorded the current one. A recovering member
-//     therefore exceeds all its earlier incarnations by adding two to the
-//     highest that its donors know.
-//   - A record is removed without a tombstone only from a stale disk or under
-//     damage, and only on the evidence of Cluster.Cover voting peers.
+//   - Package recovery decides when the member votes, and what it removes without
+//     a tombstone.
 type Repairer struct {
 	cluster  *replica.Cluster
 	local    replica.Local
@@ -36,7 +30,7 @@ type Repairer struct {
 	peers []int
 	// vouched is the last StatusRequest.Vouch that this member received.
 	vouched atomic.Pointer[record.Incarnations]
-	// incarnationLock makes the choice and the start of an incarnation one
+	// incarnationLock makes the check and the start of an incarnation one
 	// step. It is a channel because its holder waits for a commit.
 	incarnationLock chan struct{}
 }
@@ -52,6 +46,10 @@ func New(cluster *replica.Cluster, options Options) *Repairer {
 	for offset := 1; offset < cluster.Size(); offset++ {
 		r.peers = append(r.peers, (cluster.Self+offset)%cluster.Size())
 	}
+	// The first report must already show a loss from before a restart.
+	if local, err := r.getLocalStatus(context.Background()); err == nil {
+		r.trackDataLoss(local.DataLoss)
+	}
 	return r
 }
 
@@ -63,9 +61,11 @@ func (r *Repairer) Run(ctx context.Context) {
 		group.Go(func() { r.monitorPeer(ctx, member) })
 	}
 	group.Go(func() { r.throttle.run(ctx) })
+	group.Go(func() { r.runGossip(ctx) })
 	group.Go(func() { r.runDamageRepair(ctx) })
 	group.Go(func() { r.runCollection(ctx) })
 	group.Go(func() { r.runScrub(ctx) })
+	group.Go(func() { r.runWatchdog(ctx) })
 	for ctx.Err() == nil {
 		r.runRecovery(ctx)
 		r.runAntiEntropy(ctx)
@@ -73,25 +73,24 @@ func (r *Repairer) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// getMembers returns the indexes of all members.
-func (r *Repairer) getMembers() []int { return append([]int{r.cluster.Self}, r.peers...) }
-
 func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }
 
 func (r *Repairer) getLocalStatus(ctx context.Context) (*replica.StatusReply, error) {
 	return r.local.GetStatus(ctx, &replica.StatusRequest{})
 }
 
-// beginIncarnation begins the incarnation that choose returns for the current
-// header, unless choose fails.
-func (r *Repairer) beginIncarnation(choose func(replica.Header) (uint64, error)) (uint64, error) {
-	r.incarnationLock <- struct{}{}
-	defer func() { <-r.incarnationLock }()
-	incarnation, err := choose(r.local.GetHeader())
-	if err != nil {
-		return 0, err
+// beginIncarnation begins incarnation, unless isAllowed refuses the current header.
+func (r *Repairer) beginIncarnation(ctx context.Context, incarnation uint64, isAllowed func(replica.Header) bool) error {
+	select {
+	case r.incarnationLock <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return incarnation, r.local.BeginIncarnation(incarnation)
+	defer func() { <-r.incarnationLock }()
+	if !isAllowed(r.local.GetHeader()) {
+		return errLocalChanged
+	}
+	return r.local.BeginIncarnation(incarnation)
 }
 
 // logFailure logs err unless it is nil or caused by the end of ctx.

@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"plenum/internal/replica"
@@ -22,9 +21,6 @@ const (
 // runScrub drives the store's scrub at Options.ScrubBytesPerSecond, or at half
 // of that while the foreground latency is high. It pauses during a catch-up.
 func (r *Repairer) runScrub(ctx context.Context) {
-	var group sync.WaitGroup
-	defer group.Wait()
-	group.Go(func() { r.runWatchdog(ctx) })
 	defer r.watchJob(r.getScrubJobState)()
 	passStart := time.Now()
 	for delay := time.Duration(0); sleep(ctx, delay) == nil; {

@@ -3,10 +3,10 @@ package repair
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"plenum/internal/record"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
@@ -14,55 +14,45 @@ import (
 // pass, which then need not ask about the records that were overwritten.
 const pullFirstThreshold = 10_000
 
-var errTooFewVoters = errors.New("too few voting peers")
+// errUndecided ends a drop pass at a record that it may neither keep nor drop.
+var errUndecided = errors.New("a record may be deleted or a last copy")
 
-// clearStale makes a drop pass, and raises the disk epoch to the minimum that
-// local, the status from before that pass, has for it.
-func (c *recovery) clearStale(ctx context.Context, local *replica.StatusReply, voters []int) error {
-	c.certificates = [record.MaxMembers]*certificate{}
-	// A rebuild may have lost every record, and only a voter can supply them.
-	if local.Digest.Count > 0 || local.IndexRebuilt {
-		err := errTooFewVoters
-		if len(voters) > 0 {
-			// A voter that fails is not the first choice in the next attempt.
+// clearStale makes a drop pass, and raises the disk epoch to the minimum that this
+// member had in view, before that pass.
+func (c *recoveryRun) clearStale(ctx context.Context, view *recovery.View) error {
+	clear(c.Syncs[:])
+	if donors, isUnneeded := view.PlanDropPass(); !isUnneeded {
+		err := errUndecided
+		if len(donors) > 0 {
+			// A donor that fails is not the first choice in the next attempt.
+			err = c.makeDropPass(ctx, view, donors[c.dropAttempts%len(donors)])
 			c.dropAttempts++
-			err = c.makeDropPass(ctx, voters[(c.dropAttempts-1)%len(voters)], local.Digest.Count, len(voters))
 		}
-		if errors.Is(err, errTooFewVoters) {
-			c.reportStaleDisk(local, len(voters))
+		if errors.Is(err, errUndecided) {
+			c.setAdvice(view.Advise())
 			return sleep(ctx, c.options.StatusInterval)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	c.options.Logger.Info("stale disk cleared", "epoch", local.MinEpochs[c.cluster.Self])
-	return c.local.ClearStale(local.MinEpochs[c.cluster.Self])
+	epoch := view.States[view.Self].Status.MinEpochs[view.Self]
+	c.options.Logger.Info("stale disk cleared", "epoch", epoch)
+	return c.local.ClearStale(epoch)
 }
 
-func (c *recovery) reportStaleDisk(local *replica.StatusReply, voterCount int) {
-	cause := "it may hold deleted objects"
-	if local.IndexRebuilt {
-		cause = "its index was rebuilt, so it may hold deleted objects and lack small ones"
-	}
-	c.setBlocker(
-		fmt.Sprintf("This disk is stale: %s. Checking it needs %d voting peers, and there are %d.", cause, c.cluster.Cover(), voterCount),
-		"Get the other members voting. If too few of them have a current disk, save this node's objects with `plenum export`, "+
-			"and start it with a backup of its data directory or an empty one.")
-}
-
-func (c *recovery) makeDropPass(ctx context.Context, member int, recordCount uint64, voterCount int) error {
-	donor, err := c.openDonor(ctx, member, true)
+func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, member int) error {
+	donor, err := c.openDonor(ctx, member, view.States[member])
 	if err != nil {
 		return err
 	}
-	if voterCount >= c.cluster.Cover() {
+	// The advice must stay while this pass only finds the same undecided record again.
+	if c.dropAttempts == 0 || view.CanDropRecords() {
 		c.setPhase(PhaseDropping)
 	}
-	if recordCount > pullFirstThreshold {
-		if err := c.pullOnce(ctx, donor); err != nil {
-			return err
-		}
+	if view.States[view.Self].Status.Digest.Count > pullFirstThreshold {
+		// The pull only saves queries, and on a full disk only the drop makes room for it.
+		c.logFailure(ctx, "the pull before a drop pass failed", c.pullOnce(ctx, donor))
 	}
 	drop := &dropPass{session: donor}
 	if err := drop.walk(ctx, record.AllVersions, unknownCount); err != nil {
@@ -71,9 +61,7 @@ func (c *recovery) makeDropPass(ctx context.Context, member int, recordCount uin
 	return drop.flush(ctx)
 }
 
-// dropPass removes each local record whose exact version no voter holds. A
-// newer version on a voter does not save a record: it may be a tombstone that
-// is purged before this member pulls it.
+// dropPass applies recovery.View.JudgeRecord to each local record that the donor lacks.
 type dropPass struct {
 	*session
 	// candidates are local records that the donor may lack.
@@ -110,33 +98,47 @@ func (d *dropPass) walk(ctx context.Context, span record.VersionRange, recordCou
 	return nil
 }
 
-// flush drops the candidates that none of at least Cluster.Cover voters holds.
+// flush decides about the candidates.
 func (d *dropPass) flush(ctx context.Context) error {
-	r := d.repairer
 	for batch := range slices.Chunk(d.candidates, surveyBatchSize) {
-		if err := r.throttle.wait(ctx, len(batch), 0); err != nil {
+		if err := d.repairer.dropRecords(ctx, batch); err != nil {
 			return err
 		}
-		voters := slices.DeleteFunc(r.surveyPeers(ctx, batch), func(peer survey) bool { return !peer.isVoter() })
-		var unheld []record.KeyVersion
-		for index, candidate := range batch {
-			if !slices.ContainsFunc(voters, func(voter survey) bool {
-				return voter.entries[index].Version == candidate.Version || voter.entries[index].Suspect == candidate.Version
-			}) {
-				unheld = append(unheld, candidate)
-			}
-		}
-		if len(unheld) == 0 {
-			continue
-		}
-		if len(voters) < r.cluster.Cover() {
-			return errTooFewVoters
-		}
-		if err := r.local.Drop(unheld); err != nil {
-			return err
-		}
-		r.tracker.update(func(state *trackedState) { state.counters.RecordsDropped += int64(len(unheld)) })
 	}
 	d.candidates = nil
+	return nil
+}
+
+func (r *Repairer) dropRecords(ctx context.Context, candidates []record.KeyVersion) error {
+	if err := r.throttle.wait(ctx, len(candidates), 0); err != nil {
+		return err
+	}
+	peers, err := r.queryPeerEntries(ctx, candidates)
+	if err != nil {
+		return err
+	}
+	var unheld []record.KeyVersion
+	for index, candidate := range candidates {
+		var local replica.LocalEntry
+		if err := r.local.Lookup(candidate.Key, &local); err != nil {
+			return err
+		}
+		if local.Version != candidate.Version {
+			continue
+		}
+		switch peers.JudgeRecord(&local.Entry, &peers.entries[index]) {
+		case recovery.VerdictDrop:
+			unheld = append(unheld, candidate)
+		case recovery.VerdictWait:
+			return errUndecided
+		}
+	}
+	if len(unheld) == 0 {
+		return nil
+	}
+	if err := r.local.Drop(unheld); err != nil {
+		return err
+	}
+	r.tracker.update(func(state *trackedState) { state.counters.RecordsDropped += int64(len(unheld)) })
 	return nil
 }

@@ -4,49 +4,55 @@ import (
 	"context"
 
 	"plenum/internal/record"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
 // surveyBatchSize is the most keys in one survey of the peers.
 const surveyBatchSize = 512
 
-// survey is one peer's state of some keys.
+// survey is the peers' state of some keys.
 type survey struct {
-	member int
-	peerState
+	// View has the statuses from after the entries were read. Peers that failed, or
+	// whose replies are superseded, are unreachable in it.
+	*recovery.View
 	// entries has one element for each key, without metadata.
-	entries []replica.Entry
+	entries []recovery.Entries
 }
 
-// surveyPeers reads keys from each reachable peer, which first records this
-// member's incarnation. It omits peers that fail or whose reply is superseded.
-func (r *Repairer) surveyPeers(ctx context.Context, keys []record.KeyVersion) []survey {
+// queryPeerEntries reads keys from each reachable peer, which first records this
+// member's incarnation. This member then takes over the peer's fences: if it removes a
+// record because a peer has purged the key, it must refuse what that peer refuses.
+func (r *Repairer) queryPeerEntries(ctx context.Context, keys []record.KeyVersion) (*survey, error) {
 	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys))}
 	for index, key := range keys {
 		request.Keys[index] = record.KeyVersion{Key: key.Key, Version: record.MaxVersion}
 	}
 	state := r.tracker.getState()
 	members := r.selectPeers(&state, (*peerState).isReachable)
-	results, errs := callEach(members, func(member int) (survey, error) {
+	var replies [record.MaxMembers]*replica.QueryReply
+	peers, errs := callEach(members, func(member int) (peerState, error) {
 		donor, err := r.openSession(ctx, member)
 		if err != nil {
-			return survey{}, err
+			return peerState{}, err
 		}
-		reply, err := callDonor(ctx, donor, replica.Replica.Query, request)
-		if err != nil {
-			return survey{}, err
+		if replies[member], err = callDonor(ctx, donor, replica.Replica.Query, request); err != nil {
+			return peerState{}, err
 		}
-		result := survey{member: member, peerState: donor.peerState, entries: make([]replica.Entry, len(keys))}
-		for _, difference := range reply.Differences {
-			result.entries[difference.Index] = difference.Entry
-		}
-		return result, nil
+		return donor.mergeFences(ctx)
 	})
-	var surveys []survey
+	result := &survey{View: r.newView(), entries: make([]recovery.Entries, len(keys))}
 	for _, member := range members {
-		if errs[member] == nil && !r.isSuperseded(member, results[member].status.Incarnation) {
-			surveys = append(surveys, results[member])
+		if errs[member] != nil || r.isSuperseded(member, peers[member].status.Incarnation) {
+			continue
+		}
+		result.States[member] = peers[member].getMember()
+		for index := range keys {
+			result.entries[index][member] = &replica.Entry{}
+		}
+		for _, difference := range replies[member].Differences {
+			result.entries[difference.Index][member] = &difference.Entry
 		}
 	}
-	return surveys
+	return result, r.refreshView(ctx, result.View)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"plenum/internal/record"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
@@ -29,6 +30,8 @@ type trackedState struct {
 	possibleDataLoss    string
 	catchUp, scrub      meter
 	counters            Counters
+	// dataLoss is what possibleDataLoss describes.
+	dataLoss replica.DataLoss
 
 	// catchUp counts records, and catchUpBytes their content. They are active from
 	// when pull turns out to be long until a pass ends without a failure.
@@ -59,6 +62,7 @@ type peerState struct {
 	status *replica.StatusReply
 	// stale is whether the disk was stale when it gave that reply.
 	stale bool
+	disk  recovery.DiskState
 
 	verifiedAt, behindSince time.Time
 	bytesExchanged          int64

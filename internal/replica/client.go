@@ -63,6 +63,14 @@ func (c client) ListDamage(ctx context.Context, request *ListDamageRequest) (*Li
 	return call[ListDamageReply](ctx, c, LaneRepair, methodListDamage, request)
 }
 
+func (c client) MergeGossip(ctx context.Context, request *Gossip) (*StatusReply, error) {
+	return call[StatusReply](ctx, c, LaneRepair, methodMergeGossip, request)
+}
+
+func (c client) Vouch(ctx context.Context, request *VouchRequest) (*Header, error) {
+	return call[Header](ctx, c, LaneRepair, methodVouch, request)
+}
+
 func (c client) Confirm(ctx context.Context, request *ConfirmRequest) (*ConfirmReply, error) {
 	return call[ConfirmReply](ctx, c, LaneRepair, methodConfirm, request)
 }

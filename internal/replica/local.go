@@ -31,6 +31,7 @@ type Local interface {
 	LocalProposer
 	LocalRecovery
 	LocalMaintenance
+	JobReporter
 }
 
 // LocalReader serves client operations. Its methods wait for a commit only to
@@ -67,7 +68,7 @@ type LocalRecovery interface {
 	// StopVoting removes the witness and makes the member recovering.
 	StopVoting(reason string) error
 	// BeginIncarnation sets the member's incarnation, which must be above the
-	// current one. A voting member keeps voting, and its disk epoch and witness
+	// current one. A voting member keeps voting, and its disk epoch and checkpoint
 	// take the incarnation in the same commit. On a recovering member only the
 	// header and GetOperationEpoch change.
 	BeginIncarnation(incarnation uint64) error
@@ -76,10 +77,16 @@ type LocalRecovery interface {
 	// ClearStale ends a drop pass: it raises the disk epoch to epoch and clears
 	// Status.IndexRebuilt.
 	ClearStale(epoch record.Epoch) error
-	// StartVoting gives the disk epoch the member's incarnation and writes the
-	// witness. It fails if that is not the given incarnation, if a higher one
-	// has been observed, or if the disk is stale.
+	// CommitRecovery gives the disk epoch and the checkpoint the member's
+	// incarnation. It fails if that is not the given one, if a higher one has been
+	// observed, or if the disk is stale.
+	CommitRecovery(incarnation uint64) error
+	// StartVoting is CommitRecovery, and then writes the witness.
 	StartVoting(incarnation uint64) error
+	// AdvanceCheckpoint raises the checkpoint of a voting member.
+	AdvanceCheckpoint(ctx context.Context) error
+	// GetVouched returns the incarnations of the last VouchRequest.
+	GetVouched() record.Incarnations
 	// Drop removes each record that still has that version, leaving no
 	// tombstone. It fails on a voting member.
 	Drop(records []record.KeyVersion) error

@@ -30,13 +30,21 @@ type StatusReply struct {
 	Header
 	// MinEpochs has, for each member, the lowest epoch that this one accepts.
 	MinEpochs record.Epochs
+	// Checkpoint rises after each change that the member makes as a voter.
+	// Checkpoints and DataLoss are those of its Gossip.
+	Checkpoint  record.Epoch
+	Checkpoints record.Epochs
+	DataLoss    DataLoss
 	// Mark is above the Time of every proposal that the member has answered.
 	Mark uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
 	IndexRebuilt bool
-	// DataLost means that the disk is known to have been emptied, rolled back or
-	// rebuilt since the member last voted. A reboot alone does not set it.
-	DataLost bool
+	// RolledBack means that the disk is known to have been emptied, restored or
+	// rebuilt since the member last voted. A reboot alone does not set it. DataLost
+	// also covers a disk that has never voted.
+	RolledBack, DataLost bool
+	// Cleared means that a drop pass has ended since the member last voted.
+	Cleared  bool
 	DiskFull bool
 	// Failed means that the store has stopped after a disk error.
 	Failed bool
@@ -58,12 +66,20 @@ type StatusReply struct {
 	Report []byte
 }
 
+// GetGossip returns what the member knows about all members.
+func (r *StatusReply) GetGossip() *Gossip {
+	return &Gossip{Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss}
+}
+
 // Code implements wire.Message.
 func (r *StatusReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	r.MinEpochs.Code(c)
+	r.Checkpoint.Code(c)
+	r.Checkpoints.Code(c)
+	r.DataLoss.Code(c)
 	wire.Int(c, &r.Mark)
-	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost)
+	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)
 	c.String(&r.Reason)
 	r.Digest.Code(c)
 	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount, &r.TentativeCount} {

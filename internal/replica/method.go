@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+
 	"plenum/internal/wire"
 )
 
@@ -22,6 +23,8 @@ const (
 	methodConfirm
 	methodPurge
 	methodPropose
+	methodMergeGossip
+	methodVouch
 )
 
 // IsQuery reports whether an encoded request is a Query, which never waits for
@@ -57,6 +60,10 @@ func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message
 		return invoke(ctx, target.Fetch, data)
 	case methodListDamage:
 		return invoke(ctx, target.ListDamage, data)
+	case methodMergeGossip:
+		return invoke(ctx, target.MergeGossip, data)
+	case methodVouch:
+		return invoke(ctx, target.Vouch, data)
 	case methodConfirm:
 		return invoke(ctx, target.Confirm, data)
 	case methodPurge:

@@ -52,7 +52,7 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		value.SetBool(random.IntN(2) == 0)
 	case reflect.Int, reflect.Int64:
 		value.SetInt(random.Int64()>>random.IntN(64) - 1)
-	case reflect.Uint8, reflect.Uint64:
+	case reflect.Uint8, reflect.Uint16, reflect.Uint64:
 		value.SetUint(random.Uint64() >> random.IntN(65))
 	case reflect.String:
 		value.SetString(fmt.Sprint(random.Uint64())[:random.IntN(4)])

@@ -34,6 +34,10 @@ type Replica interface {
 	Scan(ctx context.Context, request *ScanRequest) (*ScanReply, error)
 	Fetch(ctx context.Context, request *FetchRequest) (*FetchReply, error)
 	ListDamage(ctx context.Context, request *ListDamageRequest) (*ListDamageReply, error)
+	// MergeGossip makes request durable, and then returns the status without its Report.
+	MergeGossip(ctx context.Context, request *Gossip) (*StatusReply, error)
+	// Vouch stores request in memory, if it names the member's incarnation.
+	Vouch(ctx context.Context, request *VouchRequest) (*Header, error)
 
 	// Tombstone collection. Both return ErrNotVoting unless the member votes.
 	Confirm(ctx context.Context, request *ConfirmRequest) (*ConfirmReply, error)

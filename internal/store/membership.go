@@ -3,39 +3,41 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 
 	"plenum/internal/record"
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
 
 // memberState is the durable state that belongs to no key.
 type memberState struct {
-	incarnation  uint64
-	diskEpoch    record.Epoch
-	incarnations record.Incarnations
-	minEpochs    record.Epochs
-	clockFloor   uint64
+	recovery.State
+	minEpochs  record.Epochs
+	clockFloor uint64
 	// mark is above the Time of every proposal that the member has answered.
-	mark         uint64
-	indexRebuilt bool
-	// rolledBack means that the disk was found old since the member last voted.
-	rolledBack bool
-	scrub      scrubPosition
+	mark  uint64
+	scrub scrubPosition
 }
 
 func (m *memberState) Code(c *wire.Codec) {
-	wire.Int(c, &m.incarnation)
-	m.diskEpoch.Code(c)
-	m.incarnations.Code(c)
+	wire.Int(c, &m.Incarnation)
+	m.DiskEpoch.Code(c)
+	m.Gossip.Incarnations.Code(c)
 	m.minEpochs.Code(c)
 	wire.Int(c, &m.clockFloor)
-	hasMark := m.mark != 0
-	c.Flags(&m.indexRebuilt, &m.rolledBack, &hasMark)
+	hasMark, hasCheckpoints := m.mark != 0, m.Gossip.Checkpoints != record.Epochs{}
+	hasDataLoss := m.Gossip.DataLoss != replica.DataLoss{}
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss)
 	if hasMark {
 		wire.Int(c, &m.mark)
+	}
+	if hasCheckpoints {
+		m.Checkpoint.Code(c)
+		m.Gossip.Checkpoints.Code(c)
+	}
+	if hasDataLoss {
+		m.Gossip.DataLoss.Code(c)
 	}
 	m.scrub.Code(c)
 }
@@ -45,20 +47,15 @@ func (m *memberState) mergeFences(minEpochs *record.Epochs, clockFloor uint64) {
 	m.clockFloor = max(m.clockFloor, clockFloor)
 }
 
-func (m *memberState) isStale(self int) bool {
-	return m.indexRebuilt || m.diskEpoch.Less(m.minEpochs[self])
-}
-
-// hasLostData is replica.StatusReply.DataLost. A disk without an epoch has never voted.
-func (m *memberState) hasLostData(self int) bool {
-	return m.rolledBack || m.diskEpoch == record.Epoch{} || m.isStale(self)
-}
+func (m *memberState) hasLostData(self int) bool { return m.HasLostData(self, m.minEpochs[self]) }
 
 // membership is an immutable snapshot of everything that a header reports.
 type membership struct {
 	memberState
 	// observed includes the incarnations that are not yet durable.
-	observed      record.Incarnations
+	observed record.Incarnations
+	// vouched is from the last replica.VouchRequest.
+	vouched       record.Incarnations
 	voting, stale bool
 	reason        string
 }
@@ -67,15 +64,7 @@ func (m *membership) stopVoting(reason string) { m.voting, m.reason = false, rea
 
 // findVotingBlocker returns why the member must not vote, or "".
 func (m *membership) findVotingBlocker(self int) string {
-	switch {
-	case m.indexRebuilt:
-		return "the index was rebuilt"
-	case m.isStale(self):
-		return fmt.Sprintf("disk epoch %s is below the minimum %s", m.diskEpoch, m.minEpochs[self])
-	case m.observed[self] > m.incarnation:
-		return fmt.Sprintf("incarnation %d is superseded by %d", m.incarnation, m.observed[self])
-	}
-	return ""
+	return m.FindVotingBlocker(self, m.minEpochs[self], m.observed[self])
 }
 
 // getHeaderSince returns the header for an operation that ran from before until now.
@@ -83,7 +72,7 @@ func (s *Store) getHeaderSince(before *membership) replica.Header {
 	m := s.membership.Load()
 	return replica.Header{
 		Voting: before.voting && m.voting, Stale: before.stale || m.stale,
-		Incarnation: before.incarnation, DiskEpoch: before.diskEpoch,
+		Incarnation: before.Incarnation, DiskEpoch: before.DiskEpoch,
 		Incarnations: m.observed, ClockFloor: m.clockFloor, Clock: s.clock.Get(),
 	}
 }
@@ -96,8 +85,8 @@ func (s *Store) updateMembership(update func(*membership)) {
 	previous := s.membership.Load()
 	next := *previous
 	update(&next)
-	next.observed.Merge(&next.incarnations)
-	next.stale = next.isStale(s.options.Member)
+	next.observed.Merge(&next.Gossip.Incarnations)
+	next.stale = next.IsStale(next.minEpochs[s.options.Member])
 	if blocker := next.findVotingBlocker(s.options.Member); next.voting && blocker != "" {
 		next.stopVoting(blocker)
 	}
@@ -119,31 +108,23 @@ func (s *Store) advanceWitness(history uint64) {
 	}
 }
 
-// restoreMembership decides after the replay whether the member votes. The log
-// can be one commit ahead of the witness, which is updated after the sync.
+// restoreMembership decides after the replay whether the member votes.
 func (s *Store) restoreMembership() error {
-	position, witnessed := s.contents.Load().position, s.options.Witness.Load()
-	disagrees := witnessed != 0 && witnessed != position.history && witnessed != position.previousHistory
-	var reason, logProblem string
-	if witnessed == 0 && !position.diverged {
+	position := s.contents.Load().position
+	start := recovery.Start{
+		Commit: position.commit, History: position.history, PreviousHistory: position.previousHistory,
+		Witnessed: s.options.Witness.Load(), HasGaps: position.diverged,
+	}
+	if start.Witnessed == 0 && !start.HasGaps {
 		var err error
-		if logProblem, err = s.findLogEndProblem(); err != nil {
+		if start.EndProblem, err = s.findLogEndProblem(); err != nil {
 			return err
 		}
 	}
-	switch {
-	case position.diverged:
-		reason = "the index was rebuilt, or part of the log is damaged"
-	case logProblem != "":
-		reason = logProblem
-		s.options.Logger.Error("the data directory is incomplete", "problem", logProblem)
-	case position.commit == 0:
-		reason = "the data directory is empty"
-	case witnessed == 0:
-		reason = "there is no witness: the machine restarted, or the member was not voting"
-	case disagrees:
-		reason = fmt.Sprintf("the log, which ends at commit %d, disagrees with the witness: the disk is old or damaged", position.commit)
+	if start.EndProblem != "" {
+		s.options.Logger.Error("the data directory is incomplete", "problem", start.EndProblem)
 	}
+	reason, isRolledBack := start.Decide()
 	s.advanceWitness(position.history)
 	s.updateMembership(func(m *membership) {
 		m.voting, m.reason = reason == "", reason
@@ -151,10 +132,10 @@ func (s *Store) restoreMembership() error {
 	if s.membership.Load().voting {
 		return nil
 	}
-	if position.diverged || disagrees || logProblem != "" {
+	if isRolledBack {
 		err := s.update(func(t *transaction) error {
-			t.state.indexRebuilt = t.state.indexRebuilt || position.diverged
-			t.state.rolledBack, t.mustLog = true, true
+			t.state.IndexRebuilt = t.state.IndexRebuilt || position.diverged
+			t.state.RolledBack, t.mustLog = true, true
 			return nil
 		})
 		if err != nil {
@@ -172,18 +153,15 @@ func (s *Store) GetHeader() replica.Header { return s.getHeaderSince(s.membershi
 // GetOperationEpoch implements replica.LocalReader.
 func (s *Store) GetOperationEpoch() record.Epoch {
 	m := s.membership.Load()
-	return m.diskEpoch.Max(record.Epoch{Incarnation: m.incarnation})
-}
-
-func coversIncarnations(known record.Incarnations, other *record.Incarnations) bool {
-	merged := known
-	merged.Merge(other)
-	return merged == known
+	return m.DiskEpoch.Max(record.Epoch{Incarnation: m.Incarnation})
 }
 
 // ObserveIncarnations implements replica.LocalReader.
 func (s *Store) ObserveIncarnations(incarnations *record.Incarnations) {
-	if !coversIncarnations(s.membership.Load().observed, incarnations) {
+	m := s.membership.Load()
+	merged := m.observed
+	merged.Merge(incarnations)
+	if merged != m.observed {
 		s.updateMembership(func(m *membership) { m.observed.Merge(incarnations) })
 	}
 }
@@ -200,15 +178,7 @@ func (s *Store) StopVoting(reason string) error {
 // BeginIncarnation implements replica.LocalRecovery.
 func (s *Store) BeginIncarnation(incarnation uint64) error {
 	return s.update(func(t *transaction) error {
-		if incarnation <= t.state.incarnation {
-			return fmt.Errorf("incarnation %d is not above the current one, %d", incarnation, t.state.incarnation)
-		}
-		t.state.incarnation = incarnation
-		t.state.incarnations[s.options.Member] = max(t.state.incarnations[s.options.Member], incarnation)
-		if t.voting {
-			t.state.diskEpoch = record.Epoch{Incarnation: incarnation}
-		}
-		return nil
+		return t.state.BeginIncarnation(s.options.Member, incarnation, t.voting)
 	})
 }
 
@@ -223,59 +193,96 @@ func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 // ClearStale implements replica.LocalRecovery.
 func (s *Store) ClearStale(epoch record.Epoch) error {
 	return s.update(func(t *transaction) error {
-		t.state.diskEpoch = t.state.diskEpoch.Max(epoch)
-		t.state.indexRebuilt, t.state.rolledBack = false, true
+		t.state.ClearStale(epoch)
 		return nil
+	})
+}
+
+// CommitRecovery implements replica.LocalRecovery.
+func (s *Store) CommitRecovery(incarnation uint64) error {
+	return s.update(func(t *transaction) error {
+		self := s.options.Member
+		t.mustLog = true
+		return t.state.CommitRecovery(self, incarnation, t.state.minEpochs[self], s.membership.Load().observed[self])
 	})
 }
 
 // StartVoting implements replica.LocalRecovery.
 func (s *Store) StartVoting(incarnation uint64) error {
-	check := func(m *membership) error {
-		if m.incarnation != incarnation {
-			return fmt.Errorf("start voting: the incarnation is %d, not %d", m.incarnation, incarnation)
-		} else if blocker := m.findVotingBlocker(s.options.Member); blocker != "" {
-			return errors.New("start voting: " + blocker)
-		}
-		return s.Err()
-	}
-	err := s.update(func(t *transaction) error {
-		if err := check(&membership{memberState: t.state, observed: s.membership.Load().observed}); err != nil {
-			return err
-		}
-		t.state.diskEpoch = t.state.diskEpoch.Max(record.Epoch{Incarnation: incarnation})
-		t.state.rolledBack, t.mustLog = false, true
-		return nil
-	})
+	err := s.CommitRecovery(incarnation)
 	if err != nil {
 		return err
 	}
 	s.updateMembership(func(m *membership) {
-		if err = check(m); err == nil {
+		// The copy only repeats the checks, for what has been observed since the commit.
+		self, state := s.options.Member, m.State
+		err = cmp.Or(state.CommitRecovery(self, incarnation, m.minEpochs[self], m.observed[self]), s.Err())
+		if err == nil {
 			m.voting, m.reason = true, ""
 		}
 	})
 	return err
 }
 
-// GetStatus implements replica.Replica. Without request.Record it also works on
-// a stopped store.
-func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (*replica.StatusReply, error) {
+// AdvanceCheckpoint implements replica.LocalRecovery.
+func (s *Store) AdvanceCheckpoint(ctx context.Context) error {
+	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
+		// A request of the same group may have shown that the disk is old.
+		if self := s.options.Member; !t.voting || t.state.hasLostData(self) {
+			return replica.ErrNotVoting
+		}
+		t.state.AdvanceCheckpoint(s.options.Member)
+		return nil
+	}})
+}
+
+// Vouch implements replica.Replica.
+func (s *Store) Vouch(_ context.Context, request *replica.VouchRequest) (*replica.Header, error) {
+	return serve(s, &replica.Header{}, func(*replica.Header) error {
+		s.updateMembership(func(m *membership) {
+			if request.Incarnations[s.options.Member] == m.Incarnation {
+				m.vouched = request.Incarnations
+			}
+		})
+		return nil
+	})
+}
+
+// GetVouched implements replica.LocalRecovery.
+func (s *Store) GetVouched() record.Incarnations { return s.membership.Load().vouched }
+
+// MergeGossip implements replica.Replica.
+func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
 	before := s.membership.Load()
-	if request.Record != nil && !coversIncarnations(before.incarnations, request.Record) {
-		s.ObserveIncarnations(request.Record)
+	if !before.Gossip.Includes(request) {
+		gossip := *request // The commit may outlast the call.
+		s.ObserveIncarnations(&gossip.Incarnations)
 		err := s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
-			t.state.incarnations.Merge(request.Record)
+			t.state.Gossip.Merge(&gossip)
 			return nil
 		}})
 		if err != nil {
 			return nil, err
 		}
 	}
-	contents, m := s.contents.Load(), s.membership.Load()
+	return s.getStatusSince(before), nil
+}
+
+// GetStatus implements replica.Replica. It also works on a stopped store.
+func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (*replica.StatusReply, error) {
+	if request.Record != nil {
+		return s.MergeGossip(ctx, &replica.Gossip{Incarnations: *request.Record})
+	}
+	return s.getStatusSince(s.membership.Load()), nil
+}
+
+func (s *Store) getStatusSince(before *membership) *replica.StatusReply {
+	contents, m, self := s.contents.Load(), s.membership.Load(), s.options.Member
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.minEpochs, Mark: m.mark,
-		IndexRebuilt: m.indexRebuilt, DataLost: m.hasLostData(s.options.Member),
+		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss,
+		IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
+		RolledBack: m.IsRolledBack(self, m.minEpochs[self]), DataLost: m.hasLostData(self),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.runs.getSum(),
 		ObjectCount: uint64(contents.totals.objects), TombstoneCount: uint64(contents.totals.tombstones),
 		DamagedCount: uint64(contents.totals.damaged), TentativeCount: uint64(contents.totals.tentative),
@@ -286,5 +293,5 @@ func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (
 		reply.Voting, reply.Reason = false, cmp.Or(reply.Reason, s.Err().Error())
 	}
 	s.describeSpace(reply)
-	return reply, nil
+	return reply
 }

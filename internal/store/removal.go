@@ -26,8 +26,8 @@ func (s *Store) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*
 			if err := t.beginCollection(request.Tombstones); err != nil {
 				return err
 			}
-			t.state.diskEpoch.Counter++
-			reply.Epoch = t.state.diskEpoch
+			t.state.DiskEpoch.Counter++
+			reply.Epoch = t.state.DiskEpoch
 			return nil
 		}, func(t *transaction, index int, current *entry) {
 			switch version := request.Tombstones[index].Version; {

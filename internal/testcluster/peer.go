@@ -104,3 +104,11 @@ func (p peerReplica) Purge(ctx context.Context, request *replica.PurgeRequest) (
 func (p peerReplica) Propose(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
 	return callPeer(ctx, p, "Propose", replica.Replica.Propose, request)
 }
+
+func (p peerReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
+	return callPeer(ctx, p, "MergeGossip", replica.Replica.MergeGossip, request)
+}
+
+func (p peerReplica) Vouch(ctx context.Context, request *replica.VouchRequest) (*replica.Header, error) {
+	return callPeer(ctx, p, "Vouch", replica.Replica.Vouch, request)
+}

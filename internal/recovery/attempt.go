@@ -1,0 +1,154 @@
+package recovery
+
+import (
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// Attempt is what one recovery has established. None of it needs to survive a restart.
+type Attempt struct {
+	// Incarnation is 0 until one is begun. It exceeds all that the surveyed peers knew
+	// of this member, and only those peers are used as donors.
+	Incarnation uint64
+	surveyed    cluster.Set
+	// Syncs were all completed under Incarnation, after the last drop pass.
+	Syncs [record.MaxMembers]CompletedSync
+}
+
+// CompletedSync says that this member holds each record that a donor had when it
+// recorded this member's incarnation, or a newer one, or a suspect mark. A stale
+// donor supplies no records. The zero value means that there was no sync.
+type CompletedSync struct {
+	Disk        DiskState
+	Incarnation uint64
+	// Mark is above every promise that the donor had made by then, and so above those
+	// that this member has forgotten.
+	Mark uint64
+}
+
+// NeedsIncarnation reports whether a peer knows, or may have known before this
+// recovery, an incarnation of this member that is not below the current one. It is
+// false while too few members are reachable to record another.
+func (a *Attempt) NeedsIncarnation(v *View) bool {
+	reachable := v.SelectReachable()
+	return v.IsMajority(reachable) && (!a.HasValidIncarnation(v) || reachable&^a.surveyed != 0)
+}
+
+// HasValidIncarnation reports whether the attempt has begun an incarnation that no
+// known one supersedes.
+func (a *Attempt) HasValidIncarnation(v *View) bool {
+	return a.Incarnation != 0 && v.Known[v.Self] <= a.Incarnation
+}
+
+// ChooseIncarnation returns one above all that this member has used, provided that it
+// has merged the gossip of a cover of its peers.
+func ChooseIncarnation(v *View) uint64 {
+	self, local := v.Self, v.States[v.Self].Status
+	return 2 + max(local.Incarnation, v.Known[self], local.MinEpochs[self].Incarnation, local.Checkpoints[self].Incarnation)
+}
+
+// BeginIncarnation starts over under incarnation, which was chosen for v.
+func (a *Attempt) BeginIncarnation(v *View, incarnation uint64) {
+	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable()}
+}
+
+// selectSynced returns the donors that had one of states, and have kept their incarnation.
+func (a *Attempt) selectSynced(v *View, states ...DiskState) cluster.Set {
+	var replies cluster.Replies
+	for member := range v.GetPeers().All() {
+		for _, state := range states {
+			if a.Syncs[member].Disk == state {
+				replies.AddVoter(member, a.Syncs[member].Incarnation)
+			}
+		}
+	}
+	replies.Observe(&v.Known)
+	return replies.Voters
+}
+
+// SelectDonors returns the peers of the completed syncs that are still valid.
+func (a *Attempt) SelectDonors(v *View) cluster.Set {
+	return a.selectSynced(v, DiskVoting, DiskIntact, DiskNew, DiskRolledBack, DiskStale)
+}
+
+// selectCompared is selectSynced, with Self if it has one of states.
+func (a *Attempt) selectCompared(v *View, states ...DiskState) cluster.Set {
+	return a.selectSynced(v, states...) | v.Select(states...)&^v.GetPeers()
+}
+
+// PlanSyncs returns the peers with which a sync can bring this member closer to
+// voting. Voters come first: they have the most to give, and they hold each tombstone
+// or fence that an old disk among the others may lack.
+func (a *Attempt) PlanSyncs(v *View) []int {
+	var needed cluster.Set
+	valid := a.SelectDonors(v)
+	for member := range (a.surveyed & v.GetPeers()).All() {
+		if synced := a.Syncs[member].Disk; !valid.Contains(member) || synced != DiskVoting && synced != v.States[member].Disk {
+			needed.Add(member)
+		}
+	}
+	voters, required := v.SelectVoters(), v.selectRequiredPeers()
+	donors := v.orderPeers(voters & needed)
+	// A disk that has lost data leaves it to the intact ones to vote first, because
+	// only voters can prove its records.
+	mayLead := v.States[v.Self].Disk != DiskRolledBack || v.hasLostMajority()
+	if !v.IsCover(voters) && required&^v.SelectReachable() == 0 && mayLead {
+		donors = append(donors, v.orderPeers(required&needed&^voters)...)
+	}
+	return donors
+}
+
+// IsComplete reports whether the syncs with donors cover every acknowledged write
+// that is left on any disk.
+func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
+	switch {
+	case !a.HasValidIncarnation(v) || v.States[v.Self].Disk == DiskStale:
+		return false
+	case v.IsCover(a.selectSynced(v, DiskVoting) & donors):
+		return true
+	case v.selectRequiredPeers()&^(a.SelectDonors(v)&donors) != 0:
+		return false
+	case v.IsCover(a.selectCompared(v, DiskVoting, DiskIntact)):
+		return v.States[v.Self].Disk != DiskRolledBack
+	}
+	// A stale disk may have the last copy of a write. Voting without it would also make
+	// this member part of the cover on whose evidence that copy is dropped.
+	return a.selectSynced(v, DiskStale) == 0 && (v.States[v.Self].Disk != DiskRolledBack || a.selectLostMajority(v) != 0)
+}
+
+// selectLostMajority returns the members that had lost data if they are a majority.
+func (a *Attempt) selectLostMajority(v *View) cluster.Set {
+	if lost := a.selectCompared(v, DiskRolledBack, DiskStale); v.IsMajority(lost) {
+		return lost
+	}
+	return 0
+}
+
+// Completion is what a member must do between its last sync and its first vote.
+type Completion struct {
+	// Mark is the highest of its donors.
+	Mark uint64
+	// NeedsProof means that the disk may have votes from before a promise that the member
+	// has forgotten. Each stays a vote only if a cover of the voters holds it as one.
+	NeedsProof bool
+	// DataLoss is to be merged into the gossip. It is zero unless a majority has lost
+	// data, in which case no cover is left to prove anything.
+	DataLoss replica.DataLoss
+}
+
+// PlanCompletion returns the steps that follow IsComplete. now is in microseconds.
+func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
+	for _, sync := range a.Syncs {
+		completion.Mark = max(completion.Mark, sync.Mark)
+	}
+	local := v.States[v.Self]
+	if lost := a.selectLostMajority(v); lost != 0 {
+		// No clock may make a new loss look acknowledged.
+		detectedAt := max(now, local.Status.DataLoss.AcknowledgedAt+1)
+		completion.DataLoss = replica.DataLoss{DetectedAt: detectedAt, Members: lost}
+	} else {
+		completion.NeedsProof = local.Disk == DiskRolledBack
+	}
+	return completion
+}

@@ -1,0 +1,91 @@
+package recovery
+
+import (
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// Entries has each peer's entry for one key. It is nil for those that did not answer.
+type Entries [record.MaxMembers]*replica.Entry
+
+// selectReferences returns the peers that took part in every purge, and whose lack
+// of a record is therefore evidence of a delete.
+func (v *View) selectReferences() cluster.Set {
+	if !v.hasLostMajority() {
+		return v.SelectVoters()
+	}
+	references := v.Select(DiskVoting, DiskIntact)
+	for member := range v.Select(DiskRolledBack).All() {
+		if status := v.States[member].Status; !status.Cleared && status.DiskEpoch != (record.Epoch{}) {
+			references.Add(member)
+		}
+	}
+	return references & v.GetPeers()
+}
+
+// PlanDropPass returns the peers with which the stale disk of Self can be compared.
+// If there are none, isUnneeded says whether the disk may be used as it is.
+func (v *View) PlanDropPass() (donors []int, isUnneeded bool) {
+	// A rebuild may have lost every record, which must not pass for an empty store.
+	if local := v.States[v.Self].Status; local.Digest.Count == 0 && !local.IndexRebuilt {
+		return nil, true
+	}
+	if references := v.selectReferences(); references != 0 {
+		return v.orderPeers(references), false
+	}
+	return nil, v.hasLostMajority() && v.selectVouched() == v.Members
+}
+
+// CanDropRecords reports whether a drop pass can decide about every record.
+func (v *View) CanDropRecords() bool {
+	return v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectVouched() == v.Members
+}
+
+// Verdict is what becomes of one record on a stale disk.
+type Verdict uint8
+
+// The verdicts.
+const (
+	VerdictKeep Verdict = iota // No purged tombstone has replaced it.
+	VerdictDrop                // It is not the last copy of an acknowledged write.
+	VerdictWait                // It may be either.
+)
+
+// JudgeRecord decides about local, a record on the stale disk of Self. The statuses in
+// v must have been read after entries.
+//
+// A newer version on a peer does not save a record: it may be a tombstone that is
+// purged before this member pulls it, under the epoch that this member is about to adopt.
+func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
+	references, isMajorityLost := v.selectReferences(), v.hasLostMajority()
+	holders := references
+	if isMajorityLost {
+		holders = v.GetPeers() &^ v.Select(DiskStale)
+	}
+	var hasNewer, hasIntactNewer, hasOlder bool
+	var clockFloor uint64
+	for member := range holders.All() {
+		entry := entries[member]
+		switch {
+		case entry.Version == local.Version || entry.Suspect == local.Version:
+			return VerdictKeep
+		case local.Version.Less(entry.Version):
+			hasNewer, hasIntactNewer = true, hasIntactNewer || !entry.Damaged
+		case !entry.Version.IsZero() && references.Contains(member):
+			hasOlder = true
+		}
+		clockFloor = max(clockFloor, v.States[member].Status.ClockFloor)
+	}
+	switch {
+	case references == 0:
+		return VerdictWait
+	case !hasNewer && local.Version.Time > clockFloor:
+		return VerdictKeep // It is newer than every purged tombstone.
+	case isMajorityLost && !hasNewer && (hasOlder || local.Tombstone):
+		return VerdictKeep // A purge would have removed the older record, and a tombstone revives nothing.
+	case isMajorityLost && hasIntactNewer, v.CanDropRecords():
+		return VerdictDrop
+	}
+	return VerdictWait
+}

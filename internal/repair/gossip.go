@@ -1,0 +1,124 @@
+package repair
+
+import (
+	"context"
+	"errors"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/recovery"
+	"plenum/internal/replica"
+)
+
+// runGossip stores the peers' gossip, and advances this member's checkpoint once its
+// records have changed. An idle cluster thus commits nothing, and a copy of a disk is
+// recognized as old a few intervals after the first write that it lacks.
+//
+// That commit also follows each frame with records in the log, so that only a frame
+// from the last interval before a power loss can pass as torn when it is corrupt.
+func (r *Repairer) runGossip(ctx context.Context) {
+	var checkpointed *record.Digest
+	for sleep(ctx, r.options.StatusInterval) == nil {
+		var gossip replica.Gossip
+		view := r.getTrackedView()
+		for member := range view.SelectReachable().All() {
+			gossip.Merge(view.States[member].Status.GetGossip())
+		}
+		local, err := r.mergeGossip(ctx, &gossip)
+		if err == nil && local.Voting && (checkpointed == nil || *checkpointed != local.Digest) {
+			if err = r.local.AdvanceCheckpoint(ctx); err == nil {
+				checkpointed = &local.Digest
+			}
+		}
+		if err != nil {
+			// The status reports the causes: a full, hung or failed disk.
+			r.options.Logger.Debug("cannot store the checkpoints", "error", err)
+		}
+	}
+}
+
+// mergeGossip makes gossip durable on this member, and returns its status.
+func (r *Repairer) mergeGossip(ctx context.Context, gossip *replica.Gossip) (*replica.StatusReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
+	defer cancel()
+	local, err := r.local.MergeGossip(ctx, gossip)
+	if err == nil {
+		r.trackDataLoss(local.DataLoss)
+	}
+	return local, err
+}
+
+func (r *Repairer) trackDataLoss(loss replica.DataLoss) {
+	r.tracker.update(func(state *trackedState) {
+		state.dataLoss.Merge(loss)
+		state.possibleDataLoss = recovery.DescribeDataLoss(r.cluster.Names, state.dataLoss)
+	})
+}
+
+// MergeGossip completes the status as GetStatus does.
+func (d donorReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
+	status, err := d.repairer.mergeGossip(ctx, request)
+	if err == nil {
+		status.CatchingUp = d.repairer.isCatchingUp()
+	}
+	return status, err
+}
+
+// mergeStatus durably merges a peer's gossip, minimum epochs and clock floor.
+func (r *Repairer) mergeStatus(ctx context.Context, peer *replica.StatusReply) error {
+	local, err := r.mergeGossip(ctx, peer.GetGossip())
+	if err != nil {
+		return err
+	}
+	merged := local.MinEpochs
+	merged.Merge(&peer.MinEpochs)
+	if merged == local.MinEpochs && peer.ClockFloor <= local.ClockFloor {
+		return nil
+	}
+	return r.local.MergeFences(&peer.MinEpochs, peer.ClockFloor)
+}
+
+// mergeFences reads the donor's state again and merges it. Its fences then cover each
+// purge that an earlier reply of the session reflects.
+func (s *session) mergeFences(ctx context.Context) (peerState, error) {
+	last, err := s.repairer.readPeerState(ctx, s.member, false)
+	if err == nil {
+		err = s.checkHeader(&last.status.Header)
+	}
+	if err == nil {
+		err = s.repairer.mergeStatus(ctx, last.status)
+	}
+	return last, err
+}
+
+// sendGossip makes peers store gossip, which this member has or will have. It returns
+// those that have done so, with this member, as soon as they satisfy isEnough.
+func (r *Repairer) sendGossip(
+	ctx context.Context, peers cluster.Set, gossip *replica.Gossip, isEnough func(cluster.Set) bool,
+) (informed cluster.Set, failures error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		member int
+		err    error
+	}
+	results := make(chan result)
+	for member := range peers.All() {
+		go func() {
+			_, err := call(ctx, r, member, replica.Replica.MergeGossip, gossip)
+			results <- result{member, err}
+		}()
+	}
+	informed.Add(r.cluster.Self)
+	for range peers.Count() {
+		if next := <-results; next.err != nil {
+			failures = errors.Join(failures, next.err)
+		} else {
+			informed.Add(next.member)
+		}
+		if isEnough(informed) {
+			cancel()
+		}
+	}
+	return informed, failures
+}
