@@ -113,6 +113,9 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 		"POST /v1/keys":        serveJSON(s.createAccessKey),
 		"DELETE /v1/keys/{id}": serveJSON(s.revokeAccessKey),
 		"POST /v1/vouch":       serveJSON(func(request *http.Request) (any, error) { return nil, options.Repairer.Vouch(request.Context()) }),
+		"POST /v1/acknowledge-loss": serveJSON(func(request *http.Request) (any, error) {
+			return nil, options.Repairer.AcknowledgeDataLoss(request.Context())
+		}),
 		"POST /v1/recover": serveJSON(func(request *http.Request) (any, error) {
 			return nil, options.Repairer.ForceRecovery(request.Context())
 		}),

@@ -72,3 +72,20 @@ that a node cannot detect.`,
 		return nil
 	})
 }
+
+func newAcknowledgeLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge-loss",
+		Short: "Clear the report of possible data loss",
+		Long: `Clear the report of possible data loss on all members. It changes no data.
+
+Run it once, on any node, after you have uploaded again or given up what may be missing.`,
+	}
+	return bindConfig(command, func(_ []string, settings *config.Config) error {
+		if err := newAdminClient(settings).AcknowledgeDataLoss(command.Context()); err != nil {
+			return err
+		}
+		fmt.Fprintln(command.OutOrStdout(), "No data loss is reported any more. Check with: plenum status")
+		return nil
+	})
+}

@@ -33,7 +33,8 @@ func NewCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newKeyCommand(),
-		newVouchCommand(), newRecoverCommand(), newVerifyCommand(), newExportCommand(), bench.NewCommand(), newVersionCommand(),
+		newVouchCommand(), newRecoverCommand(), newAcknowledgeLossCommand(),
+		newVerifyCommand(), newExportCommand(), bench.NewCommand(), newVersionCommand(),
 	)
 	return root
 }
