@@ -131,6 +131,29 @@ func TestVerifyReportsPartsFromDifferentTimesOrHistories(t *testing.T) {
 	})
 }
 
+func TestStoreWithoutWitnessNoticesMissingSegments(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		oldIndex := h.snapshotDisk(t)
+		h.restart()
+		h.apply(makeObject("o", 1, 10))
+		require.NoError(t, h.Flush(background))
+		whole := h.snapshotDisk(t)
+		hasLostData := func(disk *vfs.MemFS) bool {
+			h.kill()
+			h.options.Witness.Store(0)
+			h.open(disk)
+			return h.getStatus().DataLost
+		}
+		require.False(t, hasLostData(combineDisks(t, whole, whole, whole)))
+		for _, index := range []*vfs.MemFS{oldIndex, whole} {
+			copied := combineDisks(t, index, whole, whole)
+			require.NoError(t, copied.Remove(listPaths(t, copied, segmentsName)[1]))
+			require.True(t, hasLostData(copied))
+			require.True(t, hasLostData(h.cloneDisk()), "the loss must be remembered")
+		}
+	})
+}
+
 func TestVerifyReportsTornCommitAndUnfinishedRecovery(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		require.NoError(t, h.Flush(background))
