@@ -71,6 +71,24 @@ func (c *Catalog) keepBucket(ctx context.Context, caller *Caller, bucket string,
 	})
 }
 
+// confirmObjects must pass before a read reports an object. A DeleteBucket may have missed
+// an object that was stored after its mark, and must not succeed once a client has seen it.
+func (c *Catalog) confirmObjects(ctx context.Context, caller *Caller, bucket string, read *readResult) error {
+	if read.bucket.phase != phaseMarked || caller.PossiblyStale {
+		return nil
+	}
+	err := c.keepBucket(ctx, new(Caller), bucket, read.bucket.generation)
+	switch {
+	case errors.Is(err, ErrNoSuchBucket) && read.isPublic:
+		return ErrAccessDenied
+	case errors.Is(err, quorum.ErrNoQuorum) && read.consistency == quorum.ConsistencyAvailable:
+		caller.PossiblyStale = true
+		return nil
+	default:
+		return err
+	}
+}
+
 // CreateBucket creates a bucket, or succeeds if it is live. Only the root key creates;
 // a key that may write in a live bucket succeeds too, because some clients send
 // CreateBucket before each upload.

@@ -39,10 +39,9 @@ func validateDeletedKeys(keys []string) error {
 	return nil
 }
 
-// deleteKeys deletes distinct keys in one write. condition must be zero unless there is one
-// key. It leaves a mark on the bucket in place, since it can only make the bucket emptier.
+// deleteKeys deletes distinct keys in one write. condition must be zero unless there is one key.
 func (c *Catalog) deleteKeys(ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition) error {
-	plan := writePlan{needed: permissionWrite, condition: condition.convert(false)}
+	plan := writePlan{needed: permissionWrite, condition: condition.convert(false), ignoresMark: condition.isZero()}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
 		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
@@ -52,7 +51,7 @@ func (c *Catalog) deleteKeys(ctx context.Context, caller *Caller, bucket string,
 	if err != nil || len(keys) == 0 {
 		return err
 	}
-	return write.send(ctx, nil, tombstones...)
+	return write.commit(ctx, nil, tombstones...)
 }
 
 // DeleteObjectsIf deletes each key whose condition holds, and returns the result of each.

@@ -85,6 +85,9 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 	listed, err := c.listPage(ctx, caller, result.consistency, quorum.ListOptions{
 		Prefix: root + options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: min(options.Limit, batchSize),
 	})
+	if err == nil && len(listed.Records)+len(listed.CommonPrefixes) > 0 {
+		err = c.confirmObjects(ctx, caller, bucket, result)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -28,10 +28,12 @@ func (c *Catalog) readObject(ctx context.Context, caller *Caller, bucket, key st
 		return nil, err
 	}
 	result, err := c.readAuthorized(ctx, caller, bucket, needed, selectObjectKey(key))
-	if err == nil && !result.value.IsLive() {
+	if err != nil {
+		return nil, err
+	} else if !result.value.IsLive() {
 		return nil, ErrNoSuchKey
 	}
-	return result, err
+	return result, c.confirmObjects(ctx, caller, bucket, result)
 }
 
 // openedObject is one version of an object with a selected range of its content.

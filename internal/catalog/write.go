@@ -17,6 +17,9 @@ type writePlan struct {
 	readKeys     []string
 	// condition, unless nil, applies to the only write key.
 	condition *quorum.Condition
+	// ignoresMark is for a write that can only make the bucket emptier. Any other cancels
+	// a mark, so that the last write of a failed DeleteBucket cannot undo it.
+	ignoresMark bool
 }
 
 // authorizedWrite is a write whose caller has been authorized at quorum.
@@ -48,7 +51,7 @@ func (c *Catalog) beginWrite(ctx context.Context, caller *Caller, bucket string,
 }
 
 func (w *authorizedWrite) begin(ctx context.Context) error {
-	return retryWhileBucketChanges(func() (err error) {
+	err := retryWhileBucketChanges(func() (err error) {
 		w.writeKeys = make([]string, len(w.keySelectors))
 		for index, selectKey := range w.keySelectors {
 			w.writeKeys[index] = selectKey(w.pending.scope)
@@ -60,6 +63,10 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 		w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false)
 		return err
 	})
+	if err != nil || w.bucket.phase != phaseMarked || w.ignoresMark {
+		return err
+	}
+	return w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation)
 }
 
 func (w *authorizedWrite) query(ctx context.Context, readKeys []string) (err error) {
@@ -104,8 +111,8 @@ func (w *authorizedWrite) renew(ctx context.Context) error {
 	return nil
 }
 
-// send commits one item for each write key, in the same order, whatever the bucket's phase.
-func (w *authorizedWrite) send(ctx context.Context, guard *record.KeyVersion, items ...replica.Item) error {
+// commit stores one item for each write key, in the same order, and sets their keys.
+func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, items ...replica.Item) error {
 	for index := range items {
 		items[index].Key = w.writeKeys[index]
 	}
@@ -113,20 +120,6 @@ func (w *authorizedWrite) send(ctx context.Context, guard *record.KeyVersion, it
 		return w.conditional.Commit(ctx, guard, items[0])
 	}
 	return w.plain.Commit(ctx, guard, items)
-}
-
-// commit is send after cancelling any mark that the write has seen. The last write of a
-// failed DeleteBucket could otherwise undo this one.
-func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, item replica.Item) error {
-	if err := w.getRefusal(); err != nil {
-		return err
-	}
-	if w.bucket.phase == phaseMarked {
-		if err := w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation); err != nil {
-			return err
-		}
-	}
-	return w.send(ctx, guard, item)
 }
 
 // commitObject returns nil only if no DeleteBucket can miss the object. After
