@@ -86,7 +86,8 @@ done
 source "$work_directory/env"
 for index in "${node_indexes[@]}"; do start_node "$index"; done
 for index in "${node_indexes[@]}"; do wait_for_node "$index"; done
-PLENUM_BIND=127.0.0.1:$proxy_port haproxy -db -f "$repository/deploy/haproxy.cfg" 2>"$output_directory/haproxy.log" &
+PLENUM_BIND=127.0.0.1:$proxy_port PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) \
+    haproxy -db -f "$repository/deploy/haproxy.cfg" 2>"$output_directory/haproxy.log" &
 wait_for_url "http://127.0.0.1:$proxy_port/-/ready"
 run_bench --prefill-only
 

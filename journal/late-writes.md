@@ -1,0 +1,58 @@
+# Late writes
+
+## Problem
+
+A client sends a write to a paused node, times out, and continues through other nodes. When the node resumes, it reads
+the request from its socket and gives it a version above everything written since. Ordering failed writes by version
+does not help, because this write had no version when it failed.
+
+`TestAbandonedWritesDoNotReplaceLaterWrites` abandons 148 PUTs and DELETEs at a paused node. At cca5136, 130 to 148 of
+them took effect late after a pause of under a second. After 11 s, when the node must first reconnect to its peers, 0 to
+94 did, depending on whether a request or the reconnection came first.
+
+## Decisions
+
+**Ask the socket, at the last moment.** After a majority has seen the write's version and before it is stored, the node
+polls the client's socket for `POLLRDHUP`. If the client is still connected then, any write that it starts later gets a
+higher version. The check costs one system call per write and nothing for a read. With TLS it polls the same socket,
+since a `close_notify` alert comes with a FIN.
+
+Two other designs were rejected without a trial. A deadline derived from the signature's time would make clocks decide
+results, and presigned URLs have none. A goroutine that reads ahead for the EOF, as `net/http` has, may simply not have
+run yet when a node resumes.
+
+**A half-close counts as a close.** TCP does not distinguish them. No S3 client that we test half-closes.
+
+**Much unread input counts as a close.** A FIN is ordered behind the data before it. With pipelined requests or an
+ignored body, the receive window can be full while the FIN is still in the client's kernel. With 32 KiB unread the node
+cannot know, and refuses the write.
+
+**A delayed large body is followed by a 50 ms wait.** The write's own body hides the FIN in the same way, until the node
+has read it. The first guess was that the FIN then arrives with the last segment. A backend that left bodies of up to
+9 MiB unread for 600 ms measured the time from the last byte to the close (loopback, 32 vCPUs, load average about 30):
+
+| Path | Complete bodies | p50 | p99 | Maximum |
+|---|--:|--:|--:|--:|
+| Direct | 189 | 8 µs | 65 µs | 0.14 ms |
+| HAProxy 2.6 with `abortonclose` | 178 | 21 µs | 4.8 ms | 6.3 ms |
+| The same with `nolinger` | 212 | 89 µs | 2.0 ms | 2.2 ms |
+
+The proxy learns of the close only after it has forwarded the whole body, and the node needs only microseconds from the
+last byte to its check. Without an effective wait, one 8 MB PUT took effect late in 20 runs of the proxy test. With it,
+none did in 55.
+
+The wait applies to bodies of 32 KiB or more, if the request is 500 ms old or the process was paused within the last 5 s.
+The age alone is not enough, because a request that arrived during a pause looks new. The first pause threshold, 500 ms,
+missed the test's 250 ms timeout; it is now 200 ms. The wait is at the end of the body, not in the check, where it would
+delay every conditional write that queues behind this one for the same key. It narrows a race and proves nothing: a close
+that trails its request by more than 50 ms is a request delayed in the network.
+
+**The proxy must pass the close on.** Without `option abortonclose`, HAProxy keeps its connection to the node open, and
+all 148 writes took effect late in each of three runs, with the node's check in place. `option nolinger` made no
+difference in the tests (9 runs without it). It is set because a reset discards what the proxy's kernel has not yet
+delivered, which it would otherwise retransmit to a frozen or partitioned host long after the proxy has given up.
+
+## What is not known
+
+All measurements are on loopback. A frozen virtual machine or a partition also stops the node's kernel. The request and
+its FIN are then retransmitted separately, and a small request can arrive a round trip before its FIN.
