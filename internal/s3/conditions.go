@@ -11,7 +11,7 @@ import (
 	"plenum/internal/sigv4"
 )
 
-// conditions are the preconditions of a read or of the source of a copy.
+// conditions are the preconditions of a request or of the source of a copy.
 type conditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
 }
@@ -52,6 +52,26 @@ func (c conditions) evaluateConditions(object *catalog.Object) (isNotModified bo
 	}
 	date, isValid := parseHTTPDate(c.ifModifiedSince)
 	return isValid && object.Modified.Unix() <= date.Unix(), nil
+}
+
+// getWriteCondition returns the precondition of a write, whose form validateHeader has checked.
+func (x *exchange) getWriteCondition() catalog.Condition {
+	parsed := parseConditions(x.Headers, "")
+	if parsed.ifMatch != "" {
+		return newMatchCondition(parsed.ifMatch)
+	}
+	return catalog.Condition{IfAbsent: parsed.ifNoneMatch != ""}
+}
+
+func (x *exchange) getWriteConditionName() string {
+	if x.Headers.Has("if-match") {
+		return "If-Match"
+	}
+	return "If-None-Match"
+}
+
+func newMatchCondition(etags string) catalog.Condition {
+	return catalog.Condition{IfMatch: func(current *catalog.Object) bool { return containsETag(etags, current, false) }}
 }
 
 func parseHTTPDate(text string) (date time.Time, isValid bool) {

@@ -23,11 +23,15 @@ func TestIdleConnectionsDoNotLockOutClients(t *testing.T) {
 		for scheme, options := range map[string]s3.Options{"http": {}, "https": writeCertificate(t, t.TempDir(), 1)} {
 			t.Run(name+" "+scheme, func(t *testing.T) {
 				t.Parallel()
-				options.Limits = s3.Limits{MaxConnections: connectionLimit, HeaderTimeout: time.Hour, IdleTimeout: time.Hour}
+				options.Limits = s3.Limits{
+					MaxConnections: connectionLimit, HeaderTimeout: time.Hour, IdleTimeout: time.Hour,
+					TransferTimeout: time.Hour,
+				}
 				e := startEndpoint(t, options)
 
 				uploading := e.connect()
-				uploading.sendHeaders(rootCredentials, "PUT", "/tiles/slow", "Content-Length", "1", "Expect", "100-continue")
+				uploading.sendHeaders(rootCredentials, "PUT", "/tiles/slow",
+					"Content-Length", "1", "Expect", "100-continue")
 				require.Equal(t, http.StatusContinue, uploading.receiveResponse().status)
 				for range 2 * (connectionLimit + s3.ConnectionMargin) {
 					raw := e.connect()

@@ -213,7 +213,9 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	e.allowViewer()
 
 	e.putBytes("large-tile", makeBody(8<<20))
-	stalled := []*connection{e.startStalledDownload("scan"), e.startStalledDownload("large-tile"), e.startStalledListing()}
+	stalled := []*connection{
+		e.startStalledDownload("scan"), e.startStalledDownload("large-tile"), e.startStalledListing(),
+	}
 	for _, request := range [][3]string{{"PUT", "/tiles/a", "100"}, {"PUT", "/tiles/b", "100000000"}} {
 		raw := e.connect()
 		raw.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", request[2], "Expect", "100-continue")
@@ -298,12 +300,16 @@ func TestStalledClientYieldsItsBudgetOnlyOnDemand(t *testing.T) {
 			stalled.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", "100", "Expect", "100-continue")
 			require.Equal(t, http.StatusContinue, stalled.receiveResponse().status)
 			stalled.sendText("<<")
-			e.cluster.WaitUntil("another request is admitted", func() bool { return e.sendSigned("PUT", "/tiles/b", "").status == 200 })
+			e.cluster.WaitUntil("another request is admitted", func() bool {
+				return e.sendSigned("PUT", "/tiles/b", "").status == 200
+			})
 			require.Equal(t, "RequestTimeout", stalled.receiveResponse().code)
 			stalled.Close()
 		}
 		stalled = e.startStalledListing()
-		e.cluster.WaitUntil("another listing is admitted", func() bool { return e.sendSigned("GET", "/tiles", "").status == 200 })
+		e.cluster.WaitUntil("another listing is admitted", func() bool {
+			return e.sendSigned("GET", "/tiles", "").status == 200
+		})
 		require.NotContains(t, stalled.waitUntilClosed(), "</ListBucketResult>")
 	}
 }

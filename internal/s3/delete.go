@@ -7,19 +7,39 @@ import (
 )
 
 func (x *exchange) deleteObject() error {
-	return x.setNoContent(x.catalog.DeleteObjects(x.ctx, &x.caller, x.bucket, []string{x.key}))
+	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: x.getWriteCondition()}}
+	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
+	if err != nil {
+		return err
+	}
+	return x.setNoContent(results[0])
 }
 
 type deleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Objects []struct {
-		Key       string
-		VersionID string `xml:"VersionId"`
-		// Conditions has ETag, Size and LastModifiedTime.
-		Conditions []xmlElement `xml:",any"`
-	} `xml:"Object"`
+	Objects []deletedObject `xml:"Object"`
 	xmlRoot
+}
+
+type deletedObject struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	// ETag is nil without that element. An empty one matches no object.
+	ETag *string
+	// Others includes the conditions Size and LastModifiedTime.
+	Others []xmlElement `xml:",any"`
+}
+
+func (o *deletedObject) parseDelete() (parsed catalog.ConditionalDelete, err error) {
+	parsed.Key = o.Key
+	if o.ETag != nil {
+		parsed.Condition = newMatchCondition(*o.ETag)
+	}
+	if err = validateKey(o.Key); err == nil && o.VersionID != "" {
+		err = validateVersionID(o.VersionID)
+	}
+	return parsed, err
 }
 
 func (x *exchange) deleteObjects() error {
@@ -30,33 +50,48 @@ func (x *exchange) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {
 		return codeMalformedXML.newError("the request has %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
-	document := newXMLDocument("DeleteResult")
-	keys := make([]string, 0, len(request.Objects))
-	for _, object := range request.Objects {
-		if err := refuseElements(object.Conditions); err != nil {
+	deletes := make([]catalog.ConditionalDelete, 0, len(request.Objects))
+	parseErrors := make([]error, len(request.Objects))
+	for index, object := range request.Objects {
+		if err := refuseElements(object.Others); err != nil {
 			return err
 		}
-		err := validateKey(object.Key)
-		if err == nil && object.VersionID != "" {
-			err = validateVersionID(object.VersionID)
-		}
-		element := "Error"
+		parsed, err := object.parseDelete()
 		if err == nil {
-			keys, element = append(keys, object.Key), "Deleted"
-			if request.Quiet {
-				continue
-			}
+			deletes = append(deletes, parsed)
 		}
-		document.openElement(element)
-		document.addText("Key", object.Key)
-		document.addOptionalText("VersionId", object.VersionID)
-		if err != nil {
-			converted, _ := convertError(err)
-			document.addText("Code", converted.name)
-			document.addText("Message", converted.message)
+		parseErrors[index] = err
+	}
+	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
+	if err != nil {
+		return err
+	}
+	document := newXMLDocument("DeleteResult")
+	for index, object := range request.Objects {
+		result := parseErrors[index]
+		if result == nil {
+			result, results = results[0], results[1:]
 		}
-		document.closeElement(element)
+		if result != nil || !request.Quiet {
+			x.addDeleteResult(document, &object, result)
+		}
 	}
 	x.setXML(document)
-	return x.catalog.DeleteObjects(x.ctx, &x.caller, x.bucket, keys)
+	return nil
+}
+
+func (x *exchange) addDeleteResult(document *xmlDocument, object *deletedObject, result error) {
+	element := "Deleted"
+	if result != nil {
+		element = "Error"
+	}
+	document.openElement(element)
+	document.addText("Key", object.Key)
+	document.addOptionalText("VersionId", object.VersionID)
+	if result != nil {
+		converted := x.reportError(result)
+		document.addText("Code", converted.name)
+		document.addText("Message", converted.message)
+	}
+	document.closeElement(element)
 }

@@ -70,6 +70,8 @@ var sentinelCodes = []struct {
 	{catalog.ErrInvalidPartOrder, errorCode{"InvalidPartOrder", 400}},
 	{catalog.ErrPartTooSmall, errorCode{"EntityTooSmall", 400}},
 	{catalog.ErrBadChecksum, codeBadDigest},
+	{catalog.ErrPreconditionFailed, codePreconditionFailed},
+	{quorum.ErrConflict, errorCode{"ConditionalRequestConflict", 409}},
 	{catalog.ErrInvalidRequest, codeInvalidRequest},
 	{quorum.ErrDiskFull, errorCode{"InsufficientStorage", 507}},
 	{quorum.ErrAbandoned, codeServiceUnavailable},
@@ -121,17 +123,24 @@ func convertError(err error) (converted apiError, isKnown bool) {
 	return apiError{errorCode: codeInternalError, message: "internal error; the node's log has the cause under this request ID"}, false
 }
 
+// reportError returns the client's form of err, and logs a failure of the server.
+func (x *exchange) reportError(err error) apiError {
+	converted, _ := convertError(err)
+	switch {
+	case converted.status == http.StatusInternalServerError:
+		x.logError("request failed", err)
+	case converted.status > http.StatusNotImplemented:
+		x.server.unavailableLog.Do(func() { x.logError("request failed", err) })
+	}
+	return converted
+}
+
 // setError replaces the response.
 func (x *exchange) setError(err error) {
-	converted, _ := convertError(err)
+	converted := x.reportError(err)
 	x.discardBody()
 	x.status, x.responseHeaders = converted.status, x.responseHeaders[:0]
-	switch {
-	case x.status == http.StatusInternalServerError:
-		x.logError("request failed", err)
-	case x.status > http.StatusNotImplemented:
-		x.server.unavailableLog.Do(func() { x.logError("request failed", err) })
-	case converted.contentRange != "":
+	if converted.contentRange != "" {
 		x.addHeader("Content-Range", converted.contentRange)
 	}
 	if x.Method == http.MethodHead {
@@ -140,6 +149,10 @@ func (x *exchange) setError(err error) {
 	document := newXMLDocument("Error")
 	document.addText("Code", converted.name)
 	document.addText("Message", converted.message)
+	if errors.Is(err, catalog.ErrPreconditionFailed) {
+		// s3fs raises FileExistsError only with this element.
+		document.addText("Condition", x.getWriteConditionName())
+	}
 	document.addOptionalText("Resource", x.Path)
 	document.addText("RequestId", x.requestID)
 	x.setXML(document)

@@ -108,7 +108,7 @@ func (d *xmlDocument) addPart(part *catalog.Part) {
 }
 
 func (x *exchange) completeUpload() error {
-	completion := catalog.Completion{Size: -1}
+	completion := catalog.Completion{Size: -1, Condition: x.getWriteCondition()}
 	var err error
 	if completion.Checksum, err = x.getHeaderChecksum(); err != nil {
 		return err

@@ -43,7 +43,9 @@ type route struct {
 	isCopy bool
 	// hasAttributes allows user metadata and tags in headers.
 	hasAttributes bool
-	parameters    []string
+	// conditions has the precondition headers that a write honors.
+	conditions []string
+	parameters []string
 	// class is the one that admits the request. A body may move it to another.
 	class class
 	run   func(*exchange) error
@@ -51,6 +53,7 @@ type route struct {
 
 var (
 	versionParameters = []string{"versionId"}
+	writeConditions   = []string{"if-match", "if-none-match"}
 	partParameters    = []string{"partNumber"}
 	readParameters    = []string{
 		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
@@ -73,7 +76,8 @@ func init() {
 		OperationHealth:    {name: "Health", run: (*exchange).checkHealth},
 		operationPreflight: {name: "Preflight", run: (*exchange).answerPreflight},
 		OperationGetObject: {name: "GetObject", method: get, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
-		OperationPutObject: {name: "PutObject", method: put, scope: object, hasAttributes: true, class: classWrite, run: (*exchange).putObject},
+		OperationPutObject: {name: "PutObject", method: put, scope: object, hasAttributes: true,
+			conditions: writeConditions, class: classWrite, run: (*exchange).putObject},
 
 		operationCreateBucket: {name: "CreateBucket", method: put, scope: bucket, run: (*exchange).createBucket},
 
@@ -86,12 +90,15 @@ func init() {
 		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).uploadPart},
 		{name: "PutObjectTagging", method: put, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).putTags},
-		{name: "CopyObject", method: put, scope: object, isCopy: true, hasAttributes: true, class: classWrite, run: (*exchange).copyObject},
+		{name: "CopyObject", method: put, scope: object, isCopy: true, hasAttributes: true,
+			conditions: writeConditions, class: classWrite, run: (*exchange).copyObject},
 		{name: "CreateMultipartUpload", method: post, scope: object, subresource: "uploads", hasAttributes: true, run: (*exchange).createUpload},
-		{name: "CompleteMultipartUpload", method: post, scope: object, subresource: "uploadId", run: (*exchange).completeUpload},
+		{name: "CompleteMultipartUpload", method: post, scope: object, subresource: "uploadId",
+			conditions: writeConditions, run: (*exchange).completeUpload},
 		{name: "AbortMultipartUpload", method: remove, scope: object, subresource: "uploadId", run: (*exchange).abortUpload},
 		{name: "DeleteObjectTagging", method: remove, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).deleteTags},
-		{name: "DeleteObject", method: remove, scope: object, parameters: versionParameters, class: classWrite, run: (*exchange).deleteObject},
+		{name: "DeleteObject", method: remove, scope: object, parameters: versionParameters,
+			conditions: []string{"if-match"}, class: classWrite, run: (*exchange).deleteObject},
 
 		{name: "ListObjectsV2", method: get, scope: bucket, subresource: "list-type", run: (*exchange).listObjectsV2,
 			// mc sends MinIO's metadata parameter to every server, and does not depend on it.

@@ -19,7 +19,8 @@ func TestPolicyEnablesAvailableModeOnlyExplicitly(t *testing.T) {
 		{`"s3:ListBucket", "plenum:ReadAvailable"`, "tiles", catalog.Policy{PublicList: true, AllowsAvailable: true}},
 		{`"plenum:ReadAvailable"`, "tiles/*", catalog.Policy{AllowsAvailable: true}},
 	} {
-		const format = `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": [%s], "Resource": "arn:aws:s3:::%s"}}`
+		const format = `{"Statement": {"Effect": "Allow", "Principal": "*",
+			"Action": [%s], "Resource": "arn:aws:s3:::%s"}}`
 		test.expected.Document = fmt.Appendf(nil, format, test.actions, test.resource)
 		actual, err := parsePolicy(test.expected.Document, "tiles")
 		require.NoError(t, err)

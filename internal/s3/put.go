@@ -19,7 +19,7 @@ func (x *exchange) putObject() error {
 	if err != nil {
 		return err
 	}
-	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, catalog.Condition{})
+	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, x.getWriteCondition())
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,7 @@ func (x *exchange) parseCopyOptions() (options catalog.CopyOptions, err error) {
 	if options.Tags, err = x.applyDirective("x-amz-tagging-directive", attributes.Tags); err != nil {
 		return options, err
 	}
+	options.Condition = x.getWriteCondition()
 	options.Algorithm, err = x.getNamedAlgorithm("x-amz-checksum-algorithm")
 	return options, err
 }

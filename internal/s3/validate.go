@@ -115,12 +115,16 @@ func (x *exchange) validateHeader(header sigv4.Field) error {
 		// Other reads have no ETag or date. HTTP lets a server answer their other conditions and ranges in full.
 		isAccepted = routes[x.operation].class == classRead || name != "if-match" && name != "if-unmodified-since"
 	case name == "if-match" || name == "if-none-match" || name == "if-modified-since" || name == "if-unmodified-since":
-		return codeNotImplemented.newError("conditional writes are not implemented: remove the %s header", name)
+		isAccepted = slices.Contains(routes[x.operation].conditions, name)
+		if name == "if-none-match" {
+			isAccepted = isAccepted && header.Value == "*" && !x.Headers.Has("if-match")
+		}
 	case name == "content-range" || name == "range":
 		isAccepted = false
 	}
 	if !isAccepted {
-		return codeNotImplemented.newError("the header %s is not implemented, or not with this value", header.Name)
+		return codeNotImplemented.newError(
+			"the header %s is not implemented for this request, or not with this value", header.Name)
 	}
 	return nil
 }

@@ -44,13 +44,15 @@ func checkVersion2Fields(request *Request) error {
 	for index, header := range headers {
 		isRepeated := index > 0 && headers[index-1].Name == header.Name
 		if isRepeated || strings.ContainsAny(header.Name, ":\n") || strings.Contains(header.Value, "\n") {
-			return fmt.Errorf("%w: with Version 2, %q must have one value and no separator", ErrMalformedQuery, header.Name)
+			return fmt.Errorf("%w: with Version 2, %q must have one value and no separator",
+				ErrMalformedQuery, header.Name)
 		}
 	}
 	for _, name := range version2Parameters {
 		for _, element := range strings.Split(request.Query.Get(name), "&")[1:] {
 			if other, _, _ := strings.Cut(element, "="); slices.Contains(version2Parameters, other) {
-				return fmt.Errorf("%w: with Version 2, the value of %s cannot contain &%s", ErrMalformedQuery, name, other)
+				return fmt.Errorf("%w: with Version 2, the value of %s cannot contain &%s",
+					ErrMalformedQuery, name, other)
 			}
 		}
 	}

@@ -220,25 +220,30 @@ func checkRights(t *testing.T, s *session) {
 	requireDenied(s.list, s.getRemotePath("tiles/"))
 }
 
-// checkConditionalWrites runs each client with and without the option that docs/s3-api.md says to omit.
+// checkConditionalWrites runs each client with its option against overwriting.
 func checkConditionalWrites(t *testing.T, d *deployment) {
 	const boto3 = `python -c "import boto3; boto3.client('s3').put_object(Bucket='conditions', Key='$1', Body=b'tile', $2)"`
 	const s3fs = `python -c "import s3fs; s3fs.S3FileSystem().pipe_file('conditions/$1', b'tile', $2)"`
 	bucket := d.createBucket(t, "conditions")
-	for _, test := range []struct{ client, script, option string }{
-		{"aws", `aws s3 cp $2 tile "s3://conditions/$1"`, "--no-overwrite"},
-		{"boto3", boto3, "IfNoneMatch='*'"},
-		{"zarr", s3fs, "mode='create'"},
+	for _, test := range []struct{ client, script, option, expectedError string }{
+		{"aws", `aws s3 cp $2 tile "s3://conditions/$1"`, "--no-overwrite", ""},
+		{"boto3", boto3, "IfNoneMatch='*'", "PreconditionFailed"},
+		{"zarr", s3fs, "mode='create'", "FileExistsError"},
 	} {
 		t.Run(test.client, func(t *testing.T) {
 			requireClient(t, test.client)
 			s := d.newShell(t)
 			s.writeFile("tile", []byte("tile"))
-			_, err := s.tryScript(test.script, test.client, test.option)
-			require.ErrorContains(t, err, "conditional writes are not implemented")
-			require.Empty(t, listKeys(t, bucket, test.client))
-			s.runScript(test.script, test.client, "")
+			s.runScript(test.script, test.client, test.option)
 			requireObject(t, bucket, test.client, []byte("tile"))
+
+			require.NoError(t, bucket.Put(t.Context(), test.client, []byte("other")))
+			if _, err := s.tryScript(test.script, test.client, test.option); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			requireObject(t, bucket, test.client, []byte("other"))
 		})
 	}
 }
