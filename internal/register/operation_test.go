@@ -54,19 +54,21 @@ func observe(current *record.Record, isCommitted bool) *register.Observation {
 	return &register.Observation{Current: current, Highest: current.Version, IsCommitted: isCommitted}
 }
 
+type decisionCase struct {
+	kind           register.Kind
+	mode           replica.QueryMode
+	observed       *register.Observation
+	expectedStep   register.Step
+	expectedResult error
+}
+
 func TestDecideBeforeTheFirstSend(t *testing.T) {
 	base, other := makePlain(10, "base"), makePlain(10, "other")
 	belowFloor := &register.Observation{Current: base, Highest: base.Version, IsCommitted: true, IsBelowFloor: true}
 	belowLost := &register.Observation{Current: base, Highest: makeVersion(30, otherMember), IsCommitted: true}
 	const read, propose, prepare = replica.ModeRead, replica.ModePropose, replica.ModePrepare
 	const plain, conditional = register.Plain, register.Conditional
-	for name, test := range map[string]struct {
-		kind           register.Kind
-		mode           replica.QueryMode
-		observed       *register.Observation
-		expectedStep   register.Step
-		expectedResult error
-	}{
+	for name, test := range map[string]decisionCase{
 		"plain write":               {plain, propose, observe(base, false), register.Send, nil},
 		"plain write below a floor": {plain, propose, belowFloor, register.Query, nil},
 		"plain write below a loss":  {plain, propose, belowLost, register.Query, nil},
@@ -106,13 +108,7 @@ func TestDecideAfterADeniedSend(t *testing.T) {
 	overwrite, older := makePlain(30, "base"), makePlain(5, "older")
 	const read, prepare = replica.ModeRead, replica.ModePrepare
 	const plain, conditional = register.Plain, register.Conditional
-	for name, test := range map[string]struct {
-		kind           register.Kind
-		mode           replica.QueryMode
-		observed       *register.Observation
-		expectedStep   register.Step
-		expectedResult error
-	}{
+	for name, test := range map[string]decisionCase{
 		"plain, committed":         {plain, read, observe(ownPlain, true), register.Answer, nil},
 		"plain, uncommitted":       {plain, read, observe(ownPlain, false), register.WriteBack, nil},
 		"plain, overwritten":       {plain, read, observe(overwrite, true), register.Answer, nil},
