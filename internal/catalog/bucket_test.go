@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
 )
 
@@ -39,6 +40,12 @@ func (f *fixture) holdPut(member int) (resume func() error) {
 
 func (f *fixture) holdDeleteBucket(member int, phase byte) (resume func() error) {
 	return f.holdCall(selectPhase(phase).From(member), func() error { return f.deleteBucket(member) })
+}
+
+func requireDeletedDuringWrite(t *testing.T, err error) {
+	t.Helper()
+	require.ErrorIs(t, err, quorum.ErrNoQuorum)
+	require.ErrorContains(t, err, "the bucket was deleted during the write")
 }
 
 func TestBucketLifecycle(t *testing.T) {
@@ -120,7 +127,7 @@ func TestPutThatIsDelayedPastDeleteBucketFailsAndStaysInvisible(t *testing.T) {
 				c := f.getCatalog(2)
 				resumePut := f.holdCall(selectWrites("o").From(0), func() error { return f.putObject(0, "group/key", tile) })
 				interleave(f)
-				require.ErrorIs(t, resumePut(), catalog.ErrNoSuchBucket)
+				requireDeletedDuringWrite(t, resumePut())
 				f.waitForReplicas()
 				require.Len(t, f.listLocalRecords(2, "o"), 1)
 
@@ -301,7 +308,9 @@ func TestAcknowledgedPutsSurviveRandomBucketOperations(t *testing.T) {
 				require.NoError(t, getLastError(f.readObject(1, newRoot(), "key")))
 				require.NoError(t, errors.Join(f.deleteObjects(0, "key"), createBucket()))
 			} else {
-				require.ErrorIs(t, err, catalog.ErrNoSuchBucket)
+				if !errors.Is(err, catalog.ErrNoSuchBucket) {
+					requireDeletedDuringWrite(t, err)
+				}
 				require.NoError(t, createBucket())
 				f.requireAbsent("key")
 			}

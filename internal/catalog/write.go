@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"plenum/internal/quorum"
@@ -122,8 +123,7 @@ func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, 
 	return w.plain.Commit(ctx, guard, items)
 }
 
-// commitObject returns nil only if no DeleteBucket can miss the object. After
-// ErrNoSuchBucket it may be stored, but in a scope that nothing reads.
+// commitObject returns nil only if no DeleteBucket can miss the object.
 func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) error {
 	guard := w.values[len(w.readKeys)].KeyVersion()
 	if err := w.commit(ctx, &guard, item); !errors.Is(err, quorum.ErrGuardOutdated) {
@@ -132,10 +132,19 @@ func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) e
 	return w.protectObject(ctx)
 }
 
+// errBucketDeletedDuringWrite is not ErrNoSuchBucket, which says that a write had no
+// effect: a read that began before the deletion may have seen the object. No later one
+// can, because its scope is obsolete.
+var errBucketDeletedDuringWrite = fmt.Errorf("%w: the bucket was deleted during the write", quorum.ErrNoQuorum)
+
 // protectObject keeps the bucket of a committed object. Readers may have seen that
 // object, so a disconnect of the client does not stop this.
 func (w *authorizedWrite) protectObject(ctx context.Context) error {
-	return w.catalog.keepBucket(context.WithoutCancel(ctx), new(Caller), w.pending.bucket, w.bucket.generation)
+	err := w.catalog.keepBucket(context.WithoutCancel(ctx), new(Caller), w.pending.bucket, w.bucket.generation)
+	if errors.Is(err, ErrNoSuchBucket) {
+		return errBucketDeletedDuringWrite
+	}
+	return err
 }
 
 // writeRecords writes records in one request, without authorization. Those without a
