@@ -42,8 +42,8 @@ Three details came from counterexamples.
 | `pendingLimit` | Correct, but untested | Tested |
 | A scrub step that always fails | Repeated at one position, with only a log line | Reported |
 | Damage with no reachable copy; tombstones that wait for a member; tentative records | Wait by design | Reported |
-| `graceLimit` | A full semaphore blocks the sweep before it can publish its blocker | Reported, since no purge happens |
-| `pullFirstThreshold` | A failing pull keeps a stale disk from its drop pass | Reported as a stalled recovery |
+| `graceLimit` | A full semaphore blocked the sweep before it could publish its blocker | Reported, with the blocker |
+| `pullFirstThreshold` | A failing pull kept a stale disk from its drop pass | The pull is optional |
 | Segment compaction and the file check | A failing segment was retried with only a log line | Reported |
 
 One limit stays. After a deferred pass, the newest versions of that one peer wait until the older remainder has been

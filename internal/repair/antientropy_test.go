@@ -186,7 +186,8 @@ func (h *harness) writeScan(members []int, key string, chunkCount int64) replica
 	for _, member := range members {
 		for index := range chunkCount {
 			request := &replica.WriteBlobRequest{
-				ID: item.Blobs[0].ID, Offset: index * replica.BlobChunkSize, Last: index == chunkCount-1, Data: scanChunk,
+				ID: item.Blobs[0].ID, Offset: index * replica.BlobChunkSize, Last: index == chunkCount-1,
+				Data: scanChunk,
 			}
 			require.NoError(h.t, replica.WriteChunk(h.t.Context(), h.Nodes[member].GetStore(), request))
 		}
@@ -226,7 +227,8 @@ func TestScatteredRecordsAbovePendingLimitAreFetchedOnce(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true}, func(t *testing.T, h *harness) {
 		items := h.newItems(0, 80_000, 1)
 		h.write([]int{1}, items...)
-		h.write([]int{0}, slices.DeleteFunc(items, func(item replica.Item) bool { return item.Version.Time/250%2 == 0 })...)
+		isMissed := func(item replica.Item) bool { return item.Version.Time/250%2 == 0 }
+		h.write([]int{0}, slices.DeleteFunc(items, isMissed)...)
 		passCount := h.getReport(0).Counters.Passes
 		h.Nodes[0].StartRepair()
 		h.WaitUntil("a pass ends", func() bool { return h.getReport(0).Counters.Passes > passCount })

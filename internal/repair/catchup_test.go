@@ -28,7 +28,8 @@ func TestCatchUpOfFewLargeObjectsIsReportedWithTimeLeft(t *testing.T) {
 	for name, write := range map[string]func(*harness, []int){"tiles": writeTiles, "scans": writeScans} {
 		for _, isOverwrite := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/overwrite=%t", name, isOverwrite), func(t *testing.T) {
-				runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}, func(t *testing.T, h *harness) {
+				options := testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}
+				runCluster(t, options, func(t *testing.T, h *harness) {
 					h.Nodes[0].StopRepair()
 					if isOverwrite {
 						write(h, h.getMembers())
@@ -36,7 +37,9 @@ func TestCatchUpOfFewLargeObjectsIsReportedWithTimeLeft(t *testing.T) {
 					write(h, []int{1})
 					h.Nodes[1].StopRepair()
 					h.Nodes[0].StartRepair()
-					h.WaitUntil("a third is copied", func() bool { return h.getReport(0).Counters.BytesPulled > totalBytes/3 })
+					h.WaitUntil("a third is copied", func() bool {
+						return h.getReport(0).Counters.BytesPulled > totalBytes/3
+					})
 
 					report, reportedAt := h.getReport(0), time.Now()
 					require.Equal(t, repair.PhaseCatchingUp, report.Phase)
@@ -56,7 +59,8 @@ func TestTimeLeftIncludesLargeObjectsThatAreCopiedLast(t *testing.T) {
 		limitByteRate(options)
 		limitRecordRate(options)
 	}
-	runCluster(t, testcluster.Options{Size: 2, ManualRepair: true, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+	options := testcluster.Options{Size: 2, ManualRepair: true, ConfigureRepair: configure}
+	runCluster(t, options, func(t *testing.T, h *harness) {
 		h.writeScan([]int{1}, "oscan", 60)
 		h.write([]int{1}, h.newItems(0, 30_000, 1)...)
 		h.Nodes[0].StartRepair()

@@ -22,9 +22,6 @@ func (d donorReplica) GetStatus(ctx context.Context, request *replica.StatusRequ
 	if err != nil {
 		return nil, err
 	}
-	if request.Vouch != nil && request.Vouch[d.repairer.cluster.Self] == stored.Incarnation {
-		d.repairer.vouched.Store(request.Vouch)
-	}
 	status := *stored
 	status.CatchingUp = d.repairer.isCatchingUp()
 	if !request.OmitReport {

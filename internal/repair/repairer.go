@@ -6,10 +6,8 @@ package repair
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -28,8 +26,6 @@ type Repairer struct {
 	// peers has the indexes of the other members, from the next higher one on,
 	// so that members prefer different donors.
 	peers []int
-	// vouched is the last StatusRequest.Vouch that this member received.
-	vouched atomic.Pointer[record.Incarnations]
 	// incarnationLock makes the check and the start of an incarnation one
 	// step. It is a channel because its holder waits for a commit.
 	incarnationLock chan struct{}

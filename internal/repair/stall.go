@@ -114,10 +114,7 @@ func (r *Repairer) runWatchdog(ctx context.Context) {
 	group.Go(func() { r.watchTentativeRecords(ctx) })
 	for sleep(ctx, watchdogInterval) == nil {
 		r.tracker.update((*trackedState).refreshCatchUp)
-		var jobs []replica.JobState
-		if store, ok := r.local.(replica.JobReporter); ok {
-			jobs = store.GetJobStates()
-		}
+		jobs := r.local.GetJobStates()
 		if local, err := r.getLocalStatus(ctx); err == nil && !local.Failed {
 			jobs = append(jobs, r.getJobStates(local)...)
 		}
@@ -170,7 +167,7 @@ func (r *Repairer) getJobStates(local *replica.StatusReply) []replica.JobState {
 
 // getCollectionTimeout lets every member have its turn to take a collection over.
 func (r *Repairer) getCollectionTimeout() time.Duration {
-	return defaultStallTimeout + time.Duration(r.cluster.Size())*(r.options.TombstoneGrace+r.options.TakeoverDelay)
+	return defaultStallTimeout + (1+maxTakeoverRank)*r.options.getCollectionTime()
 }
 
 // sumEpochs returns a number that every purge raises, whichever member sends it.

@@ -127,6 +127,35 @@ func TestHungReadOfScrubIsReportedAsStall(t *testing.T) {
 	})
 }
 
+func TestHungWriteOfStoreIsReportedAsStall(t *testing.T) {
+	t.Parallel()
+	for job, isSelected := range map[string]func(errorfs.Op) bool{
+		"log commit": testcluster.IsLogSync,
+		"index flush": func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst")
+		},
+		"segment compaction": func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "/segments/")
+		},
+	} {
+		t.Run(job, func(t *testing.T) {
+			runCluster(t, testcluster.Options{Size: 1}, func(t *testing.T, h *harness) {
+				// The overwrite leaves a dead segment, whose deletion takes a commit and a flush.
+				h.write(h.getMembers(), h.newItem("okey", make([]byte, 2<<20)))
+				h.write(h.getMembers(), h.newTile("okey"))
+				resume := h.hangDisk(isSelected)
+				defer resume()
+				var writes sync.WaitGroup
+				writes.Go(func() { h.write(h.getMembers(), h.newTile("oother")) })
+				require.Contains(t, h.waitForStall(job).Cause, testcluster.DataDirectory)
+				resume()
+				writes.Wait()
+				h.waitUntilNoStall()
+			})
+		})
+	}
+}
+
 // hangDisk blocks the selected file operations of member 0 until resume is called.
 func (h *harness) hangDisk(isSelected func(errorfs.Op) bool) (resume func()) {
 	resumed := make(chan struct{})

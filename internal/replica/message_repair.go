@@ -10,18 +10,13 @@ type StatusRequest struct {
 	// Record, if set, is merged into the member's incarnation vector, durably,
 	// before the status is read.
 	Record *record.Incarnations
-	// Vouch, if set, is an operator's assertion that the disks of some members
-	// are current. It has the incarnation of each of them, and 0 for the others.
-	// Package repair handles it and OmitReport.
-	Vouch *record.Incarnations
-	// OmitReport leaves StatusReply.Report empty.
+	// OmitReport leaves StatusReply.Report empty. Package repair handles it.
 	OmitReport bool
 }
 
 // Code implements wire.Message.
 func (r *StatusRequest) Code(c *wire.Codec) {
 	wire.Optional(c, &r.Record)
-	wire.Optional(c, &r.Vouch)
 	c.Flags(&r.OmitReport)
 }
 

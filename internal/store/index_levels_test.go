@@ -145,7 +145,8 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 			require.NoError(t, s.Flush(ctx))
 		}
 		jobs := s.GetJobStates()
-		compaction := jobs[slices.IndexFunc(jobs, func(job replica.JobState) bool { return job.Name == "index compaction" })]
+		isCompaction := func(job replica.JobState) bool { return job.Name == "index compaction" }
+		compaction := jobs[slices.IndexFunc(jobs, isCompaction)]
 		require.True(t, compaction.HasWork)
 		require.Contains(t, compaction.Cause, "no free space")
 	})
