@@ -47,7 +47,7 @@ func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Vers
 	}
 	if errors.Is(err, errDeferred) {
 		end = pull.resumeBelow
-	} else {
+	} else if !errors.Is(err, errOnlyDeletesCopied) { // The watchdog logs that once, as a stall.
 		r.logFailure(ctx, "anti-entropy pass failed", err, "peer", r.cluster.Names[member])
 	}
 	r.recordPass(member, err)

@@ -11,19 +11,27 @@ import (
 	"plenum/internal/replica"
 )
 
+// maxFullDiskPause bounds the pause between the rounds of damage repair on a full disk.
+const maxFullDiskPause = 10 * time.Minute
+
 // runDamageRepair resolves the damaged and suspect keys of a voting member.
 // After a round that changes nothing it waits for Options.PassInterval, unless
-// the number of such keys changes.
+// the number of such keys changes. While the disk is full, the pause doubles.
 func (r *Repairer) runDamageRepair(ctx context.Context) {
 	var unresolvedCount uint64
 	var retryAt time.Time
+	var fullDiskPause time.Duration
 	for sleep(ctx, r.options.DamageInterval) == nil {
 		status, err := r.getLocalStatus(ctx)
 		if err != nil || !status.Voting || status.DamagedCount == 0 {
 			unresolvedCount = 0
 			continue
 		}
-		if status.DamagedCount == unresolvedCount && time.Now().Before(retryAt) {
+		isUnchanged := status.DamagedCount == unresolvedCount && fullDiskPause == 0
+		if status.DiskFull {
+			isUnchanged = status.DamagedCount <= unresolvedCount
+		}
+		if isUnchanged && time.Now().Before(retryAt) {
 			continue
 		}
 		var failure error
@@ -37,7 +45,11 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 		failure = errors.Join(failure, err)
 		r.logFailure(ctx, "damage repair failed", failure)
 		r.tracker.update(func(state *trackedState) { state.damageFailure = failure })
-		unresolvedCount, retryAt = status.DamagedCount, time.Now().Add(r.options.PassInterval)
+		fullDiskPause = min(max(2*fullDiskPause, r.options.PassInterval), maxFullDiskPause)
+		if !status.DiskFull {
+			fullDiskPause = 0
+		}
+		unresolvedCount, retryAt = status.DamagedCount, time.Now().Add(max(r.options.PassInterval, fullDiskPause))
 	}
 }
 

@@ -67,10 +67,7 @@ type pass struct {
 func (p *pass) run(ctx context.Context, span record.VersionRange) error {
 	before := p.repairer.tracker.getState()
 	p.deficit, p.surplus, p.hasEstimate, p.searchingSince = 0, 0, false, time.Now()
-	err := p.walk(ctx, span, unknownCount, true)
-	if err == nil {
-		_, err = p.flush(ctx)
-	}
+	err := p.pullRange(ctx, span)
 	isFinished := err == nil || errors.Is(err, errDeferred)
 	if failure := p.keyFailure.Swap(nil); failure != nil && err == nil {
 		err = *failure

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -100,6 +101,26 @@ func countBodyBytes(items []replica.Item) (byteCount int64) {
 // pullKeys applies the donor's current record of each key, and returns how many
 // of them changed a local key.
 func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int, err error) {
+	if len(keys) == 0 || !s.repairer.isDiskFull(ctx) {
+		return s.fetchKeys(ctx, keys, false)
+	}
+	for batch := range slices.Chunk(keys, fetchRecordLimit) {
+		count, err := s.pullWithoutSpace(ctx, batch)
+		changedCount += count
+		if err != nil {
+			return changedCount, err
+		}
+	}
+	return changedCount, nil
+}
+
+// fetchKeys is pullKeys without regard to the free space. isWriteBack lets the
+// records use the reserve.
+func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool) (changedCount int, err error) {
+	var target replica.Replica = s.repairer.local
+	if isWriteBack {
+		target = writeBackTarget{target}
+	}
 	for attempt := 0; len(keys) > 0; attempt++ {
 		if attempt == fetchAttempts {
 			return changedCount, unpulledKeysError{fmt.Errorf(
@@ -112,7 +133,7 @@ func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int
 			if err != nil {
 				return changedCount, err
 			}
-			count, retry, err := s.apply(ctx, s.repairer.local, reply)
+			count, retry, err := s.apply(ctx, target, reply)
 			if err != nil {
 				return changedCount, err
 			}
@@ -144,23 +165,52 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 		return 0, nil, err
 	}
 	s.proveItems(ctx, request.Items, reply)
-	applied, err := replica.ApplyWithBlobs(ctx, target, request, s.getBlobSources())
-	if err == nil && slices.ContainsFunc(applied.Results, func(result replica.ApplyResult) bool { return result.Outcome == replica.NoSpace }) {
-		err = replica.ErrDiskFull
-	}
+	applied, err := replica.ApplyWithBlobs(ctx, timeoutTarget{target, r.options.CallTimeout}, request, s.getBlobSources())
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)
 	}
+	var refused []record.KeyVersion
 	for index := range request.Items {
-		if fenced || applied.Results[index].Outcome == replica.BlobsMissing {
+		switch {
+		case fenced || applied.Results[index].Outcome == replica.BlobsMissing:
 			retry = append(retry, request.Items[index].Key)
-		} else if applied.Results[index].Changed {
+		case applied.Results[index].Outcome == replica.NoSpace:
+			refused = append(refused, request.Items[index].KeyVersion())
+		case applied.Results[index].Changed:
 			changedCount++
 		}
 	}
 	r.tracker.update(func(state *trackedState) { state.counters.RecordsPulled += int64(changedCount) })
-	return changedCount, retry, nil
+	switch {
+	case len(refused) == 0:
+		return changedCount, retry, nil
+	// A bulk copy must end here, and not fetch the bodies of the rest of its range.
+	case s.marksDamage && reply.End.IsZero():
+		return changedCount, retry, r.markMissing(ctx, refused)
+	}
+	return changedCount, nil, fmt.Errorf("apply %d pulled records: %w", len(refused), replica.ErrDiskFull)
+}
+
+// timeoutTarget bounds each Apply, and not the blob copies between them.
+type timeoutTarget struct {
+	replica.Replica
+	timeout time.Duration
+}
+
+func (t timeoutTarget) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.timeout)
+	defer cancel()
+	return t.Replica.Apply(ctx, request)
+}
+
+// writeBackTarget makes each Apply a write-back.
+type writeBackTarget struct{ replica.Replica }
+
+func (t writeBackTarget) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	writeBack := *request
+	writeBack.WriteBack = true
+	return t.Replica.Apply(ctx, &writeBack)
 }
 
 func (r *Repairer) markSuspect(writes []record.KeyVersion) error {

@@ -58,6 +58,8 @@ func (s *trackedState) getPullProgress() uint64 {
 }
 
 type peerState struct {
+	// tombstonesPulledAt is the peer's digest when a full disk last pulled its tombstones.
+	tombstonesPulledAt record.Digest
 	// status is the last reply to the monitor, or nil if the peer is unreachable.
 	status *replica.StatusReply
 	// stale is whether the disk was stale when it gave that reply.

@@ -61,12 +61,6 @@ func isReproposalOf(item *replica.Item, current *entry) bool {
 	return current.IsLive() && !current.Damaged && item.GetWriteVersion() == current.GetWriteVersion()
 }
 
-// isNewContent reports whether a full disk refuses item. Tombstones and small
-// catalog records use the reserve, because deleting data takes them.
-func (s *Store) isNewContent(item *replica.Item) bool {
-	return !item.Tombstone && len(item.Blobs) == 0 && (item.Key[0] == record.ObjectKeySpace || item.Size > s.options.MaxInlineBytes)
-}
-
 // commitItems validates and prepares items, and then commits decide. The entries
 // in its prefetch are those of the items and then of extraKey, unless that is "".
 func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
@@ -135,10 +129,13 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 				switch {
 				case item.Tombstone && item.Confirmed && t.voting && current.isEmpty():
 					reply.Results[index].Outcome = replica.Stored
-				case t.diskFull && supersedes(item.Item, current) && s.isNewContent(item.Item) && !isReproposalOf(item.Item, current):
+				case supersedes(item.Item, current) && !t.hasSpaceFor(request, item, current):
 					reply.Results[index].Outcome = replica.NoSpace
 				default:
 					reply.Results[index] = t.applyItem(item, current, current)
+					if request.WriteBack {
+						s.blobs.markWriteBack(reply.Results[index].MissingBlobs)
+					}
 				}
 			}
 			return nil

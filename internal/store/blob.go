@@ -66,7 +66,7 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 // writeChunk appends a chunk that the blob lacks, and completes the blob with
 // the last one.
 func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) error {
-	if s.isDiskFull() {
+	if !s.hasSpaceForChunk(int64(len(request.Data)), s.blobs.copyState(request.ID).isWriteBack) {
 		return replica.ErrDiskFull
 	}
 	path, end := s.getBlobPath(request.ID, partialSuffix), request.Offset+int64(len(request.Data))
@@ -80,16 +80,24 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		state.writtenBytes = 0
 		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", request.ID, replica.ErrGone)
 	}
-	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	err := s.writeWithSpare(func() (err error) {
+		file, err = s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		return err
+	})
 	if err != nil {
 		return s.handleWriteError(err)
 	}
 	defer file.Close()
 	if end > state.writtenBytes {
 		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
-		if _, err = file.WriteAt(request.Data, chunk.offset); err == nil {
-			_, err = file.WriteAt(appendChecksums(nil, chunk.seed, request.Data), chunk.offset+chunk.size)
-		}
+		err := s.writeWithSpare(func() error {
+			_, err := file.WriteAt(request.Data, chunk.offset)
+			if err == nil {
+				_, err = file.WriteAt(appendChecksums(nil, chunk.seed, request.Data), chunk.offset+chunk.size)
+			}
+			return err
+		})
 		if err != nil {
 			return s.handleWriteError(err)
 		}
@@ -104,7 +112,10 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		// dirty pages do not accumulate ahead of the log's syncs.
 		_, err = file.SyncTo(getStoredSize(end))
 	}
-	if err != nil {
+	if isTransient(err) {
+		state.writtenBytes = 0 // Any chunk may be lost, so the sender must start again.
+		return fmt.Errorf("sync blob %s: %w: %w", request.ID, replica.ErrOverloaded, err)
+	} else if err != nil {
 		return s.fail(fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
 	if !request.Last {
@@ -118,7 +129,8 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 }
 
 func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error {
-	if err := s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix)); errors.Is(err, fs.ErrNotExist) {
+	err := s.writeWithSpare(func() error { return s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix)) })
+	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", replica.ErrGone, err)
 	} else if err != nil {
 		return s.handleWriteError(err)
@@ -132,9 +144,9 @@ func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error 
 // readStoredBlob reads a range of a blob's complete file, or else of its damaged
 // one. The file's size gives that of the blob, so truncation may show as errRange.
 func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
-	file, err := s.fs.Open(s.getBlobPath(id, completeSuffix))
+	file, err := s.options.FS.Open(s.getBlobPath(id, completeSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.fs.Open(s.getBlobPath(id, damagedSuffix))
+		file, err = s.options.FS.Open(s.getBlobPath(id, damagedSuffix))
 	}
 	if err != nil {
 		return nil, err

@@ -39,6 +39,8 @@ type blobState struct {
 	lastUse  time.Time
 	// released means that the blob lost a reference and has not been needed since.
 	released bool
+	// isWriteBack means that a write-back waits for the blob, so a full disk accepts it.
+	isWriteBack bool
 }
 
 // getState returns the state of a blob, which it adds if necessary. The caller
@@ -79,6 +81,16 @@ func (t *blobTable) markNeeded(blobs []record.Blob) {
 		state.released = false
 		state.touch()
 	})
+}
+
+func (t *blobTable) markWriteBack(blobs []record.Blob) {
+	t.update(blobs, func(state *blobState) { state.isWriteBack = true })
+}
+
+// copyState returns the fields of a blob's state. The caller holds its lock.
+func (t *blobTable) copyState(id record.BlobID) (copied blobState) {
+	t.update([]record.Blob{{ID: id}}, func(found *blobState) { copied = *found })
+	return copied
 }
 
 func (t *blobTable) markUsed(id record.BlobID) {
@@ -164,14 +176,10 @@ func (s *Store) collectBlobs(ctx context.Context) error {
 // collectBlob deletes what is no longer needed of a locked blob. It reports
 // whether the table can forget the blob, if useCount is still current.
 func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64, finished bool, err error) {
-	readState := func() (copied blobState) {
-		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) { copied = *found })
-		return copied
-	}
-	before := readState()
+	before := s.blobs.copyState(id)
 	keys, _, err := s.findBlobReferences(id)
 	// A new reference is made under a pin, so an unused blob has none but these.
-	if after := readState(); err != nil || before.users > 1 || after.useCount != before.useCount {
+	if after := s.blobs.copyState(id); err != nil || before.users > 1 || after.useCount != before.useCount {
 		return 0, false, err
 	}
 	idleTime := time.Since(before.lastUse)

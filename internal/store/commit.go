@@ -244,27 +244,51 @@ func (s *Store) rotateSegment(group []*commitRequest) error {
 func (s *Store) appendFrame(data []byte) error {
 	c := &s.committer
 	if c.file == nil {
-		file, err := s.fs.Create(s.getSegmentPath(c.segment), vfs.WriteCategoryUnspecified)
+		err := s.writeWithSpare(func() (err error) {
+			c.file, err = s.fs.Create(s.getSegmentPath(c.segment), vfs.WriteCategoryUnspecified)
+			return err
+		})
 		if err != nil {
 			return s.handleWriteError(err)
 		}
-		c.file = file
 		if err := s.syncDirectory(s.getPath(segmentsName)); err != nil {
 			return s.fail(err)
 		}
 	}
 	started := time.Now()
-	if _, err := c.file.WriteAt(data, c.offset); err != nil {
-		return s.handleWriteError(err)
-	}
-	if err := c.file.SyncData(); err != nil {
-		return s.fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
+	err := s.retryTransient(func() error {
+		if err := s.writeFrame(data); err != nil {
+			return err
+		}
+		err := c.file.SyncData()
+		if err != nil && !isTransient(err) {
+			return s.fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	c.offset += int64(len(data))
 	s.counters.commits.Add(1)
 	s.counters.logBytes.Add(uint64(len(data)))
 	s.counters.syncNanoseconds.Add(uint64(time.Since(started)))
 	return nil
+}
+
+// writeFrame writes data at the end of the log. If that takes spare space, it keeps
+// some for the next frames, before another program uses it.
+func (s *Store) writeFrame(data []byte) error {
+	c, attemptCount := &s.committer, 0
+	err := s.writeWithSpare(func() error {
+		attemptCount++
+		_, err := c.file.WriteAt(data, c.offset)
+		return err
+	})
+	if err == nil && attemptCount > 1 {
+		_ = c.file.Preallocate(c.offset+int64(len(data)), s.getSpareFileBytes()/2) // The frame does not depend on it.
+	}
+	return s.handleWriteError(err)
 }
 
 // startFlush starts an index flush once the previous one has finished, which

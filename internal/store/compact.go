@@ -3,9 +3,12 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
+
+	"plenum/internal/replica"
 )
 
 const (
@@ -20,11 +23,7 @@ const (
 
 // runCompactions reclaims space until the store stops.
 func (s *Store) runCompactions() {
-	for {
-		s.logFailure("allocating spare space", s.allocateSpareSpace())
-		if s.sleep(s.running, s.options.CompactionInterval) != nil {
-			return
-		}
+	for s.sleep(s.running, s.options.CompactionInterval) == nil {
 		s.logFailure("compaction", s.counters.jobs.segmentCompaction.runStep(func() error {
 			return s.reclaimSpace(s.running, s.options.SegmentBytes/16)
 		}))
@@ -62,6 +61,7 @@ func (s *Store) recordMaintenanceProgress() {
 // dead, the current one only from minCurrentBytes on.
 func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	defer s.measureIndex()
+	defer s.restoreSpareSpace()
 	if err := s.withMaintenanceSlot(ctx, func() error { return s.collectBlobs(ctx) }); err != nil {
 		return err
 	}
@@ -160,7 +160,8 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 // compaction is slowest when writes are fastest, because its commits wait behind
 // theirs, so it must not wait for a full disk to catch up.
 func (s *Store) pace(ctx context.Context, started time.Time) error {
-	if freeBytes, full := s.getFreeSpace(); !s.serving.Load() || full || freeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
+	space := s.measureSpace()
+	if !s.serving.Load() || space.isFull || space.freeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
 		return errors.Join(ctx.Err(), s.Err())
 	}
 	return s.sleep(ctx, 2*time.Since(started))
@@ -173,8 +174,8 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 	if getUsage().liveBytes == 0 {
 		return true, nil
 	}
-	if err := s.makeRoomToRelocate(getUsage().liveBytes); err != nil {
-		return false, err
+	if size := getUsage().liveBytes; !s.hasSpaceToRelocate(size) {
+		return false, fmt.Errorf("%w: no space to copy %d live bytes of segment %d", replica.ErrDiskFull, size, number)
 	}
 	mover := relocator{store: s, started: time.Now()}
 	err = s.scanFrames(number, 0, func(f *frame) error {

@@ -144,29 +144,6 @@ func TestFaultAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
 	}
 }
 
-func TestSpareSpaceLetsDeletesProceedAfterNoSpace(t *testing.T) {
-	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		h.apply(makeObject("o", 1, 20_000))
-		hasSpare := func() bool { return len(h.listFiles("", spareName)) > 0 }
-		time.Sleep(15 * time.Second)
-		h.inject(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileWriteAt && hasSpare() {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		_, err := h.tryApply(makeObject("onew", 2, 1000))
-		require.ErrorIs(t, err, replica.ErrDiskFull)
-		require.Equal(t, replica.NoSpace, h.apply(makeObject("onew", 2, 1000)).Outcome)
-		h.apply(makeTombstone("o", 3))
-		require.NoError(t, h.Compact(background))
-		require.EqualValues(t, 1, h.GetMetrics().DeletedSegments)
-		h.inject(nil)
-		time.Sleep(15 * time.Second)
-		require.True(t, hasSpare())
-	})
-}
-
 func TestFailedSyncStopsTheStoreAndForcesRecovery(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		kept := makeObject("okept", 1, 1000)

@@ -43,7 +43,8 @@ func (s *Store) MarkSuspect(writes []record.KeyVersion) error {
 			return err
 		}
 	}
-	return s.updateKeys(context.Background(), writes, nil, func(t *transaction, index int, current *entry) {
+	checkSpace := func(t *transaction) error { return t.checkSpaceForMarks(len(writes)) }
+	return s.updateKeys(context.Background(), writes, checkSpace, func(t *transaction, index int, current *entry) {
 		if !current.Version.Less(writes[index].Version) {
 			return
 		}

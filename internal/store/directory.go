@@ -21,7 +21,8 @@ const (
 	lockName         = "LOCK"
 	identityName     = "IDENTITY"
 	rebuildName      = "REBUILD" // Requests an index rebuild at the next Open.
-	spareName        = "SPARE"   // Holds space that is released on ENOSPC.
+	sparesName       = "spares"
+	format1SpareName = "SPARE"
 	indexName        = "index"
 	corruptIndexName = "index.corrupt"
 	segmentsName     = "segments"
@@ -62,7 +63,10 @@ func (s *Store) prepareDirectory() error {
 	if err := s.lockDirectory(); err != nil {
 		return err
 	}
-	s.limitSegmentSize()
+	s.scaleToDisk()
+	if err := s.countSpareFiles(); err != nil {
+		return err
+	}
 	err := s.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.writeIdentity()
@@ -82,8 +86,8 @@ func (s *Store) prepareDirectory() error {
 		}
 	}
 	// A killed process may have left directory entries that are not durable.
-	for _, path := range []string{s.getPath(segmentsName), s.getPath(blobsName), s.getPath(indexName), s.getPath()} {
-		if err := errors.Join(s.fs.MkdirAll(path, 0o700), s.syncDirectory(path)); err != nil {
+	for _, name := range []string{segmentsName, blobsName, indexName, sparesName, ""} {
+		if err := errors.Join(s.makeDirectory(s.getPath(name)), s.syncDirectory(s.getPath(name))); err != nil {
 			return err
 		}
 	}
@@ -126,17 +130,21 @@ func (s *Store) saveIdentity() error {
 	return s.writeFile(identityName, func(file io.Writer) error { return json.NewEncoder(file).Encode(s.identity) })
 }
 
-// writeFile atomically and durably creates a file in the data directory.
+// writeFile atomically and durably creates a file in the data directory. It may
+// call write more than once.
 func (s *Store) writeFile(name string, write func(io.Writer) error) error {
 	temporaryPath := s.getPath(name + ".tmp")
-	file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	replace := func() error {
+		file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		return s.fs.Rename(temporaryPath, s.getPath(name))
 	}
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := s.fs.Rename(temporaryPath, s.getPath(name)); err != nil {
+	if err := s.writeWithSpare(func() error { return s.retryTransient(replace) }); err != nil {
 		return err
 	}
 	return s.syncDirectory(s.getPath())
@@ -151,10 +159,14 @@ func (s *Store) createDirectory(path string) error {
 	if err := s.createDirectory(parent); err != nil {
 		return err
 	}
-	if err := s.fs.MkdirAll(path, 0o700); err != nil {
+	if err := s.makeDirectory(path); err != nil {
 		return err
 	}
 	return s.syncDirectory(parent)
+}
+
+func (s *Store) makeDirectory(path string) error {
+	return s.writeWithSpare(func() error { return s.fs.MkdirAll(path, 0o700) })
 }
 
 func (s *Store) syncDirectory(path string) error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"time"
@@ -10,11 +11,15 @@ import (
 	"plenum/internal/replica"
 )
 
-const indexRetryInterval = 100 * time.Millisecond
+const (
+	indexRetryInterval = 100 * time.Millisecond
+	// compactionWriteCategory is how Pebble labels the files of a compaction.
+	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
 
 // indexFS is the file system as Pebble sees it. Pebble retries a failed flush in
 // a busy loop, and cannot survive a failed change to its manifest. So a write that
-// lacks space waits for it, and any other failure stops the store.
+// lacks space waits for it, and any failure that is not transient stops the store.
 //
 // A stopped store discards every change, which leaves the files as a crash would.
 // Only writes to tables report that. All else reports success, so callers must
@@ -26,18 +31,23 @@ type indexFS struct {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// retryWrite returns nil, or Store.Err if write has not succeeded.
-func (f *indexFS) retryWrite(write func() error) error {
+// retryWrite returns nil, or Store.Err if write has not succeeded. No request waits
+// for a compaction, so one uses neither the spare space nor what was released of it.
+func (f *indexFS) retryWrite(category vfs.DiskWriteCategory, write func() error) error {
 	s := f.store
-	for attempt := 0; s.Err() == nil; attempt++ {
-		err := s.handleWriteError(write())
+	for s.Err() == nil {
+		err := replica.ErrDiskFull
+		if category != compactionWriteCategory {
+			err = s.handleWriteError(s.writeWithSpare(write))
+		} else if !s.spare.isDepleted.Load() {
+			err = s.handleWriteError(write())
+		}
 		if !errors.Is(err, replica.ErrDiskFull) {
 			return err
 		}
-		if attempt > 0 && !s.serving.Load() {
-			s.stop(errors.Join(replica.ErrFailed, err)) // Open and Close must return.
+		if category == compactionWriteCategory || !s.abortOpenOrClose(err) {
+			_ = s.sleep(s.running, indexRetryInterval)
 		}
-		_ = s.sleep(s.running, indexRetryInterval)
 	}
 	return s.Err()
 }
@@ -52,14 +62,18 @@ func (f *indexFS) tryOnce(change func() error) {
 }
 
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// A marker names a manifest, and Pebble does not make that name durable first.
+	if strings.HasPrefix(f.PathBase(name), "marker.") {
+		f.tryOnce(func() error { return f.store.syncDirectory(f.PathDir(name)) })
+	}
 	var file vfs.File
-	err := f.retryWrite(func() (err error) {
+	err := f.retryWrite(category, func() (err error) {
 		file, err = f.FS.Create(name, category)
 		return err
 	})
 	switch {
 	case err == nil:
-		return &indexFile{File: file, fs: f, table: isTable(name)}, nil
+		return &indexFile{File: file, fs: f, category: category, table: isTable(name)}, nil
 	case !isTable(name):
 		return vfs.NewMem().Create("discarded", category)
 	}
@@ -79,8 +93,18 @@ func (f *indexFS) OpenDir(name string) (vfs.File, error) {
 	return &indexFile{File: file, fs: f}, nil
 }
 
+// List hides the error of a stopped store, because pebble.Open leaks a goroutine if its
+// last step fails.
+func (f *indexFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil && f.store.Err() != nil {
+		err = nil
+	}
+	return names, err
+}
+
 func (f *indexFS) Rename(oldName, newName string) error {
-	_ = f.retryWrite(func() error { return f.FS.Rename(oldName, newName) })
+	_ = f.retryWrite(vfs.WriteCategoryUnspecified, func() error { return f.FS.Rename(oldName, newName) })
 	return nil
 }
 
@@ -91,13 +115,20 @@ func (f *indexFS) Remove(name string) error {
 
 type indexFile struct {
 	vfs.File
-	fs    *indexFS
-	table bool
+	fs       *indexFS
+	category vfs.DiskWriteCategory
+	table    bool
+	// unsynced has the bytes from syncedSize on, unless the file is a table.
+	unsynced   []byte
+	syncedSize int64
 }
 
 func (f *indexFile) Write(data []byte) (int, error) {
+	if !f.table {
+		f.unsynced = append(f.unsynced, data...)
+	}
 	var written int
-	err := f.fs.retryWrite(func() error {
+	err := f.fs.retryWrite(f.category, func() error {
 		count, err := f.File.Write(data[written:])
 		written += count
 		return err
@@ -108,20 +139,43 @@ func (f *indexFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (f *indexFile) Sync() error {
-	f.fs.tryOnce(f.File.Sync)
-	return nil
+// runSync handles a transient failure of sync by having the data written again: Pebble
+// replaces a table whose sync fails, and any other file is rewritten from unsynced.
+func (f *indexFile) runSync(sync func() error) (tableError error) {
+	s := f.fs.store
+	f.fs.tryOnce(func() error {
+		err := sync()
+		if !isTransient(err) {
+			return err
+		}
+		if f.table {
+			tableError = err
+			return s.waitForResources(err)
+		}
+		return s.retryTransient(func() error {
+			if _, err := f.WriteAt(bytes.Clone(f.unsynced), f.syncedSize); err != nil {
+				return err
+			}
+			return sync()
+		})
+	})
+	return tableError
 }
 
-func (f *indexFile) SyncData() error {
-	f.fs.tryOnce(f.File.SyncData)
-	return nil
+func (f *indexFile) runFullSync(sync func() error) error {
+	err := f.runSync(sync)
+	f.unsynced, f.syncedSize = nil, f.syncedSize+int64(len(f.unsynced))
+	return err
 }
 
-func (f *indexFile) SyncTo(length int64) (fullSync bool, _ error) {
-	f.fs.tryOnce(func() (err error) {
+func (f *indexFile) Sync() error { return f.runFullSync(f.File.Sync) }
+
+func (f *indexFile) SyncData() error { return f.runFullSync(f.File.SyncData) }
+
+func (f *indexFile) SyncTo(length int64) (fullSync bool, err error) {
+	err = f.runSync(func() (err error) {
 		fullSync, err = f.File.SyncTo(length)
 		return err
 	})
-	return fullSync, nil
+	return fullSync, err
 }

@@ -85,9 +85,3 @@ func (s *Store) GetJobStates() []replica.JobState {
 		jobs.fileCheck.getState("file check", diskCause),
 	}
 }
-
-// hasWriteLackedSpace reports whether a write has just failed for lack of space.
-func (s *Store) hasWriteLackedSpace() bool {
-	last := s.lastNoSpace.Load()
-	return last != nil && time.Since(*last) < noSpaceBackoff
-}

@@ -31,6 +31,9 @@ type segment struct {
 	stuckBytes int64
 }
 
+// getRetainedBytes returns the most that a compaction of the segment writes.
+func (g *segment) getRetainedBytes() int64 { return g.liveBytes }
+
 func (g *segment) Code(c *wire.Codec) {
 	wire.Int(c, &g.size)
 	wire.Int(c, &g.liveBytes)
@@ -133,7 +136,7 @@ func (s *Store) openSegment(number uint64) (*sharedFile, error) {
 		return cached.(*sharedFile), nil
 	}
 	removals := c.removals.Load()
-	opened, err := s.fs.Open(s.getSegmentPath(number), vfs.RandomReadsOption)
+	opened, err := s.options.FS.Open(s.getSegmentPath(number), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +174,8 @@ func (c *fileCache) forget(number uint64) {
 }
 
 func (c *fileCache) evictAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, number := range c.opened {
 		c.evict(number)
 	}

@@ -36,9 +36,23 @@ var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
 //     deciding anything, and the index is always the result of a prefix of the
 //     log, whose end it stores.
 //   - A segment is deleted only when a flushed index no longer refers to it.
-//   - After a failed sync nothing is written or acknowledged again.
+//   - A failed sync is never just repeated. After a transient error the data is
+//     written again, and after any other nothing is written or acknowledged.
+//
+// A goroutine takes these in the order shown, and never waits for an earlier one:
+//
+//  1. maintenanceSlot.
+//  2. The lock of one blob.
+//  3. The committer, by waiting for a commit. So decide functions take neither of the above.
+//  4. publishMutex.
+//  5. Pebble's own locks. Its callbacks and indexFS run under them.
+//  6. spare.mutex.
+//  7. membershipMutex, which fail takes, or the mutex of one of queue, segments,
+//     files and blobs. These are leaves.
 type Store struct {
-	options  Options
+	options Options
+	// fs waits for descriptors and memory. Reads of content use options.FS, and fail
+	// instead, because a peer can serve them.
 	fs       vfs.FS
 	identity identity
 	lock     io.Closer
@@ -77,9 +91,13 @@ type Store struct {
 	// compactionBacklog is the dead space that the current compaction pass frees.
 	compactionBacklog atomic.Int64
 
-	counters    counters
-	indexBytes  atomic.Int64
-	lastNoSpace atomic.Pointer[time.Time]
+	counters   counters
+	indexBytes atomic.Int64
+
+	// headroomBytes is the part of the spare space that is not for compaction.
+	headroomBytes                 int64
+	spare                         spareSpace
+	lastNoSpace, lastTransientLog atomic.Pointer[time.Time]
 
 	// running ends when the store stops. Its cause wraps replica.ErrFailed.
 	running context.Context
@@ -102,7 +120,7 @@ const closedBias = -1 << 40
 
 func newStore(options Options) *Store {
 	s := &Store{options: options.withDefaults(), drained: make(chan struct{}, 1), maintenanceSlot: make(chan struct{}, 1)}
-	s.fs, s.closing = s.options.FS, make(chan struct{})
+	s.fs, s.closing, s.headroomBytes = transientFS{s.options.FS, s}, make(chan struct{}), maxHeadroomBytes
 	s.running, s.stop = context.WithCancelCause(context.Background())
 	s.membership.Store(&membership{})
 	s.contents.Store(&contents{})
@@ -121,14 +139,22 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store: member %d of %d is invalid; a cluster has 1 to %d members",
 			options.Member, options.MemberCount, record.MaxMembers)
 	}
-	s, err := openOnce(options)
+	s, err := openWithRetries(options)
 	if errors.Is(err, ErrReopen) {
-		s, err = openOnce(options)
+		s, err = openWithRetries(options)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, err)
 	}
 	return s, nil
+}
+
+func openWithRetries(options Options) (*Store, error) {
+	for deadline := time.Now().Add(openRetryTimeout); ; time.Sleep(transientRetryInterval) {
+		if s, err := openOnce(options); !isTransient(err) || time.Now().After(deadline) {
+			return s, err
+		}
+	}
 }
 
 func openOnce(options Options) (*Store, error) {
@@ -152,9 +178,11 @@ func (s *Store) start() error {
 	if err := s.restoreMembership(); err != nil {
 		return err
 	}
+	s.restoreSpareSpace()
 	s.serving.Store(true)
 	s.measureIndex()
 	s.goroutines.Go(s.runMarkUpdates)
+	s.goroutines.Go(s.runSpareUpdates)
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runFileChecks)
 	s.goroutines.Go(func() { s.runIndexCompactions(&s.listingDeletions, maxListingPause) })
@@ -212,6 +240,16 @@ func (s *Store) fail(cause error) error {
 		}
 	})
 	return s.Err()
+}
+
+// abortOpenOrClose stops the store if one of those is in progress, since neither may
+// wait for cause to end, and reports whether it did. The witness stays, as after a kill.
+func (s *Store) abortOpenOrClose(cause error) bool {
+	isAborted := !s.serving.Load()
+	if isAborted {
+		s.stop(fmt.Errorf("%w: %w", replica.ErrFailed, cause))
+	}
+	return isAborted
 }
 
 func (s *Store) logFailure(operation string, err error) {

@@ -75,7 +75,7 @@ func TestIncarnationsAndEpochs(t *testing.T) {
 		require.Error(t, h.Drop(nil))
 		h.ObserveIncarnations(&record.Incarnations{1, 4})
 		require.True(t, h.GetHeader().Voting)
-		_, err := h.GetStatus(background, &replica.StatusRequest{Record: &record.Incarnations{0, 4}})
+		_, err := h.MergeGossip(background, &replica.Gossip{Incarnations: record.Incarnations{0, 4}})
 		require.NoError(t, err)
 		h.crash()
 		require.Equal(t, record.Incarnations{1, 4}, h.GetHeader().Incarnations)

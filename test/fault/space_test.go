@@ -40,7 +40,7 @@ func TestFullDiskRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 			c := newCluster(t, 3, func(node *harness.Node) {
 				require.NoError(t, os.MkdirAll(node.GetDataDirectory(), 0o700))
 				if err := syscall.Mount("tmpfs", node.GetDataDirectory(), "tmpfs", 0, fmt.Sprintf("size=%d", diskBytes)); err != nil {
-					t.Skipf("cannot mount a tmpfs: %v", err)
+					harness.ReportMissingTool(t, "cannot mount a tmpfs: %v", err)
 				}
 				t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.GetDataDirectory(), syscall.MNT_DETACH)) })
 			})
