@@ -77,7 +77,8 @@ func (s *stubReplica) Apply(ctx context.Context, request *replica.ApplyRequest) 
 	if !bytes.Equal(item.Body, testContent[item.Version.Time:][:item.Size]) {
 		return nil, replica.ErrDamaged
 	}
-	return &replica.ApplyReply{Header: replica.Header{ClockFloor: item.Version.Time}}, nil
+	results := make([]replica.ApplyResult, len(request.Items))
+	return &replica.ApplyReply{Header: replica.Header{ClockFloor: item.Version.Time}, Results: results}, nil
 }
 
 func (s *stubReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {

@@ -41,6 +41,10 @@ func (c *Coordinator) BeginConditionalWrite(ctx context.Context, key string, rea
 	if key == "" || !record.HasPromises(key) {
 		return nil, fmt.Errorf("key %q is not in a key space with conditional writes", key)
 	}
+	return beginUnfenced(func() (*ConditionalWrite, error) { return c.beginConditionalWrite(ctx, key, readKeys, condition) })
+}
+
+func (c *Coordinator) beginConditionalWrite(ctx context.Context, key string, readKeys []string, condition Condition) (*ConditionalWrite, error) {
 	w := &ConditionalWrite{operation: register.Operation{Kind: register.Conditional, Check: condition.Check}}
 	w.begin(c)
 	// A prepare denies the votes of concurrent writes, so one that is likely to
@@ -49,7 +53,7 @@ func (c *Coordinator) BeginConditionalWrite(ctx context.Context, key string, rea
 	if !condition.IsSlow && !c.keyLocks.isLocked(key) && c.cluster.Local.Lookup(key, &local) == nil && condition.Check(&local.Record) == nil {
 		w.operation.Proposal = replica.Proposal{Mode: replica.ModePrepare, Version: c.stampVersions(1)}
 	}
-	values, err := w.queryFirst(ctx, append([]string{key}, readKeys...), []replica.Proposal{w.operation.Proposal})
+	values, err := w.queryKeys(ctx, append([]string{key}, readKeys...), w.operation.Proposal)
 	if err != nil {
 		return nil, err
 	}

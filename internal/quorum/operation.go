@@ -45,6 +45,7 @@ func (o *operation) run(ctx context.Context, wasDenied bool, first *Value) (*Val
 		wasDenied = errors.Is(err, errDenied) || errors.Is(err, ErrBodyGone)
 		if errors.Is(err, replica.ErrFenced) && !o.WasSent() {
 			// Only what has been sent ties an operation to its first epoch.
+			o.Operation = register.Operation{Kind: o.Kind, Check: o.Check}
 			o.origin, wasDenied = o.coordinator.cluster.CaptureOrigin(), true
 		}
 		if err != nil && !wasDenied {
@@ -59,11 +60,12 @@ func (o *operation) advance(ctx context.Context, current *Value) (isFinished boo
 	if err := current.checkDecided(false); err != nil {
 		return false, err
 	}
-	wasPrepare := o.Proposal.Mode == replica.ModePrepare
+	// A first prepare can be too low without any rival, as after a restart of a member.
+	isContended := o.Proposal.Mode == replica.ModePrepare && o.HasFloor()
 	decision := o.Decide(current.getObservation())
 	switch decision.Step {
 	case register.Query:
-		if wasPrepare {
+		if isContended {
 			return false, errDenied
 		}
 		return false, nil
@@ -112,9 +114,7 @@ func (o *operation) query(ctx context.Context) (*Value, error) {
 	if o.Proposal.Mode != replica.ModeRead {
 		o.Proposal.Version = o.coordinator.stampVersions(1)
 	}
-	values := make([]Value, 1)
-	options := readOptions{origin: o.origin, proposals: []replica.Proposal{o.Proposal}}
-	_, err := o.coordinator.read(ctx, []string{o.own.Key}, values, options)
+	values, err := o.queryKeys(ctx, []string{o.own.Key}, o.Proposal)
 	return &values[0], err
 }
 

@@ -63,19 +63,19 @@ func (c *Coordinator) applyToMajority(ctx context.Context, itemCount int, timeou
 	defer context.AfterFunc(ctx, p.cancel)()
 
 	started := time.Now()
-	var denialTimer <-chan time.Time
+	var refusalTimer <-chan time.Time
 	for p.askAll(); p.isOpen(); {
-		isOpen, isDenied := c.assessVotes(p, itemCount)
+		isOpen, isRefused := c.assessVotes(p, itemCount)
 		if !isOpen {
 			break
 		}
-		// A retry is cheaper than waiting for a slow member that may yet vote.
-		if isDenied && denialTimer == nil {
-			denialTimer = time.After(time.Since(started) + c.health.getHedgeDelay())
-		} else if !isDenied {
-			denialTimer = nil
+		// A retry or a blob copy is cheaper than waiting for a slow member that may yet vote.
+		if isRefused && refusalTimer == nil {
+			refusalTimer = time.After(time.Since(started) + c.health.getHedgeDelay())
+		} else if !isRefused {
+			refusalTimer = nil
 		}
-		if !p.receive(denialTimer) {
+		if !p.receive(refusalTimer) {
 			break
 		}
 	}
@@ -97,15 +97,15 @@ func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.Ap
 }
 
 // assessVotes reports whether more replies can commit another item, and whether only
-// promises keep all such items from being committed already.
-func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (isOpen, isDenied bool) {
+// promises and missing blobs keep all such items from being committed already.
+func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (isOpen, isRefused bool) {
 	isMajority := c.configuration.IsMajority
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
 		if isMajority(votes) || !isMajority(votes|p.pending) {
 			continue
 		}
-		if !isMajority(votes | selectByOutcome(p, index, replica.Denied)) {
+		if !isMajority(votes | selectByOutcome(p, index, replica.Denied) | selectByOutcome(p, index, replica.BlobsMissing)) {
 			return true, false
 		}
 		isOpen = true

@@ -48,16 +48,21 @@ func (p *pendingCommit) begin(c *Coordinator) {
 	p.coordinator, p.origin, p.started = c, c.cluster.CaptureOrigin(), time.Now()
 }
 
-// queryFirst runs a query before anything has been sent. If the origin is fenced, as
-// after a pause, the write can therefore still begin again.
-func (p *pendingCommit) queryFirst(ctx context.Context, keys []string, proposals []replica.Proposal) ([]Value, error) {
+// queryKeys reads keys, of which the first ones have proposals.
+func (p *pendingCommit) queryKeys(ctx context.Context, keys []string, proposals ...replica.Proposal) ([]Value, error) {
 	values := make([]Value, len(keys))
 	_, err := p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
+	return values, err
+}
+
+// beginUnfenced runs begin again if its origin is fenced, as after a pause. Nothing has
+// been sent by then, and nothing that the first attempt has learned is kept.
+func beginUnfenced[W any](begin func() (*W, error)) (*W, error) {
+	write, err := begin()
 	if errors.Is(err, replica.ErrFenced) {
-		p.begin(p.coordinator)
-		_, err = p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
+		write, err = begin()
 	}
-	return values, explainWriteFailure(err)
+	return write, explainWriteFailure(err)
 }
 
 // checkClient must pass after a majority has seen a new version of the write, and
@@ -83,6 +88,10 @@ type Write struct {
 // readKeys at quorum. That takes one round trip, or two if a member has seen a
 // higher version.
 func (c *Coordinator) BeginWrite(ctx context.Context, writeKeys, readKeys []string) (*Write, error) {
+	return beginUnfenced(func() (*Write, error) { return c.beginWrite(ctx, writeKeys, readKeys) })
+}
+
+func (c *Coordinator) beginWrite(ctx context.Context, writeKeys, readKeys []string) (*Write, error) {
 	w := &Write{keys: writeKeys, operations: make([]register.Operation, len(writeKeys))}
 	w.begin(c)
 	for index := range w.operations {
@@ -109,7 +118,7 @@ func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isP
 		proposals[index] = w.operations[index].Proposal
 		version.Time++
 	}
-	values, err = w.queryFirst(ctx, keys, proposals)
+	values, err = w.queryKeys(ctx, keys, proposals...)
 	if err != nil {
 		return nil, false, err
 	}
@@ -139,6 +148,8 @@ func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []re
 				return fmt.Errorf("key %q is not a write key, or has been committed", item.Key)
 			}
 			item.Record = operations[index].BeginSend(item.Record, nil)
+		} else if record.HasPromises(item.Key) {
+			return fmt.Errorf("key %q has version %s, which was not proposed", item.Key, item.Version)
 		}
 	}
 	results := w.coordinator.replicateCombined(ctx, newApplyRequest(w.origin, guard, items...))

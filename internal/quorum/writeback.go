@@ -18,34 +18,48 @@ import (
 const maxParallelWriteBacks = 16
 
 // writeBackAll replaces each value with a committed one: itself if possible.
-// Concurrent readers of one version share one write-back.
 func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelWriteBacks)
 	for _, value := range values {
-		write, size, holders := value.KeyVersion(), value.BodySize(), value.holders
 		group.Go(func() error {
-			if value.mayBePurged {
-				if err := c.checkStillHeld(ctx, write, holders); err != nil {
-					return err
-				}
+			item, err := c.shareWriteBack(ctx, value)
+			if err == nil {
+				value.setCommitted(item, len(values) == 1)
 			}
-			if ctx.Err() == nil {
-				select {
-				case result := <-c.writeBacks.DoChan(write.Version.String()+write.Key, func() (any, error) {
-					return c.writeBack(write, size, holders)
-				}):
-					if result.Err == nil {
-						value.setCommitted(result.Val.(*replica.Item), len(values) == 1)
-					}
-					return result.Err
-				case <-ctx.Done():
-				}
-			}
-			return fmt.Errorf("%w: write-back: %w", ErrNoQuorum, ctx.Err())
+			return err
 		})
 	}
 	return group.Wait()
+}
+
+// shareWriteBack is writeBack, which concurrent readers of one version run only once.
+func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replica.Item, error) {
+	write, size, holders := value.KeyVersion(), value.BodySize(), value.holders
+	if value.mayBePurged {
+		if err := c.checkStillHeld(ctx, write, holders); err != nil {
+			return nil, err
+		}
+	}
+	if ctx.Err() == nil {
+		isInitiator := false
+		results := c.writeBacks.DoChan(write.Version.String()+write.Key, func() (any, error) {
+			isInitiator = true
+			return c.writeBack(write, size, holders)
+		})
+		select {
+		case result := <-results:
+			item := result.Val.(*replica.Item)
+			// An older record was current at some time after the initiator's query, which
+			// may be before this reader began.
+			if result.Err == nil && !isInitiator && item.Version.Less(write.Version) {
+				return nil, ErrBodyGone
+			}
+			return item, result.Err
+		case <-ctx.Done():
+		}
+	}
+	return nil, fmt.Errorf("%w: write-back: %w", ErrNoQuorum, ctx.Err())
 }
 
 // checkStillHeld returns ErrBodyGone unless one of holders has exactly write now.

@@ -1,11 +1,20 @@
 package register
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+)
 
 // Clock is a member's hybrid logical clock, in microseconds. It follows the highest
 // wall clock in the cluster, so that a first proposal is usually high enough and
 // the version index grows at its end. No result depends on it.
-type Clock struct{ time atomic.Uint64 }
+type Clock struct {
+	// Every write changes time, so it shares no cache line with what reads load.
+	_    cpu.CacheLinePad
+	time atomic.Uint64
+	_    cpu.CacheLinePad
+}
 
 // Get returns the highest time so far.
 func (c *Clock) Get() uint64 { return c.time.Load() }

@@ -158,6 +158,9 @@ func (o *Operation) BeginSend(own record.Record, base *record.Record) record.Rec
 	return own
 }
 
+// HasFloor reports whether a majority has answered an earlier proposal.
+func (o *Operation) HasFloor() bool { return o.hasFloor }
+
 // WasSent reports whether the operation's own write may take effect.
 func (o *Operation) WasSent() bool { return !o.firstSent.IsZero() }
 

@@ -13,7 +13,7 @@ import (
 const minRangeProofItems = 64
 
 // proveItems sets Committed on each item that this member could otherwise store only
-// as tentative, if a cover of the voters holds it as votes. source is the donor's reply
+// as tentative, if enough voters hold it as votes. source is the donor's reply
 // with those items. Without a proof the record is still stored, so no error is returned.
 func (s *session) proveItems(ctx context.Context, items []replica.Item, source *replica.FetchReply) {
 	r := s.repairer
@@ -26,7 +26,7 @@ func (s *session) proveItems(ctx context.Context, items []replica.Item, source *
 	if len(unproven) == 0 {
 		return
 	}
-	p := &proof{Repairer: r, votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
+	p := &proof{Repairer: r, isRecovering: !r.isVoting(), votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
 	for index, item := range unproven {
 		p.writes = append(p.writes, item.KeyVersion())
 		if item.IsVote() {
@@ -40,7 +40,7 @@ func (s *session) proveItems(ctx context.Context, items []replica.Item, source *
 	candidates := r.selectPeers(&state, (*peerState).isVoter)
 	position := slices.Index(candidates, s.member)
 	candidates = slices.Concat(candidates[position+1:], candidates[:max(position, 0)])
-	firstCount := min(r.cluster.Cover()-1, len(candidates))
+	firstCount := min(r.cluster.Majority()-1, len(candidates))
 	p.askVoters(ctx, candidates[:firstCount])
 	p.askVoters(ctx, candidates[firstCount:])
 	for index, item := range unproven {
@@ -64,8 +64,9 @@ func summarizeFetch(reply *replica.FetchReply) *replica.Summary {
 // proof collects the votes for some writes.
 type proof struct {
 	*Repairer
-	replies cluster.Replies
-	writes  []record.KeyVersion
+	isRecovering bool
+	replies      cluster.Replies
+	writes       []record.KeyVersion
 	// votes has the members that hold each write as a vote.
 	votes []cluster.Set
 	// summary, unless nil, is that of a range with all writes.
@@ -79,8 +80,11 @@ func (p *proof) countReply(member int, header *replica.Header) {
 	p.replies.Observe(new(p.local.GetHeader().Incarnations))
 }
 
+// isProven needs a majority, or on a recovering member a cover. With an even member count,
+// a voter could itself complete the cover that lets the provers forget the write.
 func (p *proof) isProven(index int) bool {
-	return p.cluster.GetConfiguration().IsCover(p.votes[index] & p.replies.Voters)
+	configuration, votes := p.cluster.GetConfiguration(), p.votes[index]&p.replies.Voters
+	return configuration.IsMajority(votes) || p.isRecovering && configuration.IsCover(votes)
 }
 
 // askVoters asks members about the writes that are not proven yet.

@@ -95,8 +95,8 @@ func (e *Entry) Code(c *wire.Codec) {
 type Item struct {
 	Entry
 	Body []byte
-	// Committed means that the sender has seen a cover of the members hold this
-	// version as votes. Every later prepare then finds it, so it gets a vote
+	// Committed means that the sender has seen a majority hold this version as
+	// votes, or for a recovering receiver a cover. Every later prepare then finds it, so it gets a vote
 	// whatever the receiver has promised.
 	Committed bool
 }

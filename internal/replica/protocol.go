@@ -124,5 +124,8 @@ func callInVersion[R any, P wire.Pointer[R]](
 	if err := version.Decode(data[1:], P(reply)); err != nil {
 		return nil, fmt.Errorf("reply to method %d: %w", method, err)
 	}
+	if !matchesRequest(request, reply) {
+		return reply, fmt.Errorf("method %d: %w", method, errMismatchedReply)
+	}
 	return reply, nil
 }

@@ -83,7 +83,15 @@ func callMethod(client Replica, method reflect.Method, random *rand.Rand) (reque
 	fillRandomly(random, argument.Elem())
 	results := reflect.ValueOf(client).MethodByName(method.Name).Call([]reflect.Value{reflect.ValueOf(context.Background()), argument})
 	err, _ = results[1].Interface().(error)
-	return argument.Interface(), results[0].Interface(), err
+	return argument.Interface(), results[0].Interface(), ignoreMismatch(err)
+}
+
+// ignoreMismatch accepts a random reply, which decodes but need not answer its request.
+func ignoreMismatch(err error) error {
+	if errors.Is(err, errMismatchedReply) {
+		return nil
+	}
+	return err
 }
 
 var allMethods = slices.Collect(reflect.TypeFor[Replica]().Methods())
@@ -115,10 +123,10 @@ func TestBackgroundRequestsUseRepairLane(t *testing.T) {
 	var lanes []Lane
 	for _, background := range []bool{false, true} {
 		_, err := client.Apply(t.Context(), &ApplyRequest{Background: background})
-		require.NoError(t, err)
+		require.NoError(t, ignoreMismatch(err))
 		lanes = append(lanes, target.lane)
 		_, err = client.Fetch(t.Context(), &FetchRequest{Background: background})
-		require.NoError(t, err)
+		require.NoError(t, ignoreMismatch(err))
 		lanes = append(lanes, target.lane)
 	}
 	require.Equal(t, []Lane{LaneWrite, LaneRead, LaneRepair, LaneRepair}, lanes)

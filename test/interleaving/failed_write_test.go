@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -151,26 +150,16 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 // the purge. The write-back of an earlier read, which it could share, still succeeds.
 func TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack(t *testing.T) {
 	runProtocolScript(t, func(s *script) {
-		startRead := func() <-chan string {
-			result := make(chan string, 1)
-			go func() {
-				value, err := s.tryRead(nodeA, key)
-				assert.NoError(s.t, err)
-				result <- value
-			}()
-			time.Sleep(startDelay)
-			return result
-		}
 		s.writeOnly(nodeA, key, "deleted", nodeA)
 		s.separateFromC(nodeA)
 		writeBack := s.Hold(testcluster.Replies("Apply").From(nodeA).And(carriesValue("deleted")))
-		earlier := startRead()
+		earlier := s.startRead(nodeA)
 		s.Heal()
 		heldDelete, deleted := s.holdPlain(nodeB, absent, nodeA)
 		require.NoError(s.t, <-deleted)
 
 		queries := s.Hold(testcluster.Requests("Query").From(nodeA))
-		later := startRead()
+		later := s.startRead(nodeA)
 		heldDelete.Release()
 		s.startCollection(nodeB)
 		s.waitUntilPurged(nodeA, nodeB, nodeC)

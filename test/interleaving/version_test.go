@@ -13,8 +13,8 @@ import (
 )
 
 // getVersion returns the version of the first item of an Apply call.
-func getVersion(message testcluster.Message) record.Version {
-	return message.Request.(*replica.ApplyRequest).Items[0].Version
+func getWriteVersion(message testcluster.Message) record.Version {
+	return message.Request.(*replica.ApplyRequest).Items[0].GetWriteVersion()
 }
 
 // A writes with a clock that is ahead. B, whose clock is behind, then overwrites
@@ -69,7 +69,7 @@ func TestPutThatMeetsItsOwnDeleteIsNotStampedAgain(t *testing.T) {
 		require.NoError(s.t, <-result)
 
 		for _, message := range sent.GetMessages() {
-			require.Equal(s.t, getVersion(sent.GetMessages()[0]), getVersion(message))
+			require.Equal(s.t, getWriteVersion(sent.GetMessages()[0]), getWriteVersion(message))
 		}
 		s.requireFinalValue(key, absent)
 	})
