@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,21 @@ func (n *Node) GetPendingCalls() int64 { return n.getProcess().pendingCalls.Load
 
 // IsRunning reports whether the node has a process, paused or not.
 func (n *Node) IsRunning() bool { return n.getProcess().ctx.Err() == nil }
+
+// Server is one process of a node, as its clients see it.
+type Server struct{ process *process }
+
+// GetServer returns the node's newest process.
+func (n *Node) GetServer() Server { return Server{n.getProcess()} }
+
+// GetCatalog returns the process's catalog.
+func (s Server) GetCatalog() *catalog.Catalog { return s.process.catalog }
+
+// GetLifetime returns a context that ends when the process crashes.
+func (s Server) GetLifetime() context.Context { return s.process.ctx }
+
+// WaitUntilRunning waits for the end of a pause. It returns false after a crash.
+func (s Server) WaitUntilRunning() bool { return s.process.waitUntilRunning() }
 
 // IsVoting reports whether the node is running and voting.
 func (n *Node) IsVoting() bool { return n.IsRunning() && n.GetStore().GetHeader().Voting }

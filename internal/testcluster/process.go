@@ -3,6 +3,7 @@ package testcluster
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -36,6 +37,8 @@ type process struct {
 	// ctx ends at the crash.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// shutDown is closed after the crash, once nothing but the store runs.
+	shutDown chan struct{}
 	// crashMutex is held for writing during the crash, which keeps the disk and
 	// the witness as they were at one instant.
 	crashMutex   sync.RWMutex
@@ -50,7 +53,7 @@ type process struct {
 
 func startProcess(n *Node) (*process, error) {
 	c := n.cluster
-	p := &process{node: n}
+	p := &process{node: n, shutDown: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	logger := c.options.Logger.With("node", n.Member)
 
@@ -63,6 +66,8 @@ func startProcess(n *Node) (*process, error) {
 		p.cancel()
 		return nil, err
 	}
+
+	c.tasks.Go(p.closeStoreWhenDue)
 
 	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: localReplica{p.store, peerReplica{p, n.Member}}}
 	for member := range c.Nodes {
@@ -142,10 +147,23 @@ func (p *process) crash(copyDisk func()) {
 	p.node.cluster.tasks.Go(func() {
 		p.coordinator.Close()
 		p.stopRepair()
-		if err := p.store.Close(); err != nil {
-			p.node.cluster.t.Errorf("close the store of node %d: %v", p.node.Member, err)
-		}
+		close(p.shutDown)
 	})
+}
+
+// closeStoreWhenDue closes the store after the crash. If its index is corrupt it
+// does so at once, as a node does in order to reopen it.
+func (p *process) closeStoreWhenDue() {
+	select {
+	case <-p.shutDown:
+	case <-p.store.Stopped():
+		if !errors.Is(p.store.Err(), store.ErrReopen) {
+			<-p.shutDown
+		}
+	}
+	if err := p.store.Close(); err != nil {
+		p.node.cluster.t.Errorf("close the store of node %d: %v", p.node.Member, err)
+	}
 }
 
 // startTask runs task in a goroutine of tasks, unless the process has crashed.
