@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,10 @@ var (
 	holdTime   = flag.Duration("hold", time.Second, "least duration of each fault")
 	interval   = flag.Duration("interval", 100*time.Millisecond, "time between a client's bursts of requests")
 )
+
+// progressBounds leave room for a loaded machine. A node needs about 2 s to notice
+// that a peer has gone silent.
+var progressBounds = history.ProgressBounds{First: 15 * time.Second, Next: 5 * time.Second}
 
 // clockOffsets are the errors of the wall clock, one of which each process start draws.
 var clockOffsets = []time.Duration{0, 3 * time.Second, -3 * time.Second, 40 * time.Second, 5 * time.Hour, -5 * time.Hour}
@@ -55,7 +60,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			stopLoad := s.startLoad(func(ctx context.Context) {
 				s.recorder.Run(ctx, history.Workload{Seed: seed, Interval: *interval})
 			})
-			s.waitForService()
+			s.checkProgress(getIndexes(nodeCount))
 			faults := slices.Concat(processFaults, networkFaults, diskFaults)
 			for range *roundCount {
 				for _, index := range s.random.Perm(len(faults)) {
@@ -64,7 +69,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 					faults[index].inject(s, nodes)
 					// The next fault starts before anti-entropy has caught up.
 					s.waitUntilVoting()
-					s.waitForService()
+					s.checkProgress(getIndexes(nodeCount))
 				}
 			}
 			stopLoad()
@@ -88,34 +93,35 @@ func (s *schedule) watchOperations(endpoints []int, condition func(*history.Oper
 	}
 }
 
-func isAcknowledgedPut(operation *history.Operation) bool {
-	return operation.Kind == history.KindPut && operation.IsSuccess()
-}
-
 func isRefused(operation *history.Operation) bool {
 	return operation.Status == http.StatusServiceUnavailable
 }
 
-func (s *schedule) waitForService() {
+// checkProgress requires each of the endpoints, which reach each other, to answer
+// every kind of request within progressBounds.
+func (s *schedule) checkProgress(endpoints []int) {
 	s.t.Helper()
-	s.waitUntil("each node acknowledges a write", s.watchOperations(getIndexes(nodeCount), isAcknowledgedPut))
+	// A node may notice earlier damage only now, and must then stop voting.
+	// That excuses the others only if they are no longer a majority.
+	hasLostMajority := func() bool {
+		return len(slices.DeleteFunc(slices.Clone(endpoints), func(index int) bool {
+			node := s.Nodes[index]
+			return slices.Contains(s.damagedNodes, index) && node.Probe("/-/live") && !node.Probe("/-/voting")
+		})) <= nodeCount/2
+	}
+	if err := s.recorder.CheckProgress(s.t.Context(), endpoints, progressBounds); err != nil && !hasLostMajority() {
+		require.NoError(s.t, err)
+	}
 }
 
-// holdFault keeps the current fault in place until the serving endpoints have
-// acknowledged writes and the refusing ones have answered 503. It records that
-// the latter had no majority.
+// holdFault keeps the current fault in place until the serving endpoints have made
+// progress and the refusing ones have answered 503. It records that the latter had
+// no majority, so the checker requires that they refused every request within 2 s.
 func (s *schedule) holdFault(serving, refusing []int) {
 	s.t.Helper()
-	start, haveServed := s.recorder.GetTime(), s.watchOperations(serving, isAcknowledgedPut)
+	start := s.recorder.GetTime()
 	s.waitUntil(fmt.Sprintf("nodes %v answer 503", refusing), s.watchOperations(refusing, isRefused))
-	s.waitUntil(fmt.Sprintf("nodes %v acknowledge a write", serving), func() bool {
-		// A node may notice earlier damage only now, and must then stop voting.
-		// That excuses the others only if they are no longer a majority.
-		voters := slices.DeleteFunc(slices.Clone(serving), func(index int) bool {
-			return slices.Contains(s.damagedNodes, index) && s.Nodes[index].Probe("/-/live") && !s.Nodes[index].Probe("/-/voting")
-		})
-		return haveServed() || len(voters) <= nodeCount/2
-	})
+	s.checkProgress(serving)
 	time.Sleep(start + *holdTime - s.recorder.GetTime())
 	s.recorder.AddOutage(start, refusing)
 }
@@ -180,6 +186,16 @@ var processFaults = []fault{
 		s.pauseNodes(nodes[3])
 		s.holdFault(nil, nodes[4:])
 		s.resumeNodes(nodes[:4]...)
+	}},
+	{"abandon writes in the sockets of paused nodes", func(s *schedule, nodes []int) {
+		s.pauseNodes(nodes[:3]...)
+		s.holdFault(nodes[3:], nil)
+		var clients sync.WaitGroup
+		for index := range 60 {
+			clients.Go(func() { s.recorder.AbandonWrite(s.t.Context(), nodes[index%3], nodes[3+index%4], 50*time.Millisecond) })
+		}
+		clients.Wait()
+		s.resumeNodes(nodes[:3]...)
 	}},
 	{"restart each node gracefully", func(s *schedule, nodes []int) {
 		for _, index := range nodes {

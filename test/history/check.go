@@ -21,14 +21,22 @@ const (
 	RuleStaleRead       Rule = "P2 stale read"
 	RuleContent         Rule = "P2 content matches its ETag"
 	RuleResurrection    Rule = "P3 resurrection"
+	RuleLateWrite       Rule = "P3 failed write overrides a later write"
 	RuleConvergence     Rule = "P3, P5 convergence"
 	RuleLabel           Rule = "P4 label"
 	RuleMajority        Rule = "P4 answer without a majority"
+	RuleRefusalTime     Rule = "P4 refusal within 2 s"
+	RuleCondition       Rule = "P6 conditional write"
+	RuleRefusedWrite    Rule = "P6 refused write takes effect"
 	RuleLinearizability Rule = "P6 linearizability"
 	RuleListing         Rule = "P6 listing"
+	RuleBucket          Rule = "bucket"
 	RuleMultipart       Rule = "multipart"
 	RuleStatus          Rule = "unexpected status"
 )
+
+// maxRefusalTime is the longest that a node without a majority may take to say so.
+const maxRefusalTime = 2 * time.Second
 
 // Violation is a broken rule with its evidence.
 type Violation struct {
@@ -69,36 +77,38 @@ func (r *Report) String() string {
 // checker holds the indexes of one history.
 type checker struct {
 	*History
-	report    Report
-	registers map[objectName]*register
-	// keys are the sorted keys of the registers in the history's bucket.
-	keys []string
+	report  Report
+	buckets map[string]*bucket
+	// contents has the first write of each ETag, whose write ID determines the bytes.
+	contents map[string]Value
 	// hashes caches the expected hash of a range of a write.
 	hashes map[[3]int64]uint64
 }
 
 // Check checks a history against every rule.
 func Check(h *History) *Report {
-	c := &checker{History: h, report: Report{Counts: map[string]int{}}, registers: map[objectName]*register{}, hashes: map[[3]int64]uint64{}}
+	c := &checker{
+		History: h, report: Report{Counts: map[string]int{}},
+		buckets: map[string]*bucket{}, contents: map[string]Value{}, hashes: map[[3]int64]uint64{},
+	}
 	for index := range h.Operations {
-		if operation := &h.Operations[index]; operation.isWrite() && !operation.NotSent {
-			c.getRegister(operation.getObjectName()).addWrite(operation)
+		if operation := &h.Operations[index]; operation.isObjectWrite() {
+			c.addObjectWrite(operation)
 		}
 	}
-	for name, r := range c.registers {
-		r.indexWrites()
-		if name.bucket == h.Bucket {
-			c.keys = append(c.keys, name.key)
-		}
+	for index := range h.Operations {
+		c.addBucketAccesses(&h.Operations[index])
 	}
-	slices.Sort(c.keys)
+	for _, b := range c.buckets {
+		b.buildIndexes()
+	}
 	for index := range h.Operations {
 		c.checkOperation(&h.Operations[index])
 	}
-	for _, name := range slices.SortedFunc(maps.Keys(c.registers), func(a, b objectName) int {
-		return cmp.Or(cmp.Compare(a.bucket, b.bucket), cmp.Compare(a.key, b.key))
-	}) {
-		c.checkRegister(name, c.registers[name])
+	for _, name := range slices.Sorted(maps.Keys(c.buckets)) {
+		for _, r := range c.buckets[name].getRegisters() {
+			c.checkRegister(r)
+		}
 	}
 	return &c.report
 }
@@ -107,35 +117,67 @@ func (c *checker) addViolation(rule Rule, format string, arguments ...any) {
 	c.report.Violations = append(c.report.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
 }
 
-func (c *checker) getRegister(name objectName) *register {
-	if c.registers[name] == nil {
-		c.registers[name] = &register{puts: map[string]*Operation{}}
+func (c *checker) getRegister(operation *Operation) *register {
+	return c.getBucket(operation.Bucket).getObject(operation.Key)
+}
+
+// addObjectWrite adds what a write did, and what its answer says about the key.
+func (c *checker) addObjectWrite(operation *Operation) {
+	r, write := c.getRegister(operation), access{operation: operation, effect: effectStore}
+	switch {
+	case operation.Kind == KindSelfCopy:
+		write.effect, write.value.writeID = effectKeepContent, operation.Value.WriteID
+		write.expected = expectation{test: testExists}
+		if operation.IsSuccess() {
+			write.expected = expectation{test: testEquals, eTag: operation.ResponseETag}
+		}
+	case operation.isPut():
+		write.value = value{eTag: operation.Value.ETag, writeID: operation.Value.WriteID}
+		if _, isKnown := c.contents[operation.Value.ETag]; !isKnown && operation.Kind != KindCopy {
+			c.contents[operation.Value.ETag] = operation.Value
+		}
 	}
-	return c.registers[name]
+	refusal := access{operation: operation}
+	switch condition := operation.Condition; {
+	case condition.IfAbsent:
+		write.expected, refusal.expected = expectAbsent, expectation{test: testExists}
+	case condition.IfMatch != "":
+		write.expected = expectation{test: testEquals, eTag: condition.IfMatch}
+		refusal.expected = expectation{test: testDiffers, eTag: condition.IfMatch}
+	}
+	r.addWrite(write)
+	if operation.Status == http.StatusPreconditionFailed {
+		r.addRead(refusal)
+	} else if operation.Code == CodeNoSuchKey {
+		r.addRead(access{operation: operation, expected: expectAbsent})
+	}
 }
 
 func (c *checker) checkOperation(operation *Operation) {
-	outcome := strings.TrimSpace(fmt.Sprintf("%d %s", operation.Status, operation.Label))
+	name, outcome := string(operation.Kind), strings.TrimSpace(fmt.Sprintf("%d %s", operation.Status, operation.Label))
+	if operation.Condition != (Condition{}) {
+		name += ", conditional"
+	}
 	if operation.Status == 0 {
 		outcome = "no response"
 	}
-	c.report.Counts[fmt.Sprintf("%s: %s", operation.Kind, outcome)]++
+	c.report.Counts[name+": "+outcome]++
 	if !c.isStatusAllowed(operation) {
 		c.addViolation(RuleStatus, "%s", operation)
 	}
-	c.checkMajority(operation)
+	c.checkOutages(operation)
 	switch {
-	case operation.isRead() && operation.isAnswer():
+	case operation.isObjectRead() && operation.isAnswer():
 		c.checkLabel(operation)
-		if operation.Kind == KindList {
-			c.checkPage(operation)
-		} else {
+		if operation.Kind != KindList {
 			c.checkRead(operation)
+		} else if operation.IsSuccess() {
+			c.checkPage(operation)
 		}
 	case !operation.IsSuccess():
 	case operation.Kind == KindCompleteAborted:
 		c.addViolation(RuleMultipart, "an aborted upload was completed: %s", operation)
-	case operation.ResponseETag != operation.Value.ETag:
+	case operation.Kind != KindSelfCopy && operation.ResponseETag != operation.Value.ETag:
 		c.addViolation(RuleContent, "a write was acknowledged with the ETag of other content: %s", operation)
 	}
 }
@@ -143,22 +185,31 @@ func (c *checker) checkOperation(operation *Operation) {
 // isStatusAllowed reports whether a correct cluster may answer so, given that at
 // least one copy of each object is intact.
 func (c *checker) isStatusAllowed(operation *Operation) bool {
+	isKind := func(kinds ...Kind) bool { return slices.Contains(kinds, operation.Kind) }
 	switch operation.Status {
 	case 0, http.StatusServiceUnavailable:
 		return true
 	case http.StatusInsufficientStorage:
-		return !operation.isRead() && operation.Kind != KindDelete
+		return !operation.isObjectRead() && !isKind(KindDelete, KindGetPolicy)
 	case http.StatusRequestedRangeNotSatisfiable:
 		return operation.Offset >= minBodySize
+	case http.StatusPreconditionFailed:
+		return operation.isObjectWrite() && operation.Condition != Condition{}
 	case http.StatusConflict:
-		return operation.Kind == KindDeleteBucket
-	case http.StatusNotFound:
-		if operation.Code == "NoSuchBucket" {
-			return operation.Bucket != c.Bucket && operation.Kind != KindDeleteBucket || operation.Label == LabelPossiblyStale
-		}
-		return operation.Kind == KindGet || operation.Kind == KindHead || operation.Kind == KindCompleteAborted
+		return operation.isConditional() || isKind(KindCreateBucket, KindDeleteBucket)
 	case http.StatusBadRequest:
-		return operation.Code == "RequestTimeout" // The node was paused while it read the body.
+		// RequestTimeout means that the node was paused while it read the body.
+		return operation.Code == "RequestTimeout" || operation.Code == CodeInvalidPart && operation.Upload.IsContested
+	case http.StatusNotFound:
+		switch operation.Code {
+		case CodeNoSuchBucket:
+			return operation.Bucket != c.Bucket && !isKind(KindCreateBucket) || operation.isStale()
+		case CodeNoSuchUpload:
+			return isKind(KindCompleteAborted) || operation.Upload.IsContested
+		case CodeNoSuchPolicy:
+			return isKind(KindGetPolicy)
+		}
+		return isKind(KindGet, KindHead, KindSelfCopy) || operation.isObjectWrite() && operation.Condition.IfMatch != ""
 	}
 	return operation.IsSuccess() && operation.Code != codeMalformedResponse
 }
@@ -175,55 +226,63 @@ func (c *checker) checkLabel(read *Operation) {
 	}
 }
 
-func (c *checker) checkMajority(operation *Operation) {
-	if !slices.ContainsFunc(c.Outages, func(outage Outage) bool {
-		return outage.Start <= operation.Start && operation.End <= outage.End && slices.Contains(outage.Endpoints, operation.Endpoint)
-	}) {
-		return
-	}
-	if operation.Status == http.StatusServiceUnavailable {
-		c.report.Counts["requests refused during an outage"]++
-		c.report.MaxRefusalTime = max(c.report.MaxRefusalTime, operation.End-operation.Start)
-	} else if operation.isAnswer() && operation.Label != LabelPossiblyStale {
-		c.addViolation(RuleMajority, "%s", operation)
+// checkOutages requires that a request to a node without a majority is refused in time.
+func (c *checker) checkOutages(operation *Operation) {
+	for _, outage := range c.Outages {
+		if operation.Start < outage.Start || !slices.Contains(outage.Endpoints, operation.Endpoint) {
+			continue
+		}
+		if !operation.isStale() && min(operation.End, outage.End)-operation.Start > maxRefusalTime {
+			c.addViolation(RuleRefusalTime, "%s", operation)
+		}
+		switch {
+		case operation.End > outage.End:
+		case operation.Status == http.StatusServiceUnavailable:
+			c.report.Counts["requests refused during an outage"]++
+			c.report.MaxRefusalTime = max(c.report.MaxRefusalTime, operation.End-operation.Start)
+		case operation.isAnswer() && !operation.isStale():
+			c.addViolation(RuleMajority, "%s", operation)
+		}
 	}
 }
 
-// checkRead checks a GET or HEAD against the write that its ETag names.
+// checkRead checks a GET or HEAD against the writes that its ETag and write ID name.
 func (c *checker) checkRead(read *Operation) {
+	r := c.getRegister(read)
 	if !read.IsSuccess() {
-		c.getRegister(read.getObjectName()).addObservation(read, nil)
+		r.addRead(access{operation: read, expected: expectAbsent})
 		return
 	}
-	put := c.observeValue(read, read.getObjectName(), read.Value.ETag, read.Value.Size)
-	if put == nil {
+	if !c.checkContentOrigin(read, r, read.Value.ETag, read.Value.Size) {
 		return
 	}
-	if read.Value.WriteID != put.Value.WriteID {
-		c.addViolation(RuleContent, "the metadata is not that of the write:\n\t%s\n\t%s", put, read)
-	} else if read.Kind == KindGet && read.BodyHash != c.computeHash(put.Value, read.Offset, cmp.Or(read.Length, put.Value.Size)) {
-		c.addViolation(RuleContent, "the bytes are not those of the write:\n\t%s\n\t%s", put, read)
+	if !r.hasWriteID(read) {
+		c.addViolation(RuleContent, "the metadata is not that of a write of this content to %s: %s", r.name, read)
+		return
+	}
+	r.addRead(access{operation: read, expected: expectation{testEquals, read.Value.ETag, read.Value.WriteID}})
+	content := c.contents[read.Value.ETag]
+	if read.Kind == KindGet && read.BodyHash != c.computeHash(content, read.Offset, cmp.Or(read.Length, content.Size)) {
+		c.addViolation(RuleContent, "the bytes are not those of write %d: %s", content.WriteID, read)
 	}
 }
 
-// observeValue notes that read returned an object, and returns the write that
-// stored it, or nil if there is none.
-func (c *checker) observeValue(read *Operation, name objectName, eTag string, size int64) *Operation {
-	r := c.getRegister(name)
-	put := r.puts[eTag]
-	if put == nil || put.Start > read.End || put.Value.Size != size {
-		c.addViolation(RuleContent, "no earlier write to %s has ETag %s and size %d: %s", name.key, eTag, size, read)
-		return nil
+// checkContentOrigin reports whether an earlier write to r explains the content that read returned.
+func (c *checker) checkContentOrigin(read *Operation, r *register, eTag string, size int64) bool {
+	isExplained := slices.ContainsFunc(r.writesByETag[eTag], func(write *access) bool {
+		return write.operation.Start <= read.End && write.operation.Value.Size == size && !write.operation.NotSent
+	})
+	if !isExplained {
+		c.addViolation(RuleContent, "no earlier write to %s has ETag %s and size %d: %s", r.name, eTag, size, read)
 	}
-	r.addObservation(read, put)
-	return put
+	return isExplained
 }
 
-func (c *checker) computeHash(value Value, offset, length int64) uint64 {
-	end := min(offset+length, value.Size)
-	cacheKey := [3]int64{int64(value.WriteID), offset, end}
+func (c *checker) computeHash(content Value, offset, length int64) uint64 {
+	end := min(offset+length, content.Size)
+	cacheKey := [3]int64{int64(content.WriteID), offset, end}
 	if _, isCached := c.hashes[cacheKey]; !isCached {
-		c.hashes[cacheKey] = xxh3.Hash(generateBody(value.WriteID, end)[min(offset, end):])
+		c.hashes[cacheKey] = xxh3.Hash(generateBody(content.WriteID, end)[min(offset, end):])
 	}
 	return c.hashes[cacheKey]
 }

@@ -1,5 +1,5 @@
-// Package history records what S3 clients send and receive, and checks the
-// record against Plenum's promises. It shares no code with the product.
+// Package history sends requests as S3 clients do, records what they receive, and
+// checks the record against Plenum's promises. It shares no code with the product.
 package history
 
 import (
@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Kind is the type of an Operation.
 type Kind string
@@ -21,17 +21,34 @@ type Kind string
 // The kinds. DeleteObjects is recorded as one KindDelete per key.
 const (
 	KindPut      Kind = "put"
-	KindComplete Kind = "complete" // The CompleteMultipartUpload that writes the object.
+	KindCopy     Kind = "copy"      // Copies a known value from another key.
+	KindSelfCopy Kind = "self-copy" // Keeps the key's content, and replaces its write ID.
+	KindComplete Kind = "complete"  // A CompleteMultipartUpload that may write the object.
 	KindDelete   Kind = "delete"
 	KindGet      Kind = "get"
 	KindHead     Kind = "head"
 	KindList     Kind = "list" // One page.
 
-	KindUploadStep      Kind = "upload-step"      // Create, part or abort, all of them valid.
+	KindCreateUpload    Kind = "create-upload"
+	KindUploadPart      Kind = "upload-part"
+	KindAbortUpload     Kind = "abort-upload"
 	KindCompleteAgain   Kind = "complete-again"   // Repeats an acknowledged Complete.
 	KindCompleteAborted Kind = "complete-aborted" // Follows an acknowledged Abort.
-	KindCreateBucket    Kind = "create-bucket"
-	KindDeleteBucket    Kind = "delete-bucket"
+
+	KindCreateBucket Kind = "create-bucket"
+	KindDeleteBucket Kind = "delete-bucket"
+	KindPutPolicy    Kind = "put-policy" // Value.WriteID identifies the policy.
+	KindDeletePolicy Kind = "delete-policy"
+	KindGetPolicy    Kind = "get-policy"
+)
+
+// The S3 error codes that the rules distinguish.
+const (
+	CodeNoSuchBucket = "NoSuchBucket"
+	CodeNoSuchKey    = "NoSuchKey"
+	CodeNoSuchUpload = "NoSuchUpload"
+	CodeNoSuchPolicy = "NoSuchBucketPolicy"
+	CodeInvalidPart  = "InvalidPart"
 )
 
 // The values of the x-plenum-consistency response header.
@@ -49,6 +66,13 @@ type Operation struct {
 	Bucket     string
 	// Key is the prefix of a listing.
 	Key string `json:",omitempty"`
+	// Keys replaces Key in a DeleteObjects request. A Backend removes those that
+	// a successful response does not list as deleted.
+	Keys []string `json:"-"`
+	// SourceKey is the key in Bucket that a KindCopy reads, if it has Value.ETag.
+	SourceKey string    `json:",omitempty"`
+	Condition Condition `json:",omitzero"`
+	Upload    Upload    `json:",omitzero"`
 	// Available means that the request asked for available mode.
 	Available bool `json:",omitempty"`
 	// Final marks a read that was made after the cluster had converged.
@@ -57,7 +81,6 @@ type Operation struct {
 	// Status is 0 if no complete response arrived.
 	Status int `json:",omitempty"`
 	// NotSent means that no connection was made, so the request had no effect.
-	// Any other failed write may take effect at any later time, or never.
 	NotSent      bool   `json:",omitempty"`
 	Code, Error  string `json:",omitempty"`
 	Label        string `json:",omitempty"`
@@ -74,8 +97,25 @@ type Operation struct {
 	Page     *Page  `json:",omitempty"`
 }
 
-// Value identifies the content of one write. WriteID is unique, is stored as
-// user metadata, and determines the bytes.
+// Condition is the precondition of a write. The zero value has none.
+type Condition struct {
+	IfAbsent bool   `json:",omitempty"`
+	IfMatch  string `json:",omitempty"` // An ETag.
+}
+
+// Upload is the multipart upload that a request belongs to.
+type Upload struct {
+	ID         string
+	PartNumber int `json:",omitempty"`
+	// PartETags are those that a Complete lists, from part 1 on.
+	PartETags []string `json:",omitempty"`
+	// IsContested means that another request may have closed the upload or
+	// replaced a part of it.
+	IsContested bool `json:",omitempty"`
+}
+
+// Value identifies one write. WriteID is unique, is stored as user metadata, and
+// determines the bytes unless the write is a copy.
 type Value struct {
 	WriteID uint64 `json:",omitempty"`
 	ETag    string
@@ -91,6 +131,8 @@ type Page struct {
 	Entries        []Entry  `json:",omitempty"`
 	CommonPrefixes []string `json:",omitempty"`
 	Truncated      bool     `json:",omitempty"`
+	// Token continues the previous page, and NextToken this one.
+	Token, NextToken string `json:"-"`
 }
 
 // Entry is one object in a Page.
@@ -121,7 +163,7 @@ type Header struct {
 	// StartTime is the wall-clock time of the monotonic clock's zero.
 	StartTime     time.Time
 	EndpointCount int
-	// Bucket was created for this history, and has no other writer.
+	// Bucket was created for this history, has no other writer and is never deleted.
 	Bucket  string
 	Outages []Outage
 }
@@ -132,21 +174,70 @@ type History struct {
 	Operations []Operation
 }
 
-func (o *Operation) isPut() bool   { return o.Kind == KindPut || o.Kind == KindComplete }
-func (o *Operation) isWrite() bool { return o.isPut() || o.Kind == KindDelete }
-func (o *Operation) isRead() bool {
+// isPut reports whether the operation stores Value under its key.
+func (o *Operation) isPut() bool {
+	return o.Kind == KindPut || o.Kind == KindCopy || o.Kind == KindComplete
+}
+
+func (o *Operation) isObjectWrite() bool {
+	return o.isPut() || o.Kind == KindDelete || o.Kind == KindSelfCopy
+}
+
+// isObjectRead reports whether the operation's answer carries a label.
+func (o *Operation) isObjectRead() bool {
 	return o.Kind == KindGet || o.Kind == KindHead || o.Kind == KindList
 }
+
+func (o *Operation) isConditional() bool { return o.Condition != Condition{} || o.Kind == KindSelfCopy }
 
 // IsSuccess reports whether the operation got a 2xx response.
 func (o *Operation) IsSuccess() bool { return o.Status/100 == 2 }
 
 // isAnswer reports whether the response makes a statement about the data.
-func (o *Operation) isAnswer() bool { return o.IsSuccess() || o.Status == http.StatusNotFound }
+func (o *Operation) isAnswer() bool {
+	return o.IsSuccess() || o.Status == http.StatusNotFound || o.Status == http.StatusPreconditionFailed
+}
 
+// isRefused reports whether the operation must never take effect. Any other write
+// without a 2xx response has failed, and may take effect once, or never.
+func (o *Operation) isRefused() bool { return o.NotSent || o.Status/100 == 4 }
+
+// isEndOfBucket reports whether the operation deleted its bucket or found none.
+func (o *Operation) isEndOfBucket() bool {
+	return o.Kind == KindDeleteBucket || o.Code == CodeNoSuchBucket
+}
+
+func (o *Operation) isStale() bool { return o.Label == LabelPossiblyStale }
+
+// String returns the operation as one line, with abbreviated ETags.
 func (o *Operation) String() string {
-	text, _ := json.Marshal(o)
-	return fmt.Sprintf("[%.6fs, %.6fs] %.600s", o.Start.Seconds(), o.End.Seconds(), text)
+	text := fmt.Appendf(nil, "%11.6f %11.6f  %s %s/%s via %d",
+		o.Start.Seconds(), o.End.Seconds(), o.Kind, o.Bucket, o.Key, o.Endpoint)
+	appendIf := func(condition bool, format string, arguments ...any) {
+		if condition {
+			text = fmt.Appendf(text, " "+format, arguments...)
+		}
+	}
+	appendIf(o.Value != Value{}, "value=%d:%.8s size=%d", o.Value.WriteID, o.Value.ETag, o.Value.Size)
+	appendIf(o.Condition.IfAbsent, "if-absent")
+	appendIf(o.Condition.IfMatch != "", "if-match=%.8s", o.Condition.IfMatch)
+	appendIf(o.Upload.ID != "", "upload=%s", o.Upload.ID)
+	appendIf(o.Length > 0, "range=%d+%d", o.Offset, o.Length)
+	appendIf(o.Available, "available")
+	appendIf(o.Final, "final")
+	appendIf(true, "-> %d", o.Status)
+	appendIf(o.isStale(), LabelPossiblyStale)
+	appendIf(o.ResponseETag != o.Value.ETag && o.ResponseETag != "", "etag=%.8s", o.ResponseETag)
+	appendIf(o.Code != "", "%s", o.Code)
+	appendIf(o.Error != "", "(%s)", o.Error)
+	if page := o.Page; page != nil {
+		appendIf(true, "delimiter=%q after=%q limit=%d truncated=%t %v",
+			page.Delimiter, page.After, page.Limit, page.Truncated, page.CommonPrefixes)
+		for _, entry := range page.Entries[:min(len(page.Entries), 32)] {
+			appendIf(true, "%s=%.8s", entry.Key, entry.ETag)
+		}
+	}
+	return string(text)
 }
 
 // Save writes the header and then one operation per line, as JSON.

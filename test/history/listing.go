@@ -21,48 +21,54 @@ func isPageWellFormed(listing *Operation, names []string) bool {
 		if name <= previous || !strings.HasPrefix(name, listing.Key) || getListedName(listing, name) != name {
 			return false
 		}
+		isPrefix := page.Delimiter != "" && strings.HasSuffix(name[len(listing.Key):], page.Delimiter)
+		if isPrefix != slices.Contains(page.CommonPrefixes, name) {
+			return false
+		}
 		previous = name
 	}
-	return len(names) <= page.Limit && slices.IsSorted(page.CommonPrefixes) &&
+	return len(names) <= page.Limit && (len(names) > 0 || !page.Truncated) && slices.IsSorted(page.CommonPrefixes) &&
 		slices.IsSortedFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
 }
 
 // checkPage treats a page as a read of every key in the range that it covers. A
-// key that is neither listed nor under a listed prefix was read as absent.
+// key that is neither listed nor under a listed prefix was read as absent. If only
+// one key can explain a common prefix, that key was read as live.
 func (c *checker) checkPage(listing *Operation) {
-	page := listing.Page
+	page, b := listing.Page, c.getBucket(listing.Bucket)
 	names := page.getNames()
 	if !isPageWellFormed(listing, names) {
-		c.addViolation(RuleListing, "the page is unsorted, too long or outside its range: %s", listing)
+		c.addViolation(RuleListing, "the page is unsorted, too long, empty but truncated, or outside its range: %s", listing)
 		return
 	}
 	for _, entry := range page.Entries {
-		c.observeValue(listing, objectName{listing.Bucket, entry.Key}, entry.ETag, entry.Size)
+		if r := b.getObject(entry.Key); c.checkContentOrigin(listing, r, entry.ETag, entry.Size) {
+			r.addRead(access{operation: listing, expected: expectation{test: testEquals, eTag: entry.ETag}})
+		}
 	}
-	lastName := page.After
-	if len(names) > 0 {
-		lastName = names[len(names)-1]
-	}
-	mayBeLive := map[string]bool{}
-	first, _ := slices.BinarySearch(c.keys, max(listing.Key, page.After))
-	for _, key := range c.keys[first:] {
+	candidates := map[string][]*register{}
+	first, _ := slices.BinarySearch(b.keys, max(listing.Key, page.After))
+	for _, key := range b.keys[first:] {
 		name := getListedName(listing, key)
-		if !strings.HasPrefix(key, listing.Key) || page.Truncated && name > lastName {
+		if !strings.HasPrefix(key, listing.Key) || page.Truncated && name > names[len(names)-1] {
 			break
 		}
-		if name <= page.After || mayBeLive[name] {
+		if name <= page.After || len(candidates[name]) > 1 {
 			continue
 		}
-		r := c.registers[objectName{listing.Bucket, key}]
-		if _, isListed := slices.BinarySearch(names, name); isListed {
-			mayBeLive[name] = r.mayBeLive(listing)
-		} else {
-			r.addObservation(listing, nil)
+		r := b.objects[key]
+		if _, isListed := slices.BinarySearch(names, name); !isListed {
+			r.addRead(access{operation: listing, expected: expectAbsent})
+		} else if slices.Contains(page.CommonPrefixes, name) && r.mayBeLive(listing) {
+			candidates[name] = append(candidates[name], r)
 		}
 	}
 	for _, prefix := range page.CommonPrefixes {
-		if !mayBeLive[prefix] {
+		switch len(candidates[prefix]) {
+		case 0:
 			c.addViolation(RuleListing, "no key under the common prefix %s can be live: %s", prefix, listing)
+		case 1:
+			candidates[prefix][0].addRead(access{operation: listing, expected: expectation{test: testExists}})
 		}
 	}
 }

@@ -1,31 +1,27 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/xml"
-	"errors"
-	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/zeebo/xxh3"
 )
 
-const (
-	consistencyHeader = "x-plenum-consistency"
-	unsignedPayload   = "UNSIGNED-PAYLOAD"
-)
+// Backend carries requests to a cluster. Its methods may be called concurrently.
+type Backend interface {
+	// Send sends the request that operation describes, at most once, and sets its
+	// outcome. body is the content of a PUT or a part, and the result that of a GET.
+	// If ctx ends first, Send disconnects from the server before it returns.
+	Send(ctx context.Context, operation *Operation, body []byte) []byte
+	// Close releases idle resources.
+	Close()
+}
 
 // Options select the servers that a Recorder calls.
 type Options struct {
@@ -34,6 +30,10 @@ type Options struct {
 	AccessKeyID, SecretAccessKey string
 	// Region defaults to us-east-1.
 	Region string
+	// Backend, unless nil, replaces HTTP. Then only the number of Endpoints matters.
+	Backend Backend
+	// Bucket is that of a new history. The default is a random name.
+	Bucket string
 	// Timeout bounds each request. Default 15 s.
 	Timeout time.Duration
 }
@@ -41,34 +41,36 @@ type Options struct {
 // Recorder sends requests and appends them to a History. It never sends a write
 // twice. Its methods may be called concurrently.
 type Recorder struct {
-	options Options
-	client  *http.Client
-	signer  *v4.Signer
-	bucket  string
+	backend       Backend
+	endpointCount int
+	timeout       time.Duration
+	bucket        string
 	// origin is the zero of the monotonic clock.
 	origin      time.Time
 	lastWriteID atomic.Uint64
 
-	mutex   sync.Mutex
-	history History
+	mutex    sync.Mutex
+	lastTime time.Duration
+	history  History
 }
 
-// NewRecorder starts a history with a new bucket name.
+// NewRecorder starts a history. The caller creates its bucket.
 func NewRecorder(options Options) *Recorder {
 	return Resume(options, &History{Header: Header{
 		Version: formatVersion, StartTime: time.Now(), EndpointCount: len(options.Endpoints),
-		Bucket: "history-" + strings.ToLower(rand.Text()[:10]),
+		Bucket: cmp.Or(options.Bucket, "history-"+strings.ToLower(rand.Text()[:10])),
 	}})
 }
 
 // Resume continues a history. New operations follow all of its operations,
 // whatever the wall clock has done in between.
 func Resume(options Options, h *History) *Recorder {
-	options.Region = cmp.Or(options.Region, "us-east-1")
-	r := &Recorder{options: options, signer: v4.NewSigner(), bucket: h.Bucket, history: *h}
-	r.client = &http.Client{
-		Timeout:   cmp.Or(options.Timeout, 15*time.Second),
-		Transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true},
+	r := &Recorder{
+		backend: options.Backend, endpointCount: len(options.Endpoints), timeout: cmp.Or(options.Timeout, 15*time.Second),
+		bucket: h.Bucket, history: *h,
+	}
+	if r.backend == nil {
+		r.backend = newHTTPBackend(options)
 	}
 	elapsed := time.Since(h.StartTime)
 	for _, operation := range h.Operations {
@@ -80,16 +82,23 @@ func Resume(options Options, h *History) *Recorder {
 }
 
 // Close closes the idle connections.
-func (r *Recorder) Close() { r.client.CloseIdleConnections() }
+func (r *Recorder) Close() { r.backend.Close() }
 
-// GetTime reads the history's clock.
-func (r *Recorder) GetTime() time.Duration { return time.Since(r.origin) }
+// GetTime reads the history's clock. No two readings are equal, so that they keep
+// their order also while virtual time stands still.
+func (r *Recorder) GetTime() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastTime = max(r.lastTime+1, time.Since(r.origin))
+	return r.lastTime
+}
 
 // AddOutage records that, from start until now, the endpoints had no majority.
 func (r *Recorder) AddOutage(start time.Duration, endpoints []int) {
+	outage := Outage{start, r.GetTime(), endpoints}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.history.Outages = append(r.history.Outages, Outage{start, r.GetTime(), endpoints})
+	r.history.Outages = append(r.history.Outages, outage)
 }
 
 // GetHistory returns the operations that have ended. Check it only when none is
@@ -106,77 +115,22 @@ func (r *Recorder) record(operation *Operation) {
 	r.history.Operations = append(r.history.Operations, *operation)
 }
 
-// request is the part of an HTTP request that an Operation does not determine.
-type request struct {
-	method string
-	query  url.Values
-	header map[string]string
-	body   []byte
-}
-
-// send makes one request and sets the operation's times and outcome. It returns
-// the response's header and body.
-func (r *Recorder) send(ctx context.Context, operation *Operation, parameters request) (http.Header, []byte) {
+// send makes one request, and sets the operation's times and outcome.
+func (r *Recorder) send(ctx context.Context, operation *Operation, body []byte) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
 	operation.Bucket = cmp.Or(operation.Bucket, r.bucket)
 	operation.Start = r.GetTime()
-	status, header, body, err := r.exchange(ctx, operation, parameters)
+	content := r.backend.Send(ctx, operation, body)
 	operation.End = r.GetTime()
-	if err != nil {
-		failure, isNetworkError := errors.AsType[*net.OpError](err)
-		operation.Error, operation.NotSent = err.Error(), isNetworkError && failure.Op == "dial"
-		return nil, nil
+	if operation.Kind == KindGet && operation.IsSuccess() {
+		operation.BodyHash = xxh3.Hash(content)
 	}
-	operation.Status = status
-	operation.Label, operation.CacheControl = header.Get(consistencyHeader), header.Get("Cache-Control")
-	if !operation.IsSuccess() {
-		var document struct{ Code, Message string }
-		_ = xml.Unmarshal(body, &document) // The response to a HEAD has no body.
-		operation.Code, operation.Error = document.Code, document.Message
-	}
-	return header, body
 }
 
-func (r *Recorder) exchange(ctx context.Context, operation *Operation, parameters request) (int, http.Header, []byte, error) {
-	address := r.options.Endpoints[operation.Endpoint] + "/" + operation.Bucket
-	if operation.Key != "" && operation.Kind != KindList {
-		address += "/" + operation.Key
-	}
-	message, err := http.NewRequestWithContext(ctx, parameters.method, address, bytes.NewReader(parameters.body))
-	if err != nil {
-		return 0, nil, nil, err
-	}
-	message.URL.RawQuery = parameters.query.Encode()
-	message.Header.Set("x-amz-content-sha256", unsignedPayload)
-	for name, value := range parameters.header {
-		message.Header.Set(name, value)
-	}
-	if operation.Available {
-		message.Header.Set(consistencyHeader, "available")
-	}
-	credentials := aws.Credentials{AccessKeyID: r.options.AccessKeyID, SecretAccessKey: r.options.SecretAccessKey}
-	if err := r.signer.SignHTTP(ctx, credentials, message, unsignedPayload, "s3", r.options.Region, time.Now()); err != nil {
-		return 0, nil, nil, err
-	}
-	response, err := r.client.Do(message)
-	if err != nil {
-		return 0, nil, nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, nil, nil, fmt.Errorf("read the body of a %d response: %w", response.StatusCode, err)
-	}
-	return response.StatusCode, response.Header, body, nil
-}
-
-// codeMalformedResponse is the Code of a 2xx response that cannot be parsed.
-const codeMalformedResponse = "MalformedResponse"
-
-// parseResponse decodes the XML body of a successful operation.
-func parseResponse(operation *Operation, body []byte, document any) {
-	if operation.IsSuccess() {
-		if err := xml.Unmarshal(body, document); err != nil {
-			operation.Code, operation.Error = codeMalformedResponse, err.Error()
-		}
-	}
+// call sends and records one request.
+func (r *Recorder) call(ctx context.Context, operation Operation, body []byte) *Operation {
+	r.send(ctx, &operation, body)
+	r.record(&operation)
+	return &operation
 }

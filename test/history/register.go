@@ -2,198 +2,244 @@ package history
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
-const (
-	never = time.Duration(math.MaxInt64)
-	// searchTimeout bounds the linearizability search of one key. A search that
-	// reaches it counts as a violation.
-	searchTimeout = 5 * time.Minute
-)
-
-// register is the history of one key.
+// register is the history of one key, or of a bucket's existence or policy.
 type register struct {
-	writes []*Operation
-	// puts is indexed by ETag.
-	puts map[string]*Operation
-	// acknowledged has the acknowledged writes in the order of their ends, and
-	// latestStarted[i] is the one of acknowledged[:i+1] that started last.
-	acknowledged, latestStarted []*Operation
-	observations                []observation
+	name   string
+	bucket *bucket
+	// rule, unless empty, replaces the rule of each violation.
+	rule Rule
+	// writes may take effect. writesByETag also has the refused ones, and has
+	// the deletes under the empty ETag.
+	writes       []*access
+	writesByETag map[string][]*access
+	selfCopies   map[uint64]*access
+	// acknowledged has the writes that certainly stored their value, in the order of
+	// their ends, and latestStarted[i] is the one of acknowledged[:i+1] that started last.
+	acknowledged, latestStarted []*access
+	reads                       []*access
 }
 
-// observation is a read's result for one key. A nil put means absent.
-type observation struct{ read, put *Operation }
-
-func (r *register) addWrite(write *Operation) {
-	r.writes = append(r.writes, write)
-	if write.isPut() {
-		r.puts[write.Value.ETag] = write
-	}
-	if write.IsSuccess() {
-		r.acknowledged = append(r.acknowledged, write)
+func newRegister(b *bucket, name string, rule Rule) *register {
+	return &register{
+		name: name, bucket: b, rule: rule, writesByETag: map[string][]*access{}, selfCopies: map[uint64]*access{},
 	}
 }
 
-func (r *register) indexWrites() {
-	slices.SortFunc(r.acknowledged, func(a, b *Operation) int { return cmp.Compare(a.End, b.End) })
+// addWrite adds write as acknowledged, failed or refused, as its operation was.
+func (r *register) addWrite(write access) {
+	write.isOptional = !write.operation.IsSuccess()
+	r.addAccess(&write, write.operation.isRefused())
+}
+
+func (r *register) addAccess(write *access, isRefused bool) {
+	write.start = write.operation.Start
+	if write.effect == effectKeepContent {
+		r.selfCopies[write.value.writeID] = write
+	} else if write.value.eTag != "" || !isRefused {
+		r.writesByETag[write.value.eTag] = append(r.writesByETag[write.value.eTag], write)
+	}
+	if !isRefused {
+		r.writes = append(r.writes, write)
+	}
+}
+
+func (r *register) addRead(read access) {
+	read.start = read.operation.Start
+	r.reads = append(r.reads, &read)
+}
+
+// mergeCompletions handles overlapping Complete requests of one upload. Each may
+// write, or may only report that another has. So the first success proves one
+// write since the first start, and the other attempts count as failed writes.
+func mergeCompletions(attempts []*access) {
+	var firstSuccess *access
+	firstStart := attempts[0].start
+	for _, attempt := range attempts {
+		firstStart = min(firstStart, attempt.start)
+		if !attempt.isOptional && (firstSuccess == nil || attempt.getEnd() < firstSuccess.getEnd()) {
+			firstSuccess = attempt
+		}
+		attempt.isOptional = true
+	}
+	if firstSuccess != nil {
+		firstSuccess.start, firstSuccess.isOptional = firstStart, false
+	}
+}
+
+func (r *register) buildIndexes() {
+	for eTag, writes := range r.writesByETag {
+		if eTag == "" {
+			continue
+		}
+		if writes[0].operation.Kind == KindComplete {
+			mergeCompletions(writes)
+		}
+		isAcknowledged := slices.ContainsFunc(writes, func(write *access) bool { return !write.isOptional })
+		for _, write := range writes {
+			write.value.isUnacknowledged = !isAcknowledged
+		}
+	}
+	for _, write := range r.writes {
+		if !write.isOptional && write.effect == effectStore {
+			r.acknowledged = append(r.acknowledged, write)
+		}
+	}
+	slices.SortFunc(r.acknowledged, func(a, b *access) int { return cmp.Compare(a.getEnd(), b.getEnd()) })
 	r.latestStarted = slices.Clone(r.acknowledged)
 	for index := 1; index < len(r.latestStarted); index++ {
-		if r.latestStarted[index-1].Start > r.latestStarted[index].Start {
+		if r.latestStarted[index-1].start > r.latestStarted[index].start {
 			r.latestStarted[index] = r.latestStarted[index-1]
 		}
 	}
 }
 
-func (r *register) addObservation(read, put *Operation) {
-	r.observations = append(r.observations, observation{read, put})
+// hasWriteID reports whether the write ID that read returned is that of a write of
+// its content, or of a self-copy.
+func (r *register) hasWriteID(read *Operation) bool {
+	if selfCopy := r.selfCopies[read.Value.WriteID]; selfCopy != nil {
+		return selfCopy.start <= read.End
+	}
+	return slices.ContainsFunc(r.writesByETag[read.Value.ETag], func(write *access) bool {
+		return write.value.writeID == read.Value.WriteID
+	})
 }
 
-// findPrecedingWrite returns, of the writes that were acknowledged before read
-// started, the one that started last, or nil.
-func (r *register) findPrecedingWrite(read *Operation) *Operation {
-	count := sort.Search(len(r.acknowledged), func(index int) bool { return r.acknowledged[index].End >= read.Start })
+// findPrecedingWrite returns, of the writes that were acknowledged before start,
+// the one that started last, or nil.
+func (r *register) findPrecedingWrite(start time.Duration) *access {
+	count := sort.Search(len(r.acknowledged), func(index int) bool { return r.acknowledged[index].getEnd() >= start })
 	if count == 0 {
 		return nil
 	}
 	return r.latestStarted[count-1]
 }
 
-// getDeadline returns the time by which a write has taken effect, if it ever does.
-func getDeadline(write *Operation) time.Duration {
-	if write.IsSuccess() {
-		return write.End
+// mayBeCurrent reports whether write can have been the current one at some time
+// before end, and after preceding, which may be nil.
+func mayBeCurrent(write, preceding *access, end time.Duration) bool {
+	return write.start <= end && (preceding == nil || write.getEnd() >= preceding.start)
+}
+
+// mayBeLive reports whether read can have seen an object.
+func (r *register) mayBeLive(read *Operation) bool {
+	preceding := r.findPrecedingWrite(read.Start)
+	for eTag, writes := range r.writesByETag {
+		if eTag != "" && slices.ContainsFunc(writes, func(write *access) bool {
+			if read.isStale() {
+				return !write.operation.NotSent && write.start <= read.End
+			}
+			return !write.operation.isRefused() && mayBeCurrent(write, preceding, read.End)
+		}) {
+			return true
+		}
 	}
-	return never
+	return false
 }
-
-// mayBeCurrent reports whether a PUT, or else a DELETE, can have been the key's
-// current write at some time during read.
-func (r *register) mayBeCurrent(read *Operation, isPut bool) bool {
-	preceding := r.findPrecedingWrite(read)
-	return slices.ContainsFunc(r.writes, func(write *Operation) bool {
-		return write.isPut() == isPut && write.Start <= read.End &&
-			(preceding == nil || getDeadline(write) >= preceding.Start || read.Label == LabelPossiblyStale)
-	})
-}
-
-func (r *register) mayBeLive(read *Operation) bool { return r.mayBeCurrent(read, true) }
 
 // checkRegister applies the rules that name their evidence, and then the search,
-// which is complete but only names the key.
-func (c *checker) checkRegister(name objectName, r *register) {
+// which is complete.
+func (c *checker) checkRegister(r *register) {
 	violationCount := len(c.report.Violations)
-	c.checkConvergence(name, r)
-	r.observations = slices.DeleteFunc(r.observations, func(o observation) bool { return o.read.Label == LabelPossiblyStale })
-	for _, o := range r.observations {
-		c.checkFreshness(name, r, o)
+	c.checkConvergence(r)
+	r.reads = slices.DeleteFunc(r.reads, func(read *access) bool { return read.operation.isStale() })
+	accesses := slices.Concat(r.reads, r.writes)
+	for _, a := range accesses {
+		if !a.isOptional && a.expected.test == testEquals {
+			c.checkFreshness(r, a)
+		}
 	}
-	c.report.Counts["quorum observations of a key"] += len(r.observations)
-	c.report.Counts["keys"]++
+	c.report.Counts["quorum observations of a register"] += len(r.reads)
+	c.report.Counts["registers"]++
 	if len(c.report.Violations) > violationCount {
 		return
 	}
-	if result := porcupine.CheckOperationsTimeout(registerModel, r.getSearchOperations(), searchTimeout); result != porcupine.Ok {
-		c.addViolation(RuleLinearizability, "the search over key %s in bucket %s ended with %s", name.key, name.bucket, result)
+	switch unexplained, err := findUnexplainedAccess(accesses); {
+	case err != nil:
+		c.addViolation(RuleLinearizability, "%s: %v", r.name, err)
+	case unexplained == nil:
+	case unexplained.operation.isEndOfBucket():
+		c.addRegisterViolation(r, unexplained, RuleBucket, "was not absent when its bucket was")
+	default:
+		c.addRegisterViolation(r, unexplained, RuleLinearizability, "has no linearization that includes the last")
 	}
 }
 
-func (c *checker) checkFreshness(name objectName, r *register, o observation) {
-	preceding := r.findPrecedingWrite(o.read)
-	switch {
-	case preceding == nil:
-	case o.put == nil:
-		if preceding.isPut() && !r.mayBeCurrent(o.read, false) {
-			c.addViolation(RuleLostWrite, "%s is absent after an acknowledged write:\n\t%s\n\t%s", name.key, preceding, o.read)
+// addRegisterViolation reports that observer saw what the evidence rules out.
+func (c *checker) addRegisterViolation(r *register, observer *access, rule Rule, text string, evidence ...*access) {
+	if observer.operation.isConditional() && !observer.operation.isEndOfBucket() {
+		rule = RuleCondition
+	}
+	text = r.name + " " + text + ":"
+	for _, a := range append(evidence, observer) {
+		text += "\n\t" + a.operation.String()
+	}
+	c.addViolation(cmp.Or(r.rule, rule), "%s", text)
+}
+
+// checkFreshness requires that a write of the value that observer saw can have
+// been the current one.
+func (c *checker) checkFreshness(r *register, observer *access) {
+	preceding := r.findPrecedingWrite(observer.start)
+	isCurrent := func(write *access) bool { return mayBeCurrent(write, preceding, observer.getEnd()) }
+	if observer.expected.eTag == "" {
+		if preceding != nil && preceding.value.eTag != "" && !slices.ContainsFunc(r.writesByETag[""], isCurrent) {
+			c.addRegisterViolation(r, observer, RuleLostWrite, "is absent after an acknowledged write", preceding)
 		}
-	case getDeadline(o.put) >= preceding.Start:
-	case preceding.isPut():
-		c.addViolation(RuleStaleRead, "%s has an overwritten value:\n\t%s\n\t%s\n\t%s", name.key, o.put, preceding, o.read)
+		return
+	}
+	if selfCopy := r.selfCopies[observer.expected.writeID]; selfCopy != nil && selfCopy.operation.isRefused() {
+		c.addRegisterViolation(r, observer, RuleRefusedWrite, "has the metadata of a refused self-copy", selfCopy)
+		return
+	}
+	var last, refused *access
+	for _, write := range r.writesByETag[observer.expected.eTag] {
+		switch {
+		case write.operation.isRefused():
+			refused = write
+		case write.start <= observer.getEnd() && (last == nil || write.getEnd() > last.getEnd()):
+			last = write
+		}
+	}
+	switch {
+	case last == nil && refused != nil:
+		c.addRegisterViolation(r, observer, RuleRefusedWrite, "has the value of a refused write", refused)
+	case last == nil:
+		c.addRegisterViolation(r, observer, RuleContent, "has a value that no earlier write had")
+	case isCurrent(last):
+		if deletion := r.bucket.findEndOfGeneration(last); deletion != nil && deletion.getEnd() < observer.start {
+			c.addRegisterViolation(r, observer, RuleBucket, "has a value from a deleted bucket", last, deletion)
+		}
+	case preceding.operation.isEndOfBucket():
+		c.addRegisterViolation(r, observer, RuleBucket, "has a value from a deleted bucket", last, preceding)
+	case last.isOptional:
+		c.addRegisterViolation(r, observer, RuleLateWrite, "has the value of a superseded failed write", last, preceding)
+	case preceding.value.eTag != "":
+		c.addRegisterViolation(r, observer, RuleStaleRead, "has an overwritten value", last, preceding)
 	default:
-		c.addViolation(RuleResurrection, "%s has a deleted value:\n\t%s\n\t%s\n\t%s", name.key, o.put, preceding, o.read)
+		c.addRegisterViolation(r, observer, RuleResurrection, "has a deleted value", last, preceding)
 	}
 }
 
 // checkConvergence requires all final reads of a key to agree, labeled or not.
-func (c *checker) checkConvergence(name objectName, r *register) {
-	var first observation
-	for _, o := range r.observations {
-		if !o.read.Final {
+func (c *checker) checkConvergence(r *register) {
+	// A listing shows no write ID, so the reference is the first read that has one.
+	var reference *access
+	for _, read := range r.reads {
+		if !read.operation.Final || read.expected.test != testEquals {
 			continue
 		}
-		c.report.Counts["final observations of a key"]++
-		if first.read == nil {
-			first = o
-		} else if o.put != first.put {
-			c.addViolation(RuleConvergence, "final reads of %s differ:\n\t%s\n\t%s", name.key, first.read, o.read)
+		c.report.Counts["final observations of a register"]++
+		reference = cmp.Or(reference, read)
+		seen := value{eTag: read.expected.eTag, writeID: cmp.Or(read.expected.writeID, reference.expected.writeID)}
+		if !reference.expected.accepts(seen) {
+			c.addRegisterViolation(r, read, RuleConvergence, "differs between final reads", reference)
+		} else if reference.expected.writeID == 0 {
+			reference = read
 		}
 	}
-}
-
-// step is an operation of the register model. A nil value means absent.
-type step struct {
-	isRead, isFailedDelete bool
-	value                  *Operation
-}
-
-// registerState is the current value, and the number of failed DELETEs that have
-// started and may yet take effect.
-type registerState struct {
-	value              *Operation
-	pendingDeleteCount int
-}
-
-// registerModel lets a failed DELETE take effect only just before a read that
-// needs it. That loses no linearization, and keeps the search from trying every
-// subset of the failed DELETEs.
-var registerModel = porcupine.Model{
-	Init: func() any { return registerState{} },
-	Step: func(current, input, _ any) (bool, any) {
-		state, s := current.(registerState), input.(step)
-		switch {
-		case s.isFailedDelete:
-			state.pendingDeleteCount++
-		case !s.isRead:
-			state.value = s.value
-		case s.value == nil && state.value != nil && state.pendingDeleteCount > 0:
-			state = registerState{nil, state.pendingDeleteCount - 1}
-		default:
-			return s.value == state.value, state
-		}
-		return true, state
-	},
-}
-
-// getSearchOperations returns the register's history with no open operation. A
-// failed PUT that no quorum read saw is left out, and one that was seen took
-// effect before the first such read ended.
-func (r *register) getSearchOperations() []porcupine.Operation {
-	var operations []porcupine.Operation
-	add := func(input step, start, end time.Duration) {
-		operations = append(operations, porcupine.Operation{Input: input, Call: int64(start), Return: int64(end)})
-	}
-	firstSeen := map[*Operation]time.Duration{}
-	for _, o := range r.observations {
-		add(step{isRead: true, value: o.put}, o.read.Start, o.read.End)
-		firstSeen[o.put] = min(cmp.Or(firstSeen[o.put], never), o.read.End)
-	}
-	for _, write := range r.writes {
-		deadline := min(getDeadline(write), cmp.Or(firstSeen[write], never))
-		switch {
-		case write.isPut() && deadline != never:
-			add(step{value: write}, write.Start, deadline)
-		case write.isPut():
-		case write.IsSuccess():
-			add(step{}, write.Start, write.End)
-		default:
-			add(step{isFailedDelete: true}, write.Start, write.Start)
-		}
-	}
-	return operations
 }

@@ -2,88 +2,109 @@ package history
 
 import (
 	"context"
-	"crypto/md5"
-	"encoding/base64"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
-	"strconv"
-	"strings"
-
-	"github.com/zeebo/xxh3"
+	"time"
 )
 
-const (
-	writeIDHeader = "x-amz-meta-write-id"
-	partSize      = 5 << 20
-)
+const partSize = 5 << 20
 
 // Target is where a request goes. An empty Bucket is the history's bucket. Key
 // must not need URL encoding.
 type Target struct {
 	Endpoint    int
 	Bucket, Key string
+	// Condition applies to a write of the object.
+	Condition Condition
 }
 
-func (t Target) newOperation(kind Kind) *Operation {
-	return &Operation{Kind: kind, Endpoint: t.Endpoint, Bucket: t.Bucket, Key: t.Key}
-}
-
-// call sends and records a request whose response has no content of interest.
-func (r *Recorder) call(ctx context.Context, kind Kind, target Target, parameters request) *Operation {
-	operation := target.newOperation(kind)
-	r.send(ctx, operation, parameters)
-	r.record(operation)
+func (t Target) newOperation(kind Kind) Operation {
+	operation := Operation{Kind: kind, Endpoint: t.Endpoint, Bucket: t.Bucket, Key: t.Key}
+	if operation.isObjectWrite() {
+		operation.Condition = t.Condition
+	}
 	return operation
+}
+
+// callBucket sends a request for the target's bucket.
+func (r *Recorder) callBucket(ctx context.Context, kind Kind, target Target) *Operation {
+	operation := Operation{Kind: kind, Endpoint: target.Endpoint, Bucket: target.Bucket}
+	if kind == KindPutPolicy {
+		operation.Value.WriteID = r.lastWriteID.Add(1)
+	}
+	return r.call(ctx, operation, nil)
 }
 
 // CreateBucket creates the target's bucket.
 func (r *Recorder) CreateBucket(ctx context.Context, target Target) *Operation {
-	target.Key = ""
-	return r.call(ctx, KindCreateBucket, target, request{method: http.MethodPut})
+	return r.callBucket(ctx, KindCreateBucket, target)
 }
 
 // Delete deletes the target.
 func (r *Recorder) Delete(ctx context.Context, target Target) *Operation {
-	return r.call(ctx, KindDelete, target, request{method: http.MethodDelete})
+	return r.call(ctx, target.newOperation(KindDelete), nil)
 }
 
-// newValue returns a new write's identity without its ETag, and its body and headers.
-func (r *Recorder) newValue(size int64) (Value, []byte, map[string]string) {
+// newValue returns the identity and the body of a new write.
+func (r *Recorder) newValue(size int64) (Value, []byte) {
 	value := Value{WriteID: r.lastWriteID.Add(1), Size: max(size, minBodySize)}
-	return value, generateBody(value.WriteID, value.Size), map[string]string{writeIDHeader: strconv.FormatUint(value.WriteID, 10)}
+	body := generateBody(value.WriteID, value.Size)
+	value.ETag = computeETag(body)
+	return value, body
 }
-
-func trimETag(eTag string) string { return strings.Trim(eTag, `"`) }
 
 // Put writes a new value of the given size.
 func (r *Recorder) Put(ctx context.Context, target Target, size int64) *Operation {
 	operation := target.newOperation(KindPut)
-	value, body, header := r.newValue(size)
-	operation.Value, operation.Value.ETag = value, computeETag(body)
-	responseHeader, _ := r.send(ctx, operation, request{method: http.MethodPut, header: header, body: body})
-	operation.ResponseETag = trimETag(responseHeader.Get("ETag"))
-	r.record(operation)
-	return operation
+	var body []byte
+	operation.Value, body = r.newValue(size)
+	return r.call(ctx, operation, body)
 }
 
-// DeleteKeys sends one DeleteObjects request.
-func (r *Recorder) DeleteKeys(ctx context.Context, endpoint int, keys []string) *Operation {
-	body := []byte("<Delete><Object><Key>" + strings.Join(keys, "</Key></Object><Object><Key>") + "</Key></Object></Delete>")
-	sum := md5.Sum(body)
-	batch := &Operation{Kind: KindDelete, Endpoint: endpoint}
-	_, responseBody := r.send(ctx, batch, request{
-		method: http.MethodPost, query: url.Values{"delete": {""}}, body: body,
-		header: map[string]string{"Content-MD5": base64.StdEncoding.EncodeToString(sum[:])},
-	})
-	var result struct {
-		Deleted []string `xml:"Deleted>Key"`
+// copyObject copies what the acknowledged write source stored, in the same bucket.
+func (r *Recorder) copyObject(ctx context.Context, target Target, source *Operation) *Operation {
+	operation := target.newOperation(KindCopy)
+	operation.SourceKey, operation.Value = source.Key, source.Value
+	operation.Value.WriteID = r.lastWriteID.Add(1)
+	return r.call(ctx, operation, nil)
+}
+
+// copyInPlace copies the target onto itself, with new metadata.
+func (r *Recorder) copyInPlace(ctx context.Context, target Target) *Operation {
+	operation := target.newOperation(KindSelfCopy)
+	operation.Value.WriteID = r.lastWriteID.Add(1)
+	return r.call(ctx, operation, nil)
+}
+
+// AbandonWrite sends a PUT or a DELETE of a new key to one endpoint, which may be
+// paused, and disconnects after timeout. It then does the opposite through the other
+// endpoint, and returns that request. No later write conceals which of the two won.
+func (r *Recorder) AbandonWrite(ctx context.Context, endpoint, otherEndpoint int, timeout time.Duration) *Operation {
+	number := r.lastWriteID.Add(1)
+	key := fmt.Sprintf("abandoned/%d", number)
+	put := func(ctx context.Context, target Target) *Operation { return r.Put(ctx, target, probeSize) }
+	first, second := put, r.Delete
+	if number%3 == 0 {
+		first, second = second, first
 	}
-	parseResponse(batch, responseBody, &result)
-	for _, key := range keys {
+	shortContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	first(shortContext, Target{Endpoint: endpoint, Key: key})
+	return second(ctx, Target{Endpoint: otherEndpoint, Key: key})
+}
+
+// DeleteKeys sends one DeleteObjects request for the history's bucket.
+func (r *Recorder) DeleteKeys(ctx context.Context, endpoint int, keys []string) *Operation {
+	return r.deleteKeys(ctx, Target{Endpoint: endpoint}, keys)
+}
+
+func (r *Recorder) deleteKeys(ctx context.Context, target Target, keys []string) *Operation {
+	batch := &Operation{Kind: KindDelete, Endpoint: target.Endpoint, Bucket: target.Bucket, Keys: keys}
+	r.send(ctx, batch, nil)
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		operation := *batch
-		if operation.Key = key; batch.IsSuccess() && !slices.Contains(result.Deleted, key) {
+		operation.Key, operation.Keys = key, nil
+		if batch.IsSuccess() && !slices.Contains(batch.Keys, key) {
 			operation.Status, operation.Error = 0, "the DeleteObjects response does not list the key as deleted"
 		}
 		r.record(&operation)
@@ -93,115 +114,68 @@ func (r *Recorder) DeleteKeys(ctx context.Context, endpoint int, keys []string) 
 
 // Read sends the GET or HEAD that operation describes, and sets its outcome.
 func (r *Recorder) Read(ctx context.Context, operation Operation) *Operation {
-	parameters := request{method: strings.ToUpper(string(operation.Kind))}
-	if operation.Length > 0 {
-		parameters.header = map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", operation.Offset, operation.Offset+operation.Length-1)}
-	}
-	header, body := r.send(ctx, &operation, parameters)
-	if operation.IsSuccess() {
-		sizeText := header.Get("Content-Length")
-		if operation.Status == http.StatusPartialContent {
-			_, sizeText, _ = strings.Cut(header.Get("Content-Range"), "/")
-		}
-		// A header that cannot be parsed leaves a zero, which matches no write.
-		operation.Value.Size, _ = strconv.ParseInt(sizeText, 10, 64)
-		operation.Value.WriteID, _ = strconv.ParseUint(header.Get(writeIDHeader), 10, 64)
-		operation.Value.ETag, operation.BodyHash = trimETag(header.Get("ETag")), xxh3.Hash(body)
-	}
-	r.record(&operation)
-	return &operation
+	return r.call(ctx, operation, nil)
 }
 
 // List reads the listing that template describes, page by page. It returns the
 // last request, which is the only one that may have failed.
 func (r *Recorder) List(ctx context.Context, template Operation, delimiter string, limit int) *Operation {
-	query := url.Values{"list-type": {"2"}, "prefix": {template.Key}, "max-keys": {strconv.Itoa(limit)}}
-	if delimiter != "" {
-		query.Set("delimiter", delimiter)
-	}
-	for after := ""; ; {
-		operation := template
-		operation.Kind = KindList
-		_, body := r.send(ctx, &operation, request{method: http.MethodGet, query: query})
-		var result struct {
-			Contents              []Entry
-			CommonPrefixes        []string `xml:"CommonPrefixes>Prefix"`
-			IsTruncated           bool
-			NextContinuationToken string
+	return r.listPages(ctx, template, delimiter, limit, func() int { return template.Endpoint })
+}
+
+func (r *Recorder) listPages(
+	ctx context.Context, template Operation, delimiter string, limit int, getEndpoint func() int,
+) *Operation {
+	template.Kind, template.Page = KindList, &Page{Delimiter: delimiter, Limit: limit}
+	for {
+		template.Endpoint = getEndpoint()
+		listing := r.call(ctx, template, nil)
+		names := listing.Page.getNames()
+		// Check reports a truncated page that does not advance.
+		if !listing.Page.Truncated || len(names) == 0 || names[len(names)-1] <= listing.Page.After {
+			return listing
 		}
-		parseResponse(&operation, body, &result)
-		for index, entry := range result.Contents {
-			result.Contents[index].ETag = trimETag(entry.ETag)
-		}
-		operation.Page = &Page{delimiter, limit, after, result.Contents, result.CommonPrefixes, result.IsTruncated}
-		r.record(&operation)
-		if !result.IsTruncated {
-			return &operation
-		}
-		if names := operation.Page.getNames(); len(names) > 0 {
-			if names[len(names)-1] <= after {
-				return &operation // Check reports the page that did not advance.
-			}
-			after = names[len(names)-1]
-		}
-		query.Set("continuation-token", result.NextContinuationToken)
+		template.Page = &Page{Delimiter: delimiter, Limit: limit, After: names[len(names)-1], Token: listing.Page.NextToken}
 	}
 }
 
-// upload is a multipart upload whose parts are all acknowledged.
-type upload struct {
-	target Target
-	query  url.Values
-	value  Value
-	// manifest is the body of the Complete request.
-	manifest []byte
-}
-
-// uploadParts creates an upload and sends each part through another endpoint.
-// It returns nil if a step fails.
-func (r *Recorder) uploadParts(ctx context.Context, target Target, size int64) *upload {
-	value, body, header := r.newValue(size)
-	operation := target.newOperation(KindUploadStep)
-	_, responseBody := r.send(ctx, operation, request{method: http.MethodPost, query: url.Values{"uploads": {""}}, header: header})
-	var result struct {
-		UploadID string `xml:"UploadId"`
-	}
-	parseResponse(operation, responseBody, &result)
-	r.record(operation)
-	if !operation.IsSuccess() {
+// uploadParts creates an upload and sends each part through another endpoint. It
+// returns the Complete request without sending it, or nil if a step fails.
+func (r *Recorder) uploadParts(ctx context.Context, target Target, size int64) *Operation {
+	value, body := r.newValue(size)
+	creation := target.newOperation(KindCreateUpload)
+	creation.Value.WriteID = value.WriteID
+	created := r.call(ctx, creation, nil)
+	if !created.IsSuccess() {
 		return nil
 	}
-	parts := slices.Collect(slices.Chunk(body, partSize))
-	value.ETag = computeMultipartETag(parts)
-	manifest := []byte("<CompleteMultipartUpload>")
+	completion, parts := target.newOperation(KindComplete), slices.Collect(slices.Chunk(body, partSize))
+	// Deleting a bucket ends its uploads.
+	completion.Upload = Upload{ID: created.Upload.ID, IsContested: created.Bucket != r.bucket}
+	completion.Value, completion.Value.ETag = value, computeMultipartETag(parts)
 	for index, part := range parts {
-		partTarget := Target{(target.Endpoint + index + 1) % len(r.options.Endpoints), target.Bucket, target.Key}
-		query := url.Values{"uploadId": {result.UploadID}, "partNumber": {strconv.Itoa(index + 1)}}
-		if !r.call(ctx, KindUploadStep, partTarget, request{method: http.MethodPut, query: query, body: part}).IsSuccess() {
+		target.Endpoint = (target.Endpoint + 1) % r.endpointCount
+		uploaded := r.uploadPart(ctx, target, completion.Upload, index+1, part)
+		if !uploaded.IsSuccess() {
 			return nil
 		}
-		manifest = fmt.Appendf(manifest, "<Part><PartNumber>%d</PartNumber><ETag>%q</ETag></Part>", index+1, computeETag(part))
+		completion.Upload.PartETags = append(completion.Upload.PartETags, uploaded.Value.ETag)
 	}
-	return &upload{target, url.Values{"uploadId": {result.UploadID}}, value, append(manifest, "</CompleteMultipartUpload>"...)}
+	return &completion
 }
 
-// complete sends the upload's Complete request, and records it as kind.
-func (r *Recorder) complete(ctx context.Context, kind Kind, u *upload) *Operation {
-	operation := u.target.newOperation(kind)
-	operation.Value = u.value
-	_, body := r.send(ctx, operation, request{method: http.MethodPost, query: u.query, body: u.manifest})
-	var result struct{ ETag string }
-	parseResponse(operation, body, &result)
-	operation.ResponseETag = trimETag(result.ETag)
-	r.record(operation)
-	return operation
+func (r *Recorder) uploadPart(ctx context.Context, target Target, upload Upload, number int, body []byte) *Operation {
+	operation := target.newOperation(KindUploadPart)
+	operation.Upload = Upload{ID: upload.ID, PartNumber: number, IsContested: upload.IsContested}
+	operation.Value = Value{ETag: computeETag(body), Size: int64(len(body))}
+	return r.call(ctx, operation, body)
 }
 
 // PutMultipart writes a new value as a multipart upload. It returns nil if the
 // upload failed before its Complete request.
 func (r *Recorder) PutMultipart(ctx context.Context, target Target, size int64) *Operation {
-	if u := r.uploadParts(ctx, target, size); u != nil {
-		return r.complete(ctx, KindComplete, u)
+	if completion := r.uploadParts(ctx, target, size); completion != nil {
+		return r.call(ctx, *completion, nil)
 	}
 	return nil
 }

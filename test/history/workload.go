@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,44 +15,88 @@ const (
 	// Keys under "overwritten/" are never deleted, so no 404 for them has an
 	// explanation. Those under "deleted/" are, so their common prefixes come and go.
 	overwrittenKeyCount, deletedDirectoryCount, keysPerDeletedDirectory = 3, 3, 2
-	// keysPerGroup write-once keys share a common prefix.
+	// Keys under "swapped/" get only conditional writes.
+	swappedKeyCount = 2
+	// keysPerGroup write-once keys share a common prefix. No later write conceals
+	// the loss or the resurrection of such a key.
 	keysPerGroup = 32
 	burstLength  = 3
 	// failureBackoff limits the number of writes with an unknown outcome.
 	failureBackoff = 200 * time.Millisecond
 )
 
+var (
+	// skewedKeys are written the more rarely the later they are listed, so that some
+	// stay unchanged across several faults. Their names are hard cases for listings.
+	skewedKeys = []string{"b", "d/1", "e/1", "a", "d/2", "f", "d", "g/x/1", "h", "i", "j", "k"}
+	// volatileKeys are those of a bucket that is emptied, deleted and created again.
+	volatileKeys = []string{"a", "b"}
+)
+
 // Workload shapes the load of Run.
 type Workload struct {
 	Seed uint64
-	// ClientsPerEndpoint defaults to 2. A client keeps its endpoint, so that a
-	// paused node does not stop the load on the others.
-	ClientsPerEndpoint int
+	// ClientCount defaults to two per endpoint.
+	ClientCount int
 	// Interval separates the bursts of three actions that all clients start at
 	// the same instant, to make them race. Default 100 ms.
 	Interval time.Duration
+	// DrawEndpoint, unless nil, selects the endpoint of each request. By default a
+	// client keeps its endpoint, so that a paused node does not stop the load on the others.
+	DrawEndpoint func(*rand.Rand) int
+	// DrawSize, unless nil, selects the size of each object. The default has bodies
+	// that a node keeps in its index, in a segment and in blobs.
+	DrawSize func(*rand.Rand) int64
+}
+
+// DrawDuration returns a log-uniform duration between low and high.
+func DrawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), random.Float64()))
+}
+
+func drawDefaultSize(random *rand.Rand) int64 {
+	switch choice := random.IntN(1000); {
+	case choice < 350:
+		return minBodySize + random.Int64N(256)
+	case choice < 970:
+		return 256 + random.Int64N(32<<10)
+	case choice < 996:
+		return 32<<10 + random.Int64N(1<<20)
+	case choice < 998:
+		return partSize + random.Int64N(1<<20)
+	default:
+		return 8<<20 + random.Int64N(1<<20)
+	}
 }
 
 // client is one sequential source of requests.
 type client struct {
 	*Recorder
-	endpoint int
+	workload Workload
+	index    int
 	random   *rand.Rand
 	// keyCount is the number of write-once keys, shared by all clients.
 	keyCount *atomic.Int64
-	// completed is an acknowledged upload whose Complete has not been repeated.
-	completed *upload
+	// completed is an acknowledged Complete that has not been repeated.
+	completed *Operation
+	// lastSeen has the condition that held when the client last read an object.
+	lastSeen map[objectName]Condition
 }
 
-// Run applies the workload to the history's bucket, which must exist, until ctx
-// ends. It lets the requests in flight finish.
+// Run applies the workload to the history's bucket, which must exist, and to buckets
+// whose names start with that one's, until ctx ends. It lets the requests in flight finish.
 func (r *Recorder) Run(ctx context.Context, workload Workload) {
 	interval := cmp.Or(workload.Interval, 100*time.Millisecond)
+	if workload.DrawSize == nil {
+		workload.DrawSize = drawDefaultSize
+	}
 	var clients sync.WaitGroup
 	var keyCount atomic.Int64
-	for index := range cmp.Or(workload.ClientsPerEndpoint, 2) * len(r.options.Endpoints) {
-		c := &client{Recorder: r, endpoint: index % len(r.options.Endpoints), keyCount: &keyCount}
-		c.random = rand.New(rand.NewPCG(workload.Seed, uint64(index)))
+	for index := range cmp.Or(workload.ClientCount, 2*r.endpointCount) {
+		c := &client{
+			Recorder: r, workload: workload, index: index, random: rand.New(rand.NewPCG(workload.Seed, uint64(index))),
+			keyCount: &keyCount, lastSeen: map[objectName]Condition{},
+		}
 		clients.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(interval - r.GetTime()%interval) {
 				for range burstLength {
@@ -67,40 +111,55 @@ func (r *Recorder) Run(ctx context.Context, workload Workload) {
 	clients.Wait()
 }
 
-// runAction makes one random request or sequence, and returns its last request, if any.
-func (c *client) runAction(ctx context.Context) *Operation {
-	switch choice := c.random.IntN(1000); {
-	case choice < 160:
-		return c.Put(ctx, c.getTarget(c.chooseHotKey()), c.chooseSize())
-	case choice < 260:
-		return c.Put(ctx, c.getTarget(formatOnceKey(c.keyCount.Add(1)-1)), c.chooseSize())
-	case choice < 320:
-		return c.Delete(ctx, c.getTarget(c.chooseDeletedKey()))
-	case choice < 345:
-		return c.Delete(ctx, c.getTarget(c.chooseOnceKey()))
-	case choice < 360:
-		return c.DeleteKeys(ctx, c.endpoint, []string{c.chooseDeletedKey(), c.chooseOnceKey(), c.chooseOnceKey()})
-	case choice < 380:
-		return c.runUpload(ctx)
-	case choice < 385:
-		return c.raceBucketDeletion(ctx)
-	case choice < 440:
-		return c.runListing(ctx)
-	case choice < 800:
-		return c.readKey(ctx, c.chooseHotKey())
-	default:
-		return c.readKey(ctx, c.chooseOnceKey())
-	}
+// action is one request or sequence. It returns its last request, if any.
+type action struct {
+	weight int
+	run    func(*client, context.Context) *Operation
 }
 
-func (c *client) getTarget(key string) Target { return Target{Endpoint: c.endpoint, Key: key} }
+// runAction runs a random action, and sometimes gives up on it early.
+func (c *client) runAction(ctx context.Context) *Operation {
+	if c.random.IntN(12) == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DrawDuration(c.random, 200*time.Microsecond, time.Second))
+		defer cancel()
+	}
+	totalWeight := 0
+	for _, a := range actions {
+		totalWeight += a.weight
+	}
+	index := 0
+	for choice := c.random.IntN(totalWeight); choice >= actions[index].weight; index++ {
+		choice -= actions[index].weight
+	}
+	return actions[index].run(c, ctx)
+}
+
+func (c *client) drawEndpoint() int {
+	if c.workload.DrawEndpoint != nil {
+		return c.workload.DrawEndpoint(c.random)
+	}
+	return c.index % c.endpointCount
+}
+
+func (c *client) drawSize() int64 { return c.workload.DrawSize(c.random) }
+
+func (c *client) getTarget(key string) Target { return Target{Endpoint: c.drawEndpoint(), Key: key} }
+
+// redrawEndpoint returns target for another request.
+func (c *client) redrawEndpoint(target Target) Target {
+	target.Endpoint = c.drawEndpoint()
+	return target
+}
 
 func formatGroup(index int64) string { return fmt.Sprintf("once/%05d/", index/keysPerGroup) }
 
 func formatOnceKey(index int64) string { return fmt.Sprintf("%s%d", formatGroup(index), index) }
 
-// chooseOnceIndex prefers recent keys, whose writes may still be in flight.
-func (c *client) chooseOnceIndex() int64 {
+func (c *client) newOnceKey() string { return formatOnceKey(c.keyCount.Add(1) - 1) }
+
+// drawOnceIndex prefers recent keys, whose writes may still be in flight.
+func (c *client) drawOnceIndex() int64 {
 	count := c.keyCount.Load()
 	if c.random.IntN(2) == 0 {
 		return max(0, count-c.random.Int64N(16))
@@ -108,104 +167,33 @@ func (c *client) chooseOnceIndex() int64 {
 	return c.random.Int64N(count + 1)
 }
 
-func (c *client) chooseOnceKey() string { return formatOnceKey(c.chooseOnceIndex()) }
+func (c *client) drawOnceKey() string { return formatOnceKey(c.drawOnceIndex()) }
 
-func (c *client) chooseDeletedKey() string {
-	return fmt.Sprintf("deleted/%d/%d", c.random.IntN(deletedDirectoryCount), c.random.IntN(keysPerDeletedDirectory))
+func (c *client) drawVolatileTarget() Target {
+	key := volatileKeys[c.random.IntN(len(volatileKeys))]
+	return Target{Endpoint: c.drawEndpoint(), Bucket: c.bucket + "-volatile", Key: key}
 }
 
-func (c *client) chooseHotKey() string {
-	if c.random.IntN(2) == 0 {
-		return c.chooseDeletedKey()
-	}
-	return fmt.Sprintf("overwritten/%d", c.random.IntN(overwrittenKeyCount))
+func (c *client) drawSwappedTarget() Target {
+	return c.getTarget(fmt.Sprintf("swapped/%d", c.random.IntN(swappedKeyCount)))
 }
 
-// chooseSize covers bodies that a node keeps in its index, in a segment and in a blob.
-func (c *client) chooseSize() int64 {
-	switch choice := c.random.IntN(1000); {
-	case choice < 350:
-		return minBodySize + c.random.Int64N(256)
-	case choice < 970:
-		return 256 + c.random.Int64N(32<<10)
-	case choice < 998:
-		return 32<<10 + c.random.Int64N(1<<20)
+// drawDeletableTarget returns a key that gets many writes of every kind.
+func (c *client) drawDeletableTarget() Target {
+	switch choice := c.random.IntN(5); {
+	case choice == 0:
+		return c.drawVolatileTarget()
+	case choice < 3:
+		return c.getTarget("skewed/" + skewedKeys[int(math.Pow(c.random.Float64(), 3)*float64(len(skewedKeys)))])
 	default:
-		return 8<<20 + c.random.Int64N(1<<20)
+		directory, key := c.random.IntN(deletedDirectoryCount), c.random.IntN(keysPerDeletedDirectory)
+		return c.getTarget(fmt.Sprintf("deleted/%d/%d", directory, key))
 	}
 }
 
-func (c *client) readKey(ctx context.Context, key string) *Operation {
-	operation := Operation{Kind: KindGet, Endpoint: c.endpoint, Key: key, Available: c.random.IntN(5) == 0}
-	switch c.random.IntN(5) {
-	case 0:
-		operation.Kind = KindHead
-	case 1:
-		operation.Offset, operation.Length = c.random.Int64N(1<<c.random.IntN(18)), 1+c.random.Int64N(1<<c.random.IntN(18))
+func (c *client) drawHotTarget() Target {
+	if c.random.IntN(4) > 0 {
+		return c.drawDeletableTarget()
 	}
-	return c.Read(ctx, operation)
-}
-
-func (c *client) runListing(ctx context.Context) *Operation {
-	listings := []struct {
-		prefix, delimiter string
-		limit             int
-	}{
-		{"overwritten/", "", 2},
-		{"deleted/", "", 1 + c.random.IntN(6)},
-		{"deleted/", "/", 1 + c.random.IntN(3)},
-		{formatGroup(c.chooseOnceIndex()), "", 8 + c.random.IntN(keysPerGroup)},
-		{"", "/", 1000},
-	}
-	listing := listings[c.random.IntN(len(listings))]
-	template := Operation{Endpoint: c.endpoint, Key: listing.prefix, Available: c.random.IntN(5) == 0}
-	return c.List(ctx, template, listing.delimiter, listing.limit)
-}
-
-// runUpload completes or aborts a multipart upload. It first repeats the
-// previous Complete, whose object has usually been replaced by then.
-func (c *client) runUpload(ctx context.Context) *Operation {
-	if c.completed != nil {
-		c.complete(ctx, KindCompleteAgain, c.completed)
-		c.completed = nil
-	}
-	key, size := c.chooseHotKey(), c.chooseSize()
-	if c.random.IntN(2) == 0 {
-		key = formatOnceKey(c.keyCount.Add(1) - 1)
-	}
-	if c.random.IntN(40) == 0 {
-		size += partSize
-	}
-	u := c.uploadParts(ctx, c.getTarget(key), size)
-	if u == nil {
-		return nil
-	}
-	if c.random.IntN(6) == 0 {
-		abort := c.call(ctx, KindUploadStep, u.target, request{method: http.MethodDelete, query: u.query})
-		if !abort.IsSuccess() {
-			return abort
-		}
-		return c.complete(ctx, KindCompleteAborted, u)
-	}
-	operation := c.complete(ctx, KindComplete, u)
-	if operation.IsSuccess() {
-		c.completed = u
-	}
-	return operation
-}
-
-// raceBucketDeletion deletes a new bucket while writing its first object. If the
-// PUT is acknowledged, the object must be readable.
-func (c *client) raceBucketDeletion(ctx context.Context) *Operation {
-	target := Target{c.endpoint, fmt.Sprintf("%s-%d", c.bucket, c.lastWriteID.Add(1)), "object"}
-	if operation := c.CreateBucket(ctx, target); !operation.IsSuccess() {
-		return operation
-	}
-	var deletion sync.WaitGroup
-	deleter := Target{Endpoint: c.random.IntN(len(c.options.Endpoints)), Bucket: target.Bucket}
-	deletion.Go(func() { c.call(ctx, KindDeleteBucket, deleter, request{method: http.MethodDelete}) })
-	time.Sleep(time.Duration(c.random.Int64N(1<<c.random.IntN(19))) * time.Microsecond)
-	c.Put(ctx, target, minBodySize)
-	deletion.Wait()
-	return c.Read(ctx, Operation{Kind: KindGet, Endpoint: c.endpoint, Bucket: target.Bucket, Key: target.Key})
+	return c.getTarget(fmt.Sprintf("overwritten/%d", c.random.IntN(overwrittenKeyCount)))
 }

@@ -1,12 +1,11 @@
 // Package simulation tests the real store, quorum, repair and catalog code under
 // random faults in virtual time. A seed determines the cluster size, the clients'
-// operations and the faults; the recorded history and the final state are then
-// checked.
+// operations and the faults. Package history checks what the clients received, and
+// this package checks progress during the faults and the final state.
 //
-//	go test ./test/simulation                                     # the fixed seeds
-//	go test ./test/simulation -run Seeds -seeds 10000 -timeout 0  # many more
-//	go test ./test/simulation -run Seeds -first-seed 42 -seeds 1 -count 20 -node-logs
+//	go test ./test/simulation                                 # the fixed seeds, and their replay
+//	go run ./test/simulation/cmd/seeds --count 10000          # many more, on all cores
+//	go run ./test/simulation/cmd/seeds --first 42 --count 1   # exactly the same run of one seed
 //
-// The Go scheduler and select statements are not seeded, so two runs of one seed
-// can differ. Use -count to reproduce a failure.
+// Only that command seeds the Go runtime too; see package replay.
 package simulation

@@ -1,62 +1,60 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/catalog"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/testcluster"
 )
 
 // checkFinalState requires that the healed cluster converges with no operator,
 // purges every tombstone and repairs all damage. It then reads every key and
 // lists through every node, which adds to the history.
-func (r *run) checkFinalState() {
+func (f *injector) checkFinalState() {
 	// Reading a body is what detects its corruption, and the reads in turn may
 	// find the last damage, so wait for a scan that is clean.
 	var scans [][]replica.Item
-	r.cluster.WaitUntil("full scans find no damage", func() bool {
-		r.cluster.WaitUntilCollected()
+	f.waitUntil("full scans find no damage", func() bool {
+		f.waitUntilCollected()
 		scans = nil
-		for _, node := range r.cluster.Nodes {
-			items, err := scanReplica(r, node.GetStore())
+		for _, m := range f.members {
+			items, err := scanReplica(f.t.Context(), m.GetStore())
 			if err != nil {
-				r.addNote("scan of node %d: %v", node.Member, err)
+				f.addNote("scan of node %d: %v", m.Member, err)
 				return false
 			}
 			scans = append(scans, items)
 		}
 		return true
 	})
-	for member, items := range scans {
-		require.Equal(r.t, scans[0], items, "records of nodes 0 and %d", member)
-		require.NoError(r.t, checkRecount(items, r.cluster.Nodes[member].GetStatus()), "node %d", member)
+	for index, items := range scans {
+		require.Equal(f.t, scans[0], items, "records of nodes 0 and %d", index)
+		require.NoError(f.t, checkRecount(items, f.members[index].GetStatus()), "node %d", index)
+		loss := f.members[index].GetRepairer().GetReport().PossibleDataLoss
+		require.Empty(f.t, loss, "node %d reports a loss, although only a minority lost data at a time", index)
 	}
 
-	for _, b := range allBuckets {
-		// A bucket that is created again would expose objects that were hidden.
-		require.NoError(r.t, r.cluster.Nodes[0].GetCatalog().CreateBucket(r.t.Context(), testcluster.NewRootCaller(), b.name))
-		for index, key := range b.keys {
-			node := r.cluster.Nodes[index%len(r.cluster.Nodes)]
-			require.NoError(r.t, r.newNodeRequest(r.t.Context(), node, "final GET").readKey(b, key, 0))
-		}
-		for _, node := range r.cluster.Nodes {
-			_, err := r.newNodeRequest(r.t.Context(), node, "final LIST").listPage(b, catalog.ListOptions{Limit: 1000})
-			require.NoError(r.t, err)
-		}
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	firstIndex := len(f.recorder.GetHistory().Operations)
+	require.NoError(f.t, f.recorder.ReadAll(ctx, false))
+	for _, operation := range f.recorder.GetHistory().Operations[firstIndex:] {
+		require.True(f.t, operation.IsSuccess() || operation.Status == http.StatusNotFound, "%s", &operation)
 	}
 }
 
 // scanReplica returns every record of local in version order, with the content
 // of its blobs as its body.
-func scanReplica(r *run, local replica.Replica) ([]replica.Item, error) {
+func scanReplica(ctx context.Context, local replica.Replica) ([]replica.Item, error) {
 	const limit = 1 << 20
-	reply, err := local.Fetch(r.t.Context(), &replica.FetchRequest{Range: &record.AllVersions, Limit: limit, MaxBytes: 1 << 30})
+	reply, err := local.Fetch(ctx, &replica.FetchRequest{Range: &record.AllVersions, Limit: limit, MaxBytes: 1 << 30})
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +66,7 @@ func scanReplica(r *run, local replica.Replica) ([]replica.Item, error) {
 		}
 		item.Body = append([]byte{}, item.Body...)
 		for _, blob := range item.Blobs {
-			data, blobErr := local.ReadBlob(r.t.Context(), &replica.ReadBlobRequest{ID: blob.ID, Length: blob.Size})
+			data, blobErr := local.ReadBlob(ctx, &replica.ReadBlobRequest{ID: blob.ID, Length: blob.Size})
 			if blobErr != nil {
 				err = errors.Join(err, blobErr)
 				continue

@@ -1,80 +1,219 @@
 package simulation
 
 import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/catalog"
+	"plenum/internal/testcluster"
+	"plenum/test/history"
 )
 
-// newSequence returns events on one key that do not overlap in time.
-func newSequence(events ...event) []event {
-	for index := range events {
-		events[index].key = "key"
-		events[index].call, events[index].end = time.Duration(2*index), time.Duration(2*index+1)
-	}
-	return events
+// brokenBackend puts a bug in front of a correct cluster.
+type brokenBackend struct {
+	*backend
+	bug func(e *exchange)
 }
 
-func TestCheckerRejectsPlantedHistories(t *testing.T) {
-	write := func(value int) event { return event{kind: kindWrite, value: value} }
-	failed := func(value int) event { return event{kind: kindFailedWrite, value: value} }
-	read := func(value int) event { return event{kind: kindRead, value: value} }
-	for name, events := range map[string][]event{
-		"lost write":                 {write(1), read(absent)},
-		"stale read":                 {write(1), write(2), read(1)},
-		"resurrection":               {write(1), write(absent), read(absent), read(1)},
-		"read without write-back":    {write(1), failed(2), read(2), read(1)},
-		"write takes effect twice":   {failed(1), read(1), write(absent), read(1)},
-		"delete takes effect twice":  {failed(absent), write(1), read(absent), write(2), read(absent)},
-		"phantom prefix":             {write(1), write(absent), {kind: kindExists}},
-		"hidden by a bucket delete":  {write(1), {kind: kindNoBucket}},
-		"available read from future": {{kind: kindStaleRead, value: 1}, write(1)},
-	} {
-		require.Error(t, checkEvents(newSequence(events...)), name)
-	}
-	for name, events := range map[string][]event{
-		"late failed write":      {failed(1), write(2), read(2), read(1)},
-		"failed write is listed": {failed(1), {kind: kindExists}},
-		"failed write is hidden": {failed(1), read(1), {kind: kindNoBucket}, read(1)},
-		"labeled stale read":     {write(1), write(2), {kind: kindStaleRead, value: 1}},
-	} {
-		require.NoError(t, checkEvents(newSequence(events...)), name)
-	}
+// exchange is one request, which a bug may forward, change or answer itself.
+type exchange struct {
+	*history.Operation
+	backend       *backend
+	ctx           context.Context
+	body, content []byte
 }
 
-func TestCheckerRejectsTornBody(t *testing.T) {
-	written, selected := &writtenValue{id: 1, body: []byte("abcdef")}, catalog.Range{Offset: 1, Length: 3}
-	require.NoError(t, checkBody(written, &catalog.Object{Size: 6}, selected, []byte("bcd")))
-	require.Error(t, checkBody(written, &catalog.Object{Size: 6}, selected, []byte("bcx")))
-	require.Error(t, checkBody(written, &catalog.Object{Size: 6}, selected, []byte("bc")))
-	require.Error(t, checkBody(written, &catalog.Object{Size: 5}, selected, []byte("bcd")))
+func (b brokenBackend) Send(ctx context.Context, operation *history.Operation, body []byte) []byte {
+	e := &exchange{Operation: operation, backend: b.backend, ctx: ctx, body: body}
+	b.bug(e)
+	return e.content
 }
 
-func TestCheckerRejectsPlantedPages(t *testing.T) {
-	type page = catalog.Page[catalog.Object]
-	keys := []string{"a", "b", "c", "d/1", "e/1", "f"}
-	options := catalog.ListOptions{Delimiter: "/", StartAfter: "a", Limit: 2}
-	for name, planted := range map[string]*page{
-		"unsorted":           {Items: []catalog.Object{{Key: "c"}, {Key: "b"}}},
-		"repeated":           {Items: []catalog.Object{{Key: "b"}, {Key: "b"}}},
-		"over the limit":     {Items: []catalog.Object{{Key: "b"}, {Key: "c"}, {Key: "f"}}},
-		"before the start":   {Items: []catalog.Object{{Key: "a"}}},
-		"not grouped":        {Items: []catalog.Object{{Key: "d/1"}}},
-		"unknown prefix":     {CommonPrefixes: []string{"x/"}},
-		"wrong continuation": {Items: []catalog.Object{{Key: "b"}}, Truncated: true, Last: "c"},
-	} {
-		_, err := interpretPage(keys, options, planted)
-		require.Error(t, err, name)
-	}
+func (e *exchange) forward() { e.content = e.backend.Send(e.ctx, e.Operation, e.body) }
 
-	// Skipped keys become reads of absent, which checkEvents then judges.
-	valid := &page{Items: []catalog.Object{{Key: "c"}}, CommonPrefixes: []string{"e/"}, Truncated: true, Last: "e/"}
-	listed, err := interpretPage(keys, options, valid)
-	require.NoError(t, err)
-	require.Equal(t, []listedKey{
-		{"b", kindRead, nil}, {"c", kindRead, &valid.Items[0]}, {"d/1", kindRead, nil}, {"e/1", kindExists, nil},
-	}, listed)
+// send makes another request for the same key, which the client does not see.
+func (e *exchange) send(kind history.Kind, body []byte) (*history.Operation, []byte) {
+	operation := &history.Operation{Kind: kind, Endpoint: e.Endpoint, Bucket: e.Bucket, Key: e.Key, Value: e.Value}
+	return operation, e.backend.Send(context.WithoutCancel(e.ctx), operation, body)
+}
+
+func (e *exchange) acknowledge() { e.Status = http.StatusOK }
+
+// plantedBug replaces the handling of one kind of request.
+type plantedBug struct {
+	name string
+	rule history.Rule
+	kind history.Kind
+	run  func(e *exchange)
+}
+
+var plantedBugs = []plantedBug{
+	{"PUT is discarded", history.RuleLostWrite, history.KindPut, func(e *exchange) {
+		e.acknowledge()
+		e.ResponseETag = e.Value.ETag
+	}},
+	{"DELETE is discarded", history.RuleResurrection, history.KindDelete, (*exchange).acknowledge},
+	{"PUT is applied again later", history.RuleStaleRead, history.KindPut, func(e *exchange) {
+		e.forward()
+		e.sendPutLater()
+	}},
+	{"failed PUT is applied later", history.RuleLateWrite, history.KindPut, func(e *exchange) {
+		e.Status = http.StatusServiceUnavailable
+		e.sendPutLater()
+	}},
+	{"condition is tested before the write", history.RuleCondition, history.KindPut, func(e *exchange) {
+		if current, _ := e.send(history.KindHead, nil); current.Value.ETag != e.Condition.IfMatch || !current.IsSuccess() {
+			e.forward()
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+		e.forwardWithoutCondition()
+	}},
+	{"DELETE ignores its condition", history.RuleCondition, history.KindDelete, (*exchange).forwardWithoutCondition},
+	{"copy ignores its condition", history.RuleCondition, history.KindCopy, (*exchange).forwardWithoutCondition},
+	{"Complete ignores its condition", history.RuleCondition, history.KindComplete, (*exchange).forwardWithoutCondition},
+	{"PUT is applied after its 412", history.RuleRefusedWrite, history.KindPut, func(e *exchange) {
+		e.forward()
+		if e.Status == http.StatusPreconditionFailed {
+			e.send(history.KindPut, e.body)
+		}
+	}},
+	{"self-copy is a GET and a PUT", history.RuleStaleRead, history.KindSelfCopy, func(e *exchange) {
+		current, content := e.send(history.KindGet, nil)
+		if !current.IsSuccess() || strings.Contains(current.Value.ETag, "-") {
+			e.forward()
+			return
+		}
+		time.Sleep(200 * time.Millisecond)
+		put, _ := e.send(history.KindPut, content)
+		e.Status, e.Code, e.ResponseETag = put.Status, put.Code, put.ResponseETag
+	}},
+	{"self-copy is discarded", history.RuleLinearizability, history.KindSelfCopy, func(e *exchange) {
+		current, _ := e.send(history.KindHead, nil)
+		e.Status, e.Code, e.ResponseETag = current.Status, current.Code, current.Value.ETag
+	}},
+	{"DeleteBucket is discarded", history.RuleBucket, history.KindDeleteBucket, (*exchange).acknowledge},
+	{"DeleteBucket deletes objects", history.RuleBucket, history.KindDeleteBucket, func(e *exchange) {
+		e.backend.Send(e.ctx, &history.Operation{Kind: history.KindDelete, Bucket: e.Bucket, Keys: []string{"a", "b"}}, nil)
+		e.forward()
+	}},
+	{"policy outlasts its bucket", history.RuleBucket, history.KindDeleteBucket, func(e *exchange) {
+		policy, _ := e.send(history.KindGetPolicy, nil)
+		e.forward()
+		if policy.IsSuccess() && e.IsSuccess() {
+			e.send(history.KindCreateBucket, nil)
+			e.backend.Send(e.ctx, &history.Operation{Kind: history.KindPutPolicy, Bucket: e.Bucket, Value: policy.Value}, nil)
+		}
+	}},
+	{"abort is discarded", history.RuleMultipart, history.KindAbortUpload, (*exchange).acknowledge},
+	{"body is truncated", history.RuleContent, history.KindGet, func(e *exchange) {
+		e.forward()
+		e.content = e.content[:len(e.content)/2]
+	}},
+	{"listing is reversed", history.RuleListing, history.KindList, func(e *exchange) {
+		e.forward()
+		slices.Reverse(e.Page.Entries)
+	}},
+	{"quorum read is served as available", history.RuleLabel, history.KindGet, func(e *exchange) {
+		e.forward()
+		e.Label = history.LabelPossiblyStale
+	}},
+	{"one node has no objects", history.RuleConvergence, history.KindGet, func(e *exchange) {
+		if e.Final && e.Endpoint == 0 {
+			e.Status, e.Label = http.StatusNotFound, history.LabelQuorum
+			return
+		}
+		e.forward()
+	}},
+	{
+		"unknown error",
+		history.RuleStatus,
+		history.KindPut,
+		func(e *exchange) { e.Status = http.StatusInternalServerError },
+	},
+	{"write without a majority", history.RuleMajority, history.KindDelete, func(e *exchange) {
+		e.forward()
+		if e.Status == http.StatusServiceUnavailable {
+			e.acknowledge()
+		}
+	}},
+	{"slow refusal", history.RuleRefusalTime, history.KindDelete, func(e *exchange) {
+		e.forward()
+		if e.Status == http.StatusServiceUnavailable {
+			time.Sleep(2100 * time.Millisecond)
+		}
+	}},
+}
+
+func (e *exchange) sendPutLater() {
+	late := *e
+	late.Operation = new(*e.Operation)
+	e.backend.handlers.Go(func() {
+		time.Sleep(time.Second)
+		late.send(history.KindPut, late.body)
+	})
+}
+
+func (e *exchange) forwardWithoutCondition() {
+	condition := e.Condition
+	e.Condition = history.Condition{}
+	e.forward()
+	e.Condition = condition
+}
+
+// checkBrokenCluster runs the workload with bug on one of three nodes, then cuts
+// that node off, and returns the checker's report.
+func checkBrokenCluster(t *testing.T, bug plantedBug, seed uint64) *history.Report {
+	var recorder *history.Recorder
+	synctest.Test(t, func(t *testing.T) {
+		b := &backend{cluster: testcluster.New(t, testcluster.Options{Size: 3, SyncDelay: time.Millisecond})}
+		recorder = history.NewRecorder(
+			history.Options{Endpoints: make([]string, 3), Backend: brokenBackend{b, func(e *exchange) {
+				if e.Kind == bug.kind && e.Endpoint == 0 {
+					bug.run(e)
+				} else {
+					e.forward()
+				}
+			}}},
+		)
+		defer recorder.Close()
+		require.True(t, recorder.CreateBucket(t.Context(), history.Target{}).IsSuccess())
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		recorder.Run(ctx, history.Workload{Seed: seed, ClientCount: 12, DrawSize: drawSize})
+		time.Sleep(2 * time.Second)
+		b.cluster.WaitUntilConverged()
+		require.NoError(t, recorder.ReadAll(t.Context(), false))
+
+		b.cluster.Partition(0)
+		start := recorder.GetTime()
+		recorder.Delete(t.Context(), history.Target{Key: "refused"})
+		recorder.AddOutage(start, []int{0})
+	})
+	return history.Check(recorder.GetHistory())
+}
+
+func TestCheckerFindsPlantedBugs(t *testing.T) {
+	const workloadCount = 30
+	t.Parallel()
+	require.Empty(t, checkBrokenCluster(t, plantedBug{}, 0).Violations, "without a bug")
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			// Some bugs need a race, which not every short workload has.
+			for seed := range uint64(workloadCount) {
+				violations := checkBrokenCluster(t, bug, seed).Violations
+				if slices.ContainsFunc(violations, func(v history.Violation) bool { return v.Rule == bug.rule }) {
+					return
+				}
+			}
+			require.Failf(t, "the checker missed the bug", "no violation of %q in %d workloads", bug.rule, workloadCount)
+		})
+	}
 }

@@ -1,24 +1,29 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/store"
 	"plenum/internal/testcluster"
+	"plenum/test/history"
 )
 
 var (
@@ -29,16 +34,37 @@ var (
 )
 
 const (
-	clientCount  = 5
-	episodeCount = 6
+	clientCount = 5
+	// requestTimeout is short enough that paused nodes do not stop all clients.
+	requestTimeout = 4 * time.Second
+	// diskBytes holds a run's data many times over.
+	diskBytes = 256 << 20
 )
 
 // run is the state of one seed.
 type run struct {
-	history
-	t       *testing.T
-	cluster *testcluster.Cluster
-	values  valueTable
+	t        *testing.T
+	cluster  *testcluster.Cluster
+	recorder *history.Recorder
+
+	mutex sync.Mutex
+	notes []note
+}
+
+// note is a line of the printed history.
+type note struct {
+	time time.Duration
+	text string
+}
+
+func (r *run) addNote(format string, arguments ...any) {
+	now := r.recorder.GetTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.notes = append(
+		r.notes,
+		note{now, fmt.Sprintf("%11.6f %11s  ", now.Seconds(), "") + fmt.Sprintf(format, arguments...)},
+	)
 }
 
 // Write adds a log line to the history.
@@ -47,10 +73,26 @@ func (r *run) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// formatHistory returns one line for each note and operation, in the order of their starts.
+func (r *run) formatHistory() string {
+	lines := slices.Clone(r.notes)
+	for _, operation := range r.recorder.GetHistory().Operations {
+		lines = append(lines, note{operation.Start, operation.String()})
+	}
+	slices.SortStableFunc(lines, func(a, b note) int { return cmp.Compare(a.time, b.time) })
+	var text strings.Builder
+	for _, line := range lines {
+		fmt.Fprintln(&text, line.text)
+	}
+	return text.String()
+}
+
 func TestMain(m *testing.M) {
 	// A run's live heap is small, so the default would spend a third of the time
 	// in the garbage collector.
-	debug.SetGCPercent(400)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
 	m.Run()
 }
 
@@ -58,16 +100,18 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &run{values: valueTable{byETag: map[[16]byte]*writtenValue{}}}
+			r := &run{}
 			defer func() {
+				text := r.formatHistory()
+				t.Logf("seed %d has %d nodes and the history digest %016x", seed, getClusterSize(seed), xxh3.HashString(text))
 				if t.Failed() || *printHistory {
-					t.Logf("seed %d, %d nodes; run it again with -first-seed %[1]d -seeds 1\n%[3]s",
-						seed, getClusterSize(seed), formatEvents(r.events))
+					t.Logf("\n%s", text)
 				}
 			}()
 			synctest.Test(t, func(t *testing.T) { r.simulate(t, seed) })
 			// The search runs outside the bubble, where its timeout is in real time.
-			require.NoError(t, errors.Join(errors.Join(r.violations...), checkEvents(r.events)))
+			report := history.Check(r.recorder.GetHistory())
+			require.True(t, len(report.Violations) == 0, "%s", report)
 		})
 	}
 }
@@ -79,48 +123,80 @@ func getClusterSize(seed uint64) int { return 3 + 2*int(seed%3) }
 // lets purges overtake operations in progress.
 func drawOptions(seed uint64) testcluster.Options {
 	random := rand.New(rand.NewPCG(seed, 3<<32))
-	grace, passInterval := drawDuration(random, time.Millisecond, time.Second), drawDuration(random, 500*time.Millisecond, 20*time.Second)
-	segmentBytes, blobGrace := int64(4<<10)<<random.IntN(5), drawDuration(random, 10*time.Millisecond, 10*time.Second)
+	drawDuration := func(low, high time.Duration) time.Duration { return history.DrawDuration(random, low, high) }
+	grace, passInterval := drawDuration(time.Millisecond, time.Second), drawDuration(500*time.Millisecond, 20*time.Second)
+	segmentBytes, blobGrace := int64(4<<10)<<random.IntN(5), drawDuration(10*time.Millisecond, 10*time.Second)
+	memTableBytes, hasProductionIntervals := int64(16<<10)<<random.IntN(3), random.IntN(8) == 0
 	return testcluster.Options{
-		Size: getClusterSize(seed), Seed: seed, SyncDelay: drawDuration(random, 100*time.Microsecond, 10*time.Millisecond),
+		Size: getClusterSize(seed), Seed: seed, DiskBytes: diskBytes,
+		SyncDelay: drawDuration(100*time.Microsecond, 10*time.Millisecond),
 		ConfigureStore: func(options *store.Options) {
-			options.SegmentBytes, options.CompactionInterval, options.ReleasedBlobGrace = segmentBytes, 3*time.Second, blobGrace
+			options.SegmentBytes, options.MemTableBytes = segmentBytes, memTableBytes
+			options.CompactionInterval, options.ReleasedBlobGrace = 3*time.Second, blobGrace
 		},
 		ConfigureQuorum: func(options *quorum.Options) { options.HeartbeatInterval = time.Second },
 		ConfigureRepair: func(options *repair.Options) {
-			options.TombstoneGrace, options.PassInterval = grace, passInterval
-			options.CallTimeout, options.StatusInterval, options.RecoveryInterval = 5*time.Second, time.Second, 300*time.Millisecond
+			if hasProductionIntervals {
+				// The five minutes of convergence are promised for these.
+				*options = repair.Options{
+					Now: options.Now, Logger: options.Logger, GetForegroundLatency: options.GetForegroundLatency,
+				}
+				return
+			}
+			options.TombstoneGrace, options.PassInterval, options.CallTimeout = grace, passInterval, 5*time.Second
+			options.StatusInterval, options.RecoveryInterval = time.Second, 300*time.Millisecond
 		},
 	}
+}
+
+// drawEndpoint returns a running node, or any if none runs.
+func (r *run) drawEndpoint(random *rand.Rand) (member int) {
+	for _, member = range random.Perm(len(r.cluster.Nodes)) {
+		if r.cluster.Nodes[member].IsRunning() {
+			break
+		}
+	}
+	return member
+}
+
+// drawSize returns the size of a body that is kept in the index, or more often of
+// one that is not. Multipart uploads store either as a blob.
+func drawSize(random *rand.Rand) int64 {
+	if random.IntN(4) == 0 {
+		return 32
+	}
+	return 1000 + random.Int64N(4000)
 }
 
 // simulate runs the clients through the fault episodes, heals everything, and
 // checks the final state.
 func (r *run) simulate(t *testing.T, seed uint64) {
-	r.t, r.start = t, time.Now()
-	options := drawOptions(seed)
+	options, b := drawOptions(seed), &backend{}
+	r.t, r.recorder = t, history.NewRecorder(history.Options{
+		Endpoints: make([]string, options.Size), Backend: b, Bucket: "main", Timeout: requestTimeout,
+	})
 	if *nodeLogs {
 		options.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
+	t.Cleanup(r.recorder.Close) // It runs after the cluster has stopped, which ends every handler.
 	r.cluster = testcluster.New(t, options)
-	for _, b := range allBuckets {
-		require.NoError(t, r.cluster.Nodes[0].GetCatalog().CreateBucket(t.Context(), testcluster.NewRootCaller(), b.name))
-	}
+	b.cluster = r.cluster
+	creation := r.recorder.CreateBucket(t.Context(), history.Target{})
+	require.True(t, creation.IsSuccess(), "%s", creation)
 	faults := newInjector(r, rand.New(rand.NewPCG(seed, 1<<32)))
 
+	workload := history.Workload{
+		Seed: seed, ClientCount: clientCount, DrawEndpoint: r.drawEndpoint, DrawSize: drawSize,
+		Interval: faults.drawDuration(100*time.Millisecond, 600*time.Millisecond),
+	}
 	ctx, stopClients := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stopClients()
-	for index := range clientCount {
-		c := &client{run: r, index: index, random: rand.New(rand.NewPCG(seed, 2<<32+uint64(index)))}
-		clients.Go(func() { c.runOperations(ctx.Done()) })
-	}
-	for range episodeCount {
-		faults.runEpisode()
-	}
+	clients.Go(func() { r.recorder.Run(ctx, workload) })
+	faults.runEpisodes()
 	stopClients()
 	clients.Wait()
 	faults.endAllFaults()
-	r.checkFinalState()
+	faults.checkFinalState()
 }

@@ -51,16 +51,17 @@ func newRunCommand() *cobra.Command {
 	var workload history.Workload
 	duration := command.Flags().Duration("duration", time.Minute, "length of the run; SIGINT or SIGTERM ends it early")
 	command.Flags().Uint64Var(&workload.Seed, "seed", 1, "seed of the workload")
-	command.Flags().IntVar(&workload.ClientsPerEndpoint, "clients", 2, "clients per endpoint")
+	clientsPerEndpoint := command.Flags().Int("clients", 2, "clients per endpoint")
 	command.Flags().DurationVar(&workload.Interval, "interval", 100*time.Millisecond, "time between a client's bursts of three actions")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options, err := getOptions()
 		if err != nil {
 			return err
 		}
-		if workload.ClientsPerEndpoint < 1 || workload.Interval <= 0 {
+		if *clientsPerEndpoint < 1 || workload.Interval <= 0 {
 			return errors.New("--clients and --interval must be positive")
 		}
+		workload.ClientCount = *clientsPerEndpoint * len(options.Endpoints)
 		recorder := history.NewRecorder(options)
 		if operation := recorder.CreateBucket(command.Context(), history.Target{}); !operation.IsSuccess() {
 			return fmt.Errorf("create the bucket: %s", operation)
