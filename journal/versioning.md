@@ -19,6 +19,9 @@ production: an overwrite or a delete through a node with a slow clock is acknowl
 The first three were rejected by counterexample, not by measurement. The extra round trip is cheap here because it
 shares a batch with the reads in flight, and because a PUT has to read the bucket's state at quorum in any case.
 
+The last option was not enough: it says nothing about a write that fails. [write-protocol.md](write-protocol.md) has what
+replaced it. Of the details below, bucket outcomes and "a write keeps its version" no longer apply.
+
 ## Details that matter
 
 - **The wall clock is still used**, as a lower bound. It keeps versions roughly in time order, which makes the

@@ -1,0 +1,63 @@
+# Failed writes and conditional writes without a leader
+
+## Problem
+
+With plain ABD, a write asked a majority for the key's version and stamped a higher one afterwards. No member learned
+that version before the record arrived. A PUT that reached one node and failed could therefore outrank a DELETE that
+was acknowledged minutes later, and the object returned with that node. A clock 3 s fast was enough. So was one past
+clock error, because the clock floor then turned every node's clock into a private counter.
+
+Separately, TensorStore and Icechunk need `If-Match` and `If-None-Match`, a copy onto its own key is a
+read-modify-write, and so is deleting a bucket. Registers cannot do that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A leader or a consensus log for all writes | Every failover stalls writes, and reads need leases or the same round trip as now. Not built. |
+| Paxos for conditional writes beside unchanged plain writes | Wrong: a plain write below a promise is acknowledged, and then replaced by a conditional write that never saw it. `TestPlainWriteIsNotLostUnderAConditionalOne` is that case. |
+| Every write prepares | Correct, but plain writes to a hot key would deny each other. Not built. |
+| Put the version into the query; only conditional writes make promises | Chosen. It adds no round trip and no sync to any uncontended request. |
+
+The rules were checked on a one-key model before they were built. `docs/architecture.md` lists them, and
+`scripts/check-safeguards.sh` removes each and requires a test to fail.
+
+## Decisions that the model does not cover
+
+- **A proposal that must wait leaves the shared round.** Tile reads share query rounds with writes. A replica that
+  would have to wait for the mark's sync, or for a vote that is being synced, answers "deferred". The write then runs
+  its own round on another connection, in which the local store is asked like any peer.
+- **A conditional PUT prepares before it reads its body,** in the round that authorizes it, or it would take three round
+  trips. It cannot hold the per-key lock meanwhile, because a slow client would block the others. It takes the lock at
+  the commit, and a table of each key hash's last sent time shows whether another conditional write of this node has
+  overtaken it. Without that table the first write mistook the second one's lineage entry for its own.
+- **The bucket guard no longer refuses.** A retry can find its write committed by someone's reproposal, which has no
+  guard. So members always store, and only report a newer bucket record; the catalog then reads the bucket again.
+- **A write-back returns what it committed.** Under ABD a reader could commit a newer record and return its older one.
+  With conditions that is wrong, since the newer write may have skipped the older. Returning the newer record, with
+  the body that the write-back has in hand, also saves a second fetch on a busy key.
+- **Body checksums are seeded by the write's version, not the record's.** A reproposal then shares the stored body.
+  For format 1 the two are equal, so nothing is rewritten.
+- **Marks are merged once, at the end of a recovery.** The first idea was to merge them with each status, like the
+  fences. A merged mark raises the clock by 10 s, the donors follow that clock and raise their marks, and so on: 100 s
+  of clock per second, with a sync before each write.
+- **One mark, not a second one for promises.** A second would spare a cluster without conditional writes all proofs
+  after a reboot, but would leave that path untested in production until the day it matters.
+
+## What was wrong in the first implementation
+
+An independent review found these, each with a test that now passes. The simulation had found none of them.
+
+| Fault | Fix |
+|---|---|
+| A denied write-back may end with an older committed record. A reader that began later shared that result, and missed an acknowledged write. | Only the reader that started the write-back may take an older record. |
+| A write that was fenced before it sent anything took a new epoch but kept its version, and landed below a partly purged tombstone. | It starts again with nothing kept. |
+| A cover served as proof of commitment for every puller, which I had reasoned to be as good as a majority. With an even member count, the puller can complete the cover that lets the provers revert the write. | A majority, and a cover only while recovering, as in the model. |
+| A reply with too few outcomes crashed the asking node. | The client checks each reply against its request. |
+
+The simulation found a tentative flag that was never cleared: the write-back succeeded on the other members' votes,
+while the local promise kept denying the local one.
+
+Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock
+floor, and the check that a value was not purged during a read. Both are still needed, for tombstones of format 1 and
+for shared write-backs, and each got a test for that case.
