@@ -25,6 +25,8 @@ type AccessKey struct {
 	// AllowAvailable lets a request select available mode. A Consistency of available implies it.
 	AllowAvailable bool      `json:"allow_available"`
 	Created        time.Time `json:"created"`
+	// Warnings name likely mistakes in the request that created the key.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func convertAccessKey(key catalog.AccessKey) AccessKey {
@@ -55,7 +57,8 @@ func (s *Server) createAccessKey(request *http.Request) (any, error) {
 		return nil, fmt.Errorf("%w: consistency: %w", catalog.ErrInvalidRequest, err)
 	}
 	template := catalog.AccessKey{
-		Name: input.Name, Rights: map[string]catalog.Right{}, Consistency: consistency, AllowsAvailable: input.AllowAvailable,
+		Name: input.Name, Rights: map[string]catalog.Right{}, Consistency: consistency,
+		AllowsAvailable: input.AllowAvailable,
 	}
 	for _, bucket := range input.Read {
 		template.Rights[bucket] = catalog.RightRead
@@ -66,8 +69,14 @@ func (s *Server) createAccessKey(request *http.Request) (any, error) {
 	if len(template.Rights) == 0 {
 		return nil, fmt.Errorf("%w: the key needs read or write access to at least one bucket", catalog.ErrInvalidRequest)
 	}
+	warnings, err := s.options.Catalog.FindAccessKeyWarnings(request.Context(), template)
+	if err != nil {
+		return nil, err
+	}
 	key, err := s.options.Catalog.CreateAccessKey(request.Context(), template)
-	return convertAccessKey(key), err
+	result := convertAccessKey(key)
+	result.Warnings = warnings
+	return result, err
 }
 
 func (s *Server) listAccessKeys(request *http.Request) (any, error) {

@@ -153,6 +153,27 @@ func validateAccessKey(key *AccessKey) error {
 	return nil
 }
 
+// FindAccessKeyWarnings returns a message for each likely mistake in template that
+// CreateAccessKey accepts: a key may precede its bucket, and keep its name in a rotation.
+func (c *Catalog) FindAccessKeyWarnings(ctx context.Context, template AccessKey) (warnings []string, err error) {
+	buckets, err := c.ListBuckets(ctx, &Caller{AccessKeyID: c.options.RootAccessKeyID})
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(template.Rights)) {
+		if name != allBuckets && !slices.ContainsFunc(buckets, func(bucket Bucket) bool { return bucket.Name == name }) {
+			warnings = append(warnings, fmt.Sprintf("bucket %q does not exist; check its spelling, or create it", name))
+		}
+	}
+	keys, err := c.ListAccessKeys(ctx)
+	for _, key := range keys {
+		if key.Name == template.Name {
+			warnings = append(warnings, fmt.Sprintf("key %s is also named %q, and stays valid", key.ID, key.Name))
+		}
+	}
+	return warnings, err
+}
+
 // ListAccessKeys returns all keys in order of ID, without their secrets.
 func (c *Catalog) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
 	records, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, accessKeySpace)

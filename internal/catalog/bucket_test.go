@@ -125,7 +125,8 @@ func TestPutThatIsDelayedPastDeleteBucketFailsAndStaysInvisible(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				c := f.getCatalog(2)
-				resumePut := f.holdCall(selectWrites("o").From(0), func() error { return f.putObject(0, "group/key", tile) })
+				putObject := func() error { return f.putObject(0, "group/key", tile) }
+				resumePut := f.holdCall(selectWrites("o").From(0), putObject)
 				interleave(f)
 				requireDeletedDuringWrite(t, resumePut())
 				f.waitForReplicas()
@@ -134,7 +135,8 @@ func TestPutThatIsDelayedPastDeleteBucketFailsAndStaysInvisible(t *testing.T) {
 				require.NoError(t, c.CreateBucket(f.ctx, newRoot(), bucket))
 				f.requireAbsent("group/key")
 				for _, delimiter := range []string{"", "/"} {
-					page, err := c.ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Delimiter: delimiter, Limit: 10})
+					options := catalog.ListOptions{Delimiter: delimiter, Limit: 10}
+					page, err := c.ListObjects(f.ctx, newRoot(), bucket, options)
 					require.NoError(t, err)
 					require.Equal(t, &catalog.Page[catalog.Object]{}, page)
 				}

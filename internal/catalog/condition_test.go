@@ -106,7 +106,7 @@ func TestConditionIsCheckedAfterTheContent(t *testing.T) {
 					require.NoError(t, f.putObjectIf(1, "key", tile, ifAbsent))
 					time.Sleep(delay)
 				}}
-				_, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "key", catalog.Attributes{}, content, ifAbsent)
+				_, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, content, ifAbsent)
 				require.ErrorIs(t, err, catalog.ErrPreconditionFailed, "size %d, delay %v", size, delay)
 				f.requireBody("key", tile)
 			})
@@ -212,7 +212,8 @@ func TestDeleteObjectsIfHasAResultForEachKey(t *testing.T) {
 			}
 		}
 		c := f.getCatalog(1)
-		require.ErrorIs(t, getError(c.DeleteObjectsIf(f.ctx, new(catalog.Caller), bucket, deletes)), catalog.ErrAccessDenied)
+		anonymous := new(catalog.Caller)
+		require.ErrorIs(t, getError(c.DeleteObjectsIf(f.ctx, anonymous, bucket, deletes)), catalog.ErrAccessDenied)
 		require.ErrorIs(t, getError(c.DeleteObjectsIf(f.ctx, newRoot(), "absent", nil)), catalog.ErrNoSuchBucket)
 		invalid := []catalog.ConditionalDelete{deletes[2], {}}
 		require.ErrorIs(t, getError(c.DeleteObjectsIf(f.ctx, newRoot(), bucket, invalid)), catalog.ErrInvalidRequest)

@@ -42,7 +42,9 @@ func (c *Catalog) CopyObject(
 }
 
 // copyOntoSource replaces exactly the write that it has read, or reads again.
-func (c *Catalog) copyOntoSource(ctx context.Context, caller *Caller, source Source, options CopyOptions) (*Object, error) {
+func (c *Catalog) copyOntoSource(
+	ctx context.Context, caller *Caller, source Source, options CopyOptions,
+) (*Object, error) {
 	for range maxSelfCopyAttempts {
 		copied, err := c.readCopy(ctx, caller, source, permissionWrite, options)
 		if err != nil {

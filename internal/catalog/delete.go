@@ -40,7 +40,9 @@ func validateDeletedKeys(keys []string) error {
 }
 
 // deleteKeys deletes distinct keys in one write. condition must be zero unless there is one key.
-func (c *Catalog) deleteKeys(ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition) error {
+func (c *Catalog) deleteKeys(
+	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
+) error {
 	plan := writePlan{needed: permissionWrite, condition: condition.convert(false), ignoresMark: condition.isZero()}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {

@@ -39,7 +39,8 @@ func TestBucketOfFormat1KeepsItsStateAndKeys(t *testing.T) {
 				runFixture(t, func(t *testing.T, f *fixture) {
 					c, now := f.getCatalog(1), record.Version{Time: uint64(time.Now().UnixMicro()), Writer: 0x100}
 					var item replica.Item
-					item.Record = record.Record{Key: "bold", Version: subject.version, Metadata: binary.AppendUvarint([]byte{1}, created)}
+					item.Key, item.Version = "b"+"old", subject.version
+					item.Metadata = binary.AppendUvarint([]byte{1}, created)
 					if isReproposed {
 						item.Record = item.Repropose(now)
 					}

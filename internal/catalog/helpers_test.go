@@ -70,7 +70,8 @@ func (f *fixture) putObject(member int, key string, body []byte) error {
 var ifAbsent = catalog.Condition{IfAbsent: true}
 
 func (f *fixture) putObjectIf(member int, key string, body []byte, condition catalog.Condition) error {
-	_, err := f.getCatalog(member).PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, newContent(body), condition)
+	content := newContent(body)
+	_, err := f.getCatalog(member).PutObject(f.ctx, newRoot(), bucket, key, catalog.Attributes{}, content, condition)
 	return err
 }
 

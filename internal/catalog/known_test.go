@@ -42,7 +42,7 @@ func TestAvailableModeMustBeEnabled(t *testing.T) {
 			{"anonymous in a private bucket", "", nil, "^access denied$"},
 			{"anonymous in a public bucket", "", publicPolicy, "plenum:ReadAvailable"},
 			{"anonymous in an enabled bucket", "", availablePolicy, ""},
-			{"anonymous without a read grant", "", &catalog.Policy{PublicList: true, AllowsAvailable: true}, "^access denied$"},
+			{"anonymous, list only", "", &catalog.Policy{PublicList: true, AllowsAvailable: true}, "^access denied$"},
 		} {
 			require.NoError(t, f.getCatalog(0).SetPolicy(f.ctx, newRoot(), bucket, subject.policy))
 			f.waitForReplicas()

@@ -86,7 +86,9 @@ func (o *openedObject) close() {
 // PutObject stores content under key. It reads no content before it has
 // authorized the caller, nor if condition fails then. It holds content of up to record.MaxBodySize in memory,
 // as CopyObject does, so the caller must bound the total of concurrent calls.
-func (c *Catalog) PutObject(ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition) (*Object, error) {
+func (c *Catalog) PutObject(
+	ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition,
+) (*Object, error) {
 	write, err := c.beginObjectWrite(ctx, caller, bucket, key, condition.convert(content.GetSize() > record.MaxBodySize))
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,8 @@ const settingHeaderSize = 9
 // getSetting returns the payload of setting, or nil unless it applies to bucket.
 func getSetting(setting *record.Record, bucket bucketState) []byte {
 	metadata := setting.Metadata
-	if len(metadata) <= settingHeaderSize || metadata[0] != metadataFormat || binary.BigEndian.Uint64(metadata[1:]) != bucket.generation {
+	if len(metadata) <= settingHeaderSize || metadata[0] != metadataFormat ||
+		binary.BigEndian.Uint64(metadata[1:]) != bucket.generation {
 		return nil
 	}
 	return metadata[settingHeaderSize:]
@@ -45,7 +47,8 @@ func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, spac
 		return err
 	}
 	if payload != nil {
-		setting.Metadata = append(binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.bucket.generation), payload...)
+		header := binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.bucket.generation)
+		setting.Metadata = slices.Concat(header, payload)
 	}
 	return write.commit(ctx, nil, newItem(setting))
 }

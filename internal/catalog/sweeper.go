@@ -84,7 +84,8 @@ func (s *sweeper) sweepBucket(ctx context.Context, listed *record.Record) error 
 	roots := []string{getObjectKey(bucket, "")}
 	if state.hasGenerationInKeys {
 		// Each generation with an object is one common prefix.
-		options := quorum.ListOptions{Prefix: objectSpace + bucket + generationSeparator, Delimiter: "/", Limit: batchSize}
+		prefix := objectSpace + bucket + generationSeparator
+		options := quorum.ListOptions{Prefix: prefix, Delimiter: "/", Limit: batchSize}
 		page, err := s.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 		if err != nil {
 			return err

@@ -68,7 +68,8 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 		return true, nil
 	}
 	value, consistency, values := opened.result.value, opened.result.consistency, make([]quorum.Value, 1)
-	if err := c.readValues(ctx, caller, consistency, []string{opened.object.getTagKey(&value.Record)}, values); err != nil {
+	tagKey := opened.object.getTagKey(&value.Record)
+	if err := c.readValues(ctx, caller, consistency, []string{tagKey}, values); err != nil {
 		return false, err
 	}
 	if values[0].IsLive() {

@@ -41,7 +41,9 @@ type authorizedWrite struct {
 
 // beginWrite authorizes an operation, proposes versions for its write keys and reads its
 // read keys, in one round trip.
-func (c *Catalog) beginWrite(ctx context.Context, caller *Caller, bucket string, plan writePlan) (*authorizedWrite, error) {
+func (c *Catalog) beginWrite(
+	ctx context.Context, caller *Caller, bucket string, plan writePlan,
+) (*authorizedWrite, error) {
 	caller = newQuorumCaller(caller)
 	pending, err := c.beginAuthorization(ctx, caller, bucket, plan.needed)
 	if err != nil {

@@ -25,9 +25,9 @@ func TestNoWriteOfADisconnectedClientIsSent(t *testing.T) {
 		require.NoError(t, errors.Join(f.putObject(0, "key", tile), c.CreateBucket(ctx, newRoot(), "empty")))
 		upload := f.createUpload("scan", catalog.Checksum{})
 		completion := f.uploadParts(upload, tile)
-		source := catalog.Source{Bucket: bucket, Key: "key"}
+		source, options, sum := catalog.Source{Bucket: bucket, Key: "key"}, catalog.CopyOptions{}, catalog.Checksum{}
 		putObject := func(content catalog.Content, condition catalog.Condition) error {
-			return getError(c.PutObject(ctx, newDisconnectedRoot(), bucket, "new", catalog.Attributes{}, content, condition))
+			return getError(c.PutObject(ctx, newDisconnectedRoot(), bucket, "new", testAttributes, content, condition))
 		}
 		newSlowContent := func() catalog.Content {
 			return &hookedContent{newContent(tile), func() { time.Sleep(2 * time.Second) }}
@@ -38,24 +38,24 @@ func TestNoWriteOfADisconnectedClientIsSent(t *testing.T) {
 
 		writes, caller := f.Observe(testcluster.Requests("Apply")), newDisconnectedRoot()
 		for name, err := range map[string]error{
-			"PutObject":                     putObject(newContent(tile), catalog.Condition{}),
-			"conditional PutObject":         putObject(newContent(tile), ifAbsent),
-			"renewed PutObject":             putObject(newSlowContent(), catalog.Condition{}),
-			"renewed conditional PutObject": putObject(newSlowContent(), ifAbsent),
-			"CopyObject":                    getError(c.CopyObject(ctx, caller, bucket, "new", source, catalog.CopyOptions{})),
-			"CopyObject onto its source":    getError(c.CopyObject(ctx, caller, bucket, "key", source, catalog.CopyOptions{})),
-			"DeleteObjects":                 c.DeleteObjects(ctx, caller, bucket, []string{"key"}),
-			"DeleteObjectsIf":               getError(c.DeleteObjectsIf(ctx, caller, bucket, deletes)),
-			"SetTags":                       c.SetTags(ctx, caller, bucket, "key", nil),
-			"CreateUpload":                  getError(c.CreateUpload(ctx, caller, bucket, "new", catalog.Attributes{}, catalog.Checksum{})),
-			"UploadPart":                    getError(c.UploadPart(ctx, caller, bucket, "scan", upload.ID, 2, openPart)),
-			"CopyPart":                      getError(c.CopyPart(ctx, caller, bucket, "scan", upload.ID, 2, source)),
-			"CompleteUpload":                getError(c.CompleteUpload(ctx, caller, bucket, "scan", upload.ID, completion)),
-			"AbortUpload":                   c.AbortUpload(ctx, caller, bucket, "scan", upload.ID),
-			"SetPolicy":                     c.SetPolicy(ctx, caller, bucket, publicPolicy),
-			"SetCORS":                       c.SetCORS(ctx, caller, bucket, nil),
-			"CreateBucket":                  c.CreateBucket(ctx, caller, "new"),
-			"DeleteBucket":                  c.DeleteBucket(ctx, caller, "empty"),
+			"PutObject":                putObject(newContent(tile), catalog.Condition{}),
+			"conditional PutObject":    putObject(newContent(tile), ifAbsent),
+			"renewed PutObject":        putObject(newSlowContent(), catalog.Condition{}),
+			"renewed with a condition": putObject(newSlowContent(), ifAbsent),
+			"CopyObject":               getError(c.CopyObject(ctx, caller, bucket, "new", source, options)),
+			"self-copy":                getError(c.CopyObject(ctx, caller, bucket, "key", source, options)),
+			"DeleteObjects":            c.DeleteObjects(ctx, caller, bucket, []string{"key"}),
+			"DeleteObjectsIf":          getError(c.DeleteObjectsIf(ctx, caller, bucket, deletes)),
+			"SetTags":                  c.SetTags(ctx, caller, bucket, "key", nil),
+			"CreateUpload":             getError(c.CreateUpload(ctx, caller, bucket, "new", testAttributes, sum)),
+			"UploadPart":               getError(c.UploadPart(ctx, caller, bucket, "scan", upload.ID, 2, openPart)),
+			"CopyPart":                 getError(c.CopyPart(ctx, caller, bucket, "scan", upload.ID, 2, source)),
+			"CompleteUpload":           getError(c.CompleteUpload(ctx, caller, bucket, "scan", upload.ID, completion)),
+			"AbortUpload":              c.AbortUpload(ctx, caller, bucket, "scan", upload.ID),
+			"SetPolicy":                c.SetPolicy(ctx, caller, bucket, publicPolicy),
+			"SetCORS":                  c.SetCORS(ctx, caller, bucket, nil),
+			"CreateBucket":             c.CreateBucket(ctx, caller, "new"),
+			"DeleteBucket":             c.DeleteBucket(ctx, caller, "empty"),
 		} {
 			require.ErrorIs(t, err, quorum.ErrAbandoned, name)
 		}
@@ -86,7 +86,7 @@ func TestStoredPutCancelsAMarkAlthoughItsClientDisconnects(t *testing.T) {
 		caller.IsDisconnected = isDisconnected.Load
 		resumePut := f.holdCall(selectWrites("o"), func() error {
 			content := newContent(tile)
-			return getError(f.getCatalog(0).PutObject(f.ctx, caller, bucket, "key", catalog.Attributes{}, content, ifAbsent))
+			return getError(f.getCatalog(0).PutObject(f.ctx, caller, bucket, "key", testAttributes, content, ifAbsent))
 		})
 		resumeDelete := f.holdDeleteBucket(1, phaseDeleted)
 		isDisconnected.Store(true)

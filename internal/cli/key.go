@@ -47,6 +47,9 @@ func newKeyCreateCommand() *cobra.Command {
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), key)
 		}
+		for _, warning := range key.Warnings {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", quoteShell(key.ID), quoteShell(key.Secret))
 		return err
 	})

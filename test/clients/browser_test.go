@@ -82,7 +82,8 @@ func TestBrowserReadsTilesFromAnotherOrigin(t *testing.T) {
 	runForEachScheme(t, func(t *testing.T, d *deployment) {
 		bucket, content := d.createBucket(t, "tiles"), generateContent(6, 50_000)
 		require.NoError(t, bucket.Put(t.Context(), "level 0/tile", content))
-		d.newShell(t).runScript(readSnippets(t, "s3-api.md", "Anonymous access and CORS")[0].code)
+		publish := readSnippets(t, "s3-api.md", "Anonymous access and CORS")[0].code
+		d.newShell(t).runScript(strings.Replace(publish, `"s3:GetObject"`, `["s3:GetObject", "plenum:ReadAvailable"]`, 1))
 		d.createBucket(t, "without-cors")
 		getURL := func(node int, path string) string { return d.Nodes[node].GetEndpoint() + path }
 		const tilePath = "/tiles/level%200/tile"

@@ -34,7 +34,8 @@ func TestSelfCopyNeverRestoresReplacedContent(t *testing.T) {
 		}
 		if err := <-copied; err != nil {
 			// 503 means that the other write has hidden whether the copy preceded it.
-			require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, harness.DescribeError(err).Status, err)
+			status := harness.DescribeError(err).Status
+			require.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, status, err)
 		}
 		if isDelete {
 			require.Equal(t, http.StatusNotFound, buckets[3].Get(ctx, "tile").Status, "attempt %d", attempt)

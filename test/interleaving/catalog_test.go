@@ -116,10 +116,11 @@ func (s catalogScript) spreadFailedWrite() {
 // read of the source. resume returns its result.
 func (s catalogScript) holdSelfCopy(options catalog.CopyOptions) (resume func() error) {
 	resumed, result := make(chan struct{}), make(chan error, 1)
-	source := catalog.Source{Bucket: bucketName, Key: "object", Select: func(*catalog.Object, bool) (catalog.Range, error) {
+	source := catalog.Source{Bucket: bucketName, Key: "object"}
+	source.Select = func(*catalog.Object, bool) (catalog.Range, error) {
 		<-resumed
 		return catalog.Range{}, nil
-	}}
+	}
 	go func() {
 		_, err := s.getCatalog(nodeA).CopyObject(s.t.Context(), newRoot(), bucketName, "object", source, options)
 		result <- err
@@ -163,7 +164,8 @@ func TestSelfCopyKeepsTagsThatAreSetBeforeItCommits(t *testing.T) {
 		commits := s.Hold(testcluster.Requests("Apply").From(nodeA))
 		result := make(chan error, 1)
 		go func() {
-			source, options := catalog.Source{Bucket: bucketName, Key: "object"}, catalog.CopyOptions{Headers: &[]catalog.Pair{}}
+			source := catalog.Source{Bucket: bucketName, Key: "object"}
+			options := catalog.CopyOptions{Headers: &[]catalog.Pair{}}
 			_, err := s.getCatalog(nodeA).CopyObject(ctx, newRoot(), bucketName, "object", source, options)
 			result <- err
 		}()
@@ -191,7 +193,8 @@ func TestFailedPutStaysOutOfARecreatedBucket(t *testing.T) {
 			for via := range s.Nodes {
 				_, content := s.readObject(via, new(catalog.Caller))
 				require.Equal(s.t, absent, content)
-				page, err := s.getCatalog(via).ListObjects(s.t.Context(), newRoot(), bucketName, catalog.ListOptions{Limit: 1})
+				options := catalog.ListOptions{Limit: 1}
+				page, err := s.getCatalog(via).ListObjects(s.t.Context(), newRoot(), bucketName, options)
 				require.NoError(s.t, err)
 				require.Empty(s.t, page.Items)
 			}
@@ -227,8 +230,8 @@ func TestFailedDeleteBucketDoesNotUndoALaterWrite(t *testing.T) {
 		"PutObject":    func(s catalogScript) { s.requireSuccess(s.writeObject(nodeB, "content")) },
 		"SetPolicy":    func(s catalogScript) { s.requireSuccess(s.publishBucket()) },
 		"CreateUpload": func(s catalogScript) {
-			c := s.getCatalog(nodeB)
-			_, err := c.CreateUpload(s.t.Context(), newRoot(), bucketName, "scan", catalog.Attributes{}, catalog.Checksum{})
+			c, ctx := s.getCatalog(nodeB), s.t.Context()
+			_, err := c.CreateUpload(ctx, newRoot(), bucketName, "scan", catalog.Attributes{}, catalog.Checksum{})
 			s.requireSuccess(err)
 		},
 	} {
