@@ -1,8 +1,9 @@
-"""Writes each chunk of one shard from its own writer, and verifies them. The argument is the bucket."""
+"""Writes each chunk of one shard from its own process, and verifies them. The argument is the bucket."""
 
+import multiprocessing
 import os
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy
 import tensorstore
@@ -16,7 +17,6 @@ expected = numpy.random.default_rng(1).integers(1, 65536, SHAPE, dtype="uint16")
 
 
 def open_array(**options):
-    """Each array has its own context, so that TensorStore does not merge the writes."""
     kvstore = {
         "driver": "s3",
         "bucket": sys.argv[1],
@@ -32,8 +32,10 @@ def write_chunk(index):
     open_array()[index].write(expected[index]).result()
 
 
-layout = tensorstore.ChunkLayout(read_chunk_shape=CHUNK_SHAPE, write_chunk_shape=SHAPE)
-open_array(create=True, dtype=tensorstore.uint16, shape=SHAPE, chunk_layout=layout)
-with ThreadPoolExecutor(WRITER_COUNT) as writers:
-    list(writers.map(write_chunk, range(WRITER_COUNT)))
-assert_array_equal(open_array().read().result(), expected)
+if __name__ == "__main__":
+    layout = tensorstore.ChunkLayout(read_chunk_shape=CHUNK_SHAPE, write_chunk_shape=SHAPE)
+    open_array(create=True, dtype=tensorstore.uint16, shape=SHAPE, chunk_layout=layout)
+    # TensorStore does not support fork.
+    with ProcessPoolExecutor(WRITER_COUNT, multiprocessing.get_context("spawn")) as writers:
+        list(writers.map(write_chunk, range(WRITER_COUNT)))
+    assert_array_equal(open_array().read().result(), expected)
