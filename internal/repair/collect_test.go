@@ -146,3 +146,23 @@ func TestPurgesWaitForSlowMember(t *testing.T) {
 		h.WaitUntilCollected()
 	})
 }
+
+// The last member misses the purges of two batches, which their writer then forgets.
+func TestMissedPurgesConvergeInAnyClusterSize(t *testing.T) {
+	runSizes(t, []int{7, 15}, func(t *testing.T, h *harness) {
+		last := len(h.Nodes) - 1
+		lost := h.Drop(testcluster.Requests("Purge").From(0).To(last))
+		for batch := range 2 {
+			h.write(h.getMembers(), h.newTombstones(h.newItems(10*batch, 10, 1)...)...)
+			time.Sleep(5 * time.Second)
+		}
+		h.WaitUntil("the writer has purged", func() bool { return h.Nodes[0].GetStatus().TombstoneCount == 0 })
+		h.Nodes[0].Restart()
+		lost.Release()
+		require.EqualValues(t, 20, h.Nodes[last].GetStatus().TombstoneCount)
+		started := time.Now()
+		h.WaitUntilCollected()
+		require.Less(t, time.Since(started), 80*time.Second)
+		t.Log("converged after", time.Since(started))
+	})
+}

@@ -301,3 +301,67 @@ func TestReadThatSpansPurgeDoesNotReturnDeletedValue(t *testing.T) {
 		require.False(s.t, values[0].IsLive() && values[0].Version.Less(tombstone.Version), "the read returned the deleted value")
 	})
 }
+
+// C holds a failed write with a high version, and so accepts a tombstone as superseded.
+// It misses the purge, and then reverts the corrupt write to the absent key that its
+// peers report. Only their fences can refuse the deleted value now.
+func TestRevertAfterMissedPurgeRefusesDelayedWrite(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		delayed := s.Hold(testcluster.Requests("Apply").To(nodeC).And(carriesValue("deleted")))
+		s.write(nodeA, key, "deleted")
+		failed := newItem(key, "failed")
+		failed.Version = s.getLocalEntry(nodeA, key).Version
+		failed.Version.Time += uint64(time.Hour.Microseconds())
+		request := &replica.ApplyRequest{Origin: s.Nodes[nodeC].GetView().CaptureOrigin(), Items: []replica.Item{failed}}
+		reads := s.Drop(testcluster.Requests("Query", "Fetch").And(func(m *testcluster.Message) bool {
+			return m.From == nodeC || m.To == nodeC
+		}))
+		_, err := s.Nodes[nodeC].GetStore().Apply(s.t.Context(), request)
+		require.NoError(s.t, err)
+		s.write(nodeA, key, absent)
+
+		purges := s.Drop(testcluster.Requests("Purge").To(nodeC))
+		s.Nodes[nodeA].StartRepair()
+		s.waitUntilPurged(nodeA, nodeB)
+		s.Nodes[nodeA].StopRepair()
+		s.corruptValue(nodeC, "failed")
+		reads.Release()
+		purges.Release()
+		s.requireFinalValue(key, absent)
+		s.requireFenced(delayed, "deleted")
+		s.requireFinalValue(key, absent)
+	})
+}
+
+// A recovers while no peer can record its incarnations, writes, and is wiped. The
+// incarnation of its next recovery must still exceed that of the delayed write.
+func TestWriteFromUnrecordedIncarnationIsFenced(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		inbound := s.Drop(testcluster.Requests().From(nodeB, nodeC).To(nodeA))
+		// A chooses one incarnation for each peer that it reaches.
+		for _, member := range []int{nodeB, nodeC} {
+			s.SetLink(nodeA, member, testcluster.Link{Delay: time.Duration(member) * 30 * time.Millisecond})
+		}
+		gossip := s.Drop(testcluster.Requests("MergeGossip").From(nodeA))
+		s.Nodes[nodeA].LosePower()
+		s.Nodes[nodeA].Start()
+		s.Nodes[nodeA].StartRepair()
+		time.Sleep(time.Second)
+		s.Heal()
+		delayed := s.Hold(testcluster.Requests("Apply").To(nodeC).And(carriesValue("deleted")))
+		s.startWrite(nodeA, key, "deleted")
+		delayed.Disable()
+		s.requireRead(nodeB, key, "deleted")
+
+		s.Nodes[nodeA].WipeDisk()
+		inbound.Release()
+		gossip.Release()
+		s.Nodes[nodeA].Start()
+		s.write(nodeB, key, absent)
+		s.requireFinalValue(key, absent)
+		s.requireFenced(delayed, "deleted")
+		s.requireFinalValue(key, absent)
+	})
+}

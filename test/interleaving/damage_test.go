@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
+	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 )
 
@@ -116,5 +117,30 @@ func TestListingDoesNotShowWriteThatIsLaterReverted(t *testing.T) {
 		s.Heal()
 		require.Empty(s.t, s.listKeys(nodeB, 10))
 		s.requireFinalValue(key, absent)
+	})
+}
+
+// A alone holds a reproposal, which shares the body of the acknowledged write. That body
+// is corrupted, and A has promised a higher version since. It must return to the write
+// with a new copy of the body, and not vote for it without a proof.
+func TestRevertedReproposalKeepsItsWrite(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		initial := s.getLocalEntry(nodeA, key)
+		reproposal := newItem(key, "initial")
+		reproposal.Record = initial.Repropose(s.getNextVersion())
+		s.applyDirectly(nodeA, reproposal)
+		s.promise(nodeA)
+		s.corruptValue(nodeA, "initial")
+
+		queries := s.Drop(testcluster.Requests("Query").From(nodeA).And(func(m *testcluster.Message) bool {
+			keys := m.Request.(*replica.QueryRequest).Keys
+			return len(keys) > 0 && keys[0].Version == initial.Version
+		}))
+		s.Nodes[nodeA].StartRepair()
+		s.WaitUntil("A reverts the reproposal", func() bool { return !s.getLocalEntry(nodeA, key).Damaged })
+		require.Equal(s.t, initial.Version, s.getLocalEntry(nodeA, key).Version)
+		require.True(s.t, s.getLocalEntry(nodeA, key).Tentative)
+		queries.Release()
+		s.requireOutcome("initial")
 	})
 }

@@ -1,0 +1,319 @@
+package interleaving
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/testcluster"
+)
+
+// checkpointTime is enough for a write to reach the checkpoints that the peers store.
+const checkpointTime = 3 * time.Second
+
+const gapKey = "o/in-lost-commit"
+
+var logConditions = map[string]bool{"intact log": false, "log with a gap": true}
+
+// forEachSize runs steps on a cluster of each size. majority has the lowest members.
+func forEachSize(t *testing.T, sizes []int, steps func(s *script, majority []int)) {
+	t.Helper()
+	t.Parallel()
+	for _, size := range sizes {
+		t.Run(fmt.Sprintf("N=%d", size), func(t *testing.T) {
+			t.Parallel()
+			majority := make([]int, size/2+1)
+			for member := range majority {
+				majority[member] = member
+			}
+			runScript(t, size, func(s *script) { steps(s, majority) })
+		})
+	}
+}
+
+func (s *script) copyDisks(members []int) (disks []testcluster.Disk) {
+	for _, member := range members {
+		disks = append(disks, s.Nodes[member].CopyDisk())
+	}
+	return disks
+}
+
+// rebootFromCopies restores the first len(disks) members at once, with no witness.
+func (s *script) rebootFromCopies(disks []testcluster.Disk) {
+	for member, disk := range disks {
+		s.rebootFrom(member, disk)
+	}
+	s.StartRepair()
+}
+
+// corruptIndexes makes members rebuild their indexes. If hasGap is set, their logs lose
+// the commit of gapKey, which must have been written.
+func (s *script) corruptIndexes(members []int, hasGap bool) {
+	for _, member := range members {
+		node := s.Nodes[member]
+		require.NoError(s.t, node.GetStore().Flush(s.t.Context()))
+		node.Kill()
+		require.Positive(s.t, node.CorruptIndex())
+		if hasGap {
+			require.Positive(s.t, node.CorruptContent([]byte(gapKey)))
+		}
+		node.Start()
+	}
+}
+
+// followAdvice vouches if a node asks for that, and waits until all vote.
+func (s *script) followAdvice() (hasVouched bool) {
+	s.t.Helper()
+	time.Sleep(settleTime)
+	hasVouched = slices.ContainsFunc(s.Nodes, asksForVouch)
+	if hasVouched {
+		require.NoError(s.t, s.Nodes[len(s.Nodes)-1].GetRepairer().Vouch(s.t.Context()))
+	}
+	s.WaitUntilVoting()
+	return hasVouched
+}
+
+func asksForVouch(node *testcluster.Node) bool {
+	return strings.Contains(node.GetRepairer().GetReport().NextAction, "`plenum vouch")
+}
+
+func (s *script) requireDataLossReport(isExpected bool) {
+	s.t.Helper()
+	time.Sleep(checkpointTime)
+	for _, node := range s.Nodes {
+		report := node.GetRepairer().GetReport().PossibleDataLoss
+		require.Equal(s.t, isExpected, report != "", "report of node %d: %q", node.Member, report)
+	}
+}
+
+// Only a majority has a write. One of its disks is wiped, and the others lose their
+// indexes, but not that write's frame.
+func TestLastCopiesOnRebuiltDisksSurvive(t *testing.T) {
+	t.Parallel()
+	for name, hasGap := range logConditions {
+		t.Run(name, func(t *testing.T) {
+			forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
+				s.write(nodeA, gapKey, "filler")
+				s.write(nodeA, "o/purged", absent)
+				s.requireFinalValue("o/purged", absent)
+				s.StopRepair()
+				s.writeOnly(nodeA, key, "value", majority...)
+				s.corruptIndexes(majority[1:], hasGap)
+				s.Nodes[nodeA].WipeDisk()
+				s.Nodes[nodeA].Start()
+				s.StartRepair()
+				require.False(s.t, s.followAdvice())
+				s.requireFinalValue(key, "value")
+			})
+		})
+	}
+}
+
+// A majority loses its indexes after a purge.
+func TestServiceResumesAfterMajorityRebuildsItsIndexes(t *testing.T) {
+	t.Parallel()
+	for name, hasGap := range logConditions {
+		t.Run(name, func(t *testing.T) {
+			forEachSize(t, []int{1, 2, 3, 7}, func(s *script, majority []int) {
+				s.write(nodeA, key, "deleted")
+				s.write(nodeA, key, absent)
+				s.requireFinalValue(key, absent)
+				s.write(nodeA, gapKey, "filler")
+				s.write(nodeA, "o/kept", "kept")
+				s.corruptIndexes(majority, hasGap)
+				s.StartRepair()
+				s.followAdvice()
+				s.requireFinalValue(key, absent)
+				s.requireFinalValue("o/kept", "kept")
+			})
+		})
+	}
+}
+
+// A majority returns with backups from before a purge. No node can tell the deleted
+// object from one that only those disks held, so neither is served or dropped until
+// the operator decides.
+func TestMajorityOfStaleBackupsWaitsForOneVouch(t *testing.T) {
+	forEachSize(t, []int{3, 4, 7}, func(s *script, majority []int) {
+		s.write(nodeA, "o/kept", "kept")
+		s.write(nodeA, key, "deleted")
+		disks := s.copyDisks(majority)
+		s.write(nodeA, key, absent)
+		s.write(nodeA, "o/later", "later")
+		s.requireFinalValue(key, absent)
+
+		s.rebootFromCopies(disks)
+		time.Sleep(settleTime)
+		for _, member := range majority {
+			require.Positive(s.t, s.getLocalEntry(member, key).Size, "node %d dropped a possible last copy", member)
+			require.True(s.t, asksForVouch(s.Nodes[member]))
+			s.requireReadOrRefusal(key, absent, member)
+		}
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/kept", "kept")
+		s.requireFinalValue("o/later", "later")
+		s.requireDataLossReport(true)
+	})
+}
+
+// As above, but the purged key is in no backup, so there is nothing to decide.
+func TestMajorityOfStaleBackupsResumesByItselfIfNoRecordIsInDoubt(t *testing.T) {
+	forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
+		s.write(nodeA, "o/kept", "overwritten")
+		disks := s.copyDisks(majority)
+		s.write(nodeA, "o/kept", "kept")
+		s.write(nodeA, key, absent)
+		s.requireFinalValue(key, absent)
+
+		s.rebootFromCopies(disks)
+		require.False(s.t, s.followAdvice())
+		s.requireFinalValue("o/kept", "kept")
+	})
+}
+
+// A wiped node must not vote on the evidence of those that missed a write, and so
+// complete the cover that lets the stale disks drop it.
+func TestWipedNodeDoesNotOutvoteStaleDisks(t *testing.T) {
+	forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
+		s.Drop(testcluster.Requests("Fetch").And(func(m *testcluster.Message) bool { return m.From >= len(majority) }))
+		s.writeOnly(nodeA, key, "value", majority...)
+		disks := s.copyDisks(majority)
+		s.write(nodeA, "o/purged", absent)
+		s.Nodes[nodeA].StartRepair()
+		s.WaitUntil("the tombstone is purged", func() bool { return s.Nodes[nodeA].GetStatus().TombstoneCount == 0 })
+
+		s.rebootFromCopies(disks)
+		s.Nodes[nodeA].WipeDisk()
+		s.Nodes[nodeA].Start()
+		s.StartRepair()
+		time.Sleep(settleTime)
+		require.Positive(s.t, s.getLocalEntry(nodeB, key).Size, "the last copies were dropped")
+		s.requireReadOrRefusal(key, "value", majority...)
+	})
+}
+
+func TestDataLossIsReportedUntilItIsAcknowledged(t *testing.T) {
+	forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
+		wipe := func(members []int) {
+			for _, member := range members {
+				s.Nodes[member].WipeDisk()
+			}
+			s.rebootAll()
+			s.requireFinalValue(key, "value")
+		}
+		s.write(nodeA, key, "value")
+		s.StartRepair()
+		s.requireDataLossReport(false)
+		wipe(majority[1:])
+		s.requireDataLossReport(false)
+
+		wipe(majority)
+		s.requireDataLossReport(true)
+		s.rebootAll()
+		require.Contains(s.t, s.Nodes[nodeB].GetRepairer().GetReport().PossibleDataLoss, "node00, node01")
+		s.requireFinalValue(key, "value")
+		s.requireDataLossReport(true)
+
+		s.Nodes[nodeA].Kill()
+		require.NoError(s.t, s.Nodes[nodeB].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
+		s.Nodes[nodeA].Start()
+		s.StartRepair()
+		s.requireDataLossReport(false)
+
+		for _, node := range s.Nodes {
+			node.SetClockOffset(-24 * time.Hour)
+		}
+		wipe(majority)
+		s.requireDataLossReport(true)
+	})
+}
+
+// writeAfterCopy returns a disk of A that lacks a write which only A and holders have.
+// All nodes have run their repair since, but none could pull that write.
+func (s *script) writeAfterCopy(holders ...int) testcluster.Disk {
+	s.write(nodeA, key, "old")
+	s.StartRepair()
+	time.Sleep(checkpointTime)
+	disk := s.Nodes[nodeA].CopyDisk()
+	pulls := s.Drop(testcluster.Requests("Fetch"))
+	defer pulls.Release()
+	s.writeOnly(nodeA, key, "new", append(holders, nodeA)...)
+	time.Sleep(checkpointTime)
+	s.StopRepair()
+	return disk
+}
+
+// After a power loss C is dead, and A has an old disk and no witness.
+func TestVouchIsRefusedForDiskThatPeersKnowToBeOld(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.Nodes[nodeA].RestoreDisk(s.writeAfterCopy(nodeC))
+		s.rebootAll()
+		s.Nodes[nodeC].Kill()
+		s.StartRepair()
+		time.Sleep(settleTime)
+		require.ErrorContains(s.t, s.Nodes[nodeB].GetRepairer().Vouch(s.t.Context()), "emptied or restored: node00")
+		require.False(s.t, asksForVouch(s.Nodes[nodeA]) || asksForVouch(s.Nodes[nodeB]))
+		s.Nodes[nodeC].Start()
+		s.requireFinalValue(key, "new")
+	})
+}
+
+// One copy of a write is corrupt, and the other is rolled back across a power loss.
+func TestCorruptCopyAndRollbackDoNotRevertAcknowledgedWrite(t *testing.T) {
+	forEachSize(t, []int{2, 3}, func(s *script, _ []int) {
+		disk := s.writeAfterCopy(nodeB)
+		s.corruptValue(nodeB, "new")
+		s.Nodes[nodeA].RestoreDisk(disk)
+		s.rebootAll()
+		s.StartRepair()
+		time.Sleep(settleTime)
+		for member := range s.Nodes {
+			_, err := s.tryRead(member, key)
+			require.ErrorIs(s.t, err, quorum.ErrDamaged)
+		}
+	})
+}
+
+// A returns from a snapshot that includes its witness, and so votes at first.
+func TestNodeRestoredWithItsMemoryStopsVoting(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "old")
+		snapshot := s.Nodes[nodeA].TakeSnapshot()
+		s.Nodes[nodeA].Start()
+		s.writeAfterCopy(nodeC)
+		s.Partition(nodeC)
+		s.Nodes[nodeA].RestoreSnapshot(snapshot)
+		s.Nodes[nodeA].Start()
+		require.True(s.t, s.Nodes[nodeA].IsVoting())
+		s.StartRepair()
+		time.Sleep(startDelay)
+		require.False(s.t, s.Nodes[nodeA].IsVoting())
+		s.requireReadOrRefusal(key, "new", nodeA, nodeB)
+		s.requireFinalValue(key, "new")
+	})
+}
+
+// The only node loses power, and the body of its last write is corrupted.
+func TestCorruptLastWriteDoesNotPassAsTorn(t *testing.T) {
+	t.Parallel()
+	runScript(t, 1, func(s *script) {
+		s.StartRepair()
+		s.write(nodeA, key, "old")
+		s.write(nodeA, key, "new")
+		time.Sleep(time.Second)
+		s.Nodes[nodeA].LosePower()
+		require.Equal(s.t, 1, s.Nodes[nodeA].CorruptContent([]byte("<<new>>")))
+		s.Nodes[nodeA].Start()
+		s.recoverNode(nodeA)
+		_, err := s.tryRead(nodeA, key)
+		require.ErrorIs(s.t, err, quorum.ErrDamaged)
+	})
+}
