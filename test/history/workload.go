@@ -98,7 +98,7 @@ func (r *Recorder) Run(ctx context.Context, workload Workload) {
 			keyCount: &keyCount, lastSeen: map[objectName]Condition{},
 		}
 		clients.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(interval - r.GetTime()%interval) {
+			for ; ctx.Err() == nil; time.Sleep(interval - time.Since(r.origin)%interval) {
 				for range burstLength {
 					if operation := c.runAction(context.WithoutCancel(ctx)); operation != nil && !operation.isAnswer() {
 						time.Sleep(failureBackoff)

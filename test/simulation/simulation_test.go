@@ -58,7 +58,8 @@ type note struct {
 }
 
 func (r *run) addNote(format string, arguments ...any) {
-	now := r.recorder.GetTime()
+	// Reading the recorder's clock would advance it, and the logs would change the history.
+	now := time.Since(r.recorder.GetHistory().StartTime)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.notes = append(
@@ -71,6 +72,15 @@ func (r *run) addNote(format string, arguments ...any) {
 func (r *run) Write(line []byte) (int, error) {
 	r.addNote("LOG %s", line[:len(line)-1])
 	return len(line), nil
+}
+
+// printNotes shows the faults of a run that the test's timeout is about to end.
+func (r *run) printNotes(seed uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, n := range r.notes {
+		fmt.Printf("seed %d: %s\n", seed, n.text)
+	}
 }
 
 // formatHistory returns one line for each note and operation, in the order of their starts.
@@ -108,6 +118,9 @@ func TestSeeds(t *testing.T) {
 					t.Logf("\n%s", text)
 				}
 			}()
+			if deadline, hasDeadline := t.Deadline(); hasDeadline {
+				defer time.AfterFunc(time.Until(deadline)-2*time.Second, func() { r.printNotes(seed) }).Stop()
+			}
 			synctest.Test(t, func(t *testing.T) { r.simulate(t, seed) })
 			// The search runs outside the bubble, where its timeout is in real time.
 			report := history.Check(r.recorder.GetHistory())
