@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -154,12 +155,13 @@ func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStal
 	}
 }
 
-// maxReadKeys has room for one key of the operation and those of appendKeys.
-const maxReadKeys = 4
+// usualReadKeyCount covers the operation's key, the bucket, and the access key or the
+// policy. Every GET allocates that many values, so the rare need for both is left out.
+const usualReadKeyCount = 3
 
 // readResult is the result of an authorized read.
 type readResult struct {
-	// value is that of the key given to readAuthorized, if any.
+	// value is that of the key that was selected, if there was a selector.
 	value        *quorum.Value
 	bucketRecord *record.Record
 	bucket       bucketState
@@ -168,8 +170,8 @@ type readResult struct {
 	// isPublic means that only the bucket's policy allowed the read.
 	isPublic bool
 
-	keyStorage   [maxReadKeys]string
-	valueStorage [maxReadKeys]quorum.Value
+	keyStorage   [usualReadKeyCount]string
+	valueStorage [usualReadKeyCount]quorum.Value
 }
 
 // readAuthorized authorizes an operation and reads the key that selectKey returns, unless
@@ -191,16 +193,16 @@ func (c *Catalog) readAndDecide(
 		result = &readResult{scope: pending.scope, consistency: pending.consistency, isPublic: pending.grants != 0}
 		keys := result.keyStorage[:0]
 		if selectKey != nil {
-			keys, result.value = append(keys, selectKey(pending.scope)), &result.valueStorage[0]
+			keys = append(keys, selectKey(pending.scope))
 		}
 		bucketIndex := len(keys)
 		keys = pending.appendKeys(keys)
-		values := result.valueStorage[:len(keys)]
+		values := slices.Grow(result.valueStorage[:0], len(keys))[:len(keys)]
 		if err := c.readValues(ctx, caller, pending.consistency, keys, values); err != nil {
 			c.refreshKnown(pending.bucketKey) // The cause may be a damaged record in a wrong scope.
 			return err
 		}
-		result.bucketRecord = &values[bucketIndex].Record
+		result.value, result.bucketRecord = &values[0], &values[bucketIndex].Record
 		result.bucket, err = c.decide(pending, values[bucketIndex:], caller.PossiblyStale)
 		return err
 	})

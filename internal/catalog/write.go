@@ -59,7 +59,7 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 		for index, selectKey := range w.keySelectors {
 			w.writeKeys[index] = selectKey(w.pending.scope)
 		}
-		if err := w.query(ctx, w.pending.appendKeys(append(make([]string, 0, maxReadKeys), w.readKeys...))); err != nil {
+		if err := w.query(ctx, w.pending.appendKeys(append(make([]string, 0, usualReadKeyCount), w.readKeys...))); err != nil {
 			w.catalog.refreshKnown(w.pending.bucketKey) // The cause may be a damaged record in a wrong scope.
 			return err
 		}
