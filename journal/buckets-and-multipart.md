@@ -1,5 +1,7 @@
 # Buckets and multipart uploads without compare-and-swap
 
+The bucket versions and the PUT that restores a bucket were replaced later; see [bucket-generations.md](bucket-generations.md).
+
 ## The problem
 
 The quorum layer gives one linearizable register for each key, and nothing that spans keys or tests a value.
