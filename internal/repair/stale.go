@@ -14,22 +14,24 @@ import (
 // pass, which then need not ask about the records that were overwritten.
 const pullFirstThreshold = 10_000
 
-// errUndecided ends a drop pass at a record that it may neither keep nor drop.
-var errUndecided = errors.New("a record may be deleted or a last copy")
+// undecidedError ends a drop pass at a record that it may neither keep nor drop.
+type undecidedError struct{ recovery.Advice }
+
+func (e undecidedError) Error() string { return e.Blocker }
 
 // clearStale makes a drop pass, and raises the disk epoch to the minimum that this
 // member had in view, before that pass.
 func (c *recoveryRun) clearStale(ctx context.Context, view *recovery.View) error {
 	clear(c.Syncs[:])
 	if donors, isUnneeded := view.PlanDropPass(); !isUnneeded {
-		err := errUndecided
+		var err error = undecidedError{view.Advise()}
 		if len(donors) > 0 {
 			// A donor that fails is not the first choice in the next attempt.
 			err = c.makeDropPass(ctx, view, donors[c.dropAttempts%len(donors)])
 			c.dropAttempts++
 		}
-		if errors.Is(err, errUndecided) {
-			c.setAdvice(view.Advise())
+		if undecided, ok := errors.AsType[undecidedError](err); ok {
+			c.setAdvice(undecided.Advice)
 			return sleep(ctx, c.options.StatusInterval)
 		}
 		if err != nil {
@@ -130,7 +132,7 @@ func (r *Repairer) dropRecords(ctx context.Context, candidates []record.KeyVersi
 		case recovery.VerdictDrop:
 			unheld = append(unheld, candidate)
 		case recovery.VerdictWait:
-			return errUndecided
+			return undecidedError{peers.Advise()}
 		}
 	}
 	if len(unheld) == 0 {

@@ -103,14 +103,20 @@ func TestVoteOnOldCopyOfDiskIsVoid(t *testing.T) {
 	}
 }
 
-// E, whose clock is ahead of all marks, has the promises of itself and B. The third one,
-// from D, comes after B has recovered and voted for another write.
+// E has the promises of itself and B, for a version above the marks of the others. The
+// third one, from D, comes after B has recovered and voted for another write.
 func TestPromiseFromBeforeWipeIsNotCounted(t *testing.T) {
 	t.Parallel()
 	runScript(t, 5, func(s *script) {
 		s.write(nodeA, key, "initial")
 		s.heartbeats = s.Drop(testcluster.Requests("Query").And(isHeartbeat))
-		s.Nodes[nodeE].SetClockOffset(time.Hour)
+		// A node answers a prepare at once only if its mark is above the version.
+		advanceMark := func(member int) {
+			s.Nodes[member].GetStore().ObserveClock(uint64(time.Now().Add(time.Hour).UnixMicro()))
+			time.Sleep(startDelay)
+		}
+		advanceMark(nodeB)
+		advanceMark(nodeE)
 		prepares := testcluster.Requests("Query", "Propose").From(nodeE)
 		dropped, delayed := s.Drop(prepares.To(nodeA, nodeC)), s.Hold(prepares.To(nodeD))
 		second := s.startConditional(nodeE, "second", "initial")
@@ -121,6 +127,7 @@ func TestPromiseFromBeforeWipeIsNotCounted(t *testing.T) {
 		first := s.startConditional(nodeA, "first", "initial")
 		require.Len(s.t, first, 1, "the first write has not ended")
 		require.Empty(s.t, second, "the second write ended before its third promise")
+		advanceMark(nodeD)
 		release(delayed)
 		for _, rule := range []*testcluster.Rule{applies, unreachable, dropped} {
 			rule.Release()

@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const localTime = 20
+
+func newEntry(time uint64) *replica.Entry {
+	return &replica.Entry{Record: record.Record{Version: record.Version{Time: time}}}
+}
+
+// newEntries takes one letter for each member: the entry is absent (.), older (<), equal
+// (=), newer (>), equal and damaged (d), newer and damaged (D), or suspect of localTime (?).
+func newEntries(letters string) *Entries {
+	var entries Entries
+	times := map[rune]uint64{'<': localTime - 1, '=': localTime, 'd': localTime, '>': localTime + 1, 'D': localTime + 1}
+	for member, letter := range letters {
+		entries[member] = newEntry(times[letter])
+		entries[member].Damaged = letter == 'd' || letter == 'D'
+		if letter == '?' {
+			entries[member].Suspect.Time = localTime
+		}
+	}
+	return &entries
+}
+
+func TestJudgeRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		disks, entries                        string
+		isAbovePurges, isTombstone, isVouched bool
+		expected                              Verdict
+	}{
+		"held by one voter":            {disks: "SV-", entries: "==.", expected: VerdictKeep},
+		"suspect on one voter":         {disks: "SVV", entries: "=.?", expected: VerdictKeep},
+		"lacked by a cover":            {disks: "SVV", entries: "=..", expected: VerdictDrop},
+		"overwritten":                  {disks: "SVV", entries: "=>.", isAbovePurges: true, expected: VerdictDrop},
+		"held only by a stale peer":    {disks: "SSVVV", entries: "==...", expected: VerdictDrop},
+		"lacked by less than a cover":  {disks: "SV-", entries: "=..", isVouched: true, expected: VerdictWait},
+		"intact peers do not vote yet": {disks: "SII", entries: "=..", isAbovePurges: true, expected: VerdictWait},
+		"newer than all purges":        {disks: "SVV", entries: "=..", isAbovePurges: true, expected: VerdictKeep},
+
+		"lost majority: newer than all purges":  {disks: "SSV", entries: "==.", isAbovePurges: true, expected: VerdictKeep},
+		"lost majority: in doubt":               {disks: "SSV", entries: "==.", expected: VerdictWait},
+		"lost majority: in doubt and vouched":   {disks: "SSV", entries: "==.", isVouched: true, expected: VerdictDrop},
+		"lost majority: overwritten":            {disks: "SSI", entries: "==>", expected: VerdictDrop},
+		"lost majority: overwrite is damaged":   {disks: "SSV", entries: "==D", expected: VerdictWait},
+		"lost majority: older record was kept":  {disks: "SSV", entries: "==<", isVouched: true, expected: VerdictKeep},
+		"lost majority: tombstone":              {disks: "SSV", entries: "==.", isTombstone: true, expected: VerdictKeep},
+		"lost majority: held by a cleared disk": {disks: "SRV", entries: "==.", expected: VerdictKeep},
+	} {
+		v, local := newView(test.disks), newEntry(localTime)
+		local.Tombstone = test.isTombstone
+		if !test.isAbovePurges {
+			for member := range v.SelectReachable().All() {
+				v.States[member].Status.ClockFloor = localTime
+			}
+		}
+		if test.isVouched {
+			v.vouch()
+		}
+		require.Equal(t, test.expected, v.JudgeRecord(local, newEntries(test.entries)), name)
+	}
+}
+
+func TestPlanDropPass(t *testing.T) {
+	keep := func(*View) {}
+	for name, test := range map[string]struct {
+		disks      string
+		change     func(*View)
+		donors     []int
+		isUnneeded bool
+	}{
+		"voters":             {"SIVV", keep, []int{2, 3}, false},
+		"no voter yet":       {"SII", keep, nil, false},
+		"lost majority":      {"SRSI", keep, []int{1, 3}, false},
+		"cleared peer":       {"SRS", func(v *View) { v.States[1].Status.Cleared = true }, nil, false},
+		"empty peer":         {"SRS", func(v *View) { v.States[1].Status.DiskEpoch = record.Epoch{} }, nil, false},
+		"all stale":          {"SS", keep, nil, false},
+		"all stale, vouched": {"SS", func(v *View) { v.vouch() }, nil, true},
+		"no records":         {"S--", func(v *View) { v.States[0].Status.Digest.Count = 0 }, nil, true},
+		"no records left":    {"S", func(v *View) { v.States[0].Status = &replica.StatusReply{IndexRebuilt: true} }, nil, false},
+	} {
+		v := newView(test.disks)
+		test.change(v)
+		donors, isUnneeded := v.PlanDropPass()
+		require.Equal(t, test.donors, donors, name)
+		require.Equal(t, test.isUnneeded, isUnneeded, name)
+	}
+}
