@@ -49,11 +49,13 @@ func TestVouchDoesNotCountEmptiedDisk(t *testing.T) {
 
 func TestRebuiltIndexWithoutVotingPeerWaitsForOperator(t *testing.T) {
 	runSizes(t, []int{1, 3}, func(t *testing.T, h *harness) {
-		h.write(h.getMembers(), h.newItems(0, 100, 1)...)
+		items := h.newItems(0, 100, 1)
+		h.write(h.getMembers(), items...)
 		for _, node := range h.Nodes {
-			// The index then has the only copies of these records.
-			require.NoError(t, node.GetStore().Compact(t.Context()))
+			// The commit of these records is damaged, and a later one shows the gap.
+			require.NoError(t, node.GetStore().MergeMark(node.GetStatus().Mark+1))
 			node.Kill()
+			require.Positive(t, node.CorruptContent([]byte(items[0].Key)))
 			request, err := node.GetFS().Create(path.Join(testcluster.DataDirectory, "REBUILD"), vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
 			require.NoError(t, request.Close())

@@ -35,7 +35,11 @@ func (s *Store) checkSegments(ctx context.Context) error {
 				continue
 			}
 			s.files.forget(g.number)
-			if seal = seal || g.number >= position.segment; seal || g.liveBytes > 0 {
+			if g.isListed() {
+				s.requestRewrite(g.number)
+			}
+			seal = seal || g.number >= position.segment
+			if seal || g.liveBytes > 0 {
 				s.options.Logger.Error("segment is missing or truncated", "segment", g.number, "size", max(size, 0), "expected_size", g.size)
 				lost = append(lost, g.number)
 			}

@@ -206,6 +206,7 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		position.diverged = false
 		s.advanceWitness(position.history)
 		s.markContinuation(&t.frame)
+		s.segments.countDecisions(&t.frame)
 		if err := s.publish(&t.frame, position); err != nil {
 			return s.fail(err)
 		}

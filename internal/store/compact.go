@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ const (
 	fullDiskThreshold = 0.1
 	// maxDrainedSegments is how many segments share one index flush.
 	maxDrainedSegments = 8
+	// Up to maxEmptySegments do if all of them together retain at most one segment.
+	maxEmptySegments = 256
 	// Maintenance is not paced while the free space is below minFreePerDeadByte
 	// times what the current compaction pass frees.
 	minFreePerDeadByte = 8
@@ -37,7 +40,7 @@ func (s *Store) Compact(ctx context.Context) error {
 		return err
 	}
 	defer s.leave()
-	return s.reclaimSpace(ctx, 0)
+	return errors.Join(s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0))
 }
 
 // withMaintenanceSlot runs operation as the only one that moves bodies or
@@ -50,11 +53,20 @@ func (s *Store) withMaintenanceSlot(ctx context.Context, operation func() error)
 	return operation()
 }
 
-// recordMaintenanceProgress counts for both jobs, since either may be waiting for
-// the other's maintenanceSlot.
+// recordMaintenanceProgress counts for each job that may be waiting for maintenanceSlot.
 func (s *Store) recordMaintenanceProgress() {
 	s.counters.jobs.segmentCompaction.recordProgress()
+	s.counters.jobs.decisionCompaction.recordProgress()
 	s.counters.jobs.fileCheck.recordProgress()
+}
+
+// getCompactionLimits returns the dead fraction and the size from which to compact.
+func (s *Store) getCompactionLimits(minBytes int64) (threshold float64, _ int64) {
+	if s.isDiskFull() {
+		threshold, minBytes = min(s.options.CompactionThreshold, fullDiskThreshold), 0
+	}
+	// Sealing writes one frame, which must not be a reason to seal again.
+	return cmp.Or(threshold, s.options.CompactionThreshold), max(minBytes, recordCost)
 }
 
 // reclaimSpace deletes idle blobs and compacts the segments that are mostly
@@ -62,24 +74,18 @@ func (s *Store) recordMaintenanceProgress() {
 func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	defer s.measureIndex()
 	defer s.restoreSpareSpace()
-	if err := s.withMaintenanceSlot(ctx, func() error { return s.collectBlobs(ctx) }); err != nil {
-		return err
-	}
-	threshold := s.options.CompactionThreshold
-	if s.isDiskFull() {
-		threshold, minCurrentBytes = min(threshold, fullDiskThreshold), 0
-	}
+	blobFailure := s.withMaintenanceSlot(ctx, func() error { return s.collectBlobs(ctx) })
+	threshold, minCurrentBytes := s.getCompactionLimits(minCurrentBytes)
 	var victims []segment
 	var deadBytes int64
 	current := s.contents.Load().position.segment
 	for _, g := range s.segments.list() {
 		stuck := g.liveBytes > 0 && g.liveBytes == g.stuckBytes
-		if g.number > current || stuck || float64(g.size-g.liveBytes) < threshold*float64(g.size) {
+		if g.number > current || stuck || float64(g.size-g.getRetainedBytes()) < threshold*float64(g.size) {
 			continue
 		}
 		if g.number == current {
-			// Sealing writes one frame, which must not be a reason to seal again.
-			if g.size < max(minCurrentBytes, recordCost) {
+			if g.size < minCurrentBytes {
 				continue
 			}
 			if err := s.sealSegment(ctx); err != nil {
@@ -88,26 +94,30 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 			}
 		}
 		victims = append(victims, g)
-		deadBytes += g.size - g.liveBytes
+		deadBytes += g.size - g.getRetainedBytes()
 	}
 	s.compactionBacklog.Store(deadBytes)
 	defer s.compactionBacklog.Store(0)
 	// The emptiest go first, since they need the least free space.
-	slices.SortStableFunc(victims, func(a, b segment) int { return int(a.liveBytes - b.liveBytes) })
-	for len(victims) > 0 {
+	slices.SortStableFunc(victims, func(a, b segment) int { return cmp.Compare(a.getRetainedBytes(), b.getRetainedBytes()) })
+	return errors.Join(blobFailure, s.compactInBatches(ctx, victims))
+}
+
+// compactInBatches goes on after a batch that fails, and returns the first error.
+func (s *Store) compactInBatches(ctx context.Context, victims []segment) (failure error) {
+	for len(victims) > 0 && ctx.Err() == nil && s.Err() == nil {
 		count := min(len(victims), maxDrainedSegments)
 		if s.isDiskFull() {
 			count = 1
 		}
-		for count < len(victims) && victims[count].liveBytes == 0 {
+		for count < min(len(victims), maxEmptySegments) &&
+			victims[count].getRetainedBytes() <= victims[count].size/maxEmptySegments {
 			count++
 		}
-		if err := s.withMaintenanceSlot(ctx, func() error { return s.compactSegments(ctx, victims[:count]) }); err != nil {
-			return err
-		}
-		victims = victims[count:]
+		err := s.withMaintenanceSlot(ctx, func() error { return s.compactSegments(ctx, victims[:count]) })
+		failure, victims = cmp.Or(failure, err), victims[count:]
 	}
-	return nil
+	return cmp.Or(failure, ctx.Err(), s.Err())
 }
 
 // sealSegment starts a new segment. Its first frame has the member state, so the
@@ -119,7 +129,7 @@ func (s *Store) sealSegment(ctx context.Context) error {
 	}})
 }
 
-// compactSegments moves the bodies out of sealed segments and deletes them.
+// compactSegments moves the bodies and decisions out of sealed segments and deletes them.
 func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 	var drained []uint64
 	var failure error
@@ -133,6 +143,9 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 		return failure
 	}
 	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	if err := s.saveManifest(); err != nil {
 		return err
 	}
 	for _, number := range drained {
@@ -167,18 +180,58 @@ func (s *Store) pace(ctx context.Context, started time.Time) error {
 	return s.sleep(ctx, 2*time.Since(started))
 }
 
-// drainSegment relocates the intact bodies of a sealed segment, and reports
+// drainSegment retires a sealed segment, relocates its intact bodies, and reports
 // whether it is then empty.
 func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, err error) {
-	getUsage := func() segment { return s.segments.update(number, func(*segment) {}) }
-	if getUsage().liveBytes == 0 {
-		return true, nil
-	}
-	if size := getUsage().liveBytes; !s.hasSpaceToRelocate(size) {
-		return false, fmt.Errorf("%w: no space to copy %d live bytes of segment %d", replica.ErrDiskFull, size, number)
+	if err := s.checkSpaceToDrain(ctx, number); err != nil {
+		return false, err
 	}
 	mover := relocator{store: s, started: time.Now()}
-	err = s.scanFrames(number, 0, func(f *frame) error {
+	if s.segments.get(number).liveBytes > 0 {
+		if err := s.relocateBodies(ctx, number, &mover); err != nil {
+			return false, err
+		}
+	}
+	if err := s.retireSegment(ctx, number); err != nil {
+		return false, err
+	}
+	// Damaged frames hide the keys of their bodies.
+	if usage := s.segments.get(number); usage.liveBytes > mover.damagedBytes && !usage.evacuated {
+		if err := s.evacuateSegments(ctx, []uint64{number}); err != nil {
+			return false, err
+		}
+	}
+	return s.segments.update(number, func(g *segment) { g.stuckBytes = g.liveBytes }).liveBytes == 0, nil
+}
+
+// checkSpaceToDrain returns ErrDiskFull unless all that is current in a segment can be copied.
+func (s *Store) checkSpaceToDrain(ctx context.Context, number uint64) error {
+	g := s.segments.get(number)
+	if s.hasSpaceToRelocate(g.getRetainedBytes()) {
+		return nil
+	}
+	size := g.liveBytes
+	if g.isListed() && s.hasSpaceToRelocate(size) {
+		_, err := s.findCurrentDecisions(ctx, g, func(p prefetch) error {
+			for index := range p.entries {
+				if e := &p.entries[index]; e.Location.File != number {
+					size += e.getRecordSize() + int64(len(e.Location.Inline))
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !s.hasSpaceToRelocate(size) {
+		return fmt.Errorf("%w: no space to copy %d live bytes of segment %d", replica.ErrDiskFull, size, number)
+	}
+	return nil
+}
+
+func (s *Store) relocateBodies(ctx context.Context, number uint64, mover *relocator) error {
+	err := s.scanFrames(number, 0, func(f *frame) error {
 		for index := range f.changes {
 			if e := &f.changes[index].next; f.containsBody(e) {
 				if err := mover.add(ctx, e); err != nil {
@@ -189,16 +242,7 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 		return nil
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+		return err
 	}
-	if err := mover.commit(ctx); err != nil {
-		return false, err
-	}
-	// Damaged frames hide the keys of their bodies.
-	if usage := getUsage(); usage.liveBytes > mover.damagedBytes && !usage.evacuated {
-		if err := s.evacuateSegments(ctx, []uint64{number}); err != nil {
-			return false, err
-		}
-	}
-	return s.segments.update(number, func(g *segment) { g.stuckBytes = g.liveBytes }).liveBytes == 0, nil
+	return mover.commit(ctx)
 }

@@ -96,6 +96,7 @@ func TestPowerLossAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
 			restarted.apply(makeObject("onext", 100, 1000))
 			restarted.crash()
 			restarted.requireAcknowledged(image.items)
+			restarted.requireCompleteRebuild()
 			require.NoError(t, restarted.Close())
 		}
 	})

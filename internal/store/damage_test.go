@@ -116,7 +116,7 @@ func TestGapInLogMakesDiskStaleUntilCleared(t *testing.T) {
 	})
 }
 
-func TestCorruptIndexIsRebuiltAndStale(t *testing.T) {
+func TestCorruptIndexIsRebuiltAndNotStale(t *testing.T) {
 	for name, corrupt := range map[string]func(h *harness){
 		"data block":    func(h *harness) { h.flipBit(h.listFiles(indexName, ".sst")[0], 100) },
 		"footer":        func(h *harness) { h.flipBit(h.listFiles(indexName, ".sst")[0], -3) },
@@ -141,7 +141,7 @@ func TestCorruptIndexIsRebuiltAndStale(t *testing.T) {
 				}
 				h.requireStored(items...)
 				status := h.getStatus()
-				require.True(t, status.IndexRebuilt && status.Stale && !status.Voting)
+				require.False(t, status.IndexRebuilt || status.Stale || status.DataLost || status.Voting)
 				require.EqualValues(t, 1, status.Incarnation)
 				require.Empty(t, h.verify().Problems)
 				time.Sleep(2 * time.Hour)
@@ -151,17 +151,17 @@ func TestCorruptIndexIsRebuiltAndStale(t *testing.T) {
 	}
 }
 
-func TestFlippedBitInAnyIndexFileIsNeverSilent(t *testing.T) {
+func TestFlippedBitInAnyIndexFileLosesNothing(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(20, 100)
-		require.NoError(t, h.Compact(background)) // The index now has the only copies.
+		require.NoError(t, h.Compact(background))
 		require.NoError(t, h.syncDirectory(h.getPath(segmentsName)))
 		items = append(items, makeObject("olast", 100, 1000))
 		h.apply(items[20])
 		require.NoError(t, h.Close())
 		h.disk = h.cloneDisk()
 		original, witnessed := h.disk, h.options.Witness.Load()
-		var staleCount int
+		var rebuildCount int
 		for _, path := range h.listFiles(indexName, "") {
 			h.disk = original
 			for offset, size := 0, len(h.readFile(path)); offset < size; offset += 1 + size/40 {
@@ -174,17 +174,18 @@ func TestFlippedBitInAnyIndexFileIsNeverSilent(t *testing.T) {
 					if err := h.Lookup(item.Key, &found); err != nil {
 						require.ErrorIs(t, err, ErrReopen)
 						h.restart()
-					} else if found.IsLive() {
-						h.requireStored(item)
-					} else {
-						require.True(t, h.GetHeader().Stale, "%s at offset %d", path, offset)
-						staleCount++
 					}
+					require.True(t, h.lookup(item.Key).IsLive(), "%s at offset %d", path, offset)
+					h.requireStored(item)
+				}
+				require.False(t, h.GetHeader().Stale, "%s at offset %d", path, offset)
+				if !h.GetHeader().Voting {
+					rebuildCount++
 				}
 				require.NoError(t, h.Close())
 			}
 		}
-		require.NotZero(t, staleCount)
+		require.NotZero(t, rebuildCount)
 	})
 }
 

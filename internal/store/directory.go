@@ -20,6 +20,7 @@ const FormatVersion = 2
 const (
 	lockName         = "LOCK"
 	identityName     = "IDENTITY"
+	manifestName     = "LOG-MANIFEST"
 	rebuildName      = "REBUILD" // Requests an index rebuild at the next Open.
 	sparesName       = "spares"
 	format1SpareName = "SPARE"

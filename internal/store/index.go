@@ -89,10 +89,13 @@ func (s *Store) openIndex() error {
 	if err := s.loadIndex(s.makeIndexOptions()); err != nil || !rebuild {
 		return err
 	}
-	// Once the empty index is durably marked, an interrupted rebuild resumes.
+	// Once REBUILD is removed, an interrupted rebuild resumes as a replay.
 	empty := *s.contents.Load()
 	empty.position.diverged = true
 	if err := s.writeIndex(s.db.NewBatch(), &empty); err != nil {
+		return err
+	}
+	if err := s.replayListedSegments(); err != nil {
 		return err
 	}
 	if err := s.startFlush(); err != nil {

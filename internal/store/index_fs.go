@@ -33,19 +33,20 @@ func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // retryWrite returns nil, or Store.Err if write has not succeeded. No request waits
 // for a compaction, so one uses neither the spare space nor what was released of it.
+// pebble.Open does wait for it, so it then fails with ErrDiskFull.
 func (f *indexFS) retryWrite(category vfs.DiskWriteCategory, write func() error) error {
 	s := f.store
 	for s.Err() == nil {
 		err := replica.ErrDiskFull
 		if category != compactionWriteCategory {
 			err = s.handleWriteError(s.writeWithSpare(write))
-		} else if !s.spare.isDepleted.Load() {
+		} else if !s.hasWriteLackedSpace() {
 			err = s.handleWriteError(write())
 		}
-		if !errors.Is(err, replica.ErrDiskFull) {
+		if !errors.Is(err, replica.ErrDiskFull) || category == compactionWriteCategory && !s.serving.Load() {
 			return err
 		}
-		if category == compactionWriteCategory || !s.abortOpenOrClose(err) {
+		if !s.abortOpenOrClose(err) {
 			_ = s.sleep(s.running, indexRetryInterval)
 		}
 	}

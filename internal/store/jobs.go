@@ -54,7 +54,7 @@ func (m *jobMeter) getState(name, waitCause string) replica.JobState {
 
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
-	commit, indexFlush, indexCompaction, segmentCompaction, fileCheck jobMeter
+	commit, indexFlush, indexCompaction, segmentCompaction, decisionCompaction, fileCheck jobMeter
 	// level0WaiterCount counts the flushes and applies in waitForIndexCompactions.
 	level0WaiterCount atomic.Int64
 }
@@ -82,6 +82,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 		jobs.indexFlush.getState("index flush", flushCause),
 		indexCompaction,
 		segmentCompaction,
+		jobs.decisionCompaction.getState("decision compaction", diskCause),
 		jobs.fileCheck.getState("file check", diskCause),
 	}
 }

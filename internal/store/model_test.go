@@ -107,6 +107,11 @@ func (m *model) Crash(t *rapid.T) {
 	require.True(t, m.h.GetHeader().Voting)
 }
 
+func (m *model) Rebuild(t *rapid.T) {
+	m.h.requireCompleteRebuild()
+	m.h.vote()
+}
+
 func (m *model) Verify(t *rapid.T) {
 	m.h.scrub()
 	require.Zero(t, m.h.GetMetrics().CorrectedDigests)

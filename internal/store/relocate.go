@@ -65,6 +65,7 @@ func (r *relocator) commit(ctx context.Context) error {
 		return nil
 	}})
 	if err == nil {
+		s.recordMaintenanceProgress()
 		err = s.pace(ctx, r.started)
 	}
 	r.started = time.Now()

@@ -104,6 +104,7 @@ func (s *Store) replayFrame(f *frame) error {
 		}
 	}
 	s.counters.replayedCommits.Add(1)
+	s.segments.countDecisions(f)
 	return s.publish(f, position)
 }
 

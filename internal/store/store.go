@@ -35,7 +35,8 @@ var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
 //   - The log holds outcomes, not requests. Replay publishes them again without
 //     deciding anything, and the index is always the result of a prefix of the
 //     log, whose end it stores.
-//   - A segment is deleted only when a flushed index no longer refers to it.
+//   - A segment is deleted only when a flushed index no longer refers to it, and
+//     later segments have its current decisions. The log can thus replace the index.
 //   - A failed sync is never just repeated. After a transient error the data is
 //     written again, and after any other nothing is written or acknowledged.
 //
@@ -87,7 +88,13 @@ type Store struct {
 
 	listingDeletions, backgroundDeletions deletionRanges
 	// maintenanceSlot admits one compaction or file check at a time.
+	// It guards rewrite, the manifest and the retirement of segments.
 	maintenanceSlot chan struct{}
+	rewrite         rewriteState
+	// keptChangeCount is the number of dead changes that the last compactDecisions left.
+	keptChangeCount atomic.Int64
+	// copiedChangeCount counts the changes of logEntries.
+	copiedChangeCount atomic.Uint64
 	// compactionBacklog is the dead space that the current compaction pass frees.
 	compactionBacklog atomic.Int64
 
@@ -168,7 +175,7 @@ func openOnce(options Options) (*Store, error) {
 }
 
 func (s *Store) start() error {
-	for _, step := range []func() error{s.prepareDirectory, s.openIndex, s.replayLog, s.restorePromises} {
+	for _, step := range []func() error{s.prepareDirectory, s.openIndex, s.replayLog, s.restoreManifest, s.restorePromises} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -184,6 +191,7 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runMarkUpdates)
 	s.goroutines.Go(s.runSpareUpdates)
 	s.goroutines.Go(s.runCompactions)
+	s.goroutines.Go(s.runDecisionCompactions)
 	s.goroutines.Go(s.runFileChecks)
 	s.goroutines.Go(func() { s.runIndexCompactions(&s.listingDeletions, maxListingPause) })
 	s.goroutines.Go(func() { s.runIndexCompactions(&s.backgroundDeletions, maxBackgroundPause) })

@@ -62,8 +62,9 @@ func (f *lossySyncFile) SyncData() error {
 // Each run fails one more operation of a restart, a workload and reads, and those
 // that follow it for a while.
 func TestTransientErrorAtEveryOperationLosesNothing(t *testing.T) {
+	t.Parallel()
 	for errno, duration := range map[syscall.Errno]time.Duration{
-		syscall.ENOMEM: 0, syscall.EMFILE: time.Second, syscall.ENFILE: 0,
+		syscall.ENOMEM: 0, syscall.EMFILE: time.Second, syscall.ENFILE: transientRetryInterval,
 	} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			t.Parallel()

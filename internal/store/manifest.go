@@ -1,0 +1,195 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/wire"
+)
+
+const manifestChecksumSize = 8
+
+// manifest says from which segments the index can be rebuilt. If it is complete, the
+// last decision about each key in those segments is that key's state at position, and
+// a key without one is absent. It is saved before any segment is deleted.
+type manifest struct {
+	position logPosition
+	// segments are in log order. Those that it omits up to position are retired.
+	segments []listedSegment
+	rewrite  rewriteState
+}
+
+// rewriteState is the progress of logging every entry again, which makes the log
+// complete after an upgrade from format 1 or a loss of frames.
+type rewriteState struct {
+	isPending bool
+	// nextKey is "" until the rewrite has begun.
+	nextKey string
+}
+
+type listedSegment struct {
+	number uint64
+	size   int64
+}
+
+func (g *listedSegment) Code(c *wire.Codec) {
+	wire.Int(c, &g.number)
+	wire.Int(c, &g.size)
+}
+
+func (m *manifest) Code(c *wire.Codec) {
+	c.Flags(&m.rewrite.isPending)
+	c.String(&m.rewrite.nextKey)
+	wire.Int(c, &m.position.commit)
+	wire.Int(c, &m.position.segment)
+	wire.Int(c, &m.position.offset)
+	c.Fixed64(&m.position.history)
+	c.Fixed64(&m.position.previousHistory)
+	wire.Slice(c, &m.segments)
+}
+
+// saveManifest describes the log as it is now. The caller holds maintenanceSlot.
+func (s *Store) saveManifest() error {
+	m := manifest{position: s.contents.Load().position, rewrite: s.rewrite}
+	for _, g := range s.segments.list() {
+		if g.number == m.position.segment {
+			g.size = m.position.offset
+		}
+		if g.isListed() && g.number <= m.position.segment {
+			m.segments = append(m.segments, listedSegment{g.number, g.size})
+		}
+	}
+	data := wire.Append(nil, &m)
+	data = binary.LittleEndian.AppendUint64(data, xxh3.HashSeed(data, s.identity.Salt))
+	return s.handleWriteError(s.writeFile(manifestName, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	}))
+}
+
+// readManifest returns nil if the file is missing or damaged.
+func (s *Store) readManifest() (*manifest, error) {
+	var data []byte
+	file, err := s.fs.Open(s.getPath(manifestName))
+	if err == nil {
+		data, err = io.ReadAll(file)
+		err = errors.Join(err, file.Close())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil && !isDamage(err) {
+		return nil, fmt.Errorf("read %s: %w", manifestName, err)
+	}
+	m, end := new(manifest), len(data)-manifestChecksumSize
+	if end < 0 || binary.LittleEndian.Uint64(data[end:]) != xxh3.HashSeed(data[:end], s.identity.Salt) {
+		s.options.Logger.Warn("ignoring a damaged file", "path", s.getPath(manifestName))
+		return nil, nil
+	}
+	return m, wire.Decode(data[:end], m)
+}
+
+// restoreManifest retires, after the replay, the segments that the manifest omits. If
+// the manifest does not describe this log, it retires all and requests a rewrite.
+func (s *Store) restoreManifest() error {
+	m, err := s.readManifest()
+	if err != nil {
+		return err
+	}
+	end, segments := s.contents.Load().position, s.segments.list()
+	isListed := map[uint64]bool{}
+	isValid := m != nil && !end.diverged && m.position.commit <= end.commit
+	if isValid {
+		for _, g := range m.segments {
+			isListed[g.number] = true
+			isValid = isValid && s.segments.get(g.number).size >= g.size
+		}
+	}
+	if !isValid {
+		m, isListed = &manifest{position: end, rewrite: rewriteState{isPending: end.commit > 0}}, nil
+	}
+	s.rewrite = m.rewrite
+	for _, g := range segments {
+		if !isListed[g.number] && g.number <= m.position.segment {
+			s.segments.retire(g.number)
+		}
+	}
+	if isValid {
+		return nil
+	}
+	return s.saveManifest()
+}
+
+// replayListedSegments brings an empty index that is marked as diverged to the position
+// of the manifest, and clears that mark. If listed frames are lost, it does neither.
+func (s *Store) replayListedSegments() error {
+	m, err := s.readManifest()
+	if err != nil {
+		return err
+	}
+	if m == nil || m.rewrite.isPending {
+		// The log is then complete only if replayLog finds every commit from the first on.
+		m = &manifest{position: logPosition{history: s.identity.Salt | 1}}
+	}
+	for _, g := range m.segments {
+		if isIntact, err := s.scanListedFrames(g, func(*frame) error { return nil }); err != nil {
+			return err
+		} else if !isIntact {
+			s.options.Logger.Error("the rebuilt index may lack records and hold deleted ones", "damaged_segment", g.number)
+			return nil
+		}
+	}
+	if m.position.commit > 0 {
+		// A complete rebuild has no use for the corrupt index, and may need its space.
+		if err := errors.Join(s.fs.RemoveAll(s.getPath(corruptIndexName)), s.measureSegments(m.position.segment)); err != nil {
+			return err
+		}
+	}
+	for _, g := range m.segments {
+		isIntact, err := s.scanListedFrames(g, s.replayFrame)
+		if err == nil && !isIntact {
+			err = fmt.Errorf("segment %d became unreadable during the rebuild of the index", g.number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	rebuilt := *s.contents.Load()
+	rebuilt.position = m.position
+	return s.writeIndex(s.db.NewBatch(), &rebuilt)
+}
+
+// measureSegments takes the size of each segment below end from its file, since no
+// frame of a retired one is replayed.
+func (s *Store) measureSegments(end uint64) error {
+	numbers, err := s.listSegmentFiles()
+	for _, number := range numbers {
+		if err == nil && number < end {
+			var size int64
+			size, err = s.getFileSize(s.getSegmentPath(number))
+			s.segments.update(number, func(g *segment) { g.size = size })
+		}
+	}
+	return err
+}
+
+// scanListedFrames visits the readable frames in the first g.size bytes of a segment,
+// and reports whether they fill those.
+func (s *Store) scanListedFrames(g listedSegment, visit func(*frame) error) (isIntact bool, err error) {
+	var intactBytes int64
+	err = s.scanFrames(g.number, 0, func(f *frame) error {
+		if f.end > g.size {
+			return errStopScan
+		}
+		intactBytes += f.end - f.offset
+		return visit(f)
+	})
+	if errors.Is(err, errStopScan) || errors.Is(err, fs.ErrNotExist) && s.Err() == nil {
+		err = nil
+	}
+	return intactBytes == g.size, err
+}
