@@ -23,9 +23,11 @@ run yet when a node resumes.
 
 **A half-close counts as a close.** TCP does not distinguish them. No S3 client that we test half-closes.
 
-**Much unread input counts as a close.** A FIN is ordered behind the data before it. With pipelined requests or an
-ignored body, the receive window can be full while the FIN is still in the client's kernel. With 32 KiB unread the node
-cannot know, and refuses the write.
+**Much unread input counts as a close, if the request is delayed.** A FIN is ordered behind the data before it. With
+pipelined requests or an ignored body, the receive window can be full while the FIN is still in the client's kernel. With
+32 KiB unread the node cannot know. Refusing every such write broke the test of pipelining, so it refuses only a *delayed*
+one: 500 ms old, or within 5 s of a pause of the process. Later requests on the connection are safe, because the first
+response to a closed socket brings back a reset.
 
 **A delayed large body is followed by a 50 ms wait.** The write's own body hides the FIN in the same way, until the node
 has read it. The first guess was that the FIN then arrives with the last segment. A backend that left bodies of up to
@@ -41,8 +43,8 @@ The proxy learns of the close only after it has forwarded the whole body, and th
 last byte to its check. Without an effective wait, one 8 MB PUT took effect late in 20 runs of the proxy test. With it,
 none did in 55.
 
-The wait applies to bodies of 32 KiB or more, if the request is 500 ms old or the process was paused within the last 5 s.
-The age alone is not enough, because a request that arrived during a pause looks new. The first pause threshold, 500 ms,
+The wait applies to delayed bodies of 32 KiB or more.
+A request's age alone is not enough, because a request that arrived during a pause looks new. The first pause threshold, 500 ms,
 missed the test's 250 ms timeout; it is now 200 ms. The wait is at the end of the body, not in the check, where it would
 delay every conditional write that queues behind this one for the same key. It narrows a race and proves nothing: a close
 that trails its request by more than 50 ms is a request delayed in the network.

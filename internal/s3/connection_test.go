@@ -254,8 +254,8 @@ func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
 	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").status)
 }
 
+// This test is not parallel: beside the others, the race detector slows its 8 MiB writes beyond their timeout.
 func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
-	t.Parallel()
 	// Large tile downloads get 9 MiB.
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 72 << 20, TransferTimeout: time.Hour, StallTimeout: time.Hour}})
 	e.cluster.StopRepair()

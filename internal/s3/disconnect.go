@@ -36,46 +36,45 @@ func getSocket(connection net.Conn) net.Conn {
 	return connection
 }
 
-// isClientDisconnected implements catalog.Caller.IsDisconnected. It also returns
-// true if so much input is unread, from pipelined requests or an ignored body,
-// that a FIN could be queued behind it.
+// isClientDisconnected implements catalog.Caller.IsDisconnected. For a delayed request
+// it also returns true if so much input is unread, from pipelined requests or an
+// ignored body, that a FIN could be queued behind it.
 func (c *call) isClientDisconnected() bool {
 	socket, hasDescriptor := getSocket(c.connection).(syscall.Conn)
 	if !hasDescriptor {
 		return false
 	}
-	isConnected := false
+	var unreadBytes int
+	var isConnected bool
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { isConnected = isSocketConnected(int(descriptor)) })
+		err = raw.Control(func(descriptor uintptr) { unreadBytes, isConnected = pollSocket(int(descriptor)) })
 	}
-	return err != nil || !isConnected
+	return err != nil || !isConnected || unreadBytes >= minReceiveWindowBytes && c.isDelayed()
 }
 
-func isSocketConnected(descriptor int) bool {
+func pollSocket(descriptor int) (unreadBytes int, isConnected bool) {
 	polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
 	_, err := unix.Poll(polled, 0)
 	for errors.Is(err, unix.EINTR) {
 		_, err = unix.Poll(polled, 0)
 	}
-	if err != nil || polled[0].Revents&^unix.POLLIN != 0 {
-		return false
+	if err == nil && polled[0].Revents == unix.POLLIN {
+		unreadBytes, err = unix.IoctlGetInt(descriptor, unix.SIOCINQ)
 	}
-	if polled[0].Revents == 0 {
-		return true
-	}
-	unreadBytes, err := unix.IoctlGetInt(descriptor, unix.SIOCINQ)
-	return err == nil && unreadBytes < minReceiveWindowBytes
+	return unreadBytes, err == nil && polled[0].Revents&^unix.POLLIN == 0
+}
+
+// isDelayed reports whether the request may be old enough for its client to have timed out.
+func (c *call) isDelayed() bool {
+	return time.Since(c.startTime) >= minClientTimeout || c.transport.pauses.wasPausedRecently()
 }
 
 // waitForQueuedClose runs when the last of bodyBytes has been read. A client that
 // timed out while flow control held back its body has its FIN queued behind that
 // body, so the FIN arrives only now, and through a proxy slightly later.
 func (c *call) waitForQueuedClose(bodyBytes int64) {
-	if bodyBytes < minReceiveWindowBytes {
-		return
-	}
-	if time.Since(c.startTime) >= minClientTimeout || c.transport.pauses.wasPausedRecently() {
+	if bodyBytes >= minReceiveWindowBytes && c.isDelayed() {
 		time.Sleep(closeWaitDuration)
 	}
 }

@@ -56,6 +56,17 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 	}
 }
 
+func TestUnreadInputAbandonsOnlyDelayedWrites(t *testing.T) {
+	t.Parallel()
+	client, server := connectSockets(t)
+	_, err := client.Write(make([]byte, minReceiveWindowBytes))
+	require.NoError(t, err)
+	c := &call{connection: server, transport: new(transport)}
+	require.Eventually(t, c.isClientDisconnected, time.Minute, time.Millisecond)
+	c.startTime = time.Now().Add(time.Hour)
+	require.False(t, c.isClientDisconnected())
+}
+
 func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &call{transport: new(transport)}
