@@ -53,6 +53,9 @@ type StatusReply struct {
 	// of the data directory, FreeBytes the space left on its file system, and
 	// TotalBytes the size of that file system.
 	LiveBytes, UsedBytes, FreeBytes, TotalBytes int64
+	// Disks are the body directories. UsedBytes includes them, and DiskFull is also
+	// set if none of them takes new bodies.
+	Disks []DiskStatus
 
 	// CatchingUp means that the member is copying records in bulk. Package
 	// repair sets it and Report.
@@ -83,6 +86,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes, &r.TotalBytes} {
 		wire.Int(c, size)
 	}
+	wire.Slice(c, &r.Disks)
 	c.Bytes(&r.Report)
 }
 

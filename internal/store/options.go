@@ -22,6 +22,9 @@ type Options struct {
 	Member, MemberCount int
 
 	Logger *slog.Logger
+	// BodyDirectories hold the large bodies, one directory for each disk. The store never
+	// creates them. The default is one directory in Directory.
+	BodyDirectories []string
 	// CacheBytes is the size of the index's block cache, memtables included.
 	// Default 1 GiB.
 	CacheBytes int64

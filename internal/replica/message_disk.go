@@ -1,0 +1,45 @@
+package replica
+
+import "plenum/internal/wire"
+
+// DiskState is the condition of a body directory.
+type DiskState string
+
+// The values of DiskState.
+const (
+	DiskOK DiskState = "ok"
+	// DiskFull means that the disk serves reads and takes no new bodies.
+	DiskFull DiskState = "full"
+	// DiskMissing means that the directory is absent, empty or no longer configured.
+	DiskMissing DiskState = "missing"
+	// DiskFailed means that the disk had an I/O error, or is not this member's.
+	DiskFailed DiskState = "failed"
+	// DiskRefilling means that the disk is in use, and lacks bodies that it or the
+	// disk that it replaces once had.
+	DiskRefilling DiskState = "refilling"
+)
+
+// DiskStatus describes one body directory.
+type DiskStatus struct {
+	Path  string
+	State DiskState
+	// Problem says why the state is DiskMissing or DiskFailed.
+	Problem string
+	// FreeBytes and TotalBytes describe the file system, which directories may share.
+	// UsedBytes is the space of the current bodies in the directory.
+	FreeBytes, TotalBytes, UsedBytes int64
+	// LostRecordCount is this directory's share of StatusReply.DamagedCount, without
+	// the records that have a damage mark of their own.
+	LostRecordCount uint64
+}
+
+// Code implements wire.Message.
+func (d *DiskStatus) Code(c *wire.Codec) {
+	c.String(&d.Path)
+	c.String((*string)(&d.State))
+	c.String(&d.Problem)
+	for _, size := range []*int64{&d.FreeBytes, &d.TotalBytes, &d.UsedBytes} {
+		wire.Int(c, size)
+	}
+	wire.Int(c, &d.LostRecordCount)
+}
