@@ -26,6 +26,7 @@ const (
 type connection struct {
 	frameReader
 	socket    *socket
+	secure    *tls.Conn
 	plaintext *bufio.Writer // Packs small frames into one TLS record.
 	counters  *laneCounters
 	// release, if set, receives the cost of each frame that leaves the queue.
@@ -45,7 +46,7 @@ func newConnection(conn net.Conn, config *tls.Config, wrap func(net.Conn, *tls.C
 	s := &socket{Conn: conn}
 	secure := wrap(s, config)
 	return &connection{
-		frameReader: frameReader{source: secure}, socket: s,
+		frameReader: frameReader{source: secure}, socket: s, secure: secure,
 		plaintext: bufio.NewWriterSize(secure, maxRecordSize), wakeWriter: make(chan struct{}, 1),
 	}
 }

@@ -25,6 +25,15 @@ var ErrRefused = errors.New("handshake refused")
 
 var errOtherSecret = fmt.Errorf("%w: the two sides have different cluster secrets", ErrRefused)
 
+// StatusCheck lets two members compare their statuses before a new connection between
+// them carries any request.
+type StatusCheck interface {
+	// GetStatus returns this member's status, and must not block.
+	GetStatus() *replica.StatusReply
+	// CheckStatus receives the status of member, and this member's from before that was read.
+	CheckStatus(member int, status, known *replica.StatusReply)
+}
+
 // newTLSConfig returns the configuration of both client and server. All members
 // derive the same key pair, and accept exactly that public key. Nothing else in
 // a certificate is checked, so there is no expiry and no dependence on clocks.
@@ -90,7 +99,7 @@ func (m *member) dial(
 	}
 	c, own := newConnection(conn, m.network.tlsConfig, tls.Client), m.network.newHello()
 	own.recipient, own.lane, own.sessionID = m.name, lane, sessionID
-	other, err := c.runHandshake(ctx, own)
+	other, err := m.network.runHandshake(ctx, c, own)
 	if err == nil && other.sender != m.name {
 		err = fmt.Errorf("%w: address %s belongs to member %q, expected %q", ErrRefused, m.address, other.sender, m.name)
 	}
@@ -102,7 +111,7 @@ func (m *member) dial(
 func (n *Network) accept(ctx context.Context, c *connection) (*member, *hello, error) {
 	own := n.newHello()
 	own.settings = n.agreement.getFingerprints()
-	other, err := c.runHandshake(ctx, own)
+	other, err := n.runHandshake(ctx, c, own)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -120,15 +129,31 @@ func (n *Network) accept(ctx context.Context, c *connection) (*member, *hello, e
 	return nil, nil, err
 }
 
-// runHandshake ties c to ctx and runs exchangeHello under handshakeTimeout.
-func (c *connection) runHandshake(ctx context.Context, own *hello) (*hello, error) {
+// runHandshake ties c to ctx and runs the TLS handshake and exchangeHello under handshakeTimeout.
+func (n *Network) runHandshake(ctx context.Context, c *connection, own *hello) (*hello, error) {
 	context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
+	// Neither side ends the TLS handshake before the other has begun it, which orders the reads.
+	check := n.options.StatusCheck
+	var known *replica.StatusReply
+	if check != nil {
+		known = check.GetStatus()
+	}
+	if err := c.secure.Handshake(); err != nil {
+		return nil, translateAlert(err)
+	}
+	if check != nil {
+		own.status = check.GetStatus()
+	}
 	other, err := c.exchangeHello(own)
 	if err != nil {
 		return nil, err
+	}
+	sender := slices.Index(n.options.Names, other.sender)
+	if known != nil && other.status != nil && sender >= 0 && sender != n.options.Self {
+		check.CheckStatus(sender, other.status, known)
 	}
 	return other, c.socket.SetDeadline(time.Time{})
 }

@@ -23,6 +23,8 @@ type hello struct {
 	versions replica.VersionRange
 	names    []string
 	sender   string
+	// status is set if the sender has a StatusCheck.
+	status *replica.StatusReply
 
 	// Only the client sets recipient, lane and sessionID.
 	recipient string
@@ -44,6 +46,7 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.lane)
 	c.Fixed64(&h.sessionID)
 	wire.Slice(c, &h.settings)
+	wire.Optional(c, &h.status)
 	c.SkipRemainder()
 }
 
@@ -56,7 +59,7 @@ func (n *Network) newHello() *hello {
 	return &hello{versions: n.options.versions, names: n.options.Names, sender: n.options.Names[n.options.Self]}
 }
 
-// exchangeHello runs the TLS handshake, sends own, and returns the other side's hello if the two have a common
+// exchangeHello sends own, and returns the other side's hello if the two have a common
 // version and equal member lists. Both sides send before they check, so both can name the cause of a refusal.
 func (c *connection) exchangeHello(own *hello) (*hello, error) {
 	f := own.encodeFrame()

@@ -41,6 +41,8 @@ type Options struct {
 	// MaxHandshakes bounds the inbound connections of a listener that have not
 	// authenticated. Zero selects the default.
 	MaxHandshakes int
+	// StatusCheck, if set, takes part in each handshake.
+	StatusCheck StatusCheck
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

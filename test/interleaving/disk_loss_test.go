@@ -2,6 +2,7 @@ package interleaving
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
+	"plenum/internal/repair"
 	"plenum/internal/testcluster"
 )
 
@@ -281,22 +283,41 @@ func TestCorruptCopyAndRollbackDoNotRevertAcknowledgedWrite(t *testing.T) {
 	})
 }
 
-// A returns from a snapshot that includes its witness, and so votes at first.
+// restoreMemorySnapshot makes A vote without a write that only the unreachable C has now.
+func (s *script) restoreMemorySnapshot() {
+	s.write(nodeA, key, "old")
+	snapshot := s.Nodes[nodeA].TakeSnapshot()
+	s.Nodes[nodeA].Start()
+	s.writeAfterCopy(nodeC)
+	s.Partition(nodeC)
+	s.Nodes[nodeA].RestoreSnapshot(snapshot)
+	s.Nodes[nodeA].Start()
+	require.True(s.t, s.Nodes[nodeA].IsVoting())
+}
+
 func TestNodeRestoredWithItsMemoryStopsVoting(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.write(nodeA, key, "old")
-		snapshot := s.Nodes[nodeA].TakeSnapshot()
-		s.Nodes[nodeA].Start()
-		s.writeAfterCopy(nodeC)
-		s.Partition(nodeC)
-		s.Nodes[nodeA].RestoreSnapshot(snapshot)
-		s.Nodes[nodeA].Start()
-		require.True(s.t, s.Nodes[nodeA].IsVoting())
+		s.restoreMemorySnapshot()
 		s.StartRepair()
 		time.Sleep(startDelay)
 		require.False(s.t, s.Nodes[nodeA].IsVoting())
 		s.requireReadOrRefusal(key, "new", nodeA, nodeB)
+		s.requireFinalValue(key, "new")
+	})
+}
+
+// The test cluster has no connections, so the script runs B's side of the handshake.
+func TestHandshakeVoidsVotesOfNodeRestoredWithItsMemory(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.restoreMemorySnapshot()
+		check := repair.HandshakeCheck{Cluster: s.Nodes[nodeB].GetView(), Logger: slog.New(slog.DiscardHandler)}
+		check.CheckStatus(nodeA, s.Nodes[nodeA].GetStatus(), check.GetStatus())
+		for _, via := range []int{nodeA, nodeB} {
+			_, err := s.tryRead(via, key)
+			require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+		}
 		s.requireFinalValue(key, "new")
 	})
 }
