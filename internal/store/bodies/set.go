@@ -1,12 +1,272 @@
-// Package bodies stores large bodies in files on several disks.
+// Package bodies stores large bodies in files on several disks. It knows offsets and
+// sizes, but no keys, checksums or index: its caller commits the locations that Write
+// returns, and reports what each file then holds. journal/body-files.md has the reasons.
 package bodies
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/store/filecache"
+	"plenum/internal/wire"
+)
 
 // Alignment is the unit of offsets in a body file, so that no two bodies share a block.
 const Alignment = 4 << 10
 
-// NewDiskName is the file with which an operator declares that an empty directory is the
-// replacement of a disk, and not the mount point of one that is not mounted.
-const NewDiskName = "NEW-DISK"
+const (
+	fileSuffix   = ".body"
+	sequenceBits = 32
+)
+
+var (
+	// ErrFull means that no disk has space for a body.
+	ErrFull = errors.New("all body disks are full")
+	// ErrUnavailable means that a body cannot be written for a reason that is no fault
+	// of a disk, such as a lack of descriptors.
+	ErrUnavailable = errors.New("no body file is available")
+	// ErrNoDisk means that each disk that could take bodies is missing or has failed.
+	ErrNoDisk = errors.New("no body directory is usable")
+	// ErrOverloaded means that too many bytes wait for the disks.
+	ErrOverloaded = errors.New("too many bodies wait for the disks")
+	// ErrLost means that a file or its whole disk is missing or has failed.
+	ErrLost = errors.New("the body file or its disk is lost")
+)
+
+// FileID is a disk's number, from 1 on, and a sequence number on that disk. No segment
+// number is that high.
+type FileID uint64
+
+// IsFileID tells the ID of a body file from the number of a segment.
+func IsFileID(number uint64) bool { return number>>sequenceBits != 0 }
+
+func makeFileID(diskNumber, sequence uint32) FileID {
+	return FileID(diskNumber)<<sequenceBits | FileID(sequence)
+}
+
+func (id FileID) getDiskNumber() uint32 { return uint32(id >> sequenceBits) }
+
+func (id FileID) getSequence() uint32 { return uint32(id) }
+
+func (id FileID) getName() string { return fmt.Sprintf("%010d%s", id.getSequence(), fileSuffix) }
+
+func (id FileID) String() string {
+	return fmt.Sprintf("%s on body disk %d", id.getName(), id.getDiskNumber())
+}
 
 // Range is the bytes of a file from Start up to End.
 type Range struct{ Start, End int64 }
+
+// AlignUp returns the first multiple of Alignment from offset on.
+func AlignUp(offset int64) int64 { return (offset + Alignment - 1) &^ (Alignment - 1) }
+
+// Usage is what the committed records have in a file. The caller stores it.
+type Usage struct {
+	// LiveBytes includes the alignment. No body reaches beyond End.
+	LiveBytes, End int64
+	// CountableCount is the number of those records that have no damage mark.
+	CountableCount int64
+	// IsReclaimed means that the file is closed and holds nothing else.
+	IsReclaimed bool
+}
+
+// Code implements wire.Message.
+func (u *Usage) Code(c *wire.Codec) {
+	c.Flags(&u.IsReclaimed)
+	for _, value := range [...]*int64{&u.LiveBytes, &u.End, &u.CountableCount} {
+		wire.Int(c, value)
+	}
+}
+
+func (u *Usage) add(other Usage, sign int64) {
+	u.LiveBytes += sign * other.LiveBytes
+	u.CountableCount += sign * other.CountableCount
+}
+
+// Options configure a Set.
+type Options struct {
+	FS     vfs.FS
+	Logger *slog.Logger
+	// Readers may be shared with files whose numbers are no FileID.
+	Readers *filecache.Cache
+	// DefaultDirectory is always read. It takes new bodies if Directories is empty or has it.
+	DefaultDirectory string
+	Directories      []string
+	// FileBytes is the size at which a file is closed, unless its disk is small.
+	FileBytes int64
+	// WritersPerDisk is the most files that are open for writing on one disk.
+	WritersPerDisk int
+	// GetReserveBytes returns the free space that a file system keeps.
+	GetReserveBytes func(totalBytes int64) int64
+	// IsReadOnly keeps Mount from changing any file.
+	IsReadOnly bool
+}
+
+// Set is the body files of one store.
+//
+//   - A range of a file is written once. It is pending from then until Batch.Release,
+//     and no Candidate for reclaiming includes it before that.
+//   - A failed sync is never repeated, and fails every unsynced body of its file.
+//   - Whether a file is lost follows from the disks as they are, and is stored nowhere.
+//
+// All methods are safe for concurrent use, except that Mount and Check exclude each
+// other, as do the calls of SetUsage and FinishReclaim.
+type Set struct {
+	options Options
+	// owner is set by Mount.
+	owner Owner
+
+	// mutex guards everything that follows and all that it refers to. It is never held
+	// during I/O, and only that of Options.Readers is taken under it.
+	mutex       sync.RWMutex
+	directories []*directory
+	disks       map[uint32]*disk
+	mounts      []MountRecord
+	files       map[FileID]*file
+	// dirty has the files that may hold dead bytes, or whose Usage is not IsReclaimed yet.
+	dirty        map[FileID]*file
+	pendingBytes int64
+	// rotation spreads the bodies over disks that are equally good.
+	rotation int
+	counters Counters
+
+	// hasLoss and lostCount describe the bodies in lost files.
+	hasLoss   atomic.Bool
+	lostCount atomic.Int64
+	syncers   sync.WaitGroup
+}
+
+// Counters count since New.
+type Counters struct{ WrittenBytes, Syncs, DeletedFiles uint64 }
+
+// file exists while it is on a mounted disk or holds a current body.
+type file struct {
+	id    FileID
+	disk  *disk
+	usage Usage
+	// writer is nil once the file is closed.
+	writer    *writer
+	isMissing bool
+	// isInherited means that the file may hold bodies of an earlier process that the
+	// index does not know.
+	isInherited bool
+	// generation rises with each reason to reclaim.
+	generation uint64
+	// deadBytes were freed since the last reclaim.
+	deadBytes int64
+}
+
+func (f *file) isLost() bool { return f.isMissing || f.disk.directory == nil }
+
+// New returns a set without disks. The caller reports the usage of each file, and then calls Mount.
+func New(options Options) *Set {
+	s := &Set{options: options, disks: map[uint32]*disk{}, files: map[FileID]*file{}, dirty: map[FileID]*file{}}
+	s.options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return s
+}
+
+// Close waits for the syncs and closes all files. No other call may be in progress.
+func (s *Set) Close() {
+	s.syncers.Wait()
+	for _, d := range s.listMounted() {
+		s.unmount(d, "", errors.New("the store is closed"))
+	}
+}
+
+func (s *Set) getDiskLocked(number uint32) *disk {
+	d := s.disks[number]
+	if d == nil {
+		d = &disk{number: number, writerSlots: make(chan struct{}, s.options.WritersPerDisk)}
+		s.disks[number] = d
+	}
+	return d
+}
+
+// getFileLocked returns a file, which it adds if necessary.
+func (s *Set) getFileLocked(id FileID) *file {
+	f := s.files[id]
+	if f == nil {
+		f = &file{id: id, disk: s.getDiskLocked(id.getDiskNumber())}
+		f.disk.lastSequence = max(f.disk.lastSequence, id.getSequence())
+		s.files[id] = f
+	}
+	return f
+}
+
+// updateFileLocked runs update, and keeps the sums over the files in step with it.
+func (s *Set) updateFileLocked(f *file, update func()) {
+	addUsage := func(sign int64) {
+		f.disk.usage.add(f.usage, sign)
+		if f.isMissing {
+			f.disk.missing.add(f.usage, sign)
+		}
+	}
+	addUsage(-1)
+	update()
+	addUsage(1)
+	if f.isLost() && f.usage.LiveBytes == 0 && f.writer == nil {
+		s.forgetLocked(f)
+	}
+}
+
+func (s *Set) forgetLocked(f *file) {
+	delete(s.files, f.id)
+	delete(s.dirty, f.id)
+}
+
+func (s *Set) markDirtyLocked(f *file, deadBytes int64) {
+	f.generation++
+	f.deadBytes += deadBytes
+	s.dirty[f.id] = f
+}
+
+// sumLossLocked must follow each change of a disk's mount or usage.
+func (s *Set) sumLossLocked() {
+	var lost Usage
+	for _, d := range s.disks {
+		lost.add(d.getLostUsage(), 1)
+	}
+	s.lostCount.Store(lost.CountableCount)
+	s.hasLoss.Store(lost.LiveBytes > 0)
+}
+
+// GetUsage returns what SetUsage last reported.
+func (s *Set) GetUsage(id FileID) (usage Usage) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if f := s.files[id]; f != nil {
+		usage = f.usage
+	}
+	return usage
+}
+
+// SetUsage reports a change that is durable and visible, and that freed freedBytes.
+func (s *Set) SetUsage(id FileID, usage Usage, freedBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f := s.getFileLocked(id)
+	if freedBytes > 0 {
+		s.markDirtyLocked(f, freedBytes)
+	}
+	s.updateFileLocked(f, func() { f.usage = usage })
+	s.sumLossLocked()
+}
+
+// ListUsage returns the usage of each file that holds a current body.
+func (s *Set) ListUsage() map[FileID]Usage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	usages := map[FileID]Usage{}
+	for id, f := range s.files {
+		if f.usage.LiveBytes != 0 {
+			usages[id] = f.usage
+		}
+	}
+	return usages
+}

@@ -1,0 +1,117 @@
+package bodies
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The entries of a body directory, besides the body files.
+const (
+	// NewDiskName is the file with which an operator declares that an empty directory is the
+	// replacement of a disk, and not the mount point of one that is not mounted.
+	NewDiskName  = "NEW-DISK"
+	identityName = "DISK-IDENTITY"
+	lockName     = "DISK-LOCK"
+)
+
+// Owner is the data directory whose log has the keys of the bodies.
+type Owner struct {
+	ClusterID string `json:"cluster_id"`
+	Member    int    `json:"member"`
+	// StoreID tells the data directories apart that one member has had.
+	StoreID uint64 `json:"store_id"`
+}
+
+// identity binds a body directory to its owner.
+type identity struct {
+	Owner
+	DiskNumber uint32 `json:"disk_number"`
+	Checksum   uint32 `json:"checksum"`
+}
+
+func (i identity) computeChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %d %d %d", i.ClusterID, i.Member, i.StoreID, i.DiskNumber))
+}
+
+// readDiskNumber returns the number of the disk at path, if that is one of the owner's.
+func (s *Set) readDiskNumber(path string) (uint32, error) {
+	if path == s.options.DefaultDirectory {
+		return defaultDiskNumber, nil
+	}
+	file, err := s.options.FS.Open(s.options.FS.PathJoin(path, identityName))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	var stored identity
+	err = json.NewDecoder(io.LimitReader(file, 64<<10)).Decode(&stored)
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("read %s: %w", identityName, err)
+	case stored.Checksum != stored.computeChecksum() || stored.DiskNumber <= defaultDiskNumber:
+		return 0, fmt.Errorf("%s fails its checksum", identityName)
+	case stored.ClusterID != s.owner.ClusterID || stored.Member != s.owner.Member:
+		return 0, fmt.Errorf("the directory belongs to member %d of cluster %q, but this is member %d of cluster %q",
+			stored.Member, stored.ClusterID, s.owner.Member, s.owner.ClusterID)
+	case stored.StoreID != s.owner.StoreID:
+		return 0, errors.New("the directory belongs to an earlier data directory of this member; " +
+			"restore that, or empty this directory")
+	}
+	return stored.DiskNumber, nil
+}
+
+// writeIdentity makes the directory at path a disk, atomically and durably.
+func (s *Set) writeIdentity(path string, number uint32) error {
+	files, stored := s.options.FS, identity{Owner: s.owner, DiskNumber: number}
+	stored.Checksum = stored.computeChecksum()
+	identityPath := files.PathJoin(path, identityName)
+	file, err := files.Create(identityPath+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(stored), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(identityPath+".tmp", identityPath); err != nil {
+		return err
+	}
+	if err := SyncDirectory(files, path); err != nil {
+		return err
+	}
+	if err := files.Remove(files.PathJoin(path, NewDiskName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(files vfs.FS, path string) error {
+	directory, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (s *Set) getPath(directoryPath string, id FileID) string {
+	return s.options.FS.PathJoin(directoryPath, id.getName())
+}
+
+// parseSequences returns the sequence numbers of the body files among names.
+func parseSequences(names []string) (sequences []uint32) {
+	for _, name := range names {
+		digits, found := strings.CutSuffix(name, fileSuffix)
+		if sequence, err := strconv.ParseUint(digits, 10, sequenceBits); found && err == nil {
+			sequences = append(sequences, uint32(sequence))
+		}
+	}
+	return sequences
+}

@@ -1,0 +1,168 @@
+package bodies
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"plenum/internal/replica"
+)
+
+// maxReadErrors fail a disk. Fewer are bad sectors, which cost only their own bodies.
+const maxReadErrors = 16
+
+// IsTransient reports whether err is a lack of file descriptors or kernel memory,
+// which says nothing about the disk.
+func IsTransient(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// IsNoSpace reports whether err is a lack of disk space.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// HasLoss reports whether a current body is in a lost file.
+func (s *Set) HasLoss() bool { return s.hasLoss.Load() }
+
+// GetLostCount returns the sum of Usage.CountableCount over the lost files.
+func (s *Set) GetLostCount() int64 { return s.lostCount.Load() }
+
+// IsLost reports whether a file with current bodies is missing, or on a disk that is
+// missing or has failed.
+func (s *Set) IsLost(id FileID) bool {
+	if !s.HasLoss() {
+		return false
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	f := s.files[id]
+	return f != nil && f.isLost()
+}
+
+// ListLostFiles returns the files for which IsLost holds, ascending.
+func (s *Set) ListLostFiles() (lost []FileID) {
+	s.mutex.RLock()
+	for id, f := range s.files {
+		if f.isLost() {
+			lost = append(lost, id)
+		}
+	}
+	s.mutex.RUnlock()
+	slices.Sort(lost)
+	return lost
+}
+
+// ReadAt fills data from a file. A range that has been reclaimed reads as zeros, or
+// fails with ErrLost.
+func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
+	s.mutex.RLock()
+	f := s.files[id]
+	if f == nil || f.isLost() {
+		s.mutex.RUnlock()
+		return 0, ErrLost
+	}
+	path := f.disk.directory.path
+	s.mutex.RUnlock()
+	reader, err := s.options.Readers.Open(uint64(id), func(uint64) string { return s.getPath(path, id) })
+	if errors.Is(err, fs.ErrNotExist) {
+		s.setMissing(f, true)
+		return 0, err
+	} else if err != nil {
+		s.countReadError(f.disk, err)
+		return 0, err
+	}
+	defer reader.Release()
+	count, err := reader.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.countReadError(f.disk, err)
+	}
+	return count, err
+}
+
+// countReadError spares the last usable disk, whose other bodies could go nowhere else.
+func (s *Set) countReadError(d *disk, err error) {
+	if IsTransient(err) {
+		return
+	}
+	s.mutex.Lock()
+	d.readErrorCount++
+	hasFailed := d.readErrorCount >= maxReadErrors && slices.ContainsFunc(s.directories, func(other *directory) bool {
+		return other.isUsable() && other.disk != d
+	})
+	s.mutex.Unlock()
+	if hasFailed {
+		s.failDisk(d, fmt.Errorf("%d reads have failed, the last with: %w", maxReadErrors, err))
+	}
+}
+
+// failDisk takes a disk out of use until the next start.
+func (s *Set) failDisk(d *disk, cause error) { s.unmount(d, replica.DiskFailed, cause) }
+
+func (s *Set) setMissing(f *file, isMissing bool) {
+	s.mutex.Lock()
+	isChanged := s.files[f.id] == f && f.isMissing != isMissing
+	isFirstLoss := isChanged && isMissing && f.usage.LiveBytes > 0 && f.disk.missing.LiveBytes == 0
+	if isChanged {
+		s.updateFileLocked(f, func() { f.isMissing = isMissing })
+		s.sumLossLocked()
+	}
+	s.mutex.Unlock()
+	if isFirstLoss {
+		s.options.Logger.Error("body files are missing, and their records count as damaged", "first_file", f.id.String())
+	}
+	if isChanged && isMissing {
+		s.options.Readers.Forget(uint64(f.id))
+		s.sealFile(f)
+	}
+}
+
+// sealFile ends the appends to a file, which would hide its loss or truncation.
+func (s *Set) sealFile(f *file) {
+	s.mutex.RLock()
+	w := f.writer
+	s.mutex.RUnlock()
+	if w != nil {
+		s.updateWriter(w, func() { w.isSealed = true })
+	}
+}
+
+// Truncation is a file that is shorter than its Usage.End.
+type Truncation struct {
+	File FileID
+	Size int64
+}
+
+// checkFiles compares the files on a disk, which is at path, with their usage.
+func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncations []Truncation, err error) {
+	type expectation struct {
+		file *file
+		end  int64
+	}
+	var expectations []expectation
+	s.mutex.RLock()
+	for _, f := range s.files {
+		if f.disk == d && f.usage.LiveBytes > 0 {
+			expectations = append(expectations, expectation{f, f.usage.End})
+		}
+	}
+	s.mutex.RUnlock()
+	slices.SortFunc(expectations, func(a, b expectation) int { return compareFiles(a.file, b.file) })
+	for _, expected := range expectations {
+		info, err := s.options.FS.Stat(s.getPath(path, expected.file.id))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		s.setMissing(expected.file, err != nil)
+		if err == nil && info.Size() < expected.end {
+			s.options.Readers.Forget(uint64(expected.file.id))
+			s.sealFile(expected.file)
+			truncations = append(truncations, Truncation{expected.file.id, info.Size()})
+		}
+		recordProgress()
+	}
+	return truncations, nil
+}

@@ -1,0 +1,333 @@
+package bodies
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+// defaultDiskNumber is that of Options.DefaultDirectory, which needs no identity file.
+const defaultDiskNumber = 1
+
+// MountRecord says that a disk has been at a path. The caller stores the records, so that
+// the empty mount point of an absent disk is never taken for a new disk.
+type MountRecord struct {
+	DiskNumber uint32 `json:"disk_number"`
+	Path       string `json:"path"`
+}
+
+// directory is a path at which a disk is expected.
+type directory struct {
+	path       string
+	isWritable bool
+	// disk is nil while state and problem are set.
+	disk    *disk
+	state   replica.DiskState
+	problem error
+}
+
+func (r *directory) isUsable() bool { return r.isWritable && r.disk != nil }
+
+// disk is one identity's files.
+type disk struct {
+	number uint32
+	// directory is nil unless the disk is mounted.
+	directory *directory
+	lock      io.Closer
+	// failure is the I/O error that keeps the disk from being mounted again.
+	failure        error
+	readErrorCount int
+	// usage is the sum over all files, and missing that over the missing ones.
+	usage, missing Usage
+	lastSequence   uint32
+
+	// writerSlots has an element for each writer in use.
+	writerSlots chan struct{}
+	writers     []*writer
+	// pendingBytes are assigned to the disk and not yet synced.
+	pendingBytes int64
+	syncCount    uint64
+	space        space
+	lastNoSpace  time.Time
+	// lacksHoles means that the file system of the default directory cannot punch holes.
+	lacksHoles bool
+}
+
+func (d *disk) getLostUsage() Usage {
+	if d.directory == nil {
+		return d.usage
+	}
+	return d.missing
+}
+
+// Mount finds the disks of owner, formats the new ones, and checks their files. mounts
+// is the last result of ListMounts. A directory that cannot be used is no error, unless
+// none can.
+func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
+	paths := s.options.Directories
+	if s.options.IsReadOnly && len(paths) == 0 {
+		for _, mount := range slices.Backward(mounts) {
+			paths = append(paths, mount.Path)
+		}
+	}
+	s.mutex.Lock()
+	s.owner, s.mounts = owner, slices.Clone(mounts)
+	for _, mount := range mounts {
+		s.getDiskLocked(mount.DiskNumber)
+	}
+	s.directories = []*directory{{path: s.options.DefaultDirectory, isWritable: len(paths) == 0}}
+	for _, path := range paths {
+		path = filepath.Clean(path)
+		index := slices.IndexFunc(s.directories, func(r *directory) bool { return r.path == path })
+		if index < 0 {
+			index, s.directories = len(s.directories), append(s.directories, &directory{path: path})
+		}
+		s.directories[index].isWritable = true
+	}
+	s.mutex.Unlock()
+	truncations, err := s.Check(func() {})
+	if s.options.IsReadOnly && errors.Is(err, ErrNoDisk) {
+		err = nil
+	}
+	return truncations, err
+}
+
+// Check unmounts the disks that have gone, mounts those that have come, and finds missing
+// and truncated files. Its error is transient or ErrNoDisk.
+func (s *Set) Check(recordProgress func()) (truncations []Truncation, err error) {
+	for _, d := range s.listMounted() {
+		s.checkIdentity(d)
+	}
+	// A new disk gets its number once all others are known.
+	for _, mayFormat := range []bool{false, !s.options.IsReadOnly} {
+		for _, r := range s.directories {
+			if err := s.tryMount(r, mayFormat); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, d := range s.listMounted() {
+		path, isMounted := s.getDiskPath(d)
+		if !isMounted {
+			continue
+		}
+		found, err := s.checkFiles(d, path, recordProgress)
+		if IsTransient(err) {
+			return nil, err
+		} else if err != nil {
+			s.failDisk(d, err)
+		}
+		truncations = append(truncations, found...)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return truncations, s.checkUsableLocked()
+}
+
+// checkUsableLocked returns ErrNoDisk with each directory's problem, or nil.
+func (s *Set) checkUsableLocked() error {
+	if slices.ContainsFunc(s.directories, (*directory).isUsable) {
+		return nil
+	}
+	err := ErrNoDisk
+	for _, r := range s.directories {
+		if r.isWritable {
+			err = fmt.Errorf("%w; %s: %w", err, r.path, r.problem)
+		}
+	}
+	return err
+}
+
+func (s *Set) listMounted() (disks []*disk) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, r := range s.directories {
+		if r.disk != nil {
+			disks = append(disks, r.disk)
+		}
+	}
+	return disks
+}
+
+func (s *Set) getDiskPath(d *disk) (path string, isMounted bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if d.directory == nil {
+		return "", false
+	}
+	return d.directory.path, true
+}
+
+// ListMounts returns where each disk has been, oldest first. The list only grows.
+func (s *Set) ListMounts() []MountRecord {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Clone(s.mounts)
+}
+
+func (s *Set) checkIdentity(d *disk) {
+	path, isMounted := s.getDiskPath(d)
+	if !isMounted {
+		return
+	}
+	switch number, err := s.readDiskNumber(path); {
+	case errors.Is(err, fs.ErrNotExist), err == nil && number != d.number:
+		s.unmount(d, replica.DiskMissing, fmt.Errorf("body disk %d has left the directory", d.number))
+	case err != nil && !IsTransient(err):
+		s.failDisk(d, err)
+	}
+}
+
+// errAbsent marks the problems of state replica.DiskMissing.
+var errAbsent = errors.New("the disk is absent")
+
+// tryMount mounts r if it can, and otherwise notes why not. It returns only transient errors.
+func (s *Set) tryMount(r *directory, mayFormat bool) error {
+	s.mutex.RLock()
+	isMounted := r.disk != nil
+	s.mutex.RUnlock()
+	if isMounted {
+		return nil
+	}
+	number, err := s.readDiskNumber(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if !mayFormat && !s.options.IsReadOnly {
+			return nil
+		}
+		number, err = s.formatDirectory(r.path)
+	}
+	if err == nil {
+		err = s.mountDisk(r, number)
+	}
+	if err == nil || IsTransient(err) {
+		return err
+	}
+	state := replica.DiskFailed
+	if errors.Is(err, errAbsent) || errors.Is(err, fs.ErrNotExist) {
+		state = replica.DiskMissing
+	}
+	s.mutex.Lock()
+	isNew := r.problem == nil || r.problem.Error() != err.Error()
+	r.state, r.problem = state, err
+	s.mutex.Unlock()
+	if isNew && !s.options.IsReadOnly {
+		s.options.Logger.Error("a body directory is not usable", "path", r.path, "error", err)
+	}
+	return nil
+}
+
+// formatDirectory makes a directory without an identity a new disk, if that is safe.
+func (s *Set) formatDirectory(path string) (uint32, error) {
+	names, err := s.options.FS.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%w: the directory does not exist", errAbsent)
+	} else if err != nil {
+		return 0, err
+	}
+	s.mutex.RLock()
+	wasUsed := slices.ContainsFunc(s.mounts, func(mount MountRecord) bool { return mount.Path == path })
+	number := uint32(defaultDiskNumber + 1)
+	for known := range s.disks {
+		number = max(number, known+1)
+	}
+	s.mutex.RUnlock()
+	switch {
+	case len(parseSequences(names)) > 0:
+		return 0, fmt.Errorf("the directory has body files but no %s; restore that file or empty the directory",
+			identityName)
+	case s.options.IsReadOnly, wasUsed && !slices.Contains(names, NewDiskName):
+		return 0, fmt.Errorf("%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
+			errAbsent, NewDiskName)
+	}
+	s.options.Logger.Info("adding a body disk", "path", path, "disk_number", number)
+	return number, s.writeIdentity(path, number)
+}
+
+func (s *Set) mountDisk(r *directory, number uint32) (err error) {
+	s.mutex.Lock()
+	d := s.getDiskLocked(number)
+	err = d.failure
+	if d.directory != nil {
+		err = fmt.Errorf("the directory is a copy or another name of %s", d.directory.path)
+	} else if err == nil && len(d.writers) > 0 {
+		err = fmt.Errorf("%w: writes from before it left have not returned", errAbsent)
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	var lock io.Closer
+	if number != defaultDiskNumber {
+		if lock, err = s.options.FS.Lock(s.options.FS.PathJoin(r.path, lockName)); err != nil {
+			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+		}
+	}
+	names, err := s.options.FS.List(r.path)
+	if err != nil {
+		closeLock(lock)
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.disk, r.state, r.problem, d.directory, d.lock = d, "", nil, r, lock
+	for _, sequence := range parseSequences(names) {
+		if f := s.getFileLocked(makeFileID(number, sequence)); !f.usage.IsReclaimed {
+			f.isInherited = true
+			s.markDirtyLocked(f, 0)
+		}
+	}
+	if number != defaultDiskNumber && s.findLastPathLocked(number) != r.path {
+		s.mounts = append(s.mounts, MountRecord{number, r.path})
+	}
+	s.sumLossLocked()
+	return nil
+}
+
+// findLastPathLocked returns where a disk is or last was, or "".
+func (s *Set) findLastPathLocked(number uint32) string {
+	if number == defaultDiskNumber {
+		return s.options.DefaultDirectory
+	}
+	for _, mount := range slices.Backward(s.mounts) {
+		if mount.DiskNumber == number {
+			return mount.Path
+		}
+	}
+	return ""
+}
+
+func closeLock(lock io.Closer) {
+	if lock != nil {
+		_ = lock.Close() // The file has no content.
+	}
+}
+
+// unmount makes the files of a disk lost, and closes them so that the operator can remove it.
+func (s *Set) unmount(d *disk, state replica.DiskState, cause error) {
+	s.mutex.Lock()
+	r, lock, writers := d.directory, d.lock, slices.Clone(d.writers)
+	if r == nil {
+		s.mutex.Unlock()
+		return
+	}
+	r.disk, r.state, r.problem, d.directory, d.lock = nil, state, cause, nil, nil
+	if state == replica.DiskFailed {
+		d.failure = cause
+	}
+	s.sumLossLocked()
+	s.mutex.Unlock()
+	if state != "" {
+		s.options.Logger.Error("a body disk is out of use, and its records count as damaged", "path", r.path, "error", cause)
+	}
+	for _, w := range writers {
+		s.updateWriter(w, func() { w.isSealed = true })
+	}
+	s.options.Readers.EvictAll()
+	closeLock(lock)
+}

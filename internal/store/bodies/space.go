@@ -1,0 +1,185 @@
+package bodies
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+const (
+	// noSpaceBackoff is how long a disk counts as full after ENOSPC.
+	noSpaceBackoff = time.Second
+	// maxSpaceAge is how long the choice of a disk relies on a measurement of another.
+	maxSpaceAge = 100 * time.Millisecond
+	// fillLevelCount is the number of steps in which the choice of a disk follows free space.
+	fillLevelCount = 20
+)
+
+// space is a measurement of a file system. A failed one has no totalBytes, and
+// ENOSPC then still reveals a full disk.
+type space struct {
+	freeBytes, totalBytes int64
+	measured              time.Time
+}
+
+// measureSpace measures each mounted disk for which isDue holds.
+func (s *Set) measureSpace(isDue func(*disk) bool) {
+	for _, r := range s.directories {
+		s.mutex.RLock()
+		d := r.disk
+		isSkipped := d == nil || !isDue(d)
+		s.mutex.RUnlock()
+		if isSkipped {
+			continue
+		}
+		found := space{measured: time.Now()}
+		if usage, err := s.options.FS.GetDiskUsage(r.path); err == nil {
+			found.freeBytes, found.totalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
+		}
+		s.mutex.Lock()
+		d.space = found
+		s.mutex.Unlock()
+	}
+}
+
+func (s *Set) measureAllSpace() { s.measureSpace(func(*disk) bool { return true }) }
+
+func (s *Set) isFullLocked(d *disk) bool {
+	return time.Since(d.lastNoSpace) < noSpaceBackoff ||
+		d.space.totalBytes > 0 && d.space.freeBytes < s.options.GetReserveBytes(d.space.totalBytes)
+}
+
+// selectDiskLocked returns the disk that should finish size more bytes first. Free space
+// weighs up to a factor of two, so the disks fill evenly and a new one is not flooded.
+func (s *Set) selectDiskLocked(size int64, excluded []*disk) (*disk, error) {
+	var best *disk
+	var bestCost int64
+	reason := ErrFull
+	for index := range s.directories {
+		r := s.directories[(s.rotation+index)%len(s.directories)]
+		switch d := r.disk; {
+		case !r.isUsable() || s.isFullLocked(d):
+		case d.lacksHoles || slices.Contains(excluded, d):
+			reason = ErrUnavailable
+		default:
+			freeLevel := fillLevelCount * d.space.freeBytes / max(d.space.totalBytes, 1)
+			if cost := (d.pendingBytes + size) * (2*fillLevelCount - freeLevel); best == nil || cost < bestCost {
+				best, bestCost = d, cost
+			}
+		}
+	}
+	if best == nil {
+		return nil, cmp.Or(s.checkUsableLocked(), reason)
+	}
+	return best, nil
+}
+
+// assignDisk selects a disk that has just been measured, and adds size to its pending bytes.
+func (s *Set) assignDisk(size int64, excluded []*disk) (*disk, error) {
+	s.mutex.RLock()
+	likely, _ := s.selectDiskLocked(size, excluded)
+	s.mutex.RUnlock()
+	s.measureSpace(func(d *disk) bool { return likely == nil || d == likely || time.Since(d.space.measured) > maxSpaceAge })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pendingBytes >= maxPendingBytes {
+		return nil, fmt.Errorf("%w: %d bytes", ErrOverloaded, s.pendingBytes)
+	}
+	d, err := s.selectDiskLocked(size, excluded)
+	if err == nil {
+		s.rotation = slices.Index(s.directories, d.directory) + 1
+		s.addPendingLocked(d, size)
+	}
+	return d, err
+}
+
+func (s *Set) addPendingLocked(d *disk, size int64) {
+	d.pendingBytes += size
+	s.pendingBytes += size
+}
+
+// Status describes the disks.
+type Status struct {
+	// Disks has the configured directories, and then others that have or had current bodies.
+	Disks []replica.DiskStatus
+	// IsFull means that no disk takes new bodies.
+	IsFull    bool
+	LiveBytes int64
+	FileCount int
+	Counters
+}
+
+// GetStatus measures the free space, and reads nothing else from the disks.
+func (s *Set) GetStatus() Status {
+	s.measureAllSpace()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	status := Status{IsFull: true, FileCount: len(s.files), Counters: s.counters}
+	for _, r := range s.directories {
+		if r.isWritable {
+			status.Disks = append(status.Disks, s.describeDirectoryLocked(r))
+			status.IsFull = status.IsFull && (r.disk == nil || s.isFullLocked(r.disk))
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(s.disks)) {
+		d := s.disks[number]
+		if d.usage.LiveBytes == 0 {
+			continue
+		}
+		path := cmp.Or(s.findLastPathLocked(number), fmt.Sprint("body disk ", number))
+		index := slices.IndexFunc(status.Disks, func(other replica.DiskStatus) bool { return other.Path == path })
+		if index < 0 {
+			r := &directory{path: path, state: replica.DiskMissing, problem: errNotConfigured}
+			if number == defaultDiskNumber {
+				r = s.directories[0]
+			}
+			index, status.Disks = len(status.Disks), append(status.Disks, s.describeDirectoryLocked(r))
+		}
+		described, lost := &status.Disks[index], d.getLostUsage()
+		described.UsedBytes += d.usage.LiveBytes - lost.LiveBytes
+		described.LostRecordCount += uint64(lost.CountableCount)
+		status.LiveBytes += d.usage.LiveBytes - lost.LiveBytes
+		if described.State == replica.DiskOK && lost.LiveBytes > 0 {
+			described.State = replica.DiskRefilling
+		}
+	}
+	return status
+}
+
+var errNotConfigured = fmt.Errorf("%w: it is in none of the configured body directories", errAbsent)
+
+func (s *Set) describeDirectoryLocked(r *directory) replica.DiskStatus {
+	if r.disk == nil {
+		return replica.DiskStatus{Path: r.path, State: r.state, Problem: r.problem.Error()}
+	}
+	described := replica.DiskStatus{
+		Path: r.path, State: replica.DiskOK, FreeBytes: r.disk.space.freeBytes, TotalBytes: r.disk.space.totalBytes,
+	}
+	if s.isFullLocked(r.disk) {
+		described.State = replica.DiskFull
+	}
+	return described
+}
+
+// Activity shows whether the writes to one directory advance.
+type Activity struct {
+	Path      string
+	IsWriting bool
+	SyncCount uint64
+}
+
+// ListActivity returns the activity of each directory that takes bodies.
+func (s *Set) ListActivity() (activities []Activity) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, r := range s.directories {
+		if r.isUsable() {
+			activities = append(activities, Activity{r.path, r.disk.pendingBytes > 0, r.disk.syncCount})
+		}
+	}
+	return activities
+}

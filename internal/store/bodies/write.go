@@ -1,0 +1,166 @@
+package bodies
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// maxPendingBytes bounds the bodies that are being written or synced.
+const maxPendingBytes = 512 << 20
+
+// Body is one body to write, and the outcome.
+type Body struct {
+	// Data and then Trailer are stored contiguously. A body without Data is skipped.
+	Data, Trailer []byte
+
+	// File is zero unless the body is durable at Offset.
+	File   FileID
+	Offset int64
+	// Err is then ErrFull or ErrUnavailable.
+	Err error
+	// IsUsed is for the caller to set, once a committed record refers to the body.
+	IsUsed bool
+
+	writer *writer
+	round  *syncRound
+	// failedDisks are not tried again.
+	failedDisks []*disk
+}
+
+func (b *Body) getSize() int64 { return int64(len(b.Data) + len(b.Trailer)) }
+
+// Batch is bodies that share their syncs.
+type Batch []Body
+
+// Write makes each body of batch durable, on another disk if one fails. Its error is
+// ErrNoDisk, ErrOverloaded or that of ctx. In any case the caller must call Release.
+func (s *Set) Write(ctx context.Context, batch Batch) error {
+	for isDone := false; !isDone; {
+		var err error
+		for index := 0; index < len(batch) && err == nil; index++ {
+			err = s.appendBody(ctx, &batch[index])
+		}
+		// Even after an error, since bytes are pending until their sync.
+		for index := range batch {
+			if b := &batch[index]; b.round != nil {
+				s.startSync(b.writer)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if isDone, err = s.waitForSyncs(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendBody writes b unless it has an outcome, and assigns it to a sync round.
+func (s *Set) appendBody(ctx context.Context, b *Body) error {
+	for len(b.Data) > 0 && b.writer == nil && b.Err == nil {
+		d, err := s.assignDisk(b.getSize(), b.failedDisks)
+		if errors.Is(err, ErrFull) || errors.Is(err, ErrUnavailable) {
+			b.Err = err
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err = s.appendToDisk(ctx, d, b); err == nil {
+			return nil
+		}
+		s.mutex.Lock()
+		s.addPendingLocked(d, -b.getSize())
+		s.mutex.Unlock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		b.failedDisks = append(b.failedDisks, d)
+	}
+	return nil
+}
+
+func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
+	select {
+	case d.writerSlots <- struct{}{}:
+		defer func() { <-d.writerSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	w, offset, err := s.reserveRange(d, b.getSize())
+	if err != nil {
+		return err
+	}
+	if w.handle == nil {
+		err = s.createFile(w)
+	}
+	if err == nil {
+		_, err = w.handle.WriteAt(b.Data, offset)
+	}
+	if err == nil {
+		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
+	}
+	if err != nil {
+		s.handleWriteError(d, fmt.Errorf("write %s: %w", w.file.id, err))
+	}
+	b.writer, b.Offset = w, offset
+	s.updateWriter(w, func() {
+		w.isBusy, w.isSealed = false, w.isSealed || err != nil
+		if err == nil {
+			b.round = w.joinSync(b.getSize())
+			s.counters.WrittenBytes += uint64(b.getSize())
+		}
+	})
+	if err != nil {
+		s.releaseBody(b)
+	}
+	return err
+}
+
+// waitForSyncs reports whether all bodies have an outcome. The others must be written again.
+func (s *Set) waitForSyncs(ctx context.Context, batch Batch) (isDone bool, err error) {
+	isDone = true
+	for index := range batch {
+		b := &batch[index]
+		if b.round == nil {
+			continue
+		}
+		select {
+		case <-b.round.done:
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+		if b.round.err == nil {
+			b.File, b.round = b.writer.file.id, nil
+			continue
+		}
+		isDone, b.failedDisks = false, append(b.failedDisks, b.writer.file.disk)
+		s.releaseBody(b)
+	}
+	return isDone, nil
+}
+
+// Release ends the protection of batch. The caller has reported the usage of the bodies
+// that it committed, and the others are reclaimed. It must not release a body whose commit
+// may yet be found in the log.
+func (s *Set) Release(batch Batch) {
+	for index := range batch {
+		if b := &batch[index]; b.writer != nil {
+			s.releaseBody(b)
+		}
+	}
+}
+
+func (s *Set) releaseBody(b *Body) {
+	w := b.writer
+	s.updateWriter(w, func() {
+		index := slices.Index(w.pendingOffsets, b.Offset)
+		w.pendingOffsets = slices.Delete(w.pendingOffsets, index, index+1)
+		if !b.IsUsed {
+			s.markDirtyLocked(w.file, AlignUp(b.getSize()))
+		}
+	})
+	b.writer, b.round = nil, nil
+}
