@@ -62,7 +62,7 @@ func (r *Repairer) proveVotesByKey(ctx context.Context, span record.VersionRange
 		if err := r.throttle.wait(ctx, len(page.Keys), 0); err != nil {
 			return err
 		}
-		p := &proof{Repairer: r, writes: page.Keys, votes: make([]cluster.Set, len(page.Keys))}
+		p := &proof{Repairer: r, isRecovering: true, writes: page.Keys, votes: make([]cluster.Set, len(page.Keys))}
 		p.askVoters(ctx, slices.Collect(voters.All()))
 		if !r.cluster.GetConfiguration().IsCover(p.replies.Voters) {
 			return errTooFewVoters

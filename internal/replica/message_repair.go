@@ -7,16 +7,12 @@ import (
 
 // StatusRequest asks for a member's state. It doubles as the heartbeat.
 type StatusRequest struct {
-	// Record, if set, is merged into the member's incarnation vector, durably,
-	// before the status is read.
-	Record *record.Incarnations
 	// OmitReport leaves StatusReply.Report empty. Package repair handles it.
 	OmitReport bool
 }
 
 // Code implements wire.Message.
 func (r *StatusRequest) Code(c *wire.Codec) {
-	wire.Optional(c, &r.Record)
 	c.Flags(&r.OmitReport)
 }
 

@@ -184,7 +184,7 @@ func TestCoverIsSmallestSetThatIntersectsEveryMajority(t *testing.T) {
 	for size := 1; size <= record.MaxMembers; size++ {
 		cluster := Cluster{Replicas: make([]Replica, size)}
 		require.Contains(t, []int{size + 1, size + 2}, 2*cluster.Majority())
-		require.Equal(t, size+1, cluster.Cover()+cluster.Majority())
+		require.Equal(t, size+1, cluster.GetConfiguration().GetCoverSize()+cluster.Majority())
 	}
 }
 

@@ -88,9 +88,6 @@ func (c *Cluster) GetConfiguration() cluster.Configuration { return cluster.NewC
 // Majority returns the number of members in a quorum.
 func (c *Cluster) Majority() int { return c.GetConfiguration().GetMajoritySize() }
 
-// Cover returns the smallest number of members that intersects every majority.
-func (c *Cluster) Cover() int { return c.GetConfiguration().GetCoverSize() }
-
 // Origin names the operation that a record comes from.
 type Origin struct {
 	Member int

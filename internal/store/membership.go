@@ -269,10 +269,7 @@ func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*repl
 }
 
 // GetStatus implements replica.Replica. It also works on a stopped store.
-func (s *Store) GetStatus(ctx context.Context, request *replica.StatusRequest) (*replica.StatusReply, error) {
-	if request.Record != nil {
-		return s.MergeGossip(ctx, &replica.Gossip{Incarnations: *request.Record})
-	}
+func (s *Store) GetStatus(context.Context, *replica.StatusRequest) (*replica.StatusReply, error) {
 	return s.getStatusSince(s.membership.Load()), nil
 }
 

@@ -350,10 +350,10 @@ func TestWriteFromUnrecordedIncarnationIsFenced(t *testing.T) {
 		s.Nodes[nodeA].StartRepair()
 		time.Sleep(time.Second)
 		s.Heal()
-		delayed := s.Hold(testcluster.Requests("Apply").To(nodeC).And(carriesValue("deleted")))
-		s.startWrite(nodeA, key, "deleted")
+		delayed := s.Hold(testcluster.Requests("Apply").To(nodeC).And(carriesValue("delayed")))
+		s.startWrite(nodeA, key, "delayed")
 		delayed.Disable()
-		s.requireRead(nodeB, key, "deleted")
+		s.requireRead(nodeB, key, "delayed")
 
 		s.Nodes[nodeA].WipeDisk()
 		inbound.Release()
@@ -361,7 +361,7 @@ func TestWriteFromUnrecordedIncarnationIsFenced(t *testing.T) {
 		s.Nodes[nodeA].Start()
 		s.write(nodeB, key, absent)
 		s.requireFinalValue(key, absent)
-		s.requireFenced(delayed, "deleted")
+		s.requireFenced(delayed, "delayed")
 		s.requireFinalValue(key, absent)
 	})
 }

@@ -116,22 +116,38 @@ func TestLastCopiesOnRebuiltDisksSurvive(t *testing.T) {
 	}
 }
 
-// A majority loses its indexes after a purge.
+// A majority loses its indexes after a purge. The deleted object's segment is still there,
+// and compaction has removed that of its tombstone.
 func TestServiceResumesAfterMajorityRebuildsItsIndexes(t *testing.T) {
 	t.Parallel()
 	for name, hasGap := range logConditions {
 		t.Run(name, func(t *testing.T) {
 			forEachSize(t, []int{1, 2, 3, 7}, func(s *script, majority []int) {
+				const fillerCount = 20
 				s.write(nodeA, key, "deleted")
+				for index := range fillerCount {
+					s.write(nodeA, fmt.Sprint("o/filler/", index), "filler")
+				}
 				s.write(nodeA, key, absent)
 				s.requireFinalValue(key, absent)
+				for range 2 * fillerCount {
+					s.write(nodeA, "o/kept", "overwritten")
+				}
+				// Without a complete disk, a delete whose commits are gone is lost.
+				if !hasGap || len(majority) < len(s.Nodes) {
+					for _, member := range majority {
+						require.NoError(s.t, s.Nodes[member].GetStore().Compact(s.t.Context()))
+					}
+				}
 				s.write(nodeA, gapKey, "filler")
 				s.write(nodeA, "o/kept", "kept")
 				s.corruptIndexes(majority, hasGap)
 				s.StartRepair()
-				s.followAdvice()
+				hasVouched := s.followAdvice()
+				require.False(s.t, hasVouched && !hasGap, "an intact log needed an operator")
 				s.requireFinalValue(key, absent)
 				s.requireFinalValue("o/kept", "kept")
+				s.requireDataLossReport(hasGap)
 			})
 		})
 	}
@@ -182,9 +198,10 @@ func TestMajorityOfStaleBackupsResumesByItselfIfNoRecordIsInDoubt(t *testing.T) 
 // A wiped node must not vote on the evidence of those that missed a write, and so
 // complete the cover that lets the stale disks drop it.
 func TestWipedNodeDoesNotOutvoteStaleDisks(t *testing.T) {
+	const lastKey = "o/only-on-old-disks"
 	forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
 		s.Drop(testcluster.Requests("Fetch").And(func(m *testcluster.Message) bool { return m.From >= len(majority) }))
-		s.writeOnly(nodeA, key, "value", majority...)
+		s.writeOnly(nodeA, lastKey, "value", majority...)
 		disks := s.copyDisks(majority)
 		s.write(nodeA, "o/purged", absent)
 		s.Nodes[nodeA].StartRepair()
@@ -195,8 +212,8 @@ func TestWipedNodeDoesNotOutvoteStaleDisks(t *testing.T) {
 		s.Nodes[nodeA].Start()
 		s.StartRepair()
 		time.Sleep(settleTime)
-		require.Positive(s.t, s.getLocalEntry(nodeB, key).Size, "the last copies were dropped")
-		s.requireReadOrRefusal(key, "value", majority...)
+		require.Positive(s.t, s.getLocalEntry(nodeB, lastKey).Size, "the last copies were dropped")
+		s.requireReadOrRefusal(lastKey, "value", majority...)
 	})
 }
 
