@@ -12,6 +12,8 @@ type Location struct {
 	File   uint64
 	Offset int64
 	Inline []byte
+	// IsLost means that the entry is damaged only for as long as File is unavailable.
+	IsLost bool
 }
 
 // LocalEntry is the local state of one key.

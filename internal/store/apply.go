@@ -8,6 +8,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 // minBulkItems is the size from which a background apply waits for the index.
@@ -18,7 +19,17 @@ type preparedItem struct {
 	*replica.Item
 	checksums    []byte
 	missingBlobs []record.Blob
+	// written is the outcome of writing the body to a body file, if that was tried.
+	written *bodies.Body
 }
+
+func (item *preparedItem) computeChecksums() {
+	if item.checksums == nil {
+		item.checksums = appendChecksums(nil, computeBodySeed(item.GetWriteVersion()), item.Body)
+	}
+}
+
+func (item *preparedItem) isInBodyFile() bool { return item.written != nil && item.written.File != 0 }
 
 func checkKeyVersion(write record.KeyVersion) error {
 	if len(write.Key) == 0 || len(write.Key) > record.MaxKeySize {
@@ -67,7 +78,6 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	decide func(*transaction, prefetch, []preparedItem) error,
 ) error {
 	items, writes := make([]preparedItem, len(request.Items)), make([]record.KeyVersion, 0, len(request.Items)+1)
-	var cost int64
 	var blobs []record.Blob
 	for index := range request.Items {
 		item := &request.Items[index]
@@ -75,18 +85,14 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 			return err
 		}
 		items[index].Item = item
-		if item.BodySize() > s.options.MaxInlineBytes {
-			items[index].checksums = appendChecksums(nil, computeBodySeed(item.GetWriteVersion()), item.Body)
-		}
 		writes, blobs = append(writes, item.KeyVersion()), append(blobs, item.Blobs...)
-		cost += recordCost + int64(len(item.Body)+len(item.Metadata))
 	}
 	if extraKey != "" {
 		writes = append(writes, record.KeyVersion{Key: extraKey})
 	}
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
-	release := s.PinBlobs(blobs)
+	unpin := s.PinBlobs(blobs)
 	var p prefetch
 	var err error
 	if request.Background && extraKey == "" && !slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
@@ -97,9 +103,25 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)
 	}
+	var batch bodies.Batch
+	if err == nil {
+		batch, err = s.writeBodies(ctx, items, p.entries)
+	}
+	release := func(err error) {
+		unpin()
+		s.releaseBodies(batch, err)
+	}
 	if err != nil {
-		release()
+		release(err)
 		return err
+	}
+	var cost int64
+	for index := range items {
+		item := &items[index]
+		cost += recordCost + int64(len(item.Metadata))
+		if !item.isInBodyFile() && item.checksums != nil {
+			cost += int64(len(item.Body))
+		}
 	}
 	return s.commit(ctx, &commitRequest{cost: cost, background: request.Background, finish: release, decide: func(t *transaction) error {
 		if err := s.checkOrigin(request.Origin, &t.state); err != nil {
@@ -166,7 +188,12 @@ func (t *transaction) applyItem(item *preparedItem, current, base *entry) replic
 	switch {
 	case isReproposalOf(item.Item, base):
 		next.Location = base.Location
-	case item.checksums != nil:
+	case item.isInBodyFile():
+		next.Location = replica.Location{File: uint64(item.written.File), Offset: item.written.Offset}
+		item.written.IsUsed = true
+		t.store.updateLoss(&next)
+	case item.BodySize() > t.store.options.MaxInlineBytes:
+		item.computeChecksums()
 		next.Location = t.appendBody(item.Body, item.checksums)
 	default:
 		next.Location.Inline = item.Body

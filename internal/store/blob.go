@@ -12,6 +12,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 // The name of a blob file is its ID and one of these suffixes. A damaged file is
@@ -112,7 +113,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		// dirty pages do not accumulate ahead of the log's syncs.
 		_, err = file.SyncTo(getStoredSize(end))
 	}
-	if isTransient(err) {
+	if bodies.IsTransient(err) {
 		state.writtenBytes = 0 // Any chunk may be lost, so the sender must start again.
 		return fmt.Errorf("sync blob %s: %w: %w", request.ID, replica.ErrOverloaded, err)
 	} else if err != nil {

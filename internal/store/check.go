@@ -34,7 +34,7 @@ func (s *Store) checkSegments(ctx context.Context) error {
 			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
 				continue
 			}
-			s.files.forget(g.number)
+			s.files.Forget(g.number)
 			if g.isListed() {
 				s.requestRewrite(g.number)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/store/bodies"
 )
 
 const (
@@ -93,7 +94,9 @@ func growBuffer(buffer *[]byte, size int64) []byte {
 // isDamage tells lost content from other read errors, such as a lack of file
 // descriptors.
 func isDamage(err error) bool {
-	for _, cause := range []error{errChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
+	for _, cause := range []error{
+		errChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG, bodies.ErrLost,
+	} {
 		if errors.Is(err, cause) {
 			return true
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 const (
@@ -35,8 +36,9 @@ type commitRequest struct {
 	// The changes that decide makes are committed even if it returns an error.
 	decide func(*transaction) error
 	// finish, if set, runs exactly once, after the request's changes are visible
-	// or have been abandoned, even if the caller no longer waits.
-	finish     func()
+	// or have been abandoned, even if the caller no longer waits. It gets the error
+	// that abandoned them.
+	finish     func(error)
 	cost       int64
 	background bool
 	// seal makes the group start a new segment.
@@ -49,7 +51,7 @@ type commitRequest struct {
 func (r *commitRequest) complete(err error) {
 	r.err = cmp.Or(err, r.err)
 	if r.finish != nil {
-		r.finish()
+		r.finish(err)
 	}
 	close(r.done)
 }
@@ -262,7 +264,7 @@ func (s *Store) appendFrame(data []byte) error {
 			return err
 		}
 		err := c.file.SyncData()
-		if err != nil && !isTransient(err) {
+		if err != nil && !bodies.IsTransient(err) {
 			return s.fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
 		}
 		return err

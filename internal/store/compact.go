@@ -40,7 +40,7 @@ func (s *Store) Compact(ctx context.Context) error {
 		return err
 	}
 	defer s.leave()
-	return errors.Join(s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0))
+	return errors.Join(s.reclaimBodies(ctx, nil), s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0))
 }
 
 // withMaintenanceSlot runs operation as the only one that moves bodies or
@@ -153,7 +153,7 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 		if err := s.removeFile(s.getSegmentPath(number)); err != nil {
 			return err
 		}
-		s.files.forget(number)
+		s.files.Forget(number)
 		s.counters.deletedSegments.Add(1)
 		if err := s.pace(ctx, started); err != nil {
 			return err

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
+	"plenum/internal/store/bodies"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -28,6 +30,8 @@ const (
 	corruptIndexName = "index.corrupt"
 	segmentsName     = "segments"
 	blobsName        = "blobs"
+	bodiesName       = "bodies"
+	bodyDisksName    = "BODY-DISKS"
 )
 
 // identity binds a data directory to one member of one cluster.
@@ -87,7 +91,7 @@ func (s *Store) prepareDirectory() error {
 		}
 	}
 	// A killed process may have left directory entries that are not durable.
-	for _, name := range []string{segmentsName, blobsName, indexName, sparesName, ""} {
+	for _, name := range []string{segmentsName, blobsName, bodiesName, indexName, sparesName, ""} {
 		if err := errors.Join(s.makeDirectory(s.getPath(name)), s.syncDirectory(s.getPath(name))); err != nil {
 			return err
 		}
@@ -170,12 +174,15 @@ func (s *Store) makeDirectory(path string) error {
 	return s.writeWithSpare(func() error { return s.fs.MkdirAll(path, 0o700) })
 }
 
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.fs.OpenDir(path)
+func (s *Store) syncDirectory(path string) error { return bodies.SyncDirectory(s.fs, path) }
+
+func (s *Store) readFile(name string) ([]byte, error) {
+	file, err := s.fs.Open(s.getPath(name))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
 }
 
 // removeFile removes path if it exists.

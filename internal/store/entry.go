@@ -5,6 +5,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 	"plenum/internal/wire"
 )
 
@@ -13,6 +14,8 @@ import (
 const (
 	blobSpace      = 'b' // Blob ID, key: the blob's size.
 	damageSpace    = 'd' // Key: the highest version of a damaged or suspect key.
+	extentSpace    = 'e' // Body file, offset, key: the body's stored size.
+	bodyFileSpace  = 'f' // Body file: its usage.
 	recordSpace    = 'k' // Key: entry.
 	tentativeSpace = 'n' // Version, key: nothing.
 	tombstoneSpace = 't' // Version, key: lineageMarker if the tombstone has a lineage.
@@ -49,13 +52,17 @@ func makeSegmentKey(number uint64) []byte {
 }
 
 // entry is the state of one key. Location.File is the number of the segment
-// with the body, or 0 if the body is Location.Inline.
+// with the body, a bodies.FileID, or 0 if the body is Location.Inline.
 type entry replica.LocalEntry
 
 // Code covers everything but the key.
 func (e *entry) Code(c *wire.Codec) {
 	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
-	c.Flags(&e.Tombstone, &e.Confirmed, &e.Damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage)
+	damaged := e.hasDamageMark()
+	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage)
+	if c.IsDecoding() {
+		e.Damaged = damaged
+	}
 	e.Version.Code(c)
 	e.CodeLineage(c, hasLineage)
 	c.Bytes(&e.Metadata)
@@ -72,6 +79,9 @@ func (e *entry) Code(c *wire.Codec) {
 		c.Bytes(&e.Location.Inline)
 	}
 }
+
+// hasDamageMark reports whether the index stores e as damaged.
+func (e *entry) hasDamageMark() bool { return e.Damaged && !e.Location.IsLost }
 
 // isEmpty reports whether the key has neither a record nor a suspect mark.
 func (e *entry) isEmpty() bool { return e.Version.IsZero() && e.Suspect.IsZero() }
@@ -100,18 +110,21 @@ type footprint struct {
 	version                           record.Version
 	tombstone, uncountable, tentative bool
 	size                              int64
-	segment                           uint64
-	segmentBytes                      int64
-	blobs                             []record.Blob
+	// The body takes fileBytes of a segment or a body file. Only the latter has offset.
+	file              uint64
+	fileBytes, offset int64
+	blobs             []record.Blob
 }
 
 func (e *entry) getFootprint() footprint {
 	f := footprint{
-		version: e.Version, tombstone: e.Tombstone, uncountable: !e.IsCountable(), tentative: e.Tentative,
-		size: e.Size, blobs: e.Blobs,
+		version: e.Version, tombstone: e.Tombstone, uncountable: e.hasDamageMark() || !e.Suspect.IsZero(),
+		tentative: e.Tentative, size: e.Size, blobs: e.Blobs, file: e.Location.File,
 	}
-	if e.Location.File != 0 {
-		f.segment, f.segmentBytes = e.Location.File, getStoredSize(e.Size)+e.getRecordSize()
+	if bodies.IsFileID(f.file) {
+		f.fileBytes, f.offset = bodies.AlignUp(getStoredSize(e.Size)), e.Location.Offset
+	} else if f.file != 0 {
+		f.fileBytes = getStoredSize(e.Size) + e.getRecordSize()
 	}
 	return f
 }
@@ -124,8 +137,11 @@ func (f *footprint) Code(c *wire.Codec) {
 	}
 	f.version.Code(c)
 	wire.Int(c, &f.size)
-	wire.Int(c, &f.segment)
-	wire.Int(c, &f.segmentBytes)
+	wire.Int(c, &f.file)
+	wire.Int(c, &f.fileBytes)
+	if bodies.IsFileID(f.file) {
+		wire.Int(c, &f.offset)
+	}
 	wire.Slice(c, &f.blobs)
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -52,6 +53,8 @@ func (h *harness) inject(inject func(errorfs.Op) error) {
 // newHarness opens a store on disk, which the caller closes.
 func newHarness(t require.TestingT, disk *vfs.MemFS, options Options) *harness {
 	options.Directory, options.ClusterID, options.MemberCount = "/data", "test", 3
+	// Tests of body files ask for them. The others cover the log, where format 1 has all bodies.
+	options.MaxLogBodyBytes = cmp.Or(options.MaxLogBodyBytes, record.MaxBodySize)
 	if options.Witness == nil {
 		options.Witness = NewMemoryWitness()
 	}

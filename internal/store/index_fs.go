@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 const (
@@ -146,7 +147,7 @@ func (f *indexFile) runSync(sync func() error) (tableError error) {
 	s := f.fs.store
 	f.fs.tryOnce(func() error {
 		err := sync()
-		if !isTransient(err) {
+		if !bodies.IsTransient(err) {
 			return err
 		}
 		if f.table {

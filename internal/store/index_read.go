@@ -42,6 +42,9 @@ func (r indexReader) decode(data []byte, message wire.Message) error {
 	if err := wire.Decode(data, message); err != nil {
 		return r.store.failCorrupt(fmt.Errorf("decode %T: %w", message, err))
 	}
+	if e, isEntry := message.(*entry); isEntry {
+		r.store.updateLoss(e)
+	}
 	return nil
 }
 

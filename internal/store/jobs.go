@@ -55,6 +55,7 @@ func (m *jobMeter) getState(name, waitCause string) replica.JobState {
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, indexFlush, indexCompaction, segmentCompaction, decisionCompaction, fileCheck jobMeter
+	bodyReclaim, bodyDiskCheck                                                            jobMeter
 	// level0WaiterCount counts the flushes and applies in waitForIndexCompactions.
 	level0WaiterCount atomic.Int64
 }
@@ -77,12 +78,22 @@ func (s *Store) GetJobStates() []replica.JobState {
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.getState("segment compaction", diskCause)
 	segmentCompaction.Progress += s.counters.relocatedBytes.Load() + s.counters.deletedSegments.Load()
-	return []replica.JobState{
+	const bodyDiskCause = "A read or write in a body directory has not returned."
+	states := []replica.JobState{
 		commit,
 		jobs.indexFlush.getState("index flush", flushCause),
 		indexCompaction,
 		segmentCompaction,
 		jobs.decisionCompaction.getState("decision compaction", diskCause),
 		jobs.fileCheck.getState("file check", diskCause),
+		jobs.bodyReclaim.getState("body reclaim", bodyDiskCause),
+		jobs.bodyDiskCheck.getState("body disk check", bodyDiskCause),
 	}
+	for _, disk := range s.bodies.ListActivity() {
+		states = append(states, replica.JobState{
+			Name: "body writes in " + disk.Path, HasWork: disk.IsWriting, Progress: disk.SyncCount,
+			Cause: "A write or sync in " + disk.Path + " has not returned.", Timeout: commitStallTimeout,
+		})
+	}
+	return states
 }

@@ -74,12 +74,7 @@ func (s *Store) saveManifest() error {
 
 // readManifest returns nil if the file is missing or damaged.
 func (s *Store) readManifest() (*manifest, error) {
-	var data []byte
-	file, err := s.fs.Open(s.getPath(manifestName))
-	if err == nil {
-		data, err = io.ReadAll(file)
-		err = errors.Join(err, file.Close())
-	}
+	data, err := s.readFile(manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil && !isDamage(err) {

@@ -282,8 +282,8 @@ func (s *Store) getStatusSince(before *membership) *replica.StatusReply {
 		RolledBack: m.IsRolledBack(self, m.minEpochs[self]), DataLost: m.hasLostData(self),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.runs.getSum(),
 		ObjectCount: uint64(contents.totals.objects), TombstoneCount: uint64(contents.totals.tombstones),
-		DamagedCount: uint64(contents.totals.damaged), TentativeCount: uint64(contents.totals.tentative),
-		LiveBytes: contents.totals.liveBytes,
+		DamagedCount:   uint64(contents.totals.damaged + s.bodies.GetLostCount()),
+		TentativeCount: uint64(contents.totals.tentative), LiveBytes: contents.totals.liveBytes,
 		UsedBytes: s.segments.totalBytes.Load() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
 	}
 	if reply.Failed {

@@ -21,6 +21,8 @@ type Metrics struct {
 	SyncTime                   time.Duration
 	BlobBytesWritten           uint64
 	ReplayedCommits            uint64
+	// BodyBytesWritten went to body files, in BodySyncs syncs.
+	BodyBytesWritten, BodySyncs, DeletedBodyFiles uint64
 	// RelocatedBytes were copied by compaction.
 	RelocatedBytes, DeletedSegments uint64
 	// IndexCompactions were started because scans met many deletion markers.
@@ -28,7 +30,9 @@ type Metrics struct {
 	DamagedRecords, ScrubbedBytes, CorrectedDigests uint64
 	CacheHits, CacheMisses                          uint64
 
-	QueuedRequests, SegmentCount int
+	QueuedRequests, SegmentCount, BodyFileCount int
+	// LiveBodyBytes is the space of the current bodies in body files.
+	LiveBodyBytes int64
 	// SegmentBytes less LiveSegmentBytes is what compaction could free.
 	SegmentBytes, LiveSegmentBytes, BlobBytes, IndexBytes int64
 	// IndexReadAmplification is the number of files that a lookup may consult. It is
@@ -47,6 +51,10 @@ func (s *Store) GetMetrics() Metrics {
 		DamagedRecords: c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.totalBytes.Load(),
 	}
+	disks := s.bodies.GetStatus()
+	metrics.BodyBytesWritten, metrics.BodySyncs = disks.WrittenBytes, disks.Syncs
+	metrics.DeletedBodyFiles, metrics.BodyFileCount = disks.DeletedFiles, disks.FileCount
+	metrics.LiveBodyBytes = disks.LiveBytes
 	for _, g := range s.segments.list() {
 		metrics.SegmentCount++
 		metrics.SegmentBytes += g.size

@@ -27,8 +27,8 @@ type Reader struct {
 // and needs only the FS and Directory of options.
 func ReadDirectory(options Options, use func(*Reader) error) error {
 	options.Witness = nil
-	s := newStore(options)
-	s.offline, s.fs = true, sharedLockFS{s.fs}
+	s := newStore(options, true)
+	s.fs = sharedLockFS{s.fs}
 	indexed, err := s.openOffline()
 	if err == nil {
 		err = use(&Reader{store: s, indexed: indexed})
@@ -60,7 +60,11 @@ func (s *Store) openOffline() (indexed logPosition, err error) {
 	s.overlay = s.db.NewIndexedBatch()
 	s.index.source = s.overlay
 	indexed = s.contents.Load().position
-	return indexed, s.replayLog()
+	if err := s.replayLog(); err != nil {
+		return indexed, err
+	}
+	_, err = s.mountBodyDisks() // A truncated body fails its read.
+	return indexed, err
 }
 
 // sharedLockFS takes locks without write access. They still exclude a running node.

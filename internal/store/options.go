@@ -29,7 +29,7 @@ type Options struct {
 	// Default 1 GiB.
 	CacheBytes int64
 	// MaxOpenFiles bounds the file descriptors that the store keeps open for
-	// reading, half for the index and half for segments. Default 16,384.
+	// reading, half for the index and half for segments and body files. Default 16,384.
 	MaxOpenFiles int
 	// SegmentBytes is the size at which a segment is sealed. Default 256 MiB, and
 	// at most 1/64 of the file system.
@@ -40,6 +40,12 @@ type Options struct {
 	// MaxInlineBytes is the largest body that is kept in the index. Default 256;
 	// a negative value keeps all bodies in segments.
 	MaxInlineBytes int64
+	// MaxLogBodyBytes is the largest body that is written to the log and not to a
+	// body file. Default 16 KiB.
+	MaxLogBodyBytes int64
+	// BodyFileBytes is the size at which a body file is closed. Default 1 GiB, and at
+	// most 1/64 of its file system.
+	BodyFileBytes int64
 	// RunLength is the number of records under one stored digest. Default 1,000.
 	RunLength int
 	// SlotCount is the size of the in-memory table that answers version queries,
@@ -61,8 +67,8 @@ type Options struct {
 	// NewBlobGrace is how long an idle blob that was never referenced is kept.
 	// Default 1 h.
 	NewBlobGrace time.Duration
-	// ReleasedBlobGrace is how long an idle blob is kept after it lost its last
-	// reference. Default 10 s.
+	// ReleasedBlobGrace is how long an idle blob, or a body in a body file, is kept
+	// after it lost its last reference. Default 10 s.
 	ReleasedBlobGrace time.Duration
 }
 
@@ -72,6 +78,8 @@ func (o Options) WithSmallSizes() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, 64<<10)
+	o.MaxLogBodyBytes = cmp.Or(o.MaxLogBodyBytes, 1<<10)
+	o.BodyFileBytes = cmp.Or(o.BodyFileBytes, 32<<10)
 	o.RunLength = cmp.Or(o.RunLength, 8)
 	o.SlotCount = cmp.Or(o.SlotCount, 16)
 	return o
@@ -86,6 +94,8 @@ func (o Options) withDefaults() Options {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 256<<20)
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 16<<10)
 	o.MaxInlineBytes = max(cmp.Or(o.MaxInlineBytes, 256), 0)
+	o.MaxLogBodyBytes = cmp.Or(o.MaxLogBodyBytes, 16<<10)
+	o.BodyFileBytes = cmp.Or(o.BodyFileBytes, 1<<30)
 	o.RunLength = cmp.Or(o.RunLength, 1000)
 	o.SlotCount = cmp.Or(o.SlotCount, 1<<23)
 	o.CompactionThreshold = cmp.Or(o.CompactionThreshold, 0.5)

@@ -2,10 +2,11 @@ package store
 
 import (
 	"fmt"
-	"plenum/internal/record"
-	"plenum/internal/replica"
 	"testing"
 	"testing/synctest"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/store/bodies"
 	"plenum/internal/wire"
 )
 
@@ -83,6 +84,9 @@ func (s *Store) loadContents() error {
 	}
 	s.contents.Store(loaded)
 	s.updateMembership(func(m *membership) { m.memberState = state })
+	if err := s.loadBodyUsage(); err != nil {
+		return err
+	}
 	return s.index.scanSpace(segmentSpace, func(key, value []byte) (err error) {
 		s.segments.update(binary.BigEndian.Uint64(key), func(g *segment) { err = s.index.decode(value, g) })
 		return err
@@ -93,11 +97,13 @@ func (s *Store) loadContents() error {
 // Writes to a batch without an index cannot fail.
 type indexUpdate struct {
 	contents
+	store      *Store
 	batch      *pebble.Batch
 	key, value []byte
 	// runChanges and segmentChanges are differences, by run start and number.
 	runChanges     map[record.Version]record.Digest
 	segmentChanges map[uint64]int64
+	bodyChanges    map[bodies.FileID]*usageChange
 	// lastRun saves a search when consecutive versions share a run.
 	lastRun       record.VersionRange
 	releasedBlobs []record.Blob
@@ -105,7 +111,7 @@ type indexUpdate struct {
 
 func (s *Store) beginIndexUpdate() *indexUpdate {
 	return &indexUpdate{
-		contents: *s.contents.Load(), batch: s.db.NewBatch(),
+		contents: *s.contents.Load(), store: s, bodyChanges: map[bodies.FileID]*usageChange{}, batch: s.db.NewBatch(),
 		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{},
 	}
 }
@@ -142,6 +148,7 @@ func (s *Store) publish(f *frame, position logPosition) error {
 		})
 		u.set(makeSegmentKey(number), &updated)
 	}
+	u.writeBodyUsage()
 	longRuns := u.applyRunChanges(uint64(s.options.RunLength))
 	if f.state != nil {
 		u.set([]byte{stateSpace}, f.state)
@@ -154,6 +161,7 @@ func (s *Store) publish(f *frame, position logPosition) error {
 	if err := s.writeIndex(u.batch, &u.contents); err != nil {
 		return err
 	}
+	u.reportBodyUsage()
 	s.slots.finishChanges(f.changes)
 	if f.state != nil {
 		s.updateMembership(func(m *membership) { m.memberState = *f.state })
@@ -199,6 +207,7 @@ func (u *indexUpdate) writeDerivedData(ch *change) {
 	if next.tentative {
 		u.write(1, appendVersionKey(u.key, tentativeSpace, next.version, key), nil)
 	}
+	u.writeExtents(key, previous, &next)
 	u.addUsage(key, previous, -1)
 	u.addUsage(key, &next, 1)
 	if previous.version != next.version {
@@ -214,8 +223,8 @@ func (u *indexUpdate) writeDerivedData(ch *change) {
 
 func (u *indexUpdate) addUsage(key string, f *footprint, sign int64) {
 	u.totals.add(key, f, sign)
-	if f.segment != 0 {
-		u.segmentChanges[f.segment] += sign * f.segmentBytes
+	if f.file != 0 && !bodies.IsFileID(f.file) {
+		u.segmentChanges[f.file] += sign * f.fileBytes
 	}
 }
 

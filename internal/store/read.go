@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 func (s *Store) findDifferences(request *replica.QueryRequest) (differences []replica.Difference, err error) {
 	var e entry
 	for index, known := range request.Keys {
-		if index < len(request.SlotDigests) && s.slots.matches(known.Key, request.SlotDigests[index]) {
+		if index < len(request.SlotDigests) && s.matchesSlot(known.Key, request.SlotDigests[index]) {
 			continue
 		}
 		if err := s.lookUp(known.Key, &e); err != nil {
@@ -104,11 +105,18 @@ func (s *Store) readStoredBody(e *entry, offset, length int64, buffer *[]byte) (
 	if e.Location.File == 0 {
 		return e.Location.Inline[offset : offset+length : offset+length], nil
 	}
-	file, err := s.openSegment(e.Location.File)
+	if id := bodies.FileID(e.Location.File); bodies.IsFileID(e.Location.File) {
+		data, err := e.getExtent().read(bodyReader{s.bodies, id}, offset, length, buffer)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", id, err)
+		}
+		return data, nil
+	}
+	file, err := s.files.Open(e.Location.File, s.getSegmentPath)
 	if err != nil {
 		return nil, err
 	}
-	defer file.release()
+	defer file.Release()
 	data, err := e.getExtent().read(file.File, offset, length, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)

@@ -43,7 +43,7 @@ func (r *relocator) commit(ctx context.Context) error {
 	for index := range entries {
 		if e := &entries[index]; e.hasSameBody(&p.entries[index]) {
 			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
-				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.getFootprint().segmentBytes
+				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.getFootprint().fileBytes
 			} else if err != nil {
 				return err
 			}

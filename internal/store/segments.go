@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"plenum/internal/wire"
 )
 
@@ -99,7 +97,7 @@ func (t *segmentTable) countDecisions(f *frame) {
 	size := f.end - f.offset
 	for index := range f.changes {
 		if e := &f.changes[index].next; f.containsBody(e) {
-			size -= e.getFootprint().segmentBytes
+			size -= e.getFootprint().fileBytes
 		}
 	}
 	t.update(f.segment, func(g *segment) {
@@ -161,87 +159,4 @@ func (s *Store) listSegmentFiles() ([]uint64, error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
-}
-
-// sharedFile is an open segment. The cache and each reader hold a reference.
-type sharedFile struct {
-	vfs.File
-	references atomic.Int64
-}
-
-func (f *sharedFile) tryRetain() bool {
-	for {
-		if count := f.references.Load(); count == 0 || f.references.CompareAndSwap(count, count+1) {
-			return count > 0
-		}
-	}
-}
-
-func (f *sharedFile) release() {
-	if f.references.Add(-1) == 0 {
-		_ = f.Close() // It was only read.
-	}
-}
-
-// fileCache keeps segments open for readers. A hit takes no lock.
-type fileCache struct {
-	files sync.Map // Segment number to *sharedFile.
-	mutex sync.Mutex
-	// opened is a ring of the cached segments, for first-in, first-out eviction.
-	opened []uint64
-	oldest int
-	// removals counts the segments that were deleted or found missing.
-	removals atomic.Uint64
-}
-
-// openSegment returns a segment for reading, which the caller releases.
-func (s *Store) openSegment(number uint64) (*sharedFile, error) {
-	c := &s.files
-	if cached, ok := c.files.Load(number); ok && cached.(*sharedFile).tryRetain() {
-		return cached.(*sharedFile), nil
-	}
-	removals := c.removals.Load()
-	opened, err := s.options.FS.Open(s.getSegmentPath(number), vfs.RandomReadsOption)
-	if err != nil {
-		return nil, err
-	}
-	file := &sharedFile{File: opened}
-	file.references.Store(1)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// Caching a file that was deleted meanwhile would keep its space in use.
-	if _, cached := c.files.Load(number); cached || removals != c.removals.Load() {
-		return file, nil
-	}
-	if len(c.opened) < max(1, s.options.MaxOpenFiles/2) {
-		c.opened = append(c.opened, number)
-	} else {
-		c.evict(c.opened[c.oldest])
-		c.opened[c.oldest], c.oldest = number, (c.oldest+1)%len(c.opened)
-	}
-	file.references.Add(1)
-	c.files.Store(number, file)
-	return file, nil
-}
-
-func (c *fileCache) evict(number uint64) {
-	if file, ok := c.files.LoadAndDelete(number); ok {
-		file.(*sharedFile).release()
-	}
-}
-
-// forget closes a segment whose file no longer exists, once its readers finish.
-func (c *fileCache) forget(number uint64) {
-	c.mutex.Lock()
-	c.removals.Add(1)
-	c.mutex.Unlock()
-	c.evict(number)
-}
-
-func (c *fileCache) evictAll() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, number := range c.opened {
-		c.evict(number)
-	}
 }

@@ -104,10 +104,15 @@ func (t *slotTable) matches(key string, slotDigest uint64) bool {
 	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest
 }
 
+// matchesSlot is slots.matches, unless records count as damaged without a term in their slots.
+func (s *Store) matchesSlot(key string, slotDigest uint64) bool {
+	return s.slots.matches(key, slotDigest) && !s.bodies.HasLoss()
+}
+
 // lookUp is getEntry through the cache. It sets e.SlotDigest if it can.
 func (s *Store) lookUp(key string, e *entry) error {
 	t := &s.slots
-	if !t.built.Load() {
+	if !t.built.Load() || s.bodies.HasLoss() {
 		return s.index.getEntry(key, e)
 	}
 	sum, stripe := t.locate(xxh3.HashString(key))
@@ -117,7 +122,8 @@ func (s *Store) lookUp(key string, e *entry) error {
 		return nil
 	}
 	slotDigest := toSlotDigest(sum.Load())
-	if err := s.index.getEntry(key, e); err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence {
+	err := s.index.getEntry(key, e)
+	if err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence || e.Location.IsLost {
 		return err
 	}
 	if e.SlotDigest = slotDigest; e.getRecordSize() <= maxCachedRecordSize {

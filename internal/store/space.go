@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"syscall"
 	"time"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 const (
@@ -50,12 +50,16 @@ func (s *Store) measureSpace() spaceState {
 		return state // ENOSPC still reveals a full disk.
 	}
 	state.freeBytes, state.totalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
-	reserveBytes := cmp.Or(s.options.ReserveBytes, min(state.totalBytes/20, maxDefaultReserve))
 	spareBytes := s.spare.fileCount.Load() * s.getSpareFileBytes()
-	state.isFull = state.isFull || state.freeBytes < reserveBytes
+	state.isFull = state.isFull || state.freeBytes < s.getReserveBytes(state.totalBytes)
 	state.availableBytes = state.freeBytes + spareBytes
 	state.floorBytes, state.minimumBytes = s.headroomBytes/2+s.spare.compactionBytes.Load(), s.headroomBytes/8
 	return state
+}
+
+// getReserveBytes returns the free space below which a file system takes no new content.
+func (s *Store) getReserveBytes(totalBytes int64) int64 {
+	return cmp.Or(s.options.ReserveBytes, min(totalBytes/20, maxDefaultReserve))
 }
 
 func (s *Store) isDiskFull() bool { return s.measureSpace().isFull }
@@ -92,6 +96,8 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 	isNewContent := len(item.missingBlobs) > 0 ||
 		len(item.Blobs) == 0 && (item.Key[0] == record.ObjectKeySpace || size > t.store.options.MaxInlineBytes)
 	switch {
+	case item.written != nil && errors.Is(item.written.Err, bodies.ErrFull) && !isReproposalOf(item.Item, current):
+		return request.WriteBack && t.getRemainingSpace().staysAboveFloor(size) // It goes to the log.
 	case request.WriteBack && len(item.missingBlobs) > 0:
 		return t.getRemainingSpace().staysAboveFloor(size)
 	case !t.diskFull, item.Tombstone && (current.Location.File != 0 || len(current.Blobs) > 0):
@@ -128,14 +134,10 @@ func (s *Store) hasSpaceToRelocate(size int64) bool {
 	return size == 0 || s.measureSpace().staysAboveMinimum(size)
 }
 
-func isNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // writeWithSpare repeats write while it lacks space and a spare file can be released.
 func (s *Store) writeWithSpare(write func() error) error {
 	for {
-		if err := write(); !isNoSpace(err) || !s.releaseSpareFile() {
+		if err := write(); !bodies.IsNoSpace(err) || !s.releaseSpareFile() {
 			return err
 		}
 	}
@@ -147,7 +149,7 @@ func (s *Store) handleWriteError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case isNoSpace(err):
+	case bodies.IsNoSpace(err):
 		s.lastNoSpace.Store(new(time.Now()))
 		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
 	default:
@@ -163,8 +165,9 @@ func (s *Store) scaleToDisk() {
 	}
 }
 
-// describeSpace sets the fields of status that describe the file system.
+// describeSpace sets the fields of status that describe the file systems.
 func (s *Store) describeSpace(status *replica.StatusReply) {
-	space := s.measureSpace()
-	status.FreeBytes, status.TotalBytes, status.DiskFull = space.freeBytes, space.totalBytes, space.isFull
+	space, disks := s.measureSpace(), s.bodies.GetStatus()
+	status.FreeBytes, status.TotalBytes, status.DiskFull = space.freeBytes, space.totalBytes, space.isFull || disks.IsFull
+	status.Disks, status.UsedBytes = disks.Disks, status.UsedBytes+disks.LiveBytes
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"plenum/internal/store/bodies"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -124,13 +126,13 @@ func (s *Store) addSpareFile(targetCount int64) (isDone bool) {
 		p.checkedCount++
 		p.fileCount.Store(max(p.fileCount.Load(), p.checkedCount))
 		return false
-	case isTransient(err):
+	case bodies.IsTransient(err):
 		return true
 	case errors.Is(err, errors.ErrUnsupported): // The file system cannot preallocate.
-	case !isNoSpace(err):
+	case !bodies.IsNoSpace(err):
 		s.logFailure("allocating spare space", err)
 	}
-	p.isDepleted.Store(isNoSpace(err))
+	p.isDepleted.Store(bodies.IsNoSpace(err))
 	for index := max(p.fileCount.Swap(p.checkedCount)-1, p.checkedCount); index >= p.checkedCount; index-- {
 		s.removeSpareFile(s.getSparePath(index))
 	}

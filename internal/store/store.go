@@ -1,5 +1,5 @@
 // Package store is a member's durable copy of all records: a segment log that
-// holds the bodies and is also the write-ahead log, a Pebble index, and blob
+// holds the decisions and small bodies, a Pebble index, body files and blob
 // files. docs/disk-format.md describes the files.
 package store
 
@@ -18,6 +18,8 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
+	"plenum/internal/store/filecache"
 )
 
 // ErrReopen marks a stop that Close and Open heal, by rebuilding the index.
@@ -37,6 +39,8 @@ var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
 //     log, whose end it stores.
 //   - A segment is deleted only when a flushed index no longer refers to it, and
 //     later segments have its current decisions. The log can thus replace the index.
+//   - A large body is durable in a body file before its request reaches the committer,
+//     and its space is freed only after the index has ceased to refer to it.
 //   - A failed sync is never just repeated. After a transient error the data is
 //     written again, and after any other nothing is written or acknowledged.
 //
@@ -49,7 +53,7 @@ var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
 //  5. Pebble's own locks. Its callbacks and indexFS run under them.
 //  6. spare.mutex.
 //  7. membershipMutex, which fail takes, or the mutex of one of queue, segments,
-//     files and blobs. These are leaves.
+//     files, bodies and blobs. These are leaves.
 type Store struct {
 	options Options
 	// fs waits for descriptors and memory. Reads of content use options.FS, and fail
@@ -83,8 +87,11 @@ type Store struct {
 	queue     commitQueue
 	committer committer
 	segments  segmentTable
-	files     fileCache
+	files     *filecache.Cache
 	blobs     blobTable
+	bodies    *bodies.Set
+	// savedMounts is the content of the file bodyDisksName.
+	savedMounts []bodies.MountRecord
 
 	listingDeletions, backgroundDeletions deletionRanges
 	// maintenanceSlot admits one compaction or file check at a time.
@@ -125,7 +132,7 @@ var _ replica.Local = (*Store)(nil)
 
 const closedBias = -1 << 40
 
-func newStore(options Options) *Store {
+func newStore(options Options, isOffline bool) *Store {
 	s := &Store{options: options.withDefaults(), drained: make(chan struct{}, 1), maintenanceSlot: make(chan struct{}, 1)}
 	s.fs, s.closing, s.headroomBytes = transientFS{s.options.FS, s}, make(chan struct{}), maxHeadroomBytes
 	s.running, s.stop = context.WithCancelCause(context.Background())
@@ -137,6 +144,8 @@ func newStore(options Options) *Store {
 	s.blobs.entries = map[record.BlobID]*blobState{}
 	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
 	s.committer.pending = map[string]int{}
+	s.offline = isOffline
+	s.createFileSets()
 	return s
 }
 
@@ -158,14 +167,14 @@ func Open(options Options) (*Store, error) {
 
 func openWithRetries(options Options) (*Store, error) {
 	for deadline := time.Now().Add(openRetryTimeout); ; time.Sleep(transientRetryInterval) {
-		if s, err := openOnce(options); !isTransient(err) || time.Now().After(deadline) {
+		if s, err := openOnce(options); !bodies.IsTransient(err) || time.Now().After(deadline) {
 			return s, err
 		}
 	}
 }
 
 func openOnce(options Options) (*Store, error) {
-	s := newStore(options)
+	s := newStore(options, false)
 	if err := s.start(); err != nil {
 		s.stop(errClosed)
 		_ = s.Close() // The error of start is the cause.
@@ -180,11 +189,16 @@ func (s *Store) start() error {
 			return err
 		}
 	}
+	truncations, err := s.mountBodyDisks()
+	if err != nil {
+		return err
+	}
 	s.startSlotBuild()
 	s.goroutines.Go(s.runCommitter)
 	if err := s.restoreMembership(); err != nil {
 		return err
 	}
+	s.logFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
 	s.restoreSpareSpace()
 	s.serving.Store(true)
 	s.measureIndex()
@@ -193,6 +207,8 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runDecisionCompactions)
 	s.goroutines.Go(s.runFileChecks)
+	s.goroutines.Go(s.runBodyDiskChecks)
+	s.goroutines.Go(s.runBodyReclaims)
 	s.goroutines.Go(func() { s.runIndexCompactions(&s.listingDeletions, maxListingPause) })
 	s.goroutines.Go(func() { s.runIndexCompactions(&s.backgroundDeletions, maxBackgroundPause) })
 	return s.Err()
@@ -212,7 +228,8 @@ func (s *Store) Close() error {
 	if s.userCount.Add(closedBias) != closedBias {
 		<-s.drained
 	}
-	s.files.evictAll()
+	s.bodies.Close()
+	s.files.EvictAll()
 	err := s.committer.closeSegment()
 	// Pebble retries in a busy loop from here on, so nothing may block before its Close.
 	close(s.closing)

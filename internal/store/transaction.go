@@ -65,6 +65,7 @@ func (c *committer) getChangeSlots(key string) (first, second *uint64) {
 func (t *transaction) get(p prefetch, index int) *entry {
 	c, e := &t.store.committer, &p.entries[index]
 	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.commit {
+		t.store.updateLoss(e)
 		return e
 	}
 	if changeIndex, ok := c.pending[e.Key]; ok {

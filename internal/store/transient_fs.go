@@ -1,11 +1,11 @@
 package store
 
 import (
-	"errors"
 	"io"
 	"os"
-	"syscall"
 	"time"
+
+	"plenum/internal/store/bodies"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,18 +17,12 @@ const (
 	transientLogInterval = time.Minute
 )
 
-// isTransient reports whether err is a lack of file descriptors or kernel memory,
-// which says nothing about the disk.
-func isTransient(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
 // retryTransient repeats operation while its error is transient. If the store
 // stops meanwhile, it returns Err.
 func (s *Store) retryTransient(operation func() error) error {
 	for {
 		err := operation()
-		if err == nil || !isTransient(err) {
+		if err == nil || !bodies.IsTransient(err) {
 			return err
 		}
 		if err := s.waitForResources(err); err != nil {
@@ -46,7 +40,7 @@ func (s *Store) waitForResources(cause error) error {
 	if (last == nil || time.Since(*last) >= transientLogInterval) && s.lastTransientLog.CompareAndSwap(last, new(time.Now())) {
 		s.options.Logger.Warn("file operations are waiting for descriptors or memory", "error", cause)
 	}
-	s.files.evictAll()
+	s.files.EvictAll()
 	return s.sleep(s.running, transientRetryInterval)
 }
 

@@ -2,12 +2,16 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"plenum/internal/record"
+	"plenum/internal/store/bodies"
 )
 
 // maxProblems bounds the descriptions in a VerifyReport.
@@ -68,6 +72,12 @@ func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 	if end.diverged {
 		report.addProblem("commits are missing from the log")
 	}
+	for _, disk := range s.bodies.GetStatus().Disks {
+		if disk.LostRecordCount > 0 {
+			report.addProblem("%d records have no body in %s: %s", disk.LostRecordCount, disk.Path,
+				cmp.Or(disk.Problem, "files are missing"))
+		}
+	}
 	if end.commit == 0 {
 		report.addProblem("the directory has no commit: its log is missing, or its node has never reached a peer")
 	}
@@ -121,8 +131,11 @@ func (d derivedSums) addEntry(e *entry) {
 	if e.Tentative {
 		d.add(appendVersionKey(nil, tentativeSpace, e.Version, e.Key))
 	}
-	if !e.IsCountable() {
+	if e.getFootprint().uncountable {
 		d.add(appendRecordKey(nil, damageSpace, e.Key))
+	}
+	if bodies.IsFileID(e.Location.File) {
+		d.add(appendExtentKey(nil, e.Location.File, e.Location.Offset, e.Key))
 	}
 	seen := map[record.BlobID]bool{}
 	for _, blob := range e.Blobs {
@@ -137,11 +150,16 @@ func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
 	stored := s.contents.Load()
 	var counted totals
 	var buffer []byte
-	sums, liveBytes := derivedSums{}, map[uint64]int64{}
+	sums, liveBytes, usages := derivedSums{}, map[uint64]int64{}, s.bodies.ListUsage()
 	err := s.index.scanEntries("", func(e *entry) error {
 		f := e.getFootprint()
 		counted.add(e.Key, &f, 1)
-		liveBytes[f.segment] += f.segmentBytes
+		liveBytes[f.file] += f.fileBytes
+		if bodies.IsFileID(f.file) {
+			usage := usages[bodies.FileID(f.file)]
+			addBodyUsage(&usage, &f, -1)
+			usages[bodies.FileID(f.file)] = usage
+		}
 		sums.addEntry(e)
 		if !e.Version.IsZero() {
 			report.Digest = report.Digest.Add(record.HashRecord(e.Key, e.Version))
@@ -166,12 +184,18 @@ func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
 			report.addProblem("segment %d has %d live bytes, but the records have %d", g.number, g.liveBytes, liveBytes[g.number])
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(usages)) {
+		if excess := usages[id]; excess.LiveBytes != 0 || excess.CountableCount != 0 {
+			report.addProblem("the stored usage of %s differs from that of the records by %d bytes and %d records",
+				id, excess.LiveBytes, excess.CountableCount)
+		}
+	}
 	return s.verifyDerivedKeys(ctx, report, sums)
 }
 
 func (s *Store) verifyDerivedKeys(ctx context.Context, report *VerifyReport, expected derivedSums) error {
 	actual := derivedSums{}
-	for _, space := range []byte{blobSpace, damageSpace, tentativeSpace, tombstoneSpace, versionSpace} {
+	for _, space := range []byte{blobSpace, damageSpace, extentSpace, tentativeSpace, tombstoneSpace, versionSpace} {
 		err := s.index.scanSpace(space, func(key, _ []byte) error {
 			actual.add(bytes.Join([][]byte{{space}, key}, nil))
 			return ctx.Err()

@@ -27,7 +27,9 @@ type diskSize struct {
 type allocation struct {
 	// bytes includes preallocatedBytes, which can exceed the file's size.
 	bytes, preallocatedBytes int64
-	referenceCount           int
+	// holeBytes of bytes have been freed by PunchHole.
+	holeBytes      int64
+	referenceCount int
 }
 
 // volume is a file system as one process sees it: with a capacity, and with a
@@ -52,9 +54,10 @@ func newVolume(files *vfs.MemFS, size *diskSize, previous *volume) (*volume, err
 		}
 		a := &allocation{preallocatedBytes: previous.getPreallocatedBytes(path), referenceCount: 1}
 		a.bytes = max(a.preallocatedBytes, roundUpToBlock(info.Size()))
+		a.holeBytes, err = countHoleBytes(files, path)
 		v.allocations[path] = a
-		v.usedBytes += a.bytes
-		return nil
+		v.usedBytes += a.bytes - a.holeBytes
+		return err
 	})
 }
 
@@ -103,7 +106,7 @@ func (v *volume) releaseLocked(a *allocation) {
 	}
 	a.referenceCount--
 	if a.referenceCount == 0 {
-		v.usedBytes -= a.bytes
+		v.usedBytes -= a.bytes - a.holeBytes
 	}
 }
 

@@ -68,6 +68,15 @@ func (s *Set) readDiskNumber(path string) (uint32, error) {
 	return stored.DiskNumber, nil
 }
 
+// confirmDisk precedes each change to a directory, which may no longer have its disk.
+func (s *Set) confirmDisk(d *disk, path string) error {
+	number, err := s.readDiskNumber(path)
+	if err == nil && number != d.number {
+		err = fmt.Errorf("%s has body disk %d instead of %d", path, number, d.number)
+	}
+	return err
+}
+
 // writeIdentity makes the directory at path a disk, atomically and durably.
 func (s *Set) writeIdentity(path string, number uint32) error {
 	files, stored := s.options.FS, identity{Owner: s.owner, DiskNumber: number}

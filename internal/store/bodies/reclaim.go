@@ -102,6 +102,9 @@ func (s *Set) Reclaim(c *Candidate) error {
 	if !isMounted {
 		return nil
 	}
+	if err := s.confirmDisk(c.file.disk, path); err != nil {
+		return err
+	}
 	path = s.getPath(path, c.File)
 	var err error
 	if c.isClosed() && c.liveEnd == 0 {
@@ -166,7 +169,7 @@ func (s *Set) FinishReclaim(c *Candidate) (usage Usage, isChanged bool) {
 	if !c.isDone || s.files[f.id] != f {
 		return usage, false
 	}
-	f.deadBytes, f.isInherited = f.deadBytes-c.deadBytes, false
+	f.deadBytes, f.isInherited = max(0, f.deadBytes-c.deadBytes), false
 	if f.generation != c.generation || c.hasPending {
 		return usage, false
 	}

@@ -73,11 +73,8 @@ func (d *disk) selectWriter() *writer {
 // createFile durably creates the file of w, and checks that it can be reclaimed.
 func (s *Set) createFile(w *writer) error {
 	files := s.options.FS
-	// A directory whose disk has gone must not be filled instead.
-	if number, err := s.readDiskNumber(files.PathDir(w.path)); err != nil {
+	if err := s.confirmDisk(w.file.disk, files.PathDir(w.path)); err != nil {
 		return err
-	} else if number != w.file.disk.number {
-		return fmt.Errorf("the directory now has body disk %d", number)
 	}
 	handle, err := files.Create(w.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
