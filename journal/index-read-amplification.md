@@ -65,6 +65,21 @@ without emptying a sublevel. With 48 million records, both variants at the same 
 | cca5136 without its wait | Reverse | 313 | 8.4 | 2.1 | 20, 7 | 26 |
 | Kept | Reverse | 314 | 9.0 | 2.6 | 8, 4 | 27 |
 
+## Real processes
+
+`scripts/bench/catch_up.sh results WRITERS`: three nodes with default settings on tmpfs, 12 million missed writes, and
+4,400 requests/s during the catch-up. One run each, at a load average of 45 to 130. Every run ended with equal digests
+and no failed request. Nodes refresh the sampled metric about once a second.
+
+| Writers | Killed, s | Rebooted, s | Peak read amplification on any node |
+|--:|--:|--:|--:|
+| 3 | 99 | 89 | 6 |
+| 8 | 107 | 83 | 8 |
+
+The killed case with three writers took 55 s when the machine was less busy. The proofs that a puller seeks cost nothing
+measurable. With 3 million writes, beside a build that skips them, the two cases took 45 and 31 s against 43 and 35 s.
+With three nodes a proof asks one more voter, and with seven it asks three, which was not measured.
+
 ## Limits
 
 - The bound of 9 needs at most four levels below level 0, which is about 280 GB of index, or 3.6 billion objects.

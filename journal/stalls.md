@@ -32,6 +32,7 @@ Three details came from counterexamples.
 | The same wait on a full disk | Compaction needs space, and the deletes that free it wait | No wait while writes lack space |
 | Index flush, compaction, retries for space | Silent | Reported with the cause |
 | A hung commit, and local calls without a context | Silent, and cannot be interrupted | Reported after 10 s |
+| A compaction that meets a corrupt table | Pebble restarted it in a busy loop until the store was closed | Paused between attempts |
 | `maxQueueCost` | Refuses, so it ends | Unchanged |
 | `fetchAttempts` | One unreadable blob ended every pass at the same key, so older records never arrived | The pass goes on, fails at its end, and names the key |
 | A slow peer | Passes take one peer at a time, and a search could make 200 calls of up to 15 s | A search ends after 30 s without a pull, and resumes in its next turn |

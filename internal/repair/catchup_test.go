@@ -97,8 +97,9 @@ func TestKeyWithoutReadableBlobDoesNotBlockOlderRecords(t *testing.T) {
 				h.writeScan([]int{1}, "oscan", 1)
 				h.write([]int{1}, h.newItems(olderCount+5000, 2000, 1)...)
 				reads := h.Drop(testcluster.Requests("ReadBlob"))
+				failedCount := h.getReport(0).Counters.PassesFailed // From the forming of the cluster.
 				h.Nodes[0].StartRepair()
-				h.WaitUntil("a pass fails", func() bool { return h.getReport(0).Counters.PassesFailed > 0 })
+				h.WaitUntil("a pass fails", func() bool { return h.getReport(0).Counters.PassesFailed > failedCount })
 				require.EqualValues(t, olderCount+2000, h.getReport(0).Counters.RecordsPulled)
 				require.Contains(t, h.waitForStall("anti-entropy with "+h.Nodes[0].GetView().Names[1]).Cause, "oscan")
 				reads.Release()

@@ -9,6 +9,7 @@ import (
 	"math"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -52,11 +53,14 @@ func (s *Store) makeIndexOptions() *pebble.Options {
 	return options
 }
 
-// makeIndexListener returns callbacks that may run under Pebble's locks.
+// makeIndexListener returns callbacks that, except DataCorruption, may run under Pebble's locks.
 func (s *Store) makeIndexListener() *pebble.EventListener {
 	flush, compaction := &s.counters.jobs.indexFlush, &s.counters.jobs.indexCompaction
 	return &pebble.EventListener{
-		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.failCorrupt(info.Details) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			_ = s.failCorrupt(info.Details)
+			s.pauseIndexRetry()
+		},
 		FlushBegin:      func(pebble.FlushInfo) { flush.beginStep() },
 		FlushEnd:        func(pebble.FlushInfo) { flush.endStep(nil) }, // Only a stopped store fails a flush.
 		CompactionBegin: func(pebble.CompactionInfo) { compaction.beginStep() },
@@ -71,6 +75,15 @@ func (s *Store) makeIndexListener() *pebble.EventListener {
 				compaction.recordProgress()
 			}
 		},
+	}
+}
+
+// pauseIndexRetry delays the failure of a flush or compaction on a stopped store.
+// Pebble starts it again at once, until it is closed.
+func (s *Store) pauseIndexRetry() {
+	select {
+	case <-s.closing:
+	case <-time.After(indexRetryInterval):
 	}
 }
 

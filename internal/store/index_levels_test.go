@@ -152,6 +152,22 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 	})
 }
 
+func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		for index := range uint64(level0FileThreshold) {
+			h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))
+			if index == level0FileThreshold-1 {
+				h.flipBit(h.listFiles(indexName, ".sst")[0], 20)
+			}
+			_ = h.Flush(t.Context()) // The last one starts the compaction, which stops the store.
+		}
+		<-h.Stopped()
+		require.ErrorIs(t, h.Err(), ErrReopen)
+		time.Sleep(time.Second) // A busy loop would keep virtual time from advancing.
+		require.Less(t, h.db.Metrics().Compact.FailedCount, int64(20))
+	})
+}
+
 // BenchmarkKeyOrder applies records as a catch-up does, and then reads them.
 func BenchmarkKeyOrder(b *testing.B) {
 	const batchSize, lookupCount = 1000, 200_000
