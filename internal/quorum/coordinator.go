@@ -112,10 +112,12 @@ type Coordinator struct {
 	// writer is that of every version that this process stamps.
 	writer   uint64
 	keyLocks keyLocks
-	health   health
-	latency  latencyWindow
-	queries  batcher[*query]
-	writes   batcher[*pendingWrite]
+	// lastResolutionClock is the clock at the start of the last resolveTentative.
+	lastResolutionClock uint64
+	health              health
+	latency             latencyWindow
+	queries             batcher[*query]
+	writes              batcher[*pendingWrite]
 
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair

@@ -27,10 +27,11 @@ type operation struct {
 // run returns the committed record on which the answer rests. wasDenied makes it
 // start with a retry. first, unless nil, is the result of querying o.Proposal.
 func (o *operation) run(ctx context.Context, wasDenied bool, first *Value) (*Value, error) {
-	for current := first; ; current = nil {
+	for current, started := first, time.Now(); ; current = nil {
 		var err error
 		if wasDenied {
-			err = o.backOff(ctx)
+			err = o.backOff(ctx, time.Since(started))
+			started = time.Now()
 		}
 		if err == nil && current == nil {
 			current, err = o.query(ctx)
@@ -92,7 +93,7 @@ func (o *operation) advance(ctx context.Context, current *Value) (isFinished boo
 }
 
 // backOff waits before the query that follows a conflict.
-func (o *operation) backOff(ctx context.Context) error {
+func (o *operation) backOff(ctx context.Context, attempt time.Duration) error {
 	c := o.coordinator
 	c.counters.retries.Add(1)
 	if time.Now().After(o.deadline) {
@@ -103,7 +104,7 @@ func (o *operation) backOff(ctx context.Context) error {
 	}
 	var random [8]byte
 	c.readRandom(random[:])
-	if !c.sleep(time.Duration(binary.BigEndian.Uint64(random[:]) % uint64(o.Retry()))) {
+	if !c.sleep(time.Duration(binary.BigEndian.Uint64(random[:]) % uint64(o.Retry(attempt)))) {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, c.lifetime.Err())
 	}
 	return o.checkClient(ctx)

@@ -17,7 +17,12 @@ const (
 // costs reads of its key a wider round, and keeps its slot from matching a peer's.
 func (c *Coordinator) resolveTentative() {
 	status, err := c.cluster.Local.GetStatus(c.lifetime, &replica.StatusRequest{})
-	if err != nil || status.TentativeCount == 0 {
+	if err != nil {
+		return
+	}
+	idleBelow := c.lastResolutionClock
+	c.lastResolutionClock = status.Clock
+	if status.TentativeCount == 0 {
 		return
 	}
 	// The bound ends the pass, so that it returns to records that it could not resolve.
@@ -27,7 +32,7 @@ func (c *Coordinator) resolveTentative() {
 		request := &replica.ScanRequest{Range: versions, Limit: tentativeBatchSize, OnlyTentative: true}
 		page, err := c.cluster.Local.Scan(c.lifetime, request)
 		if err == nil {
-			versions.Start, err = page.End, c.resolveBatch(page.Keys)
+			versions.Start, err = page.End, c.resolveBatch(page.Keys, idleBelow)
 		}
 		if err != nil {
 			c.logger.Debug("tentative records remain", "error", err)
@@ -40,8 +45,9 @@ func (c *Coordinator) resolveTentative() {
 
 // resolveBatch turns the committed ones of writes into votes. It commits the others
 // only while all members vote: the missing votes may be those of a member that is
-// down, and reproposing everything that it holds could rewrite a whole outage.
-func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
+// down, and reproposing everything that it holds could rewrite a whole outage. It leaves
+// a key with a version above idleBelow to the operation that is probably still writing it.
+func (c *Coordinator) resolveBatch(writes []record.KeyVersion, idleBelow uint64) error {
 	if len(writes) == 0 {
 		return nil
 	}
@@ -51,8 +57,8 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	}
 	var uncommitted []*Value
 	for index := range q.values {
-		if q.values[index].certainty == register.NeedsWriteBack {
-			uncommitted = append(uncommitted, &q.values[index])
+		if value := &q.values[index]; value.certainty == register.NeedsWriteBack && value.Version.Time <= idleBelow {
+			uncommitted = append(uncommitted, value)
 		}
 	}
 	var err error

@@ -20,8 +20,13 @@ import (
 var ErrOutcomeUnknown = errors.New("the key was overwritten before the outcome of the conditional write was known")
 
 const (
-	minBackoffLimit = 2 * time.Millisecond
-	maxBackoffLimit = 64 * time.Millisecond
+	// The backoff limit doubles from minBackoffLimit to maxBackoffLimit. Rivals must leave
+	// each other time for a whole attempt, so on slow disks or links it doubles from half
+	// an attempt to attemptsPerBackoff of them, but never exceeds backoffCeiling.
+	minBackoffLimit    = 2 * time.Millisecond
+	maxBackoffLimit    = 64 * time.Millisecond
+	attemptsPerBackoff = 8
+	backoffCeiling     = time.Second
 	// Only one in retriesPerPrepare retries starts with a prepare, which denies the
 	// votes of concurrent operations. The others start with a read.
 	retriesPerPrepare = 3
@@ -164,10 +169,11 @@ func (o *Operation) HasFloor() bool { return o.hasFloor }
 // WasSent reports whether the operation's own write may take effect.
 func (o *Operation) WasSent() bool { return !o.firstSent.IsZero() }
 
-// Retry selects the query that follows a conflict. The driver first waits for a
-// random time below backoffLimit.
-func (o *Operation) Retry() (backoffLimit time.Duration) {
-	backoffLimit = min(minBackoffLimit<<min(o.retryCount, 16), maxBackoffLimit)
+// Retry selects the query that follows a conflict in an attempt of that duration. The
+// driver first waits for a random time below backoffLimit.
+func (o *Operation) Retry(attempt time.Duration) (backoffLimit time.Duration) {
+	first, last := max(minBackoffLimit, attempt/2), max(maxBackoffLimit, attemptsPerBackoff*attempt)
+	backoffLimit = min(first<<min(o.retryCount, 16), last, backoffCeiling)
 	o.retryCount++
 	o.Proposal.Mode = replica.ModeRead
 	if o.retryCount%retriesPerPrepare == 0 {

@@ -178,8 +178,16 @@ func TestRetryDoublesItsLimitAndPreparesEveryThirdTime(t *testing.T) {
 	operation := newOperation(register.Conditional, replica.ModePrepare)
 	expectedLimit := 2 * time.Millisecond
 	for retryCount := 1; retryCount <= 100; retryCount++ {
-		require.Equal(t, expectedLimit, operation.Retry())
+		require.Equal(t, expectedLimit, operation.Retry(0))
 		require.Equal(t, retryCount%3 == 0, operation.Proposal.Mode == replica.ModePrepare)
 		expectedLimit = min(2*expectedLimit, 64*time.Millisecond)
 	}
+}
+
+func TestBackoffOutgrowsASlowAttempt(t *testing.T) {
+	var operation register.Operation
+	for _, expected := range []time.Duration{50, 100, 200, 400, 800, 800} {
+		require.Equal(t, expected*time.Millisecond, operation.Retry(100*time.Millisecond))
+	}
+	require.Equal(t, time.Second, operation.Retry(time.Minute))
 }
