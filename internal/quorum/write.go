@@ -26,6 +26,13 @@ const (
 // have had a newer version by then. Read that key again.
 var ErrGuardOutdated = errors.New("the write is committed, but its guard may be outdated")
 
+// abandonedError is ErrAbandoned. It is ErrNoQuorum too, because an earlier version of
+// the write may take effect, but does not claim in a log that nodes are missing.
+type abandonedError struct{}
+
+func (abandonedError) Error() string   { return ErrAbandoned.Error() }
+func (abandonedError) Unwrap() []error { return []error{ErrAbandoned, ErrNoQuorum} }
+
 // pendingCommit is the state between the first query of a write and its commit.
 type pendingCommit struct {
 	// Values are those of the read keys.
@@ -72,7 +79,7 @@ func (p *pendingCommit) checkClient(ctx context.Context) error {
 	p.abandonMutex.Lock()
 	defer p.abandonMutex.Unlock()
 	if ctx.Err() != nil || p.IsAbandoned != nil && p.IsAbandoned() {
-		return fmt.Errorf("%w: %w", ErrNoQuorum, ErrAbandoned)
+		return abandonedError{}
 	}
 	return nil
 }
