@@ -28,7 +28,15 @@ var actions = []action{
 	}},
 	{10, func(c *client, ctx context.Context) *Operation { return c.runCopy(ctx, c.drawHotTarget()) }},
 	{35, func(c *client, ctx context.Context) *Operation { return c.copyInPlace(ctx, c.drawReadTarget()) }},
-	{100, (*client).runConditionalWrite},
+	{40, func(c *client, ctx context.Context) *Operation {
+		return c.runConditionalWrite(ctx, c.drawSwappedTarget())
+	}},
+	{60, func(c *client, ctx context.Context) *Operation {
+		if c.random.IntN(3) == 0 {
+			return c.runConditionalWrite(ctx, c.getTarget(c.drawOnceKey()))
+		}
+		return c.runConditionalWrite(ctx, c.drawDeletableTarget())
+	}},
 	{25, func(c *client, ctx context.Context) *Operation {
 		timeout := DrawDuration(c.random, time.Millisecond, 200*time.Millisecond)
 		return c.AbandonWrite(ctx, c.random.IntN(c.endpointCount), c.drawEndpoint(), timeout)
@@ -92,14 +100,7 @@ func (c *client) runListing(ctx context.Context) *Operation {
 
 // runConditionalWrite writes on the condition that the key is as the client last
 // saw it. Most such writes follow a fresh read, and the others tend to get 412.
-func (c *client) runConditionalWrite(ctx context.Context) *Operation {
-	target := c.drawSwappedTarget()
-	switch c.random.IntN(5) {
-	case 0:
-		target = c.getTarget(c.drawOnceKey())
-	case 1, 2:
-		target = c.drawDeletableTarget()
-	}
+func (c *client) runConditionalWrite(ctx context.Context, target Target) *Operation {
 	if c.random.IntN(4) > 0 {
 		c.readKey(ctx, target)
 	}
@@ -114,6 +115,20 @@ func (c *client) runConditionalWrite(ctx context.Context) *Operation {
 		return c.runUpload(ctx, target)
 	default:
 		return c.Put(ctx, target, c.drawSize())
+	}
+}
+
+// runContendedAction makes plain and conditional writes deny each other their votes.
+func (c *client) runContendedAction(ctx context.Context) *Operation {
+	switch target, choice := c.getTarget("contended"), c.random.IntN(10); {
+	case choice < 4:
+		return c.runConditionalWrite(ctx, target)
+	case choice < 6:
+		return c.Put(ctx, target, c.drawSize())
+	case choice < 7:
+		return c.copyInPlace(ctx, target)
+	default:
+		return c.readKey(ctx, target)
 	}
 }
 

@@ -41,6 +41,8 @@ type Workload struct {
 	// Interval separates the bursts of three actions that all clients start at
 	// the same instant, to make them race. Default 100 ms.
 	Interval time.Duration
+	// Contention is the fraction of the actions that go to one and the same key.
+	Contention float64
 	// DrawEndpoint, unless nil, selects the endpoint of each request. By default a
 	// client keeps its endpoint, so that a paused node does not stop the load on the others.
 	DrawEndpoint func(*rand.Rand) int
@@ -123,6 +125,9 @@ func (c *client) runAction(ctx context.Context) *Operation {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, DrawDuration(c.random, 200*time.Microsecond, time.Second))
 		defer cancel()
+	}
+	if c.random.Float64() < c.workload.Contention {
+		return c.runContendedAction(ctx)
 	}
 	totalWeight := 0
 	for _, a := range actions {

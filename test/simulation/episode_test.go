@@ -127,7 +127,7 @@ func (f *injector) injectFaults(faults []func(), hold func()) {
 func (f *injector) injectAnyFaults() {
 	faults := append(f.getNodeFaults(),
 		f.cutRandomLinks, f.degradeLinks, f.cutAllPower, f.stopRepair, f.isolateLaggards, f.isolateLaggards,
-		f.isolateFailedWrites)
+		f.isolateLaggards, f.isolateFailedWrites, f.isolateFailedWrites, f.dropSomeWrites, f.dropSomeWrites, f.dropSomeWrites)
 	f.injectFaults(faults, func() { f.sleepBetween(20*time.Millisecond, 3*time.Second) })
 	f.checkProgress()
 	if f.random.IntN(2) == 0 {

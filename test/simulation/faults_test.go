@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -100,6 +101,21 @@ func (f *injector) dropWritesTo(indexes []int) (end func()) {
 		for _, rule := range rules {
 			rule.Disable()
 		}
+	}
+}
+
+// dropSomeWrites keeps each record from each member by chance, and restarts members
+// meanwhile. Reads and conditional writes then meet votes and promises that are divided.
+func (f *injector) dropSomeWrites() {
+	probability := 0.2 + 0.4*f.random.Float64()
+	f.addNote("FAULT drop each write with probability %.2f", probability)
+	f.impairAll()
+	isDropped := func(*testcluster.Message) bool { return rand.Float64() < probability }
+	f.delayed = append(f.delayed, f.cluster.Drop(testcluster.Requests("Apply").And(isDropped)))
+	for range f.random.IntN(8) {
+		f.sleepBetween(20*time.Millisecond, 600*time.Millisecond)
+		f.drawMember().Kill()
+		f.startNodes()
 	}
 }
 
@@ -277,7 +293,10 @@ func (f *injector) isolateFailedWrites() {
 	m.SetClockOffset(offset)
 	others := f.getOtherMembers([]int{m.Member})
 	deliverWrites := f.dropWritesTo(others)
-	f.sleepBetween(300*time.Millisecond, 2*time.Second)
+	f.sleepBetween(100*time.Millisecond, time.Second)
+	// The later write has no successor that would conceal the outcome.
+	target := history.Target{Endpoint: m.Member, Key: fmt.Sprintf("failed/%d", f.random.Uint32())}
+	f.recorder.Put(f.t.Context(), target, 1000)
 
 	restarted := others[:f.random.IntN(len(others)+1)]
 	f.addNote("FAULT partition node %d, and restart %v", m.Member, restarted)
@@ -287,7 +306,9 @@ func (f *injector) isolateFailedWrites() {
 		f.members[index].Kill()
 	}
 	f.startNodes()
-	f.sleepBetween(time.Second, 3*time.Second)
+	f.sleepBetween(10*time.Millisecond, time.Second)
+	target.Endpoint = others[f.random.IntN(len(others))]
+	f.recorder.Delete(f.t.Context(), target)
 }
 
 func (f *injector) corruptBodies() {

@@ -200,7 +200,8 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 
 	workload := history.Workload{
 		Seed: seed, ClientCount: clientCount, DrawEndpoint: r.drawEndpoint, DrawSize: drawSize,
-		Interval: faults.drawDuration(100*time.Millisecond, 600*time.Millisecond),
+		Interval:   faults.drawDuration(100*time.Millisecond, 600*time.Millisecond),
+		Contention: []float64{0, 0, 0.3, 0.7}[faults.random.IntN(4)],
 	}
 	ctx, stopClients := context.WithCancel(t.Context())
 	var clients sync.WaitGroup

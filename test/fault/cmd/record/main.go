@@ -48,7 +48,7 @@ func bindOptions(command *cobra.Command) func() (history.Options, error) {
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run FILE", Short: "Apply load to a new bucket and save the history", Args: cobra.ExactArgs(1)}
 	getOptions := bindOptions(command)
-	var workload history.Workload
+	workload := history.Workload{Contention: 0.1}
 	duration := command.Flags().Duration("duration", time.Minute, "length of the run; SIGINT or SIGTERM ends it early")
 	command.Flags().Uint64Var(&workload.Seed, "seed", 1, "seed of the workload")
 	clientsPerEndpoint := command.Flags().Int("clients", 2, "clients per endpoint")
