@@ -40,7 +40,8 @@ func (s *Store) Compact(ctx context.Context) error {
 		return err
 	}
 	defer s.leave()
-	return errors.Join(s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0))
+	// The first pass leaves fewer dead decisions, and the second deletes retired segments.
+	return errors.Join(s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0), s.reclaimSpace(ctx, 0))
 }
 
 // withMaintenanceSlot runs operation as the only one that moves bodies or

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"plenum/internal/replica"
@@ -13,14 +14,13 @@ import (
 )
 
 // This file keeps the manifest true: the listed segments have the last decision about
-// every key, and no more dead decisions than live ones (journal/complete-log.md).
+// every key, and a bounded share of dead ones (journal/complete-log.md).
 
 const (
 	// maxDecisionBatch is how many decisions share one commit.
 	maxDecisionBatch = maxRelocationCost / recordCost
-	// These two bound the work that a restart repeats.
+	// batchesPerRewriteStep bounds the work that a restart repeats.
 	batchesPerRewriteStep = 64
-	segmentsPerManifest   = 256
 )
 
 // runDecisionCompactions runs beside runCompactions, which must not wait for a pass
@@ -33,75 +33,102 @@ func (s *Store) runDecisionCompactions() {
 	}
 }
 
-// maintainDecisions finishes a pending rewrite, and removes dead decisions if the
-// decisions take at least minBytes.
-func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) (err error) {
-	for isPending := true; isPending && err == nil; {
-		err = s.withMaintenanceSlot(ctx, func() (err error) {
-			if s.rewrite.isPending {
-				err = s.continueRewrite(ctx)
-			}
-			isPending = s.rewrite.isPending
+// maintainDecisions finishes a pending rewrite, and removes the dead decisions if there
+// are enough and all decisions take at least minBytes.
+func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) error {
+	threshold, minBytes := s.getCompactionLimits(minBytes)
+	usage, isFull := s.measureDecisions(), s.isDiskFull()
+	keptCount := min(s.keptChangeCount.Load(), usage.deadChangeCount)
+	s.keptChangeCount.Store(keptCount)
+	isDue := usage.size >= minBytes && float64(usage.deadChangeCount-keptCount) >= threshold*float64(usage.changeCount)
+	var failure error
+	if isDue && isFull {
+		failure = s.compactDecisionSegments(ctx, usage.segments, threshold)
+	}
+	for isPending := true; isPending; isDue = false {
+		err := s.withMaintenanceSlot(ctx, func() (err error) {
+			isPending, err = s.continueRewrite(ctx, isDue && !isFull)
 			return err
 		})
+		if err != nil {
+			return errors.Join(failure, err)
+		}
 	}
-	// On a full disk, the rewrite waits for the space that this frees.
-	return errors.Join(err, s.compactDecisions(ctx, minBytes))
+	return failure
 }
 
 // requestRewrite gives up the decisions of a segment that has lost frames. The caller
 // holds maintenanceSlot.
 func (s *Store) requestRewrite(damaged uint64) {
 	s.options.Logger.Warn("the log has lost decisions, and gets a new copy of all", "damaged_segment", damaged)
-	s.rewrite = rewriteState{isPending: true}
+	s.rewrite = rewriteState{isLogIncomplete: true}
 	s.segments.retire(damaged)
 }
 
-// continueRewrite logs the next entries of the index again. A key that changes
-// meanwhile is logged by that change.
-func (s *Store) continueRewrite(ctx context.Context) error {
-	if s.isDiskFull() {
-		return fmt.Errorf("%w: until the log has a copy of every record, a rebuild of the index may be incomplete",
+// continueRewrite makes one step of the rewrite that is pending, or of a new one if
+// mustBegin is set. It reports whether another step can follow.
+func (s *Store) continueRewrite(ctx context.Context, mustBegin bool) (isPending bool, err error) {
+	r := &s.rewrite
+	switch {
+	case !r.isPending() && !mustBegin:
+		return false, nil
+	case s.isDiskFull() && r.isLogIncomplete:
+		return false, fmt.Errorf("%w: until the log has a copy of every record, a rebuild of the index may be incomplete",
 			replica.ErrDiskFull)
-	}
-	if s.rewrite.nextKey == "" {
+	case s.isDiskFull():
+		return false, nil
+	case r.startSegment == 0:
 		if err := s.sealSegment(ctx); err != nil {
-			return err
+			return false, err
 		}
-		current := s.contents.Load().position.segment
-		for _, g := range s.segments.list() {
-			if g.number < current {
-				s.segments.retire(g.number)
-			}
-		}
+		r.startSegment, r.nextKey = s.contents.Load().position.segment, ""
 	}
-	for batch := 0; batch < batchesPerRewriteStep && s.rewrite.isPending; batch++ {
-		started, next := time.Now(), rewriteState{}
-		p := prefetch{commit: s.contents.Load().position.commit}
-		lower := appendRecordKey(nil, recordSpace, s.rewrite.nextKey)
-		err := s.index.scan(lower, []byte{recordSpace + 1}, func(key, value []byte) error {
-			if len(p.entries) == maxDecisionBatch {
-				next = rewriteState{isPending: true, nextKey: string(key)}
-				return errStopScan
-			}
-			var e entry
-			e.Key = string(key)
-			err := s.index.decode(bytes.Clone(value), &e)
-			p.entries = append(p.entries, e)
-			return err
-		})
-		if err == nil {
-			err = s.logEntries(ctx, p, started)
-		}
+	for range batchesPerRewriteStep {
+		nextKey, err := s.logEntriesFrom(ctx, r.nextKey)
 		if err != nil {
-			return err
+			return false, err
 		}
-		s.rewrite = next
+		r.nextKey = nextKey
+		if nextKey == "" {
+			return false, s.finishRewrite()
+		}
 	}
-	if !s.rewrite.isPending {
+	return true, s.saveManifest()
+}
+
+// finishRewrite retires the segments from before the rewrite. A key that has changed
+// since then was logged by that change.
+func (s *Store) finishRewrite() error {
+	for _, g := range s.segments.list() {
+		if g.number < s.rewrite.startSegment {
+			s.segments.retire(g.number)
+		}
+	}
+	if s.rewrite.isLogIncomplete {
 		s.options.Logger.Info("the log has a copy of every record")
 	}
+	s.rewrite = rewriteState{}
+	s.keptChangeCount.Store(0)
 	return s.saveManifest()
+}
+
+// logEntriesFrom logs one batch of the index, and returns the key after it, or "".
+func (s *Store) logEntriesFrom(ctx context.Context, start string) (nextKey string, err error) {
+	started, p := time.Now(), prefetch{commit: s.contents.Load().position.commit}
+	err = s.index.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
+		if len(p.entries) == maxDecisionBatch {
+			nextKey = string(key)
+			return errStopScan
+		}
+		p.entries = append(p.entries, entry{})
+		e := &p.entries[len(p.entries)-1]
+		e.Key = string(key)
+		return s.index.decode(bytes.Clone(value), e)
+	})
+	if err != nil {
+		return "", err
+	}
+	return nextKey, s.logEntries(ctx, p, started)
 }
 
 // logEntries logs the current state of each key in p again, and paces the work since started.
@@ -175,8 +202,8 @@ func (s *Store) findCurrentDecisions(ctx context.Context, g segment, visit func(
 	return isIntact, flush()
 }
 
-// retireSegment logs the current decisions of a sealed segment again, and leaves its
-// bodies in place. The caller holds maintenanceSlot.
+// retireSegment logs the current decisions of a sealed segment again.
+// The caller holds maintenanceSlot.
 func (s *Store) retireSegment(ctx context.Context, number uint64) error {
 	g, started := s.segments.get(number), time.Now()
 	if !g.isListed() {
@@ -216,42 +243,21 @@ func (s *Store) measureDecisions() (usage decisionUsage) {
 	return usage
 }
 
-// compactDecisions retires all segments, oldest first, once enough changes have died
-// since it last did. Each such change thus pays for a bounded number of copies.
-func (s *Store) compactDecisions(ctx context.Context, minBytes int64) error {
-	threshold, minBytes := s.getCompactionLimits(minBytes)
-	usage := s.measureDecisions()
-	keptCount := min(s.keptChangeCount.Load(), usage.deadChangeCount)
-	s.keptChangeCount.Store(keptCount)
-	if usage.size < minBytes || float64(usage.deadChangeCount-keptCount) < threshold*float64(usage.changeCount) {
-		return nil
-	}
+// compactDecisionSegments replaces a rewrite, which frees nothing before its end, on a
+// full disk. It compacts, oldest first, those of listed that have few live bodies.
+func (s *Store) compactDecisionSegments(ctx context.Context, listed []segment, threshold float64) error {
+	countOtherChanges := func() int64 { return int64(s.counters.changes.Load() - s.copiedChangeCount.Load()) }
+	otherCount := countOtherChanges()
+	victims := slices.DeleteFunc(listed, func(g segment) bool {
+		return float64(g.size-g.liveBytes) < threshold*float64(g.size)
+	})
 	if err := s.sealSegment(ctx); err != nil {
 		return err
 	}
-	countOtherChanges := func() int64 { return int64(s.counters.changes.Load() - s.copiedChangeCount.Load()) }
-	otherCount := countOtherChanges()
-	var victims []segment
-	var failure error
-	for index, g := range usage.segments {
-		if float64(g.size-g.liveBytes) >= threshold*float64(g.size) {
-			victims = append(victims, g)
-		} else if !s.isDiskFull() { // Retiring a segment that stays takes space.
-			failure = cmp.Or(failure, s.compactInBatches(ctx, victims))
-			failure = cmp.Or(failure, s.withMaintenanceSlot(ctx, func() error { return s.retireSegment(ctx, g.number) }))
-			victims = nil
-		}
-		if index%segmentsPerManifest == segmentsPerManifest-1 {
-			failure = cmp.Or(failure, s.withMaintenanceSlot(ctx, s.saveManifest))
-		}
-		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
-			return err
-		}
+	if err := s.compactInBatches(ctx, victims); err != nil {
+		return err
 	}
-	failure = cmp.Or(failure, s.compactInBatches(ctx, victims), s.withMaintenanceSlot(ctx, s.saveManifest))
-	if failure == nil {
-		// What died during the pass counts toward the next one. A removal is dead itself.
-		s.keptChangeCount.Store(max(0, s.measureDecisions().deadChangeCount-2*(countOtherChanges()-otherCount)))
-	}
-	return failure
+	// What died meanwhile counts toward the next pass. A removal is dead itself.
+	s.keptChangeCount.Store(max(0, s.measureDecisions().deadChangeCount-2*(countOtherChanges()-otherCount)))
+	return nil
 }

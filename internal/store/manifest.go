@@ -14,9 +14,9 @@ import (
 
 const manifestChecksumSize = 8
 
-// manifest says from which segments the index can be rebuilt. If it is complete, the
-// last decision about each key in those segments is that key's state at position, and
-// a key without one is absent. It is saved before any segment is deleted.
+// manifest says from which segments the index can be rebuilt. Unless the log is
+// incomplete, the last decision about each key in those segments is that key's state at
+// position, and a key without one is absent. It is saved before any segment is deleted.
 type manifest struct {
 	position logPosition
 	// segments are in log order. Those that it omits up to position are retired.
@@ -24,13 +24,18 @@ type manifest struct {
 	rewrite  rewriteState
 }
 
-// rewriteState is the progress of logging every entry again, which makes the log
-// complete after an upgrade from format 1 or a loss of frames.
+// rewriteState is the progress of logging every entry again, after which all earlier
+// segments are retired.
 type rewriteState struct {
-	isPending bool
-	// nextKey is "" until the rewrite has begun.
-	nextKey string
+	// isLogIncomplete follows an upgrade from format 1 or a loss of frames, and lasts
+	// until a rewrite has ended.
+	isLogIncomplete bool
+	// startSegment is 0 unless a rewrite has begun. The keys below nextKey are logged.
+	startSegment uint64
+	nextKey      string
 }
+
+func (r *rewriteState) isPending() bool { return r.isLogIncomplete || r.startSegment != 0 }
 
 type listedSegment struct {
 	number uint64
@@ -43,7 +48,11 @@ func (g *listedSegment) Code(c *wire.Codec) {
 }
 
 func (m *manifest) Code(c *wire.Codec) {
-	c.Flags(&m.rewrite.isPending)
+	hasBegun := m.rewrite.startSegment != 0
+	c.Flags(&m.rewrite.isLogIncomplete, &hasBegun)
+	if hasBegun {
+		wire.Int(c, &m.rewrite.startSegment)
+	}
 	c.String(&m.rewrite.nextKey)
 	wire.Int(c, &m.position.commit)
 	wire.Int(c, &m.position.segment)
@@ -110,7 +119,7 @@ func (s *Store) restoreManifest() error {
 		}
 	}
 	if !isValid {
-		m, isListed = &manifest{position: end, rewrite: rewriteState{isPending: end.commit > 0}}, nil
+		m, isListed = &manifest{position: end, rewrite: rewriteState{isLogIncomplete: end.commit > 0}}, nil
 	}
 	s.rewrite = m.rewrite
 	for _, g := range segments {
@@ -131,7 +140,7 @@ func (s *Store) replayListedSegments() error {
 	if err != nil {
 		return err
 	}
-	if m == nil || m.rewrite.isPending {
+	if m == nil || m.rewrite.isLogIncomplete {
 		// The log is then complete only if replayLog finds every commit from the first on.
 		m = &manifest{position: logPosition{history: s.identity.Salt | 1}}
 	}

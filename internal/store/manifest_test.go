@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -124,6 +125,50 @@ func TestRebuildNoticesEachLostSegmentUntilTheLogIsRewritten(t *testing.T) {
 	})
 }
 
+func TestPowerLossDuringRewriteKeepsTheLogComplete(t *testing.T) {
+	runStoreTest(t, Options{MemTableBytes: 1 << 20, RunLength: 256}, func(t *testing.T, h *harness) {
+		for round := range uint64(3) {
+			var items []replica.Item
+			for index := range uint64(maxDecisionBatch + 100) {
+				items = append(items, makeObject(fmt.Sprint("o", index), 1+10_000*round+index, 10))
+			}
+			h.apply(items...)
+		}
+		tombstone := makeTombstone("o0", 50_000)
+		h.apply(tombstone)
+		h.purge(tombstone)
+		expected, getImages := h.listEntries(), h.collectImagesAtSyncs()
+		require.NoError(t, h.Compact(background))
+		require.NotZero(t, h.GetMetrics().DeletedSegments)
+		h.kill()
+		for _, image := range getImages() {
+			h.disk = image
+			h.rebuildIndex()
+			require.Equal(t, expected, h.listEntries())
+			require.False(t, h.GetHeader().Stale)
+		}
+	})
+}
+
+// collectImagesAtSyncs copies the durable files before each sync, until the result is called.
+func (h *harness) collectImagesAtSyncs() (getImages func() []*vfs.MemFS) {
+	var mutex sync.Mutex
+	var images []*vfs.MemFS
+	h.inject(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isSync(operation) && !strings.Contains(operation.Path, sparesName) {
+			images = append(images, h.cloneDisk())
+		}
+		return nil
+	})
+	return func() []*vfs.MemFS {
+		h.inject(nil)
+		require.Greater(h.t, len(images), 8)
+		return images
+	}
+}
+
 func TestPowerLossDuringRebuildLosesNothing(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.applyObjects(300, 100)
@@ -132,21 +177,10 @@ func TestPowerLossDuringRebuildLosesNothing(t *testing.T) {
 		expected := h.listEntries()
 		h.kill()
 		h.replaceFile(h.getPath(rebuildName), nil)
-		var mutex sync.Mutex
-		var images []*vfs.MemFS
-		h.inject(func(operation errorfs.Op) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if isSync(operation) {
-				images = append(images, h.cloneDisk())
-			}
-			return nil
-		})
+		getImages := h.collectImagesAtSyncs()
 		h.open(h.disk)
 		h.kill()
-		h.inject(nil)
-		require.Greater(t, len(images), 20)
-		for _, image := range images {
+		for _, image := range getImages() {
 			h.open(image)
 			require.Equal(t, expected, h.listEntries())
 			require.False(t, h.GetHeader().Stale)
@@ -160,7 +194,7 @@ func TestLogOfTinyObjectsHasBoundedSizeAndCopies(t *testing.T) {
 	const keyCount, batchSize, batchCount = 4000, 100, 400
 	runStoreTest(t, Options{MemTableBytes: 4 << 20, RunLength: 256}, func(t *testing.T, h *harness) {
 		random := rand.New(rand.NewPCG(1, 1))
-		var loadedBytes, maxBytes int64
+		var maxBytes int64
 		for batch := range batchCount {
 			var items []replica.Item
 			for index := batch * batchSize; index < (batch+1)*batchSize; index++ {
@@ -172,15 +206,15 @@ func TestLogOfTinyObjectsHasBoundedSizeAndCopies(t *testing.T) {
 			}
 			h.apply(items...)
 			time.Sleep(5 * time.Second)
-			if batch < keyCount/batchSize {
-				loadedBytes = h.segments.totalBytes.Load()
-			}
 			maxBytes = max(maxBytes, h.segments.totalBytes.Load())
 		}
 		copiedCount := h.copiedChangeCount.Load()
-		t.Logf("%d writes, %d copies; log of %d bytes when loaded, and at most %d", batchSize*batchCount, copiedCount, loadedBytes, maxBytes)
+		liveBytes := keyCount * float64(h.GetMetrics().LogBytes) / float64(h.GetMetrics().Changes)
+		t.Logf("%d writes, %d copies, and at most %.2f decisions per key in the log",
+			batchSize*batchCount, copiedCount, float64(maxBytes)/liveBytes)
 		require.LessOrEqual(t, copiedCount, uint64(batchSize*batchCount))
-		require.Less(t, maxBytes, 4*loadedBytes)
+		// A rewrite ends with the live decisions, as many dead ones, and the new copies.
+		require.Less(t, float64(maxBytes), 3.25*liveBytes)
 		h.requireCompleteRebuild()
 	})
 }

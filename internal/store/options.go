@@ -50,7 +50,7 @@ type Options struct {
 	// compacted. Default 0.5.
 	CompactionThreshold float64
 	// CompactionInterval is the pause between passes that compact segments and
-	// delete blobs. Default 10 s.
+	// delete blobs. Default 5 s.
 	CompactionInterval time.Duration
 	// CheckInterval is the pause between searches for missing and truncated
 	// files. Default 1 min.
@@ -86,7 +86,7 @@ func (o Options) withDefaults() Options {
 	o.RunLength = cmp.Or(o.RunLength, 1000)
 	o.SlotCount = cmp.Or(o.SlotCount, 1<<23)
 	o.CompactionThreshold = cmp.Or(o.CompactionThreshold, 0.5)
-	o.CompactionInterval = cmp.Or(o.CompactionInterval, 10*time.Second)
+	o.CompactionInterval = cmp.Or(o.CompactionInterval, 5*time.Second)
 	o.CheckInterval = cmp.Or(o.CheckInterval, time.Minute)
 	o.NewBlobGrace = cmp.Or(o.NewBlobGrace, time.Hour)
 	o.ReleasedBlobGrace = cmp.Or(o.ReleasedBlobGrace, 10*time.Second)

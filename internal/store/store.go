@@ -91,7 +91,7 @@ type Store struct {
 	// It guards rewrite, the manifest and the retirement of segments.
 	maintenanceSlot chan struct{}
 	rewrite         rewriteState
-	// keptChangeCount is the number of dead changes that the last compactDecisions left.
+	// keptChangeCount is the number of dead changes that compactDecisionSegments had to leave.
 	keptChangeCount atomic.Int64
 	// copiedChangeCount counts the changes of logEntries.
 	copiedChangeCount atomic.Uint64

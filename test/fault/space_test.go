@@ -31,19 +31,65 @@ func measureDiskUse(node *harness.Node) (allocatedBytes int64) {
 	return allocatedBytes
 }
 
+const smallDiskBytes = 192 << 20
+
+// newSmallDiskCluster starts three nodes, each on a tmpfs of smallDiskBytes.
+func newSmallDiskCluster(t *testing.T) *cluster {
+	return newCluster(t, 3, func(node *harness.Node) {
+		require.NoError(t, os.MkdirAll(node.GetDataDirectory(), 0o700))
+		if err := syscall.Mount("tmpfs", node.GetDataDirectory(), "tmpfs", 0, fmt.Sprintf("size=%d", smallDiskBytes)); err != nil {
+			harness.ReportMissingTool(t, "cannot mount a tmpfs: %v", err)
+		}
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.GetDataDirectory(), syscall.MNT_DETACH)) })
+	})
+}
+
+// fillDisks takes every free byte of each node's file system, as another program would.
+func (c *cluster) fillDisks() {
+	for _, node := range c.Nodes {
+		file, err := os.CreateTemp(node.GetDataDirectory(), "other")
+		require.NoError(c.t, err)
+		_, err = file.Write(make([]byte, smallDiskBytes))
+		require.ErrorIs(c.t, err, syscall.ENOSPC)
+		require.NoError(c.t, file.Close())
+	}
+}
+
+func TestClusterDeletesAndRebootsAtZeroFreeBytes(t *testing.T) {
+	t.Parallel()
+	const roundCount, keysPerRound, objectBytes = 2, 20, 256 << 10
+	c := newSmallDiskCluster(t)
+	var keys []string
+	for index := range (roundCount + 1) * keysPerRound {
+		keys = append(keys, fmt.Sprintf("tile/%d", index))
+		c.putObject(keys[index], objectBytes)
+	}
+	c.waitUntilConverged()
+	for round := range roundCount {
+		c.fillDisks()
+		deletion := c.recorder.DeleteKeys(t.Context(), round, keys[round*keysPerRound:][:keysPerRound])
+		require.True(t, deletion.IsSuccess(), deletion.Error)
+
+		c.killNodes(getIndexes(len(c.Nodes))...)
+		c.fillDisks()
+		for _, node := range c.Nodes {
+			node.RemoveWitness()
+			node.Start()
+		}
+		c.waitUntilVoting()
+		read := c.recorder.Read(t.Context(), history.Operation{Kind: history.KindGet, Key: keys[len(keys)-1]})
+		require.Equal(t, http.StatusOK, read.Status, read.Error)
+	}
+	c.checkHistory()
+}
+
 func TestFullDiskRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 	t.Parallel()
-	const diskBytes, objectBytes = 192 << 20, 1 << 20
+	const objectBytes = 1 << 20
 	for name, isFilledByOthers := range map[string]bool{"filled by objects": false, "filled by another program": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 3, func(node *harness.Node) {
-				require.NoError(t, os.MkdirAll(node.GetDataDirectory(), 0o700))
-				if err := syscall.Mount("tmpfs", node.GetDataDirectory(), "tmpfs", 0, fmt.Sprintf("size=%d", diskBytes)); err != nil {
-					harness.ReportMissingTool(t, "cannot mount a tmpfs: %v", err)
-				}
-				t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.GetDataDirectory(), syscall.MNT_DETACH)) })
-			})
+			c := newSmallDiskCluster(t)
 			var keys []string
 			putNextObject := func() *history.Operation {
 				keys = append(keys, fmt.Sprintf("tile/%d", len(keys)))
@@ -54,10 +100,7 @@ func TestFullDiskRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 					c.retryUntilSuccess(putNextObject)
 				}
 				c.waitUntilConverged()
-				for _, node := range c.Nodes {
-					err := os.WriteFile(filepath.Join(node.GetDataDirectory(), "other"), make([]byte, diskBytes), 0o600)
-					require.ErrorIs(t, err, syscall.ENOSPC)
-				}
+				c.fillDisks()
 			}
 			var refusal *history.Operation
 			c.waitUntil("a write is refused with 507", func() bool {
@@ -118,7 +161,7 @@ func TestDiskUseAndTombstonesLevelOff(t *testing.T) {
 	})
 	var lastLogTime time.Time
 	for stage := range int64(stageCount * *roundCount) {
-		c.waitUntil(fmt.Sprintf("disk use and tombstone count are within their limits after stage %d", stage+1), func() bool {
+		c.waitUntil(fmt.Sprintf("stage %d ends", stage+1), func() bool {
 			var diskBytes int64
 			var tombstoneCount uint64
 			steps := stepCount.Load()
@@ -130,7 +173,9 @@ func TestDiskUseAndTombstonesLevelOff(t *testing.T) {
 				t.Logf("%5.0fs: %5d MiB written, %4d MiB on disk; %6d deletes, %4d tombstones",
 					c.recorder.GetTime().Seconds(), steps*2*objectBytes>>20, diskBytes>>20, steps, tombstoneCount)
 			}
-			return steps >= (stage+1)*stepsPerStage && diskBytes <= maxDiskBytes && tombstoneCount <= maxTombstoneCount
+			require.LessOrEqual(t, diskBytes, int64(maxDiskBytes))
+			require.LessOrEqual(t, tombstoneCount, uint64(maxTombstoneCount))
+			return steps >= (stage+1)*stepsPerStage
 		})
 	}
 	stopLoad()
