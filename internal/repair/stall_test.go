@@ -118,7 +118,7 @@ func TestHungReadOfScrubIsReportedAsStall(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 1, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
 		h.write(h.getMembers(), h.newTile("okey"))
 		resume := h.hangDisk(func(operation errorfs.Op) bool {
-			return operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "/segments/")
+			return operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".body")
 		})
 		defer resume()
 		require.Contains(t, h.waitForStall("scrub").Cause, "has not returned")
@@ -137,10 +137,20 @@ func TestHungWriteOfStoreIsReportedAsStall(t *testing.T) {
 		"segment compaction": func(operation errorfs.Op) bool {
 			return operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "/segments/")
 		},
+		"body writes in /data/bodies": func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".body")
+		},
+		"body reclaim": func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpRemove && strings.HasSuffix(operation.Path, ".body")
+		},
 	} {
 		t.Run(job, func(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 1}, func(t *testing.T, h *harness) {
-				// The overwrite leaves a dead segment, whose deletion takes a commit and a flush.
+				// The overwrites leave a dead body file, and a dead segment, whose deletion takes a
+				// commit and a flush.
+				for range 40 {
+					h.write(h.getMembers(), h.newItem("okey", make([]byte, 1000)))
+				}
 				h.write(h.getMembers(), h.newItem("okey", make([]byte, 2<<20)))
 				h.write(h.getMembers(), h.newTile("okey"))
 				resume := h.hangDisk(isSelected)

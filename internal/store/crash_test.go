@@ -67,7 +67,14 @@ func (h *harness) requireAcknowledged(items map[string]replica.Item) {
 }
 
 func TestPowerLossAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
-	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+	t.Parallel()
+	for name, options := range layouts {
+		t.Run(name, func(t *testing.T) { testPowerLossAtEveryWrite(t, options) })
+	}
+}
+
+func testPowerLossAtEveryWrite(t *testing.T, options Options) {
+	runStoreTest(t, options, func(t *testing.T, h *harness) {
 		type image struct {
 			disk  *vfs.MemFS
 			items map[string]replica.Item
@@ -87,15 +94,21 @@ func TestPowerLossAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
 			return nil
 		})
 		runWorkload(h, acknowledged)
-		require.NotZero(t, h.GetMetrics().RelocatedBytes)
+		if metrics := h.GetMetrics(); options.MaxLogBodyBytes == 0 {
+			require.NotZero(t, metrics.RelocatedBytes)
+		} else {
+			require.NotZero(t, metrics.DeletedBodyFiles)
+		}
 		require.NoError(t, h.Close())
 		require.Greater(t, len(images), 200)
 		for _, image := range images {
-			restarted := newHarness(t, image.disk, Options{})
+			restarted := newHarness(t, image.disk, options)
 			restarted.requireAcknowledged(image.items)
 			restarted.apply(makeObject("onext", 100, 1000))
 			restarted.crash()
 			restarted.requireAcknowledged(image.items)
+			restarted.vote()
+			restarted.requireNoDeadBodies()
 			restarted.requireCompleteRebuild()
 			require.NoError(t, restarted.Close())
 		}
@@ -103,6 +116,14 @@ func TestPowerLossAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
 }
 
 func TestFaultAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
+	t.Parallel()
+	for name, options := range layouts {
+		t.Run(name, func(t *testing.T) { testFaultAtEveryWrite(t, options) })
+	}
+}
+
+func testFaultAtEveryWrite(t *testing.T, options Options) {
+	t.Parallel()
 	for name, fault := range map[string]struct {
 		err      error
 		duration time.Duration
@@ -112,7 +133,7 @@ func TestFaultAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
 			var injected atomic.Bool
 			for faultIndex := int64(1); faultIndex == 1 || injected.Swap(false); faultIndex++ {
 				synctest.Test(t, func(t *testing.T) {
-					h := newHarness(t, vfs.NewCrashableMem(), Options{})
+					h := newHarness(t, vfs.NewCrashableMem(), options)
 					defer func() { require.NoError(t, h.Close()) }()
 					h.vote()
 					var count atomic.Int64
@@ -139,6 +160,8 @@ func TestFaultAtEveryWriteKeepsAcknowledgedRecords(t *testing.T) {
 					h.inject(nil)
 					h.crash()
 					h.requireAcknowledged(acknowledged.items)
+					h.vote()
+					h.requireNoDeadBodies()
 				})
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 var background = context.Background()
@@ -60,6 +62,9 @@ func newHarness(t require.TestingT, disk *vfs.MemFS, options Options) *harness {
 	}
 	h := &harness{t: t, options: options.WithSmallSizes(), faults: &faultSwitch{make(chan func(errorfs.Op) error, 1)}}
 	h.faults.injector <- nil
+	for _, path := range options.BodyDirectories {
+		require.NoError(t, errors.Join(disk.MkdirAll(path, 0o700), bodies.SyncDirectory(disk, "/")))
+	}
 	h.open(disk)
 	return h
 }
@@ -257,7 +262,7 @@ func (h *harness) replaceFile(path string, data []byte) {
 
 func (h *harness) corruptBody(key string, offset int64) {
 	location := h.lookup(key).Location
-	h.flipBit(h.getSegmentPath(location.File), location.Offset+offset)
+	h.flipBit(h.getBodyPath(location), location.Offset+offset)
 }
 
 func isSync(operation errorfs.Op) bool {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +80,8 @@ func (s *Store) GetJobStates() []replica.JobState {
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.getState("segment compaction", diskCause)
 	segmentCompaction.Progress += s.counters.relocatedBytes.Load() + s.counters.deletedSegments.Load()
-	const bodyDiskCause = "A read or write in a body directory has not returned."
+	bodyDiskCause := "A read or write in " +
+		cmp.Or(strings.Join(s.options.BodyDirectories, " or "), s.getPath(bodiesName)) + " has not returned."
 	states := []replica.JobState{
 		commit,
 		jobs.indexFlush.getState("index flush", flushCause),

@@ -100,7 +100,7 @@ func (m *model) Drop(t *rapid.T) {
 	}
 }
 
-func (m *model) Compact(t *rapid.T) { require.NoError(t, m.h.Compact(background)) }
+func (m *model) Compact(*rapid.T) { m.h.requireNoDeadBodies() }
 
 func (m *model) Crash(t *rapid.T) {
 	m.h.crash()
@@ -223,7 +223,8 @@ func TestStoreMatchesMap(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			options := Options{RunLength: rapid.IntRange(1, 8).Draw(t, "run length")}
+			options := layouts[rapid.SampledFrom(slices.Sorted(maps.Keys(layouts))).Draw(t, "layout")]
+			options.RunLength = rapid.IntRange(1, 8).Draw(t, "run length")
 			m := &model{h: newHarness(t, vfs.NewCrashableMem(), options), items: map[string]replica.Item{}}
 			defer func() { require.NoError(t, m.h.Close()) }()
 			m.h.vote()
