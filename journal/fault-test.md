@@ -7,6 +7,8 @@ The simulation runs the real store, quorum and repair code, but not processes, s
 
 ## Keeping the search tractable
 
+This is the first checker. [The one that replaced it](simulation.md#one-checker-and-one-workload) needs another reduction.
+
 A write that fails may take effect at any later time, so a plain linearizability search tries every subset of the
 failed writes, and one run has hundreds. Two reductions remove that; no run with the plain search was timed.
 

@@ -1,5 +1,8 @@
 # Simulation and interleaving tests
 
+The first part describes the first version. [The second version](#the-second-version) replaces its checker, its workload
+and its decision about replay.
+
 ## The problem
 
 The promises P1 to P7 fail only under rare orderings: a disk that rolls back between two steps of a tombstone collection, or a
@@ -143,10 +146,104 @@ The review also covered three changes that had relaxed a test:
 | The stale disk test counts only the stale node's downloads | It still fails, 3 runs of 3 each, if the node drops every record or none. |
 | Local calls are released before convergence | Justified, but a write to the node's own store no longer arrived after the final purge. `TestWriteDelayedPastPurgeIsRefused` now has that case, which fails without the epoch check. |
 
+## The second version
+
+### The problem
+
+A review found four gaps. With writes changed to need all N members, all 60 seeds still passed, because any error counted
+as a failed write and nothing required progress. The checker let a failed write surface after any later one, so a deleted
+object that returned was no violation. The simulation and `test/fault` each had a checker and a workload, so conditional
+writes would have been modeled twice. And only about half of the seeds replayed.
+
+### One checker and one workload
+
+`test/history` now has both, behind a `Backend` interface: HTTP for real processes, and catalog calls for the simulation. The
+simulation's backend behaves like a socket. A paused node gets a request when it resumes, a crash resets the connection, and
+half of the abandoned requests keep their context, so that only `Caller.IsDisconnected` can stop them.
+
+**Everything is a register.** Each key is one, and so are a bucket's existence and its policy. An operation is an *access*:
+a predicate on the value, and possibly a new value. A 412 is a read whose predicate is the negated condition. A self-copy
+requires the ETag that it returned, and changes only the write ID. A copy reads a key that only its client writes, so its
+value is known even if it fails. DeleteBucket writes "absent" to every register of the bucket, on the condition that the key
+has no acknowledged content. A NoSuchBucket answer also ends the failed writes before it.
+
+**Failed writes are applied lazily.** The old reductions dropped a failed PUT that nobody read. That is unsound once a 412
+or a later conditional write can depend on it. Leaving every failed write to Porcupine means 2^k subsets again. Instead,
+the state holds the failed writes that have started. An access that the current value does not satisfy may first apply a
+chain of them, in which only the first is unconditional and only the last is a self-copy. Every write that takes effect drops
+the pending ones that ended before it started, which is the new rule, and keeps the set small. The search agrees with an
+exhaustive one on 20,000 random histories of nine operations, and has not timed out in any run.
+
+**The clock never repeats a reading.** In virtual time a request often starts at the instant at which the previous one
+ended, and Porcupine treats such operations as concurrent. The first version did not order them.
+
+**Progress is probed on private keys.** A bound on the success rate of the whole workload would have to excuse contention,
+damage and short client timeouts. A probe on a new key has none of these. One wrong guess: the first probes failed on
+correct code, because most seeds have a tombstone grace of milliseconds, and purges then fence a slow write again and again.
+Purges now wait during a probe. With writes that need all N members, 22 of 24 seeds fail.
+
+**Local calls are held until convergence again.** The first version released them early, because repair had no timeout on a call to
+its own store. It has one now.
+
+### Exact replay
+
+The first version weighed `synctest` against a scheduler of our own, and missed a third option: `go test -overlay` can replace
+files of the runtime. `test/simulation/replay` patches copies of the installed ones. Each seed gets a process with one
+processor, no garbage collection and no cgo.
+
+| Patches | Seeds whose second run differed |
+|---|---|
+| `select` order, timer order, `runtime.rand` (maps and `math/rand`), hash keys, time slices, mutex fairness | 0 of 12 |
+| And a random choice of whether a woken goroutine runs next | 2 of 100 |
+| And the runtime's own goroutines never run next | 1 of 100 |
+| And a context cancels its children in the order of their creation | 0 of 300 |
+
+The second row is needed because without time slices two goroutines that wake each other starve the rest. The last
+cause was found by logging the stack of every random draw in two runs, and comparing the logs: `context` keeps children in a
+map keyed by address, and addresses vary. Since `runtime.rand` is seeded, the product needed no change for map order or unseeded
+randomness. Logging changed the run at first, because each log line advanced the recorder's clock by 1 ns, which moved the
+clients' timers.
+
+### Does it find bugs?
+
+On the product code of the first release, without conditional writes and corrupt indexes, at least 55 of 60 seeds fail. By symptom,
+with several in some seeds: a failed write overrides a later one (24), a store stops on EMFILE (16), a lost write (15), a
+bucket rule (13), full nodes never vote (4), a self-copy breaks its rule (4), a node does not start on a full disk (3).
+
+Failing seeds of 24 with one rule removed, as in `scripts/check-safeguards.sh`. The second column follows three additions
+that were not measured apart: seeds in which up to 70% of the actions go to one key, a fault that drops each write by chance
+while nodes restart, and a failed PUT from a fast clock that a DELETE follows.
+
+| Removed | At first | Then |
+|---|--:|--:|
+| `write-back` | 4 | 11 |
+| `tentative-flag` | 1 | 6 |
+| `commit-before-refusal` | 2 | 4 |
+| `plain-once` | 0 | 3 |
+| `proposed-floor` | 1 | 2 |
+| `lineage` | 0 | 1 |
+| `mark-at-start` | 1 | 1 |
+| `second-proposal`, `promise-after-restart`, `proof`, `unknown-outcome`, `above-own-write` | 0 | 0 |
+
+Measured only at first: `applied` 21, `fsync` 17, `promise` 12, `epoch-check` 12, `witness` 10, `stale-drop` 9, `prepare-waits` 8,
+`client-check` 6, `superseded-vote` 6, `key-lock` 4, `skipped-write` 3, `bucket-guard` 2. The rules of the last row rest on
+their scripted tests.
+
+### Bugs found in the product
+
+| Symptom | Seeds | Cause |
+|---|---|---|
+| A write got 500 | 36 of 60 | A fenced proposal returned its internal error. |
+| Records stayed tentative forever | 1 of 200 | A write-back committed the record on the peers, but nothing cleared the local flag, so it repeated. |
+| A GET returned the body of a PUT that got NoSuchBucket | 2 of 750 | The PUT found its bucket deleted only after its commit. It now gets 503. |
+| A node never finished starting on a full disk | 2 of 1,500 | `pebble.Open` waits for a compaction that it has started, and the compaction waited for space. |
+| Virtual time stopped | 2 of 1,500 | Pebble restarted a compaction over a corrupt table in a busy loop. |
+
 ## Not simulated
 
 - The peer transport and the HTTP layer. Messages pass through the wire encoding, but no queue ever fills.
-- A full disk, and corruption of the index or of log headers. The store's own tests cover them. Simulated bit rot hits bodies and blobs.
-- A true pause. A paused node's messages and writes wait, but its timers run.
+- A true pause. A paused node's messages, requests and writes wait, but its timers run.
+- A hung disk: a goroutine that waits for a mutex stops virtual time.
 - A failed sync that loses the page: the data stays in the page cache until a power loss.
-- Large data. A run has about a hundred keys, and an upload has one small part, so bulk copy and multi-chunk blobs do not occur.
+- Corruption of log headers, and a loss of data on a majority. The store's and the scripted tests cover them.
+- Large data. A run has a few hundred keys, and an upload has one small part, so bulk copy and multi-chunk blobs do not occur.
