@@ -165,7 +165,8 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 		return 0, nil, err
 	}
 	s.proveItems(ctx, request.Items, reply)
-	applied, err := replica.ApplyWithBlobs(ctx, timeoutTarget{target, r.options.CallTimeout}, request, s.getBlobSources())
+	target = timeoutTarget{target, r.options.CallTimeout}
+	applied, err := replica.ApplyWithBlobs(ctx, target, request, s.getBlobSources())
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)

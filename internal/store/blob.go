@@ -129,7 +129,9 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 }
 
 func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error {
-	err := s.writeWithSpare(func() error { return s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix)) })
+	err := s.writeWithSpare(func() error {
+		return s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix))
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", replica.ErrGone, err)
 	} else if err != nil {

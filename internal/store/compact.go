@@ -100,7 +100,9 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	s.compactionBacklog.Store(deadBytes)
 	defer s.compactionBacklog.Store(0)
 	// The emptiest go first, since they need the least free space.
-	slices.SortStableFunc(victims, func(a, b segment) int { return cmp.Compare(a.getRetainedBytes(), b.getRetainedBytes()) })
+	slices.SortStableFunc(victims, func(a, b segment) int {
+		return cmp.Compare(a.getRetainedBytes(), b.getRetainedBytes())
+	})
 	return errors.Join(blobFailure, s.compactInBatches(ctx, victims))
 }
 

@@ -73,8 +73,7 @@ func (s *Store) continueRewrite(ctx context.Context, mustBegin bool) (isPending 
 	case !r.isPending() && !mustBegin:
 		return false, nil
 	case s.isDiskFull() && r.isLogIncomplete:
-		return false, fmt.Errorf("%w: until the log has a copy of every record, a rebuild of the index may be incomplete",
-			replica.ErrDiskFull)
+		return false, fmt.Errorf("%w: the log lacks some records, which an index rebuild would lose", replica.ErrDiskFull)
 	case s.isDiskFull():
 		return false, nil
 	case r.startSegment == 0:
@@ -173,7 +172,8 @@ func (s *Store) findCurrentDecisions(ctx context.Context, g segment, visit func(
 		}
 		current := p.entries[:0]
 		for index, e := range decided {
-			if found := &p.entries[index]; found.Version == e.Version && bytes.Equal(wire.Append(nil, found), wire.Append(nil, e)) {
+			found := &p.entries[index]
+			if found.Version == e.Version && bytes.Equal(wire.Append(nil, found), wire.Append(nil, e)) {
 				current = append(current, *found)
 			}
 		}

@@ -81,7 +81,8 @@ func (s *Store) prepareDirectory() error {
 	}
 	// An older program must refuse the directory before it has anything new.
 	if s.identity.Format < FormatVersion {
-		s.options.Logger.Info("upgrading the data directory", "from_format", s.identity.Format, "to_format", FormatVersion)
+		s.options.Logger.Info("upgrading the data directory",
+			"from_format", s.identity.Format, "to_format", FormatVersion)
 		if err := s.saveIdentity(); err != nil {
 			return fmt.Errorf("upgrade %s: %w", identityName, err)
 		}
@@ -106,7 +107,8 @@ func (s *Store) readIdentity() error {
 	case err != nil:
 		return fmt.Errorf("read %s: %w", identityName, err)
 	case s.identity.Format < 1 || s.identity.Format > FormatVersion:
-		return fmt.Errorf("the data directory has format version %d, but this program reads versions 1 to %d", s.identity.Format, FormatVersion)
+		return fmt.Errorf("the data directory has format version %d, but this program reads versions 1 to %d",
+			s.identity.Format, FormatVersion)
 	case s.identity.Checksum != s.identity.computeChecksum():
 		return fmt.Errorf("%s fails its checksum", identityName)
 	}

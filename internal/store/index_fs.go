@@ -78,11 +78,7 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	case !isTable(name):
 		return vfs.NewMem().Create("discarded", category)
 	}
-	// Pebble calls again at once, until it is closed.
-	select {
-	case <-f.store.closing:
-	case <-time.After(indexRetryInterval):
-	}
+	f.store.pauseIndexRetry()
 	return nil, err
 }
 

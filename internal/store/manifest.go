@@ -148,13 +148,14 @@ func (s *Store) replayListedSegments() error {
 		if isIntact, err := s.scanListedFrames(g, func(*frame) error { return nil }); err != nil {
 			return err
 		} else if !isIntact {
-			s.options.Logger.Error("the rebuilt index may lack records and hold deleted ones", "damaged_segment", g.number)
+			s.options.Logger.Error("a segment is damaged, so the rebuilt index is incomplete", "segment", g.number)
 			return nil
 		}
 	}
 	if m.position.commit > 0 {
 		// A complete rebuild has no use for the corrupt index, and may need its space.
-		if err := errors.Join(s.fs.RemoveAll(s.getPath(corruptIndexName)), s.measureSegments(m.position.segment)); err != nil {
+		err := errors.Join(s.fs.RemoveAll(s.getPath(corruptIndexName)), s.measureSegments(m.position.segment))
+		if err != nil {
 			return err
 		}
 	}

@@ -106,7 +106,8 @@ func TestRebuildNoticesEachLostSegmentUntilTheLogIsRewritten(t *testing.T) {
 		require.NoError(t, h.Close())
 		original, paths := h.cloneDisk(), h.listFiles(segmentsName, segmentSuffix)
 		for _, path := range append(paths, h.getPath(manifestName)) {
-			for _, damage := range []func(){func() { require.NoError(t, h.disk.Remove(path)) }, func() { h.flipBit(path, 8) }} {
+			remove := func() { require.NoError(t, h.disk.Remove(path)) }
+			for _, damage := range []func(){remove, func() { h.flipBit(path, 8) }} {
 				h.kill()
 				h.disk = original.CrashClone(vfs.CrashCloneCfg{})
 				damage()
@@ -117,7 +118,7 @@ func TestRebuildNoticesEachLostSegmentUntilTheLogIsRewritten(t *testing.T) {
 			// With the index intact, the loss of the same file is repaired.
 			h.kill()
 			h.disk = original.CrashClone(vfs.CrashCloneCfg{})
-			require.NoError(t, h.disk.Remove(path))
+			remove()
 			h.open(h.disk)
 			time.Sleep(time.Minute)
 			h.requireCompleteRebuild()
@@ -225,7 +226,8 @@ func TestFullDiskFreesDeletedTinyObjectsAndThenWritesNothing(t *testing.T) {
 		var objects, tombstones []replica.Item
 		for index := range uint64(1000) {
 			key := fmt.Sprint("otiny", index)
-			objects, tombstones = append(objects, makeObject(key, 100+index, 250)), append(tombstones, makeTombstone(key, 2000+index))
+			objects = append(objects, makeObject(key, 100+index, 250))
+			tombstones = append(tombstones, makeTombstone(key, 2000+index))
 		}
 		h.apply(objects...)
 		usedBytes := h.segments.totalBytes.Load()

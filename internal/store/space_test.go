@@ -73,9 +73,11 @@ func TestBlobWriteBackUsesTheReserveOnlyIfItFits(t *testing.T) {
 		h.setAvailableBytes(0)
 		h.setAvailableBytes(h.measureSpace().floorBytes + 3<<20)
 		writeBack := replica.ApplyRequest{WriteBack: true}
-		small, large := record.Blob{ID: record.BlobID{1}, Size: 2 << 20}, record.Blob{ID: record.BlobID{2}, Size: 4 << 20}
+		small := record.Blob{ID: record.BlobID{1}, Size: 2 << 20}
+		large := record.Blob{ID: record.BlobID{2}, Size: 4 << 20}
 		require.Equal(t, replica.NoSpace, h.applyRequest(writeBack, makeBlobObject("olarge", 1, large)))
-		_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: large.ID, Data: make([]byte, replica.BlobChunkSize)})
+		chunk := &replica.WriteBlobRequest{ID: large.ID, Data: make([]byte, replica.BlobChunkSize)}
+		_, err := h.WriteBlob(background, chunk)
 		require.ErrorIs(t, err, replica.ErrDiskFull)
 
 		require.Equal(t, replica.BlobsMissing, h.applyRequest(writeBack, makeBlobObject("osmall", 2, small)))

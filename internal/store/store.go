@@ -175,7 +175,8 @@ func openOnce(options Options) (*Store, error) {
 }
 
 func (s *Store) start() error {
-	for _, step := range []func() error{s.prepareDirectory, s.openIndex, s.replayLog, s.restoreManifest, s.restorePromises} {
+	steps := []func() error{s.prepareDirectory, s.openIndex, s.replayLog, s.restoreManifest, s.restorePromises}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}

@@ -42,8 +42,8 @@ func (s *Store) waitForResources(cause error) error {
 	if s.abortOpenOrClose(cause) {
 		return s.Err()
 	}
-	last := s.lastTransientLog.Load()
-	if (last == nil || time.Since(*last) >= transientLogInterval) && s.lastTransientLog.CompareAndSwap(last, new(time.Now())) {
+	if last := s.lastTransientLog.Load(); last == nil || time.Since(*last) >= transientLogInterval {
+		s.lastTransientLog.Store(new(time.Now()))
 		s.options.Logger.Warn("file operations are waiting for descriptors or memory", "error", cause)
 	}
 	s.files.evictAll()

@@ -70,14 +70,17 @@ func TestTransientErrorAtEveryOperationLosesNothing(t *testing.T) {
 			t.Parallel()
 			runCount := int64(0)
 			for isInjected := true; isInjected; runCount++ {
-				synctest.Test(t, func(t *testing.T) { isInjected = runWithTransientError(t, errno, runCount+1, duration) })
+				synctest.Test(t, func(t *testing.T) {
+					isInjected = runWithTransientError(t, errno, runCount+1, duration)
+				})
 			}
 			require.Greater(t, runCount, int64(200))
 		})
 	}
 }
 
-func runWithTransientError(t *testing.T, errno syscall.Errno, faultIndex int64, duration time.Duration) (isInjected bool) {
+// runWithTransientError reports whether the run had as many operations as faultIndex.
+func runWithTransientError(t *testing.T, errno syscall.Errno, faultIndex int64, duration time.Duration) bool {
 	h := newHarness(t, vfs.NewCrashableMem(), Options{})
 	defer func() { require.NoError(t, h.Close()) }()
 	h.vote()
