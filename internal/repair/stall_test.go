@@ -148,7 +148,7 @@ func TestHungWriteOfStoreIsReportedAsStall(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 1}, func(t *testing.T, h *harness) {
 				// The overwrites leave a dead body file, and a dead segment, whose deletion takes a
 				// commit and a flush.
-				for range 40 {
+				for range 200 {
 					h.write(h.getMembers(), h.newItem("okey", make([]byte, 1000)))
 				}
 				h.write(h.getMembers(), h.newItem("okey", make([]byte, 2<<20)))
