@@ -37,8 +37,8 @@ type Advice struct{ Blocker, NextAction string }
 func (v *View) Advise() Advice {
 	advice := v.adviseOnPeers()
 	if local := v.States[v.Self]; local.Disk == DiskStale && local.Status.IndexRebuilt {
-		advice.Blocker = "This disk is stale: its index was rebuilt from an incomplete log, so it may hold deleted objects " +
-			"and lack others. " + advice.Blocker
+		advice.Blocker = "This disk is stale: its index was rebuilt from an incomplete log, " +
+			"so it may hold deleted objects and lack others. " + advice.Blocker
 	} else if local.Disk == DiskStale {
 		advice.Blocker = "This disk is stale: it may hold deleted objects. " + advice.Blocker
 	}
@@ -78,8 +78,8 @@ func (v *View) adviseOnPeers() Advice {
 	case v.selectReferences() == 0:
 		return Advice{
 			"No member has a complete disk with which to compare it.",
-			"Start this node from a backup of its data directory, or run `plenum vouch --config FILE` to serve what is left. " +
-				"Objects whose deletes were lost then return.",
+			"Start this node from a backup of its data directory, or run `plenum vouch --config FILE` " +
+				"to serve what is left. Objects whose deletes were lost then return.",
 		}
 	}
 	return Advice{

@@ -84,7 +84,8 @@ func (a *Attempt) PlanSyncs(v *View) []int {
 	var needed cluster.Set
 	valid := a.SelectDonors(v)
 	for member := range (a.surveyed & v.GetPeers()).All() {
-		if synced := a.Syncs[member].Disk; !valid.Contains(member) || synced != DiskVoting && synced != v.States[member].Disk {
+		synced := a.Syncs[member].Disk
+		if !valid.Contains(member) || synced != DiskVoting && synced != v.States[member].Disk {
 			needed.Add(member)
 		}
 	}

@@ -18,7 +18,8 @@ func runAttempt(v *View) (attempt *Attempt, isComplete bool) {
 	}
 	for _, member := range attempt.PlanSyncs(v) {
 		if !attempt.IsComplete(v, v.Members) {
-			attempt.Syncs[member] = CompletedSync{Disk: v.States[member].Disk, Incarnation: testIncarnation, Mark: uint64(member)}
+			disk := v.States[member].Disk
+			attempt.Syncs[member] = CompletedSync{Disk: disk, Incarnation: testIncarnation, Mark: uint64(member)}
 		}
 	}
 	return attempt, attempt.IsComplete(v, v.Members)

@@ -69,7 +69,7 @@ func TestJudgeRecord(t *testing.T) {
 }
 
 func TestPlanDropPass(t *testing.T) {
-	keep := func(*View) {}
+	keep, emptyRebuild := func(*View) {}, replica.StatusReply{IndexRebuilt: true}
 	for name, test := range map[string]struct {
 		disks      string
 		change     func(*View)
@@ -84,7 +84,7 @@ func TestPlanDropPass(t *testing.T) {
 		"all stale":          {"SS", keep, nil, false},
 		"all stale, vouched": {"SS", func(v *View) { v.vouch() }, nil, true},
 		"no records":         {"S--", func(v *View) { v.States[0].Status.Digest.Count = 0 }, nil, true},
-		"no records left":    {"S", func(v *View) { v.States[0].Status = &replica.StatusReply{IndexRebuilt: true} }, nil, false},
+		"no records left":    {"S", func(v *View) { *v.States[0].Status = emptyRebuild }, nil, false},
 	} {
 		v := newView(test.disks)
 		test.change(v)

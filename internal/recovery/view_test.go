@@ -24,7 +24,8 @@ func newView(disks string) *View {
 		v.Names, v.Known[member] = append(v.Names, fmt.Sprint("node", member)), testIncarnation
 		if disk := DiskState(strings.IndexRune(diskLetters, letter)); disk != DiskUnreachable {
 			header := replica.Header{Incarnation: testIncarnation, DiskEpoch: record.Epoch{Incarnation: 2}}
-			v.States[member] = Member{Disk: disk, Status: &replica.StatusReply{Header: header, Digest: record.Digest{Count: 1}}}
+			status := &replica.StatusReply{Header: header, Digest: record.Digest{Count: 1}}
+			v.States[member] = Member{Disk: disk, Status: status}
 		}
 	}
 	return v
@@ -58,7 +59,8 @@ func forEachCluster(visit func(disks string)) {
 func TestClassifyDisk(t *testing.T) {
 	low, high := record.Epoch{Incarnation: 2, Counter: 1}, record.Epoch{Incarnation: 2, Counter: 2}
 	type status = replica.StatusReply
-	voting := replica.Header{Voting: true}
+	voting, purged := replica.Header{Voting: true}, status{MinEpochs: record.Epochs{high}}
+	sawLow, sawHigh := status{Checkpoints: record.Epochs{low}}, status{Checkpoints: record.Epochs{high}}
 	for name, test := range map[string]struct {
 		status   *status
 		known    status
@@ -66,15 +68,15 @@ func TestClassifyDisk(t *testing.T) {
 	}{
 		"no reply":           {nil, status{}, DiskUnreachable},
 		"failed store":       {&status{Failed: true}, status{}, DiskUnreachable},
-		"voter":              {&status{Header: voting, Checkpoint: high}, status{Checkpoints: record.Epochs{low}}, DiskVoting},
-		"rebooted":           {&status{Checkpoint: high}, status{Checkpoints: record.Epochs{high}}, DiskIntact},
+		"voter":              {&status{Header: voting, Checkpoint: high}, sawLow, DiskVoting},
+		"rebooted":           {&status{Checkpoint: high}, sawHigh, DiskIntact},
 		"new":                {&status{DataLost: true}, status{}, DiskNew},
-		"wiped":              {&status{DataLost: true}, status{Checkpoints: record.Epochs{low}}, DiskRolledBack},
-		"restored":           {&status{Checkpoint: low}, status{Checkpoints: record.Epochs{high}}, DiskRolledBack},
+		"wiped":              {&status{DataLost: true}, sawLow, DiskRolledBack},
+		"restored":           {&status{Checkpoint: low}, sawHigh, DiskRolledBack},
 		"known to be old":    {&status{RolledBack: true, DataLost: true}, status{}, DiskRolledBack},
 		"known to be stale":  {&status{Header: replica.Header{Stale: true}}, status{}, DiskStale},
-		"older than a purge": {&status{Header: replica.Header{DiskEpoch: low}}, status{MinEpochs: record.Epochs{high}}, DiskStale},
-		"memory snapshot":    {&status{Header: voting, Checkpoint: low}, status{Checkpoints: record.Epochs{high}}, DiskStale},
+		"older than a purge": {&status{Header: replica.Header{DiskEpoch: low}}, purged, DiskStale},
+		"memory snapshot":    {&status{Header: voting, Checkpoint: low}, sawHigh, DiskStale},
 	} {
 		require.Equal(t, test.expected, ClassifyDisk(0, test.status, &test.known), name)
 	}

@@ -135,7 +135,9 @@ func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) er
 
 // revertWrite replaces the write lost by the record that found names, unless
 // this member has stopped voting under incarnation.
-func (r *Repairer) revertWrite(ctx context.Context, lost record.KeyVersion, found recovery.DamageDecision, incarnation uint64) error {
+func (r *Repairer) revertWrite(
+	ctx context.Context, lost record.KeyVersion, found recovery.DamageDecision, incarnation uint64,
+) error {
 	target := revertTarget{r.local, r, lost, incarnation}
 	if found.Version.IsZero() {
 		_, err := target.Apply(ctx, &replica.ApplyRequest{Origin: r.cluster.CaptureOrigin()})

@@ -42,7 +42,7 @@ func (r *Repairer) runRecovery(ctx context.Context) {
 			}
 			run.setAdvice(recovery.Advice{
 				Blocker:    lastFailure,
-				NextAction: "Recovery retries by itself. If this persists, see the logs of this node and of the named member.",
+				NextAction: "Recovery retries by itself. If this persists, see the logs of this node and the named one.",
 			})
 		}
 		_ = sleep(ctx, r.options.RecoveryInterval)
@@ -149,7 +149,8 @@ func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recove
 	case !donor.isCurrent():
 		return nil, errLocalChanged
 	case c.isSuperseded(member, donor.status.Incarnation),
-		!donor.isVoter() && (selected.Disk == recovery.DiskVoting || donor.status.Incarnation != selected.Status.Incarnation):
+		!donor.isVoter() && selected.Disk == recovery.DiskVoting,
+		!donor.isVoter() && donor.status.Incarnation != selected.Status.Incarnation:
 		return nil, errDonorChanged
 	}
 	return donor, c.mergeStatus(ctx, donor.status)

@@ -55,7 +55,8 @@ func (r *Repairer) proveVotes(ctx context.Context, span record.VersionRange, par
 
 func (r *Repairer) proveVotesByKey(ctx context.Context, span record.VersionRange, voters cluster.Set) error {
 	for span.Start != span.End {
-		page, err := call(ctx, r, r.cluster.Self, replica.Replica.Scan, &replica.ScanRequest{Range: span, Limit: surveyBatchSize})
+		request := &replica.ScanRequest{Range: span, Limit: surveyBatchSize}
+		page, err := call(ctx, r, r.cluster.Self, replica.Replica.Scan, request)
 		if err != nil || len(page.Keys) == 0 {
 			return err
 		}

@@ -355,3 +355,51 @@ func TestCorruptLastWriteDoesNotPassAsTorn(t *testing.T) {
 		require.ErrorIs(s.t, err, quorum.ErrDamaged)
 	})
 }
+
+// Every combination of faults on two of three nodes, with backups from before and after a
+// purge. C has every write, so at most one vouch must restore exactly that state.
+func TestOneCurrentDiskRestoresTheCluster(t *testing.T) {
+	t.Parallel()
+	faults := []string{"reboot", "wipe", "gap", "older backup", "newer backup"}
+	for index := range 2 * len(faults) * len(faults) {
+		chosen := []string{faults[index%len(faults)], faults[index/len(faults)%len(faults)]}
+		rebootsAll := index >= len(faults)*len(faults)
+		t.Run(fmt.Sprintf("%s, %s, power loss %t", chosen[0], chosen[1], rebootsAll), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, 3, func(s *script) {
+				s.write(nodeA, "o/kept", "kept")
+				backups := map[string][]testcluster.Disk{}
+				for _, name := range []string{"older backup", "newer backup"} {
+					s.write(nodeA, "o/"+name, "deleted")
+					backups[name] = s.copyDisks([]int{nodeA, nodeB})
+					s.write(nodeA, "o/"+name, absent)
+					s.requireFinalValue("o/"+name, absent)
+				}
+				s.write(nodeA, gapKey, "filler")
+				s.write(nodeA, key, "latest")
+				for member, fault := range chosen {
+					switch node := s.Nodes[member]; fault {
+					case "gap":
+						s.corruptIndexes([]int{member}, true)
+					case "reboot":
+						node.LosePower()
+						node.Start()
+					case "wipe":
+						node.WipeDisk()
+						node.Start()
+					default:
+						s.rebootFrom(member, backups[fault][member])
+					}
+				}
+				if rebootsAll {
+					s.rebootAll()
+				}
+				s.StartRepair()
+				s.followAdvice()
+				s.requireFinalValue(key, "latest")
+				require.Equal(s.t, []string{gapKey, "o/kept", key}, s.listKeys(nodeA, 10))
+				s.requireDataLossReport(!slices.Contains(chosen, "reboot"))
+			})
+		})
+	}
+}
