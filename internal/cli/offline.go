@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,8 +21,23 @@ const offlineCacheSize = 128 << 20
 
 // bindDataDirectory makes command call run with the store that --data-dir or else --config names.
 func bindDataDirectory(command *cobra.Command, run func(arguments []string, options store.Options) error) *cobra.Command {
+	bodyDirectories := command.Flags().StringArray("body-dir", nil,
+		"a body `DIR`, once for each disk (default: those in the configuration, or with --data-dir those last used)")
+	runWithStorage := func(arguments []string, storage config.Storage) error {
+		if len(*bodyDirectories) > 0 {
+			storage.BodyDirectories = *bodyDirectories
+		}
+		for _, path := range *bodyDirectories {
+			if info, err := os.Stat(path); err != nil || !info.IsDir() {
+				return fmt.Errorf("--body-dir %q: %w", path, cmp.Or[error](err, syscall.ENOTDIR))
+			}
+		}
+		return run(arguments, store.Options{
+			Directory: storage.DataDirectory, BodyDirectories: storage.BodyDirectories, CacheBytes: offlineCacheSize,
+		})
+	}
 	bindConfig(command, func(arguments []string, settings *config.Config) error {
-		return run(arguments, store.Options{Directory: settings.Storage.DataDirectory, CacheBytes: offlineCacheSize})
+		return runWithStorage(arguments, settings.Storage)
 	})
 	directory := command.Flags().String("data-dir", "", "the data `DIR`, to work without a configuration file")
 	command.MarkFlagsMutuallyExclusive("config", "data-dir")
@@ -28,7 +46,7 @@ func bindDataDirectory(command *cobra.Command, run func(arguments []string, opti
 		if *directory == "" {
 			return runWithConfig(command, arguments)
 		}
-		return run(arguments, store.Options{Directory: *directory, CacheBytes: offlineCacheSize})
+		return runWithStorage(arguments, config.Storage{DataDirectory: *directory})
 	}
 	return command
 }
@@ -55,9 +73,9 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Check a stopped node's data directory",
-		Long: `Check every checksum and digest in a stopped node's data directory, and that its
-index, log and blobs belong together. Nothing is modified. The exit status is 1
-if anything is damaged or missing.`,
+		Long: `Check every checksum and digest in a stopped node's data and body directories, and
+that its index, log, body files and blobs belong together. Nothing is modified. The
+exit status is 1 if anything is damaged or missing.`,
 	}
 	return bindDataDirectory(command, func(_ []string, options store.Options) error {
 		report, err := store.Verify(command.Context(), options)

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -95,4 +96,44 @@ func TestVerifyAndExportFailOnCopyThatLacksItsLastSegment(t *testing.T) {
 	output, err = runCommand("export", t.TempDir(), "--data-dir", copied)
 	require.ErrorContains(t, err, "stale or incomplete")
 	require.Contains(t, output, "Objects exported: 1 ")
+}
+
+func TestVerifyAndExportFindBodyDirectories(t *testing.T) {
+	cluster, directories := createDevCluster(t, 1), []string{t.TempDir(), t.TempDir()}
+	settings := cluster.loadConfig(0)
+	settings.Storage.BodyDirectories = directories
+	require.NoError(t, settings.Write(cluster.getConfigPath(0)))
+	cluster.start()
+	client, body := cluster.newClient(), strings.Repeat("tile", 1<<15)
+	putTile(t, client, "small")
+	for index := range 8 {
+		_, err := client.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: new("tiles"), Key: new(strconv.Itoa(index)), Body: strings.NewReader(body),
+		})
+		require.NoError(t, err)
+	}
+	cluster.stop()
+	requireIntact := func(flags ...string) {
+		output, err := runCommand(append([]string{"verify"}, flags...)...)
+		require.NoError(t, err, output)
+		directory := t.TempDir()
+		output, err = runCommand(append([]string{"export", directory}, flags...)...)
+		require.NoError(t, err, output)
+		require.Contains(t, output, "Objects exported: 9 ")
+		require.Equal(t, []string{body}, readLines(t, filepath.Join(directory, "tiles", "7")))
+	}
+	dataFlag := "--data-dir=" + settings.Storage.DataDirectory
+	requireIntact("--config", cluster.getConfigPath(0))
+	requireIntact(dataFlag)
+
+	moved := filepath.Join(t.TempDir(), "moved,disk")
+	require.NoError(t, os.Rename(directories[1], moved))
+	requireIntact(dataFlag, "--body-dir", moved, "--body-dir", directories[0])
+	output, err := runCommand("verify", "--config", cluster.getConfigPath(0))
+	require.ErrorContains(t, err, "problems found")
+	require.Contains(t, output, directories[1])
+	_, err = runCommand("export", t.TempDir(), dataFlag)
+	require.Error(t, err)
+	_, err = runCommand("verify", dataFlag, "--body-dir", directories[1])
+	require.ErrorContains(t, err, "--body-dir")
 }

@@ -64,9 +64,10 @@ type Admin struct {
 
 // Storage configures the local store.
 type Storage struct {
-	DataDirectory    string `toml:"data_directory" comment:"Relative paths are relative to this file's directory."`
-	WitnessDirectory string `toml:"witness_directory" comment:"Must be memory-backed. Empty selects /dev/shm/plenum-UID."`
-	IndexCacheSize   Size   `toml:"index_cache_size"`
+	DataDirectory    string   `toml:"data_directory" comment:"Relative paths are relative to this file's directory."`
+	BodyDirectories  []string `toml:"body_directories" comment:"One existing directory for each disk of bodies. Empty selects data_directory."`
+	WitnessDirectory string   `toml:"witness_directory" comment:"Must be memory-backed. Empty selects /dev/shm/plenum-UID."`
+	IndexCacheSize   Size     `toml:"index_cache_size"`
 }
 
 // Repair configures background work. A zero value selects the default of

@@ -87,6 +87,35 @@ func TestErrorNamesKeyAndLineAndNoSecret(t *testing.T) {
 	}
 }
 
+func TestBodyDirectoriesAreResolvedAndMustBeApart(t *testing.T) {
+	load := func(list string) (*Config, error) {
+		return Load(writeDocument(t, minimalDocument+"[storage]\nbody_directories = "+list+"\n"))
+	}
+	config, err := load(`["disk-1", "disk-10", "/srv/a/../b/", "data/bodies", "data-2"]`)
+	require.NoError(t, err)
+	base := filepath.Dir(config.Storage.DataDirectory)
+	require.Equal(t, []string{base + "/disk-1", base + "/disk-10", "/srv/b", base + "/data/bodies", base + "/data-2"},
+		config.Storage.BodyDirectories)
+
+	for list, expected := range map[string]string{
+		`"/srv/a"`:                             "cannot decode",
+		`[1]`:                                  "cannot decode",
+		`[""]`:                                 "expected a path",
+		`["/a\nb"]`:                            "without control characters",
+		`["a", "./a/"]`:                        "/a is listed twice",
+		`["/srv/a", "/srv/a/b"]`:               "/srv/a and /srv/a/b are nested",
+		`["/srv/a/b", "/srv/a"]`:               "/srv/a/b and /srv/a are nested",
+		`["data"]`:                             "is or contains storage.data_directory",
+		`["/"]`:                                "is or contains storage.data_directory",
+		`["data/index"]`:                       "is inside storage.data_directory",
+		"[" + strings.Repeat(`"a",`, 25) + "]": "expected at most 24 directories, got 25",
+	} {
+		_, err := load(list)
+		require.ErrorContains(t, err, ":12: storage.body_directories: ")
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func TestLoadRefusesFileThatOthersCanRead(t *testing.T) {
 	path := writeDocument(t, minimalDocument)
 	require.NoError(t, os.Chmod(path, 0o640))

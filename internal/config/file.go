@@ -33,28 +33,39 @@ func Load(path string) (*Config, error) {
 	if len(listKeys(document)) == 0 {
 		return nil, fmt.Errorf("%s is empty: copy this node's file from the output of plenum init", path)
 	}
-	if invalid := config.validate(); invalid != nil {
-		for _, key := range listKeys(document) {
-			if key.name == invalid.key {
-				return nil, fmt.Errorf("%s:%d: %w", path, key.line, invalid)
-			}
+	invalid := config.validate()
+	if invalid == nil {
+		directory, err := filepath.Abs(filepath.Dir(path))
+		if err != nil {
+			return nil, err
 		}
-		return nil, fmt.Errorf("%s: %w", path, invalid)
+		config.resolvePaths(directory)
+		invalid = config.Storage.validateBodyDirectories()
 	}
-	directory, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, err
+	if invalid == nil {
+		return config, nil
 	}
-	for _, value := range []*string{
-		&config.Storage.DataDirectory, &config.Storage.WitnessDirectory, &config.S3.TLSCertificateFile, &config.S3.TLSKeyFile,
-	} {
-		if filepath.IsAbs(*value) {
-			*value = filepath.Clean(*value)
-		} else if *value != "" {
-			*value = filepath.Join(directory, *value)
+	for _, key := range listKeys(document) {
+		if key.name == invalid.key {
+			return nil, fmt.Errorf("%s:%d: %w", path, key.line, invalid)
 		}
 	}
-	return config, nil
+	return nil, fmt.Errorf("%s: %w", path, invalid)
+}
+
+// resolvePaths makes each path that is set clean, and absolute in relation to directory.
+func (c *Config) resolvePaths(directory string) {
+	paths := []*string{&c.Storage.DataDirectory, &c.Storage.WitnessDirectory, &c.S3.TLSCertificateFile, &c.S3.TLSKeyFile}
+	for index := range c.Storage.BodyDirectories {
+		paths = append(paths, &c.Storage.BodyDirectories[index])
+	}
+	for _, path := range paths {
+		if filepath.IsAbs(*path) {
+			*path = filepath.Clean(*path)
+		} else if *path != "" {
+			*path = filepath.Join(directory, *path)
+		}
+	}
 }
 
 // Write creates or replaces the file at path.

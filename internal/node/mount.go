@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,35 +15,86 @@ import (
 	"plenum/internal/config"
 )
 
-// mountRecord remembers, on another file system, that a data directory was on a mounted one. It names no device, so
+// mountRecord remembers, on another file system, that a directory was on a mounted one. It names no device, so
 // any disk that is mounted in the same directory passes.
 type mountRecord struct {
-	DataDirectory string `json:"data_directory"`
-	MountPoint    string `json:"mount_point"`
+	Directory  string `json:"directory"`
+	MountPoint string `json:"mount_point"`
 }
 
-// checkMount fails if the file system that last held the data directory is not mounted, and otherwise records it.
-func checkMount(settings *config.Config, logger *slog.Logger) error {
-	if settings.StateDirectory == "" {
+// guardedDirectory is a directory that must not fall back to the file system below its mount point.
+type guardedDirectory struct {
+	// label precedes path in errors.
+	label, path string
+	// recordName is the file of its mountRecord in the state directory.
+	recordName string
+	// actions are what the operator can do about a missing mount, besides deleting the record.
+	actions string
+}
+
+// checkDataMount is checkMount for the data directory.
+func checkDataMount(settings *config.Config, logger *slog.Logger) error {
+	directory := guardedDirectory{
+		label: "storage.data_directory", path: settings.Storage.DataDirectory, recordName: settings.Name + ".mount",
+		actions: "mount the disk",
+	}
+	if err := directory.checkMount(settings.StateDirectory, logger); err != nil || settings.StateDirectory == "" {
+		return err
+	}
+	if _, err := os.Stat(directory.path); errors.Is(err, fs.ErrNotExist) && findMountPoint(directory.path) == "/" {
+		logger.Warn("creating storage.data_directory on the root file system; if it belongs on a disk of its own, "+
+			"stop the node, delete the directory and mount the disk", "directory", directory.path)
+	}
+	return nil
+}
+
+// checkBodyMounts fails unless each body directory exists and passes checkMount.
+func checkBodyMounts(settings *config.Config, logger *slog.Logger) error {
+	const removal = "remove it from " + config.BodyDirectoriesKey + " if its disk is dead"
+	pathsByDevice := map[uint64]string{}
+	for _, path := range settings.Storage.BodyDirectories {
+		if filepath.Dir(path) == settings.Storage.DataDirectory {
+			continue // The store creates this one, and checkDataMount covers it.
+		}
+		hash := sha256.Sum256([]byte(path))
+		directory := guardedDirectory{
+			label: "the body directory", path: path, recordName: fmt.Sprintf("%s.%x.mount", settings.Name, hash[:8]),
+			actions: "mount the disk, " + removal,
+		}
+		if err := directory.checkMount(settings.StateDirectory, logger); err != nil {
+			return err
+		}
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("the body directory %s does not exist: mount its disk and create it, or %s", path, removal)
+		}
+		device := getDevice(path)
+		if other, isShared := pathsByDevice[device]; isShared {
+			logger.Warn("two body directories are on one file system, so they fail together and the status counts "+
+				"its free space twice", "directory", path, "other_directory", other)
+		}
+		pathsByDevice[device] = path
+	}
+	return nil
+}
+
+// checkMount fails if the file system that last held d is not mounted, and otherwise records it in stateDirectory.
+func (d guardedDirectory) checkMount(stateDirectory string, logger *slog.Logger) error {
+	if stateDirectory == "" {
 		return nil
 	}
-	directory, path := settings.Storage.DataDirectory, filepath.Join(settings.StateDirectory, settings.Name+".mount")
-	current := mountRecord{DataDirectory: directory, MountPoint: findMountPoint(directory)}
+	path := filepath.Join(stateDirectory, d.recordName)
+	current := mountRecord{Directory: d.path, MountPoint: findMountPoint(d.path)}
 	recorded, err := readMountRecord(path)
 	if err != nil {
-		return fmt.Errorf("read %s: %w; check that the data disk is mounted, and delete that file", path, err)
+		return fmt.Errorf("read %s: %w; check that the disk of %s is mounted, and delete that file", path, err, d.path)
 	}
-	// Both mount points are prefixes of directory.
-	if recorded.DataDirectory == directory && len(current.MountPoint) < len(recorded.MountPoint) {
-		return fmt.Errorf("no disk is mounted at %s, so storage.data_directory %s would fill the file system at %s: "+
-			"mount the disk, or delete %s to store the data there", recorded.MountPoint, directory, current.MountPoint, path)
-	}
-	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) && current.MountPoint == "/" {
-		logger.Warn("creating storage.data_directory on the root file system; if it belongs on a disk of its own, "+
-			"stop the node, delete the directory and mount the disk", "directory", directory)
+	// Both mount points are prefixes of d.path.
+	if recorded.Directory == d.path && len(current.MountPoint) < len(recorded.MountPoint) {
+		return fmt.Errorf("no disk is mounted at %s, so %s %s would fill the file system at %s: "+
+			"%s, or delete %s to store the data there", recorded.MountPoint, d.label, d.path, current.MountPoint, d.actions, path)
 	}
 	// A record on the data's own file system would disappear with it.
-	if recorded == current || getDevice(settings.StateDirectory) == getDevice(directory) {
+	if recorded == current || getDevice(stateDirectory) == getDevice(d.path) {
 		return nil
 	}
 	data, err := json.Marshal(current)
@@ -51,7 +103,7 @@ func checkMount(settings *config.Config, logger *slog.Logger) error {
 	}
 	if err != nil {
 		logger.Warn("cannot record the data disk's mount point, so a later start cannot notice that it is missing; "+
-			"pass a writable --state-dir", "error", err)
+			"pass a writable --state-dir", "directory", d.path, "error", err)
 	}
 	return nil
 }

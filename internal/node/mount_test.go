@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"plenum/internal/admin"
+	"plenum/internal/config"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,6 +27,13 @@ func unmountDisk(t *testing.T, path string) {
 	require.NoError(t, os.Mkdir(path, 0o700))
 }
 
+// runRefused returns the error of a node that must not start.
+func runRefused(t *testing.T, settings *config.Config) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	return Run(ctx, settings, slog.New(slog.DiscardHandler))
+}
+
 func TestNodeRefusesEmptyMountPointAndRefillsEmptyDisk(t *testing.T) {
 	nodes := newCluster(t, 3)
 	node, mountPoint := nodes[0], filepath.Join(t.TempDir(), "disk")
@@ -37,18 +45,13 @@ func TestNodeRefusesEmptyMountPointAndRefillsEmptyDisk(t *testing.T) {
 		node.waitForStatus(func(status *admin.Status) bool { return status.Nodes[0].ObjectCount == 1 })
 		require.NoError(t, node.stop())
 	}
-	runRefused := func() error {
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel()
-		return Run(ctx, node.settings, slog.New(slog.DiscardHandler))
-	}
 	mountEmptyDisk(t, mountPoint)
 	startNodes(nodes)
 	node.putTile()
 	require.NoError(t, node.stop())
 
 	unmountDisk(t, mountPoint)
-	err := runRefused()
+	err := runRefused(t, node.settings)
 	require.ErrorContains(t, err, "no disk is mounted at "+mountPoint)
 	require.ErrorContains(t, err, "delete "+recordPath)
 	require.NoDirExists(t, node.settings.Storage.DataDirectory)
@@ -58,7 +61,7 @@ func TestNodeRefusesEmptyMountPointAndRefillsEmptyDisk(t *testing.T) {
 
 	unmountDisk(t, mountPoint)
 	require.NoError(t, os.WriteFile(recordPath, []byte("{"), 0o600))
-	require.ErrorContains(t, runRefused(), "read "+recordPath)
+	require.ErrorContains(t, runRefused(t, node.settings), "read "+recordPath)
 	require.NoError(t, os.Remove(recordPath))
 	restartAndRecover()
 	require.NoFileExists(t, recordPath)
@@ -76,4 +79,32 @@ func TestNodeStartsWithoutWritingPIDFileOrMountRecord(t *testing.T) {
 	node.putTile()
 	require.Contains(t, node.readLog(), "cannot write the pid file")
 	require.Contains(t, node.readLog(), "cannot record the data disk's mount point")
+}
+
+func TestNodeRefusesMissingBodyMountAndStartsWithoutDeadDisk(t *testing.T) {
+	nodes := newCluster(t, 3)
+	node, directories := nodes[0], []string{filepath.Join(t.TempDir(), "a"), filepath.Join(t.TempDir(), "b")}
+	node.settings.StateDirectory, node.settings.Storage.BodyDirectories = t.TempDir(), directories
+	mountEmptyDisk(t, directories[0])
+	require.ErrorContains(t, runRefused(t, node.settings), "the body directory "+directories[1]+" does not exist")
+
+	mountEmptyDisk(t, directories[1])
+	startNodes(nodes)
+	node.waitForStatus(func(status *admin.Status) bool { return len(status.Nodes[0].BodyDisks) == 2 })
+	require.Contains(t, node.readLog(), "two body directories are on one file system")
+	require.NoError(t, node.stop())
+
+	unmountDisk(t, directories[1])
+	err := runRefused(t, node.settings)
+	require.ErrorContains(t, err, "no disk is mounted at "+directories[1])
+	require.ErrorContains(t, err, "remove it from storage.body_directories")
+	entries, err := os.ReadDir(directories[1])
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	node.settings.Storage.BodyDirectories = directories[:1]
+	node.start()
+	waitUntilVoting(nodes)
+	node.putTile()
+	node.waitForStatus(func(status *admin.Status) bool { return len(status.Nodes[0].BodyDisks) == 1 })
 }

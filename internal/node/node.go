@@ -53,6 +53,10 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 	logger.Info("divided the limit on open files", "s3_connections", descriptors.s3Connections,
 		"admin_connections", descriptors.adminConnections, "store_files", descriptors.storeFiles)
+	// Only at the start: a body disk that is lost later must not end the process when the store is reopened.
+	if err := checkBodyMounts(settings, logger); err != nil {
+		return err
+	}
 	traffic := admin.NewTraffic()
 	for {
 		n := &node{settings: settings, logger: logger, descriptors: descriptors}
@@ -75,7 +79,7 @@ func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := checkMount(n.settings, n.logger); err != nil {
+	if err := checkDataMount(n.settings, n.logger); err != nil {
 		return err
 	}
 	if n.store, err = OpenStore(n.settings, n.logger); err != nil {
@@ -129,14 +133,15 @@ func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, erro
 		return nil, err
 	}
 	return store.Open(store.Options{
-		Directory:    settings.Storage.DataDirectory,
-		Witness:      witness,
-		ClusterID:    settings.Cluster.ID,
-		Member:       settings.GetMemberIndex(),
-		MemberCount:  len(settings.Members),
-		CacheBytes:   settings.Storage.IndexCacheSize.Bytes,
-		MaxOpenFiles: descriptors.storeFiles,
-		Logger:       logger,
+		Directory:       settings.Storage.DataDirectory,
+		BodyDirectories: settings.Storage.BodyDirectories,
+		Witness:         witness,
+		ClusterID:       settings.Cluster.ID,
+		Member:          settings.GetMemberIndex(),
+		MemberCount:     len(settings.Members),
+		CacheBytes:      settings.Storage.IndexCacheSize.Bytes,
+		MaxOpenFiles:    descriptors.storeFiles,
+		Logger:          logger,
 	})
 }
 
