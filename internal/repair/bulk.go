@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,8 +18,6 @@ const (
 	// in it, and this member at most one for every bulkOverlap of them.
 	bulkThreshold = 1000
 	bulkOverlap   = 8
-	// chunkSize is about the most records that one worker takes at a time.
-	chunkSize = 4096
 	// workersPerDonor lets a donor read one batch while the last one commits.
 	workersPerDonor = 2
 	// sampleSize keys of a chunk show whether it is missing or merely outdated.
@@ -33,17 +32,15 @@ const (
 // the digests show what is left. The caller compares the range again afterwards.
 func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 	r := p.repairer
-	state := r.tracker.getState()
-	donors := r.selectPeers(&state, (*peerState).isDonor)
-	if !slices.Contains(donors, p.member) {
-		donors = append(donors, p.member)
-	}
+	donors := p.selectBulkDonors()
 	group, workContext := errgroup.WithContext(ctx)
 	chunks := make(chan record.VersionRange)
-	for range workersPerDonor {
-		for _, member := range donors {
-			group.Go(func() error { return p.copyChunks(workContext, member, chunks) })
-		}
+	workerCount := workersPerDonor * len(donors)
+	if p.getChunkSize() < maxChunkSize {
+		workerCount = max(workerCount, p.repairer.getStreamCount())
+	}
+	for index := range workerCount {
+		group.Go(func() error { return p.copyChunks(workContext, donors[index%len(donors)], chunks) })
 	}
 	var planned uint64
 	err := p.splitChunks(workContext, missing, func(chunk comparison) error {
@@ -66,9 +63,30 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 	return err
 }
 
+// selectBulkDonors leaves out the donors that have lost bodies, unless all have.
+func (p *pass) selectBulkDonors() []int {
+	r := p.repairer
+	state := r.tracker.getState()
+	donors := r.selectPeers(&state, (*peerState).isDonor)
+	if !slices.Contains(donors, p.member) {
+		donors = append(donors, p.member)
+	}
+	hasLostBodies := func(member int) bool { return state.peers[member].hasLostBodies() }
+	if intact := slices.DeleteFunc(slices.Clone(donors), hasLostBodies); len(intact) > 0 {
+		return intact
+	}
+	return donors
+}
+
+// getChunkSize returns about the most records that one worker takes at a time.
+func (p *pass) getChunkSize() uint64 {
+	return uint64(p.estimateRecordCount(chunkBytes, minChunkSize, maxChunkSize))
+}
+
 // splitChunks calls emit for each chunk of a range, from the newest to the
 // oldest, except for chunks that this member does not need.
 func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(comparison) error) error {
+	chunkSize := p.getChunkSize()
 	split := int(min(max(parent.donor.Count/(chunkSize/2), 4), 4*fanOut))
 	comparisons, err := p.compare(ctx, parent.span, split)
 	if err != nil {
@@ -120,9 +138,7 @@ func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bo
 func (p *pass) copyChunks(ctx context.Context, member int, chunks <-chan record.VersionRange) error {
 	donor := p.session
 	if member != p.member {
-		if other, err := p.repairer.openSession(ctx, member); err == nil && other.isVoter() {
-			other.isCurrent, donor = p.isCurrent, other
-		}
+		donor = cmp.Or(p.openOtherVoter(ctx, member), donor)
 	}
 	for chunk := range chunks {
 		for chunk.Start != chunk.End {
@@ -142,7 +158,7 @@ func (p *pass) copyChunks(ctx context.Context, member int, chunks <-chan record.
 
 // copyBatch copies the first records of span, and returns the version after them.
 func (s *session) copyBatch(ctx context.Context, span record.VersionRange) (record.Version, error) {
-	reply, err := s.fetch(ctx, replica.FetchRequest{Range: &span, Limit: fetchRecordLimit})
+	reply, err := s.fetch(ctx, replica.FetchRequest{Range: &span})
 	if err != nil {
 		return record.Version{}, err
 	}

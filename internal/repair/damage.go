@@ -35,14 +35,15 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 			continue
 		}
 		var failure error
+		group := r.newRepairGroup()
 		err = forEachDamagePage(ctx, r.local.ListDamage, func(lost []record.KeyVersion) error {
 			// A page that fails must not keep later pages from being repaired.
-			if err := r.resolveDamage(ctx, lost, false); err != nil {
+			if err := r.resolveDamage(ctx, group, lost, false); err != nil {
 				failure = err
 			}
 			return ctx.Err()
 		})
-		failure = errors.Join(failure, err)
+		failure = errors.Join(failure, err, group.pulls.Wait())
 		r.logFailure(ctx, "damage repair failed", failure)
 		r.tracker.update(func(state *trackedState) { state.damageFailure = failure })
 		fullDiskPause = min(max(2*fullDiskPause, r.options.PassInterval), maxFullDiskPause)
@@ -73,8 +74,10 @@ func forEachDamagePage(
 // resolveDamage applies the resolution for each lost write. A damaged record is
 // reverted only under a new incarnation that the surveyed peers have recorded,
 // which voids this member's earlier acknowledgment of it. renewed means that
-// the incarnation began after the damage was found.
-func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, renewed bool) error {
+// the incarnation began after the damage was found. The pulls continue in group.
+func (r *Repairer) resolveDamage(
+	ctx context.Context, group *repairGroup, lost []record.KeyVersion, renewed bool,
+) error {
 	if err := r.throttle.wait(ctx, len(lost), 0); err != nil {
 		return err
 	}
@@ -106,8 +109,9 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 			}
 		}
 	}
-	_, errs := callEach(r.peers, func(member int) (struct{}, error) { return struct{}{}, r.repairKeys(ctx, member, pulls[member]) })
-	failures = errors.Join(failures, errors.Join(errs...))
+	for _, member := range r.peers {
+		group.startPull(ctx, member, pulls[member])
+	}
 	if len(afterRenewal) == 0 {
 		return failures
 	}
@@ -115,15 +119,12 @@ func (r *Repairer) resolveDamage(ctx context.Context, lost []record.KeyVersion, 
 		return before.Voting && header.Voting && header.Incarnation == before.Incarnation
 	})
 	if err == nil {
-		err = r.resolveDamage(ctx, afterRenewal, true)
+		err = r.resolveDamage(ctx, group, afterRenewal, true)
 	}
 	return errors.Join(failures, err)
 }
 
 func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) error {
-	if len(keys) == 0 {
-		return nil
-	}
 	donor, err := r.openSession(ctx, member)
 	if err != nil {
 		return err

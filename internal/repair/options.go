@@ -58,7 +58,7 @@ func (o *Options) applyDefaults() {
 		o.Now = time.Now
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.MaxBytesPerSecond = cmp.Or(o.MaxBytesPerSecond, max(1<<30, o.MinBytesPerSecond))
+	o.MaxBytesPerSecond = cmp.Or(o.MaxBytesPerSecond, max(4<<30, o.MinBytesPerSecond))
 	o.MinBytesPerSecond = cmp.Or(o.MinBytesPerSecond, min(32<<20, o.MaxBytesPerSecond))
 	o.MaxRecordsPerSecond = cmp.Or(o.MaxRecordsPerSecond, max(500_000, o.MinRecordsPerSecond))
 	o.MinRecordsPerSecond = cmp.Or(o.MinRecordsPerSecond, min(25_000, o.MaxRecordsPerSecond))

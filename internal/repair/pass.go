@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -231,14 +233,33 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 		if err != nil {
 			return changedCount, err
 		}
-		count, err := p.pullKeys(ctx, record.GetKeys(missing))
+		count, err := p.pullInGroups(ctx, record.GetKeys(missing))
 		changedCount += count
-		if err != nil && !p.deferFailure(err) {
+		if err != nil {
 			return changedCount, err
 		}
 	}
 	p.pending, p.searchingSince = p.pending[:0], time.Now()
 	return changedCount, nil
+}
+
+// pullInGroups is pullKeys in several streams, if the donor's bodies are large.
+func (p *pass) pullInGroups(ctx context.Context, keys []string) (int, error) {
+	var changedCount atomic.Int64
+	streams, ctx := errgroup.WithContext(ctx)
+	streams.SetLimit(p.repairer.getStreamCount())
+	for group := range slices.Chunk(keys, p.estimateRecordCount(groupBytes, minFetchRecordLimit, fetchRecordLimit)) {
+		streams.Go(func() error {
+			count, err := p.pullKeys(ctx, group)
+			changedCount.Add(int64(count))
+			if p.deferFailure(err) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := streams.Wait()
+	return int(changedCount.Load()), err
 }
 
 // selectMissing returns the writes that are newer than the local record.

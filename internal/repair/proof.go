@@ -2,10 +2,11 @@ package repair
 
 import (
 	"context"
+	"slices"
+
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"slices"
 )
 
 // minRangeProofItems is the batch size from which a proof compares one range digest

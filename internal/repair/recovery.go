@@ -197,7 +197,8 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *session) error
 	listDamage := func(ctx context.Context, request *replica.ListDamageRequest) (*replica.ListDamageReply, error) {
 		return callDonor(ctx, donor, replica.Replica.ListDamage, request)
 	}
-	if err := forEachDamagePage(ctx, listDamage, c.markSuspect); err != nil {
+	markPage := func(damaged []record.KeyVersion) error { return donor.markUnobtainable(ctx, damaged) }
+	if err := forEachDamagePage(ctx, listDamage, markPage); err != nil {
 		return err
 	}
 	if err := (&pass{session: donor, certifying: true}).run(ctx, record.AllVersions); err != nil {

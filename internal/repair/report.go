@@ -1,5 +1,7 @@
 package repair
 
+import "time"
+
 // Phase is what a member's repair work is doing.
 type Phase string
 
@@ -29,6 +31,8 @@ type Report struct {
 	CatchUp *Progress `json:"catch_up,omitempty"`
 	// CatchUpBytes counts the content of those records. It is nil if CatchUp is.
 	CatchUpBytes *Progress `json:"catch_up_bytes,omitempty"`
+	// CopyBack counts the records of lost body files. It is nil unless a voting member has some.
+	CopyBack *Progress `json:"copy_back,omitempty"`
 	// Stalls has the background jobs that have work to do and make no progress.
 	Stalls []Stall `json:"stalls,omitempty"`
 	// PossibleDataLoss, unless empty, says why acknowledged writes may have been
@@ -102,7 +106,7 @@ func (r *Repairer) GetReport() Report {
 	state, now := r.tracker.getState(), r.options.Now()
 	report := Report{
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
-		Scrub:             state.scrub.getProgress(now),
+		Scrub: state.scrub.getProgress(now), CopyBack: state.copyBack.getProgress(time.Now()),
 		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
 		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: r.throttle.getShare(), Counters: state.counters,
 	}

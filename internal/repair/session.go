@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/record"
@@ -12,15 +13,9 @@ import (
 	"plenum/internal/wire"
 )
 
-const (
-	// One fetch is one commit on the puller, so these limits also bound how
-	// long a client write waits behind repair.
-	fetchRecordLimit = 1024
-	fetchByteLimit   = 1 << 20
-	// fetchAttempts bounds the fetches of a key whose apply was fenced or lacked
-	// blobs. The next fetch has a newer epoch, a newer record or a damage flag.
-	fetchAttempts = 3
-)
+// fetchAttempts bounds the fetches of a key whose apply was fenced or lacked
+// blobs. The next fetch has a newer epoch, a newer record or a damage flag.
+const fetchAttempts = 3
 
 var (
 	errDonorChanged = errors.New("donor changed its state or incarnation")
@@ -38,6 +33,8 @@ type session struct {
 	isCurrent func() bool
 	// marksDamage makes each damaged or suspect item a local suspect mark.
 	marksDamage bool
+	// lastMeanBodyBytes is the mean size of the bodies in the last fetch.
+	lastMeanBodyBytes atomic.Int64
 }
 
 // openSession makes member record this member's incarnation durably.
@@ -45,6 +42,16 @@ func (r *Repairer) openSession(ctx context.Context, member int) (*session, error
 	voting := r.isVoting()
 	peer, err := r.readPeerState(ctx, member, true)
 	return &session{repairer: r, member: member, peerState: peer, isCurrent: func() bool { return r.isVoting() == voting }}, err
+}
+
+// openOtherVoter returns a session with member that ends with s, or nil unless member votes.
+func (s *session) openOtherVoter(ctx context.Context, member int) *session {
+	other, err := s.repairer.openSession(ctx, member)
+	if err != nil || !other.isVoter() {
+		return nil
+	}
+	other.isCurrent = s.isCurrent
+	return other
 }
 
 // checkHeader fails if the donor may have lost records since the session began.
@@ -71,16 +78,24 @@ func callDonor[Q wire.Message, R replica.Reply](
 	return reply, s.checkHeader(reply.GetReplyHeader())
 }
 
+// fetch sets the limits of request, and may cover only a prefix of its keys or range.
 func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*replica.FetchReply, error) {
 	if s.stale {
 		return nil, fmt.Errorf("member %s has a stale disk", s.repairer.cluster.Names[s.member])
 	}
-	request.MaxBytes, request.Background = fetchByteLimit, true
+	recordLimit, byteLimit := s.getFetchLimits()
+	request.MaxBytes, request.Background = byteLimit, true
+	if request.Range != nil {
+		request.Limit = recordLimit
+	} else {
+		request.Keys = request.Keys[:min(len(request.Keys), recordLimit)]
+	}
 	reply, err := callDonor(ctx, s, replica.Replica.Fetch, &request)
 	if err != nil {
 		return nil, err
 	}
 	byteCount := countBodyBytes(reply.Items)
+	s.lastMeanBodyBytes.Store(byteCount / int64(max(len(reply.Items), 1)))
 	s.repairer.tracker.update(func(state *trackedState) {
 		state.counters.RecordsFetched += int64(len(reply.Items))
 		state.counters.BytesPulled += byteCount
@@ -129,7 +144,7 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 		}
 		var failed []string
 		for len(keys) > 0 {
-			reply, err := s.fetch(ctx, replica.FetchRequest{Keys: keys[:min(len(keys), fetchRecordLimit)]})
+			reply, err := s.fetch(ctx, replica.FetchRequest{Keys: keys})
 			if err != nil {
 				return changedCount, err
 			}

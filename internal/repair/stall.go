@@ -117,6 +117,7 @@ func (r *Repairer) runWatchdog(ctx context.Context) {
 		jobs := r.local.GetJobStates()
 		if local, err := r.getLocalStatus(ctx); err == nil && !local.Failed {
 			jobs = append(jobs, r.getJobStates(local)...)
+			r.tracker.update(func(state *trackedState) { state.measureCopyBack(local) })
 		}
 		begun, ended := w.observeJobs(append(jobs, w.getAddedJobStates()...))
 		for _, stall := range begun {

@@ -18,6 +18,8 @@ const (
 	initialLevel  = 0.2
 	levelIncrease = 0.025
 	levelDecrease = 0.8
+	// burstDuration is how long all streams may be busy without losing their tokens.
+	burstDuration = 5 * time.Millisecond
 	// listedPerRecord is how many keys of a scan cost as much as one record.
 	listedPerRecord = 8
 )
@@ -41,11 +43,10 @@ type throttle struct {
 }
 
 func newThrottle(options *Options) *throttle {
-	// A burst is a tenth of a second at the minimum rate.
 	t := &throttle{
 		options: options,
-		bytes:   rate.NewLimiter(1, int(options.MinBytesPerSecond/10+1)),
-		records: rate.NewLimiter(1, int(options.MinRecordsPerSecond/10+1)),
+		bytes:   rate.NewLimiter(1, getMinBurst(options.MinBytesPerSecond)),
+		records: rate.NewLimiter(1, getMinBurst(options.MinRecordsPerSecond)),
 	}
 	t.setLevel(initialLevel)
 	return t
@@ -57,15 +58,18 @@ func (t *throttle) wait(ctx context.Context, recordCount int, byteCount int64) e
 	t.floorSeconds += max(float64(recordCount)/float64(t.options.MinRecordsPerSecond),
 		float64(byteCount)/float64(t.options.MinBytesPerSecond))
 	t.mutex.Unlock()
-	if err := waitForTokens(ctx, t.records, recordCount); err != nil {
+	if err := waitForTokens(ctx, t.records, t.options.MinRecordsPerSecond, recordCount); err != nil {
 		return err
 	}
-	return waitForTokens(ctx, t.bytes, int(byteCount))
+	return waitForTokens(ctx, t.bytes, t.options.MinBytesPerSecond, int(byteCount))
 }
 
-func waitForTokens(ctx context.Context, limiter *rate.Limiter, count int) error {
-	for ; count > 0; count -= limiter.Burst() {
-		if err := limiter.WaitN(ctx, min(count, limiter.Burst())); err != nil {
+// getMinBurst returns the tokens of a tenth of a second at minRate.
+func getMinBurst(minRate int64) int { return int(minRate/10 + 1) }
+
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, minRate int64, count int) error {
+	for step := getMinBurst(minRate); count > 0; count -= step {
+		if err := limiter.WaitN(ctx, min(count, step)); err != nil {
 			return err
 		}
 	}
@@ -117,9 +121,16 @@ func (t *throttle) adjust(latency float64) {
 
 func (t *throttle) setLevel(level float64) {
 	t.level = min(level, 1)
-	interpolate := func(low, high int64) rate.Limit { return rate.Limit(float64(low) + t.level*float64(high-low)) }
-	t.bytes.SetLimit(interpolate(t.options.MinBytesPerSecond, t.options.MaxBytesPerSecond))
-	t.records.SetLimit(interpolate(t.options.MinRecordsPerSecond, t.options.MaxRecordsPerSecond))
+	// The byte rates span two orders of magnitude. The square keeps the steps small where disks are slow.
+	setRate(t.bytes, t.options.MinBytesPerSecond, t.options.MaxBytesPerSecond, t.level*t.level)
+	setRate(t.records, t.options.MinRecordsPerSecond, t.options.MaxRecordsPerSecond, t.level)
+}
+
+// setRate interpolates between minRate and maxRate by share.
+func setRate(limiter *rate.Limiter, minRate, maxRate int64, share float64) {
+	limit := float64(minRate) + share*float64(maxRate-minRate)
+	limiter.SetLimit(rate.Limit(limit))
+	limiter.SetBurst(max(getMinBurst(minRate), int(limit*burstDuration.Seconds())))
 }
 
 // getShare returns the current byte rate as a fraction of the maximum.

@@ -38,6 +38,9 @@ type trackedState struct {
 	catchUpBytes meter
 	pull         pullEstimate
 
+	// copyBack counts the records of lost body files.
+	copyBack meter
+
 	// pullFailure, damageFailure and scrubFailure are the errors of the last pass,
 	// round of damage repair and scrub step.
 	pullFailure, damageFailure, scrubFailure error

@@ -1,0 +1,43 @@
+package repair
+
+// The sizes of fetches and of the work of one stream follow the size of the bodies (journal/copy-rate.md).
+const (
+	// One fetch is one commit on the puller, so these limits also bound how
+	// long a client write waits behind repair.
+	fetchRecordLimit = 1024
+	fetchByteLimit   = 1 << 20
+	// Bodies with a mean size of largeBodyBytes go to body files, and add little to a commit.
+	largeBodyBytes      = 64 << 10
+	largeFetchByteLimit = 4 << 20
+	minFetchRecordLimit = 32
+	// A large fetch has the bytes that the throttle allows in 1/fetchesPerSecond, which keeps a slow copy smooth.
+	fetchesPerSecond = 200
+
+	// A stream takes about chunkBytes of a bulk copy at a time, and groupBytes of listed keys.
+	chunkBytes, minChunkSize, maxChunkSize = 128 << 20, 256, 4096
+	groupBytes                             = 16 << 20
+	// maxStreamCount streams keep several disks and cores busy, even with few donors.
+	maxStreamCount, streamBytesPerSecond = 12, 64 << 20
+)
+
+// getFetchLimits follows the last reply. The donor looks up every requested record, also those
+// beyond the byte limit.
+func (s *session) getFetchLimits() (recordLimit int, byteLimit int64) {
+	meanBytes := s.lastMeanBodyBytes.Load()
+	byteLimit = fetchByteLimit
+	if meanBytes >= largeBodyBytes {
+		byteLimit = min(max(int64(s.repairer.throttle.bytes.Limit())/fetchesPerSecond, byteLimit), largeFetchByteLimit)
+	}
+	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit)), byteLimit
+}
+
+// estimateRecordCount returns how many of the donor's objects have byteCount bytes, from low to high.
+func (s *session) estimateRecordCount(byteCount int64, low, high int) int {
+	meanBytes := s.status.LiveBytes / max(int64(s.status.ObjectCount), 1)
+	return int(min(max(byteCount/max(meanBytes, 1), int64(low)), int64(high)))
+}
+
+// getStreamCount returns how many concurrent fetches of large bodies the throttle's ceiling needs.
+func (r *Repairer) getStreamCount() int {
+	return int(min(max(r.options.MaxBytesPerSecond/streamBytesPerSecond, 1), maxStreamCount))
+}
