@@ -34,8 +34,16 @@ groups:
           summary: "{{ $labels.instance }} does not answer on its admin port."
           action: Check the host and the plenum service.
 
+      - alert: PlenumBodyDiskLost
+        expr: plenum_body_disk_state{state=~"failed|missing"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Body disk {{ $labels.path }} of {{ $labels.instance }} is {{ $labels.state }}."
+          action: Mount or replace it, as plenum status says. The node serves meanwhile.
+
       - alert: PlenumCriticalCondition
-        expr: max by (code, member) (plenum_condition{severity="critical", code!~"no_majority|possible_data_loss"})
+        expr: max by (code, member) (plenum_condition{severity="critical", code!~"no_majority|possible_data_loss|body_disk_failed|body_disk_missing"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -43,7 +51,7 @@ groups:
           action: Do what plenum status says.
 
       - alert: PlenumWarningCondition
-        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up|stalled"})
+        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up|copying_back|stalled"})
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -59,7 +67,7 @@ groups:
           action: plenum status names the job and the cause.
 
       - alert: PlenumCatchUpSlow
-        expr: max by (member) (plenum_condition{code=~"recovering|catching_up"})
+        expr: max by (member) (plenum_condition{code=~"recovering|catching_up|copying_back"})
         for: 6h
         labels: {severity: warning}
         annotations:
@@ -78,7 +86,7 @@ groups:
         expr: increase(plenum_repair_repaired_records_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} replaced corrupt records from its peers."
+          summary: "{{ $labels.instance }} replaced corrupt or lost records from its peers."
           action: No data was lost. Check the disk's health.
 
       - alert: PlenumServerErrors

@@ -61,3 +61,18 @@ tests:
           - {labels: 'ALERTS{alertname="PlenumNoFailureTolerance", alertstate="firing", severity="critical"}', value: 1}
           - {labels: 'ALERTS{alertname="PlenumStalled", alertstate="firing", severity="warning", member="b"}', value: 1}
           - {labels: 'ALERTS{alertname="PlenumWarningCondition", alertstate="firing", severity="warning", code="configuration_differs", member="c"}', value: 1}
+
+  - name: a failed body disk raises one alert with its path, and the copy-back none
+    interval: 1m
+    input_series:
+      - {series: 'plenum_ready{job="plenum", instance="a"}', values: 1x30}
+      - {series: 'plenum_body_disk_state{instance="a", path="/b", state="ok"}', values: 1x30}
+      - {series: 'plenum_body_disk_state{instance="a", path="/c", state="failed"}', values: _x5 1x25}
+      - {series: 'plenum_condition{instance="a", code="body_disk_failed", severity="critical", member="a"}', values: _x5 1x25}
+      - {series: 'plenum_condition{instance="a", code="copying_back", severity="warning", member="a"}', values: _x5 1x25}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumBodyDiskLost", alertstate="firing", severity="critical", instance="a", path="/c", state="failed"}', value: 1}

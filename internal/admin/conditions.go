@@ -59,6 +59,7 @@ func listConditions(status *Status, verdict *Verdict, past *history) []Condition
 		if node.State != StateUnreachable {
 			e.checkDataLoss(node)
 			e.checkDisk(node)
+			e.checkBodyDisks(node)
 			e.checkBackgroundWork(node)
 			e.checkLinks(node)
 			e.checkAntiEntropy(node)
@@ -160,18 +161,19 @@ func (e *evaluation) chooseUnreachableAction(node *NodeStatus) string {
 }
 
 func (e *evaluation) chooseCatchUpAction(node *NodeStatus) string {
+	freeBytes, totalBytes := node.getBodySpace()
 	switch report, stalls := &node.Repair, e.listStalls(node); {
 	case len(stalls) > 0:
 		return fmt.Sprintf("Resolve the stall in %s, or it may not finish. %s", stalls[0].Job,
 			formatSentence(stalls[0].Cause))
 	case node.DiskFull:
 		return "It cannot copy new objects until it has free space. " + spaceAction
-	case report.CatchUpBytes != nil && node.TotalBytes > 0 && report.CatchUpBytes.Remaining > node.FreeBytes:
+	case report.CatchUpBytes != nil && totalBytes > 0 && report.CatchUpBytes.Remaining > freeBytes:
 		return fmt.Sprintf("It has %s to copy and only %s free. %s",
-			formatBytes(report.CatchUpBytes.Remaining), formatBytes(node.FreeBytes), spaceAction)
+			formatBytes(report.CatchUpBytes.Remaining), formatBytes(freeBytes), spaceAction)
 	}
 	wait := "Nothing: it finishes by itself"
-	if seconds := getCatchUpSecondsLeft(&node.Repair); seconds > 0 {
+	if seconds := max(getCatchUpSecondsLeft(&node.Repair), getProgress(node.Repair.CopyBack).SecondsLeft); seconds > 0 {
 		wait += ", in about " + formatSeconds(max(seconds, 1))
 	}
 	return wait + ". Wait for it before restarting another node."
@@ -216,16 +218,34 @@ func (e *evaluation) checkDataLoss(node *NodeStatus) {
 func (e *evaluation) checkDisk(node *NodeStatus) {
 	if node.DiskFull {
 		e.addCondition("disk_full", SeverityCritical, node, "has a full disk and stores no new objects.", spaceAction)
-	} else if float64(node.FreeBytes) < minFreeShare*float64(node.TotalBytes) {
-		e.addCondition("disk_low", SeverityWarning, node, fmt.Sprintf("has only %s of %s free, and its data uses %s.",
-			formatBytes(node.FreeBytes), formatBytes(node.TotalBytes), formatBytes(node.UsedBytes)),
-			"Delete objects or other files on that file system, or enlarge the disk.")
+	} else {
+		e.checkFreeSpace(node)
 	}
-	if node.DamagedCount > 0 {
+	if markedCount := int(node.DamagedCount) - int(node.getLostRecordCount()); markedCount > 0 {
 		e.addCondition("damaged", SeverityWarning, node,
-			fmt.Sprintf("has %s.", english.Plural(int(node.DamagedCount), "damaged record", "")),
+			fmt.Sprintf("has %s.", english.Plural(markedCount, "damaged record", "")),
 			"Repair is automatic. If the count grows, replace the disk. "+
 				"If it stays, no reachable node has an intact copy: upload or delete those objects.")
+	}
+}
+
+// checkFreeSpace judges the body disks together, because new bodies go to any that has space.
+func (e *evaluation) checkFreeSpace(node *NodeStatus) {
+	isLow := func(freeBytes, totalBytes int64) bool { return float64(freeBytes) < minFreeShare*float64(totalBytes) }
+	freeBytes, totalBytes := node.getBodySpace()
+	if isLow(freeBytes, totalBytes) {
+		action := "Delete objects or other files on that file system, or enlarge the disk."
+		if len(node.BodyDisks) > 1 {
+			action = "Delete objects or other files on its body disks, or add a disk to storage.body_directories."
+		}
+		e.addCondition("disk_low", SeverityWarning, node, fmt.Sprintf("has only %s of %s free, and its data uses %s.",
+			formatBytes(freeBytes), formatBytes(totalBytes), formatBytes(node.UsedBytes)), action)
+	}
+	isReported := isLow(freeBytes, totalBytes) && totalBytes == node.TotalBytes
+	if isLow(node.FreeBytes, node.TotalBytes) && !isReported {
+		e.addCondition("disk_low", SeverityWarning, node, fmt.Sprintf("has only %s of %s free for its data directory.",
+			formatBytes(node.FreeBytes), formatBytes(node.TotalBytes)),
+			"Delete small objects, scans or other files on that file system, or enlarge the disk.")
 	}
 }
 

@@ -28,7 +28,10 @@ type view struct {
 	Collection string
 	Columns    []string
 	Rows       []nodeRow
-	Jobs       []job
+	// DiskRows is empty if each node has one body directory, which its row then describes.
+	DiskColumns []string
+	DiskRows    []diskRow
+	Jobs        []job
 }
 
 type nodeRow struct {
@@ -36,7 +39,7 @@ type nodeRow struct {
 	Cells []string
 }
 
-// job is a catch-up or scrub in progress.
+// job is a catch-up, copy-back or scrub in progress.
 type job struct {
 	Node, Name, Detail string
 	Percent            int
@@ -45,6 +48,7 @@ type job struct {
 func (s *Status) buildView() view {
 	result := view{Status: s, Columns: nodeColumns, Collection: s.describeCollection()}
 	result.Notices = mergeConditions(s.Conditions)
+	result.DiskColumns, result.DiskRows = diskColumns, s.formatDiskRows()
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.Rows = append(result.Rows, nodeRow{node.State, s.formatCells(node)})
@@ -55,6 +59,7 @@ func (s *Status) buildView() view {
 		}
 		addJob("Catch-up (records)", node.Repair.CatchUp, formatRecords)
 		addJob("Catch-up (bytes)", node.Repair.CatchUpBytes, formatBytes)
+		addJob("Copy-back", node.Repair.CopyBack, formatRecords)
 		addJob("Scrub", node.Repair.Scrub, formatBytes)
 	}
 	return result
@@ -103,8 +108,9 @@ func (s *Status) formatCells(node *NodeStatus) []string {
 	if node.State == StateUnreachable {
 		return append(cells, "-", "-", "-", "-", "-")
 	}
+	freeBytes, _ := node.getBodySpace()
 	return append(cells, humanize.Comma(int64(node.ObjectCount)), humanize.Comma(int64(node.TombstoneCount)),
-		formatBytes(node.UsedBytes), formatBytes(node.FreeBytes), node.Digest[max(0, len(node.Digest)-8):])
+		formatBytes(node.UsedBytes), formatBytes(freeBytes), node.Digest[max(0, len(node.Digest)-8):])
 }
 
 func formatJob(node, name string, progress *repair.Progress, formatAmount func(int64) string) job {
@@ -158,6 +164,12 @@ func (s *Status) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, strings.ToUpper(strings.Join(v.Columns, "\t")))
 	for _, row := range v.Rows {
+		fmt.Fprintln(table, strings.Join(row.Cells, "\t"))
+	}
+	if len(v.DiskRows) > 0 {
+		fmt.Fprintln(table, "\n"+strings.ToUpper(strings.Join(v.DiskColumns, "\t")))
+	}
+	for _, row := range v.DiskRows {
 		fmt.Fprintln(table, strings.Join(row.Cells, "\t"))
 	}
 	if len(v.Jobs) > 0 {

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"io"
+	"strings"
+	"unicode"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -120,9 +122,12 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addGauge("tentative_records", "Records that this node does not yet know to be committed.",
 		float64(node.TentativeCount))
 	w.addGauge("live_bytes", "Content size of the live records.", float64(node.LiveBytes))
-	w.addGauge("disk_used_bytes", "Size of the data directory.", float64(node.UsedBytes))
+	w.addGauge("disk_used_bytes", "Size of the data directory and of the bodies outside it.", float64(node.UsedBytes))
 	w.addGauge("disk_free_bytes", "Free space on the data directory's file system.", float64(node.FreeBytes))
 	w.addGauge("disk_total_bytes", "Size of that file system.", float64(node.TotalBytes))
+	for _, disk := range node.BodyDisks {
+		w.addBodyDisk(&disk)
+	}
 
 	report, counters := &node.Repair, &node.Repair.Counters
 	w.addGauge("catch_up_remaining_records", "Records that this node has yet to copy.",
@@ -130,6 +135,8 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addGauge("catch_up_remaining_bytes", "Content size of those records.",
 		float64(getProgress(report.CatchUpBytes).Remaining))
 	w.addGauge("catch_up_remaining_seconds", "Estimated time to copy them; 0 if unknown.", getCatchUpSecondsLeft(report))
+	w.addGauge("copy_back_remaining_seconds", "Estimated time to copy the lost bodies back; 0 if unknown.",
+		getProgress(report.CopyBack).SecondsLeft)
 	w.addGauge("scrub_remaining_bytes", "Bytes left in the current scrub pass.",
 		float64(getProgress(report.Scrub).Remaining))
 	w.addFlag("possible_data_loss", "1 if acknowledged writes may have been lost.", report.PossibleDataLoss != "")
@@ -160,6 +167,17 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 			w.addGauge("peer_verified_age_seconds", "Time since this node last pulled everything that the peer holds.", *peer.VerifiedAgeSeconds, "peer", peer.Name)
 		}
 	}
+}
+
+func (w metricWriter) addBodyDisk(disk *BodyDisk) {
+	path := strings.ToValidUTF8(disk.Path, string(unicode.ReplacementChar))
+	w.addGauge("body_disk_state", "1 for the state of each body directory.", 1, "path", path, "state", string(disk.State))
+	w.addGauge("body_disk_used_bytes", "Space of the current bodies in the directory.", float64(disk.UsedBytes), "path", path)
+	w.addGauge("body_disk_free_bytes", "Free space on the directory's file system.", float64(disk.FreeBytes), "path", path)
+	w.addGauge("body_disk_total_bytes", "Size of that file system; 0 unless it is in use.", float64(disk.TotalBytes),
+		"path", path)
+	w.addGauge("body_disk_lost_records", "Records whose bodies the directory has lost, and that await copy-back.",
+		float64(disk.LostRecordCount), "path", path)
 }
 
 func (w metricWriter) addQuorum(options *Options) {
@@ -198,6 +216,9 @@ func (w metricWriter) addStore(options *Options) {
 	w.addCounter("store_sync_seconds", "Time spent in those syncs.", metrics.SyncTime.Seconds())
 	w.addCounter("store_log_written_bytes", "Bytes appended to the log.", float64(metrics.LogBytes))
 	w.addCounter("store_blob_written_bytes", "Bytes written to blob files.", float64(metrics.BlobBytesWritten))
+	w.addCounter("store_body_written_bytes", "Bytes written to body files.", float64(metrics.BodyBytesWritten))
+	w.addCounter("store_body_syncs", "Syncs of body files.", float64(metrics.BodySyncs))
+	w.addGauge("store_body_files", "Body files on all disks.", float64(metrics.BodyFileCount))
 	w.addCounter("store_relocated_bytes", "Bytes copied by segment compaction.", float64(metrics.RelocatedBytes))
 	w.addCounter("store_damaged_records", "Records found damaged.", float64(metrics.DamagedRecords))
 	w.addCounter("store_cache_hits", "Index block reads served by the cache.", float64(metrics.CacheHits))

@@ -123,6 +123,9 @@ func convertReply(reply *replica.StatusReply) NodeStatus {
 		LiveBytes: reply.LiveBytes, UsedBytes: reply.UsedBytes, FreeBytes: reply.FreeBytes, TotalBytes: reply.TotalBytes,
 		DiskFull: reply.DiskFull, DiskFailed: reply.Failed, DiskIncomplete: reply.DataLost,
 	}
+	for _, disk := range reply.Disks {
+		node.BodyDisks = append(node.BodyDisks, BodyDisk(disk))
+	}
 	if reply.Voting && !reply.Failed {
 		node.State = StateVoting
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/repair"
+	"plenum/internal/replica"
 	"plenum/internal/s3"
 )
 
@@ -65,6 +66,22 @@ func setRestarted(node *NodeStatus, seconds float64) {
 func setDisksFull(nodes []NodeStatus) {
 	for index := range nodes {
 		nodes[index].DiskFull = true
+	}
+}
+
+// setBodyDisks gives node two disks that are half full, and then last.
+func setBodyDisks(node *NodeStatus, last BodyDisk) {
+	for _, path := range []string{"/a", "/b"} {
+		node.BodyDisks = append(node.BodyDisks,
+			BodyDisk{Path: path, State: replica.DiskOK, UsedBytes: 400, FreeBytes: 400, TotalBytes: 800})
+	}
+	last.Path = "/c"
+	node.BodyDisks, node.DamagedCount = append(node.BodyDisks, last), last.LostRecordCount
+}
+
+func setBodiesLost(nodes []NodeStatus) {
+	for index := range nodes {
+		setBodyDisks(&nodes[index], BodyDisk{State: replica.DiskRefilling, LostRecordCount: 5000})
 	}
 }
 
@@ -133,6 +150,32 @@ func TestVerdict(t *testing.T) {
 			"disk_full:n0 disk_full:n1 disk_full:n2", "one more failure or full disk stops uploads", "can fail"},
 		{"majority full", func(n []NodeStatus) { setDisksFull(n[:4]) }, SeverityCritical, -1,
 			"no_space: disk_full:n0 disk_full:n1 disk_full:n2 disk_full:n3", "Read-only", "can fail"},
+		{"one body disk is full", func(n []NodeStatus) { setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 800}) },
+			SeverityOK, 3, "", "n1    full   /c              0 B     0 B    800 B  0", ""},
+		{"body disks are low together", func(n []NodeStatus) {
+			setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 1 << 20})
+		}, SeverityWarning, 3, "disk_low:n1", "only 800 B of 1.0 MiB free", "its data directory"},
+		{"only the data disk is low", func(n []NodeStatus) {
+			setBodyDisks(&n[1], BodyDisk{State: replica.DiskOK})
+			n[1].FreeBytes = 1
+		}, SeverityWarning, 3, "disk_low:n1", "only 1 B of 100 B free for its data directory", "add a disk"},
+		{"catch-up that fits on the body disks", func(n []NodeStatus) {
+			setLargeCatchUp(&n[4])
+			n[4].FreeBytes = 5 << 30
+			setBodyDisks(&n[4], BodyDisk{State: replica.DiskOK, FreeBytes: 10 << 30, TotalBytes: 10 << 30})
+		}, SeverityWarning, 3, "catching_up:n4", finishes, "to copy and only"},
+		{"failed body disk", func(n []NodeStatus) {
+			setBodyDisks(&n[1], BodyDisk{State: replica.DiskFailed, Problem: "<b>EIO", LostRecordCount: 5000})
+			n[1].Repair.CopyBack = &repair.Progress{Done: 5000, Remaining: 5000, RatePerSecond: 10, SecondsLeft: 500}
+		}, SeverityCritical, 2, "body_disk_failed:n1 copying_back:n1",
+			"Copy-back on n1  50%  5,000 records left at 10 records/s, about 8 min", "Safe"},
+		{"missing body disk after its copy-back", func(n []NodeStatus) {
+			setBodyDisks(&n[1], BodyDisk{State: replica.DiskMissing, Problem: "the directory is empty"})
+		}, SeverityCritical, 3, "body_disk_missing:n1", "/c: the directory is empty.\n  Next: Mount its disk, or", ""},
+		{"three nodes copy back", func(n []NodeStatus) { setBodiesLost(n[:3]) }, SeverityWarning, 0,
+			"copying_back:n0 copying_back:n1 copying_back:n2", "one more failure makes some objects unreadable", "can fail"},
+		{"a majority copies back", func(n []NodeStatus) { setBodiesLost(n[:4]) }, SeverityWarning, 0,
+			"copying_back:n0 copying_back:n1 copying_back:n2 copying_back:n3", "only on their absent disks", "Read-only"},
 		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 3, "damaged:n4",
 			"damaged copies on 1 node", "Safe"},
 		{"catch-up", func(n []NodeStatus) { setCatchUp(&n[4]) }, SeverityWarning, 3,

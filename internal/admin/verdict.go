@@ -34,6 +34,10 @@ type Verdict struct {
 	FailureTolerance int `json:"failure_tolerance"`
 	// Conditions has the critical ones first.
 	Conditions []Condition `json:"conditions"`
+
+	// intactTolerance is the number of nodes that may fail without making an object unreadable. A voter
+	// does not count for the records whose bodies it has lost.
+	intactTolerance int
 }
 
 // Condition is one thing that is wrong, and what to do about it.
@@ -66,6 +70,9 @@ func evaluateStatus(status *Status, past *history) Verdict {
 	nodes := status.Nodes
 	v := Verdict{Majority: len(nodes)/2 + 1, VotingCount: countNodes(nodes, (*NodeStatus).isVoting)}
 	v.FailureTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isVoting() && !n.DiskFull }) - v.Majority
+	v.intactTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isVoting() && n.getLostRecordCount() == 0 }) -
+		v.Majority
+	v.FailureTolerance = min(v.FailureTolerance, max(v.intactTolerance, 0))
 	v.Conditions = listConditions(status, &v, past)
 	slices.SortStableFunc(v.Conditions, func(a, b Condition) int { return cmp.Compare(a.Severity, b.Severity) })
 	v.Severity = SeverityOK
@@ -97,14 +104,19 @@ func (v *Verdict) describeState(nodes []NodeStatus) string {
 }
 
 func (v *Verdict) describeSafety(nodes []NodeStatus) string {
-	damagedCount := countNodes(nodes, func(n *NodeStatus) bool { return n.DamagedCount > 0 })
-	lostCount := countNodes(nodes, func(n *NodeStatus) bool { return n.DiskFailed || n.DiskIncomplete })
+	damagedCount := countNodes(nodes, func(n *NodeStatus) bool { return n.DamagedCount > n.getLostRecordCount() })
+	lostCount := countNodes(nodes, func(n *NodeStatus) bool {
+		return n.DiskFailed || n.DiskIncomplete || n.getLostRecordCount() > 0
+	})
 	switch {
 	case v.hasCondition(codePossibleDataLoss):
 		return "At risk: some acknowledged writes may have been lost. Do not erase any disk or backup."
 	case v.VotingCount < v.Majority:
 		return fmt.Sprintf("Unconfirmed: some acknowledged writes may exist only on the %s that do not vote. "+
 			"Do not erase their disks.", formatNodeCount(len(nodes)-v.VotingCount))
+	case lostCount >= v.Majority:
+		return fmt.Sprintf("Unconfirmed: %s lost data, so some acknowledged writes may exist only on their absent disks. "+
+			"Do not erase any disk.", formatNodeCount(lostCount))
 	case damagedCount > 0:
 		return fmt.Sprintf("Check: damaged copies on %s. They are never served, and intact copies replace them.",
 			formatNodeCount(damagedCount))
@@ -125,11 +137,17 @@ func (v *Verdict) describeTolerance() string {
 		return fmt.Sprintf("None: %s must vote and have free space before uploads succeed.", formatMore(-v.FailureTolerance))
 	case readTolerance == 0:
 		return "None: one more failure stops requests. Do not restart a voting node."
+	case v.intactTolerance < 0:
+		return "None: some objects may be unreadable until the lost bodies have been copied back."
+	case v.intactTolerance == 0:
+		return "None: one more failure makes some objects unreadable. Do not restart a voting node."
+	case v.intactTolerance == v.FailureTolerance && v.intactTolerance < readTolerance:
+		return formatMore(v.FailureTolerance) + " can fail without stopping requests, until the lost bodies are copied back."
 	case v.FailureTolerance == 0:
 		return "None: one more failure or full disk stops uploads. Do not restart a node that has free space."
 	case v.FailureTolerance < readTolerance:
 		return fmt.Sprintf("%s can fail without stopping uploads, and %d without stopping reads.",
-			formatMore(v.FailureTolerance), readTolerance)
+			formatMore(v.FailureTolerance), v.intactTolerance)
 	default:
 		return formatMore(v.FailureTolerance) + " can fail without stopping requests."
 	}
