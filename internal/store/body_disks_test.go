@@ -119,7 +119,7 @@ func TestIOErrorFailsOneDiskAndNoWrite(t *testing.T) {
 				}
 				if kind == errorfs.OpStat {
 					time.Sleep(2 * time.Minute)
-					items = append(lost, intact...)
+					items = slices.Concat(lost, intact)
 					lost, intact = h.splitByDirectory(items, "/disk1")
 				}
 				commitCount := h.GetMetrics().Commits

@@ -82,7 +82,7 @@ func (s *Store) ListDamage(ctx context.Context, request *replica.ListDamageReque
 			reply.Keys = append(reply.Keys, record.KeyVersion{Key: string(key), Version: parseVersion(value)})
 			return nil
 		})
-		keys := append(reply.Keys, lost...)
+		keys := slices.Concat(reply.Keys, lost)
 		slices.SortStableFunc(keys, func(a, b record.KeyVersion) int { return strings.Compare(a.Key, b.Key) })
 		keys = slices.CompactFunc(keys, func(a, b record.KeyVersion) bool { return a.Key == b.Key })
 		reply.Keys = keys[:min(len(keys), request.Limit)]
