@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
@@ -152,7 +153,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 		if batch == nil {
 			batch = make(bodies.Batch, len(items))
 		}
-		batch[index], item.written = bodies.Body{Data: item.Body, Trailer: item.checksums}, &batch[index]
+		batch[index], item.written = bodies.Body{Data: item.Body, Trailer: item.checksums, Group: guessAcquisition(item.Key)}, &batch[index]
 	}
 	if batch == nil {
 		return nil, nil
@@ -271,4 +272,13 @@ func (s *Store) updateLoss(e *entry) {
 		location.IsLost = s.bodies.IsLost(bodies.FileID(location.File))
 		e.Damaged = location.IsLost
 	}
+}
+
+// guessAcquisition returns the Zarr hierarchy of key, or else its first three components.
+func guessAcquisition(key string) string {
+	if name, _, found := strings.Cut(key, ".zarr/"); found {
+		return name
+	}
+	components := strings.SplitN(key, "/", 4)
+	return strings.Join(components[:len(components)-1], "/")
 }
