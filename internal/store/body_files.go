@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
@@ -153,7 +152,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 		if batch == nil {
 			batch = make(bodies.Batch, len(items))
 		}
-		batch[index], item.written = bodies.Body{Data: item.Body, Trailer: item.checksums, Group: guessAcquisition(item.Key)}, &batch[index]
+		batch[index], item.written = bodies.Body{Data: item.Body, Trailer: item.checksums}, &batch[index]
 	}
 	if batch == nil {
 		return nil, nil
@@ -272,13 +271,4 @@ func (s *Store) updateLoss(e *entry) {
 		location.IsLost = s.bodies.IsLost(bodies.FileID(location.File))
 		e.Damaged = location.IsLost
 	}
-}
-
-// guessAcquisition returns the Zarr hierarchy of key, or else its first three components.
-func guessAcquisition(key string) string {
-	if name, _, found := strings.Cut(key, ".zarr/"); found {
-		return name
-	}
-	components := strings.SplitN(key, "/", 4)
-	return strings.Join(components[:len(components)-1], "/")
 }

@@ -54,7 +54,6 @@ func compareFiles(a, b *file) int { return cmp.Compare(a.id, b.id) }
 // Without includesInherited, it omits the files that may hold bodies which an earlier
 // process committed and which the index has lost.
 func (s *Set) ListCandidates(includesInherited bool) (candidates []*Candidate) {
-	s.sealIdleWriters()
 	s.mutex.RLock()
 	for _, f := range s.dirty {
 		if f.isLost() || f.isInherited && !includesInherited {

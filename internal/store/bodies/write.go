@@ -14,8 +14,6 @@ const maxPendingBytes = 512 << 20
 type Body struct {
 	// Data and then Trailer are stored contiguously. A body without Data is skipped.
 	Data, Trailer []byte
-	// Group names the bodies that will probably be deleted together. A file has one group.
-	Group string
 
 	// File is zero unless the body is durable at Offset.
 	File   FileID
@@ -91,7 +89,7 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	w, offset, err := s.reserveRange(d, b.Group, b.getSize())
+	w, offset, err := s.reserveRange(d, b.getSize())
 	if err != nil {
 		return err
 	}

@@ -15,9 +15,8 @@ const minFilesPerDisk = 64
 
 // writer appends to one file. The kernel serializes the writes to a file, so a disk has several.
 type writer struct {
-	file        *file
-	path, group string
-	lastUse     time.Time
+	file *file
+	path string
 	// handle is set by the first body's goroutine, while isBusy.
 	handle vfs.File
 	// end is the offset of the next body. pendingOffsets are ascending.
@@ -40,22 +39,21 @@ type syncRound struct {
 
 // reserveRange returns a writer, which it makes busy, and a pending range of its file.
 // The caller has one of the disk's writerSlots.
-func (s *Set) reserveRange(d *disk, group string, size int64) (w *writer, offset int64, err error) {
+func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if d.directory == nil || d.lastSequence == math.MaxUint32 {
 		return nil, 0, ErrUnavailable
 	}
-	if w = d.selectWriter(group); w == nil {
+	if w = d.selectWriter(); w == nil {
 		f := s.getFileLocked(makeFileID(d.number, d.lastSequence+1))
-		w = &writer{file: f, group: group, path: s.getPath(d.directory.path, f.id)}
+		w = &writer{file: f, path: s.getPath(d.directory.path, f.id)}
 		f.writer, d.writers = w, append(d.writers, w)
 	}
 	maxBytes := s.options.FileBytes
 	if d.space.totalBytes > 0 {
 		maxBytes = min(maxBytes, d.space.totalBytes/minFilesPerDisk)
 	}
-	w.lastUse = time.Now()
 	offset, w.end = w.end, AlignUp(w.end+size)
 	w.pendingOffsets = append(w.pendingOffsets, offset)
 	w.isBusy, w.isSealed = true, w.end >= maxBytes
@@ -63,9 +61,9 @@ func (s *Set) reserveRange(d *disk, group string, size int64) (w *writer, offset
 }
 
 // selectWriter returns the first writer that is not busy, or nil.
-func (d *disk) selectWriter(group string) *writer {
+func (d *disk) selectWriter() *writer {
 	for _, w := range d.writers {
-		if !w.isBusy && !w.isSealed && w.group == group {
+		if !w.isBusy && !w.isSealed {
 			return w
 		}
 	}
@@ -171,17 +169,5 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 			w.isSyncing, w.isSealed = round != nil, w.isSealed || finished.err != nil
 		})
 		close(finished.done)
-	}
-}
-
-// sealIdleWriters closes the files of the groups that have ended.
-func (s *Set) sealIdleWriters() {
-	for _, d := range s.listMounted() {
-		s.mutex.RLock()
-		writers := slices.Clone(d.writers)
-		s.mutex.RUnlock()
-		for _, w := range writers {
-			s.updateWriter(w, func() { w.isSealed = w.isSealed || time.Since(w.lastUse) > 5*time.Second })
-		}
 	}
 }
