@@ -97,7 +97,7 @@ func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion,
 		// This member's entry in the lineage could be that of the other write.
 		first = nil
 	}
-	_, err = o.run(ctx, false, first)
+	_, err = o.run(ctx, first)
 	return explainWriteFailure(err)
 }
 

@@ -112,12 +112,12 @@ type Coordinator struct {
 	// writer is that of every version that this process stamps.
 	writer   uint64
 	keyLocks keyLocks
-	// lastResolutionClock is the clock at the start of the last resolveTentative.
-	lastResolutionClock uint64
-	health              health
-	latency             latencyWindow
-	queries             batcher[*query]
-	writes              batcher[*pendingWrite]
+	// passClocks has the clock at each of the latest passes of resolveTentative, newest first.
+	passClocks [minIdlePasses + record.MaxMembers]uint64
+	health     health
+	latency    latencyWindow
+	queries    batcher[*query]
+	writes     batcher[*pendingWrite]
 
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair

@@ -24,16 +24,20 @@ type operation struct {
 	deadline time.Time
 }
 
-// run returns the committed record on which the answer rests. wasDenied makes it
-// start with a retry. first, unless nil, is the result of querying o.Proposal.
-func (o *operation) run(ctx context.Context, wasDenied bool, first *Value) (*Value, error) {
+// retry is run after an attempt of that duration has been denied its votes.
+func (o *operation) retry(ctx context.Context, attempt time.Duration) (*Value, error) {
+	if err := o.backOff(ctx, attempt); err != nil {
+		return nil, err
+	}
+	return o.run(ctx, nil)
+}
+
+// run returns the committed record on which the answer rests. first, unless nil, is the
+// result of querying o.Proposal.
+func (o *operation) run(ctx context.Context, first *Value) (*Value, error) {
 	for current, started := first, time.Now(); ; current = nil {
 		var err error
-		if wasDenied {
-			err = o.backOff(ctx, time.Since(started))
-			started = time.Now()
-		}
-		if err == nil && current == nil {
+		if current == nil {
 			current, err = o.query(ctx)
 		}
 		if err == nil {
@@ -43,13 +47,17 @@ func (o *operation) run(ctx context.Context, wasDenied bool, first *Value) (*Val
 				return current, err
 			}
 		}
-		wasDenied = errors.Is(err, errDenied) || errors.Is(err, ErrBodyGone)
+		isConflict := errors.Is(err, errDenied) || errors.Is(err, ErrBodyGone)
 		if errors.Is(err, replica.ErrFenced) && !o.WasSent() {
 			// Only what has been sent ties an operation to its first epoch.
 			o.Operation = register.Operation{Kind: o.Kind, Check: o.Check}
-			o.origin, wasDenied = o.coordinator.cluster.CaptureOrigin(), true
+			o.origin, isConflict = o.coordinator.cluster.CaptureOrigin(), true
 		}
-		if err != nil && !wasDenied {
+		if isConflict {
+			err = o.backOff(ctx, time.Since(started))
+			started = time.Now()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 const (
 	tentativeInterval  = 500 * time.Millisecond
 	tentativeBatchSize = 512
+	minIdlePasses      = 2
 )
 
 // resolveTentative makes one pass over this member's tentative records. Each of them
@@ -20,8 +21,8 @@ func (c *Coordinator) resolveTentative() {
 	if err != nil {
 		return
 	}
-	idleBelow := c.lastResolutionClock
-	c.lastResolutionClock = status.Clock
+	copy(c.passClocks[1:], c.passClocks[:])
+	c.passClocks[0] = status.Clock
 	if status.TentativeCount == 0 {
 		return
 	}
@@ -32,7 +33,7 @@ func (c *Coordinator) resolveTentative() {
 		request := &replica.ScanRequest{Range: versions, Limit: tentativeBatchSize, OnlyTentative: true}
 		page, err := c.cluster.Local.Scan(c.lifetime, request)
 		if err == nil {
-			versions.Start, err = page.End, c.resolveBatch(page.Keys, idleBelow)
+			versions.Start, err = page.End, c.resolveBatch(page.Keys)
 		}
 		if err != nil {
 			c.logger.Debug("tentative records remain", "error", err)
@@ -45,9 +46,8 @@ func (c *Coordinator) resolveTentative() {
 
 // resolveBatch turns the committed ones of writes into votes. It commits the others
 // only while all members vote: the missing votes may be those of a member that is
-// down, and reproposing everything that it holds could rewrite a whole outage. It leaves
-// a key with a version above idleBelow to the operation that is probably still writing it.
-func (c *Coordinator) resolveBatch(writes []record.KeyVersion, idleBelow uint64) error {
+// down, and reproposing everything that it holds could rewrite a whole outage.
+func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	if len(writes) == 0 {
 		return nil
 	}
@@ -57,7 +57,7 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion, idleBelow uint64)
 	}
 	var uncommitted []*Value
 	for index := range q.values {
-		if value := &q.values[index]; value.certainty == register.NeedsWriteBack && value.Version.Time <= idleBelow {
+		if value := &q.values[index]; value.certainty == register.NeedsWriteBack && c.isIdle(value.Version) {
 			uncommitted = append(uncommitted, value)
 		}
 	}
@@ -75,4 +75,13 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion, idleBelow uint64)
 		return err
 	}
 	return errors.Join(err, c.cluster.Local.SetTentative(c.lifetime, committed, false))
+}
+
+// isIdle reports whether version is old enough that no operation is likely to be working
+// on its key. Each member waits one pass longer than the one before it, starting at the
+// version's writer, so that they do not deny each other's reproposals.
+func (c *Coordinator) isIdle(version record.Version) bool {
+	size := c.cluster.Size()
+	rank := (c.cluster.Self - version.Member()%size + size) % size
+	return version.Time <= c.passClocks[minIdlePasses+rank]
 }

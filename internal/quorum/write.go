@@ -159,16 +159,17 @@ func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []re
 			return fmt.Errorf("key %q has version %s, which was not proposed", item.Key, item.Version)
 		}
 	}
+	started := time.Now()
 	results := w.coordinator.replicateCombined(ctx, newApplyRequest(w.origin, guard, items...))
 
 	var retries errgroup.Group
 	retries.SetLimit(maxParallelRetries)
-	deadline := time.Now().Add(operationTimeout)
+	attempt, deadline := time.Since(started), time.Now().Add(operationTimeout)
 	for index, result := range results {
 		if errors.Is(result, errDenied) && operations[index] != nil {
 			retries.Go(func() error {
 				o := &operation{Operation: *operations[index], pendingCommit: &w.pendingCommit, own: items[index], guard: guard, deadline: deadline}
-				_, results[index] = o.run(ctx, true, nil)
+				_, results[index] = o.retry(ctx, attempt)
 				return nil
 			})
 		}

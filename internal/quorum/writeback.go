@@ -82,6 +82,7 @@ func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersio
 // read must start again.
 func (c *Coordinator) writeBack(write record.KeyVersion, size int64, holders cluster.Set) (*replica.Item, error) {
 	c.counters.writeBacks.Add(1)
+	started := time.Now()
 	request, err := c.fetchForApply(write, size, holders)
 	if err != nil {
 		return nil, err
@@ -90,21 +91,21 @@ func (c *Coordinator) writeBack(write record.KeyVersion, size int64, holders clu
 	err = c.commitItem(c.lifetime, request)
 	switch {
 	case errors.Is(err, errDenied):
-		return c.readUnderContention(write.Key)
+		return c.readUnderContention(request.Items[0].KeyVersion(), time.Since(started))
 	case errors.Is(err, replica.ErrFenced):
 		return nil, ErrBodyGone
 	}
 	return &request.Items[0], err
 }
 
-// readUnderContention returns a committed record of key after promises have denied a
-// write-back. The write that holds them usually commits a record meanwhile; if not, the
+// readUnderContention returns a committed record after promises have denied the
+// write-back of a version. The write that holds them usually commits a record meanwhile; if not, the
 // highest record is reproposed.
-func (c *Coordinator) readUnderContention(key string) (*replica.Item, error) {
+func (c *Coordinator) readUnderContention(denied record.KeyVersion, attempt time.Duration) (*replica.Item, error) {
 	o := &operation{pendingCommit: &pendingCommit{}, deadline: time.Now().Add(operationTimeout)}
-	o.Kind, o.own.Key = register.Read, key
+	o.Kind, o.own.Key, o.LastOffered = register.Read, denied.Key, denied.Version
 	o.begin(c)
-	value, err := o.run(c.lifetime, true, nil)
+	value, err := o.retry(c.lifetime, attempt)
 	if err != nil {
 		return nil, err
 	}

@@ -21,11 +21,11 @@ var ErrOutcomeUnknown = errors.New("the key was overwritten before the outcome o
 
 const (
 	// The backoff limit doubles from minBackoffLimit to maxBackoffLimit. Rivals must leave
-	// each other time for a whole attempt, so on slow disks or links it doubles from half
-	// an attempt to attemptsPerBackoff of them, but never exceeds backoffCeiling.
+	// each other time for a whole attempt, so on slow disks or links it doubles from one
+	// attempt to attemptsPerBackoff of them, but never exceeds backoffCeiling.
 	minBackoffLimit    = 2 * time.Millisecond
 	maxBackoffLimit    = 64 * time.Millisecond
-	attemptsPerBackoff = 8
+	attemptsPerBackoff = 4
 	backoffCeiling     = time.Second
 	// Only one in retriesPerPrepare retries starts with a prepare, which denies the
 	// votes of concurrent operations. The others start with a read.
@@ -53,6 +53,8 @@ type Operation struct {
 	Check func(current *record.Record) error
 	// Proposal is the next query. The driver stamps its version.
 	Proposal replica.Proposal
+	// LastOffered is the last version for which the operation has asked for votes.
+	LastOffered record.Version
 
 	// firstSent and lastSent are the versions under which the operation's own write
 	// may have been stored.
@@ -116,7 +118,9 @@ func (o *Operation) Decide(observed *Observation) Decision {
 	switch {
 	case errors.Is(result, ErrOutcomeUnknown), canAnswer && observed.IsCommitted:
 		return Decision{Answer, result}
-	case mode == replica.ModeRead && canAnswer:
+	// Promises never expire, so a version that was denied its votes needs a reproposal.
+	case mode == replica.ModeRead && canAnswer && observed.Current.Version != o.LastOffered:
+		o.LastOffered = observed.Current.Version
 		return Decision{WriteBack, result}
 	case mode == replica.ModeRead:
 		o.Proposal.Mode = replica.ModePrepare
@@ -126,6 +130,7 @@ func (o *Operation) Decide(observed *Observation) Decision {
 	case needsWrite:
 		return Decision{Step: Send}
 	default:
+		o.LastOffered = o.Proposal.Version
 		return Decision{Repropose, result}
 	}
 }
@@ -159,7 +164,7 @@ func (o *Operation) BeginSend(own record.Record, base *record.Record) record.Rec
 	if !o.WasSent() {
 		o.firstSent = own.Version
 	}
-	o.lastSent = own.Version
+	o.lastSent, o.LastOffered = own.Version, own.Version
 	return own
 }
 
@@ -172,7 +177,7 @@ func (o *Operation) WasSent() bool { return !o.firstSent.IsZero() }
 // Retry selects the query that follows a conflict in an attempt of that duration. The
 // driver first waits for a random time below backoffLimit.
 func (o *Operation) Retry(attempt time.Duration) (backoffLimit time.Duration) {
-	first, last := max(minBackoffLimit, attempt/2), max(maxBackoffLimit, attemptsPerBackoff*attempt)
+	first, last := max(minBackoffLimit, attempt), max(maxBackoffLimit, attemptsPerBackoff*attempt)
 	backoffLimit = min(first<<min(o.retryCount, 16), last, backoffCeiling)
 	o.retryCount++
 	o.Proposal.Mode = replica.ModeRead

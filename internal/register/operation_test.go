@@ -186,7 +186,7 @@ func TestRetryDoublesItsLimitAndPreparesEveryThirdTime(t *testing.T) {
 
 func TestBackoffOutgrowsASlowAttempt(t *testing.T) {
 	var operation register.Operation
-	for _, expected := range []time.Duration{50, 100, 200, 400, 800, 800} {
+	for _, expected := range []time.Duration{100, 200, 400, 400} {
 		require.Equal(t, expected*time.Millisecond, operation.Retry(100*time.Millisecond))
 	}
 	require.Equal(t, time.Second, operation.Retry(time.Minute))
