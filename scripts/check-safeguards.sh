@@ -20,7 +20,7 @@ trap 'rm -rf "$work_directory"' EXIT
 run_suites() {
 	local output=$1/output
 	shift
-	if go test "$@" -timeout 3m ./test/interleaving ./internal/{store,quorum,register} >"$output" 2>&1 || ((seed_count > 0)); then
+	if go test "$@" -timeout 3m ./test/interleaving ./internal/{store,quorum,register,recovery} >"$output" 2>&1 || ((seed_count > 0)); then
 		go test "$@" ./test/simulation -run Seeds -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
 	fi
 }
@@ -140,8 +140,8 @@ check_safeguard purge-check internal/quorum/writeback.go \
 # Disks and recovery
 check_safeguard fsync internal/store/commit.go \
 	'c.file.SyncData()' 'error(nil)'
-check_safeguard recovery-gate internal/repair/recovery.go \
-	'return voterCount >= c.cluster.Cover() ||' 'return voterCount >= 0 ||'
+check_safeguard recovery-gate internal/recovery/attempt.go \
+	'case v.IsCover(a.selectSynced(v, DiskVoting) & donors):' 'case true:'
 check_safeguard stale-drop internal/repair/stale.go \
 	'r.local.Drop(unheld)' 'r.local.Drop(nil)'
 check_safeguard witness internal/store/membership.go \
@@ -153,7 +153,23 @@ check_safeguard ascending-pass internal/repair/recovery.go \
 check_safeguard suspect-mark internal/repair/session.go \
 	'r.local.MarkSuspect(writes)' 'nil'
 check_safeguard donor-mark internal/repair/recovery.go \
-	'c.local.MergeMark(mark)' 'c.local.MergeMark(0 * mark)'
+	'MergeMark(completion.Mark)' 'MergeMark(0)'
+check_safeguard old-votes internal/repair/recovery.go \
+	'if completion.NeedsProof {' 'if false {'
+check_safeguard announce-checkpoint internal/repair/recovery.go \
+	'c.announceCheckpoint(ctx, view); err' 'error(nil); err'
+check_safeguard revert-checkpoint internal/repair/peer.go \
+	'.Incarnation = local.Checkpoint.Incarnation' '.Incarnation = 0'
+check_safeguard revert-fences internal/repair/survey.go \
+	'return donor.mergeFences(ctx)' 'return donor.peerState, nil'
+check_safeguard reserve-incarnation internal/repair/recovery.go \
+	'c.reserveIncarnation(ctx, view, incarnation); err' 'error(nil); err'
+check_safeguard wait-for-stale internal/recovery/attempt.go \
+	'a.selectSynced(v, DiskStale) == 0 &&' ''
+check_safeguard keep-above-floor internal/recovery/stale.go \
+	'!hasNewer && local.Version.Time > clockFloor' 'false'
+check_safeguard checkpoint internal/repair/gossip.go \
+	'err == nil && local.Voting &&' 'false && local.Voting &&'
 check_safeguard recovering-vote internal/store/promise.go \
 	't.group.number) && t.voting' 't.group.number)'
 

@@ -109,12 +109,13 @@ func TestDecideAfterADeniedSend(t *testing.T) {
 	const read, prepare = replica.ModeRead, replica.ModePrepare
 	const plain, conditional = register.Plain, register.Conditional
 	for name, test := range map[string]decisionCase{
-		"plain, committed":         {plain, read, observe(ownPlain, true), register.Answer, nil},
-		"plain, uncommitted":       {plain, read, observe(ownPlain, false), register.WriteBack, nil},
-		"plain, overwritten":       {plain, read, observe(overwrite, true), register.Answer, nil},
-		"plain, skipped":           {plain, read, observe(rival, true), register.Query, nil},
-		"plain, skipped, prepared": {plain, prepare, observe(rival, true), register.Send, nil},
-		"plain, base reproposed":   {plain, prepare, observe(&reproposedBase, true), register.Send, nil},
+		"plain, committed":             {plain, read, observe(ownPlain, true), register.Answer, nil},
+		"plain, uncommitted":           {plain, read, observe(ownPlain, false), register.Query, nil},
+		"plain, overwrite uncommitted": {plain, read, observe(overwrite, false), register.WriteBack, nil},
+		"plain, overwritten":           {plain, read, observe(overwrite, true), register.Answer, nil},
+		"plain, skipped":               {plain, read, observe(rival, true), register.Query, nil},
+		"plain, skipped, prepared":     {plain, prepare, observe(rival, true), register.Send, nil},
+		"plain, base reproposed":       {plain, prepare, observe(&reproposedBase, true), register.Send, nil},
 
 		"committed":             {conditional, read, observe(own, true), register.Answer, nil},
 		"uncommitted, prepared": {conditional, prepare, observe(own, false), register.Repropose, nil},

@@ -200,6 +200,7 @@ func TestRefusedConditionalWriteNeverSpreads(t *testing.T) {
 	t.Parallel()
 	runScript(t, 5, func(s *script) {
 		s.write(nodeA, key, "initial")
+		time.Sleep(time.Second) // All members have then synced a mark above the clock, and defer no prepare.
 		s.heartbeats = s.Drop(testcluster.Requests("Query").And(isHeartbeat))
 		s.writeOnly(nodeA, key, "failed", nodeA)
 		s.Partition(nodeD, nodeE)

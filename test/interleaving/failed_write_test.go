@@ -8,6 +8,7 @@ import (
 	"plenum/internal/testcluster"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -122,7 +123,6 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 		time.Sleep(time.Second)
 		s.write(nodeA, key, "0")
 		const writeCount = 100
-		commits := s.Nodes[nodeD].GetStore().GetMetrics().Commits
 		applies := s.Observe(testcluster.Requests("Apply").From(nodeA, nodeB, nodeC, nodeE).To(nodeD))
 		getRoundCount := func() (count uint64) {
 			for _, node := range s.Nodes {
@@ -133,16 +133,21 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 		rounds := getRoundCount()
 		for index := range writeCount {
 			via, value := index%len(s.Nodes), fmt.Sprint(index+1)
+			// No background timer fires at these instants, and a write takes no virtual time.
+			time.Sleep(startDelay + 7*time.Microsecond)
+			commitCount := s.Nodes[nodeD].GetStore().GetMetrics().Commits
 			if index%2 == 0 {
-				s.write(via, key, value)
+				require.NoError(s.t, s.tryWriteItems(via, newItem(key, value)))
 			} else {
-				require.NoError(s.t, <-s.startConditional(via, value, fmt.Sprint(index)))
+				write, err := s.beginConditional(via, fmt.Sprint(index))
+				require.NoError(s.t, err)
+				require.NoError(s.t, write.Commit(s.t.Context(), nil, newItem(key, value)))
 			}
+			synctest.Wait()
+			require.Equal(s.t, commitCount+1, s.Nodes[nodeD].GetStore().GetMetrics().Commits)
 		}
 		require.EqualValues(s.t, writeCount, getRoundCount()-rounds)
 		require.Len(s.t, applies.GetMessages(), writeCount*4/5)
-		// The writes take 10 s, in which the mark is synced twice in the background.
-		require.InDelta(s.t, writeCount+2, s.Nodes[nodeD].GetStore().GetMetrics().Commits-commits, 1)
 	})
 }
 
@@ -153,13 +158,13 @@ func TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack(t *testing.T) {
 		s.writeOnly(nodeA, key, "deleted", nodeA)
 		s.separateFromC(nodeA)
 		writeBack := s.Hold(testcluster.Replies("Apply").From(nodeA).And(carriesValue("deleted")))
-		earlier := s.startRead(nodeA)
+		earlier := s.startRead()
 		s.Heal()
 		heldDelete, deleted := s.holdPlain(nodeB, absent, nodeA)
 		require.NoError(s.t, <-deleted)
 
 		queries := s.Hold(testcluster.Requests("Query").From(nodeA))
-		later := s.startRead(nodeA)
+		later := s.startRead()
 		heldDelete.Release()
 		s.startCollection(nodeB)
 		s.waitUntilPurged(nodeA, nodeB, nodeC)

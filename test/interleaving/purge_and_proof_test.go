@@ -12,11 +12,11 @@ import (
 	"plenum/internal/testcluster"
 )
 
-// startRead is startWrite for a read. An error takes the place of the value.
-func (s *script) startRead(via int) <-chan string {
+// startRead is startWrite for a read through A. An error takes the place of the value.
+func (s *script) startRead() <-chan string {
 	result := make(chan string, 1)
 	go func() {
-		value, err := s.tryRead(via, key)
+		value, err := s.tryRead(nodeA, key)
 		if err != nil {
 			value = err.Error()
 		}
@@ -46,13 +46,13 @@ func TestSharedWriteBackReturnsNoOlderRecordToALaterRead(t *testing.T) {
 			return (m.To == nodeC) == (len(started.GetMessages()) > 0)
 		}))
 		heldRetry := s.Hold(testcluster.Replies("Query").From(nodeA).To(nodeB))
-		first := s.startRead(nodeA)
+		first := s.startRead()
 		require.Len(s.t, heldRetry.GetMessages(), 1)
 		queries.Release()
 
 		heldWrite.Release()
 		require.NoError(s.t, <-written)
-		second := s.startRead(nodeA)
+		second := s.startRead()
 		heldRetry.Release()
 		heldWriteBack.Release()
 		require.Contains(s.t, []string{absent, "plain"}, <-first)
