@@ -134,6 +134,8 @@ func (h history) isOverwritten(index uint64) bool {
 	return ordinal%overwriteStride == 0 && ordinal/overwriteStride < h.cycleCount*overwriteCount
 }
 
+// newObjectItem and newTombstoneItem return committed records. A node would otherwise store a
+// past version as tentative, and then write it again under a new one.
 func newObjectItem(objects *dataset.Dataset, index, generation uint64, version record.Version) replica.Item {
 	body := objects.GetBody(index, generation).GetBytes()
 	object := &catalog.Object{Key: objects.GetKey(index), Size: int64(len(body)), Modified: time.UnixMicro(int64(version.Time)), MD5: md5.Sum(body)}
@@ -141,12 +143,13 @@ func newObjectItem(objects *dataset.Dataset, index, generation uint64, version r
 		object.Headers = []catalog.Pair{{Name: dataset.GenerationHeader, Value: strconv.FormatUint(generation, 10)}}
 	}
 	item := catalog.NewObjectItem(bucketName, object, body)
-	item.Version = version
+	item.Version, item.Committed = version, true
 	return item
 }
 
 func newTombstoneItem(objects *dataset.Dataset, index uint64, version record.Version) (item replica.Item) {
 	key := catalog.NewObjectItem(bucketName, &catalog.Object{Key: objects.GetKey(index)}, nil).Key
 	item.Record = record.Record{Key: key, Version: version, Tombstone: true}
+	item.Committed = true
 	return item
 }
