@@ -200,7 +200,7 @@ func TestKeysAreReplicatedAndSecretsStayOutOfLogsAndStatus(t *testing.T) {
 
 	keys, err := nodes[1].admin.ListAccessKeys(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []admin.AccessKey{{ID: key.ID, Name: "viewer", Read: []string{"tiles"}, Consistency: "available", Created: key.Created}}, keys)
+	require.Equal(t, []admin.AccessKey{{ID: key.ID, Name: "viewer", Read: []string{"tiles"}, Consistency: "available", AllowAvailable: true, Created: key.Created}}, keys)
 	require.NoError(t, nodes[1].admin.RevokeAccessKey(t.Context(), key.ID))
 	require.ErrorContains(t, checkTile(viewer), "InvalidAccessKeyId")
 	require.ErrorContains(t, nodes[1].admin.RevokeAccessKey(t.Context(), key.ID), "does not exist")
