@@ -52,7 +52,8 @@ Wrong guesses, all found by tests:
 Handling `EMFILE` at each call site would miss some, and Pebble has many. One file system wrapper retries them all.
 There are three exceptions.
 
-- **Reads of content** fail at once, since a peer can serve them.
+- **Reads of content and writes of blobs** fail at once, since peers can serve them. Blob writes waited at first, and
+  then outlived their callers.
 - **Syncs** are never just repeated, because Linux may have dropped the pages. The log writes its frame again, a blob
   starts over, Pebble replaces a table, and its other files are rewritten from memory. The test's file system zeroes
   unsynced data when a sync fails. The sync of a replayed segment has nothing to write again, so it removes the witness.

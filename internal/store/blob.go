@@ -82,7 +82,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 	}
 	var file vfs.File
 	err := s.writeWithSpare(func() (err error) {
-		file, err = s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err = s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		return err
 	})
 	if err != nil {
@@ -114,7 +114,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 	}
 	if isTransient(err) {
 		state.writtenBytes = 0 // Any chunk may be lost, so the sender must start again.
-		return fmt.Errorf("sync blob %s: %w: %w", request.ID, replica.ErrOverloaded, err)
+		return fmt.Errorf("sync blob %s: %w", request.ID, s.handleWriteError(err))
 	} else if err != nil {
 		return s.fail(fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
@@ -129,7 +129,13 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 }
 
 func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error {
-	err := s.writeWithSpare(func() error {
+	// The directory is opened first, since nothing may fail between the rename and its sync.
+	directory, err := s.options.FS.OpenDir(s.getPath(blobsName))
+	if err != nil {
+		return s.handleWriteError(err)
+	}
+	defer directory.Close()
+	err = s.writeWithSpare(func() error {
 		return s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix))
 	})
 	if errors.Is(err, fs.ErrNotExist) {
@@ -137,7 +143,7 @@ func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error 
 	} else if err != nil {
 		return s.handleWriteError(err)
 	}
-	if err := s.syncDirectory(s.getPath(blobsName)); err != nil {
+	if err := s.retryTransient(directory.Sync); err != nil {
 		return s.fail(err)
 	}
 	return nil

@@ -142,7 +142,7 @@ func (s *Store) writeWithSpare(write func() error) error {
 }
 
 // handleWriteError converts the error of a write that is not a sync. A lack of
-// space is ErrDiskFull, and any other error stops the store.
+// space is ErrDiskFull, a transient error is ErrOverloaded, and any other stops the store.
 func (s *Store) handleWriteError(err error) error {
 	switch {
 	case err == nil:
@@ -150,6 +150,8 @@ func (s *Store) handleWriteError(err error) error {
 	case isNoSpace(err):
 		s.lastNoSpace.Store(new(time.Now()))
 		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
+	case isTransient(err) && s.Err() == nil:
+		return fmt.Errorf("%w: %w", replica.ErrOverloaded, err)
 	default:
 		return s.fail(err)
 	}

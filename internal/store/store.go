@@ -52,8 +52,8 @@ var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
 //     files and blobs. These are leaves.
 type Store struct {
 	options Options
-	// fs waits for descriptors and memory. Reads of content use options.FS, and fail
-	// instead, because a peer can serve them.
+	// fs waits for descriptors and memory. Reads of content and writes of blobs use
+	// options.FS, and fail instead, because a peer can serve them.
 	fs       vfs.FS
 	identity identity
 	lock     io.Closer

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -126,4 +127,26 @@ func runWithTransientError(t *testing.T, errno syscall.Errno, faultIndex int64, 
 	require.True(t, h.GetHeader().Voting, "operation %d", faultIndex)
 	h.requireAcknowledged(acknowledged.items)
 	return deadline.Load() != nil
+}
+
+func TestBlobWriteDoesNotWaitForDescriptors(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		for index, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpOpenDir} {
+			h.inject(func(operation errorfs.Op) error {
+				if operation.Kind == kind {
+					return syscall.EMFILE
+				}
+				return nil
+			})
+			blob := record.Blob{ID: record.BlobID{byte(index)}, Size: 100}
+			_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: blob.ID, Last: true, Data: getBlobContent(blob)})
+			require.ErrorIs(t, err, replica.ErrOverloaded)
+			item := makeBlobObject(fmt.Sprint("o", index), 1, blob)
+			require.Equal(t, replica.BlobsMissing, h.apply(item).Outcome)
+
+			h.inject(nil)
+			h.writeBlob(blob.ID[0], blob.Size)
+			require.Equal(t, replica.Stored, h.apply(item).Outcome)
+		}
+	})
 }
