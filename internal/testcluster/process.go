@@ -143,6 +143,7 @@ func (p *process) crash(copyDisk func()) {
 	p.crashMutex.Lock()
 	defer p.crashMutex.Unlock()
 	p.cancel()
+	p.node.ReleaseDescriptors() // The shutdown would wait for them forever.
 	copyDisk()
 	p.node.cluster.tasks.Go(func() {
 		p.coordinator.Close()

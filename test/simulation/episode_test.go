@@ -34,8 +34,8 @@ type member struct {
 	// hasFailingSync is set from FailNextSync until the store has stopped.
 	hasFailingSync bool
 	// These last until the end of the episode. isImpaired covers every fault.
-	isImpaired, isPaused, isDiskFilled bool
-	copies                             []diskCopy
+	isImpaired, isPaused, isDiskFilled, hasDescriptorLimit bool
+	copies                                                 []diskCopy
 }
 
 // injector applies faults in episodes. Any number of nodes may be down, paused
@@ -236,7 +236,7 @@ func (f *injector) endFaults() {
 		rule.Disable()
 	}
 	for _, m := range f.members {
-		m.isImpaired, m.isPaused, m.isDiskFilled = false, false, false
+		m.isImpaired, m.isPaused, m.isDiskFilled, m.hasDescriptorLimit = false, false, false, false
 		m.FreeDisk()
 		m.ReleaseDescriptors()
 		m.Resume()

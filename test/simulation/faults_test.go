@@ -173,7 +173,12 @@ func (f *injector) failSync() {
 
 func (f *injector) stopRepair() {
 	f.addNote("FAULT stop background repair")
-	f.cluster.StopRepair()
+	for _, m := range f.members {
+		// Stopping waits for file operations, and those wait for the end of the limit.
+		if !m.hasDescriptorLimit {
+			m.StopRepair()
+		}
+	}
 }
 
 // jumpClock changes any node's clock, sometimes only briefly. That impairs no node.
@@ -211,6 +216,7 @@ func (f *injector) limitDescriptors() {
 	f.addNote("FAULT leave %d free descriptors on %v", freeCount, indexes)
 	for _, index := range indexes {
 		if f.members[index].IsRunning() {
+			f.members[index].hasDescriptorLimit = true
 			f.members[index].LimitDescriptors(freeCount)
 		}
 	}
