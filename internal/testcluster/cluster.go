@@ -22,8 +22,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
@@ -52,6 +50,8 @@ type Options struct {
 	SyncDelay time.Duration
 	// DiskBytes is the capacity of each disk. Default 1 TiB. See Node.SetDiskBytes.
 	DiskBytes int64
+	// BodyDiskCount is the number of body disks of each node. With none, bodies are in DataDirectory.
+	BodyDiskCount int
 	// Logger receives the logs of all nodes. Nil discards them.
 	Logger *slog.Logger
 	// These may change the options of each process before it starts.
@@ -82,7 +82,8 @@ func New(t testing.TB, options Options) *Cluster {
 	for member := range options.Size {
 		node := &Node{Member: member, cluster: c, witness: store.NewMemoryWitness()}
 		node.SetDiskBytes(cmp.Or(options.DiskBytes, defaultDiskBytes))
-		node.setFS(vfs.NewCrashableMem(), nil)
+		node.addBodyDisks(options.BodyDiskCount)
+		node.setFS(node.newEmptyFS(), nil)
 		c.Nodes = append(c.Nodes, node)
 		c.names = append(c.names, fmt.Sprintf("node%02d", member))
 	}

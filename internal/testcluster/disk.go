@@ -35,25 +35,33 @@ func (n *Node) RestoreDisk(disk Disk) {
 }
 
 // WipeDisk kills the node's process and empties its disk. The witness stays.
-func (n *Node) WipeDisk() { n.RestoreDisk(Disk{vfs.NewCrashableMem()}) }
+func (n *Node) WipeDisk() { n.RestoreDisk(Disk{n.newEmptyFS()}) }
 
 // SetDiskBytes sets the capacity of the node's disk. A write that does not fit
 // stores what does, and fails with ENOSPC. Files occupy whole blocks of
 // BlockBytes, and a removed file keeps them until it is closed.
 func (n *Node) SetDiskBytes(capacityBytes int64) { n.diskSize.capacityBytes.Store(capacityBytes) }
 
-// GetUsedBytes returns the space that the node's own files occupy.
+// GetUsedBytes returns the space that the node's own files occupy, apart from its BodyDisks.
 func (n *Node) GetUsedBytes() int64 { return n.getVolume().getUsedBytes() }
 
 // FillDisk lets another program occupy all but freeBytes of the disk. Space that
 // the node frees afterwards is available again. Like the capacity, the other
 // program's files outlast crashes, restores and wipes.
 func (n *Node) FillDisk(freeBytes int64) {
-	n.diskSize.externalBytes.Store(max(0, n.diskSize.capacityBytes.Load()-n.GetUsedBytes()-freeBytes))
+	n.getVolume().fillDisk(&n.diskSize, freeBytes)
+	for _, disk := range n.BodyDisks {
+		disk.Fill(freeBytes)
+	}
 }
 
 // FreeDisk undoes FillDisk.
-func (n *Node) FreeDisk() { n.diskSize.externalBytes.Store(0) }
+func (n *Node) FreeDisk() {
+	n.diskSize.externalBytes.Store(0)
+	for _, disk := range n.BodyDisks {
+		disk.size.externalBytes.Store(0)
+	}
+}
 
 // LimitDescriptors lets the node's process open only freeCount more files than it
 // has open now. Further attempts fail with EMFILE, until ReleaseDescriptors or a crash.

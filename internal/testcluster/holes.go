@@ -30,6 +30,9 @@ func countHoleBytes(files *vfs.MemFS, path string) (holeBytes int64, err error) 
 
 // PunchHole implements bodies.HolePuncher. The zeros are durable once the file is synced.
 func (v *volume) PunchHole(path string, offset, length int64) error {
+	if err := v.size.checkFailure(path); err != nil {
+		return err
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	a := v.allocations[path]
@@ -47,7 +50,7 @@ func (v *volume) PunchHole(path string, offset, length int64) error {
 	}
 	_, writeErr := file.WriteAt(make([]byte, min(length, info.Size()-offset)), offset)
 	holeBytes, err := countHoleBytes(v.MemFS, path)
-	v.usedBytes -= holeBytes - a.holeBytes
+	v.usedBytes[a.disk] -= holeBytes - a.holeBytes
 	a.holeBytes = holeBytes
 	return errors.Join(writeErr, err)
 }

@@ -24,6 +24,8 @@ import (
 type Node struct {
 	// Member is the node's index in Cluster.Nodes.
 	Member int
+	// BodyDisks has Options.BodyDiskCount elements.
+	BodyDisks []*BodyDisk
 
 	cluster     *Cluster
 	process     atomic.Pointer[process]

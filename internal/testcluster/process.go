@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -59,7 +60,8 @@ func startProcess(n *Node) (*process, error) {
 
 	storeOptions := store.Options{
 		FS: errorfs.Wrap(n.getVolume(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
-		Witness: processWitness{n.witness, p}, ClusterID: "test", Member: n.Member, MemberCount: len(c.Nodes), Logger: logger,
+		BodyDirectories: n.listBodyDirectories(),
+		Witness:         processWitness{n.witness, p}, ClusterID: "test", Member: n.Member, MemberCount: len(c.Nodes), Logger: logger,
 	}.WithSmallSizes()
 	var err error
 	if p.store, err = store.Open(configure(storeOptions, c.options.ConfigureStore)); err != nil {
@@ -117,7 +119,7 @@ func (p *process) interceptDisk(operation errorfs.Op) (err error) {
 	}
 	p.crashMutex.RLock()
 	defer p.crashMutex.RUnlock()
-	return err
+	return cmp.Or(err, p.node.diskSize.checkFailure(operation.Path))
 }
 
 // processWitness ignores the updates of a process that has crashed.

@@ -20,11 +20,15 @@ func roundUpToBlock(size int64) int64 { return (size + BlockBytes - 1) / BlockBy
 type diskSize struct {
 	// externalBytes is the space that the files of other programs occupy.
 	capacityBytes, externalBytes atomic.Int64
+	hasFailed                    atomic.Bool
+	// mounted has the body disks, by path.
+	mounted map[string]*diskSize
 }
 
 // allocation is the space of one file. It is freed once the file has neither a
 // name nor an open descriptor.
 type allocation struct {
+	disk *diskSize
 	// bytes includes preallocatedBytes, which can exceed the file's size.
 	bytes, preallocatedBytes int64
 	// holeBytes of bytes have been freed by PunchHole.
@@ -40,25 +44,36 @@ type volume struct {
 
 	mutex                            sync.Mutex
 	allocations                      map[string]*allocation
-	usedBytes                        int64
+	usedBytes                        map[*diskSize]int64
 	descriptorCount, descriptorLimit int
 }
 
 // newVolume measures files. Those that previous had preallocated stay so.
 func newVolume(files *vfs.MemFS, size *diskSize, previous *volume) (*volume, error) {
-	v := &volume{MemFS: files, size: size, allocations: map[string]*allocation{}, descriptorLimit: math.MaxInt}
+	v := &volume{
+		MemFS: files, size: size, allocations: map[string]*allocation{}, usedBytes: map[*diskSize]int64{},
+		descriptorLimit: math.MaxInt,
+	}
 	return v, walkFiles(files, "/", func(path string, isDirectory bool) error {
-		info, err := files.Stat(path)
-		if err != nil || isDirectory {
-			return err
+		if isDirectory {
+			return nil
 		}
-		a := &allocation{preallocatedBytes: previous.getPreallocatedBytes(path), referenceCount: 1}
-		a.bytes = max(a.preallocatedBytes, roundUpToBlock(info.Size()))
-		a.holeBytes, err = countHoleBytes(files, path)
-		v.allocations[path] = a
-		v.usedBytes += a.bytes - a.holeBytes
-		return err
+		return v.measureFileLocked(path, previous.getPreallocatedBytes(path))
 	})
+}
+
+// measureFileLocked accounts for a file that was not written through v.
+func (v *volume) measureFileLocked(path string, preallocatedBytes int64) error {
+	info, err := v.MemFS.Stat(path)
+	if err != nil {
+		return err
+	}
+	a := &allocation{disk: v.size.findDisk(path), preallocatedBytes: preallocatedBytes, referenceCount: 1}
+	a.bytes = max(a.preallocatedBytes, roundUpToBlock(info.Size()))
+	a.holeBytes, err = countHoleBytes(v.MemFS, path)
+	v.allocations[path] = a
+	v.usedBytes[a.disk] += a.bytes - a.holeBytes
+	return err
 }
 
 func (v *volume) getPreallocatedBytes(path string) int64 {
@@ -73,14 +88,20 @@ func (v *volume) getPreallocatedBytes(path string) int64 {
 	return 0
 }
 
-func (v *volume) getUsedBytes() int64 {
+func (v *volume) getUsedBytes() int64 { return v.getUsedBytesOn(v.size) }
+
+func (v *volume) getUsedBytesOn(disk *diskSize) int64 {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.usedBytes
+	return v.usedBytes[disk]
 }
 
-func (v *volume) getFreeBytesLocked() int64 {
-	return max(0, v.size.capacityBytes.Load()-v.size.externalBytes.Load()-v.usedBytes) / BlockBytes * BlockBytes
+func (v *volume) getFreeBytesLocked(disk *diskSize) int64 {
+	return max(0, disk.capacityBytes.Load()-disk.externalBytes.Load()-v.usedBytes[disk]) / BlockBytes * BlockBytes
+}
+
+func (v *volume) fillDisk(disk *diskSize, freeBytes int64) {
+	disk.externalBytes.Store(max(0, disk.capacityBytes.Load()-v.getUsedBytesOn(disk)-freeBytes))
 }
 
 func (v *volume) setFreeDescriptors(count int) {
@@ -96,7 +117,8 @@ func (v *volume) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	total, free := uint64(v.size.capacityBytes.Load()), uint64(v.getFreeBytesLocked())
+	disk := v.size.findDisk(path)
+	total, free := uint64(disk.capacityBytes.Load()), uint64(v.getFreeBytesLocked(disk))
 	return vfs.DiskUsage{AvailBytes: free, TotalBytes: total, UsedBytes: total - free}, nil
 }
 
@@ -106,7 +128,7 @@ func (v *volume) releaseLocked(a *allocation) {
 	}
 	a.referenceCount--
 	if a.referenceCount == 0 {
-		v.usedBytes -= a.bytes - a.holeBytes
+		v.usedBytes[a.disk] -= a.bytes - a.holeBytes
 	}
 }
 
@@ -153,11 +175,11 @@ func (v *volume) openFile(path string, replaces bool, open func() (vfs.File, err
 	a := v.allocations[path]
 	if a == nil || replaces {
 		v.releaseLocked(a)
-		a = &allocation{}
+		a = &allocation{disk: v.size.findDisk(path)}
 		if !info.IsDir() {
 			a.bytes, a.referenceCount = roundUpToBlock(info.Size()), 1
 			v.allocations[path] = a
-			v.usedBytes += a.bytes
+			v.usedBytes[a.disk] += a.bytes
 		}
 	}
 	a.referenceCount++
@@ -254,9 +276,9 @@ func (f *volumeFile) allocate(offset, length int64) (int64, error) {
 	v, a := f.volume, f.allocation
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	addedBytes := min(max(0, roundUpToBlock(offset+length)-a.bytes), v.getFreeBytesLocked())
+	addedBytes := min(max(0, roundUpToBlock(offset+length)-a.bytes), v.getFreeBytesLocked(a.disk))
 	a.bytes += addedBytes
-	v.usedBytes += addedBytes
+	v.usedBytes[a.disk] += addedBytes
 	if a.bytes < offset+length {
 		return max(0, a.bytes-offset), &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 	}

@@ -109,11 +109,11 @@ func (f *injector) runEpisodes() {
 
 // getNodeFaults returns the faults that impair only members in scope.
 func (f *injector) getNodeFaults() []func() {
-	return []func(){
+	return append(f.getBodyDiskFaults(),
 		f.partitionNodes, f.partitionNodes, f.dropWrites, f.dropWrites, f.delayMessages, f.pauseNode, f.pauseNode,
 		f.killNodes, f.cutPower, f.failSync, f.jumpClock, f.jumpClock, f.fillDisks, f.limitDescriptors, f.startNodes,
 		f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.corruptBodies, f.corruptIndex,
-	}
+	)
 }
 
 // injectFaults applies a few overlapping faults, and calls hold after each.
@@ -241,6 +241,7 @@ func (f *injector) endFaults() {
 		m.ReleaseDescriptors()
 		m.Resume()
 		m.StartRepair()
+		f.endBodyDiskFaults(m)
 	}
 	f.startNodes()
 }

@@ -142,10 +142,12 @@ func drawOptions(seed uint64) testcluster.Options {
 	memTableBytes, hasProductionIntervals := int64(16<<10)<<random.IntN(3), random.IntN(8) == 0
 	return testcluster.Options{
 		Size: getClusterSize(seed), Seed: seed, DiskBytes: diskBytes,
-		SyncDelay: drawDuration(100*time.Microsecond, 10*time.Millisecond),
+		SyncDelay:     drawDuration(100*time.Microsecond, 10*time.Millisecond),
+		BodyDiskCount: []int{0, 2, 3}[random.IntN(3)],
 		ConfigureStore: func(options *store.Options) {
 			options.SegmentBytes, options.MemTableBytes = segmentBytes, memTableBytes
 			options.CompactionInterval, options.ReleasedBlobGrace = 3*time.Second, blobGrace
+			options.CheckInterval = []time.Duration{2 * time.Second, time.Minute}[seed/3%2]
 		},
 		ConfigureQuorum: func(options *quorum.Options) { options.HeartbeatInterval = time.Second },
 		ConfigureRepair: func(options *repair.Options) {
@@ -173,12 +175,12 @@ func (r *run) drawEndpoint(random *rand.Rand) (member int) {
 }
 
 // drawSize returns the size of a body that is kept in the index, or more often of
-// one that is not. Multipart uploads store either as a blob.
+// one in the log or in a body file. Multipart uploads store each as a blob.
 func drawSize(random *rand.Rand) int64 {
 	if random.IntN(4) == 0 {
 		return 32
 	}
-	return 1000 + random.Int64N(4000)
+	return 300 + random.Int64N(4700)
 }
 
 // simulate runs the clients through the fault episodes, heals everything, and
