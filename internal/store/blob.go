@@ -12,7 +12,6 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
 )
 
 // The name of a blob file is its ID and one of these suffixes. A damaged file is
@@ -26,10 +25,6 @@ const (
 
 // A blob file is one extent for each chunk.
 const storedChunkSize = replica.BlobChunkSize + checksumSize*replica.BlobChunkSize/blockSize
-
-func (s *Store) getBlobPath(id record.BlobID, suffix string) string {
-	return s.getPath(blobsName, id.String()+suffix)
-}
 
 func getChunkExtent(id record.BlobID, chunkIndex, blobSize int64) extent {
 	return extent{
@@ -47,8 +42,10 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 		}
 		return s.withBlobLock(ctx, request.ID, func(state *blobState) error {
 			s.blobs.markNeeded([]record.Blob{{ID: request.ID}})
-			if size, err := s.getFileSize(s.getBlobPath(request.ID, completeSuffix)); err != nil || size >= 0 {
-				return err
+			if state.writtenBytes == 0 {
+				if _, size, err := s.findBlobFile(request.ID, completeSuffix); err != nil || size >= 0 {
+					return err
+				}
 			}
 			switch end := request.Offset + length; {
 			case request.Offset > state.writtenBytes:
@@ -56,7 +53,11 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 			case request.Last && end < state.writtenBytes:
 				return fmt.Errorf("blob %s has %d bytes, and its last chunk ends at %d", request.ID, state.writtenBytes, end)
 			case request.Last || end > state.writtenBytes:
-				return s.writeChunk(state, request)
+				err := s.writeChunk(state, request)
+				if errors.Is(err, replica.ErrGone) {
+					state.writtenBytes = 0 // The sender starts again, perhaps on another disk.
+				}
+				return err
 			default:
 				return nil
 			}
@@ -64,35 +65,51 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 	})
 }
 
+// preparePartialFile selects the directory of a new blob, or checks the file of one that has begun.
+func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBack bool) (err error) {
+	if state.writtenBytes == 0 {
+		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
+			return err
+		}
+		state.directory, err = s.selectBlobDirectory(id, isWriteBack)
+		return err
+	}
+	d := state.directory
+	size, err := s.getFileSize(s.getBlobPath(d, id, partialSuffix))
+	switch {
+	case s.skipFailedDisk(d, err) != nil:
+		return err
+	case err != nil || size < getStoredSize(state.writtenBytes):
+		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", id, replica.ErrGone)
+	case d.isOnBodyDisk() && !s.bodies.HasSpace(d.disk):
+		return fmt.Errorf("%s no longer takes blob %s: %w", d.disk.Path, id, replica.ErrGone)
+	}
+	return nil
+}
+
 // writeChunk appends a chunk that the blob lacks, and completes the blob with
 // the last one.
 func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) error {
-	if !s.hasSpaceForChunk(int64(len(request.Data)), s.blobs.copyState(request.ID).isWriteBack) {
+	isWriteBack := s.blobs.copyState(request.ID).isWriteBack
+	if !s.hasSpaceForChunk(int64(len(request.Data)), isWriteBack) {
 		return replica.ErrDiskFull
 	}
-	path, end := s.getBlobPath(request.ID, partialSuffix), request.Offset+int64(len(request.Data))
-	if state.writtenBytes == 0 {
-		if err := s.removeFile(path); err != nil {
-			return err
-		}
-	} else if size, err := s.getFileSize(path); err != nil {
+	if err := s.preparePartialFile(request.ID, state, isWriteBack); err != nil {
 		return err
-	} else if size < getStoredSize(state.writtenBytes) {
-		state.writtenBytes = 0
-		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", request.ID, replica.ErrGone)
 	}
+	d, end := state.directory, request.Offset+int64(len(request.Data))
 	var file vfs.File
-	err := s.writeWithSpare(func() (err error) {
-		file, err = s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	err := s.writeInBlobDirectory(d, func() (err error) {
+		file, err = s.options.FS.OpenReadWrite(s.getBlobPath(d, request.ID, partialSuffix), vfs.WriteCategoryUnspecified)
 		return err
 	})
 	if err != nil {
-		return s.handleWriteError(err)
+		return err
 	}
 	defer file.Close()
 	if end > state.writtenBytes {
 		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
-		err := s.writeWithSpare(func() error {
+		err := s.writeInBlobDirectory(d, func() error {
 			_, err := file.WriteAt(request.Data, chunk.offset)
 			if err == nil {
 				_, err = file.WriteAt(appendChecksums(nil, chunk.seed, request.Data), chunk.offset+chunk.size)
@@ -100,7 +117,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 			return err
 		})
 		if err != nil {
-			return s.handleWriteError(err)
+			return err
 		}
 		state.writtenBytes = end
 		s.blobs.totalBytes.Add(getStoredSize(chunk.size))
@@ -113,39 +130,47 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		// dirty pages do not accumulate ahead of the log's syncs.
 		_, err = file.SyncTo(getStoredSize(end))
 	}
-	if bodies.IsTransient(err) {
+	if err != nil {
 		state.writtenBytes = 0 // Any chunk may be lost, so the sender must start again.
-		return fmt.Errorf("sync blob %s: %w", request.ID, s.handleWriteError(err))
-	} else if err != nil {
-		return s.fail(fmt.Errorf("sync blob %s: %w", request.ID, err))
+		return s.handleBlobSyncError(d, fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
 	if !request.Last {
 		return nil
 	}
-	if err := s.renameBlob(request.ID, partialSuffix, completeSuffix); err != nil {
+	if err := s.renameBlob(d, request.ID, partialSuffix, completeSuffix); err != nil {
 		return err
 	}
 	state.writtenBytes = 0
-	return s.removeBlobFile(request.ID, damagedSuffix)
+	return s.removeBlobFiles(request.ID, damagedSuffix)
 }
 
-func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error {
+func (s *Store) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {
 	// The directory is opened first, since nothing may fail between the rename and its sync.
-	directory, err := s.options.FS.OpenDir(s.getPath(blobsName))
+	var directory vfs.File
+	err := s.writeInBlobDirectory(d, func() (err error) {
+		directory, err = s.options.FS.OpenDir(d.path)
+		return err
+	})
 	if err != nil {
-		return s.handleWriteError(err)
+		return err
 	}
 	defer directory.Close()
-	err = s.writeWithSpare(func() error {
-		return s.fs.Rename(s.getBlobPath(id, oldSuffix), s.getBlobPath(id, newSuffix))
+	var isGone bool
+	err = s.writeInBlobDirectory(d, func() error {
+		err := s.fs.Rename(s.getBlobPath(d, id, oldSuffix), s.getBlobPath(d, id, newSuffix))
+		if isGone = errors.Is(err, fs.ErrNotExist); isGone {
+			return nil
+		}
+		return err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", replica.ErrGone, err)
-	} else if err != nil {
-		return s.handleWriteError(err)
+	if err != nil {
+		return err
+	} else if isGone {
+		return fmt.Errorf("blob %s has no file to rename: %w", id, replica.ErrGone)
 	}
 	if err := s.retryTransient(directory.Sync); err != nil {
-		return s.fail(err)
+		// The cause is text only: whatever it is, the new name must not be used.
+		return s.handleBlobSyncError(d, fmt.Errorf("sync %s: %s", d.path, err.Error()))
 	}
 	return nil
 }
@@ -153,10 +178,7 @@ func (s *Store) renameBlob(id record.BlobID, oldSuffix, newSuffix string) error 
 // readStoredBlob reads a range of a blob's complete file, or else of its damaged
 // one. The file's size gives that of the blob, so truncation may show as errRange.
 func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
-	file, err := s.options.FS.Open(s.getBlobPath(id, completeSuffix))
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.options.FS.Open(s.getBlobPath(id, damagedSuffix))
-	}
+	file, err := s.openBlobFile(id)
 	if err != nil {
 		return nil, err
 	}
@@ -247,7 +269,12 @@ func (s *Store) findBlobReferences(id record.BlobID) (keys []string, size int64,
 // quarantineBlob makes a blob count as missing and marks the records that have
 // it. The caller holds the blob's lock.
 func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) error {
-	if err := s.renameBlob(id, completeSuffix, damagedSuffix); err != nil && !errors.Is(err, replica.ErrGone) {
+	d, size, err := s.findBlobFile(id, completeSuffix)
+	// A file that was missing and is here now has come back with its disk.
+	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
+		err = s.renameBlob(d, id, completeSuffix, damagedSuffix)
+	}
+	if err != nil && !errors.Is(err, replica.ErrGone) {
 		return err
 	}
 	entries, err := s.index.getEntries(keys)
@@ -270,7 +297,7 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 // damage to the records that have it.
 func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool, err error) {
 	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
-		fileSize, err := s.getFileSize(s.getBlobPath(blob.ID, completeSuffix))
+		_, fileSize, err := s.findBlobFile(blob.ID, completeSuffix)
 		if complete = fileSize == getStoredSize(blob.Size); complete || err != nil {
 			return err
 		}
@@ -280,8 +307,10 @@ func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool,
 			return err
 		case len(keys) > 0 && size != blob.Size:
 			return fmt.Errorf("blob %s has %d bytes, not %d", blob.ID, size, blob.Size)
+		case fileSize < 0:
+			return s.quarantineBlob(blob.ID, keys, fs.ErrNotExist)
 		}
-		return s.quarantineBlob(blob.ID, keys, errors.New("its file is missing or has the wrong size"))
+		return s.quarantineBlob(blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", fileSize))
 	})
 	return complete && err == nil, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -28,9 +29,10 @@ type blobTable struct {
 
 type blobState struct {
 	// lock serializes changes to the blob's files, and guards writtenBytes, the
-	// content length of the partial file.
+	// content length of the partial file, and directory, which has that file.
 	lock         chan struct{}
 	writtenBytes int64
+	directory    blobDirectory
 
 	// The table's mutex guards the rest. users counts pins and lock holders.
 	users int
@@ -129,16 +131,6 @@ func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation fu
 	return operation(state)
 }
 
-func (s *Store) removeBlobFile(id record.BlobID, suffix string) error {
-	path := s.getBlobPath(id, suffix)
-	size, err := s.getFileSize(path)
-	if err != nil || size < 0 {
-		return err
-	}
-	s.blobs.totalBytes.Add(-size)
-	return s.removeFile(path)
-}
-
 // collectBlobs deletes the blobs that are unreferenced and idle.
 func (s *Store) collectBlobs(ctx context.Context) error {
 	t := &s.blobs
@@ -186,7 +178,7 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 	expired := idleTime >= s.options.NewBlobGrace || before.released && idleTime >= s.options.ReleasedBlobGrace
 	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.isDiskFull() {
 		state.writtenBytes = 0
-		if err := s.removeBlobFile(id, partialSuffix); err != nil {
+		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
 			return 0, false, err
 		}
 	}
@@ -208,38 +200,58 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 	if !expired {
 		return 0, false, nil
 	}
-	return before.useCount, true, errors.Join(s.removeBlobFile(id, completeSuffix), s.removeBlobFile(id, damagedSuffix))
+	return before.useCount, true, errors.Join(s.removeBlobFiles(id, completeSuffix), s.removeBlobFiles(id, damagedSuffix))
 }
 
-// checkBlobs compares the blob files with the references. It marks the records
-// of missing and truncated blobs, and hands all other files to collectBlobs.
-func (s *Store) checkBlobs(ctx context.Context) error {
-	names, err := s.fs.List(s.getPath(blobsName))
+// blobFiles is what the blob directories hold.
+type blobFiles struct {
+	totalBytes    int64
+	completeSizes map[record.BlobID]int64
+	// others have a partial or damaged file.
+	others []record.Blob
+}
+
+func (s *Store) listBlobFiles(ctx context.Context, d blobDirectory, found *blobFiles) error {
+	names, err := s.fs.List(d.path)
 	if err != nil {
-		return err
+		if d.isOnBodyDisk() && errors.Is(err, fs.ErrNotExist) {
+			return nil // The disk has never had a blob.
+		}
+		return s.skipFailedDisk(d, err)
 	}
-	var totalBytes int64
-	var candidates, suspects []record.Blob
-	completeSizes := map[record.BlobID]int64{}
 	for _, name := range names {
 		digits, _, hasSuffix := strings.Cut(name, ".")
 		decoded, err := hex.DecodeString(digits)
 		if err != nil || len(decoded) != len(record.BlobID{}) {
 			continue
 		}
-		size, err := s.getFileSize(s.getPath(blobsName, name))
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
+		size, err := s.getFileSize(s.fs.PathJoin(d.path, name))
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
 		}
 		s.counters.jobs.fileCheck.recordProgress()
-		totalBytes += max(size, 0)
+		found.totalBytes += max(size, 0)
 		if hasSuffix {
-			candidates = append(candidates, record.Blob{ID: record.BlobID(decoded)})
+			found.others = append(found.others, record.Blob{ID: record.BlobID(decoded)})
 		} else {
-			completeSizes[record.BlobID(decoded)] = size
+			found.completeSizes[record.BlobID(decoded)] = size
 		}
 	}
-	s.blobs.totalBytes.Store(totalBytes)
+	return nil
+}
+
+// checkBlobs compares the blob files with the references. It marks the records
+// of missing and truncated blobs, and hands all other files to collectBlobs.
+func (s *Store) checkBlobs(ctx context.Context) (err error) {
+	found, directories := blobFiles{completeSizes: map[record.BlobID]int64{}}, s.listBlobDirectories(record.BlobID{})
+	for _, d := range directories {
+		if err := s.listBlobFiles(ctx, d, &found); err != nil {
+			return err
+		}
+	}
+	s.blobs.totalBytes.Store(found.totalBytes)
+	candidates, completeSizes := found.others, found.completeSizes
+	var suspects []record.Blob
 	var last *record.Blob
 	err = s.index.scanSpace(blobSpace, func(key, value []byte) error {
 		if id := record.BlobID(key); last == nil || id != last.ID {
@@ -258,6 +270,14 @@ func (s *Store) checkBlobs(ctx context.Context) error {
 		candidates = append(candidates, record.Blob{ID: id})
 	}
 	s.blobs.update(candidates, func(*blobState) {})
-	_, err = s.findMissingBlobs(ctx, suspects)
-	return err
+	if _, err := s.findMissingBlobs(ctx, suspects); err != nil {
+		return err
+	}
+	if mountCount := s.bodies.GetMountCount(); mountCount != s.checkedMountCount {
+		if err := s.unmarkRestoredBlobs(ctx); err != nil {
+			return err
+		}
+		s.checkedMountCount = mountCount
+	}
+	return nil
 }

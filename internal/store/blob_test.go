@@ -110,7 +110,7 @@ func TestDamagedBlobMarksItsRecordsAndIsReplaced(t *testing.T) {
 					blob := h.writeBlob(1, chunkSize+100)
 					items := []replica.Item{makeBlobObject("oa", 1, blob), makeBlobObject("ob", 2, blob)}
 					h.apply(items...)
-					damage(h, h.getBlobPath(blob.ID, completeSuffix))
+					damage(h, h.findBlobPath(blob.ID))
 					switch {
 					case detection == "read":
 						_, err := h.ReadLocalBlob(blob.ID, chunkSize, 100, new([]byte))

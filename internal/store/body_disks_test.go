@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,6 +109,7 @@ func TestIOErrorFailsOneDiskAndNoWrite(t *testing.T) {
 			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 				items := h.applyObjects(24, tileSize)
 				lost, intact := h.splitByDirectory(items, "/disk1")
+				synctest.Wait() // The slot table is built in the background.
 				known := &replica.QueryRequest{
 					Keys: []record.KeyVersion{lost[0].KeyVersion()}, SlotDigests: []uint64{h.lookup(lost[0].Key).SlotDigest},
 				}

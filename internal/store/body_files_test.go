@@ -429,6 +429,13 @@ func TestFullBodyDisksRefuseOnlyNewLargeBodies(t *testing.T) {
 		full.Store("/disk1", true)
 		require.Equal(t, replica.NoSpace, h.apply(makeObject("onew", 100, tileSize)).Outcome)
 		require.True(t, h.getStatus().DiskFull)
+		blob := record.Blob{ID: record.BlobID{1}, Size: 100}
+		_, err = h.WriteBlob(background, &replica.WriteBlobRequest{ID: blob.ID, Last: true, Data: getBlobContent(blob)})
+		require.ErrorIs(t, err, replica.ErrDiskFull)
+		scan := makeBlobObject("oscan", 99, blob)
+		require.Equal(t, replica.BlobsMissing, h.applyRequest(replica.ApplyRequest{WriteBack: true}, scan))
+		h.writeBlob(1, blob.Size)
+		require.Equal(t, replica.Stored, h.applyRequest(replica.ApplyRequest{WriteBack: true}, scan))
 		read := makeObject("oread", 101, tileSize)
 		require.Equal(t, replica.Stored, h.applyRequest(replica.ApplyRequest{WriteBack: true}, read))
 		h.requireStored(read)

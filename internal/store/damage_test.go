@@ -235,7 +235,7 @@ func TestScrubFindsRotAndResumesAfterRestart(t *testing.T) {
 		large := makeBlobObject("oz", 100, blob)
 		h.apply(large)
 		h.corruptBody(items[20].Key, 5)
-		h.flipBit(h.getBlobPath(blob.ID, completeSuffix), -500)
+		h.flipBit(h.findBlobPath(blob.ID), -500)
 		first, err := h.ScrubNext(background, 10_000)
 		require.NoError(t, err)
 		h.crash()
@@ -342,7 +342,7 @@ func TestOfflineToolsIncludeLogTailAndModifyNothing(t *testing.T) {
 		require.Equal(t, VerifyReport{RecordCount: 4, ObjectCount: 2, TombstoneCount: 1, Digest: digest, VerifiedBytes: 1022 + replica.BlobChunkSize}, report)
 		require.Equal(t, before, h.disk.String())
 
-		h.flipBit(h.getBlobPath(second.ID, completeSuffix), 0)
+		h.flipBit(h.findBlobPath(second.ID), 0)
 		require.ErrorIs(t, walk(), replica.ErrDamaged)
 		require.Equal(t, 1, h.verify().ProblemCount)
 		h.flipBit(h.listFiles(indexName, ".sst")[0], 20)

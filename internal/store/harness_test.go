@@ -220,6 +220,13 @@ func (h *harness) writeBlob(id byte, size int64) record.Blob {
 	return blob
 }
 
+func (h *harness) findBlobPath(id record.BlobID) string {
+	d, size, err := h.findBlobFile(id, completeSuffix)
+	require.NoError(h.t, err)
+	require.GreaterOrEqual(h.t, size, int64(0))
+	return h.getBlobPath(d, id, completeSuffix)
+}
+
 func (h *harness) listFiles(directory, suffix string) (paths []string) {
 	names, err := h.disk.List(h.getPath(directory))
 	require.NoError(h.t, err)

@@ -152,7 +152,7 @@ func (s *Store) handleWriteError(err error) error {
 	case bodies.IsNoSpace(err):
 		s.lastNoSpace.Store(new(time.Now()))
 		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
-	case isTransient(err) && s.Err() == nil:
+	case bodies.IsTransient(err) && s.Err() == nil:
 		return fmt.Errorf("%w: %w", replica.ErrOverloaded, err)
 	default:
 		return s.fail(err)

@@ -92,6 +92,8 @@ type Store struct {
 	bodies    *bodies.Set
 	// savedMounts is the content of the file bodyDisksName.
 	savedMounts []bodies.MountRecord
+	// checkedMountCount is the result of GetMountCount that checkBlobs has acted on.
+	checkedMountCount int
 
 	listingDeletions, backgroundDeletions deletionRanges
 	// maintenanceSlot admits one compaction or file check at a time.

@@ -238,8 +238,8 @@ func (s *Set) formatDirectory(path string) (uint32, error) {
 	}
 	s.mutex.RUnlock()
 	switch {
-	case len(parseSequences(names)) > 0:
-		return 0, fmt.Errorf("the directory has body files but no %s; restore that file or empty the directory",
+	case len(parseSequences(names)) > 0 || slices.Contains(names, BlobsName):
+		return 0, fmt.Errorf("the directory has bodies but no %s; restore that file or empty the directory",
 			identityName)
 	case s.options.IsReadOnly, wasUsed && !slices.Contains(names, NewDiskName):
 		return 0, fmt.Errorf("%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
@@ -269,6 +269,10 @@ func (s *Set) mountDisk(r *directory, number uint32) (err error) {
 		}
 	}
 	names, err := s.options.FS.List(r.path)
+	// A killed process may have left directory entries that are not durable.
+	if err == nil && !s.options.IsReadOnly && slices.Contains(names, BlobsName) {
+		err = SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
+	}
 	if err != nil {
 		closeLock(lock)
 		return err
@@ -282,8 +286,11 @@ func (s *Set) mountDisk(r *directory, number uint32) (err error) {
 			s.markDirtyLocked(f, 0)
 		}
 	}
-	if number != defaultDiskNumber && s.findLastPathLocked(number) != r.path {
-		s.mounts = append(s.mounts, MountRecord{number, r.path})
+	if number != defaultDiskNumber {
+		s.mountCount++
+		if s.findLastPathLocked(number) != r.path {
+			s.mounts = append(s.mounts, MountRecord{number, r.path})
+		}
 	}
 	s.sumLossLocked()
 	return nil

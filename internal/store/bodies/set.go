@@ -128,6 +128,7 @@ type Set struct {
 	directories []*directory
 	disks       map[uint32]*disk
 	mounts      []MountRecord
+	mountCount  int
 	files       map[FileID]*file
 	// dirty has the files that may hold dead bytes, or whose Usage is not IsReclaimed yet.
 	dirty        map[FileID]*file

@@ -1,0 +1,202 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
+)
+
+// blobDirectory holds blob files, on a body disk or in the data directory. No record says
+// where a blob is: its ID orders the directories, and it is in the first that had space.
+type blobDirectory struct {
+	path string
+	// disk is zero for the data directory.
+	disk bodies.Disk
+}
+
+func (d blobDirectory) isOnBodyDisk() bool { return d.disk != bodies.Disk{} }
+
+func (s *Store) getBlobPath(d blobDirectory, id record.BlobID, suffix string) string {
+	return s.fs.PathJoin(d.path, id.String()+suffix)
+}
+
+// listBlobDirectories returns where a blob may be. The data directory is last.
+func (s *Store) listBlobDirectories(id record.BlobID) (directories []blobDirectory) {
+	for _, disk := range s.bodies.ListDisks(id[:]) {
+		directories = append(directories, blobDirectory{s.fs.PathJoin(disk.Path, bodies.BlobsName), disk})
+	}
+	return append(directories, blobDirectory{path: s.getPath(blobsName)})
+}
+
+// skipFailedDisk returns err, or nil after failing the body disk of d because of it.
+func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
+	if err == nil || !d.isOnBodyDisk() || bodies.IsTransient(err) || s.Err() != nil {
+		return err
+	}
+	s.bodies.ReportError(d.disk, err)
+	return nil
+}
+
+// findBlobFile returns the first directory with a file of a blob and its size, or the size -1.
+func (s *Store) findBlobFile(id record.BlobID, suffix string) (blobDirectory, int64, error) {
+	for _, d := range s.listBlobDirectories(id) {
+		size, err := s.getFileSize(s.getBlobPath(d, id, suffix))
+		if err == nil && size >= 0 {
+			return d, size, nil
+		} else if err := s.skipFailedDisk(d, err); err != nil {
+			return d, 0, err
+		}
+	}
+	return blobDirectory{}, -1, nil
+}
+
+// openBlobFile opens the complete file of a blob, or else its damaged one.
+func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
+	directories := s.listBlobDirectories(id)
+	for _, suffix := range []string{completeSuffix, damagedSuffix} {
+		for _, d := range directories {
+			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
+			if err == nil {
+				return file, nil
+			} else if !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist)
+}
+
+// removeBlobFiles removes a file from all directories. A disk that has been away may have a second copy.
+func (s *Store) removeBlobFiles(id record.BlobID, suffix string) error {
+	for _, d := range s.listBlobDirectories(id) {
+		path := s.getBlobPath(d, id, suffix)
+		size, err := s.getFileSize(path)
+		if err == nil && size >= 0 {
+			s.blobs.totalBytes.Add(-size)
+			err = s.removeFile(path)
+		}
+		if err := s.skipFailedDisk(d, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectBlobDirectory returns the directory for a new blob. The data directory takes a
+// write-back for which no body disk has space.
+func (s *Store) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirectory, error) {
+	for _, d := range s.listBlobDirectories(id) {
+		if !d.isOnBodyDisk() {
+			if isWriteBack || s.bodies.IsDefaultWritable() {
+				return d, nil
+			}
+		} else if s.bodies.HasSpace(d.disk) {
+			if err := s.prepareBlobDirectory(d); err == nil {
+				return d, nil
+			} else if s.skipFailedDisk(d, err) != nil {
+				return d, s.handleWriteError(err)
+			}
+		}
+	}
+	return blobDirectory{}, replica.ErrDiskFull
+}
+
+func (s *Store) prepareBlobDirectory(d blobDirectory) error {
+	if err := s.bodies.Confirm(d.disk); err != nil {
+		return err
+	}
+	if err := s.options.FS.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	// Another writer or a killed process may have created the directory and not synced it.
+	return bodies.SyncDirectory(s.options.FS, d.disk.Path)
+}
+
+// writeInBlobDirectory runs write, which is no sync, and converts its error.
+func (s *Store) writeInBlobDirectory(d blobDirectory, write func() error) error {
+	if !d.isOnBodyDisk() {
+		return s.handleWriteError(s.writeWithSpare(write))
+	}
+	if err := write(); err != nil {
+		return s.handleBodyDiskError(d, err)
+	}
+	return nil
+}
+
+// handleBlobSyncError converts the error of a sync in d.
+func (s *Store) handleBlobSyncError(d blobDirectory, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case d.isOnBodyDisk():
+		return s.handleBodyDiskError(d, err)
+	case bodies.IsTransient(err):
+		return s.handleWriteError(err)
+	default:
+		return s.fail(err)
+	}
+}
+
+// handleBodyDiskError returns ErrGone for a disk that has failed, so the sender starts again.
+func (s *Store) handleBodyDiskError(d blobDirectory, err error) error {
+	switch {
+	case s.skipFailedDisk(d, err) != nil:
+		return s.handleWriteError(err)
+	case bodies.IsNoSpace(err):
+		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
+	default:
+		return fmt.Errorf("%w: %w", replica.ErrGone, err)
+	}
+}
+
+// unmarkRestoredBlobs clears the damage mark of each record whose blobs are all complete, as they
+// are once an absent disk is back. If all members lacked it, no peer could repair them.
+func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
+	for start := ""; ; {
+		var keys []string
+		err := s.index.scan(appendRecordKey(nil, damageSpace, start), []byte{damageSpace + 1}, func(key, _ []byte) error {
+			if len(keys) == maxDecisionBatch {
+				return errStopScan
+			}
+			keys = append(keys, string(key))
+			return nil
+		})
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		entries, err := s.index.getEntries(keys)
+		if err != nil {
+			return err
+		}
+		for _, e := range slices.DeleteFunc(entries, func(e entry) bool { return !e.Damaged || len(e.Blobs) == 0 }) {
+			if err := s.unmarkIfComplete(ctx, &e); err != nil {
+				return err
+			}
+		}
+		s.counters.jobs.fileCheck.recordProgress()
+		start = keys[len(keys)-1] + "\x00"
+	}
+}
+
+func (s *Store) unmarkIfComplete(ctx context.Context, e *entry) error {
+	for _, blob := range e.Blobs {
+		if isComplete, err := s.checkBlob(ctx, blob); err != nil || !isComplete {
+			return err
+		}
+	}
+	return s.updateKeys(ctx, []record.KeyVersion{e.KeyVersion()}, nil, func(t *transaction, _ int, current *entry) {
+		if current.Version == e.Version && current.Damaged {
+			next := *current
+			next.Damaged = false
+			t.put(current, next)
+		}
+	})
+}

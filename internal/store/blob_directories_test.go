@@ -1,0 +1,116 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
+)
+
+// applyScans writes records of one blob each, and returns them by the top directory of that blob.
+func (h *harness) applyScans(count byte) map[string][]replica.Item {
+	scans := map[string][]replica.Item{}
+	for id := range count {
+		item := makeBlobObject(fmt.Sprint("oscan", id), uint64(1+id), h.writeBlob(id, 3000))
+		require.Equal(h.t, replica.Stored, h.apply(item).Outcome)
+		directory := strings.Split(h.findBlobPath(item.Blobs[0].ID), "/")[1]
+		scans[directory] = append(scans[directory], item)
+	}
+	return scans
+}
+
+func (h *harness) requireScans(scans map[string][]replica.Item) {
+	for _, items := range scans {
+		for _, item := range items {
+			require.False(h.t, h.lookup(item.Key).Damaged)
+			content, err := h.ReadLocalBlob(item.Blobs[0].ID, 0, item.Size, new([]byte))
+			require.NoError(h.t, err)
+			require.Equal(h.t, getBlobContent(item.Blobs[0]), content)
+		}
+	}
+	require.Empty(h.t, h.verify().Problems)
+}
+
+func TestBlobsAreSpreadOverBodyDisksAndCollectedThere(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		scans := h.applyScans(30)
+		require.Len(t, scans, 3)
+		require.Empty(t, scans["data"])
+		h.writeBlob(100, 3000) // No record refers to it.
+		h.crash()
+		h.requireScans(scans)
+		for id := range 30 {
+			h.apply(makeTombstone(fmt.Sprint("oscan", id), uint64(100+id)))
+		}
+		time.Sleep(2 * time.Hour)
+		for _, directory := range threeDisks.BodyDirectories {
+			names, err := h.disk.List(directory + "/" + bodies.BlobsName)
+			require.NoError(t, err)
+			require.Empty(t, names)
+		}
+	})
+}
+
+func TestBlobsInTheDataDirectoryStayWhenDisksAreAdded(t *testing.T) {
+	runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
+		scans := h.applyScans(3)
+		h.kill()
+		h.restoreDirectory(nil, "/disk0")
+		h.options.BodyDirectories = []string{"/disk0"}
+		h.open(h.disk)
+		time.Sleep(2 * time.Hour)
+		h.requireScans(scans)
+		require.Len(t, h.listFiles(blobsName, ""), 3)
+	})
+}
+
+func TestBlobsOfAnAbsentDiskAreDamagedUntilItReturns(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		scans := h.applyScans(30)
+		corrupt := scans["disk0"][0].Blobs[0]
+		h.flipBit(h.findBlobPath(corrupt.ID), 0)
+		h.scrub()
+		mounted := h.cloneDisk()
+		h.restoreDirectory(nil, "/disk1")
+		h.restart()
+		time.Sleep(time.Second)
+		require.EqualValues(t, 1+len(scans["disk1"]), h.getStatus().DamagedCount)
+		h.restoreDirectory(mounted, "/disk1")
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, []record.KeyVersion{scans["disk0"][0].KeyVersion()}, h.listDamage())
+		h.writeBlob(corrupt.ID[0], corrupt.Size)
+		h.apply(scans["disk0"][0])
+		h.requireScans(scans)
+	})
+}
+
+func TestBlobErrorFailsOnlyItsDisk(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{
+		"write": errorfs.OpFileWriteAt, "sync": errorfs.OpFileSyncData, "rename": errorfs.OpRename,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+				scans, blob := h.applyScans(30), record.Blob{ID: record.BlobID{100}, Size: 3000}
+				failing := h.listBlobDirectories(blob.ID)[0].disk.Path
+				h.failDirectory(failing, func(operation errorfs.Op) bool { return operation.Kind == kind })
+				_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: blob.ID, Last: true, Data: getBlobContent(blob)})
+				require.ErrorIs(t, err, replica.ErrGone)
+				require.Equal(t, replica.Stored, h.apply(makeBlobObject("onew", 100, h.writeBlob(100, blob.Size))).Outcome)
+				time.Sleep(2 * time.Minute)
+				require.Len(t, h.listDamage(), len(scans[failing[1:]]))
+				for _, item := range scans[failing[1:]] {
+					h.writeBlob(item.Blobs[0].ID[0], item.Size)
+					require.Equal(t, replica.Stored, h.apply(item).Outcome)
+				}
+				h.requireScans(scans)
+			})
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package bodies
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// BlobsName is a directory on a disk in which the caller keeps files of its own.
+const BlobsName = "disk-blobs"
+
+// Disk is a configured disk that was mounted at Path. The zero value is no disk.
+type Disk struct {
+	Path string
+	disk *disk
+}
+
+// ListDisks returns the mounted disks except the default directory, in an order that
+// key selects. Adding or removing a disk does not change the order of the others.
+func (s *Set) ListDisks(key []byte) (disks []Disk) {
+	s.mutex.RLock()
+	for _, r := range s.directories[1:] {
+		if r.disk != nil {
+			disks = append(disks, Disk{r.path, r.disk})
+		}
+	}
+	s.mutex.RUnlock()
+	slices.SortFunc(disks, func(a, b Disk) int {
+		return cmp.Compare(xxh3.HashSeed(key, uint64(a.disk.number)), xxh3.HashSeed(key, uint64(b.disk.number)))
+	})
+	return disks
+}
+
+// IsDefaultWritable reports whether the default directory is meant to take new bodies.
+func (s *Set) IsDefaultWritable() bool { return s.directories[0].isWritable }
+
+// HasSpace reports whether d is still mounted and takes new content.
+func (s *Set) HasSpace(d Disk) bool {
+	s.measureSpace(func(other *disk) bool { return other == d.disk })
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return d.disk.directory != nil && !s.isFullLocked(d.disk)
+}
+
+// Confirm returns an error if d.Path no longer has the disk. It must precede the creation
+// of a file there.
+func (s *Set) Confirm(d Disk) error { return s.confirmDisk(d.disk, d.Path) }
+
+// ReportError fails d, unless err is transient or a lack of space.
+func (s *Set) ReportError(d Disk, err error) { s.handleWriteError(d.disk, err) }
+
+// GetMountCount returns how often a disk other than the default directory has been mounted.
+func (s *Set) GetMountCount() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.mountCount
+}
