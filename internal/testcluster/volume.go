@@ -64,7 +64,7 @@ func newVolume(files *vfs.MemFS, size *diskSize, previous *volume) (*volume, err
 
 // measureFileLocked accounts for a file that was not written through v.
 func (v *volume) measureFileLocked(path string, preallocatedBytes int64) error {
-	info, err := v.MemFS.Stat(path)
+	info, err := v.Stat(path)
 	if err != nil {
 		return err
 	}

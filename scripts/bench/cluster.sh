@@ -25,6 +25,17 @@ create_output_directory() {
   mkdir -p "$output_directory"
 }
 
+# Usage: get_metrics NODE_INDEX. Prints nothing for a stopped node.
+get_metrics() { curl --silent --max-time 5 "http://127.0.0.1:$((BASE_PORT + 200 + $1))/metrics" || true; }
+
+# Usage: get_metric NODE_INDEX NAME. Prints the sum of its series.
+get_metric() {
+  get_metrics "$1" | awk -v name="plenum_$2" '$1 ~ "^" name "({|$)" { sum += $NF } END { printf "%.0f\n", sum }'
+}
+
+# Usage: has_as_many_objects NODE_INDEX OTHER_NODE_INDEX
+has_as_many_objects() { (($(get_metric "$1" objects) >= $(get_metric "$2" objects))); }
+
 # Ends this shell's background jobs and deletes the cluster.
 stop_cluster() {
   local pid
@@ -39,14 +50,14 @@ stop_cluster() {
 wait_until() {
   local deadline=$((SECONDS + READY_TIMEOUT_SECONDS))
   until "$@"; do
-    kill -0 "$dev_pid" 2>/dev/null || exit_with_error "plenum dev exited: $(<"$output_directory/dev.log")"
+    kill -0 "${dev_pid:-$$}" 2>/dev/null || exit_with_error "plenum dev exited: $(<"$output_directory/dev.log")"
     ((SECONDS < deadline)) || exit_with_error "'$*' did not succeed within $READY_TIMEOUT_SECONDS s"
     sleep 0.1
   done
 }
 
-# Starts the cluster, sets cluster_directory, and exports its endpoints and credentials.
-start_cluster() {
+# Sets work_directory, cluster_directory, PLENUM and generator.
+prepare_work_directory() {
   work_directory=$(mktemp -d)
   cluster_directory=$work_directory/cluster
   trap stop_cluster EXIT
@@ -54,6 +65,12 @@ start_cluster() {
     PLENUM=$work_directory/plenum
     go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$(realpath -m "$PLENUM")" ./cmd/plenum
   fi
+  generator=(taskset -c "$GENERATOR_CPUS" "$PLENUM" bench)
+}
+
+# Starts the cluster, and exports its endpoints and credentials.
+start_cluster() {
+  prepare_work_directory
   : >"$output_directory/dev.log"
   taskset -c "$SERVER_CPUS" "$PLENUM" dev --nodes "$CLUSTER_SIZE" --dir "$cluster_directory" --base-port "$BASE_PORT" \
     >"$output_directory/dev.log" 2>&1 &
@@ -61,5 +78,4 @@ start_cluster() {
   wait_until grep -q 'Plenum is ready' "$output_directory/dev.log"
   # shellcheck source=/dev/null
   source "$cluster_directory/env"
-  generator=(taskset -c "$GENERATOR_CPUS" "$PLENUM" bench)
 }

@@ -35,13 +35,16 @@ const smallDiskBytes = 192 << 20
 
 // newSmallDiskCluster starts three nodes, each on a tmpfs of smallDiskBytes.
 func newSmallDiskCluster(t *testing.T) *cluster {
-	return newCluster(t, 3, func(node *harness.Node) {
-		require.NoError(t, os.MkdirAll(node.GetDataDirectory(), 0o700))
-		if err := syscall.Mount("tmpfs", node.GetDataDirectory(), "tmpfs", 0, fmt.Sprintf("size=%d", smallDiskBytes)); err != nil {
-			harness.ReportMissingTool(t, "cannot mount a tmpfs: %v", err)
-		}
-		t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.GetDataDirectory(), syscall.MNT_DETACH)) })
-	})
+	return newCluster(t, 3, func(node *harness.Node) { mountSmallDisk(t, node.GetDataDirectory(), smallDiskBytes) })
+}
+
+// mountSmallDisk creates path, and mounts a tmpfs there until the test ends.
+func mountSmallDisk(t *testing.T, path string, capacityBytes int64) {
+	require.NoError(t, os.MkdirAll(path, 0o700))
+	if err := syscall.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprintf("size=%d", capacityBytes)); err != nil {
+		harness.ReportMissingTool(t, "cannot mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH)) })
 }
 
 // fillDisks takes every free byte of each node's file system, as another program would.
