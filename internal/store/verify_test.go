@@ -44,6 +44,8 @@ func listPaths(t *testing.T, disk *vfs.MemFS, directory string) (paths []string)
 func combineDisks(t *testing.T, index, segments, blobs *vfs.MemFS) *vfs.MemFS {
 	combined := vfs.NewCrashableMem()
 	copyFile(t, segments, combined, "/data/"+identityName)
+	// Without it, a start rewrites the log in the background, and the segment numbers vary.
+	copyFile(t, segments, combined, "/data/"+manifestName)
 	for directory, source := range map[string]*vfs.MemFS{indexName: index, segmentsName: segments, blobsName: blobs} {
 		_, err := vfs.Clone(source, combined, "/data/"+directory, "/data/"+directory)
 		require.NoError(t, err)
