@@ -5,10 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"unsafe"
-
-	"plenum/internal/recycle"
 )
 
 // maxPendingBytes bounds the bodies that are being written or synced.
@@ -100,18 +96,10 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 	if w.handle == nil {
 		err = s.createFile(w)
 	}
-	isDirect := strings.Contains(experiment, "direct")
-	if err == nil && isDirect {
-		size := int(AlignUp(b.getSize()))
-		buffer := recycle.GetBuffer(size + Alignment)
-		aligned := (*buffer)[-uintptr(unsafe.Pointer(&(*buffer)[0]))%Alignment:][:size]
-		copy(aligned[copy(aligned, b.Data):], b.Trailer)
-		_, err = w.handle.WriteAt(aligned, offset)
-		recycle.PutBuffer(buffer)
-	} else if err == nil {
+	if err == nil {
 		_, err = w.handle.WriteAt(b.Data, offset)
 	}
-	if err == nil && !isDirect {
+	if err == nil {
 		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
 	}
 	if err != nil {

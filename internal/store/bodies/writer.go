@@ -4,17 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
-
-// experiment has any of "spread", "advice" and "direct".
-var experiment = os.Getenv("PLENUM_EXPERIMENT")
 
 // minFilesPerDisk limits the size of a file on a small disk.
 const minFilesPerDisk = 64
@@ -31,10 +25,8 @@ type writer struct {
 	// A sealed writer takes no more bodies, and closes once it is idle.
 	isBusy, isSealed, isSyncing bool
 	// nextRound has the bodies for which no sync has begun.
-	nextRound  *syncRound
-	syncError  error
-	syncStart  time.Time
-	droppedEnd int64
+	nextRound *syncRound
+	syncError error
 }
 
 // syncRound is one sync, which all bodies that were written before it began share.
@@ -70,29 +62,6 @@ func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err er
 
 // selectWriter returns the first writer that is not busy, or nil.
 func (d *disk) selectWriter() *writer {
-	if strings.Contains(experiment, "spread") {
-		var best *writer
-		openCount := 0
-		for _, w := range d.writers {
-			if w.isSealed {
-				continue
-			}
-			openCount++
-			if w.isBusy {
-				continue
-			}
-			if !w.isSyncing {
-				return w
-			}
-			if best == nil || w.syncStart.Before(best.syncStart) {
-				best = w
-			}
-		}
-		if openCount < cap(d.writerSlots) {
-			return nil
-		}
-		return best
-	}
 	for _, w := range d.writers {
 		if !w.isBusy && !w.isSealed {
 			return w
@@ -112,11 +81,6 @@ func (s *Set) createFile(w *writer) error {
 		return err
 	}
 	w.handle = handle
-	if strings.Contains(experiment, "direct") {
-		if _, err := unix.FcntlInt(handle.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-			return err
-		}
-	}
 	if handle.Fd() != vfs.InvalidFd {
 		if err := punchHole(files, w.path, handle, Range{0, Alignment}); err != nil {
 			return err
@@ -176,7 +140,7 @@ func (s *Set) startSync(w *writer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if round := w.nextRound; round != nil && !w.isSyncing {
-		w.isSyncing, w.nextRound, w.syncStart = true, nil, time.Now()
+		w.isSyncing, w.nextRound = true, nil
 		s.syncers.Go(func() { s.runSyncs(w, round) })
 	}
 }
@@ -192,9 +156,6 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 				s.handleWriteError(d, w.syncError)
 			}
 		}
-		if strings.Contains(experiment, "advice") {
-			_ = unix.Fadvise(int(w.handle.Fd()), 0, 0, unix.FADV_DONTNEED)
-		}
 		finished := round
 		s.updateWriter(w, func() {
 			finished.err = w.syncError
@@ -204,7 +165,7 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 			s.addPendingLocked(d, -finished.size)
 			d.syncCount++
 			s.counters.Syncs++
-			round, w.nextRound, w.syncStart = w.nextRound, nil, time.Now()
+			round, w.nextRound = w.nextRound, nil
 			w.isSyncing, w.isSealed = round != nil, w.isSealed || finished.err != nil
 		})
 		close(finished.done)
