@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -104,6 +105,7 @@ func TestVerifyReportsPartsFromDifferentTimesOrHistories(t *testing.T) {
 		applyAndSnapshot := func(item replica.Item) *vfs.MemFS {
 			h.apply(item)
 			require.NoError(t, h.Flush(background))
+			synctest.Wait() // The copy is not atomic, so no index compaction may run.
 			return h.snapshotDisk(t)
 		}
 		first := applyAndSnapshot(makeObject("oa", 1, 10))
