@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 )
@@ -43,10 +42,10 @@ type connection struct {
 
 // newConnection wraps conn in the TLS client or server that wrap returns.
 func newConnection(conn net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *connection {
-	s := &socket{Conn: conn}
+	s := newSocket(conn)
 	secure := wrap(s, config)
 	return &connection{
-		frameReader: frameReader{source: secure}, socket: s, secure: secure,
+		frameReader: frameReader{source: secure, readCiphertext: s.readSegment}, socket: s, secure: secure,
 		plaintext: bufio.NewWriterSize(secure, maxRecordSize), wakeWriter: make(chan struct{}, 1),
 	}
 }
@@ -74,7 +73,8 @@ func (c *connection) send(f frame) {
 	default:
 		c.isWriting = true
 		c.mutex.Unlock()
-		c.writeFrame(&f)
+		_ = c.writeFrame(&f) // Only a sealed frame returns an error.
+		c.releaseFrame(&f)
 		if c.plaintext.Flush() != nil || !c.socket.tryFlush() || !c.finishWriting() {
 			c.wakeWriter <- struct{}{}
 		}
@@ -91,15 +91,27 @@ func (c *connection) sendHeartbeat() {
 	}
 }
 
-func (c *connection) writeFrame(f *frame) {
+// writeFrame blocks on the socket if f is sealed. Otherwise it leaves any error in c.plaintext.
+func (c *connection) writeFrame(f *frame) error {
 	if f.id != heartbeatID {
 		c.counters.sentBytes.Add(uint64(frameHeaderSize + f.size))
 	}
 	f.writeTo(c.plaintext)
-	c.releaseFrame(f)
+	for _, buffer := range f.sealed {
+		if err := c.plaintext.Flush(); err != nil {
+			return err
+		}
+		for _, next := range buffer.segments {
+			if err := c.socket.writeSegment(*next.ciphertext); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *connection) releaseFrame(f *frame) {
+	f.releaseCiphertext()
 	if f.cost > 0 {
 		c.release(f.cost)
 	}
@@ -128,17 +140,28 @@ func (c *connection) writeQueue(ctx context.Context) error {
 			c.mutex.Lock()
 			batch, c.queue = c.queue, batch[:0]
 			c.mutex.Unlock()
-			for index := range batch {
-				c.writeFrame(&batch[index])
-			}
-			if err := c.plaintext.Flush(); err != nil {
-				return err
-			}
-			if err := c.socket.flush(); err != nil {
+			if err := c.writeBatch(batch); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// writeBatch releases all of batch, also after an error.
+func (c *connection) writeBatch(batch []frame) (err error) {
+	for index := range batch {
+		if err == nil {
+			err = c.writeFrame(&batch[index])
+		}
+		c.releaseFrame(&batch[index])
+	}
+	if err == nil {
+		err = c.plaintext.Flush()
+	}
+	if err == nil {
+		err = c.socket.flush()
+	}
+	return err
 }
 
 func (c *connection) dropQueue() {
@@ -150,9 +173,9 @@ func (c *connection) dropQueue() {
 	c.queue, c.isClosed = nil, true
 }
 
-// receivePayload reads and counts the payload that follows a header.
+// receivePayload is readPayload, and counts the frame.
 func (c *connection) receivePayload(payload []byte) error {
-	_, err := io.ReadFull(c.source, payload)
+	err := c.readPayload(payload)
 	if err == nil {
 		c.counters.receivedBytes.Add(uint64(frameHeaderSize + len(payload)))
 	}

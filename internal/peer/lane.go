@@ -46,7 +46,7 @@ func (l *outboundLane) getConnections() []*outboundConnection {
 	return l.connections
 }
 
-// startCall assigns request an ID and sends it.
+// startCall assigns request an ID and sends it. After an error the caller still owns request.
 func (l *outboundLane) startCall(request frame) (<-chan []byte, error) {
 	replies := make(chan []byte, 1)
 	l.mutex.Lock()
@@ -76,7 +76,7 @@ func (l *outboundLane) readReplies(c *outboundConnection) error {
 		if err != nil {
 			return err
 		}
-		reply := make([]byte, size)
+		reply := make([]byte, size, size+tagSize)
 		if err := c.receivePayload(reply); err != nil {
 			return err
 		}

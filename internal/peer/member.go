@@ -74,8 +74,10 @@ func (m *member) RoundTrip(ctx context.Context, lane replica.Lane, request [][]b
 	if current == nil {
 		return nil, m.dropCall(lane, replica.ErrUnreachable)
 	}
+	defer m.network.sealer.forget(m.network.sealer.seal(&f))
 	replies, err := current.lanes[lane].startCall(f)
 	if err != nil {
+		f.releaseCiphertext()
 		return nil, m.dropCall(lane, err)
 	}
 	select {

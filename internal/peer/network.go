@@ -78,6 +78,7 @@ type Network struct {
 	members   []*member
 	tlsConfig *tls.Config
 	agreement *agreement
+	sealer    sealer
 	// startup ends when the first dial attempts are overdue.
 	startup    context.Context
 	endStartup context.CancelFunc

@@ -110,7 +110,10 @@ func (n *Network) serveConnection(
 	defer leaveSession()
 	capacity := sender.handlerCapacity[lane]
 	c.release = capacity.Release
-	s := &server{connection: c, ctx: ctx, cancel: cancel, target: target, limit: laneLimits[lane], capacity: capacity}
+	s := &server{
+		connection: c, ctx: ctx, cancel: cancel, target: target,
+		sealer: &n.sealer, limit: laneLimits[lane], capacity: capacity,
+	}
 	s.run()
 }
 
@@ -126,6 +129,7 @@ type server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	target     replica.Replica
+	sealer     *sealer
 	limit      laneLimit
 	capacity   *semaphore.Weighted
 	goroutines sync.WaitGroup
@@ -194,7 +198,8 @@ func (s *server) readRequest() (id uint64, request *[]byte, err error) {
 	if err := s.capacity.Acquire(s.ctx, cost); err != nil {
 		return 0, nil, err
 	}
-	request = recycle.GetBuffer(size)
+	request = recycle.GetBuffer(size + tagSize)
+	*request = (*request)[:size]
 	if err = s.receivePayload(*request); err != nil {
 		s.capacity.Release(cost)
 	}
@@ -213,6 +218,7 @@ func (s *server) handleRequest(id uint64, buffer *[]byte) {
 		s.releaseFrame(&reply)
 		return
 	}
+	s.sealer.forget(s.sealer.seal(&reply))
 	recycle.PutBuffer(buffer)
 	s.send(reply)
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"encoding/binary"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,33 +10,51 @@ import (
 	"time"
 )
 
-// socketBufferSize is the amount of ciphertext per system call in a transfer.
-const socketBufferSize = 512 << 10
+const (
+	// socketBufferSize is the amount of TLS ciphertext per write in a transfer.
+	socketBufferSize = 512 << 10
+	// inputBufferSize is small enough that most of a segment bypasses the buffer.
+	inputBufferSize     = 64 << 10
+	handshakeBufferSize = 4 << 10
+	// A TLS record starts with a type, a 2-byte version and the 2-byte size of the rest.
+	recordHeaderSize = 5
+)
 
 // socket is the layer below TLS. It buffers ciphertext in both directions,
 // because crypto/tls makes one system call per 16 KiB record, and it can write
-// without blocking, which crypto/tls cannot.
+// without blocking, which crypto/tls cannot. It carries sealed segments between
+// the records, and so never lets TLS read beyond the end of a record.
 type socket struct {
 	net.Conn
 	raw   syscall.RawConn
-	input *bufio.Reader // Nil during the handshake, which is not buffered.
+	input *bufio.Reader
+	// recordBytes is the unread size of the current TLS record.
+	recordBytes int
+	// isBuffering is false during the handshake, whose writes are not buffered.
+	isBuffering bool
 	// writeTimeout, unless zero, bounds each blocking flush.
 	writeTimeout time.Duration
 
 	hasReceived, isReading atomic.Bool
 	// hasServerName means that the client's ClientHello had the members' server name.
 	hasServerName atomic.Bool
-	// readBytes and writtenBytes count ciphertext after the handshake.
+	// readBytes and writtenBytes count ciphertext after the handshake. That includes segments, so
+	// that the TLS key which protects their secrets is renewed after a fixed amount of content.
 	readBytes, writtenBytes atomic.Uint64
 
 	mutex  sync.Mutex // TLS also writes alerts from the reading goroutine.
 	output []byte
 }
 
+func newSocket(conn net.Conn) *socket {
+	return &socket{Conn: conn, input: bufio.NewReaderSize(conn, handshakeBufferSize)}
+}
+
 // startBuffering ends the handshake phase. From then on Close resets the
 // connection, so the kernel does not keep retransmitting to a dead peer.
 func (s *socket) startBuffering() (err error) {
-	s.input = bufio.NewReaderSize(s.Conn, socketBufferSize)
+	s.input, s.isBuffering = bufio.NewReaderSize(s.input, inputBufferSize), true
+	s.readBytes.Store(0)
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		if s.raw, err = tcp.SyscallConn(); err == nil {
 			err = tcp.SetLinger(0)
@@ -44,15 +63,40 @@ func (s *socket) startBuffering() (err error) {
 	return err
 }
 
+// Read returns bytes of one TLS record.
 func (s *socket) Read(data []byte) (int, error) {
-	if s.input == nil {
-		return s.Conn.Read(data)
-	}
 	s.isReading.Store(true)
+	defer s.isReading.Store(false)
+	if s.recordBytes == 0 {
+		header, err := s.input.Peek(recordHeaderSize)
+		if err != nil {
+			return 0, err
+		}
+		s.recordBytes = recordHeaderSize + int(binary.BigEndian.Uint16(header[3:]))
+	}
+	size, err := s.readInput(data[:min(len(data), s.recordBytes)])
+	s.recordBytes -= size
+	return size, err
+}
+
+// readSegment fills ciphertext with the bytes that follow the last TLS record.
+func (s *socket) readSegment(ciphertext []byte) error {
+	s.isReading.Store(true)
+	defer s.isReading.Store(false)
+	for len(ciphertext) > 0 {
+		size, err := s.readInput(ciphertext)
+		if err != nil {
+			return err
+		}
+		ciphertext = ciphertext[size:]
+	}
+	return nil
+}
+
+func (s *socket) readInput(data []byte) (int, error) {
 	size, err := s.input.Read(data)
 	s.readBytes.Add(uint64(size))
 	s.hasReceived.Store(true)
-	s.isReading.Store(false)
 	return size, err
 }
 
@@ -66,7 +110,7 @@ func (s *socket) getKeyUsage() uint64 { return max(s.readBytes.Load(), s.written
 
 // Write blocks only once socketBufferSize bytes are buffered.
 func (s *socket) Write(data []byte) (int, error) {
-	if s.input == nil {
+	if !s.isBuffering {
 		return s.Conn.Write(data)
 	}
 	s.writtenBytes.Add(uint64(len(data)))
@@ -85,6 +129,12 @@ func (s *socket) flush() error {
 	if s.tryFlush() {
 		return nil
 	}
+	return s.writeSegment(nil)
+}
+
+// writeSegment writes all buffered bytes and then ciphertext, without copying that.
+func (s *socket) writeSegment(ciphertext []byte) error {
+	s.writtenBytes.Add(uint64(len(ciphertext)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writeTimeout > 0 {
@@ -92,7 +142,7 @@ func (s *socket) flush() error {
 		_ = s.SetWriteDeadline(time.Now().Add(s.writeTimeout))
 		defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
 	}
-	_, err := s.Conn.Write(s.output)
+	_, err := (&net.Buffers{s.output, ciphertext}).WriteTo(s.Conn)
 	s.output = s.output[:0]
 	return err
 }

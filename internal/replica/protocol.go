@@ -12,6 +12,9 @@ import (
 // MaxMessageSize bounds an encoded request or reply.
 const MaxMessageSize = 32 << 20
 
+// MinRecycledSize is the size from which a buffer of a request may be reused after a call that failed.
+const MinRecycledSize = 64 << 10
+
 // Lane is a class of traffic with its own connection and bounded queue, so that
 // no class waits behind another.
 type Lane uint8
@@ -32,8 +35,9 @@ type Transport interface {
 	// A reconnect can change it at any time.
 	GetProtocolVersion() int
 	// RoundTrip sends the concatenation of request and returns the reply, which
-	// the caller owns. It may keep reading request after it returns. Its errors
-	// are ErrUnreachable, ErrOverloaded, ErrTooLarge and that of ctx.
+	// the caller owns. After an error it may keep reading those buffers of request
+	// that are smaller than MinRecycledSize.
+	// Its errors are ErrUnreachable, ErrOverloaded, ErrTooLarge and that of ctx.
 	RoundTrip(ctx context.Context, lane Lane, request [][]byte) ([]byte, error)
 }
 
