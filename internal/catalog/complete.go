@@ -92,7 +92,7 @@ func (c *Catalog) storeCompletion(
 	if write.condition != nil {
 		object.uploadID = upload.ID
 	}
-	object, err = c.storeObject(ctx, write, object, nil, blobs)
+	object, err = c.storeObject(ctx, write, object, heldContent{blobs: blobs})
 	if stored, isStored := errors.AsType[*alreadyStoredError](err); isStored {
 		return stored.object, write.protectObject(ctx)
 	}

@@ -9,18 +9,34 @@ import (
 
 	"plenum/internal/checksum"
 	"plenum/internal/record"
+	"plenum/internal/recycle"
+	"plenum/internal/replica"
 )
+
+// heldContent is the content of an object that is about to be written: a body or blobs.
+type heldContent struct {
+	body []byte
+	// buffer, unless nil, holds body. Release it after the write.
+	buffer *recycle.Shared
+	blobs  []record.Blob
+}
 
 // readBody reads content of size bytes and requires io.EOF after them. io.ReadFull
 // would drop an error that comes with the last byte, such as a checksum mismatch.
-func readBody(content io.Reader, size int64) ([]byte, error) {
+func readBody(content io.Reader, size int64) (held heldContent, err error) {
 	// The first Read may wait for memory, so it precedes the allocation.
 	probe := make([]byte, 1)
 	received, err := content.Read(probe)
 	if received == 0 && err != nil {
-		return []byte{}, checkContentEnd(err, 0, size)
+		return heldContent{body: []byte{}}, checkContentEnd(err, 0, size)
 	}
-	body := make([]byte, size)
+	if size >= replica.MinRecycledSize {
+		held.buffer = recycle.NewShared(int(size))
+		held.body = held.buffer.GetBytes()
+	} else {
+		held.body = make([]byte, size)
+	}
+	body := held.body
 	copy(body, probe[:received])
 	for err == nil && received <= len(body) {
 		target := body[received:]
@@ -31,7 +47,7 @@ func readBody(content io.Reader, size int64) ([]byte, error) {
 		count, err = content.Read(target)
 		received += count
 	}
-	return body, checkContentEnd(err, int64(received), size)
+	return held, checkContentEnd(err, int64(received), size)
 }
 
 // checkContentEnd judges content that gave received bytes and then readError.

@@ -37,8 +37,9 @@ func (c *Catalog) CopyObject(
 	if err != nil {
 		return nil, err
 	}
+	defer copied.content.buffer.Release()
 	copied.object.Key, copied.object.tagVersion = key, record.Version{}
-	return c.storeObject(ctx, write, &copied.object, copied.body, copied.source.Blobs)
+	return c.storeObject(ctx, write, &copied.object, copied.content)
 }
 
 // copyOntoSource replaces exactly the write that it has read, or reads again.
@@ -59,8 +60,9 @@ func (c *Catalog) copyOntoSource(
 		var object *Object
 		write, err := c.beginObjectWrite(ctx, caller, source.Bucket, source.Key, condition)
 		if err == nil {
-			object, err = c.storeObject(ctx, write, &copied.object, copied.body, copied.source.Blobs)
+			object, err = c.storeObject(ctx, write, &copied.object, copied.content)
 		}
+		copied.content.buffer.Release()
 		if errors.Is(err, quorum.ErrConflict) && options.Condition.isZero() {
 			break
 		} else if !errors.Is(err, errSourceReplaced) {
@@ -72,9 +74,9 @@ func (c *Catalog) copyOntoSource(
 
 // objectCopy is a copy that is ready to be written onto the key of source.
 type objectCopy struct {
-	source *record.Record
-	object Object
-	body   []byte
+	source  *record.Record
+	object  Object
+	content heldContent
 }
 
 // readCopy reads source, and applies options other than the condition.
@@ -123,9 +125,10 @@ func (c *Catalog) readCopy(
 		content = io.TeeReader(content, digests)
 	}
 	if len(copied.source.Blobs) > 0 {
+		copied.content.blobs = copied.source.Blobs
 		_, err = io.Copy(io.Discard, content)
 	} else {
-		copied.body, err = readBody(content, object.Size)
+		copied.content, err = readBody(content, object.Size)
 	}
 	if needsDigests(object) {
 		object.MD5, object.Checksum = digests.getDigests()

@@ -94,23 +94,23 @@ func (c *Catalog) PutObject(
 		return nil, err
 	}
 	object := &Object{Key: key, Size: content.GetSize(), Attributes: attributes}
-	var body []byte
-	var blobs []record.Blob
+	var held heldContent
 	switch {
 	case object.Size < 0:
 		err = fmt.Errorf("%w: the declared size %d is negative", ErrInvalidRequest, object.Size)
 	case object.Size <= record.MaxBodySize:
-		body, err = readBody(content, object.Size)
+		held, err = readBody(content, object.Size)
 	default:
-		blobs, err = c.uploadContent(ctx, content, object.Size)
+		held.blobs, err = c.uploadContent(ctx, content, object.Size)
 	}
+	defer held.buffer.Release()
 	if err != nil {
 		return nil, err
 	}
 	if object.MD5, object.Checksum, err = getContentDigests(content); err != nil {
 		return nil, err
 	}
-	return c.storeObject(ctx, write, object, body, blobs)
+	return c.storeObject(ctx, write, object, held)
 }
 
 // beginObjectWrite returns the error of condition, which may be nil, if the first query
@@ -132,14 +132,16 @@ func newObjectPlan(key string, condition *quorum.Condition) writePlan {
 	return writePlan{needed: permissionWrite, keySelectors: []keySelector{selectObjectKey(key)}, condition: condition}
 }
 
-// storeObject dates and writes object, whose content is body or blobs.
-func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, object *Object, body []byte, blobs []record.Blob) (*Object, error) {
+// storeObject dates and writes object.
+func (c *Catalog) storeObject(
+	ctx context.Context, write *authorizedWrite, object *Object, content heldContent,
+) (*Object, error) {
 	if err := write.renew(ctx); err != nil {
 		return nil, err
 	}
 	object.Modified = c.getTimestamp()
-	item := NewObjectItem(write.pending.scope, object, body)
-	item.Blobs = blobs
+	item := NewObjectItem(write.pending.scope, object, content.body)
+	item.Buffer, item.Blobs = content.buffer, content.blobs
 	if err := write.commitObject(ctx, item); err != nil {
 		return nil, err
 	}

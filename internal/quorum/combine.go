@@ -31,7 +31,8 @@ func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.Ap
 	for index := range request.Items {
 		item := &request.Items[index]
 		write.size += len(item.Key) + len(item.Metadata) + len(item.Body)
-		if len(item.Blobs) > 0 || write.size > maxCombinedWriteSize {
+		// A combined request can outlive this call, and has no reference to a buffer.
+		if len(item.Blobs) > 0 || item.Buffer != nil || write.size > maxCombinedWriteSize {
 			return c.replicate(ctx, request)
 		}
 	}

@@ -27,7 +27,9 @@ type poll[R replica.Reply] struct {
 	cancel      context.CancelFunc
 	// references counts the owner and the calls in flight.
 	references atomic.Int32
-	results    chan result[R]
+	// finish, unless nil, runs when references reaches zero.
+	finish  func()
+	results chan result[R]
 	// timed makes the calls update the latency estimates.
 	timed bool
 
@@ -65,6 +67,9 @@ func newPoll[R replica.Reply](
 func (p *poll[R]) release() {
 	if p.references.Add(-1) == 0 {
 		p.cancel()
+		if p.finish != nil {
+			p.finish()
+		}
 	}
 }
 

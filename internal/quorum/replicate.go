@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"plenum/internal/cluster"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ type applyFunc func(ctx context.Context, target replica.Replica) (*replica.Apply
 // is nil or ErrGuardOutdated if a majority has voted for that item. It copies blobs
 // only if a majority depends on that.
 func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyRequest) []error {
-	results := c.applyToMajority(ctx, len(request.Items), transferTimeout,
+	results := c.applyToMajority(ctx, request, transferTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return target.Apply(ctx, request)
 		})
@@ -40,7 +41,7 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 		return results
 	}
 	sources := append([]replica.Replica{c.cluster.Local}, c.cluster.Replicas...)
-	return c.applyToMajority(ctx, len(request.Items), blobCopyTimeout,
+	return c.applyToMajority(ctx, request, blobCopyTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return replica.ApplyWithBlobs(ctx, target, request, sources)
 		})
@@ -56,8 +57,33 @@ func (c *Coordinator) commitItem(ctx context.Context, request *replica.ApplyRequ
 	return err
 }
 
-func (c *Coordinator) applyToMajority(ctx context.Context, itemCount int, timeout time.Duration, apply applyFunc) []error {
-	p := newPoll(c.lifetime, c, c.configuration.Members, timeout, apply)
+// newApplyPoll returns a poll that has references to the buffers of request until its last call has returned.
+func (c *Coordinator) newApplyPoll(
+	request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
+) *poll[*replica.ApplyReply] {
+	visitBuffers := func(visit func(*recycle.Shared)) {
+		for index := range request.Items {
+			visit(request.Items[index].Buffer)
+		}
+	}
+	p := newPoll(c.lifetime, c, c.configuration.Members, timeout,
+		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			reply, err := apply(ctx, target)
+			if ctx.Err() != nil {
+				// The local store may still be committing, so these references are never released.
+				visitBuffers((*recycle.Shared).Retain)
+			}
+			return reply, err
+		})
+	visitBuffers((*recycle.Shared).Retain)
+	p.finish = func() { visitBuffers((*recycle.Shared).Release) }
+	return p
+}
+
+func (c *Coordinator) applyToMajority(
+	ctx context.Context, request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
+) []error {
+	p, itemCount := c.newApplyPoll(request, timeout, apply), len(request.Items)
 	defer p.release()
 	// ctx cancels the calls only until a majority has answered.
 	defer context.AfterFunc(ctx, p.cancel)()

@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -22,10 +23,16 @@ const (
 	stragglerDelay = 100 * time.Millisecond
 )
 
+// blobChunk is a request and one reference to the buffer that holds its data.
+type blobChunk struct {
+	request *replica.WriteBlobRequest
+	buffer  *recycle.Shared
+}
+
 // upload streams one blob to all members, each at its own pace.
 type upload struct {
 	coordinator *Coordinator
-	queues      [record.MaxMembers]chan *replica.WriteBlobRequest
+	queues      [record.MaxMembers]chan blobChunk
 	results     chan result[struct{}]
 	// active members have not failed or been dropped.
 	active cluster.Set
@@ -50,7 +57,7 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 		started:     time.Now(),
 	}
 	for member := range u.active.All() {
-		u.queues[member] = make(chan *replica.WriteBlobRequest, uploadWindow)
+		u.queues[member] = make(chan blobChunk, uploadWindow)
 		go u.send(member)
 		defer close(u.queues[member])
 	}
@@ -58,15 +65,18 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 		if err := u.waitForMembers(ctx, uploadWindow-1); err != nil {
 			return blob, err
 		}
-		data, err := readChunk(content)
+		buffer := recycle.NewShared(replica.BlobChunkSize)
+		data, err := readChunk(content, buffer.GetBytes())
 		if last = errors.Is(err, io.EOF); err != nil && !last {
 			return blob, fmt.Errorf("read content at offset %d: %w", blob.Size, err)
 		}
 		request := &replica.WriteBlobRequest{ID: blob.ID, Offset: blob.Size, Last: last, Data: data}
 		for member := range u.active.All() {
 			u.unacknowledged[member]++
-			u.queues[member] <- request
+			buffer.Retain()
+			u.queues[member] <- blobChunk{request, buffer}
 		}
+		buffer.Release()
 		blob.Size += int64(len(data))
 	}
 	return blob, u.waitForMembers(ctx, 0)
@@ -74,8 +84,7 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 
 // readChunk differs from io.ReadFull in keeping io.EOF, the end of verified
 // content, apart from io.ErrUnexpectedEOF, a truncated upload.
-func readChunk(content io.Reader) (data []byte, err error) {
-	data = make([]byte, replica.BlobChunkSize)
+func readChunk(content io.Reader, data []byte) (_ []byte, err error) {
 	size := 0
 	for size < len(data) && err == nil {
 		var count int
@@ -87,8 +96,12 @@ func readChunk(content io.Reader) (data []byte, err error) {
 
 func (u *upload) send(member int) {
 	c := u.coordinator
-	for request := range u.queues[member] {
-		err := replica.WriteChunk(c.lifetime, c.cluster.Replicas[member], request)
+	for chunk := range u.queues[member] {
+		err := replica.WriteChunk(c.lifetime, c.cluster.Replicas[member], chunk.request)
+		if err == nil {
+			// A call that failed may still be reading the data.
+			chunk.buffer.Release()
+		}
 		if u.results <- (result[struct{}]{member: member, err: err}); err != nil {
 			return
 		}

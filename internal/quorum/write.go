@@ -139,7 +139,8 @@ func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isP
 // Commit stores items durably on a majority. An item with the zero Version must
 // have one of the write keys, and gets its version in place; each key can be
 // committed once. An item with a version must be in a key space without promises.
-// Bodies must not change afterwards, since slower members still receive them.
+// Bodies must not change afterwards, since slower members still receive them. The
+// caller may release its reference to an Item.Buffer.
 //
 // If guard is set, nil means that a majority stored the items before it held any
 // newer version of the guard's key. Otherwise the error is ErrGuardOutdated.

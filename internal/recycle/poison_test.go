@@ -19,3 +19,14 @@ func TestPutBufferOverwritesEveryAlias(t *testing.T) {
 		require.Equal(t, size, bytes.Count(alias, []byte{poisonByte}))
 	}
 }
+
+func TestOnlyTheLastReleaseRecyclesASharedBuffer(t *testing.T) {
+	shared := NewShared(5000)
+	alias := shared.GetBytes()
+	clear(alias)
+	shared.Retain()
+	shared.Release()
+	require.Zero(t, bytes.Count(alias, []byte{poisonByte}))
+	shared.Release()
+	require.Equal(t, len(alias), bytes.Count(alias, []byte{poisonByte}))
+}

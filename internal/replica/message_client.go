@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/wire"
 )
 
@@ -95,6 +96,9 @@ func (e *Entry) Code(c *wire.Codec) {
 type Item struct {
 	Entry
 	Body []byte
+	// Buffer, unless nil, holds Body, which then has at least MinRecycledSize bytes. Whoever
+	// reads Body after the call that passed the item has returned needs a reference. It is not coded.
+	Buffer *recycle.Shared
 	// Committed means that the sender has seen a majority hold this version as
 	// votes, or for a recovering receiver a cover. Every later prepare then finds it, so it gets a vote
 	// whatever the receiver has promised.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/wire"
 )
 
@@ -57,7 +58,8 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 	case reflect.String:
 		value.SetString(fmt.Sprint(random.Uint64())[:random.IntN(4)])
 	case reflect.Pointer:
-		if random.IntN(2) == 0 {
+		// Item.Buffer describes the sender's memory, and is not coded.
+		if value.Type() != reflect.TypeFor[*recycle.Shared]() && random.IntN(2) == 0 {
 			value.Set(reflect.New(value.Type().Elem()))
 			fillRandomly(random, value.Elem())
 		}

@@ -13,7 +13,9 @@ import (
 
 // Replica is one member's copy of the data. It reports and acknowledges only
 // durable state. Every request may be delayed, lost or delivered twice. Callers
-// must not modify a request after the call starts, or anything in a reply.
+// must not modify a request after the call starts, or anything in a reply. They
+// may recycle an Item.Buffer if ctx has not ended when the call returns, and a
+// WriteBlobRequest.Data if the call succeeds.
 // Methods return when ctx ends, except that a store may finish a disk operation.
 type Replica interface {
 	GetStatus(ctx context.Context, request *StatusRequest) (*StatusReply, error)

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"slices"
 
 	"plenum/internal/replica"
 )
@@ -37,8 +38,16 @@ type localReplica struct {
 	self peerReplica
 }
 
+// Apply does not copy the bodies, so a test sees it if they are recycled during a commit.
 func (l localReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
-	return l.self.Apply(ctx, request)
+	reply, err := callPeer(ctx, l.self, "Apply", replica.Replica.Apply, request)
+	if l.self.caller.ctx.Err() != nil {
+		// The store of a crashed process may still be reading the bodies.
+		for index := range request.Items {
+			request.Items[index].Buffer.Retain()
+		}
+	}
+	return reply, err
 }
 
 func (l localReplica) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {
@@ -61,8 +70,16 @@ func (p peerReplica) List(ctx context.Context, request *replica.ListRequest) (*r
 	return callPeer(ctx, p, "List", replica.Replica.List, request)
 }
 
+// Apply copies the bodies that the caller may recycle before a late or second delivery, as the peer transport does.
 func (p peerReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
-	return callPeer(ctx, p, "Apply", replica.Replica.Apply, request)
+	copied := *request
+	copied.Items = slices.Clone(request.Items)
+	for index := range copied.Items {
+		if item := &copied.Items[index]; item.Buffer != nil {
+			item.Body, item.Buffer = slices.Clone(item.Body), nil
+		}
+	}
+	return callPeer(ctx, p, "Apply", replica.Replica.Apply, &copied)
 }
 
 func (p peerReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
@@ -74,7 +91,9 @@ func (p peerReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequ
 }
 
 func (p peerReplica) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
-	return callPeer(ctx, p, "WriteBlob", replica.Replica.WriteBlob, request)
+	copied := *request
+	copied.Data = slices.Clone(request.Data) // As in Apply.
+	return callPeer(ctx, p, "WriteBlob", replica.Replica.WriteBlob, &copied)
 }
 
 func (p peerReplica) Summarize(ctx context.Context, request *replica.SummarizeRequest) (*replica.SummarizeReply, error) {
