@@ -56,12 +56,14 @@ type laneLimit struct {
 	handlerCount, handlerBytes int
 }
 
+const writeQueueBytes = 4 * replica.MaxUnacknowledgedBytes
+
 // Each byte limit is at least replica.MaxMessageSize. Lanes with large replies
 // have few handlers; LaneWrite has many, because they share commits.
 var laneLimits = [replica.LaneCount]laneLimit{
 	replica.LaneQuery:  {callCount: 4096, callBytes: 32 << 20, handlerCount: 64, handlerBytes: 32 << 20},
 	replica.LaneRead:   {callCount: 4096, callBytes: 32 << 20, handlerCount: 32, handlerBytes: 32 << 20},
-	replica.LaneWrite:  {callCount: 16384, callBytes: 256 << 20, handlerCount: 4096, handlerBytes: 64 << 20},
+	replica.LaneWrite:  {callCount: 16384, callBytes: writeQueueBytes, handlerCount: 4096, handlerBytes: 64 << 20},
 	replica.LaneBlob:   {callCount: 1024, callBytes: 128 << 20, handlerCount: 32, handlerBytes: 64 << 20},
 	replica.LaneRepair: {callCount: 1024, callBytes: 64 << 20, handlerCount: 32, handlerBytes: 64 << 20},
 }

@@ -1,13 +1,16 @@
 package quorum_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -71,5 +74,21 @@ func TestBufferIsRecycledWhileAMemberIsUnreachable(t *testing.T) {
 		item.Buffer.Release()
 		synctest.Wait()
 		require.Panics(t, item.Buffer.Retain, "the buffer was not recycled")
+	})
+}
+
+func TestBurstOfLargeWritesWaitsForTheSendWindow(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		const writeCount = replica.MaxUnacknowledgedBytes/record.MaxBodySize + 2
+		held, body := cluster.Hold(testcluster.Requests("Apply").To(1, 2)), strings.Repeat("t", record.MaxBodySize)
+		var writers errgroup.Group
+		for index := range writeCount {
+			item := newItem(fmt.Sprint("okey", index), body)
+			writers.Go(func() error { return writeItems(t, cluster.Nodes[0], item) })
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, len(held.GetMessages())/2*record.MaxBodySize, replica.MaxUnacknowledgedBytes)
+		held.Release()
+		require.NoError(t, writers.Wait())
 	})
 }

@@ -28,13 +28,15 @@ type pendingWrite struct {
 // replicateCombined is replicate, in one request with concurrent small writes.
 func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.ApplyRequest) []error {
 	write := &pendingWrite{request: request, result: make(chan []error, 1)}
+	isCombinable := true
 	for index := range request.Items {
 		item := &request.Items[index]
 		write.size += len(item.Key) + len(item.Metadata) + len(item.Body)
 		// A combined request can outlive this call, and has no reference to a buffer.
-		if len(item.Blobs) > 0 || item.Buffer != nil || write.size > maxCombinedWriteSize {
-			return c.replicate(ctx, request)
-		}
+		isCombinable = isCombinable && len(item.Blobs) == 0 && item.Buffer == nil
+	}
+	if !isCombinable || write.size > maxCombinedWriteSize {
+		return c.replicateInWindow(ctx, request, write.size)
 	}
 	err := c.writes.add(write)
 	if err == nil {
@@ -46,6 +48,22 @@ func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.Ap
 		}
 	}
 	return slices.Repeat([]error{err}, len(request.Items))
+}
+
+// replicateInWindow is replicate, once sendWindow has size bytes. A burst thus waits here, instead of
+// overflowing the queues to the peers and failing after its bodies have been received.
+func (c *Coordinator) replicateInWindow(ctx context.Context, request *replica.ApplyRequest, size int) []error {
+	cost := int64(min(size, replica.MaxUnacknowledgedBytes))
+	if !c.sendWindow.TryAcquire(cost) {
+		waitContext, cancel := context.WithTimeout(ctx, transferTimeout)
+		defer cancel()
+		if err := c.sendWindow.Acquire(waitContext, cost); err != nil {
+			err = fmt.Errorf("%w: a write of %d bytes was waiting for earlier writes: %w", ErrOverloaded, size, err)
+			return slices.Repeat([]error{err}, len(request.Items))
+		}
+	}
+	defer c.sendWindow.Release(cost)
+	return c.replicate(ctx, request)
 }
 
 // runWrites sends one request for each group of writes that can share it.

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"plenum/internal/cluster"
@@ -118,6 +119,8 @@ type Coordinator struct {
 	latency    latencyWindow
 	queries    batcher[*query]
 	writes     batcher[*pendingWrite]
+	// sendWindow has replica.MaxUnacknowledgedBytes for the writes that are not combined.
+	sendWindow *semaphore.Weighted
 
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair
@@ -146,6 +149,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		keyLocks:      keyLocks{locks: map[string]*keyLock{}},
 		logger:        cmp.Or(options.Logger, slog.Default()),
 		random:        cmp.Or(options.Random, rand.Reader),
+		sendWindow:    semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
 		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
 	c.queries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}

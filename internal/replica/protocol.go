@@ -12,6 +12,10 @@ import (
 // MaxMessageSize bounds an encoded request or reply.
 const MaxMessageSize = 32 << 20
 
+// MaxUnacknowledgedBytes bounds the large writes that a member has sent and that a majority has not answered yet. A
+// transport queues several times as much for each peer, and so refuses them only for peers that trail the majority.
+const MaxUnacknowledgedBytes = 64 << 20
+
 // MinRecycledSize is the size from which a buffer of a request may be reused after a call that failed.
 const MinRecycledSize = 64 << 10
 

@@ -1,0 +1,25 @@
+package cluster_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/record"
+	"plenum/test/harness"
+)
+
+// The bodies fit in the node's admission budget, and exceed what it queues for one peer.
+func TestAdmittedBurstOfLargeTilesIsStored(t *testing.T) {
+	cluster := harness.NewCluster(t, harness.Options{Size: 3})
+	buckets, body := createBucket(t, cluster), bytes.Repeat([]byte("tile"), record.MaxBodySize/4)
+	var writers errgroup.Group
+	for index := range 64 {
+		writers.Go(func() error { return buckets[0].Put(t.Context(), fmt.Sprint("tile-", index), body) })
+	}
+	require.NoError(t, writers.Wait())
+	requireBody(t, buckets[1], "tile-63", string(body))
+}
