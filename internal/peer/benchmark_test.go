@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -66,14 +67,13 @@ func BenchmarkQuery(b *testing.B) {
 	}
 }
 
-// BenchmarkRawTCP is the floor for BenchmarkQuery: the same bytes with no TLS,
-// encoding or multiplexing.
-func BenchmarkRawTCP(b *testing.B) {
-	const requestSize, replySize = 500, 36
+// startRawClient returns a function that sends requestSize bytes over plain TCP and reads a short reply.
+func startRawClient(b *testing.B, requestSize int) func(request []byte) error {
+	const replySize = 36
 	listener := openListener(b)
 	client, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(b, err)
-	defer client.Close()
+	b.Cleanup(func() { _ = client.Close() })
 	server, err := listener.Accept()
 	require.NoError(b, err)
 	go func() {
@@ -85,12 +85,20 @@ func BenchmarkRawTCP(b *testing.B) {
 			_, _ = server.Write(buffer[:replySize])
 		}
 	}()
-	buffer := make([]byte, requestSize)
-	runCallers(b, 1, func() error {
-		_, _ = client.Write(buffer)
-		_, err := io.ReadFull(client, buffer[:replySize])
+	reply := make([]byte, replySize)
+	return func(request []byte) error {
+		_, _ = client.Write(request)
+		_, err := io.ReadFull(client, reply)
 		return err
-	})
+	}
+}
+
+// BenchmarkRawTCP is the floor for BenchmarkQuery: the same bytes with no TLS,
+// encoding or multiplexing.
+func BenchmarkRawTCP(b *testing.B) {
+	request := make([]byte, 500)
+	send := startRawClient(b, len(request))
+	runCallers(b, 1, func() error { return send(request) })
 }
 
 func BenchmarkWrite(b *testing.B) {
@@ -104,4 +112,50 @@ func BenchmarkWrite(b *testing.B) {
 			})
 		})
 	}
+}
+
+// The fan-out benchmarks send a tile of the lab's mean size to the other members of a cluster of seven.
+const fanOutCount, fanOutSize = 6, 333_000
+
+// runFanOut calls each of sends concurrently with one tile, for one tile after another.
+func runFanOut(b *testing.B, sends []func(tile []byte) error) {
+	b.SetBytes(fanOutSize)
+	offset := 0
+	runCallers(b, 1, func() error {
+		offset = (offset + fanOutSize) % (len(testContent) - fanOutSize)
+		var group errgroup.Group
+		for _, send := range sends {
+			group.Go(func() error { return send(testContent[offset:][:fanOutSize]) })
+		}
+		return group.Wait()
+	})
+}
+
+func BenchmarkFanOut(b *testing.B) {
+	options := newOptions(0, "")
+	options.Names, options.Addresses = []string{"a", "b", "c", "d", "e", "f", "g"}, make([]string, fanOutCount+1)
+	for member := 1; member <= fanOutCount; member++ {
+		serverOptions := options
+		serverOptions.Self = member
+		_, options.Addresses[member] = startServer(b, serverOptions, &stubReplica{})
+	}
+	node := startNode(b, options)
+	var sends []func([]byte) error
+	for member := 1; member <= fanOutCount; member++ {
+		waitUntil(b, func() bool { return node.GetStats()[member].Connected })
+		sends = append(sends, func(tile []byte) error {
+			_, err := replica.NewClient(node.GetTransport(member)).WriteBlob(b.Context(), &replica.WriteBlobRequest{Data: tile})
+			return err
+		})
+	}
+	runFanOut(b, sends)
+}
+
+// BenchmarkRawFanOut is the floor for BenchmarkFanOut, without encryption.
+func BenchmarkRawFanOut(b *testing.B) {
+	var sends []func([]byte) error
+	for range fanOutCount {
+		sends = append(sends, startRawClient(b, fanOutSize))
+	}
+	runFanOut(b, sends)
 }
