@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -468,4 +471,56 @@ func TestHolesReturnSpaceToTheRealFileSystem(t *testing.T) {
 	for index := 1; index < count; index += 2 {
 		h.requireStored(items[index])
 	}
+}
+
+func TestBodiesGoToTheLogIfTheDataDirectoryCannotPunchHoles(t *testing.T) {
+	runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
+		var attemptCount atomic.Int64
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".body") {
+				attemptCount.Add(1)
+				return syscall.EOPNOTSUPP // An in-memory file has no punch to fail.
+			}
+			return nil
+		})
+		h.requireStored(h.applyObjects(3, tileSize)...)
+		require.EqualValues(t, 1, attemptCount.Load())
+		h.requireStates(replica.DiskOK)
+	})
+}
+
+// This test runs in real time, so that reclaims overlap with writes, commits and reads.
+func TestReclaimBesideOverwritesDamagesNothing(t *testing.T) {
+	t.Parallel()
+	options := threeDisks
+	options.CompactionInterval, options.ReleasedBlobGrace, options.CheckInterval = time.Millisecond, 1, time.Millisecond
+	h := newHarness(t, vfs.NewCrashableMem(), options)
+	defer func() { require.NoError(t, h.Close()) }()
+	h.vote()
+	var clock atomic.Uint64
+	var workers errgroup.Group
+	for range 8 {
+		workers.Go(func() error {
+			for range 300 {
+				time := clock.Add(1)
+				if _, err := h.tryApply(makeObject(fmt.Sprint("o", rand.IntN(10)), time, tileSize)); err != nil {
+					return err
+				}
+				found := h.lookup(fmt.Sprint("o", rand.IntN(10)))
+				body, err := h.ReadLocalBody(found, 0, found.Size, new([]byte))
+				if errors.Is(err, replica.ErrGone) {
+					continue
+				} else if err != nil || !bytes.Equal(body, makeBytes(found.Version.Time, int(found.Size))) {
+					return errors.Join(fmt.Errorf("key %s lacks the body of version %s", found.Key, found.Version), err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, workers.Wait())
+	require.NotZero(t, h.GetMetrics().DeletedBodyFiles)
+	require.Zero(t, h.getStatus().DamagedCount+h.GetMetrics().DamagedRecords)
+	h.requireStates(replica.DiskOK, replica.DiskOK, replica.DiskOK)
+	h.crash()
+	require.Empty(t, h.verify().Problems)
 }
