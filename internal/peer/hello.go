@@ -46,8 +46,25 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.lane)
 	c.Fixed64(&h.sessionID)
 	wire.Slice(c, &h.settings)
-	wire.Optional(c, &h.status)
+	h.codeStatus(c)
 	c.SkipRemainder()
+}
+
+// codeStatus codes status in the sender's lowest version, because a later version may add
+// a field in the middle of it. A receiver that lacks that version refuses the sender anyway.
+func (h *hello) codeStatus(c *wire.Codec) {
+	version := wire.Version(h.versions.Min)
+	var encoded []byte
+	if h.status != nil {
+		encoded = slices.Concat(version.EncodeBuffers(nil, h.status)...)
+	}
+	c.Bytes(&encoded)
+	if c.IsDecoding() && encoded != nil && version <= c.GetVersion() {
+		h.status = new(replica.StatusReply)
+		if err := version.Decode(encoded, h.status); err != nil {
+			c.Fail("status: %v", err)
+		}
+	}
 }
 
 func (h *hello) encodeFrame() frame {
