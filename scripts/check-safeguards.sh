@@ -87,7 +87,9 @@ check_safeguard client-check internal/quorum/write.go \
 
 # Promises and votes
 check_safeguard promise internal/register/promises.go \
-	'!write.Version.Less(slot.promised) &&' ''
+	'!write.Version.Less(slot.getPromise(keyHash)) &&' ''
+check_safeguard evicted-promise internal/register/promises.go \
+	's.sharedPromise.Max(s.ownerPromise)' 's.sharedPromise'
 check_safeguard promise-after-restart internal/register/promises.go \
 	' && write.Version.Time >= p.minimum.Load()' ''
 check_safeguard prepare-waits internal/store/promise.go \

@@ -73,7 +73,7 @@ func (v *Value) checkDecided(allowDamage bool) error {
 	switch {
 	case v.certainty != register.Undecided, allowDamage && (v.isIrrevocable || v.hasAllEntries && !v.hasPendingMark):
 		return nil
-	case allowDamage || !v.hasAllEntries:
+	case !v.hasAllEntries || v.hasPendingMark: // A retry can succeed.
 		return fmt.Errorf("%w: the nodes that answered have no intact copy of the newest version", ErrNoQuorum)
 	default:
 		return fmt.Errorf("%w: no intact copy of the newest version is available", ErrDamaged)

@@ -11,8 +11,11 @@ import (
 	"time"
 )
 
-// blobCopyTimeout bounds copying blobs to complete a majority.
-const blobCopyTimeout = 15 * time.Minute
+const (
+	// blobCopyTimeout bounds copying blobs to complete a majority.
+	blobCopyTimeout = 15 * time.Minute
+	refusalDelay    = time.Second
+)
 
 // The causes for which a member that answers does not vote for an item.
 var (
@@ -89,19 +92,21 @@ func (c *Coordinator) applyToMajority(
 	defer context.AfterFunc(ctx, p.cancel)()
 
 	started := time.Now()
-	var refusalTimer <-chan time.Time
+	var timer <-chan time.Time
+	previous := waitForVotes
 	for p.askAll(); p.isOpen(); {
-		isOpen, isRefused := c.assessVotes(p, itemCount)
-		if !isOpen {
-			break
+		state := c.assessVotes(p, itemCount)
+		if state != previous {
+			previous, timer = state, nil
+			switch state {
+			case canRetry:
+				timer = time.After(time.Since(started) + c.health.getHedgeDelay())
+			case isRefused:
+				timer = time.After(time.Since(started) + refusalDelay)
+			default:
+			}
 		}
-		// A retry or a blob copy is cheaper than waiting for a slow member that may yet vote.
-		if isRefused && refusalTimer == nil {
-			refusalTimer = time.After(time.Since(started) + c.health.getHedgeDelay())
-		} else if !isRefused {
-			refusalTimer = nil
-		}
-		if !p.receive(refusalTimer) {
+		if state == isDecided || !p.receive(timer) {
 			break
 		}
 	}
@@ -122,21 +127,37 @@ func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.Ap
 	return members
 }
 
-// assessVotes reports whether more replies can commit another item, and whether only
-// promises and missing blobs keep all such items from being committed already.
-func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (isOpen, isRefused bool) {
+// voteState says how long to wait for further replies. A higher one waits longer.
+type voteState uint8
+
+const (
+	// isDecided means that no reply can commit the item, or that it is committed.
+	isDecided voteState = iota
+	// canRetry means that a higher version or a blob copy would get a majority. That is
+	// cheaper than waiting for a slow member.
+	canRetry
+	// isRefused means that a majority has replied, but some of it lacks space or is
+	// damaged. The other members get refusalDelay, since they may be stalled.
+	isRefused
+	waitForVotes
+)
+
+// assessVotes returns the highest state of any item.
+func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (state voteState) {
 	isMajority := c.configuration.IsMajority
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
-		if isMajority(votes) || !isMajority(votes|p.pending) {
-			continue
+		switch {
+		case isMajority(votes) || !isMajority(votes|p.pending):
+		case !isMajority(p.Voters):
+			return waitForVotes
+		case isMajority(votes | selectByOutcome(p, index, replica.Denied) | selectByOutcome(p, index, replica.BlobsMissing)):
+			state = max(state, canRetry)
+		default:
+			state = isRefused
 		}
-		if !isMajority(votes | selectByOutcome(p, index, replica.Denied) | selectByOutcome(p, index, replica.BlobsMissing)) {
-			return true, false
-		}
-		isOpen = true
 	}
-	return isOpen, isOpen
+	return state
 }
 
 func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) error {
@@ -158,6 +179,8 @@ func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) err
 	denials := selectByOutcome(p, index, replica.Denied)
 	if denials != 0 && !errors.Is(cause, errBlobsMissing) && c.configuration.IsMajority(votes|denials|p.pending) {
 		cause = errDenied
+	} else if errors.Is(cause, ErrDiskFull) && c.configuration.IsMajority(votes|p.pending) {
+		cause = ErrNoQuorum // Enough members may have space, so the client should retry.
 	}
 	return c.describeFailure(cause, votes)
 }

@@ -37,7 +37,7 @@ func TestPromisesBoundProposalsAndVotes(t *testing.T) {
 		"lower proposal":      {propose(key, replica.ModePropose, 20, 10), true},
 		"prepare":             {propose(key, replica.ModePrepare, 20), false},
 		"lower prepare":       {propose(key, replica.ModePrepare, 20, 10), false},
-		"prepare in the slot": {propose("o/other", replica.ModePrepare, 20), false},
+		"prepare in the slot": {propose("o/other", replica.ModePrepare, 20), true},
 		"mark":                {raiseMarks, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,4 +82,17 @@ func TestForbiddenVersionIsAVoteOnlyIfHeldAsOne(t *testing.T) {
 		require.Equal(t, test.expected, register.IsVote(test.current, version, false), name)
 		require.True(t, register.IsVote(test.current, version, true), name)
 	}
+}
+
+func TestPromiseOutlivesItsOwnershipOfTheSlot(t *testing.T) {
+	promises := register.NewPromises(1)
+	promises.Propose(key, replica.ModePrepare, makeWrite(20).Version)
+	for _, time := range []uint64{10, 30, 40} {
+		promises.Propose("o/contended", replica.ModePrepare, makeWrite(time).Version)
+		require.False(t, promises.Allows(makeWrite(19), 0))
+		require.True(t, promises.Allows(makeWrite(20), 0), "another key's promise of time %d applies", time)
+	}
+	promises.Propose(key, replica.ModePrepare, makeWrite(5).Version)
+	require.False(t, promises.Allows(makeWrite(19), 0))
+	require.False(t, promises.Allows(record.KeyVersion{Key: "o/contended", Version: makeWrite(39).Version}, 0))
 }

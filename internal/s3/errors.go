@@ -127,6 +127,7 @@ func convertError(err error) (converted apiError, isKnown bool) {
 func (x *exchange) reportError(err error) apiError {
 	converted, _ := convertError(err)
 	switch {
+	case errors.Is(err, quorum.ErrAbandoned): // The client is the cause.
 	case converted.status == http.StatusInternalServerError:
 		x.logError("request failed", err)
 	case converted.status > http.StatusNotImplemented:

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxPromiseSlots makes the promise table 10 MiB.
-	maxPromiseSlots = 1 << 18
+	// maxPromiseSlots makes the promise table 8 MiB.
+	maxPromiseSlots = 1 << 17
 	// The mark is kept between markLead and twice that many microseconds ahead of
 	// the clock, so that no proposal waits for its sync.
 	markLead = 5_000_000
