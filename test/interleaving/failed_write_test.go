@@ -186,3 +186,30 @@ func TestWriteIsStampedAboveTheClockFloorOfItsVoters(t *testing.T) {
 		require.Greater(s.t, s.getLocalEntry(nodeA, key).Version.Time, clockFloor)
 	})
 }
+
+// B is full and C is stalled, so the write cannot tell yet whether a majority has space.
+func TestRefusedWriteDoesNotWaitLongForAStalledNode(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.Nodes[nodeB].SetDiskBytes(256 << 20)
+		s.Nodes[nodeB].FillDisk(0)
+		s.Hold(testcluster.Requests("Apply").To(nodeC))
+		started := time.Now()
+		require.ErrorIs(s.t, s.tryWriteItems(nodeA, newItem(key, "value")), quorum.ErrNoQuorum)
+		require.Less(s.t, time.Since(started), 2*time.Second)
+	})
+}
+
+// The only copy of a failed write is damaged, and damage repair has yet to clear the
+// suspect mark that B took for it. The initial value is intact, so this is no 500.
+func TestReadDuringDamageRepairCanBeRetried(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		s.writeOnly(nodeA, key, "failed", nodeA)
+		s.corruptValue(nodeA, "failed")
+		failed := s.getLocalEntry(nodeA, key)
+		require.NoError(s.t, s.Nodes[nodeB].GetStore().MarkSuspect([]record.KeyVersion{failed.KeyVersion()}))
+		_, err := s.tryRead(nodeC, key)
+		require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+		s.requireOutcome("initial")
+	})
+}
