@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"plenum/internal/cluster"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"slices"
 	"time"
 )
 
-// blobCopyTimeout bounds copying blobs to complete a majority.
-const blobCopyTimeout = 15 * time.Minute
+const (
+	// blobCopyTimeout bounds copying blobs to complete a majority.
+	blobCopyTimeout = 15 * time.Minute
+	refusalDelay    = time.Second
+)
 
 // The causes for which a member that answers does not vote for an item.
 var (
@@ -32,7 +36,7 @@ type applyFunc func(ctx context.Context, target replica.Replica) (*replica.Apply
 // is nil or ErrGuardOutdated if a majority has voted for that item. It copies blobs
 // only if a majority depends on that.
 func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyRequest) []error {
-	results := c.applyToMajority(ctx, len(request.Items), transferTimeout,
+	results := c.applyToMajority(ctx, request, transferTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return target.Apply(ctx, request)
 		})
@@ -40,7 +44,7 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 		return results
 	}
 	sources := append([]replica.Replica{c.cluster.Local}, c.cluster.Replicas...)
-	return c.applyToMajority(ctx, len(request.Items), blobCopyTimeout,
+	return c.applyToMajority(ctx, request, blobCopyTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return replica.ApplyWithBlobs(ctx, target, request, sources)
 		})
@@ -56,26 +60,53 @@ func (c *Coordinator) commitItem(ctx context.Context, request *replica.ApplyRequ
 	return err
 }
 
-func (c *Coordinator) applyToMajority(ctx context.Context, itemCount int, timeout time.Duration, apply applyFunc) []error {
-	p := newPoll(c.lifetime, c, c.configuration.Members, timeout, apply)
+// newApplyPoll returns a poll that has references to the buffers of request until its last call has returned.
+func (c *Coordinator) newApplyPoll(
+	request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
+) *poll[*replica.ApplyReply] {
+	visitBuffers := func(visit func(*recycle.Shared)) {
+		for index := range request.Items {
+			visit(request.Items[index].Buffer)
+		}
+	}
+	p := newPoll(c.lifetime, c, c.configuration.Members, timeout,
+		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			reply, err := apply(ctx, target)
+			if ctx.Err() != nil {
+				// The local store may still be committing, so these references are never released.
+				visitBuffers((*recycle.Shared).Retain)
+			}
+			return reply, err
+		})
+	visitBuffers((*recycle.Shared).Retain)
+	p.finish = func() { visitBuffers((*recycle.Shared).Release) }
+	return p
+}
+
+func (c *Coordinator) applyToMajority(
+	ctx context.Context, request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
+) []error {
+	p, itemCount := c.newApplyPoll(request, timeout, apply), len(request.Items)
 	defer p.release()
 	// ctx cancels the calls only until a majority has answered.
 	defer context.AfterFunc(ctx, p.cancel)()
 
 	started := time.Now()
-	var refusalTimer <-chan time.Time
+	var timer <-chan time.Time
+	previous := waitForVotes
 	for p.askAll(); p.isOpen(); {
-		isOpen, isRefused := c.assessVotes(p, itemCount)
-		if !isOpen {
-			break
+		state := c.assessVotes(p, itemCount)
+		if state != previous {
+			previous, timer = state, nil
+			switch state {
+			case canRetry:
+				timer = time.After(time.Since(started) + c.health.getHedgeDelay())
+			case isRefused:
+				timer = time.After(time.Since(started) + refusalDelay)
+			default:
+			}
 		}
-		// A retry or a blob copy is cheaper than waiting for a slow member that may yet vote.
-		if isRefused && refusalTimer == nil {
-			refusalTimer = time.After(time.Since(started) + c.health.getHedgeDelay())
-		} else if !isRefused {
-			refusalTimer = nil
-		}
-		if !p.receive(refusalTimer) {
+		if state == isDecided || !p.receive(timer) {
 			break
 		}
 	}
@@ -96,21 +127,37 @@ func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.Ap
 	return members
 }
 
-// assessVotes reports whether more replies can commit another item, and whether only
-// promises and missing blobs keep all such items from being committed already.
-func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (isOpen, isRefused bool) {
+// voteState says how long to wait for further replies. A higher one waits longer.
+type voteState uint8
+
+const (
+	// isDecided means that no reply can commit the item, or that it is committed.
+	isDecided voteState = iota
+	// canRetry means that a higher version or a blob copy would get a majority. That is
+	// cheaper than waiting for a slow member.
+	canRetry
+	// isRefused means that a majority has replied, but some of it lacks space or is
+	// damaged. The other members get refusalDelay, since they may be stalled.
+	isRefused
+	waitForVotes
+)
+
+// assessVotes returns the highest state of any item.
+func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (state voteState) {
 	isMajority := c.configuration.IsMajority
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
-		if isMajority(votes) || !isMajority(votes|p.pending) {
-			continue
+		switch {
+		case isMajority(votes) || !isMajority(votes|p.pending):
+		case !isMajority(p.Voters):
+			return waitForVotes
+		case isMajority(votes | selectByOutcome(p, index, replica.Denied) | selectByOutcome(p, index, replica.BlobsMissing)):
+			state = max(state, canRetry)
+		default:
+			state = isRefused
 		}
-		if !isMajority(votes | selectByOutcome(p, index, replica.Denied) | selectByOutcome(p, index, replica.BlobsMissing)) {
-			return true, false
-		}
-		isOpen = true
 	}
-	return isOpen, isOpen
+	return state
 }
 
 func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) error {
@@ -132,6 +179,8 @@ func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) err
 	denials := selectByOutcome(p, index, replica.Denied)
 	if denials != 0 && !errors.Is(cause, errBlobsMissing) && c.configuration.IsMajority(votes|denials|p.pending) {
 		cause = errDenied
+	} else if errors.Is(cause, ErrDiskFull) && c.configuration.IsMajority(votes|p.pending) {
+		cause = ErrNoQuorum // Enough members may have space, so the client should retry.
 	}
 	return c.describeFailure(cause, votes)
 }

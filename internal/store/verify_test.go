@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -44,6 +45,8 @@ func listPaths(t *testing.T, disk *vfs.MemFS, directory string) (paths []string)
 func combineDisks(t *testing.T, index, segments, blobs *vfs.MemFS) *vfs.MemFS {
 	combined := vfs.NewCrashableMem()
 	copyFile(t, segments, combined, "/data/"+identityName)
+	// Without it, a start rewrites the log in the background, and the segment numbers vary.
+	copyFile(t, segments, combined, "/data/"+manifestName)
 	for directory, source := range map[string]*vfs.MemFS{indexName: index, segmentsName: segments, blobsName: blobs} {
 		_, err := vfs.Clone(source, combined, "/data/"+directory, "/data/"+directory)
 		require.NoError(t, err)
@@ -102,6 +105,7 @@ func TestVerifyReportsPartsFromDifferentTimesOrHistories(t *testing.T) {
 		applyAndSnapshot := func(item replica.Item) *vfs.MemFS {
 			h.apply(item)
 			require.NoError(t, h.Flush(background))
+			synctest.Wait() // The copy is not atomic, so no index compaction may run.
 			return h.snapshotDisk(t)
 		}
 		first := applyAndSnapshot(makeObject("oa", 1, 10))
