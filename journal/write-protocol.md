@@ -58,6 +58,20 @@ An independent review found these, each with a test that now passes. The simulat
 The simulation found a tentative flag that was never cleared: the write-back succeeded on the other members' votes,
 while the local promise kept denying the local one.
 
+## Progress under contention
+
+The simulation requires each probe request to finish within 2 s while a majority is healthy. It has 16 promise slots,
+and attempts that take up to 200 ms. Failures in 10,000 seeds, none of them a wrong answer:
+
+| Retry policy | Seeds without progress |
+|---|--:|
+| The model's: wait 2 to 64 ms, read and write back twice, prepare the third time | Not counted; 1 of 150 in a small run. Rivals whose attempts took 100 ms denied each other for seconds. |
+| The limit scales with the attempt's duration | 35. Most waits were for nothing: a promise never expires, so writing a denied version back again cannot work. All seven nodes also resolved the same idle record at once. |
+| A denied version is reproposed at the next retry; nodes resolve in turn | 7. Those examined were a key that shared its slot with a contended one, and a write that waited for two stalled nodes after two full ones had refused it. |
+| The last key that prepared has its own promise in the slot; a refused write waits 1 s for the rest | 0 |
+
+## Safeguards
+
 Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock
 floor, and the check that a value was not purged during a read. Both are still needed, for tombstones of format 1 and
 for shared write-backs, and each got a test for that case.
