@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +44,8 @@ func newTestMonitor(onPoll func()) *monitor {
 // testServer is an admin port that counts its work and its descriptors.
 type testServer struct {
 	net.Listener
+	connections *connectionTable
+
 	pollCount, gatherCount, openCount, peakOpenCount atomic.Int64
 }
 
@@ -74,6 +78,7 @@ func startServer(t *testing.T, options Options) *testServer {
 		return nil, nil
 	}
 	server := newServer(options, newTestMonitor(func() { s.pollCount.Add(1) }), prometheus.GathererFunc(gather))
+	s.connections = &server.connections
 	served := make(chan error)
 	go func() { served <- server.Serve(s) }()
 	t.Cleanup(func() {
@@ -81,6 +86,13 @@ func startServer(t *testing.T, options Options) *testServer {
 		require.ErrorIs(t, <-served, http.ErrServerClosed)
 	})
 	return s
+}
+
+// isServingRequest reports whether a request has been read and is in its handler.
+func (s *testServer) isServingRequest() bool {
+	s.connections.mutex.Lock()
+	defer s.connections.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.connections.waitingSince)), time.Time.IsZero)
 }
 
 // fetchPath returns an error with the status and the body unless the status is 200.
@@ -138,7 +150,7 @@ func TestOtherClientsNeitherExceedTheLimitNorLockTheOperatorOut(t *testing.T) {
 			server := startServer(t, Options{MaxConnections: maxConnections})
 			profile := make(chan error, 1)
 			go func() { profile <- server.fetchPath(newHTTPClient(t), testToken, "/debug/pprof/heap?seconds=1") }()
-			require.Eventually(t, func() bool { return server.peakOpenCount.Load() == 1 }, time.Minute, time.Millisecond)
+			require.Eventually(t, server.isServingRequest, time.Minute, time.Millisecond)
 			for range clientCount {
 				connection, err := net.Dial("tcp", server.Addr().String())
 				require.NoError(t, err)

@@ -180,6 +180,7 @@ func TestPutThatAListingHasShownIsNotReportedAsRefused(t *testing.T) {
 		resumePut := f.holdPut(0)
 		require.NoError(t, f.deleteBucket(1))
 		putError := resumePut()
+		f.waitForReplicas() // The listing may ask either peer.
 		listings.Release()
 		require.NoError(t, <-listed)
 		require.Len(t, page.Items, 1)

@@ -165,6 +165,7 @@ func TestRepeatedCompletionDoesNotRestoreADeletedObject(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.deleteObjects(1, "scan"))
 		f.waitForReplicas()
+		time.Sleep(time.Second) // Queued read repairs send Apply too.
 		writes := f.Observe(testcluster.Requests("Apply"))
 		second, err := f.completeUpload(2, upload, completion)
 		require.NoError(t, err)

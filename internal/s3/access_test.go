@@ -213,6 +213,7 @@ func TestConsistencyWithoutMajority(t *testing.T) {
 	}
 	require.Equal(t, "InvalidArgument", e.sendSigned("GET", "/tiles/key", "", "x-plenum-consistency", "eventual").code)
 
+	e.cluster.WaitUntilConverged() // The two peers alone may have acknowledged the PUT.
 	e.cluster.Nodes[1].Kill()
 	e.cluster.Nodes[2].Kill()
 	refused := e.send(e.newRequest("GET", "/tiles/key", "", "Origin", viewerOrigin))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -98,16 +99,18 @@ func TestVerifyReportsEveryIncompleteCopyOfACompactingStore(t *testing.T) {
 
 func TestVerifyReportsPartsFromDifferentTimesOrHistories(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		// Bodies of 10 bytes are in the index, so no missing body reveals the mismatch.
+		// Small bodies are in the index, so no missing body reveals the mismatch.
 		applyAndSnapshot := func(item replica.Item) *vfs.MemFS {
+			synctest.Wait() // The background work after a start must not move the item's commit.
 			h.apply(item)
 			require.NoError(t, h.Flush(background))
+			synctest.Wait() // The flush may have started a compaction of the index.
 			return h.snapshotDisk(t)
 		}
 		first := applyAndSnapshot(makeObject("oa", 1, 10))
 		second := applyAndSnapshot(makeObject("ob", 2, 10))
 		h.restart()
-		third := applyAndSnapshot(makeObject("oc", 3, 10))
+		third := applyAndSnapshot(makeObject("oc", 3, 250)) // Its segment is longer than the fork's.
 		withBlob := applyAndSnapshot(makeBlobObject("od", 4, h.writeBlob(1, 100)))
 		require.NoError(t, h.Close())
 		h.options.Witness.Store(0)
