@@ -247,3 +247,15 @@ their scripted tests.
 - A failed sync that loses the page: the data stays in the page cache until a power loss.
 - Corruption of log headers, and a loss of data on a majority. The store's and the scripted tests cover them.
 - Large data. A run has a few hundred keys, and an upload has one small part, so bulk copy and multi-chunk blobs do not occur.
+
+## The race detector
+
+`go test -race` on the in-process clusters did not finish within three minutes a package, and once crashed in the detector.
+
+| Cause | Change |
+|---|---|
+| All timers of a `synctest` bubble share one context of the detector in Go 1.26, and two threads can use it at once. | One thread per process. A two-line overlay of the runtime also ran without a crash, but stayed slow. |
+| Tests that share a process slow each other down. One took 167 s beside the others, and 2.7 s alone. | `scripts/test-race.sh` starts one process per test. |
+| `MemFS` grows a file byte by byte in `WriteAt`, and each byte is instrumented. | The test cluster appends with `Write`. Its gain alone was not measured. |
+
+It reported no data race. Its random scheduling and its delays exposed five tests that depended on timing.

@@ -206,10 +206,8 @@ func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [
 	reply := replica.Serve(ctx, t.target, encoded)
 	if ctx.Err() == nil {
 		// The peer server too recycles the request before it sends the reply. The
-		// overwrite makes a retained alias fail without another user of the buffer.
-		for index := range encoded {
-			encoded[index] = 0xdb
-		}
+		// overwrite makes a retained alias fail in every build.
+		copy(encoded, bytes.Repeat([]byte{0xdb}, len(encoded)))
 		recycle.PutBuffer(buffer)
 	}
 	return bytes.Join(reply, nil), nil

@@ -159,7 +159,7 @@ func (v *volume) openFile(path string, replaces bool, open func() (vfs.File, err
 	}
 	a.referenceCount++
 	v.descriptorCount++
-	return &volumeFile{File: file, volume: v, path: path, allocation: a}, nil
+	return &volumeFile{File: &appendingFile{File: file}, volume: v, path: path, allocation: a}, nil
 }
 
 func (v *volume) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
