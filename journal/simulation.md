@@ -239,6 +239,13 @@ their scripted tests.
 | A node never finished starting on a full disk | 2 of 1,500 | `pebble.Open` waits for a compaction that it has started, and the compaction waited for space. |
 | Virtual time stopped | 2 of 1,500 | Pebble restarted a compaction over a corrupt table in a busy loop. |
 
+### Failures that were the simulation's own
+
+- In 12 of 10,000 seeds a descriptor limit never ended: a crashed process kept it, or the injector waited for repair to stop.
+- In 1 of 10,000, two of three disks lost data. A restored node with a full disk voted with marks in place of records, so
+  the injector took it as recovered and restored the only holder too. The marks rightly stayed. A node now counts as having
+  lost data until it has no mark.
+
 ## Not simulated
 
 - The peer transport and the HTTP layer. Messages pass through the wire encoding, but no queue ever fills.

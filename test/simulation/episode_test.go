@@ -29,7 +29,8 @@ type corruption struct{ hasCorruptBodies, hasCorruptIndex bool }
 type member struct {
 	*testcluster.Node
 	corruption
-	// hasLostData is set by a wipe or rollback until the node votes again.
+	// hasLostData is set by a wipe or rollback until the node has caught up. A node with
+	// a full disk votes before that, with a mark for each record that it lacks.
 	hasLostData bool
 	// hasFailingSync is set from FailNextSync until the store has stopped.
 	hasFailingSync bool

@@ -225,7 +225,7 @@ func (f *injector) limitDescriptors() {
 // selectMemberForDataLoss returns a member that may lose data within the fault model.
 func (f *injector) selectMemberForDataLoss() *member {
 	for _, m := range f.members {
-		m.hasLostData = m.hasLostData && !m.IsVoting()
+		m.hasLostData = m.hasLostData && (!m.IsVoting() || m.GetStatus().DamagedCount > 0)
 	}
 	affected := f.selectMembers(func(m *member) bool { return m.hasLostData || m.corruption != corruption{} })
 	if len(affected) < len(f.members)/2 {
