@@ -82,6 +82,23 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return nil, err
 }
 
+// Open waits only briefly for a descriptor for a table, so that a client's lookup fails
+// and peers answer it. The scan that builds the slot table could not be repeated.
+func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	s := f.store
+	if !isTable(name) || !s.slots.built.Load() {
+		return f.FS.Open(name, options...)
+	}
+	file, err := s.options.FS.Open(name, options...)
+	if isTransient(err) && s.waitForResources(err) == nil {
+		file, err = s.options.FS.Open(name, options...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return transientFile{file, s}, nil
+}
+
 func (f *indexFS) OpenDir(name string) (vfs.File, error) {
 	file, err := f.FS.OpenDir(name)
 	if err != nil {

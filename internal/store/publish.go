@@ -268,6 +268,10 @@ func (u *indexUpdate) applyRunChanges(runLength uint64) (longRuns []record.Versi
 // recountRun replaces the run that contains version with runs of RunLength
 // records, computed from the version index.
 func (s *Store) recountRun(version record.Version) error {
+	return s.retryTransient(func() error { return s.tryRecountRun(version) })
+}
+
+func (s *Store) tryRecountRun(version record.Version) error {
 	u := s.beginIndexUpdate()
 	old := u.runs.findVersion(version)
 	start, last, digest := old.Start, old.Start, record.Digest{}

@@ -150,3 +150,28 @@ func TestBlobWriteDoesNotWaitForDescriptors(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupDoesNotWaitForDescriptors(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		item := makeObject("okey", 1, 100)
+		h.apply(item)
+		h.restart()
+		// Close has flushed the record to a table, and a new table is opened by its first reader.
+		h.apply(makeObject("okey", 2, 100))
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpOpen && isTable(operation.Path) {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		require.NoError(t, h.db.Flush())
+
+		start := time.Now()
+		require.ErrorIs(t, h.Lookup(item.Key, &replica.LocalEntry{}), syscall.EMFILE)
+		require.LessOrEqual(t, time.Since(start), 10*transientRetryInterval)
+
+		h.inject(nil)
+		require.NoError(t, h.Err())
+		h.requireStored(makeObject("okey", 2, 100))
+	})
+}
