@@ -15,15 +15,15 @@ source "$(dirname "$0")/cluster.sh"
 
 readonly LAST_NODE=$((CLUSTER_SIZE - 1)) MAX_READ_AMPLIFICATION=9 WRITER_CONNECTIONS=768
 
-# Usage: get_metrics NODE_INDEX. Prints nothing for a stopped node.
+# Usage: get_metrics INDEX. Prints nothing for a stopped node.
 get_metrics() { curl --silent --max-time 5 "http://127.0.0.1:$((BASE_PORT + 200 + $1))/metrics" || true; }
 
-# Usage: get_metric NODE_INDEX NAME. Prints the sum of its series.
+# Usage: get_metric INDEX NAME. Prints the sum of its series.
 get_metric() {
   get_metrics "$1" | awk -v name="plenum_$2" '$1 ~ "^" name "({|$)" { sum += $NF } END { printf "%d\n", sum }'
 }
 
-# Prints "TIME NODE_INDEX READ_AMPLIFICATION OBJECT_COUNT" for each running node, four times a second.
+# Prints "TIME INDEX READ_AMPLIFICATION OBJECT_COUNT" for each running node, four times a second.
 sample_nodes() {
   local node_index
   while sleep 0.25; do
