@@ -5,20 +5,70 @@ package recycle
 import (
 	"math/bits"
 	"sync"
+	"weak"
 )
 
 // slack keeps a power of two plus its header or checksums in that power's pool.
 const slack = 2 << 10
 
-// pools[i] has buffers with a capacity of at least 2^i + slack bytes.
-var pools [bits.UintSize + 1]sync.Pool
+// There are four size classes for each power of two, so less than a fifth of a large buffer is unused.
+const (
+	classesPerPower = 4
+	// minStackedClass is that of 128 KiB.
+	minStackedClass = 17 * classesPerPower
+)
+
+// pools[i] and stacks[i] have buffers with a capacity of at least getClassSize(i) + slack bytes.
+var (
+	pools  [minStackedClass]sync.Pool
+	stacks [bits.UintSize * classesPerPower]stack
+)
+
+// getClass returns the highest class whose size is at most size.
+func getClass(size int) int {
+	power := bits.Len(uint(size)) - 1
+	return power*classesPerPower + (size-1<<power)*classesPerPower>>power
+}
+
+func getClassSize(class int) int {
+	return (classesPerPower + class%classesPerPower) << (class / classesPerPower) / classesPerPower
+}
+
+// stack is a pool of large buffers. A sync.Pool would keep one for each processor that no other processor can take. The
+// pointers are weak, so a garbage collection frees the buffers that are idle.
+type stack struct {
+	mutex   sync.Mutex
+	buffers []weak.Pointer[[]byte]
+}
+
+func (s *stack) push(buffer *[]byte) {
+	pointer := weak.Make(buffer)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.buffers = append(s.buffers, pointer)
+}
+
+// pop returns the most recently used buffer, or nil.
+func (s *stack) pop() (buffer *[]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for buffer == nil && len(s.buffers) > 0 {
+		last := len(s.buffers) - 1
+		buffer, s.buffers = s.buffers[last].Value(), s.buffers[:last]
+	}
+	return buffer
+}
 
 // GetBuffer returns a buffer of size bytes with arbitrary content.
-func GetBuffer(size int) *[]byte {
-	class := bits.Len(uint(max(size-slack, slack) - 1))
-	buffer, _ := pools[class].Get().(*[]byte)
+func GetBuffer(size int) (buffer *[]byte) {
+	class := getClass(max(size-slack, slack)-1) + 1
+	if class < minStackedClass {
+		buffer, _ = pools[class].Get().(*[]byte)
+	} else {
+		buffer = stacks[class].pop()
+	}
 	if buffer == nil {
-		buffer = new(make([]byte, 1<<class+slack))
+		buffer = new(make([]byte, getClassSize(class)+slack))
 	}
 	*buffer = (*buffer)[:size]
 	return buffer
@@ -29,7 +79,12 @@ func GetBuffer(size int) *[]byte {
 // or testhooks overwrite them.
 func PutBuffer(buffer *[]byte) {
 	poisonBuffer(*buffer)
-	pools[bits.Len(uint(cap(*buffer)-slack))-1].Put(buffer)
+	class := getClass(cap(*buffer) - slack)
+	if class < minStackedClass {
+		pools[class].Put(buffer)
+	} else {
+		stacks[class].push(buffer)
+	}
 }
 
 // GrowStack gives a new goroutine a stack that suffices for an index lookup or a

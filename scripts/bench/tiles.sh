@@ -51,7 +51,7 @@ cpu)
       $3 / node_count, $2, $7, $6, $4, $8 }' <<<"$writes $reads"
   ;;
 scan)
-  measure_load --mix multipart --multipart-size 64MiB --part-size 16MiB --connections 7 |
+  measure_load --mix multipart --multipart-size 32MiB --part-size 8MiB --connections 7 |
     awk -v node_count="$CLUSTER_SIZE" '{ printf "%.0f MB/s, %.2f core-s/GB, %s errors\n", $2, $3 / node_count, $4 }'
   ;;
 esac
