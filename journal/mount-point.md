@@ -14,3 +14,11 @@ must not, because 60 TB would go to the root file system.
 The record is beside the configuration file. The unit makes `/etc` read-only, so it passes a second state directory.
 A host that has never seen its disk has no record, and only logs a warning. A container cannot see that the host
 directory behind its volume has lost its disk.
+
+## Body disks
+
+A running store treats an empty directory that it has used as a missing disk, and copies its bodies to the other disks.
+That is right for a dead disk, and costs 10 TB of copying for a mount that is merely late at boot. So a start is refused,
+by the same check with one record for each directory. The step for a dead disk is to take it out of
+`storage.body_directories`; a flag would have to be removed again, and a forgotten one would turn the check off. The check
+runs once for each process, so that reopening the store after a disk has died does not end the node.

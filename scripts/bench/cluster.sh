@@ -25,15 +25,15 @@ create_output_directory() {
   mkdir -p "$output_directory"
 }
 
-# Usage: get_metrics NODE_INDEX. Prints nothing for a stopped node.
+# Usage: get_metrics INDEX. Prints nothing for a stopped node.
 get_metrics() { curl --silent --max-time 5 "http://127.0.0.1:$((BASE_PORT + 200 + $1))/metrics" || true; }
 
-# Usage: get_metric NODE_INDEX NAME. Prints the sum of its series.
+# Usage: get_metric INDEX NAME. Prints the sum of its series.
 get_metric() {
   get_metrics "$1" | awk -v name="plenum_$2" '$1 ~ "^" name "({|$)" { sum += $NF } END { printf "%.0f\n", sum }'
 }
 
-# Usage: has_as_many_objects NODE_INDEX OTHER_NODE_INDEX
+# Usage: has_as_many_objects INDEX OTHER_INDEX
 has_as_many_objects() { (($(get_metric "$1" objects) >= $(get_metric "$2" objects))); }
 
 # Ends this shell's background jobs and deletes the cluster.

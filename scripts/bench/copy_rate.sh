@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: copy_rate.sh OUTPUT_DIRECTORY
 # Measures how fast the last node of a temporary cluster copies tiles of real sizes with default settings: after an
-# outage, onto empty disks, and after losing five of its six body disks. The rate counts from the first copied byte.
+# outage, onto empty disks, and after losing five of its six body disks. The rate counts from the first copied byte,
+# and that of the second half leaves out the throttle's start.
 # cluster.sh and nodes.sh list more environment variables.
 #
 #   DATA_GB       size of the tiles, which each node stores (default 10)
@@ -33,8 +34,8 @@ stop_reads() {
     sed '1d; s/ total/during/'
 }
 
-# Prints the content that the last node has written, which unlike its status is current at each scrape.
-get_written_bytes() { get_metric "$LAST_NODE" store_body_written_bytes_total; }
+# Prints the space of the last node's body directories, which unlike its metrics is always current.
+get_written_bytes() { du --summarize --total -B1 "$last_directory"/disk-* | awk 'END { print $1 }'; }
 
 has_written() { (($(get_written_bytes) >= $1)); }
 
@@ -42,21 +43,28 @@ is_complete() {
   is_ready "$LAST_NODE" && has_as_many_objects "$LAST_NODE" 0 && (($(get_metric "$LAST_NODE" damaged_records) == 0))
 }
 
-# Usage: measure_copy NAME EXPECTED_BYTES. Starts the last node, and kills it when it is complete.
+# Usage: sample_progress BYTES. Waits for that many bytes, and adds to times and byte_counts.
+sample_progress() {
+  wait_until has_written "$1"
+  times+=("$EPOCHREALTIME") byte_counts+=("$(get_written_bytes)")
+}
+
+# Usage: format_rate FIRST_SAMPLE_INDEX
+format_rate() { calculate %.2f "$((byte_counts[2] - byte_counts[$1])) / 1e9 / (${times[2]} - ${times[$1]})"; }
+
+# Usage: measure_copy NAME. Starts the last node, and kills it when it is complete.
 measure_copy() {
-  local start_time first_bytes byte_count seconds
+  local initial_bytes times=() byte_counts=()
+  initial_bytes=$(get_written_bytes)
   start_reads "$1"
   start_node "$LAST_NODE"
-  wait_until has_written 1
-  start_time=$EPOCHREALTIME first_bytes=$(get_written_bytes)
-  wait_until has_written $(($2 * 98 / 100))
-  seconds=$(calculate %.2f "$EPOCHREALTIME - $start_time") byte_count=$(($(get_written_bytes) - first_bytes))
-  echo "phase=$1 gb=$(calculate %.1f "$byte_count / 1e9") seconds=$seconds" \
-    "gb_per_second=$(calculate %.2f "$byte_count / 1e9 / $seconds")"
-  stop_reads "$1" "$start_time"
+  sample_progress $((initial_bytes + 1000000))
+  sample_progress $(((initial_bytes + data_bytes) / 2))
+  sample_progress $((data_bytes * 98 / 100))
+  echo "phase=$1 gb=$(calculate %.1f "($data_bytes - $initial_bytes) / 1e9")" \
+    "gb_per_second=$(format_rate 0) second_half_gb_per_second=$(format_rate 1)"
+  stop_reads "$1" "${times[0]}"
   wait_until is_complete
-  lost_bytes=$(get_metrics "$LAST_NODE" | awk '/^plenum_body_disk_used_bytes/ && !/disk-0"/ { sum += $NF }
-    END { printf "%.0f", 0.99 * sum }') # Without the padding.
   kill_node "$LAST_NODE"
 }
 
@@ -82,11 +90,11 @@ head --bytes "${DATA_GB}GB" /dev/zero >"$work_directory/touched"
 rm "$work_directory/touched"
 sleep 2 # The metrics are sampled.
 data_bytes=$(get_metric 0 live_bytes)
-measure_copy outage "$data_bytes"
+measure_copy outage
 for ((run = 1; run <= REPEAT_COUNT; run++)); do
   rm -r "${last_directory:?}"/{data,witness}
   set_body_directories "$LAST_NODE" "$DISK_COUNT" replace_directory
-  measure_copy "empty-$run" "$data_bytes"
+  measure_copy "empty-$run"
   for directory in "$last_directory"/disk-[1-9]; do replace_directory "$directory"; done
-  measure_copy "copy-back-$run" "$lost_bytes"
+  measure_copy "copy-back-$run"
 done

@@ -21,10 +21,10 @@ create_cluster() {
   done
 }
 
-# Usage: set_key NODE_INDEX KEY TOML_VALUE
+# Usage: set_key INDEX KEY TOML_VALUE
 set_key() { sed -i "s|^$2 = .*|$2 = $3|" "$cluster_directory/node-$1/plenum.toml"; }
 
-# Usage: set_body_directories NODE_INDEX COUNT [COMMAND]... Runs COMMAND with each new directory as its last argument.
+# Usage: set_body_directories INDEX COUNT [COMMAND]... Runs COMMAND with each new directory as its last argument.
 set_body_directories() {
   local node_index=$1 count=$2 index list=
   shift 2

@@ -14,7 +14,8 @@ source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 export AWS_EC2_METADATA_DISABLED=true
 
-readonly RIG_COUNT=8 ROUND_SECONDS=10 TILE_COUNT=$((2 * DISK_GIB * 1074000000 * 4 / 100 / RIG_COUNT / 333000))
+readonly RIG_COUNT=8 ROUND_SECONDS=10
+readonly TILE_COUNT=$((2 * DISK_GIB * 1074000000 * 4 / 100 / RIG_COUNT / 333000))
 next_indexes=(0 0 0 0 0 0 0 0) oldest_indexes=(0 0 0 0 0 0 0 0)
 
 get_free_bytes() { df --output=avail -B1 "$cluster_directory"/node-0/disk-* | awk '{ sum += $1 } END { printf "%.0f", sum }'; }
