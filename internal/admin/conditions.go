@@ -245,7 +245,7 @@ func (e *evaluation) checkFreeSpace(node *NodeStatus) {
 	if isLow(node.FreeBytes, node.TotalBytes) && !isReported {
 		e.addCondition("disk_low", SeverityWarning, node, fmt.Sprintf("has only %s of %s free for its data directory.",
 			formatBytes(node.FreeBytes), formatBytes(node.TotalBytes)),
-			"Delete small objects, scans or other files on that file system, or enlarge the disk.")
+			"Delete small objects or other files on that file system, or enlarge the disk.")
 	}
 }
 
