@@ -3,6 +3,7 @@
 Every node stores every tile, so each byte written twice is paid seven times, and each PUT waits for a sync on four
 nodes. The aims were one sync per group of writes, at most 1.2 bytes written per byte stored, a restart that does not
 depend on the key count, and no state in which a damaged disk looks current.
+Bodies above 16 KiB have since left the log: see [body-files.md](body-files.md).
 
 All figures are from one 32-vCPU EPYC VM with ext4 on a virtual disk. Other builds and tests ran throughout (load
 average 45 to 160), so compare only figures from the same round.

@@ -43,7 +43,7 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 		return s.withBlobLock(ctx, request.ID, func(state *blobState) error {
 			s.blobs.markNeeded([]record.Blob{{ID: request.ID}})
 			if state.writtenBytes == 0 {
-				if _, size, err := s.findBlobFile(request.ID, completeSuffix); err != nil || size >= 0 {
+				if _, size, err := s.findBlobFile(request.ID); err != nil || size >= 0 {
 					return err
 				}
 			}
@@ -269,7 +269,7 @@ func (s *Store) findBlobReferences(id record.BlobID) (keys []string, size int64,
 // quarantineBlob makes a blob count as missing and marks the records that have
 // it. The caller holds the blob's lock.
 func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) error {
-	d, size, err := s.findBlobFile(id, completeSuffix)
+	d, size, err := s.findBlobFile(id)
 	// A file that was missing and is here now has come back with its disk.
 	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
 		err = s.renameBlob(d, id, completeSuffix, damagedSuffix)
@@ -297,7 +297,7 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 // damage to the records that have it.
 func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool, err error) {
 	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
-		_, fileSize, err := s.findBlobFile(blob.ID, completeSuffix)
+		_, fileSize, err := s.findBlobFile(blob.ID)
 		if complete = fileSize == getStoredSize(blob.Size); complete || err != nil {
 			return err
 		}

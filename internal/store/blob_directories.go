@@ -45,10 +45,10 @@ func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
 	return nil
 }
 
-// findBlobFile returns the first directory with a file of a blob and its size, or the size -1.
-func (s *Store) findBlobFile(id record.BlobID, suffix string) (blobDirectory, int64, error) {
+// findBlobFile returns the first directory with the complete file of a blob and its size, or the size -1.
+func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 	for _, d := range s.listBlobDirectories(id) {
-		size, err := s.getFileSize(s.getBlobPath(d, id, suffix))
+		size, err := s.getFileSize(s.getBlobPath(d, id, completeSuffix))
 		if err == nil && size >= 0 {
 			return d, size, nil
 		} else if err := s.skipFailedDisk(d, err); err != nil {
@@ -162,7 +162,8 @@ func (s *Store) handleBodyDiskError(d blobDirectory, err error) error {
 func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 	for start := ""; ; {
 		var keys []string
-		err := s.index.scan(appendRecordKey(nil, damageSpace, start), []byte{damageSpace + 1}, func(key, _ []byte) error {
+		lower := appendRecordKey(nil, damageSpace, start)
+		err := s.index.scan(lower, []byte{damageSpace + 1}, func(key, _ []byte) error {
 			if len(keys) == maxDecisionBatch {
 				return errStopScan
 			}

@@ -200,7 +200,8 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 	if !expired {
 		return 0, false, nil
 	}
-	return before.useCount, true, errors.Join(s.removeBlobFiles(id, completeSuffix), s.removeBlobFiles(id, damagedSuffix))
+	err = errors.Join(s.removeBlobFiles(id, completeSuffix), s.removeBlobFiles(id, damagedSuffix))
+	return before.useCount, true, err
 }
 
 // blobFiles is what the blob directories hold.

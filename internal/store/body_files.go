@@ -137,7 +137,8 @@ func (s *Store) loadBodyUsage() error {
 
 // writeBodies writes the large bodies that the commit of items will probably need to body
 // files. A body that it needs and that has not been written goes to the log.
-func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current []entry) (batch bodies.Batch, err error) {
+func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current []entry) (bodies.Batch, error) {
+	var batch bodies.Batch
 	for index := range items {
 		item, stored := &items[index], &current[index]
 		isNeeded := item.BodySize() > s.options.MaxInlineBytes &&

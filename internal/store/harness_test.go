@@ -221,7 +221,7 @@ func (h *harness) writeBlob(id byte, size int64) record.Blob {
 }
 
 func (h *harness) findBlobPath(id record.BlobID) string {
-	d, size, err := h.findBlobFile(id, completeSuffix)
+	d, size, err := h.findBlobFile(id)
 	require.NoError(h.t, err)
 	require.GreaterOrEqual(h.t, size, int64(0))
 	return h.getBlobPath(d, id, completeSuffix)

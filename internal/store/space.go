@@ -170,6 +170,7 @@ func (s *Store) scaleToDisk() {
 // describeSpace sets the fields of status that describe the file systems.
 func (s *Store) describeSpace(status *replica.StatusReply) {
 	space, disks := s.measureSpace(), s.bodies.GetStatus()
-	status.FreeBytes, status.TotalBytes, status.DiskFull = space.freeBytes, space.totalBytes, space.isFull || disks.IsFull
+	status.FreeBytes, status.TotalBytes = space.freeBytes, space.totalBytes
+	status.DiskFull = space.isFull || disks.IsFull
 	status.Disks, status.UsedBytes = disks.Disks, status.UsedBytes+disks.LiveBytes
 }

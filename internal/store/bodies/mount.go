@@ -242,7 +242,8 @@ func (s *Set) formatDirectory(path string) (uint32, error) {
 		return 0, fmt.Errorf("the directory has bodies but no %s; restore that file or empty the directory",
 			identityName)
 	case s.options.IsReadOnly, wasUsed && !slices.Contains(names, NewDiskName):
-		return 0, fmt.Errorf("%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
+		return 0, fmt.Errorf(
+			"%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
 			errAbsent, NewDiskName)
 	}
 	s.options.Logger.Info("adding a body disk", "path", path, "disk_number", number)
@@ -330,7 +331,8 @@ func (s *Set) unmount(d *disk, state replica.DiskState, cause error) {
 	s.sumLossLocked()
 	s.mutex.Unlock()
 	if state != "" {
-		s.options.Logger.Error("a body disk is out of use, and its records count as damaged", "path", r.path, "error", cause)
+		s.options.Logger.Error("a body disk is out of use, and its records count as damaged",
+			"path", r.path, "error", cause)
 	}
 	for _, w := range writers {
 		s.updateWriter(w, func() { w.isSealed = true })

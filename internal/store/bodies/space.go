@@ -83,7 +83,9 @@ func (s *Set) assignDisk(size int64, excluded []*disk) (*disk, error) {
 	s.mutex.RLock()
 	likely, _ := s.selectDiskLocked(size, excluded)
 	s.mutex.RUnlock()
-	s.measureSpace(func(d *disk) bool { return likely == nil || d == likely || time.Since(d.space.measured) > maxSpaceAge })
+	s.measureSpace(func(d *disk) bool {
+		return likely == nil || d == likely || time.Since(d.space.measured) > maxSpaceAge
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pendingBytes >= maxPendingBytes {
