@@ -55,7 +55,7 @@ acquisitions are deleted. At the end a third of the content is deleted at once. 
 | Shared files with holes (**chosen**) | 0, 0, 0 | 1.081, 1.084, 1.072 | 0.7, 0.8, 0.9 |
 | Files per acquisition (71eab39) | 0, 0, 0 | 1.102, 1.080, 1.089 | 1.3, 1.3, 1.1 |
 
-The disk was short of space throughout, so reclaims skipped their 10 s wait for readers. One run with holes reached only
+The disk was short of space throughout, so reclaims skipped their wait for readers. One run with holes reached only
 68 MB/s while other benchmarks used the same virtual disk; the other five reached 93 to 100.
 
 The guess was that unlinking would beat thousands of punches. It made no measurable difference. Files per acquisition must
@@ -69,6 +69,10 @@ A list of freed ranges would be lost in a crash, and would not know the bodies w
 the live extents of each file, and a pass punches whatever lies between them. One mechanism then serves deletes, unused
 bodies and crashes. It is safe because no range is written twice, and a pass stops at a file's first uncommitted body. A
 flag in each file's usage says that nothing is left to find, so a start looks only at the files that were open or had changed.
+
+The first version found the gaps, slept 10 s for readers, and punched. A body freed during that sleep stayed for up to 20 s,
+and the fault test of disk use failed. Now candidates wait 6 s in a queue while later ones are found. A pass also punches only
+within the range that was freed, or one delete would repeat every earlier punch of its file.
 
 An extent's index key includes the record's key. File numbers can recur after a restart, so a rebuild can pass through a state
 with two records at one offset, and removing one must not remove the other's extent.

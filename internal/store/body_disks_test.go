@@ -146,6 +146,17 @@ func TestIOErrorFailsOneDiskAndNoWrite(t *testing.T) {
 	}
 }
 
+func TestFailedReclaimFailsItsDisk(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		lost, intact := h.splitByDirectory(h.applyObjects(24, tileSize), "/disk2")
+		h.failDirectory("/disk2", func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileWriteAt })
+		h.apply(makeTombstone(lost[0].Key, 100))
+		time.Sleep(time.Minute)
+		h.requireStates(replica.DiskOK, replica.DiskOK, replica.DiskFailed)
+		h.requireDamaged(lost[1:], intact)
+	})
+}
+
 func TestOnlyManyReadErrorsFailADisk(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		lost, intact := h.splitByDirectory(h.applyObjects(60, tileSize), "/disk2")

@@ -68,7 +68,7 @@ func (r indexReader) scanExtents(id bodies.FileID, visit func(stored bodies.Rang
 // usageChange is the usage of a body file after an index update.
 type usageChange struct {
 	bodies.Usage
-	freedBytes int64
+	freed []bodies.Range
 }
 
 // addBodyUsage counts a footprint with sign 1, or takes it back with sign -1.
@@ -99,7 +99,7 @@ func (u *indexUpdate) writeExtents(key string, previous, next *footprint) {
 		}
 		change.IsReclaimed = false
 		if sign < 0 {
-			change.freedBytes += f.fileBytes
+			change.freed = append(change.freed, bodies.Range{Start: f.offset, End: f.offset + f.fileBytes})
 		}
 		u.value = binary.AppendUvarint(u.value[:0], uint64(getStoredSize(f.size)))
 		u.write(sign, appendExtentKey(u.key, f.file, f.offset, key), u.value)
@@ -122,7 +122,7 @@ func (u *indexUpdate) writeBodyUsage() {
 // reportBodyUsage must follow the index write, since it starts the reclaiming of what that freed.
 func (u *indexUpdate) reportBodyUsage() {
 	for id, change := range u.bodyChanges {
-		u.store.bodies.SetUsage(id, change.Usage, change.freedBytes)
+		u.store.bodies.SetUsage(id, change.Usage, change.freed...)
 	}
 }
 
@@ -130,7 +130,7 @@ func (s *Store) loadBodyUsage() error {
 	return s.index.scanSpace(bodyFileSpace, func(key, value []byte) error {
 		var usage bodies.Usage
 		err := s.index.decode(value, &usage)
-		s.bodies.SetUsage(bodies.FileID(binary.BigEndian.Uint64(key)), usage, 0)
+		s.bodies.SetUsage(bodies.FileID(binary.BigEndian.Uint64(key)), usage)
 		return err
 	})
 }

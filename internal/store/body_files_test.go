@@ -241,12 +241,47 @@ func TestDeletesFreeSpaceWithoutRewritingNeighbors(t *testing.T) {
 				kept = append(kept, item)
 			}
 		}
-		time.Sleep(2 * h.Store.options.ReleasedBlobGrace)
+		time.Sleep(2 * h.Store.options.ReleasedBodyGrace)
 		require.Zero(t, h.countDeadBytes())
 		metrics := h.GetMetrics()
 		require.Zero(t, metrics.BodyBytesWritten+metrics.RelocatedBytes)
 		require.NotZero(t, metrics.DeletedBodyFiles)
 		h.requireStored(kept...)
+	})
+}
+
+func TestContinuousDeletesEachWaitForOneGrace(t *testing.T) {
+	options := oneDisk
+	options.BodyFileBytes = 1 << 20
+	runStoreTest(t, options, func(t *testing.T, h *harness) {
+		maxDeadCount := int(h.Store.options.ReleasedBodyGrace/time.Second) + 1
+		for index, item := range h.applyObjects(40, tileSize) {
+			h.apply(makeTombstone(item.Key, uint64(100+index)))
+			time.Sleep(time.Second)
+			synctest.Wait()
+			require.LessOrEqual(t, h.countDeadBytes(), maxDeadCount*tileSize)
+		}
+	})
+}
+
+func TestDeletePunchesOnlyItsOwnHole(t *testing.T) {
+	options := oneDisk
+	options.BodyFileBytes = 1 << 20
+	runStoreTest(t, options, func(t *testing.T, h *harness) {
+		items := h.applyObjects(40, tileSize)
+		var punchCount atomic.Int64
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".body") {
+				punchCount.Add(1)
+			}
+			return nil
+		})
+		for index := range 20 {
+			h.apply(makeTombstone(items[2*index].Key, uint64(100+index)))
+			time.Sleep(time.Minute)
+		}
+		require.EqualValues(t, 20, punchCount.Load())
+		require.Zero(t, h.countDeadBytes())
 	})
 }
 
@@ -258,7 +293,7 @@ func TestStartReclaimsOnlyFilesThatChanged(t *testing.T) {
 		h.apply(makeTombstone(items[0].Key, 100))
 		h.crash()
 		require.Len(t, h.listBodyFiles(h.getPath(bodiesName)), 10)
-		require.Len(t, h.bodies.ListCandidates(true), 1)
+		require.Len(t, h.bodies.ListCandidates(true, nil), 1)
 		h.requireNoDeadBodies()
 	})
 }
@@ -272,7 +307,7 @@ func TestReaderOfFreedBodyHasGraceAndThenGetsErrGone(t *testing.T) {
 				h.apply(item)
 				found := h.lookup(item.Key)
 				h.apply(makeObject(item.Key, 11, tileSize))
-				time.Sleep(h.Store.options.ReleasedBlobGrace - time.Millisecond)
+				time.Sleep(h.Store.options.ReleasedBodyGrace - time.Millisecond)
 				body, err := h.ReadLocalBody(found, 0, item.Size, new([]byte))
 				require.NoError(t, err)
 				require.Equal(t, item.Body, body)
@@ -351,7 +386,7 @@ func TestBodyOfCommitThatStoppedTheStoreStays(t *testing.T) {
 		item := makeObject("o", 1, 40_000)
 		_, err := h.tryApply(item)
 		require.ErrorIs(t, err, replica.ErrFailed)
-		require.ErrorIs(t, h.reclaimBodies(background, nil), replica.ErrFailed)
+		require.ErrorIs(t, h.reclaimBodies(background), replica.ErrFailed)
 		h.inject(nil)
 		h.restart() // The frame is still in the page cache.
 		h.requireStored(item)
@@ -493,7 +528,7 @@ func TestBodiesGoToTheLogIfTheDataDirectoryCannotPunchHoles(t *testing.T) {
 func TestReclaimBesideOverwritesDamagesNothing(t *testing.T) {
 	t.Parallel()
 	options := threeDisks
-	options.CompactionInterval, options.ReleasedBlobGrace, options.CheckInterval = time.Millisecond, 1, time.Millisecond
+	options.CompactionInterval, options.ReleasedBodyGrace, options.CheckInterval = time.Millisecond, 1, time.Millisecond
 	h := newHarness(t, vfs.NewCrashableMem(), options)
 	defer func() { require.NoError(t, h.Close()) }()
 	h.vote()

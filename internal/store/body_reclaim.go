@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,48 +15,55 @@ import (
 const (
 	// reclaimsPerCompaction divides Options.CompactionInterval. A pass without work reads nothing.
 	reclaimsPerCompaction = 10
-	// maxReclaimHoles bounds the memory of a pass, at 16 bytes each.
+	// maxReclaimHoles bounds the memory of the waiting candidates, at 16 bytes each.
 	maxReclaimHoles = 1 << 20
 )
 
+// reclaimQueue has the candidates that wait for readers who looked a body up before it
+// was freed. A later read gets ErrGone.
+type reclaimQueue struct {
+	candidates []*bodies.Candidate
+	dueTimes   []time.Time
+}
+
 // runBodyReclaims frees the dead ranges of body files until the store stops.
 func (s *Store) runBodyReclaims() {
+	var queue reclaimQueue
 	for s.sleep(s.running, s.options.CompactionInterval/reclaimsPerCompaction) == nil {
-		err := s.counters.jobs.bodyReclaim.runStep(func() error {
-			return s.reclaimBodies(s.running, s.waitForBodyReaders)
-		})
-		if err != nil {
+		if err := s.counters.jobs.bodyReclaim.runStep(func() error { return s.advanceReclaims(&queue) }); err != nil {
 			s.logFailure("reclaiming body files", err)
 			_ = s.sleep(s.running, s.options.CompactionInterval)
 		}
 	}
 }
 
-// waitForBodyReaders lets those finish who looked a body up before it was freed, unless the
-// space is needed. A later read gets ErrGone.
-func (s *Store) waitForBodyReaders(ctx context.Context) error {
-	deadline := time.Now().Add(s.options.ReleasedBlobGrace)
-	for time.Now().Before(deadline) && !s.isDiskFull() && !s.bodies.IsReclaimUrgent() {
-		if err := s.sleep(ctx, min(time.Until(deadline), time.Second)); err != nil {
-			return err
-		}
+// advanceReclaims queues the files that have changed, and reclaims those that are due. If
+// space is short, all are.
+func (s *Store) advanceReclaims(queue *reclaimQueue) error {
+	found, err := s.findReclaimCandidates(s.running, queue.candidates)
+	for _, c := range found {
+		queue.candidates = append(queue.candidates, c)
+		queue.dueTimes = append(queue.dueTimes, time.Now().Add(s.options.ReleasedBodyGrace))
 	}
-	return nil
+	count := slices.IndexFunc(queue.dueTimes, time.Now().Before)
+	if count < 0 || s.isDiskFull() || s.bodies.IsReclaimUrgent() {
+		count = len(queue.candidates)
+	}
+	err = errors.Join(err, s.reclaimCandidates(s.running, queue.candidates[:count]))
+	queue.candidates, queue.dueTimes = slices.Delete(queue.candidates, 0, count), queue.dueTimes[count:]
+	return err
 }
 
-// reclaimBodies frees whatever the index does not refer to in the files that have changed.
-// It calls wait, unless that is nil, between finding and freeing. Passes may overlap.
-func (s *Store) reclaimBodies(ctx context.Context, wait func(context.Context) error) error {
-	candidates, err := s.findReclaimCandidates(ctx)
-	if err != nil || len(candidates) == 0 {
-		return err
-	}
-	if wait != nil {
-		err = wait(ctx)
-	}
-	// A body may have been released because its commit stopped the store.
-	if err := cmp.Or(err, s.Err()); err != nil {
-		return err
+// reclaimBodies frees all dead ranges at once. It may overlap with runBodyReclaims.
+func (s *Store) reclaimBodies(ctx context.Context) error {
+	candidates, err := s.findReclaimCandidates(ctx, nil)
+	return errors.Join(err, s.reclaimCandidates(ctx, candidates))
+}
+
+// reclaimCandidates works on all disks in parallel.
+func (s *Store) reclaimCandidates(ctx context.Context, candidates []*bodies.Candidate) error {
+	if len(candidates) == 0 {
+		return nil
 	}
 	var disks errgroup.Group
 	byDisk := map[uint32][]*bodies.Candidate{}
@@ -81,9 +89,15 @@ func (s *Store) reclaimBodies(ctx context.Context, wait func(context.Context) er
 	}))
 }
 
-func (s *Store) findReclaimCandidates(ctx context.Context) ([]*bodies.Candidate, error) {
+// findReclaimCandidates finds whatever the index does not refer to in the files that have
+// changed since they were last reclaimed or queued.
+func (s *Store) findReclaimCandidates(ctx context.Context, queued []*bodies.Candidate) ([]*bodies.Candidate, error) {
+	holeCount := 0
+	for _, c := range queued {
+		holeCount += 1 + c.GetHoleCount()
+	}
 	// Until the member votes, its index may be older than its body files.
-	candidates, holeCount := s.bodies.ListCandidates(s.membership.Load().voting), 0
+	candidates := s.bodies.ListCandidates(s.membership.Load().voting, queued)
 	for index, c := range candidates {
 		if holeCount >= maxReclaimHoles {
 			return candidates[:index], nil
@@ -104,6 +118,7 @@ func (s *Store) findReclaimCandidates(ctx context.Context) ([]*bodies.Candidate,
 // reclaimFiles goes on after a file that fails, and returns the first error.
 func (s *Store) reclaimFiles(ctx context.Context, candidates []*bodies.Candidate) (failure error) {
 	for _, c := range candidates {
+		// A body may have been released because its commit stopped the store.
 		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
 			return err
 		}

@@ -67,9 +67,12 @@ type Options struct {
 	// NewBlobGrace is how long an idle blob that was never referenced is kept.
 	// Default 1 h.
 	NewBlobGrace time.Duration
-	// ReleasedBlobGrace is how long an idle blob, or a body in a body file, is kept
-	// after it lost its last reference. Default 10 s.
+	// ReleasedBlobGrace is how long an idle blob is kept after it lost its last
+	// reference. Default 10 s.
 	ReleasedBlobGrace time.Duration
+	// ReleasedBodyGrace is how long a body in a body file stays readable after its record
+	// is gone, unless space is short. Default 6 s, in which 1.5 MB/s transfer the largest.
+	ReleasedBodyGrace time.Duration
 }
 
 // WithSmallSizes returns o with sizes for tests and simulations: the store is
@@ -102,6 +105,7 @@ func (o Options) withDefaults() Options {
 	o.CompactionInterval = cmp.Or(o.CompactionInterval, 5*time.Second)
 	o.CheckInterval = cmp.Or(o.CheckInterval, time.Minute)
 	o.NewBlobGrace = cmp.Or(o.NewBlobGrace, time.Hour)
+	o.ReleasedBodyGrace = cmp.Or(o.ReleasedBodyGrace, 6*time.Second)
 	o.ReleasedBlobGrace = cmp.Or(o.ReleasedBlobGrace, 10*time.Second)
 	return o
 }

@@ -38,7 +38,7 @@ func newSet(t *testing.T, directories ...string) *Set {
 func TestStoredDiskIsMounted(t *testing.T) {
 	directory := makeDirectory(t, map[string]string{"DISK-IDENTITY": storedIdentity, "0000000012.body": "tile"})
 	s, id := newSet(t, directory), FileID(7<<32+12)
-	s.SetUsage(id, Usage{LiveBytes: Alignment, End: 4, CountableCount: 1}, 0)
+	s.SetUsage(id, Usage{LiveBytes: Alignment, End: 4, CountableCount: 1})
 	truncations, err := s.Mount(storedOwner, nil)
 	require.NoError(t, err)
 	require.Empty(t, truncations)

@@ -284,7 +284,7 @@ func (s *Set) mountDisk(r *directory, number uint32) (err error) {
 	for _, sequence := range parseSequences(names) {
 		if f := s.getFileLocked(makeFileID(number, sequence)); !f.usage.IsReclaimed {
 			f.isInherited = true
-			s.markDirtyLocked(f, 0)
+			s.markDirtyLocked(f, wholeFile)
 		}
 	}
 	if number != defaultDiskNumber {

@@ -3,6 +3,7 @@ package bodies
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"slices"
@@ -19,14 +20,15 @@ const minFreePerDeadByte = 8
 type Candidate struct {
 	File FileID
 
-	file       *file
-	generation uint64
-	deadBytes  int64
+	file *file
+	// These are copies of the file's fields.
+	generation  uint64
+	dirtyRange  Range
+	freedBytes  int64
+	isInherited bool
 	// limit is the start of what is pending or unwritten. It is math.MaxInt64 in a closed file.
 	limit int64
-	// hasPending means that dead bytes may follow limit.
-	hasPending bool
-	// holes are the gaps below liveEnd.
+	// holes are the gaps below liveEnd, within dirtyRange.
 	holes   []Range
 	liveEnd int64
 	isDone  bool
@@ -36,8 +38,9 @@ func (c *Candidate) isClosed() bool { return c.limit == math.MaxInt64 }
 
 // AddLiveRange keeps a range. The calls must be in the order of the starts.
 func (c *Candidate) AddLiveRange(live Range) {
-	if end := min(live.Start, c.limit); c.liveEnd < end {
-		c.holes = append(c.holes, Range{c.liveEnd, end})
+	hole := Range{max(c.liveEnd, c.dirtyRange.Start), min(live.Start, c.limit, c.dirtyRange.End)}
+	if hole.Start < hole.End {
+		c.holes = append(c.holes, hole)
 	}
 	c.liveEnd = max(c.liveEnd, AlignUp(live.End))
 }
@@ -50,19 +53,29 @@ func (c *Candidate) GetDiskNumber() uint32 { return c.File.getDiskNumber() }
 
 func compareFiles(a, b *file) int { return cmp.Compare(a.id, b.id) }
 
-// ListCandidates returns the files to reclaim, those with the most dead bytes first.
-// Without includesInherited, it omits the files that may hold bodies which an earlier
-// process committed and which the index has lost.
-func (s *Set) ListCandidates(includesInherited bool) (candidates []*Candidate) {
+// ListCandidates returns the files to reclaim, those with the most dead bytes first. It
+// omits those that have not changed since they were queued. Without includesInherited, it
+// also omits the files that may hold bodies which an earlier process committed and which
+// the index has lost.
+func (s *Set) ListCandidates(includesInherited bool, queued []*Candidate) (candidates []*Candidate) {
+	generations := make(map[*file]uint64, len(queued))
+	for _, c := range queued {
+		generations[c.file] = c.generation
+	}
+	deadBytes := map[*file]int64{}
 	s.mutex.RLock()
 	for _, f := range s.dirty {
-		if f.isLost() || f.isInherited && !includesInherited {
+		if f.isLost() || f.isInherited && !includesInherited || generations[f] == f.generation {
 			continue
 		}
-		c := &Candidate{File: f.id, file: f, generation: f.generation, deadBytes: f.deadBytes, limit: math.MaxInt64}
+		deadBytes[f] = f.getDeadBytes()
+		c := &Candidate{
+			File: f.id, file: f, limit: math.MaxInt64,
+			generation: f.generation, dirtyRange: f.dirtyRange, freedBytes: f.freedBytes, isInherited: f.isInherited,
+		}
 		if w := f.writer; w != nil {
-			c.limit, c.hasPending = w.end, len(w.pendingOffsets) > 0
-			if c.hasPending {
+			c.limit = w.end
+			if len(w.pendingOffsets) > 0 {
 				c.limit = w.pendingOffsets[0]
 			}
 		}
@@ -72,7 +85,7 @@ func (s *Set) ListCandidates(includesInherited bool) (candidates []*Candidate) {
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(candidates, func(a, b *Candidate) int {
-		return cmp.Or(cmp.Compare(b.deadBytes, a.deadBytes), compareFiles(a.file, b.file))
+		return cmp.Or(cmp.Compare(deadBytes[b.file], deadBytes[a.file]), compareFiles(a.file, b.file))
 	})
 	return candidates
 }
@@ -84,7 +97,7 @@ func (s *Set) IsReclaimUrgent() bool {
 	defer s.mutex.RUnlock()
 	deadBytes := map[*disk]int64{}
 	for _, f := range s.dirty {
-		deadBytes[f.disk] += f.deadBytes
+		deadBytes[f.disk] += f.getDeadBytes()
 	}
 	for d, size := range deadBytes {
 		isShort := d.space.totalBytes > 0 &&
@@ -102,19 +115,21 @@ func (s *Set) Reclaim(c *Candidate) error {
 	if !isMounted {
 		return nil
 	}
-	if err := s.confirmDisk(c.file.disk, path); err != nil {
-		return err
+	err := s.confirmDisk(c.file.disk, path)
+	if err == nil {
+		path = s.getPath(path, c.File)
+		if c.isClosed() && c.liveEnd == 0 {
+			err = s.removeFile(c.file, path)
+		} else {
+			err = s.punchHoles(c, path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			s.setMissing(c.file, true)
+			return nil
+		}
 	}
-	path = s.getPath(path, c.File)
-	var err error
-	if c.isClosed() && c.liveEnd == 0 {
-		err = s.removeFile(c.file, path)
-	} else {
-		err = s.punchHoles(c, path)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		s.setMissing(c.file, true)
-		return nil
+	if err != nil {
+		s.handleWriteError(c.file.disk, fmt.Errorf("reclaim %s: %w", c.File, err))
 	}
 	c.isDone = err == nil
 	return err
@@ -169,8 +184,8 @@ func (s *Set) FinishReclaim(c *Candidate) (usage Usage, isChanged bool) {
 	if !c.isDone || s.files[f.id] != f {
 		return usage, false
 	}
-	f.deadBytes, f.isInherited = max(0, f.deadBytes-c.deadBytes), false
-	if f.generation != c.generation || c.hasPending {
+	f.reclaimedBytes, f.isInherited = max(f.reclaimedBytes, c.freedBytes), f.isInherited && !c.isInherited
+	if f.generation != c.generation || c.limit < c.dirtyRange.End {
 		return usage, false
 	}
 	delete(s.dirty, f.id)

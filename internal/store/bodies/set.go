@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -62,6 +63,8 @@ func (id FileID) String() string {
 
 // Range is the bytes of a file from Start up to End.
 type Range struct{ Start, End int64 }
+
+var wholeFile = Range{0, math.MaxInt64}
 
 // AlignUp returns the first multiple of Alignment from offset on.
 func AlignUp(offset int64) int64 { return (offset + Alignment - 1) &^ (Alignment - 1) }
@@ -159,9 +162,13 @@ type file struct {
 	isInherited bool
 	// generation rises with each reason to reclaim.
 	generation uint64
-	// deadBytes were freed since the last reclaim.
-	deadBytes int64
+	// dirtyRange includes all dead bytes that may still take space.
+	dirtyRange Range
+	// Of freedBytes, reclaimedBytes have been returned to the file system.
+	freedBytes, reclaimedBytes int64
 }
+
+func (f *file) getDeadBytes() int64 { return f.freedBytes - f.reclaimedBytes }
 
 func (f *file) isLost() bool { return f.isMissing || f.disk.directory == nil }
 
@@ -221,10 +228,16 @@ func (s *Set) forgetLocked(f *file) {
 	delete(s.dirty, f.id)
 }
 
-func (s *Set) markDirtyLocked(f *file, deadBytes int64) {
+// markDirtyLocked makes f a candidate for a freed range, or for wholeFile.
+func (s *Set) markDirtyLocked(f *file, dirty Range) {
+	if dirty != wholeFile {
+		f.freedBytes += dirty.End - dirty.Start
+	}
+	if s.dirty[f.id] != nil {
+		dirty = Range{min(dirty.Start, f.dirtyRange.Start), max(dirty.End, f.dirtyRange.End)}
+	}
 	f.generation++
-	f.deadBytes += deadBytes
-	s.dirty[f.id] = f
+	f.dirtyRange, s.dirty[f.id] = dirty, f
 }
 
 // sumLossLocked must follow each change of a disk's mount or usage.
@@ -247,13 +260,13 @@ func (s *Set) GetUsage(id FileID) (usage Usage) {
 	return usage
 }
 
-// SetUsage reports a change that is durable and visible, and that freed freedBytes.
-func (s *Set) SetUsage(id FileID, usage Usage, freedBytes int64) {
+// SetUsage reports a change that is durable and visible, with the aligned ranges that it freed.
+func (s *Set) SetUsage(id FileID, usage Usage, freed ...Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	f := s.getFileLocked(id)
-	if freedBytes > 0 {
-		s.markDirtyLocked(f, freedBytes)
+	for _, dirty := range freed {
+		s.markDirtyLocked(f, dirty)
 	}
 	s.updateFileLocked(f, func() { f.usage = usage })
 	s.sumLossLocked()

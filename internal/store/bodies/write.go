@@ -159,7 +159,7 @@ func (s *Set) releaseBody(b *Body) {
 		index := slices.Index(w.pendingOffsets, b.Offset)
 		w.pendingOffsets = slices.Delete(w.pendingOffsets, index, index+1)
 		if !b.IsUsed {
-			s.markDirtyLocked(w.file, AlignUp(b.getSize()))
+			s.markDirtyLocked(w.file, Range{b.Offset, AlignUp(b.Offset + b.getSize())})
 		}
 	})
 	b.writer, b.round = nil, nil

@@ -117,7 +117,7 @@ func (s *Set) updateWriter(w *writer, update func()) {
 	mustClose := w.isSealed && isIdle && f.writer == w
 	if mustClose {
 		f.disk.writers = slices.DeleteFunc(f.disk.writers, func(other *writer) bool { return other == w })
-		s.markDirtyLocked(f, 0)
+		s.markDirtyLocked(f, wholeFile) // The holes of an open file have not been synced.
 		s.updateFileLocked(f, func() { f.writer = nil })
 	}
 	s.mutex.Unlock()
