@@ -15,7 +15,7 @@ source "$(dirname "$0")/cluster.sh"
 
 readonly LAST_NODE=$((CLUSTER_SIZE - 1)) MAX_READ_AMPLIFICATION=9 WRITER_CONNECTIONS=768
 
-# Prints "TIME NODE_INDEX READ_AMPLIFICATION OBJECT_COUNT" for each running node, four times a second.
+# Prints "TIME INDEX READ_AMPLIFICATION OBJECT_COUNT" for each running node, four times a second.
 sample_nodes() {
   local node_index
   while sleep 0.25; do
