@@ -27,10 +27,15 @@ writes to one file.
 The cost is a second sync in sequence: a lone writer's p50 on ext4 rose from 1.9 to 2.5 ms to 2.8 to 3.8 ms. Bodies of up to
 16 KiB therefore stay in the log, where they also avoid up to 25% of alignment. The threshold itself was not tuned.
 
-Through S3 (`plenum bench --sizes lab --mix put --connections 96`, one node on tmpfs) the release took 636, 987 and 977 MB/s,
-and body files 1,831, 2,283 and 2,176. That misses the aim of 4 GB/s. The store alone does twice that, MD5 is 35% of the
-node's profile, and the node got only 7 to 9 of the busy machine's cores. PUTs of 4 KiB cost 221 to 258 µs of CPU, against
-221 to 253 before.
+Through S3 (`plenum bench --sizes lab --mix put --connections 96 --duration 4s`, one node on tmpfs):
+
+| Load average | Release, MB/s | Body files, MB/s | Cores that the latter used |
+|--:|---|---|---|
+| About 45 to 65 | 636, 987, 977 | 1,831, 2,283, 2,176 | 7 to 9 |
+| About 37 | 1,056, 1,025, 1,021 | 3,601, 3,259, 2,795 | 11 to 14 |
+
+The aim of 4 GB/s was not reached on this busy machine. The store alone does twice that, and MD5 is 35% of the node's
+profile. PUTs of 4 KiB cost 221 to 258 µs of CPU, against 221 to 253 without body files.
 
 Three variants of the writer are in 3527cd7. With 64 writers on ext4:
 
@@ -56,7 +61,8 @@ acquisitions are deleted. At the end a third of the content is deleted at once. 
 | Files per acquisition (71eab39) | 0, 0, 0 | 1.102, 1.080, 1.089 | 1.3, 1.3, 1.1 |
 
 The disk was short of space throughout, so reclaims skipped their wait for readers. One run with holes reached only
-68 MB/s while other benchmarks used the same virtual disk; the other five reached 93 to 100.
+68 MB/s while other benchmarks used the same virtual disk; the other five reached 93 to 100. One more run, with the
+queue described below, had no refusal, 1.119 written bytes per stored byte and 0.4 s.
 
 The guess was that unlinking would beat thousands of punches. It made no measurable difference. Files per acquisition must
 guess the acquisition from the key, need open files and separate syncs for each one in progress, and still need holes for
