@@ -116,4 +116,5 @@ directory; a failed sync that spares the next round; reclaiming an uncommitted b
 a stop, without the wait for readers, or one block too many; no search for orphans; a reclaimed flag that survives a delete;
 an unused body kept; a loss stored as a mark; slot digests or the entry cache used during a loss; a formatted mount point; an
 ignored store ID; and an ignored truncation. The first round of this was void, because one test raced with the slot table's
-construction and failed by itself.
+construction and failed by itself. Limiting punches to the freed range later hid the bug of the uncommitted body, until
+its test put that body between two dead ones.

@@ -218,13 +218,43 @@ func TestReclaimSparesBodyThatAwaitsItsCommit(t *testing.T) {
 	runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
 		h.apply(makeObject("odead", 1, tileSize))
 		h.apply(makeTombstone("odead", 2))
-		resume, item := h.blockOperations(isLogSync), makeObject("o", 3, tileSize)
+		resumeCommit, item := h.blockOperations(isLogSync), makeObject("o", 3, tileSize)
 		go h.apply(item)
+		synctest.Wait()
+		// A write that is abandoned puts item between two dead bodies.
+		resumeSync := h.blockOperations(isBodySync)
+		ctx, cancel := context.WithTimeout(background, time.Millisecond)
+		defer cancel()
+		_, err := h.Apply(ctx, &replica.ApplyRequest{Items: []replica.Item{makeObject("oabandoned", 4, tileSize)}})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		resumeSync()
 		time.Sleep(time.Minute)
-		resume()
+		resumeCommit()
 		synctest.Wait()
 		h.requireStored(item)
 		h.requireNoDeadBodies()
+	})
+}
+
+func TestStopWhileTheEndOfAReclaimAwaitsTheCommitter(t *testing.T) {
+	runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
+		items := h.applyObjects(2, tileSize)
+		h.apply(makeTombstone(items[0].Key, 3))
+		// The reclaim joins the group of the second write, and the store stops during that group's sync.
+		resumeFirst := h.blockOperations(isLogSync)
+		for index := range uint64(2) {
+			go func() { _, _ = h.tryApply(makeObject("osmall", 4+index, 10)) }()
+			time.Sleep(10 * time.Second)
+		}
+		resumeSecond := h.blockOperations(isLogSync)
+		resumeFirst()
+		synctest.Wait()
+		h.stop(errClosed)
+		synctest.Wait()
+		resumeSecond()
+		h.restart()
+		h.requireNoDeadBodies()
+		h.requireStored(items[1])
 	})
 }
 

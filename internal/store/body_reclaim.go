@@ -49,9 +49,9 @@ func (s *Store) advanceReclaims(queue *reclaimQueue) error {
 	if count < 0 || s.isDiskFull() || s.bodies.IsReclaimUrgent() {
 		count = len(queue.candidates)
 	}
-	err = errors.Join(err, s.reclaimCandidates(s.running, queue.candidates[:count]))
+	due := slices.Clone(queue.candidates[:count]) // Their commit may outlast the call.
 	queue.candidates, queue.dueTimes = slices.Delete(queue.candidates, 0, count), queue.dueTimes[count:]
-	return err
+	return errors.Join(err, s.reclaimCandidates(s.running, due))
 }
 
 // reclaimBodies frees all dead ranges at once. It may overlap with runBodyReclaims.
