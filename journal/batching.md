@@ -67,3 +67,4 @@ remembers the location of the version that it just replaced. The gain was not me
 Garbage collection sets the maximum latency. Recycling blob chunks on both sides of a transfer would allow a larger
 heap without breaking the scan's memory bound, but a request may still be read after its call returns, so that needs
 ownership rules in the transport first.
+`byte-path.md` later added those rules, and recycles the chunks of uploads.

@@ -1,0 +1,126 @@
+# The byte path at real tile sizes
+
+## Problem
+
+The transport was tuned on 4 KiB objects. At the lab's mean of 333 KB, a write cost each of seven nodes about
+4 core-seconds per GB, against a goal of 2. This entry covers everything but the store: the client's socket, hashes,
+buffers, encryption and peers.
+
+All figures are from a 32-vCPU EPYC VM with memory-backed disks, which other jobs kept at a load average of 30 to 120.
+Its vCPUs are hyperthreads, so CPU time itself varies with that load: one binary cost 2.3 to 4.3 per GB. Only neighboring
+runs can be compared. The unit is core-seconds per GB on each of seven nodes, unless another is given.
+
+## Roofline
+
+Each part was measured alone, on 333 KB. A byte is received from a client and hashed on one node, and decrypted on six.
+
+| Write | Cost for one pass | Passes | Per node | Before | After |
+|---|--:|--:|--:|--:|--:|
+| Client socket (from the profile) | 0.35 | 1 | 0.05 | 0.05 | 0.05 |
+| MD5 | 1.67 | 1 | 0.24 | 0.27 | 0.26 |
+| AES-GCM: encrypt, and decrypt | 0.42 and 0.36 | 1 and 6 | 0.37 | 0.71 | 0.40 |
+| Loopback TCP, both ends | 0.54 | 6 | 0.46 | 0.53 | 0.63 |
+| Copies in the transport | | 0 | 0 | 0.26 | 0.03 |
+| Allocation, page faults, collection | | 0 | 0 | 0.11 | 0.06 |
+| Store: file write, and CRC-32C | 0.70 and 0.06 | 7 | 0.76 | 1.38 | 1.40 |
+| Scheduler, and the messages of a write | | | | 0.65 | 0.62 |
+| **Sum** | | | **1.88** | **3.96** | **3.44** |
+
+The last two columns are one pair of `perf` profiles of saturated PUTs on 12 vCPUs. The two other pairs had sums of 4.32
+and 3.73, and of 4.11 and 2.34 when the machine became quiet in between.
+
+So 2.0 is the roofline of this machine when it is busy, with nothing left for the messages of a write. The parts outside
+the store and the scheduler went from 1.93 to 1.43, against a floor of 1.12. A scan has the same roofline. Its uploads
+cost 3.16, 2.98 and 3.17 in the previous release, and cost 2.58, 2.44 and 2.92 now.
+
+A read is a `pread` (0.40), a CRC (0.06) and a socket write (0.3 to 0.7 in a bare server), so at least 0.76 on the one
+node that serves it. Of the measured 1.35, the socket write is 34%, the verified `pread` 26% and the scheduler 10%, and
+there is no copy in user space. Nothing here changed that.
+
+## Encrypting once
+
+TLS encrypted a tile six times. It also copied it four times for each peer: into a record, into the output buffer, out
+of the input buffer, and out of the decrypted record.
+
+A buffer above 32 KiB now bypasses TLS. It is cut into segments of 512 KiB, and each is encrypted with AES-128-GCM under
+a random key and nonce that are used for nothing else. The frame inside TLS has those and the segment's position; the
+ciphertext follows on the same TCP connection, straight from a shared buffer and into the request's, where it is
+decrypted in place. This is envelope encryption, and it needs no counters and no state:
+
+- TLS authenticates and orders the keys, and a key opens only its own segment. A changed, replayed or reordered segment
+  fails its tag, which ends the connection.
+- A key encrypts 512 KiB once, so there is nothing to renew. Segments still count toward the renewal of the TLS keys.
+- Another recipient knows the key and could forge a segment. It has the cluster secret too, and can be any member.
+- An observer sees that six connections carry the same bytes. Sizes and times already showed that.
+
+`crypto/tls` reads ahead, so the layer below it hands over one record at a time. Calls find a ciphertext by the address
+and size of the plaintext, and only while another call with that memory is running. That keeps sharing out of every
+interface, and a recycled buffer cannot meet an old ciphertext. A group key with counters was rejected on paper: each
+peer gets another subset of the messages, so it needs a replay window and a protocol for renewal.
+
+CPU µs to send one tile to six peers, both ends, five alternating runs (`go test -bench FanOut -cpu 2 ./internal/peer`):
+
+| Variant | Runs | Median |
+|---|---|--:|
+| TLS | 3508, 3108, 3311, 3410, 3397 | 3397 |
+| Segments, encrypted for each peer | 2253, 2836, 2871, 2820, 2850 | 2836 |
+| **Segments, encrypted once** | 1750, 2115, 2133, 2170, 2296 | 2133 |
+| With 128 KiB segments | 2086, 2269, 2301, 2412, 2356 | 2301 |
+| With a 16 KiB input buffer instead of 64 | 2484, 2324, 2466, 2314, 2388 | 2388 |
+| With a 512 KiB input buffer | 2046, 2107, 2204, 2435, 2129 | 2129 |
+| With 4 MiB kernel socket buffers | 1953, 2271, 2211, 2201, 2119 | 2201 |
+| Plain TCP | 891, 939, 1075, 1219, 1169 | 1075 |
+
+Plain TCP plus seven passes of AES-GCM is 1,930, so the transport is within about 10% of its floor. In the cluster this
+change alone took writes from 4.24 and 4.09 to 3.80 and 3.63.
+
+## Recycling bodies
+
+A PUT body of 64 KiB or more and each blob chunk has a reference count. The catalog holds one reference, and the calls to
+the members hold another until the slowest has returned. The transport reads a large buffer only during the call, since
+it sends the ciphertext, so a dead peer does not prevent recycling. A call that ends with its context keeps its reference
+forever, because the local store may still be committing; the collector then frees the buffer. This alone took writes
+from 3.80 and 3.63 to 3.61 and 3.51, which is close to the noise.
+
+**Wrong guess: `sync.Pool` would keep the buffers.** Each processor has a private slot that no other can take, and a body
+is released on another processor than the one that needs the next. Large buffers are now in one stack per size, with weak
+pointers, so that a collection frees the idle ones. Two runs of the 10:1 mix, all of them overloaded:
+
+| | Page faults, thousands | Peak resident MiB per node |
+|---|---|---|
+| A new allocation for each body | 837, 679 | 776, 680 |
+| `sync.Pool` | 640, 739 | 652, 704 |
+| **Stack** | 291, 485 | 434, 576 |
+
+There are four sizes per power of two, or bodies could take twice the memory that admission control counts.
+
+Five planted bugs each failed a test: releasing at the acknowledgment, releasing after an abandoned commit, releasing a
+blob chunk early, keeping a ciphertext after its calls, and not restoring the bytes under a tag.
+
+## Bursts
+
+A node admits 640 MiB of bodies and queued 256 MiB for a peer, so a burst of 8 MiB tiles was refused after its upload. A
+larger queue would only let a slow peer pin more memory. Large writes now wait while 64 MiB are unanswered by a majority,
+so only a peer that trails the majority by 192 MiB refuses one.
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Multi-buffer MD5 (`minio/md5-simd` 1.1.2, from 2021) | 3.4 per GB with one stream, 3.0 with 4 and 2.2 with 16, against 1.67 for `crypto/md5`. At the lab's rate a node also hashes only 0.3 bodies at a time. |
+| Combining tiles of up to 1 MiB in one request | 10.7, 11.9, 10.8, 12.1 ms of CPU per PUT at 500/s, against 11.7, 13.1, 11.1, 11.3 |
+| Raw system calls on sockets, which do not wake the runtime's monitor | 11.1, 11.5, 10.9, 10.8 ms in the same runs: perhaps 3%, and nothing on reads |
+| Reading 256 KiB at a time, to stay in the L2 cache | Median 1.35 per GB read, against 1.35 |
+| A cache of verified tiles in the process, unbounded, so that every read hits | Median 1.06 against 1.35. That is its upper bound, on a node with a thousand times more data than memory, and it would send bytes without checking them again. |
+
+4 KiB objects cost the same as before: 566, 478, 385, 431, 476 µs per PUT against 595, 492, 484, 396, 397, and 97, 107,
+99, 118, 100 µs per GET against 96, 108, 106, 107, 112.
+
+## Not tried
+
+- **Forwarding a tile while it is received.** It saves no CPU, and no member may store a body before its digests have
+  been verified. Bodies are already hashed as they arrive, and scans are forwarded chunk by chunk.
+- **Faster AES.** OpenSSL 3.6 encrypts at 0.10 per GB on this CPU, a quarter of Go's cost, which would save 0.27. It needs
+  cgo, kernel TLS or vector code in Go's library.
+- **Recycling replies.** Catch-up and reads from a peer still allocate each body, and the store allocates the replies
+  that it sends. Both need an owner for a reply.
