@@ -143,8 +143,9 @@ func BenchmarkFanOut(b *testing.B) {
 	var sends []func([]byte) error
 	for member := 1; member <= fanOutCount; member++ {
 		waitUntil(b, func() bool { return node.GetStats()[member].Connected })
+		client := replica.NewClient(node.GetTransport(member))
 		sends = append(sends, func(tile []byte) error {
-			_, err := replica.NewClient(node.GetTransport(member)).WriteBlob(b.Context(), &replica.WriteBlobRequest{Data: tile})
+			_, err := client.WriteBlob(b.Context(), &replica.WriteBlobRequest{Data: tile})
 			return err
 		})
 	}

@@ -15,9 +15,9 @@ import (
 // chunkSize bounds the memory that one reader of a local body holds.
 const chunkSize = replica.BlobChunkSize
 
-// rangeMargin has room for the rest of the checksummed blocks at both ends of a range, which
-// the store reads too. It would replace a smaller buffer by a new allocation.
-const rangeMargin = 64 << 10
+// readAlignment is the size of the checksummed blocks that the store reads whole. It would
+// replace a buffer that cannot hold all blocks of a range by a new allocation.
+const readAlignment = 32 << 10
 
 // Body streams a range of one version's content, from this node's disk where it
 // can and otherwise from peers. Every byte has passed its stored checksum.
@@ -51,7 +51,8 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
 	b := &Body{coordinator: c, ctx: ctx, value: *value, offset: offset, end: offset + length}
-	b.buffer = recycle.GetBuffer(int(min(length+rangeMargin, value.Size, chunkSize)))
+	alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, value.Size)
+	b.buffer = recycle.GetBuffer(int(min(alignedEnd-offset/readAlignment*readAlignment, chunkSize)))
 	if len(value.Blobs) > 0 {
 		b.unpin = c.cluster.Local.PinBlobs(value.Blobs)
 	} else if !value.isLocal {
