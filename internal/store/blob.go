@@ -81,7 +81,7 @@ func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBa
 		return err
 	case err != nil || size < getStoredSize(state.writtenBytes):
 		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", id, replica.ErrGone)
-	case d.isOnBodyDisk() && !s.bodies.HasSpace(d.disk):
+	case d.isOnBodyDisk() && s.bodies.MeasureAvailableBytes(d.disk) == 0:
 		return fmt.Errorf("%s no longer takes blob %s: %w", d.disk.Path, id, replica.ErrGone)
 	}
 	return nil

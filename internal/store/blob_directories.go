@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +15,11 @@ import (
 	"plenum/internal/store/bodies"
 )
 
+// ampleBlobBytes holds the largest blob of an S3 request, 5 GiB, with its checksums.
+const ampleBlobBytes = 6 << 30
+
 // blobDirectory holds blob files, on a body disk or in the data directory. No record says
-// where a blob is: its ID orders the directories, and it is in the first that had space.
+// where a blob is: its ID orders the directories, and it is usually in the first.
 type blobDirectory struct {
 	path string
 	// disk is zero for the data directory.
@@ -92,13 +96,25 @@ func (s *Store) removeBlobFiles(id record.BlobID, suffix string) error {
 
 // selectBlobDirectory returns the directory for a new blob. The data directory takes a
 // write-back for which no body disk has space.
+//
+// The blob's size is unknown, and each attempt begins by freeing the space of the one before.
+// So a disk with less than ampleBlobBytes is selected only if no other has more.
 func (s *Store) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirectory, error) {
-	for _, d := range s.listBlobDirectories(id) {
+	directories, availableBytes := s.listBlobDirectories(id), map[blobDirectory]int64{}
+	for _, d := range directories {
+		if d.isOnBodyDisk() {
+			availableBytes[d] = min(s.bodies.MeasureAvailableBytes(d.disk), ampleBlobBytes)
+		}
+	}
+	slices.SortStableFunc(directories, func(a, b blobDirectory) int {
+		return cmp.Compare(availableBytes[b], availableBytes[a])
+	})
+	for _, d := range directories {
 		if !d.isOnBodyDisk() {
 			if isWriteBack || s.bodies.IsDefaultWritable() {
 				return d, nil
 			}
-		} else if s.bodies.HasSpace(d.disk) {
+		} else if availableBytes[d] > 0 {
 			if err := s.prepareBlobDirectory(d); err == nil {
 				return d, nil
 			} else if s.skipFailedDisk(d, err) != nil {

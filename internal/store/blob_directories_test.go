@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -113,4 +114,40 @@ func TestBlobErrorFailsOnlyItsDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// nearlyFullFS gives one body directory availableBytes above its reserve, less its blob files.
+type nearlyFullFS struct {
+	vfs.FS
+	path           string
+	availableBytes uint64
+}
+
+func (f nearlyFullFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}
+	if path != f.path {
+		return usage, nil
+	}
+	usage.AvailBytes = maxDefaultReserve + f.availableBytes
+	names, _ := f.List(f.PathJoin(path, bodies.BlobsName))
+	for _, name := range names {
+		if info, err := f.Stat(f.PathJoin(path, bodies.BlobsName, name)); err == nil {
+			usage.AvailBytes -= uint64(info.Size())
+		}
+	}
+	return usage, nil
+}
+
+// Each attempt removes the partial file of the one before, so it would select the same disk again.
+func TestBlobSkipsANearlyFullDisk(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		first := h.listBlobDirectories(record.BlobID{1})[0].disk.Path
+		h.kill()
+		h.options.FS = nearlyFullFS{h.options.FS, first, replica.BlobChunkSize / 2}
+		var err error
+		h.Store, err = Open(h.options)
+		require.NoError(t, err)
+		item := makeBlobObject("oscan", 1, h.writeBlob(1, 2*replica.BlobChunkSize))
+		require.Equal(t, replica.Stored, h.apply(item).Outcome)
+	})
 }

@@ -2,6 +2,7 @@ package bodies
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -35,12 +36,20 @@ func (s *Set) ListDisks(key []byte) (disks []Disk) {
 // IsDefaultWritable reports whether the default directory is meant to take new bodies.
 func (s *Set) IsDefaultWritable() bool { return s.directories[0].isWritable }
 
-// HasSpace reports whether d is still mounted and takes new content.
-func (s *Set) HasSpace(d Disk) bool {
+// MeasureAvailableBytes returns the free space of d above its reserve. It is positive
+// exactly if d is still mounted and takes new content.
+func (s *Set) MeasureAvailableBytes(d Disk) int64 {
 	s.measureSpace(func(other *disk) bool { return other == d.disk })
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return d.disk.directory != nil && !s.isFullLocked(d.disk)
+	switch space := d.disk.space; {
+	case d.disk.directory == nil || s.isFullLocked(d.disk):
+		return 0
+	case space.totalBytes == 0:
+		return math.MaxInt64
+	default:
+		return max(1, space.freeBytes-s.options.GetReserveBytes(space.totalBytes))
+	}
 }
 
 // Confirm returns an error if d.Path no longer has the disk. It must precede the creation
