@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -253,6 +254,41 @@ func TestOldCopyOfOneDiskIsNoticedAtStart(t *testing.T) {
 		h.repairAll(items)
 		h.requireNoDeadBodies()
 	})
+}
+
+func TestOldCopyThatIsMountedLaterRestoresOnlyItsOwnBodies(t *testing.T) {
+	for name, statError := range map[string]error{"check succeeds": nil, "check lacks memory": syscall.ENOMEM} {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+				h.applyObjects(3, tileSize)
+				old := h.cloneDisk()
+				lost, intact := h.splitByDirectory(h.applyObjects(60, tileSize)[3:], "/disk0")
+				h.restoreDirectory(nil, "/disk0")
+				h.restart()
+				synctest.Wait()
+				h.restoreDirectory(old, "/disk0")
+				var checkCount, voteCount atomic.Int64
+				h.inject(func(operation errorfs.Op) error {
+					if operation.Kind != errorfs.OpStat || !strings.HasPrefix(operation.Path, "/disk0/0") {
+						return nil
+					}
+					checkCount.Add(1)
+					for _, item := range lost {
+						if h.lookup(item.Key).IsCountable() {
+							voteCount.Add(1)
+						}
+					}
+					return statError
+				})
+				time.Sleep(90 * time.Second)
+				require.NotZero(t, checkCount.Load())
+				require.Zero(t, voteCount.Load(), "lost records counted as votes during the check")
+				h.inject(nil)
+				time.Sleep(time.Minute)
+				h.requireDamaged(lost, intact)
+			})
+		})
+	}
 }
 
 func TestMissingFileIsFoundByTheFirstRead(t *testing.T) {

@@ -250,17 +250,17 @@ func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
 			return err
 		}
 		entries = slices.DeleteFunc(entries, func(e entry) bool {
-			return e.Damaged || e.Location.File != uint64(truncation.File) ||
+			return e.hasDamageMark() || e.Location.File != uint64(truncation.File) ||
 				e.Location.Offset+getStoredSize(e.Size) <= truncation.Size
 		})
-		if len(entries) == 0 {
-			continue
+		if len(entries) > 0 {
+			s.options.Logger.Error("a body file is truncated",
+				"file", truncation.File.String(), "size", truncation.Size, "damaged_record_count", len(entries))
+			if err := s.markDamaged(s.running, entries); err != nil {
+				return err
+			}
 		}
-		s.options.Logger.Error("a body file is truncated",
-			"file", truncation.File.String(), "size", truncation.Size, "damaged_record_count", len(entries))
-		if err := s.markDamaged(s.running, entries); err != nil {
-			return err
-		}
+		s.bodies.AcceptTruncation(truncation)
 	}
 	return nil
 }

@@ -24,9 +24,9 @@ func (s *Store) markDamaged(ctx context.Context, entries []entry) error {
 		writes[index] = entries[index].KeyVersion()
 	}
 	return s.updateKeys(ctx, writes, nil, func(t *transaction, index int, current *entry) {
-		if current.hasSameBody(&entries[index]) && !current.Damaged {
+		if current.hasSameBody(&entries[index]) && !current.hasDamageMark() {
 			next := *current
-			next.Damaged = true
+			next.Damaged, next.Location.IsLost = true, false
 			t.put(current, next)
 			s.counters.damagedRecords.Add(1)
 		}

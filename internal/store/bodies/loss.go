@@ -136,6 +136,34 @@ type Truncation struct {
 	Size int64
 }
 
+// AcceptTruncation reports that the records beyond the end of a file have damage marks,
+// so that its other records are not lost.
+func (s *Set) AcceptTruncation(truncation Truncation) {
+	s.setMissingByID(truncation.File, false)
+}
+
+func (s *Set) setMissingByID(id FileID, isMissing bool) {
+	s.mutex.RLock()
+	f := s.files[id]
+	s.mutex.RUnlock()
+	if f != nil {
+		s.setMissing(f, isMissing)
+	}
+}
+
+// checkFilesBeforeMount keeps lost what an old copy of d lacks. A truncated file counts
+// as missing until AcceptTruncation.
+func (s *Set) checkFilesBeforeMount(d *disk, path string, recordProgress func()) error {
+	if s.options.IsReadOnly {
+		return nil
+	}
+	truncations, err := s.checkFiles(d, path, recordProgress)
+	for _, truncation := range truncations {
+		s.setMissingByID(truncation.File, true)
+	}
+	return err
+}
+
 // checkFiles compares the files on a disk, which is at path, with their usage.
 func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncations []Truncation, err error) {
 	type expectation struct {
@@ -156,8 +184,9 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		s.setMissing(expected.file, err != nil)
-		if err == nil && info.Size() < expected.end {
+		if err != nil || info.Size() >= expected.end {
+			s.setMissing(expected.file, err != nil)
+		} else {
 			s.options.Readers.Forget(uint64(expected.file.id))
 			s.sealFile(expected.file)
 			truncations = append(truncations, Truncation{expected.file.id, info.Size()})

@@ -107,7 +107,7 @@ func (s *Set) Check(recordProgress func()) (truncations []Truncation, err error)
 	// A new disk gets its number once all others are known.
 	for _, mayFormat := range []bool{false, !s.options.IsReadOnly} {
 		for _, r := range s.directories {
-			if err := s.tryMount(r, mayFormat); err != nil {
+			if err := s.tryMount(r, mayFormat, recordProgress); err != nil {
 				return nil, err
 			}
 		}
@@ -188,7 +188,7 @@ func (s *Set) checkIdentity(d *disk) {
 var errAbsent = errors.New("the disk is absent")
 
 // tryMount mounts r if it can, and otherwise notes why not. It returns only transient errors.
-func (s *Set) tryMount(r *directory, mayFormat bool) error {
+func (s *Set) tryMount(r *directory, mayFormat bool, recordProgress func()) error {
 	s.mutex.RLock()
 	isMounted := r.disk != nil
 	s.mutex.RUnlock()
@@ -203,7 +203,7 @@ func (s *Set) tryMount(r *directory, mayFormat bool) error {
 		number, err = s.formatDirectory(r.path)
 	}
 	if err == nil {
-		err = s.mountDisk(r, number)
+		err = s.mountDisk(r, number, recordProgress)
 	}
 	if err == nil || IsTransient(err) {
 		return err
@@ -250,7 +250,7 @@ func (s *Set) formatDirectory(path string) (uint32, error) {
 	return number, s.writeIdentity(path, number)
 }
 
-func (s *Set) mountDisk(r *directory, number uint32) (err error) {
+func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err error) {
 	s.mutex.Lock()
 	d := s.getDiskLocked(number)
 	err = d.failure
@@ -273,6 +273,9 @@ func (s *Set) mountDisk(r *directory, number uint32) (err error) {
 	// A killed process may have left directory entries that are not durable.
 	if err == nil && !s.options.IsReadOnly && slices.Contains(names, BlobsName) {
 		err = SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
+	}
+	if err == nil {
+		err = s.checkFilesBeforeMount(d, r.path, recordProgress)
 	}
 	if err != nil {
 		closeLock(lock)
