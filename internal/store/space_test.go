@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,6 +118,7 @@ func TestSpareSpaceLetsDeletesProceedUnderAQuota(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, replica.NoSpace, h.apply(makeObject("onew", 3, 1000)).Outcome)
 		require.EqualValues(t, 1, h.GetMetrics().DeletedSegments)
+		synctest.Wait() // An attempt to replace the spare file has removed it again.
 		require.Len(t, h.listFiles(sparesName, ""), spareCount-1)
 
 		h.inject(nil)

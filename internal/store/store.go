@@ -111,6 +111,8 @@ type Store struct {
 	stop    context.CancelCauseFunc
 	// serving is true from the end of Open to the start of Close.
 	serving atomic.Bool
+	// abortMutex keeps Open from succeeding between abortOpenOrClose's check and its stop.
+	abortMutex sync.Mutex
 	// userCount counts the calls that use the index. Close adds closedBias, and
 	// the last call to leave then signals drained.
 	userCount  atomic.Int64
@@ -187,7 +189,9 @@ func (s *Store) start() error {
 		return err
 	}
 	s.restoreSpareSpace()
+	s.abortMutex.Lock()
 	s.serving.Store(true)
+	s.abortMutex.Unlock()
 	s.measureIndex()
 	s.goroutines.Go(s.runMarkUpdates)
 	s.goroutines.Go(s.runSpareUpdates)
@@ -254,6 +258,8 @@ func (s *Store) fail(cause error) error {
 // abortOpenOrClose stops the store if one of those is in progress, since neither may
 // wait for cause to end, and reports whether it did. The witness stays, as after a kill.
 func (s *Store) abortOpenOrClose(cause error) bool {
+	s.abortMutex.Lock()
+	defer s.abortMutex.Unlock()
 	isAborted := !s.serving.Load()
 	if isAborted {
 		s.stop(fmt.Errorf("%w: %w", replica.ErrFailed, cause))

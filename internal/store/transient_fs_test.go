@@ -117,6 +117,7 @@ func runWithTransientError(t *testing.T, errno syscall.Errno, faultIndex int64, 
 		progress, _ := reopened.ScrubNext(background, 1<<20) // It reads all content.
 		complete = progress.PassComplete
 	}
+	require.NoError(t, reopened.Err(), "operation %d", faultIndex)
 	time.Sleep(duration)
 	h.inject(nil)
 	require.NoError(t, reopened.Err(), "operation %d", faultIndex)
@@ -156,7 +157,8 @@ func TestLookupDoesNotWaitForDescriptors(t *testing.T) {
 		item := makeObject("okey", 1, 100)
 		h.apply(item)
 		h.restart()
-		// Close has flushed the record to a table, and a new table is opened by its first reader.
+		synctest.Wait() // The slot table is built.
+		// The flush creates a table, which its first reader has to open.
 		h.apply(makeObject("okey", 2, 100))
 		h.inject(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpOpen && isTable(operation.Path) {
