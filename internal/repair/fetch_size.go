@@ -14,10 +14,10 @@ const (
 	fetchesPerSecond = 200
 
 	// A stream takes about chunkBytes of a bulk copy at a time, and groupBytes of listed keys.
-	chunkBytes, minChunkSize, maxChunkSize = 128 << 20, 256, 4096
+	chunkBytes, minChunkSize, maxChunkSize = 64 << 20, 128, 4096
 	groupBytes                             = 16 << 20
 	// maxStreamCount streams keep several disks and cores busy, even with few donors.
-	maxStreamCount, streamBytesPerSecond = 12, 64 << 20
+	maxStreamCount, streamBytesPerSecond = 24, 64 << 20
 )
 
 // getFetchLimits follows the last reply. The donor looks up every requested record, also those
