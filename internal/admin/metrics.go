@@ -172,7 +172,8 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 func (w metricWriter) addBodyDisk(disk *BodyDisk) {
 	path := strings.ToValidUTF8(disk.Path, string(unicode.ReplacementChar))
 	w.addGauge("body_disk_state", "1 for the state of each body directory.", 1, "path", path, "state", string(disk.State))
-	w.addGauge("body_disk_used_bytes", "Space of the current bodies in the directory.", float64(disk.UsedBytes), "path", path)
+	w.addGauge("body_disk_used_bytes", "Space of the current bodies in the directory.", float64(disk.UsedBytes),
+		"path", path)
 	w.addGauge("body_disk_free_bytes", "Free space on the directory's file system.", float64(disk.FreeBytes), "path", path)
 	w.addGauge("body_disk_total_bytes", "Size of that file system; 0 unless it is in use.", float64(disk.TotalBytes),
 		"path", path)

@@ -150,7 +150,8 @@ func TestVerdict(t *testing.T) {
 			"disk_full:n0 disk_full:n1 disk_full:n2", "one more failure or full disk stops uploads", "can fail"},
 		{"majority full", func(n []NodeStatus) { setDisksFull(n[:4]) }, SeverityCritical, -1,
 			"no_space: disk_full:n0 disk_full:n1 disk_full:n2 disk_full:n3", "Read-only", "can fail"},
-		{"one body disk is full", func(n []NodeStatus) { setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 800}) },
+		{"one body disk is full",
+			func(n []NodeStatus) { setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 800}) },
 			SeverityOK, 3, "", "n1    full   /c              0 B     0 B    800 B  0", ""},
 		{"body disks are low together", func(n []NodeStatus) {
 			setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 1 << 20})

@@ -70,8 +70,8 @@ func evaluateStatus(status *Status, past *history) Verdict {
 	nodes := status.Nodes
 	v := Verdict{Majority: len(nodes)/2 + 1, VotingCount: countNodes(nodes, (*NodeStatus).isVoting)}
 	v.FailureTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isVoting() && !n.DiskFull }) - v.Majority
-	v.intactTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isVoting() && n.getLostRecordCount() == 0 }) -
-		v.Majority
+	isIntactVoter := func(n *NodeStatus) bool { return n.isVoting() && n.getLostRecordCount() == 0 }
+	v.intactTolerance = countNodes(nodes, isIntactVoter) - v.Majority
 	v.FailureTolerance = min(v.FailureTolerance, max(v.intactTolerance, 0))
 	v.Conditions = listConditions(status, &v, past)
 	slices.SortStableFunc(v.Conditions, func(a, b Condition) int { return cmp.Compare(a.Severity, b.Severity) })

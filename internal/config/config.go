@@ -65,7 +65,7 @@ type Admin struct {
 // Storage configures the local store.
 type Storage struct {
 	DataDirectory    string   `toml:"data_directory" comment:"Relative paths are relative to this file's directory."`
-	BodyDirectories  []string `toml:"body_directories" comment:"One existing directory for each disk of bodies. Empty selects data_directory."`
+	BodyDirectories  []string `toml:"body_directories" comment:"One for each disk. Empty selects data_directory."`
 	WitnessDirectory string   `toml:"witness_directory" comment:"Must be memory-backed. Empty selects /dev/shm/plenum-UID."`
 	IndexCacheSize   Size     `toml:"index_cache_size"`
 }

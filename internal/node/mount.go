@@ -91,7 +91,8 @@ func (d guardedDirectory) checkMount(stateDirectory string, logger *slog.Logger)
 	// Both mount points are prefixes of d.path.
 	if recorded.Directory == d.path && len(current.MountPoint) < len(recorded.MountPoint) {
 		return fmt.Errorf("no disk is mounted at %s, so %s %s would fill the file system at %s: "+
-			"%s, or delete %s to store the data there", recorded.MountPoint, d.label, d.path, current.MountPoint, d.actions, path)
+			"%s, or delete %s to store the data there",
+			recorded.MountPoint, d.label, d.path, current.MountPoint, d.actions, path)
 	}
 	// A record on the data's own file system would disappear with it.
 	if recorded == current || getDevice(stateDirectory) == getDevice(d.path) {

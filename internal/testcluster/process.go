@@ -61,7 +61,8 @@ func startProcess(n *Node) (*process, error) {
 	storeOptions := store.Options{
 		FS: errorfs.Wrap(n.getVolume(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
 		BodyDirectories: n.listBodyDirectories(),
-		Witness:         processWitness{n.witness, p}, ClusterID: "test", Member: n.Member, MemberCount: len(c.Nodes), Logger: logger,
+		Witness:         processWitness{n.witness, p}, ClusterID: "test",
+		Member: n.Member, MemberCount: len(c.Nodes), Logger: logger,
 	}.WithSmallSizes()
 	var err error
 	if p.store, err = store.Open(configure(storeOptions, c.options.ConfigureStore)); err != nil {

@@ -38,7 +38,8 @@ measure_puts() {
   start_limited_cluster 1 "$1"
   "${generator[@]}" --sizes lab --keys 1 --mix put --connections 128 --warmup 2s --duration "${RUN_SECONDS}s" \
     >"$2" 2>>"$output_directory/generator.log"
-  rate=$(awk '/ operation / { for (i = 1; i <= NF; i++) if ($i == "MB/s") column = i } / total / { print $column }' "$2")
+  rate=$(awk '/ operation / { for (i = 1; i <= NF; i++) if ($i == "MB/s") column = i }
+    / total / { print $column }' "$2")
 }
 
 is_copied_back() { [[ ! -e $1/NEW-DISK ]] && sleep 3 && (($(get_metric 0 damaged_records) == 0)); }

@@ -18,7 +18,9 @@ readonly RIG_COUNT=8 ROUND_SECONDS=10
 readonly TILE_COUNT=$((2 * DISK_GIB * 1074000000 * 4 / 100 / RIG_COUNT / 333000))
 next_indexes=(0 0 0 0 0 0 0 0) oldest_indexes=(0 0 0 0 0 0 0 0)
 
-get_free_bytes() { df --output=avail -B1 "$cluster_directory"/node-0/disk-* | awk '{ sum += $1 } END { printf "%.0f", sum }'; }
+get_free_bytes() {
+  df --output=avail -B1 "$cluster_directory"/node-0/disk-* | awk '{ sum += $1 } END { printf "%.0f", sum }'
+}
 
 get_fullness() { calculate %.1f "100 - 100 * $(get_free_bytes) / $total_bytes"; }
 

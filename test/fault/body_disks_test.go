@@ -39,7 +39,8 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 	c := newBodyDiskCluster(t, diskCount, func(path string) { require.NoError(t, os.MkdirAll(path, 0o700)) })
 	var objectCount atomic.Int64
 	putObject := func(endpoint int) {
-		write := c.recorder.Put(t.Context(), history.Target{Endpoint: endpoint, Key: fmt.Sprint(objectCount.Load())}, objectBytes)
+		target := history.Target{Endpoint: endpoint, Key: fmt.Sprint(objectCount.Load())}
+		write := c.recorder.Put(t.Context(), target, objectBytes)
 		assert.True(t, write.IsSuccess(), "%s", write)
 		objectCount.Add(1)
 	}
@@ -53,7 +54,8 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 				putObject(step % len(c.Nodes))
 			}
 			key := fmt.Sprint(rand.Int64N(objectCount.Load()))
-			read := c.recorder.Read(t.Context(), history.Operation{Kind: history.KindGet, Endpoint: step % len(c.Nodes), Key: key})
+			request := history.Operation{Kind: history.KindGet, Endpoint: step % len(c.Nodes), Key: key}
+			read := c.recorder.Read(t.Context(), request)
 			assert.True(t, read.IsSuccess(), "%s", read)
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -82,7 +84,8 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 		initialCount
 	shareCount := before.BodyDisks[1].UsedBytes / bytesPerObject
 	copiedCount := (after.Repair.Counters.BytesPulled - before.Repair.Counters.BytesPulled) / objectBytes
-	t.Logf("the disk had %d of %d objects, and %d of %d were copied", shareCount, initialCount, copiedCount, objectCount.Load())
+	t.Logf("the disk had %d of %d objects, and %d of %d were copied",
+		shareCount, initialCount, copiedCount, objectCount.Load())
 	require.InEpsilon(t, initialCount/diskCount, shareCount, 0.2)
 	require.Positive(t, copiedCount)
 	require.LessOrEqual(t, copiedCount, shareCount+(objectCount.Load()-initialCount)/2)
