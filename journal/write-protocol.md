@@ -70,6 +70,20 @@ and attempts that take up to 200 ms. Failures in 10,000 seeds, none of them a wr
 | A denied version is reproposed at the next retry; nodes resolve in turn | 7. Those examined were a key that shared its slot with a contended one, and a write that waited for two stalled nodes after two full ones had refused it. |
 | The last key that prepared has its own promise in the slot; a refused write waits 1 s for the rest | 0 |
 
+## Cost to plain requests
+
+Against 84a9951, the last commit without promises, with seven nodes on 16 CPUs and tmpfs, 4 KiB objects and 512 connections:
+
+| Method | GET/s | PUT/s |
+|---|--:|--:|
+| A new cluster for each of four alternating 5 s runs, medians (600783c) | -6% | -9% |
+| Both clusters running, 6 to 12 interleaved runs of 1 s each, means (bb78d44) | -3.2% | -2.1% |
+
+In the first, one commit's own runs differed by 12 to 22%, and the new one allocated its spare space on tmpfs as they began. A
+third series was void, because the host withheld a third of the CPU time. The second cancels such drift, and its CPU per
+request rose by 2.4 and 3.0%. Catching up on 900,000 writes took 16 s against 16.5 after a kill, and 13 against 14 after a
+reboot (medians of four).
+
 ## Safeguards
 
 Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock

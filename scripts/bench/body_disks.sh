@@ -25,7 +25,7 @@ mount_limited_disk() {
   fi
 }
 
-# Usage: start_limited_cluster NODE_COUNT DISK_COUNT. Only node 0 has limited disks.
+# Usage: start_limited_cluster CLUSTER_SIZE DISK_COUNT. Only node 0 has limited disks.
 start_limited_cluster() {
   create_cluster "$1"
   set_body_directories 0 "$2" mount_limited_disk
