@@ -39,3 +39,5 @@ if __name__ == "__main__":
     with ProcessPoolExecutor(WRITER_COUNT, multiprocessing.get_context("spawn")) as writers:
         list(writers.map(write_chunk, range(WRITER_COUNT)))
     assert_array_equal(open_array().read().result(), expected)
+    # An ordinary exit frees OpenSSL's state while TensorStore's threads still run, and can crash in libcrypto.
+    os._exit(0)
