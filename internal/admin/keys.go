@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"plenum/internal/catalog"
@@ -18,10 +19,13 @@ type AccessKey struct {
 	ID     string `json:"access_key_id"`
 	Secret string `json:"secret_access_key,omitempty"`
 	Name   string `json:"name"`
-	// Read and Write list bucket names, or "*". Write includes reading.
-	Read        []string `json:"read,omitempty"`
-	Write       []string `json:"write,omitempty"`
-	Consistency string   `json:"consistency"`
+	// Read and Write list BUCKET[/PREFIX], where the bucket may be "*". Read allows get and list, and Write all actions.
+	Read  []string `json:"read,omitempty"`
+	Write []string `json:"write,omitempty"`
+	// Allow has any other rights, as ACTIONS:BUCKET[/PREFIX].
+	Allow       []string  `json:"allow,omitempty"`
+	Expires     time.Time `json:"expires,omitzero"`
+	Consistency string    `json:"consistency"`
 	// AllowAvailable lets a request select available mode. A Consistency of available implies it.
 	AllowAvailable bool      `json:"allow_available"`
 	Created        time.Time `json:"created"`
@@ -31,18 +35,56 @@ type AccessKey struct {
 
 func convertAccessKey(key catalog.AccessKey) AccessKey {
 	result := AccessKey{ID: key.ID, Secret: key.Secret, Name: key.Name, Consistency: "quorum", Created: key.Created}
-	result.AllowAvailable = key.AllowsAvailable
+	result.AllowAvailable, result.Expires = key.AllowsAvailable, key.Expires
 	if key.Consistency == quorum.ConsistencyAvailable {
 		result.Consistency, result.AllowAvailable = "available", true
 	}
-	for _, bucket := range slices.Sorted(maps.Keys(key.Rights)) {
-		if key.Rights[bucket] == catalog.RightWrite {
-			result.Write = append(result.Write, bucket)
-		} else {
-			result.Read = append(result.Read, bucket)
+	for _, resource := range slices.Sorted(maps.Keys(key.Rights)) {
+		switch right := key.Rights[resource]; right {
+		case catalog.RightWrite:
+			result.Write = append(result.Write, resource)
+		case catalog.RightRead:
+			result.Read = append(result.Read, resource)
+		default:
+			result.Allow = append(result.Allow, formatActions(right)+":"+resource)
 		}
 	}
 	return result
+}
+
+var actionRights = map[string]catalog.Right{
+	"get": catalog.RightGet, "list": catalog.RightList, "put": catalog.RightPut, "delete": catalog.RightDelete,
+}
+
+func formatActions(right catalog.Right) string {
+	names := slices.SortedFunc(maps.Keys(actionRights), func(a, b string) int { return int(actionRights[a]) - int(actionRights[b]) })
+	return strings.Join(slices.DeleteFunc(names, func(name string) bool { return right&actionRights[name] == 0 }), ",")
+}
+
+// parseRights returns the union of Read, Write and Allow.
+func (k *AccessKey) parseRights() (map[string]catalog.Right, error) {
+	rights := map[string]catalog.Right{}
+	for _, resource := range k.Read {
+		rights[resource] |= catalog.RightRead
+	}
+	for _, resource := range k.Write {
+		rights[resource] |= catalog.RightWrite
+	}
+	for _, grant := range k.Allow {
+		actions, resource, _ := strings.Cut(grant, ":")
+		for action := range strings.SplitSeq(actions, ",") {
+			right, isKnown := actionRights[strings.TrimSpace(action)]
+			if !isKnown || resource == "" {
+				return nil, fmt.Errorf("%w: allow: expected ACTIONS:BUCKET[/PREFIX] with actions from %s, got %q",
+					catalog.ErrInvalidRequest, formatActions(catalog.RightWrite), grant)
+			}
+			rights[resource] |= right
+		}
+	}
+	if len(rights) == 0 {
+		return nil, fmt.Errorf("%w: the key needs read or write access to at least one bucket, or an allow entry", catalog.ErrInvalidRequest)
+	}
+	return rights, nil
 }
 
 func (s *Server) createAccessKey(request *http.Request) (any, error) {
@@ -56,18 +98,9 @@ func (s *Server) createAccessKey(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: consistency: %w", catalog.ErrInvalidRequest, err)
 	}
-	template := catalog.AccessKey{
-		Name: input.Name, Rights: map[string]catalog.Right{}, Consistency: consistency,
-		AllowsAvailable: input.AllowAvailable,
-	}
-	for _, bucket := range input.Read {
-		template.Rights[bucket] = catalog.RightRead
-	}
-	for _, bucket := range input.Write {
-		template.Rights[bucket] = catalog.RightWrite
-	}
-	if len(template.Rights) == 0 {
-		return nil, fmt.Errorf("%w: the key needs read or write access to at least one bucket", catalog.ErrInvalidRequest)
+	template := catalog.AccessKey{Name: input.Name, Consistency: consistency, AllowsAvailable: input.AllowAvailable, Expires: input.Expires}
+	if template.Rights, err = input.parseRights(); err != nil {
+		return nil, err
 	}
 	warnings, err := s.options.Catalog.FindAccessKeyWarnings(request.Context(), template)
 	if err != nil {

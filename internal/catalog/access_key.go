@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -17,9 +20,10 @@ const (
 	accessKeyIDPrefix = "PLNM"
 	accessKeyIDSize   = 20
 	maxAccessKeyName  = 256
-	// maxAccessKeyRights bounds a record that each request with the key reads.
-	maxAccessKeyRights = 1000
-	allBuckets         = "*"
+	// maxAccessKeyRights and maxAccessKeyResourceBytes bound a record that each request with the key reads.
+	maxAccessKeyRights        = 1000
+	maxAccessKeyResourceBytes = 64 << 10
+	allBuckets                = "*"
 )
 
 // cachedAccessKey is never out of date, because a key's record changes only by
@@ -27,15 +31,40 @@ const (
 type cachedAccessKey struct {
 	AccessKey
 	recordKey string
+	// prefixRights has Rights by bucket.
+	prefixRights map[string][]prefixRight
 }
 
-func (k *AccessKey) getRight(bucket string) Right { return max(k.Rights[bucket], k.Rights[allBuckets]) }
+type prefixRight struct {
+	prefix string
+	right  Right
+}
+
+func (k *cachedAccessKey) getRight(bucket string, needed *permission) (right Right) {
+	for _, name := range [...]string{bucket, allBuckets} {
+		for _, granted := range k.prefixRights[name] {
+			if needed.isCoveredBy(granted.prefix) {
+				right |= granted.right
+			}
+		}
+	}
+	return right
+}
 
 // accessKeyMetadata codes an AccessKey.
 type accessKeyMetadata AccessKey
 
-// flagAllowsAvailable shares a byte with the key's consistency.
-const flagAllowsAvailable = 1 << 6
+// These flags share a byte with the key's consistency.
+const (
+	flagExpires         = 1 << 5
+	flagAllowsAvailable = 1 << 6
+)
+
+// formatOneRights has the rights by the values that disk format 1 stored. Any other right is
+// stored with rightOffset added.
+var formatOneRights = [...]Right{RightNone, RightRead, RightWrite}
+
+const rightOffset = Right(len(formatOneRights))
 
 func (k *accessKeyMetadata) Code(c *wire.Codec) {
 	c.String(&k.ID)
@@ -46,29 +75,43 @@ func (k *accessKeyMetadata) Code(c *wire.Codec) {
 	if k.AllowsAvailable {
 		mode |= flagAllowsAvailable
 	}
-	wire.Int(c, &mode)
-	if c.IsDecoding() {
-		k.Consistency, k.AllowsAvailable = mode&^flagAllowsAvailable, mode&flagAllowsAvailable != 0
+	if !k.Expires.IsZero() {
+		mode |= flagExpires
 	}
-	buckets := slices.Sorted(maps.Keys(k.Rights))
+	wire.Int(c, &mode)
+	if mode&flagExpires != 0 {
+		codeTime(c, &k.Expires)
+	}
+	resources := slices.Sorted(maps.Keys(k.Rights))
 	if c.IsDecoding() {
+		k.Consistency, k.AllowsAvailable = mode&^(flagAllowsAvailable|flagExpires), mode&flagAllowsAvailable != 0
 		k.Rights = map[string]Right{}
 	}
-	wire.SliceFunc(c, &buckets, func(c *wire.Codec, bucket *string) {
-		c.String(bucket)
-		right := k.Rights[*bucket]
-		wire.Int(c, &right)
-		if c.IsDecoding() {
-			k.Rights[*bucket] = right
+	wire.SliceFunc(c, &resources, func(c *wire.Codec, resource *string) {
+		c.String(resource)
+		stored := k.Rights[*resource] + rightOffset
+		wire.Int(c, &stored)
+		if c.IsDecoding() && stored < rightOffset {
+			k.Rights[*resource] = formatOneRights[stored]
+		} else if c.IsDecoding() {
+			k.Rights[*resource] = stored - rightOffset
 		}
 	})
 }
 
+// RootKey is a credential from the configuration that may do everything.
+type RootKey struct {
+	ID, Secret string
+	// IsCurrent reports whether the cluster still uses the key. It fails while too few
+	// members have been heard to tell. Nil means that the key is current.
+	IsCurrent func(ctx context.Context) (bool, error)
+}
+
 // GetSecret returns the secret of the caller's key. It may succeed for a revoked
-// key, which the operation itself then refuses.
+// or expired key, which the operation itself then refuses.
 func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error) {
-	if c.isRoot(caller) {
-		return c.getRootSecret(ctx)
+	if root := c.findRootKey(caller); root != nil {
+		return root.getSecret(ctx)
 	}
 	key, err := c.loadAccessKey(ctx, caller)
 	if err != nil {
@@ -77,18 +120,35 @@ func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error)
 	return key.Secret, nil
 }
 
-func (c *Catalog) getRootSecret(ctx context.Context) (string, error) {
-	if c.options.IsRootKeyCurrent != nil {
-		if isCurrent, err := c.options.IsRootKeyCurrent(ctx); err != nil || !isCurrent {
+// GetAccessKeyName returns the name of a key that has signed a request to this node, or "".
+func (c *Catalog) GetAccessKeyName(caller *Caller) string {
+	if c.isRoot(caller) {
+		return "root"
+	} else if cached, found := c.accessKeys.Load(caller.AccessKeyID); found {
+		return cached.(*cachedAccessKey).Name
+	}
+	return ""
+}
+
+func (k *RootKey) getSecret(ctx context.Context) (string, error) {
+	if k.IsCurrent != nil {
+		if isCurrent, err := k.IsCurrent(ctx); err != nil || !isCurrent {
 			return "", cmp.Or(err, ErrNoSuchAccessKey)
 		}
 	}
-	return c.options.RootSecret, nil
+	return k.Secret, nil
 }
 
-func (c *Catalog) isRoot(caller *Caller) bool {
-	return caller.AccessKeyID != "" && caller.AccessKeyID == c.options.RootAccessKeyID
+func (c *Catalog) findRootKey(caller *Caller) *RootKey {
+	for index := range c.options.RootKeys {
+		if key := &c.options.RootKeys[index]; key.ID == caller.AccessKeyID && key.ID != "" {
+			return key
+		}
+	}
+	return nil
 }
+
+func (c *Catalog) isRoot(caller *Caller) bool { return c.findRootKey(caller) != nil }
 
 // loadAccessKey tries the local disk before the quorum, so that a key whose
 // default is available mode works on a node that starts without a majority.
@@ -99,7 +159,7 @@ func (c *Catalog) loadAccessKey(ctx context.Context, caller *Caller) (*cachedAcc
 	if len(caller.AccessKeyID) != accessKeyIDSize {
 		return nil, ErrNoSuchAccessKey
 	}
-	key := &cachedAccessKey{recordKey: accessKeySpace + caller.AccessKeyID}
+	key := &cachedAccessKey{recordKey: accessKeySpace + caller.AccessKeyID, prefixRights: map[string][]prefixRight{}}
 	values := make([]quorum.Value, 1)
 	if c.coordinator.ReadLocal(key.recordKey, &values[0]) != nil || !values[0].IsLive() {
 		if err := c.readValues(ctx, caller, caller.Consistency, []string{key.recordKey}, values); err != nil {
@@ -112,14 +172,18 @@ func (c *Catalog) loadAccessKey(ctx context.Context, caller *Caller) (*cachedAcc
 	if err := decodeMetadata(&values[0].Record, (*accessKeyMetadata)(&key.AccessKey)); err != nil {
 		return nil, err
 	}
+	for _, resource := range slices.Sorted(maps.Keys(key.Rights)) {
+		bucket, prefix, _ := strings.Cut(resource, "/")
+		key.prefixRights[bucket] = append(key.prefixRights[bucket], prefixRight{prefix, key.Rights[resource]})
+	}
 	c.accessKeys.Store(key.ID, key)
 	return key, nil
 }
 
-// CreateAccessKey stores a key with the name, rights and consistency of template
+// CreateAccessKey stores a key with the name, rights, expiry and consistency of template
 // and a new ID and secret. The caller must have authenticated an administrator.
 func (c *Catalog) CreateAccessKey(ctx context.Context, template AccessKey) (AccessKey, error) {
-	if err := validateAccessKey(&template); err != nil {
+	if err := c.validateAccessKey(&template); err != nil {
 		return AccessKey{}, err
 	}
 	key := template
@@ -133,21 +197,30 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, template AccessKey) (Acce
 	return key, nil
 }
 
-func validateAccessKey(key *AccessKey) error {
+func (c *Catalog) validateAccessKey(key *AccessKey) error {
+	resources := slices.Sorted(maps.Keys(key.Rights))
 	switch {
 	case len(key.Name) > maxAccessKeyName:
 		return fmt.Errorf("%w: the name has %d bytes; the limit is %d", ErrInvalidRequest, len(key.Name), maxAccessKeyName)
-	case len(key.Rights) > maxAccessKeyRights:
-		return fmt.Errorf("%w: the key has rights in %d buckets; the limit is %d", ErrInvalidRequest, len(key.Rights), maxAccessKeyRights)
+	case len(resources) > maxAccessKeyRights || len(strings.Join(resources, "")) > maxAccessKeyResourceBytes:
+		return fmt.Errorf("%w: the key has rights in %d buckets or prefixes; the limit is %d, with %d bytes in total",
+			ErrInvalidRequest, len(resources), maxAccessKeyRights, maxAccessKeyResourceBytes)
 	case key.Consistency > quorum.ConsistencyAvailable:
 		return fmt.Errorf("%w: unknown consistency %d", ErrInvalidRequest, key.Consistency)
+	case !key.Expires.IsZero() && !key.Expires.After(c.options.Now()):
+		return fmt.Errorf("%w: the expiry time %s has passed", ErrInvalidRequest, key.Expires.Format(time.RFC3339))
 	}
-	for _, bucket := range slices.Sorted(maps.Keys(key.Rights)) {
-		if key.Rights[bucket] > RightWrite {
-			return fmt.Errorf("%w: unknown right %d for bucket %q", ErrInvalidRequest, key.Rights[bucket], bucket)
-		}
-		if err := ValidateBucketName(bucket); err != nil && bucket != allBuckets {
+	for _, resource := range resources {
+		bucket, prefix, _ := strings.Cut(resource, "/")
+		switch err := ValidateBucketName(bucket); {
+		case err != nil && bucket != allBuckets:
 			return err
+		case key.Rights[resource] > RightWrite:
+			return fmt.Errorf("%w: unknown right %d for %q", ErrInvalidRequest, key.Rights[resource], resource)
+		case len(prefix) > MaxObjectKeySize || !utf8.ValidString(prefix):
+			return fmt.Errorf("%w: a prefix is at most %d bytes of UTF-8, got %.100q", ErrInvalidRequest, MaxObjectKeySize, prefix)
+		case strings.Contains(prefix, "*"):
+			return fmt.Errorf("%w: %q: a prefix has no wildcard; it covers every key that starts with it", ErrInvalidRequest, resource)
 		}
 	}
 	return nil
@@ -156,11 +229,15 @@ func validateAccessKey(key *AccessKey) error {
 // FindAccessKeyWarnings returns a message for each likely mistake in template that
 // CreateAccessKey accepts: a key may precede its bucket, and keep its name in a rotation.
 func (c *Catalog) FindAccessKeyWarnings(ctx context.Context, template AccessKey) (warnings []string, err error) {
-	buckets, err := c.ListBuckets(ctx, &Caller{AccessKeyID: c.options.RootAccessKeyID})
+	buckets, err := c.ListBuckets(ctx, &Caller{AccessKeyID: c.options.RootKeys[0].ID})
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(template.Rights)) {
+	for _, resource := range slices.Sorted(maps.Keys(template.Rights)) {
+		name, prefix, _ := strings.Cut(resource, "/")
+		if prefix != "" && !strings.HasSuffix(prefix, "/") {
+			warnings = append(warnings, fmt.Sprintf("prefix %q does not end with a slash, so it also covers %q", prefix, prefix+"0/"))
+		}
 		if name != allBuckets && !slices.ContainsFunc(buckets, func(bucket Bucket) bool { return bucket.Name == name }) {
 			warnings = append(warnings, fmt.Sprintf("bucket %q does not exist; check its spelling, or create it", name))
 		}

@@ -5,49 +5,64 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
-)
-
-// permission is what an operation needs: a right, or any of some policy grants.
-type permission struct {
-	right  Right
-	grants policyGrants
-}
-
-// rightRoot is held by the root key alone.
-const rightRoot = RightWrite + 1
-
-var (
-	permissionRead      = permission{RightRead, grantRead}
-	permissionList      = permission{RightRead, grantList}
-	permissionHead      = permission{RightRead, grantRead | grantList}
-	permissionInspect   = permission{right: RightRead}
-	permissionWrite     = permission{right: RightWrite}
-	permissionConfigure = permission{right: rightRoot}
 )
 
 // Action is a kind of operation that Authorize checks.
 type Action uint8
 
 const (
-	// ActionWrite writes or deletes objects, tags and uploads.
+	// ActionWrite writes an object, its tags or an upload.
 	ActionWrite Action = iota
+	// ActionDelete deletes objects under some prefix.
+	ActionDelete
 	// ActionConfigure changes the settings of a bucket.
 	ActionConfigure
 )
 
-// Authorize returns nil if bucket is live and caller may perform action in it. It
-// costs one round trip to a majority, and lets a server refuse a request before it
-// reads the body. The operation itself authorizes again.
-func (c *Catalog) Authorize(ctx context.Context, caller *Caller, bucket string, action Action) error {
-	needed := permissionConfigure
-	if action == ActionWrite {
-		needed = permissionWrite
-	}
+// Authorize returns nil if bucket is live and caller may perform action in it. Only
+// ActionWrite uses key. It costs one round trip to a majority, and lets a server refuse
+// a request before it reads the body. The operation itself authorizes again.
+func (c *Catalog) Authorize(ctx context.Context, caller *Caller, bucket, key string, action Action) error {
+	needed := [...]permission{
+		ActionWrite: permissionWrite.on(key), ActionDelete: permissionDelete.anywhere(), ActionConfigure: permissionConfigure,
+	}[action]
 	_, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, needed, nil)
 	return err
+}
+
+// CheckDeleteRight returns nil if the rights of caller cover deleting key. It does not
+// check for a revocation, so it needs no round trip once the node knows the access key.
+func (c *Catalog) CheckDeleteRight(ctx context.Context, caller *Caller, bucket, key string) error {
+	needed := permissionDelete.on(key)
+	right, _, err := c.getRight(ctx, newQuorumCaller(caller), bucket, &needed)
+	if err == nil && !needed.isMetBy(right) {
+		return ErrAccessDenied
+	}
+	return err
+}
+
+// getRight returns the rights of caller that apply to needed. key is nil for a root key
+// and for an anonymous caller.
+func (c *Catalog) getRight(
+	ctx context.Context, caller *Caller, bucket string, needed *permission,
+) (right Right, key *cachedAccessKey, err error) {
+	switch {
+	case caller.AccessKeyID == "":
+		return RightNone, nil, nil
+	case c.isRoot(caller):
+		return rightRoot, nil, nil
+	}
+	if key, err = c.loadAccessKey(ctx, caller); err != nil {
+		return RightNone, nil, err
+	}
+	if !key.Expires.IsZero() && !c.options.Now().Before(key.Expires) {
+		return RightNone, nil, fmt.Errorf("%w: the access key expired at %s", ErrAccessDenied, key.Expires.Format(time.RFC3339))
+	}
+	return key.getRight(bucket, needed), key, nil
 }
 
 var errAvailableDenied = fmt.Errorf("%w: available mode needs the root key, a key created with --allow-available, "+
@@ -61,9 +76,9 @@ type authorization struct {
 	scope string
 	// accessKey is nil for the root key and for anonymous callers.
 	accessKey *cachedAccessKey
-	// grants, unless zero, means that the caller depends on the bucket's policy, and gets
-	// denial if that has none of them.
-	grants policyGrants
+	needed    permission
+	// denial, unless nil, means that the caller depends on the bucket's policy. It is the
+	// result if that has none of needed.grants.
 	denial error
 	// needsAvailableGrant means that the policy must have grantAvailable too.
 	needsAvailableGrant bool
@@ -80,20 +95,18 @@ func (c *Catalog) newAuthorization(bucket string, consistency quorum.Consistency
 func (c *Catalog) beginAuthorization(
 	ctx context.Context, caller *Caller, bucket string, needed permission,
 ) (pending authorization, err error) {
-	var key *cachedAccessKey
-	right, consistency, allowsAvailable := RightNone, caller.Consistency, false
-	if c.isRoot(caller) {
-		right, allowsAvailable = rightRoot, true
-	} else if caller.AccessKeyID != "" {
-		if key, err = c.loadAccessKey(ctx, caller); err != nil {
-			return pending, err
-		}
-		right, consistency = key.getRight(bucket), cmp.Or(consistency, key.Consistency)
+	right, key, err := c.getRight(ctx, caller, bucket, &needed)
+	if err != nil {
+		return pending, err
+	}
+	consistency, allowsAvailable := caller.Consistency, right == rightRoot
+	if key != nil {
+		consistency = cmp.Or(consistency, key.Consistency)
 		allowsAvailable = key.AllowsAvailable || key.Consistency == quorum.ConsistencyAvailable
 	}
 	needsAvailableGrant := consistency == quorum.ConsistencyAvailable && !allowsAvailable
 	var denial error
-	if right < needed.right {
+	if !needed.isMetBy(right) {
 		denial = ErrAccessDenied
 	} else if needsAvailableGrant {
 		denial = errAvailableDenied
@@ -105,10 +118,7 @@ func (c *Catalog) beginAuthorization(
 		return pending, denial
 	}
 	pending = c.newAuthorization(bucket, consistency)
-	pending.accessKey = key
-	if denial != nil {
-		pending.grants, pending.denial, pending.needsAvailableGrant = needed.grants, denial, needsAvailableGrant
-	}
+	pending.accessKey, pending.needed, pending.denial, pending.needsAvailableGrant = key, needed, denial, needsAvailableGrant
 	return pending, nil
 }
 
@@ -118,7 +128,7 @@ func (a *authorization) appendKeys(keys []string) []string {
 	if a.accessKey != nil {
 		keys = append(keys, a.accessKey.recordKey)
 	}
-	if a.grants != 0 {
+	if a.denial != nil {
 		keys = append(keys, policySpace+a.scope)
 	}
 	return keys
@@ -142,11 +152,11 @@ func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStal
 	case scope != a.scope:
 		a.scope = scope
 		return bucket, errBucketChanged
-	case a.grants == 0:
+	case a.denial == nil:
 		return bucket, nil
 	}
-	switch grants := getPolicyGrants(&values[len(values)-1].Record, bucket); {
-	case grants&a.grants == 0:
+	switch grants := a.needed.getPolicyGrants(getSetting(&values[len(values)-1].Record, bucket)); {
+	case grants&a.needed.grants == 0:
 		return bucket, a.denial
 	case a.needsAvailableGrant && grants&grantAvailable == 0:
 		return bucket, errAvailableDenied
@@ -190,7 +200,7 @@ func (c *Catalog) readAndDecide(
 	ctx context.Context, caller *Caller, pending *authorization, selectKey keySelector,
 ) (result *readResult, err error) {
 	err = retryWhileBucketChanges(func() (err error) {
-		result = &readResult{scope: pending.scope, consistency: pending.consistency, isPublic: pending.grants != 0}
+		result = &readResult{scope: pending.scope, consistency: pending.consistency, isPublic: pending.denial != nil}
 		keys := result.keyStorage[:0]
 		if selectKey != nil {
 			keys = append(keys, selectKey(pending.scope))

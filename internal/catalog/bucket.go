@@ -97,7 +97,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket strin
 		return err
 	}
 	return retryWhileBucketChanges(func() error {
-		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, nil)
+		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite.anywhere(), nil)
 		switch {
 		case err == nil && result.bucket.phase == phaseMarked:
 			// The last write of a failed DeleteBucket must not take effect afterwards.
@@ -151,7 +151,7 @@ func (c *Catalog) ListBuckets(ctx context.Context, caller *Caller) ([]Bucket, er
 			return nil, err
 		}
 		name := listed.Key[1:]
-		if state.isLive() && (pending.accessKey == nil || pending.accessKey.getRight(name) != RightNone) {
+		if state.isLive() && (pending.accessKey == nil || pending.accessKey.getRight(name, &permissionHead) != RightNone) {
 			buckets = append(buckets, state.describe(name))
 		}
 	}

@@ -23,10 +23,8 @@ const (
 
 // Options configures a Catalog. Only the root credentials are required.
 type Options struct {
-	RootAccessKeyID, RootSecret string
-	// IsRootKeyCurrent reports whether the cluster still uses this node's root key. It fails while too few
-	// members have been heard to tell. Nil means that the key is current.
-	IsRootKeyCurrent func(ctx context.Context) (bool, error)
+	// RootKeys has the root key, and during a rotation the secondary one.
+	RootKeys []RootKey
 	// UploadExpiry is the age at which an unfinished multipart upload is aborted.
 	UploadExpiry time.Duration
 	Now          func() time.Time

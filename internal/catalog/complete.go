@@ -26,7 +26,7 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, nil); err != nil {
+	if _, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite.on(key), nil); err != nil {
 		return nil, err
 	}
 	// The parts are read before the upload. They are deleted only after it has

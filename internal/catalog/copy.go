@@ -47,7 +47,7 @@ func (c *Catalog) copyOntoSource(
 	ctx context.Context, caller *Caller, source Source, options CopyOptions,
 ) (*Object, error) {
 	for range maxSelfCopyAttempts {
-		copied, err := c.readCopy(ctx, caller, source, permissionWrite, options)
+		copied, err := c.readCopy(ctx, caller, source, permissionSelfCopy, options)
 		if err != nil {
 			return nil, err
 		}

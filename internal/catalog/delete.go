@@ -43,9 +43,12 @@ func validateDeletedKeys(keys []string) error {
 func (c *Catalog) deleteKeys(
 	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
 ) error {
-	plan := writePlan{needed: permissionWrite, condition: condition.convert(false), ignoresMark: condition.isZero()}
+	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(false), ignoresMark: condition.isZero()}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
+		if err := c.CheckDeleteRight(ctx, caller, bucket, key); err != nil {
+			return err
+		}
 		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
 		tombstones[index] = newItem(record.Record{Tombstone: true})
 	}

@@ -69,7 +69,7 @@ func (o *ListOptions) getCommonPrefix(key string) string {
 // ListObjects returns one page of objects and common prefixes. As in S3, a common
 // prefix is listed only if it sorts after options.StartAfter.
 func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string, options ListOptions) (*Page[Object], error) {
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionList, nil)
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionList.on(options.Prefix), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 // ListUploads returns one page of open uploads, ordered by key and then by ID. If
 // afterUploadID is set, the page includes the later uploads of options.StartAfter.
 func (c *Catalog) ListUploads(ctx context.Context, caller *Caller, bucket string, options ListOptions, afterUploadID string) (*Page[Upload], error) {
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionInspect, nil)
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionListUploads.on(options.Prefix), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (c *Catalog) ListParts(ctx context.Context, caller *Caller, bucket, key, up
 	if err != nil {
 		return nil, nil, err
 	}
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionInspect, selectFixedKey(uploadKey))
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionListParts.on(key), selectFixedKey(uploadKey))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -27,7 +27,7 @@ func (c *Catalog) readObject(ctx context.Context, caller *Caller, bucket, key st
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
 	}
-	result, err := c.readAuthorized(ctx, caller, bucket, needed, selectObjectKey(key))
+	result, err := c.readAuthorized(ctx, caller, bucket, needed.on(key), selectObjectKey(key))
 	if err != nil {
 		return nil, err
 	} else if !result.value.IsLive() {
@@ -129,7 +129,7 @@ func (c *Catalog) beginObjectWrite(
 }
 
 func newObjectPlan(key string, condition *quorum.Condition) writePlan {
-	return writePlan{needed: permissionWrite, keySelectors: []keySelector{selectObjectKey(key)}, condition: condition}
+	return writePlan{needed: permissionWrite.on(key), keySelectors: []keySelector{selectObjectKey(key)}, condition: condition}
 }
 
 // storeObject dates and writes object.

@@ -53,56 +53,15 @@ func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, spac
 	return write.commit(ctx, nil, newItem(setting))
 }
 
-// policyGrants is the first byte of a policy's payload. The document follows.
-type policyGrants uint8
-
-const (
-	grantRead policyGrants = 1 << iota
-	grantList
-	grantAvailable
-)
-
-func getPolicyGrants(policy *record.Record, bucket bucketState) policyGrants {
-	if payload := getSetting(policy, bucket); payload != nil {
-		return policyGrants(payload[0])
-	}
-	return 0
-}
-
 // GetPolicy returns the bucket's policy, or nil if it has none.
 func (c *Catalog) GetPolicy(ctx context.Context, caller *Caller, bucket string) (*Policy, error) {
 	payload, err := c.readSetting(ctx, caller, bucket, policySpace)
 	return decodePolicy(payload), err
 }
 
-func decodePolicy(payload []byte) *Policy {
-	if payload == nil {
-		return nil
-	}
-	grants := policyGrants(payload[0])
-	return &Policy{
-		PublicRead: grants&grantRead != 0, PublicList: grants&grantList != 0, AllowsAvailable: grants&grantAvailable != 0,
-		Document: payload[1:],
-	}
-}
-
 // SetPolicy replaces the bucket's policy, or deletes it if policy is nil.
 func (c *Catalog) SetPolicy(ctx context.Context, caller *Caller, bucket string, policy *Policy) error {
-	var payload []byte
-	if policy != nil {
-		var grants policyGrants
-		if policy.PublicRead {
-			grants |= grantRead
-		}
-		if policy.PublicList {
-			grants |= grantList
-		}
-		if policy.AllowsAvailable {
-			grants |= grantAvailable
-		}
-		payload = append([]byte{byte(grants)}, policy.Document...)
-	}
-	return c.writeSetting(ctx, caller, bucket, policySpace, payload)
+	return c.writeSetting(ctx, caller, bucket, policySpace, encodePolicy(policy))
 }
 
 type corsPayload []CORSRule

@@ -34,7 +34,7 @@ func decodeTags(source *record.Record, object *Object) error {
 
 // GetTags returns the current tags of an object. A bucket policy does not grant it.
 func (c *Catalog) GetTags(ctx context.Context, caller *Caller, bucket, key string) ([]Pair, error) {
-	opened, err := c.openTaggedObject(ctx, caller, Source{Bucket: bucket, Key: key}, permissionInspect)
+	opened, err := c.openTaggedObject(ctx, caller, Source{Bucket: bucket, Key: key}, permissionReadTags)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,8 @@ type Caller struct {
 	// connection. A write calls it, from one goroutine at a time, before it stores a
 	// version anywhere, and fails with quorum.ErrAbandoned if it returns true.
 	IsDisconnected func() bool
+	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
+	IsOverwrite *bool
 }
 
 // Condition is the precondition of a write. The zero value has none.
@@ -42,22 +44,13 @@ type ConditionalDelete struct {
 	Condition Condition
 }
 
-// Right is what an access key may do in a bucket. Each right includes the lower
-// ones. Only the root key creates, deletes and configures buckets.
-type Right uint8
-
-// The rights.
-const (
-	RightNone Right = iota
-	RightRead
-	RightWrite
-)
-
 // AccessKey is a credential other than the root key.
 type AccessKey struct {
 	ID, Secret, Name string
 	Created          time.Time
-	// Rights is indexed by bucket name; "*" applies to every bucket.
+	// Expires, unless zero, is the time from which the key is refused, in whole seconds.
+	Expires time.Time
+	// Rights is indexed by BUCKET or BUCKET/PREFIX. The bucket "*" stands for every bucket.
 	Rights map[string]Right
 	// Consistency is the default for reads with this key.
 	Consistency quorum.Consistency
@@ -77,6 +70,8 @@ type Policy struct {
 	PublicRead, PublicList bool
 	// AllowsAvailable permits available mode for what PublicRead and PublicList grant.
 	AllowsAvailable bool
+	// These grant the same as the fields above, for the keys that start with one of them.
+	ReadPrefixes, ListPrefixes, AvailablePrefixes []string
 	// Document is the policy as the user sent it.
 	Document []byte
 }

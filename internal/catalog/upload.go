@@ -121,7 +121,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key 
 	if err != nil {
 		return nil, err
 	}
-	plan := writePlan{needed: permissionWrite, keySelectors: []keySelector{selectFixedKey(uploadKey)}}
+	plan := writePlan{needed: permissionWrite.on(key), keySelectors: []keySelector{selectFixedKey(uploadKey)}}
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
 		return nil, err
@@ -172,7 +172,7 @@ func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, ke
 		return nil, nil, err
 	}
 	write, err := c.beginWrite(ctx, caller, bucket, writePlan{
-		needed: permissionWrite, keySelectors: []keySelector{selectFixedKey(getPartKey(uploadKey, number))},
+		needed: permissionWrite.on(key), keySelectors: []keySelector{selectFixedKey(getPartKey(uploadKey, number))},
 		readKeys: []string{uploadKey},
 	})
 	if err != nil {
@@ -208,7 +208,7 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 	if err != nil {
 		return err
 	}
-	result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite, selectFixedKey(uploadKey))
+	result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite.on(key), selectFixedKey(uploadKey))
 	if err != nil {
 		return err
 	}

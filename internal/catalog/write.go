@@ -127,6 +127,9 @@ func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, 
 
 // commitObject returns nil only if no DeleteBucket can miss the object.
 func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) error {
+	if w.caller.IsOverwrite != nil {
+		*w.caller.IsOverwrite = w.condition == nil && w.plain.HasFoundLiveRecord || w.condition != nil && w.conditional.HasFoundLiveRecord
+	}
 	guard := w.values[len(w.readKeys)].KeyVersion()
 	if err := w.commit(ctx, &guard, item); !errors.Is(err, quorum.ErrGuardOutdated) {
 		return err

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -25,21 +27,35 @@ func newKeyCommand() *cobra.Command {
 
 func newKeyCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "create NAME",
-		Short:   "Create an access key and print its secret, which is never shown again",
-		Example: "  plenum key create viewer --read tiles\n  plenum key create rig-3 --write tiles --read '*'",
-		Args:    cobra.ExactArgs(1),
+		Use:   "create NAME",
+		Short: "Create an access key and print its secret, which is never shown again",
+		Example: `  plenum key create viewer --read tiles
+  plenum key create rig-3 --allow get,list,put:tiles/rig-3/
+  plenum key create visitor --allow get:tiles/run-1/ --expires 30d`,
+		Args: cobra.ExactArgs(1),
 	}
 	var template admin.AccessKey
 	flags := command.Flags()
 	flags.StringSliceVar(&template.Read, "read", nil, "allow reading and listing `BUCKET`; * means all buckets")
 	flags.StringSliceVar(&template.Write, "write", nil, "allow reading, writing and deleting in `BUCKET`; * means all buckets")
+	flags.StringArrayVar(&template.Allow, "allow", nil,
+		"allow `ACTIONS:BUCKET[/PREFIX]`, where ACTIONS is a comma-separated list of get, list, put and delete")
+	var lifetime config.Duration
+	flags.Func("expires", "refuse the key after `DURATION`, such as 12h or 30d (default: never)", func(text string) error {
+		if err := lifetime.UnmarshalText([]byte(text)); err != nil || lifetime.Duration > 0 {
+			return err
+		}
+		return errors.New("expected a positive duration; omit the flag for a key that never expires")
+	})
 	flags.StringVar(&template.Consistency, "consistency", "quorum", "default for reads: quorum or available")
 	flags.BoolVar(&template.AllowAvailable, "allow-available", false,
 		"let requests select available mode, in which a node without a majority may not know of a revocation")
 	isJSON := flags.Bool("json", false, "print JSON")
 	return bindConfig(command, func(arguments []string, settings *config.Config) error {
 		template.Name = arguments[0]
+		if lifetime.Duration > 0 {
+			template.Expires = time.Now().Add(lifetime.Duration).Add(time.Second).Truncate(time.Second).UTC()
+		}
 		key, err := newAdminClient(settings).CreateAccessKey(command.Context(), template)
 		if err != nil {
 			return err
@@ -67,13 +83,28 @@ func newKeyListCommand() *cobra.Command {
 			return printJSON(command.OutOrStdout(), keys)
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED\tAVAILABLE")
+		fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED\tAVAILABLE\tEXPIRES\tALLOW")
 		for _, key := range keys {
-			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\t%t\n", key.ID, key.Name, strings.Join(key.Read, ","),
-				strings.Join(key.Write, ","), key.Consistency, key.Created.UTC().Format(time.RFC3339), key.AllowAvailable)
+			expires := "never"
+			if !key.Expires.IsZero() {
+				expires = key.Expires.UTC().Format(time.RFC3339)
+			}
+			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", key.ID, key.Name, joinRights(key.Read, ","), joinRights(key.Write, ","),
+				key.Consistency, key.Created.UTC().Format(time.RFC3339), key.AllowAvailable, expires, joinRights(key.Allow, " "))
 		}
 		return table.Flush()
 	})
+}
+
+// joinRights quotes each element that has separator or a character that is not printable.
+func joinRights(rights []string, separator string) string {
+	elements := make([]string, len(rights))
+	for index, right := range rights {
+		if elements[index] = strconv.Quote(right); elements[index] == `"`+right+`"` && !strings.Contains(right, separator) {
+			elements[index] = right
+		}
+	}
+	return strings.Join(elements, separator)
 }
 
 func newKeyRevokeCommand() *cobra.Command {

@@ -63,7 +63,7 @@ func TestErrorNamesKeyAndLineAndNoSecret(t *testing.T) {
 		":12: s3.listen: expected HOST:PORT":             minimalDocument + "[s3]\nlisten = '9000'\n",
 		":12: s3.listen: cannot decode":                  minimalDocument + "[s3]\nlisten = 9000\n",
 		":12: s3.drain_delay: ":                          minimalDocument + "[s3]\ndrain_delay = 2\n",
-		":12: s3.upload_expiry: expected a non-negative": minimalDocument + "[s3]\nupload_expiry = '7d'\n",
+		":12: s3.upload_expiry: expected a non-negative": minimalDocument + "[s3]\nupload_expiry = '7w'\n",
 		":12: s3.tls_key_file: requires":                 minimalDocument + "[s3]\ntls_key_file = 'key.pem'\n",
 		":12: s3.domain: expected a lower-case":          minimalDocument + "[s3]\ndomain = 'https://s3.lab'\n",
 		":12: storage.index_cache_size: expected a size": minimalDocument + "[storage]\nindex_cache_size = '1,5GiB'\n",

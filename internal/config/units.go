@@ -38,10 +38,18 @@ func (s Size) MarshalText() ([]byte, error) {
 // struct so that a bare TOML integer is not taken for nanoseconds.
 type Duration struct{ time.Duration }
 
+// daysPattern admits no count that overflows a time.Duration.
+var daysPattern = regexp.MustCompile(`^([0-9]{1,5})d$`)
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if match := daysPattern.FindSubmatch(text); match != nil {
+		dayCount, err := strconv.Atoi(string(match[1]))
+		d.Duration = time.Duration(dayCount) * 24 * time.Hour
+		return err
+	}
 	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
-		return fmt.Errorf(`expected a non-negative duration in ms, s, m or h, such as "30s", got %q`, text)
+		return fmt.Errorf(`expected a non-negative duration in ms, s, m, h or d, such as "30s", got %q`, text)
 	}
 	return nil
 }

@@ -187,12 +187,12 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, tra
 		TombstoneGrace:       settings.Repair.TombstoneGrace.Duration,
 	})
 	n.catalog = catalog.New(n.coordinator, catalog.Options{
-		RootAccessKeyID:  settings.Cluster.RootAccessKeyID,
-		RootSecret:       settings.Cluster.RootSecretAccessKey,
-		IsRootKeyCurrent: n.newSettingCheck(config.RootSecretKey),
-		UploadExpiry:     settings.S3.UploadExpiry.Duration,
-		Now:              now,
-		Logger:           n.logger,
+		RootKeys: []catalog.RootKey{
+			{ID: settings.Cluster.RootAccessKeyID, Secret: settings.Cluster.RootSecretAccessKey, IsCurrent: n.newSettingCheck(config.RootSecretKey)},
+		},
+		UploadExpiry: settings.S3.UploadExpiry.Duration,
+		Now:          now,
+		Logger:       n.logger,
 	})
 	n.admin = admin.NewServer(admin.Options{
 		Token:           settings.Cluster.AdminToken,

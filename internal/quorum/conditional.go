@@ -57,7 +57,7 @@ func (c *Coordinator) beginConditionalWrite(ctx context.Context, key string, rea
 	if err != nil {
 		return nil, err
 	}
-	w.current, w.Values = values[0], values[1:]
+	w.current, w.Values, w.HasFoundLiveRecord = values[0], values[1:], values[0].IsLive()
 	return w, nil
 }
 

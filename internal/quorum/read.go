@@ -35,6 +35,8 @@ type Value struct {
 	// isBelowFloor and highest are as in register.Observation, if the key had a proposal.
 	isBelowFloor bool
 	highest      record.Version
+	// isWinnerLive is set for a key with a proposal, whose entry may be only the local one.
+	isWinnerLive bool
 }
 
 // setFromTally replaces the local entry with the winner of t, unless isLocal says

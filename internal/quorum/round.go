@@ -148,7 +148,7 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 			value.hasAllEntries = voters == c.configuration.Members
 		}
 		if position < len(q.proposals) {
-			value.highest = t.Highest
+			value.highest, value.isWinnerLive = t.Highest, t.Winner != nil && t.Winner.IsLive()
 			value.isBelowFloor = isBelowFloor || q.proposals[position].Version.Time <= clockFloor
 			c.cluster.Local.ObserveClock(max(t.Highest.Time, clockFloor))
 		}

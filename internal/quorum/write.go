@@ -40,6 +40,8 @@ type pendingCommit struct {
 	// IsAbandoned, unless nil, reports whether the client has disconnected. Set it
 	// before the commit, which calls it from one goroutine at a time.
 	IsAbandoned func() bool
+	// HasFoundLiveRecord means that the first write key had a live record in the first query.
+	HasFoundLiveRecord bool
 
 	coordinator  *Coordinator
 	origin       replica.Origin
@@ -111,7 +113,7 @@ func (c *Coordinator) beginWrite(ctx context.Context, writeKeys, readKeys []stri
 	if err != nil {
 		return nil, err
 	}
-	w.Values = values[len(writeKeys):]
+	w.Values, w.HasFoundLiveRecord = values[len(writeKeys):], len(writeKeys) > 0 && values[0].isWinnerLive
 	return w, nil
 }
 

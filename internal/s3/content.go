@@ -156,7 +156,7 @@ func (x *exchange) readBody(action catalog.Action, maxBytes int64) ([]byte, erro
 
 // readDocument authorizes action, and only then reserves memory for c and reads it.
 func (x *exchange) readDocument(c *content, action catalog.Action) ([]byte, error) {
-	err := x.catalog.Authorize(x.ctx, &x.caller, x.bucket, action)
+	err := x.catalog.Authorize(x.ctx, &x.caller, x.bucket, x.key, action)
 	if err != nil && (x.operation != operationCreateBucket || !errors.Is(err, catalog.ErrNoSuchBucket)) {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (o *deletedObject) parseDelete() (parsed catalog.ConditionalDelete, err err
 
 func (x *exchange) deleteObjects() error {
 	var request deleteRequest
-	if err := x.readXML(catalog.ActionWrite, maxListXMLBytes, &request); err != nil {
+	if err := x.readXML(catalog.ActionDelete, maxListXMLBytes, &request); err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {
@@ -57,6 +57,9 @@ func (x *exchange) deleteObjects() error {
 			return err
 		}
 		parsed, err := object.parseDelete()
+		if err == nil {
+			err = x.catalog.CheckDeleteRight(x.ctx, &x.caller, x.bucket, object.Key)
+		}
 		if err == nil {
 			deletes = append(deletes, parsed)
 		}

@@ -51,7 +51,7 @@ func (list *oneOrMany[T]) UnmarshalJSON(data []byte) error {
 type policyStatement map[string]json.RawMessage
 
 // parsePolicy accepts only a policy whose whole meaning is that everyone may
-// read, or list, all of bucket, optionally in available mode.
+// read or list bucket, or prefixes in it, optionally in available mode.
 func parsePolicy(document []byte, bucket string) (*catalog.Policy, error) {
 	var elements map[string]json.RawMessage
 	if err := json.Unmarshal(document, &elements); err != nil {
@@ -75,16 +75,16 @@ func parsePolicy(document []byte, bucket string) (*catalog.Policy, error) {
 	return policy, nil
 }
 
+func refusePolicyElement(element, value, bucketARN string) error {
+	return codeNotImplemented.newError(`the policy has the %s %.200s; a policy can only allow the principal "*" `+
+		`s3:GetObject on %s/* or %[3]s/PREFIX*, s3:ListBucket on %[3]s with an optional condition on s3:prefix, `+
+		`and plenum:ReadAvailable on either`, element, value, bucketARN)
+}
+
 func applyStatement(policy *catalog.Policy, statement policyStatement, bucketARN string) error {
-	objectsARN := bucketARN + "/*"
-	refuse := func(element, value string) error {
-		return codeNotImplemented.newError(`the policy has the %s %.200s; a policy can only allow the principal "*" `+
-			`s3:GetObject on %s, s3:ListBucket on %s and plenum:ReadAvailable on either`,
-			element, value, objectsARN, bucketARN)
-	}
 	for name := range statement {
-		if !slices.Contains([]string{"Sid", "Effect", "Principal", "Action", "Resource"}, name) {
-			return refuse("element", name)
+		if !slices.Contains([]string{"Sid", "Effect", "Principal", "Action", "Resource", "Condition"}, name) {
+			return refusePolicyElement("element", name, bucketARN)
 		}
 	}
 	var effect string
@@ -94,39 +94,89 @@ func applyStatement(policy *catalog.Policy, statement policyStatement, bucketARN
 		return codeMalformedPolicy.newError("each statement must have Effect, Principal, Action and Resource")
 	}
 	if effect != "Allow" {
-		return refuse("effect", effect)
+		return refusePolicyElement("effect", effect, bucketARN)
 	}
 	if !isEveryone(statement["Principal"]) {
-		return refuse("principal", string(statement["Principal"]))
+		return refusePolicyElement("principal", string(statement["Principal"]), bucketARN)
 	}
-	for _, resource := range resources {
-		if resource != bucketARN && resource != objectsARN {
-			return refuse("resource", resource)
-		}
+	objectPrefixes, listPrefixes, err := parseResources(resources, statement["Condition"], bucketARN)
+	if err != nil {
+		return err
 	}
 	for _, action := range actions {
-		requiredARN := bucketARN
+		prefixes, requiredARN := listPrefixes, bucketARN
 		switch strings.ToLower(action) {
 		case "s3:getobject":
-			policy.PublicRead, requiredARN = true, objectsARN
+			grantPrefixes(&policy.PublicRead, &policy.ReadPrefixes, objectPrefixes)
+			fallthrough
 		case "s3:getobjectversion":
-			requiredARN = objectsARN
+			prefixes, requiredARN = objectPrefixes, bucketARN+"/*"
 		case "s3:listbucket":
-			policy.PublicList = true
+			grantPrefixes(&policy.PublicList, &policy.ListPrefixes, prefixes)
 		case "s3:getbucketlocation":
 		case "plenum:readavailable":
-			policy.AllowsAvailable = true
-			if slices.Contains(resources, objectsARN) {
-				requiredARN = objectsARN
-			}
+			prefixes = slices.Concat(objectPrefixes, listPrefixes)
+			grantPrefixes(&policy.AllowsAvailable, &policy.AvailablePrefixes, prefixes)
 		default:
-			return refuse("action", action)
+			return refusePolicyElement("action", action, bucketARN)
 		}
-		if !slices.Contains(resources, requiredARN) {
+		if len(prefixes) == 0 {
 			return codeMalformedPolicy.newError("the action %s requires the resource %s in its statement", action, requiredARN)
 		}
 	}
 	return nil
+}
+
+// parseResources returns the prefixes that a statement covers for reads and for listings. condition may be nil.
+func parseResources(resources []string, condition json.RawMessage, bucketARN string) (objectPrefixes, listPrefixes []string, err error) {
+	conditionPrefixes, isValid := parsePrefixCondition(condition)
+	for _, resource := range resources {
+		pattern, isObject := strings.CutPrefix(resource, bucketARN+"/")
+		switch prefix, hasWildcard := strings.CutSuffix(pattern, "*"); {
+		case !isValid || isObject && condition != nil:
+			return nil, nil, refusePolicyElement("condition", string(condition), bucketARN)
+		case resource == bucketARN:
+			listPrefixes = conditionPrefixes
+		case isObject && hasWildcard && isLiteralPrefix(prefix):
+			objectPrefixes = append(objectPrefixes, prefix)
+		default:
+			return nil, nil, refusePolicyElement("resource", resource, bucketARN)
+		}
+	}
+	return objectPrefixes, listPrefixes, nil
+}
+
+// parsePrefixCondition accepts one StringLike or StringEquals on s3:prefix. A listing of a
+// prefix shows every key under it, so allowing the longer prefixes too reveals nothing more.
+func parsePrefixCondition(condition json.RawMessage) (prefixes []string, isValid bool) {
+	if condition == nil {
+		return []string{""}, true
+	}
+	var operators map[string]map[string]oneOrMany[string]
+	if json.Unmarshal(condition, &operators) != nil || len(operators) != 1 || len(operators["StringLike"])+len(operators["StringEquals"]) != 1 {
+		return nil, false
+	}
+	prefixes = operators["StringEquals"]["s3:prefix"]
+	for _, pattern := range operators["StringLike"]["s3:prefix"] {
+		prefixes = append(prefixes, strings.TrimSuffix(pattern, "*"))
+	}
+	return prefixes, len(prefixes) > 0 && !slices.ContainsFunc(prefixes, func(prefix string) bool { return !isLiteralPrefix(prefix) })
+}
+
+// isLiteralPrefix reports whether prefix has no wildcard and no policy variable.
+func isLiteralPrefix(prefix string) bool {
+	return len(prefix) <= maxKeyBytes && !strings.ContainsAny(prefix, "*?") && !strings.Contains(prefix, "${")
+}
+
+// grantPrefixes adds prefixes to granted, and sets isWhole for the empty one.
+func grantPrefixes(isWhole *bool, granted *[]string, prefixes []string) {
+	for _, prefix := range prefixes {
+		if prefix == "" {
+			*isWhole = true
+		} else if !slices.Contains(*granted, prefix) {
+			*granted = append(*granted, prefix)
+		}
+	}
 }
 
 // isEveryone accepts "*", {"AWS": "*"} and {"AWS": ["*"]}.

@@ -89,7 +89,8 @@ func startProcess(n *Node) (*process, error) {
 		CollectInterval: 200 * time.Millisecond, TakeoverDelay: time.Second, ScrubInterval: 20 * time.Second,
 	}, c.options.ConfigureRepair))
 	p.catalog = catalog.New(p.coordinator, configure(catalog.Options{
-		RootAccessKeyID: RootAccessKeyID, RootSecret: RootSecret, Now: n.getTime, Random: n.newRandom("catalog"), Logger: logger,
+		RootKeys: []catalog.RootKey{{ID: RootAccessKeyID, Secret: RootSecret}},
+		Now:      n.getTime, Random: n.newRandom("catalog"), Logger: logger,
 	}, c.options.ConfigureCatalog))
 	return p, nil
 }
