@@ -124,7 +124,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 	seedTime := time.Since(started)
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	s.stop(errClosed) // Close then skips its flush, as after kill -9.
+	s.lifecycle.Stop(errClosed) // Close then skips its flush, as after kill -9.
 	require.NoError(b, s.Close())
 	started = time.Now()
 	s = openBenchmarkStore(b, options)

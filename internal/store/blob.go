@@ -12,6 +12,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 // The name of a blob file is its ID and one of these suffixes. A damaged file is
@@ -75,7 +76,7 @@ func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBa
 		return err
 	}
 	d := state.directory
-	size, err := s.getFileSize(s.getBlobPath(d, id, partialSuffix))
+	size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, partialSuffix))
 	switch {
 	case s.skipFailedDisk(d, err) != nil:
 		return err
@@ -168,7 +169,7 @@ func (s *Store) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuff
 	} else if isGone {
 		return fmt.Errorf("blob %s has no file to rename: %w", id, replica.ErrGone)
 	}
-	if err := s.retryTransient(directory.Sync); err != nil {
+	if err := s.directory.RetryTransient(directory.Sync); err != nil {
 		// The cause is text only: whatever it is, the new name must not be used.
 		return s.handleBlobSyncError(d, fmt.Errorf("sync %s: %s", d.path, err.Error()))
 	}

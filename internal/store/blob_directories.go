@@ -13,6 +13,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 // ampleBlobBytes holds the largest blob of an S3 request, 5 GiB, with its checksums.
@@ -37,12 +38,12 @@ func (s *Store) listBlobDirectories(id record.BlobID) (directories []blobDirecto
 	for _, disk := range s.bodies.ListDisks(id[:]) {
 		directories = append(directories, blobDirectory{s.fs.PathJoin(disk.Path, bodies.BlobsName), disk})
 	}
-	return append(directories, blobDirectory{path: s.getPath(blobsName)})
+	return append(directories, blobDirectory{path: s.directory.GetPath(blobsName)})
 }
 
 // skipFailedDisk returns err, or nil after failing the body disk of d because of it.
 func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
-	if err == nil || !d.isOnBodyDisk() || bodies.IsTransient(err) || s.Err() != nil {
+	if err == nil || !d.isOnBodyDisk() || filesystem.IsTransient(err) || s.Err() != nil {
 		return err
 	}
 	s.bodies.ReportError(d.disk, err)
@@ -52,7 +53,7 @@ func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
 // findBlobFile returns the first directory with the complete file of a blob and its size, or the size -1.
 func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 	for _, d := range s.listBlobDirectories(id) {
-		size, err := s.getFileSize(s.getBlobPath(d, id, completeSuffix))
+		size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, completeSuffix))
 		if err == nil && size >= 0 {
 			return d, size, nil
 		} else if err := s.skipFailedDisk(d, err); err != nil {
@@ -82,10 +83,10 @@ func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
 func (s *Store) removeBlobFiles(id record.BlobID, suffix string) error {
 	for _, d := range s.listBlobDirectories(id) {
 		path := s.getBlobPath(d, id, suffix)
-		size, err := s.getFileSize(path)
+		size, err := filesystem.GetFileSize(s.fs, path)
 		if err == nil && size >= 0 {
 			s.blobs.totalBytes.Add(-size)
-			err = s.removeFile(path)
+			err = filesystem.RemoveFile(s.fs, path)
 		}
 		if err := s.skipFailedDisk(d, err); err != nil {
 			return err
@@ -118,7 +119,7 @@ func (s *Store) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDir
 			if err := s.prepareBlobDirectory(d); err == nil {
 				return d, nil
 			} else if s.skipFailedDisk(d, err) != nil {
-				return d, s.handleWriteError(err)
+				return d, s.directory.HandleWriteError(err)
 			}
 		}
 	}
@@ -133,13 +134,13 @@ func (s *Store) prepareBlobDirectory(d blobDirectory) error {
 		return err
 	}
 	// Another writer or a killed process may have created the directory and not synced it.
-	return bodies.SyncDirectory(s.options.FS, d.disk.Path)
+	return filesystem.SyncDirectory(s.options.FS, d.disk.Path)
 }
 
 // writeInBlobDirectory runs write, which is no sync, and converts its error.
 func (s *Store) writeInBlobDirectory(d blobDirectory, write func() error) error {
 	if !d.isOnBodyDisk() {
-		return s.handleWriteError(s.writeWithSpare(write))
+		return s.directory.HandleWriteError(s.directory.WriteWithSpare(write))
 	}
 	if err := write(); err != nil {
 		return s.handleBodyDiskError(d, err)
@@ -154,10 +155,10 @@ func (s *Store) handleBlobSyncError(d blobDirectory, err error) error {
 		return nil
 	case d.isOnBodyDisk():
 		return s.handleBodyDiskError(d, err)
-	case bodies.IsTransient(err):
-		return s.handleWriteError(err)
+	case filesystem.IsTransient(err):
+		return s.directory.HandleWriteError(err)
 	default:
-		return s.fail(err)
+		return s.lifecycle.Fail(err)
 	}
 }
 
@@ -165,8 +166,8 @@ func (s *Store) handleBlobSyncError(d blobDirectory, err error) error {
 func (s *Store) handleBodyDiskError(d blobDirectory, err error) error {
 	switch {
 	case s.skipFailedDisk(d, err) != nil:
-		return s.handleWriteError(err)
-	case bodies.IsNoSpace(err):
+		return s.directory.HandleWriteError(err)
+	case filesystem.IsNoSpace(err):
 		return fmt.Errorf("%w: %w", replica.ErrDiskFull, err)
 	default:
 		return fmt.Errorf("%w: %w", replica.ErrGone, err)
@@ -198,7 +199,7 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 				return err
 			}
 		}
-		s.counters.jobs.fileCheck.recordProgress()
+		s.counters.jobs.fileCheck.RecordProgress()
 		start = keys[len(keys)-1] + "\x00"
 	}
 }

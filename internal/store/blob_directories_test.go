@@ -13,6 +13,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/datadir"
 )
 
 // applyScans writes records of one blob each, and returns them by the top directory of that blob.
@@ -128,7 +129,7 @@ func (f nearlyFullFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if path != f.path {
 		return usage, nil
 	}
-	usage.AvailBytes = maxDefaultReserve + f.availableBytes
+	usage.AvailBytes = datadir.MaxDefaultReserve + f.availableBytes
 	names, _ := f.List(f.PathJoin(path, bodies.BlobsName))
 	for _, name := range names {
 		if info, err := f.Stat(f.PathJoin(path, bodies.BlobsName, name)); err == nil {

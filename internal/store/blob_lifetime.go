@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"plenum/internal/record"
+	"plenum/internal/store/filesystem"
 )
 
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
@@ -124,7 +125,7 @@ func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation fu
 	blobs := []record.Blob{{ID: id}}
 	s.blobs.update(blobs, func(found *blobState) { state, found.users = found, found.users+1 })
 	defer s.blobs.update(blobs, func(found *blobState) { found.users-- })
-	if err := s.acquire(ctx, state.lock); err != nil {
+	if err := s.lifecycle.Acquire(ctx, state.lock); err != nil {
 		return err
 	}
 	defer func() { <-state.lock }()
@@ -176,7 +177,7 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 	}
 	idleTime := time.Since(before.lastUse)
 	expired := idleTime >= s.options.NewBlobGrace || before.released && idleTime >= s.options.ReleasedBlobGrace
-	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.isDiskFull() {
+	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.directory.IsFull() {
 		state.writtenBytes = 0
 		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
 			return 0, false, err
@@ -226,11 +227,11 @@ func (s *Store) listBlobFiles(ctx context.Context, d blobDirectory, found *blobF
 		if err != nil || len(decoded) != len(record.BlobID{}) {
 			continue
 		}
-		size, err := s.getFileSize(s.fs.PathJoin(d.path, name))
+		size, err := filesystem.GetFileSize(s.fs, s.fs.PathJoin(d.path, name))
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
 		}
-		s.counters.jobs.fileCheck.recordProgress()
+		s.counters.jobs.fileCheck.RecordProgress()
 		found.totalBytes += max(size, 0)
 		if hasSuffix {
 			found.others = append(found.others, record.Blob{ID: record.BlobID(decoded)})

@@ -202,19 +202,19 @@ func BenchmarkRetention(b *testing.B) {
 	const rigCount, acquisitionsPerDisk, maxDiskBytes = 8, 50, 64 << 30
 	directory := b.TempDir()
 	s := openTileStore(b, Options{Directory: directory})
-	empty := s.measureSpace()
-	if empty.totalBytes > maxDiskBytes {
-		b.Skipf("the file system of TMPDIR has %d bytes; expected at most %d", empty.totalBytes, maxDiskBytes)
+	empty := s.directory.MeasureSpace()
+	if empty.TotalBytes > maxDiskBytes {
+		b.Skipf("the file system of TMPDIR has %d bytes; expected at most %d", empty.TotalBytes, maxDiskBytes)
 	}
 	r := &retention{
 		b: b, store: s, limiter: rate.NewLimiter(rate.Inf, record.MaxBodySize),
-		acquisitionBytes: empty.totalBytes / acquisitionsPerDisk, finished: make(chan []string, 100*acquisitionsPerDisk),
+		acquisitionBytes: empty.TotalBytes / acquisitionsPerDisk, finished: make(chan []string, 100*acquisitionsPerDisk),
 	}
 	var rigs errgroup.Group
 	for rig := range rigCount {
 		rigs.Go(func() error { return r.runRig(rig) })
 	}
-	maxLiveBytes := empty.freeBytes - empty.totalBytes*15/100
+	maxLiveBytes := empty.FreeBytes - empty.TotalBytes*15/100
 	r.deleteUntil(maxLiveBytes, func() bool { return r.storedBytes.Load() > maxLiveBytes*95/100 })
 	r.limiter.SetLimit(rate.Limit(*retentionRate))
 	r.deleteUntil(maxLiveBytes, func() bool { return r.storedBytes.Load() > maxLiveBytes })
@@ -234,7 +234,7 @@ func BenchmarkRetention(b *testing.B) {
 		r.deleteOldest()
 	}
 	getDeadBytes := func() int64 {
-		return empty.freeBytes - s.measureSpace().freeBytes - s.contents.Load().totals.liveBytes
+		return empty.FreeBytes - s.directory.MeasureSpace().FreeBytes - s.contents.Load().totals.liveBytes
 	}
 	deleted, deadBytes := time.Now(), getDeadBytes()
 	for getDeadBytes() > deadBytes/20 && time.Since(deleted) < time.Minute {

@@ -18,6 +18,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 // restoreDirectory replaces a directory with its state in source, or with an empty one.
@@ -28,7 +29,7 @@ func (h *harness) restoreDirectory(source vfs.FS, path string) {
 		_, err := vfs.Clone(source, h.disk, path, path, vfs.CloneSync)
 		require.NoError(h.t, err)
 	}
-	require.NoError(h.t, bodies.SyncDirectory(h.disk, "/"))
+	require.NoError(h.t, filesystem.SyncDirectory(h.disk, "/"))
 }
 
 func (h *harness) requireStates(expected ...replica.DiskState) {
@@ -355,7 +356,7 @@ func TestDisksCanBeAddedMovedAndRemoved(t *testing.T) {
 		require.ErrorIs(t, err, fs.ErrNotExist)
 		h.restoreDirectory(nil, "/b")
 		restartWith("/a", "/b")
-		require.Len(t, h.listBodyFiles(h.getPath(bodiesName)), 2)
+		require.Len(t, h.listBodyFiles(h.directory.GetPath(bodiesName)), 2)
 		require.NoError(t, h.disk.Rename("/a", "/c"))
 		restartWith("/b", "/c")
 		h.requireDamaged(nil, items)

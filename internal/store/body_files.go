@@ -6,13 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
+	"plenum/internal/store/filesystem"
 )
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
@@ -29,14 +30,18 @@ func (s *Store) createFileSets() {
 	diskCount := max(1, len(o.BodyDirectories))
 	writersPerDisk := min(maxWritersPerDisk, max(1, o.MaxOpenFiles/8/diskCount))
 	s.files = filecache.New(o.FS, o.MaxOpenFiles/2-diskCount*writersPerDisk-len(o.BodyDirectories))
+	s.directory = datadir.New(datadir.Options{
+		FS: o.FS, Path: o.Directory, Logger: o.Logger, Readers: s.files, ReserveBytes: o.ReserveBytes, IsReadOnly: s.offline,
+	}, s.lifecycle)
+	s.fs = s.directory.FS
 	files := o.FS
 	if s.offline {
-		files = sharedLockFS{files}
+		files = filesystem.SharedLockFS{FS: files}
 	}
 	s.bodies = bodies.New(bodies.Options{
 		FS: files, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
-		DefaultDirectory: s.getPath(bodiesName), Directories: o.BodyDirectories,
-		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.getReserveBytes,
+		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
+		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
 	})
 }
 
@@ -147,7 +152,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 			continue
 		}
 		item.computeChecksums()
-		if item.BodySize() <= s.options.MaxLogBodyBytes || batch == nil && s.isDiskFull() {
+		if item.BodySize() <= s.options.MaxLogBodyBytes || batch == nil && s.directory.IsFull() {
 			continue
 		}
 		if batch == nil {
@@ -160,7 +165,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 	}
 	switch err := s.bodies.Write(ctx, batch); {
 	case errors.Is(err, bodies.ErrNoDisk):
-		return batch, s.fail(err)
+		return batch, s.lifecycle.Fail(err)
 	case errors.Is(err, bodies.ErrOverloaded):
 		return batch, fmt.Errorf("%w: %w", replica.ErrOverloaded, err)
 	default:
@@ -190,7 +195,7 @@ func (r bodyReader) ReadAt(data []byte, offset int64) (int, error) {
 // mountBodyDisks runs after the replay. The records in truncated files get their marks later,
 // from markTruncatedBodies.
 func (s *Store) mountBodyDisks() (truncations []bodies.Truncation, err error) {
-	data, err := s.readFile(bodyDisksName)
+	data, err := s.directory.ReadFile(bodyDisksName)
 	if err == nil {
 		err = json.Unmarshal(data, &s.savedMounts)
 	}
@@ -201,7 +206,7 @@ func (s *Store) mountBodyDisks() (truncations []bodies.Truncation, err error) {
 	if truncations, err = s.bodies.Mount(owner, s.savedMounts); err != nil || s.offline {
 		return truncations, err
 	}
-	s.logFailure("saving "+bodyDisksName, s.saveMounts()) // The next check tries again.
+	s.lifecycle.LogFailure("saving "+bodyDisksName, s.saveMounts()) // The next check tries again.
 	return truncations, nil
 }
 
@@ -210,7 +215,7 @@ func (s *Store) saveMounts() error {
 	if slices.Equal(mounts, s.savedMounts) {
 		return nil
 	}
-	err := s.writeFile(bodyDisksName, func(file io.Writer) error { return json.NewEncoder(file).Encode(mounts) })
+	err := s.directory.WriteFile(bodyDisksName, filesystem.EncodeJSON(mounts))
 	if err == nil {
 		s.savedMounts = mounts
 	}
@@ -219,15 +224,15 @@ func (s *Store) saveMounts() error {
 
 // runBodyDiskChecks is apart from runFileChecks, so that a body disk that hangs delays nothing else.
 func (s *Store) runBodyDiskChecks() {
-	for s.sleep(s.running, s.options.CheckInterval) == nil {
-		s.logFailure("body disk check", s.counters.jobs.bodyDiskCheck.runStep(s.checkBodyDisks))
+	for s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
+		s.lifecycle.LogFailure("body disk check", s.counters.jobs.bodyDiskCheck.RunStep(s.checkBodyDisks))
 	}
 }
 
 func (s *Store) checkBodyDisks() error {
-	truncations, err := s.bodies.Check(s.counters.jobs.bodyDiskCheck.recordProgress)
+	truncations, err := s.bodies.Check(s.counters.jobs.bodyDiskCheck.RecordProgress)
 	if errors.Is(err, bodies.ErrNoDisk) {
-		return s.fail(err)
+		return s.lifecycle.Fail(err)
 	}
 	return errors.Join(err, s.saveMounts(), s.markTruncatedBodies(truncations))
 }

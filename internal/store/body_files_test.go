@@ -37,7 +37,7 @@ func (h *harness) getBodyPath(location replica.Location) string {
 	if !bodies.IsFileID(location.File) {
 		return h.getSegmentPath(location.File)
 	}
-	directory := h.getPath(bodiesName)
+	directory := h.directory.GetPath(bodiesName)
 	for _, mount := range h.bodies.ListMounts() {
 		if uint64(mount.DiskNumber) == location.File>>32 {
 			directory = mount.Path
@@ -62,7 +62,7 @@ func (h *harness) listBodyFiles(directories ...string) (paths []string) {
 // countDeadBytes returns how many bytes of the body files are neither zero nor in a current body.
 func (h *harness) countDeadBytes() (count int) {
 	files := map[string][]byte{}
-	for _, path := range h.listBodyFiles(append([]string{h.getPath(bodiesName)}, h.options.BodyDirectories...)...) {
+	for _, path := range h.listBodyFiles(append([]string{h.directory.GetPath(bodiesName)}, h.options.BodyDirectories...)...) {
 		files[path] = h.readFile(path)
 	}
 	require.NoError(h.t, h.index.scanEntries("", func(e *entry) error {
@@ -113,7 +113,7 @@ func TestLargeBodiesAreSpreadOverDisksAndSmallOnesStayInTheLog(t *testing.T) {
 			require.Equal(t, replica.DiskOK, disk.State)
 			require.EqualValues(t, 10*2*bodies.Alignment, disk.UsedBytes)
 		}
-		require.Empty(t, h.listBodyFiles(h.getPath(bodiesName)))
+		require.Empty(t, h.listBodyFiles(h.directory.GetPath(bodiesName)))
 		h.crash()
 		h.requireStored(append(items, small)...)
 	})
@@ -249,7 +249,7 @@ func TestStopWhileTheEndOfAReclaimAwaitsTheCommitter(t *testing.T) {
 		resumeSecond := h.blockOperations(isLogSync)
 		resumeFirst()
 		synctest.Wait()
-		h.stop(errClosed)
+		h.lifecycle.Stop(errClosed)
 		synctest.Wait()
 		resumeSecond()
 		h.restart()
@@ -322,7 +322,7 @@ func TestStartReclaimsOnlyFilesThatChanged(t *testing.T) {
 		require.NoError(t, h.Flush(background))
 		h.apply(makeTombstone(items[0].Key, 100))
 		h.crash()
-		require.Len(t, h.listBodyFiles(h.getPath(bodiesName)), 10)
+		require.Len(t, h.listBodyFiles(h.directory.GetPath(bodiesName)), 10)
 		require.Len(t, h.bodies.ListCandidates(true, nil), 1)
 		h.requireNoDeadBodies()
 	})

@@ -29,10 +29,10 @@ type reclaimQueue struct {
 // runBodyReclaims frees the dead ranges of body files until the store stops.
 func (s *Store) runBodyReclaims() {
 	var queue reclaimQueue
-	for s.sleep(s.running, s.options.CompactionInterval/reclaimsPerCompaction) == nil {
-		if err := s.counters.jobs.bodyReclaim.runStep(func() error { return s.advanceReclaims(&queue) }); err != nil {
-			s.logFailure("reclaiming body files", err)
-			_ = s.sleep(s.running, s.options.CompactionInterval)
+	for s.lifecycle.Sleep(s.running, s.options.CompactionInterval/reclaimsPerCompaction) == nil {
+		if err := s.counters.jobs.bodyReclaim.RunStep(func() error { return s.advanceReclaims(&queue) }); err != nil {
+			s.lifecycle.LogFailure("reclaiming body files", err)
+			_ = s.lifecycle.Sleep(s.running, s.options.CompactionInterval)
 		}
 	}
 }
@@ -46,7 +46,7 @@ func (s *Store) advanceReclaims(queue *reclaimQueue) error {
 		queue.dueTimes = append(queue.dueTimes, time.Now().Add(s.options.ReleasedBodyGrace))
 	}
 	count := slices.IndexFunc(queue.dueTimes, time.Now().Before)
-	if count < 0 || s.isDiskFull() || s.bodies.IsReclaimUrgent() {
+	if count < 0 || s.directory.IsFull() || s.bodies.IsReclaimUrgent() {
 		count = len(queue.candidates)
 	}
 	due := slices.Clone(queue.candidates[:count]) // Their commit may outlast the call.
@@ -110,7 +110,7 @@ func (s *Store) findReclaimCandidates(ctx context.Context, queued []*bodies.Cand
 			return nil, err
 		}
 		holeCount += 1 + c.GetHoleCount()
-		s.counters.jobs.bodyReclaim.recordProgress()
+		s.counters.jobs.bodyReclaim.RecordProgress()
 	}
 	return candidates, nil
 }
@@ -122,9 +122,9 @@ func (s *Store) reclaimFiles(ctx context.Context, candidates []*bodies.Candidate
 		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
 			return err
 		}
-		err := s.retryTransient(func() error { return s.bodies.Reclaim(c) })
+		err := s.directory.RetryTransient(func() error { return s.bodies.Reclaim(c) })
 		if err == nil {
-			s.counters.jobs.bodyReclaim.recordProgress()
+			s.counters.jobs.bodyReclaim.RecordProgress()
 		}
 		failure = cmp.Or(failure, err)
 	}

@@ -7,13 +7,15 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"plenum/internal/store/filesystem"
 )
 
 // runFileChecks looks for lost files until the store stops. Open does not wait
 // for it: like any damage, a loss that it has not found yet fails the read.
 func (s *Store) runFileChecks() {
-	for running := true; running; running = s.sleep(s.running, s.options.CheckInterval) == nil {
-		s.logFailure("file check", s.counters.jobs.fileCheck.runStep(func() error {
+	for running := true; running; running = s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
+		s.lifecycle.LogFailure("file check", s.counters.jobs.fileCheck.RunStep(func() error {
 			return errors.Join(s.checkBlobs(s.running), s.checkSegments(s.running))
 		}))
 	}
@@ -26,11 +28,11 @@ func (s *Store) checkSegments(ctx context.Context) error {
 		var seal bool
 		position := s.contents.Load().position
 		for _, g := range s.segments.list() {
-			size, err := s.getFileSize(s.getSegmentPath(g.number))
+			size, err := filesystem.GetFileSize(s.fs, s.getSegmentPath(g.number))
 			if err != nil {
 				return err
 			}
-			s.counters.jobs.fileCheck.recordProgress()
+			s.counters.jobs.fileCheck.RecordProgress()
 			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
 				continue
 			}

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
-	"syscall"
 
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 const (
@@ -21,9 +20,8 @@ const (
 )
 
 var (
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	errChecksum = errors.New("checksum mismatch")
-	errRange    = errors.New("range is outside the content")
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errRange   = errors.New("range is outside the content")
 )
 
 // extent is a stored body or blob chunk: size contiguous bytes, then one CRC-32C
@@ -78,7 +76,7 @@ func (x extent) read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]
 	}
 	for index := firstBlock; index < endBlock; index++ {
 		if checksumBlock(x.seed, index, data[index*blockSize-start:]) != binary.LittleEndian.Uint32(checksums[index*checksumSize:]) {
-			return nil, fmt.Errorf("block at offset %d: %w", x.offset+index*blockSize, errChecksum)
+			return nil, fmt.Errorf("block at offset %d: %w", x.offset+index*blockSize, filesystem.ErrChecksum)
 		}
 	}
 	return data[offset-start:][:length:length], nil
@@ -93,16 +91,7 @@ func growBuffer(buffer *[]byte, size int64) []byte {
 
 // isDamage tells lost content from other read errors, such as a lack of file
 // descriptors.
-func isDamage(err error) bool {
-	for _, cause := range []error{
-		errChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG, bodies.ErrLost,
-	} {
-		if errors.Is(err, cause) {
-			return true
-		}
-	}
-	return false
-}
+func isDamage(err error) bool { return filesystem.IsDamage(err) || errors.Is(err, bodies.ErrLost) }
 
 func checkRange(offset, length, size int64) error {
 	if offset < 0 || length < 0 || length > size || offset > size-length {

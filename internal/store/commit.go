@@ -11,7 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
+	"plenum/internal/store/lifecycle"
 )
 
 const (
@@ -143,7 +144,7 @@ func (s *Store) enqueue(request *commitRequest) error {
 		return fmt.Errorf("commit queue has %d requests: %w", len(list.requests), replica.ErrOverloaded)
 	}
 	list.requests, list.cost = append(list.requests, request), list.cost+request.cost
-	notify(q.ready)
+	lifecycle.Notify(q.ready)
 	return nil
 }
 
@@ -169,13 +170,13 @@ func (q *commitQueue) takeGroup() []*commitRequest {
 
 func (s *Store) runCommitter() {
 	for stopped := false; !stopped; {
-		stopped = waitFor(s.running, s, s.queue.ready) != nil
+		stopped = lifecycle.WaitFor(s.running, s.lifecycle, s.queue.ready) != nil
 		for group := s.queue.takeGroup(); len(group) > 0; group = s.queue.takeGroup() {
 			err := s.Err()
 			if err == nil {
-				s.counters.jobs.commit.beginStep()
+				s.counters.jobs.commit.BeginStep()
 				err = s.commitGroup(group)
-				s.counters.jobs.commit.endStep(nil) // The callers receive the error.
+				s.counters.jobs.commit.EndStep(nil) // The callers receive the error.
 			}
 			for _, request := range group {
 				request.complete(err)
@@ -186,7 +187,7 @@ func (s *Store) runCommitter() {
 
 func (s *Store) commitGroup(group []*commitRequest) error {
 	if err := s.rotateSegment(group); err != nil {
-		return s.fail(err)
+		return s.lifecycle.Fail(err)
 	}
 	t := s.beginTransaction()
 	defer t.finish()
@@ -210,12 +211,12 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		s.markContinuation(&t.frame)
 		s.segments.countDecisions(&t.frame)
 		if err := s.publish(&t.frame, position); err != nil {
-			return s.fail(err)
+			return s.lifecycle.Fail(err)
 		}
 	}
 	for _, operation := range t.afterPublish {
 		if err := operation(); err != nil {
-			return s.fail(err)
+			return s.lifecycle.Fail(err)
 		}
 	}
 	return nil
@@ -247,25 +248,25 @@ func (s *Store) rotateSegment(group []*commitRequest) error {
 func (s *Store) appendFrame(data []byte) error {
 	c := &s.committer
 	if c.file == nil {
-		err := s.writeWithSpare(func() (err error) {
+		err := s.directory.WriteWithSpare(func() (err error) {
 			c.file, err = s.fs.Create(s.getSegmentPath(c.segment), vfs.WriteCategoryUnspecified)
 			return err
 		})
 		if err != nil {
-			return s.handleWriteError(err)
+			return s.directory.HandleWriteError(err)
 		}
-		if err := s.syncDirectory(s.getPath(segmentsName)); err != nil {
-			return s.fail(err)
+		if err := filesystem.SyncDirectory(s.fs, s.directory.GetPath(segmentsName)); err != nil {
+			return s.lifecycle.Fail(err)
 		}
 	}
 	started := time.Now()
-	err := s.retryTransient(func() error {
+	err := s.directory.RetryTransient(func() error {
 		if err := s.writeFrame(data); err != nil {
 			return err
 		}
 		err := c.file.SyncData()
-		if err != nil && !bodies.IsTransient(err) {
-			return s.fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
+		if err != nil && !filesystem.IsTransient(err) {
+			return s.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
 		}
 		return err
 	})
@@ -283,15 +284,15 @@ func (s *Store) appendFrame(data []byte) error {
 // some for the next frames, before another program uses it.
 func (s *Store) writeFrame(data []byte) error {
 	c, attemptCount := &s.committer, 0
-	err := s.writeWithSpare(func() error {
+	err := s.directory.WriteWithSpare(func() error {
 		attemptCount++
 		_, err := c.file.WriteAt(data, c.offset)
 		return err
 	})
 	if err == nil && attemptCount > 1 {
-		_ = c.file.Preallocate(c.offset+int64(len(data)), s.getSpareFileBytes()/2) // The frame does not depend on it.
+		_ = c.file.Preallocate(c.offset+int64(len(data)), s.directory.GetSpareFileBytes()/2) // The frame does not depend on it.
 	}
-	return s.handleWriteError(err)
+	return s.directory.HandleWriteError(err)
 }
 
 // startFlush starts an index flush once the previous one has finished, which
@@ -299,7 +300,7 @@ func (s *Store) writeFrame(data []byte) error {
 func (s *Store) startFlush() (err error) {
 	c := &s.committer
 	if c.flushed != nil {
-		if err := waitFor(s.running, s, c.flushed); err != nil {
+		if err := lifecycle.WaitFor(s.running, s.lifecycle, c.flushed); err != nil {
 			return err
 		}
 	}
@@ -323,7 +324,7 @@ func (s *Store) Flush(ctx context.Context) error {
 		return err
 	})
 	if err == nil && flushed != nil {
-		err = waitFor(ctx, s, flushed)
+		err = lifecycle.WaitFor(ctx, s.lifecycle, flushed)
 	}
 	return cmp.Or(err, s.Err())
 }

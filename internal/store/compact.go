@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 const (
@@ -26,8 +27,8 @@ const (
 
 // runCompactions reclaims space until the store stops.
 func (s *Store) runCompactions() {
-	for s.sleep(s.running, s.options.CompactionInterval) == nil {
-		s.logFailure("compaction", s.counters.jobs.segmentCompaction.runStep(func() error {
+	for s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
+		s.lifecycle.LogFailure("compaction", s.counters.jobs.segmentCompaction.RunStep(func() error {
 			return s.reclaimSpace(s.running, s.options.SegmentBytes/16)
 		}))
 	}
@@ -48,7 +49,7 @@ func (s *Store) Compact(ctx context.Context) error {
 // withMaintenanceSlot runs operation as the only one that moves bodies or
 // deletes segments.
 func (s *Store) withMaintenanceSlot(ctx context.Context, operation func() error) error {
-	if err := s.acquire(ctx, s.maintenanceSlot); err != nil {
+	if err := s.lifecycle.Acquire(ctx, s.maintenanceSlot); err != nil {
 		return err
 	}
 	defer func() { <-s.maintenanceSlot }()
@@ -57,14 +58,14 @@ func (s *Store) withMaintenanceSlot(ctx context.Context, operation func() error)
 
 // recordMaintenanceProgress counts for each job that may be waiting for maintenanceSlot.
 func (s *Store) recordMaintenanceProgress() {
-	s.counters.jobs.segmentCompaction.recordProgress()
-	s.counters.jobs.decisionCompaction.recordProgress()
-	s.counters.jobs.fileCheck.recordProgress()
+	s.counters.jobs.segmentCompaction.RecordProgress()
+	s.counters.jobs.decisionCompaction.RecordProgress()
+	s.counters.jobs.fileCheck.RecordProgress()
 }
 
 // getCompactionLimits returns the dead fraction and the size from which to compact.
 func (s *Store) getCompactionLimits(minBytes int64) (threshold float64, _ int64) {
-	if s.isDiskFull() {
+	if s.directory.IsFull() {
 		threshold, minBytes = min(s.options.CompactionThreshold, fullDiskThreshold), 0
 	}
 	// Sealing writes one frame, which must not be a reason to seal again.
@@ -91,7 +92,7 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 				continue
 			}
 			if err := s.sealSegment(ctx); err != nil {
-				s.logFailure("sealing a segment", err)
+				s.lifecycle.LogFailure("sealing a segment", err)
 				continue
 			}
 		}
@@ -111,7 +112,7 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 func (s *Store) compactInBatches(ctx context.Context, victims []segment) (failure error) {
 	for len(victims) > 0 && ctx.Err() == nil && s.Err() == nil {
 		count := min(len(victims), maxDrainedSegments)
-		if s.isDiskFull() {
+		if s.directory.IsFull() {
 			count = 1
 		}
 		for count < min(len(victims), maxEmptySegments) &&
@@ -154,7 +155,7 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 	}
 	for _, number := range drained {
 		started := time.Now()
-		if err := s.removeFile(s.getSegmentPath(number)); err != nil {
+		if err := filesystem.RemoveFile(s.fs, s.getSegmentPath(number)); err != nil {
 			return err
 		}
 		s.files.Forget(number)
@@ -177,11 +178,11 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 // compaction is slowest when writes are fastest, because its commits wait behind
 // theirs, so it must not wait for a full disk to catch up.
 func (s *Store) pace(ctx context.Context, started time.Time) error {
-	space := s.measureSpace()
-	if !s.serving.Load() || space.isFull || space.freeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
+	space := s.directory.MeasureSpace()
+	if !s.lifecycle.IsServing() || space.IsFull || space.FreeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
 		return errors.Join(ctx.Err(), s.Err())
 	}
-	return s.sleep(ctx, 2*time.Since(started))
+	return s.lifecycle.Sleep(ctx, 2*time.Since(started))
 }
 
 // drainSegment retires a sealed segment, relocates its intact bodies, and reports

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"plenum/internal/store/filesystem"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -34,7 +36,7 @@ func (s *Store) markContinuation(next *frame) {
 		return
 	}
 	path := s.getSegmentPath(end.segment)
-	size, err := s.getFileSize(path)
+	size, err := filesystem.GetFileSize(s.fs, path)
 	// A write to a missing or truncated segment would hide the loss.
 	if err == nil && size >= end.offset {
 		var file vfs.File
@@ -43,7 +45,7 @@ func (s *Store) markContinuation(next *frame) {
 			err = errors.Join(err, file.Close())
 		}
 	}
-	s.logFailure("marking the end of a segment", err)
+	s.lifecycle.LogFailure("marking the end of a segment", err)
 }
 
 // findLogEndProblem returns, after the replay, the evidence that the directory
@@ -76,7 +78,7 @@ func (s *Store) findPositionProblem(position logPosition) (string, error) {
 		return "", nil
 	}
 	problem := fmt.Sprintf("the index ends at commit %d in segment %d, ", position.commit, position.segment)
-	switch size, err := s.getFileSize(s.getSegmentPath(position.segment)); {
+	switch size, err := filesystem.GetFileSize(s.fs, s.getSegmentPath(position.segment)); {
 	case err != nil:
 		return "", err
 	case size < 0:

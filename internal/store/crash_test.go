@@ -18,6 +18,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/datadir"
 )
 
 // acknowledgments has the latest acknowledged write of each key.
@@ -154,7 +155,7 @@ func testFaultAtEveryWrite(t *testing.T, options Options) {
 					if fault.duration > 0 {
 						time.Sleep(2 * fault.duration)
 						h.inject(nil)
-						time.Sleep(2 * noSpaceBackoff)
+						time.Sleep(2 * datadir.NoSpaceBackoff)
 						h.apply(makeObject("onext", 100, 1000))
 					}
 					h.inject(nil)

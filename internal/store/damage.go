@@ -38,7 +38,7 @@ func (s *Store) reportDamage(entries []entry, cause error) {
 	s.options.Logger.Warn("content is damaged", "key", entries[0].Key, "version", entries[0].Version, "error", cause)
 	ctx, cancel := context.WithTimeout(context.Background(), damageTimeout)
 	defer cancel()
-	s.logFailure("marking damage", s.markDamaged(ctx, entries))
+	s.lifecycle.LogFailure("marking damage", s.markDamaged(ctx, entries))
 }
 
 // MarkSuspect implements replica.LocalMaintenance.

@@ -13,6 +13,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 func (h *harness) applyObjects(count, size int) (items []replica.Item) {
@@ -62,7 +63,7 @@ func TestMisdirectedReadFailsItsChecksum(t *testing.T) {
 		misdirected := h.lookup(items[0].Key)
 		misdirected.Location = h.lookup(items[1].Key).Location
 		_, err := h.readStoredBody((*entry)(misdirected), 0, 1000, new([]byte))
-		require.ErrorIs(t, err, errChecksum)
+		require.ErrorIs(t, err, filesystem.ErrChecksum)
 	})
 }
 
@@ -155,7 +156,7 @@ func TestFlippedBitInAnyIndexFileLosesNothing(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(20, 100)
 		require.NoError(t, h.Compact(background))
-		require.NoError(t, h.syncDirectory(h.getPath(segmentsName)))
+		require.NoError(t, filesystem.SyncDirectory(h.fs, h.directory.GetPath(segmentsName)))
 		items = append(items, makeObject("olast", 100, 1000))
 		h.apply(items[20])
 		require.NoError(t, h.Close())

@@ -26,8 +26,8 @@ const (
 // runDecisionCompactions runs beside runCompactions, which must not wait for a pass
 // over the whole log.
 func (s *Store) runDecisionCompactions() {
-	for running := true; running; running = s.sleep(s.running, s.options.CompactionInterval) == nil {
-		s.logFailure("decision compaction", s.counters.jobs.decisionCompaction.runStep(func() error {
+	for running := true; running; running = s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
+		s.lifecycle.LogFailure("decision compaction", s.counters.jobs.decisionCompaction.RunStep(func() error {
 			return s.maintainDecisions(s.running, s.options.SegmentBytes/16)
 		}))
 	}
@@ -37,7 +37,7 @@ func (s *Store) runDecisionCompactions() {
 // are enough and all decisions take at least minBytes.
 func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) error {
 	threshold, minBytes := s.getCompactionLimits(minBytes)
-	usage, isFull := s.measureDecisions(), s.isDiskFull()
+	usage, isFull := s.measureDecisions(), s.directory.IsFull()
 	keptCount := min(s.keptChangeCount.Load(), usage.deadChangeCount)
 	s.keptChangeCount.Store(keptCount)
 	isDue := usage.size >= minBytes && float64(usage.deadChangeCount-keptCount) >= threshold*float64(usage.changeCount)
@@ -72,9 +72,9 @@ func (s *Store) continueRewrite(ctx context.Context, mustBegin bool) (isPending 
 	switch {
 	case !r.isPending() && !mustBegin:
 		return false, nil
-	case s.isDiskFull() && r.isLogIncomplete:
+	case s.directory.IsFull() && r.isLogIncomplete:
 		return false, fmt.Errorf("%w: the log lacks some records, which an index rebuild would lose", replica.ErrDiskFull)
-	case s.isDiskFull():
+	case s.directory.IsFull():
 		return false, nil
 	case r.startSegment == 0:
 		if err := s.sealSegment(ctx); err != nil {

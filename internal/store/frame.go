@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"plenum/internal/store/filesystem"
 	"plenum/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (s *Store) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int
 		return nil, err
 	}
 	if string(header[:len(frameMagic)]) != frameMagic || binary.LittleEndian.Uint32(header[frameHeaderCheckOffset:]) != s.checksumHeader(f, header) {
-		return nil, errChecksum
+		return nil, filesystem.ErrChecksum
 	}
 	f.commit, f.checksum = binary.LittleEndian.Uint64(header[frameCommitOffset:]), binary.LittleEndian.Uint64(header[frameChecksumOffset:])
 	bodyEnd := offset + frameHeaderSize + int64(binary.LittleEndian.Uint32(header[frameBodyBytesOffset:]))
@@ -84,7 +85,7 @@ func (s *Store) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int
 		return nil, err
 	}
 	if xxh3.Hash(decisions) != f.checksum {
-		return nil, errChecksum
+		return nil, filesystem.ErrChecksum
 	}
 	return f, wire.Decode(decisions, f)
 }

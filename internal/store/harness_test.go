@@ -17,7 +17,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 var background = context.Background()
@@ -63,7 +63,7 @@ func newHarness(t require.TestingT, disk *vfs.MemFS, options Options) *harness {
 	h := &harness{t: t, options: options.WithSmallSizes(), faults: &faultSwitch{make(chan func(errorfs.Op) error, 1)}}
 	h.faults.injector <- nil
 	for _, path := range options.BodyDirectories {
-		require.NoError(t, errors.Join(disk.MkdirAll(path, 0o700), bodies.SyncDirectory(disk, "/")))
+		require.NoError(t, errors.Join(disk.MkdirAll(path, 0o700), filesystem.SyncDirectory(disk, "/")))
 	}
 	h.open(disk)
 	return h
@@ -95,7 +95,7 @@ func (h *harness) vote() {
 
 // kill ends the store as kill -9 does: no flush, and unsynced data stays.
 func (h *harness) kill() {
-	h.stop(errClosed)
+	h.lifecycle.Stop(errClosed)
 	require.NoError(h.t, h.Close())
 }
 
@@ -228,11 +228,11 @@ func (h *harness) findBlobPath(id record.BlobID) string {
 }
 
 func (h *harness) listFiles(directory, suffix string) (paths []string) {
-	names, err := h.disk.List(h.getPath(directory))
+	names, err := h.disk.List(h.directory.GetPath(directory))
 	require.NoError(h.t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, suffix) {
-			paths = append(paths, h.getPath(directory, name))
+			paths = append(paths, h.directory.GetPath(directory, name))
 		}
 	}
 	slices.Sort(paths)
@@ -264,7 +264,7 @@ func (h *harness) replaceFile(path string, data []byte) {
 	_, err = file.Write(data)
 	require.NoError(h.t, err)
 	require.NoError(h.t, file.Sync())
-	require.NoError(h.t, h.syncDirectory(h.disk.PathDir(path)))
+	require.NoError(h.t, filesystem.SyncDirectory(h.fs, h.disk.PathDir(path)))
 }
 
 func (h *harness) corruptBody(key string, offset int64) {

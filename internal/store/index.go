@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"runtime"
 	"syscall"
 	"time"
+
+	"plenum/internal/store/filesystem"
+	"plenum/internal/store/lifecycle"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -61,18 +63,18 @@ func (s *Store) makeIndexListener() *pebble.EventListener {
 			_ = s.failCorrupt(info.Details)
 			s.pauseIndexRetry()
 		},
-		FlushBegin:      func(pebble.FlushInfo) { flush.beginStep() },
-		FlushEnd:        func(pebble.FlushInfo) { flush.endStep(nil) }, // Only a stopped store fails a flush.
-		CompactionBegin: func(pebble.CompactionInfo) { compaction.beginStep() },
+		FlushBegin:      func(pebble.FlushInfo) { flush.BeginStep() },
+		FlushEnd:        func(pebble.FlushInfo) { flush.EndStep(nil) }, // Only a stopped store fails a flush.
+		CompactionBegin: func(pebble.CompactionInfo) { compaction.BeginStep() },
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 				info.Err = nil
 			}
-			compaction.endStep(info.Err)
+			compaction.EndStep(info.Err)
 		},
 		TableCreated: func(info pebble.TableCreateInfo) {
 			if info.Reason == "compacting" {
-				compaction.recordProgress()
+				compaction.RecordProgress()
 			}
 		},
 	}
@@ -89,7 +91,7 @@ func (s *Store) pauseIndexRetry() {
 
 // openIndex opens the index, or an empty one if a rebuild has been requested.
 func (s *Store) openIndex() error {
-	size, err := s.getFileSize(s.getPath(rebuildName))
+	size, err := filesystem.GetFileSize(s.fs, s.directory.GetPath(rebuildName))
 	if err != nil {
 		return err
 	}
@@ -114,27 +116,27 @@ func (s *Store) openIndex() error {
 	if err := s.startFlush(); err != nil {
 		return err
 	}
-	if err := waitFor(s.running, s, s.committer.flushed); err != nil {
+	if err := lifecycle.WaitFor(s.running, s.lifecycle, s.committer.flushed); err != nil {
 		return err
 	}
-	return errors.Join(s.removeFile(s.getPath(rebuildName)), s.syncDirectory(s.getPath()))
+	return errors.Join(filesystem.RemoveFile(s.fs, s.directory.GetPath(rebuildName)), filesystem.SyncDirectory(s.fs, s.directory.GetPath()))
 }
 
 func (s *Store) setIndexAside() error {
-	s.options.Logger.Warn("rebuilding the index from the segments", "corrupt_index", s.getPath(corruptIndexName))
+	s.options.Logger.Warn("rebuilding the index from the segments", "corrupt_index", s.directory.GetPath(corruptIndexName))
 	s.options.Witness.Store(0)
-	if err := s.fs.RemoveAll(s.getPath(corruptIndexName)); err != nil {
+	if err := s.fs.RemoveAll(s.directory.GetPath(corruptIndexName)); err != nil {
 		return err
 	}
-	if err := s.fs.Rename(s.getPath(indexName), s.getPath(corruptIndexName)); err != nil {
+	if err := s.fs.Rename(s.directory.GetPath(indexName), s.directory.GetPath(corruptIndexName)); err != nil {
 		return err
 	}
-	return s.createDirectory(s.getPath(indexName))
+	return s.directory.CreateDirectory(s.directory.GetPath(indexName))
 }
 
 // loadIndex opens Pebble and reads the derived data that is kept in memory.
 func (s *Store) loadIndex(options *pebble.Options) (err error) {
-	if s.db, err = pebble.Open(s.getPath(indexName), options); err != nil {
+	if s.db, err = pebble.Open(s.directory.GetPath(indexName), options); err != nil {
 		// Pebble does not mark all corruption as such, so every error but that of
 		// a system call counts.
 		if errno, ok := errors.AsType[syscall.Errno](err); s.Err() == nil && (!ok || isDamage(errno)) {
@@ -149,11 +151,11 @@ func (s *Store) loadIndex(options *pebble.Options) (err error) {
 // failCorrupt requests a rebuild and stops the store.
 func (s *Store) failCorrupt(cause error) error {
 	if s.Err() == nil && !s.offline {
-		if err := s.writeFile(rebuildName, func(io.Writer) error { return nil }); err != nil {
+		if err := s.directory.WriteFile(rebuildName, nil); err != nil {
 			s.options.Logger.Error("cannot request an index rebuild", "error", err)
 		}
 	}
-	return s.fail(fmt.Errorf("%w: %w", ErrReopen, cause))
+	return s.lifecycle.Fail(fmt.Errorf("%w: %w", ErrReopen, cause))
 }
 
 // handleIndexError converts the error of an index read.
@@ -183,5 +185,5 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf returns. That is safe because indexFS discards all later writes.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
-	_ = l.store.fail(fmt.Errorf("index: "+format, arguments...))
+	_ = l.store.lifecycle.Fail(fmt.Errorf("index: "+format, arguments...))
 }

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"plenum/internal/store/lifecycle"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -33,7 +35,7 @@ func (s *Store) scheduleIndexCompaction(keys pebble.KeyRange) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	defer notify(d.ready)
+	defer lifecycle.Notify(d.ready)
 	for index := range d.ranges {
 		if d.ranges[index].Start[0] == keys.Start[0] {
 			d.ranges[index] = keys
@@ -53,15 +55,15 @@ func (d *deletionRanges) takeAll() (ranges []pebble.KeyRange) {
 // runIndexCompactions compacts the ranges of d. It works at most a quarter of the
 // time, unless that takes a pause above maxPause.
 func (s *Store) runIndexCompactions(d *deletionRanges, maxPause time.Duration) {
-	for waitFor(s.running, s, d.ready) == nil {
+	for lifecycle.WaitFor(s.running, s.lifecycle, d.ready) == nil {
 		started := time.Now()
 		for _, keys := range d.takeAll() {
 			s.counters.indexCompactions.Add(1)
-			s.logFailure("index compaction", s.counters.jobs.indexCompaction.runStep(func() error {
+			s.lifecycle.LogFailure("index compaction", s.counters.jobs.indexCompaction.RunStep(func() error {
 				return s.db.Compact(s.running, keys.Start, keys.End, false)
 			}))
 		}
 		d.takeAll() // Scans during the compaction reported the same markers.
-		_ = s.sleep(s.running, min(max(time.Second, 3*time.Since(started)), maxPause))
+		_ = s.lifecycle.Sleep(s.running, min(max(time.Second, 3*time.Since(started)), maxPause))
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 const (
@@ -40,15 +40,15 @@ func (f *indexFS) retryWrite(category vfs.DiskWriteCategory, write func() error)
 	for s.Err() == nil {
 		err := replica.ErrDiskFull
 		if category != compactionWriteCategory {
-			err = s.handleWriteError(s.writeWithSpare(write))
-		} else if !s.hasWriteLackedSpace() {
-			err = s.handleWriteError(write())
+			err = s.directory.HandleWriteError(s.directory.WriteWithSpare(write))
+		} else if !s.directory.HasWriteLackedSpace() {
+			err = s.directory.HandleWriteError(write())
 		}
-		if !errors.Is(err, replica.ErrDiskFull) || category == compactionWriteCategory && !s.serving.Load() {
+		if !errors.Is(err, replica.ErrDiskFull) || category == compactionWriteCategory && !s.lifecycle.IsServing() {
 			return err
 		}
-		if !s.abortOpenOrClose(err) {
-			_ = s.sleep(s.running, indexRetryInterval)
+		if !s.lifecycle.AbortOpenOrClose(err) {
+			_ = s.lifecycle.Sleep(s.running, indexRetryInterval)
 		}
 	}
 	return s.Err()
@@ -58,7 +58,7 @@ func (f *indexFS) retryWrite(category vfs.DiskWriteCategory, write func() error)
 func (f *indexFS) tryOnce(change func() error) {
 	if s := f.store; s.Err() == nil {
 		if err := change(); err != nil {
-			_ = s.fail(err)
+			_ = s.lifecycle.Fail(err)
 		}
 	}
 }
@@ -66,7 +66,7 @@ func (f *indexFS) tryOnce(change func() error) {
 func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// A marker names a manifest, and Pebble does not make that name durable first.
 	if strings.HasPrefix(f.PathBase(name), "marker.") {
-		f.tryOnce(func() error { return f.store.syncDirectory(f.PathDir(name)) })
+		f.tryOnce(func() error { return filesystem.SyncDirectory(f.store.fs, f.PathDir(name)) })
 	}
 	var file vfs.File
 	err := f.retryWrite(category, func() (err error) {
@@ -84,20 +84,12 @@ func (f *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 // Open waits only briefly for a descriptor for a table, so that a client's lookup fails
-// and peers answer it. The scan that builds the slot table could not be repeated.
+// and peers answer it.
 func (f *indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	s := f.store
-	if !isTable(name) || !s.slots.built.Load() {
-		return f.FS.Open(name, options...)
+	if isTable(name) {
+		return f.store.directory.OpenWithOneRetry(name, options...)
 	}
-	file, err := s.options.FS.Open(name, options...)
-	if bodies.IsTransient(err) && s.waitForResources(err) == nil {
-		file, err = s.options.FS.Open(name, options...)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return transientFile{file, s}, nil
+	return f.FS.Open(name, options...)
 }
 
 func (f *indexFS) OpenDir(name string) (vfs.File, error) {
@@ -124,7 +116,7 @@ func (f *indexFS) Rename(oldName, newName string) error {
 }
 
 func (f *indexFS) Remove(name string) error {
-	f.tryOnce(func() error { return f.store.removeFile(name) })
+	f.tryOnce(func() error { return filesystem.RemoveFile(f.store.fs, name) })
 	return nil
 }
 
@@ -160,14 +152,14 @@ func (f *indexFile) runSync(sync func() error) (tableError error) {
 	s := f.fs.store
 	f.fs.tryOnce(func() error {
 		err := sync()
-		if !bodies.IsTransient(err) {
+		if !filesystem.IsTransient(err) {
 			return err
 		}
 		if f.table {
 			tableError = err
-			return s.waitForResources(err)
+			return s.directory.WaitForResources(err)
 		}
-		return s.retryTransient(func() error {
+		return s.directory.RetryTransient(func() error {
 			if _, err := f.WriteAt(bytes.Clone(f.unsynced), f.syncedSize); err != nil {
 				return err
 			}

@@ -45,7 +45,7 @@ func isLevel0Full(metrics *pebble.Metrics) bool {
 func (s *Store) waitForIndexCompactions(ctx context.Context) error {
 	jobs := &s.counters.jobs
 	mustWait := func() bool {
-		return isLevel0Full(s.db.Metrics()) && !s.hasWriteLackedSpace() && jobs.indexCompaction.failure.Load() == nil
+		return isLevel0Full(s.db.Metrics()) && !s.directory.HasWriteLackedSpace() && !jobs.indexCompaction.HasFailed()
 	}
 	if !mustWait() {
 		return nil
@@ -53,7 +53,7 @@ func (s *Store) waitForIndexCompactions(ctx context.Context) error {
 	jobs.level0WaiterCount.Add(1)
 	defer jobs.level0WaiterCount.Add(-1)
 	for {
-		if err := s.sleep(ctx, level0PollInterval); err != nil || !mustWait() {
+		if err := s.lifecycle.Sleep(ctx, level0PollInterval); err != nil || !mustWait() {
 			return err
 		}
 	}

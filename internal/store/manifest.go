@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/zeebo/xxh3"
 
+	"plenum/internal/store/filesystem"
 	"plenum/internal/wire"
 )
 
@@ -75,15 +75,12 @@ func (s *Store) saveManifest() error {
 	}
 	data := wire.Append(nil, &m)
 	data = binary.LittleEndian.AppendUint64(data, xxh3.HashSeed(data, s.identity.Salt))
-	return s.handleWriteError(s.writeFile(manifestName, func(file io.Writer) error {
-		_, err := file.Write(data)
-		return err
-	}))
+	return s.directory.HandleWriteError(s.directory.WriteFile(manifestName, data))
 }
 
 // readManifest returns nil if the file is missing or damaged.
 func (s *Store) readManifest() (*manifest, error) {
-	data, err := s.readFile(manifestName)
+	data, err := s.directory.ReadFile(manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil && !isDamage(err) {
@@ -91,7 +88,7 @@ func (s *Store) readManifest() (*manifest, error) {
 	}
 	m, end := new(manifest), len(data)-manifestChecksumSize
 	if end < 0 || binary.LittleEndian.Uint64(data[end:]) != xxh3.HashSeed(data[:end], s.identity.Salt) {
-		s.options.Logger.Warn("ignoring a damaged file", "path", s.getPath(manifestName))
+		s.options.Logger.Warn("ignoring a damaged file", "path", s.directory.GetPath(manifestName))
 		return nil, nil
 	}
 	return m, wire.Decode(data[:end], m)
@@ -149,7 +146,7 @@ func (s *Store) replayListedSegments() error {
 	}
 	if m.position.commit > 0 {
 		// A complete rebuild has no use for the corrupt index, and may need its space.
-		err := errors.Join(s.fs.RemoveAll(s.getPath(corruptIndexName)), s.measureSegments(m.position.segment))
+		err := errors.Join(s.fs.RemoveAll(s.directory.GetPath(corruptIndexName)), s.measureSegments(m.position.segment))
 		if err != nil {
 			return err
 		}
@@ -175,7 +172,7 @@ func (s *Store) measureSegments(end uint64) error {
 	for _, number := range numbers {
 		if err == nil && number < end {
 			var size int64
-			size, err = s.getFileSize(s.getSegmentPath(number))
+			size, err = filesystem.GetFileSize(s.fs, s.getSegmentPath(number))
 			s.segments.update(number, func(g *segment) { g.size = size })
 		}
 	}

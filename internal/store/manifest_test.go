@@ -14,6 +14,8 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/datadir"
+	"plenum/internal/store/filesystem"
 )
 
 // listEntries returns the whole index, without the locations that compaction changes.
@@ -27,7 +29,7 @@ func (h *harness) listEntries() (entries []replica.Entry) {
 
 func (h *harness) rebuildIndex() {
 	h.kill()
-	h.replaceFile(h.getPath(rebuildName), nil)
+	h.replaceFile(h.directory.GetPath(rebuildName), nil)
 	h.open(h.disk)
 }
 
@@ -102,10 +104,10 @@ func TestRebuildNoticesEachLostSegmentUntilTheLogIsRewritten(t *testing.T) {
 		require.NoError(t, h.Compact(background))
 		h.apply(makeObject("olast", 400, 10))
 		require.NotZero(t, h.GetMetrics().DeletedSegments)
-		require.NoError(t, h.syncDirectory(h.getPath(segmentsName)))
+		require.NoError(t, filesystem.SyncDirectory(h.fs, h.directory.GetPath(segmentsName)))
 		require.NoError(t, h.Close())
 		original, paths := h.cloneDisk(), h.listFiles(segmentsName, segmentSuffix)
-		for _, path := range append(paths, h.getPath(manifestName)) {
+		for _, path := range append(paths, h.directory.GetPath(manifestName)) {
 			remove := func() { require.NoError(t, h.disk.Remove(path)) }
 			for _, damage := range []func(){remove, func() { h.flipBit(path, 8) }} {
 				h.kill()
@@ -158,7 +160,7 @@ func (h *harness) collectImagesAtSyncs() (getImages func() []*vfs.MemFS) {
 	h.inject(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if isSync(operation) && !strings.Contains(operation.Path, sparesName) {
+		if isSync(operation) && !strings.Contains(operation.Path, datadir.SparesName) {
 			images = append(images, h.cloneDisk())
 		}
 		return nil
@@ -177,7 +179,7 @@ func TestPowerLossDuringRebuildLosesNothing(t *testing.T) {
 		require.NoError(t, h.Compact(background))
 		expected := h.listEntries()
 		h.kill()
-		h.replaceFile(h.getPath(rebuildName), nil)
+		h.replaceFile(h.directory.GetPath(rebuildName), nil)
 		getImages := h.collectImagesAtSyncs()
 		h.open(h.disk)
 		h.kill()

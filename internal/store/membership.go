@@ -71,7 +71,7 @@ func (m *membership) findVotingBlocker(self int) string {
 func (s *Store) getHeaderSince(before *membership) replica.Header {
 	m := s.membership.Load()
 	return replica.Header{
-		Voting: before.voting && m.voting, Stale: before.stale || m.stale,
+		Voting: before.voting && m.voting && s.lifecycle.GetFailure() == nil, Stale: before.stale || m.stale,
 		Incarnation: before.Incarnation, DiskEpoch: before.DiskEpoch,
 		Incarnations: m.observed, ClockFloor: m.clockFloor, Clock: s.clock.Get(),
 	}
@@ -91,9 +91,9 @@ func (s *Store) updateMembership(update func(*membership)) {
 		next.stopVoting(blocker)
 	}
 	if next.voting {
-		s.options.Witness.Store(s.history)
+		s.lifecycle.SetWitness(s.history)
 	} else if previous.voting {
-		s.options.Witness.Store(0)
+		s.lifecycle.SetWitness(0)
 	}
 	s.membership.Store(&next)
 }
@@ -104,7 +104,7 @@ func (s *Store) advanceWitness(history uint64) {
 	defer s.membershipMutex.Unlock()
 	s.history = history
 	if s.membership.Load().voting {
-		s.options.Witness.Store(history)
+		s.lifecycle.SetWitness(history)
 	}
 }
 
@@ -142,7 +142,7 @@ func (s *Store) restoreMembership() error {
 			return err
 		}
 	}
-	s.options.Witness.Store(0)
+	s.lifecycle.SetWitness(0)
 	// After a failed sync the replayed frames may exist only in the page cache.
 	return s.Flush(s.running)
 }
@@ -285,6 +285,9 @@ func (s *Store) getStatusSince(before *membership) *replica.StatusReply {
 		DamagedCount:   uint64(contents.totals.damaged + s.bodies.GetLostCount()),
 		TentativeCount: uint64(contents.totals.tentative), LiveBytes: contents.totals.liveBytes,
 		UsedBytes: s.segments.totalBytes.Load() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
+	}
+	if failure := s.lifecycle.GetFailure(); failure != nil {
+		reply.Reason = "the store has stopped: " + failure.Error()
 	}
 	if reply.Failed {
 		reply.Voting, reply.Reason = false, cmp.Or(reply.Reason, s.Err().Error())

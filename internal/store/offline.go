@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 // Reader reads a stopped node's directory, with the log tail replayed in memory.
@@ -28,7 +25,6 @@ type Reader struct {
 func ReadDirectory(options Options, use func(*Reader) error) error {
 	options.Witness = nil
 	s := newStore(options, true)
-	s.fs = sharedLockFS{s.fs}
 	indexed, err := s.openOffline()
 	if err == nil {
 		err = use(&Reader{store: s, indexed: indexed})
@@ -44,10 +40,10 @@ func (s *Store) openOffline() (indexed logPosition, err error) {
 		return indexed, err
 	}
 	s.options.Member = s.identity.Member
-	if err := s.lockDirectory(); err != nil {
+	if err := s.directory.Open(); err != nil {
 		return indexed, err
 	}
-	if size, err := s.getFileSize(s.getPath(rebuildName)); err != nil {
+	if size, err := filesystem.GetFileSize(s.fs, s.directory.GetPath(rebuildName)); err != nil {
 		return indexed, err
 	} else if size >= 0 {
 		return indexed, ErrReopen
@@ -65,26 +61,6 @@ func (s *Store) openOffline() (indexed logPosition, err error) {
 	}
 	_, err = s.mountBodyDisks() // A truncated body fails its read.
 	return indexed, err
-}
-
-// sharedLockFS takes locks without write access. They still exclude a running node.
-type sharedLockFS struct{ vfs.FS }
-
-func (f sharedLockFS) Lock(name string) (io.Closer, error) {
-	file, err := f.Open(name)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return io.NopCloser(nil), nil // A running node would have created the file.
-	case err != nil:
-		return nil, err
-	case file.Fd() == vfs.InvalidFd:
-		_ = file.Close() // It was only opened.
-		return f.FS.Lock(name)
-	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // GetRecord returns the live record of key, or nil.

@@ -8,6 +8,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
+	"plenum/internal/store/lifecycle"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -67,7 +68,7 @@ func (r indexReader) findHighestVersion() (highest record.Version, err error) {
 func (s *Store) ObserveClock(time uint64) {
 	s.clock.Observe(time)
 	if s.needsHigherMark(s.membership.Load().mark) {
-		notify(s.markDue)
+		lifecycle.Notify(s.markDue)
 	}
 }
 
@@ -79,9 +80,9 @@ func (s *Store) needsHigherMark(mark uint64) bool { return mark <= s.clock.Get()
 // runMarkUpdates keeps the mark ahead of the clock until the store stops. After a
 // failure, the next observation of the clock starts another attempt.
 func (s *Store) runMarkUpdates() {
-	for waitFor(s.running, s, s.markDue) == nil {
+	for lifecycle.WaitFor(s.running, s.lifecycle, s.markDue) == nil {
 		if s.needsHigherMark(s.membership.Load().mark) && s.advanceMark(s.running) != nil {
-			_ = s.sleep(s.running, time.Second)
+			_ = s.lifecycle.Sleep(s.running, time.Second)
 		}
 	}
 }
@@ -131,7 +132,7 @@ func (s *Store) recordProposal(ctx context.Context, key string, proposal replica
 		if !mayWait {
 			return replica.ProposalDeferred, nil
 		}
-		if err := waitFor(ctx, s, group.finished); err != nil {
+		if err := lifecycle.WaitFor(ctx, s.lifecycle, group.finished); err != nil {
 			return replica.ProposalDeferred, err
 		}
 	}

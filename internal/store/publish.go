@@ -166,7 +166,7 @@ func (s *Store) publish(f *frame, position logPosition) error {
 	if f.state != nil {
 		s.updateMembership(func(m *membership) { m.memberState = *f.state })
 	}
-	if s.serving.Load() {
+	if s.lifecycle.IsServing() {
 		s.blobs.markReleased(u.releasedBlobs)
 		s.counters.changes.Add(uint64(len(f.changes)))
 	}
@@ -277,7 +277,7 @@ func (u *indexUpdate) applyRunChanges(runLength uint64) (longRuns []record.Versi
 // recountRun replaces the run that contains version with runs of RunLength
 // records, computed from the version index.
 func (s *Store) recountRun(version record.Version) error {
-	return s.retryTransient(func() error { return s.tryRecountRun(version) })
+	return s.directory.RetryTransient(func() error { return s.tryRecountRun(version) })
 }
 
 func (s *Store) tryRecountRun(version record.Version) error {

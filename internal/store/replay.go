@@ -64,7 +64,7 @@ func (s *Store) modifySegment(number uint64, modify func(vfs.File) error) error 
 	}
 	defer file.Close()
 	if err := errors.Join(modify(file), file.SyncData()); err != nil {
-		return s.fail(fmt.Errorf("sync segment %d: %w", number, err))
+		return s.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", number, err))
 	}
 	return nil
 }

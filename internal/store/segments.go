@@ -144,12 +144,12 @@ func (t *segmentTable) list() []segment {
 }
 
 func (s *Store) getSegmentPath(number uint64) string {
-	return s.getPath(segmentsName, fmt.Sprintf("%010d%s", number, segmentSuffix))
+	return s.directory.GetPath(segmentsName, fmt.Sprintf("%010d%s", number, segmentSuffix))
 }
 
 // listSegmentFiles returns the numbers of the segments on disk, ascending.
 func (s *Store) listSegmentFiles() ([]uint64, error) {
-	names, err := s.fs.List(s.getPath(segmentsName))
+	names, err := s.fs.List(s.directory.GetPath(segmentsName))
 	var numbers []uint64
 	for _, name := range names {
 		digits, found := strings.CutSuffix(name, segmentSuffix)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -161,20 +162,32 @@ func (s *Store) startSlotBuild() {
 	view := s.takeSnapshot()
 	s.goroutines.Go(func() {
 		defer view.release()
-		err := view.scanVersions(versionSpace, record.AllVersions, func(version record.Version, key []byte) error {
-			sum, _ := t.locate(xxh3.Hash(key))
-			sum.Add(hashRecord(key, version).Low)
-			return s.running.Err()
+		err := s.directory.RetryTransient(func() error {
+			sums, err := t.computeSums(s.running, view)
+			for slot := 0; slot < len(sums) && err == nil; slot++ {
+				if sums[slot] != 0 {
+					t.sums[slot].Add(sums[slot])
+				}
+			}
+			return err
 		})
-		addFlag := func(key []byte) error {
-			sum, _ := t.locate(xxh3.Hash(key))
-			sum.Add(t.getTerm(string(key), &footprint{uncountable: true}))
-			return s.running.Err()
-		}
-		err = errors.Join(err,
-			view.scanSpace(damageSpace, func(key, _ []byte) error { return addFlag(key) }),
-			view.scanSpace(tentativeSpace, func(key, _ []byte) error { return addFlag(key[versionSize:]) }))
-		s.logFailure("building the slot table", err)
+		s.lifecycle.LogFailure("building the slot table", err)
 		t.built.Store(err == nil)
 	})
+}
+
+// computeSums returns the sum of each slot in view.
+func (t *slotTable) computeSums(ctx context.Context, view snapshot) ([]uint64, error) {
+	sums := make([]uint64, len(t.sums))
+	addTerm := func(key []byte, term uint64) error {
+		sums[xxh3.Hash(key)%uint64(len(sums))] += term
+		return ctx.Err()
+	}
+	addFlag := func(key []byte) error { return addTerm(key, xxh3.HashSeed(key, t.flagSeed)) }
+	return sums, errors.Join(
+		view.scanVersions(versionSpace, record.AllVersions, func(version record.Version, key []byte) error {
+			return addTerm(key, hashRecord(key, version).Low)
+		}),
+		view.scanSpace(damageSpace, func(key, _ []byte) error { return addFlag(key) }),
+		view.scanSpace(tentativeSpace, func(key, _ []byte) error { return addFlag(key[versionSize:]) }))
 }

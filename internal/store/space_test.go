@@ -13,6 +13,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/datadir"
 )
 
 // setAvailableBytes releases the spare files, and reports freeBytes of a large disk.
@@ -25,7 +26,7 @@ func (h *harness) setAvailableBytes(freeBytes int64) {
 		return nil
 	})
 	for isLeft := true; isLeft; {
-		isLeft = h.releaseSpareFile()
+		isLeft = h.directory.ReleaseSpareFile()
 	}
 	h.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(freeBytes), TotalBytes: 1 << 40})
 }
@@ -40,8 +41,8 @@ func (h *harness) applyRequest(request replica.ApplyRequest, item replica.Item) 
 func TestWritesAreRefusedInOrderAsSpaceRunsOut(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.setAvailableBytes(0)
-		limits, client, writeBack := h.measureSpace(), replica.ApplyRequest{}, replica.ApplyRequest{WriteBack: true}
-		for level, freeBytes := range []int64{1 << 30, limits.floorBytes, limits.minimumBytes - 1} {
+		limits, client, writeBack := h.directory.MeasureSpace(), replica.ApplyRequest{}, replica.ApplyRequest{WriteBack: true}
+		for level, freeBytes := range []int64{1 << 30, limits.FloorBytes, limits.MinimumBytes - 1} {
 			getKey := func(name string) string { return fmt.Sprint(name, level) }
 			h.setAvailableBytes(1 << 30)
 			require.Equal(t, replica.Stored, h.applyRequest(writeBack, makeObject(getKey("ostored"), 1, 1000)))
@@ -72,7 +73,7 @@ func TestWritesAreRefusedInOrderAsSpaceRunsOut(t *testing.T) {
 func TestBlobWriteBackUsesTheReserveOnlyIfItFits(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.setAvailableBytes(0)
-		h.setAvailableBytes(h.measureSpace().floorBytes + 3<<20)
+		h.setAvailableBytes(h.directory.MeasureSpace().FloorBytes + 3<<20)
 		writeBack := replica.ApplyRequest{WriteBack: true}
 		small := record.Blob{ID: record.BlobID{1}, Size: 2 << 20}
 		large := record.Blob{ID: record.BlobID{2}, Size: 4 << 20}
@@ -90,7 +91,7 @@ func TestBlobWriteBackUsesTheReserveOnlyIfItFits(t *testing.T) {
 func TestSuspectMarksLeaveTheFloorToDeletes(t *testing.T) {
 	runStoreTest(t, Options{MemTableBytes: 8 << 20}, func(t *testing.T, h *harness) {
 		h.setAvailableBytes(0)
-		h.setAvailableBytes(h.measureSpace().floorBytes)
+		h.setAvailableBytes(h.directory.MeasureSpace().FloorBytes)
 		var writes []record.KeyVersion
 		for index := range maxMarksBelowFloor + 1 {
 			writes = append(writes, record.KeyVersion{Key: fmt.Sprint("o", index), Version: makeVersion(1)})
@@ -106,9 +107,9 @@ func TestSuspectMarksLeaveTheFloorToDeletes(t *testing.T) {
 func TestSpareSpaceLetsDeletesProceedUnderAQuota(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.apply(makeObject("o", 1, 20_000))
-		spareCount := len(h.listFiles(sparesName, ""))
+		spareCount := len(h.listFiles(datadir.SparesName, ""))
 		h.inject(func(operation errorfs.Op) error {
-			isAtQuota := operation.Kind == errorfs.OpFileWriteAt && h.spare.fileCount.Load() == int64(spareCount)
+			isAtQuota := operation.Kind == errorfs.OpFileWriteAt && h.directory.GetSpareFileCount() == int64(spareCount)
 			if isAtQuota || operation.Kind == errorfs.OpFilePreallocate {
 				return syscall.EDQUOT
 			}
@@ -119,11 +120,11 @@ func TestSpareSpaceLetsDeletesProceedUnderAQuota(t *testing.T) {
 		require.Equal(t, replica.NoSpace, h.apply(makeObject("onew", 3, 1000)).Outcome)
 		require.EqualValues(t, 1, h.GetMetrics().DeletedSegments)
 		synctest.Wait() // An attempt to replace the spare file has removed it again.
-		require.Len(t, h.listFiles(sparesName, ""), spareCount-1)
+		require.Len(t, h.listFiles(datadir.SparesName, ""), spareCount-1)
 
 		h.inject(nil)
-		time.Sleep(2 * noSpaceBackoff)
-		require.Len(t, h.listFiles(sparesName, ""), spareCount)
+		time.Sleep(2 * datadir.NoSpaceBackoff)
+		require.Len(t, h.listFiles(datadir.SparesName, ""), spareCount)
 		require.Equal(t, replica.Stored, h.apply(makeObject("onew", 3, 1000)).Outcome)
 	})
 }
@@ -132,12 +133,12 @@ func TestCompactionDoesNotStartACopyThatCannotFit(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(4, 3000)
 		h.setAvailableBytes(0)
-		h.setAvailableBytes(h.measureSpace().minimumBytes + 5000)
+		h.setAvailableBytes(h.directory.MeasureSpace().MinimumBytes + 5000)
 		h.apply(makeTombstone(items[0].Key, 200), makeTombstone(items[1].Key, 201))
 		require.ErrorIs(t, h.Compact(background), replica.ErrDiskFull)
 		require.Zero(t, h.GetMetrics().RelocatedBytes)
 
-		h.setAvailableBytes(h.measureSpace().minimumBytes + 20_000)
+		h.setAvailableBytes(h.directory.MeasureSpace().MinimumBytes + 20_000)
 		require.NoError(t, h.Compact(background))
 		require.EqualValues(t, 6000, h.GetMetrics().RelocatedBytes)
 		h.requireStored(items[2], items[3])

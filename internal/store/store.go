@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,13 +18,19 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
+	"plenum/internal/store/filesystem"
+	"plenum/internal/store/lifecycle"
 )
 
 // ErrReopen marks a stop that Close and Open heal, by rebuilding the index.
 var ErrReopen = errors.New("index is corrupt and must be rebuilt")
 
-var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
+var errClosed = errors.New("closed")
+
+// openRetryTimeout is how long Open starts again after transient errors.
+const openRetryTimeout = 10 * time.Second
 
 // Store implements replica.Local.
 //
@@ -55,12 +60,13 @@ var errClosed = fmt.Errorf("%w: closed", replica.ErrFailed)
 //  7. membershipMutex, which fail takes, or the mutex of one of queue, segments,
 //     files, bodies and blobs. These are leaves.
 type Store struct {
-	options Options
-	// fs waits for descriptors and memory. Reads of content and writes of blobs use
-	// options.FS, and fail instead, because a peer can serve them.
-	fs       vfs.FS
-	identity identity
-	lock     io.Closer
+	options   Options
+	lifecycle *lifecycle.State
+	// running and fs are those of lifecycle and directory.
+	running   context.Context
+	directory *datadir.Directory
+	fs        vfs.FS
+	identity  identity
 
 	db *pebble.DB
 	// An offline store modifies no file: overlay receives its index writes.
@@ -110,18 +116,6 @@ type Store struct {
 	counters   counters
 	indexBytes atomic.Int64
 
-	// headroomBytes is the part of the spare space that is not for compaction.
-	headroomBytes                 int64
-	spare                         spareSpace
-	lastNoSpace, lastTransientLog atomic.Pointer[time.Time]
-
-	// running ends when the store stops. Its cause wraps replica.ErrFailed.
-	running context.Context
-	stop    context.CancelCauseFunc
-	// serving is true from the end of Open to the start of Close.
-	serving atomic.Bool
-	// abortMutex keeps Open from succeeding between abortOpenOrClose's check and its stop.
-	abortMutex sync.Mutex
 	// userCount counts the calls that use the index. Close adds closedBias, and
 	// the last call to leave then signals drained.
 	userCount  atomic.Int64
@@ -138,8 +132,8 @@ const closedBias = -1 << 40
 
 func newStore(options Options, isOffline bool) *Store {
 	s := &Store{options: options.withDefaults(), drained: make(chan struct{}, 1), maintenanceSlot: make(chan struct{}, 1)}
-	s.fs, s.closing, s.headroomBytes = transientFS{s.options.FS, s}, make(chan struct{}), maxHeadroomBytes
-	s.running, s.stop = context.WithCancelCause(context.Background())
+	s.lifecycle, s.closing = lifecycle.New(s.options.Logger, s.options.Witness), make(chan struct{})
+	s.running = s.lifecycle.Context()
 	s.membership.Store(&membership{})
 	s.contents.Store(&contents{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -170,8 +164,8 @@ func Open(options Options) (*Store, error) {
 }
 
 func openWithRetries(options Options) (*Store, error) {
-	for deadline := time.Now().Add(openRetryTimeout); ; time.Sleep(transientRetryInterval) {
-		if s, err := openOnce(options); !bodies.IsTransient(err) || time.Now().After(deadline) {
+	for deadline := time.Now().Add(openRetryTimeout); ; time.Sleep(datadir.RetryInterval) {
+		if s, err := openOnce(options); !filesystem.IsTransient(err) || time.Now().After(deadline) {
 			return s, err
 		}
 	}
@@ -180,7 +174,7 @@ func openWithRetries(options Options) (*Store, error) {
 func openOnce(options Options) (*Store, error) {
 	s := newStore(options, false)
 	if err := s.start(); err != nil {
-		s.stop(errClosed)
+		s.lifecycle.Stop(errClosed)
 		_ = s.Close() // The error of start is the cause.
 		return nil, err
 	}
@@ -203,14 +197,12 @@ func (s *Store) start() error {
 	if err := s.restoreMembership(); err != nil {
 		return err
 	}
-	s.logFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
+	s.lifecycle.LogFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
 	s.restoreSpareSpace()
-	s.abortMutex.Lock()
-	s.serving.Store(true)
-	s.abortMutex.Unlock()
+	s.lifecycle.SetServing(true)
 	s.measureIndex()
 	s.goroutines.Go(s.runMarkUpdates)
-	s.goroutines.Go(s.runSpareUpdates)
+	s.goroutines.Go(s.directory.RunSpareUpdates)
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runDecisionCompactions)
 	s.goroutines.Go(s.runFileChecks)
@@ -227,10 +219,10 @@ func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	if s.serving.Swap(false) {
+	if s.lifecycle.SetServing(false) {
 		_ = s.Flush(context.Background()) // It only shortens the next replay.
 	}
-	s.stop(errClosed)
+	s.lifecycle.Stop(errClosed)
 	s.goroutines.Wait()
 	if s.userCount.Add(closedBias) != closedBias {
 		<-s.drained
@@ -249,48 +241,14 @@ func (s *Store) Close() error {
 			s.options.Logger.Debug("index closed with an error", "error", closeError)
 		}
 	}
-	if s.lock != nil {
-		err = errors.Join(err, s.lock.Close())
-	}
-	return err
+	return errors.Join(err, s.directory.Close())
 }
 
 // Stopped is closed when the store has failed or has been closed.
 func (s *Store) Stopped() <-chan struct{} { return s.running.Done() }
 
 // Err returns why the store stopped, which wraps replica.ErrFailed, or nil.
-func (s *Store) Err() error { return context.Cause(s.running) }
-
-// fail removes the witness and stops the store. It returns Err.
-func (s *Store) fail(cause error) error {
-	s.updateMembership(func(m *membership) {
-		if s.Err() == nil {
-			s.options.Logger.Error("store stopped", "error", cause)
-			m.stopVoting("the store has stopped: " + cause.Error())
-			s.options.Witness.Store(0)
-			s.stop(fmt.Errorf("%w: %w", replica.ErrFailed, cause))
-		}
-	})
-	return s.Err()
-}
-
-// abortOpenOrClose stops the store if one of those is in progress, since neither may
-// wait for cause to end, and reports whether it did. The witness stays, as after a kill.
-func (s *Store) abortOpenOrClose(cause error) bool {
-	s.abortMutex.Lock()
-	defer s.abortMutex.Unlock()
-	isAborted := !s.serving.Load()
-	if isAborted {
-		s.stop(fmt.Errorf("%w: %w", replica.ErrFailed, cause))
-	}
-	return isAborted
-}
-
-func (s *Store) logFailure(operation string, err error) {
-	if err != nil && s.Err() == nil {
-		s.options.Logger.Warn(operation+" failed", "error", err)
-	}
-}
+func (s *Store) Err() error { return s.lifecycle.Err() }
 
 // enter keeps the index open until leave, unless it returns an error.
 func (s *Store) enter() error {
@@ -324,40 +282,4 @@ func serve[R replica.Reply](s *Store, reply R, operation func(reply R) error) (R
 	}
 	*reply.GetReplyHeader() = s.getHeaderSince(before)
 	return reply, nil
-}
-
-// waitFor blocks until channel delivers or ctx ends. It fails on a stopped store.
-func waitFor[T any](ctx context.Context, s *Store, channel <-chan T) error {
-	select {
-	case <-channel:
-		return s.Err()
-	case <-ctx.Done():
-		return errors.Join(ctx.Err(), s.Err())
-	case <-s.running.Done():
-		return s.Err()
-	}
-}
-
-func (s *Store) sleep(ctx context.Context, duration time.Duration) error {
-	return waitFor(ctx, s, time.After(duration))
-}
-
-// acquire takes a one-element semaphore, which the caller releases by receiving.
-func (s *Store) acquire(ctx context.Context, slot chan<- struct{}) error {
-	select {
-	case slot <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return errors.Join(ctx.Err(), s.Err())
-	case <-s.running.Done():
-		return s.Err()
-	}
-}
-
-// notify wakes the receiver of a one-element channel.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -37,7 +37,7 @@ func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
 		requireRefused("this is member 1 of 3", func(o *Options) { o.Member = 1 })
 		requireRefused("this is member 0 of 5", func(o *Options) { o.MemberCount = 5 })
 		requireRefused("member 3 of 3 is invalid", func(o *Options) { o.Member = 3 })
-		path := h.getPath(identityName)
+		path := h.directory.GetPath(identityName)
 		original := h.readFile(path)
 		h.replaceFile(path, bytes.Replace(original, []byte(`"format":2`), []byte(`"format":3`), 1))
 		requireRefused("format version 3", func(*Options) {})

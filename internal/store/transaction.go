@@ -34,7 +34,7 @@ func (s *Store) beginTransaction() *transaction {
 	s.activeGroup.Store(group)
 	return &transaction{
 		frame: frame{commit: s.contents.Load().position.commit + 1, segment: c.segment, offset: c.offset, changes: c.changes},
-		store: s, group: group, state: m.memberState, voting: m.voting, diskFull: s.isDiskFull(),
+		store: s, group: group, state: m.memberState, voting: m.voting, diskFull: s.directory.IsFull(),
 		buffer: append(c.buffer, make([]byte, frameHeaderSize)...),
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/datadir"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -65,7 +66,7 @@ func (f *lossySyncFile) SyncData() error {
 func TestTransientErrorAtEveryOperationLosesNothing(t *testing.T) {
 	t.Parallel()
 	for errno, duration := range map[syscall.Errno]time.Duration{
-		syscall.ENOMEM: 0, syscall.EMFILE: time.Second, syscall.ENFILE: transientRetryInterval,
+		syscall.ENOMEM: 0, syscall.EMFILE: time.Second, syscall.ENFILE: datadir.RetryInterval,
 	} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			t.Parallel()
@@ -95,7 +96,7 @@ func runWithTransientError(t *testing.T, errno syscall.Errno, faultIndex int64, 
 	h.inject(func(operation errorfs.Op) error {
 		// What a killed process wrote cannot be written again, so Open fails on its sync.
 		isReplaySync := !isOpen.Load() && isSync(operation) && strings.HasSuffix(operation.Path, segmentSuffix)
-		if isReplaySync || strings.Contains(operation.Path, sparesName+"/") && !strings.HasSuffix(operation.Path, "/0") {
+		if isReplaySync || strings.Contains(operation.Path, datadir.SparesName+"/") && !strings.HasSuffix(operation.Path, "/0") {
 			return nil
 		}
 		if count.Add(1) == faultIndex {
@@ -170,7 +171,7 @@ func TestLookupDoesNotWaitForDescriptors(t *testing.T) {
 
 		start := time.Now()
 		require.ErrorIs(t, h.Lookup(item.Key, &replica.LocalEntry{}), syscall.EMFILE)
-		require.LessOrEqual(t, time.Since(start), 10*transientRetryInterval)
+		require.LessOrEqual(t, time.Since(start), 10*datadir.RetryInterval)
 
 		h.inject(nil)
 		require.NoError(t, h.Err())

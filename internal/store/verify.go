@@ -12,6 +12,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 // maxProblems bounds the descriptions in a VerifyReport.
@@ -104,7 +105,7 @@ func (s *Store) countBytesAfter(end logPosition) (int64, error) {
 	byteCount := -end.offset
 	for _, g := range s.segments.list() {
 		if g.number >= end.segment {
-			size, err := s.getFileSize(s.getSegmentPath(g.number))
+			size, err := filesystem.GetFileSize(s.fs, s.getSegmentPath(g.number))
 			if err != nil {
 				return 0, err
 			}

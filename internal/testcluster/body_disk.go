@@ -12,6 +12,7 @@ import (
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
 )
 
 // BodyDisk is a directory of a node's file system that has a capacity and faults of its own.
@@ -43,7 +44,7 @@ func (n *Node) listBodyDirectories() (paths []string) {
 func (n *Node) newEmptyFS() *vfs.MemFS {
 	files := vfs.NewCrashableMem()
 	for _, d := range n.BodyDisks {
-		require.NoError(n.cluster.t, errors.Join(files.MkdirAll(d.Path, 0o755), bodies.SyncDirectory(files, "/")))
+		require.NoError(n.cluster.t, errors.Join(files.MkdirAll(d.Path, 0o755), filesystem.SyncDirectory(files, "/")))
 	}
 	return files
 }
@@ -126,7 +127,7 @@ func (n *Node) replaceDirectory(directory string, source *vfs.MemFS) {
 		return errors.Join(err, writeSynced(files, path, data, 0), v.measureFileLocked(path, 0))
 	}))
 	for _, path := range directories {
-		err = errors.Join(err, bodies.SyncDirectory(files, path))
+		err = errors.Join(err, filesystem.SyncDirectory(files, path))
 	}
 	require.NoError(n.cluster.t, err, "replace %s on node %d", directory, n.Member)
 }

@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"plenum/internal/store/filesystem"
 )
 
 // The entries of a body directory, besides the body files.
@@ -81,33 +80,10 @@ func (s *Set) confirmDisk(d *disk, path string) error {
 func (s *Set) writeIdentity(path string, number uint32) error {
 	files, stored := s.options.FS, identity{Owner: s.owner, DiskNumber: number}
 	stored.Checksum = stored.computeChecksum()
-	identityPath := files.PathJoin(path, identityName)
-	file, err := files.Create(identityPath+".tmp", vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := filesystem.WriteFile(files, files.PathJoin(path, identityName), filesystem.EncodeJSON(stored)); err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(stored), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := files.Rename(identityPath+".tmp", identityPath); err != nil {
-		return err
-	}
-	if err := SyncDirectory(files, path); err != nil {
-		return err
-	}
-	if err := files.Remove(files.PathJoin(path, NewDiskName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// SyncDirectory makes the entries of a directory durable.
-func SyncDirectory(files vfs.FS, path string) error {
-	directory, err := files.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return filesystem.RemoveFile(files, files.PathJoin(path, NewDiskName))
 }
 
 func (s *Set) getPath(directoryPath string, id FileID) string {

@@ -6,24 +6,13 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 // maxReadErrors fail a disk. Fewer are bad sectors, which cost only their own bodies.
 const maxReadErrors = 16
-
-// IsTransient reports whether err is a lack of file descriptors or kernel memory,
-// which says nothing about the disk.
-func IsTransient(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
-// IsNoSpace reports whether err is a lack of disk space.
-func IsNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // HasLoss reports whether a current body is in a lost file.
 func (s *Set) HasLoss() bool { return s.hasLoss.Load() }
@@ -85,7 +74,7 @@ func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
 
 // countReadError spares the last usable disk, whose other bodies could go nowhere else.
 func (s *Set) countReadError(d *disk, err error) {
-	if IsTransient(err) {
+	if filesystem.IsTransient(err) {
 		return
 	}
 	s.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 // defaultDiskNumber is that of Options.DefaultDirectory, which needs no identity file.
@@ -118,7 +119,7 @@ func (s *Set) Check(recordProgress func()) (truncations []Truncation, err error)
 			continue
 		}
 		found, err := s.checkFiles(d, path, recordProgress)
-		if IsTransient(err) {
+		if filesystem.IsTransient(err) {
 			return nil, err
 		} else if err != nil {
 			s.failDisk(d, err)
@@ -179,7 +180,7 @@ func (s *Set) checkIdentity(d *disk) {
 	switch number, err := s.readDiskNumber(path); {
 	case errors.Is(err, fs.ErrNotExist), err == nil && number != d.number:
 		s.unmount(d, replica.DiskMissing, fmt.Errorf("body disk %d has left the directory", d.number))
-	case err != nil && !IsTransient(err):
+	case err != nil && !filesystem.IsTransient(err):
 		s.failDisk(d, err)
 	}
 }
@@ -205,7 +206,7 @@ func (s *Set) tryMount(r *directory, mayFormat bool, recordProgress func()) erro
 	if err == nil {
 		err = s.mountDisk(r, number, recordProgress)
 	}
-	if err == nil || IsTransient(err) {
+	if err == nil || filesystem.IsTransient(err) {
 		return err
 	}
 	state := replica.DiskFailed
@@ -272,7 +273,7 @@ func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err
 	names, err := s.options.FS.List(r.path)
 	// A killed process may have left directory entries that are not durable.
 	if err == nil && !s.options.IsReadOnly && slices.Contains(names, BlobsName) {
-		err = SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
+		err = filesystem.SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
 	}
 	if err == nil {
 		err = s.checkFilesBeforeMount(d, r.path, recordProgress)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/store/filesystem"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -86,14 +88,14 @@ func (s *Set) createFile(w *writer) error {
 			return err
 		}
 	}
-	return SyncDirectory(files, files.PathDir(w.path))
+	return filesystem.SyncDirectory(files, files.PathDir(w.path))
 }
 
 // handleWriteError decides what an error of a write or sync says about its disk.
 func (s *Set) handleWriteError(d *disk, err error) {
 	switch {
-	case IsTransient(err):
-	case IsNoSpace(err):
+	case filesystem.IsTransient(err):
+	case filesystem.IsNoSpace(err):
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		d.lastNoSpace = time.Now()

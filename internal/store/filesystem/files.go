@@ -1,0 +1,96 @@
+package filesystem
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(files vfs.FS, path string) error {
+	directory, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// WriteFile atomically and durably creates or replaces the file at path.
+func WriteFile(files vfs.FS, path string, data []byte) error {
+	file, err := files.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Clone(data)) // A vfs.File may modify its argument.
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return SyncDirectory(files, files.PathDir(path))
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
+// RemoveFile removes path if it exists.
+func RemoveFile(files vfs.FS, path string) error {
+	if err := files.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// GetFileSize returns the size of the file at path, or -1 if it does not exist.
+func GetFileSize(files vfs.FS, path string) (int64, error) {
+	info, err := files.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return -1, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// SharedLockFS takes locks without write access. They still exclude a running node.
+type SharedLockFS struct{ vfs.FS }
+
+// Lock implements vfs.FS.
+func (f SharedLockFS) Lock(name string) (io.Closer, error) {
+	file, err := f.Open(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return io.NopCloser(nil), nil // A running node would have created the file.
+	case err != nil:
+		return nil, err
+	case file.Fd() == vfs.InvalidFd:
+		_ = file.Close() // It was only opened.
+		return f.FS.Lock(name)
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// EncodeJSON returns the content of a file for value, whose type must be encodable.
+func EncodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return append(data, '\n')
+}
