@@ -189,7 +189,7 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, template AccessKey) (Acce
 	key := template
 	key.ID = accessKeyIDPrefix + base32.StdEncoding.EncodeToString(c.readRandom(10))
 	key.Secret = base32.StdEncoding.EncodeToString(c.readRandom(25))
-	key.Created = c.getTimestamp()
+	key.Created = c.options.Now().Truncate(time.Second).UTC()
 	created := record.Record{Key: accessKeySpace + key.ID, Metadata: encodeMetadata((*accessKeyMetadata)(&key))}
 	if err := c.writeRecords(ctx, new(Caller), created); err != nil {
 		return AccessKey{}, err

@@ -110,7 +110,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket strin
 		previous := result.bucket
 		return c.changeBucket(ctx, caller, bucket, previous, bucketState{
 			phase: phaseActive, generation: previous.generation + 1, hasGenerationInKeys: previous.generation > 0,
-			created: uint64(c.getTimestamp().Unix()),
+			created: uint64(c.options.Now().Unix()),
 		})
 	})
 }

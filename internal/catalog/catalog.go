@@ -62,9 +62,6 @@ func New(coordinator *quorum.Coordinator, options Options) *Catalog {
 	return &Catalog{coordinator: coordinator, options: options}
 }
 
-// getTimestamp returns the wall-clock time at the precision that records keep.
-func (c *Catalog) getTimestamp() time.Time { return time.Unix(c.options.Now().Unix(), 0).UTC() }
-
 func (c *Catalog) readRandom(size int) []byte {
 	c.randomMutex.Lock()
 	defer c.randomMutex.Unlock()

@@ -139,7 +139,7 @@ func (c *Catalog) storeObject(
 	if err := write.renew(ctx); err != nil {
 		return nil, err
 	}
-	object.Modified = c.getTimestamp()
+	object.Modified = write.getTimestamp()
 	item := NewObjectItem(write.pending.scope, object, content.body)
 	item.Buffer, item.Blobs = content.buffer, content.blobs
 	if err := write.commitObject(ctx, item); err != nil {

@@ -15,7 +15,7 @@ const (
 	maxSweepInterval = 5 * time.Minute
 	// completedUploadLifetime is how long a retry of CompleteUpload succeeds.
 	completedUploadLifetime = time.Hour
-	// maxClockSpeedup bounds the effect of a wrong wall clock: a record expires
+	// maxClockSpeedup bounds the effect of several wrong wall clocks: a record expires
 	// only after this node has watched it for its lifetime divided by this.
 	maxClockSpeedup = 7
 	// maxTagBatches bounds the work of one sweep when many objects have tags.
@@ -124,8 +124,12 @@ func (s *sweeper) sweepSettings(ctx context.Context, space string) error {
 }
 
 func (s *sweeper) sweepUploads(ctx context.Context) error {
+	now, err := s.coordinator.ReadWallTime(ctx)
+	if err != nil {
+		return err
+	}
 	firstSeen := map[record.KeyVersion]time.Time{}
-	_, err := s.sweepSpace(ctx, uploadSpace, "", math.MaxInt, getBucketKey, func(listed, bucket *record.Record) bool {
+	_, err = s.sweepSpace(ctx, uploadSpace, "", math.MaxInt, getBucketKey, func(listed, bucket *record.Record) bool {
 		state, err := decodeBucket(bucket)
 		if err != nil {
 			return false
@@ -139,7 +143,7 @@ func (s *sweeper) sweepUploads(ctx context.Context) error {
 			seen = time.Now()
 		}
 		firstSeen[listed.KeyVersion()] = seen
-		return s.isExpired(upload, time.Since(seen))
+		return s.isExpired(upload, time.Since(seen), now)
 	})
 	if err == nil {
 		s.firstSeen = firstSeen
@@ -149,12 +153,12 @@ func (s *sweeper) sweepUploads(ctx context.Context) error {
 
 // isExpired judges an upload that this node has watched for the given time. The
 // wall clocks only account for the time before that, as after a restart.
-func (s *sweeper) isExpired(upload *uploadState, watched time.Duration) bool {
+func (s *sweeper) isExpired(upload *uploadState, watched time.Duration, now time.Time) bool {
 	lifetime := s.options.UploadExpiry
 	if upload.result != nil {
 		lifetime = min(lifetime, completedUploadLifetime)
 	}
-	return watched >= lifetime || watched >= lifetime/maxClockSpeedup && s.options.Now().Sub(upload.getChangeTime()) >= lifetime
+	return watched >= lifetime || watched >= lifetime/maxClockSpeedup && now.Sub(upload.getChangeTime()) >= lifetime
 }
 
 func (s *sweeper) sweepParts(ctx context.Context) error {

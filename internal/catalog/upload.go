@@ -127,7 +127,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key 
 		return nil, err
 	}
 	upload := &uploadState{
-		Upload:     Upload{Key: key, ID: uploadID, Initiated: c.getTimestamp(), Checksum: Checksum{Algorithm: sum.Algorithm, Composite: sum.Composite}},
+		Upload:     Upload{Key: key, ID: uploadID, Initiated: write.getTimestamp(), Checksum: Checksum{Algorithm: sum.Algorithm, Composite: sum.Composite}},
 		generation: write.bucket.generation,
 		attributes: attributes,
 	}
@@ -194,7 +194,7 @@ func (c *Catalog) storePart(ctx context.Context, write *authorizedWrite, part *P
 	if _, err := decodeOpenUpload(&write.values[0].Record, write.bucket); err != nil {
 		return nil, err
 	}
-	part.Modified = c.getTimestamp()
+	part.Modified = write.getTimestamp()
 	item := newItem(record.Record{Size: part.Size, Metadata: encodeMetadata((*partMetadata)(part)), Blobs: blobs})
 	if err := write.commit(ctx, nil, item); err != nil {
 		return nil, err

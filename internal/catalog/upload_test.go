@@ -273,12 +273,12 @@ func TestPartsRetriedDuringCompletionNeitherCorruptNorLeak(t *testing.T) {
 }
 
 func TestUploadsExpireOnTimeWhateverTheClocks(t *testing.T) {
-	const expiry, year = 70 * time.Second, 365 * 24 * time.Hour
+	const expiry = 70 * time.Second
 	for name, scenario := range map[string]struct{ initiatorOffset, sweeperOffset, sweeperDelay, open, expired time.Duration }{
 		"correct clocks":             {open: expiry - 2*time.Second, expired: expiry + 5*time.Second},
 		"sweeper restarted late":     {sweeperDelay: expiry, open: 10 * time.Second, expired: 20 * time.Second},
 		"initiator's clock is ahead": {initiatorOffset: year, open: expiry, expired: expiry + 10*time.Second},
-		"sweeper's clock is ahead":   {sweeperOffset: year, open: 10 * time.Second, expired: expiry},
+		"sweeper's clock is ahead":   {sweeperOffset: year, open: expiry - 2*time.Second, expired: expiry + 5*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {

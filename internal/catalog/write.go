@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -36,7 +37,18 @@ type authorizedWrite struct {
 	bucket      bucketState
 	plain       *quorum.Write
 	conditional *quorum.ConditionalWrite
-	isExpired   func() bool
+	query       pendingQuery
+}
+
+// pendingQuery is what plain and conditional writes have in common.
+type pendingQuery interface {
+	IsExpired() bool
+	GetWallTime() time.Time
+}
+
+// getTimestamp returns the time of the write at the precision that records keep.
+func (w *authorizedWrite) getTimestamp() time.Time {
+	return time.Unix(w.query.GetWallTime().Unix(), 0).UTC()
 }
 
 // beginWrite authorizes an operation, proposes versions for its write keys and reads its
@@ -59,7 +71,7 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 		for index, selectKey := range w.keySelectors {
 			w.writeKeys[index] = selectKey(w.pending.scope)
 		}
-		if err := w.query(ctx, w.pending.appendKeys(append(make([]string, 0, usualReadKeyCount), w.readKeys...))); err != nil {
+		if err := w.runQuery(ctx, w.pending.appendKeys(append(make([]string, 0, usualReadKeyCount), w.readKeys...))); err != nil {
 			w.catalog.refreshKnown(w.pending.bucketKey) // The cause may be a damaged record in a wrong scope.
 			return err
 		}
@@ -72,17 +84,17 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 	return w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation)
 }
 
-func (w *authorizedWrite) query(ctx context.Context, readKeys []string) (err error) {
+func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) (err error) {
 	coordinator := w.catalog.coordinator
 	if w.condition == nil {
 		if w.plain, err = coordinator.BeginWrite(ctx, w.writeKeys, readKeys); err == nil {
-			w.plain.IsAbandoned, w.values, w.isExpired = w.caller.IsDisconnected, w.plain.Values, w.plain.IsExpired
+			w.plain.IsAbandoned, w.values, w.query = w.caller.IsDisconnected, w.plain.Values, w.plain
 		}
 		return err
 	}
 	if w.conditional, err = coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, *w.condition); err == nil {
 		w.conditional.IsAbandoned = w.caller.IsDisconnected
-		w.values, w.isExpired = w.conditional.Values, w.conditional.IsExpired
+		w.values, w.query = w.conditional.Values, w.conditional
 	}
 	return err
 }
@@ -98,7 +110,7 @@ func (w *authorizedWrite) getRefusal() error {
 // renew begins and authorizes the write again if it has expired. The commit must follow
 // at once. A write does not move into a re-created bucket.
 func (w *authorizedWrite) renew(ctx context.Context) error {
-	if !w.isExpired() {
+	if !w.query.IsExpired() {
 		return nil
 	}
 	if w.condition != nil {

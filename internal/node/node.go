@@ -132,7 +132,12 @@ func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, erro
 	if err != nil {
 		return nil, err
 	}
+	now, err := newClock()
+	if err != nil {
+		return nil, err
+	}
 	return store.Open(store.Options{
+		Now:             now,
 		Directory:       settings.Storage.DataDirectory,
 		BodyDirectories: settings.Storage.BodyDirectories,
 		Witness:         witness,

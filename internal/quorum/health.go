@@ -27,13 +27,15 @@ func (e *estimate) observe(sample, smoothingDivisor time.Duration) {
 	e.nanoseconds.Store(int64(current + (sample-current)/smoothingDivisor))
 }
 
-// health decides whom to ask first and when to ask more. It affects speed only.
+// health decides whom to ask first and when to ask more.
 type health struct {
 	voting [record.MaxMembers]atomic.Bool
 	// stalled members missed a hedge delay and have not replied since.
 	stalled   [record.MaxMembers]atomic.Bool
 	latencies [record.MaxMembers]estimate
 	round     estimate
+	// clockOffsets are each peer's wall clock minus this member's at the last heartbeat, in microseconds.
+	clockOffsets [record.MaxMembers]atomic.Int64
 }
 
 // getHedgeDelay returns how long a query waits before it asks every member. It
@@ -84,10 +86,11 @@ func (c *Coordinator) sendHeartbeat(member int) {
 	defer cancel()
 	started := time.Now()
 	reply, err := c.cluster.Replicas[member].Query(ctx, &replica.QueryRequest{})
-	c.health.voting[member].Store(err == nil && reply.Voting)
 	if err == nil {
+		c.health.clockOffsets[member].Store(reply.WallTime - c.now().UnixMicro())
 		c.health.observeReply(member, started, 2)
 		c.cluster.Local.ObserveIncarnations(&reply.Incarnations)
 		c.cluster.Local.ObserveClock(reply.Clock)
 	}
+	c.health.voting[member].Store(err == nil && reply.Voting)
 }

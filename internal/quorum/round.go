@@ -155,6 +155,8 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 	}
 	if !isMajority(voters) {
 		q.err = r.explainFailure(voters, replica.ErrFenced, ErrDiskFull, ErrOverloaded)
+	} else if len(q.proposals) > 0 {
+		_, q.values[0].wallTime = c.computeMedianTimes(voters, &r.replies)
 	}
 	q.done.Done()
 	return true

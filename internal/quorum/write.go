@@ -47,6 +47,9 @@ type pendingCommit struct {
 	origin       replica.Origin
 	started      time.Time
 	abandonMutex sync.Mutex
+	// wallTime is that of the first query, which ended at queried.
+	wallTime int64
+	queried  time.Time
 }
 
 // IsExpired reports whether the write is old enough to risk being fenced. Begin
@@ -61,6 +64,9 @@ func (p *pendingCommit) begin(c *Coordinator) {
 func (p *pendingCommit) queryKeys(ctx context.Context, keys []string, proposals ...replica.Proposal) ([]Value, error) {
 	values := make([]Value, len(keys))
 	_, err := p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
+	if p.queried.IsZero() && len(proposals) > 0 {
+		p.wallTime, p.queried = values[0].wallTime, time.Now()
+	}
 	return values, err
 }
 

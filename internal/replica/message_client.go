@@ -190,6 +190,9 @@ type QueryReply struct {
 	Differences []Difference
 	// Outcomes has one element for each proposal.
 	Outcomes []ProposalOutcome
+	// WallTime is the replica's wall clock in microseconds since the Unix epoch. It is set
+	// unless the request only reads keys.
+	WallTime int64
 }
 
 // Code implements wire.Message.
@@ -197,6 +200,7 @@ func (r *QueryReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	wire.Slice(c, &r.Differences)
 	wire.SliceFunc(c, &r.Outcomes, wire.Int)
+	wire.Int(c, &r.WallTime)
 }
 
 // Difference is the state of the key at Index in a QueryRequest. Entry has no

@@ -22,6 +22,8 @@ type Options struct {
 	Member, MemberCount int
 
 	Logger *slog.Logger
+	// Now is the wall clock that replies report. It may be arbitrarily wrong.
+	Now func() time.Time
 	// BodyDirectories hold the large bodies, one directory for each disk. The store never
 	// creates them. The default is one directory in Directory.
 	BodyDirectories []string
@@ -92,6 +94,9 @@ func (o Options) withDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Witness = cmp.Or[Witness](o.Witness, NewMemoryWitness())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Now == nil {
+		o.Now = time.Now
+	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<30)
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 16_384)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 256<<20)

@@ -52,6 +52,9 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 		if request.Clock != 0 {
 			s.ObserveClock(request.Clock)
 		}
+		if len(request.Proposals) > 0 || len(request.Keys) == 0 {
+			reply.WallTime = s.options.Now().UnixMicro()
+		}
 		reply.Outcomes = slices.Grow(reply.Outcomes, len(request.Proposals))
 		for _, proposal := range request.Proposals {
 			if proposal.Index < 0 || proposal.Index >= len(request.Keys) {

@@ -1,0 +1,62 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// maxOffsetChange is how far, in microseconds, the offset of a peer's clock may be from that
+// at its last heartbeat while neither clock has jumped.
+const maxOffsetChange = 1_000_000
+
+// computeMedianTimes returns the lower and upper median of the wall clocks of voters, which
+// is not empty. Whatever one of two or more clocks says, lower is not above every other
+// clock, and upper is not below every other clock. This member may have no element in replies.
+func (c *Coordinator) computeMedianTimes(
+	voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply,
+) (lower, upper int64) {
+	now, hasJumped := c.now().UnixMicro(), false
+	offsets := make([]int64, 0, record.MaxMembers)
+	for member := range voters.All() {
+		var offset int64
+		if member != c.cluster.Self {
+			offset = replies[member].WallTime - now
+		}
+		change := offset - c.health.clockOffsets[member].Load()
+		offsets, hasJumped = append(offsets, offset), hasJumped || max(change, -change) > maxOffsetChange
+	}
+	// Two clocks cannot show which is wrong, so the heartbeats supply a third.
+	if len(offsets) == 2 && !hasJumped {
+		for member := range (c.getVoters() &^ voters).All() {
+			offsets = append(offsets, c.health.clockOffsets[member].Load())
+		}
+	}
+	slices.Sort(offsets)
+	return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]
+}
+
+// GetWallTime returns a time to date the write with, which no single slow clock makes early.
+// It comes from the replies to the write's first query.
+func (p *pendingCommit) GetWallTime() time.Time {
+	return time.UnixMicro(p.wallTime).Add(time.Since(p.queried))
+}
+
+// ReadWallTime returns a current time that no single fast clock makes late. It costs a
+// round trip to a majority.
+func (c *Coordinator) ReadWallTime(ctx context.Context) (time.Time, error) {
+	p := newPoll(ctx, c, c.configuration.Members, queryTimeout,
+		func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
+			return target.Query(ctx, &replica.QueryRequest{})
+		})
+	defer p.cancel()
+	if !p.collect(c.configuration.GetMajoritySize(), c.health.getHedgeDelay()) {
+		return time.Time{}, p.explainFailure(p.Voters)
+	}
+	lower, _ := c.computeMedianTimes(p.Voters, &p.replies)
+	return time.UnixMicro(lower), nil
+}
