@@ -79,7 +79,7 @@ check_safeguard second-proposal internal/quorum/write.go \
 check_safeguard mark-at-start internal/store/promise.go \
 	$'maxPromiseSlots))\n\ts.raisePromises(mark)' 'maxPromiseSlots))'
 check_safeguard durable-mark internal/store/promise.go \
-	'if proposal.Version.Time >= s.membership.Load().mark {' 'if false {'
+	'if proposal.Version.Time >= s.votingState.Load().Mark {' 'if false {'
 check_safeguard clock-floor internal/quorum/round.go \
 	'q.proposals[position].Version.Time <= clockFloor' 'false'
 check_safeguard client-check internal/quorum/write.go \
@@ -140,14 +140,14 @@ check_safeguard purge-check internal/quorum/writeback.go \
 	'if value.mayBePurged {' 'if false {'
 
 # Disks and recovery
-check_safeguard fsync internal/store/commit.go \
-	'c.file.SyncData()' 'error(nil)'
+check_safeguard fsync internal/store/commitlog/log.go \
+	'l.file.SyncData()' 'error(nil)'
 check_safeguard recovery-gate internal/recovery/attempt.go \
 	'case v.IsCover(a.selectSynced(v, DiskVoting) & donors):' 'case true:'
 check_safeguard stale-drop internal/repair/stale.go \
 	'r.local.Drop(unheld)' 'r.local.Drop(nil)'
 check_safeguard witness internal/store/membership.go \
-	'm.voting, m.reason = reason == "", reason' 'm.voting, m.reason = reason == "" || position.commit > 0, reason'
+	'm.voting, m.reason = reason == "", reason' 'm.voting, m.reason = reason == "" || position.Commit > 0, reason'
 check_safeguard incarnation-check internal/cluster/replies.go \
 	'r.incarnations[member] < r.Known[member]' 'false'
 check_safeguard ascending-pass internal/repair/recovery.go \

@@ -9,6 +9,7 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/schema"
 )
 
 // minBulkItems is the size from which a background apply waits for the index.
@@ -63,12 +64,12 @@ func checkItem(item *replica.Item) error {
 }
 
 // supersedes reports whether item replaces or repairs current.
-func supersedes(item *replica.Item, current *entry) bool {
+func supersedes(item *replica.Item, current *schema.Entry) bool {
 	return current.Version.Less(item.Version) || current.Version == item.Version && current.Damaged
 }
 
 // isReproposalOf reports whether item can refer to the stored content of current.
-func isReproposalOf(item *replica.Item, current *entry) bool {
+func isReproposalOf(item *replica.Item, current *schema.Entry) bool {
 	return current.IsLive() && !current.Damaged && item.GetWriteVersion() == current.GetWriteVersion()
 }
 
@@ -149,7 +150,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 			for index := range items {
 				item, current := &items[index], t.get(p, index)
 				switch {
-				case item.Tombstone && item.Confirmed && t.voting && current.isEmpty():
+				case item.Tombstone && item.Confirmed && t.voting && current.IsEmpty():
 					reply.Results[index].Outcome = replica.Stored
 				case supersedes(item.Item, current) && !t.hasSpaceFor(request, item, current):
 					reply.Results[index].Outcome = replica.NoSpace
@@ -166,7 +167,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 }
 
 // applyItem replaces current with the higher of item and base.
-func (t *transaction) applyItem(item *preparedItem, current, base *entry) replica.ApplyResult {
+func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry) replica.ApplyResult {
 	isVote := register.IsVote(&base.Entry, item.Version, t.isVoteAllowed(item.Item))
 	if !supersedes(item.Item, base) {
 		if base.Version == item.Version {
@@ -178,12 +179,12 @@ func (t *transaction) applyItem(item *preparedItem, current, base *entry) replic
 		t.store.blobs.markNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
-	next := entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed, Tentative: !isVote}}
+	next := schema.Entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed, Tentative: !isVote}}
 	if item.Version.Less(base.Suspect) {
 		next.Suspect, next.SuspectAfterLoss = base.Suspect, base.SuspectAfterLoss
 	}
 	if next.Confirmed {
-		t.state.clockFloor = max(t.state.clockFloor, item.Version.Time)
+		t.state.ClockFloor = max(t.state.ClockFloor, item.Version.Time)
 	}
 	switch {
 	case isReproposalOf(item.Item, base):
@@ -203,7 +204,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *entry) replic
 	return makeResult(&next, true, isVote)
 }
 
-func makeResult(e *entry, changed, isVote bool) replica.ApplyResult {
+func makeResult(e *schema.Entry, changed, isVote bool) replica.ApplyResult {
 	switch {
 	case !e.IsCountable():
 		return replica.ApplyResult{Outcome: replica.Uncountable, Changed: changed}
@@ -228,10 +229,10 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 		}
 		request.Items = []replica.Item{*replacement}
 	}
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return result, err
 	}
-	defer s.leave()
+	defer s.releaseReference()
 	err = s.commitItems(context.Background(), request, lost.Key, func(t *transaction, p prefetch, items []preparedItem) error {
 		current := t.get(p, len(items))
 		base := *current
@@ -239,7 +240,7 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 		case current.Suspect == lost.Version:
 			base.Suspect, base.SuspectAfterLoss = record.Version{}, false
 		case current.Damaged && current.Version == lost.Version:
-			base = current.withoutRecord()
+			base = current.WithoutRecord()
 		default:
 			if result = makeResult(current, false, !current.Tentative); replacement != nil && supersedes(replacement, current) {
 				result.Outcome = replica.Uncountable

@@ -13,6 +13,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // The name of a blob file is its ID and one of these suffixes. A damaged file is
@@ -25,7 +26,7 @@ const (
 )
 
 // A blob file is one extent for each chunk.
-const storedChunkSize = replica.BlobChunkSize + checksumSize*replica.BlobChunkSize/blockSize
+const storedChunkSize = replica.BlobChunkSize + schema.ChecksumSize*replica.BlobChunkSize/schema.BlockSize
 
 func getChunkExtent(id record.BlobID, chunkIndex, blobSize int64) extent {
 	return extent{
@@ -80,7 +81,7 @@ func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBa
 	switch {
 	case s.skipFailedDisk(d, err) != nil:
 		return err
-	case err != nil || size < getStoredSize(state.writtenBytes):
+	case err != nil || size < schema.GetStoredSize(state.writtenBytes):
 		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", id, replica.ErrGone)
 	case d.isOnBodyDisk() && s.bodies.MeasureAvailableBytes(d.disk) == 0:
 		return fmt.Errorf("%s no longer takes blob %s: %w", d.disk.Path, id, replica.ErrGone)
@@ -121,7 +122,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 			return err
 		}
 		state.writtenBytes = end
-		s.blobs.totalBytes.Add(getStoredSize(chunk.size))
+		s.blobs.totalBytes.Add(schema.GetStoredSize(chunk.size))
 		s.counters.blobBytes.Add(uint64(chunk.size))
 	}
 	if request.Last {
@@ -129,7 +130,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 	} else {
 		// This waits for the previous chunk's writeback and starts this one's, so
 		// dirty pages do not accumulate ahead of the log's syncs.
-		_, err = file.SyncTo(getStoredSize(end))
+		_, err = file.SyncTo(schema.GetStoredSize(end))
 	}
 	if err != nil {
 		state.writtenBytes = 0 // Any chunk may be lost, so the sender must start again.
@@ -188,7 +189,7 @@ func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[
 	if err != nil {
 		return nil, err
 	}
-	size := info.Size() - checksumSize*((info.Size()+blockSize+checksumSize-1)/(blockSize+checksumSize))
+	size := info.Size() - schema.ChecksumSize*((info.Size()+schema.BlockSize+schema.ChecksumSize-1)/(schema.BlockSize+schema.ChecksumSize))
 	if err := checkRange(offset, length, size); err != nil || length == 0 {
 		return nil, err
 	}
@@ -198,7 +199,7 @@ func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[
 		return getChunkExtent(id, chunkIndex, size).read(file, start, length, buffer)
 	}
 	// The second read goes behind the first one's result, and is then moved up.
-	room := growBuffer(buffer, length+4*blockSize)
+	room := growBuffer(buffer, length+4*schema.BlockSize)
 	first, err := getChunkExtent(id, chunkIndex, size).read(file, start, firstLength, &room)
 	if err != nil {
 		return nil, err
@@ -242,10 +243,10 @@ func (s *Store) readBlob(id record.BlobID, offset, length int64, buffer *[]byte)
 
 // ReadLocalBlob implements replica.LocalReader.
 func (s *Store) ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return nil, err
 	}
-	defer s.leave()
+	defer s.releaseReference()
 	return s.readBlob(id, offset, length, buffer)
 }
 
@@ -279,7 +280,7 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 		return err
 	}
 	entries, err := s.index.getEntries(keys)
-	var affected []entry
+	var affected []schema.Entry
 	for _, e := range entries {
 		for _, blob := range e.Blobs {
 			if blob.ID == id && !e.Damaged {
@@ -299,7 +300,7 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool, err error) {
 	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
 		_, fileSize, err := s.findBlobFile(blob.ID)
-		if complete = fileSize == getStoredSize(blob.Size); complete || err != nil {
+		if complete = fileSize == schema.GetStoredSize(blob.Size); complete || err != nil {
 			return err
 		}
 		keys, size, err := s.findBlobReferences(blob.ID)

@@ -14,6 +14,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // ampleBlobBytes holds the largest blob of an S3 request, 5 GiB, with its checksums.
@@ -194,7 +195,7 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, e := range slices.DeleteFunc(entries, func(e entry) bool { return !e.Damaged || len(e.Blobs) == 0 }) {
+		for _, e := range slices.DeleteFunc(entries, func(e schema.Entry) bool { return !e.Damaged || len(e.Blobs) == 0 }) {
 			if err := s.unmarkIfComplete(ctx, &e); err != nil {
 				return err
 			}
@@ -204,13 +205,13 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 	}
 }
 
-func (s *Store) unmarkIfComplete(ctx context.Context, e *entry) error {
+func (s *Store) unmarkIfComplete(ctx context.Context, e *schema.Entry) error {
 	for _, blob := range e.Blobs {
 		if isComplete, err := s.checkBlob(ctx, blob); err != nil || !isComplete {
 			return err
 		}
 	}
-	return s.updateKeys(ctx, []record.KeyVersion{e.KeyVersion()}, nil, func(t *transaction, _ int, current *entry) {
+	return s.updateKeys(ctx, []record.KeyVersion{e.KeyVersion()}, nil, func(t *transaction, _ int, current *schema.Entry) {
 		if current.Version == e.Version && current.Damaged {
 			next := *current
 			next.Damaged = false

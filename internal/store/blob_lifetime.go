@@ -15,6 +15,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
@@ -190,7 +191,7 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 		return before.useCount, state.writtenBytes == 0, nil
 	}
 	// A recovering member may yet pull the records of blobs that it has.
-	if !before.released && !s.membership.Load().voting {
+	if !before.released && !s.votingState.Load().voting {
 		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) {
 			if state.writtenBytes == 0 {
 				found.touch()
@@ -258,7 +259,7 @@ func (s *Store) checkBlobs(ctx context.Context) (err error) {
 	err = s.index.scanSpace(blobSpace, func(key, value []byte) error {
 		if id := record.BlobID(key); last == nil || id != last.ID {
 			last = &record.Blob{ID: id, Size: int64(binary.BigEndian.Uint64(value))}
-			if size, found := completeSizes[id]; !found || size != getStoredSize(last.Size) {
+			if size, found := completeSizes[id]; !found || size != schema.GetStoredSize(last.Size) {
 				suspects = append(suspects, *last)
 			}
 			delete(completeSizes, id)

@@ -10,6 +10,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 const chunkSize = replica.BlobChunkSize
@@ -19,11 +20,11 @@ func (h *harness) countBlobFiles() int { return len(h.listFiles(blobsName, "")) 
 func TestBlobRangesMatchContent(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		var buffer []byte
-		for index, size := range []int64{0, 1, blockSize, blockSize + 1, chunkSize, 2*chunkSize + 5} {
+		for index, size := range []int64{0, 1, schema.BlockSize, schema.BlockSize + 1, chunkSize, 2*chunkSize + 5} {
 			blob := h.writeBlob(byte(index), size)
 			content := getBlobContent(blob)
-			for _, offset := range []int64{0, 1, blockSize - 1, chunkSize - 1, chunkSize, chunkSize + 77, size} {
-				for _, length := range []int64{0, 1, 2, blockSize, chunkSize} {
+			for _, offset := range []int64{0, 1, schema.BlockSize - 1, chunkSize - 1, chunkSize, chunkSize + 77, size} {
+				for _, length := range []int64{0, 1, 2, schema.BlockSize, chunkSize} {
 					data, err := h.ReadLocalBlob(blob.ID, offset, length, &buffer)
 					if offset+length > size {
 						require.ErrorContains(t, err, "outside")

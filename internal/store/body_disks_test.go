@@ -19,6 +19,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // restoreDirectory replaces a directory with its state in source, or with an empty one.
@@ -88,7 +89,7 @@ func (h *harness) requireDamaged(damaged, intact []replica.Item) {
 
 // repairAll applies items as damage repair does, and checks that it writes only the damaged ones.
 func (h *harness) repairAll(items []replica.Item) {
-	expectedBytes := h.GetMetrics().BodyBytesWritten + h.getStatus().DamagedCount*uint64(getStoredSize(tileSize))
+	expectedBytes := h.GetMetrics().BodyBytesWritten + h.getStatus().DamagedCount*uint64(schema.GetStoredSize(tileSize))
 	h.apply(items...)
 	require.Equal(h.t, expectedBytes, h.GetMetrics().BodyBytesWritten)
 	h.requireDamaged(nil, items)

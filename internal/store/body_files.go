@@ -14,6 +14,7 @@ import (
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
@@ -77,22 +78,22 @@ type usageChange struct {
 }
 
 // addBodyUsage counts a footprint with sign 1, or takes it back with sign -1.
-func addBodyUsage(usage *bodies.Usage, f *footprint, sign int64) {
-	usage.LiveBytes += sign * f.fileBytes
-	usage.End = max(usage.End, f.offset+getStoredSize(f.size))
-	if !f.uncountable {
+func addBodyUsage(usage *bodies.Usage, f *schema.Summary, sign int64) {
+	usage.LiveBytes += sign * f.FileBytes
+	usage.End = max(usage.End, f.Offset+schema.GetStoredSize(f.Size))
+	if !f.IsUncountable {
 		usage.CountableCount += sign
 	}
 }
 
 // writeExtents updates everything that is derived from the locations in body files.
-func (u *indexUpdate) writeExtents(key string, previous, next *footprint) {
-	isKept := previous.file == next.file && previous.offset == next.offset && previous.size == next.size
-	write := func(f *footprint, sign int64) {
-		if !bodies.IsFileID(f.file) {
+func (u *indexUpdate) writeExtents(key string, previous, next *schema.Summary) {
+	isKept := previous.File == next.File && previous.Offset == next.Offset && previous.Size == next.Size
+	write := func(f *schema.Summary, sign int64) {
+		if !bodies.IsFileID(f.File) {
 			return
 		}
-		id := bodies.FileID(f.file)
+		id := bodies.FileID(f.File)
 		change := u.bodyChanges[id]
 		if change == nil {
 			change = &usageChange{Usage: u.store.bodies.GetUsage(id)}
@@ -104,10 +105,10 @@ func (u *indexUpdate) writeExtents(key string, previous, next *footprint) {
 		}
 		change.IsReclaimed = false
 		if sign < 0 {
-			change.freed = append(change.freed, bodies.Range{Start: f.offset, End: f.offset + f.fileBytes})
+			change.freed = append(change.freed, bodies.Range{Start: f.Offset, End: f.Offset + f.FileBytes})
 		}
-		u.value = binary.AppendUvarint(u.value[:0], uint64(getStoredSize(f.size)))
-		u.write(sign, appendExtentKey(u.key, f.file, f.offset, key), u.value)
+		u.value = binary.AppendUvarint(u.value[:0], uint64(schema.GetStoredSize(f.Size)))
+		u.write(sign, appendExtentKey(u.key, f.File, f.Offset, key), u.value)
 	}
 	write(previous, -1)
 	write(next, 1)
@@ -142,7 +143,7 @@ func (s *Store) loadBodyUsage() error {
 
 // writeBodies writes the large bodies that the commit of items will probably need to body
 // files. A body that it needs and that has not been written goes to the log.
-func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current []entry) (bodies.Batch, error) {
+func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current []schema.Entry) (bodies.Batch, error) {
 	var batch bodies.Batch
 	for index := range items {
 		item, stored := &items[index], &current[index]
@@ -254,9 +255,9 @@ func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
 		if err != nil {
 			return err
 		}
-		entries = slices.DeleteFunc(entries, func(e entry) bool {
-			return e.hasDamageMark() || e.Location.File != uint64(truncation.File) ||
-				e.Location.Offset+getStoredSize(e.Size) <= truncation.Size
+		entries = slices.DeleteFunc(entries, func(e schema.Entry) bool {
+			return e.HasDamageMark() || e.Location.File != uint64(truncation.File) ||
+				e.Location.Offset+schema.GetStoredSize(e.Size) <= truncation.Size
 		})
 		if len(entries) > 0 {
 			s.options.Logger.Error("a body file is truncated",
@@ -271,9 +272,9 @@ func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
 }
 
 // updateLoss sets e.Damaged exactly if the index says so or the file with its body is lost.
-func (s *Store) updateLoss(e *entry) {
+func (s *Store) updateLoss(e *schema.Entry) {
 	location := &e.Location
-	if bodies.IsFileID(location.File) && !e.hasDamageMark() {
+	if bodies.IsFileID(location.File) && !e.HasDamageMark() {
 		location.IsLost = s.bodies.IsLost(bodies.FileID(location.File))
 		e.Damaged = location.IsLost
 	}

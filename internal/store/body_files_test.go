@@ -22,6 +22,8 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
 )
 
 const tileSize = 5000
@@ -35,7 +37,7 @@ var (
 // getBodyPath returns the file of a location.
 func (h *harness) getBodyPath(location replica.Location) string {
 	if !bodies.IsFileID(location.File) {
-		return h.getSegmentPath(location.File)
+		return h.log.GetSegmentPath(location.File)
 	}
 	directory := h.directory.GetPath(bodiesName)
 	for _, mount := range h.bodies.ListMounts() {
@@ -65,9 +67,9 @@ func (h *harness) countDeadBytes() (count int) {
 	for _, path := range h.listBodyFiles(append([]string{h.directory.GetPath(bodiesName)}, h.options.BodyDirectories...)...) {
 		files[path] = h.readFile(path)
 	}
-	require.NoError(h.t, h.index.scanEntries("", func(e *entry) error {
+	require.NoError(h.t, h.index.scanEntries("", func(e *schema.Entry) error {
 		if bodies.IsFileID(e.Location.File) && !e.Damaged {
-			clear(files[h.getBodyPath(e.Location)][e.Location.Offset:][:getStoredSize(e.Size)])
+			clear(files[h.getBodyPath(e.Location)][e.Location.Offset:][:schema.GetStoredSize(e.Size)])
 		}
 		return nil
 	}))
@@ -100,7 +102,7 @@ func isBodySync(operation errorfs.Op) bool {
 }
 
 func isLogSync(operation errorfs.Op) bool {
-	return isSync(operation) && strings.HasSuffix(operation.Path, segmentSuffix)
+	return isSync(operation) && strings.HasSuffix(operation.Path, commitlog.SegmentSuffix)
 }
 
 func TestLargeBodiesAreSpreadOverDisksAndSmallOnesStayInTheLog(t *testing.T) {

@@ -97,7 +97,7 @@ func (s *Store) findReclaimCandidates(ctx context.Context, queued []*bodies.Cand
 		holeCount += 1 + c.GetHoleCount()
 	}
 	// Until the member votes, its index may be older than its body files.
-	candidates := s.bodies.ListCandidates(s.membership.Load().voting, queued)
+	candidates := s.bodies.ListCandidates(s.votingState.Load().voting, queued)
 	for index, c := range candidates {
 		if holeCount >= maxReclaimHoles {
 			return candidates[:index], nil

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"plenum/internal/store/filesystem"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
 )
 
 // runFileChecks looks for lost files until the store stops. Open does not wait
@@ -27,23 +28,23 @@ func (s *Store) checkSegments(ctx context.Context) error {
 		var lost []uint64
 		var seal bool
 		position := s.contents.Load().position
-		for _, g := range s.segments.list() {
-			size, err := filesystem.GetFileSize(s.fs, s.getSegmentPath(g.number))
+		for _, g := range s.log.Segments.List() {
+			size, err := s.log.GetSegmentSize(g.Number)
 			if err != nil {
 				return err
 			}
 			s.counters.jobs.fileCheck.RecordProgress()
-			if size >= g.size || g.size+g.liveBytes == 0 || g.evacuated {
+			if size >= g.Size || g.Size+g.LiveBytes == 0 || g.IsIndexScanned {
 				continue
 			}
-			s.files.Forget(g.number)
-			if g.isListed() {
-				s.requestRewrite(g.number)
+			s.files.Forget(g.Number)
+			if g.IsListed() {
+				s.requestRewrite(g.Number)
 			}
-			seal = seal || g.number >= position.segment
-			if seal || g.liveBytes > 0 {
-				s.options.Logger.Error("segment is missing or truncated", "segment", g.number, "size", max(size, 0), "expected_size", g.size)
-				lost = append(lost, g.number)
+			seal = seal || g.Number >= position.Segment
+			if seal || g.LiveBytes > 0 {
+				s.options.Logger.Error("segment is missing or truncated", "segment", g.Number, "size", max(size, 0), "expected_size", g.Size)
+				lost = append(lost, g.Number)
 			}
 		}
 		if len(lost) == 0 {
@@ -58,18 +59,18 @@ func (s *Store) checkSegments(ctx context.Context) error {
 		if err := s.Flush(ctx); err != nil {
 			return err
 		}
-		return s.evacuateSegments(ctx, lost)
+		return s.relocateByIndexScan(ctx, lost)
 	})
 }
 
 // evacuateSegments scans the whole index for the bodies in some sealed segments,
 // which are in ascending order, and relocates or marks each.
-func (s *Store) evacuateSegments(ctx context.Context, numbers []uint64) error {
+func (s *Store) relocateByIndexScan(ctx context.Context, numbers []uint64) error {
 	mover := relocator{store: s}
-	var e entry
+	var e schema.Entry
 	err := s.index.scanSpace(recordSpace, func(key, value []byte) error {
 		// Nearly all entries are skipped, so only a match is copied.
-		e = entry{}
+		e = schema.Entry{}
 		s.recordMaintenanceProgress()
 		err := s.index.decode(value, &e)
 		if _, found := slices.BinarySearch(numbers, e.Location.File); err != nil || !found {
@@ -84,7 +85,7 @@ func (s *Store) evacuateSegments(ctx context.Context, numbers []uint64) error {
 		err = mover.commit(ctx)
 	}
 	for _, number := range numbers {
-		s.segments.update(number, func(g *segment) { g.evacuated = err == nil })
+		s.log.Segments.Update(number, func(g *commitlog.Segment) { g.IsIndexScanned = err == nil })
 	}
 	return err
 }

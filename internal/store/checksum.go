@@ -12,11 +12,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
-)
-
-const (
-	blockSize    = 32 << 10
-	checksumSize = 4
+	"plenum/internal/store/schema"
 )
 
 var (
@@ -32,28 +28,23 @@ type extent struct {
 	seed         uint32
 }
 
-func countBlocks(size int64) int64 { return (size + blockSize - 1) / blockSize }
-
-// getStoredSize returns the size of content with its checksums.
-func getStoredSize(size int64) int64 { return size + checksumSize*countBlocks(size) }
-
 func computeBodySeed(version record.Version) uint32 {
 	var buffer [1 + versionSize]byte
 	return uint32(xxh3.Hash(appendVersionKey(buffer[:0], 0, version, "")))
 }
 
-func (e *entry) getExtent() extent {
+func getBodyExtent(e *schema.Entry) extent {
 	return extent{offset: e.Location.Offset, size: e.Size, seed: computeBodySeed(e.GetWriteVersion())}
 }
 
 // checksumBlock returns the CRC of the first block of data.
 func checksumBlock(seed uint32, blockIndex int64, data []byte) uint32 {
-	return crc32.Update(seed+uint32(blockIndex), castagnoli, data[:min(blockSize, len(data))])
+	return crc32.Update(seed+uint32(blockIndex), castagnoli, data[:min(schema.BlockSize, len(data))])
 }
 
 func appendChecksums(buffer []byte, seed uint32, data []byte) []byte {
-	for index := range countBlocks(int64(len(data))) {
-		buffer = binary.LittleEndian.AppendUint32(buffer, checksumBlock(seed, index, data[index*blockSize:]))
+	for index := range schema.CountBlocks(int64(len(data))) {
+		buffer = binary.LittleEndian.AppendUint32(buffer, checksumBlock(seed, index, data[index*schema.BlockSize:]))
 	}
 	return buffer
 }
@@ -61,9 +52,9 @@ func appendChecksums(buffer []byte, seed uint32, data []byte) []byte {
 // read returns a verified range of the extent, in *buffer. A range that reaches
 // the last block takes one system call, and any other takes two.
 func (x extent) read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]byte, error) {
-	firstBlock, endBlock := offset/blockSize, countBlocks(offset+length)
-	start, end := firstBlock*blockSize, min(endBlock*blockSize, x.size)
-	stored := growBuffer(buffer, end-start+endBlock*checksumSize)
+	firstBlock, endBlock := offset/schema.BlockSize, schema.CountBlocks(offset+length)
+	start, end := firstBlock*schema.BlockSize, min(endBlock*schema.BlockSize, x.size)
+	stored := growBuffer(buffer, end-start+endBlock*schema.ChecksumSize)
 	data, checksums := stored[:end-start], stored[end-start:]
 	var err error
 	if end == x.size {
@@ -75,8 +66,8 @@ func (x extent) read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]
 		return nil, err
 	}
 	for index := firstBlock; index < endBlock; index++ {
-		if checksumBlock(x.seed, index, data[index*blockSize-start:]) != binary.LittleEndian.Uint32(checksums[index*checksumSize:]) {
-			return nil, fmt.Errorf("block at offset %d: %w", x.offset+index*blockSize, filesystem.ErrChecksum)
+		if checksumBlock(x.seed, index, data[index*schema.BlockSize-start:]) != binary.LittleEndian.Uint32(checksums[index*schema.ChecksumSize:]) {
+			return nil, fmt.Errorf("block at offset %d: %w", x.offset+index*schema.BlockSize, filesystem.ErrChecksum)
 		}
 	}
 	return data[offset-start:][:length:length], nil

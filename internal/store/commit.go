@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
-	"plenum/internal/store/filesystem"
 	"plenum/internal/store/lifecycle"
+	"plenum/internal/store/schema"
 )
 
 const (
@@ -82,11 +80,6 @@ type commitQueue struct {
 // committer is the state that only the committer's goroutine uses, and before it
 // starts, the replay.
 type committer struct {
-	// The next frame goes to offset in segment, whose file may not exist yet.
-	file    vfs.File
-	segment uint64
-	offset  int64
-
 	// lastChange has, by key hash, the last commit that changed such a key. It
 	// validates the lookups that callers made outside the committer.
 	lastChange [][8]uint64
@@ -94,19 +87,11 @@ type committer struct {
 	// pending maps keys to their last change in the current group.
 	pending map[string]int
 	buffer  []byte
-	changes []change
+	changes []schema.Change
 
 	// flushed is closed when the last flush that was started has finished.
 	flushed                                <-chan struct{}
 	unflushedIndexBytes, unflushedLogBytes int64
-}
-
-func (c *committer) closeSegment() (err error) {
-	if c.file != nil {
-		err = c.file.Close()
-		c.file, c.segment, c.offset = nil, c.segment+1, 0
-	}
-	return err
 }
 
 // commit queues request and waits until its outcome is durable and visible. If
@@ -186,10 +171,12 @@ func (s *Store) runCommitter() {
 }
 
 func (s *Store) commitGroup(group []*commitRequest) error {
-	if err := s.rotateSegment(group); err != nil {
-		return s.lifecycle.Fail(err)
+	end := s.contents.Load().position
+	frame, err := s.log.BeginFrame(end, slices.ContainsFunc(group, func(request *commitRequest) bool { return request.seal }))
+	if err != nil {
+		return err
 	}
-	t := s.beginTransaction()
+	t := s.beginTransaction(frame)
 	defer t.finish()
 	for _, request := range group {
 		request.err = request.decide(t)
@@ -197,20 +184,17 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 	if t.err != nil {
 		return t.err
 	}
-	if stateChanged := t.state != s.membership.Load().memberState; stateChanged || t.mustLog || len(t.changes) > 0 {
-		if stateChanged || t.mustLog || t.offset == 0 {
-			t.frame.state = &t.state
+	if stateChanged := t.state != s.votingState.Load().MemberState; stateChanged || t.mustLog || len(t.Changes) > 0 {
+		if stateChanged || t.mustLog || t.Offset == 0 {
+			t.State = &t.state
 		}
-		t.buffer = s.encodeFrame(&t.frame, t.buffer)
-		if err := s.appendFrame(t.buffer); err != nil {
+		if err := s.log.Append(end, &t.Frame, &t.buffer); err != nil {
 			return err
 		}
-		position := s.contents.Load().position.advance(&t.frame)
-		position.diverged = false
-		s.advanceWitness(position.history)
-		s.markContinuation(&t.frame)
-		s.segments.countDecisions(&t.frame)
-		if err := s.publish(&t.frame, position); err != nil {
+		position := end.Advance(&t.Frame)
+		position.HasGaps = false
+		s.advanceWitness(position.History)
+		if err := s.publish(&t.Frame, position); err != nil {
 			return s.lifecycle.Fail(err)
 		}
 	}
@@ -220,79 +204,6 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		}
 	}
 	return nil
-}
-
-// rotateSegment seals the current segment if it is full or a request asks for
-// it. It also seals a truncated one, where an append would hide the loss.
-func (s *Store) rotateSegment(group []*commitRequest) error {
-	c := &s.committer
-	if c.file == nil || c.offset == 0 {
-		return nil
-	}
-	info, err := c.file.Stat()
-	if err != nil {
-		return err
-	}
-	seal := c.offset >= s.options.SegmentBytes || info.Size() < c.offset
-	for _, request := range group {
-		seal = seal || request.seal
-	}
-	if seal {
-		return c.closeSegment()
-	}
-	return nil
-}
-
-// appendFrame makes an encoded frame durable. After ErrDiskFull the next frame
-// overwrites the incomplete one.
-func (s *Store) appendFrame(data []byte) error {
-	c := &s.committer
-	if c.file == nil {
-		err := s.directory.WriteWithSpare(func() (err error) {
-			c.file, err = s.fs.Create(s.getSegmentPath(c.segment), vfs.WriteCategoryUnspecified)
-			return err
-		})
-		if err != nil {
-			return s.directory.HandleWriteError(err)
-		}
-		if err := filesystem.SyncDirectory(s.fs, s.directory.GetPath(segmentsName)); err != nil {
-			return s.lifecycle.Fail(err)
-		}
-	}
-	started := time.Now()
-	err := s.directory.RetryTransient(func() error {
-		if err := s.writeFrame(data); err != nil {
-			return err
-		}
-		err := c.file.SyncData()
-		if err != nil && !filesystem.IsTransient(err) {
-			return s.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", c.segment, err))
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	c.offset += int64(len(data))
-	s.counters.commits.Add(1)
-	s.counters.logBytes.Add(uint64(len(data)))
-	s.counters.syncNanoseconds.Add(uint64(time.Since(started)))
-	return nil
-}
-
-// writeFrame writes data at the end of the log. If that takes spare space, it keeps
-// some for the next frames, before another program uses it.
-func (s *Store) writeFrame(data []byte) error {
-	c, attemptCount := &s.committer, 0
-	err := s.directory.WriteWithSpare(func() error {
-		attemptCount++
-		_, err := c.file.WriteAt(data, c.offset)
-		return err
-	})
-	if err == nil && attemptCount > 1 {
-		_ = c.file.Preallocate(c.offset+int64(len(data)), s.directory.GetSpareFileBytes()/2) // The frame does not depend on it.
-	}
-	return s.directory.HandleWriteError(err)
 }
 
 // startFlush starts an index flush once the previous one has finished, which

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
-	"plenum/internal/store/filesystem"
+	"plenum/internal/store/commitlog"
 )
 
 const (
@@ -37,10 +37,10 @@ func (s *Store) runCompactions() {
 // Compact reclaims dead space now, as the store does periodically. Unlike the
 // periodic pass it includes the current segment however small that is.
 func (s *Store) Compact(ctx context.Context) error {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.releaseReference()
 	// The first pass leaves fewer dead decisions, and the second deletes retired segments.
 	return errors.Join(
 		s.reclaimBodies(ctx), s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0), s.reclaimSpace(ctx, 0))
@@ -79,16 +79,16 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	defer s.restoreSpareSpace()
 	blobFailure := s.withMaintenanceSlot(ctx, func() error { return s.collectBlobs(ctx) })
 	threshold, minCurrentBytes := s.getCompactionLimits(minCurrentBytes)
-	var victims []segment
+	var victims []commitlog.Segment
 	var deadBytes int64
-	current := s.contents.Load().position.segment
-	for _, g := range s.segments.list() {
-		stuck := g.liveBytes > 0 && g.liveBytes == g.stuckBytes
-		if g.number > current || stuck || float64(g.size-g.getRetainedBytes()) < threshold*float64(g.size) {
+	current := s.contents.Load().position.Segment
+	for _, g := range s.log.Segments.List() {
+		stuck := g.LiveBytes > 0 && g.LiveBytes == g.StuckBytes
+		if g.Number > current || stuck || float64(g.Size-g.GetRetainedBytes()) < threshold*float64(g.Size) {
 			continue
 		}
-		if g.number == current {
-			if g.size < minCurrentBytes {
+		if g.Number == current {
+			if g.Size < minCurrentBytes {
 				continue
 			}
 			if err := s.sealSegment(ctx); err != nil {
@@ -97,26 +97,26 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 			}
 		}
 		victims = append(victims, g)
-		deadBytes += g.size - g.getRetainedBytes()
+		deadBytes += g.Size - g.GetRetainedBytes()
 	}
 	s.compactionBacklog.Store(deadBytes)
 	defer s.compactionBacklog.Store(0)
 	// The emptiest go first, since they need the least free space.
-	slices.SortStableFunc(victims, func(a, b segment) int {
-		return cmp.Compare(a.getRetainedBytes(), b.getRetainedBytes())
+	slices.SortStableFunc(victims, func(a, b commitlog.Segment) int {
+		return cmp.Compare(a.GetRetainedBytes(), b.GetRetainedBytes())
 	})
 	return errors.Join(blobFailure, s.compactInBatches(ctx, victims))
 }
 
 // compactInBatches goes on after a batch that fails, and returns the first error.
-func (s *Store) compactInBatches(ctx context.Context, victims []segment) (failure error) {
+func (s *Store) compactInBatches(ctx context.Context, victims []commitlog.Segment) (failure error) {
 	for len(victims) > 0 && ctx.Err() == nil && s.Err() == nil {
 		count := min(len(victims), maxDrainedSegments)
 		if s.directory.IsFull() {
 			count = 1
 		}
 		for count < min(len(victims), maxEmptySegments) &&
-			victims[count].getRetainedBytes() <= victims[count].size/maxEmptySegments {
+			victims[count].GetRetainedBytes() <= victims[count].Size/maxEmptySegments {
 			count++
 		}
 		err := s.withMaintenanceSlot(ctx, func() error { return s.compactSegments(ctx, victims[:count]) })
@@ -135,13 +135,13 @@ func (s *Store) sealSegment(ctx context.Context) error {
 }
 
 // compactSegments moves the bodies and decisions out of sealed segments and deletes them.
-func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
+func (s *Store) compactSegments(ctx context.Context, victims []commitlog.Segment) error {
 	var drained []uint64
 	var failure error
 	for _, victim := range victims {
-		empty, err := s.drainSegment(ctx, victim.number)
+		empty, err := s.drainSegment(ctx, victim.Number)
 		if failure = errors.Join(failure, err); empty {
-			drained = append(drained, victim.number)
+			drained = append(drained, victim.Number)
 		}
 	}
 	if len(drained) == 0 {
@@ -155,10 +155,9 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 	}
 	for _, number := range drained {
 		started := time.Now()
-		if err := filesystem.RemoveFile(s.fs, s.getSegmentPath(number)); err != nil {
+		if err := s.log.DeleteSegment(number); err != nil {
 			return err
 		}
-		s.files.Forget(number)
 		s.counters.deletedSegments.Add(1)
 		if err := s.pace(ctx, started); err != nil {
 			return err
@@ -167,7 +166,7 @@ func (s *Store) compactSegments(ctx context.Context, victims []segment) error {
 	return errors.Join(failure, s.runInCommitter(s.running, func() error {
 		u := s.beginIndexUpdate()
 		for _, number := range drained {
-			s.segments.remove(number)
+			s.log.Segments.Remove(number)
 			u.write(-1, makeSegmentKey(number), nil)
 		}
 		return s.writeIndex(u.batch, &u.contents)
@@ -192,7 +191,7 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 		return false, err
 	}
 	mover := relocator{store: s, started: time.Now()}
-	if s.segments.get(number).liveBytes > 0 {
+	if s.log.Segments.Get(number).LiveBytes > 0 {
 		if err := s.relocateBodies(ctx, number, &mover); err != nil {
 			return false, err
 		}
@@ -201,26 +200,26 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 		return false, err
 	}
 	// Damaged frames hide the keys of their bodies.
-	if usage := s.segments.get(number); usage.liveBytes > mover.damagedBytes && !usage.evacuated {
-		if err := s.evacuateSegments(ctx, []uint64{number}); err != nil {
+	if usage := s.log.Segments.Get(number); usage.LiveBytes > mover.damagedBytes && !usage.IsIndexScanned {
+		if err := s.relocateByIndexScan(ctx, []uint64{number}); err != nil {
 			return false, err
 		}
 	}
-	return s.segments.update(number, func(g *segment) { g.stuckBytes = g.liveBytes }).liveBytes == 0, nil
+	return s.log.Segments.Update(number, func(g *commitlog.Segment) { g.StuckBytes = g.LiveBytes }).LiveBytes == 0, nil
 }
 
 // checkSpaceToDrain returns ErrDiskFull unless all that is current in a segment can be copied.
 func (s *Store) checkSpaceToDrain(ctx context.Context, number uint64) error {
-	g := s.segments.get(number)
-	if s.hasSpaceToRelocate(g.getRetainedBytes()) {
+	g := s.log.Segments.Get(number)
+	if s.hasSpaceToRelocate(g.GetRetainedBytes()) {
 		return nil
 	}
-	size := g.liveBytes
-	if g.isListed() && s.hasSpaceToRelocate(size) {
+	size := g.LiveBytes
+	if g.IsListed() && s.hasSpaceToRelocate(size) {
 		_, err := s.findCurrentDecisions(ctx, g, func(p prefetch) error {
 			for index := range p.entries {
 				if e := &p.entries[index]; e.Location.File != number {
-					size += e.getRecordSize() + int64(len(e.Location.Inline))
+					size += e.GetRecordSize() + int64(len(e.Location.Inline))
 				}
 			}
 			return nil
@@ -236,9 +235,9 @@ func (s *Store) checkSpaceToDrain(ctx context.Context, number uint64) error {
 }
 
 func (s *Store) relocateBodies(ctx context.Context, number uint64, mover *relocator) error {
-	err := s.scanFrames(number, 0, func(f *frame) error {
-		for index := range f.changes {
-			if e := &f.changes[index].next; f.containsBody(e) {
+	err := s.log.ScanFrames(number, 0, func(f *commitlog.Frame) error {
+		for index := range f.Changes {
+			if e := &f.Changes[index].Next; f.ContainsBody(e) {
 				if err := mover.add(ctx, e); err != nil {
 					return err
 				}

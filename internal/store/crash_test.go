@@ -18,6 +18,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 )
 
@@ -303,7 +304,7 @@ func TestRelocationDoesNotRestorePurgedRecord(t *testing.T) {
 		var paused atomic.Bool
 		resume := make(chan struct{})
 		h.inject(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, segmentSuffix) && operation.Offset == location.Offset {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, commitlog.SegmentSuffix) && operation.Offset == location.Offset {
 				paused.Store(true)
 				<-resume
 			}

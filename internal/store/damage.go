@@ -11,6 +11,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/schema"
 )
 
 // damageTimeout bounds how long a reader waits for its damage mark. The commit
@@ -18,13 +19,13 @@ import (
 const damageTimeout = time.Second
 
 // markDamaged marks those of entries that still have the same stored content.
-func (s *Store) markDamaged(ctx context.Context, entries []entry) error {
+func (s *Store) markDamaged(ctx context.Context, entries []schema.Entry) error {
 	writes := make([]record.KeyVersion, len(entries))
 	for index := range entries {
 		writes[index] = entries[index].KeyVersion()
 	}
-	return s.updateKeys(ctx, writes, nil, func(t *transaction, index int, current *entry) {
-		if current.hasSameBody(&entries[index]) && !current.hasDamageMark() {
+	return s.updateKeys(ctx, writes, nil, func(t *transaction, index int, current *schema.Entry) {
+		if current.HasSameBody(&entries[index]) && !current.HasDamageMark() {
 			next := *current
 			next.Damaged, next.Location.IsLost = true, false
 			t.put(current, next)
@@ -34,7 +35,7 @@ func (s *Store) markDamaged(ctx context.Context, entries []entry) error {
 }
 
 // reportDamage records damage that a read has found.
-func (s *Store) reportDamage(entries []entry, cause error) {
+func (s *Store) reportDamage(entries []schema.Entry, cause error) {
 	s.options.Logger.Warn("content is damaged", "key", entries[0].Key, "version", entries[0].Version, "error", cause)
 	ctx, cancel := context.WithTimeout(context.Background(), damageTimeout)
 	defer cancel()
@@ -49,7 +50,7 @@ func (s *Store) MarkSuspect(writes []record.KeyVersion) error {
 		}
 	}
 	checkSpace := func(t *transaction) error { return t.checkSpaceForMarks(len(writes)) }
-	return s.updateKeys(context.Background(), writes, checkSpace, func(t *transaction, index int, current *entry) {
+	return s.updateKeys(context.Background(), writes, checkSpace, func(t *transaction, index int, current *schema.Entry) {
 		if !current.Version.Less(writes[index].Version) {
 			return
 		}
@@ -57,7 +58,7 @@ func (s *Store) MarkSuspect(writes []record.KeyVersion) error {
 		if next.Suspect.Less(writes[index].Version) {
 			next.Suspect = writes[index].Version
 		}
-		next.SuspectAfterLoss = next.SuspectAfterLoss || t.state.hasLostData(s.options.Member)
+		next.SuspectAfterLoss = next.SuspectAfterLoss || t.state.HasLostData(s.options.Member)
 		if next.Suspect != current.Suspect || next.SuspectAfterLoss != current.SuspectAfterLoss {
 			t.put(current, next)
 		}
@@ -114,13 +115,13 @@ func (s *Store) listLostRecords(ctx context.Context, start string, limit int) (l
 // files are not. So it scans the records for as long as a scan of all lost extents would take.
 func (r indexReader) listLostKeys(ctx context.Context, start string, limit int) (keys []string, err error) {
 	budget, isComplete := r.store.bodies.GetLostCount(), true
-	var e entry
+	var e schema.Entry
 	err = r.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
 		if len(keys) >= limit || budget <= 0 {
 			start, isComplete = string(key), len(keys) >= limit
 			return errStopScan
 		}
-		budget, e = budget-1, entry{}
+		budget, e = budget-1, schema.Entry{}
 		if err := errors.Join(r.decode(value, &e), ctx.Err()); err != nil {
 			return err
 		}

@@ -13,7 +13,9 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 func (h *harness) applyObjects(count, size int) (items []replica.Item) {
@@ -33,10 +35,10 @@ func (h *harness) listDamage() []record.KeyVersion {
 
 func TestCorruptBlockIsNeverServedAndIsRepaired(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		item := makeObject("o", 5, 3*blockSize)
+		item := makeObject("o", 5, 3*schema.BlockSize)
 		h.apply(item)
 		require.NoError(t, h.Flush(background))
-		h.corruptBody("o", blockSize+1)
+		h.corruptBody("o", schema.BlockSize+1)
 		require.Len(t, h.verify().Problems, 1)
 		data, err := h.ReadLocalBody(h.lookup("o"), 10, 100, new([]byte))
 		require.NoError(t, err)
@@ -62,7 +64,7 @@ func TestMisdirectedReadFailsItsChecksum(t *testing.T) {
 		items := h.applyObjects(2, 1000)
 		misdirected := h.lookup(items[0].Key)
 		misdirected.Location = h.lookup(items[1].Key).Location
-		_, err := h.readStoredBody((*entry)(misdirected), 0, 1000, new([]byte))
+		_, err := h.readStoredBody((*schema.Entry)(misdirected), 0, 1000, new([]byte))
 		require.ErrorIs(t, err, filesystem.ErrChecksum)
 	})
 }
@@ -71,8 +73,8 @@ func TestFlippedBitAnywhereInLogTailIsNeverSilent(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(3, 260)
 		h.kill()
-		original, witnessed, path := h.disk, h.options.Witness.Load(), h.listFiles(segmentsName, segmentSuffix)[0]
-		for offset := int64(0); offset < h.contents.Load().position.offset; offset += 3 {
+		original, witnessed, path := h.disk, h.options.Witness.Load(), h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix)[0]
+		for offset := int64(0); offset < h.contents.Load().position.Offset; offset += 3 {
 			copied := &harness{Store: h.Store, t: t, disk: original, options: h.options, faults: h.faults}
 			copied.disk = copied.cloneDisk()
 			copied.flipBit(path, offset)
@@ -102,7 +104,7 @@ func TestGapInLogMakesDiskStaleUntilCleared(t *testing.T) {
 		position := h.contents.Load().position
 		h.apply(makeObject("o", 2, 1000))
 		h.apply(makeObject("o", 3, 1000))
-		h.flipBit(h.getSegmentPath(position.segment), position.offset)
+		h.flipBit(h.log.GetSegmentPath(position.Segment), position.Offset)
 		for range 2 {
 			h.crash()
 			require.True(t, h.getStatus().IndexRebuilt)
@@ -156,7 +158,7 @@ func TestFlippedBitInAnyIndexFileLosesNothing(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(20, 100)
 		require.NoError(t, h.Compact(background))
-		require.NoError(t, filesystem.SyncDirectory(h.fs, h.directory.GetPath(segmentsName)))
+		require.NoError(t, filesystem.SyncDirectory(h.fs, h.directory.GetPath(commitlog.DirectoryName)))
 		items = append(items, makeObject("olast", 100, 1000))
 		h.apply(items[20])
 		require.NoError(t, h.Close())
@@ -205,7 +207,7 @@ func TestLostSegmentMarksItsKeys(t *testing.T) {
 								expected = append(expected, item.KeyVersion())
 							}
 						}
-						if path := h.getSegmentPath(lost.File); truncate {
+						if path := h.log.GetSegmentPath(lost.File); truncate {
 							h.replaceFile(path, h.readFile(path)[:lost.Offset+10])
 						} else {
 							require.NoError(t, h.disk.Remove(path))
@@ -272,7 +274,7 @@ func TestCompactionKeepsDamagedBodyAndFindsBodiesOfDamagedFrames(t *testing.T) {
 		h.apply(damaged, makeObject("odead", 3, 20_000))
 		h.apply(makeTombstone("odead", 4))
 		location := h.lookup(hidden.Key).Location
-		h.flipBit(h.getSegmentPath(location.File), location.Offset-1)
+		h.flipBit(h.log.GetSegmentPath(location.File), location.Offset-1)
 		h.corruptBody(damaged.Key, 0)
 		require.NoError(t, h.Compact(background))
 		require.Equal(t, []record.KeyVersion{damaged.KeyVersion()}, h.listDamage())
@@ -354,7 +356,7 @@ func TestOfflineToolsIncludeLogTailAndModifyNothing(t *testing.T) {
 func TestOpenDoesNotWaitForTheSearchOfALostSegment(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(30, 3000)
-		lostPath := h.getSegmentPath(h.lookup(items[0].Key).Location.File)
+		lostPath := h.log.GetSegmentPath(h.lookup(items[0].Key).Location.File)
 		require.NoError(t, h.Close())
 		require.NoError(t, h.disk.Remove(lostPath))
 		h.inject(func(operation errorfs.Op) error {

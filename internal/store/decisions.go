@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
 
@@ -57,12 +59,17 @@ func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) error {
 	return failure
 }
 
+// saveManifest describes the log as it is now. The caller holds maintenanceSlot.
+func (s *Store) saveManifest() error {
+	return s.log.SaveManifest(s.contents.Load().position, s.rewrite)
+}
+
 // requestRewrite gives up the decisions of a segment that has lost frames. The caller
 // holds maintenanceSlot.
 func (s *Store) requestRewrite(damaged uint64) {
 	s.options.Logger.Warn("the log has lost decisions, and gets a new copy of all", "damaged_segment", damaged)
-	s.rewrite = rewriteState{isLogIncomplete: true}
-	s.segments.retire(damaged)
+	s.rewrite = commitlog.RewriteState{IsLogIncomplete: true}
+	s.log.Segments.Retire(damaged)
 }
 
 // continueRewrite makes one step of the rewrite that is pending, or of a new one if
@@ -70,24 +77,24 @@ func (s *Store) requestRewrite(damaged uint64) {
 func (s *Store) continueRewrite(ctx context.Context, mustBegin bool) (isPending bool, err error) {
 	r := &s.rewrite
 	switch {
-	case !r.isPending() && !mustBegin:
+	case !r.IsPending() && !mustBegin:
 		return false, nil
-	case s.directory.IsFull() && r.isLogIncomplete:
+	case s.directory.IsFull() && r.IsLogIncomplete:
 		return false, fmt.Errorf("%w: the log lacks some records, which an index rebuild would lose", replica.ErrDiskFull)
 	case s.directory.IsFull():
 		return false, nil
-	case r.startSegment == 0:
+	case r.StartSegment == 0:
 		if err := s.sealSegment(ctx); err != nil {
 			return false, err
 		}
-		r.startSegment, r.nextKey = s.contents.Load().position.segment, ""
+		r.StartSegment, r.NextKey = s.contents.Load().position.Segment, ""
 	}
 	for range batchesPerRewriteStep {
-		nextKey, err := s.logEntriesFrom(ctx, r.nextKey)
+		nextKey, err := s.logEntriesFrom(ctx, r.NextKey)
 		if err != nil {
 			return false, err
 		}
-		r.nextKey = nextKey
+		r.NextKey = nextKey
 		if nextKey == "" {
 			return false, s.finishRewrite()
 		}
@@ -98,28 +105,28 @@ func (s *Store) continueRewrite(ctx context.Context, mustBegin bool) (isPending 
 // finishRewrite retires the segments from before the rewrite. A key that has changed
 // since then was logged by that change.
 func (s *Store) finishRewrite() error {
-	for _, g := range s.segments.list() {
-		if g.number < s.rewrite.startSegment {
-			s.segments.retire(g.number)
+	for _, g := range s.log.Segments.List() {
+		if g.Number < s.rewrite.StartSegment {
+			s.log.Segments.Retire(g.Number)
 		}
 	}
-	if s.rewrite.isLogIncomplete {
+	if s.rewrite.IsLogIncomplete {
 		s.options.Logger.Info("the log has a copy of every record")
 	}
-	s.rewrite = rewriteState{}
+	s.rewrite = commitlog.RewriteState{}
 	s.keptChangeCount.Store(0)
 	return s.saveManifest()
 }
 
 // logEntriesFrom logs one batch of the index, and returns the key after it, or "".
 func (s *Store) logEntriesFrom(ctx context.Context, start string) (nextKey string, err error) {
-	started, p := time.Now(), prefetch{commit: s.contents.Load().position.commit}
+	started, p := time.Now(), prefetch{commit: s.contents.Load().position.Commit}
 	err = s.index.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
 		if len(p.entries) == maxDecisionBatch {
 			nextKey = string(key)
 			return errStopScan
 		}
-		p.entries = append(p.entries, entry{})
+		p.entries = append(p.entries, schema.Entry{})
 		e := &p.entries[len(p.entries)-1]
 		e.Key = string(key)
 		return s.index.decode(bytes.Clone(value), e)
@@ -136,7 +143,7 @@ func (s *Store) logEntries(ctx context.Context, p prefetch, started time.Time) e
 		batch, cost := prefetch{commit: p.commit}, int64(0)
 		for ; start < len(p.entries) && cost < maxRelocationCost; start++ {
 			batch.entries = append(batch.entries, p.entries[start])
-			cost += max(recordCost, p.entries[start].getRecordSize())
+			cost += max(recordCost, p.entries[start].GetRecordSize())
 		}
 		err := s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
 			for index := range batch.entries {
@@ -161,9 +168,9 @@ func (s *Store) logEntries(ctx context.Context, p prefetch, started time.Time) e
 //
 // The removal of a key counts as long as an older segment is listed, where a rebuild
 // could find the removed record.
-func (s *Store) findCurrentDecisions(ctx context.Context, g segment, visit func(prefetch) error) (bool, error) {
-	keepsRemovals := s.segments.hasListedBefore(g.number)
-	var decided []*entry
+func (s *Store) findCurrentDecisions(ctx context.Context, g commitlog.Segment, visit func(prefetch) error) (bool, error) {
+	keepsRemovals := s.log.Segments.HasListedBefore(g.Number)
+	var decided []*schema.Entry
 	var keys []string
 	flush := func() error {
 		p, err := s.prefetchEntries(keys)
@@ -180,11 +187,11 @@ func (s *Store) findCurrentDecisions(ctx context.Context, g segment, visit func(
 		p.entries, decided, keys = current, decided[:0], keys[:0]
 		return cmp.Or(ctx.Err(), visit(p))
 	}
-	isIntact, err := s.scanListedFrames(listedSegment{g.number, g.size}, func(f *frame) error {
-		for index := range f.changes {
-			e := &f.changes[index].next
+	isIntact, err := s.log.ScanListedFrames(g.Number, g.Size, func(f *commitlog.Frame) error {
+		for index := range f.Changes {
+			e := &f.Changes[index].Next
 			// A body that is no longer live has been replaced or relocated by a later decision.
-			if e.isEmpty() && !keepsRemovals || f.containsBody(e) && g.liveBytes == 0 {
+			if e.IsEmpty() && !keepsRemovals || f.ContainsBody(e) && g.LiveBytes == 0 {
 				continue
 			}
 			decided, keys = append(decided, e), append(keys, e.Key)
@@ -205,8 +212,8 @@ func (s *Store) findCurrentDecisions(ctx context.Context, g segment, visit func(
 // retireSegment logs the current decisions of a sealed segment again.
 // The caller holds maintenanceSlot.
 func (s *Store) retireSegment(ctx context.Context, number uint64) error {
-	g, started := s.segments.get(number), time.Now()
-	if !g.isListed() {
+	g, started := s.log.Segments.Get(number), time.Now()
+	if !g.IsListed() {
 		return nil
 	}
 	isIntact, err := s.findCurrentDecisions(ctx, g, func(p prefetch) error {
@@ -219,22 +226,22 @@ func (s *Store) retireSegment(ctx context.Context, number uint64) error {
 	if !isIntact {
 		s.requestRewrite(number)
 	}
-	s.segments.retire(number)
+	s.log.Segments.Retire(number)
 	return nil
 }
 
 // decisionUsage sums the listed segments.
 type decisionUsage struct {
-	segments                           []segment
+	segments                           []commitlog.Segment
 	size, changeCount, deadChangeCount int64
 }
 
 func (s *Store) measureDecisions() (usage decisionUsage) {
 	current := s.contents.Load()
-	for _, g := range s.segments.list() {
-		if g.isListed() && g.number <= current.position.segment {
+	for _, g := range s.log.Segments.List() {
+		if g.IsListed() && g.Number <= current.position.Segment {
 			usage.segments = append(usage.segments, g)
-			usage.size, usage.changeCount = usage.size+g.decisionBytes, usage.changeCount+g.changeCount
+			usage.size, usage.changeCount = usage.size+g.DecisionBytes, usage.changeCount+g.ChangeCount
 		}
 	}
 	// A key with only a suspect mark is in no digest.
@@ -245,11 +252,11 @@ func (s *Store) measureDecisions() (usage decisionUsage) {
 
 // compactDecisionSegments replaces a rewrite, which frees nothing before its end, on a
 // full disk. It compacts, oldest first, those of listed that have few live bodies.
-func (s *Store) compactDecisionSegments(ctx context.Context, listed []segment, threshold float64) error {
+func (s *Store) compactDecisionSegments(ctx context.Context, listed []commitlog.Segment, threshold float64) error {
 	countOtherChanges := func() int64 { return int64(s.counters.changes.Load() - s.copiedChangeCount.Load()) }
 	otherCount := countOtherChanges()
-	victims := slices.DeleteFunc(listed, func(g segment) bool {
-		return float64(g.size-g.liveBytes) < threshold*float64(g.size)
+	victims := slices.DeleteFunc(listed, func(g commitlog.Segment) bool {
+		return float64(g.Size-g.LiveBytes) < threshold*float64(g.Size)
 	})
 	if err := s.sealSegment(ctx); err != nil {
 		return err

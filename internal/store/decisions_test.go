@@ -52,5 +52,5 @@ func BenchmarkOverwriteTinyObjects(b *testing.B) {
 	writeUntil(keyCount + uint64(b.N))
 	b.StopTimer()
 	b.ReportMetric(float64(s.GetMetrics().LogBytes-loadedBytes)/float64(b.N), "logged-B/op")
-	b.ReportMetric(float64(s.segments.totalBytes.Load())/keyCount, "log-B/key")
+	b.ReportMetric(float64(s.log.Segments.GetTotalBytes())/keyCount, "log-B/key")
 }

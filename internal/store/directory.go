@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
 )
@@ -23,11 +24,9 @@ const minSegmentsPerDisk = 64
 // The entries of a data directory.
 const (
 	identityName     = "IDENTITY"
-	manifestName     = "LOG-MANIFEST"
 	rebuildName      = "REBUILD" // Requests an index rebuild at the next Open.
 	indexName        = "index"
 	corruptIndexName = "index.corrupt"
-	segmentsName     = "segments"
 	blobsName        = "blobs"
 	bodiesName       = "bodies"
 	bodyDisksName    = "BODY-DISKS"
@@ -67,6 +66,7 @@ func (s *Store) prepareDirectory() error {
 		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
 			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
 	}
+	s.openLog()
 	// An older program must refuse the directory before it has anything new.
 	if s.identity.Format < FormatVersion {
 		s.options.Logger.Info("upgrading the data directory",
@@ -76,7 +76,7 @@ func (s *Store) prepareDirectory() error {
 		}
 	}
 	// A killed process may have left directory entries that are not durable.
-	for _, name := range []string{segmentsName, blobsName, bodiesName, indexName, datadir.SparesName, ""} {
+	for _, name := range []string{commitlog.DirectoryName, blobsName, bodiesName, indexName, datadir.SparesName, ""} {
 		if err := errors.Join(s.directory.MakeDirectory(s.directory.GetPath(name)), filesystem.SyncDirectory(s.fs, s.directory.GetPath(name))); err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (s *Store) readIdentity() error {
 }
 
 func (s *Store) writeIdentity() error {
-	if names, _ := s.fs.List(s.directory.GetPath(segmentsName)); len(names) > 0 {
+	if names, _ := s.fs.List(s.directory.GetPath(commitlog.DirectoryName)); len(names) > 0 {
 		return fmt.Errorf("the data directory has segments but no %s file; restore that file or empty the directory", identityName)
 	}
 	s.identity = identity{

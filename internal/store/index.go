@@ -106,7 +106,7 @@ func (s *Store) openIndex() error {
 	}
 	// Once REBUILD is removed, an interrupted rebuild resumes as a replay.
 	empty := *s.contents.Load()
-	empty.position.diverged = true
+	empty.position.HasGaps = true
 	if err := s.writeIndex(s.db.NewBatch(), &empty); err != nil {
 		return err
 	}

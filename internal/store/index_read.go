@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"plenum/internal/record"
+	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (r indexReader) decode(data []byte, message wire.Message) error {
 	if err := wire.Decode(data, message); err != nil {
 		return r.store.failCorrupt(fmt.Errorf("decode %T: %w", message, err))
 	}
-	if e, isEntry := message.(*entry); isEntry {
+	if e, isEntry := message.(*schema.Entry); isEntry {
 		r.store.updateLoss(e)
 	}
 	return nil
@@ -61,16 +62,16 @@ func (r indexReader) get(indexKey []byte, message wire.Message) error {
 }
 
 // getEntry sets *e to the state of key.
-func (r indexReader) getEntry(key string, e *entry) error {
-	*e = entry{}
+func (r indexReader) getEntry(key string, e *schema.Entry) error {
+	*e = schema.Entry{}
 	e.Key = key
 	return r.get(appendRecordKey(make([]byte, 0, 1+len(key)), recordSpace, key), e)
 }
 
 // getEntries returns the state of keys. It visits them in key order, and unlike
 // a single lookup uses the last level's filters, since many may be absent.
-func (r indexReader) getEntries(keys []string) ([]entry, error) {
-	entries := make([]entry, len(keys))
+func (r indexReader) getEntries(keys []string) ([]schema.Entry, error) {
+	entries := make([]schema.Entry, len(keys))
 	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, r.store.handleIndexError(err)
@@ -136,10 +137,10 @@ func (r indexReader) scanSpace(space byte, visit func(key, value []byte) error) 
 }
 
 // scanEntries visits the entries whose keys start with prefix.
-func (r indexReader) scanEntries(prefix string, visit func(*entry) error) error {
+func (r indexReader) scanEntries(prefix string, visit func(*schema.Entry) error) error {
 	lower := appendRecordKey(nil, recordSpace, prefix)
 	return r.scan(lower, getRecordPrefixEnd(prefix), func(key, value []byte) error {
-		e := new(entry)
+		e := new(schema.Entry)
 		e.Key = string(key)
 		if err := r.decode(bytes.Clone(value), e); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 // maxPageBytes bounds the size of a listing page.
@@ -23,7 +24,7 @@ func (s *Store) List(_ context.Context, request *replica.ListRequest) (*replica.
 			return errors.New("list: the prefix is empty")
 		}
 		if guard := request.Guard; guard != nil {
-			var held entry
+			var held schema.Entry
 			if err := s.index.getEntry(guard.Key, &held); err != nil {
 				return err
 			}
@@ -58,14 +59,14 @@ func (s *Store) readPage(iterator *pebble.Iterator, request *replica.ListRequest
 	areVotes := true
 	var entryCount, liveCount int
 	var size int64
-	var e entry
+	var e schema.Entry
 	for valid := iterator.First(); valid; {
 		key, value := iterator.Key()[1:], iterator.Value()
 		if materialize {
 			both := bytes.Join([][]byte{key, value}, nil)
 			key, value = both[:len(key)], both[len(key):]
 		}
-		e = entry{}
+		e = schema.Entry{}
 		e.Key = unsafe.String(unsafe.SliceData(key), len(key))
 		if err := s.index.decode(value, &e); err != nil {
 			return false, err
@@ -77,7 +78,7 @@ func (s *Store) readPage(iterator *pebble.Iterator, request *replica.ListRequest
 			reply.Digest = reply.Digest.Add(record.HashRecord(e.Key, e.Version))
 		}
 		areVotes = areVotes && e.IsVote()
-		entryCount, size = entryCount+1, size+e.getRecordSize()
+		entryCount, size = entryCount+1, size+e.GetRecordSize()
 		var group string
 		if e.IsLive() {
 			liveCount, group = liveCount+1, request.GetCommonPrefix(e.Key)

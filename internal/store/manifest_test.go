@@ -14,13 +14,15 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // listEntries returns the whole index, without the locations that compaction changes.
 func (h *harness) listEntries() (entries []replica.Entry) {
-	require.NoError(h.t, h.index.scanEntries("", func(e *entry) error {
+	require.NoError(h.t, h.index.scanEntries("", func(e *schema.Entry) error {
 		entries = append(entries, e.Entry)
 		return nil
 	}))
@@ -89,8 +91,8 @@ func TestRebuildDoesNotRestorePurgedRecord(t *testing.T) {
 			h.requireCompleteRebuild()
 			h.vote()
 		}
-		require.Contains(t, h.listFiles(segmentsName, segmentSuffix), h.getSegmentPath(segment))
-		require.True(t, h.segments.get(segment).isRetired)
+		require.Contains(t, h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix), h.log.GetSegmentPath(segment))
+		require.True(t, h.log.Segments.Get(segment).IsRetired)
 		h.requireStored(items[1:]...)
 		require.Empty(t, h.verify().Problems)
 	})
@@ -104,10 +106,10 @@ func TestRebuildNoticesEachLostSegmentUntilTheLogIsRewritten(t *testing.T) {
 		require.NoError(t, h.Compact(background))
 		h.apply(makeObject("olast", 400, 10))
 		require.NotZero(t, h.GetMetrics().DeletedSegments)
-		require.NoError(t, filesystem.SyncDirectory(h.fs, h.directory.GetPath(segmentsName)))
+		require.NoError(t, filesystem.SyncDirectory(h.fs, h.directory.GetPath(commitlog.DirectoryName)))
 		require.NoError(t, h.Close())
-		original, paths := h.cloneDisk(), h.listFiles(segmentsName, segmentSuffix)
-		for _, path := range append(paths, h.directory.GetPath(manifestName)) {
+		original, paths := h.cloneDisk(), h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix)
+		for _, path := range append(paths, h.directory.GetPath(commitlog.ManifestName)) {
 			remove := func() { require.NoError(t, h.disk.Remove(path)) }
 			for _, damage := range []func(){remove, func() { h.flipBit(path, 8) }} {
 				h.kill()
@@ -209,7 +211,7 @@ func TestLogOfTinyObjectsHasBoundedSizeAndCopies(t *testing.T) {
 			}
 			h.apply(items...)
 			time.Sleep(5 * time.Second)
-			maxBytes = max(maxBytes, h.segments.totalBytes.Load())
+			maxBytes = max(maxBytes, h.log.Segments.GetTotalBytes())
 		}
 		copiedCount := h.copiedChangeCount.Load()
 		liveBytes := keyCount * float64(h.GetMetrics().LogBytes) / float64(h.GetMetrics().Changes)
@@ -232,12 +234,12 @@ func TestFullDiskFreesDeletedTinyObjectsAndThenWritesNothing(t *testing.T) {
 			tombstones = append(tombstones, makeTombstone(key, 2000+index))
 		}
 		h.apply(objects...)
-		usedBytes := h.segments.totalBytes.Load()
+		usedBytes := h.log.Segments.GetTotalBytes()
 		h.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30})
 		h.apply(tombstones...)
 		h.purge(tombstones...)
 		time.Sleep(time.Minute)
-		require.Less(t, h.segments.totalBytes.Load(), usedBytes-250*1000)
+		require.Less(t, h.log.Segments.GetTotalBytes(), usedBytes-250*1000)
 		commitCount := h.GetMetrics().Commits
 		time.Sleep(10 * time.Minute)
 		require.Equal(t, commitCount, h.GetMetrics().Commits)

@@ -7,51 +7,12 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
-	"plenum/internal/wire"
+	"plenum/internal/store/schema"
 )
 
-// memberState is the durable state that belongs to no key.
-type memberState struct {
-	recovery.State
-	minEpochs  record.Epochs
-	clockFloor uint64
-	// mark is above the Time of every proposal that the member has answered.
-	mark  uint64
-	scrub scrubPosition
-}
-
-func (m *memberState) Code(c *wire.Codec) {
-	wire.Int(c, &m.Incarnation)
-	m.DiskEpoch.Code(c)
-	m.Gossip.Incarnations.Code(c)
-	m.minEpochs.Code(c)
-	wire.Int(c, &m.clockFloor)
-	hasMark, hasCheckpoints := m.mark != 0, m.Gossip.Checkpoints != record.Epochs{}
-	hasDataLoss := m.Gossip.DataLoss != replica.DataLoss{}
-	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss)
-	if hasMark {
-		wire.Int(c, &m.mark)
-	}
-	if hasCheckpoints {
-		m.Checkpoint.Code(c)
-		m.Gossip.Checkpoints.Code(c)
-	}
-	if hasDataLoss {
-		m.Gossip.DataLoss.Code(c)
-	}
-	m.scrub.Code(c)
-}
-
-func (m *memberState) mergeFences(minEpochs *record.Epochs, clockFloor uint64) {
-	m.minEpochs.Merge(minEpochs)
-	m.clockFloor = max(m.clockFloor, clockFloor)
-}
-
-func (m *memberState) hasLostData(self int) bool { return m.HasLostData(self, m.minEpochs[self]) }
-
 // membership is an immutable snapshot of everything that a header reports.
-type membership struct {
-	memberState
+type votingState struct {
+	schema.MemberState
 	// observed includes the incarnations that are not yet durable.
 	observed record.Incarnations
 	// vouched is from the last replica.VouchRequest.
@@ -60,33 +21,33 @@ type membership struct {
 	reason        string
 }
 
-func (m *membership) stopVoting(reason string) { m.voting, m.reason = false, reason }
+func (m *votingState) stopVoting(reason string) { m.voting, m.reason = false, reason }
 
 // findVotingBlocker returns why the member must not vote, or "".
-func (m *membership) findVotingBlocker(self int) string {
-	return m.FindVotingBlocker(self, m.minEpochs[self], m.observed[self])
+func (m *votingState) findVotingBlocker(self int) string {
+	return m.FindVotingBlocker(self, m.MinEpochs[self], m.observed[self])
 }
 
 // getHeaderSince returns the header for an operation that ran from before until now.
-func (s *Store) getHeaderSince(before *membership) replica.Header {
-	m := s.membership.Load()
+func (s *Store) getHeaderSince(before *votingState) replica.Header {
+	m := s.votingState.Load()
 	return replica.Header{
 		Voting: before.voting && m.voting && s.lifecycle.GetFailure() == nil, Stale: before.stale || m.stale,
 		Incarnation: before.Incarnation, DiskEpoch: before.DiskEpoch,
-		Incarnations: m.observed, ClockFloor: m.clockFloor, Clock: s.clock.Get(),
+		Incarnations: m.observed, ClockFloor: m.ClockFloor, Clock: s.clock.Get(),
 	}
 }
 
 // updateMembership publishes a changed snapshot, and keeps the witness present
 // exactly while the member votes.
-func (s *Store) updateMembership(update func(*membership)) {
-	s.membershipMutex.Lock()
-	defer s.membershipMutex.Unlock()
-	previous := s.membership.Load()
+func (s *Store) updateVotingState(update func(*votingState)) {
+	s.votingMutex.Lock()
+	defer s.votingMutex.Unlock()
+	previous := s.votingState.Load()
 	next := *previous
 	update(&next)
 	next.observed.Merge(&next.Gossip.Incarnations)
-	next.stale = next.IsStale(next.minEpochs[s.options.Member])
+	next.stale = next.IsStale(next.MinEpochs[s.options.Member])
 	if blocker := next.findVotingBlocker(s.options.Member); next.voting && blocker != "" {
 		next.stopVoting(blocker)
 	}
@@ -95,29 +56,29 @@ func (s *Store) updateMembership(update func(*membership)) {
 	} else if previous.voting {
 		s.lifecycle.SetWitness(0)
 	}
-	s.membership.Store(&next)
+	s.votingState.Store(&next)
 }
 
 // advanceWitness records that the log is durable up to history.
 func (s *Store) advanceWitness(history uint64) {
-	s.membershipMutex.Lock()
-	defer s.membershipMutex.Unlock()
+	s.votingMutex.Lock()
+	defer s.votingMutex.Unlock()
 	s.history = history
-	if s.membership.Load().voting {
+	if s.votingState.Load().voting {
 		s.lifecycle.SetWitness(history)
 	}
 }
 
 // restoreMembership decides after the replay whether the member votes.
-func (s *Store) restoreMembership() error {
+func (s *Store) restoreVotingState() error {
 	position := s.contents.Load().position
 	start := recovery.Start{
-		Commit: position.commit, History: position.history, PreviousHistory: position.previousHistory,
-		Witnessed: s.options.Witness.Load(), HasGaps: position.diverged,
+		Commit: position.Commit, History: position.History, PreviousHistory: position.PreviousHistory,
+		Witnessed: s.options.Witness.Load(), HasGaps: position.HasGaps,
 	}
 	if start.Witnessed == 0 && !start.HasGaps {
 		var err error
-		if start.EndProblem, err = s.findLogEndProblem(); err != nil {
+		if start.EndProblem, err = s.log.FindEndProblem(position); err != nil {
 			return err
 		}
 	}
@@ -125,16 +86,16 @@ func (s *Store) restoreMembership() error {
 		s.options.Logger.Error("the data directory is incomplete", "problem", start.EndProblem)
 	}
 	reason, isRolledBack := start.Decide()
-	s.advanceWitness(position.history)
-	s.updateMembership(func(m *membership) {
+	s.advanceWitness(position.History)
+	s.updateVotingState(func(m *votingState) {
 		m.voting, m.reason = reason == "", reason
 	})
-	if s.membership.Load().voting {
+	if s.votingState.Load().voting {
 		return nil
 	}
 	if isRolledBack {
 		err := s.update(func(t *transaction) error {
-			t.state.IndexRebuilt = t.state.IndexRebuilt || position.diverged
+			t.state.IndexRebuilt = t.state.IndexRebuilt || position.HasGaps
 			t.state.RolledBack, t.mustLog = true, true
 			return nil
 		})
@@ -148,21 +109,21 @@ func (s *Store) restoreMembership() error {
 }
 
 // GetHeader implements replica.LocalReader.
-func (s *Store) GetHeader() replica.Header { return s.getHeaderSince(s.membership.Load()) }
+func (s *Store) GetHeader() replica.Header { return s.getHeaderSince(s.votingState.Load()) }
 
 // GetOperationEpoch implements replica.LocalReader.
 func (s *Store) GetOperationEpoch() record.Epoch {
-	m := s.membership.Load()
+	m := s.votingState.Load()
 	return m.DiskEpoch.Max(record.Epoch{Incarnation: m.Incarnation})
 }
 
 // ObserveIncarnations implements replica.LocalReader.
 func (s *Store) ObserveIncarnations(incarnations *record.Incarnations) {
-	m := s.membership.Load()
+	m := s.votingState.Load()
 	merged := m.observed
 	merged.Merge(incarnations)
 	if merged != m.observed {
-		s.updateMembership(func(m *membership) { m.observed.Merge(incarnations) })
+		s.updateVotingState(func(m *votingState) { m.observed.Merge(incarnations) })
 	}
 }
 
@@ -171,7 +132,7 @@ func (s *Store) StopVoting(reason string) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	s.updateMembership(func(m *membership) { m.stopVoting(reason) })
+	s.updateVotingState(func(m *votingState) { m.stopVoting(reason) })
 	return nil
 }
 
@@ -185,7 +146,7 @@ func (s *Store) BeginIncarnation(incarnation uint64) error {
 // MergeFences implements replica.LocalRecovery.
 func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 	return s.update(func(t *transaction) error {
-		t.state.mergeFences(minEpochs, clockFloor)
+		t.state.MergeFences(minEpochs, clockFloor)
 		return nil
 	})
 }
@@ -203,7 +164,7 @@ func (s *Store) CommitRecovery(incarnation uint64) error {
 	return s.update(func(t *transaction) error {
 		self := s.options.Member
 		t.mustLog = true
-		return t.state.CommitRecovery(self, incarnation, t.state.minEpochs[self], s.membership.Load().observed[self])
+		return t.state.CommitRecovery(self, incarnation, t.state.MinEpochs[self], s.votingState.Load().observed[self])
 	})
 }
 
@@ -213,10 +174,10 @@ func (s *Store) StartVoting(incarnation uint64) error {
 	if err != nil {
 		return err
 	}
-	s.updateMembership(func(m *membership) {
+	s.updateVotingState(func(m *votingState) {
 		// The copy only repeats the checks, for what has been observed since the commit.
 		self, state := s.options.Member, m.State
-		err = cmp.Or(state.CommitRecovery(self, incarnation, m.minEpochs[self], m.observed[self]), s.Err())
+		err = cmp.Or(state.CommitRecovery(self, incarnation, m.MinEpochs[self], m.observed[self]), s.Err())
 		if err == nil {
 			m.voting, m.reason = true, ""
 		}
@@ -228,7 +189,7 @@ func (s *Store) StartVoting(incarnation uint64) error {
 func (s *Store) AdvanceCheckpoint(ctx context.Context) error {
 	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
 		// A request of the same group may have shown that the disk is old.
-		if self := s.options.Member; !t.voting || t.state.hasLostData(self) {
+		if self := s.options.Member; !t.voting || t.state.HasLostData(self) {
 			return replica.ErrNotVoting
 		}
 		t.state.AdvanceCheckpoint(s.options.Member)
@@ -239,7 +200,7 @@ func (s *Store) AdvanceCheckpoint(ctx context.Context) error {
 // Vouch implements replica.Replica.
 func (s *Store) Vouch(_ context.Context, request *replica.VouchRequest) (*replica.Header, error) {
 	return serve(s, &replica.Header{}, func(*replica.Header) error {
-		s.updateMembership(func(m *membership) {
+		s.updateVotingState(func(m *votingState) {
 			if request.Incarnations[s.options.Member] == m.Incarnation {
 				m.vouched = request.Incarnations
 			}
@@ -249,11 +210,11 @@ func (s *Store) Vouch(_ context.Context, request *replica.VouchRequest) (*replic
 }
 
 // GetVouched implements replica.LocalRecovery.
-func (s *Store) GetVouched() record.Incarnations { return s.membership.Load().vouched }
+func (s *Store) GetVouched() record.Incarnations { return s.votingState.Load().vouched }
 
 // MergeGossip implements replica.Replica.
 func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
-	before := s.membership.Load()
+	before := s.votingState.Load()
 	if !before.Gossip.Includes(request) {
 		gossip := *request // The commit may outlast the call.
 		s.ObserveIncarnations(&gossip.Incarnations)
@@ -270,21 +231,21 @@ func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*repl
 
 // GetStatus implements replica.Replica. It also works on a stopped store.
 func (s *Store) GetStatus(context.Context, *replica.StatusRequest) (*replica.StatusReply, error) {
-	return s.getStatusSince(s.membership.Load()), nil
+	return s.getStatusSince(s.votingState.Load()), nil
 }
 
-func (s *Store) getStatusSince(before *membership) *replica.StatusReply {
-	contents, m, self := s.contents.Load(), s.membership.Load(), s.options.Member
+func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
+	contents, m, self := s.contents.Load(), s.votingState.Load(), s.options.Member
 	reply := &replica.StatusReply{
-		Header: s.getHeaderSince(before), MinEpochs: m.minEpochs, Mark: m.mark,
+		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss,
 		IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
-		RolledBack: m.IsRolledBack(self, m.minEpochs[self]), DataLost: m.hasLostData(self),
+		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.runs.getSum(),
 		ObjectCount: uint64(contents.totals.objects), TombstoneCount: uint64(contents.totals.tombstones),
 		DamagedCount:   uint64(contents.totals.damaged + s.bodies.GetLostCount()),
 		TentativeCount: uint64(contents.totals.tentative), LiveBytes: contents.totals.liveBytes,
-		UsedBytes: s.segments.totalBytes.Load() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
+		UsedBytes: s.log.Segments.GetTotalBytes() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
 	}
 	if failure := s.lifecycle.GetFailure(); failure != nil {
 		reply.Reason = "the store has stopped: " + failure.Error()

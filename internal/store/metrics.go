@@ -6,9 +6,9 @@ import (
 )
 
 type counters struct {
-	commits, changes, logBytes, syncNanoseconds, blobBytes, replayedCommits atomic.Uint64
-	relocatedBytes, deletedSegments, indexCompactions                       atomic.Uint64
-	damagedRecords, scrubbedBytes, correctedDigests                         atomic.Uint64
+	changes, blobBytes, replayedCommits               atomic.Uint64
+	relocatedBytes, deletedSegments, indexCompactions atomic.Uint64
+	damagedRecords, scrubbedBytes, correctedDigests   atomic.Uint64
 
 	jobs jobMeters
 }
@@ -42,10 +42,10 @@ type Metrics struct {
 
 // GetMetrics returns the current metrics. It also works on a stopped store.
 func (s *Store) GetMetrics() Metrics {
-	c := &s.counters
+	c, log := &s.counters, s.log.GetCounters()
 	metrics := Metrics{
-		Commits: c.commits.Load(), Changes: c.changes.Load(), LogBytes: c.logBytes.Load(),
-		SyncTime: time.Duration(c.syncNanoseconds.Load()), BlobBytesWritten: c.blobBytes.Load(),
+		Commits: log.FrameCount, Changes: c.changes.Load(), LogBytes: log.WrittenBytes,
+		SyncTime: log.SyncTime, BlobBytesWritten: c.blobBytes.Load(),
 		ReplayedCommits: c.replayedCommits.Load(), RelocatedBytes: c.relocatedBytes.Load(),
 		DeletedSegments: c.deletedSegments.Load(), IndexCompactions: c.indexCompactions.Load(),
 		DamagedRecords: c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
@@ -55,16 +55,16 @@ func (s *Store) GetMetrics() Metrics {
 	metrics.BodyBytesWritten, metrics.BodySyncs = disks.WrittenBytes, disks.Syncs
 	metrics.DeletedBodyFiles, metrics.BodyFileCount = disks.DeletedFiles, disks.FileCount
 	metrics.LiveBodyBytes = disks.LiveBytes
-	for _, g := range s.segments.list() {
+	for _, g := range s.log.Segments.List() {
 		metrics.SegmentCount++
-		metrics.SegmentBytes += g.size
-		metrics.LiveSegmentBytes += g.liveBytes
+		metrics.SegmentBytes += g.Size
+		metrics.LiveSegmentBytes += g.LiveBytes
 	}
 	s.queue.mutex.Lock()
 	metrics.QueuedRequests = len(s.queue.foreground.requests) + len(s.queue.background.requests)
 	s.queue.mutex.Unlock()
-	if s.enter() == nil {
-		defer s.leave()
+	if s.acquireReference() == nil {
+		defer s.releaseReference()
 		index := s.db.Metrics()
 		metrics.CacheHits, metrics.CacheMisses = uint64(index.BlockCache.Hits), uint64(index.BlockCache.Misses)
 		metrics.IndexBytes, metrics.IndexReadAmplification = int64(index.DiskSpaceUsage()), index.ReadAmp()

@@ -15,6 +15,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 const maxModelTime = 300
@@ -33,7 +34,7 @@ func drawItem(t *rapid.T) replica.Item {
 	if time%4 == 0 {
 		return makeTombstone(key, time)
 	}
-	return makeObject(key, time, []int{0, 9, 256, 257, 3000, blockSize, 2*blockSize + 1}[time%7])
+	return makeObject(key, time, []int{0, 9, 256, 257, 3000, schema.BlockSize, 2*schema.BlockSize + 1}[time%7])
 }
 
 func drawRange(t *rapid.T) record.VersionRange {

@@ -8,7 +8,9 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // Reader reads a stopped node's directory, with the log tail replayed in memory.
@@ -16,7 +18,7 @@ import (
 type Reader struct {
 	store *Store
 	// indexed is the position of the index files, before the replay.
-	indexed logPosition
+	indexed commitlog.Position
 	buffer  []byte
 }
 
@@ -35,11 +37,12 @@ func ReadDirectory(options Options, use func(*Reader) error) error {
 	return nil
 }
 
-func (s *Store) openOffline() (indexed logPosition, err error) {
+func (s *Store) openOffline() (indexed commitlog.Position, err error) {
 	if err := s.readIdentity(); err != nil {
 		return indexed, err
 	}
 	s.options.Member = s.identity.Member
+	s.openLog()
 	if err := s.directory.Open(); err != nil {
 		return indexed, err
 	}
@@ -65,7 +68,7 @@ func (s *Store) openOffline() (indexed logPosition, err error) {
 
 // GetRecord returns the live record of key, or nil.
 func (r *Reader) GetRecord(key string) (*record.Record, error) {
-	e := new(entry)
+	e := new(schema.Entry)
 	if err := r.store.index.getEntry(key, e); err != nil || !e.IsLive() {
 		return nil, err
 	}
@@ -74,7 +77,7 @@ func (r *Reader) GetRecord(key string) (*record.Record, error) {
 
 // ScanRecords visits, in key order, the live records whose keys start with prefix.
 func (r *Reader) ScanRecords(prefix string, visit func(*record.Record) error) error {
-	return r.store.index.scanEntries(prefix, func(e *entry) error {
+	return r.store.index.scanEntries(prefix, func(e *schema.Entry) error {
 		if !e.IsLive() {
 			return nil
 		}
@@ -85,7 +88,7 @@ func (r *Reader) ScanRecords(prefix string, visit func(*record.Record) error) er
 // OpenContent returns the content of the record of key. The result is valid until
 // the next call, and returns verified content or replica.ErrDamaged.
 func (r *Reader) OpenContent(key string) (io.Reader, error) {
-	e := new(entry)
+	e := new(schema.Entry)
 	err := r.store.index.getEntry(key, e)
 	return r.store.newContentReader(e, &r.buffer), err
 }
@@ -93,7 +96,7 @@ func (r *Reader) OpenContent(key string) (io.Reader, error) {
 // ListSuspectKeys returns the keys of which the node may have lost a newer version.
 func (r *Reader) ListSuspectKeys() (keys []string, err error) {
 	err = r.store.index.scanSpace(damageSpace, func(key, _ []byte) error {
-		var e entry
+		var e schema.Entry
 		err := r.store.index.getEntry(string(key), &e)
 		if !e.Suspect.IsZero() {
 			keys = append(keys, e.Key)
@@ -109,7 +112,7 @@ func (r *Reader) GetTentativeCount() int64 { return r.store.contents.Load().tota
 // contentReader streams the verified content of one record.
 type contentReader struct {
 	store *Store
-	entry *entry
+	entry *schema.Entry
 	// blobs are those not yet finished; offset is in the first, or in the body.
 	blobs  []record.Blob
 	offset int64
@@ -117,7 +120,7 @@ type contentReader struct {
 	buffer *[]byte
 }
 
-func (s *Store) newContentReader(e *entry, buffer *[]byte) *contentReader {
+func (s *Store) newContentReader(e *schema.Entry, buffer *[]byte) *contentReader {
 	return &contentReader{store: s, entry: e, blobs: e.Blobs, buffer: buffer}
 }
 
@@ -151,7 +154,7 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 // Directory of options.
 func Walk(ctx context.Context, options Options, prefix string, visit func(*record.Record, io.Reader) error) error {
 	return ReadDirectory(options, func(r *Reader) error {
-		return r.store.index.scanEntries(prefix, func(e *entry) error {
+		return r.store.index.scanEntries(prefix, func(e *schema.Entry) error {
 			if err := ctx.Err(); err != nil || !e.IsLive() {
 				return err
 			}

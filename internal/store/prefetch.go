@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"plenum/internal/record"
+	"plenum/internal/store/schema"
 )
 
 // minBatchLookups is the key count from which a prefetch shares an iterator.
@@ -13,18 +14,18 @@ const minBatchLookups = 8
 
 // prefetch has entries that a caller looked up at or after a commit.
 type prefetch struct {
-	entries []entry
+	entries []schema.Entry
 	commit  uint64
 }
 
 func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
-	p.commit = s.contents.Load().position.commit
+	p.commit = s.contents.Load().position.Commit
 	if len(keys) >= minBatchLookups {
 		p.entries, err = s.index.getEntries(keys)
 		return p, err
 	}
 	// Every PUT names its bucket, which the cache has.
-	p.entries = make([]entry, len(keys))
+	p.entries = make([]schema.Entry, len(keys))
 	for index := 0; index < len(keys) && err == nil; index++ {
 		err = s.lookUp(keys[index], &p.entries[index])
 	}
@@ -56,7 +57,7 @@ func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
 	if err != nil {
 		return prefetch{}, err
 	}
-	p := prefetch{entries: make([]entry, len(writes)), commit: current.position.commit}
+	p := prefetch{entries: make([]schema.Entry, len(writes)), commit: current.position.Commit}
 	for index, write := range writes {
 		if held[index] {
 			p.entries[index].Record = record.Record{Key: write.Key, Version: write.Version, Tombstone: true}

@@ -9,6 +9,7 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/lifecycle"
+	"plenum/internal/store/schema"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -30,15 +31,15 @@ type commitGroupState struct {
 
 // restorePromises replaces the promises of earlier processes with the mark.
 func (s *Store) restorePromises() error {
-	m := s.membership.Load()
-	mark := m.mark
+	m := s.votingState.Load()
+	mark := m.Mark
 	if mark == 0 {
 		// Format 1 has no mark, and any stored version may be that of a failed write.
 		highest, err := s.index.findHighestVersion()
 		if err != nil {
 			return err
 		}
-		mark = max(highest.Time, m.clockFloor)
+		mark = max(highest.Time, m.ClockFloor)
 		if mark > 0 {
 			mark++
 		}
@@ -67,7 +68,7 @@ func (r indexReader) findHighestVersion() (highest record.Version, err error) {
 // ObserveClock implements replica.LocalProposer.
 func (s *Store) ObserveClock(time uint64) {
 	s.clock.Observe(time)
-	if s.needsHigherMark(s.membership.Load().mark) {
+	if s.needsHigherMark(s.votingState.Load().Mark) {
 		lifecycle.Notify(s.markDue)
 	}
 }
@@ -81,7 +82,7 @@ func (s *Store) needsHigherMark(mark uint64) bool { return mark <= s.clock.Get()
 // failure, the next observation of the clock starts another attempt.
 func (s *Store) runMarkUpdates() {
 	for lifecycle.WaitFor(s.running, s.lifecycle, s.markDue) == nil {
-		if s.needsHigherMark(s.membership.Load().mark) && s.advanceMark(s.running) != nil {
+		if s.needsHigherMark(s.votingState.Load().Mark) && s.advanceMark(s.running) != nil {
 			_ = s.lifecycle.Sleep(s.running, time.Second)
 		}
 	}
@@ -89,8 +90,8 @@ func (s *Store) runMarkUpdates() {
 
 func (s *Store) advanceMark(ctx context.Context) error {
 	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
-		if s.needsHigherMark(t.state.mark) {
-			t.state.mark = s.clock.Get() + 2*markLead
+		if s.needsHigherMark(t.state.Mark) {
+			t.state.Mark = s.clock.Get() + 2*markLead
 		}
 		return nil
 	}})
@@ -98,9 +99,9 @@ func (s *Store) advanceMark(ctx context.Context) error {
 
 // MergeMark implements replica.LocalProposer.
 func (s *Store) MergeMark(mark uint64) error {
-	if mark > s.membership.Load().mark {
+	if mark > s.votingState.Load().Mark {
 		err := s.update(func(t *transaction) error {
-			t.state.mark = max(t.state.mark, mark)
+			t.state.Mark = max(t.state.Mark, mark)
 			return nil
 		})
 		if err != nil {
@@ -118,7 +119,7 @@ func (s *Store) recordProposal(ctx context.Context, key string, proposal replica
 		return replica.ProposalAccepted, nil
 	}
 	s.ObserveClock(proposal.Version.Time)
-	if proposal.Version.Time >= s.membership.Load().mark {
+	if proposal.Version.Time >= s.votingState.Load().Mark {
 		if !mayWait {
 			return replica.ProposalDeferred, nil
 		}
@@ -143,11 +144,11 @@ func (s *Store) recordProposal(ctx context.Context, key string, proposal replica
 }
 
 // checkOrigin returns ErrFenced if origin is below the minimum epoch in state.
-func (s *Store) checkOrigin(origin replica.Origin, state *memberState) error {
+func (s *Store) checkOrigin(origin replica.Origin, state *schema.MemberState) error {
 	if origin.Member < 0 || origin.Member >= s.options.MemberCount {
 		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, s.options.MemberCount)
 	}
-	if minimum := state.minEpochs[origin.Member]; origin.Epoch.Less(minimum) {
+	if minimum := state.MinEpochs[origin.Member]; origin.Epoch.Less(minimum) {
 		return fmt.Errorf("member %d sent epoch %s, and the minimum is %s: %w",
 			origin.Member, origin.Epoch, minimum, replica.ErrFenced)
 	}
@@ -160,7 +161,7 @@ func (s *Store) LookupAndPropose(
 ) (replica.ProposalOutcome, error) {
 	outcome, _ := s.recordProposal(s.running, key, proposal, false) // Only a wait can fail.
 	err := s.Lookup(key, result)
-	if s.checkOrigin(origin, &s.membership.Load().memberState) != nil {
+	if s.checkOrigin(origin, &s.votingState.Load().MemberState) != nil {
 		outcome = replica.ProposalDeferred
 	}
 	return outcome, err
@@ -168,7 +169,7 @@ func (s *Store) LookupAndPropose(
 
 // NeedsProof implements replica.LocalProposer.
 func (s *Store) NeedsProof(write record.KeyVersion) bool {
-	return record.HasPromises(write.Key) && (!s.membership.Load().voting || !s.promises.Allows(write, 0))
+	return record.HasPromises(write.Key) && (!s.votingState.Load().voting || !s.promises.Allows(write, 0))
 }
 
 // isVoteAllowed reports whether the promises let this group vote for item. A
@@ -183,10 +184,10 @@ func (t *transaction) isVoteAllowed(item *replica.Item) bool {
 
 // SetTentative implements replica.LocalProposer.
 func (s *Store) SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.releaseReference()
 	p, err := s.prefetchEntries(record.GetKeys(writes))
 	if err != nil {
 		return err
@@ -202,7 +203,7 @@ func (s *Store) SetTentative(ctx context.Context, writes []record.KeyVersion, is
 	}})
 }
 
-func (t *transaction) setTentative(current *entry, isTentative bool) {
+func (t *transaction) setTentative(current *schema.Entry, isTentative bool) {
 	if current.Tentative != isTentative {
 		next := *current
 		next.Tentative = isTentative

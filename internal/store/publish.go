@@ -7,66 +7,45 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
 
 // memTableEntryOverhead is what Pebble's skiplist adds to each key.
 const memTableEntryOverhead = 56
 
-// logPosition is the end of the log prefix that the index reflects.
-type logPosition struct {
-	commit  uint64
-	segment uint64
-	offset  int64
-	// history is a hash chain over all frames, and is never zero.
-	history, previousHistory uint64
-	// diverged means that frames are missing from the prefix, so the footprints
-	// in later frames do not describe this index. The first commit after the
-	// replay marks the disk as stale and clears it.
-	diverged bool
-}
-
-func (p logPosition) advance(f *frame) logPosition {
-	var checksum [8]byte
-	binary.LittleEndian.PutUint64(checksum[:], f.checksum)
-	return logPosition{
-		commit: f.commit, segment: f.segment, offset: f.end, diverged: p.diverged || f.commit != p.commit+1,
-		history: xxh3.HashSeed(checksum[:], p.history) | 1, previousHistory: p.history,
-	}
-}
-
 // contents is an immutable summary of the index.
 type contents struct {
-	position logPosition
+	position commitlog.Position
 	totals   totals
 	runs     *runTree
 }
 
 // Code covers everything but the runs, which have their own index keys.
 func (n *contents) Code(c *wire.Codec) {
-	wire.Int(c, &n.position.commit)
-	wire.Int(c, &n.position.segment)
-	c.Fixed64(&n.position.history)
-	c.Fixed64(&n.position.previousHistory)
+	wire.Int(c, &n.position.Commit)
+	wire.Int(c, &n.position.Segment)
+	c.Fixed64(&n.position.History)
+	c.Fixed64(&n.position.PreviousHistory)
 	hasTentative := n.totals.tentative != 0
-	c.Flags(&n.position.diverged, &hasTentative)
+	c.Flags(&n.position.HasGaps, &hasTentative)
 	if hasTentative {
 		wire.Int(c, &n.totals.tentative)
 	}
-	for _, value := range [...]*int64{&n.position.offset, &n.totals.objects, &n.totals.tombstones, &n.totals.damaged, &n.totals.liveBytes} {
+	for _, value := range [...]*int64{&n.position.Offset, &n.totals.objects, &n.totals.tombstones, &n.totals.damaged, &n.totals.liveBytes} {
 		wire.Int(c, value)
 	}
 }
 
 // loadContents reads what the store keeps in memory from the index.
 func (s *Store) loadContents() error {
-	loaded := &contents{position: logPosition{history: s.identity.Salt | 1}}
+	loaded := &contents{position: s.log.GetStart()}
 	loaded.runs = loaded.runs.put(record.Version{}, record.Digest{})
-	var state memberState
+	var state schema.MemberState
 	if err := s.index.get([]byte{positionSpace}, loaded); err != nil {
 		return err
 	}
@@ -83,12 +62,12 @@ func (s *Store) loadContents() error {
 		return err
 	}
 	s.contents.Store(loaded)
-	s.updateMembership(func(m *membership) { m.memberState = state })
+	s.updateVotingState(func(m *votingState) { m.MemberState = state })
 	if err := s.loadBodyUsage(); err != nil {
 		return err
 	}
 	return s.index.scanSpace(segmentSpace, func(key, value []byte) (err error) {
-		s.segments.update(binary.BigEndian.Uint64(key), func(g *segment) { err = s.index.decode(value, g) })
+		s.log.Segments.Update(binary.BigEndian.Uint64(key), func(g *commitlog.Segment) { err = s.index.decode(value, g) })
 		return err
 	})
 }
@@ -132,43 +111,44 @@ func (u *indexUpdate) set(key []byte, message wire.Message) {
 
 // publish makes a durable frame visible. It is the only function that changes a
 // record in the index, for commits and replay alike.
-func (s *Store) publish(f *frame, position logPosition) error {
+func (s *Store) publish(f *commitlog.Frame, position commitlog.Position) error {
+	s.log.Segments.CountDecisions(f)
 	u := s.beginIndexUpdate()
 	u.position = position
-	u.segmentChanges[f.segment] = 0
-	u.writeEntries(f.changes)
-	for index := range f.changes {
-		u.writeDerivedData(&f.changes[index])
+	u.segmentChanges[f.Segment] = 0
+	u.writeEntries(f.Changes)
+	for index := range f.Changes {
+		u.writeDerivedData(&f.Changes[index])
 	}
 	for number, difference := range u.segmentChanges {
-		updated := s.segments.update(number, func(g *segment) {
-			if g.liveBytes += difference; number == f.segment {
-				g.size = f.end
+		updated := s.log.Segments.Update(number, func(g *commitlog.Segment) {
+			if g.LiveBytes += difference; number == f.Segment {
+				g.Size = f.End
 			}
 		})
 		u.set(makeSegmentKey(number), &updated)
 	}
 	u.writeBodyUsage()
 	longRuns := u.applyRunChanges(uint64(s.options.RunLength))
-	if f.state != nil {
-		u.set([]byte{stateSpace}, f.state)
+	if f.State != nil {
+		u.set([]byte{stateSpace}, f.State)
 		// Whoever sees a purge must see its clock floor, and whoever sees an epoch
 		// must see the records before it.
-		s.updateMembership(func(m *membership) { m.mergeFences(&f.state.minEpochs, f.state.clockFloor) })
+		s.updateVotingState(func(m *votingState) { m.MergeFences(&f.State.MinEpochs, f.State.ClockFloor) })
 	}
-	s.committer.unflushedLogBytes += f.end - f.offset
-	s.slots.beginChanges(f.changes)
+	s.committer.unflushedLogBytes += f.End - f.Offset
+	s.slots.beginChanges(f.Changes)
 	if err := s.writeIndex(u.batch, &u.contents); err != nil {
 		return err
 	}
 	u.reportBodyUsage()
-	s.slots.finishChanges(f.changes)
-	if f.state != nil {
-		s.updateMembership(func(m *membership) { m.memberState = *f.state })
+	s.slots.finishChanges(f.Changes)
+	if f.State != nil {
+		s.updateVotingState(func(m *votingState) { m.MemberState = *f.State })
 	}
 	if s.lifecycle.IsServing() {
 		s.blobs.markReleased(u.releasedBlobs)
-		s.counters.changes.Add(uint64(len(f.changes)))
+		s.counters.changes.Add(uint64(len(f.Changes)))
 	}
 	for _, start := range longRuns {
 		if err := s.recountRun(start); err != nil {
@@ -184,9 +164,9 @@ func (s *Store) publish(f *frame, position logPosition) error {
 
 // writeEntries writes in key order, and apart from the version keys, so that
 // each memtable insertion continues the search of the one before.
-func (u *indexUpdate) writeEntries(changes []change) {
-	for _, index := range sortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].next.Key, changes[b].next.Key) }) {
-		if e := &changes[index].next; e.isEmpty() {
+func (u *indexUpdate) writeEntries(changes []schema.Change) {
+	for _, index := range sortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
+		if e := &changes[index].Next; e.IsEmpty() {
 			u.write(-1, appendRecordKey(u.key, recordSpace, e.Key), nil)
 		} else {
 			u.set(appendRecordKey(u.key, recordSpace, e.Key), e)
@@ -194,56 +174,56 @@ func (u *indexUpdate) writeEntries(changes []change) {
 	}
 }
 
-func (u *indexUpdate) writeDerivedData(ch *change) {
-	key, previous, next := ch.next.Key, &ch.previous, ch.next.getFootprint()
-	if next.uncountable {
-		u.set(appendRecordKey(u.key, damageSpace, key), new(ch.next.GetHighestVersion()))
-	} else if previous.uncountable {
+func (u *indexUpdate) writeDerivedData(ch *schema.Change) {
+	key, previous, next := ch.Next.Key, &ch.Previous, ch.Next.GetSummary()
+	if next.IsUncountable {
+		u.set(appendRecordKey(u.key, damageSpace, key), new(ch.Next.GetHighestVersion()))
+	} else if previous.IsUncountable {
 		u.write(-1, appendRecordKey(u.key, damageSpace, key), nil)
 	}
-	if previous.tentative {
-		u.write(-1, appendVersionKey(u.key, tentativeSpace, previous.version, key), nil)
+	if previous.Tentative {
+		u.write(-1, appendVersionKey(u.key, tentativeSpace, previous.Version, key), nil)
 	}
-	if next.tentative {
-		u.write(1, appendVersionKey(u.key, tentativeSpace, next.version, key), nil)
+	if next.Tentative {
+		u.write(1, appendVersionKey(u.key, tentativeSpace, next.Version, key), nil)
 	}
 	u.writeExtents(key, previous, &next)
 	u.addUsage(key, previous, -1)
 	u.addUsage(key, &next, 1)
-	if previous.version != next.version {
+	if previous.Version != next.Version {
 		var marker []byte
-		if ch.next.Lineage != nil {
+		if ch.Next.Lineage != nil {
 			marker = lineageMarker
 		}
 		u.addVersion(key, previous, -1, nil)
 		u.addVersion(key, &next, 1, marker)
-		u.releasedBlobs = append(u.releasedBlobs, previous.blobs...)
+		u.releasedBlobs = append(u.releasedBlobs, previous.Blobs...)
 	}
 }
 
-func (u *indexUpdate) addUsage(key string, f *footprint, sign int64) {
+func (u *indexUpdate) addUsage(key string, f *schema.Summary, sign int64) {
 	u.totals.add(key, f, sign)
-	if f.file != 0 && !bodies.IsFileID(f.file) {
-		u.segmentChanges[f.file] += sign * f.fileBytes
+	if f.File != 0 && !bodies.IsFileID(f.File) {
+		u.segmentChanges[f.File] += sign * f.FileBytes
 	}
 }
 
 // addVersion adds or removes everything that depends only on key and version.
-func (u *indexUpdate) addVersion(key string, f *footprint, sign int64, tombstoneValue []byte) {
-	if f.version.IsZero() {
+func (u *indexUpdate) addVersion(key string, f *schema.Summary, sign int64, tombstoneValue []byte) {
+	if f.Version.IsZero() {
 		return
 	}
-	u.write(sign, appendVersionKey(u.key, versionSpace, f.version, key), nil)
-	if f.tombstone {
-		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.version, key), tombstoneValue)
+	u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
+	if f.Tombstone {
+		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), tombstoneValue)
 	}
-	for _, blob := range f.blobs {
+	for _, blob := range f.Blobs {
 		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))
 	}
-	if f.version.Less(u.lastRun.Start) || !f.version.Less(u.lastRun.End) {
-		u.lastRun = u.runs.findVersion(f.version).VersionRange
+	if f.Version.Less(u.lastRun.Start) || !f.Version.Less(u.lastRun.End) {
+		u.lastRun = u.runs.findVersion(f.Version).VersionRange
 	}
-	hash := record.HashRecord(key, f.version)
+	hash := record.HashRecord(key, f.Version)
 	if sign < 0 {
 		hash = record.Digest{}.Subtract(hash)
 	}

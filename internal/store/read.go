@@ -10,6 +10,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/schema"
 )
 
 const (
@@ -21,20 +22,20 @@ const (
 
 // Lookup implements replica.LocalReader.
 func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return err
 	}
-	defer s.leave()
-	return s.lookUp(key, (*entry)(result))
+	defer s.releaseReference()
+	return s.lookUp(key, (*schema.Entry)(result))
 }
 
 // LookupVersion implements replica.LocalReader.
 func (s *Store) LookupVersion(write record.KeyVersion, result *replica.LocalEntry) error {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return err
 	}
-	defer s.leave()
-	return s.lookUpVersion(write, (*entry)(result))
+	defer s.releaseReference()
+	return s.lookUpVersion(write, (*schema.Entry)(result))
 }
 
 // Query implements replica.Replica.
@@ -71,7 +72,7 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 			return err
 		}
 		// The fence is read last, so it covers each purge that a lookup saw.
-		err = s.checkOrigin(request.Origin, &s.membership.Load().memberState)
+		err = s.checkOrigin(request.Origin, &s.votingState.Load().MemberState)
 		if err == nil || mayWait {
 			return err
 		}
@@ -83,7 +84,7 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 }
 
 func (s *Store) findDifferences(request *replica.QueryRequest) (differences []replica.Difference, err error) {
-	var e entry
+	var e schema.Entry
 	for index, known := range request.Keys {
 		if index < len(request.SlotDigests) && s.matchesSlot(known.Key, request.SlotDigests[index]) {
 			continue
@@ -104,23 +105,23 @@ func (s *Store) findDifferences(request *replica.QueryRequest) (differences []re
 }
 
 // readStoredBody reads a range of the copy that e names.
-func (s *Store) readStoredBody(e *entry, offset, length int64, buffer *[]byte) ([]byte, error) {
+func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
 	if e.Location.File == 0 {
 		return e.Location.Inline[offset : offset+length : offset+length], nil
 	}
 	if id := bodies.FileID(e.Location.File); bodies.IsFileID(e.Location.File) {
-		data, err := e.getExtent().read(bodyReader{s.bodies, id}, offset, length, buffer)
+		data, err := getBodyExtent(e).read(bodyReader{s.bodies, id}, offset, length, buffer)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", id, err)
 		}
 		return data, nil
 	}
-	file, err := s.files.Open(e.Location.File, s.getSegmentPath)
+	file, err := s.log.OpenSegment(e.Location.File)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Release()
-	data, err := e.getExtent().read(file.File, offset, length, buffer)
+	data, err := getBodyExtent(e).read(file.File, offset, length, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)
 	}
@@ -128,7 +129,7 @@ func (s *Store) readStoredBody(e *entry, offset, length int64, buffer *[]byte) (
 }
 
 // readBody is ReadLocalBody for callers that have entered the store.
-func (s *Store) readBody(e *entry, offset, length int64, buffer *[]byte) ([]byte, error) {
+func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
 	if err := checkRange(offset, length, e.BodySize()); err != nil {
 		return nil, fmt.Errorf("read key %q: %w", e.Key, err)
 	}
@@ -137,15 +138,15 @@ func (s *Store) readBody(e *entry, offset, length int64, buffer *[]byte) ([]byte
 		if cause == nil || !isDamage(cause) {
 			return data, cause
 		}
-		current := new(entry)
+		current := new(schema.Entry)
 		switch err := s.index.getEntry(e.Key, current); {
 		case err != nil:
 			return nil, err
 		case current.GetWriteVersion() != e.GetWriteVersion():
 			return nil, fmt.Errorf("key %q, version %s: %w", e.Key, e.Version, replica.ErrGone)
-		case current.hasSameBody(e):
+		case current.HasSameBody(e):
 			if !current.Damaged {
-				s.reportDamage([]entry{*current}, cause)
+				s.reportDamage([]schema.Entry{*current}, cause)
 			}
 			return nil, fmt.Errorf("key %q, version %s: %w: %w", e.Key, e.Version, replica.ErrDamaged, cause)
 		}
@@ -155,17 +156,17 @@ func (s *Store) readBody(e *entry, offset, length int64, buffer *[]byte) ([]byte
 
 // ReadLocalBody implements replica.LocalReader.
 func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error) {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return nil, err
 	}
-	defer s.leave()
-	return s.readBody((*entry)(found), offset, length, buffer)
+	defer s.releaseReference()
+	return s.readBody((*schema.Entry)(found), offset, length, buffer)
 }
 
 // ReadBody implements replica.Replica.
 func (s *Store) ReadBody(_ context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
 	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
-		var e entry
+		var e schema.Entry
 		if err := s.lookUpVersion(request.KeyVersion, &e); err != nil {
 			return err
 		}
@@ -216,7 +217,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 				entries = entries[:index]
 				break
 			}
-			size += entries[index].getRecordSize() + entries[index].BodySize()
+			size += entries[index].GetRecordSize() + entries[index].BodySize()
 		}
 		reply.Items = make([]replica.Item, len(entries))
 		for _, index := range sortByLocation(entries) {
@@ -229,7 +230,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 }
 
 // findFetchEntries returns the requested entries, and sets reply.End.
-func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.FetchReply) ([]entry, error) {
+func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.FetchReply) ([]schema.Entry, error) {
 	if request.Range == nil {
 		return s.index.getEntries(request.Keys[:min(len(request.Keys), maxPageEntries)])
 	}
@@ -244,7 +245,7 @@ func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.F
 }
 
 // sortByLocation returns the indexes of entries in the disk order of the bodies.
-func sortByLocation(entries []entry) []int {
+func sortByLocation(entries []schema.Entry) []int {
 	return sortIndexes(len(entries), func(a, b int) int {
 		first, second := &entries[a].Location, &entries[b].Location
 		return cmp.Or(cmp.Compare(first.File, second.File), cmp.Compare(first.Offset, second.Offset))
@@ -253,7 +254,7 @@ func sortByLocation(entries []entry) []int {
 
 // readItem sets *item to e with its body, or to a later state of the key if that
 // body is gone.
-func (s *Store) readItem(e *entry, item *replica.Item) (err error) {
+func (s *Store) readItem(e *schema.Entry, item *replica.Item) (err error) {
 	for {
 		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
 			return nil

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"time"
+
+	"plenum/internal/store/schema"
 )
 
 // maxRelocationCost is the size of one relocation commit.
@@ -12,14 +14,14 @@ const maxRelocationCost = 1 << 20
 // read. Each is a compare-and-swap on the key's version and location.
 type relocator struct {
 	store   *Store
-	entries []entry
+	entries []schema.Entry
 	cost    int64
 	started time.Time
 	// damagedBytes is the segment usage of the current bodies that had to stay.
 	damagedBytes int64
 }
 
-func (r *relocator) add(ctx context.Context, e *entry) error {
+func (r *relocator) add(ctx context.Context, e *schema.Entry) error {
 	r.entries = append(r.entries, *e)
 	if r.cost += recordCost + e.Size; r.cost < maxRelocationCost {
 		return nil
@@ -38,12 +40,12 @@ func (r *relocator) commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var damaged []entry
+	var damaged []schema.Entry
 	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
 	for index := range entries {
-		if e := &entries[index]; e.hasSameBody(&p.entries[index]) {
+		if e := &entries[index]; e.HasSameBody(&p.entries[index]) {
 			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
-				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.getFootprint().fileBytes
+				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.GetSummary().FileBytes
 			} else if err != nil {
 				return err
 			}
@@ -55,7 +57,7 @@ func (r *relocator) commit(ctx context.Context) error {
 	}
 	err = s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
 		for index, body := range bodies {
-			if current := t.get(p, index); body != nil && current.hasSameBody(&entries[index]) {
+			if current := t.get(p, index); body != nil && current.HasSameBody(&entries[index]) {
 				next := *current
 				next.Location, next.Damaged = t.appendBody(body, checksums[index]), false
 				t.put(current, next)

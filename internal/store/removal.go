@@ -6,6 +6,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 // beginCollection is the first part of both steps of tombstone collection.
@@ -14,7 +15,7 @@ func (t *transaction) beginCollection(tombstones []record.KeyVersion) error {
 		return replica.ErrNotVoting
 	}
 	for _, tombstone := range tombstones {
-		t.state.clockFloor = max(t.state.clockFloor, tombstone.Version.Time)
+		t.state.ClockFloor = max(t.state.ClockFloor, tombstone.Version.Time)
 	}
 	return nil
 }
@@ -29,7 +30,7 @@ func (s *Store) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*
 			t.state.DiskEpoch.Counter++
 			reply.Epoch = t.state.DiskEpoch
 			return nil
-		}, func(t *transaction, index int, current *entry) {
+		}, func(t *transaction, index int, current *schema.Entry) {
 			switch version := request.Tombstones[index].Version; {
 			case !current.IsCountable(), !current.Version.IsZero() && current.Version.Less(version):
 				reply.Refused = append(reply.Refused, index)
@@ -49,11 +50,11 @@ func (s *Store) Purge(ctx context.Context, request *replica.PurgeRequest) (*repl
 			if err := t.beginCollection(request.Tombstones); err != nil {
 				return err
 			}
-			t.state.minEpochs.Merge(&request.MinEpochs)
+			t.state.MinEpochs.Merge(&request.MinEpochs)
 			return nil
-		}, func(t *transaction, index int, current *entry) {
+		}, func(t *transaction, index int, current *schema.Entry) {
 			if current.Tombstone && current.Version == request.Tombstones[index].Version {
-				t.put(current, current.withoutRecord())
+				t.put(current, current.WithoutRecord())
 			}
 		})
 	})
@@ -66,19 +67,19 @@ func (s *Store) Drop(records []record.KeyVersion) error {
 			return errors.New("a voting member must not drop records")
 		}
 		return nil
-	}, func(t *transaction, index int, current *entry) {
+	}, func(t *transaction, index int, current *schema.Entry) {
 		if !current.Version.IsZero() && current.Version == records[index].Version {
-			t.put(current, current.withoutRecord())
+			t.put(current, current.WithoutRecord())
 		}
 	})
 }
 
 // ListTombstones implements replica.LocalMaintenance.
 func (s *Store) ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error) {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return nil, err
 	}
-	defer s.leave()
+	defer s.releaseReference()
 	keys, _, err := s.index.listVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, limit)
 	return keys[:min(len(keys), max(limit, 0))], err
 }

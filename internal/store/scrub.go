@@ -7,30 +7,15 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/wire"
+	"plenum/internal/store/schema"
 )
 
 // scrubRecordBytes is what the scrub counts for a record's index entries.
 const scrubRecordBytes = 128
 
-// scrubPosition is the next content to verify. The scrub follows the version
-// index, whose order is roughly that of the disk.
-type scrubPosition struct {
-	version record.Version
-	// offset is how much of the blobs of that version has been verified.
-	offset    int64
-	passBytes int64
-}
-
-func (p *scrubPosition) Code(c *wire.Codec) {
-	p.version.Code(c)
-	wire.Int(c, &p.offset)
-	wire.Int(c, &p.passBytes)
-}
-
 type scrubStep struct {
 	store *Store
-	scrubPosition
+	schema.ScrubPosition
 	// limit is the value of passBytes at which the step ends.
 	limit  int64
 	buffer []byte
@@ -38,28 +23,28 @@ type scrubStep struct {
 
 // ScrubNext implements replica.LocalMaintenance.
 func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica.ScrubProgress, err error) {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return progress, err
 	}
-	defer s.leave()
-	start := s.membership.Load().scrub
-	step := scrubStep{store: s, scrubPosition: start, limit: start.passBytes + min(max(maxBytes, 1), 1<<60)}
-	for step.passBytes < step.limit && step.version != record.MaxVersion {
+	defer s.releaseReference()
+	start := s.votingState.Load().Scrub
+	step := scrubStep{store: s, ScrubPosition: start, limit: start.PassBytes + min(max(maxBytes, 1), 1<<60)}
+	for step.PassBytes < step.limit && step.Version != record.MaxVersion {
 		if err := step.verifyRun(ctx); err != nil {
 			return progress, err
 		}
 	}
 	contents := s.contents.Load()
 	progress = replica.ScrubProgress{
-		StepBytes: step.passBytes - start.passBytes, PassBytes: step.passBytes, PassComplete: step.version == record.MaxVersion,
-		TotalBytes: max(step.passBytes, contents.totals.liveBytes+scrubRecordBytes*int64(contents.runs.getSum().Count)),
+		StepBytes: step.PassBytes - start.PassBytes, PassBytes: step.PassBytes, PassComplete: step.Version == record.MaxVersion,
+		TotalBytes: max(step.PassBytes, contents.totals.liveBytes+scrubRecordBytes*int64(contents.runs.getSum().Count)),
 	}
 	if progress.PassComplete {
-		step.scrubPosition = scrubPosition{}
+		step.ScrubPosition = schema.ScrubPosition{}
 	}
 	s.counters.scrubbedBytes.Add(uint64(progress.StepBytes))
 	return progress, s.commit(ctx, &commitRequest{background: true, decide: func(t *transaction) error {
-		t.state.scrub = step.scrubPosition
+		t.state.Scrub = step.ScrubPosition
 		return nil
 	}})
 }
@@ -74,15 +59,15 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 	}
 	for index := range entries {
 		e := &entries[index]
-		if e.Version != step.version {
-			if step.version, step.offset = e.Version, 0; step.passBytes >= step.limit {
+		if e.Version != step.Version {
+			if step.Version, step.Offset = e.Version, 0; step.PassBytes >= step.limit {
 				return nil
 			}
 		}
 		if len(e.Blobs) == 0 {
 			_, err = s.readBody(e, 0, e.Size, &step.buffer)
-			step.passBytes += e.Size
-		} else if err = step.verifyBlobs(e); err == nil && step.offset < e.Size {
+			step.PassBytes += e.Size
+		} else if err = step.verifyBlobs(e); err == nil && step.Offset < e.Size {
 			return nil
 		}
 		if err != nil && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrGone) {
@@ -91,19 +76,19 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		step.passBytes += scrubRecordBytes
+		step.PassBytes += scrubRecordBytes
 	}
-	step.version, step.offset = end, 0
+	step.Version, step.Offset = end, 0
 	return nil
 }
 
 // readRun returns the rest of the current run, and where that ends. It corrects
 // the run's digest, and checks the version index against the records.
-func (step *scrubStep) readRun(ctx context.Context) ([]entry, record.Version, error) {
+func (step *scrubStep) readRun(ctx context.Context) ([]schema.Entry, record.Version, error) {
 	s := step.store
 	view := s.takeSnapshot()
 	defer view.release()
-	current := view.runs.findVersion(step.version)
+	current := view.runs.findVersion(step.Version)
 	sum, err := view.sumVersions(current.VersionRange)
 	if err == nil && sum != current.digest {
 		s.options.Logger.Error("correcting a digest", "run_start", current.Start, "stored", current.digest, "actual", sum)
@@ -114,8 +99,8 @@ func (step *scrubStep) readRun(ctx context.Context) ([]entry, record.Version, er
 		return nil, current.End, err
 	}
 	// A small step must not look up the whole run.
-	limit := int(min((step.limit-step.passBytes)/scrubRecordBytes+1, 256))
-	keys, end, err := view.listVersions(versionSpace, record.VersionRange{Start: step.version, End: current.End}, limit)
+	limit := int(min((step.limit-step.PassBytes)/scrubRecordBytes+1, 256))
+	keys, end, err := view.listVersions(versionSpace, record.VersionRange{Start: step.Version, End: current.End}, limit)
 	if err != nil {
 		return nil, end, err
 	}
@@ -130,15 +115,15 @@ func (step *scrubStep) readRun(ctx context.Context) ([]entry, record.Version, er
 
 // verifyBlobs reads the blobs of e from step.offset until the step's limit. It
 // goes on after a damaged blob, so that one repair replaces them all.
-func (step *scrubStep) verifyBlobs(e *entry) error {
+func (step *scrubStep) verifyBlobs(e *schema.Entry) error {
 	var start int64
 	for _, blob := range e.Blobs {
-		for end := start + blob.Size; step.offset < end && step.passBytes < step.limit; {
-			length := min(replica.BlobChunkSize, end-step.offset)
-			_, err := step.store.readBlob(blob.ID, step.offset-start, length, &step.buffer)
-			step.passBytes += length
-			if step.offset += length; errors.Is(err, replica.ErrDamaged) {
-				step.offset = end
+		for end := start + blob.Size; step.Offset < end && step.PassBytes < step.limit; {
+			length := min(replica.BlobChunkSize, end-step.Offset)
+			_, err := step.store.readBlob(blob.ID, step.Offset-start, length, &step.buffer)
+			step.PassBytes += length
+			if step.Offset += length; errors.Is(err, replica.ErrDamaged) {
+				step.Offset = end
 			} else if err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 const (
@@ -47,7 +48,7 @@ type stripe struct {
 }
 
 type cachedEntry struct {
-	entry
+	schema.Entry
 	sequence uint64
 }
 
@@ -57,11 +58,11 @@ func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe) {
 }
 
 // getTerm returns what the state of a key contributes to its slot.
-func (t *slotTable) getTerm(key string, f *footprint) (term uint64) {
-	if !f.version.IsZero() {
-		term = record.HashRecord(key, f.version).Low
+func (t *slotTable) getTerm(key string, f *schema.Summary) (term uint64) {
+	if !f.Version.IsZero() {
+		term = record.HashRecord(key, f.Version).Low
 	}
-	for _, isSet := range [...]bool{f.uncountable, f.tentative} {
+	for _, isSet := range [...]bool{f.IsUncountable, f.Tentative} {
 		if isSet {
 			term += xxh3.HashStringSeed(key, t.flagSeed)
 		}
@@ -73,25 +74,25 @@ func (t *slotTable) getTerm(key string, f *footprint) (term uint64) {
 func toSlotDigest(sum uint64) uint64 { return sum | 1 }
 
 // beginChanges must precede the index update that makes changes visible.
-func (t *slotTable) beginChanges(changes []change) {
+func (t *slotTable) beginChanges(changes []schema.Change) {
 	for index := 0; index < len(changes) && t.sums != nil; index++ {
-		_, stripe := t.locate(xxh3.HashString(changes[index].next.Key))
+		_, stripe := t.locate(xxh3.HashString(changes[index].Next.Key))
 		stripe.sequence.Or(1)
 	}
 }
 
 // finishChanges must follow that update, and precede any acknowledgment.
-func (t *slotTable) finishChanges(changes []change) {
+func (t *slotTable) finishChanges(changes []schema.Change) {
 	if t.sums == nil {
 		return
 	}
 	for index := range changes {
-		previous, next := &changes[index].previous, &changes[index].next
+		previous, next := &changes[index].Previous, &changes[index].Next
 		sum, _ := t.locate(xxh3.HashString(next.Key))
-		sum.Add(t.getTerm(next.Key, new(next.getFootprint())) - t.getTerm(next.Key, previous))
+		sum.Add(t.getTerm(next.Key, new(next.GetSummary())) - t.getTerm(next.Key, previous))
 	}
 	for index := range changes {
-		_, stripe := t.locate(xxh3.HashString(changes[index].next.Key))
+		_, stripe := t.locate(xxh3.HashString(changes[index].Next.Key))
 		stripe.sequence.Add(stripe.sequence.Load() & 1)
 	}
 }
@@ -111,7 +112,7 @@ func (s *Store) matchesSlot(key string, slotDigest uint64) bool {
 }
 
 // lookUp is getEntry through the cache. It sets e.SlotDigest if it can.
-func (s *Store) lookUp(key string, e *entry) error {
+func (s *Store) lookUp(key string, e *schema.Entry) error {
 	t := &s.slots
 	if !t.built.Load() || s.bodies.HasLoss() {
 		return s.index.getEntry(key, e)
@@ -119,7 +120,7 @@ func (s *Store) lookUp(key string, e *entry) error {
 	sum, stripe := t.locate(xxh3.HashString(key))
 	sequence := stripe.sequence.Load()
 	if cached := stripe.cached.Load(); cached != nil && cached.sequence == sequence && cached.Key == key {
-		*e = cached.entry
+		*e = cached.Entry
 		return nil
 	}
 	slotDigest := toSlotDigest(sum.Load())
@@ -127,7 +128,7 @@ func (s *Store) lookUp(key string, e *entry) error {
 	if err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence || e.Location.IsLost {
 		return err
 	}
-	if e.SlotDigest = slotDigest; e.getRecordSize() <= maxCachedRecordSize {
+	if e.SlotDigest = slotDigest; e.GetRecordSize() <= maxCachedRecordSize {
 		if old := stripe.cached.Swap(&cachedEntry{*e, sequence}); old != nil && old.Key == key && old.Version != e.Version {
 			stripe.replaced.Store(old)
 		}
@@ -138,14 +139,14 @@ func (s *Store) lookUp(key string, e *entry) error {
 // lookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
 // key is being overwritten, a majority may still vote for its previous version,
 // whose body remains in its segment.
-func (s *Store) lookUpVersion(write record.KeyVersion, e *entry) error {
+func (s *Store) lookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 	if err := s.lookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {
 		return err
 	}
 	if s.slots.built.Load() {
 		_, stripe := s.slots.locate(xxh3.HashString(write.Key))
 		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
-			*e = old.entry
+			*e = old.Entry
 			return nil
 		}
 	}

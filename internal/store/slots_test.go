@@ -12,6 +12,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 // getSlotDigest returns the digest of the slot of the key "oa".
@@ -72,7 +73,7 @@ func TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack(t *testing.T) {
 		readers.Go(func() {
 			var found, previous replica.LocalEntry
 			for ; found.Version.Time < lastTime && assert.NoError(t, h.Lookup("oa", &found)); previous = found {
-				expected := toSlotDigest(h.slots.getTerm("oa", &footprint{version: found.Version}))
+				expected := toSlotDigest(h.slots.getTerm("oa", &schema.Summary{Version: found.Version}))
 				if found.Version.Less(previous.Version) || found.SlotDigest != 0 && found.SlotDigest != expected ||
 					previous.Version != found.Version && h.slots.matches("oa", previous.SlotDigest) {
 					assert.Fail(t, fmt.Sprintf("lookup returned %v after %v", found, previous))

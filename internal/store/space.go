@@ -8,6 +8,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/datadir"
+	"plenum/internal/store/schema"
 )
 
 const (
@@ -21,8 +22,8 @@ const (
 // restoreSpareSpace keeps enough spare space to compact the fullest segment.
 func (s *Store) restoreSpareSpace() {
 	var compactionBytes int64
-	for _, g := range s.segments.list() {
-		compactionBytes = max(compactionBytes, g.getRetainedBytes())
+	for _, g := range s.log.Segments.List() {
+		compactionBytes = max(compactionBytes, g.GetRetainedBytes())
 	}
 	s.directory.RestoreSpareSpace(compactionBytes)
 }
@@ -30,12 +31,12 @@ func (s *Store) restoreSpareSpace() {
 // getRemainingSpace returns the space that is left once t is committed.
 func (t *transaction) getRemainingSpace() datadir.Space {
 	space := t.store.directory.MeasureSpace()
-	space.AvailableBytes -= int64(len(t.buffer) + changeBytes*len(t.changes))
+	space.AvailableBytes -= int64(len(t.buffer) + changeBytes*len(t.Changes))
 	return space
 }
 
 // hasSpaceFor reports whether item, of request, may replace current.
-func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedItem, current *entry) bool {
+func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedItem, current *schema.Entry) bool {
 	size := item.BodySize()
 	for _, blob := range item.missingBlobs {
 		size += blob.Size

@@ -18,6 +18,7 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
@@ -79,9 +80,9 @@ type Store struct {
 	contents     atomic.Pointer[contents]
 
 	// membershipMutex guards updates of membership, history and the witness.
-	membershipMutex sync.Mutex
-	membership      atomic.Pointer[membership]
-	history         uint64
+	votingMutex sync.Mutex
+	votingState atomic.Pointer[votingState]
+	history     uint64
 
 	clock    register.Clock
 	promises *register.Promises
@@ -92,7 +93,7 @@ type Store struct {
 	slots     slotTable
 	queue     commitQueue
 	committer committer
-	segments  segmentTable
+	log       *commitlog.Log
 	files     *filecache.Cache
 	blobs     blobTable
 	bodies    *bodies.Set
@@ -105,7 +106,7 @@ type Store struct {
 	// maintenanceSlot admits one compaction or file check at a time.
 	// It guards rewrite, the manifest and the retirement of segments.
 	maintenanceSlot chan struct{}
-	rewrite         rewriteState
+	rewrite         commitlog.RewriteState
 	// keptChangeCount is the number of dead changes that compactDecisionSegments had to leave.
 	keptChangeCount atomic.Int64
 	// copiedChangeCount counts the changes of logEntries.
@@ -118,10 +119,10 @@ type Store struct {
 
 	// userCount counts the calls that use the index. Close adds closedBias, and
 	// the last call to leave then signals drained.
-	userCount  atomic.Int64
-	drained    chan struct{}
-	goroutines sync.WaitGroup
-	closed     atomic.Bool
+	referenceCount atomic.Int64
+	drained        chan struct{}
+	goroutines     sync.WaitGroup
+	closed         atomic.Bool
 	// closing ends the pauses of indexFS, so that the index can be closed.
 	closing chan struct{}
 }
@@ -134,11 +135,10 @@ func newStore(options Options, isOffline bool) *Store {
 	s := &Store{options: options.withDefaults(), drained: make(chan struct{}, 1), maintenanceSlot: make(chan struct{}, 1)}
 	s.lifecycle, s.closing = lifecycle.New(s.options.Logger, s.options.Witness), make(chan struct{})
 	s.running = s.lifecycle.Context()
-	s.membership.Store(&membership{})
+	s.votingState.Store(&votingState{})
 	s.contents.Store(&contents{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.listingDeletions.ready, s.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.segments.entries = map[uint64]*segment{}
 	s.blobs.entries = map[record.BlobID]*blobState{}
 	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
 	s.committer.pending = map[string]int{}
@@ -194,7 +194,7 @@ func (s *Store) start() error {
 	}
 	s.startSlotBuild()
 	s.goroutines.Go(s.runCommitter)
-	if err := s.restoreMembership(); err != nil {
+	if err := s.restoreVotingState(); err != nil {
 		return err
 	}
 	s.lifecycle.LogFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
@@ -224,12 +224,15 @@ func (s *Store) Close() error {
 	}
 	s.lifecycle.Stop(errClosed)
 	s.goroutines.Wait()
-	if s.userCount.Add(closedBias) != closedBias {
+	if s.referenceCount.Add(closedBias) != closedBias {
 		<-s.drained
 	}
 	s.bodies.Close()
 	s.files.EvictAll()
-	err := s.committer.closeSegment()
+	var err error
+	if s.log != nil {
+		err = s.log.Close()
+	}
 	// Pebble retries in a busy loop from here on, so nothing may block before its Close.
 	close(s.closing)
 	if s.overlay != nil {
@@ -251,20 +254,20 @@ func (s *Store) Stopped() <-chan struct{} { return s.running.Done() }
 func (s *Store) Err() error { return s.lifecycle.Err() }
 
 // enter keeps the index open until leave, unless it returns an error.
-func (s *Store) enter() error {
+func (s *Store) acquireReference() error {
 	for {
-		count := s.userCount.Load()
+		count := s.referenceCount.Load()
 		if s.running.Err() != nil {
 			return s.Err()
 		}
-		if s.userCount.CompareAndSwap(count, count+1) {
+		if s.referenceCount.CompareAndSwap(count, count+1) {
 			return nil
 		}
 	}
 }
 
-func (s *Store) leave() {
-	if s.userCount.Add(-1) == closedBias {
+func (s *Store) releaseReference() {
+	if s.referenceCount.Add(-1) == closedBias {
 		s.drained <- struct{}{}
 	}
 }
@@ -272,11 +275,11 @@ func (s *Store) leave() {
 // serve runs operation, which fills reply, and sets the reply's header.
 func serve[R replica.Reply](s *Store, reply R, operation func(reply R) error) (R, error) {
 	var none R
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return none, err
 	}
-	defer s.leave()
-	before := s.membership.Load()
+	defer s.releaseReference()
+	before := s.votingState.Load()
 	if err := operation(reply); err != nil {
 		return none, err
 	}

@@ -21,6 +21,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 )
 
 func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
@@ -208,7 +209,7 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 		}
 		synctest.Wait()
 		var fileBytes int
-		for _, path := range h.listFiles(segmentsName, segmentSuffix) {
+		for _, path := range h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix) {
 			fileBytes += len(h.readFile(path))
 		}
 		require.Less(t, fileBytes, 4*keyCount*size)
@@ -224,14 +225,14 @@ func TestFullDiskRefusesContentButFreesSpace(t *testing.T) {
 		_, err := h.WriteBlob(background, &replica.WriteBlobRequest{Last: true})
 		require.ErrorIs(t, err, replica.ErrDiskFull)
 		require.Equal(t, replica.Stored, h.apply(items[0]).Outcome)
-		usedBytes := h.segments.totalBytes.Load()
+		usedBytes := h.log.Segments.GetTotalBytes()
 		for index := 0; index < len(items); index += 3 {
 			reply, err := h.tryApply(makeObject("onew", 100, 10), makeTombstone(items[index].Key, uint64(200+index)))
 			require.NoError(t, err)
 			require.Equal(t, []replica.ApplyResult{{Outcome: replica.NoSpace}, {Changed: true}}, reply.Results)
 		}
 		time.Sleep(time.Minute)
-		require.Less(t, h.segments.totalBytes.Load(), usedBytes*3/4)
+		require.Less(t, h.log.Segments.GetTotalBytes(), usedBytes*3/4)
 		require.False(t, h.lookup("onew").IsLive())
 		h.requireStored(items[1], items[19])
 	})

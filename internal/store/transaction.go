@@ -8,15 +8,17 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
 )
 
 // transaction collects the decisions of one group. Each request sees those of
 // the requests before it.
 type transaction struct {
-	frame
+	commitlog.Frame
 	store            *Store
 	group            *commitGroupState
-	state            memberState
+	state            schema.MemberState
 	voting, diskFull bool
 	// buffer has room for the frame header, and then the bodies.
 	buffer []byte
@@ -27,15 +29,16 @@ type transaction struct {
 	err error
 }
 
-func (s *Store) beginTransaction() *transaction {
-	c, m := &s.committer, s.membership.Load()
+func (s *Store) beginTransaction(frame commitlog.Frame) *transaction {
+	c, m := &s.committer, s.votingState.Load()
 	c.groupCount++
+	frame.Changes = c.changes
 	group := &commitGroupState{number: c.groupCount, finished: make(chan struct{})}
 	s.activeGroup.Store(group)
 	return &transaction{
-		frame: frame{commit: s.contents.Load().position.commit + 1, segment: c.segment, offset: c.offset, changes: c.changes},
-		store: s, group: group, state: m.memberState, voting: m.voting, diskFull: s.directory.IsFull(),
-		buffer: append(c.buffer, make([]byte, frameHeaderSize)...),
+		Frame: frame,
+		store: s, group: group, state: m.MemberState, voting: m.voting, diskFull: s.directory.IsFull(),
+		buffer: append(c.buffer, make([]byte, commitlog.FrameHeaderSize)...),
 	}
 }
 
@@ -45,11 +48,11 @@ func (t *transaction) finish() {
 	t.store.activeGroup.Store(nil)
 	close(t.group.finished)
 	c := &t.store.committer
-	for index := range t.changes {
-		delete(c.pending, t.changes[index].next.Key)
+	for index := range t.Changes {
+		delete(c.pending, t.Changes[index].Next.Key)
 	}
-	clear(t.changes)
-	c.buffer, c.changes = t.buffer[:0], t.changes[:0]
+	clear(t.Changes)
+	c.buffer, c.changes = t.buffer[:0], t.Changes[:0]
 }
 
 // getChangeSlots returns two elements of lastChange in one cache line. As in a
@@ -62,14 +65,14 @@ func (c *committer) getChangeSlots(key string) (first, second *uint64) {
 
 // get returns the current state of a prefetched key. It repeats the lookup only
 // if a key with the same hash has changed since.
-func (t *transaction) get(p prefetch, index int) *entry {
+func (t *transaction) get(p prefetch, index int) *schema.Entry {
 	c, e := &t.store.committer, &p.entries[index]
 	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.commit {
 		t.store.updateLoss(e)
 		return e
 	}
 	if changeIndex, ok := c.pending[e.Key]; ok {
-		*e = t.changes[changeIndex].next
+		*e = t.Changes[changeIndex].Next
 	} else {
 		t.err = cmp.Or(t.err, t.store.index.getEntry(e.Key, e))
 	}
@@ -77,16 +80,16 @@ func (t *transaction) get(p prefetch, index int) *entry {
 }
 
 // put replaces current, which must come from get, with next.
-func (t *transaction) put(current *entry, next entry) {
+func (t *transaction) put(current *schema.Entry, next schema.Entry) {
 	c := &t.store.committer
 	first, second := c.getChangeSlots(next.Key)
-	*first, *second, c.pending[next.Key] = t.commit, t.commit, len(t.changes)
-	t.changes = append(t.changes, change{previous: current.getFootprint(), next: next})
+	*first, *second, c.pending[next.Key] = t.Commit, t.Commit, len(t.Changes)
+	t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: next})
 }
 
 // appendBody adds an extent to the frame.
 func (t *transaction) appendBody(body, checksums []byte) replica.Location {
-	location := replica.Location{File: t.segment, Offset: t.offset + int64(len(t.buffer))}
+	location := replica.Location{File: t.Segment, Offset: t.Offset + int64(len(t.buffer))}
 	t.buffer = append(append(t.buffer, body...), checksums...)
 	return location
 }
@@ -94,12 +97,12 @@ func (t *transaction) appendBody(body, checksums []byte) replica.Location {
 // updateKeys commits one decision for each of writes. If begin is set, it runs
 // first and may refuse them all.
 func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begin func(*transaction) error,
-	decide func(t *transaction, index int, current *entry),
+	decide func(t *transaction, index int, current *schema.Entry),
 ) error {
-	if err := s.enter(); err != nil {
+	if err := s.acquireReference(); err != nil {
 		return err
 	}
-	defer s.leave()
+	defer s.releaseReference()
 	p, err := s.prefetchWrites(writes)
 	if err != nil {
 		return err

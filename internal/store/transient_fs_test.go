@@ -13,6 +13,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,7 +96,7 @@ func runWithTransientError(t *testing.T, errno syscall.Errno, faultIndex int64, 
 	var isOpen atomic.Bool
 	h.inject(func(operation errorfs.Op) error {
 		// What a killed process wrote cannot be written again, so Open fails on its sync.
-		isReplaySync := !isOpen.Load() && isSync(operation) && strings.HasSuffix(operation.Path, segmentSuffix)
+		isReplaySync := !isOpen.Load() && isSync(operation) && strings.HasSuffix(operation.Path, commitlog.SegmentSuffix)
 		if isReplaySync || strings.Contains(operation.Path, datadir.SparesName+"/") && !strings.HasSuffix(operation.Path, "/0") {
 			return nil
 		}

@@ -12,7 +12,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/store/bodies"
-	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 )
 
 // maxProblems bounds the descriptions in a VerifyReport.
@@ -68,9 +68,9 @@ func Verify(ctx context.Context, options Options) (report VerifyReport, err erro
 // CheckDirectory compares the index with the log. It reads no content.
 func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 	s := r.store
-	end, member := s.contents.Load().position, s.membership.Load()
-	report.Stale, report.Incomplete = member.stale || end.diverged, member.hasLostData(s.options.Member)
-	if end.diverged {
+	end, member := s.contents.Load().position, s.votingState.Load()
+	report.Stale, report.Incomplete = member.stale || end.HasGaps, member.HasLostData(s.options.Member)
+	if end.HasGaps {
 		report.addProblem("commits are missing from the log")
 	}
 	for _, disk := range s.bodies.GetStatus().Disks {
@@ -79,12 +79,12 @@ func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 				cmp.Or(disk.Problem, "files are missing"))
 		}
 	}
-	if end.commit == 0 {
+	if end.Commit == 0 {
 		report.addProblem("the directory has no commit: its log is missing, or its node has never reached a peer")
 	}
 	problems := make([]string, 2)
-	if problems[0], err = s.findLogEndProblem(); err == nil && r.indexed != end {
-		problems[1], err = s.findPositionProblem(r.indexed)
+	if problems[0], err = s.log.FindEndProblem(end); err == nil && r.indexed != end {
+		problems[1], err = s.log.FindPositionProblem(r.indexed)
 	}
 	if err != nil {
 		return report, err
@@ -95,24 +95,9 @@ func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 		}
 	}
 	if report.ProblemCount == 0 {
-		report.TornBytes, err = s.countBytesAfter(end)
+		report.TornBytes, err = s.log.CountBytesAfter(end)
 	}
 	return report, err
-}
-
-// countBytesAfter returns the size of the log beyond end.
-func (s *Store) countBytesAfter(end logPosition) (int64, error) {
-	byteCount := -end.offset
-	for _, g := range s.segments.list() {
-		if g.number >= end.segment {
-			size, err := filesystem.GetFileSize(s.fs, s.getSegmentPath(g.number))
-			if err != nil {
-				return 0, err
-			}
-			byteCount += max(size, 0)
-		}
-	}
-	return byteCount, nil
 }
 
 // derivedSums has an order-independent hash of each derived key space.
@@ -122,7 +107,7 @@ func (d derivedSums) add(indexKey []byte) {
 	d[indexKey[0]] = d[indexKey[0]].Add(hashRecord(indexKey[1:], record.Version{}))
 }
 
-func (d derivedSums) addEntry(e *entry) {
+func (d derivedSums) addEntry(e *schema.Entry) {
 	if !e.Version.IsZero() {
 		d.add(appendVersionKey(nil, versionSpace, e.Version, e.Key))
 	}
@@ -132,7 +117,7 @@ func (d derivedSums) addEntry(e *entry) {
 	if e.Tentative {
 		d.add(appendVersionKey(nil, tentativeSpace, e.Version, e.Key))
 	}
-	if e.getFootprint().uncountable {
+	if e.GetSummary().IsUncountable {
 		d.add(appendRecordKey(nil, damageSpace, e.Key))
 	}
 	if bodies.IsFileID(e.Location.File) {
@@ -152,14 +137,14 @@ func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
 	var counted totals
 	var buffer []byte
 	sums, liveBytes, usages := derivedSums{}, map[uint64]int64{}, s.bodies.ListUsage()
-	err := s.index.scanEntries("", func(e *entry) error {
-		f := e.getFootprint()
+	err := s.index.scanEntries("", func(e *schema.Entry) error {
+		f := e.GetSummary()
 		counted.add(e.Key, &f, 1)
-		liveBytes[f.file] += f.fileBytes
-		if bodies.IsFileID(f.file) {
-			usage := usages[bodies.FileID(f.file)]
+		liveBytes[f.File] += f.FileBytes
+		if bodies.IsFileID(f.File) {
+			usage := usages[bodies.FileID(f.File)]
 			addBodyUsage(&usage, &f, -1)
-			usages[bodies.FileID(f.file)] = usage
+			usages[bodies.FileID(f.File)] = usage
 		}
 		sums.addEntry(e)
 		if !e.Version.IsZero() {
@@ -180,9 +165,9 @@ func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
 	if counted != stored.totals {
 		report.addProblem("the stored totals are %+v, but the records have %+v", stored.totals, counted)
 	}
-	for _, g := range s.segments.list() {
-		if g.liveBytes != liveBytes[g.number] {
-			report.addProblem("segment %d has %d live bytes, but the records have %d", g.number, g.liveBytes, liveBytes[g.number])
+	for _, g := range s.log.Segments.List() {
+		if g.LiveBytes != liveBytes[g.Number] {
+			report.addProblem("segment %d has %d live bytes, but the records have %d", g.Number, g.LiveBytes, liveBytes[g.Number])
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(usages)) {

@@ -14,6 +14,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 )
 
 // copyFile copies one file of a data directory, unless it is missing.
@@ -46,8 +47,8 @@ func combineDisks(t *testing.T, index, segments, blobs *vfs.MemFS) *vfs.MemFS {
 	combined := vfs.NewCrashableMem()
 	copyFile(t, segments, combined, "/data/"+identityName)
 	// Without it, a start rewrites the log in the background, and the segment numbers vary.
-	copyFile(t, segments, combined, "/data/"+manifestName)
-	for directory, source := range map[string]*vfs.MemFS{indexName: index, segmentsName: segments, blobsName: blobs} {
+	copyFile(t, segments, combined, "/data/"+commitlog.ManifestName)
+	for directory, source := range map[string]*vfs.MemFS{indexName: index, commitlog.DirectoryName: segments, blobsName: blobs} {
 		_, err := vfs.Clone(source, combined, "/data/"+directory, "/data/"+directory)
 		require.NoError(t, err)
 	}
@@ -79,7 +80,7 @@ func TestVerifyReportsEveryIncompleteCopyOfACompactingStore(t *testing.T) {
 				require.Empty(t, verifyDisk(t, before).Problems)
 				require.Empty(t, verifyDisk(t, after).Problems)
 
-				paths, incompleteCount := listPaths(t, before, segmentsName), 0
+				paths, incompleteCount := listPaths(t, before, commitlog.DirectoryName), 0
 				for _, index := range []*vfs.MemFS{before, after} {
 					for copiedCount := range len(paths) + 1 {
 						copied := combineDisks(t, index, before, before)
@@ -131,7 +132,7 @@ func TestVerifyReportsPartsFromDifferentTimesOrHistories(t *testing.T) {
 		require.Equal(t, verifyDisk(t, withBlob), verifyDisk(t, combineDisks(t, first, withBlob, withBlob)))
 		// A restart seals a segment too.
 		truncated := combineDisks(t, second, third, third)
-		require.NoError(t, truncated.Remove(listPaths(t, truncated, segmentsName)[1]))
+		require.NoError(t, truncated.Remove(listPaths(t, truncated, commitlog.DirectoryName)[1]))
 		require.Contains(t, fmt.Sprint(verifyDisk(t, truncated).Problems), "the segments after segment 1 are missing")
 	})
 }
@@ -152,7 +153,7 @@ func TestStoreWithoutWitnessNoticesMissingSegments(t *testing.T) {
 		require.False(t, hasLostData(combineDisks(t, whole, whole, whole)))
 		for _, index := range []*vfs.MemFS{oldIndex, whole} {
 			copied := combineDisks(t, index, whole, whole)
-			require.NoError(t, copied.Remove(listPaths(t, copied, segmentsName)[1]))
+			require.NoError(t, copied.Remove(listPaths(t, copied, commitlog.DirectoryName)[1]))
 			require.True(t, hasLostData(copied))
 			require.True(t, hasLostData(h.cloneDisk()), "the loss must be remembered")
 		}
@@ -164,7 +165,7 @@ func TestVerifyReportsTornCommitAndUnfinishedRecovery(t *testing.T) {
 		require.NoError(t, h.Flush(background))
 		old := h.snapshotDisk(t)
 		h.apply(makeObject("o", 1, 1000))
-		h.flipBit(h.listFiles(segmentsName, segmentSuffix)[0], -1)
+		h.flipBit(h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix)[0], -1)
 		report := h.verify()
 		require.Empty(t, report.Problems)
 		require.Greater(t, report.TornBytes, int64(1000))

@@ -1,0 +1,140 @@
+package commitlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
+	"plenum/internal/wire"
+)
+
+// A frame is a header, the extents of its bodies, and its encoded decisions.
+// These are the offsets in the header, whose integers are little-endian.
+const (
+	frameMagic             = "\xf7PL1"
+	frameCommitOffset      = 4
+	frameBodyBytesOffset   = 12
+	frameDecisionsOffset   = 16
+	frameChecksumOffset    = 20
+	frameHeaderCheckOffset = 28
+	FrameHeaderSize        = 32
+)
+
+// Frame is one group commit.
+type Frame struct {
+	Commit      uint64
+	Segment     uint64
+	Offset, End int64
+	// checksum covers the encoded state and changes.
+	checksum uint64
+
+	// State is set if it changed, and in the first frame of each segment.
+	State   *schema.MemberState
+	Changes []schema.Change
+}
+
+func (f *Frame) Code(c *wire.Codec) {
+	wire.Optional(c, &f.State)
+	wire.Slice(c, &f.Changes)
+}
+
+// ContainsBody reports whether the body of e was written by this frame.
+func (f *Frame) ContainsBody(e *schema.Entry) bool {
+	return e.Location.File == f.Segment && e.Location.Offset >= f.Offset
+}
+
+// checksumHeader binds a header to one position in one data directory.
+func (l *Log) checksumHeader(f *Frame, header []byte) uint32 {
+	return uint32(xxh3.HashSeed(header[:frameHeaderCheckOffset], l.options.Salt^f.Segment<<36^uint64(f.Offset)))
+}
+
+// encodeFrame completes buffer, which has room for the header and the bodies.
+func (l *Log) encodeFrame(f *Frame, buffer []byte) []byte {
+	bodyEnd := len(buffer)
+	buffer = wire.Append(buffer, f)
+	f.checksum, f.End = xxh3.Hash(buffer[bodyEnd:]), f.Offset+int64(len(buffer))
+	copy(buffer, frameMagic)
+	binary.LittleEndian.PutUint64(buffer[frameCommitOffset:], f.Commit)
+	binary.LittleEndian.PutUint32(buffer[frameBodyBytesOffset:], uint32(bodyEnd-FrameHeaderSize))
+	binary.LittleEndian.PutUint32(buffer[frameDecisionsOffset:], uint32(len(buffer)-bodyEnd))
+	binary.LittleEndian.PutUint64(buffer[frameChecksumOffset:], f.checksum)
+	binary.LittleEndian.PutUint32(buffer[frameHeaderCheckOffset:], l.checksumHeader(f, buffer))
+	return buffer
+}
+
+// readFrame reads the frame at offset, without its bodies.
+func (l *Log) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int64) (*Frame, error) {
+	f, header := &Frame{Segment: segment, Offset: offset}, make([]byte, FrameHeaderSize)
+	if _, err := file.ReadAt(header, offset); err != nil {
+		return nil, err
+	}
+	if string(header[:len(frameMagic)]) != frameMagic || binary.LittleEndian.Uint32(header[frameHeaderCheckOffset:]) != l.checksumHeader(f, header) {
+		return nil, filesystem.ErrChecksum
+	}
+	f.Commit, f.checksum = binary.LittleEndian.Uint64(header[frameCommitOffset:]), binary.LittleEndian.Uint64(header[frameChecksumOffset:])
+	bodyEnd := offset + FrameHeaderSize + int64(binary.LittleEndian.Uint32(header[frameBodyBytesOffset:]))
+	if f.End = bodyEnd + int64(binary.LittleEndian.Uint32(header[frameDecisionsOffset:])); f.End > fileSize {
+		return nil, io.ErrUnexpectedEOF
+	}
+	decisions := make([]byte, f.End-bodyEnd)
+	if _, err := file.ReadAt(decisions, bodyEnd); err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(decisions) != f.checksum {
+		return nil, filesystem.ErrChecksum
+	}
+	return f, wire.Decode(decisions, f)
+}
+
+// ErrStopScan is for the visit function of ScanFrames to end the scan without an error.
+var ErrStopScan = errors.New("stop scan")
+
+// ScanFrames visits the intact frames of a segment from offset on, and skips
+// ScanFrames else. A skipped commit shows as a gap in the commit numbers.
+func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error) error {
+	file, err := l.directory.FS.Open(l.GetSegmentPath(segment))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	for offset < info.Size() {
+		f, err := l.readFrame(file, segment, offset, info.Size())
+		switch {
+		case err == nil:
+			offset, err = f.End, visit(f)
+		case filesystem.IsDamage(err):
+			offset, err = findFrameMagic(file, offset+1, info.Size())
+		}
+		if errors.Is(err, ErrStopScan) {
+			break
+		} else if err != nil {
+			return fmt.Errorf("segment %d: %w", segment, err)
+		}
+	}
+	return nil
+}
+
+// findFrameMagic returns the next offset with frameMagic, or fileSize.
+func findFrameMagic(file io.ReaderAt, offset, fileSize int64) (int64, error) {
+	window := make([]byte, 16<<10)
+	for ; offset < fileSize; offset += int64(len(window) - len(frameMagic)) {
+		count, err := file.ReadAt(window, offset)
+		if err != nil && !filesystem.IsDamage(err) {
+			return 0, err
+		}
+		if index := bytes.Index(window[:count], []byte(frameMagic)); index >= 0 {
+			return offset + int64(index), nil
+		}
+	}
+	return fileSize, nil
+}

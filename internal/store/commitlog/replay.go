@@ -1,0 +1,70 @@
+package commitlog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Replay passes the frames after start to publish, except the last one, which it returns.
+// It must precede the first append.
+//
+// A frame is written only after its predecessor is synced, so only the last one
+// Replay be torn. Losing that one leaves a consistent, older disk, which the
+// witness detects. Any other loss is a gap in the commit numbers: the replay
+// keeps the later frames, and the disk becomes stale.
+func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, err error) {
+	numbers, err := l.listSegmentFiles()
+	if err != nil {
+		return nil, err
+	}
+	l.segment = start.Segment + 1
+	for _, number := range numbers {
+		// Each Open starts a new segment, so nothing follows a torn frame.
+		l.segment = max(l.segment, number+1)
+		l.Segments.Update(number, func(*Segment) {})
+		if number < start.Segment {
+			continue
+		}
+		if err := l.modifySegment(number, func(vfs.File) error { return nil }); err != nil {
+			return nil, err
+		}
+		err := l.ScanFrames(number, start.getOffsetIn(number), func(f *Frame) (err error) {
+			if last != nil {
+				err = publish(last)
+			}
+			last = f
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return last, nil
+}
+
+// Discard makes the last frame unreadable.
+func (l *Log) Discard(last *Frame) error {
+	return l.modifySegment(last.Segment, func(file vfs.File) error {
+		_, err := file.WriteAt(make([]byte, FrameHeaderSize), last.Offset)
+		return err
+	})
+}
+
+// modifySegment runs modify on a segment and syncs it, unless the directory is
+// read-only. A killed process may have written frames that it never synced.
+func (l *Log) modifySegment(number uint64, modify func(vfs.File) error) error {
+	if l.directory.IsReadOnly() {
+		return nil
+	}
+	file, err := l.directory.FS.OpenReadWrite(l.GetSegmentPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := errors.Join(modify(file), file.SyncData()); err != nil {
+		return l.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", number, err))
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+// Package schema has the values that both the log and the index store, and their encodings.
+package schema
+
+import (
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
+	"plenum/internal/wire"
+)
+
+// Entry is the state of one key. Location.File is the number of the segment
+// with the body, a bodies.FileID, or 0 if the body is Location.Inline.
+type Entry replica.LocalEntry
+
+// Code covers everything but the key.
+func (e *Entry) Code(c *wire.Codec) {
+	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
+	damaged := e.HasDamageMark()
+	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage)
+	if c.IsDecoding() {
+		e.Damaged = damaged
+	}
+	e.Version.Code(c)
+	e.CodeLineage(c, hasLineage)
+	c.Bytes(&e.Metadata)
+	wire.Int(c, &e.Size)
+	if suspect {
+		e.Suspect.Code(c)
+	}
+	if hasBlobs {
+		wire.Slice(c, &e.Blobs)
+	}
+	if wire.Int(c, &e.Location.File); e.Location.File != 0 {
+		wire.Int(c, &e.Location.Offset)
+	} else {
+		c.Bytes(&e.Location.Inline)
+	}
+}
+
+// HasDamageMark reports whether the index stores e as damaged.
+func (e *Entry) HasDamageMark() bool { return e.Damaged && !e.Location.IsLost }
+
+// IsEmpty reports whether the key has neither a record nor a suspect mark.
+func (e *Entry) IsEmpty() bool { return e.Version.IsZero() && e.Suspect.IsZero() }
+
+// WithoutRecord returns e after the removal of its record.
+func (e *Entry) WithoutRecord() Entry {
+	return Entry{Entry: replica.Entry{Record: record.Record{Key: e.Key}, Suspect: e.Suspect, SuspectAfterLoss: e.SuspectAfterLoss}}
+}
+
+// HasSameBody reports whether both entries name the same stored copy of a body,
+// HasSameBody a reproposal shares with its base.
+func (e *Entry) HasSameBody(other *Entry) bool {
+	return e.GetWriteVersion() == other.GetWriteVersion() &&
+		e.Location.File == other.Location.File && e.Location.Offset == other.Location.Offset
+}
+
+// GetRecordSize estimates the encoded size of the record without its body.
+func (e *Entry) GetRecordSize() int64 {
+	const fixedSize, blobSize = 32, 24
+	return int64(fixedSize + len(e.Key) + len(e.Metadata) + blobSize*len(e.Blobs))
+}
+
+// Summary is what an entry contributes to derived data. The log has the
+// summary of each replaced entry, so replay needs no lookups.
+type Summary struct {
+	Version                             record.Version
+	Tombstone, IsUncountable, Tentative bool
+	Size                                int64
+	// The body takes FileBytes of a segment or a body file. Only the latter has offset.
+	File              uint64
+	FileBytes, Offset int64
+	Blobs             []record.Blob
+}
+
+// GetSummary returns what e contributes to derived data.
+func (e *Entry) GetSummary() Summary {
+	s := Summary{
+		Version: e.Version, Tombstone: e.Tombstone, IsUncountable: e.HasDamageMark() || !e.Suspect.IsZero(),
+		Tentative: e.Tentative, Size: e.Size, Blobs: e.Blobs, File: e.Location.File,
+	}
+	if bodies.IsFileID(s.File) {
+		s.FileBytes, s.Offset = bodies.AlignUp(GetStoredSize(e.Size)), e.Location.Offset
+	} else if s.File != 0 {
+		s.FileBytes = GetStoredSize(e.Size) + e.GetRecordSize()
+	}
+	return s
+}
+
+func (s *Summary) Code(c *wire.Codec) {
+	present := !s.Version.IsZero()
+	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative)
+	if !present {
+		return
+	}
+	s.Version.Code(c)
+	wire.Int(c, &s.Size)
+	wire.Int(c, &s.File)
+	wire.Int(c, &s.FileBytes)
+	if bodies.IsFileID(s.File) {
+		wire.Int(c, &s.Offset)
+	}
+	wire.Slice(c, &s.Blobs)
+}
+
+// Change replaces the entry of next.Key. An empty entry removes the key.
+type Change struct {
+	Previous Summary
+	Next     Entry
+}
+
+func (ch *Change) Code(c *wire.Codec) {
+	c.String(&ch.Next.Key)
+	ch.Next.Code(c)
+	ch.Previous.Code(c)
+}

@@ -1,0 +1,64 @@
+package schema
+
+import (
+	"plenum/internal/record"
+	"plenum/internal/recovery"
+	"plenum/internal/replica"
+	"plenum/internal/wire"
+)
+
+// MemberState is the durable state that belongs to no key.
+type MemberState struct {
+	recovery.State
+	MinEpochs  record.Epochs
+	ClockFloor uint64
+	// Mark is above the Time of every proposal that the member has answered.
+	Mark  uint64
+	Scrub ScrubPosition
+}
+
+func (m *MemberState) Code(c *wire.Codec) {
+	wire.Int(c, &m.Incarnation)
+	m.DiskEpoch.Code(c)
+	m.Gossip.Incarnations.Code(c)
+	m.MinEpochs.Code(c)
+	wire.Int(c, &m.ClockFloor)
+	hasMark, hasCheckpoints := m.Mark != 0, m.Gossip.Checkpoints != record.Epochs{}
+	hasDataLoss := m.Gossip.DataLoss != replica.DataLoss{}
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss)
+	if hasMark {
+		wire.Int(c, &m.Mark)
+	}
+	if hasCheckpoints {
+		m.Checkpoint.Code(c)
+		m.Gossip.Checkpoints.Code(c)
+	}
+	if hasDataLoss {
+		m.Gossip.DataLoss.Code(c)
+	}
+	m.Scrub.Code(c)
+}
+
+// MergeFences raises the minimum epochs and the clock floor.
+func (m *MemberState) MergeFences(minEpochs *record.Epochs, clockFloor uint64) {
+	m.MinEpochs.Merge(minEpochs)
+	m.ClockFloor = max(m.ClockFloor, clockFloor)
+}
+
+// HasLostData reports whether the disk of member self is known to have lost data.
+func (m *MemberState) HasLostData(self int) bool { return m.State.HasLostData(self, m.MinEpochs[self]) }
+
+// ScrubPosition is the next content to verify. The scrub follows the version
+// index, whose order is roughly that of the disk.
+type ScrubPosition struct {
+	Version record.Version
+	// Offset is how much of the blobs of that version has been verified.
+	Offset    int64
+	PassBytes int64
+}
+
+func (p *ScrubPosition) Code(c *wire.Codec) {
+	p.Version.Code(c)
+	wire.Int(c, &p.Offset)
+	wire.Int(c, &p.PassBytes)
+}
