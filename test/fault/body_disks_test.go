@@ -66,7 +66,7 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 	require.NoError(t, os.Mkdir(path, 0o700))
 	require.NoError(t, os.RemoveAll(path+".dead"))
 	require.NoError(t, os.WriteFile(filepath.Join(path, bodies.NewDiskName), nil, 0o600))
-	c.waitUntil("the new disk is in use", func() bool {
+	c.WaitUntil("the new disk is in use", func() bool {
 		_, err := os.Stat(filepath.Join(path, bodies.NewDiskName))
 		return err != nil
 	})

@@ -5,11 +5,9 @@ package fault
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -108,24 +106,10 @@ func (c *cluster) getStatus() []admin.NodeStatus {
 	return status.Nodes
 }
 
-// waitUntil polls condition, and fails at once if a node exits by itself.
-func (c *cluster) waitUntil(description string, condition func() bool) {
-	c.t.Helper()
-	harness.WaitUntil(c.t, description, func() bool {
-		for _, node := range c.Nodes {
-			if node.IsRunning() {
-				state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.GetPID()))
-				require.False(c.t, strings.Contains(string(state), "(zombie)"), "%s has exited", node.Config.Name)
-			}
-		}
-		return condition()
-	})
-}
-
 // waitForStatus waits until all members vote and satisfy condition.
 func (c *cluster) waitForStatus(description string, condition func(node, first *admin.NodeStatus) bool) (nodes []admin.NodeStatus) {
 	c.t.Helper()
-	c.waitUntil(description, func() bool {
+	c.WaitUntil(description, func() bool {
 		time.Sleep(200 * time.Millisecond) // Each poll starts a process.
 		nodes = c.getStatus()
 		return nodes != nil && !slices.ContainsFunc(nodes, func(node admin.NodeStatus) bool {
@@ -144,7 +128,7 @@ func (c *cluster) waitUntilConverged() []admin.NodeStatus {
 
 func (c *cluster) waitUntilVoting() {
 	c.t.Helper()
-	c.waitUntil("all running nodes vote", func() bool {
+	c.WaitUntil("all running nodes vote", func() bool {
 		return !slices.ContainsFunc(c.Nodes, func(node *harness.Node) bool { return node.IsRunning() && !node.Probe("/-/voting") })
 	})
 }
@@ -152,7 +136,7 @@ func (c *cluster) waitUntilVoting() {
 // retryUntilSuccess makes new requests, each of them recorded, until one succeeds.
 func (c *cluster) retryUntilSuccess(send func() *history.Operation) {
 	c.t.Helper()
-	c.waitUntil("a request succeeds", func() bool {
+	c.WaitUntil("a request succeeds", func() bool {
 		operation := send()
 		return operation != nil && operation.IsSuccess()
 	})
@@ -194,11 +178,7 @@ func (c *cluster) killNodes(indexes ...int) {
 // pauseNodes returns once all threads of the nodes have stopped.
 func (c *cluster) pauseNodes(indexes ...int) {
 	for _, index := range indexes {
-		c.Nodes[index].Signal(syscall.SIGSTOP)
-		var status syscall.WaitStatus
-		_, err := syscall.Wait4(c.Nodes[index].GetPID(), &status, syscall.WUNTRACED, nil)
-		require.NoError(c.t, err)
-		require.True(c.t, status.Stopped(), "node-%d had exited by itself", index)
+		c.Nodes[index].Pause()
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *schedule) waitForCollection() {
 		return count
 	}
 	initialCount := getPurgedCount()
-	s.waitUntil("tombstones are purged", func() bool { return getPurgedCount() > initialCount })
+	s.WaitUntil("tombstones are purged", func() bool { return getPurgedCount() > initialCount })
 }
 
 // damageFiles applies damage to each nonempty file that matches a pattern, on a

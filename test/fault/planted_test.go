@@ -102,7 +102,7 @@ func TestCheckerFindsBugsOfBrokenServers(t *testing.T) {
 		}},
 	} {
 		recorder := c.newRecorder([]string{startProxy(t, c.Nodes[0], test.bug), c.Nodes[1].GetEndpoint()})
-		c.waitUntil("the checker reports "+test.name, func() bool {
+		c.WaitUntil("the checker reports "+test.name, func() bool {
 			runWorkload(recorder)
 			return hasViolation(recorder, test.rule)
 		})

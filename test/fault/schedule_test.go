@@ -120,7 +120,7 @@ func (s *schedule) checkProgress(endpoints []int) {
 func (s *schedule) holdFault(serving, refusing []int) {
 	s.t.Helper()
 	start := s.recorder.GetTime()
-	s.waitUntil(fmt.Sprintf("nodes %v answer 503", refusing), s.watchOperations(refusing, isRefused))
+	s.WaitUntil(fmt.Sprintf("nodes %v answer 503", refusing), s.watchOperations(refusing, isRefused))
 	s.checkProgress(serving)
 	time.Sleep(start + *holdTime - s.recorder.GetTime())
 	s.recorder.AddOutage(start, refusing)
@@ -213,7 +213,7 @@ var processFaults = []fault{
 		s.shutDownHosts(nodes...)
 		s.startNodes(nodes[1:]...)
 		s.holdFault(nil, nodes[1:])
-		s.waitUntil("status names plenum vouch, and that succeeds", func() bool {
+		s.WaitUntil("status names plenum vouch, and that succeeds", func() bool {
 			status, _ := runCommand(s.Nodes[nodes[1]], "status")
 			if !strings.Contains(status, "plenum vouch") {
 				return false

@@ -106,7 +106,7 @@ func TestFullDiskRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 				c.fillDisks()
 			}
 			var refusal *history.Operation
-			c.waitUntil("a write is refused with 507", func() bool {
+			c.WaitUntil("a write is refused with 507", func() bool {
 				refusal = putNextObject()
 				return refusal.Status == http.StatusInsufficientStorage
 			})
@@ -114,7 +114,7 @@ func TestFullDiskRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 			t.Logf("write %d was refused: %s", len(keys), refusal.Error)
 
 			for index, key := range keys {
-				c.waitUntil("a read is answered", func() bool {
+				c.WaitUntil("a read is answered", func() bool {
 					return c.recorder.Read(t.Context(), history.Operation{Kind: history.KindGet, Endpoint: index % len(c.Nodes), Key: key}).Label != ""
 				})
 			}
@@ -164,7 +164,7 @@ func TestDiskUseAndTombstonesLevelOff(t *testing.T) {
 	})
 	var lastLogTime time.Time
 	for stage := range int64(stageCount * *roundCount) {
-		c.waitUntil(fmt.Sprintf("stage %d ends", stage+1), func() bool {
+		c.WaitUntil(fmt.Sprintf("stage %d ends", stage+1), func() bool {
 			var diskBytes int64
 			var tombstoneCount uint64
 			steps := stepCount.Load()

@@ -19,12 +19,15 @@ import (
 // waitTimeout is generous because tests must pass on a loaded machine.
 const waitTimeout = 3 * time.Minute
 
-// Binary is the path of the plenum binary that Main built. It honors
-// PLENUM_CLOCK_OFFSET.
-var Binary string
+// Binary is the path of the plenum binary under test. It honors PLENUM_CLOCK_OFFSET
+// if it was built with the tag testhooks.
+var Binary = os.Getenv("PLENUM_TEST_BINARY")
 
-// Main builds the binary, runs the tests and exits.
+// Main builds the binary unless PLENUM_TEST_BINARY names one, runs the tests and exits.
 func Main(m *testing.M) {
+	if Binary != "" {
+		os.Exit(m.Run())
+	}
 	directory, err := os.MkdirTemp("", "plenum-binary-")
 	if err != nil {
 		panic(err)
@@ -75,13 +78,39 @@ func ReservePorts(t testing.TB) int {
 	const firstPort, blockCount, slotsPerBlock, slotSize = 25000, 24, 5, 20
 	for _, slot := range rand.Perm(blockCount * slotsPerBlock) {
 		base := firstPort + slot/slotsPerBlock*300 + slot%slotsPerBlock*slotSize
-		if lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", base+slotSize-1)); err == nil {
+		lock, err := listenOnPort(base + slotSize - 1)
+		if err != nil {
+			continue
+		}
+		if arePortsFree(slotSize-1, base, base+100, base+200) {
 			t.Cleanup(func() { _ = lock.Close() })
 			return base
 		}
+		_ = lock.Close()
 	}
 	t.Fatalf("all port ranges from %d are in use", firstPort)
 	return 0
+}
+
+func listenOnPort(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+}
+
+// arePortsFree reports whether no program listens on the count ports from each of firstPorts.
+func arePortsFree(count int, firstPorts ...int) bool {
+	// A child that another test forks would hold the listener until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for _, first := range firstPorts {
+		for port := first; port < first+count; port++ {
+			listener, err := listenOnPort(port)
+			if err != nil {
+				return false
+			}
+			_ = listener.Close()
+		}
+	}
+	return true
 }
 
 // WaitUntil polls condition and fails the test if it stays false.

@@ -92,10 +92,22 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	return c
 }
 
+// WaitUntil polls condition, and fails the test at once if a node has exited by itself.
+func (c *Cluster) WaitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	WaitUntil(c.t, description, func() bool {
+		for _, node := range c.Nodes {
+			require.False(c.t, node.IsRunning() && node.waitForState(unix.WEXITED|unix.WNOHANG) != 0,
+				"%s has exited", node.Config.Name)
+		}
+		return condition()
+	})
+}
+
 // WaitUntilVoting waits until every running node votes and is ready.
 func (c *Cluster) WaitUntilVoting() {
 	c.t.Helper()
-	WaitUntil(c.t, "all running nodes vote and are ready", func() bool {
+	c.WaitUntil("all running nodes vote and are ready", func() bool {
 		return !slices.ContainsFunc(c.Nodes, func(node *Node) bool {
 			return node.IsRunning() && (!node.Probe("/-/voting") || !node.Probe("/-/ready"))
 		})
@@ -107,7 +119,7 @@ func (c *Cluster) WaitUntilConverged() []NodeStatus {
 	c.t.Helper()
 	c.WaitUntilVoting()
 	var nodes []NodeStatus
-	WaitUntil(c.t, "all nodes have equal digests", func() bool {
+	c.WaitUntil("all nodes have equal digests", func() bool {
 		nodes = c.Nodes[0].GetStatus()
 		return !slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.State != "voting" || node.Digest != nodes[0].Digest })
 	})
@@ -158,12 +170,22 @@ func (n *Node) Signal(signal syscall.Signal) {
 // Pause returns once every thread of the node has stopped. SIGCONT resumes it.
 func (n *Node) Pause() {
 	n.Signal(syscall.SIGSTOP)
-	var info unix.Siginfo
-	err := unix.Waitid(unix.P_PID, n.GetPID(), &info, unix.WSTOPPED, nil)
-	for errors.Is(err, unix.EINTR) {
-		err = unix.Waitid(unix.P_PID, n.GetPID(), &info, unix.WSTOPPED, nil)
+	const codeStopped = 5 // CLD_STOPPED
+	require.EqualValues(n.cluster.t, codeStopped, n.waitForState(unix.WSTOPPED|unix.WEXITED),
+		"%s has exited", n.Config.Name)
+}
+
+// waitForState returns the si_code of waitid with options, which is 0 if WNOHANG
+// finds no such state. It does not reap the process.
+func (n *Node) waitForState(options int) (code int32) {
+	for {
+		var info unix.Siginfo
+		err := unix.Waitid(unix.P_PID, n.GetPID(), &info, options|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			require.NoError(n.cluster.t, err)
+			return info.Code
+		}
 	}
-	require.NoError(n.cluster.t, err)
 }
 
 // Stop sends signal and returns the process's exit error.
