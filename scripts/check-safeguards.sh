@@ -2,13 +2,19 @@
 # Removes each safeguard in turn from a copy of its source file, and requires that a
 # test then fails. The checkout is not changed.
 #
-# Usage: scripts/check-safeguards.sh [SAFEGUARD...]
+# Usage: scripts/check-safeguards.sh [--compile-only] [SAFEGUARD...]
+# --compile-only runs no test, and requires only that each patch applies and compiles.
 # SEEDS sets the number of simulation seeds for each safeguard (default 60). With
 # SEEDS=0 the simulation runs, with 60 seeds, only if no other test has failed.
 # JOBS sets how many safeguards are checked at once (default: one for 8 cores).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+runs_tests=true
+if [[ ${1:-} == --compile-only ]]; then
+	runs_tests=false
+	shift
+fi
 selected=("$@")
 checked=()
 seed_count=${SEEDS:-60}
@@ -42,6 +48,7 @@ remove_safeguard() {
 		echo "  PROBLEM: the patched $file does not compile"
 		return
 	fi
+	$runs_tests || return 0
 	run_suites "$directory" -overlay "$directory/overlay.json" -vet off
 	failed_tests=$(sed -n '/TestSeeds/d; s/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$directory/output")
 	failed_seeds=$(sed -n 's|^ *--- FAIL: TestSeeds/\([0-9]*\) .*|\1|p' "$directory/output" | sort -n | xargs)
@@ -64,11 +71,13 @@ check_safeguard() {
 	remove_safeguard "$@" >"$work_directory/$1.report" 2>&1 &
 }
 
-run_suites "$work_directory"
-if grep -q '^FAIL' "$work_directory/output"; then
-	cat "$work_directory/output"
-	echo "a test fails with every safeguard in place" >&2
-	exit 1
+if $runs_tests; then
+	run_suites "$work_directory"
+	if grep -q '^FAIL' "$work_directory/output"; then
+		cat "$work_directory/output"
+		echo "a test fails with every safeguard in place" >&2
+		exit 1
+	fi
 fi
 
 # The order of writes
