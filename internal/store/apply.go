@@ -9,6 +9,7 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
@@ -76,7 +77,7 @@ func isReproposalOf(item *replica.Item, current *schema.Entry) bool {
 // commitItems validates and prepares items, and then commits decide. The entries
 // in its prefetch are those of the items and then of extraKey, unless that is "".
 func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
-	decide func(*transaction, prefetch, []preparedItem) error,
+	decide func(*transaction, keyindex.Prefetch, []preparedItem) error,
 ) error {
 	items, writes := make([]preparedItem, len(request.Items)), make([]record.KeyVersion, 0, len(request.Items)+1)
 	var blobs []record.Blob
@@ -94,19 +95,19 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
 	unpin := s.PinBlobs(blobs)
-	var p prefetch
+	var p keyindex.Prefetch
 	var err error
 	if request.Background && extraKey == "" && !slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
-		p, err = s.prefetchWrites(writes) // A collection's tombstones are usually here already.
+		p, err = s.index.PrefetchWrites(writes) // A collection's tombstones are usually here already.
 	} else {
-		p, err = s.prefetchEntries(record.GetKeys(writes))
+		p, err = s.index.PrefetchEntries(record.GetKeys(writes))
 	}
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)
 	}
 	var batch bodies.Batch
 	if err == nil {
-		batch, err = s.writeBodies(ctx, items, p.entries)
+		batch, err = s.writeBodies(ctx, items, p.Entries)
 	}
 	release := func(err error) {
 		unpin()
@@ -136,7 +137,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
 	return serve(s, &replica.ApplyReply{}, func(reply *replica.ApplyReply) error {
 		if request.Background && len(request.Items) >= minBulkItems {
-			if err := s.waitForIndexCompactions(ctx); err != nil {
+			if err := s.index.WaitForCompactions(ctx); err != nil {
 				return err
 			}
 		}
@@ -145,7 +146,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 			guard = *request.Guard
 		}
 		reply.Results = make([]replica.ApplyResult, len(request.Items))
-		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p prefetch, items []preparedItem) error {
+		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p keyindex.Prefetch, items []preparedItem) error {
 			reply.IsGuardOutdated = guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
 			for index := range items {
 				item, current := &items[index], t.get(p, index)
@@ -192,7 +193,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 	case item.isInBodyFile():
 		next.Location = replica.Location{File: uint64(item.written.File), Offset: item.written.Offset}
 		item.written.IsUsed = true
-		t.store.updateLoss(&next)
+		t.store.index.UpdateLoss(&next)
 	case item.BodySize() > t.store.options.MaxInlineBytes:
 		item.computeChecksums()
 		next.Location = t.appendBody(item.Body, item.checksums)
@@ -233,7 +234,7 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 		return result, err
 	}
 	defer s.releaseReference()
-	err = s.commitItems(context.Background(), request, lost.Key, func(t *transaction, p prefetch, items []preparedItem) error {
+	err = s.commitItems(context.Background(), request, lost.Key, func(t *transaction, p keyindex.Prefetch, items []preparedItem) error {
 		current := t.get(p, len(items))
 		base := *current
 		switch {

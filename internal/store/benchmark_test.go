@@ -137,7 +137,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 		b.ReportMetric(float64(usage.Maxrss>>10), "peak-RSS-MiB")
 		b.ReportMetric(restartTime.Seconds(), "restart-s")
 		b.ReportMetric(float64(replayed), "replayed-commits")
-		b.ReportMetric(float64(s.db.Metrics().Total().TablesSize+metrics.SegmentBytes)/float64(count)-bodySize, "disk-B/record")
+		b.ReportMetric(float64(metrics.IndexBytes+metrics.SegmentBytes)/float64(count)-bodySize, "disk-B/record")
 	})
 	b.Run("LookupUniform", func(b *testing.B) { benchmarkLookup(b, s, count) })
 	b.Run("LookupCached", func(b *testing.B) { benchmarkLookup(b, s, 10_000) })

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -224,7 +223,7 @@ func (s *Store) readBlob(id record.BlobID, offset, length int64, buffer *[]byte)
 		if data, cause = s.readStoredBlob(id, offset, length, buffer); cause == nil {
 			return nil
 		}
-		keys, size, err := s.findBlobReferences(id)
+		keys, size, err := s.index.FindBlobReferences(id)
 		switch truncated := errors.Is(cause, errRange) && len(keys) > 0 && checkRange(offset, length, size) == nil; {
 		case err != nil:
 			return err
@@ -258,16 +257,6 @@ func (s *Store) ReadBlob(_ context.Context, request *replica.ReadBlobRequest) (*
 	})
 }
 
-// findBlobReferences returns the keys whose records have the blob, and its size.
-func (s *Store) findBlobReferences(id record.BlobID) (keys []string, size int64, err error) {
-	prefix := appendBlobKey(nil, id, "")
-	err = s.index.scan(prefix, []byte(record.GetPrefixEnd(string(prefix))), func(key, value []byte) error {
-		keys, size = append(keys, string(key[len(id):])), int64(binary.BigEndian.Uint64(value))
-		return nil
-	})
-	return keys, size, err
-}
-
 // quarantineBlob makes a blob count as missing and marks the records that have
 // it. The caller holds the blob's lock.
 func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) error {
@@ -279,7 +268,7 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 	if err != nil && !errors.Is(err, replica.ErrGone) {
 		return err
 	}
-	entries, err := s.index.getEntries(keys)
+	entries, err := s.index.GetEntries(keys)
 	var affected []schema.Entry
 	for _, e := range entries {
 		for _, blob := range e.Blobs {
@@ -303,7 +292,7 @@ func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool,
 		if complete = fileSize == schema.GetStoredSize(blob.Size); complete || err != nil {
 			return err
 		}
-		keys, size, err := s.findBlobReferences(blob.ID)
+		keys, size, err := s.index.FindBlobReferences(blob.ID)
 		switch {
 		case err != nil || len(keys) == 0 && fileSize < 0:
 			return err

@@ -179,19 +179,12 @@ func (s *Store) handleBodyDiskError(d blobDirectory, err error) error {
 // are once an absent disk is back. If all members lacked it, no peer could repair them.
 func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 	for start := ""; ; {
-		var keys []string
-		lower := appendRecordKey(nil, damageSpace, start)
-		err := s.index.scan(lower, []byte{damageSpace + 1}, func(key, _ []byte) error {
-			if len(keys) == maxDecisionBatch {
-				return errStopScan
-			}
-			keys = append(keys, string(key))
-			return nil
-		})
+		marked, err := s.index.ListMarked(start, maxDecisionBatch)
+		keys := record.GetKeys(marked)
 		if err != nil || len(keys) == 0 {
 			return err
 		}
-		entries, err := s.index.getEntries(keys)
+		entries, err := s.index.GetEntries(keys)
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"io/fs"
@@ -171,7 +170,7 @@ func (s *Store) collectBlobs(ctx context.Context) error {
 // whether the table can forget the blob, if useCount is still current.
 func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64, finished bool, err error) {
 	before := s.blobs.copyState(id)
-	keys, _, err := s.findBlobReferences(id)
+	keys, _, err := s.index.FindBlobReferences(id)
 	// A new reference is made under a pin, so an unused blob has none but these.
 	if after := s.blobs.copyState(id); err != nil || before.users > 1 || after.useCount != before.useCount {
 		return 0, false, err
@@ -255,16 +254,11 @@ func (s *Store) checkBlobs(ctx context.Context) (err error) {
 	s.blobs.totalBytes.Store(found.totalBytes)
 	candidates, completeSizes := found.others, found.completeSizes
 	var suspects []record.Blob
-	var last *record.Blob
-	err = s.index.scanSpace(blobSpace, func(key, value []byte) error {
-		if id := record.BlobID(key); last == nil || id != last.ID {
-			last = &record.Blob{ID: id, Size: int64(binary.BigEndian.Uint64(value))}
-			if size, found := completeSizes[id]; !found || size != schema.GetStoredSize(last.Size) {
-				suspects = append(suspects, *last)
-			}
-			delete(completeSizes, id)
+	err = s.index.ScanBlobs(func(blob record.Blob) {
+		if size, found := completeSizes[blob.ID]; !found || size != schema.GetStoredSize(blob.Size) {
+			suspects = append(suspects, blob)
 		}
-		return nil
+		delete(completeSizes, blob.ID)
 	})
 	if err != nil {
 		return err

@@ -116,7 +116,7 @@ func BenchmarkTiles(b *testing.B) {
 			})
 			b.StopTimer()
 			slices.Sort(latencies)
-			size := float64(s.contents.Load().totals.liveBytes)
+			size := float64(s.index.GetOverview().Totals.LiveBytes)
 			b.ReportMetric(size/1e6/b.Elapsed().Seconds(), "MB/s")
 			b.ReportMetric((measureCPUTime(b)-cpuTime).Seconds()/(size/1e9), "CPU-s/GB")
 			b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
@@ -179,7 +179,7 @@ func (r *retention) deleteOldest() {
 // deleteUntil keeps the live content at or below maxLiveBytes.
 func (r *retention) deleteUntil(maxLiveBytes int64, isDone func() bool) {
 	for ; !isDone(); time.Sleep(10 * time.Millisecond) {
-		for r.store.contents.Load().totals.liveBytes > maxLiveBytes {
+		for r.store.index.GetOverview().Totals.LiveBytes > maxLiveBytes {
 			r.deleteOldest()
 		}
 	}
@@ -230,11 +230,11 @@ func BenchmarkRetention(b *testing.B) {
 	b.ReportMetric((measureCPUTime(b)-cpuTime).Seconds()/(float64(storedBytes)/1e9), "CPU-s/GB")
 
 	// Then a third of the content is deleted, and all that is dead must return.
-	for s.contents.Load().totals.liveBytes > maxLiveBytes*2/3 {
+	for s.index.GetOverview().Totals.LiveBytes > maxLiveBytes*2/3 {
 		r.deleteOldest()
 	}
 	getDeadBytes := func() int64 {
-		return empty.FreeBytes - s.directory.MeasureSpace().FreeBytes - s.contents.Load().totals.liveBytes
+		return empty.FreeBytes - s.directory.MeasureSpace().FreeBytes - s.index.GetOverview().Totals.LiveBytes
 	}
 	deleted, deadBytes := time.Now(), getDeadBytes()
 	for getDeadBytes() > deadBytes/20 && time.Since(deleted) < time.Minute {

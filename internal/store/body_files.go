@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,11 +18,7 @@ import (
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
 
-const (
-	maxWritersPerDisk = 8
-	// extentPrefixSize is the size of a key of extentSpace without the record's key.
-	extentPrefixSize = 16
-)
+const maxWritersPerDisk = 8
 
 // createFileSets divides the descriptors that the index leaves between writers and readers.
 func (s *Store) createFileSets() {
@@ -43,101 +38,6 @@ func (s *Store) createFileSets() {
 		FS: files, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
-	})
-}
-
-func makeBodyFileKey(id bodies.FileID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{bodyFileSpace}, uint64(id))
-}
-
-// appendExtentKey includes the record's key, because a rebuild from a log with gaps can
-// find two records at one location.
-func appendExtentKey(buffer []byte, file uint64, offset int64, key string) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, extentSpace), file)
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(offset)), key...)
-}
-
-// scanExtents visits the current bodies of a file in the order of their offsets. key is
-// valid only during the visit.
-func (r indexReader) scanExtents(id bodies.FileID, visit func(stored bodies.Range, key []byte) error) error {
-	lower, upper := appendExtentKey(nil, uint64(id), 0, ""), appendExtentKey(nil, uint64(id)+1, 0, "")
-	return r.scan(lower, upper, func(key, value []byte) error {
-		size, length := binary.Uvarint(value)
-		if length <= 0 || len(key) <= extentPrefixSize {
-			return r.store.failCorrupt(fmt.Errorf("the extent %x has the value %x", key, value))
-		}
-		offset := int64(binary.BigEndian.Uint64(key[8:]))
-		return visit(bodies.Range{Start: offset, End: offset + int64(size)}, key[extentPrefixSize:])
-	})
-}
-
-// usageChange is the usage of a body file after an index update.
-type usageChange struct {
-	bodies.Usage
-	freed []bodies.Range
-}
-
-// addBodyUsage counts a footprint with sign 1, or takes it back with sign -1.
-func addBodyUsage(usage *bodies.Usage, f *schema.Summary, sign int64) {
-	usage.LiveBytes += sign * f.FileBytes
-	usage.End = max(usage.End, f.Offset+schema.GetStoredSize(f.Size))
-	if !f.IsUncountable {
-		usage.CountableCount += sign
-	}
-}
-
-// writeExtents updates everything that is derived from the locations in body files.
-func (u *indexUpdate) writeExtents(key string, previous, next *schema.Summary) {
-	isKept := previous.File == next.File && previous.Offset == next.Offset && previous.Size == next.Size
-	write := func(f *schema.Summary, sign int64) {
-		if !bodies.IsFileID(f.File) {
-			return
-		}
-		id := bodies.FileID(f.File)
-		change := u.bodyChanges[id]
-		if change == nil {
-			change = &usageChange{Usage: u.store.bodies.GetUsage(id)}
-			u.bodyChanges[id] = change
-		}
-		addBodyUsage(&change.Usage, f, sign)
-		if isKept {
-			return
-		}
-		change.IsReclaimed = false
-		if sign < 0 {
-			change.freed = append(change.freed, bodies.Range{Start: f.Offset, End: f.Offset + f.FileBytes})
-		}
-		u.value = binary.AppendUvarint(u.value[:0], uint64(schema.GetStoredSize(f.Size)))
-		u.write(sign, appendExtentKey(u.key, f.File, f.Offset, key), u.value)
-	}
-	write(previous, -1)
-	write(next, 1)
-}
-
-func (u *indexUpdate) writeBodyUsage() {
-	for id, change := range u.bodyChanges {
-		if change.LiveBytes == 0 {
-			change.Usage = bodies.Usage{}
-			u.write(-1, makeBodyFileKey(id), nil)
-		} else {
-			u.set(makeBodyFileKey(id), &change.Usage)
-		}
-	}
-}
-
-// reportBodyUsage must follow the index write, since it starts the reclaiming of what that freed.
-func (u *indexUpdate) reportBodyUsage() {
-	for id, change := range u.bodyChanges {
-		u.store.bodies.SetUsage(id, change.Usage, change.freed...)
-	}
-}
-
-func (s *Store) loadBodyUsage() error {
-	return s.index.scanSpace(bodyFileSpace, func(key, value []byte) error {
-		var usage bodies.Usage
-		err := s.index.decode(value, &usage)
-		s.bodies.SetUsage(bodies.FileID(binary.BigEndian.Uint64(key)), usage)
-		return err
 	})
 }
 
@@ -242,7 +142,7 @@ func (s *Store) checkBodyDisks() error {
 func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
 	for _, truncation := range truncations {
 		var keys []string
-		err := s.index.scanExtents(truncation.File, func(stored bodies.Range, key []byte) error {
+		err := s.index.ScanExtents(truncation.File, func(stored bodies.Range, key []byte) error {
 			if stored.End > truncation.Size {
 				keys = append(keys, string(key))
 			}
@@ -251,7 +151,7 @@ func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
 		if err != nil {
 			return err
 		}
-		entries, err := s.index.getEntries(keys)
+		entries, err := s.index.GetEntries(keys)
 		if err != nil {
 			return err
 		}
@@ -269,13 +169,4 @@ func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
 		s.bodies.AcceptTruncation(truncation)
 	}
 	return nil
-}
-
-// updateLoss sets e.Damaged exactly if the index says so or the file with its body is lost.
-func (s *Store) updateLoss(e *schema.Entry) {
-	location := &e.Location
-	if bodies.IsFileID(location.File) && !e.HasDamageMark() {
-		location.IsLost = s.bodies.IsLost(bodies.FileID(location.File))
-		e.Damaged = location.IsLost
-	}
 }

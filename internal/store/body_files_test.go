@@ -67,7 +67,7 @@ func (h *harness) countDeadBytes() (count int) {
 	for _, path := range h.listBodyFiles(append([]string{h.directory.GetPath(bodiesName)}, h.options.BodyDirectories...)...) {
 		files[path] = h.readFile(path)
 	}
-	require.NoError(h.t, h.index.scanEntries("", func(e *schema.Entry) error {
+	require.NoError(h.t, h.index.ScanEntries("", func(e *schema.Entry) error {
 		if bodies.IsFileID(e.Location.File) && !e.Damaged {
 			clear(files[h.getBodyPath(e.Location)][e.Location.Offset:][:schema.GetStoredSize(e.Size)])
 		}

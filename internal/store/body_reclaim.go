@@ -76,16 +76,13 @@ func (s *Store) reclaimCandidates(ctx context.Context, candidates []*bodies.Cand
 		}
 	}
 	return errors.Join(disks.Wait(), s.runInCommitter(ctx, func() error {
-		u := s.beginIndexUpdate()
+		var changed []bodies.FileID
 		for _, c := range candidates {
-			if usage, isChanged := s.bodies.FinishReclaim(c); isChanged {
-				u.set(makeBodyFileKey(c.File), &usage)
+			if s.bodies.FinishReclaim(c) {
+				changed = append(changed, c.File)
 			}
 		}
-		if u.batch.Empty() {
-			return u.batch.Close()
-		}
-		return s.writeIndex(u.batch, &u.contents)
+		return s.index.SaveBodyUsage(changed)
 	}))
 }
 
@@ -102,7 +99,7 @@ func (s *Store) findReclaimCandidates(ctx context.Context, queued []*bodies.Cand
 		if holeCount >= maxReclaimHoles {
 			return candidates[:index], nil
 		}
-		err := s.index.scanExtents(c.File, func(stored bodies.Range, _ []byte) error {
+		err := s.index.ScanExtents(c.File, func(stored bodies.Range, _ []byte) error {
 			c.AddLiveRange(stored)
 			return nil
 		})

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
@@ -27,7 +27,7 @@ func (s *Store) checkSegments(ctx context.Context) error {
 	return s.withMaintenanceSlot(ctx, func() error {
 		var lost []uint64
 		var seal bool
-		position := s.contents.Load().position
+		position := s.index.GetOverview().Position
 		for _, g := range s.log.Segments.List() {
 			size, err := s.log.GetSegmentSize(g.Number)
 			if err != nil {
@@ -63,22 +63,17 @@ func (s *Store) checkSegments(ctx context.Context) error {
 	})
 }
 
-// evacuateSegments scans the whole index for the bodies in some sealed segments,
+// relocateByIndexScan scans the whole index for the bodies in some sealed segments,
 // which are in ascending order, and relocates or marks each.
 func (s *Store) relocateByIndexScan(ctx context.Context, numbers []uint64) error {
 	mover := relocator{store: s}
-	var e schema.Entry
-	err := s.index.scanSpace(recordSpace, func(key, value []byte) error {
-		// Nearly all entries are skipped, so only a match is copied.
-		e = schema.Entry{}
+	err := s.index.ScanBorrowedEntries("", func(e *schema.Entry) error {
 		s.recordMaintenanceProgress()
-		err := s.index.decode(value, &e)
-		if _, found := slices.BinarySearch(numbers, e.Location.File); err != nil || !found {
-			return cmp.Or(err, ctx.Err(), s.running.Err())
+		if _, found := slices.BinarySearch(numbers, e.Location.File); !found {
+			return cmp.Or(ctx.Err(), s.running.Err())
 		}
-		e.Key, e.Metadata = string(key), bytes.Clone(e.Metadata)
 		mover.started = time.Now() // The scan is not paced, because repair waits for it.
-		return mover.add(ctx, &e)
+		return mover.add(ctx, new(keyindex.CloneEntry(e)))
 	})
 	if err == nil {
 		mover.started = time.Now()

@@ -29,8 +29,10 @@ type extent struct {
 }
 
 func computeBodySeed(version record.Version) uint32 {
-	var buffer [1 + versionSize]byte
-	return uint32(xxh3.Hash(appendVersionKey(buffer[:0], 0, version, "")))
+	var buffer [17]byte
+	binary.BigEndian.PutUint64(buffer[1:], version.Time)
+	binary.BigEndian.PutUint64(buffer[9:], version.Writer)
+	return uint32(xxh3.Hash(buffer[:]))
 }
 
 func getBodyExtent(e *schema.Entry) extent {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
 )
@@ -88,10 +89,6 @@ type committer struct {
 	pending map[string]int
 	buffer  []byte
 	changes []schema.Change
-
-	// flushed is closed when the last flush that was started has finished.
-	flushed                                <-chan struct{}
-	unflushedIndexBytes, unflushedLogBytes int64
 }
 
 // commit queues request and waits until its outcome is durable and visible. If
@@ -171,7 +168,7 @@ func (s *Store) runCommitter() {
 }
 
 func (s *Store) commitGroup(group []*commitRequest) error {
-	end := s.contents.Load().position
+	end := s.index.GetOverview().Position
 	frame, err := s.log.BeginFrame(end, slices.ContainsFunc(group, func(request *commitRequest) bool { return request.seal }))
 	if err != nil {
 		return err
@@ -206,18 +203,28 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 	return nil
 }
 
-// startFlush starts an index flush once the previous one has finished, which
-// bounds both the memtables and the log tail.
-func (s *Store) startFlush() (err error) {
-	c := &s.committer
-	if c.flushed != nil {
-		if err := lifecycle.WaitFor(s.running, s.lifecycle, c.flushed); err != nil {
-			return err
+// publish makes a durable frame visible, for commits and replay alike.
+func (s *Store) publish(f *commitlog.Frame, position commitlog.Position) error {
+	if f.State != nil {
+		// Whoever sees a purge must see its clock floor, and whoever sees an epoch
+		// must see the records before it.
+		s.updateVotingState(func(m *votingState) { m.MergeFences(&f.State.MinEpochs, f.State.ClockFloor) })
+	}
+	if err := s.index.Publish(f, position); err != nil {
+		return err
+	}
+	if f.State != nil {
+		s.updateVotingState(func(m *votingState) { m.MemberState = *f.State })
+	}
+	if s.lifecycle.IsServing() {
+		s.counters.changes.Add(uint64(len(f.Changes)))
+		for index := range f.Changes {
+			if change := &f.Changes[index]; change.Previous.Version != change.Next.Version {
+				s.blobs.markReleased(change.Previous.Blobs)
+			}
 		}
 	}
-	c.unflushedIndexBytes, c.unflushedLogBytes = 0, 0
-	c.flushed, err = s.db.AsyncFlush()
-	return err
+	return s.index.Maintain()
 }
 
 // Flush returns when the index files hold every earlier commit, so that the next
@@ -225,13 +232,7 @@ func (s *Store) startFlush() (err error) {
 func (s *Store) Flush(ctx context.Context) error {
 	var flushed <-chan struct{}
 	err := s.runInCommitter(ctx, func() (err error) {
-		c := &s.committer
-		if c.unflushedIndexBytes > 0 {
-			// Unlike startFlush, this must not make the committer wait.
-			c.unflushedIndexBytes, c.unflushedLogBytes = 0, 0
-			c.flushed, err = s.db.AsyncFlush()
-		}
-		flushed = c.flushed
+		flushed, err = s.index.StartFlush()
 		return err
 	})
 	if err == nil && flushed != nil {

@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	threshold, minCurrentBytes := s.getCompactionLimits(minCurrentBytes)
 	var victims []commitlog.Segment
 	var deadBytes int64
-	current := s.contents.Load().position.Segment
+	current := s.index.GetOverview().Position.Segment
 	for _, g := range s.log.Segments.List() {
 		stuck := g.LiveBytes > 0 && g.LiveBytes == g.StuckBytes
 		if g.Number > current || stuck || float64(g.Size-g.GetRetainedBytes()) < threshold*float64(g.Size) {
@@ -163,14 +164,7 @@ func (s *Store) compactSegments(ctx context.Context, victims []commitlog.Segment
 			return err
 		}
 	}
-	return errors.Join(failure, s.runInCommitter(s.running, func() error {
-		u := s.beginIndexUpdate()
-		for _, number := range drained {
-			s.log.Segments.Remove(number)
-			u.write(-1, makeSegmentKey(number), nil)
-		}
-		return s.writeIndex(u.batch, &u.contents)
-	}))
+	return errors.Join(failure, s.runInCommitter(s.running, func() error { return s.index.RemoveSegments(drained) }))
 }
 
 // pace limits maintenance to a third of the time, unless space is short. Paced
@@ -216,9 +210,9 @@ func (s *Store) checkSpaceToDrain(ctx context.Context, number uint64) error {
 	}
 	size := g.LiveBytes
 	if g.IsListed() && s.hasSpaceToRelocate(size) {
-		_, err := s.findCurrentDecisions(ctx, g, func(p prefetch) error {
-			for index := range p.entries {
-				if e := &p.entries[index]; e.Location.File != number {
+		_, err := s.findCurrentDecisions(ctx, g, func(p keyindex.Prefetch) error {
+			for index := range p.Entries {
+				if e := &p.Entries[index]; e.Location.File != number {
 					size += e.GetRecordSize() + int64(len(e.Location.Inline))
 				}
 			}

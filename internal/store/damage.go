@@ -1,16 +1,13 @@
 package store
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
 	"plenum/internal/store/schema"
 )
 
@@ -71,88 +68,15 @@ func (s *Store) ListDamage(ctx context.Context, request *replica.ListDamageReque
 		if request.Limit <= 0 {
 			return nil
 		}
-		lost, err := s.listLostRecords(ctx, request.Start, request.Limit)
+		lost, err := s.index.ListLostRecords(ctx, request.Start, request.Limit)
 		if err != nil {
 			return err
 		}
-		lower := appendRecordKey(nil, damageSpace, request.Start)
-		err = s.index.scan(lower, []byte{damageSpace + 1}, func(key, value []byte) error {
-			if len(reply.Keys) >= request.Limit {
-				return errStopScan
-			}
-			reply.Keys = append(reply.Keys, record.KeyVersion{Key: string(key), Version: parseVersion(value)})
-			return nil
-		})
-		keys := slices.Concat(reply.Keys, lost)
+		marked, err := s.index.ListMarked(request.Start, request.Limit)
+		keys := slices.Concat(marked, lost)
 		slices.SortStableFunc(keys, func(a, b record.KeyVersion) int { return strings.Compare(a.Key, b.Key) })
 		keys = slices.CompactFunc(keys, func(a, b record.KeyVersion) bool { return a.Key == b.Key })
 		reply.Keys = keys[:min(len(keys), request.Limit)]
 		return err
 	})
-}
-
-// listLostRecords returns the first limit records from key start on whose body files are lost.
-func (s *Store) listLostRecords(ctx context.Context, start string, limit int) (lost []record.KeyVersion, err error) {
-	if !s.bodies.HasLoss() {
-		return nil, nil
-	}
-	// A short page ends a caller's paging, so no key may drop out between the two steps.
-	view := s.takeSnapshot()
-	defer view.release()
-	keys, err := view.listLostKeys(ctx, start, limit)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := view.getEntries(keys)
-	for index := range entries {
-		lost = append(lost, record.KeyVersion{Key: entries[index].Key, Version: entries[index].GetHighestVersion()})
-	}
-	return lost, err
-}
-
-// listLostKeys returns, in ascending order, the first limit keys from start on whose bodies
-// are in lost files. The keys of a lost disk are dense among all keys, and those of a few
-// files are not. So it scans the records for as long as a scan of all lost extents would take.
-func (r indexReader) listLostKeys(ctx context.Context, start string, limit int) (keys []string, err error) {
-	budget, isComplete := r.store.bodies.GetLostCount(), true
-	var e schema.Entry
-	err = r.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
-		if len(keys) >= limit || budget <= 0 {
-			start, isComplete = string(key), len(keys) >= limit
-			return errStopScan
-		}
-		budget, e = budget-1, schema.Entry{}
-		if err := errors.Join(r.decode(value, &e), ctx.Err()); err != nil {
-			return err
-		}
-		if e.Location.IsLost {
-			keys = append(keys, string(key))
-		}
-		return nil
-	})
-	if err != nil || isComplete {
-		return keys, err
-	}
-	lower, upper := []byte(start), []byte(nil)
-	keepFirst := func() {
-		slices.Sort(keys)
-		if keys = slices.Compact(keys); len(keys) >= limit {
-			keys, upper = keys[:limit], []byte(keys[limit-1])
-		}
-	}
-	for _, id := range r.store.bodies.ListLostFiles() {
-		err := r.scanExtents(id, func(_ bodies.Range, key []byte) error {
-			if bytes.Compare(key, lower) >= 0 && (upper == nil || bytes.Compare(key, upper) < 0) {
-				if keys = append(keys, string(key)); len(keys)/2 >= limit {
-					keepFirst()
-				}
-			}
-			return nil
-		})
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-	}
-	keepFirst()
-	return keys, nil
 }

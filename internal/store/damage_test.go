@@ -1,12 +1,15 @@
 package store
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -15,7 +18,9 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
+	"plenum/internal/wire"
 )
 
 func (h *harness) applyObjects(count, size int) (items []replica.Item) {
@@ -74,7 +79,7 @@ func TestFlippedBitAnywhereInLogTailIsNeverSilent(t *testing.T) {
 		items := h.applyObjects(3, 260)
 		h.kill()
 		original, witnessed, path := h.disk, h.options.Witness.Load(), h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix)[0]
-		for offset := int64(0); offset < h.contents.Load().position.Offset; offset += 3 {
+		for offset := int64(0); offset < h.index.GetOverview().Position.Offset; offset += 3 {
 			copied := &harness{Store: h.Store, t: t, disk: original, options: h.options, faults: h.faults}
 			copied.disk = copied.cloneDisk()
 			copied.flipBit(path, offset)
@@ -101,7 +106,7 @@ func TestFlippedBitAnywhereInLogTailIsNeverSilent(t *testing.T) {
 func TestGapInLogMakesDiskStaleUntilCleared(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.apply(makeObject("o", 1, 1000))
-		position := h.contents.Load().position
+		position := h.index.GetOverview().Position
 		h.apply(makeObject("o", 2, 1000))
 		h.apply(makeObject("o", 3, 1000))
 		h.flipBit(h.log.GetSegmentPath(position.Segment), position.Offset)
@@ -121,9 +126,9 @@ func TestGapInLogMakesDiskStaleUntilCleared(t *testing.T) {
 
 func TestCorruptIndexIsRebuiltAndNotStale(t *testing.T) {
 	for name, corrupt := range map[string]func(h *harness){
-		"data block":    func(h *harness) { h.flipBit(h.listFiles(indexName, ".sst")[0], 100) },
-		"footer":        func(h *harness) { h.flipBit(h.listFiles(indexName, ".sst")[0], -3) },
-		"missing table": func(h *harness) { require.NoError(h.t, h.disk.Remove(h.listFiles(indexName, ".sst")[0])) },
+		"data block":    func(h *harness) { h.flipBit(h.listFiles(keyindex.DirectoryName, ".sst")[0], 100) },
+		"footer":        func(h *harness) { h.flipBit(h.listFiles(keyindex.DirectoryName, ".sst")[0], -3) },
+		"missing table": func(h *harness) { require.NoError(h.t, h.disk.Remove(h.listFiles(keyindex.DirectoryName, ".sst")[0])) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runStoreTest(t, Options{MemTableBytes: 1 << 20, SegmentBytes: 1 << 20}, func(t *testing.T, h *harness) {
@@ -165,7 +170,7 @@ func TestFlippedBitInAnyIndexFileLosesNothing(t *testing.T) {
 		h.disk = h.cloneDisk()
 		original, witnessed := h.disk, h.options.Witness.Load()
 		var rebuildCount int
-		for _, path := range h.listFiles(indexName, "") {
+		for _, path := range h.listFiles(keyindex.DirectoryName, "") {
 			h.disk = original
 			for offset, size := 0, len(h.readFile(path)); offset < size; offset += 1 + size/40 {
 				h.disk = original.CrashClone(vfs.CrashCloneCfg{})
@@ -255,12 +260,13 @@ func TestScrubCorrectsWrongDigest(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.applyObjects(50, 10)
 		expected := h.getStatus().Digest
-		require.NoError(t, h.runInCommitter(background, func() error {
-			u := h.beginIndexUpdate()
-			u.putRun(u.runs.findRank(25).Start, record.Digest{Count: 3})
-			return h.writeIndex(u.batch, &u.contents)
-		}))
-		require.NoError(t, h.Flush(background))
+		start := h.index.GetOverview().FindRun(makeVersion(25)).Start
+		require.NoError(t, h.Close())
+		db, err := pebble.Open(h.directory.GetPath(keyindex.DirectoryName), &pebble.Options{FS: h.disk, DisableWAL: true})
+		require.NoError(t, err)
+		runKey := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte("w"), start.Time), start.Writer)
+		require.NoError(t, errors.Join(db.Set(runKey, wire.Append(nil, &record.Digest{Count: 3}), pebble.NoSync), db.Flush(), db.Close()))
+		h.open(h.disk)
 		require.Len(t, h.verify().Problems, 1)
 		h.scrub()
 		require.Equal(t, expected, h.getStatus().Digest)
@@ -348,7 +354,7 @@ func TestOfflineToolsIncludeLogTailAndModifyNothing(t *testing.T) {
 		h.flipBit(h.findBlobPath(second.ID), 0)
 		require.ErrorIs(t, walk(), replica.ErrDamaged)
 		require.Equal(t, 1, h.verify().ProblemCount)
-		h.flipBit(h.listFiles(indexName, ".sst")[0], 20)
+		h.flipBit(h.listFiles(keyindex.DirectoryName, ".sst")[0], 20)
 		require.Contains(t, h.verify().Problems[0], "index is corrupt")
 	})
 }

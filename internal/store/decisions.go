@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
@@ -61,7 +63,7 @@ func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) error {
 
 // saveManifest describes the log as it is now. The caller holds maintenanceSlot.
 func (s *Store) saveManifest() error {
-	return s.log.SaveManifest(s.contents.Load().position, s.rewrite)
+	return s.log.SaveManifest(s.index.GetOverview().Position, s.rewrite)
 }
 
 // requestRewrite gives up the decisions of a segment that has lost frames. The caller
@@ -87,7 +89,7 @@ func (s *Store) continueRewrite(ctx context.Context, mustBegin bool) (isPending 
 		if err := s.sealSegment(ctx); err != nil {
 			return false, err
 		}
-		r.StartSegment, r.NextKey = s.contents.Load().position.Segment, ""
+		r.StartSegment, r.NextKey = s.index.GetOverview().Position.Segment, ""
 	}
 	for range batchesPerRewriteStep {
 		nextKey, err := s.logEntriesFrom(ctx, r.NextKey)
@@ -120,16 +122,14 @@ func (s *Store) finishRewrite() error {
 
 // logEntriesFrom logs one batch of the index, and returns the key after it, or "".
 func (s *Store) logEntriesFrom(ctx context.Context, start string) (nextKey string, err error) {
-	started, p := time.Now(), prefetch{commit: s.contents.Load().position.Commit}
-	err = s.index.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
-		if len(p.entries) == maxDecisionBatch {
-			nextKey = string(key)
-			return errStopScan
+	started, p := time.Now(), keyindex.Prefetch{Commit: s.index.GetOverview().Position.Commit}
+	err = s.index.ScanBorrowedEntries(start, func(e *schema.Entry) error {
+		if len(p.Entries) == maxDecisionBatch {
+			nextKey = strings.Clone(e.Key)
+			return keyindex.ErrStopScan
 		}
-		p.entries = append(p.entries, schema.Entry{})
-		e := &p.entries[len(p.entries)-1]
-		e.Key = string(key)
-		return s.index.decode(bytes.Clone(value), e)
+		p.Entries = append(p.Entries, keyindex.CloneEntry(e))
+		return nil
 	})
 	if err != nil {
 		return "", err
@@ -138,16 +138,16 @@ func (s *Store) logEntriesFrom(ctx context.Context, start string) (nextKey strin
 }
 
 // logEntries logs the current state of each key in p again, and paces the work since started.
-func (s *Store) logEntries(ctx context.Context, p prefetch, started time.Time) error {
-	for start := 0; start < len(p.entries); {
-		batch, cost := prefetch{commit: p.commit}, int64(0)
-		for ; start < len(p.entries) && cost < maxRelocationCost; start++ {
-			batch.entries = append(batch.entries, p.entries[start])
-			cost += max(recordCost, p.entries[start].GetRecordSize())
+func (s *Store) logEntries(ctx context.Context, p keyindex.Prefetch, started time.Time) error {
+	for start := 0; start < len(p.Entries); {
+		batch, cost := keyindex.Prefetch{Commit: p.Commit}, int64(0)
+		for ; start < len(p.Entries) && cost < maxRelocationCost; start++ {
+			batch.Entries = append(batch.Entries, p.Entries[start])
+			cost += max(recordCost, p.Entries[start].GetRecordSize())
 		}
 		err := s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
-			for index := range batch.entries {
-				if _, isLogged := s.committer.pending[batch.entries[index].Key]; !isLogged {
+			for index := range batch.Entries {
+				if _, isLogged := s.committer.pending[batch.Entries[index].Key]; !isLogged {
 					current := t.get(batch, index)
 					t.put(current, *current)
 					s.copiedChangeCount.Add(1)
@@ -168,23 +168,23 @@ func (s *Store) logEntries(ctx context.Context, p prefetch, started time.Time) e
 //
 // The removal of a key counts as long as an older segment is listed, where a rebuild
 // could find the removed record.
-func (s *Store) findCurrentDecisions(ctx context.Context, g commitlog.Segment, visit func(prefetch) error) (bool, error) {
+func (s *Store) findCurrentDecisions(ctx context.Context, g commitlog.Segment, visit func(keyindex.Prefetch) error) (bool, error) {
 	keepsRemovals := s.log.Segments.HasListedBefore(g.Number)
 	var decided []*schema.Entry
 	var keys []string
 	flush := func() error {
-		p, err := s.prefetchEntries(keys)
+		p, err := s.index.PrefetchEntries(keys)
 		if err != nil {
 			return err
 		}
-		current := p.entries[:0]
+		current := p.Entries[:0]
 		for index, e := range decided {
-			found := &p.entries[index]
+			found := &p.Entries[index]
 			if found.Version == e.Version && bytes.Equal(wire.Append(nil, found), wire.Append(nil, e)) {
 				current = append(current, *found)
 			}
 		}
-		p.entries, decided, keys = current, decided[:0], keys[:0]
+		p.Entries, decided, keys = current, decided[:0], keys[:0]
 		return cmp.Or(ctx.Err(), visit(p))
 	}
 	isIntact, err := s.log.ScanListedFrames(g.Number, g.Size, func(f *commitlog.Frame) error {
@@ -216,7 +216,7 @@ func (s *Store) retireSegment(ctx context.Context, number uint64) error {
 	if !g.IsListed() {
 		return nil
 	}
-	isIntact, err := s.findCurrentDecisions(ctx, g, func(p prefetch) error {
+	isIntact, err := s.findCurrentDecisions(ctx, g, func(p keyindex.Prefetch) error {
 		defer func() { started = time.Now() }()
 		return s.logEntries(ctx, p, started)
 	})
@@ -237,15 +237,15 @@ type decisionUsage struct {
 }
 
 func (s *Store) measureDecisions() (usage decisionUsage) {
-	current := s.contents.Load()
+	current := s.index.GetOverview()
 	for _, g := range s.log.Segments.List() {
-		if g.IsListed() && g.Number <= current.position.Segment {
+		if g.IsListed() && g.Number <= current.Position.Segment {
 			usage.segments = append(usage.segments, g)
 			usage.size, usage.changeCount = usage.size+g.DecisionBytes, usage.changeCount+g.ChangeCount
 		}
 	}
 	// A key with only a suspect mark is in no digest.
-	entryCount := int64(current.runs.getSum().Count) + current.totals.damaged
+	entryCount := int64(current.GetDigest().Count) + current.Totals.Damaged
 	usage.deadChangeCount = max(0, usage.changeCount-entryCount)
 	return usage
 }

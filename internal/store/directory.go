@@ -12,6 +12,7 @@ import (
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/keyindex"
 )
 
 // FormatVersion changes with the encoding or meaning of any stored byte. Each
@@ -23,13 +24,10 @@ const minSegmentsPerDisk = 64
 
 // The entries of a data directory.
 const (
-	identityName     = "IDENTITY"
-	rebuildName      = "REBUILD" // Requests an index rebuild at the next Open.
-	indexName        = "index"
-	corruptIndexName = "index.corrupt"
-	blobsName        = "blobs"
-	bodiesName       = "bodies"
-	bodyDisksName    = "BODY-DISKS"
+	identityName  = "IDENTITY"
+	blobsName     = "blobs"
+	bodiesName    = "bodies"
+	bodyDisksName = "BODY-DISKS"
 )
 
 // identity binds a data directory to one member of one cluster.
@@ -66,7 +64,7 @@ func (s *Store) prepareDirectory() error {
 		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
 			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
 	}
-	s.openLog()
+	s.createLogAndIndex()
 	// An older program must refuse the directory before it has anything new.
 	if s.identity.Format < FormatVersion {
 		s.options.Logger.Info("upgrading the data directory",
@@ -76,7 +74,7 @@ func (s *Store) prepareDirectory() error {
 		}
 	}
 	// A killed process may have left directory entries that are not durable.
-	for _, name := range []string{commitlog.DirectoryName, blobsName, bodiesName, indexName, datadir.SparesName, ""} {
+	for _, name := range []string{commitlog.DirectoryName, blobsName, bodiesName, keyindex.DirectoryName, datadir.SparesName, ""} {
 		if err := errors.Join(s.directory.MakeDirectory(s.directory.GetPath(name)), filesystem.SyncDirectory(s.fs, s.directory.GetPath(name))); err != nil {
 			return err
 		}

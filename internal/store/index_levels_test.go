@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/keyindex"
 )
 
 // keyOrder names the key of write number index among count writes.
@@ -154,17 +155,17 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 
 func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		for index := range uint64(level0FileThreshold) {
+		for index := range uint64(keyindex.Level0FileThreshold) {
 			h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))
-			if index == level0FileThreshold-1 {
-				h.flipBit(h.listFiles(indexName, ".sst")[0], 20)
+			if index == keyindex.Level0FileThreshold-1 {
+				h.flipBit(h.listFiles(keyindex.DirectoryName, ".sst")[0], 20)
 			}
 			_ = h.Flush(t.Context()) // The last one starts the compaction, which stops the store.
 		}
 		<-h.Stopped()
 		require.ErrorIs(t, h.Err(), ErrReopen)
 		time.Sleep(time.Second) // A busy loop would keep virtual time from advancing.
-		require.Less(t, h.db.Metrics().Compact.FailedCount, int64(20))
+		require.Less(t, h.index.GetMetrics().FailedCompactions, int64(20))
 	})
 }
 
@@ -186,18 +187,14 @@ func BenchmarkKeyOrder(b *testing.B) {
 			})
 			b.ReportMetric(float64(count)/time.Since(started).Seconds(), "records/s")
 			require.NoError(b, s.Flush(b.Context()))
-			for time.Sleep(time.Second); s.db.Metrics().Compact.NumInProgress > 0; {
+			for time.Sleep(time.Second); s.index.GetMetrics().ActiveCompactions > 0; {
 				time.Sleep(time.Second)
 			}
 			b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(count), "CPU-µs/record")
-			index := s.db.Metrics()
-			var writtenBytes uint64
-			for _, level := range index.Levels {
-				writtenBytes += level.TableBytesFlushed + level.TableBytesCompacted
-			}
-			b.ReportMetric(float64(writtenBytes)/float64(index.Levels[0].TableBytesFlushed), "write-amplification")
+			index := s.index.GetMetrics()
+			b.ReportMetric(index.WriteAmplification, "write-amplification")
 			b.ReportMetric(float64(peak.Load()), "peak-read-amplification")
-			b.ReportMetric(float64(index.ReadAmp()), "idle-read-amplification")
+			b.ReportMetric(float64(index.ReadAmplification), "idle-read-amplification")
 
 			var found replica.LocalEntry
 			started = time.Now()

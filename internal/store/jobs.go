@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"plenum/internal/replica"
@@ -15,10 +14,8 @@ const commitStallTimeout = 10 * time.Second
 
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
-	commit, indexFlush, indexCompaction, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
-	bodyReclaim, bodyDiskCheck                                                            lifecycle.JobMeter
-	// level0WaiterCount counts the flushes and applies in waitForIndexCompactions.
-	level0WaiterCount atomic.Int64
+	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
+	bodyReclaim, bodyDiskCheck                               lifecycle.JobMeter
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -31,10 +28,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 	if s.directory.HasWriteLackedSpace() {
 		diskCause = "The file system of " + s.options.Directory + " has no free space."
 	}
-	indexCompaction, flushCause := jobs.indexCompaction.GetState("index compaction", diskCause), diskCause
-	if jobs.level0WaiterCount.Load() > 0 {
-		indexCompaction.HasWork, flushCause = true, "Level 0 of the index is full until a compaction ends."
-	}
+	indexFlush, indexCompaction, flushCause := s.index.GetJobStates(diskCause)
 	commit := jobs.commit.GetState("log commit", flushCause)
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.GetState("segment compaction", diskCause)
@@ -43,7 +37,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 		cmp.Or(strings.Join(s.options.BodyDirectories, " or "), s.directory.GetPath(bodiesName)) + " has not returned."
 	states := []replica.JobState{
 		commit,
-		jobs.indexFlush.GetState("index flush", flushCause),
+		indexFlush,
 		indexCompaction,
 		segmentCompaction,
 		jobs.decisionCompaction.GetState("decision compaction", diskCause),

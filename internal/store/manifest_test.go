@@ -17,12 +17,13 @@ import (
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
 // listEntries returns the whole index, without the locations that compaction changes.
 func (h *harness) listEntries() (entries []replica.Entry) {
-	require.NoError(h.t, h.index.scanEntries("", func(e *schema.Entry) error {
+	require.NoError(h.t, h.index.ScanEntries("", func(e *schema.Entry) error {
 		entries = append(entries, e.Entry)
 		return nil
 	}))
@@ -31,7 +32,7 @@ func (h *harness) listEntries() (entries []replica.Entry) {
 
 func (h *harness) rebuildIndex() {
 	h.kill()
-	h.replaceFile(h.directory.GetPath(rebuildName), nil)
+	h.replaceFile(h.directory.GetPath(keyindex.RebuildName), nil)
 	h.open(h.disk)
 }
 
@@ -181,7 +182,7 @@ func TestPowerLossDuringRebuildLosesNothing(t *testing.T) {
 		require.NoError(t, h.Compact(background))
 		expected := h.listEntries()
 		h.kill()
-		h.replaceFile(h.directory.GetPath(rebuildName), nil)
+		h.replaceFile(h.directory.GetPath(keyindex.RebuildName), nil)
 		getImages := h.collectImagesAtSyncs()
 		h.open(h.disk)
 		h.kill()

@@ -10,7 +10,7 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// membership is an immutable snapshot of everything that a header reports.
+// votingState is an immutable snapshot of everything that a header reports.
 type votingState struct {
 	schema.MemberState
 	// observed includes the incarnations that are not yet durable.
@@ -38,7 +38,7 @@ func (s *Store) getHeaderSince(before *votingState) replica.Header {
 	}
 }
 
-// updateMembership publishes a changed snapshot, and keeps the witness present
+// updateVotingState publishes a changed snapshot, and keeps the witness present
 // exactly while the member votes.
 func (s *Store) updateVotingState(update func(*votingState)) {
 	s.votingMutex.Lock()
@@ -69,9 +69,9 @@ func (s *Store) advanceWitness(history uint64) {
 	}
 }
 
-// restoreMembership decides after the replay whether the member votes.
+// restoreVotingState decides after the replay whether the member votes.
 func (s *Store) restoreVotingState() error {
-	position := s.contents.Load().position
+	position := s.index.GetOverview().Position
 	start := recovery.Start{
 		Commit: position.Commit, History: position.History, PreviousHistory: position.PreviousHistory,
 		Witnessed: s.options.Witness.Load(), HasGaps: position.HasGaps,
@@ -235,16 +235,16 @@ func (s *Store) GetStatus(context.Context, *replica.StatusRequest) (*replica.Sta
 }
 
 func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
-	contents, m, self := s.contents.Load(), s.votingState.Load(), s.options.Member
+	contents, m, self := s.index.GetOverview(), s.votingState.Load(), s.options.Member
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss,
 		IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
-		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.runs.getSum(),
-		ObjectCount: uint64(contents.totals.objects), TombstoneCount: uint64(contents.totals.tombstones),
-		DamagedCount:   uint64(contents.totals.damaged + s.bodies.GetLostCount()),
-		TentativeCount: uint64(contents.totals.tentative), LiveBytes: contents.totals.liveBytes,
+		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),
+		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),
+		DamagedCount:   uint64(contents.Totals.Damaged + s.bodies.GetLostCount()),
+		TentativeCount: uint64(contents.Totals.Tentative), LiveBytes: contents.Totals.LiveBytes,
 		UsedBytes: s.log.Segments.GetTotalBytes() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
 	}
 	if failure := s.lifecycle.GetFailure(); failure != nil {

@@ -6,9 +6,9 @@ import (
 )
 
 type counters struct {
-	changes, blobBytes, replayedCommits               atomic.Uint64
-	relocatedBytes, deletedSegments, indexCompactions atomic.Uint64
-	damagedRecords, scrubbedBytes, correctedDigests   atomic.Uint64
+	changes, blobBytes, replayedCommits             atomic.Uint64
+	relocatedBytes, deletedSegments                 atomic.Uint64
+	damagedRecords, scrubbedBytes, correctedDigests atomic.Uint64
 
 	jobs jobMeters
 }
@@ -47,8 +47,8 @@ func (s *Store) GetMetrics() Metrics {
 		Commits: log.FrameCount, Changes: c.changes.Load(), LogBytes: log.WrittenBytes,
 		SyncTime: log.SyncTime, BlobBytesWritten: c.blobBytes.Load(),
 		ReplayedCommits: c.replayedCommits.Load(), RelocatedBytes: c.relocatedBytes.Load(),
-		DeletedSegments: c.deletedSegments.Load(), IndexCompactions: c.indexCompactions.Load(),
-		DamagedRecords: c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
+		DeletedSegments: c.deletedSegments.Load(),
+		DamagedRecords:  c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.totalBytes.Load(),
 	}
 	disks := s.bodies.GetStatus()
@@ -65,9 +65,11 @@ func (s *Store) GetMetrics() Metrics {
 	s.queue.mutex.Unlock()
 	if s.acquireReference() == nil {
 		defer s.releaseReference()
-		index := s.db.Metrics()
-		metrics.CacheHits, metrics.CacheMisses = uint64(index.BlockCache.Hits), uint64(index.BlockCache.Misses)
-		metrics.IndexBytes, metrics.IndexReadAmplification = int64(index.DiskSpaceUsage()), index.ReadAmp()
+		index := s.index.GetMetrics()
+		metrics.CacheHits, metrics.CacheMisses, metrics.IndexCompactions = index.CacheHits, index.CacheMisses, index.ScanCompactions
+		metrics.IndexBytes, metrics.IndexReadAmplification = index.DiskBytes, index.ReadAmplification
 	}
 	return metrics
 }
+
+func (s *Store) measureIndex() { s.indexBytes.Store(s.index.GetMetrics().DiskBytes) }

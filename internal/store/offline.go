@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
-	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
 )
 
@@ -42,23 +42,14 @@ func (s *Store) openOffline() (indexed commitlog.Position, err error) {
 		return indexed, err
 	}
 	s.options.Member = s.identity.Member
-	s.openLog()
+	s.createLogAndIndex()
 	if err := s.directory.Open(); err != nil {
 		return indexed, err
 	}
-	if size, err := filesystem.GetFileSize(s.fs, s.directory.GetPath(rebuildName)); err != nil {
-		return indexed, err
-	} else if size >= 0 {
-		return indexed, ErrReopen
-	}
-	options := s.makeIndexOptions()
-	options.ReadOnly = true
-	if err := s.loadIndex(options); err != nil {
+	if err := s.openIndex(); err != nil {
 		return indexed, err
 	}
-	s.overlay = s.db.NewIndexedBatch()
-	s.index.source = s.overlay
-	indexed = s.contents.Load().position
+	indexed = s.index.GetOverview().Position
 	if err := s.replayLog(); err != nil {
 		return indexed, err
 	}
@@ -69,7 +60,7 @@ func (s *Store) openOffline() (indexed commitlog.Position, err error) {
 // GetRecord returns the live record of key, or nil.
 func (r *Reader) GetRecord(key string) (*record.Record, error) {
 	e := new(schema.Entry)
-	if err := r.store.index.getEntry(key, e); err != nil || !e.IsLive() {
+	if err := r.store.index.GetEntry(key, e); err != nil || !e.IsLive() {
 		return nil, err
 	}
 	return &e.Record, nil
@@ -77,7 +68,7 @@ func (r *Reader) GetRecord(key string) (*record.Record, error) {
 
 // ScanRecords visits, in key order, the live records whose keys start with prefix.
 func (r *Reader) ScanRecords(prefix string, visit func(*record.Record) error) error {
-	return r.store.index.scanEntries(prefix, func(e *schema.Entry) error {
+	return r.store.index.ScanEntries(prefix, func(e *schema.Entry) error {
 		if !e.IsLive() {
 			return nil
 		}
@@ -89,25 +80,25 @@ func (r *Reader) ScanRecords(prefix string, visit func(*record.Record) error) er
 // the next call, and returns verified content or replica.ErrDamaged.
 func (r *Reader) OpenContent(key string) (io.Reader, error) {
 	e := new(schema.Entry)
-	err := r.store.index.getEntry(key, e)
+	err := r.store.index.GetEntry(key, e)
 	return r.store.newContentReader(e, &r.buffer), err
 }
 
 // ListSuspectKeys returns the keys of which the node may have lost a newer version.
 func (r *Reader) ListSuspectKeys() (keys []string, err error) {
-	err = r.store.index.scanSpace(damageSpace, func(key, _ []byte) error {
+	marked, err := r.store.index.ListMarked("", math.MaxInt)
+	for index := 0; index < len(marked) && err == nil; index++ {
 		var e schema.Entry
-		err := r.store.index.getEntry(string(key), &e)
+		err = r.store.index.GetEntry(marked[index].Key, &e)
 		if !e.Suspect.IsZero() {
 			keys = append(keys, e.Key)
 		}
-		return err
-	})
+	}
 	return keys, err
 }
 
 // GetTentativeCount returns how many records the node does not know to be committed.
-func (r *Reader) GetTentativeCount() int64 { return r.store.contents.Load().totals.tentative }
+func (r *Reader) GetTentativeCount() int64 { return r.store.index.GetOverview().Totals.Tentative }
 
 // contentReader streams the verified content of one record.
 type contentReader struct {
@@ -154,7 +145,7 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 // Directory of options.
 func Walk(ctx context.Context, options Options, prefix string, visit func(*record.Record, io.Reader) error) error {
 	return ReadDirectory(options, func(r *Reader) error {
-		return r.store.index.scanEntries(prefix, func(e *schema.Entry) error {
+		return r.store.index.ScanEntries(prefix, func(e *schema.Entry) error {
 			if err := ctx.Err(); err != nil || !e.IsLive() {
 				return err
 			}

@@ -10,8 +10,6 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -35,7 +33,7 @@ func (s *Store) restorePromises() error {
 	mark := m.Mark
 	if mark == 0 {
 		// Format 1 has no mark, and any stored version may be that of a failed write.
-		highest, err := s.index.findHighestVersion()
+		highest, err := s.index.FindHighestVersion()
 		if err != nil {
 			return err
 		}
@@ -53,16 +51,6 @@ func (s *Store) restorePromises() error {
 func (s *Store) raisePromises(mark uint64) {
 	s.clock.Observe(mark)
 	s.promises.RaiseAll(mark)
-}
-
-func (r indexReader) findHighestVersion() (highest record.Version, err error) {
-	err = r.iterate([]byte{versionSpace}, []byte{versionSpace + 1}, func(iterator *pebble.Iterator) error {
-		if iterator.Last() {
-			highest = parseVersion(iterator.Key()[1:])
-		}
-		return nil
-	})
-	return highest, err
 }
 
 // ObserveClock implements replica.LocalProposer.
@@ -188,7 +176,7 @@ func (s *Store) SetTentative(ctx context.Context, writes []record.KeyVersion, is
 		return err
 	}
 	defer s.releaseReference()
-	p, err := s.prefetchEntries(record.GetKeys(writes))
+	p, err := s.index.PrefetchEntries(record.GetKeys(writes))
 	if err != nil {
 		return err
 	}
@@ -209,12 +197,4 @@ func (t *transaction) setTentative(current *schema.Entry, isTentative bool) {
 		next.Tentative = isTentative
 		t.put(current, next)
 	}
-}
-
-// listTentative is listVersions for the tentative records.
-func (v snapshot) listTentative(versions record.VersionRange, limit int) ([]record.KeyVersion, record.Version, error) {
-	if v.totals.tentative == 0 {
-		return nil, versions.End, nil
-	}
-	return v.listVersions(tentativeSpace, versions, limit)
 }

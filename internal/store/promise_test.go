@@ -7,6 +7,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/keyindex"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -63,7 +64,7 @@ func TestTentativeRecordIsDurableAndMatchesNoDigest(t *testing.T) {
 		item := makeObject("o", 10, 1000)
 		h.propose(replica.ModePrepare, 20)
 		require.Equal(t, replica.Denied, h.requestVote(item))
-		voteDigest := toSlotDigest(record.HashRecord(item.Key, item.Version).Low)
+		voteDigest := record.HashRecord(item.Key, item.Version).Low | 1
 		requireTentative := func(expected bool) {
 			t.Helper()
 			synctest.Wait()
@@ -121,7 +122,7 @@ func TestReproposalSharesTheBodyThroughCompaction(t *testing.T) {
 func TestConfirmKeepsTheLineageOfTombstones(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		request, lineage := &replica.ConfirmRequest{}, record.Lineage{Root: makeVersion(1)}
-		for index := range uint64(2 * minBatchLookups) {
+		for index := range uint64(2 * keyindex.MinBatchLookups) {
 			tombstone := makeTombstone(fmt.Sprint("o", index), 10+index)
 			tombstone.Lineage = lineage.WithApplied(tombstone.Version)
 			h.apply(tombstone)

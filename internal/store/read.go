@@ -10,12 +10,11 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
 const (
-	// maxPageEntries bounds the entries of any reply.
-	maxPageEntries = 20_000
 	// maxFetchBytes leaves room for one more item in replica.MaxMessageSize.
 	maxFetchBytes = 16 << 20
 )
@@ -26,7 +25,7 @@ func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
 		return err
 	}
 	defer s.releaseReference()
-	return s.lookUp(key, (*schema.Entry)(result))
+	return s.index.LookUp(key, (*schema.Entry)(result))
 }
 
 // LookupVersion implements replica.LocalReader.
@@ -35,7 +34,7 @@ func (s *Store) LookupVersion(write record.KeyVersion, result *replica.LocalEntr
 		return err
 	}
 	defer s.releaseReference()
-	return s.lookUpVersion(write, (*schema.Entry)(result))
+	return s.index.LookUpVersion(write, (*schema.Entry)(result))
 }
 
 // Query implements replica.Replica.
@@ -86,10 +85,10 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 func (s *Store) findDifferences(request *replica.QueryRequest) (differences []replica.Difference, err error) {
 	var e schema.Entry
 	for index, known := range request.Keys {
-		if index < len(request.SlotDigests) && s.matchesSlot(known.Key, request.SlotDigests[index]) {
+		if index < len(request.SlotDigests) && s.index.MatchesSlot(known.Key, request.SlotDigests[index]) {
 			continue
 		}
-		if err := s.lookUp(known.Key, &e); err != nil {
+		if err := s.index.LookUp(known.Key, &e); err != nil {
 			return nil, err
 		}
 		if e.IsVote() && e.Version == known.Version {
@@ -139,7 +138,7 @@ func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) 
 			return data, cause
 		}
 		current := new(schema.Entry)
-		switch err := s.index.getEntry(e.Key, current); {
+		switch err := s.index.GetEntry(e.Key, current); {
 		case err != nil:
 			return nil, err
 		case current.GetWriteVersion() != e.GetWriteVersion():
@@ -167,7 +166,7 @@ func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, b
 func (s *Store) ReadBody(_ context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
 	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
 		var e schema.Entry
-		if err := s.lookUpVersion(request.KeyVersion, &e); err != nil {
+		if err := s.index.LookUpVersion(request.KeyVersion, &e); err != nil {
 			return err
 		}
 		reply.Data, err = s.readBody(&e, request.Offset, request.Length, new([]byte))
@@ -186,16 +185,16 @@ func limitOrMaximum[T int | int64](limit, maximum T) T {
 // Scan implements replica.Replica.
 func (s *Store) Scan(_ context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
 	return serve(s, &replica.ScanReply{}, func(reply *replica.ScanReply) (err error) {
-		limit := limitOrMaximum(request.Limit, maxPageEntries)
+		limit := limitOrMaximum(request.Limit, keyindex.MaxPageEntries)
 		switch {
 		case request.OnlyTentative:
-			view := s.takeSnapshot()
-			defer view.release()
-			reply.Keys, reply.End, err = view.listTentative(request.Range, limit)
+			view := s.index.TakeSnapshot()
+			defer view.Release()
+			reply.Keys, reply.End, err = view.ListTentative(request.Range, limit)
 		case request.OnlyTombstones:
-			reply.Keys, reply.End, err = s.index.listVersions(tombstoneSpace, request.Range, limit)
+			reply.Keys, reply.End, err = s.index.ListTombstones(request.Range, limit)
 		default:
-			reply.Keys, reply.End, err = s.index.listVersions(versionSpace, request.Range, limit)
+			reply.Keys, reply.End, err = s.index.ListVersions(request.Range, limit)
 		}
 		return err
 	})
@@ -232,21 +231,21 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 // findFetchEntries returns the requested entries, and sets reply.End.
 func (s *Store) findFetchEntries(request *replica.FetchRequest, reply *replica.FetchReply) ([]schema.Entry, error) {
 	if request.Range == nil {
-		return s.index.getEntries(request.Keys[:min(len(request.Keys), maxPageEntries)])
+		return s.index.GetEntries(request.Keys[:min(len(request.Keys), keyindex.MaxPageEntries)])
 	}
-	view := s.takeSnapshot()
-	defer view.release()
-	keys, end, err := view.listVersions(versionSpace, *request.Range, limitOrMaximum(request.Limit, maxPageEntries))
+	view := s.index.TakeSnapshot()
+	defer view.Release()
+	keys, end, err := view.ListVersions(*request.Range, limitOrMaximum(request.Limit, keyindex.MaxPageEntries))
 	if err != nil {
 		return nil, err
 	}
 	reply.End = end
-	return view.getEntries(record.GetKeys(keys))
+	return view.GetEntries(record.GetKeys(keys))
 }
 
 // sortByLocation returns the indexes of entries in the disk order of the bodies.
 func sortByLocation(entries []schema.Entry) []int {
-	return sortIndexes(len(entries), func(a, b int) int {
+	return keyindex.SortIndexes(len(entries), func(a, b int) int {
 		first, second := &entries[a].Location, &entries[b].Location
 		return cmp.Or(cmp.Compare(first.File, second.File), cmp.Compare(first.Offset, second.Offset))
 	})
@@ -264,8 +263,37 @@ func (s *Store) readItem(e *schema.Entry, item *replica.Item) (err error) {
 			e.Damaged = true
 		} else if !errors.Is(err, replica.ErrGone) {
 			return err
-		} else if err := s.index.getEntry(e.Key, e); err != nil {
+		} else if err := s.index.GetEntry(e.Key, e); err != nil {
 			return err
 		}
 	}
+}
+
+// Summarize implements replica.Replica.
+func (s *Store) Summarize(ctx context.Context, request *replica.SummarizeRequest) (*replica.SummarizeReply, error) {
+	return serve(s, &replica.SummarizeReply{}, func(reply *replica.SummarizeReply) (err error) {
+		view := s.index.TakeSnapshot()
+		defer view.Release()
+		reply.Summaries, err = view.Summarize(ctx, request)
+		return err
+	})
+}
+
+// List implements replica.Replica.
+func (s *Store) List(_ context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
+	return serve(s, &replica.ListReply{}, func(reply *replica.ListReply) error {
+		if request.Prefix == "" {
+			return errors.New("list: the prefix is empty")
+		}
+		if guard := request.Guard; guard != nil {
+			var held schema.Entry
+			if err := s.index.GetEntry(guard.Key, &held); err != nil {
+				return err
+			}
+			if held.Version.Less(guard.Version) {
+				return fmt.Errorf("key %q has version %s, below %s: %w", guard.Key, held.Version, guard.Version, replica.ErrGuardFailed)
+			}
+		}
+		return s.index.ReadPage(request, reply)
+	})
 }

@@ -36,14 +36,14 @@ func (r *relocator) commit(ctx context.Context) error {
 	for index := range entries {
 		keys[index] = entries[index].Key
 	}
-	p, err := s.prefetchEntries(keys)
+	p, err := s.index.PrefetchEntries(keys)
 	if err != nil {
 		return err
 	}
 	var damaged []schema.Entry
 	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
 	for index := range entries {
-		if e := &entries[index]; e.HasSameBody(&p.entries[index]) {
+		if e := &entries[index]; e.HasSameBody(&p.Entries[index]) {
 			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
 				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.GetSummary().FileBytes
 			} else if err != nil {

@@ -80,6 +80,6 @@ func (s *Store) ListTombstones(start record.Version, limit int) ([]record.KeyVer
 		return nil, err
 	}
 	defer s.releaseReference()
-	keys, _, err := s.index.listVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, limit)
+	keys, _, err := s.index.ListTombstones(record.VersionRange{Start: start, End: record.MaxVersion}, limit)
 	return keys[:min(len(keys), max(limit, 0))], err
 }

@@ -2,19 +2,43 @@ package store
 
 import (
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
-// openLog runs once the identity is known.
-func (s *Store) openLog() {
+// createLogAndIndex runs once the identity is known.
+func (s *Store) createLogAndIndex() {
+	o := &s.options
 	s.log = commitlog.New(s.directory, s.lifecycle, commitlog.Options{
-		Logger: s.options.Logger, Salt: s.identity.Salt, SegmentBytes: s.options.SegmentBytes, Readers: s.files,
+		Logger: o.Logger, Salt: s.identity.Salt, SegmentBytes: o.SegmentBytes, Readers: s.files,
 	})
+	s.index = keyindex.New(s.directory, s.lifecycle, keyindex.Options{
+		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,
+		RunLength: o.RunLength, SlotCount: o.SlotCount, Member: o.Member, MaxUnflushedLogBytes: maxTailSegments * o.SegmentBytes,
+		Start: s.log.GetStart(), Segments: &s.log.Segments, Bodies: s.bodies,
+	})
+}
+
+// openIndex opens the index, and rebuilds it if that has been requested.
+func (s *Store) openIndex() error {
+	isRebuild, err := s.index.Open()
+	if err != nil {
+		return err
+	}
+	state, err := s.index.ReadMemberState()
+	s.updateVotingState(func(m *votingState) { m.MemberState = state })
+	if err != nil || !isRebuild {
+		return err
+	}
+	if err := s.replayListedSegments(); err != nil {
+		return err
+	}
+	return s.index.FinishRebuild()
 }
 
 // replayLog publishes the frames after the index's position.
 func (s *Store) replayLog() error {
-	last, err := s.log.Replay(s.contents.Load().position, s.replayFrame)
+	last, err := s.log.Replay(s.index.GetOverview().Position, s.replayFrame)
 	if err != nil || last == nil {
 		return err
 	}
@@ -30,27 +54,25 @@ func (s *Store) replayListedSegments() error {
 	}
 	if listing.End.Commit > 0 {
 		// A complete rebuild has no use for the corrupt index, and may need its space.
-		if err := s.fs.RemoveAll(s.directory.GetPath(corruptIndexName)); err != nil {
+		if err := s.index.RemoveCorruptCopy(); err != nil {
 			return err
 		}
 	}
 	if err := listing.Replay(s.replayFrame); err != nil {
 		return err
 	}
-	rebuilt := *s.contents.Load()
-	rebuilt.position = listing.End
-	return s.writeIndex(s.db.NewBatch(), &rebuilt)
+	return s.index.SetPosition(listing.End)
 }
 
 func (s *Store) restoreManifest() (err error) {
-	s.rewrite, err = s.log.RestoreManifest(s.contents.Load().position)
+	s.rewrite, err = s.log.RestoreManifest(s.index.GetOverview().Position)
 	return err
 }
 
 // replayLastFrame discards f if one of its bodies is torn. If the witness proves
 // that f was synced, such a body is damage like any other.
 func (s *Store) replayLastFrame(f *commitlog.Frame) error {
-	if s.options.Witness.Load() == s.contents.Load().position.Advance(f).History {
+	if s.options.Witness.Load() == s.index.GetOverview().Position.Advance(f).History {
 		return s.replayFrame(f)
 	}
 	var buffer []byte
@@ -68,7 +90,7 @@ func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 }
 
 func (s *Store) replayFrame(f *commitlog.Frame) error {
-	previous := s.contents.Load().position
+	previous := s.index.GetOverview().Position
 	position := previous.Advance(f)
 	if position.HasGaps && !previous.HasGaps {
 		s.options.Logger.Error("commits are missing from the log", "after_commit", previous.Commit, "next_commit", f.Commit)
@@ -82,14 +104,14 @@ func (s *Store) replayFrame(f *commitlog.Frame) error {
 	return s.publish(f, position)
 }
 
-// recomputeFootprints makes the changes of f describe what they replace in this
+// recomputeSummaries makes the changes of f describe what they replace in this
 // index.
 func (s *Store) recomputeSummaries(f *commitlog.Frame) error {
 	keys := make([]string, len(f.Changes))
 	for index := range f.Changes {
 		keys[index] = f.Changes[index].Next.Key
 	}
-	entries, err := s.index.getEntries(keys)
+	entries, err := s.index.GetEntries(keys)
 	if err != nil {
 		return err
 	}

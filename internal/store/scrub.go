@@ -34,10 +34,10 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 			return progress, err
 		}
 	}
-	contents := s.contents.Load()
+	contents := s.index.GetOverview()
 	progress = replica.ScrubProgress{
 		StepBytes: step.PassBytes - start.PassBytes, PassBytes: step.PassBytes, PassComplete: step.Version == record.MaxVersion,
-		TotalBytes: max(step.PassBytes, contents.totals.liveBytes+scrubRecordBytes*int64(contents.runs.getSum().Count)),
+		TotalBytes: max(step.PassBytes, contents.Totals.LiveBytes+scrubRecordBytes*int64(contents.GetDigest().Count)),
 	}
 	if progress.PassComplete {
 		step.ScrubPosition = schema.ScrubPosition{}
@@ -86,28 +86,28 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 // the run's digest, and checks the version index against the records.
 func (step *scrubStep) readRun(ctx context.Context) ([]schema.Entry, record.Version, error) {
 	s := step.store
-	view := s.takeSnapshot()
-	defer view.release()
-	current := view.runs.findVersion(step.Version)
-	sum, err := view.sumVersions(current.VersionRange)
-	if err == nil && sum != current.digest {
-		s.options.Logger.Error("correcting a digest", "run_start", current.Start, "stored", current.digest, "actual", sum)
+	view := s.index.TakeSnapshot()
+	defer view.Release()
+	current := view.FindRun(step.Version)
+	sum, err := view.SumVersions(current.VersionRange)
+	if err == nil && sum != current.Digest {
+		s.options.Logger.Error("correcting a digest", "run_start", current.Start, "stored", current.Digest, "actual", sum)
 		s.counters.correctedDigests.Add(1)
-		err = s.runInCommitter(ctx, func() error { return s.recountRun(current.Start) })
+		err = s.runInCommitter(ctx, func() error { return s.index.RecountRun(current.Start) })
 	}
 	if err != nil {
 		return nil, current.End, err
 	}
 	// A small step must not look up the whole run.
 	limit := int(min((step.limit-step.PassBytes)/scrubRecordBytes+1, 256))
-	keys, end, err := view.listVersions(versionSpace, record.VersionRange{Start: step.Version, End: current.End}, limit)
+	keys, end, err := view.ListVersions(record.VersionRange{Start: step.Version, End: current.End}, limit)
 	if err != nil {
 		return nil, end, err
 	}
-	entries, err := view.getEntries(record.GetKeys(keys))
+	entries, err := view.GetEntries(record.GetKeys(keys))
 	for index := range entries {
 		if e := &entries[index]; e.Version != keys[index].Version {
-			return nil, end, s.failCorrupt(fmt.Errorf("key %q has version %s, but the version index has %s", e.Key, e.Version, keys[index].Version))
+			return nil, end, s.index.FailCorrupt(fmt.Errorf("key %q has version %s, but the version index has %s", e.Key, e.Version, keys[index].Version))
 		}
 	}
 	return entries, end, err

@@ -12,7 +12,6 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/schema"
 )
 
 // getSlotDigest returns the digest of the slot of the key "oa".
@@ -28,10 +27,10 @@ func TestSlotDigestDependsOnlyOnTheRecords(t *testing.T) {
 		h.apply(makeObject("oa", 10, 500), makeTombstone("ob", 11))
 		before := h.getSlotDigest()
 		require.NotZero(t, before)
-		require.True(t, h.slots.matches("oabsent", before))
+		require.True(t, h.index.MatchesSlot("oabsent", before))
 
 		h.apply(makeObject("oc", 12, 5))
-		require.False(t, h.slots.matches("oa", before))
+		require.False(t, h.index.MatchesSlot("oa", before))
 		h.apply(makeTombstone("oc", 13))
 		_, err := h.Purge(background, &replica.PurgeRequest{Tombstones: []record.KeyVersion{{Key: "oc", Version: makeVersion(13)}}})
 		require.NoError(t, err)
@@ -73,9 +72,12 @@ func TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack(t *testing.T) {
 		readers.Go(func() {
 			var found, previous replica.LocalEntry
 			for ; found.Version.Time < lastTime && assert.NoError(t, h.Lookup("oa", &found)); previous = found {
-				expected := toSlotDigest(h.slots.getTerm("oa", &schema.Summary{Version: found.Version}))
+				expected := uint64(1)
+				if !found.Version.IsZero() {
+					expected |= record.HashRecord("oa", found.Version).Low
+				}
 				if found.Version.Less(previous.Version) || found.SlotDigest != 0 && found.SlotDigest != expected ||
-					previous.Version != found.Version && h.slots.matches("oa", previous.SlotDigest) {
+					previous.Version != found.Version && h.index.MatchesSlot("oa", previous.SlotDigest) {
 					assert.Fail(t, fmt.Sprintf("lookup returned %v after %v", found, previous))
 					return
 				}

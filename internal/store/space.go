@@ -61,7 +61,7 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 
 // checkSpaceForMarks returns ErrDiskFull unless markCount more suspect marks fit.
 func (t *transaction) checkSpaceForMarks(markCount int) error {
-	damagedCount, size := t.store.contents.Load().totals.damaged, changeBytes*int64(markCount)
+	damagedCount, size := t.store.index.GetOverview().Totals.Damaged, changeBytes*int64(markCount)
 	space, isFew := t.getRemainingSpace(), damagedCount+int64(markCount) <= maxMarksBelowFloor
 	hasSpace := !t.diskFull || space.StaysAboveFloor(size) || isFew && space.StaysAboveMinimum(size)
 	if !hasSpace {

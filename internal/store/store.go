@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/record"
@@ -22,11 +21,12 @@ import (
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/lifecycle"
 )
 
 // ErrReopen marks a stop that Close and Open heal, by rebuilding the index.
-var ErrReopen = errors.New("index is corrupt and must be rebuilt")
+var ErrReopen = keyindex.ErrCorrupt
 
 var errClosed = errors.New("closed")
 
@@ -50,16 +50,18 @@ const openRetryTimeout = 10 * time.Second
 //   - A failed sync is never just repeated. After a transient error the data is
 //     written again, and after any other nothing is written or acknowledged.
 //
+// The log, the index and the body files are packages that never call the store. They share
+// only the data directory and the lifecycle, through which any of them can stop it.
+//
 // A goroutine takes these in the order shown, and never waits for an earlier one:
 //
 //  1. maintenanceSlot.
 //  2. The lock of one blob.
 //  3. The committer, by waiting for a commit. So decide functions take neither of the above.
-//  4. publishMutex.
-//  5. Pebble's own locks. Its callbacks and indexFS run under them.
-//  6. spare.mutex.
-//  7. membershipMutex, which fail takes, or the mutex of one of queue, segments,
-//     files, bodies and blobs. These are leaves.
+//  4. The locks of the index, in the order that keyindex.Index states.
+//  5. The mutex of the data directory's spare files, or that of bodies.
+//  6. votingMutex, or the mutex of one of queue, blobs, files and the log's segment table.
+//  7. The mutex of the lifecycle.
 type Store struct {
 	options   Options
 	lifecycle *lifecycle.State
@@ -69,17 +71,13 @@ type Store struct {
 	fs        vfs.FS
 	identity  identity
 
-	db *pebble.DB
-	// An offline store modifies no file: overlay receives its index writes.
+	// An offline store modifies no file.
 	offline bool
-	overlay *pebble.Batch
-	index   indexReader
-	// publishMutex makes an index change and that of contents one step for
-	// takeSnapshot. Lookups do not take it.
-	publishMutex sync.Mutex
-	contents     atomic.Pointer[contents]
+	// log and index are nil until the identity has been read.
+	log   *commitlog.Log
+	index *keyindex.Index
 
-	// membershipMutex guards updates of membership, history and the witness.
+	// votingMutex guards updates of votingState, history and the witness.
 	votingMutex sync.Mutex
 	votingState atomic.Pointer[votingState]
 	history     uint64
@@ -90,10 +88,8 @@ type Store struct {
 	markDue     chan struct{}
 	activeGroup atomic.Pointer[commitGroupState]
 
-	slots     slotTable
 	queue     commitQueue
 	committer committer
-	log       *commitlog.Log
 	files     *filecache.Cache
 	blobs     blobTable
 	bodies    *bodies.Set
@@ -102,7 +98,6 @@ type Store struct {
 	// checkedMountCount is the result of GetMountCount that checkBlobs has acted on.
 	checkedMountCount int
 
-	listingDeletions, backgroundDeletions deletionRanges
 	// maintenanceSlot admits one compaction or file check at a time.
 	// It guards rewrite, the manifest and the retirement of segments.
 	maintenanceSlot chan struct{}
@@ -117,14 +112,12 @@ type Store struct {
 	counters   counters
 	indexBytes atomic.Int64
 
-	// userCount counts the calls that use the index. Close adds closedBias, and
-	// the last call to leave then signals drained.
+	// referenceCount counts the calls that use the index. Close adds closedBias, and
+	// the last call of releaseReference then signals drained.
 	referenceCount atomic.Int64
 	drained        chan struct{}
 	goroutines     sync.WaitGroup
 	closed         atomic.Bool
-	// closing ends the pauses of indexFS, so that the index can be closed.
-	closing chan struct{}
 }
 
 var _ replica.Local = (*Store)(nil)
@@ -133,12 +126,10 @@ const closedBias = -1 << 40
 
 func newStore(options Options, isOffline bool) *Store {
 	s := &Store{options: options.withDefaults(), drained: make(chan struct{}, 1), maintenanceSlot: make(chan struct{}, 1)}
-	s.lifecycle, s.closing = lifecycle.New(s.options.Logger, s.options.Witness), make(chan struct{})
+	s.lifecycle = lifecycle.New(s.options.Logger, s.options.Witness)
 	s.running = s.lifecycle.Context()
 	s.votingState.Store(&votingState{})
-	s.contents.Store(&contents{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.listingDeletions.ready, s.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.blobs.entries = map[record.BlobID]*blobState{}
 	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
 	s.committer.pending = map[string]int{}
@@ -192,7 +183,7 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
-	s.startSlotBuild()
+	s.index.Start()
 	s.goroutines.Go(s.runCommitter)
 	if err := s.restoreVotingState(); err != nil {
 		return err
@@ -208,8 +199,6 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runFileChecks)
 	s.goroutines.Go(s.runBodyDiskChecks)
 	s.goroutines.Go(s.runBodyReclaims)
-	s.goroutines.Go(func() { s.runIndexCompactions(&s.listingDeletions, maxListingPause) })
-	s.goroutines.Go(func() { s.runIndexCompactions(&s.backgroundDeletions, maxBackgroundPause) })
 	return s.Err()
 }
 
@@ -231,18 +220,7 @@ func (s *Store) Close() error {
 	s.files.EvictAll()
 	var err error
 	if s.log != nil {
-		err = s.log.Close()
-	}
-	// Pebble retries in a busy loop from here on, so nothing may block before its Close.
-	close(s.closing)
-	if s.overlay != nil {
-		err = errors.Join(err, s.overlay.Close())
-	}
-	if s.db != nil {
-		// Closing a stopped index reports its refused writes, which lose nothing.
-		if closeError := s.db.Close(); closeError != nil {
-			s.options.Logger.Debug("index closed with an error", "error", closeError)
-		}
+		err = errors.Join(s.log.Close(), s.index.Close())
 	}
 	return errors.Join(err, s.directory.Close())
 }
@@ -253,7 +231,7 @@ func (s *Store) Stopped() <-chan struct{} { return s.running.Done() }
 // Err returns why the store stopped, which wraps replica.ErrFailed, or nil.
 func (s *Store) Err() error { return s.lifecycle.Err() }
 
-// enter keeps the index open until leave, unless it returns an error.
+// acquireReference keeps the index open until releaseReference, unless it returns an error.
 func (s *Store) acquireReference() error {
 	for {
 		count := s.referenceCount.Load()

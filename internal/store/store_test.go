@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -22,6 +21,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 )
 
 func TestOpenRefusesForeignOrLockedDirectory(t *testing.T) {
@@ -241,7 +241,7 @@ func TestFullDiskRefusesContentButFreesSpace(t *testing.T) {
 func TestListingSkipsNoDeletionMarkersSoonAfterMassPurge(t *testing.T) {
 	runStoreTest(t, Options{MemTableBytes: 16 << 20, SegmentBytes: 64 << 20, RunLength: 1000}, func(t *testing.T, h *harness) {
 		var tombstones []replica.Item
-		for index := range uint64(maxPageEntries + 1) {
+		for index := range uint64(keyindex.MaxPageEntries + 1) {
 			tombstones = append(tombstones, makeTombstone(fmt.Sprintf("o%06d", index), index+1))
 		}
 		h.apply(append(tombstones, makeObject("oz", 1<<20, 10))...)
@@ -249,7 +249,7 @@ func TestListingSkipsNoDeletionMarkersSoonAfterMassPurge(t *testing.T) {
 		page, err := h.List(background, request)
 		require.NoError(t, err)
 		require.True(t, page.Truncated)
-		require.Len(t, page.Entries, maxPageEntries)
+		require.Len(t, page.Entries, keyindex.MaxPageEntries)
 		h.purge(tombstones...)
 		page, err = h.List(background, request)
 		require.NoError(t, err)
@@ -261,24 +261,24 @@ func TestListingSkipsNoDeletionMarkersSoonAfterMassPurge(t *testing.T) {
 
 // requireNoSkippedMarkers checks that no deletion marker precedes the first record.
 func (h *harness) requireNoSkippedMarkers() {
-	require.NoError(h.t, h.index.iterate([]byte{recordSpace}, []byte{recordSpace + 1}, func(iterator *pebble.Iterator) error {
-		require.True(h.t, iterator.First())
-		require.Zero(h.t, iterator.Stats().ForwardStepCount[pebble.InternalIterCall])
-		return nil
-	}))
+	skippedCount := h.index.GetMetrics().SkippedKeys
+	page, err := h.List(background, &replica.ListRequest{Prefix: "o", Limit: 1})
+	require.NoError(h.t, err)
+	require.Len(h.t, page.Entries, 1)
+	require.Equal(h.t, skippedCount, h.index.GetMetrics().SkippedKeys)
 }
 
 func TestListingDoesNotWaitForThePauseAfterASlowCompaction(t *testing.T) {
 	runStoreTest(t, Options{MemTableBytes: 16 << 20, SegmentBytes: 64 << 20, RunLength: 1000, CompactionInterval: time.Hour}, func(t *testing.T, h *harness) {
 		tombstones := []replica.Item{makeObject("oz", 1<<20, 10)}
-		for index := range uint64(4 * minSkippedKeys) {
+		for index := range uint64(4 * keyindex.MinSkippedKeys) {
 			tombstones = append(tombstones, makeTombstone(fmt.Sprintf("o%06d", index), index+1))
 		}
 		h.apply(tombstones...)
 		h.purge(tombstones[:len(tombstones)/2]...)
 		var delayed atomic.Bool
 		h.inject(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && isTable(operation.Path) && !delayed.Swap(true) {
+			if operation.Kind == errorfs.OpCreate && keyindex.IsTable(operation.Path) && !delayed.Swap(true) {
 				time.Sleep(20 * time.Second)
 			}
 			return nil
@@ -346,7 +346,7 @@ func TestTombstoneBatchesSeeOverwritesAndMarks(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		var tombstones []replica.Item
 		var writes []record.KeyVersion
-		for index := range uint64(4 * minBatchLookups) {
+		for index := range uint64(4 * keyindex.MinBatchLookups) {
 			tombstones = append(tombstones, makeTombstone(fmt.Sprintf("o%02d", index), 100-index))
 			writes = append(writes, tombstones[index].KeyVersion())
 		}

@@ -9,6 +9,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
@@ -65,16 +66,16 @@ func (c *committer) getChangeSlots(key string) (first, second *uint64) {
 
 // get returns the current state of a prefetched key. It repeats the lookup only
 // if a key with the same hash has changed since.
-func (t *transaction) get(p prefetch, index int) *schema.Entry {
-	c, e := &t.store.committer, &p.entries[index]
-	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.commit {
-		t.store.updateLoss(e)
+func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
+	c, e := &t.store.committer, &p.Entries[index]
+	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.Commit {
+		t.store.index.UpdateLoss(e)
 		return e
 	}
 	if changeIndex, ok := c.pending[e.Key]; ok {
 		*e = t.Changes[changeIndex].Next
 	} else {
-		t.err = cmp.Or(t.err, t.store.index.getEntry(e.Key, e))
+		t.err = cmp.Or(t.err, t.store.index.GetEntry(e.Key, e))
 	}
 	return e
 }
@@ -103,7 +104,7 @@ func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begi
 		return err
 	}
 	defer s.releaseReference()
-	p, err := s.prefetchWrites(writes)
+	p, err := s.index.PrefetchWrites(writes)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
+	"plenum/internal/store/keyindex"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -163,12 +164,12 @@ func TestLookupDoesNotWaitForDescriptors(t *testing.T) {
 		// The flush creates a table, which its first reader has to open.
 		h.apply(makeObject("okey", 2, 100))
 		h.inject(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpOpen && isTable(operation.Path) {
+			if operation.Kind == errorfs.OpOpen && keyindex.IsTable(operation.Path) {
 				return syscall.EMFILE
 			}
 			return nil
 		})
-		require.NoError(t, h.db.Flush())
+		require.NoError(t, h.Flush(background))
 
 		start := time.Now()
 		require.ErrorIs(t, h.Lookup(item.Key, &replica.LocalEntry{}), syscall.EMFILE)

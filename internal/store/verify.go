@@ -1,17 +1,13 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"plenum/internal/record"
-	"plenum/internal/store/bodies"
 	"plenum/internal/store/schema"
 )
 
@@ -56,7 +52,7 @@ func Verify(ctx context.Context, options Options) (report VerifyReport, err erro
 		if report.DirectoryReport, err = r.CheckDirectory(); err != nil {
 			return err
 		}
-		return r.store.verify(ctx, &report)
+		return r.store.index.Verify(ctx, func(e *schema.Entry) { r.verifyEntry(e, &report) }, report.addProblem)
 	})
 	if errors.Is(err, ErrReopen) {
 		report.addProblem("%v", err)
@@ -68,7 +64,7 @@ func Verify(ctx context.Context, options Options) (report VerifyReport, err erro
 // CheckDirectory compares the index with the log. It reads no content.
 func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 	s := r.store
-	end, member := s.contents.Load().position, s.votingState.Load()
+	end, member := s.index.GetOverview().Position, s.votingState.Load()
 	report.Stale, report.Incomplete = member.stale || end.HasGaps, member.HasLostData(s.options.Member)
 	if end.HasGaps {
 		report.addProblem("commits are missing from the log")
@@ -100,110 +96,22 @@ func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 	return report, err
 }
 
-// derivedSums has an order-independent hash of each derived key space.
-type derivedSums map[byte]record.Digest
-
-func (d derivedSums) add(indexKey []byte) {
-	d[indexKey[0]] = d[indexKey[0]].Add(hashRecord(indexKey[1:], record.Version{}))
-}
-
-func (d derivedSums) addEntry(e *schema.Entry) {
+// verifyEntry counts e and reads its content.
+func (r *Reader) verifyEntry(e *schema.Entry, report *VerifyReport) {
 	if !e.Version.IsZero() {
-		d.add(appendVersionKey(nil, versionSpace, e.Version, e.Key))
+		report.Digest = report.Digest.Add(record.HashRecord(e.Key, e.Version))
+		report.RecordCount++
 	}
 	if e.Tombstone {
-		d.add(appendVersionKey(nil, tombstoneSpace, e.Version, e.Key))
+		report.TombstoneCount++
+	} else if e.IsLive() && e.Key[0] == record.ObjectKeySpace {
+		report.ObjectCount++
 	}
-	if e.Tentative {
-		d.add(appendVersionKey(nil, tentativeSpace, e.Version, e.Key))
-	}
-	if e.GetSummary().IsUncountable {
-		d.add(appendRecordKey(nil, damageSpace, e.Key))
-	}
-	if bodies.IsFileID(e.Location.File) {
-		d.add(appendExtentKey(nil, e.Location.File, e.Location.Offset, e.Key))
-	}
-	seen := map[record.BlobID]bool{}
-	for _, blob := range e.Blobs {
-		if !seen[blob.ID] {
-			seen[blob.ID] = true
-			d.add(appendBlobKey(nil, blob.ID, e.Key))
-		}
-	}
-}
-
-func (s *Store) verify(ctx context.Context, report *VerifyReport) error {
-	stored := s.contents.Load()
-	var counted totals
-	var buffer []byte
-	sums, liveBytes, usages := derivedSums{}, map[uint64]int64{}, s.bodies.ListUsage()
-	err := s.index.scanEntries("", func(e *schema.Entry) error {
-		f := e.GetSummary()
-		counted.add(e.Key, &f, 1)
-		liveBytes[f.File] += f.FileBytes
-		if bodies.IsFileID(f.File) {
-			usage := usages[bodies.FileID(f.File)]
-			addBodyUsage(&usage, &f, -1)
-			usages[bodies.FileID(f.File)] = usage
-		}
-		sums.addEntry(e)
-		if !e.Version.IsZero() {
-			report.Digest = report.Digest.Add(record.HashRecord(e.Key, e.Version))
-		}
-		size, err := io.Copy(io.Discard, s.newContentReader(e, &buffer))
-		if report.VerifiedBytes += size; err != nil {
-			report.addProblem("%v", err)
-		} else if !e.IsCountable() {
-			report.addProblem("key %q awaits the repair of version %s", e.Key, e.GetHighestVersion())
-		}
-		return ctx.Err()
-	})
+	size, err := io.Copy(io.Discard, r.store.newContentReader(e, &r.buffer))
+	report.VerifiedBytes += size
 	if err != nil {
-		return err
+		report.addProblem("%v", err)
+	} else if !e.IsCountable() {
+		report.addProblem("key %q awaits the repair of version %s", e.Key, e.GetHighestVersion())
 	}
-	report.RecordCount, report.ObjectCount, report.TombstoneCount = report.Digest.Count, uint64(counted.objects), uint64(counted.tombstones)
-	if counted != stored.totals {
-		report.addProblem("the stored totals are %+v, but the records have %+v", stored.totals, counted)
-	}
-	for _, g := range s.log.Segments.List() {
-		if g.LiveBytes != liveBytes[g.Number] {
-			report.addProblem("segment %d has %d live bytes, but the records have %d", g.Number, g.LiveBytes, liveBytes[g.Number])
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(usages)) {
-		if excess := usages[id]; excess.LiveBytes != 0 || excess.CountableCount != 0 {
-			report.addProblem("the stored usage of %s differs from that of the records by %d bytes and %d records",
-				id, excess.LiveBytes, excess.CountableCount)
-		}
-	}
-	return s.verifyDerivedKeys(ctx, report, sums)
-}
-
-func (s *Store) verifyDerivedKeys(ctx context.Context, report *VerifyReport, expected derivedSums) error {
-	actual := derivedSums{}
-	for _, space := range []byte{blobSpace, damageSpace, extentSpace, tentativeSpace, tombstoneSpace, versionSpace} {
-		err := s.index.scanSpace(space, func(key, _ []byte) error {
-			actual.add(bytes.Join([][]byte{{space}, key}, nil))
-			return ctx.Err()
-		})
-		if err != nil {
-			return err
-		}
-		if actual[space] != expected[space] {
-			report.addProblem("index key space %q has digest %s, but the records imply %s", space, actual[space], expected[space])
-		}
-	}
-	runs := s.contents.Load().runs
-	for version := (record.Version{}); version != record.MaxVersion; {
-		current := runs.findVersion(version)
-		sum, err := s.index.sumVersions(current.VersionRange)
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		if sum != current.digest {
-			report.addProblem("the run at version %s has digest %s, but its records have %s", current.Start, current.digest, sum)
-		}
-		version = current.End
-	}
-	return nil
 }

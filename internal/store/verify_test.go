@@ -15,6 +15,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/keyindex"
 )
 
 // copyFile copies one file of a data directory, unless it is missing.
@@ -48,7 +49,7 @@ func combineDisks(t *testing.T, index, segments, blobs *vfs.MemFS) *vfs.MemFS {
 	copyFile(t, segments, combined, "/data/"+identityName)
 	// Without it, a start rewrites the log in the background, and the segment numbers vary.
 	copyFile(t, segments, combined, "/data/"+commitlog.ManifestName)
-	for directory, source := range map[string]*vfs.MemFS{indexName: index, commitlog.DirectoryName: segments, blobsName: blobs} {
+	for directory, source := range map[string]*vfs.MemFS{keyindex.DirectoryName: index, commitlog.DirectoryName: segments, blobsName: blobs} {
 		_, err := vfs.Clone(source, combined, "/data/"+directory, "/data/"+directory)
 		require.NoError(t, err)
 	}

@@ -175,20 +175,20 @@ func (s *Set) punchHoles(c *Candidate, path string) error {
 	return file.Sync()
 }
 
-// FinishReclaim ends the work on a candidate. If that changes the file's usage, it returns
-// the new one, which the caller should store.
-func (s *Set) FinishReclaim(c *Candidate) (usage Usage, isChanged bool) {
+// FinishReclaim ends the work on a candidate. It reports whether that changes the file's
+// usage, which the caller should store.
+func (s *Set) FinishReclaim(c *Candidate) (isChanged bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	f := c.file
 	if !c.isDone || s.files[f.id] != f {
-		return usage, false
+		return false
 	}
 	f.reclaimedBytes, f.isInherited = max(f.reclaimedBytes, c.freedBytes), f.isInherited && !c.isInherited
 	if f.generation != c.generation || c.limit < c.dirtyRange.End {
-		return usage, false
+		return false
 	}
 	delete(s.dirty, f.id)
 	f.usage.IsReclaimed = c.isClosed()
-	return f.usage, f.usage.IsReclaimed && f.usage.LiveBytes > 0
+	return f.usage.IsReclaimed && f.usage.LiveBytes > 0
 }

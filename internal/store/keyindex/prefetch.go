@@ -1,4 +1,4 @@
-package store
+package keyindex
 
 import (
 	"bytes"
@@ -9,43 +9,44 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// minBatchLookups is the key count from which a prefetch shares an iterator.
-const minBatchLookups = 8
+// MinBatchLookups is the key count from which a prefetch shares an iterator.
+const MinBatchLookups = 8
 
-// prefetch has entries that a caller looked up at or after a commit.
-type prefetch struct {
-	entries []schema.Entry
-	commit  uint64
+// Prefetch has entries that a caller looked up at or after a commit.
+type Prefetch struct {
+	Entries []schema.Entry
+	Commit  uint64
 }
 
-func (s *Store) prefetchEntries(keys []string) (p prefetch, err error) {
-	p.commit = s.contents.Load().position.Commit
-	if len(keys) >= minBatchLookups {
-		p.entries, err = s.index.getEntries(keys)
+// PrefetchEntries looks keys up outside the committer.
+func (x *Index) PrefetchEntries(keys []string) (p Prefetch, err error) {
+	p.Commit = x.overview.Load().Position.Commit
+	if len(keys) >= MinBatchLookups {
+		p.Entries, err = x.GetEntries(keys)
 		return p, err
 	}
 	// Every PUT names its bucket, which the cache has.
-	p.entries = make([]schema.Entry, len(keys))
+	p.Entries = make([]schema.Entry, len(keys))
 	for index := 0; index < len(keys) && err == nil; index++ {
-		err = s.lookUp(keys[index], &p.entries[index])
+		err = x.LookUp(keys[index], &p.Entries[index])
 	}
 	return p, err
 }
 
-// prefetchWrites is prefetchEntries for a decision about certain versions. A key
-// that holds exactly that version as a tombstone is read from tombstoneSpace, where
+// PrefetchWrites is PrefetchEntries for a decision about certain versions. A key
+// PrefetchWrites holds exactly that version as a tombstone is read from tombstoneSpace, where
 // a batch is contiguous (journal/deletes.md). Its entry then lacks Confirmed, so the
 // decision must not store it again without that flag.
-func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
-	current := s.contents.Load()
+func (x *Index) PrefetchWrites(writes []record.KeyVersion) (Prefetch, error) {
+	current := x.overview.Load()
 	// tombstoneSpace does not show suspect marks and tentative flags.
-	totals := &current.totals
-	if len(writes) < minBatchLookups || totals.tombstones == 0 || totals.damaged > 0 || totals.tentative > 0 {
-		return s.prefetchEntries(record.GetKeys(writes))
+	totals := &current.Totals
+	if len(writes) < MinBatchLookups || totals.Tombstones == 0 || totals.Damaged > 0 || totals.Tentative > 0 {
+		return x.PrefetchEntries(record.GetKeys(writes))
 	}
-	held, err := s.index.findTombstones(writes)
+	held, err := x.findTombstones(writes)
 	if err != nil {
-		return prefetch{}, err
+		return Prefetch{}, err
 	}
 	var otherKeys []string
 	for index := range writes {
@@ -53,16 +54,16 @@ func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
 			otherKeys = append(otherKeys, writes[index].Key)
 		}
 	}
-	others, err := s.prefetchEntries(otherKeys)
+	others, err := x.PrefetchEntries(otherKeys)
 	if err != nil {
-		return prefetch{}, err
+		return Prefetch{}, err
 	}
-	p := prefetch{entries: make([]schema.Entry, len(writes)), commit: current.position.Commit}
+	p := Prefetch{Entries: make([]schema.Entry, len(writes)), Commit: current.Position.Commit}
 	for index, write := range writes {
 		if held[index] {
-			p.entries[index].Record = record.Record{Key: write.Key, Version: write.Version, Tombstone: true}
+			p.Entries[index].Record = record.Record{Key: write.Key, Version: write.Version, Tombstone: true}
 		} else {
-			p.entries[index], others.entries = others.entries[0], others.entries[1:]
+			p.Entries[index], others.Entries = others.Entries[0], others.Entries[1:]
 		}
 	}
 	return p, nil
@@ -70,9 +71,9 @@ func (s *Store) prefetchWrites(writes []record.KeyVersion) (prefetch, error) {
 
 // findTombstones reports for each of writes whether it is a current tombstone
 // without a lineage.
-func (r indexReader) findTombstones(writes []record.KeyVersion) ([]bool, error) {
+func (r Reader) findTombstones(writes []record.KeyVersion) ([]bool, error) {
 	held := make([]bool, len(writes))
-	order := sortIndexes(len(writes), func(a, b int) int { return writes[a].Version.Compare(writes[b].Version) })
+	order := SortIndexes(len(writes), func(a, b int) int { return writes[a].Version.Compare(writes[b].Version) })
 	lower := appendVersionKey(nil, tombstoneSpace, writes[order[0]].Version, "")
 	upper := appendVersionKey(nil, tombstoneSpace, writes[order[len(order)-1]].Version.Next(), "")
 	return held, r.iterate(lower, upper, func(iterator *pebble.Iterator) error {

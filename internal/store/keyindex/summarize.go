@@ -1,4 +1,4 @@
-package store
+package keyindex
 
 import (
 	"cmp"
@@ -18,42 +18,38 @@ type boundary struct {
 	below   record.Digest
 }
 
-// Summarize implements replica.Replica.
-func (s *Store) Summarize(ctx context.Context, request *replica.SummarizeRequest) (*replica.SummarizeReply, error) {
-	return serve(s, &replica.SummarizeReply{}, func(reply *replica.SummarizeReply) error {
-		view := s.takeSnapshot()
-		defer view.release()
-		var end boundary
-		for index, versions := range request.Ranges {
-			if versions.Start.Less(end.version) || versions.End.Less(versions.Start) {
-				return fmt.Errorf("summarize: range %d, [%s, %s), is not ascending", index, versions.Start, versions.End)
-			}
-			start, err := view.advanceToVersion(end, versions.Start)
-			if err != nil {
-				return err
-			}
-			if end, err = view.advanceToVersion(start, versions.End); err != nil {
-				return err
-			}
-			split := min(request.Split, max(2, maxSummaries/len(request.Ranges)))
-			if reply.Summaries, err = view.appendSummaries(reply.Summaries, start, end, split); cmp.Or(err, ctx.Err()) != nil {
-				return cmp.Or(err, ctx.Err())
-			}
+// Summarize returns the digests that request asks for.
+func (v Snapshot) Summarize(ctx context.Context, request *replica.SummarizeRequest) (summaries []replica.Summary, _ error) {
+	var end boundary
+	for index, versions := range request.Ranges {
+		if versions.Start.Less(end.version) || versions.End.Less(versions.Start) {
+			return nil, fmt.Errorf("summarize: range %d, [%s, %s), is not ascending", index, versions.Start, versions.End)
 		}
-		for index := range reply.Summaries {
-			summary := &reply.Summaries[index]
-			keys, _, err := view.listTentative(summary.Range, 1)
-			if err != nil {
-				return err
-			}
-			summary.HasTentative = len(keys) > 0
+		start, err := v.advanceToVersion(end, versions.Start)
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
+		if end, err = v.advanceToVersion(start, versions.End); err != nil {
+			return nil, err
+		}
+		split := min(request.Split, max(2, maxSummaries/len(request.Ranges)))
+		if summaries, err = v.appendSummaries(summaries, start, end, split); cmp.Or(err, ctx.Err()) != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		}
+	}
+	for index := range summaries {
+		summary := &summaries[index]
+		keys, _, err := v.ListTentative(summary.Range, 1)
+		if err != nil {
+			return nil, err
+		}
+		summary.HasTentative = len(keys) > 0
+	}
+	return summaries, nil
 }
 
 // skipTo returns the later of from and the start of r.
-func (from boundary) skipTo(r run) boundary {
+func (from boundary) skipTo(r Run) boundary {
 	if from.version.Less(r.Start) {
 		return boundary{version: r.Start, below: r.below}
 	}
@@ -61,18 +57,18 @@ func (from boundary) skipTo(r run) boundary {
 }
 
 // advanceToVersion returns the boundary at version. It scans at most one run.
-func (v snapshot) advanceToVersion(from boundary, version record.Version) (boundary, error) {
+func (v Snapshot) advanceToVersion(from boundary, version record.Version) (boundary, error) {
 	if version == record.MaxVersion {
 		return boundary{version: version, below: v.runs.getSum()}, nil
 	}
 	from = from.skipTo(v.runs.findVersion(version))
-	sum, err := v.sumVersions(record.VersionRange{Start: from.version, End: version})
+	sum, err := v.SumVersions(record.VersionRange{Start: from.version, End: version})
 	return boundary{version: version, below: from.below.Add(sum)}, err
 }
 
 // advanceToRank returns a boundary with about rank records below it, and with
 // more than from. If several records share a version, it may be that of the end.
-func (v snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
+func (v Snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
 	found := from.skipTo(v.runs.findRank(rank))
 	sum, reached := found.below, false
 	err := v.scanVersions(versionSpace, record.VersionRange{Start: found.version, End: record.MaxVersion}, func(version record.Version, key []byte) error {
@@ -80,7 +76,7 @@ func (v snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
 			found = boundary{version: version, below: sum}
 		}
 		if reached = sum.Count >= rank && found.below.Count > from.below.Count; reached {
-			return errStopScan
+			return ErrStopScan
 		}
 		sum = sum.Add(hashRecord(key, version))
 		return nil
@@ -92,7 +88,7 @@ func (v snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
 }
 
 // appendSummaries divides [start, end) into at most split parts.
-func (v snapshot) appendSummaries(summaries []replica.Summary, start, end boundary, split int) ([]replica.Summary, error) {
+func (v Snapshot) appendSummaries(summaries []replica.Summary, start, end boundary, split int) ([]replica.Summary, error) {
 	firstRank, count := start.below.Count, end.below.Count-start.below.Count
 	partCount := min(uint64(max(split, 1)), count)
 	appendPart := func(next boundary) {
@@ -105,7 +101,7 @@ func (v snapshot) appendSummaries(summaries []replica.Summary, start, end bounda
 		rank := firstRank + count*part/partCount
 		// Large parts end where a run starts, which needs no scan.
 		next := start.skipTo(v.runs.findRank(rank))
-		if count/partCount < 4*uint64(v.store.options.RunLength) || next.below.Count == start.below.Count {
+		if count/partCount < 4*uint64(v.index.options.RunLength) || next.below.Count == start.below.Count {
 			var err error
 			if next, err = v.advanceToRank(start, rank); err != nil {
 				return nil, err

@@ -1,4 +1,4 @@
-package store
+package keyindex
 
 import (
 	"unsafe"
@@ -19,10 +19,10 @@ type runTree struct {
 	left, right *runTree
 }
 
-// run is one element of a runTree with its position in the tree.
-type run struct {
+// Run is one element of a runTree with its position in the tree.
+type Run struct {
 	record.VersionRange
-	digest record.Digest
+	Digest record.Digest
 	// below is the digest of all earlier runs.
 	below record.Digest
 }
@@ -98,12 +98,12 @@ func joinRuns(left, right *runTree) *runTree {
 
 // findLast returns the last run that accept accepts, given its start and the
 // record count below it. The accepted runs must be a prefix of all runs.
-func (t *runTree) findLast(accept func(start record.Version, countBelow uint64) bool) run {
-	found := run{VersionRange: record.AllVersions}
+func (t *runTree) findLast(accept func(start record.Version, countBelow uint64) bool) Run {
+	found := Run{VersionRange: record.AllVersions}
 	var passed record.Digest
 	for t != nil {
 		if below := passed.Add(t.left.getSum()); accept(t.start, below.Count) {
-			found.Start, found.digest, found.below = t.start, t.digest, below
+			found.Start, found.Digest, found.below = t.start, t.digest, below
 			passed, t = below.Add(t.digest), t.right
 		} else {
 			found.End, t = t.start, t.left
@@ -113,16 +113,16 @@ func (t *runTree) findLast(accept func(start record.Version, countBelow uint64) 
 }
 
 // findVersion returns the run that contains version.
-func (t *runTree) findVersion(version record.Version) run {
+func (t *runTree) findVersion(version record.Version) Run {
 	return t.findLast(func(start record.Version, _ uint64) bool { return !version.Less(start) })
 }
 
 // findBefore returns the run that precedes the one at start.
-func (t *runTree) findBefore(next record.Version) run {
+func (t *runTree) findBefore(next record.Version) Run {
 	return t.findLast(func(start record.Version, _ uint64) bool { return start.Less(next) })
 }
 
 // findRank returns the run that contains the record with rank records below it.
-func (t *runTree) findRank(rank uint64) run {
+func (t *runTree) findRank(rank uint64) Run {
 	return t.findLast(func(_ record.Version, countBelow uint64) bool { return countBelow <= rank })
 }

@@ -1,18 +1,18 @@
-package store
+package keyindex
 
 import (
 	"sync"
 	"time"
 
-	"plenum/internal/store/lifecycle"
-
 	"github.com/cockroachdb/pebble/v2"
+
+	"plenum/internal/store/lifecycle"
 )
 
 const (
-	// minSkippedKeys is the number of deleted keys in one scan from which the
+	// MinSkippedKeys is the number of deleted keys in one scan from which the
 	// scanned range is compacted.
-	minSkippedKeys = 4096
+	MinSkippedKeys = 4096
 	// maxListingPause bounds the pause between compactions for listings, which
 	// clients wait for, and maxBackgroundPause that for all other scans.
 	maxListingPause    = 5 * time.Second
@@ -27,11 +27,11 @@ type deletionRanges struct {
 	ready  chan struct{}
 }
 
-// scheduleIndexCompaction asks for the removal of the deletion markers in keys.
-func (s *Store) scheduleIndexCompaction(keys pebble.KeyRange) {
-	d := &s.backgroundDeletions
+// scheduleCompaction asks for the removal of the deletion markers in keys.
+func (x *Index) scheduleCompaction(keys pebble.KeyRange) {
+	d := &x.backgroundDeletions
 	if keys.Start[0] == recordSpace {
-		d = &s.listingDeletions
+		d = &x.listingDeletions
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -52,18 +52,18 @@ func (d *deletionRanges) takeAll() (ranges []pebble.KeyRange) {
 	return ranges
 }
 
-// runIndexCompactions compacts the ranges of d. It works at most a quarter of the
+// runCompactions compacts the ranges of d. It works at most a quarter of the
 // time, unless that takes a pause above maxPause.
-func (s *Store) runIndexCompactions(d *deletionRanges, maxPause time.Duration) {
-	for lifecycle.WaitFor(s.running, s.lifecycle, d.ready) == nil {
+func (x *Index) runCompactions(d *deletionRanges, maxPause time.Duration) {
+	for lifecycle.WaitFor(x.lifecycle.Context(), x.lifecycle, d.ready) == nil {
 		started := time.Now()
 		for _, keys := range d.takeAll() {
-			s.counters.indexCompactions.Add(1)
-			s.lifecycle.LogFailure("index compaction", s.counters.jobs.indexCompaction.RunStep(func() error {
-				return s.db.Compact(s.running, keys.Start, keys.End, false)
+			x.compactionCount.Add(1)
+			x.lifecycle.LogFailure("index compaction", x.jobs.compaction.RunStep(func() error {
+				return x.db.Compact(x.lifecycle.Context(), keys.Start, keys.End, false)
 			}))
 		}
 		d.takeAll() // Scans during the compaction reported the same markers.
-		_ = s.lifecycle.Sleep(s.running, min(max(time.Second, 3*time.Since(started)), maxPause))
+		_ = x.lifecycle.Sleep(x.lifecycle.Context(), min(max(time.Second, 3*time.Since(started)), maxPause))
 	}
 }

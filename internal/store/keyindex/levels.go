@@ -1,4 +1,4 @@
-package store
+package keyindex
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 // A lookup may consult one file in each sublevel of level 0 and in each lower level.
 // Two rules bound their sum for every key order (journal/index-read-amplification.md):
 //
-//   - Pebble compacts level 0 from level0FileThreshold files on. Its other trigger, the
+//   - Pebble compacts level 0 from Level0FileThreshold files on. Its other trigger, the
 //     overlap at one key, can stay low while the sublevels grow without limit.
 //   - A flush, which adds at most one sublevel, waits while level 0 is full. A full
 //     level 0 has more sublevels, and so more files, than that threshold. No wait
@@ -20,7 +20,7 @@ const (
 	// maxReadAmplification holds for up to four levels below level 0, which is an
 	// index of about 280 GB with the default MemTableBytes.
 	maxReadAmplification = 9
-	level0FileThreshold  = 4
+	Level0FileThreshold  = 4
 	level0PollInterval   = 20 * time.Millisecond
 	// flushWriteCategory is how Pebble labels the files of a flush.
 	flushWriteCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
@@ -37,15 +37,15 @@ func isLevel0Full(metrics *pebble.Metrics) bool {
 		}
 	}
 	sublevelCount := int(metrics.Levels[0].Sublevels)
-	return sublevelCount > level0FileThreshold && sublevelCount+levelCount >= maxReadAmplification
+	return sublevelCount > Level0FileThreshold && sublevelCount+levelCount >= maxReadAmplification
 }
 
-// waitForIndexCompactions returns when level 0 is not full. It does not wait for
-// compactions that fail or lack space: freeing space takes deletes and a flush.
-func (s *Store) waitForIndexCompactions(ctx context.Context) error {
-	jobs := &s.counters.jobs
+// WaitForCompactions returns when level 0 is not full. It does not wait for
+// WaitForCompactions that fail or lack space: freeing space takes deletes and a flush.
+func (x *Index) WaitForCompactions(ctx context.Context) error {
+	jobs := &x.jobs
 	mustWait := func() bool {
-		return isLevel0Full(s.db.Metrics()) && !s.directory.HasWriteLackedSpace() && !jobs.indexCompaction.HasFailed()
+		return isLevel0Full(x.db.Metrics()) && !x.directory.HasWriteLackedSpace() && !jobs.compaction.HasFailed()
 	}
 	if !mustWait() {
 		return nil
@@ -53,7 +53,7 @@ func (s *Store) waitForIndexCompactions(ctx context.Context) error {
 	jobs.level0WaiterCount.Add(1)
 	defer jobs.level0WaiterCount.Add(-1)
 	for {
-		if err := s.lifecycle.Sleep(ctx, level0PollInterval); err != nil || !mustWait() {
+		if err := x.lifecycle.Sleep(ctx, level0PollInterval); err != nil || !mustWait() {
 			return err
 		}
 	}
@@ -63,12 +63,12 @@ func (s *Store) waitForIndexCompactions(ctx context.Context) error {
 // applies stop at the same moment, which leaves the next memtable to client writes.
 type flushLimitFS struct {
 	vfs.FS
-	store *Store
+	index *Index
 }
 
 func (f flushLimitFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == flushWriteCategory && f.store.Err() == nil {
-		_ = f.store.waitForIndexCompactions(f.store.running) // indexFS handles a stopped store.
+	if category == flushWriteCategory && f.index.lifecycle.Err() == nil {
+		_ = f.index.WaitForCompactions(f.index.lifecycle.Context()) // guardedFS handles a stopped store.
 	}
 	return f.FS.Create(name, category)
 }

@@ -1,14 +1,13 @@
-package store
+package keyindex
 
 import (
 	"encoding/binary"
 
 	"plenum/internal/record"
-	"plenum/internal/store/schema"
 )
 
 // The first byte of an index key. Everything but recordSpace and stateSpace is
-// derived from those two by publish.
+// derived from those two by Publish.
 const (
 	blobSpace      = 'b' // Blob ID, key: the blob's size.
 	damageSpace    = 'd' // Key: the highest version of a damaged or suspect key.
@@ -47,25 +46,4 @@ func appendBlobKey(buffer []byte, id record.BlobID, key string) []byte {
 
 func makeSegmentKey(number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{segmentSpace}, number)
-}
-
-// totals are sums over all entries.
-type totals struct{ objects, tombstones, damaged, tentative, liveBytes int64 }
-
-// add counts a footprint with sign 1, or takes it back with sign -1.
-func (t *totals) add(key string, f *schema.Summary, sign int64) {
-	if f.IsUncountable {
-		t.damaged += sign
-	}
-	if f.Tentative {
-		t.tentative += sign
-	}
-	if f.Tombstone {
-		t.tombstones += sign
-	} else if !f.Version.IsZero() {
-		t.liveBytes += sign * f.Size
-		if key[0] == record.ObjectKeySpace {
-			t.objects += sign
-		}
-	}
 }

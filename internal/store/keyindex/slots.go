@@ -1,4 +1,4 @@
-package store
+package keyindex
 
 import (
 	"context"
@@ -37,6 +37,8 @@ type slotTable struct {
 	flagSeed uint64
 	// built is false until the sums include the records from before Open.
 	built atomic.Bool
+	// changes are those of the current write.
+	changes []slotChange
 }
 
 type stripe struct {
@@ -57,11 +59,8 @@ func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe) {
 	return &t.sums[slot], &t.stripes[slot/slotsPerStripe]
 }
 
-// getTerm returns what the state of a key contributes to its slot.
-func (t *slotTable) getTerm(key string, f *schema.Summary) (term uint64) {
-	if !f.Version.IsZero() {
-		term = record.HashRecord(key, f.Version).Low
-	}
+// getFlagTerm returns what the flags of a key contribute to its slot.
+func (t *slotTable) getFlagTerm(key string, f *schema.Summary) (term uint64) {
 	for _, isSet := range [...]bool{f.IsUncountable, f.Tentative} {
 		if isSet {
 			term += xxh3.HashStringSeed(key, t.flagSeed)
@@ -73,28 +72,33 @@ func (t *slotTable) getTerm(key string, f *schema.Summary) (term uint64) {
 // toSlotDigest keeps zero free to mean "no digest".
 func toSlotDigest(sum uint64) uint64 { return sum | 1 }
 
-// beginChanges must precede the index update that makes changes visible.
-func (t *slotTable) beginChanges(changes []schema.Change) {
-	for index := 0; index < len(changes) && t.sums != nil; index++ {
-		_, stripe := t.locate(xxh3.HashString(changes[index].Next.Key))
-		stripe.sequence.Or(1)
-	}
+// slotChange is what one change does to its slot.
+type slotChange struct {
+	sum        *atomic.Uint64
+	stripe     *stripe
+	difference uint64
 }
 
-// finishChanges must follow that update, and precede any acknowledgment.
-func (t *slotTable) finishChanges(changes []schema.Change) {
+// beginChange must precede the index write that makes a change visible. recordDifference is
+// what that adds to the low word of the digest of all records.
+func (t *slotTable) beginChange(key string, previous, next *schema.Summary, recordDifference uint64) {
 	if t.sums == nil {
 		return
 	}
-	for index := range changes {
-		previous, next := &changes[index].Previous, &changes[index].Next
-		sum, _ := t.locate(xxh3.HashString(next.Key))
-		sum.Add(t.getTerm(next.Key, new(next.GetSummary())) - t.getTerm(next.Key, previous))
+	sum, stripe := t.locate(xxh3.HashString(key))
+	stripe.sequence.Or(1)
+	t.changes = append(t.changes, slotChange{sum, stripe, recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous)})
+}
+
+// finishChanges must follow that write, and precede any acknowledgment.
+func (t *slotTable) finishChanges() {
+	for _, change := range t.changes {
+		change.sum.Add(change.difference)
 	}
-	for index := range changes {
-		_, stripe := t.locate(xxh3.HashString(changes[index].Next.Key))
-		stripe.sequence.Add(stripe.sequence.Load() & 1)
+	for _, change := range t.changes {
+		change.stripe.sequence.Add(change.stripe.sequence.Load() & 1)
 	}
+	t.changes = t.changes[:0]
 }
 
 // matches reports whether the slot of key has a peer's digest.
@@ -106,16 +110,16 @@ func (t *slotTable) matches(key string, slotDigest uint64) bool {
 	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest
 }
 
-// matchesSlot is slots.matches, unless records count as damaged without a term in their slots.
-func (s *Store) matchesSlot(key string, slotDigest uint64) bool {
-	return s.slots.matches(key, slotDigest) && !s.bodies.HasLoss()
+// MatchesSlot is slots.matches, unless records count as damaged without a term in their slots.
+func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
+	return x.slots.matches(key, slotDigest) && !x.options.Bodies.HasLoss()
 }
 
-// lookUp is getEntry through the cache. It sets e.SlotDigest if it can.
-func (s *Store) lookUp(key string, e *schema.Entry) error {
-	t := &s.slots
-	if !t.built.Load() || s.bodies.HasLoss() {
-		return s.index.getEntry(key, e)
+// LookUp is getEntry through the cache. It sets e.SlotDigest if it can.
+func (x *Index) LookUp(key string, e *schema.Entry) error {
+	t := &x.slots
+	if !t.built.Load() || x.options.Bodies.HasLoss() {
+		return x.GetEntry(key, e)
 	}
 	sum, stripe := t.locate(xxh3.HashString(key))
 	sequence := stripe.sequence.Load()
@@ -124,7 +128,7 @@ func (s *Store) lookUp(key string, e *schema.Entry) error {
 		return nil
 	}
 	slotDigest := toSlotDigest(sum.Load())
-	err := s.index.getEntry(key, e)
+	err := x.GetEntry(key, e)
 	if err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence || e.Location.IsLost {
 		return err
 	}
@@ -136,15 +140,15 @@ func (s *Store) lookUp(key string, e *schema.Entry) error {
 	return nil
 }
 
-// lookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
-// key is being overwritten, a majority may still vote for its previous version,
+// LookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
+// LookUpVersion is being overwritten, a majority may still vote for its previous version,
 // whose body remains in its segment.
-func (s *Store) lookUpVersion(write record.KeyVersion, e *schema.Entry) error {
-	if err := s.lookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {
+func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
+	if err := x.LookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {
 		return err
 	}
-	if s.slots.built.Load() {
-		_, stripe := s.slots.locate(xxh3.HashString(write.Key))
+	if x.slots.built.Load() {
+		_, stripe := x.slots.locate(xxh3.HashString(write.Key))
 		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
 			*e = old.Entry
 			return nil
@@ -156,15 +160,15 @@ func (s *Store) lookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 // startSlotBuild runs between the replay and the first commit. Commits add their
 // differences to the sums while the records that precede them are still being
 // added in the background, which works because addition commutes.
-func (s *Store) startSlotBuild() {
-	t, slotCount := &s.slots, s.options.SlotCount
+func (x *Index) startSlotBuild() {
+	t, slotCount := &x.slots, x.options.SlotCount
 	t.sums, t.stripes = make([]atomic.Uint64, slotCount), make([]stripe, (slotCount+slotsPerStripe-1)/slotsPerStripe)
-	t.flagSeed = uint64(s.options.Member) + 1
-	view := s.takeSnapshot()
-	s.goroutines.Go(func() {
-		defer view.release()
-		err := s.directory.RetryTransient(func() error {
-			sums, err := t.computeSums(s.running, view)
+	t.flagSeed = uint64(x.options.Member) + 1
+	view := x.TakeSnapshot()
+	x.goroutines.Go(func() {
+		defer view.Release()
+		err := x.directory.RetryTransient(func() error {
+			sums, err := t.computeSums(x.lifecycle.Context(), view)
 			for slot := 0; slot < len(sums) && err == nil; slot++ {
 				if sums[slot] != 0 {
 					t.sums[slot].Add(sums[slot])
@@ -172,13 +176,13 @@ func (s *Store) startSlotBuild() {
 			}
 			return err
 		})
-		s.lifecycle.LogFailure("building the slot table", err)
+		x.lifecycle.LogFailure("building the slot table", err)
 		t.built.Store(err == nil)
 	})
 }
 
 // computeSums returns the sum of each slot in view.
-func (t *slotTable) computeSums(ctx context.Context, view snapshot) ([]uint64, error) {
+func (t *slotTable) computeSums(ctx context.Context, view Snapshot) ([]uint64, error) {
 	sums := make([]uint64, len(t.sums))
 	addTerm := func(key []byte, term uint64) error {
 		sums[xxh3.Hash(key)%uint64(len(sums))] += term

@@ -1,0 +1,158 @@
+package keyindex
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"plenum/internal/store/filesystem"
+)
+
+func (x *Index) makePebbleOptions() *pebble.Options {
+	memTableBytes := x.options.MemTableBytes
+	options := &pebble.Options{
+		FS: flushLimitFS{FS: &guardedFS{FS: x.directory.FS, index: x}, index: x}, Logger: pebbleLogger{x},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		ReadOnly:           x.directory.IsReadOnly(),
+		DisableWAL:         true,
+		CacheSize:          x.options.CacheBytes,
+		MaxOpenFiles:       x.options.MaxOpenFiles,
+		// The committer flushes before a memtable is full, and applies its own
+		// backpressure: a write stall in Pebble cannot be interrupted.
+		MemTableSize:                uint64(memTableBytes + memTableBytes/4),
+		MemTableStopWritesThreshold: 1 << 16,
+		L0StopWritesThreshold:       math.MaxInt32,
+		L0CompactionFileThreshold:   Level0FileThreshold,
+		L0CompactionThreshold:       2 * Level0FileThreshold, // Pebble halves this one.
+		LBaseMaxBytes:               4 * memTableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
+		EventListener:               x.makeListener(),
+	}
+	options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+x.options.CacheBytes>>26))
+	// Pebble's defaults start a second compaction only at a depth that bulk applies
+	// never reach (journal/scale.md).
+	options.Experimental.L0CompactionConcurrency = 2
+	options.Experimental.CompactionDebtConcurrency = uint64(2 * memTableBytes)
+	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10),
+			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+		}
+		// A filter is read and cached whole, so files stay small.
+		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 16<<20)
+	}
+	return options
+}
+
+// makeListener returns callbacks that, except DataCorruption, may run under Pebble's locks.
+func (x *Index) makeListener() *pebble.EventListener {
+	flush, compaction := &x.jobs.flush, &x.jobs.compaction
+	return &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			_ = x.FailCorrupt(info.Details)
+			x.pauseRetry()
+		},
+		FlushBegin:      func(pebble.FlushInfo) { flush.BeginStep() },
+		FlushEnd:        func(pebble.FlushInfo) { flush.EndStep(nil) }, // Only a stopped store fails a flush.
+		CompactionBegin: func(pebble.CompactionInfo) { compaction.BeginStep() },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			if errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+				info.Err = nil
+			}
+			compaction.EndStep(info.Err)
+		},
+		TableCreated: func(info pebble.TableCreateInfo) {
+			if info.Reason == "compacting" {
+				compaction.RecordProgress()
+			}
+		},
+	}
+}
+
+// pauseRetry delays the failure of a flush or compaction on a stopped store.
+// Pebble starts it again at once, until it is closed.
+func (x *Index) pauseRetry() {
+	select {
+	case <-x.closing:
+	case <-time.After(retryInterval):
+	}
+}
+
+func (x *Index) setAside() error {
+	x.options.Logger.Warn("rebuilding the index from the segments", "corrupt_index", x.directory.GetPath(corruptName))
+	x.lifecycle.SetWitness(0)
+	if err := x.directory.FS.RemoveAll(x.directory.GetPath(corruptName)); err != nil {
+		return err
+	}
+	if err := x.directory.FS.Rename(x.directory.GetPath(DirectoryName), x.directory.GetPath(corruptName)); err != nil {
+		return err
+	}
+	return x.directory.CreateDirectory(x.directory.GetPath(DirectoryName))
+}
+
+// openPebble opens Pebble and reads the derived data that is kept in memory.
+func (x *Index) openPebble() (err error) {
+	if x.db, err = pebble.Open(x.directory.GetPath(DirectoryName), x.makePebbleOptions()); err != nil {
+		// Pebble does not mark all corruption as such, so every error but that of
+		// a system call counts.
+		if errno, ok := errors.AsType[syscall.Errno](err); x.lifecycle.Err() == nil && (!ok || filesystem.IsDamage(errno)) {
+			return x.FailCorrupt(err)
+		}
+		return errors.Join(x.lifecycle.Err(), fmt.Errorf("open index: %w", err))
+	}
+	x.Reader = Reader{index: x, source: x.db}
+	if x.directory.IsReadOnly() {
+		x.overlay = x.db.NewIndexedBatch()
+		x.source = x.overlay
+	}
+	return cmp.Or(x.lifecycle.Err(), x.loadOverview())
+}
+
+// FailCorrupt requests a rebuild and stops the store.
+func (x *Index) FailCorrupt(cause error) error {
+	if x.lifecycle.Err() == nil && !x.directory.IsReadOnly() {
+		if err := x.directory.WriteFile(RebuildName, nil); err != nil {
+			x.options.Logger.Error("cannot request an index rebuild", "error", err)
+		}
+	}
+	return x.lifecycle.Fail(fmt.Errorf("%w: %w", ErrCorrupt, cause))
+}
+
+// handleReadError converts the error of an index read.
+func (x *Index) handleReadError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err), filesystem.IsDamage(err):
+		return x.FailCorrupt(err)
+	default:
+		return fmt.Errorf("read index: %w", err)
+	}
+}
+
+// pebbleLogger keeps Pebble from ending the process.
+type pebbleLogger struct{ index *Index }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	if l.index.lifecycle.Err() == nil {
+		l.index.options.Logger.Error("index error", slog.String("error", fmt.Sprintf(format, arguments...)))
+	}
+}
+
+// Fatalf returns. That is safe because guardedFS discards all later writes.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	_ = l.index.lifecycle.Fail(fmt.Errorf("index: "+format, arguments...))
+}

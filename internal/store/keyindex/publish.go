@@ -1,0 +1,348 @@
+package keyindex
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"plenum/internal/record"
+	"plenum/internal/store/bodies"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
+	"plenum/internal/wire"
+)
+
+// memTableEntryOverhead is what Pebble's skiplist adds to each key.
+const memTableEntryOverhead = 56
+
+// Overview is an immutable summary of the index.
+type Overview struct {
+	Position commitlog.Position
+	Totals   Totals
+	runs     *runTree
+}
+
+// Code covers everything but the runs, which have their own index keys.
+func (n *Overview) Code(c *wire.Codec) {
+	wire.Int(c, &n.Position.Commit)
+	wire.Int(c, &n.Position.Segment)
+	c.Fixed64(&n.Position.History)
+	c.Fixed64(&n.Position.PreviousHistory)
+	hasTentative := n.Totals.Tentative != 0
+	c.Flags(&n.Position.HasGaps, &hasTentative)
+	if hasTentative {
+		wire.Int(c, &n.Totals.Tentative)
+	}
+	for _, value := range [...]*int64{&n.Position.Offset, &n.Totals.Objects, &n.Totals.Tombstones, &n.Totals.Damaged, &n.Totals.LiveBytes} {
+		wire.Int(c, value)
+	}
+}
+
+// GetDigest returns the digest of all records.
+func (n *Overview) GetDigest() record.Digest { return n.runs.getSum() }
+
+// FindRun returns the run that contains version.
+func (n *Overview) FindRun(version record.Version) Run { return n.runs.findVersion(version) }
+
+// GetOverview returns the overview of the last write.
+func (x *Index) GetOverview() *Overview { return x.overview.Load() }
+
+// ReadMemberState returns the state of the last frame that had one.
+func (x *Index) ReadMemberState() (state schema.MemberState, err error) {
+	err = x.get([]byte{stateSpace}, &state)
+	return state, err
+}
+
+// loadOverview reads what is kept in memory.
+func (x *Index) loadOverview() error {
+	loaded := &Overview{Position: x.options.Start}
+	loaded.runs = loaded.runs.put(record.Version{}, record.Digest{})
+	if err := x.get([]byte{positionSpace}, loaded); err != nil {
+		return err
+	}
+	err := x.scanSpace(runSpace, func(key, value []byte) error {
+		var digest record.Digest
+		err := x.decode(value, &digest)
+		loaded.runs = loaded.runs.put(parseVersion(key), digest)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	x.overview.Store(loaded)
+	if err := x.loadBodyUsage(); err != nil {
+		return err
+	}
+	return x.scanSpace(segmentSpace, func(key, value []byte) (err error) {
+		x.options.Segments.Update(binary.BigEndian.Uint64(key), func(g *commitlog.Segment) { err = x.decode(value, g) })
+		return err
+	})
+}
+
+// update builds one atomic index batch and the overview that go with it.
+// Writes to a batch without an index cannot fail.
+type update struct {
+	Overview
+	index      *Index
+	batch      *pebble.Batch
+	key, value []byte
+	// runChanges and segmentChanges are differences, by run start and number.
+	runChanges     map[record.Version]record.Digest
+	segmentChanges map[uint64]int64
+	bodyChanges    map[bodies.FileID]*usageChange
+	// lastRun saves a search when consecutive versions share a run.
+	lastRun record.VersionRange
+}
+
+func (x *Index) beginUpdate() *update {
+	return &update{
+		Overview: *x.overview.Load(), index: x, bodyChanges: map[bodies.FileID]*usageChange{}, batch: x.db.NewBatch(),
+		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{},
+	}
+}
+
+// write sets key to value with sign 1, and deletes it with sign -1.
+func (u *update) write(sign int64, key, value []byte) {
+	if u.key = key[:0]; sign > 0 {
+		_ = u.batch.Set(key, value, nil)
+	} else {
+		_ = u.batch.Delete(key, nil)
+	}
+}
+
+func (u *update) set(key []byte, message wire.Message) {
+	u.value = wire.Append(u.value[:0], message)
+	u.write(1, key, u.value)
+}
+
+// Publish makes a durable frame visible. It is the only function that changes a
+// Publish in the index, for commits and replay alike. It is a write, and Maintain must follow.
+func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
+	x.options.Segments.CountDecisions(f)
+	u := x.beginUpdate()
+	u.Position = position
+	u.segmentChanges[f.Segment] = 0
+	u.writeEntries(f.Changes)
+	for index := range f.Changes {
+		u.writeDerivedData(&f.Changes[index])
+	}
+	for number, difference := range u.segmentChanges {
+		updated := x.options.Segments.Update(number, func(g *commitlog.Segment) {
+			g.LiveBytes += difference
+			if number == f.Segment {
+				g.Size = f.End
+			}
+		})
+		u.set(makeSegmentKey(number), &updated)
+	}
+	u.writeBodyUsage()
+	x.longRuns = u.applyRunChanges(uint64(x.options.RunLength))
+	if f.State != nil {
+		u.set([]byte{stateSpace}, f.State)
+	}
+	x.unflushedLogBytes += f.End - f.Offset
+	if err := x.writeBatch(u.batch, &u.Overview); err != nil {
+		return err
+	}
+	u.reportBodyUsage()
+	x.slots.finishChanges()
+	return nil
+}
+
+// Maintain splits the runs that the last Publish has made too long, and starts a flush if
+// Maintain is due. It is a write, and may wait for the previous flush.
+func (x *Index) Maintain() error {
+	for _, start := range x.longRuns {
+		if err := x.RecountRun(start); err != nil {
+			return err
+		}
+	}
+	isDue := x.unflushedIndexBytes >= x.options.MemTableBytes || x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes
+	if !isDue || x.directory.IsReadOnly() {
+		return nil
+	}
+	// The wait bounds both the memtables and the log tail.
+	if err := x.waitForFlush(); err != nil {
+		return err
+	}
+	_, err := x.StartFlush()
+	return err
+}
+
+// SetPosition replaces the position during a rebuild. It is a write.
+func (x *Index) SetPosition(position commitlog.Position) error {
+	next := *x.overview.Load()
+	next.Position = position
+	return x.writeBatch(x.db.NewBatch(), &next)
+}
+
+// RemoveSegments forgets segments whose files have been deleted. It is a write.
+func (x *Index) RemoveSegments(numbers []uint64) error {
+	u := x.beginUpdate()
+	for _, number := range numbers {
+		x.options.Segments.Remove(number)
+		u.write(-1, makeSegmentKey(number), nil)
+	}
+	return x.writeBatch(u.batch, &u.Overview)
+}
+
+// writeEntries writes in key order, and apart from the version keys, so that
+// each memtable insertion continues the search of the one before.
+func (u *update) writeEntries(changes []schema.Change) {
+	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
+		if e := &changes[index].Next; e.IsEmpty() {
+			u.write(-1, appendRecordKey(u.key, recordSpace, e.Key), nil)
+		} else {
+			u.set(appendRecordKey(u.key, recordSpace, e.Key), e)
+		}
+	}
+}
+
+func (u *update) writeDerivedData(ch *schema.Change) {
+	key, previous, next := ch.Next.Key, &ch.Previous, ch.Next.GetSummary()
+	if next.IsUncountable {
+		u.set(appendRecordKey(u.key, damageSpace, key), new(ch.Next.GetHighestVersion()))
+	} else if previous.IsUncountable {
+		u.write(-1, appendRecordKey(u.key, damageSpace, key), nil)
+	}
+	if previous.Tentative {
+		u.write(-1, appendVersionKey(u.key, tentativeSpace, previous.Version, key), nil)
+	}
+	if next.Tentative {
+		u.write(1, appendVersionKey(u.key, tentativeSpace, next.Version, key), nil)
+	}
+	u.writeExtents(key, previous, &next)
+	u.addUsage(key, previous, -1)
+	u.addUsage(key, &next, 1)
+	var recordDifference uint64
+	if previous.Version != next.Version {
+		var marker []byte
+		if ch.Next.Lineage != nil {
+			marker = lineageMarker
+		}
+		recordDifference = u.addVersion(key, previous, -1, nil).Low + u.addVersion(key, &next, 1, marker).Low
+	}
+	u.index.slots.beginChange(key, previous, &next, recordDifference)
+}
+
+func (u *update) addUsage(key string, f *schema.Summary, sign int64) {
+	u.Totals.add(key, f, sign)
+	if f.File != 0 && !bodies.IsFileID(f.File) {
+		u.segmentChanges[f.File] += sign * f.FileBytes
+	}
+}
+
+// addVersion adds or removes everything that depends only on key and version, and
+// returns what it adds to the digest.
+func (u *update) addVersion(key string, f *schema.Summary, sign int64, tombstoneValue []byte) record.Digest {
+	if f.Version.IsZero() {
+		return record.Digest{}
+	}
+	u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
+	if f.Tombstone {
+		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), tombstoneValue)
+	}
+	for _, blob := range f.Blobs {
+		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))
+	}
+	if f.Version.Less(u.lastRun.Start) || !f.Version.Less(u.lastRun.End) {
+		u.lastRun = u.runs.findVersion(f.Version).VersionRange
+	}
+	hash := record.HashRecord(key, f.Version)
+	if sign < 0 {
+		hash = record.Digest{}.Subtract(hash)
+	}
+	u.runChanges[u.lastRun.Start] = u.runChanges[u.lastRun.Start].Add(hash)
+	return hash
+}
+
+func (u *update) putRun(start record.Version, digest record.Digest) {
+	u.runs = u.runs.put(start, digest)
+	u.set(appendVersionKey(u.key, runSpace, start, ""), &digest)
+}
+
+// applyRunChanges updates the runs, merges short ones into their predecessors,
+// and returns the starts of those that must be split.
+func (u *update) applyRunChanges(runLength uint64) (longRuns []record.Version) {
+	for _, start := range slices.SortedFunc(maps.Keys(u.runChanges), record.Version.Compare) {
+		digest := u.runs.findVersion(start).Digest.Add(u.runChanges[start])
+		if digest.Count <= runLength/4 && !start.IsZero() {
+			if before := u.runs.findBefore(start); digest.Count == 0 || before.Digest.Count+digest.Count <= runLength {
+				u.runs = u.runs.remove(start)
+				u.write(-1, appendVersionKey(u.key, runSpace, start, ""), nil)
+				start, digest = before.Start, before.Digest.Add(digest)
+			}
+		} else if digest.Count > runLength+runLength/2 {
+			longRuns = append(longRuns, start)
+		}
+		u.putRun(start, digest)
+	}
+	return longRuns
+}
+
+// RecountRun replaces the run that contains version with runs of RunLength
+// records, computed from the version index. It is a write.
+func (x *Index) RecountRun(version record.Version) error {
+	return x.directory.RetryTransient(func() error { return x.tryRecountRun(version) })
+}
+
+func (x *Index) tryRecountRun(version record.Version) error {
+	u := x.beginUpdate()
+	old := u.runs.findVersion(version)
+	start, last, digest := old.Start, old.Start, record.Digest{}
+	err := x.scanVersions(versionSpace, old.VersionRange, func(version record.Version, key []byte) error {
+		if digest.Count >= uint64(x.options.RunLength) && version != last {
+			u.putRun(start, digest)
+			start, digest = version, record.Digest{}
+		}
+		last, digest = version, digest.Add(hashRecord(key, version))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	u.putRun(start, digest)
+	return x.writeBatch(u.batch, &u.Overview)
+}
+
+// writeBatch applies and closes batch, and replaces the overview with next.
+func (x *Index) writeBatch(batch *pebble.Batch, next *Overview) (err error) {
+	defer batch.Close()
+	_ = batch.Set([]byte{positionSpace}, wire.Append(make([]byte, 0, 64), next), nil)
+	x.unflushedIndexBytes += int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count())
+	x.publishMutex.Lock()
+	defer x.publishMutex.Unlock()
+	if x.directory.IsReadOnly() {
+		err = x.overlay.Apply(batch, nil)
+	} else {
+		err = x.db.Apply(batch, pebble.NoSync)
+	}
+	if err == nil {
+		x.overview.Store(new(*next))
+	}
+	return err
+}
+
+// Totals are sums over all entries.
+type Totals struct{ Objects, Tombstones, Damaged, Tentative, LiveBytes int64 }
+
+// add counts a summary with sign 1, or takes it back with sign -1.
+func (t *Totals) add(key string, f *schema.Summary, sign int64) {
+	if f.IsUncountable {
+		t.Damaged += sign
+	}
+	if f.Tentative {
+		t.Tentative += sign
+	}
+	if f.Tombstone {
+		t.Tombstones += sign
+	} else if !f.Version.IsZero() {
+		t.LiveBytes += sign * f.Size
+		if key[0] == record.ObjectKeySpace {
+			t.Objects += sign
+		}
+	}
+}

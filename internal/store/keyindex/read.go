@@ -1,0 +1,285 @@
+package keyindex
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"plenum/internal/record"
+	"plenum/internal/store/commitlog"
+	"plenum/internal/store/schema"
+	"plenum/internal/wire"
+)
+
+// ErrStopScan ends a scan early and without an error.
+var ErrStopScan = commitlog.ErrStopScan
+
+// Reader reads the live index or a snapshot of it.
+type Reader struct {
+	index  *Index
+	source pebble.Reader
+}
+
+// Snapshot is the index and its derived data at one instant. It lasts for one
+// call, so it never keeps obsolete index files for long.
+type Snapshot struct {
+	Reader
+	*Overview
+}
+
+// TakeSnapshot returns the index as it is now.
+func (x *Index) TakeSnapshot() Snapshot {
+	x.publishMutex.Lock()
+	defer x.publishMutex.Unlock()
+	return Snapshot{Reader{index: x, source: x.db.NewSnapshot()}, x.overview.Load()}
+}
+
+// Release must follow TakeSnapshot.
+func (v Snapshot) Release() { _ = v.source.Close() }
+
+func (r Reader) decode(data []byte, message wire.Message) error {
+	if err := wire.Decode(data, message); err != nil {
+		return r.index.FailCorrupt(fmt.Errorf("decode %T: %w", message, err))
+	}
+	if e, isEntry := message.(*schema.Entry); isEntry {
+		r.index.UpdateLoss(e)
+	}
+	return nil
+}
+
+// get decodes a copy of the value of indexKey, if there is one.
+func (r Reader) get(indexKey []byte, message wire.Message) error {
+	value, closer, err := r.source.Get(indexKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return r.index.handleReadError(err)
+	}
+	defer closer.Close()
+	return r.decode(bytes.Clone(value), message)
+}
+
+// GetEntry sets *e to the state of key.
+func (r Reader) GetEntry(key string, e *schema.Entry) error {
+	*e = schema.Entry{}
+	e.Key = key
+	return r.get(appendRecordKey(make([]byte, 0, 1+len(key)), recordSpace, key), e)
+}
+
+// GetEntries returns the state of keys. It visits them in key order, and unlike
+// GetEntries single lookup uses the last level's filters, since many may be absent.
+func (r Reader) GetEntries(keys []string) ([]schema.Entry, error) {
+	entries := make([]schema.Entry, len(keys))
+	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, r.index.handleReadError(err)
+	}
+	defer iterator.Close()
+	var indexKey []byte
+	for _, index := range SortIndexes(len(keys), func(a, b int) int { return strings.Compare(keys[a], keys[b]) }) {
+		entries[index].Key = keys[index]
+		indexKey = appendRecordKey(indexKey[:0], recordSpace, keys[index])
+		if iterator.SeekPrefixGE(indexKey) {
+			err = r.decode(bytes.Clone(iterator.Value()), &entries[index])
+		}
+		if err := errors.Join(r.index.handleReadError(iterator.Error()), err); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// iterate runs use on an iterator over [lower, upper), and schedules a
+// compaction if deletion markers made that slow.
+func (r Reader) iterate(lower, upper []byte, use func(*pebble.Iterator) error) error {
+	if bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return r.index.handleReadError(err)
+	}
+	defer iterator.Close()
+	if err := use(iterator); err != nil && !errors.Is(err, ErrStopScan) {
+		return err
+	}
+	steps := iterator.Stats().ForwardStepCount
+	r.index.skippedKeyCount.Add(uint64(max(0, steps[pebble.InternalIterCall]-steps[pebble.InterfaceCall])))
+	if steps[pebble.InternalIterCall] > MinSkippedKeys+4*steps[pebble.InterfaceCall] {
+		if iterator.Valid() {
+			upper = append(bytes.Clone(iterator.Key()), 0)
+		}
+		r.index.scheduleCompaction(pebble.KeyRange{Start: lower, End: upper})
+	}
+	return r.index.handleReadError(iterator.Error())
+}
+
+// scan visits the keys in [lower, upper), without their key space byte. Both
+// slices are valid only during the visit.
+func (r Reader) scan(lower, upper []byte, visit func(key, value []byte) error) error {
+	return r.iterate(lower, upper, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return r.index.handleReadError(err)
+			}
+			if err := visit(iterator.Key()[1:], value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r Reader) scanSpace(space byte, visit func(key, value []byte) error) error {
+	return r.scan([]byte{space}, []byte{space + 1}, visit)
+}
+
+// ScanEntries visits the entries whose keys start with prefix.
+func (r Reader) ScanEntries(prefix string, visit func(*schema.Entry) error) error {
+	lower := appendRecordKey(nil, recordSpace, prefix)
+	return r.scan(lower, getRecordPrefixEnd(prefix), func(key, value []byte) error {
+		e := new(schema.Entry)
+		e.Key = string(key)
+		if err := r.decode(bytes.Clone(value), e); err != nil {
+			return err
+		}
+		return visit(e)
+	})
+}
+
+// scanVersions visits a range of versionSpace or tombstoneSpace.
+func (r Reader) scanVersions(space byte, versions record.VersionRange, visit func(record.Version, []byte) error) error {
+	lower, upper := appendVersionKey(nil, space, versions.Start, ""), appendVersionKey(nil, space, versions.End, "")
+	return r.scan(lower, upper, func(key, _ []byte) error { return visit(parseVersion(key), key[versionSize:]) })
+}
+
+func (r Reader) listVersions(space byte, versions record.VersionRange, limit int) (keys []record.KeyVersion, end record.Version, err error) {
+	end = versions.End
+	err = r.scanVersions(space, versions, func(version record.Version, key []byte) error {
+		if len(keys) >= max(limit, 1) && version != keys[len(keys)-1].Version {
+			end = version
+			return ErrStopScan
+		}
+		keys = append(keys, record.KeyVersion{Key: string(key), Version: version})
+		return nil
+	})
+	return keys, end, err
+}
+
+// SumVersions computes the digest of a range from the version index.
+func (r Reader) SumVersions(versions record.VersionRange) (sum record.Digest, err error) {
+	err = r.scanVersions(versionSpace, versions, func(version record.Version, key []byte) error {
+		sum = sum.Add(hashRecord(key, version))
+		return nil
+	})
+	return sum, err
+}
+
+// SortIndexes returns the numbers below count in stable order by compare.
+func SortIndexes(count int, compare func(a, b int) int) []int {
+	order := make([]int, count)
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(compare(a, b), a-b) })
+	return order
+}
+
+// FindHighestVersion returns the zero Version for an empty index.
+func (r Reader) FindHighestVersion() (highest record.Version, err error) {
+	err = r.iterate([]byte{versionSpace}, []byte{versionSpace + 1}, func(iterator *pebble.Iterator) error {
+		if iterator.Last() {
+			highest = parseVersion(iterator.Key()[1:])
+		}
+		return nil
+	})
+	return highest, err
+}
+
+// ListTentative is ListVersions for the tentative records.
+func (v Snapshot) ListTentative(versions record.VersionRange, limit int) ([]record.KeyVersion, record.Version, error) {
+	if v.Totals.Tentative == 0 {
+		return nil, versions.End, nil
+	}
+	return v.listVersions(tentativeSpace, versions, limit)
+}
+
+// FindBlobReferences returns the keys whose records have the blob, and its size.
+func (r Reader) FindBlobReferences(id record.BlobID) (keys []string, size int64, err error) {
+	prefix := appendBlobKey(nil, id, "")
+	err = r.scan(prefix, []byte(record.GetPrefixEnd(string(prefix))), func(key, value []byte) error {
+		keys, size = append(keys, string(key[len(id):])), int64(binary.BigEndian.Uint64(value))
+		return nil
+	})
+	return keys, size, err
+}
+
+// ListVersions returns the first limit records of a range, and the version at which
+// ListVersions stopped. It exceeds limit rather than separate keys with equal versions.
+func (r Reader) ListVersions(versions record.VersionRange, limit int) ([]record.KeyVersion, record.Version, error) {
+	return r.listVersions(versionSpace, versions, limit)
+}
+
+// ListTombstones is ListVersions for the tombstones.
+func (r Reader) ListTombstones(versions record.VersionRange, limit int) ([]record.KeyVersion, record.Version, error) {
+	return r.listVersions(tombstoneSpace, versions, limit)
+}
+
+// ScanBorrowedEntries visits the entries from key start on without copying them. An entry and
+// ScanBorrowedEntries that it refers to are valid only during the visit, except for the result of CloneEntry.
+func (r Reader) ScanBorrowedEntries(start string, visit func(*schema.Entry) error) error {
+	var e schema.Entry
+	return r.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
+		if err := r.decodeBorrowed(key, value, &e); err != nil {
+			return err
+		}
+		return visit(&e)
+	})
+}
+
+// decodeBorrowed sets *e to an entry that aliases key and value.
+func (r Reader) decodeBorrowed(key, value []byte, e *schema.Entry) error {
+	*e = schema.Entry{}
+	e.Key = unsafe.String(unsafe.SliceData(key), len(key))
+	return r.decode(value, e)
+}
+
+// CloneEntry returns a copy of a borrowed entry.
+func CloneEntry(borrowed *schema.Entry) schema.Entry {
+	e := *borrowed
+	e.Key, e.Metadata, e.Location.Inline = strings.Clone(e.Key), bytes.Clone(e.Metadata), bytes.Clone(e.Location.Inline)
+	return e
+}
+
+// ListMarked returns the first limit keys from start on that have a damage or suspect
+// mark, each with its highest version.
+func (r Reader) ListMarked(start string, limit int) (keys []record.KeyVersion, err error) {
+	err = r.scan(appendRecordKey(nil, damageSpace, start), []byte{damageSpace + 1}, func(key, value []byte) error {
+		if len(keys) >= limit {
+			return ErrStopScan
+		}
+		keys = append(keys, record.KeyVersion{Key: string(key), Version: parseVersion(value)})
+		return nil
+	})
+	return keys, err
+}
+
+// ScanBlobs visits each referenced blob once, in the order of the IDs.
+func (r Reader) ScanBlobs(visit func(record.Blob)) error {
+	var last *record.Blob
+	return r.scanSpace(blobSpace, func(key, value []byte) error {
+		if id := record.BlobID(key); last == nil || id != last.ID {
+			last = &record.Blob{ID: id, Size: int64(binary.BigEndian.Uint64(value))}
+			visit(*last)
+		}
+		return nil
+	})
+}
