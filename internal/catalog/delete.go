@@ -13,6 +13,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // maxParallelDeletes bounds the writes that one DeleteObjectsIf runs at once.
@@ -51,6 +52,11 @@ func (c *Catalog) deleteKeys(
 		}
 		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
 		tombstones[index] = newItem(record.Record{Tombstone: true})
+	}
+	if len(keys) >= scheduler.MinMassDeleteKeys {
+		if err := c.coordinator.Yield(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: len(keys)}); err != nil {
+			return err
+		}
 	}
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil || len(keys) == 0 {

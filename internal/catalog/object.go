@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -18,7 +19,11 @@ var errObjectContended = fmt.Errorf("%w: the object was replaced during %d attem
 // GetObject returns an object and the bytes that selectRange chooses. The body is
 // nil if selectRange is nil or chooses none; otherwise the caller must close it.
 func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key string, selectRange Selector) (*Object, *quorum.Body, error) {
+	started := time.Now()
 	opened, err := c.openObject(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange}, permissionRead)
+	if opened.body != nil && !opened.result.value.IsScanRange(opened.selected.Length) {
+		c.coordinator.GetScheduler().ObserveRead(started)
+	}
 	return opened.object, opened.body, err
 }
 

@@ -20,6 +20,7 @@ import (
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/s3"
+	"plenum/internal/scheduler"
 	"plenum/internal/store"
 )
 
@@ -35,6 +36,7 @@ type node struct {
 	logger      *slog.Logger
 	descriptors descriptorBudget
 
+	scheduler   *scheduler.Scheduler
 	store       *store.Store
 	network     *peer.Network
 	coordinator *quorum.Coordinator
@@ -59,7 +61,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 	traffic := admin.NewTraffic()
 	for {
-		n := &node{settings: settings, logger: logger, descriptors: descriptors}
+		n := &node{settings: settings, logger: logger, descriptors: descriptors, scheduler: newScheduler(settings.Repair)}
 		err := n.run(ctx, traffic)
 		if !errors.Is(err, store.ErrReopen) {
 			return err
@@ -151,7 +153,7 @@ func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, erro
 }
 
 func (n *node) connectPeers() (_ *replica.Cluster, err error) {
-	cluster := &replica.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store}
+	cluster := &replica.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store, Scheduler: n.scheduler}
 	options := peer.Options{
 		Secret:        []byte(n.settings.Cluster.PeerSecret),
 		Names:         cluster.Names,
@@ -180,17 +182,7 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 
 func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, traffic *admin.Traffic) (err error) {
 	settings := n.settings
-	n.repairer = repair.New(cluster, repair.Options{
-		Now:                  now,
-		Logger:               n.logger,
-		GetForegroundLatency: n.coordinator.GetForegroundLatency,
-		MaxBytesPerSecond:    settings.Repair.MaxBytesPerSecond.Bytes,
-		MinBytesPerSecond:    settings.Repair.MinBytesPerSecond.Bytes,
-		MaxRecordsPerSecond:  int64(settings.Repair.MaxRecordsPerSecond),
-		MinRecordsPerSecond:  int64(settings.Repair.MinRecordsPerSecond),
-		ScrubBytesPerSecond:  settings.Repair.ScrubBytesPerSecond.Bytes,
-		TombstoneGrace:       settings.Repair.TombstoneGrace.Duration,
-	})
+	n.repairer = repair.New(cluster, repair.Options{Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration})
 	n.catalog = catalog.New(n.coordinator, catalog.Options{
 		RootKeys: []catalog.RootKey{
 			{ID: settings.Cluster.RootAccessKeyID, Secret: settings.Cluster.RootSecretAccessKey, IsCurrent: n.newSettingCheck(config.RootSecretKey)},

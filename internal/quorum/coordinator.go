@@ -116,7 +116,6 @@ type Coordinator struct {
 	// passClocks has the clock at each of the latest passes of resolveTentative, newest first.
 	passClocks [minIdlePasses + record.MaxMembers]uint64
 	health     health
-	latency    latencyWindow
 	queries    batcher[*query]
 	writes     batcher[*pendingWrite]
 	// sendWindow has replica.MaxUnacknowledgedBytes for the writes that are not combined.
@@ -168,7 +167,6 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	}
 	c.workers.Go(func() { c.repeat(interval, c.observeWallClock) })
 	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
-	c.workers.Go(func() { c.repeat(interval, c.latency.rotate) })
 	c.workers.Go(c.runReadRepairs)
 	return c
 }
@@ -195,10 +193,6 @@ func (c *Coordinator) getVoters() (voters cluster.Set) {
 func (c *Coordinator) getPeers() cluster.Set {
 	return c.configuration.Members &^ cluster.NewSet(c.cluster.Self)
 }
-
-// GetForegroundLatency returns the 99th percentile of the reads in the last
-// heartbeat interval, or 0 if there were none.
-func (c *Coordinator) GetForegroundLatency() time.Duration { return c.latency.getPercentile() }
 
 // GetMetrics returns the event counts.
 func (c *Coordinator) GetMetrics() Metrics {

@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -50,6 +51,9 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 	lastPrefix := ""
 	for request := grouping; ; {
 		step, err := c.listStep(ctx, request, consistency == ConsistencyAvailable)
+		if err == nil {
+			err = c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: listStepRecords + len(step.records)})
+		}
 		if err != nil {
 			return nil, err
 		}

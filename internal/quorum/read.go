@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -88,12 +87,7 @@ func (v *Value) checkDecided(allowDamage bool) error {
 // round trip if a majority agrees. Each key is linearizable by itself, unless
 // possiblyStale is true, which needs ConsistencyAvailable.
 func (c *Coordinator) Read(ctx context.Context, consistency Consistency, keys []string, values []Value) (possiblyStale bool, err error) {
-	started := time.Now()
-	possiblyStale, err = c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
-	if len(keys) <= maxSharedKeys {
-		c.latency.observe(time.Since(started))
-	}
-	return possiblyStale, err
+	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
 }
 
 // ReadLocal sets *value from this node's disk, which may be arbitrarily stale.

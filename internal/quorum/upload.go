@@ -11,6 +11,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -78,6 +79,9 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 		}
 		buffer.Release()
 		blob.Size += int64(len(data))
+		if err := c.Yield(ctx, scheduler.ClassScan, scheduler.Cost{Bytes: int64(len(data))}); err != nil {
+			return blob, err
+		}
 	}
 	return blob, u.waitForMembers(ctx, 0)
 }

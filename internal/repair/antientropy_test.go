@@ -13,6 +13,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 	"plenum/internal/wire"
 )
@@ -100,12 +101,18 @@ func TestCatchUpCopiesNewestRangesFirstFromAllDonors(t *testing.T) {
 	})
 }
 
-func limitRecordRate(options *repair.Options) {
-	options.MinRecordsPerSecond, options.MaxRecordsPerSecond = 2000, 2000
+// limitCatchUp sets the ceiling of a catch-up, which lowers its floor too.
+func limitCatchUp(ceiling scheduler.Rate) func(*scheduler.Options) {
+	return func(options *scheduler.Options) { options.Limits[scheduler.ClassCatchUp].Ceiling = ceiling }
 }
 
+var (
+	limitRecordRate = limitCatchUp(scheduler.Rate{Records: 2000})
+	limitByteRate   = limitCatchUp(scheduler.Rate{Bytes: 1 << 20})
+)
+
 func TestCatchUpIsThrottledReportedAndResumed(t *testing.T) {
-	runCluster(t, testcluster.Options{Size: 3, ConfigureRepair: limitRecordRate}, func(t *testing.T, h *harness) {
+	runCluster(t, testcluster.Options{Size: 3, ConfigureScheduler: limitRecordRate}, func(t *testing.T, h *harness) {
 		h.Nodes[0].Kill()
 		h.write(h.getMembers(0), h.newItems(0, 40_000, 1)...)
 		h.Nodes[0].Start()
@@ -173,8 +180,6 @@ func TestVotingMemberDoesNotPullFromRecoveringPeer(t *testing.T) {
 	})
 }
 
-func limitByteRate(options *repair.Options) { options.MaxBytesPerSecond = 1 << 20 }
-
 var scanChunk = bytes.Repeat([]byte{7}, replica.BlobChunkSize)
 
 // writeScan writes an object whose one blob repeats scanChunk.
@@ -197,7 +202,7 @@ func (h *harness) writeScan(members []int, key string, chunkCount int64) replica
 }
 
 func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
-	runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}, func(t *testing.T, h *harness) {
+	runCluster(t, testcluster.Options{Size: 2, ConfigureScheduler: limitByteRate}, func(t *testing.T, h *harness) {
 		item := h.writeScan([]int{1}, "oscan", 6)
 		reads := h.Observe(testcluster.Requests("ReadBlob"))
 		h.WaitForMessages(reads, 1)
@@ -212,8 +217,7 @@ func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
 }
 
 func TestBodyThatOutlastsCallTimeoutAtThrottledRateIsCopied(t *testing.T) {
-	configure := func(options *repair.Options) { options.MaxBytesPerSecond = 64 << 10 }
-	runCluster(t, testcluster.Options{Size: 2, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+	runCluster(t, testcluster.Options{Size: 2, ConfigureScheduler: limitCatchUp(scheduler.Rate{Bytes: 64 << 10})}, func(t *testing.T, h *harness) {
 		item := h.newItem("otile", bytes.Repeat([]byte{7}, 2<<20))
 		started := time.Now()
 		h.write([]int{1}, item)

@@ -79,7 +79,7 @@ func (r *Repairer) isCatchingUp() bool {
 
 // getCatchUpProgress returns nil twice unless the member is catching up. Records
 // and bytes share one estimate of the time left, in which each counts with the
-// time that it takes at the throttle's floor.
+// time that it takes at the floor of a catch-up.
 func (r *Repairer) getCatchUpProgress() (records, bytes *Progress) {
 	r.tracker.update(func(state *trackedState) {
 		state.refreshCatchUp()
@@ -88,8 +88,9 @@ func (r *Repairer) getCatchUpProgress() (records, bytes *Progress) {
 	if records == nil {
 		return nil, nil
 	}
+	floor := r.getCatchUpLimits().Floor
 	getCost := func(recordCount, byteCount float64) float64 {
-		return recordCount/float64(r.options.MinRecordsPerSecond) + byteCount/float64(r.options.MinBytesPerSecond)
+		return recordCount/float64(floor.Records) + byteCount/float64(floor.Bytes)
 	}
 	if costPerSecond := getCost(records.RatePerSecond, bytes.RatePerSecond); costPerSecond > 0 {
 		records.SecondsLeft = getCost(float64(records.Remaining), float64(bytes.Remaining)) / costPerSecond

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/repair"
+	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 )
 
@@ -28,7 +29,7 @@ func TestCatchUpOfFewLargeObjectsIsReportedWithTimeLeft(t *testing.T) {
 	for name, write := range map[string]func(*harness, []int){"tiles": writeTiles, "scans": writeScans} {
 		for _, isOverwrite := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/overwrite=%t", name, isOverwrite), func(t *testing.T) {
-				options := testcluster.Options{Size: 2, ConfigureRepair: limitByteRate}
+				options := testcluster.Options{Size: 2, ConfigureScheduler: limitByteRate}
 				runCluster(t, options, func(t *testing.T, h *harness) {
 					h.Nodes[0].StopRepair()
 					if isOverwrite {
@@ -55,11 +56,8 @@ func TestCatchUpOfFewLargeObjectsIsReportedWithTimeLeft(t *testing.T) {
 }
 
 func TestTimeLeftIncludesLargeObjectsThatAreCopiedLast(t *testing.T) {
-	configure := func(options *repair.Options) {
-		limitByteRate(options)
-		limitRecordRate(options)
-	}
-	options := testcluster.Options{Size: 2, ManualRepair: true, ConfigureRepair: configure}
+	limitRates := limitCatchUp(scheduler.Rate{Records: 2000, Bytes: 1 << 20})
+	options := testcluster.Options{Size: 2, ManualRepair: true, ConfigureScheduler: limitRates}
 	runCluster(t, options, func(t *testing.T, h *harness) {
 		h.writeScan([]int{1}, "oscan", 60)
 		h.write([]int{1}, h.newItems(0, 30_000, 1)...)

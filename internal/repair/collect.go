@@ -15,6 +15,7 @@ import (
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -189,6 +190,9 @@ func (c *collector) sweep(ctx context.Context) error {
 // collectBatch confirms those of keys that are still current, and schedules
 // their purge. It returns how many of them some member refused.
 func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) (refusedCount int, err error) {
+	if err := c.cluster.Scheduler.Wait(ctx, scheduler.ClassCollection, scheduler.Cost{Records: len(keys)}); err != nil {
+		return 0, err
+	}
 	origin := c.cluster.CaptureOrigin()
 	var tombstones []replica.Item
 	for _, key := range keys {
@@ -222,7 +226,7 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 			}
 		})
 	}
-	return len(tombstones) - int(count), c.throttle.wait(ctx, len(tombstones), 0)
+	return len(tombstones) - int(count), nil
 }
 
 // applyTombstones asks all members for their votes. Those that have promised a higher

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 )
 
@@ -31,8 +31,8 @@ func (h *harness) replaceBodyDisk(member int) int64 {
 
 func TestLostBodiesAreCopiedBackFromAllPeersWithTimeLeft(t *testing.T) {
 	const tileCount = 4500
-	limitRate := func(options *repair.Options) { options.MaxBytesPerSecond = 200 << 10 }
-	options := testcluster.Options{Size: 4, BodyDiskCount: 3, ConfigureRepair: limitRate}
+	limitRate := limitCatchUp(scheduler.Rate{Bytes: 200 << 10})
+	options := testcluster.Options{Size: 4, BodyDiskCount: 3, ConfigureScheduler: limitRate}
 	runCluster(t, options, func(t *testing.T, h *harness) {
 		tiles := h.writeTiles(h.getMembers(), tileCount)
 		fetches := h.Observe(testcluster.Requests("Fetch").From(0))

@@ -78,7 +78,7 @@ func forEachDamagePage(
 func (r *Repairer) resolveDamage(
 	ctx context.Context, group *repairGroup, lost []record.KeyVersion, renewed bool,
 ) error {
-	if err := r.throttle.wait(ctx, len(lost), 0); err != nil {
+	if err := r.waitForCatchUp(ctx, len(lost), 0); err != nil {
 		return err
 	}
 	before := r.local.GetHeader()

@@ -10,6 +10,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 )
 
@@ -38,8 +39,9 @@ func TestDamagedBodiesAreRepairedInBatches(t *testing.T) {
 }
 
 func TestScrubFindsDamageAtItsRate(t *testing.T) {
-	configure := func(options *repair.Options) { options.ScrubBytesPerSecond, options.ScrubInterval = 1<<20, time.Second }
-	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true, ConfigureRepair: configure}, func(t *testing.T, h *harness) {
+	configure := func(options *repair.Options) { options.ScrubInterval = time.Second }
+	limitRate := func(options *scheduler.Options) { options.Limits[scheduler.ClassScrub].Ceiling.Bytes = 1 << 20 }
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true, ConfigureRepair: configure, ConfigureScheduler: limitRate}, func(t *testing.T, h *harness) {
 		var last replica.Item
 		for index := range 40 {
 			last = h.newItem(formatKey(index), make([]byte, 256<<10))

@@ -10,7 +10,7 @@ const (
 	largeBodyBytes      = 64 << 10
 	largeFetchByteLimit = 4 << 20
 	minFetchRecordLimit = 32
-	// A large fetch has the bytes that the throttle allows in 1/fetchesPerSecond, which keeps a slow copy smooth.
+	// A large fetch has the bytes that the scheduler allows in 1/fetchesPerSecond, which keeps a slow copy smooth.
 	fetchesPerSecond = 200
 
 	// A stream takes about chunkBytes of a bulk copy at a time, and groupBytes of listed keys.
@@ -26,7 +26,7 @@ func (s *session) getFetchLimits() (recordLimit int, byteLimit int64) {
 	meanBytes := s.lastMeanBodyBytes.Load()
 	byteLimit = fetchByteLimit
 	if meanBytes >= largeBodyBytes {
-		byteLimit = min(max(int64(s.repairer.throttle.bytes.Limit())/fetchesPerSecond, byteLimit), largeFetchByteLimit)
+		byteLimit = min(max(int64(s.repairer.getCatchUpByteRate())/fetchesPerSecond, byteLimit), largeFetchByteLimit)
 	}
 	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit)), byteLimit
 }
@@ -37,7 +37,7 @@ func (s *session) estimateRecordCount(byteCount int64, low, high int) int {
 	return int(min(max(byteCount/max(meanBytes, 1), int64(low)), int64(high)))
 }
 
-// getStreamCount returns how many concurrent fetches of large bodies the throttle's ceiling needs.
+// getStreamCount returns how many concurrent fetches of large bodies the ceiling of a catch-up needs.
 func (r *Repairer) getStreamCount() int {
-	return int(min(max(r.options.MaxBytesPerSecond/streamBytesPerSecond, 1), maxStreamCount))
+	return int(min(max(r.getCatchUpLimits().Ceiling.Bytes/streamBytesPerSecond, 1), maxStreamCount))
 }

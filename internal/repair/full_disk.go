@@ -63,7 +63,7 @@ func (s *session) pullTombstones(ctx context.Context) error {
 		if err == nil {
 			_, err = s.fetchKeys(ctx, record.GetKeys(missing), false)
 		}
-		return errors.Join(err, r.throttle.wait(ctx, pageSize/listedPerRecord, 0))
+		return errors.Join(err, r.waitForCatchUp(ctx, pageSize/listedPerRecord, 0))
 	}
 	err := listDifferences(ctx, scanTombstones(s.scan), scanTombstones(r.local.Scan), record.AllVersions, pullPage)
 	if errors.Is(err, replica.ErrDiskFull) && !r.isVoting() {
@@ -101,7 +101,7 @@ func (s *session) pullWithoutSpace(ctx context.Context, keys []string) (changedC
 	if err != nil || len(refused) == 0 {
 		return changedCount, err
 	}
-	if err := s.repairer.throttle.wait(ctx, len(refused), 0); err != nil {
+	if err := s.repairer.waitForCatchUp(ctx, len(refused), 0); err != nil {
 		return changedCount, err
 	}
 	if s.marksDamage {

@@ -56,10 +56,10 @@ func (r *Repairer) trackDataLoss(loss replica.DataLoss) {
 }
 
 // MergeGossip completes the status as GetStatus does.
-func (d donorReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
-	status, err := d.repairer.mergeGossip(ctx, request)
+func (p reportingReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
+	status, err := p.repairer.mergeGossip(ctx, request)
 	if err == nil {
-		status.CatchingUp = d.repairer.isCatchingUp()
+		status.CatchingUp = p.repairer.isCatchingUp()
 	}
 	return status, err
 }

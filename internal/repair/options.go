@@ -12,14 +12,6 @@ type Options struct {
 	// Now is the clock for the ages and rates in a Report.
 	Now    func() time.Time
 	Logger *slog.Logger
-	// GetForegroundLatency returns a recent high percentile of this node's
-	// quorum read latency, or 0 if it is idle.
-	GetForegroundLatency func() time.Duration
-
-	// The throttle moves between these limits, which apply to the sum of what
-	// the node pulls and donates.
-	MaxBytesPerSecond, MinBytesPerSecond     int64
-	MaxRecordsPerSecond, MinRecordsPerSecond int64
 
 	// CallTimeout bounds each request to a member.
 	CallTimeout time.Duration
@@ -44,8 +36,6 @@ type Options struct {
 	// may be fenced.
 	TombstoneGrace time.Duration
 
-	// ScrubBytesPerSecond is the scrub rate. The default reads 60 TB in two weeks.
-	ScrubBytesPerSecond int64
 	// ScrubInterval is the least time between the starts of two scrub passes.
 	ScrubInterval time.Duration
 }
@@ -58,10 +48,6 @@ func (o *Options) applyDefaults() {
 		o.Now = time.Now
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.MaxBytesPerSecond = cmp.Or(o.MaxBytesPerSecond, max(4<<30, o.MinBytesPerSecond))
-	o.MinBytesPerSecond = cmp.Or(o.MinBytesPerSecond, min(32<<20, o.MaxBytesPerSecond))
-	o.MaxRecordsPerSecond = cmp.Or(o.MaxRecordsPerSecond, max(500_000, o.MinRecordsPerSecond))
-	o.MinRecordsPerSecond = cmp.Or(o.MinRecordsPerSecond, min(25_000, o.MaxRecordsPerSecond))
 	o.CallTimeout = cmp.Or(o.CallTimeout, 15*time.Second)
 	o.StatusInterval = cmp.Or(o.StatusInterval, time.Second)
 	o.RecoveryInterval = cmp.Or(o.RecoveryInterval, 100*time.Millisecond)
@@ -71,6 +57,5 @@ func (o *Options) applyDefaults() {
 	o.CollectInterval = cmp.Or(o.CollectInterval, 2*time.Second)
 	o.TakeoverDelay = cmp.Or(o.TakeoverDelay, 10*time.Second)
 	o.TombstoneGrace = cmp.Or(o.TombstoneGrace, 10*time.Second)
-	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 50_000_000)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 }

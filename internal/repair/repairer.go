@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // Repairer runs the background work of one member. Its invariants:
@@ -18,11 +19,10 @@ import (
 //   - Package recovery decides when the member votes, and what it removes without
 //     a tombstone.
 type Repairer struct {
-	cluster  *replica.Cluster
-	local    replica.Local
-	options  Options
-	throttle *throttle
-	tracker  *tracker
+	cluster *replica.Cluster
+	local   replica.Local
+	options Options
+	tracker *tracker
 	// peers has the indexes of the other members, from the next higher one on,
 	// so that members prefer different donors.
 	peers []int
@@ -36,7 +36,7 @@ func New(cluster *replica.Cluster, options Options) *Repairer {
 	options.applyDefaults()
 	r := &Repairer{
 		cluster: cluster, local: cluster.Local, options: options,
-		throttle: newThrottle(&options), tracker: &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
+		tracker:         &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
 		incarnationLock: make(chan struct{}, 1),
 	}
 	for offset := 1; offset < cluster.Size(); offset++ {
@@ -56,7 +56,6 @@ func (r *Repairer) Run(ctx context.Context) {
 	for _, member := range r.peers {
 		group.Go(func() { r.monitorPeer(ctx, member) })
 	}
-	group.Go(func() { r.throttle.run(ctx) })
 	group.Go(func() { r.runGossip(ctx) })
 	group.Go(func() { r.runDamageRepair(ctx) })
 	group.Go(func() { r.runCollection(ctx) })
@@ -67,6 +66,21 @@ func (r *Repairer) Run(ctx context.Context) {
 		r.runAntiEntropy(ctx)
 	}
 	group.Wait()
+}
+
+// waitForCatchUp charges anti-entropy, recovery or damage repair for work that was just done or is about to be.
+func (r *Repairer) waitForCatchUp(ctx context.Context, recordCount int, byteCount int64) error {
+	return r.cluster.Scheduler.Wait(ctx, scheduler.ClassCatchUp, scheduler.Cost{Records: recordCount, Bytes: byteCount})
+}
+
+func (r *Repairer) getCatchUpLimits() scheduler.Limits {
+	return r.cluster.Scheduler.GetLimits(scheduler.ClassCatchUp)
+}
+
+// getCatchUpByteRate returns the bytes per second that the scheduler now allows.
+func (r *Repairer) getCatchUpByteRate() float64 {
+	limits := r.getCatchUpLimits()
+	return min(r.cluster.Scheduler.GetSpeed()*float64(limits.Floor.Bytes), float64(limits.Ceiling.Bytes))
 }
 
 func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }

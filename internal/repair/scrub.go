@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -18,8 +19,7 @@ const (
 	scrubRetryDelay = 5 * time.Second
 )
 
-// runScrub drives the store's scrub at Options.ScrubBytesPerSecond, or at half
-// of that while the foreground latency is high. It pauses during a catch-up.
+// runScrub drives the store's scrub. It pauses during a catch-up.
 func (r *Repairer) runScrub(ctx context.Context) {
 	defer r.watchJob(r.getScrubJobState)()
 	passStart := time.Now()
@@ -44,13 +44,12 @@ func (r *Repairer) runScrub(ctx context.Context) {
 				state.scrub = meter{}
 			}
 		})
+		earliestNextStep := stepStart.Add(scrubDutyDivisor * time.Since(stepStart))
 		// A step that reads little still costs a share of a full one.
-		delay = time.Duration(max(progress.StepBytes, scrubStepBytes/16)) * time.Second / time.Duration(r.options.ScrubBytesPerSecond)
-		elapsed := time.Since(stepStart)
-		if delay = max(delay, scrubDutyDivisor*elapsed); r.throttle.isCongested() {
-			delay *= 2
+		if r.cluster.Scheduler.Wait(ctx, scheduler.ClassScrub, scheduler.Cost{Bytes: max(progress.StepBytes, scrubStepBytes/16)}) != nil {
+			return
 		}
-		delay -= elapsed
+		delay = time.Until(earliestNextStep)
 		if progress.PassComplete {
 			delay = max(delay, r.options.ScrubInterval-time.Since(passStart))
 			passStart = time.Now().Add(delay)

@@ -103,7 +103,7 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 			state.counters.ContentBytesFetched += reply.Items[index].Size
 		}
 	})
-	return reply, s.repairer.throttle.wait(ctx, len(reply.Items), byteCount)
+	return reply, s.repairer.waitForCatchUp(ctx, len(reply.Items), byteCount)
 }
 
 func countBodyBytes(items []replica.Item) (byteCount int64) {
@@ -266,5 +266,5 @@ func (b blobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobReque
 		return nil, err
 	}
 	b.repairer.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
-	return reply, b.repairer.throttle.wait(ctx, 1, int64(len(reply.Data)))
+	return reply, b.repairer.waitForCatchUp(ctx, 1, int64(len(reply.Data)))
 }

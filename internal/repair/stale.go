@@ -112,7 +112,7 @@ func (d *dropPass) flush(ctx context.Context) error {
 }
 
 func (r *Repairer) dropRecords(ctx context.Context, candidates []record.KeyVersion) error {
-	if err := r.throttle.wait(ctx, len(candidates), 0); err != nil {
+	if err := r.waitForCatchUp(ctx, len(candidates), 0); err != nil {
 		return err
 	}
 	peers, err := r.queryPeerEntries(ctx, candidates)

@@ -34,7 +34,7 @@ func (h *harness) waitUntilNoStall() {
 }
 
 func TestHealthyClusterReportsNoStall(t *testing.T) {
-	runCluster(t, testcluster.Options{Size: 3, ConfigureRepair: limitRecordRate}, func(t *testing.T, h *harness) {
+	runCluster(t, testcluster.Options{Size: 3, ConfigureScheduler: limitRecordRate}, func(t *testing.T, h *harness) {
 		h.Nodes[0].LosePower()
 		items := h.newItems(0, 150_000, 1) // The recovery takes longer than a stall's timeout.
 		h.write(h.getMembers(0), items...)

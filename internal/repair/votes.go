@@ -60,7 +60,7 @@ func (r *Repairer) proveVotesByKey(ctx context.Context, span record.VersionRange
 		if err != nil || len(page.Keys) == 0 {
 			return err
 		}
-		if err := r.throttle.wait(ctx, len(page.Keys), 0); err != nil {
+		if err := r.waitForCatchUp(ctx, len(page.Keys), 0); err != nil {
 			return err
 		}
 		p := &proof{Repairer: r, isRecovering: true, writes: page.Keys, votes: make([]cluster.Set, len(page.Keys))}

@@ -28,7 +28,7 @@ func (c client) Propose(ctx context.Context, request *QueryRequest) (*QueryReply
 }
 
 func (c client) List(ctx context.Context, request *ListRequest) (*ListReply, error) {
-	return call[ListReply](ctx, c, LaneRead, methodList, request)
+	return call[ListReply](ctx, c, LaneBlob, methodList, request)
 }
 
 func (c client) Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, error) {
@@ -40,7 +40,7 @@ func (c client) ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataRe
 }
 
 func (c client) ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error) {
-	return call[DataReply](ctx, c, selectLane(LaneBlob, request.Background), methodReadBlob, request)
+	return call[DataReply](ctx, c, selectLane(LaneRead, request.Background), methodReadBlob, request)
 }
 
 func (c client) WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error) {

@@ -26,9 +26,9 @@ type Lane uint8
 // The lanes, from the most to the least latency-sensitive.
 const (
 	LaneQuery  Lane = iota // Version queries and status.
-	LaneRead               // Listings and bodies for client reads.
+	LaneRead               // Content for client reads.
 	LaneWrite              // Client writes and write-backs.
-	LaneBlob               // Blob chunks.
+	LaneBlob               // Uploads of blobs, and listings. The scheduler may delay their replies.
 	LaneRepair             // Anti-entropy and tombstone collection.
 	LaneCount
 )

@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
+	"plenum/internal/scheduler"
 )
 
 // Replica is one member's copy of the data. It reports and acknowledges only
@@ -79,6 +80,8 @@ type Cluster struct {
 	// Replicas has one element for each member. Replicas[Self] is Local.
 	Replicas []Replica
 	Local    Local
+	// Scheduler paces this node's work other than tile reads and plain writes.
+	Scheduler *scheduler.Scheduler
 }
 
 // Size returns the member count.

@@ -25,6 +25,7 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
+	"plenum/internal/scheduler"
 	"plenum/internal/store"
 )
 
@@ -55,10 +56,11 @@ type Options struct {
 	// Logger receives the logs of all nodes. Nil discards them.
 	Logger *slog.Logger
 	// These may change the options of each process before it starts.
-	ConfigureStore   func(*store.Options)
-	ConfigureQuorum  func(*quorum.Options)
-	ConfigureRepair  func(*repair.Options)
-	ConfigureCatalog func(*catalog.Options)
+	ConfigureScheduler func(*scheduler.Options)
+	ConfigureStore     func(*store.Options)
+	ConfigureQuorum    func(*quorum.Options)
+	ConfigureRepair    func(*repair.Options)
+	ConfigureCatalog   func(*catalog.Options)
 }
 
 // Cluster is a set of nodes and the network between them.

@@ -19,6 +19,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/store"
 )
 
@@ -58,6 +59,7 @@ func startProcess(n *Node) (*process, error) {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	logger := c.options.Logger.With("node", n.Member)
 
+	nodeScheduler := scheduler.New(configure(scheduler.Options{}, c.options.ConfigureScheduler))
 	storeOptions := store.Options{
 		FS: errorfs.Wrap(n.getVolume(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
 		BodyDirectories: n.listBodyDirectories(),
@@ -72,7 +74,7 @@ func startProcess(n *Node) (*process, error) {
 
 	c.tasks.Go(p.closeStoreWhenDue)
 
-	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: localReplica{p.store, peerReplica{p, n.Member}}}
+	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: localReplica{p.store, peerReplica{p, n.Member}}, Scheduler: nodeScheduler}
 	for member := range c.Nodes {
 		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
 	}
@@ -83,7 +85,7 @@ func startProcess(n *Node) (*process, error) {
 	// The intervals are short, but the tombstone grace is that of production, so
 	// that a slow machine does not get operations fenced.
 	p.repairer = repair.New(p.view, configure(repair.Options{
-		Now: n.getTime, Logger: logger, GetForegroundLatency: p.coordinator.GetForegroundLatency,
+		Now: n.getTime, Logger: logger,
 		StatusInterval: 500 * time.Millisecond, RecoveryInterval: 50 * time.Millisecond,
 		PassInterval: time.Second, SettleDelay: 50 * time.Millisecond, DamageInterval: 200 * time.Millisecond,
 		CollectInterval: 200 * time.Millisecond, TakeoverDelay: time.Second, ScrubInterval: 20 * time.Second,

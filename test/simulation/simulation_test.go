@@ -153,9 +153,7 @@ func drawOptions(seed uint64) testcluster.Options {
 		ConfigureRepair: func(options *repair.Options) {
 			if hasProductionIntervals {
 				// The five minutes of convergence are promised for these.
-				*options = repair.Options{
-					Now: options.Now, Logger: options.Logger, GetForegroundLatency: options.GetForegroundLatency,
-				}
+				*options = repair.Options{Now: options.Now, Logger: options.Logger}
 				return
 			}
 			options.TombstoneGrace, options.PassInterval, options.CallTimeout = grace, passInterval, 5*time.Second

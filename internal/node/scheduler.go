@@ -1,0 +1,17 @@
+package node
+
+import (
+	"plenum/internal/config"
+	"plenum/internal/scheduler"
+)
+
+func newScheduler(settings config.Repair) *scheduler.Scheduler {
+	var options scheduler.Options
+	options.Limits[scheduler.ClassCatchUp] = scheduler.Limits{
+		Floor:   scheduler.Rate{Records: int64(settings.MinRecordsPerSecond), Bytes: settings.MinBytesPerSecond.Bytes},
+		Ceiling: scheduler.Rate{Records: int64(settings.MaxRecordsPerSecond), Bytes: settings.MaxBytesPerSecond.Bytes},
+	}
+	scrubRate := settings.ScrubBytesPerSecond.Bytes
+	options.Limits[scheduler.ClassScrub] = scheduler.Limits{Floor: scheduler.Rate{Bytes: scrubRate / 2}, Ceiling: scheduler.Rate{Bytes: scrubRate}}
+	return scheduler.New(options)
+}

@@ -1,0 +1,31 @@
+package quorum
+
+import (
+	"context"
+	"time"
+
+	"plenum/internal/scheduler"
+)
+
+// maxClientDelay bounds the wait of one step of a client's request, well within the timeouts of clients and proxies.
+const maxClientDelay = 5 * time.Second
+
+// listStepRecords is the cost of a listing's round trip, in listed keys.
+const listStepRecords = 16
+
+// Yield lets tile reads go first, before or after one step of a client's request.
+func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost scheduler.Cost) error {
+	if err := c.cluster.Scheduler.Delay(ctx, class, cost, maxClientDelay); err != nil {
+		return abandonedError{}
+	}
+	return nil
+}
+
+// GetScheduler returns this node's scheduler.
+func (c *Coordinator) GetScheduler() *scheduler.Scheduler { return c.cluster.Scheduler }
+
+// maxTileRangeBytes separates a viewer's read of one tile in a large file from a download of that file in parts.
+const maxTileRangeBytes = 4 << 20
+
+// IsScanRange reports whether a read of length bytes of v belongs to scheduler.ClassScan, and is not a tile read.
+func (v *Value) IsScanRange(length int64) bool { return len(v.Blobs) > 0 && length > maxTileRangeBytes }
