@@ -87,29 +87,31 @@ func (k *AccessKey) parseRights() (map[string]catalog.Right, error) {
 	return rights, nil
 }
 
-func (s *Server) createAccessKey(request *http.Request) (any, error) {
+func (s *Server) createAccessKey(request *http.Request) (reply, subject any, err error) {
 	var input AccessKey
 	decoder := json.NewDecoder(request.Body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&input); err != nil {
-		return nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
+		return nil, nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
 	}
 	consistency, err := quorum.ParseConsistency(input.Consistency)
 	if err != nil {
-		return nil, fmt.Errorf("%w: consistency: %w", catalog.ErrInvalidRequest, err)
+		return nil, nil, fmt.Errorf("%w: consistency: %w", catalog.ErrInvalidRequest, err)
 	}
 	template := catalog.AccessKey{Name: input.Name, Consistency: consistency, AllowsAvailable: input.AllowAvailable, Expires: input.Expires}
 	if template.Rights, err = input.parseRights(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	warnings, err := s.options.Catalog.FindAccessKeyWarnings(request.Context(), template)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	key, err := s.options.Catalog.CreateAccessKey(request.Context(), template)
 	result := convertAccessKey(key)
 	result.Warnings = warnings
-	return result, err
+	logged := result
+	logged.Secret = ""
+	return result, logged, err
 }
 
 func (s *Server) listAccessKeys(request *http.Request) (any, error) {
@@ -121,6 +123,7 @@ func (s *Server) listAccessKeys(request *http.Request) (any, error) {
 	return results, err
 }
 
-func (s *Server) revokeAccessKey(request *http.Request) (any, error) {
-	return nil, s.options.Catalog.RevokeAccessKey(request.Context(), request.PathValue("id"))
+func (s *Server) revokeAccessKey(request *http.Request) (reply, subject any, err error) {
+	id := request.PathValue("id")
+	return nil, map[string]string{"access_key_id": id}, s.options.Catalog.RevokeAccessKey(request.Context(), id)
 }

@@ -7,9 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/subtle"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -24,6 +22,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/time/rate"
 
+	"plenum/internal/audit"
 	"plenum/internal/catalog"
 	"plenum/internal/peer"
 	"plenum/internal/quorum"
@@ -43,15 +42,14 @@ const (
 
 // Options has the parts of a node that the admin port reports on and controls.
 type Options struct {
-	Token, ClusterID, Version string
-	Cluster                   *replica.Cluster
-	Coordinator               *quorum.Coordinator
-	Repairer                  *repair.Repairer
-	Catalog                   *catalog.Catalog
-	Traffic                   *Traffic
-	// IsTokenCurrent reports whether the cluster still uses this node's Token. It fails
-	// while too few members have been heard to tell. Nil means that the token is current.
-	IsTokenCurrent func(ctx context.Context) (bool, error)
+	ClusterID, Version string
+	Tokens             []Token
+	Cluster            *replica.Cluster
+	Coordinator        *quorum.Coordinator
+	Repairer           *repair.Repairer
+	Catalog            *catalog.Catalog
+	Traffic            *Traffic
+	Audit              *audit.Log
 	// MaxConnections bounds the connections to the admin port. Zero selects the default.
 	MaxConnections  int
 	GetStoreMetrics func() store.Metrics
@@ -109,16 +107,12 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 		func(metrics document) document { return metrics }))
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /v1/keys":         serveJSON(s.listAccessKeys),
-		"POST /v1/keys":        serveJSON(s.createAccessKey),
-		"DELETE /v1/keys/{id}": serveJSON(s.revokeAccessKey),
-		"POST /v1/vouch":       serveJSON(func(request *http.Request) (any, error) { return nil, options.Repairer.Vouch(request.Context()) }),
-		"POST /v1/acknowledge-loss": serveJSON(func(request *http.Request) (any, error) {
-			return nil, options.Repairer.AcknowledgeDataLoss(request.Context())
-		}),
-		"POST /v1/recover": serveJSON(func(request *http.Request) (any, error) {
-			return nil, options.Repairer.ForceRecovery(request.Context())
-		}),
+		"GET /v1/keys":              serveJSON(s.listAccessKeys),
+		"POST /v1/keys":             s.serveAction("CreateAccessKey", s.createAccessKey),
+		"DELETE /v1/keys/{id}":      s.serveAction("RevokeAccessKey", s.revokeAccessKey),
+		"POST /v1/vouch":            s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
+		"POST /v1/acknowledge-loss": s.serveAction("AcknowledgeDataLoss", newPlainAction(options.Repairer.AcknowledgeDataLoss)),
+		"POST /v1/recover":          s.serveAction("ForceRecovery", newPlainAction(options.Repairer.ForceRecovery)),
 
 		"GET /debug/pprof/":        pprof.Index,
 		"GET /debug/pprof/profile": pprof.Profile,
@@ -226,57 +220,5 @@ func (s *Server) limitRequests(next http.Handler) http.HandlerFunc {
 			}
 		}
 		next.ServeHTTP(response, request)
-	}
-}
-
-// hasToken reports whether the basic authentication password is the admin token.
-func (s *Server) hasToken(request *http.Request) bool {
-	_, token, _ := request.BasicAuth()
-	return token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(s.options.Token)) == 1
-}
-
-// requireToken admits and logs the requests that have the cluster's current token.
-func (s *Server) requireToken(next http.HandlerFunc) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		refuse := func(reason string) {
-			response.Header().Set("WWW-Authenticate", `Basic realm="plenum"`)
-			http.Error(response, reason, http.StatusUnauthorized)
-		}
-		if !s.hasToken(request) {
-			refuse("the password must be this node's cluster.admin_token")
-			return
-		}
-		defer s.connections.protect(request)()
-		if s.options.IsTokenCurrent != nil {
-			if isCurrent, err := s.options.IsTokenCurrent(request.Context()); err != nil {
-				http.Error(response, err.Error(), http.StatusServiceUnavailable)
-				return
-			} else if !isCurrent {
-				refuse("this node's cluster.admin_token differs from that of the other members; " +
-					"correct its configuration file and restart it")
-				return
-			}
-		}
-		s.options.Logger.Info("admin request", "method", request.Method, "path", request.URL.Path, "client", request.RemoteAddr)
-		next(response, request)
-	}
-}
-
-// serveJSON answers with the result of run as JSON, or with its error as text.
-func serveJSON(run func(*http.Request) (any, error)) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		result, err := run(request)
-		switch {
-		case err == nil:
-			response.Header().Set("Content-Type", "application/json")
-			response.Header().Set("Cache-Control", "no-store")
-			_ = json.NewEncoder(response).Encode(result) // It fails only if the client has left.
-		case errors.Is(err, catalog.ErrInvalidRequest):
-			http.Error(response, err.Error(), http.StatusBadRequest)
-		case errors.Is(err, catalog.ErrNoSuchAccessKey):
-			http.Error(response, err.Error(), http.StatusNotFound)
-		default:
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-		}
 	}
 }

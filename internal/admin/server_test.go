@@ -72,7 +72,8 @@ func startServer(t *testing.T, options Options) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{Listener: listener}
-	options.Token, options.Traffic, options.Logger = testToken, NewTraffic(), slog.New(slog.DiscardHandler)
+	options.Tokens = append(options.Tokens, Token{Value: testToken})
+	options.Traffic, options.Logger = NewTraffic(), slog.New(slog.DiscardHandler)
 	gather := func() ([]*model.MetricFamily, error) {
 		s.gatherCount.Add(1)
 		return nil, nil
@@ -170,7 +171,7 @@ func TestOtherClientsNeitherExceedTheLimitNorLockTheOperatorOut(t *testing.T) {
 func TestOutdatedTokenIsRefused(t *testing.T) {
 	t.Parallel()
 	fetchProfile := func(isCurrent bool, err error) error {
-		server := startServer(t, Options{IsTokenCurrent: func(context.Context) (bool, error) { return isCurrent, err }})
+		server := startServer(t, Options{Tokens: []Token{{testToken, func(context.Context) (bool, error) { return isCurrent, err }}}})
 		return server.fetchPath(newHTTPClient(t), testToken, "/debug/pprof/heap")
 	}
 	require.NoError(t, fetchProfile(true, nil))

@@ -2,8 +2,10 @@
 package config
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -25,6 +27,7 @@ type Config struct {
 	Admin   Admin             `toml:"admin"`
 	Storage Storage           `toml:"storage"`
 	Repair  Repair            `toml:"repair"`
+	Audit   Audit             `toml:"audit"`
 
 	// StateDirectory, if set, is the absolute path of the directory in which the node records its data disk's mount
 	// point. It comes from the command line, since it depends on how the node is run.
@@ -38,6 +41,12 @@ type Cluster struct {
 	AdminToken          string `toml:"admin_token"`
 	RootAccessKeyID     string `toml:"root_access_key_id"`
 	RootSecretAccessKey string `toml:"root_secret_access_key"`
+
+	// A secondary credential is accepted beside the one above during a rotation.
+	SecondaryPeerSecret          string `toml:"secondary_peer_secret,omitempty"`
+	SecondaryAdminToken          string `toml:"secondary_admin_token,omitempty"`
+	SecondaryRootAccessKeyID     string `toml:"secondary_root_access_key_id,omitempty"`
+	SecondaryRootSecretAccessKey string `toml:"secondary_root_secret_access_key,omitempty"`
 }
 
 // S3 configures the port that clients use.
@@ -81,6 +90,17 @@ type Repair struct {
 	TombstoneGrace      Duration `toml:"tombstone_grace,omitempty"`
 }
 
+// Audit configures the log of deletes, overwrites and administrative actions.
+type Audit struct {
+	Directory string `toml:"directory" comment:"Empty selects audit in storage.data_directory."`
+	MaxSize   Size   `toml:"max_size" comment:"Of all its files. The oldest are deleted."`
+}
+
+// GetAuditDirectory returns the directory of the audit log.
+func (c *Config) GetAuditDirectory() string {
+	return cmp.Or(c.Audit.Directory, filepath.Join(c.Storage.DataDirectory, "audit"))
+}
+
 // getDefaults returns the values of the keys that a file may omit.
 func getDefaults() *Config {
 	return &Config{
@@ -92,6 +112,7 @@ func getDefaults() *Config {
 			DrainDelay:   Duration{time.Second},
 			DrainTimeout: Duration{30 * time.Second},
 		},
+		Audit:   Audit{MaxSize: Size{1 << 30}},
 		Peer:    Peer{Listen: ":9100"},
 		Admin:   Admin{Listen: "127.0.0.1:9200"},
 		Storage: Storage{DataDirectory: "data", IndexCacheSize: Size{1 << 30}},
@@ -112,9 +133,16 @@ func (c *Config) GetRequestBufferBytes() int64 {
 
 // The keys of the credentials in GetClusterSettings.
 const (
-	RootSecretKey = "cluster.root_secret_access_key"
-	AdminTokenKey = "cluster.admin_token"
+	RootSecretKey          = "cluster.root_secret_access_key"
+	AdminTokenKey          = "cluster.admin_token"
+	SecondaryRootSecretKey = "cluster.secondary_root_secret_access_key"
+	SecondaryAdminTokenKey = "cluster.secondary_admin_token"
 )
+
+// GetSecondaryKeys returns the key of each credential's secondary value.
+func GetSecondaryKeys() map[string]string {
+	return map[string]string{RootSecretKey: SecondaryRootSecretKey, AdminTokenKey: SecondaryAdminTokenKey}
+}
 
 // GetClusterSettings returns, by key, the values that must be equal on all nodes. The peer secret and the member
 // names are absent, because nodes that differ in them do not connect.
@@ -123,10 +151,13 @@ func (c *Config) GetClusterSettings() map[string]string {
 		"cluster.id":                 c.Cluster.ID,
 		"cluster.root_access_key_id": c.Cluster.RootAccessKeyID,
 		// With its ID, the secret stands for the whole root key.
-		RootSecretKey:      c.Cluster.RootAccessKeyID + " " + c.Cluster.RootSecretAccessKey,
-		AdminTokenKey:      c.Cluster.AdminToken,
-		"s3.region":        c.S3.Region,
-		"s3.domain":        c.S3.Domain,
-		"s3.upload_expiry": c.S3.UploadExpiry.String(),
+		RootSecretKey:                   c.Cluster.RootAccessKeyID + " " + c.Cluster.RootSecretAccessKey,
+		AdminTokenKey:                   c.Cluster.AdminToken,
+		SecondaryRootSecretKey:          c.Cluster.SecondaryRootAccessKeyID + " " + c.Cluster.SecondaryRootSecretAccessKey,
+		SecondaryAdminTokenKey:          c.Cluster.SecondaryAdminToken,
+		"cluster.secondary_peer_secret": c.Cluster.SecondaryPeerSecret,
+		"s3.region":                     c.S3.Region,
+		"s3.domain":                     c.S3.Domain,
+		"s3.upload_expiry":              c.S3.UploadExpiry.String(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"plenum/internal/audit"
 	"plenum/internal/record"
 )
 
@@ -66,6 +67,8 @@ func (c *Config) validate() *keyError {
 		checkSecret("cluster.admin_token", c.Cluster.AdminToken),
 		checkName("cluster.root_access_key_id", c.Cluster.RootAccessKeyID),
 		checkSecret("cluster.root_secret_access_key", c.Cluster.RootSecretAccessKey),
+		c.Cluster.validateSecondaryCredentials(),
+		check("audit.max_size", c.Audit.MaxSize.Bytes >= audit.MinSize, "expected at least %dMiB", audit.MinSize>>20),
 		checkAddress("s3.listen", c.S3.Listen, false),
 		checkAddress("peer.listen", c.Peer.Listen, false),
 		checkAddress("admin.listen", c.Admin.Listen, false),
@@ -83,6 +86,19 @@ func (c *Config) validate() *keyError {
 		check("repair.min_records_per_second", repair.MaxRecordsPerSecond == 0 || repair.MinRecordsPerSecond <= repair.MaxRecordsPerSecond,
 			"exceeds repair.max_records_per_second"),
 	)
+}
+
+func (c *Cluster) validateSecondaryCredentials() *keyError {
+	const idKey = "cluster.secondary_root_access_key_id"
+	invalid := cmp.Or(
+		checkSecret("cluster.secondary_peer_secret", cmp.Or(c.SecondaryPeerSecret, c.PeerSecret)),
+		checkSecret(SecondaryAdminTokenKey, cmp.Or(c.SecondaryAdminToken, c.AdminToken)),
+	)
+	if c.SecondaryRootAccessKeyID == "" && c.SecondaryRootSecretAccessKey == "" {
+		return invalid
+	}
+	return cmp.Or(invalid, checkName(idKey, c.SecondaryRootAccessKeyID), checkSecret(SecondaryRootSecretKey, c.SecondaryRootSecretAccessKey),
+		check(idKey, c.SecondaryRootAccessKeyID != c.RootAccessKeyID, "must differ from cluster.root_access_key_id"))
 }
 
 func (c *Config) validateMembers() *keyError {

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -92,4 +95,62 @@ func TestCutOffNodeAcceptsCredentialsOnlyIfPeersConfirmedThem(t *testing.T) {
 	nodes[1].start()
 	waitUntilVoting(nodes[:2])
 	node.requireCredentialStatus(http.StatusOK, http.StatusOK)
+}
+
+func TestRotationWithSecondaryCredentialsFailsNoRequest(t *testing.T) {
+	nodes := newCluster(t, 3)
+	startNodes(nodes)
+	nodes[0].putTile()
+	old, current := nodes[0].settings.Cluster, nodes[0].settings.Cluster
+	current.PeerSecret, current.AdminToken = "the new peer secret", "the-new-admin-token"
+	current.RootAccessKeyID, current.RootSecretAccessKey = "NEWROOT", "the new root secret"
+	combine := func(primary, secondary config.Cluster) config.Cluster {
+		primary.SecondaryPeerSecret, primary.SecondaryAdminToken = secondary.PeerSecret, secondary.AdminToken
+		primary.SecondaryRootAccessKeyID, primary.SecondaryRootSecretAccessKey = secondary.RootAccessKeyID, secondary.RootSecretAccessKey
+		return primary
+	}
+	useCredentials := func(node *testNode, used config.Cluster) (s3Err, adminErr error) {
+		client := node.newClient(used.RootAccessKeyID, used.RootSecretAccessKey)
+		_, adminErr = admin.NewClient(node.settings.Admin.Listen, used.AdminToken).ListAccessKeys(t.Context())
+		return errors.Join(putTile(client), checkTile(client)), adminErr
+	}
+	for _, step := range []struct {
+		configured config.Cluster
+		used       []config.Cluster
+	}{
+		{combine(old, current), []config.Cluster{old}},
+		{combine(current, old), []config.Cluster{old, current}},
+		{current, []config.Cluster{current}},
+	} {
+		requireService := func(running []*testNode) {
+			for _, node := range running {
+				for _, used := range step.used {
+					require.NoError(t, errors.Join(useCredentials(node, used)), node.settings.Name)
+				}
+			}
+		}
+		for index, restarted := range nodes {
+			require.NoError(t, restarted.stop())
+			requireService(slices.Concat(nodes[:index], nodes[index+1:]))
+			restarted.settings.Cluster = step.configured
+			restarted.start()
+			waitUntilVoting(nodes)
+			requireService(nodes)
+		}
+	}
+	require.Empty(t, nodes[0].waitForStatus(func(*admin.Status) bool { return true }).Nodes[2].ConfigurationDifferences)
+
+	// A file from the middle of the rotation does not bring the old credentials back.
+	nodes[2].restartWithCredentials(nodes, combine(current, old))
+	for _, node := range nodes {
+		s3Err, adminErr := useCredentials(node, old)
+		require.ErrorContains(t, s3Err, "InvalidAccessKeyId")
+		require.ErrorContains(t, adminErr, "HTTP 401")
+	}
+	require.NoError(t, nodes[2].stop())
+	nodes[2].settings.Cluster = combine(old, current)
+	nodes[2].start()
+	nodes[0].waitForStatus(func(status *admin.Status) bool {
+		return strings.Contains(status.Nodes[2].Reason, "different cluster secrets")
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"plenum/internal/admin"
+	"plenum/internal/audit"
 	"plenum/internal/catalog"
 	"plenum/internal/config"
 	"plenum/internal/peer"
@@ -35,6 +36,8 @@ type node struct {
 	settings    *config.Config
 	logger      *slog.Logger
 	descriptors descriptorBudget
+	traffic     *admin.Traffic
+	audit       *audit.Log
 
 	scheduler   *scheduler.Scheduler
 	store       *store.Store
@@ -59,10 +62,14 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	if err := checkBodyMounts(settings, logger); err != nil {
 		return err
 	}
-	traffic := admin.NewTraffic()
+	traffic, auditLog := admin.NewTraffic(), audit.Open(settings.GetAuditDirectory(), settings.Audit.MaxSize.Bytes, logger)
+	defer auditLog.Close()
 	for {
-		n := &node{settings: settings, logger: logger, descriptors: descriptors, scheduler: newScheduler(settings.Repair)}
-		err := n.run(ctx, traffic)
+		n := &node{
+			settings: settings, logger: logger, descriptors: descriptors, traffic: traffic, audit: auditLog,
+			scheduler: newScheduler(settings.Repair),
+		}
+		err := n.run(ctx)
 		if !errors.Is(err, store.ErrReopen) {
 			return err
 		}
@@ -76,7 +83,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 }
 
 // run builds the layers from the bottom up, serves, and closes them from the top down.
-func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
+func (n *node) run(ctx context.Context) (err error) {
 	now, err := newClock()
 	if err != nil {
 		return err
@@ -117,7 +124,7 @@ func (n *node) run(ctx context.Context, traffic *admin.Traffic) (err error) {
 	defer n.network.Close()
 	n.coordinator = quorum.New(cluster, quorum.Options{Now: now, Logger: n.logger})
 	defer n.coordinator.Close()
-	if err := n.buildServices(cluster, now, traffic); err != nil {
+	if err := n.buildServices(cluster, now); err != nil {
 		return err
 	}
 	defer n.admin.Close()
@@ -155,14 +162,16 @@ func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, erro
 func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 	cluster := &replica.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store, Scheduler: n.scheduler}
 	options := peer.Options{
-		Secret:        []byte(n.settings.Cluster.PeerSecret),
-		Names:         cluster.Names,
-		Self:          cluster.Self,
-		Settings:      n.settings.GetClusterSettings(),
-		HistoryPath:   filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
-		MaxHandshakes: n.descriptors.peerHandshakes,
-		StatusCheck:   repair.HandshakeCheck{Cluster: cluster, Logger: n.logger},
-		Logger:        n.logger,
+		Secret:          []byte(n.settings.Cluster.PeerSecret),
+		SecondarySecret: []byte(n.settings.Cluster.SecondaryPeerSecret),
+		SecondaryKeys:   config.GetSecondaryKeys(),
+		Names:           cluster.Names,
+		Self:            cluster.Self,
+		Settings:        n.settings.GetClusterSettings(),
+		HistoryPath:     filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
+		MaxHandshakes:   n.descriptors.peerHandshakes,
+		StatusCheck:     repair.HandshakeCheck{Cluster: cluster, Logger: n.logger},
+		Logger:          n.logger,
 	}
 	for _, name := range cluster.Names {
 		options.Addresses = append(options.Addresses, n.settings.Members[name])
@@ -180,27 +189,34 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 	return cluster, nil
 }
 
-func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, traffic *admin.Traffic) (err error) {
+func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (err error) {
 	settings := n.settings
 	n.repairer = repair.New(cluster, repair.Options{Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration})
 	n.catalog = catalog.New(n.coordinator, catalog.Options{
 		RootKeys: []catalog.RootKey{
 			{ID: settings.Cluster.RootAccessKeyID, Secret: settings.Cluster.RootSecretAccessKey, IsCurrent: n.newSettingCheck(config.RootSecretKey)},
+			{
+				ID: settings.Cluster.SecondaryRootAccessKeyID, Secret: settings.Cluster.SecondaryRootSecretAccessKey,
+				IsCurrent: n.newSettingCheck(config.SecondaryRootSecretKey),
+			},
 		},
 		UploadExpiry: settings.S3.UploadExpiry.Duration,
 		Now:          now,
 		Logger:       n.logger,
 	})
 	n.admin = admin.NewServer(admin.Options{
-		Token:           settings.Cluster.AdminToken,
-		IsTokenCurrent:  n.newSettingCheck(config.AdminTokenKey),
+		Tokens: []admin.Token{
+			{Value: settings.Cluster.AdminToken, IsCurrent: n.newSettingCheck(config.AdminTokenKey)},
+			{Value: settings.Cluster.SecondaryAdminToken, IsCurrent: n.newSettingCheck(config.SecondaryAdminTokenKey)},
+		},
 		ClusterID:       settings.Cluster.ID,
 		Version:         GetVersion(),
 		Cluster:         cluster,
 		Coordinator:     n.coordinator,
 		Repairer:        n.repairer,
 		Catalog:         n.catalog,
-		Traffic:         traffic,
+		Traffic:         n.traffic,
+		Audit:           n.audit,
 		MaxConnections:  n.descriptors.adminConnections,
 		GetStoreMetrics: n.store.GetMetrics,
 		GetPeerStats:    n.network.GetStats,
@@ -213,7 +229,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time, tra
 		TLSKeyFile:         settings.S3.TLSKeyFile,
 		IsReady:            n.coordinator.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
-		Observe:            traffic.Observe,
+		Observe:            n.traffic.Observe,
 		Limits: s3.Limits{
 			BufferBytes: settings.GetRequestBufferBytes(), MaxConnections: n.descriptors.s3Connections,
 		},

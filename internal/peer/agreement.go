@@ -27,7 +27,9 @@ type ownSetting struct {
 	// predecessor is the value that the cluster last used, while current is one that it has never used. This member
 	// is then among the first of a rolling change.
 	predecessor string
-	verdict     atomic.Int32
+	// pairedKey, if set, is the other key under which a member may have this value.
+	pairedKey string
+	verdict   atomic.Int32
 }
 
 // memberSettings is what a member's latest hello said.
@@ -56,13 +58,16 @@ func newAgreement(options *Options, history settingHistory) *agreement {
 		members: make([]memberSettings, len(options.Names)), history: settingHistory{}, updated: make(chan struct{}),
 	}
 	for key, value := range options.Settings {
-		current, used := computeFingerprint(options.Secret, key, value), history[key]
+		current, used := computeFingerprint(value), history[key]
 		retired := slices.DeleteFunc(slices.Clone(used), func(fingerprint string) bool { return fingerprint == current })
 		setting := &ownSetting{settingFingerprints: settingFingerprints{key: key, current: current, retired: retired}}
 		if len(used) > 0 && len(retired) == len(used) {
 			setting.predecessor = used[len(used)-1]
 		}
 		a.settings[key], a.history[key] = setting, used
+	}
+	for key, secondaryKey := range options.SecondaryKeys {
+		a.settings[key].pairedKey, a.settings[secondaryKey].pairedKey = secondaryKey, key
 	}
 	a.updateVerdicts()
 	return a
@@ -143,7 +148,7 @@ func (a *agreement) countMembers(setting *ownSetting, predecessor string) (agree
 		other, isKnown := member.byKey[setting.key]
 		switch {
 		case !isKnown:
-		case other.current != setting.current && other.current != predecessor:
+		case other.current != setting.current && other.current != predecessor && member.byKey[setting.pairedKey].current != setting.current:
 			disagreeingCount++
 			isDisputed = isDisputed || member.isConnected
 		case member.isConnected:

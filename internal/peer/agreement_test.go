@@ -15,12 +15,12 @@ const testKey = "cluster.admin_token"
 // newTestAgreement returns the agreement of a member whose history and then own value are the letters of values.
 func newTestAgreement(memberCount int, values string) *agreement {
 	options := &Options{
-		Secret: []byte("secret"), Names: make([]string, memberCount),
+		Names:    make([]string, memberCount),
 		Settings: map[string]string{testKey: values[len(values)-1:]},
 	}
 	history := settingHistory{}
 	for _, value := range values[:len(values)-1] {
-		history[testKey] = append(history[testKey], computeFingerprint(options.Secret, testKey, string(value)))
+		history[testKey] = append(history[testKey], computeFingerprint(string(value)))
 	}
 	return newAgreement(options, history)
 }
@@ -89,5 +89,4 @@ func TestDifferencesAreReportedWithoutValues(t *testing.T) {
 	require.Len(t, history["equal"], 1)
 	require.NotContains(t, fmt.Sprint(history, server.agreement.getFingerprints()), "value-")
 	require.Zero(t, client.log.countMatches("value-"))
-	require.NotEqual(t, history["equal"][0], computeFingerprint([]byte("other secret"), "equal", "value-1"))
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -30,11 +29,11 @@ func (f *settingFingerprints) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &f.retired, (*wire.Codec).String)
 }
 
-// computeFingerprint returns a hash of a setting that reveals nothing about value without secret.
-func computeFingerprint(secret []byte, key, value string) string {
-	hash := hmac.New(sha256.New, secret)
-	_, _ = fmt.Fprintf(hash, "plenum setting %q %q", key, value)
-	return fmt.Sprintf("%x", hash.Sum(nil)[:16])
+// computeFingerprint returns a hash of a setting's value. It does not depend on the peer secret, so
+// members can compare their settings while that is rotated.
+func computeFingerprint(value string) string {
+	hash := sha256.Sum256([]byte("plenum setting " + value))
+	return fmt.Sprintf("%x", hash[:16])
 }
 
 // settingHistory has, for each key, the fingerprints of the values that the cluster has used, the latest last.

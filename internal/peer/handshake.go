@@ -34,41 +34,58 @@ type StatusCheck interface {
 	CheckStatus(member int, status, known *replica.StatusReply)
 }
 
-// newTLSConfig returns the configuration of both client and server. All members
-// derive the same key pair, and accept exactly that public key. Nothing else in
-// a certificate is checked, so there is no expiry and no dependence on clocks.
+// tlsIdentity is what a member derives from a cluster secret.
+type tlsIdentity struct {
+	privateKey ed25519.PrivateKey
+	serverName string
+}
+
+func deriveIdentity(secret []byte) (identity tlsIdentity, err error) {
+	seed, err := hkdf.Key(sha256.New, secret, nil, "plenum peer TLS key", ed25519.SeedSize)
+	if err != nil {
+		return identity, err
+	}
+	nameBytes, err := hkdf.Key(sha256.New, secret, nil, "plenum peer TLS server name", 16)
+	return tlsIdentity{ed25519.NewKeyFromSeed(seed), hex.EncodeToString(nameBytes)}, err
+}
+
+// newTLSConfig returns the configuration of both client and server. A member presents
+// the key pair that it derives from secret, and accepts exactly that public key and
+// that of secondarySecret, which may be empty. Nothing else in a certificate is
+// checked, so there is no expiry and no dependence on clocks.
 //
 // The server name is derived from the secret too. It authenticates nothing, but
 // it lets handshakeTable tell members from other clients by their first message.
-func newTLSConfig(secret []byte) (*tls.Config, error) {
-	seed, err := hkdf.Key(sha256.New, secret, nil, "plenum peer TLS key", ed25519.SeedSize)
+func newTLSConfig(secret, secondarySecret []byte) (*tls.Config, error) {
+	if len(secondarySecret) == 0 {
+		secondarySecret = secret
+	}
+	own, ownErr := deriveIdentity(secret)
+	secondary, err := deriveIdentity(secondarySecret)
+	if err := errors.Join(ownErr, err); err != nil {
+		return nil, err
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, own.privateKey.Public(), own.privateKey)
 	if err != nil {
 		return nil, err
 	}
-	privateKey := ed25519.NewKeyFromSeed(seed)
-	publicKey := privateKey.Public().(ed25519.PublicKey)
-	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, publicKey, privateKey)
-	if err != nil {
-		return nil, err
-	}
-	nameBytes, err := hkdf.Key(sha256.New, secret, nil, "plenum peer TLS server name", 16)
-	if err != nil {
-		return nil, err
-	}
-	serverName := hex.EncodeToString(nameBytes)
+	accepted := []tlsIdentity{own, secondary}
 	return &tls.Config{
-		ServerName: serverName,
+		ServerName: own.serverName,
 		GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
-			isEqual := subtle.ConstantTimeCompare([]byte(info.ServerName), []byte(serverName)) == 1
-			info.Conn.(*socket).hasServerName.Store(isEqual)
+			info.Conn.(*socket).hasServerName.Store(slices.ContainsFunc(accepted, func(identity tlsIdentity) bool {
+				return subtle.ConstantTimeCompare([]byte(info.ServerName), []byte(identity.serverName)) == 1
+			}))
 			return nil, nil
 		},
 		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: own.privateKey}},
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // VerifyConnection replaces chain verification.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
+			if !slices.ContainsFunc(accepted, func(identity tlsIdentity) bool {
+				return identity.privateKey.Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey)
+			}) {
 				return errOtherSecret
 			}
 			return nil

@@ -94,7 +94,7 @@ func TestClientRefusesOtherProtocolVersion(t *testing.T) {
 
 func TestServerSendsNothingToClientWithoutClusterKey(t *testing.T) {
 	server, address := startServer(t, newOptions(1, ""), &stubReplica{})
-	otherKey, err := newTLSConfig([]byte("other"))
+	otherKey, err := newTLSConfig([]byte("other"), nil)
 	require.NoError(t, err)
 	// The cluster's certificate is public; only its private key authenticates.
 	copied := tls.Certificate{Certificate: server.tlsConfig.Certificates[0].Certificate, PrivateKey: otherKey.Certificates[0].PrivateKey}

@@ -25,6 +25,8 @@ var errClosed = errors.New("peer network is closed")
 type Options struct {
 	// Secret is the cluster secret. Whoever has it can act as any member.
 	Secret []byte
+	// SecondarySecret, if set, is accepted from other members too.
+	SecondarySecret []byte
 	// Names has the member names by index, and is equal on all members.
 	Names []string
 	// Self is the index of this member.
@@ -33,8 +35,10 @@ type Options struct {
 	// Addresses[Self] is not used.
 	Addresses []string
 	// Settings has the values, by configuration key, that must be equal on all
-	// members. Only keyed hashes of them are sent or stored.
+	// members. Only hashes of them are sent or stored.
 	Settings map[string]string
+	// SecondaryKeys pairs keys of Settings. A member that has a value under either key confirms it for both.
+	SecondaryKeys map[string]string
 	// HistoryPath, if set, is the file that remembers which values of Settings the
 	// cluster has used, so that a new value can be told from a retired one.
 	HistoryPath string
@@ -103,7 +107,7 @@ func New(options Options) (*Network, error) {
 	case options.Self < 0 || options.Self >= count:
 		return nil, fmt.Errorf("own member index %d is not between 0 and %d", options.Self, count-1)
 	}
-	tlsConfig, err := newTLSConfig(options.Secret)
+	tlsConfig, err := newTLSConfig(options.Secret, options.SecondarySecret)
 	if err != nil {
 		return nil, fmt.Errorf("derive the peer TLS key: %w", err)
 	}

@@ -1,0 +1,216 @@
+// Package audit records who deleted, overwrote or configured what, as JSON lines in
+// files of bounded size.
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"gopkg.in/natefinch/lumberjack.v2"
+)
+
+const (
+	// fileCount is the number of files of each stream, the current one included.
+	fileCount = 8
+	// adminShare is the fraction of the size limit that StreamAdmin gets.
+	adminShare = 8
+	// MinSize gives each file at least maxWriteBytes.
+	MinSize = adminShare * fileCount * maxWriteBytes
+
+	// maxWriteBytes exceeds the longest line.
+	maxWriteBytes = 1 << 20
+	// maxKeysPerLine divides the keys of one request.
+	maxKeysPerLine = 100
+	// maxPendingBytes bounds the lines of a stream that wait for the disk.
+	maxPendingBytes = 8 << 20
+	flushInterval   = 100 * time.Millisecond
+	// closeTimeout keeps a hung disk from delaying the exit.
+	closeTimeout = 2 * time.Second
+)
+
+// Stream selects a set of files. They are separate so that a mass delete does not
+// displace the record of the action that allowed it.
+type Stream int
+
+// The streams.
+const (
+	StreamObjects Stream = iota
+	StreamAdmin
+)
+
+var fileNames = [...]string{StreamObjects: "objects.log", StreamAdmin: "admin.log"}
+
+// Event is one line.
+type Event struct {
+	Time      time.Time `json:"time"`
+	Operation string    `json:"operation"`
+	// Status is the HTTP status of the response.
+	Status      int    `json:"status,omitempty"`
+	AccessKeyID string `json:"access_key_id,omitempty"`
+	KeyName     string `json:"key_name,omitempty"`
+	// Client is the address of the connection. ForwardedFor is X-Forwarded-For, which a client can forge.
+	Client       string `json:"client,omitempty"`
+	ForwardedFor string `json:"forwarded_for,omitempty"`
+	RequestID    string `json:"request_id,omitempty"`
+	Bucket       string `json:"bucket,omitempty"`
+	// Keys are the objects to which Status applies.
+	Keys []string `json:"keys,omitempty"`
+	// Detail is the subject of an administrative action. It must have no secret.
+	Detail any `json:"detail,omitempty"`
+	// DroppedCount is set in the line that stands for lost lines.
+	DroppedCount uint64 `json:"dropped_count,omitempty"`
+}
+
+// Log writes events in the background. A nil Log discards them.
+type Log struct {
+	streams      [len(fileNames)]stream
+	droppedCount atomic.Uint64
+	logger       *slog.Logger
+	failureLog   rate.Sometimes
+	closing      chan struct{}
+}
+
+type stream struct {
+	file    io.WriteCloser
+	flushed chan struct{}
+	// isTorn means that a failed write may have left part of a line. Only the writer uses it.
+	isTorn bool
+
+	mutex   sync.Mutex
+	pending []byte
+	// unreportedCount counts the dropped lines that no line in the file mentions yet.
+	unreportedCount uint64
+}
+
+// Open returns a log whose files in directory have at most maxBytes, which is at least MinSize,
+// in total. It creates them at the first event.
+func Open(directory string, maxBytes int64, logger *slog.Logger) *Log {
+	adminBytes := maxBytes / adminShare
+	sizes := [...]int64{StreamObjects: maxBytes - adminBytes, StreamAdmin: adminBytes}
+	return start(logger, func(selected Stream) io.WriteCloser {
+		return &lumberjack.Logger{
+			Filename: filepath.Join(directory, fileNames[selected]),
+			MaxSize:  int(sizes[selected] / fileCount >> 20), MaxBackups: fileCount - 1,
+		}
+	})
+}
+
+func start(logger *slog.Logger, openFile func(Stream) io.WriteCloser) *Log {
+	l := &Log{logger: logger, failureLog: rate.Sometimes{Interval: time.Minute}, closing: make(chan struct{})}
+	for index := range l.streams {
+		s := &l.streams[index]
+		s.file, s.flushed = openFile(Stream(index)), make(chan struct{})
+		go l.runWriter(s)
+	}
+	return l
+}
+
+// Record dates and queues event. It never waits for the disk, and drops the event if the queue is full.
+func (l *Log) Record(selected Stream, event Event) {
+	if l == nil {
+		return
+	}
+	event.Time = time.Now().UTC()
+	if len(event.Keys) == 0 {
+		l.appendLine(&l.streams[selected], &event)
+	}
+	for event.Keys = range slices.Chunk(event.Keys, maxKeysPerLine) {
+		l.appendLine(&l.streams[selected], &event)
+	}
+}
+
+func (l *Log) appendLine(s *stream, event *Event) {
+	line, err := json.Marshal(event)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil || len(line) >= maxWriteBytes || len(s.pending)+len(line) >= maxPendingBytes {
+		s.unreportedCount++
+		l.droppedCount.Add(1)
+		return
+	}
+	s.pending = append(append(s.pending, line...), '\n')
+}
+
+// GetDroppedCount returns the number of lines that were lost to a full queue or a failed write.
+func (l *Log) GetDroppedCount() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.droppedCount.Load()
+}
+
+// Close writes the queued events, unless that takes longer than closeTimeout.
+func (l *Log) Close() {
+	close(l.closing)
+	deadline := time.Now().Add(closeTimeout)
+	for index := range l.streams {
+		select {
+		case <-l.streams[index].flushed:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+}
+
+func (l *Log) runWriter(s *stream) {
+	defer close(s.flushed)
+	defer s.file.Close()
+	ticker := time.NewTicker(flushInterval)
+	defer ticker.Stop()
+	for isClosing := false; !isClosing; l.flush(s) {
+		select {
+		case <-ticker.C:
+		case <-l.closing:
+			isClosing = true
+		}
+	}
+}
+
+func (l *Log) flush(s *stream) {
+	s.mutex.Lock()
+	lines, unreportedCount := s.pending, s.unreportedCount
+	s.pending, s.unreportedCount = nil, 0
+	s.mutex.Unlock()
+
+	unwritten, err := s.writeLines(lines)
+	failedCount := uint64(bytes.Count(unwritten, []byte("\n")))
+	l.droppedCount.Add(failedCount)
+	if unreportedCount += failedCount; unreportedCount == 0 {
+		return
+	}
+	if err == nil {
+		line, _ := json.Marshal(Event{Time: time.Now().UTC(), Operation: "EventsDropped", DroppedCount: unreportedCount})
+		_, err = s.writeLines(append(line, '\n'))
+	}
+	if err != nil {
+		l.failureLog.Do(func() { l.logger.Error("cannot write the audit log in audit.directory", "error", err) })
+		s.mutex.Lock()
+		s.unreportedCount += unreportedCount
+		s.mutex.Unlock()
+	}
+}
+
+// writeLines writes whole lines at a time, because the file may be rotated before each write.
+func (s *stream) writeLines(lines []byte) (unwritten []byte, err error) {
+	for len(lines) > 0 {
+		chunk := lines[:1+bytes.LastIndexByte(lines[:min(len(lines), maxWriteBytes)], '\n')]
+		if s.isTorn {
+			if _, err := io.WriteString(s.file, "\n"); err != nil {
+				return lines, err
+			}
+		}
+		count, err := s.file.Write(chunk)
+		s.isTorn = count > 0 && chunk[count-1] != '\n'
+		if lines = lines[count:]; err != nil {
+			return lines, err
+		}
+	}
+	return nil, nil
+}
