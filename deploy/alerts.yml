@@ -89,6 +89,13 @@ groups:
           summary: "{{ $labels.instance }} replaced corrupt or lost records from its peers."
           action: No data was lost. Check the disk's health.
 
+      - alert: PlenumAuditLogIncomplete
+        expr: increase(plenum_audit_dropped_events_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit log of {{ $labels.instance }} has lost events."
+          action: Check that the disk of audit.directory is writable, has space and keeps up.
+
       - alert: PlenumServerErrors
         expr: |
           sum(rate(plenum_s3_requests_total{code=~"500|503", operation!="Health"}[5m]))

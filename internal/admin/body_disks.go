@@ -10,8 +10,7 @@ import (
 	"plenum/internal/store/bodies"
 )
 
-// diskColumns names the cells of a diskRow.
-var diskColumns = []string{"Node", "State", "Body directory", "Bodies", "Free", "Size", "Lost records"}
+var diskColumns = []string{"Node", "State", "Directory", "Used", "Free", "Size", "Lost records"}
 
 // BodyDisk is the JSON form of replica.DiskStatus.
 type BodyDisk struct {
@@ -67,30 +66,53 @@ func (e *evaluation) checkBodyDisks(node *NodeStatus) {
 	}
 }
 
-type diskRow struct {
-	Severity Severity
-	Cells    []string
+// hasSeveralDisks reports whether any body directory may be on another disk than the data directory.
+func (n *NodeStatus) hasSeveralDisks() bool {
+	return len(n.BodyDisks) > 1 || len(n.BodyDisks) == 1 && n.BodyDisks[0].TotalBytes != n.TotalBytes
 }
 
-// formatDiskRows returns no rows unless some node has several body directories.
-func (s *Status) formatDiskRows() (rows []diskRow) {
-	if !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return len(node.BodyDisks) > 1 }) {
-		return nil
+// getDataDisk describes the data directory, without the bodies in it.
+func (n *NodeStatus) getDataDisk() BodyDisk {
+	disk := BodyDisk{
+		Path: "data directory", State: replica.DiskOK, UsedBytes: n.UsedBytes, FreeBytes: n.FreeBytes, TotalBytes: n.TotalBytes,
+	}
+	for _, other := range n.BodyDisks {
+		disk.UsedBytes -= other.UsedBytes
+	}
+	if n.DiskFailed {
+		disk.State = replica.DiskFailed
+	} else if n.DiskFull && slices.ContainsFunc(n.BodyDisks, func(other BodyDisk) bool { return other.State == replica.DiskOK }) {
+		disk.State = replica.DiskFull
+	}
+	return disk
+}
+
+// buildDiskTable returns no rows unless some node has several disks.
+func (s *Status) buildDiskTable() table {
+	result := table{Columns: diskColumns}
+	if !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.hasSeveralDisks() }) {
+		return result
 	}
 	for _, node := range s.Nodes {
-		for _, disk := range node.BodyDisks {
-			severity, sizes := SeverityCritical, []string{"-", "-", "-"}
-			if disk.isInUse() {
-				severity = SeverityWarning
-				sizes = []string{formatBytes(disk.UsedBytes), formatBytes(disk.FreeBytes), formatBytes(disk.TotalBytes)}
-			}
-			if disk.State == replica.DiskOK {
-				severity = SeverityOK
-			}
-			rows = append(rows, diskRow{severity, slices.Concat(
-				[]string{node.Name, string(disk.State), disk.Path}, sizes, []string{humanize.Comma(int64(disk.LostRecordCount))},
-			)})
+		if node.State == StateUnreachable {
+			continue
+		}
+		for _, disk := range slices.Concat([]BodyDisk{node.getDataDisk()}, node.BodyDisks) {
+			result.Rows = append(result.Rows, disk.buildRow(node.Name))
 		}
 	}
-	return rows
+	return result
+}
+
+func (d *BodyDisk) buildRow(nodeName string) row {
+	severity, sizes := SeverityCritical, []string{"-", "-", "-"}
+	if d.isInUse() {
+		severity, sizes = SeverityWarning, []string{formatBytes(d.UsedBytes), formatBytes(d.FreeBytes), formatBytes(d.TotalBytes)}
+	}
+	if d.State == replica.DiskOK {
+		severity = SeverityOK
+	}
+	return row{Class: string(severity), Cells: slices.Concat(
+		[]string{nodeName, string(d.State), d.Path}, sizes, []string{humanize.Comma(int64(d.LostRecordCount))},
+	)}
 }

@@ -17,8 +17,7 @@ import (
 	"plenum/internal/repair"
 )
 
-// nodeColumns names the cells of a nodeRow.
-var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects", "Tombstones", "Used", "Free", "Digest"}
+var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects", "Tombstones", "Used", "Free", "Size", "Digest"}
 
 // view is a Status formatted for people. The command and the page both show it.
 type view struct {
@@ -26,17 +25,31 @@ type view struct {
 	// Notices are the conditions, without repetition.
 	Notices    []Condition
 	Collection string
-	Columns    []string
-	Rows       []nodeRow
-	// DiskRows is empty if each node has one body directory, which its row then describes.
-	DiskColumns []string
-	DiskRows    []diskRow
-	Jobs        []job
+	// DiskTable has no rows if each node has one disk, which NodeTable then describes.
+	NodeTable, DiskTable table
+	Jobs                 []job
 }
 
-type nodeRow struct {
-	State State
-	Cells []string
+type table struct {
+	Columns []string
+	Rows    []row
+}
+
+type row struct {
+	// Class selects the color on the page, and URL, if set, is the link of the first cell.
+	Class, URL string
+	Cells      []string
+}
+
+// writeText writes an empty line and t, or nothing if t has no rows.
+func (t *table) writeText(output io.Writer) {
+	if len(t.Rows) == 0 {
+		return
+	}
+	fmt.Fprintln(output, "\n"+strings.ToUpper(strings.Join(t.Columns, "\t")))
+	for _, row := range t.Rows {
+		fmt.Fprintln(output, strings.Join(row.Cells, "\t"))
+	}
 }
 
 // job is a catch-up, copy-back or scrub in progress.
@@ -46,12 +59,12 @@ type job struct {
 }
 
 func (s *Status) buildView() view {
-	result := view{Status: s, Columns: nodeColumns, Collection: s.describeCollection()}
+	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
 	result.Notices = mergeConditions(s.Conditions)
-	result.DiskColumns, result.DiskRows = diskColumns, s.formatDiskRows()
+	result.DiskTable = s.buildDiskTable()
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
-		result.Rows = append(result.Rows, nodeRow{node.State, s.formatCells(node)})
+		result.NodeTable.Rows = append(result.NodeTable.Rows, s.buildNodeRow(node))
 		addJob := func(name string, progress *repair.Progress, formatAmount func(int64) string) {
 			if progress != nil {
 				result.Jobs = append(result.Jobs, formatJob(node.Name, name, progress, formatAmount))
@@ -94,23 +107,26 @@ func mergeConditions(conditions []Condition) (merged []Condition) {
 	return merged
 }
 
-func (s *Status) formatCells(node *NodeStatus) []string {
+func (s *Status) buildNodeRow(node *NodeStatus) row {
 	behind, verified := "-", "not yet"
 	if node.BehindSeconds > 0 {
 		behind = formatSeconds(node.BehindSeconds)
 	}
+	result := row{Class: string(node.State), URL: node.PageURL}
 	if node.Name == s.Node {
-		verified = "this node"
+		verified, result.URL = "this node", ""
 	} else if node.VerifiedAgeSeconds != nil {
 		verified = formatSeconds(*node.VerifiedAgeSeconds) + " ago"
 	}
-	cells := []string{node.Name, string(node.State), behind, verified}
+	result.Cells = []string{node.Name, string(node.State), behind, verified}
 	if node.State == StateUnreachable {
-		return append(cells, "-", "-", "-", "-", "-")
+		result.Cells = append(result.Cells, "-", "-", "-", "-", "-", "-")
+		return result
 	}
-	freeBytes, _ := node.getBodySpace()
-	return append(cells, humanize.Comma(int64(node.ObjectCount)), humanize.Comma(int64(node.TombstoneCount)),
-		formatBytes(node.UsedBytes), formatBytes(freeBytes), node.Digest[max(0, len(node.Digest)-8):])
+	freeBytes, totalBytes := node.getBodySpace()
+	result.Cells = append(result.Cells, humanize.Comma(int64(node.ObjectCount)), humanize.Comma(int64(node.TombstoneCount)),
+		formatBytes(node.UsedBytes), formatBytes(freeBytes), formatBytes(totalBytes), node.Digest[max(0, len(node.Digest)-8):])
+	return result
 }
 
 func formatJob(node, name string, progress *repair.Progress, formatAmount func(int64) string) job {
@@ -159,19 +175,11 @@ func formatDuration(duration time.Duration) string {
 func (s *Status) WriteText(output io.Writer) error {
 	v := s.buildView()
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n\n",
+	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n",
 		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, strings.ToUpper(strings.Join(v.Columns, "\t")))
-	for _, row := range v.Rows {
-		fmt.Fprintln(table, strings.Join(row.Cells, "\t"))
-	}
-	if len(v.DiskRows) > 0 {
-		fmt.Fprintln(table, "\n"+strings.ToUpper(strings.Join(v.DiskColumns, "\t")))
-	}
-	for _, row := range v.DiskRows {
-		fmt.Fprintln(table, strings.Join(row.Cells, "\t"))
-	}
+	v.NodeTable.writeText(table)
+	v.DiskTable.writeText(table)
 	if len(v.Jobs) > 0 {
 		fmt.Fprintln(table)
 	}

@@ -56,6 +56,8 @@ func (c scrapeCollector) Collect(output chan<- prometheus.Metric) {
 			writer.addNodeStatus(self)
 		}
 	}
+	writer.addCounter("audit_dropped_events", "Lines that the audit log lost to a slow, full or failed disk.",
+		float64(options.Audit.GetDroppedCount()))
 	writer.addQuorum(options)
 	writer.addPeers(options)
 	writer.addStore(options)

@@ -27,8 +27,8 @@ type monitor struct {
 }
 
 type polledMember struct {
-	name      string
-	getStatus func(context.Context, *replica.StatusRequest) (*replica.StatusReply, error)
+	name, address string
+	getStatus     func(context.Context, *replica.StatusRequest) (*replica.StatusReply, error)
 	// pending delivers the result of the last call. It is nil once that has been received.
 	pending chan pollResult
 }
@@ -46,9 +46,10 @@ func newMonitor(options Options) *monitor {
 	}
 	for member, target := range cluster.Replicas {
 		if member == cluster.Self {
-			target = options.Repairer.GetReplica()
+			target = reportingReplica{options.Repairer.GetReplica(), &options}
 		}
-		m.members = append(m.members, polledMember{name: cluster.Names[member], getStatus: target.GetStatus})
+		name := cluster.Names[member]
+		m.members = append(m.members, polledMember{name: name, address: options.MemberAddresses[name], getStatus: target.GetStatus})
 	}
 	return m
 }
@@ -112,6 +113,9 @@ func (m *monitor) pollMember(ctx context.Context, member int) NodeStatus {
 		node.Reason = result.err.Error()
 	}
 	node.Name, node.ConfigurationDifferences = m.members[member].name, connection.ConfigurationDifferences
+	if node.activity != nil {
+		node.PageURL = getPageURL(m.members[member].address, node.activity.AdminListen)
+	}
 	return node
 }
 
@@ -129,6 +133,8 @@ func convertReply(reply *replica.StatusReply) NodeStatus {
 	if reply.Voting && !reply.Failed {
 		node.State = StateVoting
 	}
-	_ = json.Unmarshal(reply.Report, &node.Repair) // During an upgrade, fields of another type stay empty.
+	// During an upgrade, fields of another type stay empty.
+	_ = json.Unmarshal(reply.Report, &node.Repair)
+	_ = json.Unmarshal(reply.Activity, &node.activity)
 	return node
 }

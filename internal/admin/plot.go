@@ -24,30 +24,26 @@ type plot struct {
 // plotSeries is one line. Class selects its color, and Path is an SVG path.
 type plotSeries struct{ Label, Class, Path, Latest string }
 
-// seriesSource computes a line's value between two samples. NaN leaves a gap.
+// seriesSource computes a line's value from a sample. NaN leaves a gap.
 type seriesSource struct {
 	label, class string
-	getValue     func(earlier, later *trafficSample) float64
+	getValue     func(*trafficSample) float64
 }
 
 func buildPlots(samples []trafficSample) []plot {
-	rate := func(getCount func(*trafficSample) float64) func(_, _ *trafficSample) float64 {
-		return func(earlier, later *trafficSample) float64 {
-			return (getCount(later) - getCount(earlier)) / later.time.Sub(earlier.time).Seconds()
-		}
+	var rates []seriesSource
+	for index, group := range operationGroups {
+		rates = append(rates, seriesSource{group.label, group.class, func(s *trafficSample) float64 { return s.Requests[index] / s.seconds }})
 	}
-	errorRate := rate(func(s *trafficSample) float64 { return s.serverErrors })
+	rates = append(rates, seriesSource{"Server errors", "error", func(s *trafficSample) float64 {
+		return cmp.Or(s.ServerErrors/s.seconds, math.NaN()) // No errors, no red line.
+	}})
 	return []plot{
-		buildPlot("Requests per second", samples, "#,###.",
-			seriesSource{"GET", "get", rate(func(s *trafficSample) float64 { return s.gets.getTotal() })},
-			seriesSource{"PUT", "put", rate(func(s *trafficSample) float64 { return s.puts.getTotal() })},
-			seriesSource{"Server errors", "error", func(earlier, later *trafficSample) float64 {
-				return cmp.Or(errorRate(earlier, later), math.NaN()) // No errors, no red line.
-			}}),
+		buildPlot("Requests per second", samples, "#,###.", rates...),
 		buildPlot("Latency in milliseconds", samples, "#,###.##",
-			seriesSource{"GET p99", "get", func(earlier, later *trafficSample) float64 { return 1e3 * later.gets.getQuantile(&earlier.gets, .99) }},
-			seriesSource{"GET p50", "median", func(earlier, later *trafficSample) float64 { return 1e3 * later.gets.getQuantile(&earlier.gets, .5) }},
-			seriesSource{"PUT p99", "put", func(earlier, later *trafficSample) float64 { return 1e3 * later.puts.getQuantile(&earlier.puts, .99) }}),
+			seriesSource{"GET p99", "get", func(s *trafficSample) float64 { return 1e3 * s.Gets.getQuantile(.99) }},
+			seriesSource{"GET p50", "median", func(s *trafficSample) float64 { return 1e3 * s.Gets.getQuantile(.5) }},
+			seriesSource{"PUT p99", "put", func(s *trafficSample) float64 { return 1e3 * s.Puts.getQuantile(.99) }}),
 	}
 }
 
@@ -55,8 +51,8 @@ func buildPlot(title string, samples []trafficSample, numberFormat string, sourc
 	values := make([][]float64, len(sources))
 	highest := 2.0
 	for line, source := range sources {
-		for index := 1; index < len(samples); index++ {
-			value := source.getValue(&samples[index-1], &samples[index])
+		for index := range samples {
+			value := source.getValue(&samples[index])
 			values[line] = append(values[line], value)
 			if value > highest {
 				highest = value
@@ -76,7 +72,7 @@ func buildPlot(title string, samples []trafficSample, numberFormat string, sourc
 				latest = ""
 				continue
 			}
-			x := 1000 * (1 - samples[len(samples)-1].time.Sub(samples[index+1].time).Seconds()/span.Seconds())
+			x := 1000 * (1 - samples[len(samples)-1].time.Sub(samples[index].time).Seconds()/span.Seconds())
 			y := 1000 * (1 - value/top)
 			if latest == "" {
 				fmt.Fprintf(&path, "M%.0f %.0f", x, y)

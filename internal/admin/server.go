@@ -43,13 +43,16 @@ const (
 // Options has the parts of a node that the admin port reports on and controls.
 type Options struct {
 	ClusterID, Version string
-	Tokens             []Token
-	Cluster            *replica.Cluster
-	Coordinator        *quorum.Coordinator
-	Repairer           *repair.Repairer
-	Catalog            *catalog.Catalog
-	Traffic            *Traffic
-	Audit              *audit.Log
+	// Listen is admin.listen, and MemberAddresses is [members].
+	Listen          string
+	MemberAddresses map[string]string
+	Tokens          []Token
+	Cluster         *replica.Cluster
+	Coordinator     *quorum.Coordinator
+	Repairer        *repair.Repairer
+	Catalog         *catalog.Catalog
+	Traffic         *Traffic
+	Audit           *audit.Log
 	// MaxConnections bounds the connections to the admin port. Zero selects the default.
 	MaxConnections  int
 	GetStoreMetrics func() store.Metrics
@@ -63,6 +66,7 @@ type Options struct {
 type Server struct {
 	options     Options
 	monitor     *monitor
+	traffic     trafficHistory
 	statuses    sharedResult[*renderedStatus]
 	metrics     sharedResult[document]
 	connections connectionTable
@@ -83,7 +87,10 @@ func renderDocument(write func(io.Writer) error) document {
 }
 
 // renderedStatus renders each form of one poll's result at most once.
-type renderedStatus struct{ getJSON, getPage func() document }
+type renderedStatus struct {
+	*Status
+	getJSON, getPage func() document
+}
 
 // NewServer returns a server that has not started.
 func NewServer(options Options) *Server {
@@ -146,8 +153,9 @@ func (s *Server) RunSampler(ctx context.Context) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
-		s.options.Traffic.addSample(time.Now())
-		_, _ = s.statuses.get(ctx, 0) // It fails only when ctx has ended.
+		if status, err := s.statuses.get(ctx, 0); err == nil {
+			s.traffic.addStatus(status.Status)
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -162,9 +170,10 @@ func (s *Server) pollStatus() *renderedStatus {
 		return sync.OnceValue(func() document { return renderDocument(write) })
 	}
 	return &renderedStatus{
+		Status:  status,
 		getJSON: renderOnce(func(output io.Writer) error { return json.NewEncoder(output).Encode(status) }),
 		getPage: renderOnce(func(output io.Writer) error {
-			return writePage(output, status, s.options.Traffic.getSamples())
+			return writePage(output, status, s.traffic.getSamples())
 		}),
 	}
 }

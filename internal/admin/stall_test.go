@@ -33,6 +33,7 @@ func TestStatusOfClusterWithStalledCatchUpNamesTheStall(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 
 		m := newMonitor(Options{
+			Traffic: NewTraffic(),
 			Cluster: behind.GetView(), Coordinator: behind.GetCoordinator(), Repairer: behind.GetRepairer(),
 			GetPeerStats: func() []peer.Stats { return make([]peer.Stats, len(cluster.Nodes)) },
 		})

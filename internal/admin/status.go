@@ -63,6 +63,11 @@ type NodeStatus struct {
 	VerifiedAgeSeconds *float64 `json:"verified_age_seconds,omitempty"`
 	// Repair is the member's own report.
 	Repair repair.Report `json:"repair,omitzero"`
+	// PageURL is the member's status page, unless that is bound to the loopback interface of another host.
+	PageURL string `json:"page_url,omitempty"`
+
+	// activity is nil if the member is unreachable.
+	activity *activity
 }
 
 // getSelf returns the status of the reporting node.

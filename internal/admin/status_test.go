@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -152,7 +153,7 @@ func TestVerdict(t *testing.T) {
 			"no_space: disk_full:n0 disk_full:n1 disk_full:n2 disk_full:n3", "Read-only", "can fail"},
 		{"one body disk is full",
 			func(n []NodeStatus) { setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 800}) },
-			SeverityOK, 3, "", "n1    full   /c              0 B     0 B    800 B  0", ""},
+			SeverityOK, 3, "", "n1    full   /c              0 B    0 B    800 B  0", ""},
 		{"body disks are low together", func(n []NodeStatus) {
 			setBodyDisks(&n[1], BodyDisk{State: replica.DiskFull, TotalBytes: 1 << 20})
 		}, SeverityWarning, 3, "disk_low:n1", "only 800 B of 1.0 MiB free", "its data directory"},
@@ -349,20 +350,42 @@ func TestReasonStaysText(t *testing.T) {
 }
 
 func TestPlotsShowRatesAndQuantilesOfEachInterval(t *testing.T) {
-	traffic, start := NewTraffic(), time.Now()
-	traffic.Observe(s3.OperationGetObject, http.StatusOK, time.Minute)
-	traffic.addSample(start.Add(-time.Hour))
-	traffic.addSample(start)
+	nodes, start := []*Traffic{NewTraffic(), NewTraffic(), NewTraffic(), NewTraffic()}, time.Now()
+	var history trafficHistory
+	addStatus := func(now time.Time) {
+		status := &Status{Time: now, Nodes: make([]NodeStatus, len(nodes))}
+		for index, traffic := range nodes {
+			if traffic != nil {
+				status.Nodes[index].activity = &activity{Traffic: traffic.readCounts()}
+			}
+		}
+		history.addStatus(status)
+	}
+	addStatus(start.Add(-2 * time.Hour))
+	for _, traffic := range nodes {
+		traffic.Observe(s3.OperationGetObject, http.StatusOK, time.Minute)
+	}
+	addStatus(start.Add(-time.Hour))
+	addStatus(start)
 	for range 1960 {
-		traffic.Observe(s3.OperationGetObject, http.StatusOK, 700*time.Microsecond)
+		nodes[0].Observe(s3.OperationGetObject, http.StatusOK, 700*time.Microsecond)
 	}
 	for range 40 {
-		traffic.Observe(s3.OperationGetObject, http.StatusServiceUnavailable, 15*time.Millisecond)
+		nodes[1].Observe(s3.OperationGetObject, http.StatusServiceUnavailable, 15*time.Millisecond)
 	}
-	traffic.addSample(start.Add(2 * time.Second))
-	samples := traffic.getSamples()
+	for operation := range s3.Operation(s3.OperationCount) {
+		if slices.Contains([]string{"HeadObject", "DeleteObjects", "ListObjectsV2", "CreateBucket", "Health"}, operation.String()) {
+			nodes[0].Observe(operation, http.StatusOK, time.Millisecond)
+			nodes[1].Observe(operation, http.StatusNotFound, time.Millisecond)
+		}
+	}
+	// One node has restarted, and one is unreachable.
+	nodes[2], nodes[3] = NewTraffic(), nil
+	nodes[2].started = start.Add(time.Second)
+	addStatus(start.Add(2 * time.Second))
+	samples := history.getSamples()
 	require.Len(t, samples, 2)
-	require.True(t, math.IsNaN(samples[1].puts.getQuantile(&samples[0].puts, .99)))
+	require.True(t, math.IsNaN(samples[1].Puts.getQuantile(.99)))
 
 	latest := map[string]string{}
 	plots := buildPlots(samples)
@@ -371,9 +394,33 @@ func TestPlotsShowRatesAndQuantilesOfEachInterval(t *testing.T) {
 			latest[series.Label] = series.Latest
 		}
 	}
-	require.Equal(t, map[string]string{"GET": "1,000", "PUT": "0", "Server errors": "20", "GET p99": "15.00", "GET p50": "0.76", "PUT p99": ""}, latest)
+	require.Equal(t, map[string]string{
+		"GET": "1,000", "HEAD": "1", "PUT": "0", "DELETE": "1", "List": "1", "Other": "1", "Server errors": "20",
+		"GET p99": "15.00", "GET p50": "0.76", "PUT p99": "",
+	}, latest)
 	require.Equal(t, [3]string{"20", "10", "0"}, plots[1].Ticks)
 	require.Equal(t, "M1000 250L1000 250", plots[1].Series[0].Path)
+}
+
+func TestPageURLIsAnAddressThatAnotherHostCanReach(t *testing.T) {
+	for _, test := range [][3]string{
+		{"10.0.0.1:9100", ":9200", "http://10.0.0.1:9200/"},
+		{"[fd00::1]:9100", "[::]:9200", "http://[fd00::1]:9200/"},
+		{"10.0.0.1:9100", "10.1.0.1:9200", "http://10.1.0.1:9200/"},
+		{"127.0.0.1:9101", "127.0.0.1:9201", "http://127.0.0.1:9201/"},
+		{"10.0.0.1:9100", "127.0.0.1:9200", ""},
+	} {
+		require.Equal(t, test[2], getPageURL(test[0], test[1]))
+	}
+}
+
+func TestDiskTableHasTheDataDirectoryAndEachBodyDisk(t *testing.T) {
+	var text strings.Builder
+	require.NoError(t, newStatus(func(nodes []NodeStatus) {
+		nodes[0].UsedBytes, nodes[0].FreeBytes, nodes[0].TotalBytes = 5<<30, 7<<30, 8<<30
+		nodes[0].BodyDisks = []BodyDisk{{Path: "/srv/a", State: "ok", UsedBytes: 4 << 30, FreeBytes: 2 << 30, TotalBytes: 6 << 30}}
+	}).WriteText(&text))
+	require.Regexp(t, `n0 +ok +data directory +1.0 GiB +7.0 GiB +8.0 GiB +0\nn0 +ok +/srv/a +4.0 GiB +2.0 GiB +6.0 GiB`, text.String())
 }
 
 func BenchmarkObserve(b *testing.B) {

@@ -4,7 +4,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,9 +12,6 @@ import (
 
 	"plenum/internal/s3"
 )
-
-// plotWindow is the time span of the status page's plots.
-const plotWindow = 10 * time.Minute
 
 // latencyBounds are the upper bounds of the latency buckets in seconds.
 var latencyBounds = [...]float64{.0001, .00025, .0005, .001, .0025, .005, .01, .02, .05, .1, .25, .5, 1, 2.5, 10}
@@ -52,14 +49,14 @@ type Traffic struct {
 		requests [len(codeClasses)]prometheus.Counter
 		duration prometheus.Histogram
 	}
-
-	mutex   sync.Mutex
-	samples []trafficSample
+	// started tells this process's counts from those of the one before.
+	started time.Time
 }
 
 // NewTraffic returns counters at zero.
 func NewTraffic() *Traffic {
 	t := &Traffic{
+		started: time.Now(),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "plenum_s3_requests_total", Help: "S3 requests answered by this node.",
 		}, []string{"operation", "code"}),
@@ -89,29 +86,67 @@ type latencyCounts [len(latencyBounds) + 1]float64
 
 func (c *latencyCounts) getTotal() float64 { return c[len(latencyBounds)] }
 
-// getQuantile interpolates a latency quantile, in seconds, of the requests since
-// earlier. It returns NaN if there were none.
-func (c *latencyCounts) getQuantile(earlier *latencyCounts, quantile float64) float64 {
-	rank := quantile * (c.getTotal() - earlier.getTotal())
+// getQuantile interpolates a latency quantile in seconds. It returns NaN if there was no request.
+func (c *latencyCounts) getQuantile(quantile float64) float64 {
+	rank := quantile * c.getTotal()
 	if rank == 0 {
 		return math.NaN()
 	}
 	var lowerBound, lowerCount float64
 	for index, bound := range latencyBounds {
-		count := c[index] - earlier[index]
-		if count >= rank {
-			return lowerBound + (bound-lowerBound)*(rank-lowerCount)/(count-lowerCount)
+		if c[index] >= rank {
+			return lowerBound + (bound-lowerBound)*(rank-lowerCount)/(c[index]-lowerCount)
 		}
-		lowerBound, lowerCount = bound, count
+		lowerBound, lowerCount = bound, c[index]
 	}
 	return lowerBound
 }
 
-// trafficSample has the cumulative counts at one instant.
-type trafficSample struct {
-	time         time.Time
-	gets, puts   latencyCounts
-	serverErrors float64
+// operationGroups are the lines of the plot of requests. An operation belongs to the first
+// group that has a prefix of its name.
+var operationGroups = [...]struct {
+	label, class string
+	prefixes     []string
+}{
+	{"GET", "get", []string{"GetObject"}},
+	{"HEAD", "median", []string{"HeadObject"}},
+	{"PUT", "put", []string{"PutObject", "CopyObject", "UploadPart"}},
+	{"DELETE", "delete", []string{"DeleteObject"}},
+	{"List", "list", []string{"List"}},
+	{"Other", "other", []string{""}},
+}
+
+func getOperationGroup(operation s3.Operation) (index int) {
+	for !slices.ContainsFunc(operationGroups[index].prefixes, func(prefix string) bool {
+		return strings.HasPrefix(operation.String(), prefix)
+	}) {
+		index++
+	}
+	return index
+}
+
+// trafficCounts has the requests of one process since it started, or those of an interval.
+type trafficCounts struct {
+	StartedMicroseconds int64                         `json:"started_microseconds"`
+	Requests            [len(operationGroups)]float64 `json:"requests"`
+	ServerErrors        float64                       `json:"server_errors"`
+	Gets                latencyCounts                 `json:"gets"`
+	Puts                latencyCounts                 `json:"puts"`
+}
+
+// addDifference adds the requests between two readings, if they are of one process.
+func (c *trafficCounts) addDifference(earlier, later *trafficCounts) {
+	if earlier.StartedMicroseconds != later.StartedMicroseconds {
+		return
+	}
+	c.ServerErrors += later.ServerErrors - earlier.ServerErrors
+	for index := range c.Requests {
+		c.Requests[index] += later.Requests[index] - earlier.Requests[index]
+	}
+	for index := range c.Gets {
+		c.Gets[index] += later.Gets[index] - earlier.Gets[index]
+		c.Puts[index] += later.Puts[index] - earlier.Puts[index]
+	}
 }
 
 func readMetric(metric prometheus.Metric) *model.Metric {
@@ -129,23 +164,23 @@ func (t *Traffic) readLatencyCounts(operation s3.Operation) (counts latencyCount
 	return counts
 }
 
-func (t *Traffic) addSample(now time.Time) {
-	sample := trafficSample{time: now, gets: t.readLatencyCounts(s3.OperationGetObject), puts: t.readLatencyCounts(s3.OperationPutObject)}
-	for index := range t.operations {
-		if s3.Operation(index) == s3.OperationHealth {
-			continue // A 503 from a health check is an answer, not an error.
+func (t *Traffic) readCounts() trafficCounts {
+	counts := trafficCounts{
+		StartedMicroseconds: t.started.UnixMicro(),
+		Gets:                t.readLatencyCounts(s3.OperationGetObject), Puts: t.readLatencyCounts(s3.OperationPutObject),
+	}
+	for operation := range s3.Operation(s3.OperationCount) {
+		if operation == s3.OperationHealth {
+			continue // Health checks are no client traffic, and their 503 is no error.
 		}
-		for _, class := range []int{classInternalError, classUnavailable} {
-			sample.serverErrors += readMetric(t.operations[index].requests[class]).GetCounter().GetValue()
+		group := getOperationGroup(operation)
+		for class, counter := range t.operations[operation].requests {
+			count := readMetric(counter).GetCounter().GetValue()
+			counts.Requests[group] += count
+			if class == classInternalError || class == classUnavailable {
+				counts.ServerErrors += count
+			}
 		}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.samples = append(slices.DeleteFunc(t.samples, func(old trafficSample) bool { return now.Sub(old.time) > plotWindow }), sample)
-}
-
-func (t *Traffic) getSamples() []trafficSample {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.Clone(t.samples)
+	return counts
 }

@@ -205,6 +205,8 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		Logger:       n.logger,
 	})
 	n.admin = admin.NewServer(admin.Options{
+		Listen:          settings.Admin.Listen,
+		MemberAddresses: settings.Members,
 		Tokens: []admin.Token{
 			{Value: settings.Cluster.AdminToken, IsCurrent: n.newSettingCheck(config.AdminTokenKey)},
 			{Value: settings.Cluster.SecondaryAdminToken, IsCurrent: n.newSettingCheck(config.SecondaryAdminTokenKey)},
@@ -254,7 +256,7 @@ func (n *node) newSettingCheck(key string) func(context.Context) (bool, error) {
 func (n *node) serve(ctx context.Context, ports *listeners) error {
 	serverErrors := make(chan error, 3)
 	go func() {
-		serverErrors <- fmt.Errorf("peer server: %w", n.network.Serve(ports.peer, n.repairer.GetReplica()))
+		serverErrors <- fmt.Errorf("peer server: %w", n.network.Serve(ports.peer, n.admin.GetReplica()))
 	}()
 	go func() { serverErrors <- fmt.Errorf("S3 server: %w", n.s3.Serve(ports.s3)) }()
 	go func() { serverErrors <- fmt.Errorf("admin server: %w", n.admin.Serve(ports.admin)) }()

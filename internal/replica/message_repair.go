@@ -7,7 +7,7 @@ import (
 
 // StatusRequest asks for a member's state. It doubles as the heartbeat.
 type StatusRequest struct {
-	// OmitReport leaves StatusReply.Report empty. Package repair handles it.
+	// OmitReport leaves StatusReply.Report and StatusReply.Activity empty.
 	OmitReport bool
 }
 
@@ -58,6 +58,8 @@ type StatusReply struct {
 	CatchingUp bool
 	// Report is the member's repair progress as JSON.
 	Report []byte
+	// Activity is the member's client traffic as JSON. Package admin sets it.
+	Activity []byte
 }
 
 // GetGossip returns what the member knows about all members.
@@ -84,6 +86,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	}
 	wire.Slice(c, &r.Disks)
 	c.Bytes(&r.Report)
+	c.Bytes(&r.Activity)
 }
 
 // SummarizeRequest asks for digests of the version index. All digests in one

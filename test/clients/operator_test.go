@@ -74,6 +74,20 @@ func TestStatusPageRefreshesInBrowser(t *testing.T) {
 		assert.Regexp(t, `<p id="offline"[^>]* role="alert">node-0 does not answer`, page, name)
 	}
 
+	require.Contains(t, livePage, `<a href="http://`+d.Nodes[1].Config.Admin.Listen+`/">node-1</a>`)
+
+	// On a phone, every cell is on the screen without sideways scrolling.
+	phonePage := renderOldPage(`
+		const frame = document.createElement("iframe");
+		frame.width = 360;
+		frame.srcdoc = document.head.querySelector("[rel=stylesheet]").outerHTML + document.querySelector("main").outerHTML;
+		frame.onload = () => {
+			const edges = [...frame.contentDocument.querySelectorAll("td, svg")].map(cell => cell.getBoundingClientRect().right);
+			document.body.dataset.fits = edges.length > 30 && Math.max(...edges) <= 360;
+		};
+		document.body.append(frame);`, proxy.ServeHTTP)
+	assert.Contains(t, phonePage, `data-fits="true"`)
+
 	// Virtual time stands still during a real request, so a stub must hang instead.
 	page := renderOldPage(`fetch = () => new Promise(() => {});`, proxy.ServeHTTP)
 	assert.Contains(t, page, "<title>Out of date · Plenum</title>")
