@@ -35,7 +35,7 @@ func NewCommand() *cobra.Command {
 		RunE:         runInterruptibly(flags.runBenchmark),
 	}
 	flags.addFlags(command.Flags())
-	command.AddCommand(newSuiteCommand(), newMergeCommand(), newPlotCommand(), newFloorCommand())
+	command.AddCommand(newSuiteCommand(), newScanCommand(), newMergeCommand(), newPlotCommand(), newFloorCommand())
 	return command
 }
 
@@ -82,6 +82,8 @@ func (flags *runFlags) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&workload.sizes, "sizes", workload.sizes, `body sizes: one (4KiB), a range (1KiB-16KiB) or "lab" (16 KB to 8 MB, mean 333 KB)`)
 	set.StringVar(&workload.prefix, "prefix", "", `key prefix of the data set (default "tiles-SIZES/")`)
 	set.Float64Var(&workload.rate, "rate", 0, "requests per second of an open loop; 0 runs a closed loop")
+	set.StringVar(&workload.burstSizes, "burst", "", "requests that a viewer sends at once, such as 20-60; --rate then counts bursts, and --connections viewers")
+	set.DurationVar(&workload.roundTrip, "round-trip", 0, "delay before each operation, which emulates a distant client")
 	set.BoolVar(&workload.isAnonymous, "anonymous", false, "send reads unsigned, and writes too if there are no credentials")
 	set.IntVar(&workload.generatorCount, "generator-count", 1, "number of generator processes that divide the rate, connections and written keys")
 	set.IntVar(&workload.generatorIndex, "generator-index", 0, "index of this generator process, from 0")
@@ -137,11 +139,7 @@ func (flags *runFlags) buildRun(set *pflag.FlagSet) (*run, error) {
 	if _, err := report.NewReport(&report.Result{Endpoints: target.getURLs(), Seconds: max(workload.duration, 1).Seconds()}, flags.report.selection); err != nil {
 		return nil, err
 	}
-	model, err := newModel(&workload)
-	if err != nil {
-		return nil, err
-	}
-	return newRun(target, workload, model)
+	return newStandaloneRun(target, workload)
 }
 
 func (flags *runFlags) runBenchmark(ctx context.Context, command *cobra.Command) error {

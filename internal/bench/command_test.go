@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"net/http/httptest"
@@ -51,8 +50,7 @@ func parseReport(t *testing.T, output string) *report.Report {
 func TestConcurrentMixOverHTTPSVerifiesAlsoOnARerun(t *testing.T) {
 	server := httptest.NewTLSServer(newTestServer())
 	defer server.Close()
-	caFile := filepath.Join(t.TempDir(), "ca.pem")
-	require.NoError(t, os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	caFile := writeCertificate(t, server)
 	_, err := executeCommand("%s", getRunFlags(server.URL))
 	require.ErrorContains(t, err, "certificate")
 	for _, flag := range []string{"--signed-payload", "--skip-prefill"} {
@@ -135,6 +133,11 @@ func TestInvalidFlagsAreRefusedBeforeAnyRequest(t *testing.T) {
 	url := startServer(t, server)
 	for flags, message := range map[string]string{
 		"--mix get=0":                    "weight",
+		"--burst 0":                      "--burst",
+		"--burst 9-3":                    "--burst",
+		"--burst 1-1001":                 "--burst",
+		"--link-rate fast":               "--link-rate",
+		"--round-trip -1s":               "--round-trip",
 		"--mix fetch":                    "unknown operation",
 		"--sizes 2KiB-1KiB":              "minimum exceeds maximum",
 		"--prefix a?b/":                  "prefix",

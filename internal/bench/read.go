@@ -79,6 +79,7 @@ func (worker *worker) getAbsentObject() error {
 // readObject sends a GET or HEAD and verifies the status, length, every byte, the generation and the ETag.
 func (worker *worker) readObject(method string, object object, part byteRange) error {
 	worker.beginObjectRequest(method, object, "")
+	worker.byteCount = 0
 	isRange := part != byteRange{}
 	if isRange {
 		worker.setHeader("range", part.appendText(append(worker.headerValue[:0], "bytes="...)))
@@ -89,9 +90,8 @@ func (worker *worker) readObject(method string, object object, part byteRange) e
 	if worker.getStatus()/100 != 2 {
 		return worker.explainRefusedRead()
 	}
-	response := &worker.connection.Response
 	var generation uint64
-	if text := response.Peek(dataset.GenerationHeader); len(text) > 0 {
+	if text := worker.connection.GetHeader(dataset.GenerationHeader); len(text) > 0 {
 		generation, _ = strconv.ParseUint(string(text), 10, 64) // A malformed value fails the comparisons below.
 	}
 	body := object.content.GetBody(object.contentIndex, generation)
@@ -106,7 +106,7 @@ func (worker *worker) readObject(method string, object object, part byteRange) e
 	})
 	length := worker.byteCount
 	if method == http.MethodHead {
-		length = int64(response.ContentLength())
+		length = worker.connection.GetContentLength()
 	}
 	switch {
 	case worker.getStatus() != expectedStatus:
@@ -122,11 +122,11 @@ func (worker *worker) readObject(method string, object object, part byteRange) e
 	}
 	if isRange {
 		worker.scratch = strconv.AppendInt(append(part.appendText(append(worker.scratch[:0], "bytes "...)), '/'), body.Size, 10)
-		if actual := response.Peek("Content-Range"); !bytes.Equal(actual, worker.scratch) {
+		if actual := worker.connection.GetHeader("Content-Range"); !bytes.Equal(actual, worker.scratch) {
 			return worker.newWrongAnswer("Content-Range %s, expected %s", actual, worker.scratch)
 		}
 	}
-	return worker.verifyETag(response.Peek("ETag"), body, object.partSize)
+	return worker.verifyETag(worker.connection.GetHeader("ETag"), body, object.partSize)
 }
 
 // explainRefusedRead returns the error for a read of an existing object that got no 2xx status.

@@ -26,22 +26,20 @@ const (
 	maxPacerSleep = 100 * time.Millisecond
 	// maxQueueLength bounds the requests that wait for one endpoint's connections.
 	maxQueueLength = 1 << 22
-	// reconnectDelay keeps a closed loop from spinning on an endpoint that refuses connections.
-	reconnectDelay = 100 * time.Millisecond
 )
-
-var errQueueTimeout = &responseError{report.KindTimeout, "no connection became free within the timeout"}
 
 // run is one execution of a workload.
 //
-// Each connection has one goroutine. In an open loop, the pacer assigns scheduled send times to the endpoints in
-// turn and never blocks, and each endpoint has its own queue and connections, so a stalled endpoint delays only its
+// Each viewer has one goroutine. In an open loop, the pacer assigns scheduled send times to the endpoints in
+// turn and never blocks, and each endpoint has its own queue and viewers, so a stalled endpoint delays only its
 // own requests. A channel wakes its receivers in FIFO order, so every connection is used in rotation.
 type run struct {
 	target   *target
 	workload workload
 	model    *model
 	mix      mix
+	// burstSizes is zero without bursts.
+	burstSizes countRange
 
 	// Keys that the run creates or deletes are under a prefix of its own.
 	newObjects, multipartObjects *dataset.Dataset
@@ -57,6 +55,15 @@ type run struct {
 	queues    []chan time.Duration // of scheduled send times; nil in a closed loop
 }
 
+// newStandaloneRun returns a run with a model of its own.
+func newStandaloneRun(target *target, workload workload) (*run, error) {
+	model, err := newModel(&workload)
+	if err != nil {
+		return nil, err
+	}
+	return newRun(target, workload, model)
+}
+
 func newRun(target *target, workload workload, model *model) (*run, error) {
 	run := &run{target: target, workload: workload, model: model}
 	err := workload.validate()
@@ -64,6 +71,9 @@ func newRun(target *target, workload workload, model *model) (*run, error) {
 		return nil, err
 	}
 	if run.mix, err = parseMix(workload.mix); err != nil {
+		return nil, err
+	}
+	if run.burstSizes, err = parseBurstSizes(workload.burstSizes); err != nil {
 		return nil, err
 	}
 	if run.partSize, err = dataset.ParseSize(workload.partSize); err != nil {
@@ -103,12 +113,15 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 		ConnectionCount: run.getConnectionCount(),
 		OfferedRate:     workload.rate / float64(workload.generatorCount),
 	}
-	workers := make([]*worker, result.ConnectionCount)
-	for index := range workers {
-		workers[index] = run.newWorker(index % len(run.target.endpoints))
-		defer workers[index].connection.Close()
+	if workload.burstSizes != "" {
+		result.Workload += "; the rate and connections count bursts of " + workload.burstSizes + " and their viewers"
 	}
-	if err := run.connectWorkers(ctx, workers); err != nil {
+	viewers := make([]*viewer, result.ConnectionCount)
+	for index := range viewers {
+		viewers[index] = run.newViewer(index % len(run.target.endpoints))
+		defer viewers[index].closeConnections()
+	}
+	if err := run.connectViewers(ctx, viewers); err != nil {
 		return nil, err
 	}
 	for _, endpoint := range run.target.endpoints {
@@ -123,9 +136,9 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 	result.Start = run.start
 
 	group, ctx := errgroup.WithContext(ctx)
-	for index, worker := range workers {
+	for _, viewer := range viewers {
 		group.Go(func() error {
-			worker.runLoop(ctx, index%len(run.target.endpoints))
+			viewer.runLoop(ctx)
 			return nil
 		})
 	}
@@ -155,19 +168,19 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 	return result, nil
 }
 
-// connectWorkers establishes every connection and then waits for the workload's start time, if it has one.
-func (run *run) connectWorkers(ctx context.Context, workers []*worker) error {
+// connectViewers establishes every connection and then waits for the workload's start time, if it has one.
+func (run *run) connectViewers(ctx context.Context, viewers []*viewer) error {
 	startTime := run.workload.startTime
 	waitUntil(ctx, startTime.Add(-connectLeadTime))
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(connectConcurrency)
-	for _, worker := range workers {
+	for _, viewer := range viewers {
 		if groupContext.Err() == nil {
-			group.Go(worker.connection.Connect)
+			group.Go(viewer.openConnections)
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("establish %d connections: %w", len(workers), err)
+		return fmt.Errorf("establish %d connections: %w", len(viewers), err)
 	}
 	if !startTime.IsZero() && time.Now().After(startTime) {
 		return fmt.Errorf("--start-at %d passed before the generator was ready", startTime.Unix())
@@ -207,49 +220,4 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		scheduled += time.Duration(min(rand.ExpFloat64()/rate*float64(time.Second), float64(run.workload.duration-scheduled)))
 	}
 	return nil
-}
-
-func (run *run) recordQueueTimeout(endpointIndex int, scheduled time.Duration) {
-	run.recorders[endpointIndex].RecordOutcome(report.Outcome{
-		Operation: run.mix.selectOperation().name, Scheduled: scheduled, Finished: max(time.Since(run.start), scheduled+run.target.options.Timeout),
-		ErrorKind: errQueueTimeout.kind, Err: errQueueTimeout,
-	})
-}
-
-func (worker *worker) runLoop(ctx context.Context, endpointIndex int) {
-	if worker.queues != nil {
-		for scheduled := range worker.queues[endpointIndex] {
-			if time.Since(worker.start)-scheduled > worker.target.options.Timeout {
-				worker.recordQueueTimeout(endpointIndex, scheduled)
-			} else {
-				worker.performOperation(endpointIndex, scheduled)
-			}
-		}
-		return
-	}
-	for now := -worker.workload.warmup; now < worker.workload.duration && ctx.Err() == nil; now = time.Since(worker.start) {
-		if worker.performOperation(endpointIndex, now) == kindConnection {
-			time.Sleep(reconnectDelay)
-		}
-	}
-}
-
-// performOperation performs and records one operation of the mix, and returns its error kind.
-func (worker *worker) performOperation(endpointIndex int, scheduled time.Duration) string {
-	operation := worker.mix.selectOperation()
-	worker.byteCount = 0
-	err := operation.perform(worker)
-	if errors.Is(err, errNoCandidate) {
-		operation = putOperation
-		err = operation.perform(worker)
-	}
-	if err != nil {
-		worker.finishTime = time.Now()
-	}
-	kind := classifyError(err)
-	worker.recorders[endpointIndex].RecordOutcome(report.Outcome{
-		Operation: operation.name, Scheduled: scheduled, Finished: worker.finishTime.Sub(worker.start),
-		ByteCount: worker.byteCount, ErrorKind: kind, Err: err,
-	})
-	return kind
 }

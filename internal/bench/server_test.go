@@ -34,13 +34,13 @@ type testServer struct {
 	mutex           sync.Mutex
 	bug             string
 	objects         map[string]storedObject
-	parts           map[string][][]byte
+	parts           map[string]map[int][]byte
 	remoteAddresses map[string]bool
 	anonymousCount  int
 }
 
 func newTestServer() *testServer {
-	return &testServer{objects: map[string]storedObject{}, parts: map[string][][]byte{}, remoteAddresses: map[string]bool{}}
+	return &testServer{objects: map[string]storedObject{}, parts: map[string]map[int][]byte{}, remoteAddresses: map[string]bool{}}
 }
 
 func (server *testServer) plantBug(bug string) {
@@ -182,23 +182,30 @@ func (server *testServer) getObject(writer http.ResponseWriter, request *http.Re
 func (server *testServer) handleMultipart(writer http.ResponseWriter, request *http.Request, key string, body []byte) {
 	switch {
 	case request.URL.Query().Has("uploads"):
+		server.parts[key] = map[int][]byte{}
 		fmt.Fprint(writer, "<UploadId>a b+c&amp;d</UploadId>")
 	case request.URL.Query().Get("uploadId") != "a b+c&d":
 		writeError(writer, http.StatusNotFound, "NoSuchUpload")
 	case request.Method == http.MethodPut:
-		server.parts[key] = append(server.parts[key], body)
+		partNumber, _ := strconv.Atoi(request.URL.Query().Get("partNumber"))
+		server.parts[key][partNumber] = body
 		writer.Header().Set("ETag", computeETag(body))
 	default:
 		var digests []byte
-		for _, part := range server.parts[key] {
-			digest := md5.Sum(part)
-			digests = append(digests, digest[:]...)
+		var parts [][]byte
+		var document struct {
+			PartNumbers []int `xml:"Part>PartNumber"`
+		}
+		_ = xml.Unmarshal(body, &document)
+		for _, partNumber := range document.PartNumbers {
+			digest := md5.Sum(server.parts[key][partNumber])
+			digests, parts = append(digests, digest[:]...), append(parts, server.parts[key][partNumber])
 		}
 		if server.bug == "reordered parts" {
-			slices.Reverse(server.parts[key])
+			slices.Reverse(parts)
 		}
-		etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(server.parts[key]))
-		server.objects[key] = storedObject{body: bytes.Join(server.parts[key], nil), etag: etag}
+		etag := fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(parts))
+		server.objects[key] = storedObject{body: bytes.Join(parts, nil), etag: etag}
 		fmt.Fprintf(writer, "<ETag>%s</ETag>", strings.ReplaceAll(server.distortETag(etag), `"`, "&#34;"))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"plenum/internal/bench/client"
+	"plenum/internal/bench/dataset"
 )
 
 var (
@@ -35,7 +36,7 @@ type targetFlags struct {
 	target
 	accessKey, secretKey, region string
 	endpointURLs                 []string
-	caFile                       string
+	caFile, linkRate             string
 	processes                    []string
 }
 
@@ -48,6 +49,8 @@ func (flags *targetFlags) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&flags.bucket, "bucket", "plenum-bench", "bucket, created if absent")
 	set.BoolVar(&flags.options.SignPayload, "signed-payload", false, "sign each request body's SHA-256 instead of UNSIGNED-PAYLOAD")
 	set.DurationVar(&flags.options.Timeout, "timeout", 20*time.Second, "timeout of each request, and of its wait for a free connection")
+	set.BoolVar(&flags.options.UseHTTP2, "http2", false, "use HTTP/2: by ALPN for HTTPS, and by prior knowledge otherwise")
+	set.StringVar(&flags.linkRate, "link-rate", "", "bytes per second of each connection in each direction, such as 1.5MB (default unlimited)")
 	// Saves the generator 1.5 ms of CPU per MB written or first read. Off because it weakens verification; turn it on
 	// for servers whose ETag is not an MD5, or for uniform reads of large objects (journal/load-generator.md).
 	set.BoolVar(&flags.skipETags, "skip-etags", false, "do not compare ETags with the MD5 of the body")
@@ -77,6 +80,11 @@ func (flags *targetFlags) buildTarget() (*target, error) {
 	rootCAs, err := readCertificates(cmp.Or(flags.caFile, os.Getenv("AWS_CA_BUNDLE")))
 	if err != nil {
 		return nil, err
+	}
+	if flags.linkRate != "" {
+		if options.LinkRate, err = dataset.ParseSize(flags.linkRate); err != nil {
+			return nil, fmt.Errorf("--link-rate: %w", err)
+		}
 	}
 	for url := range strings.SplitSeq(urls, ",") {
 		endpoint, err := client.ParseEndpoint(url, rootCAs)

@@ -48,7 +48,6 @@ func createWorker(t testing.TB, run *run) *worker {
 // performOperations performs the named operations in order, until one fails.
 func performOperations(worker *worker, names string) error {
 	for name := range strings.FieldsSeq(names) {
-		worker.byteCount = 0
 		if err := operations[slices.Index(getOperationNames(), name)].perform(worker); err != nil {
 			return err
 		}

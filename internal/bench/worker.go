@@ -11,7 +11,10 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/bench/client"
 	"plenum/internal/bench/dataset"
@@ -56,7 +59,7 @@ func classifyError(err error) string {
 // worker performs operations on one connection. Its buffers are reused, so common operations allocate nothing.
 type worker struct {
 	*run
-	connection *client.Connection
+	connection client.Connection
 	request    client.Request
 	// headerValue, body and section back the request's extra header and its body.
 	headerValue []byte
@@ -66,6 +69,8 @@ type worker struct {
 	document []byte
 	scratch  []byte
 	md5      hash.Hash
+	// roundTripTimer is nil unless the workload has a round trip.
+	roundTripTimer *preciseTimer
 
 	// finishTime is when the latest response ended, before the slower part of its verification.
 	finishTime time.Time
@@ -73,7 +78,36 @@ type worker struct {
 }
 
 func (run *run) newWorker(endpointIndex int) *worker {
-	return &worker{run: run, connection: client.NewConnection(run.target.endpoints[endpointIndex], &run.target.options), md5: md5.New()}
+	return run.newWorkers(endpointIndex, 1)[0]
+}
+
+// newWorkers returns the workers of one client, which share a connection if the protocol allows that.
+func (run *run) newWorkers(endpointIndex, count int) (workers workerGroup) {
+	for _, connection := range client.NewConnections(run.target.endpoints[endpointIndex], &run.target.options, count) {
+		workers = append(workers, &worker{run: run, connection: connection, md5: md5.New()})
+	}
+	return workers
+}
+
+// workerGroup is workers that perform their requests concurrently.
+type workerGroup []*worker
+
+// distributeTasks gives each index below taskCount to the next free worker. After an error no further task starts.
+func (workers workerGroup) distributeTasks(taskCount int, perform func(worker *worker, index int) error) error {
+	var group errgroup.Group
+	var startedCount atomic.Int64
+	for _, worker := range workers[:min(len(workers), taskCount)] {
+		group.Go(func() error {
+			for index := startedCount.Add(1) - 1; index < int64(taskCount); index = startedCount.Add(1) - 1 {
+				if err := perform(worker, int(index)); err != nil {
+					startedCount.Store(int64(taskCount))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func (worker *worker) beginBucketRequest(method, query string) {
@@ -139,7 +173,7 @@ func (worker *worker) performRequest() error {
 	return nil
 }
 
-func (worker *worker) getStatus() int { return worker.connection.Response.StatusCode() }
+func (worker *worker) getStatus() int { return worker.connection.GetStatus() }
 
 // newStatusError describes the latest response by its status and S3 error code, such as "503 SlowDown".
 func (worker *worker) newStatusError() error {

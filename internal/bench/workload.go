@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -17,6 +18,7 @@ const (
 	maxConnectionCount = 1_000_000
 	maxRate            = 10_000_000
 	maxPartCount       = 10_000
+	maxBurstSize       = 1000
 
 	labMix             = "get=33,get-new=1,range=2,head=2,not-found=2,put=3,overwrite=1"
 	labSizes           = "1KiB-16KiB"
@@ -35,6 +37,8 @@ type workload struct {
 	skew                    float64
 	multipartSize, partSize string
 	isAnonymous             bool
+	burstSizes              string // empty for single requests
+	roundTrip               time.Duration
 
 	rate             float64 // 0 for a closed loop
 	connectionCount  int
@@ -63,10 +67,31 @@ func (workload *workload) validate() error {
 		return fmt.Errorf("--connections %d: expected 1 to %d", workload.connectionCount, maxConnectionCount)
 	case workload.warmup < 0 || workload.duration <= 0:
 		return fmt.Errorf("--warmup %v and --duration %v: expected at least 0 and more than 0", workload.warmup, workload.duration)
+	case workload.roundTrip < 0:
+		return fmt.Errorf("--round-trip %v: expected at least 0", workload.roundTrip)
 	case workload.generatorIndex < 0 || workload.generatorIndex >= workload.generatorCount:
 		return fmt.Errorf("--generator-index %d: expected at least 0 and less than --generator-count %d", workload.generatorIndex, workload.generatorCount)
 	}
 	return nil
+}
+
+// countRange is inclusive.
+type countRange struct {
+	minimum, maximum int
+}
+
+// parseBurstSizes parses "", "COUNT" or "MINIMUM-MAXIMUM".
+func parseBurstSizes(text string) (countRange, error) {
+	minimumText, maximumText, isRange := strings.Cut(text, "-")
+	if !isRange {
+		maximumText = minimumText
+	}
+	minimum, minimumErr := strconv.Atoi(minimumText)
+	maximum, maximumErr := strconv.Atoi(maximumText)
+	if text != "" && (cmp.Or(minimumErr, maximumErr) != nil || minimum < 1 || minimum > maximum || maximum > maxBurstSize) {
+		return countRange{}, fmt.Errorf("--burst %q: expected a count or an ascending range such as 20-60, from 1 to %d", text, maxBurstSize)
+	}
+	return countRange{minimum, maximum}, nil
 }
 
 // mix is a weighted choice of operations.

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
-	"fmt"
 	"html"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"plenum/internal/bench/dataset"
 )
@@ -37,7 +35,7 @@ func (worker *worker) sendObjectBody(object object, generation uint64) error {
 		return err
 	}
 	worker.byteCount = body.Size
-	return worker.verifyETag(worker.connection.Response.Peek("ETag"), body, 0)
+	return worker.verifyETag(worker.connection.GetHeader("ETag"), body, 0)
 }
 
 // allocateObject returns a key that no run has written.
@@ -147,37 +145,6 @@ func (worker *worker) copyPopularObject() error {
 	worker.byteCount = object.content.GetSize(object.contentIndex)
 	worker.created.pushObjects(object)
 	return nil
-}
-
-// uploadMultipartObject sends the parts one after another. Its latency covers the whole upload.
-func (worker *worker) uploadMultipartObject() error {
-	object := worker.allocateObject(worker.multipartObjects)
-	object.partSize = worker.partSize
-	body := object.content.GetBody(object.contentIndex, 0)
-	worker.beginObjectRequest(http.MethodPost, object, "uploads=")
-	if err := worker.performRequest(); err != nil {
-		return err
-	}
-	uploadQuery := "uploadId=" + escapeQueryValue(worker.getElementText("UploadId"))
-	var parts strings.Builder
-	for offset := int64(0); offset < body.Size; offset += object.partSize {
-		partNumber := offset/object.partSize + 1
-		worker.beginObjectRequest(http.MethodPut, object, fmt.Sprintf("partNumber=%d&%s", partNumber, uploadQuery))
-		worker.request.Body = worker.getSection(body, offset, object.partSize)
-		if err := worker.performRequest(); err != nil {
-			return err
-		}
-		fmt.Fprintf(&parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>",
-			partNumber, html.EscapeString(string(worker.connection.Response.Peek("ETag"))))
-	}
-	worker.beginObjectRequest(http.MethodPost, object, uploadQuery)
-	worker.setDocumentBody("<CompleteMultipartUpload " + namespaceAttribute + ">" + parts.String() + "</CompleteMultipartUpload>")
-	if err := worker.performRequest(); err != nil {
-		return err
-	}
-	worker.byteCount = body.Size
-	worker.created.pushObjects(object)
-	return worker.verifyETag([]byte(worker.getElementText("ETag")), body, object.partSize)
 }
 
 func (worker *worker) getElementText(name string) string {

@@ -1,31 +1,17 @@
-// Package client sends S3 requests over one persistent HTTP/1.1 connection. It never retries, and a GET or PUT
+// Package client sends S3 requests over persistent connections. It never retries, and a GET or PUT over HTTP/1.1
 // allocates nothing, so that the load generator measures the server instead of itself.
 package client
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
 	"hash"
 	"io"
-	"net"
-	"net/http"
-	"net/http/httputil"
-	"strconv"
 	"sync"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
-const (
-	// readBufferSize lets one read system call return the header and a 16 KiB body.
-	readBufferSize = 17 << 10
-	// chunkSize lets one system call transfer the header and a 256 KiB body.
-	chunkSize = 260 << 10
-	// maxTargetSize bounds a path with its query, which can hold text from the server, so that a header fits in a chunk.
-	maxTargetSize = 16 << 10
-)
+// chunkSize lets one system call transfer the header and a 256 KiB body.
+const chunkSize = 260 << 10
 
 var chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
@@ -37,6 +23,10 @@ type Options struct {
 	SignPayload bool
 	// Timeout bounds connecting, and each request with its response.
 	Timeout time.Duration
+	// UseHTTP2 selects HTTP/2: by ALPN for HTTPS, and by prior knowledge otherwise.
+	UseHTTP2 bool
+	// LinkRate limits each direction of each connection, in bytes per second, unless it is 0.
+	LinkRate int64
 }
 
 // Header is a request header with a lowercase name.
@@ -55,141 +45,43 @@ type Request struct {
 	IsAnonymous bool
 }
 
-// Connection connects on first use and again after a failure. It is not safe for concurrent use.
-type Connection struct {
-	// Response is the header of the latest response.
-	Response fasthttp.ResponseHeader
-
-	endpoint Endpoint
-	options  *Options
-	socket   net.Conn // nil while disconnected
-	reader   *bufio.Reader
-	isHead   bool
+func (request *Request) appendTarget(destination []byte) []byte {
+	destination = append(destination, request.Path...)
+	if request.Query == "" {
+		return destination
+	}
+	return append(append(destination, '?'), request.Query...)
 }
 
-// NewConnection returns a disconnected Connection.
-func NewConnection(endpoint Endpoint, options *Options) *Connection {
-	return &Connection{endpoint: endpoint, options: options, reader: bufio.NewReaderSize(nil, readBufferSize)}
+// Connection performs one request at a time. It connects on first use and again after a failure.
+type Connection interface {
+	// Connect establishes the connection unless it is established already.
+	Connect() error
+	// Close disconnects. The next request connects again.
+	Close()
+	// SendRequest sends request and reads the response header. After a nil error the caller must call ReadBody.
+	SendRequest(request *Request) error
+	// ReadBody passes the response body to consume in pieces, which are valid only during the call.
+	ReadBody(consume func(data []byte)) error
+
+	// GetStatus, GetHeader and GetContentLength describe the latest response.
+	GetStatus() int
+	GetHeader(name string) []byte
+	GetContentLength() int64
 }
 
-// Connect establishes the connection unless it is established already.
-func (connection *Connection) Connect() error {
-	if connection.socket != nil {
-		return nil
-	}
-	socket, err := connection.endpoint.dial(connection.options.Timeout)
-	if err != nil {
-		return err
-	}
-	connection.socket = socket
-	connection.reader.Reset(socket)
-	return nil
-}
-
-// Close disconnects. The next request connects again.
-func (connection *Connection) Close() {
-	if connection.socket != nil {
-		_ = connection.socket.Close()
-		connection.socket = nil
-	}
-}
-
-// SendRequest sends request and reads the response header. After a nil error the caller must call ReadBody.
-func (connection *Connection) SendRequest(request *Request) error {
-	if err := connection.Connect(); err != nil {
-		return err
-	}
-	now := time.Now()
-	connection.isHead = request.Method == http.MethodHead
-	if size := len(request.Path) + len(request.Query); size > maxTargetSize {
-		return fmt.Errorf("request target of %d bytes exceeds %d", size, maxTargetSize)
-	}
-	writeErr := errors.Join(connection.socket.SetDeadline(now.Add(connection.options.Timeout)), connection.writeRequest(request, now))
-	// A server that refuses a request may respond and close before it has read the body.
-	readErr := connection.Response.Read(connection.reader)
-	if readErr != nil {
-		connection.Close()
-		return errors.Join(writeErr, readErr)
-	}
-	if writeErr != nil {
-		connection.Response.SetConnectionClose()
-	}
-	return nil
-}
-
-func (connection *Connection) writeRequest(request *Request, now time.Time) error {
-	chunk := chunkPool.Get().(*[chunkSize]byte)
-	defer chunkPool.Put(chunk)
-	signer := signerPool.Get().(*signer)
-	defer signerPool.Put(signer)
-	message := append(append(append(chunk[:0], request.Method...), ' '), request.Path...)
-	if request.Query != "" {
-		message = append(append(message, '?'), request.Query...)
-	}
-	message = append(message, " HTTP/1.1\r\n"...)
-	signer.headers = signer.signRequest(append(signer.headers[:0], request.Headers...), request, connection.endpoint.host, connection.options, now)
-	for _, header := range signer.headers {
-		message = append(append(append(append(message, header.Name...), ": "...), header.Value...), "\r\n"...)
-	}
-	var bodySize int64
-	if request.Body != nil {
-		bodySize = request.Body.Size()
-	}
-	if request.Method == http.MethodPut || request.Method == http.MethodPost {
-		message = append(strconv.AppendInt(append(message, "content-length: "...), bodySize, 10), "\r\n"...)
-	}
-	length := len(append(message, "\r\n"...))
-	for offset := int64(0); length > 0 || offset < bodySize; length = 0 {
-		if offset < bodySize {
-			count, _ := request.Body.ReadAt(chunk[length:], offset) // Bodies are in memory: the only error is io.EOF.
-			offset, length = offset+int64(count), length+count
-		}
-		if _, err := connection.socket.Write(chunk[:length]); err != nil {
-			return err
+// NewConnections returns count disconnected Connections for concurrent use. With HTTP/2 they share one socket.
+func NewConnections(endpoint Endpoint, options *Options, count int) []Connection {
+	connections := make([]Connection, count)
+	session := &http2Session{endpoint: endpoint, options: options}
+	for index := range connections {
+		if options.UseHTTP2 {
+			connections[index] = &http2Stream{http2Session: session}
+		} else {
+			connections[index] = newHTTP1Connection(endpoint, options)
 		}
 	}
-	return nil
-}
-
-// ReadBody passes the response body to consume in pieces, which are valid only during the call.
-func (connection *Connection) ReadBody(consume func(data []byte)) error {
-	var err error
-	status, length := connection.Response.StatusCode(), connection.Response.ContentLength()
-	switch {
-	case connection.isHead || status == http.StatusNoContent || status == http.StatusNotModified:
-	case length >= 0:
-		err = connection.readFixedBody(length, consume)
-	case length == -1: // fasthttp's value for chunked transfer coding
-		if err = readUntilEOF(httputil.NewChunkedReader(connection.reader), consume); err == nil {
-			err = connection.Response.ReadTrailer(connection.reader)
-		}
-	default:
-		connection.Response.SetConnectionClose()
-		err = readUntilEOF(connection.reader, consume)
-	}
-	if err != nil || connection.Response.ConnectionClose() {
-		connection.Close()
-	}
-	return err
-}
-
-func (connection *Connection) readFixedBody(length int, consume func([]byte)) error {
-	buffered, _ := connection.reader.Peek(min(length, connection.reader.Buffered())) // Buffered bytes cannot fail.
-	consume(buffered)
-	_, _ = connection.reader.Discard(len(buffered))
-	if len(buffered) == length {
-		return nil
-	}
-	chunk := chunkPool.Get().(*[chunkSize]byte)
-	defer chunkPool.Put(chunk)
-	for remaining := length - len(buffered); remaining > 0; {
-		count, err := connection.reader.Read(chunk[:min(remaining, chunkSize)])
-		consume(chunk[:count])
-		if remaining -= count; err != nil && remaining > 0 {
-			return fmt.Errorf("read %d of %d body bytes: %w", length-remaining, length, err)
-		}
-	}
-	return nil
+	return connections
 }
 
 func readUntilEOF(reader io.Reader, consume func([]byte)) error {

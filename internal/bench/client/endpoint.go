@@ -2,12 +2,12 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
 	"net/url"
-	"time"
 )
 
 // Endpoint is the address of one S3 server.
@@ -31,15 +31,22 @@ func ParseEndpoint(text string, rootCAs *x509.CertPool) (Endpoint, error) {
 		address: net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
 	}
 	if parsed.Scheme == "https" {
-		endpoint.tlsConfig = &tls.Config{RootCAs: rootCAs}
+		endpoint.tlsConfig = &tls.Config{RootCAs: rootCAs, ServerName: parsed.Hostname()}
 	}
 	return endpoint, nil
 }
 
-func (endpoint Endpoint) dial(timeout time.Duration) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: timeout}
-	if endpoint.tlsConfig == nil {
-		return dialer.Dial("tcp", endpoint.address)
+func (endpoint Endpoint) dial(options *Options) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), options.Timeout)
+	defer cancel()
+	socket, err := dialLink(ctx, endpoint.address, options.LinkRate)
+	if err != nil || endpoint.tlsConfig == nil {
+		return socket, err
 	}
-	return tls.DialWithDialer(dialer, "tcp", endpoint.address, endpoint.tlsConfig)
+	encrypted := tls.Client(socket, endpoint.tlsConfig)
+	if err := encrypted.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return encrypted, nil
 }

@@ -52,7 +52,7 @@ func (recorder *Recorder) RecordOutcome(outcome Outcome) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	kind := outcome.ErrorKind
-	if kind != "" {
+	if kind != "" && outcome.Operation != BurstOperation {
 		addCount(&recorder.errorCounts, kind, 1)
 		if count := recorder.errorCounts[kind]; count == 1 || (kind == KindWrongAnswer && count <= maxWrongAnswerExamples) {
 			recorder.examples = append(recorder.examples, fmt.Sprintf("%s: %s on %s at %.3f s: %.400q",

@@ -10,8 +10,12 @@ import (
 	"strings"
 )
 
-// TotalOperation names the row that covers every operation.
-const TotalOperation = "total"
+const (
+	// TotalOperation names the row that covers every operation but BurstOperation.
+	TotalOperation = "total"
+	// BurstOperation names the row of whole bursts, whose requests have their own rows too.
+	BurstOperation = "burst"
+)
 
 // Selection chooses the samples that a report covers. The zero value chooses all.
 type Selection struct {
@@ -91,7 +95,9 @@ func NewReport(result *Result, selection Selection) (*Report, error) {
 	byEndpoint, bySecond := map[string][]*Sample{}, map[int][]*Sample{}
 	for index := range result.Samples {
 		sample := &result.Samples[index]
-		completedCount += sample.CompletedCount
+		if !isBurst(sample) {
+			completedCount += sample.CompletedCount
+		}
 		if sample.Second >= selection.FromSecond && float64(sample.Second) < report.ToSecond && !slices.Contains(excluded, sample.Endpoint) {
 			selected = append(selected, sample)
 			byEndpoint[sample.Endpoint] = append(byEndpoint[sample.Endpoint], sample)
@@ -136,8 +142,10 @@ func summarizeOperations(samples []*Sample, seconds float64) []Row {
 	for _, operation := range slices.Sorted(maps.Keys(byOperation)) {
 		rows = append(rows, summarizeSamples(operation, byOperation[operation], seconds))
 	}
-	return append(rows, summarizeSamples(TotalOperation, samples, seconds))
+	return append(rows, summarizeSamples(TotalOperation, slices.DeleteFunc(slices.Clone(samples), isBurst), seconds))
 }
+
+func isBurst(sample *Sample) bool { return sample.Operation == BurstOperation }
 
 func summarizeSamples(operation string, samples []*Sample, seconds float64) Row {
 	var total Sample
