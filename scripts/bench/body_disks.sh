@@ -4,6 +4,7 @@
 # measures PUTs of real tile sizes into one node with one disk and with six. It then replaces one of the six disks of a
 # node of three under load, and prints the share that was copied. cluster.sh and nodes.sh list more variables.
 #
+#   BASELINE            another binary, which is measured in turn with its data directory on one such disk
 #   DISK_MB_PER_SECOND  write speed of each disk (default 100)
 #   RUN_SECONDS         length of each measurement (default 10); all disks together hold about 8 GB by default
 #   REPEAT_COUNT        measurements of each configuration (default 3)
@@ -13,16 +14,10 @@ source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 
 readonly DISK_COUNT=6 DISK_SIZE=$((DISK_MB_PER_SECOND * (RUN_SECONDS + 10)))M
-cgroup=/sys/fs/cgroup/plenum-bench-$$
-[[ ! -d /sys/fs/cgroup/blkio ]] || cgroup=/sys/fs/cgroup/blkio/plenum-bench-$$
 
 mount_limited_disk() {
   mount_disk "$DISK_SIZE" "$1"
-  if [[ -e $cgroup/io.max ]]; then
-    echo "${loop_devices[$1]} wbps=$((DISK_MB_PER_SECOND * 1000000))" >"$cgroup/io.max"
-  else
-    echo "${loop_devices[$1]} $((DISK_MB_PER_SECOND * 1000000))" >"$cgroup/blkio.throttle.write_bps_device"
-  fi
+  limit_disk "$1" $((DISK_MB_PER_SECOND * 1000000)) 0
 }
 
 # Usage: start_limited_cluster CLUSTER_SIZE DISK_COUNT. Only node 0 has limited disks.
@@ -30,16 +25,16 @@ start_limited_cluster() {
   create_cluster "$1"
   set_body_directories 0 "$2" mount_limited_disk
   start_nodes "$1"
-  echo "${node_pids[0]}" >"$cgroup/cgroup.procs"
+  join_cgroup "${node_pids[0]}"
 }
 
-# Usage: measure_puts DISK_COUNT REPORT_FILE. Sets rate in MB/s.
+# Usage: measure_puts DISK_COUNT. Sets rate in MB/s.
 measure_puts() {
+  local report=$output_directory/disks-$1-run-$run.json
   start_limited_cluster 1 "$1"
   "${generator[@]}" --sizes lab --keys 1 --mix put --connections 128 --warmup 2s --duration "${RUN_SECONDS}s" \
-    >"$2" 2>>"$output_directory/generator.log"
-  rate=$(awk '/ operation / { for (i = 1; i <= NF; i++) if ($i == "MB/s") column = i }
-    / total / { print $column }' "$2")
+    --output "$report" >>"$output_directory/generator.log" 2>&1
+  rate=$(get_figure "$report" total megabytes_per_second)
 }
 
 is_copied_back() { [[ ! -e $1/NEW-DISK ]] && sleep 3 && (($(get_metric 0 damaged_records) == 0)); }
@@ -70,13 +65,17 @@ replace_disk_under_load() {
 
 create_output_directory "$@"
 prepare_work_directory
-mkdir "$cgroup" || exit_with_error "cannot create the cgroup $cgroup; run as root"
-trap 'delete_cluster; stop_cluster; rmdir "$cgroup"' EXIT
+trap clean_up EXIT
+create_cgroup blkio
 for ((run = 1; run <= REPEAT_COUNT; run++)); do
-  measure_puts 1 "$output_directory/one-$run.txt"
+  line="phase=put run=$run disk_mb_s=$DISK_MB_PER_SECOND"
+  if [[ -n ${BASELINE:-} ]]; then
+    PLENUM=$BASELINE measure_puts 0
+    line+=" baseline_mb_s=$rate"
+  fi
+  measure_puts 1
   single_rate=$rate
-  measure_puts "$DISK_COUNT" "$output_directory/six-$run.txt"
-  echo "phase=put run=$run disk_mb_s=$DISK_MB_PER_SECOND one_disk_mb_s=$single_rate six_disks_mb_s=$rate" \
-    "ratio=$(calculate %.2f "$rate / $single_rate")"
+  measure_puts "$DISK_COUNT"
+  echo "$line one_disk_mb_s=$single_rate six_disks_mb_s=$rate ratio=$(calculate %.2f "$rate / $single_rate")"
 done
 replace_disk_under_load

@@ -2,6 +2,7 @@
 # Sourced by the scripts beside it: a temporary local cluster on one set of CPUs, and a generator on another.
 #
 #   PLENUM          binary (default: built from this checkout)
+#   GENERATOR       binary that generates the load (default: PLENUM)
 #   SERVER_CPUS     taskset list for the nodes (default: the lower half of the CPUs)
 #   GENERATOR_CPUS  taskset list for the generator (default: the upper half)
 #   CLUSTER_SIZE    number of nodes (default 7)
@@ -9,7 +10,8 @@
 #   TMPDIR          parent of the cluster's data, so it selects the disk under test
 
 readonly CLUSTER_SIZE=${CLUSTER_SIZE:-7}
-readonly READY_TIMEOUT_SECONDS=120
+READY_TIMEOUT_SECONDS=120 POLL_SECONDS=0.1
+hosts=() # of the nodes, unless they are local
 cpu_count=$(nproc)
 : "${SERVER_CPUS:=0-$(((cpu_count - 1) / 2))}" "${GENERATOR_CPUS:=$((cpu_count / 2))-$((cpu_count - 1))}" "${BASE_PORT:=9000}"
 
@@ -26,7 +28,7 @@ create_output_directory() {
 }
 
 # Usage: get_metrics INDEX. Prints nothing for a stopped node.
-get_metrics() { curl --silent --max-time 5 "http://127.0.0.1:$((BASE_PORT + 200 + $1))/metrics" || true; }
+get_metrics() { curl --silent --max-time 5 "http://${hosts[$1]:-127.0.0.1}:$((BASE_PORT + 200 + $1))/metrics" || true; }
 
 # Usage: get_metric INDEX NAME. Prints the sum of its series.
 get_metric() {
@@ -52,20 +54,25 @@ wait_until() {
   until "$@"; do
     kill -0 "${dev_pid:-$$}" 2>/dev/null || exit_with_error "plenum dev exited: $(<"$output_directory/dev.log")"
     ((SECONDS < deadline)) || exit_with_error "'$*' did not succeed within $READY_TIMEOUT_SECONDS s"
-    sleep 0.1
+    sleep "$POLL_SECONDS"
   done
 }
 
-# Sets work_directory, cluster_directory, PLENUM and generator.
+# Usage: build_program PACKAGE_DIRECTORY. Prints the path of the binary.
+build_program() {
+  local path
+  path=$(realpath -m "$work_directory/$(basename "$1")")
+  go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$path" "./$1" && echo "$path"
+}
+
+# Sets work_directory, cluster_directory, PLENUM, GENERATOR and generator.
 prepare_work_directory() {
   work_directory=$(mktemp -d)
   cluster_directory=$work_directory/cluster
   trap stop_cluster EXIT
-  if [[ -z ${PLENUM:-} ]]; then
-    PLENUM=$work_directory/plenum
-    go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$(realpath -m "$PLENUM")" ./cmd/plenum
-  fi
-  generator=(taskset -c "$GENERATOR_CPUS" "$PLENUM" bench)
+  PLENUM=${PLENUM:-$(build_program cmd/plenum)}
+  GENERATOR=${GENERATOR:-$PLENUM}
+  generator=(taskset -c "$GENERATOR_CPUS" "$GENERATOR" bench)
 }
 
 # Starts the cluster, and exports its endpoints and credentials.

@@ -11,7 +11,7 @@ create_cluster() {
   local node_index members=()
   delete_cluster
   for ((node_index = 0; node_index < $1; node_index++)); do
-    members+=(--node "node-$node_index=127.0.0.1:$((BASE_PORT + node_index))")
+    members+=(--node "node-$node_index=${hosts[node_index]:-127.0.0.1}:$((BASE_PORT + node_index))")
   done
   "$PLENUM" init --dir "$cluster_directory" "${members[@]}" >/dev/null
   # shellcheck source=/dev/null
@@ -25,15 +25,20 @@ create_cluster() {
 set_key() { sed -i "s|^$2 = .*|$2 = $3|" "$cluster_directory/node-$1/plenum.toml"; }
 
 # Usage: set_body_directories INDEX COUNT [COMMAND]... Runs COMMAND with each new directory as its last argument.
+# With a COUNT of 0 the one new directory is the data directory, which then holds the bodies too.
 set_body_directories() {
   local node_index=$1 count=$2 index list=
   shift 2
-  for ((index = 0; index < count; index++)); do
+  for ((index = 0; index < count || index == 0; index++)); do
     mkdir -p "$cluster_directory/node-$node_index/disk-$index"
     "${@:-true}" "$cluster_directory/node-$node_index/disk-$index"
     list+="'disk-$index',"
   done
-  set_key "$node_index" body_directories "[$list]"
+  if ((count == 0)); then
+    set_key "$node_index" data_directory "'disk-0/data'"
+  else
+    set_key "$node_index" body_directories "[$list]"
+  fi
 }
 
 # Usage: mount_disk SIZE DIRECTORY. Mounts a new file system, and sets loop_devices[DIRECTORY].
@@ -51,6 +56,35 @@ unmount_disk() {
   umount --lazy "$1"
   unset "loop_devices[$1]"
 }
+
+# Usage: create_cgroup CONTROLLER. Sets cgroup, which needs root. CONTROLLER has its name in cgroup version 1.
+create_cgroup() {
+  cgroup=/sys/fs/cgroup/plenum-bench-$$
+  if [[ -d /sys/fs/cgroup/$1 ]]; then
+    cgroup=/sys/fs/cgroup/$1$(sed -n "s/^[0-9]*:$1://p" /proc/self/cgroup)/plenum-bench-$$
+  fi
+  mkdir "$cgroup" || exit_with_error "cannot create the cgroup $cgroup; run as root"
+}
+
+# Usage: limit_disk DIRECTORY BYTES_PER_SECOND OPERATIONS_PER_SECOND. Limits the cgroup's writes and reads; 0 is no limit.
+limit_disk() {
+  local device=${loop_devices[$1]}
+  if [[ -e $cgroup/io.max ]]; then
+    echo "$device wbps=${2/#0/max} riops=${3/#0/max} wiops=${3/#0/max}" >"$cgroup/io.max"
+  else
+    echo "$device $2" >"$cgroup/blkio.throttle.write_bps_device"
+    echo "$device $3" | tee "$cgroup"/blkio.throttle.{read,write}_iops_device >/dev/null
+  fi
+}
+
+# Usage: limit_memory GIB. Limits the cgroup, page cache included.
+limit_memory() {
+  local file=$cgroup/memory.max
+  [[ -e $file ]] || file=$cgroup/memory.limit_in_bytes
+  echo "$1G" >"$file"
+}
+
+join_cgroup() { echo "$1" >"$cgroup/cgroup.procs"; }
 
 start_node() {
   taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$cluster_directory/node-$1/plenum.toml" \
@@ -82,8 +116,25 @@ delete_cluster() {
   rm -rf "$cluster_directory"
 }
 
+# Is the EXIT trap of a script that uses these functions.
+clean_up() {
+  delete_cluster
+  stop_cluster
+  [[ ! -d ${cgroup:-} ]] || rmdir "$cgroup"
+  [[ -z ${disk_directory:-} ]] || rm -rf "$disk_directory"
+}
+
+# Sets disk_directory to a new directory under DISK_DIRECTORY.
+create_disk_directory() { disk_directory=$(mktemp -d -p "${DISK_DIRECTORY:-/var/tmp}"); }
+
 # Usage: calculate FORMAT EXPRESSION
 calculate() { awk "BEGIN { printf \"$1\", ($2) }"; }
 
 # Usage: print_total REPORT_FILE. Prints the heading and the total of a report of plenum bench.
 print_total() { sed -n '/ operation /p; / total /p' "$1"; }
+
+# Usage: get_figure REPORT_FILE OPERATION NAME. Prints a figure of a JSON report; "errors" is the sum of all kinds.
+get_figure() {
+  jq --arg operation "$2" --arg name "$3" \
+    '.summary[] | select(.operation == $operation) | .errors |= ([.[]?] | add // 0) | .[$name] * 100 | round / 100' "$1"
+}

@@ -1,0 +1,75 @@
+#!/usr/bin/env bash
+# Usage: real_disks.sh OUTPUT_DIRECTORY
+# Limits each node's memory, page cache included, which needs root. Measures MB/s of PUTs of three times that much data
+# at real tile sizes, of GETs of uniformly chosen tiles, and of rebuilding the last node, in turn with a bare program.
+# The rebuild needs three nodes, which is the default. hosts.sh lists more variables.
+#
+#   MEMORY_GIB   limit of each node (default 6)
+#   RUN_SECONDS  length of the GETs, and the most that the rebuild is measured for (default 10)
+set -euo pipefail
+: "${CLUSTER_SIZE:=3}" "${MEMORY_GIB:=6}" "${RUN_SECONDS:=10}"
+source "$(dirname "$0")/cluster.sh"
+source "$(dirname "$0")/nodes.sh"
+source "$(dirname "$0")/hosts.sh"
+
+readonly DATA_BYTES=$((3 * MEMORY_GIB << 30)) TILE_BYTES=333000 LAST_NODE=$((NODE_COUNT - 1))
+readonly KEY_COUNT=$((DATA_BYTES / TILE_BYTES))
+# An MD5 of every tile would limit the generator. It still compares every byte that it reads.
+readonly tiles=(--sizes lab --keys "$KEY_COUNT" --connections 96 --skip-etags)
+
+measure_bare_program() {
+  run_on_generator measure_bare put --bytes "$DATA_BYTES" --connections 24 --replicas "$bare_replicas" "${bare_servers[@]}"
+  run_on_generator measure_bare cold_get --bytes "$DATA_BYTES" --connections 96 --download --random \
+    --request-bytes "$TILE_BYTES" --duration "${RUN_SECONDS}s" "${bare_servers[@]}"
+  ((NODE_COUNT >= 3)) || return 0
+  ((HOST_INDEX != LAST_NODE)) || delete_data
+  wait_for_hosts
+  run_on_generator measure_bare rebuild --bytes "$DATA_BYTES" --connections 24 --copy --replicas "${bare_replicas%,*}" \
+    --duration "${RUN_SECONDS}s" "${bare_servers[-1]}"
+}
+
+measure_puts() {
+  local start_time=$EPOCHREALTIME
+  "${generator[@]}" "${tiles[@]}" --prefill-only 2>>"$output_directory/generator.log"
+  add_rate put_acknowledged "$DATA_BYTES" "$start_time"
+  wait_for_copies "$KEY_COUNT"
+  add_rate put "$(get_metric 0 live_bytes)" "$start_time"
+}
+
+measure_gets() {
+  local report=$output_directory/get.json
+  "${generator[@]}" "${tiles[@]}" --skip-prefill --mix get --skew 0 --warmup 0s --duration "${RUN_SECONDS}s" \
+    --output "$report" >>"$output_directory/generator.log"
+  figures+=" cold_get=$(get_figure "$report" get megabytes_per_second) errors=$(get_figure "$report" get errors)"
+}
+
+get_stored_bytes() { du --summarize -B1 "$disk_directory" 2>/dev/null | cut -f1 || true; }
+
+has_stored() { (($(get_stored_bytes) >= $1)); }
+
+# Runs on the last node, whose disk unlike its metrics is always current. The first 10% leave out the throttle's start.
+measure_rebuild() {
+  local start_time start_bytes deadline
+  delete_data
+  start_own_node
+  wait_until has_stored $((DATA_BYTES / 10))
+  start_time=$EPOCHREALTIME start_bytes=$(get_stored_bytes) deadline=$((SECONDS + RUN_SECONDS))
+  until ((SECONDS >= deadline)) || has_stored $((DATA_BYTES * 9 / 10)); do sleep 0.1; done
+  add_rate rebuild $(($(get_stored_bytes) - start_bytes)) "$start_time"
+  exchange_file rebuild 0 32 --request PUT --data "$(printf %-32s "$figures")"
+}
+
+measure_plenum() {
+  run_on_generator measure_puts
+  run_on_generator measure_gets
+  ((NODE_COUNT >= 3)) || return 0
+  ((HOST_INDEX != LAST_NODE)) || measure_rebuild
+  wait_for_hosts
+  figures+=" $(exchange_file rebuild 0 32 | xargs)"
+}
+
+prepare_hosts "$@"
+create_cgroup memory
+limit_memory "$MEMORY_GIB"
+join_cgroup "$bare_pid"
+compare_programs measure_bare_program measure_plenum
