@@ -36,7 +36,7 @@ type Metrics struct {
 	// SegmentBytes less LiveSegmentBytes is what compaction could free.
 	SegmentBytes, LiveSegmentBytes, BlobBytes, IndexBytes int64
 	// IndexReadAmplification is the number of files that a lookup may consult. It is
-	// at most maxReadAmplification, unless compactions fail or lack space.
+	// at most nine, unless compactions fail or lack space.
 	IndexReadAmplification int
 }
 

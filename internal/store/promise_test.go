@@ -118,7 +118,7 @@ func TestReproposalSharesTheBodyThroughCompaction(t *testing.T) {
 	})
 }
 
-// A batch of this size is looked up in tombstoneSpace.
+// A batch of this size is looked up among the tombstones of the version index.
 func TestConfirmKeepsTheLineageOfTombstones(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		request, lineage := &replica.ConfirmRequest{}, record.Lineage{Root: makeVersion(1)}

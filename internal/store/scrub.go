@@ -16,7 +16,7 @@ const scrubRecordBytes = 128
 type scrubStep struct {
 	store *Store
 	schema.ScrubPosition
-	// limit is the value of passBytes at which the step ends.
+	// limit is the value of PassBytes at which the step ends.
 	limit  int64
 	buffer []byte
 }

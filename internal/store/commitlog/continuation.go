@@ -48,7 +48,7 @@ func (l *Log) markContinuation(end Position, next *Frame) {
 }
 
 // FindEndProblem returns, given the end of the replay, the evidence that the directory
-// FindEndProblem not the whole of one store, or "".
+// is not the whole of one store, or "".
 func (l *Log) FindEndProblem(end Position) (string, error) {
 	if problem, err := l.FindPositionProblem(end); problem != "" || err != nil || end.Commit == 0 {
 		return problem, err

@@ -96,7 +96,7 @@ func (l *Log) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int64
 var ErrStopScan = errors.New("stop scan")
 
 // ScanFrames visits the intact frames of a segment from offset on, and skips
-// ScanFrames else. A skipped commit shows as a gap in the commit numbers.
+// everything else. A skipped commit shows as a gap in the commit numbers.
 func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error) error {
 	file, err := l.directory.FS.Open(l.GetSegmentPath(segment))
 	if err != nil {

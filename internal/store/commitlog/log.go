@@ -35,7 +35,7 @@ type Options struct {
 
 // Log is the segments of one store. One goroutine at a time may call Replay, BeginFrame,
 // Append and Close. All other methods are safe for concurrent use, and take no lock but
-// Log of Segments, which is a leaf.
+// that of Segments, which is a leaf.
 //
 // A failed sync is never just repeated. After a transient error the frame is written
 // again, and any other stops the store.
@@ -74,7 +74,7 @@ func (l *Log) Close() (err error) {
 }
 
 // BeginFrame returns the empty frame that follows end. It starts a new segment if mustSeal
-// BeginFrame set, or if the current one is full, or truncated, where an append would hide the loss.
+// is set, or if the current one is full, or truncated, where an append would hide the loss.
 func (l *Log) BeginFrame(end Position, mustSeal bool) (Frame, error) {
 	if l.file != nil && l.offset > 0 {
 		info, err := l.file.Stat()
@@ -89,7 +89,7 @@ func (l *Log) BeginFrame(end Position, mustSeal bool) (Frame, error) {
 }
 
 // Append makes f, which is from BeginFrame(end), durable. *buffer has FrameHeaderSize bytes
-// Append then the bodies, and may be replaced by a larger one.
+// and then the bodies, and may be replaced by a larger one.
 func (l *Log) Append(end Position, f *Frame, buffer *[]byte) error {
 	*buffer = l.encodeFrame(f, *buffer)
 	if err := l.syncFrame(*buffer); err != nil {
@@ -151,7 +151,7 @@ func (l *Log) writeFrame(data []byte) error {
 }
 
 // OpenSegment returns a segment for reading, which the caller releases. It does not wait
-// OpenSegment a descriptor.
+// for a descriptor.
 func (l *Log) OpenSegment(number uint64) (*filecache.File, error) {
 	return l.options.Readers.Open(number, l.GetSegmentPath)
 }

@@ -25,7 +25,7 @@ type manifest struct {
 }
 
 // RewriteState is the progress of logging every entry again, after which all earlier
-// RewriteState are retired.
+// segments are retired.
 type RewriteState struct {
 	// IsLogIncomplete follows an upgrade from format 1 or a loss of frames, and lasts
 	// until a rewrite has ended.
@@ -96,7 +96,7 @@ func (l *Log) readManifest() (*manifest, error) {
 }
 
 // RestoreManifest retires, after the replay, the segments that the manifest omits. If
-// RestoreManifest manifest does not describe this log, it retires all and requests a rewrite.
+// the manifest does not describe this log, it retires all and requests a rewrite.
 func (l *Log) RestoreManifest(end Position) (RewriteState, error) {
 	m, err := l.readManifest()
 	if err != nil {
@@ -139,7 +139,7 @@ func (l *Log) measureSegments(end uint64) error {
 }
 
 // ScanListedFrames visits the readable frames in the first size bytes of a segment,
-// ScanListedFrames reports whether they fill those.
+// and reports whether they fill those.
 func (l *Log) ScanListedFrames(number uint64, size int64, visit func(*Frame) error) (isIntact bool, err error) {
 	var intactBytes int64
 	err = l.ScanFrames(number, 0, func(f *Frame) error {

@@ -11,7 +11,7 @@ import (
 // It must precede the first append.
 //
 // A frame is written only after its predecessor is synced, so only the last one
-// Replay be torn. Losing that one leaves a consistent, older disk, which the
+// can be torn. Losing that one leaves a consistent, older disk, which the
 // witness detects. Any other loss is a gap in the commit numbers: the replay
 // keeps the later frames, and the disk becomes stale.
 func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, err error) {

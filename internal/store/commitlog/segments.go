@@ -19,14 +19,14 @@ const (
 	hasDecisionsFlag = 1 << 48
 )
 
-// Segment is the usage of one log file. The index stores its sizes and changeCount.
+// Segment is the usage of one log file. The index stores its sizes and ChangeCount.
 type Segment struct {
 	Number uint64
-	// Size is the end of the last frame. liveBytes is the share of the current
+	// Size is the end of the last frame. LiveBytes is the share of the current
 	// records whose bodies are in the segment.
 	Size, LiveBytes int64
 	// DecisionBytes is what the frames with changes have besides the records of their
-	// bodies, and changeCount counts those changes. Neither falls when a key changes.
+	// bodies, and ChangeCount counts those changes. Neither falls when a key changes.
 	DecisionBytes, ChangeCount int64
 
 	// IsRetired means that a rebuild does not need the segment's decisions.

@@ -21,7 +21,7 @@ const (
 )
 
 // Space decides which writes fit (journal/full-disks.md). As space runs out, the
-// Space refuses in this order:
+// store refuses in this order:
 //
 //  1. New content, once IsFull.
 //  2. Write-backs and other records that free nothing, at FloorBytes.
@@ -59,7 +59,7 @@ func (d *Directory) GetReserveBytes(totalBytes int64) int64 {
 func (d *Directory) IsFull() bool { return d.MeasureSpace().IsFull }
 
 // HasWriteLackedSpace reports whether a write has just failed for lack of space, or
-// HasWriteLackedSpace needed spare space that is not restored yet.
+// has needed spare space that is not restored yet.
 func (d *Directory) HasWriteLackedSpace() bool {
 	last := d.lastNoSpace.Load()
 	return d.spare.isDepleted.Load() || last != nil && time.Since(*last) < NoSpaceBackoff
@@ -85,7 +85,7 @@ func (d *Directory) WriteWithSpare(write func() error) error {
 }
 
 // HandleWriteError converts the error of a write that is not a sync. A lack of
-// HandleWriteError is ErrDiskFull, a transient error is ErrOverloaded, and any other stops the store.
+// space is ErrDiskFull, a transient error is ErrOverloaded, and any other stops the store.
 func (d *Directory) HandleWriteError(err error) error {
 	switch {
 	case err == nil:

@@ -103,7 +103,7 @@ func (d *Directory) RunSpareUpdates() {
 }
 
 // RestoreSpareSpace allocates as many of the missing spare files as fit. compactionBytes is
-// RestoreSpareSpace most that the compaction of one segment writes.
+// the most that the compaction of one segment writes.
 func (d *Directory) RestoreSpareSpace(compactionBytes int64) {
 	d.spare.compactionBytes.Store(compactionBytes)
 	targetCount := spareFilesPerHeadroom + (compactionBytes+d.GetSpareFileBytes()/2)/d.GetSpareFileBytes()

@@ -12,7 +12,7 @@ import (
 var ErrChecksum = errors.New("checksum mismatch")
 
 // IsTransient reports whether err is a lack of file descriptors or kernel memory,
-// IsTransient says nothing about the disk.
+// which says nothing about the disk.
 func IsTransient(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }

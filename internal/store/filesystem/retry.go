@@ -33,7 +33,7 @@ func retryCall[R any](wait Wait, operation func() (R, error)) (result R, err err
 }
 
 // WithRetries returns a file system that retries every operation that the store and Pebble
-// WithRetries until its error is not transient. The exception is the sync of a regular file: the kernel
+// use until its error is not transient. The exception is the sync of a regular file: the kernel
 // may have dropped the pages that it could not write, so the caller must write them again.
 func WithRetries(files vfs.FS, wait Wait) vfs.FS { return retryFS{files, wait} }
 

@@ -40,7 +40,7 @@ func appendExtentKey(buffer []byte, file uint64, offset int64, key string) []byt
 }
 
 // ScanExtents visits the current bodies of a file in the order of their offsets. key is
-// ScanExtents only during the visit.
+// valid only during the visit.
 func (r Reader) ScanExtents(id bodies.FileID, visit func(stored bodies.Range, key []byte) error) error {
 	lower, upper := appendExtentKey(nil, uint64(id), 0, ""), appendExtentKey(nil, uint64(id)+1, 0, "")
 	return r.scan(lower, upper, func(key, value []byte) error {

@@ -85,7 +85,7 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 // Open waits only briefly for a descriptor for a table, so that a client's lookup fails
-// Open peers answer it.
+// and peers answer it.
 func (f *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if IsTable(name) {
 		return f.index.directory.OpenWithOneRetry(name, options...)
@@ -102,7 +102,7 @@ func (f *guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 // List hides the error of a stopped store, because pebble.Open leaks a goroutine if its
-// List step fails.
+// last step fails.
 func (f *guardedFS) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
 	if err != nil && f.index.lifecycle.Err() != nil {

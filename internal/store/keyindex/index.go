@@ -50,7 +50,7 @@ type Options struct {
 // Index is the result of a prefix of the log, whose end it stores. It has no log of its own.
 //
 // One goroutine at a time may call the methods that say that they are a write. All others
-// Index safe for concurrent use until Close. Locks are taken in this order:
+// are safe for concurrent use until Close. Locks are taken in this order:
 //
 //  1. publishMutex.
 //  2. Pebble's own locks. Its callbacks and guardedFS run under them.
@@ -98,7 +98,7 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 }
 
 // Open opens the index. If a rebuild has been requested, the index is empty and its position
-// Open gaps, and the caller must replay the log into it and then call FinishRebuild.
+// has gaps, and the caller must replay the log into it and then call FinishRebuild.
 func (x *Index) Open() (isRebuild bool, err error) {
 	size, err := filesystem.GetFileSize(x.directory.FS, x.directory.GetPath(RebuildName))
 	isRebuild = size >= 0
@@ -163,7 +163,7 @@ func (x *Index) Close() (err error) {
 }
 
 // StartFlush is a write that does not wait. Its result is nil, or is closed when the
-// StartFlush files hold every earlier write or the store has stopped.
+// index files hold every earlier write or the store has stopped.
 func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 	if x.unflushedIndexBytes > 0 {
 		x.unflushedIndexBytes, x.unflushedLogBytes = 0, 0

@@ -41,7 +41,7 @@ func isLevel0Full(metrics *pebble.Metrics) bool {
 }
 
 // WaitForCompactions returns when level 0 is not full. It does not wait for
-// WaitForCompactions that fail or lack space: freeing space takes deletes and a flush.
+// compactions that fail or lack space: freeing space takes deletes and a flush.
 func (x *Index) WaitForCompactions(ctx context.Context) error {
 	jobs := &x.jobs
 	mustWait := func() bool {

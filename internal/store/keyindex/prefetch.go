@@ -34,7 +34,7 @@ func (x *Index) PrefetchEntries(keys []string) (p Prefetch, err error) {
 }
 
 // PrefetchWrites is PrefetchEntries for a decision about certain versions. A key
-// PrefetchWrites holds exactly that version as a tombstone is read from tombstoneSpace, where
+// that holds exactly that version as a tombstone is read from tombstoneSpace, where
 // a batch is contiguous (journal/deletes.md). Its entry then lacks Confirmed, so the
 // decision must not store it again without that flag.
 func (x *Index) PrefetchWrites(writes []record.KeyVersion) (Prefetch, error) {

@@ -82,7 +82,7 @@ func (x *Index) loadOverview() error {
 	})
 }
 
-// update builds one atomic index batch and the overview that go with it.
+// update builds one atomic index batch and the overview that goes with it.
 // Writes to a batch without an index cannot fail.
 type update struct {
 	Overview
@@ -119,7 +119,7 @@ func (u *update) set(key []byte, message wire.Message) {
 }
 
 // Publish makes a durable frame visible. It is the only function that changes a
-// Publish in the index, for commits and replay alike. It is a write, and Maintain must follow.
+// record in the index, for commits and replay alike. It is a write, and Maintain must follow.
 func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	x.options.Segments.CountDecisions(f)
 	u := x.beginUpdate()
@@ -153,7 +153,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 }
 
 // Maintain splits the runs that the last Publish has made too long, and starts a flush if
-// Maintain is due. It is a write, and may wait for the previous flush.
+// one is due. It is a write, and may wait for the previous flush.
 func (x *Index) Maintain() error {
 	for _, start := range x.longRuns {
 		if err := x.RecountRun(start); err != nil {

@@ -74,7 +74,7 @@ func (r Reader) GetEntry(key string, e *schema.Entry) error {
 }
 
 // GetEntries returns the state of keys. It visits them in key order, and unlike
-// GetEntries single lookup uses the last level's filters, since many may be absent.
+// a single lookup uses the last level's filters, since many may be absent.
 func (r Reader) GetEntries(keys []string) ([]schema.Entry, error) {
 	entries := make([]schema.Entry, len(keys))
 	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
@@ -223,7 +223,7 @@ func (r Reader) FindBlobReferences(id record.BlobID) (keys []string, size int64,
 }
 
 // ListVersions returns the first limit records of a range, and the version at which
-// ListVersions stopped. It exceeds limit rather than separate keys with equal versions.
+// it stopped. It exceeds limit rather than separate keys with equal versions.
 func (r Reader) ListVersions(versions record.VersionRange, limit int) ([]record.KeyVersion, record.Version, error) {
 	return r.listVersions(versionSpace, versions, limit)
 }
@@ -234,7 +234,7 @@ func (r Reader) ListTombstones(versions record.VersionRange, limit int) ([]recor
 }
 
 // ScanBorrowedEntries visits the entries from key start on without copying them. An entry and
-// ScanBorrowedEntries that it refers to are valid only during the visit, except for the result of CloneEntry.
+// all that it refers to are valid only during the visit, except for the result of CloneEntry.
 func (r Reader) ScanBorrowedEntries(start string, visit func(*schema.Entry) error) error {
 	var e schema.Entry
 	return r.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {

@@ -115,7 +115,7 @@ func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
 	return x.slots.matches(key, slotDigest) && !x.options.Bodies.HasLoss()
 }
 
-// LookUp is getEntry through the cache. It sets e.SlotDigest if it can.
+// LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
 func (x *Index) LookUp(key string, e *schema.Entry) error {
 	t := &x.slots
 	if !t.built.Load() || x.options.Bodies.HasLoss() {
@@ -141,7 +141,7 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 }
 
 // LookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
-// LookUpVersion is being overwritten, a majority may still vote for its previous version,
+// key is being overwritten, a majority may still vote for its previous version,
 // whose body remains in its segment.
 func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 	if err := x.LookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {

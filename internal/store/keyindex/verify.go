@@ -45,7 +45,7 @@ func (d derivedSums) addEntry(e *schema.Entry) {
 }
 
 // Verify passes each entry to visit, and each way in which the derived data differs from the
-// Verify to addProblem. No write may overlap with it.
+// entries to addProblem. No write may overlap with it.
 func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProblem func(format string, arguments ...any)) error {
 	stored := x.overview.Load()
 	var counted Totals

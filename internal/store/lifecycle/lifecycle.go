@@ -88,7 +88,7 @@ func (s *State) SetServing(isServing bool) bool {
 func (s *State) IsServing() bool { return s.isServing.Load() }
 
 // AbortOpenOrClose calls Stop if one of those is in progress, since neither may wait for
-// AbortOpenOrClose to end, and reports whether it did.
+// cause to end, and reports whether it did.
 func (s *State) AbortOpenOrClose(cause error) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

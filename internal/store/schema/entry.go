@@ -49,7 +49,7 @@ func (e *Entry) WithoutRecord() Entry {
 }
 
 // HasSameBody reports whether both entries name the same stored copy of a body,
-// HasSameBody a reproposal shares with its base.
+// which a reproposal shares with its base.
 func (e *Entry) HasSameBody(other *Entry) bool {
 	return e.GetWriteVersion() == other.GetWriteVersion() &&
 		e.Location.File == other.Location.File && e.Location.Offset == other.Location.Offset
@@ -67,7 +67,7 @@ type Summary struct {
 	Version                             record.Version
 	Tombstone, IsUncountable, Tentative bool
 	Size                                int64
-	// The body takes FileBytes of a segment or a body file. Only the latter has offset.
+	// The body takes FileBytes of a segment or a body file. Only the latter has Offset.
 	File              uint64
 	FileBytes, Offset int64
 	Blobs             []record.Blob
@@ -103,7 +103,7 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.Slice(c, &s.Blobs)
 }
 
-// Change replaces the entry of next.Key. An empty entry removes the key.
+// Change replaces the entry of Next.Key. An empty entry removes the key.
 type Change struct {
 	Previous Summary
 	Next     Entry
