@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"plenum/internal/record"
+	"plenum/internal/wire"
 )
 
 // Location tells the store that returned it where a body is. It is opaque to
@@ -12,9 +13,17 @@ type Location struct {
 	File   uint64
 	Offset int64
 	Inline []byte
-	// IsLost means that the entry is damaged only for as long as File is unavailable.
+	// BlobDisks has the numbers of the body disks with the entry's blobs, ascending.
+	BlobDisks []DiskNumber
+	// IsLost means that the entry is damaged only for as long as File or one of BlobDisks is unavailable.
 	IsLost bool
 }
+
+// DiskNumber identifies a body disk within its store.
+type DiskNumber uint32
+
+// Code implements wire.Message.
+func (n *DiskNumber) Code(c *wire.Codec) { wire.Int(c, n) }
 
 // LocalEntry is the local state of one key.
 type LocalEntry struct {

@@ -21,6 +21,7 @@ type preparedItem struct {
 	*replica.Item
 	checksums    []byte
 	missingBlobs []record.Blob
+	blobDisks    []replica.DiskNumber
 	// written is the outcome of writing the body to a body file, if that was tried.
 	written *bodies.Body
 }
@@ -103,7 +104,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		p, err = s.index.PrefetchEntries(record.GetKeys(writes))
 	}
 	for index := 0; index < len(items) && err == nil; index++ {
-		items[index].missingBlobs, err = s.findMissingBlobs(ctx, items[index].Blobs)
+		items[index].blobDisks, items[index].missingBlobs, err = s.locateBlobs(ctx, items[index].Blobs)
 	}
 	var batch bodies.Batch
 	if err == nil {
@@ -193,13 +194,15 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 	case item.isInBodyFile():
 		next.Location = replica.Location{File: uint64(item.written.File), Offset: item.written.Offset}
 		item.written.IsUsed = true
-		t.store.index.UpdateLoss(&next)
+	case len(item.Blobs) > 0:
+		next.Location.BlobDisks = item.blobDisks
 	case item.BodySize() > t.store.options.MaxInlineBytes:
 		item.computeChecksums()
 		next.Location = t.appendBody(item.Body, item.checksums)
 	default:
 		next.Location.Inline = item.Body
 	}
+	t.store.index.UpdateLoss(&next)
 	t.store.clock.Observe(item.Version.Time)
 	t.put(current, next)
 	return makeResult(&next, true, isVote)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -284,12 +285,13 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 	return err
 }
 
-// checkBlob reports whether blob is complete on this disk. If it is not, that is
-// damage to the records that have it.
-func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool, err error) {
+// checkBlob reports whether blob is complete on this member, and where. If it is not, that
+// is damage to the records that have it.
+func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (directory blobDirectory, complete bool, err error) {
 	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
-		_, fileSize, err := s.findBlobFile(blob.ID)
-		if complete = fileSize == schema.GetStoredSize(blob.Size); complete || err != nil {
+		found, fileSize, err := s.findBlobFile(blob.ID)
+		directory, complete = found, fileSize == schema.GetStoredSize(blob.Size)
+		if complete || err != nil {
 			return err
 		}
 		keys, size, err := s.index.FindBlobReferences(blob.ID)
@@ -303,17 +305,21 @@ func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (complete bool,
 		}
 		return s.quarantineBlob(blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", fileSize))
 	})
-	return complete && err == nil, err
+	return directory, complete && err == nil, err
 }
 
-// findMissingBlobs returns those of blobs that are absent or damaged.
-func (s *Store) findMissingBlobs(ctx context.Context, blobs []record.Blob) (missing []record.Blob, err error) {
+// locateBlobs returns the body disks that have some of blobs, and the blobs that are absent or damaged.
+func (s *Store) locateBlobs(ctx context.Context, blobs []record.Blob) (disks []replica.DiskNumber, missing []record.Blob, err error) {
 	for _, blob := range blobs {
-		if complete, err := s.checkBlob(ctx, blob); err != nil {
-			return nil, err
-		} else if !complete {
+		switch directory, complete, err := s.checkBlob(ctx, blob); {
+		case err != nil:
+			return nil, nil, err
+		case !complete:
 			missing = append(missing, blob)
+		case directory.isOnBodyDisk():
+			disks = append(disks, directory.disk.GetNumber())
 		}
 	}
-	return missing, nil
+	slices.Sort(disks)
+	return slices.Compact(disks), missing, nil
 }

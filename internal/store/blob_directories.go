@@ -20,8 +20,8 @@ import (
 // ampleBlobBytes holds the largest blob of an S3 request, 5 GiB, with its checksums.
 const ampleBlobBytes = 6 << 30
 
-// blobDirectory holds blob files, on a body disk or in the data directory. No record says
-// where a blob is: its ID orders the directories, and it is usually in the first.
+// blobDirectory holds blob files, on a body disk or in the data directory. A record says only
+// on which disks its blobs are. A blob's ID orders the directories, and it is usually in the first.
 type blobDirectory struct {
 	path string
 	// disk is zero for the data directory.
@@ -188,7 +188,7 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, e := range slices.DeleteFunc(entries, func(e schema.Entry) bool { return !e.Damaged || len(e.Blobs) == 0 }) {
+		for _, e := range slices.DeleteFunc(entries, func(e schema.Entry) bool { return !e.HasDamageMark() || len(e.Blobs) == 0 }) {
 			if err := s.unmarkIfComplete(ctx, &e); err != nil {
 				return err
 			}
@@ -199,15 +199,14 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 }
 
 func (s *Store) unmarkIfComplete(ctx context.Context, e *schema.Entry) error {
-	for _, blob := range e.Blobs {
-		if isComplete, err := s.checkBlob(ctx, blob); err != nil || !isComplete {
-			return err
-		}
+	disks, missing, err := s.locateBlobs(ctx, e.Blobs)
+	if err != nil || len(missing) > 0 {
+		return err
 	}
 	return s.updateKeys(ctx, []record.KeyVersion{e.KeyVersion()}, nil, func(t *transaction, _ int, current *schema.Entry) {
-		if current.Version == e.Version && current.Damaged {
+		if current.Version == e.Version && current.HasDamageMark() {
 			next := *current
-			next.Damaged = false
+			next.Damaged, next.Location.BlobDisks = false, disks
 			t.put(current, next)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -150,5 +151,40 @@ func TestBlobSkipsANearlyFullDisk(t *testing.T) {
 		require.NoError(t, err)
 		item := makeBlobObject("oscan", 1, h.writeBlob(1, 2*replica.BlobChunkSize))
 		require.Equal(t, replica.Stored, h.apply(item).Outcome)
+	})
+}
+
+func TestBlobsOfAFailedDiskAreLostAtOnceAndNeedNoMarks(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		scans := h.applyScans(30)
+		lost := scans["disk1"]
+		multipart := makeBlobObject("omultipart", 50, scans["disk0"][0].Blobs[0], lost[0].Blobs[0])
+		h.apply(multipart)
+		lost = append(lost, multipart)
+		synctest.Wait()
+		queries := h.makeMatchingQueries(lost)
+		h.failDirectory("/disk1", isSync)
+		for index := range uint64(3) {
+			h.apply(makeObject(fmt.Sprint("otile", index), 100+index, tileSize))
+		}
+		commitCount := h.GetMetrics().Commits
+		for range 2 {
+			h.requireStates(replica.DiskOK, replica.DiskFailed, replica.DiskOK)
+			require.EqualValues(t, len(lost), h.getStatus().Disks[1].LostRecordCount)
+			require.EqualValues(t, len(lost), h.getStatus().DamagedCount)
+			require.Len(t, h.listDamage(), len(lost))
+			h.requireNoVotes(queries)
+			time.Sleep(time.Hour)
+		}
+		require.Equal(t, commitCount, h.GetMetrics().Commits)
+
+		for _, item := range scans["disk1"] {
+			h.writeBlob(item.Blobs[0].ID[0], item.Size)
+		}
+		h.apply(lost...)
+		require.Zero(t, h.getStatus().DamagedCount)
+		h.inject(nil)
+		h.requireScans(scans)
+		h.requireCompleteRebuild()
 	})
 }

@@ -267,7 +267,7 @@ func (s *Store) checkBlobs(ctx context.Context) (err error) {
 		candidates = append(candidates, record.Blob{ID: id})
 	}
 	s.blobs.update(candidates, func(*blobState) {})
-	if _, err := s.findMissingBlobs(ctx, suspects); err != nil {
+	if _, _, err := s.locateBlobs(ctx, suspects); err != nil {
 		return err
 	}
 	if mountCount := s.bodies.GetMountCount(); mountCount != s.checkedMountCount {

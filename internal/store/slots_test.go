@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -87,4 +88,71 @@ func TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack(t *testing.T) {
 	for time := range uint64(lastTime) {
 		h.apply(makeObject("oa", time+1, 5))
 	}
+}
+
+// makeMatchingQueries returns for each item the query of a peer with the same records.
+func (h *harness) makeMatchingQueries(items []replica.Item) (queries []*replica.QueryRequest) {
+	for _, item := range items {
+		slotDigest := h.lookup(item.Key).SlotDigest
+		require.NotZero(h.t, slotDigest)
+		queries = append(queries, &replica.QueryRequest{Keys: []record.KeyVersion{item.KeyVersion()}, SlotDigests: []uint64{slotDigest}})
+	}
+	return queries
+}
+
+func (h *harness) requireNoVotes(queries []*replica.QueryRequest) {
+	for _, query := range queries {
+		key := query.Keys[0].Key
+		require.False(h.t, h.lookup(key).IsVote(), key)
+		reply, err := h.Query(background, query)
+		require.NoError(h.t, err)
+		require.Len(h.t, reply.Differences, 1, key)
+	}
+}
+
+func TestSlotDigestsAnswerForIntactKeysWhileOthersAreLost(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		intact := h.applyObjects(600, tileSize)
+		synctest.Wait()
+		for _, directory := range []string{"/disk0", "/disk1"} {
+			var lost []replica.Item
+			lost, intact = h.splitByDirectory(intact, directory)
+			lostQueries, intactQueries := h.makeMatchingQueries(lost), h.makeMatchingQueries(intact)
+			h.lookup(lost[0].Key) // It is now cached.
+			h.restoreDirectory(nil, directory)
+			time.Sleep(2 * time.Minute)
+			h.requireNoVotes(lostQueries) // Before the lost keys are listed.
+			time.Sleep(time.Minute)
+			h.requireNoVotes(lostQueries)
+			matchCount := 0
+			for _, query := range intactQueries {
+				require.Equal(t, query.SlotDigests[0], h.lookup(query.Keys[0].Key).SlotDigest)
+				if h.index.MatchesSlot(query.Keys[0].Key, query.SlotDigests[0]) {
+					matchCount++
+				}
+			}
+			require.Greater(t, matchCount, len(intact)*8/10)
+		}
+	})
+}
+
+func TestRecordThatIsCommittedToALostDiskMatchesNoSlotDigest(t *testing.T) {
+	options := threeDisks
+	options.SlotCount = 1
+	runStoreTest(t, options, func(t *testing.T, h *harness) {
+		items := h.applyObjects(3, tileSize)
+		late := makeObject("olate", 100, tileSize)
+		resume := h.blockOperations(isLogSync)
+		go h.apply(late) // Its body is on /disk0.
+		synctest.Wait()
+		h.restoreDirectory(nil, "/disk0")
+		time.Sleep(2 * time.Minute)
+		h.index.MatchesSlot(items[1].Key, h.lookup(items[1].Key).SlotDigest) // It lists the lost keys.
+		synctest.Wait()
+		resume()
+		synctest.Wait()
+		slotDigest := h.lookup(items[1].Key).SlotDigest
+		require.True(t, h.index.MatchesSlot(items[1].Key, slotDigest))
+		h.requireNoVotes([]*replica.QueryRequest{{Keys: []record.KeyVersion{late.KeyVersion()}, SlotDigests: []uint64{slotDigest}}})
+	})
 }

@@ -20,6 +20,9 @@ func (s *Set) HasLoss() bool { return s.hasLoss.Load() }
 // GetLostCount returns the sum of Usage.CountableCount over the lost files.
 func (s *Set) GetLostCount() int64 { return s.lostCount.Load() }
 
+// GetLossGeneration returns a number that rises whenever a file becomes lost.
+func (s *Set) GetLossGeneration() uint64 { return s.lossGeneration.Load() }
+
 // IsLost reports whether a file with current bodies is missing, or on a disk that is
 // missing or has failed.
 func (s *Set) IsLost(id FileID) bool {
@@ -96,6 +99,9 @@ func (s *Set) setMissing(f *file, isMissing bool) {
 	isChanged := s.files[f.id] == f && f.isMissing != isMissing
 	isFirstLoss := isChanged && isMissing && f.usage.LiveBytes > 0 && f.disk.missing.LiveBytes == 0
 	if isChanged {
+		if isMissing {
+			s.lossGeneration.Add(1)
+		}
 		s.updateFileLocked(f, func() { f.isMissing = isMissing })
 		s.sumLossLocked()
 	}

@@ -332,6 +332,7 @@ func (s *Set) unmount(d *disk, state replica.DiskState, cause error) {
 	if state == replica.DiskFailed {
 		d.failure = cause
 	}
+	s.lossGeneration.Add(1)
 	s.sumLossLocked()
 	s.mutex.Unlock()
 	if state != "" {

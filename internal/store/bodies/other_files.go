@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"plenum/internal/replica"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -16,6 +18,16 @@ type Disk struct {
 	Path string
 	disk *disk
 }
+
+// blobsSequence is the sequence number of no file.
+const blobsSequence = 0
+
+// GetNumber returns the number of d, which must not be the zero value.
+func (d Disk) GetNumber() replica.DiskNumber { return replica.DiskNumber(d.disk.number) }
+
+// GetBlobsID returns an ID that stands for all blobs on a disk. Its Usage has records but
+// no bytes, and it is lost while the disk is.
+func GetBlobsID(number replica.DiskNumber) FileID { return makeFileID(uint32(number), blobsSequence) }
 
 // ListDisks returns the mounted disks except the default directory, in an order that
 // key selects. Adding or removing a disk does not change the order of the others.

@@ -73,8 +73,8 @@ func AlignUp(offset int64) int64 { return (offset + Alignment - 1) &^ (Alignment
 type Usage struct {
 	// LiveBytes includes the alignment. No body reaches beyond End.
 	LiveBytes, End int64
-	// CountableCount is the number of those records that have no damage mark.
-	CountableCount int64
+	// Of RecordCount records, CountableCount have no damage mark.
+	RecordCount, CountableCount int64
 	// IsReclaimed means that the file is closed and holds nothing else.
 	IsReclaimed bool
 }
@@ -82,13 +82,14 @@ type Usage struct {
 // Code implements wire.Message.
 func (u *Usage) Code(c *wire.Codec) {
 	c.Flags(&u.IsReclaimed)
-	for _, value := range [...]*int64{&u.LiveBytes, &u.End, &u.CountableCount} {
+	for _, value := range [...]*int64{&u.LiveBytes, &u.End, &u.RecordCount, &u.CountableCount} {
 		wire.Int(c, value)
 	}
 }
 
 func (u *Usage) add(other Usage, sign int64) {
 	u.LiveBytes += sign * other.LiveBytes
+	u.RecordCount += sign * other.RecordCount
 	u.CountableCount += sign * other.CountableCount
 }
 
@@ -143,7 +144,9 @@ type Set struct {
 	// hasLoss and lostCount describe the bodies in lost files.
 	hasLoss   atomic.Bool
 	lostCount atomic.Int64
-	syncers   sync.WaitGroup
+	// lossGeneration rises whenever a file becomes lost.
+	lossGeneration atomic.Uint64
+	syncers        sync.WaitGroup
 }
 
 // Counters count since New.
@@ -218,7 +221,7 @@ func (s *Set) updateFileLocked(f *file, update func()) {
 	addUsage(-1)
 	update()
 	addUsage(1)
-	if f.isLost() && f.usage.LiveBytes == 0 && f.writer == nil {
+	if f.isLost() && f.usage.RecordCount == 0 && f.writer == nil {
 		s.forgetLocked(f)
 	}
 }
@@ -247,7 +250,7 @@ func (s *Set) sumLossLocked() {
 		lost.add(d.getLostUsage(), 1)
 	}
 	s.lostCount.Store(lost.CountableCount)
-	s.hasLoss.Store(lost.LiveBytes > 0)
+	s.hasLoss.Store(lost.RecordCount > 0)
 }
 
 // GetUsage returns what SetUsage last reported.
@@ -278,7 +281,7 @@ func (s *Set) ListUsage() map[FileID]Usage {
 	defer s.mutex.RUnlock()
 	usages := map[FileID]Usage{}
 	for id, f := range s.files {
-		if f.usage.LiveBytes != 0 {
+		if f.usage.RecordCount != 0 {
 			usages[id] = f.usage
 		}
 	}

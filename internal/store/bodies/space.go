@@ -129,7 +129,10 @@ func (s *Set) GetStatus() Status {
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.disks)) {
 		d := s.disks[number]
-		if d.usage.LiveBytes == 0 {
+		if s.files[makeFileID(number, blobsSequence)] != nil {
+			status.FileCount--
+		}
+		if d.usage.RecordCount == 0 {
 			continue
 		}
 		path := cmp.Or(s.findLastPathLocked(number), fmt.Sprint("body disk ", number))
@@ -145,7 +148,7 @@ func (s *Set) GetStatus() Status {
 		described.UsedBytes += d.usage.LiveBytes - lost.LiveBytes
 		described.LostRecordCount += uint64(lost.CountableCount)
 		status.LiveBytes += d.usage.LiveBytes - lost.LiveBytes
-		if described.State == replica.DiskOK && lost.LiveBytes > 0 {
+		if described.State == replica.DiskOK && lost.RecordCount > 0 {
 			described.State = replica.DiskRefilling
 		}
 	}

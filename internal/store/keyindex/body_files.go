@@ -1,15 +1,11 @@
 package keyindex
 
 import (
-	"bytes"
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/schema"
 )
@@ -25,6 +21,7 @@ type BodyFiles interface {
 	HasLoss() bool
 	IsLost(bodies.FileID) bool
 	GetLostCount() int64
+	GetLossGeneration() uint64
 	ListLostFiles() []bodies.FileID
 }
 
@@ -34,15 +31,15 @@ func makeBodyFileKey(id bodies.FileID) []byte {
 
 // appendExtentKey includes the record's key, because a rebuild from a log with gaps can
 // find two records at one location.
-func appendExtentKey(buffer []byte, file uint64, offset int64, key string) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, extentSpace), file)
+func appendExtentKey(buffer []byte, file bodies.FileID, offset int64, key string) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, extentSpace), uint64(file))
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(offset)), key...)
 }
 
 // ScanExtents visits the current bodies of a file in the order of their offsets. key is
 // valid only during the visit.
 func (r Reader) ScanExtents(id bodies.FileID, visit func(stored bodies.Range, key []byte) error) error {
-	lower, upper := appendExtentKey(nil, uint64(id), 0, ""), appendExtentKey(nil, uint64(id)+1, 0, "")
+	lower, upper := appendExtentKey(nil, id, 0, ""), appendExtentKey(nil, id+1, 0, "")
 	return r.scan(lower, upper, func(key, value []byte) error {
 		size, length := binary.Uvarint(value)
 		if length <= 0 || len(key) <= extentPrefixSize {
@@ -59,46 +56,67 @@ type usageChange struct {
 	freed []bodies.Range
 }
 
-// addBodyUsage counts a summary with sign 1, or takes it back with sign -1.
-func addBodyUsage(usage *bodies.Usage, f *schema.Summary, sign int64) {
-	usage.LiveBytes += sign * f.FileBytes
-	usage.End = max(usage.End, f.Offset+schema.GetStoredSize(f.Size))
+// extent is the share of an entry in a body file, or in the blobs of a disk.
+type extent struct {
+	file bodies.FileID
+	// storedSize includes the checksums, and fileBytes also the alignment.
+	offset, storedSize, fileBytes int64
+}
+
+// appendExtents appends the shares of an entry.
+func appendExtents(extents []extent, f *schema.Summary) []extent {
+	if bodies.IsFileID(f.File) {
+		return append(extents, extent{bodies.FileID(f.File), f.Offset, schema.GetStoredSize(f.Size), f.FileBytes})
+	}
+	for _, number := range f.BlobDisks {
+		extents = append(extents, extent{file: bodies.GetBlobsID(number)})
+	}
+	return extents
+}
+
+// addTo counts the extent of f with sign 1, or takes it back with sign -1.
+func (e extent) addTo(usage *bodies.Usage, f *schema.Summary, sign int64) {
+	usage.LiveBytes += sign * e.fileBytes
+	usage.End = max(usage.End, e.offset+e.storedSize)
+	usage.RecordCount += sign
 	if !f.IsUncountable {
 		usage.CountableCount += sign
 	}
 }
 
-// writeExtents updates everything that is derived from the locations in body files.
+// writeExtents updates everything that is derived from the locations on body disks.
 func (u *update) writeExtents(key string, previous, next *schema.Summary) {
-	isKept := previous.File == next.File && previous.Offset == next.Offset && previous.Size == next.Size
-	write := func(f *schema.Summary, sign int64) {
-		if !bodies.IsFileID(f.File) {
-			return
-		}
-		id := bodies.FileID(f.File)
-		change := u.bodyChanges[id]
+	var previousBuffer, nextBuffer [1]extent
+	previousExtents, nextExtents := appendExtents(previousBuffer[:0], previous), appendExtents(nextBuffer[:0], next)
+	isKept := slices.Equal(previousExtents, nextExtents)
+	write := func(e extent, f *schema.Summary, sign int64) {
+		change := u.bodyChanges[e.file]
 		if change == nil {
-			change = &usageChange{Usage: u.index.options.Bodies.GetUsage(id)}
-			u.bodyChanges[id] = change
+			change = &usageChange{Usage: u.index.options.Bodies.GetUsage(e.file)}
+			u.bodyChanges[e.file] = change
 		}
-		addBodyUsage(&change.Usage, f, sign)
+		e.addTo(&change.Usage, f, sign)
 		if isKept {
 			return
 		}
 		change.IsReclaimed = false
-		if sign < 0 {
-			change.freed = append(change.freed, bodies.Range{Start: f.Offset, End: f.Offset + f.FileBytes})
+		if sign < 0 && e.fileBytes > 0 {
+			change.freed = append(change.freed, bodies.Range{Start: e.offset, End: e.offset + e.fileBytes})
 		}
-		u.value = binary.AppendUvarint(u.value[:0], uint64(schema.GetStoredSize(f.Size)))
-		u.write(sign, appendExtentKey(u.key, f.File, f.Offset, key), u.value)
+		u.value = binary.AppendUvarint(u.value[:0], uint64(e.storedSize))
+		u.write(sign, appendExtentKey(u.key, e.file, e.offset, key), u.value)
 	}
-	write(previous, -1)
-	write(next, 1)
+	for _, e := range previousExtents {
+		write(e, previous, -1)
+	}
+	for _, e := range nextExtents {
+		write(e, next, 1)
+	}
 }
 
 func (u *update) writeBodyUsage() {
 	for id, change := range u.bodyChanges {
-		if change.LiveBytes == 0 {
+		if change.RecordCount == 0 {
 			change.Usage = bodies.Usage{}
 			u.write(-1, makeBodyFileKey(id), nil)
 		} else {
@@ -123,75 +141,25 @@ func (x *Index) loadBodyUsage() error {
 	})
 }
 
-// UpdateLoss sets e.Damaged exactly if the index says so or the file with its body is lost.
+// UpdateLoss sets e.Damaged exactly if the index says so, or if the file with its body or
+// the disk with one of its blobs is lost.
 func (x *Index) UpdateLoss(e *schema.Entry) {
-	location := &e.Location
-	if bodies.IsFileID(location.File) && !e.HasDamageMark() {
-		location.IsLost = x.options.Bodies.IsLost(bodies.FileID(location.File))
-		e.Damaged = location.IsLost
+	if !e.HasDamageMark() {
+		e.Location.IsLost = x.isLost(&e.Location)
+		e.Damaged = e.Location.IsLost
 	}
 }
 
-// ListLostRecords returns the first limit records from key start on whose body files are lost.
-func (x *Index) ListLostRecords(ctx context.Context, start string, limit int) (lost []record.KeyVersion, err error) {
-	if !x.options.Bodies.HasLoss() {
-		return nil, nil
+func (x *Index) isLost(location *replica.Location) bool {
+	if bodies.IsFileID(location.File) {
+		return x.options.Bodies.IsLost(bodies.FileID(location.File))
 	}
-	// A short page ends a caller's paging, so no key may drop out between the two steps.
-	view := x.TakeSnapshot()
-	defer view.Release()
-	keys, err := view.listLostKeys(ctx, start, limit)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := view.GetEntries(keys)
-	for index := range entries {
-		lost = append(lost, record.KeyVersion{Key: entries[index].Key, Version: entries[index].GetHighestVersion()})
-	}
-	return lost, err
-}
-
-// listLostKeys returns, in ascending order, the first limit keys from start on whose bodies
-// are in lost files. The keys of a lost disk are dense among all keys, and those of a few
-// files are not. So it scans the records for as long as a scan of all lost extents would take.
-func (r Reader) listLostKeys(ctx context.Context, start string, limit int) (keys []string, err error) {
-	budget, isComplete := r.index.options.Bodies.GetLostCount(), true
-	err = r.ScanBorrowedEntries(start, func(e *schema.Entry) error {
-		if len(keys) >= limit || budget <= 0 {
-			start, isComplete = strings.Clone(e.Key), len(keys) >= limit
-			return ErrStopScan
-		}
-		budget--
-		if e.Location.IsLost {
-			keys = append(keys, strings.Clone(e.Key))
-		}
-		return ctx.Err()
-	})
-	if err != nil || isComplete {
-		return keys, err
-	}
-	lower, upper := []byte(start), []byte(nil)
-	keepFirst := func() {
-		slices.Sort(keys)
-		if keys = slices.Compact(keys); len(keys) >= limit {
-			keys, upper = keys[:limit], []byte(keys[limit-1])
+	for _, number := range location.BlobDisks {
+		if x.options.Bodies.IsLost(bodies.GetBlobsID(number)) {
+			return true
 		}
 	}
-	for _, id := range r.index.options.Bodies.ListLostFiles() {
-		err := r.ScanExtents(id, func(_ bodies.Range, key []byte) error {
-			if bytes.Compare(key, lower) >= 0 && (upper == nil || bytes.Compare(key, upper) < 0) {
-				if keys = append(keys, string(key)); len(keys)/2 >= limit {
-					keepFirst()
-				}
-			}
-			return nil
-		})
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-	}
-	keepFirst()
-	return keys, nil
+	return false
 }
 
 // SaveBodyUsage stores the current usage of files. It is a write.

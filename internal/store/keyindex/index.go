@@ -70,6 +70,9 @@ type Index struct {
 	publishMutex sync.Mutex
 	overview     atomic.Pointer[Overview]
 	slots        slotTable
+	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
+	lostKeys    atomic.Pointer[lostKeyFilter]
+	lostKeysDue chan struct{}
 
 	// Only writes use these. flushed is closed when the last flush that was started has finished.
 	longRuns                               []record.Version
@@ -93,6 +96,7 @@ type jobMeters struct {
 // New returns the index in directory without accessing it.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Index {
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
+	x.lostKeysDue = make(chan struct{}, 1)
 	x.listingDeletions.ready, x.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
 }
@@ -141,6 +145,7 @@ func (x *Index) FinishRebuild() error {
 // Start begins the background work, between the replay and the first commit.
 func (x *Index) Start() {
 	x.startSlotBuild()
+	x.goroutines.Go(x.runLostKeyBuilds)
 	x.goroutines.Go(func() { x.runCompactions(&x.listingDeletions, maxListingPause) })
 	x.goroutines.Go(func() { x.runCompactions(&x.backgroundDeletions, maxBackgroundPause) })
 }

@@ -148,6 +148,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 		return err
 	}
 	u.reportBodyUsage()
+	x.addLostKeys(f.Changes)
 	x.slots.finishChanges()
 	return nil
 }

@@ -101,30 +101,30 @@ func (t *slotTable) finishChanges() {
 	t.changes = t.changes[:0]
 }
 
-// matches reports whether the slot of key has a peer's digest.
-func (t *slotTable) matches(key string, slotDigest uint64) bool {
-	if !t.built.Load() {
+// MatchesSlot reports whether the slot of key has a peer's digest, and the key's record is not lost.
+func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
+	if !x.slots.built.Load() {
 		return false
 	}
-	sum, stripe := t.locate(xxh3.HashString(key))
-	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest
-}
-
-// MatchesSlot is slots.matches, unless records count as damaged without a term in their slots.
-func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
-	return x.slots.matches(key, slotDigest) && !x.options.Bodies.HasLoss()
+	keyHash := xxh3.HashString(key)
+	sum, stripe := x.slots.locate(keyHash)
+	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest && !x.mayBeLost(keyHash)
 }
 
 // LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
 func (x *Index) LookUp(key string, e *schema.Entry) error {
 	t := &x.slots
-	if !t.built.Load() || x.options.Bodies.HasLoss() {
+	if !t.built.Load() {
 		return x.GetEntry(key, e)
 	}
 	sum, stripe := t.locate(xxh3.HashString(key))
 	sequence := stripe.sequence.Load()
 	if cached := stripe.cached.Load(); cached != nil && cached.sequence == sequence && cached.Key == key {
 		*e = cached.Entry
+		x.UpdateLoss(e)
+		if e.Location.IsLost {
+			e.SlotDigest = 0
+		}
 		return nil
 	}
 	slotDigest := toSlotDigest(sum.Load())
@@ -132,7 +132,8 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	if err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence || e.Location.IsLost {
 		return err
 	}
-	if e.SlotDigest = slotDigest; e.GetRecordSize() <= maxCachedRecordSize {
+	e.SlotDigest = slotDigest
+	if e.GetRecordSize() <= maxCachedRecordSize {
 		if old := stripe.cached.Swap(&cachedEntry{*e, sequence}); old != nil && old.Key == key && old.Version != e.Version {
 			stripe.replaced.Store(old)
 		}

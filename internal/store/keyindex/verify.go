@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"plenum/internal/record"
-	"plenum/internal/store/bodies"
 	"plenum/internal/store/schema"
 )
 
@@ -32,8 +31,8 @@ func (d derivedSums) addEntry(e *schema.Entry) {
 	if e.GetSummary().IsUncountable {
 		d.add(appendRecordKey(nil, damageSpace, e.Key))
 	}
-	if bodies.IsFileID(e.Location.File) {
-		d.add(appendExtentKey(nil, e.Location.File, e.Location.Offset, e.Key))
+	for _, share := range appendExtents(nil, new(e.GetSummary())) {
+		d.add(appendExtentKey(nil, share.file, share.offset, e.Key))
 	}
 	seen := map[record.BlobID]bool{}
 	for _, blob := range e.Blobs {
@@ -54,10 +53,10 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 		f := e.GetSummary()
 		counted.add(e.Key, &f, 1)
 		liveBytes[f.File] += f.FileBytes
-		if bodies.IsFileID(f.File) {
-			usage := usages[bodies.FileID(f.File)]
-			addBodyUsage(&usage, &f, -1)
-			usages[bodies.FileID(f.File)] = usage
+		for _, share := range appendExtents(nil, &f) {
+			usage := usages[share.file]
+			share.addTo(&usage, &f, -1)
+			usages[share.file] = usage
 		}
 		sums.addEntry(e)
 		visit(e)
@@ -75,9 +74,9 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(usages)) {
-		if excess := usages[id]; excess.LiveBytes != 0 || excess.CountableCount != 0 {
-			addProblem("the stored usage of %s differs from that of the records by %d bytes and %d records",
-				id, excess.LiveBytes, excess.CountableCount)
+		if excess := usages[id]; excess.LiveBytes != 0 || excess.RecordCount != 0 || excess.CountableCount != 0 {
+			addProblem("the stored usage of %s differs from that of the records by %d bytes, %d records and %d countable ones",
+				id, excess.LiveBytes, excess.RecordCount, excess.CountableCount)
 		}
 	}
 	return x.verifyDerivedKeys(ctx, sums, addProblem)

@@ -32,6 +32,8 @@ func (e *Entry) Code(c *wire.Codec) {
 	}
 	if wire.Int(c, &e.Location.File); e.Location.File != 0 {
 		wire.Int(c, &e.Location.Offset)
+	} else if hasBlobs {
+		wire.Slice(c, &e.Location.BlobDisks) // Format 1 has an empty body here, which decodes as no disks.
 	} else {
 		c.Bytes(&e.Location.Inline)
 	}
@@ -71,13 +73,14 @@ type Summary struct {
 	File              uint64
 	FileBytes, Offset int64
 	Blobs             []record.Blob
+	BlobDisks         []replica.DiskNumber
 }
 
 // GetSummary returns what e contributes to derived data.
 func (e *Entry) GetSummary() Summary {
 	s := Summary{
 		Version: e.Version, Tombstone: e.Tombstone, IsUncountable: e.HasDamageMark() || !e.Suspect.IsZero(),
-		Tentative: e.Tentative, Size: e.Size, Blobs: e.Blobs, File: e.Location.File,
+		Tentative: e.Tentative, Size: e.Size, Blobs: e.Blobs, File: e.Location.File, BlobDisks: e.Location.BlobDisks,
 	}
 	if bodies.IsFileID(s.File) {
 		s.FileBytes, s.Offset = bodies.AlignUp(GetStoredSize(e.Size)), e.Location.Offset
@@ -88,8 +91,8 @@ func (e *Entry) GetSummary() Summary {
 }
 
 func (s *Summary) Code(c *wire.Codec) {
-	present := !s.Version.IsZero()
-	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative)
+	present, hasBlobDisks := !s.Version.IsZero(), len(s.BlobDisks) > 0
+	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative, &hasBlobDisks)
 	if !present {
 		return
 	}
@@ -101,6 +104,9 @@ func (s *Summary) Code(c *wire.Codec) {
 		wire.Int(c, &s.Offset)
 	}
 	wire.Slice(c, &s.Blobs)
+	if hasBlobDisks {
+		wire.Slice(c, &s.BlobDisks)
+	}
 }
 
 // Change replaces the entry of Next.Key. An empty entry removes the key.
