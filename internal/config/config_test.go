@@ -79,6 +79,10 @@ func TestErrorNamesKeyAndLineAndNoSecret(t *testing.T) {
 		":5: ": replace(`"SECRET-admin-0123456789"`, `"SECRET-admin-0123456789`),
 		":7: ": replace(`"SECRET-root-0123456789"`, `SECRET-root-0123456789`),
 		"plenum.toml: cluster.admin_token: expected at least": replace("admin_token", "# admin_token"),
+		`got ""; the file does not have that key`:             replace("name =", "# name ="),
+		"unknown name; expected DEBUG, INFO":                  "log_level = 'INFO.'\n" + minimalDocument,
+		"use only ASCII spaces":                               replace("name = ", "name =\u00a0"),
+		"with ASCII quotes":                                   replace(`"b"`, "“b”"),
 		"plenum.toml is empty":                                "# name = 'b'\n",
 	} {
 		_, err := Load(writeDocument(t, document))

@@ -50,6 +50,9 @@ func Load(path string) (*Config, error) {
 			return nil, fmt.Errorf("%s:%d: %w", path, key.line, invalid)
 		}
 	}
+	if strings.HasPrefix(invalid.key, "cluster.") || invalid.key == "name" {
+		return nil, fmt.Errorf("%s: %w; the file does not have that key", path, invalid)
+	}
 	return nil, fmt.Errorf("%s: %w", path, invalid)
 }
 
@@ -120,6 +123,11 @@ func describeDecodeError(path string, document []byte, err error) error {
 	}
 	if _, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		message = "unknown key"
+	} else if name == "log_level" {
+		message += "; expected DEBUG, INFO, WARN or ERROR"
+	} else if strings.HasPrefix(message, "unexpected character") {
+		// The parser names only the first byte, so a no-break space would appear as a letter.
+		message += "; quote each string with ASCII quotes, and use only ASCII spaces"
 	}
 	for _, key := range listKeys(document) {
 		if key.line == line && !strings.HasPrefix(name, key.name) {

@@ -137,8 +137,18 @@ func (k *Key) AppendAuthorization(buffer []byte, accessKeyID string, request *Re
 
 // AppendCanonicalRequest appends the canonical form of request.
 func AppendCanonicalRequest(buffer []byte, request *Request, signedHeaders, payloadHash string) []byte {
+	return appendCanonicalRequest(buffer, request, signedHeaders, payloadHash, compareFields)
+}
+
+func compareNames(a, b Field) int { return strings.Compare(a.Name, b.Name) }
+
+func compareFields(a, b Field) int {
+	return cmp.Or(compareNames(a, b), strings.Compare(a.Value, b.Value))
+}
+
+func appendCanonicalRequest(buffer []byte, request *Request, signedHeaders, payloadHash string, compareParameters func(a, b Field) int) []byte {
 	buffer = appendLines(buffer, request.Method, request.Path)
-	buffer = append(appendCanonicalQuery(buffer, request.Query), '\n')
+	buffer = append(appendCanonicalQuery(buffer, request.Query, compareParameters), '\n')
 	for name := range strings.SplitSeq(signedHeaders, ";") {
 		buffer = appendCanonicalHeader(buffer, name, request.Headers)
 	}
@@ -172,16 +182,14 @@ func appendCanonicalHeader(buffer []byte, name string, headers Fields) []byte {
 	return append(buffer, '\n')
 }
 
-func appendCanonicalQuery(buffer []byte, query Fields) []byte {
+func appendCanonicalQuery(buffer []byte, query Fields, compare func(a, b Field) int) []byte {
 	encoded := make(Fields, 0, 8)
 	for _, parameter := range query {
 		if parameter.Name != signatureParameter {
 			encoded = append(encoded, Field{escape(parameter.Name, false), escape(parameter.Value, false)})
 		}
 	}
-	slices.SortFunc(encoded, func(a, b Field) int {
-		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Value, b.Value))
-	})
+	slices.SortStableFunc(encoded, compare)
 	for index, parameter := range encoded {
 		if index > 0 {
 			buffer = append(buffer, '&')

@@ -32,12 +32,13 @@ func (v *Verifier) Verify(request *Request, a *Authorization, secret, virtualBuc
 	if !isCached {
 		key = DeriveKey(secret, a.date, a.region)
 	}
-	if !a.matchesSignature(key, request) {
+	// minio-go signs the values of a repeated parameter in the order in which it sends them.
+	if !a.matchesSignature(key, request, compareFields) && !a.matchesSignature(key, request, compareNames) {
 		// Browsers and proxies may encode a path differently from its signer.
 		normalized := *request
 		path, err := url.PathUnescape(request.Path)
 		normalized.Path = EscapePath(path)
-		if err != nil || !a.matchesSignature(key, &normalized) {
+		if err != nil || !a.matchesSignature(key, &normalized, compareFields) {
 			return ErrMismatch
 		}
 	}
@@ -57,8 +58,8 @@ func (v *Verifier) addKey(id keyID, key *Key) {
 	v.keys[id] = key
 }
 
-func (a *Authorization) matchesSignature(key *Key, request *Request) bool {
-	canonicalRequest := AppendCanonicalRequest(make([]byte, 0, 768), request, a.signedHeaders, a.PayloadHash)
+func (a *Authorization) matchesSignature(key *Key, request *Request, compareParameters func(a, b Field) int) bool {
+	canonicalRequest := appendCanonicalRequest(make([]byte, 0, 768), request, a.signedHeaders, a.PayloadHash, compareParameters)
 	return key.SignCanonicalRequest(a.timestamp, canonicalRequest).isEqual(a.signature)
 }
 

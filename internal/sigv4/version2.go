@@ -68,7 +68,7 @@ func getVersion2Headers(request *Request) (headers Fields) {
 			headers = append(headers, field)
 		}
 	}
-	slices.SortFunc(headers, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(headers, compareNames)
 	return headers
 }
 

@@ -82,6 +82,9 @@ func (s *Store) prepareDirectory() error {
 	return nil
 }
 
+const identityAdvice = "restore that file from a backup of this node, " +
+	"or empty its data and body directories so that it copies everything from its peers"
+
 func (s *Store) readIdentity() error {
 	file, err := s.fs.Open(s.directory.GetPath(identityName))
 	if err != nil {
@@ -91,19 +94,19 @@ func (s *Store) readIdentity() error {
 	err = json.NewDecoder(io.LimitReader(file, 64<<10)).Decode(&s.identity)
 	switch {
 	case err != nil:
-		return fmt.Errorf("read %s: %w", identityName, err)
+		return fmt.Errorf("read %s: %w; %s", identityName, err, identityAdvice)
 	case s.identity.Format < 1 || s.identity.Format > FormatVersion:
 		return fmt.Errorf("the data directory has format version %d, but this program reads versions 1 to %d",
 			s.identity.Format, FormatVersion)
 	case s.identity.Checksum != s.identity.computeChecksum():
-		return fmt.Errorf("%s fails its checksum", identityName)
+		return fmt.Errorf("%s fails its checksum; %s", identityName, identityAdvice)
 	}
 	return nil
 }
 
 func (s *Store) writeIdentity() error {
 	if names, _ := s.fs.List(s.directory.GetPath(commitlog.DirectoryName)); len(names) > 0 {
-		return fmt.Errorf("the data directory has segments but no %s file; restore that file or empty the directory", identityName)
+		return fmt.Errorf("the data directory has segments but no %s file; %s", identityName, identityAdvice)
 	}
 	s.identity = identity{
 		ClusterID: s.options.ClusterID, Member: s.options.Member, MemberCount: s.options.MemberCount,

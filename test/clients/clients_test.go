@@ -188,7 +188,7 @@ func runKeyCommand(t *testing.T, node *harness.Node, arguments ...string) []byte
 
 // createAccessKey returns a new key with one right, "--read" or "--write", in bucket.
 func (d *deployment) createAccessKey(t *testing.T, right, bucket string) (key accessKey) {
-	require.NoError(t, json.Unmarshal(runKeyCommand(t, d.Nodes[6], "create", bucket+right, right, bucket, "--json"), &key))
+	require.NoError(t, json.Unmarshal(runKeyCommand(t, d.Nodes[len(d.Nodes)-1], "create", bucket+right, right, bucket, "--json"), &key))
 	return key
 }
 
