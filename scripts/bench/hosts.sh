@@ -21,16 +21,16 @@ fi
 read -ra hosts <<<"$HOSTS"
 listen_host=${hosts[0]}
 [[ ${hosts[0]} == "${hosts[-1]}" ]] || listen_host='' SERVER_CPUS=0-$((cpu_count - 1)) GENERATOR_CPUS=0-$((cpu_count - 1))
-readonly NODE_COUNT=$((${#hosts[@]} - 1)) HOST_INDEX=${HOST_INDEX:?}
+readonly MEMBER_COUNT=$((${#hosts[@]} - 1)) HOST_INDEX=${HOST_INDEX:?}
 barrier_count=0 bare_servers=()
-for ((host_index = 0; host_index < NODE_COUNT; host_index++)); do
+for ((host_index = 0; host_index < MEMBER_COUNT; host_index++)); do
   bare_servers+=("${hosts[host_index]}:$((BASE_PORT + 300 + host_index))")
 done
 bare_replicas=$(IFS=,; echo "${bare_servers[*]}")
 # The hosts exchange barriers and configurations through files on the generator's bare server.
-readonly EXCHANGE_PORT=$((BASE_PORT + 300 + NODE_COUNT)) EXCHANGE_BYTES=4096
+readonly EXCHANGE_PORT=$((BASE_PORT + 300 + MEMBER_COUNT)) EXCHANGE_BYTES=4096
 
-is_generator() { ((HOST_INDEX == NODE_COUNT)); }
+is_generator() { ((HOST_INDEX == MEMBER_COUNT)); }
 
 # Usage: exchange_file NAME OFFSET LENGTH [flags of curl]
 exchange_file() { curl --silent --fail --noproxy '*' "${@:4}" "http://${hosts[-1]}:$EXCHANGE_PORT/$1?offset=$2&length=$3"; }
@@ -57,8 +57,8 @@ run_on_nodes() {
 
 publish_configurations() {
   local node_index
-  create_cluster "$NODE_COUNT"
-  for ((node_index = 0; node_index < NODE_COUNT; node_index++)); do
+  create_cluster "$MEMBER_COUNT"
+  for ((node_index = 0; node_index < MEMBER_COUNT; node_index++)); do
     printf "%-${EXCHANGE_BYTES}s" "$(<"$cluster_directory/node-$node_index/plenum.toml")" >"$disk_directory/node-$node_index.toml"
   done
 }
@@ -125,7 +125,7 @@ add_rate() { figures+=" $1=$(calculate %.0f "$2 / 1e6 / ($EPOCHREALTIME - $3)")"
 # Usage: wait_for_copies OBJECT_COUNT
 wait_for_copies() {
   local node_index
-  for ((node_index = 0; node_index < NODE_COUNT; node_index++)); do wait_until has_objects "$node_index" "$1"; done
+  for ((node_index = 0; node_index < MEMBER_COUNT; node_index++)); do wait_until has_objects "$node_index" "$1"; done
 }
 
 has_objects() { (($(get_metric "$1" objects) >= $2)); }

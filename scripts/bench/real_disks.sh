@@ -12,7 +12,7 @@ source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/hosts.sh"
 
-readonly DATA_BYTES=$((3 * MEMORY_GIB << 30)) TILE_BYTES=333000 LAST_NODE=$((NODE_COUNT - 1))
+readonly DATA_BYTES=$((3 * MEMORY_GIB << 30)) TILE_BYTES=333000 LAST_NODE=$((MEMBER_COUNT - 1))
 readonly KEY_COUNT=$((DATA_BYTES / TILE_BYTES))
 # An MD5 of every tile would limit the generator. It still compares every byte that it reads.
 readonly tiles=(--sizes lab --keys "$KEY_COUNT" --connections 96 --skip-etags)
@@ -21,7 +21,7 @@ measure_bare_program() {
   run_on_generator measure_bare put --bytes "$DATA_BYTES" --connections 24 --replicas "$bare_replicas" "${bare_servers[@]}"
   run_on_generator measure_bare cold_get --bytes "$DATA_BYTES" --connections 96 --download --random \
     --request-bytes "$TILE_BYTES" --duration "${RUN_SECONDS}s" "${bare_servers[@]}"
-  ((NODE_COUNT >= 3)) || return 0
+  ((MEMBER_COUNT >= 3)) || return 0
   ((HOST_INDEX != LAST_NODE)) || delete_data
   wait_for_hosts
   run_on_generator measure_bare rebuild --bytes "$DATA_BYTES" --connections 24 --copy --replicas "${bare_replicas%,*}" \
@@ -62,7 +62,7 @@ measure_rebuild() {
 measure_plenum() {
   run_on_generator measure_puts
   run_on_generator measure_gets
-  ((NODE_COUNT >= 3)) || return 0
+  ((MEMBER_COUNT >= 3)) || return 0
   ((HOST_INDEX != LAST_NODE)) || measure_rebuild
   wait_for_hosts
   figures+=" $(exchange_file rebuild 0 32 | xargs)"
