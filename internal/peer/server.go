@@ -167,17 +167,10 @@ func (s *server) runTick() error {
 }
 
 func (s *server) readRequests() {
-	recycle.GrowStack()
 	for {
 		id, request, err := s.readRequest()
 		if err != nil {
 			s.cancel()
-			return
-		}
-		if xHandoff && len(*request) >= minSealedSize {
-			// The request was decrypted on this CPU and is in its cache, so the reading moves instead.
-			s.goroutines.Go(s.readRequests)
-			s.handleRequest(id, request)
 			return
 		}
 		if !replica.IsQuery(*request) || s.wasLastQuerySlow.Load() {
@@ -226,11 +219,6 @@ func (s *server) handleRequest(id uint64, buffer *[]byte) {
 		return
 	}
 	s.sealer.forget(s.sealer.seal(&reply))
-	if xSplice {
-		for _, b := range reply.sealed {
-			b.referenceCount.Add(1)
-		}
-	}
 	recycle.PutBuffer(buffer)
 	s.send(reply)
 }

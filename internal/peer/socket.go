@@ -44,7 +44,6 @@ type socket struct {
 
 	mutex  sync.Mutex // TLS also writes alerts from the reading goroutine.
 	output []byte
-	pipe [2]int
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -142,9 +141,6 @@ func (s *socket) writeSegment(ciphertext []byte) error {
 		// These fail only on a closed connection, as Write then does.
 		_ = s.SetWriteDeadline(time.Now().Add(s.writeTimeout))
 		defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
-	}
-	if xSplice && len(ciphertext) > 0 && s.raw != nil {
-		return s.splice(ciphertext)
 	}
 	_, err := (&net.Buffers{s.output, ciphertext}).WriteTo(s.Conn)
 	s.output = s.output[:0]

@@ -51,19 +51,6 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
 	b := &Body{coordinator: c, ctx: ctx, value: *value, offset: offset, end: offset + length}
-	if xCache != nil && value.isLocal && value.Location.File != 0 && len(value.Blobs) == 0 && value.Size <= 8<<20 {
-		if data, ok := xCache.GetIfPresent(value.Version); ok {
-			b.loaded, b.offset = data[offset:b.end], b.end
-			return b, nil
-		} else if xAdmit(value.Version) {
-			data, err := c.cluster.Local.ReadLocalBody(&b.value.LocalEntry, 0, value.Size, new([]byte))
-			if err == nil {
-				xCache.Set(value.Version, data)
-				b.loaded, b.offset = data[offset:b.end], b.end
-				return b, nil
-			}
-		}
-	}
 	alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, value.Size)
 	b.buffer = recycle.GetBuffer(int(min(alignedEnd-offset/readAlignment*readAlignment, chunkSize)))
 	if len(value.Blobs) > 0 {

@@ -68,9 +68,6 @@ func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	defer reader.Release()
-	if xHas("R") {
-		return xReadDirect(reader.Fd(), data, offset)
-	}
 	count, err := reader.ReadAt(data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		s.countReadError(f.disk, err)

@@ -96,12 +96,10 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 	if w.handle == nil {
 		err = s.createFile(w)
 	}
-	if err == nil && xHas("D") {
-		err = xWriteDirect(w, b, offset)
-	} else if err == nil {
+	if err == nil {
 		_, err = w.handle.WriteAt(b.Data, offset)
 	}
-	if err == nil && !xHas("D") {
+	if err == nil {
 		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
 	}
 	if err != nil {

@@ -29,7 +29,6 @@ type writer struct {
 	// nextRound has the bodies for which no sync has begun.
 	nextRound *syncRound
 	syncError error
-	allocated int64
 }
 
 // syncRound is one sync, which all bodies that were written before it began share.
@@ -158,9 +157,6 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 				w.syncError = fmt.Errorf("sync %s: %w", w.file.id, err)
 				s.handleWriteError(d, w.syncError)
 			}
-		}
-		if xHas("A") {
-			xAdvise(w)
 		}
 		finished := round
 		s.updateWriter(w, func() {
