@@ -167,10 +167,17 @@ func (s *server) runTick() error {
 }
 
 func (s *server) readRequests() {
+	recycle.GrowStack()
 	for {
 		id, request, err := s.readRequest()
 		if err != nil {
 			s.cancel()
+			return
+		}
+		if len(*request) >= minSealedSize {
+			// The decrypted request is in this CPU's cache, so the reading moves to another goroutine instead.
+			s.goroutines.Go(s.readRequests)
+			s.handleRequest(id, request)
 			return
 		}
 		if !replica.IsQuery(*request) || s.wasLastQuerySlow.Load() {
