@@ -8,22 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/replica"
+	"plenum/internal/testproxy"
 )
 
 // faults maps a name to a function that starts or ends that fault.
-var faults = map[string]func(p *proxy, isActive bool){
-	"pause":          (*proxy).setStalled,
-	"drop to server": func(p *proxy, isActive bool) { p.toServer.isDropping.Store(isActive) },
-	"drop to client": func(p *proxy, isActive bool) { p.toClient.isDropping.Store(isActive) },
-	"drop both ways": func(p *proxy, isActive bool) {
-		p.toServer.isDropping.Store(isActive)
-		p.toClient.isDropping.Store(isActive)
+var faults = map[string]func(p *testproxy.Proxy, isActive bool){
+	"pause":          (*testproxy.Proxy).SetStalled,
+	"drop to server": func(p *testproxy.Proxy, isActive bool) { p.ToServer.IsDropping.Store(isActive) },
+	"drop to client": func(p *testproxy.Proxy, isActive bool) { p.ToClient.IsDropping.Store(isActive) },
+	"drop both ways": func(p *testproxy.Proxy, isActive bool) {
+		p.ToServer.IsDropping.Store(isActive)
+		p.ToClient.IsDropping.Store(isActive)
 	},
-	"kill": func(p *proxy, isActive bool) {
-		if p.isRefusing.Store(isActive); isActive {
-			p.resetConnections()
-		}
-	},
+	"kill": (*testproxy.Proxy).SetDown,
 }
 
 func TestFaultFailsCallsOnAllLanesUntilItEnds(t *testing.T) {
@@ -106,8 +103,8 @@ func TestPeerWithAllHandlersBusyStaysConnected(t *testing.T) {
 func TestLongTransferOnSlowLinkSucceeds(t *testing.T) {
 	t.Parallel()
 	pair := startPair(t, &stubReplica{})
-	pair.proxy.toServer.isSlow.Store(true)
-	pair.proxy.toClient.isSlow.Store(true)
+	pair.proxy.ToServer.IsSlow.Store(true)
+	pair.proxy.ToClient.IsSlow.Store(true)
 	_, err := pair.Apply(t.Context(), newApply(0, 1<<20))
 	require.NoError(t, err)
 	_, err = pair.ReadBody(t.Context(), &replica.ReadBodyRequest{Length: 1 << 20})
@@ -120,7 +117,7 @@ func TestRestartedPeerIsReconnected(t *testing.T) {
 	require.NoError(t, pair.server.Close())
 	pair.client.waitUntilConnected(t, false)
 	_, address := startServer(t, newOptions(1, ""), &stubReplica{})
-	pair.proxy.setTarget(address)
+	pair.proxy.SetTarget(address)
 	pair.client.waitUntilConnected(t, true)
 	require.NoError(t, callLane(t.Context(), pair, replica.LaneQuery))
 }

@@ -19,6 +19,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/testproxy"
 )
 
 const (
@@ -180,13 +181,13 @@ func startServer(t testing.TB, options Options, target replica.Replica) (*testNo
 type testPair struct {
 	replica.Replica
 	client, server *testNode
-	proxy          *proxy
+	proxy          *testproxy.Proxy
 }
 
 func startPair(t testing.TB, target replica.Replica, changes ...func(client *Options)) *testPair {
 	server, address := startServer(t, newOptions(1, ""), target)
-	proxy := startProxy(t, address)
-	options := newOptions(0, proxy.listener.Addr().String())
+	proxy := testproxy.Start(t, address)
+	options := newOptions(0, proxy.GetAddress())
 	for _, change := range changes {
 		change(&options)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/replica"
+	"plenum/internal/testproxy"
 )
 
 // nextVersions is the range of a later release that can still run beside this one.
@@ -70,8 +71,8 @@ func TestRequestIsEncodedAgainWhenPeerIsDowngradedBeforeItIsSent(t *testing.T) {
 	options := newOptions(1, "")
 	options.versions = nextVersions
 	newServer, address := startServer(t, options, &stubReplica{})
-	proxy := startProxy(t, address)
-	options = newOptions(0, proxy.listener.Addr().String())
+	proxy := testproxy.Start(t, address)
+	options = newOptions(0, proxy.GetAddress())
 	options.versions = nextVersions
 	client := startNode(t, options)
 	client.waitUntilConnected(t, true)
@@ -83,7 +84,7 @@ func TestRequestIsEncodedAgainWhenPeerIsDowngradedBeforeItIsSent(t *testing.T) {
 			require.NoError(t, newServer.Close())
 			client.waitUntilConnected(t, false)
 			_, address := startServer(t, newOptions(1, ""), &stubReplica{})
-			proxy.setTarget(address)
+			proxy.SetTarget(address)
 			client.waitUntilConnected(t, true)
 		}
 	}}

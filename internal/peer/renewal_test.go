@@ -104,7 +104,7 @@ func TestCallOutlivesRenewalAndDelaysNoOther(t *testing.T) {
 func TestFailedRenewalKeepsConnectionUntilKeyLimit(t *testing.T) {
 	t.Parallel()
 	pair := startRenewingPair(t, &stubReplica{}, transferSize)
-	pair.proxy.isRefusing.Store(true)
+	pair.proxy.IsRefusing.Store(true)
 	for range keyLimitFactor - 1 {
 		require.NoError(t, transfers[replica.LaneRead](t.Context(), pair))
 		waitUntil(t, func() bool { return pair.client.log.countMatches("cannot renew the keys") == 1 })

@@ -124,7 +124,7 @@ func TestLargeBufferMayBeReusedAfterAnAbandonedCall(t *testing.T) {
 	received := make(chan []byte, 1)
 	pair := startPair(t, &blobReceiver{received: received})
 	// The request does not fit in the socket buffers, so its end is still queued when the call returns.
-	pair.proxy.toServer.isSlow.Store(true)
+	pair.proxy.ToServer.IsSlow.Store(true)
 	expected := testContent[:replica.MaxMessageSize-100]
 	request := &replica.WriteBlobRequest{Data: bytes.Clone(expected)}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -137,7 +137,7 @@ func TestLargeBufferMayBeReusedAfterAnAbandonedCall(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, receiveValue(t, result), context.Canceled)
 	clear(request.Data)
-	pair.proxy.toServer.isSlow.Store(false)
+	pair.proxy.ToServer.IsSlow.Store(false)
 	require.True(t, bytes.Equal(expected, receiveValue(t, received)))
 }
 

@@ -34,13 +34,13 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type cluster struct {
 	*harness.Cluster
 	t        *testing.T
-	network  *network
+	network  network
 	recorder *history.Recorder
 }
 
 // newCluster starts size nodes and creates the history's bucket. configure may be nil.
 func newCluster(t *testing.T, size int, configure func(*harness.Node)) *cluster {
-	c := &cluster{t: t, network: newNetwork(t)}
+	c := &cluster{t: t, network: network{}}
 	c.Cluster = harness.NewCluster(t, harness.Options{Size: size, Configure: func(node *harness.Node) {
 		settings := node.Config
 		settings.Repair.TombstoneGrace.Duration = tombstoneGrace

@@ -1,12 +1,9 @@
 package fault
 
 import (
-	"net"
-	"sync"
-	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"plenum/internal/testproxy"
 )
 
 // linkState is what happens to the traffic from one node to another.
@@ -21,93 +18,48 @@ const (
 	linkRefused
 )
 
-// network has a TCP proxy for each ordered pair of nodes.
-type network struct {
-	mutex   sync.Mutex
-	changed *sync.Cond
-	// getState is the current partition.
-	getState func(from, to int) linkState
-	// dialed maps each accepted connection to its dialing and its listening node.
-	dialed map[net.Conn][2]int
-	// receivedBytes counts what the proxies delivered to each node.
-	receivedBytes [nodeCount]atomic.Int64
-}
+// link is an ordered pair of nodes.
+type link struct{ from, to int }
 
-func newNetwork(t *testing.T) *network {
-	n := &network{dialed: map[net.Conn][2]int{}}
-	n.changed = sync.NewCond(&n.mutex)
-	n.heal()
-	t.Cleanup(func() { n.setPartition(func(int, int) linkState { return linkRefused }) })
-	return n
-}
+// network has the proxy through which each node dials each other one.
+type network map[link]*testproxy.Proxy
 
 // addProxy returns the address at which node from reaches node to, which listens on target.
-func (n *network) addProxy(t *testing.T, from, to int, target string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		for {
-			connection, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go n.serveConnection(connection, from, to, target)
-		}
-	}()
-	return listener.Addr().String()
+func (n network) addProxy(t *testing.T, from, to int, target string) string {
+	proxy := testproxy.Start(t, target)
+	n[link{from, to}] = proxy
+	return proxy.GetAddress()
 }
 
 // setPartition replaces the partition. No byte that is sent after it returns
 // crosses a link that is not open.
-func (n *network) setPartition(getState func(from, to int) linkState) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.getState = getState
-	for connection, ends := range n.dialed {
-		if getState(ends[0], ends[1]) == linkRefused {
-			_ = connection.Close()
+func (n network) setPartition(getState func(from, to int) linkState) {
+	// Without this step, links of the old and of the new partition could be open at once.
+	for l, proxy := range n {
+		if getState(l.from, l.to) != linkOpen {
+			proxy.ToServer.IsStalled.Store(true)
+		}
+		if getState(l.to, l.from) == linkSilent {
+			proxy.ToClient.IsStalled.Store(true)
 		}
 	}
-	n.changed.Broadcast()
-}
-
-func (n *network) heal() { n.setPartition(func(int, int) linkState { return linkOpen }) }
-
-func (n *network) serveConnection(accepted net.Conn, from, to int, target string) {
-	n.mutex.Lock()
-	isRefused := n.getState(from, to) == linkRefused
-	n.dialed[accepted] = [2]int{from, to}
-	n.mutex.Unlock()
-	defer func() {
-		_ = accepted.Close()
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		delete(n.dialed, accepted)
-	}()
-	if isRefused {
-		return
-	}
-	if upstream, err := net.Dial("tcp", target); err == nil {
-		go n.forwardBytes(upstream, accepted, to, from)
-		n.forwardBytes(accepted, upstream, from, to)
+	for l, proxy := range n {
+		proxy.SetDown(getState(l.from, l.to) == linkRefused)
+		proxy.ToServer.IsStalled.Store(getState(l.from, l.to) == linkSilent)
+		proxy.ToClient.IsStalled.Store(getState(l.to, l.from) == linkSilent)
 	}
 }
 
-// forwardBytes copies one direction of a connection, its end included.
-func (n *network) forwardBytes(source, destination net.Conn, from, to int) {
-	defer destination.Close()
-	buffer := make([]byte, 64<<10)
-	for {
-		count, readError := source.Read(buffer)
-		n.mutex.Lock()
-		for n.getState(from, to) == linkSilent {
-			n.changed.Wait()
-		}
-		n.mutex.Unlock()
-		n.receivedBytes[to].Add(int64(count))
-		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
-			return
+func (n network) heal() { n.setPartition(func(int, int) linkState { return linkOpen }) }
+
+// getReceivedBytes returns what the proxies have delivered to node.
+func (n network) getReceivedBytes(node int) (receivedBytes int64) {
+	for l, proxy := range n {
+		if l.to == node {
+			receivedBytes += proxy.ToServer.ForwardedBytes.Load()
+		} else if l.from == node {
+			receivedBytes += proxy.ToClient.ForwardedBytes.Load()
 		}
 	}
+	return receivedBytes
 }

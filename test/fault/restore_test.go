@@ -45,10 +45,10 @@ func TestRestoredCopyDropsPurgedKeysAndDownloadsOnlyTheDifference(t *testing.T) 
 	measureCatchUp := func(copyDirectory string) int64 {
 		c.killNodes(restored)
 		c.replaceDisk(restored, copyDirectory)
-		c.network.receivedBytes[restored].Store(0)
+		initialBytes := c.network.getReceivedBytes(restored)
 		c.Nodes[restored].Start()
 		require.Equal(t, expected.Digest, c.waitUntilConverged()[restored].Digest)
-		return c.network.receivedBytes[restored].Load()
+		return c.network.getReceivedBytes(restored) - initialBytes
 	}
 	restoredBytes := measureCatchUp(copyDirectory)
 	require.NoError(t, c.recorder.ReadAll(t.Context(), false))
