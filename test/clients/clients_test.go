@@ -181,7 +181,7 @@ func checkUnnormalizedKeys(t *testing.T, s *session) {
 
 // runKeyCommand runs a subcommand of plenum key through node.
 func runKeyCommand(t *testing.T, node *harness.Node, arguments ...string) []byte {
-	output, err := harness.NewCommand(slices.Concat([]string{"key", "--config", node.GetConfigPath()}, arguments)...).CombinedOutput()
+	output, err := node.NewCommand(append([]string{"key"}, arguments...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return output
 }

@@ -117,8 +117,7 @@ func TestStatusKeepsDowntimeWhenReportingNodeRestarts(t *testing.T) {
 	t.Parallel()
 	cluster := harness.NewCluster(t, harness.Options{Size: 3})
 	getNodes := func(index int) []admin.NodeStatus {
-		settings := cluster.Nodes[index].Config
-		status, err := admin.NewClient(settings.Admin.Listen, "").GetStatus(t.Context())
+		status, err := cluster.Nodes[index].TryGetStatus()
 		if err != nil {
 			return make([]admin.NodeStatus, len(cluster.Nodes))
 		}

@@ -5,50 +5,33 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/admin"
 	"plenum/test/harness"
 )
 
 // newLimitedCommand returns the serve command of node under a soft and hard limit on open files.
 func newLimitedCommand(t *testing.T, node *harness.Node, limit int) *exec.Cmd {
-	command := harness.NewCommand("serve", "--config", node.GetConfigPath())
+	command := node.NewCommand("serve")
 	command.Path = harness.RequireTool(t, "sh")
 	command.Args = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}, command.Args...)
 	return command
-}
-
-// startCommand runs command in place of a stopped node's own process, and returns a function that kills it.
-func startCommand(t *testing.T, node *harness.Node, command *exec.Cmd) (kill func()) {
-	require.NoError(t, command.Start())
-	kill = sync.OnceFunc(func() { _ = command.Process.Kill(); _ = command.Wait() })
-	t.Cleanup(kill)
-	harness.WaitUntil(t, node.Config.Name+" votes and is ready", func() bool {
-		return node.Probe("/-/voting") && node.Probe("/-/ready")
-	})
-	return kill
 }
 
 func TestIdleConnectionsCannotExhaustDescriptors(t *testing.T) {
 	t.Parallel()
 	const limit, connectionCount = 1024, 1100
 	cluster := harness.NewCluster(t, harness.Options{Size: 3})
-	node, logPath := cluster.Nodes[0], filepath.Join(t.TempDir(), "log")
+	node := cluster.Nodes[0]
 	require.NoError(t, node.OpenBucket("scans").Create(t.Context()))
 	node.Kill()
-	log, err := os.Create(logPath)
-	require.NoError(t, err)
-	defer log.Close()
-	command := newLimitedCommand(t, node, limit)
-	command.Stderr = log
-	startCommand(t, node, command)
+	node.StartCommand(newLimitedCommand(t, node, limit))
+	cluster.WaitUntilVoting()
 	// No write now succeeds without the limited node's store.
 	cluster.Nodes[2].Kill()
 
@@ -69,10 +52,8 @@ func TestIdleConnectionsCannotExhaustDescriptors(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.Status, "%v", response.Err)
 		require.True(t, bytes.Equal(content, response.Body))
 	}
-	require.Equal(t, "voting", node.GetStatus()[0].State)
-	output, err := os.ReadFile(logPath)
-	require.NoError(t, err)
-	require.NotContains(t, string(output), "too many open files")
+	require.Equal(t, admin.StateVoting, node.GetStatus()[0].State)
+	require.NotContains(t, node.ReadLog(), "too many open files")
 }
 
 func TestNodeRefusesDescriptorLimitThatCannotWork(t *testing.T) {

@@ -93,7 +93,7 @@ func TestMajorityServesAndMinorityRefuses(t *testing.T) {
 	for _, node := range cluster.Nodes[3:] {
 		node.Start()
 	}
-	require.Equal(t, 1, cluster.WaitUntilConverged()[6].ObjectCount)
+	require.EqualValues(t, 1, cluster.WaitUntilConverged()[6].ObjectCount)
 	requireBody(t, buckets[6], "kept", "written by four")
 }
 
@@ -138,7 +138,7 @@ func TestAcknowledgedWritesSurviveKillingAllNodes(t *testing.T) {
 		requireBody(t, buckets[readCount%7], key.(string), getBody(key.(string)))
 		readCount++
 	}
-	require.GreaterOrEqual(t, cluster.WaitUntilConverged()[0].ObjectCount, readCount)
+	require.GreaterOrEqual(t, cluster.WaitUntilConverged()[0].ObjectCount, uint64(readCount))
 }
 
 func TestLaterWriteWinsWithSkewedClocks(t *testing.T) {

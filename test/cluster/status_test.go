@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"plenum/internal/admin"
 	"plenum/test/harness"
 )
 
@@ -22,9 +21,8 @@ func TestStatusClientsShareTheirPollsOfTheMembers(t *testing.T) {
 	pollTimes, started := map[time.Time]bool{}, time.Now()
 	for range clientCount {
 		clients.Go(func() error {
-			client := admin.NewClient(node.Config.Admin.Listen, "")
 			for range requestCount {
-				status, err := client.GetStatus(t.Context())
+				status, err := node.TryGetStatus()
 				if err != nil {
 					return err
 				}

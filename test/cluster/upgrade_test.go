@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/admin"
 	"plenum/internal/replica"
 	"plenum/test/harness"
 )
@@ -69,20 +70,14 @@ func TestClusterServesDuringRollingUpgradeAndRollback(t *testing.T) {
 	nextBinary := buildNextRelease(t)
 	cluster := harness.NewCluster(t, harness.Options{Size: 3})
 	require.NoError(t, cluster.Nodes[0].OpenBucket("tiles").Create(t.Context()))
-	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	require.NoError(t, err)
-	defer log.Close()
-	var kills []func()
-	for _, node := range cluster.Nodes {
-		kills = append(kills, node.Kill)
-	}
-	writtenCount := 0
+	var writtenCount uint64
 	for _, binary := range []string{nextBinary, harness.Binary} {
-		for index, restarted := range cluster.Nodes {
-			kills[index]()
-			command := harness.NewCommand("serve", "--config", restarted.GetConfigPath())
-			command.Path, command.Stderr = binary, log
-			kills[index] = startCommand(t, restarted, command)
+		for _, restarted := range cluster.Nodes {
+			restarted.Kill()
+			command := restarted.NewCommand("serve")
+			command.Path = binary
+			restarted.StartCommand(command)
+			cluster.WaitUntilVoting()
 			for _, node := range cluster.Nodes {
 				key := fmt.Sprint("tile-", writtenCount)
 				writtenCount++
@@ -92,16 +87,14 @@ func TestClusterServesDuringRollingUpgradeAndRollback(t *testing.T) {
 			// Each node decodes the status reply of each other one.
 			harness.WaitUntil(t, "every node sees all objects on all nodes", func() bool {
 				return !slices.ContainsFunc(cluster.Nodes, func(node *harness.Node) bool {
-					return slices.ContainsFunc(node.GetStatus(), func(status harness.NodeStatus) bool {
-						return status.State != "voting" || status.ObjectCount != writtenCount
+					return slices.ContainsFunc(node.GetStatus(), func(status admin.NodeStatus) bool {
+						return status.State != admin.StateVoting || status.ObjectCount != writtenCount
 					})
 				})
 			})
 		}
 	}
-	output, err := os.ReadFile(log.Name())
-	require.NoError(t, err)
 	for _, version := range []int{replica.ProtocolVersion, replica.ProtocolVersion + 1} {
-		require.Contains(t, string(output), fmt.Sprintf(`"protocol_version":%d`, version))
+		require.Contains(t, cluster.Nodes[0].ReadLog(), fmt.Sprintf(`"protocol_version":%d`, version))
 	}
 }

@@ -47,7 +47,7 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 	for index := range initialCount {
 		putObject(index % len(c.Nodes))
 	}
-	before := c.waitUntilConverged()[0]
+	before := c.WaitUntilConverged()[0]
 	stopLoad := c.startLoad(func(ctx context.Context) {
 		for step := 0; ctx.Err() == nil; step++ {
 			if step%10 == 0 {
@@ -70,10 +70,10 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 		_, err := os.Stat(filepath.Join(path, bodies.NewDiskName))
 		return err != nil
 	})
-	c.waitForStatus("the bodies are copied back", func(node, _ *admin.NodeStatus) bool { return node.DamagedCount == 0 })
+	c.WaitForStatus("the bodies are copied back", func(node, _ *admin.NodeStatus) bool { return node.DamagedCount == 0 })
 	stopLoad()
 
-	after := c.waitUntilConverged()[0]
+	after := c.WaitUntilConverged()[0]
 	for _, disk := range after.BodyDisks {
 		require.Equal(t, replica.DiskOK, disk.State, disk.Path)
 	}
@@ -127,15 +127,15 @@ func TestDeletingInterleavedAcquisitionsMakesRoomOnNearlyFullDisks(t *testing.T)
 	getFreeBytes := func(node *admin.NodeStatus) int64 { return node.BodyDisks[0].FreeBytes + node.BodyDisks[1].FreeBytes }
 	writeAcquisitions(rigCount)
 	writeAcquisitions(rigCount)
-	initial := c.waitUntilConverged()
+	initial := c.WaitUntilConverged()
 	require.InDelta(t, 0.15, float64(getFreeBytes(&initial[0]))/(diskCount*diskBytes), 0.01)
 
 	// Four more acquisitions exceed the free space, and each deleted one has live neighbors.
 	for oldest := range 4 {
 		c.deleteKeys(slices.Clone(acquisitions[oldest]))
 		writeAcquisitions(1)
-		c.waitUntilConverged()
-		c.waitForStatus("95% of the deleted bytes are free", func(node, _ *admin.NodeStatus) bool {
+		c.WaitUntilConverged()
+		c.WaitForStatus("95% of the deleted bytes are free", func(node, _ *admin.NodeStatus) bool {
 			return getFreeBytes(node) >= getFreeBytes(&initial[0])-tileCount*storedTileBytes/20
 		})
 	}

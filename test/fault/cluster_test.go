@@ -4,7 +4,6 @@ package fault
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/admin"
 	"plenum/test/harness"
 	"plenum/test/history"
 )
@@ -83,10 +81,8 @@ func (c *cluster) saveEvidence() {
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.recorder.GetHistory().Save(filepath.Join(directory, "history.jsonl")))
 	for _, node := range c.Nodes {
-		log, err := os.ReadFile(filepath.Join(node.Directory, "log"))
-		require.NoError(c.t, err)
 		status, _ := runCommand(node, "status", "--json") // Fails for a stopped node.
-		require.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Config.Name+".log"), log, 0o600))
+		require.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Config.Name+".log"), []byte(node.ReadLog()), 0o600))
 		require.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Config.Name+".status"), []byte(status), 0o600))
 	}
 	c.t.Logf("the history and the logs are in %s", directory)
@@ -94,36 +90,8 @@ func (c *cluster) saveEvidence() {
 
 // runCommand runs a plenum command with the node's configuration, and returns its output.
 func runCommand(node *harness.Node, arguments ...string) (string, error) {
-	output, err := harness.NewCommand(append(arguments, "--config", node.GetConfigPath())...).Output()
+	output, err := node.NewCommand(arguments...).Output()
 	return string(output), err
-}
-
-// getStatus returns the members as the first node sees them, or nil if it does not answer.
-func (c *cluster) getStatus() []admin.NodeStatus {
-	output, _ := runCommand(c.Nodes[0], "status", "--json")
-	var status admin.Status
-	_ = json.Unmarshal([]byte(output), &status)
-	return status.Nodes
-}
-
-// waitForStatus waits until all members vote and satisfy condition.
-func (c *cluster) waitForStatus(description string, condition func(node, first *admin.NodeStatus) bool) (nodes []admin.NodeStatus) {
-	c.t.Helper()
-	c.WaitUntil(description, func() bool {
-		time.Sleep(200 * time.Millisecond) // Each poll starts a process.
-		nodes = c.getStatus()
-		return nodes != nil && !slices.ContainsFunc(nodes, func(node admin.NodeStatus) bool {
-			return node.State != admin.StateVoting || !condition(&node, &nodes[0])
-		})
-	})
-	return nodes
-}
-
-func (c *cluster) waitUntilConverged() []admin.NodeStatus {
-	c.t.Helper()
-	return c.waitForStatus("all nodes have equal digests and no damaged record", func(node, first *admin.NodeStatus) bool {
-		return node.Digest == first.Digest && node.DamagedCount == 0
-	})
 }
 
 func (c *cluster) waitUntilVoting() {
@@ -201,9 +169,9 @@ func (c *cluster) checkHistory() *history.Report {
 		return report
 	}
 	requireNoViolation()
-	c.waitUntilConverged()
+	c.WaitUntilConverged()
 	require.NoError(t, c.recorder.ReadAll(ctx, false))
-	c.waitUntilConverged() // The reads have found the remaining damage.
+	c.WaitUntilConverged() // The reads have found the remaining damage.
 
 	c.network.setPartition(func(int, int) linkState { return linkRefused })
 	start := c.recorder.GetTime()

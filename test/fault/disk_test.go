@@ -49,7 +49,7 @@ func (s *schedule) replaceDiskOfBareMajority(nodes []int, copyDirectory string) 
 // waitForCollection waits until more tombstones have been purged.
 func (s *schedule) waitForCollection() {
 	getPurgedCount := func() (count int64) {
-		for _, node := range s.waitForStatus("all nodes vote", func(_, _ *admin.NodeStatus) bool { return true }) {
+		for _, node := range s.WaitForStatus("all nodes vote", func(_, _ *admin.NodeStatus) bool { return true }) {
 			count += node.Repair.Counters.TombstonesPurged
 		}
 		return count

@@ -114,7 +114,7 @@ func TestCheckerFindsBugsOfBrokenServers(t *testing.T) {
 		response.Header().Set(harness.ConsistencyHeader, history.LabelQuorum)
 		return response
 	})})
-	c.waitUntilConverged()
+	c.WaitUntilConverged()
 	c.killNodes(1, 2)
 	start := recorder.GetTime()
 	require.NoError(t, recorder.ReadAll(t.Context(), true))

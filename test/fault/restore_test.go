@@ -31,15 +31,15 @@ func TestRestoredCopyDropsPurgedKeysAndDownloadsOnlyTheDifference(t *testing.T) 
 			return c.recorder.PutMultipart(t.Context(), history.Target{Key: key}, scanBytes)
 		})
 	}
-	c.waitUntilConverged()
+	c.WaitUntilConverged()
 	copyDirectory := c.copyDisk(restored)
 
 	c.deleteKeys(deleted)
 	for index := range newKeyCount {
 		c.putObject(fmt.Sprintf("new/%d", index), objectBytes)
 	}
-	c.waitUntilConverged()
-	expected := c.waitForStatus("all tombstones are purged", func(node, _ *admin.NodeStatus) bool { return node.TombstoneCount == 0 })[0]
+	c.WaitUntilConverged()
+	expected := c.WaitForStatus("all tombstones are purged", func(node, _ *admin.NodeStatus) bool { return node.TombstoneCount == 0 })[0]
 
 	// measureCatchUp returns the bytes that the proxies deliver to the node until it has converged.
 	measureCatchUp := func(copyDirectory string) int64 {
@@ -47,7 +47,7 @@ func TestRestoredCopyDropsPurgedKeysAndDownloadsOnlyTheDifference(t *testing.T) 
 		c.replaceDisk(restored, copyDirectory)
 		initialBytes := c.network.getReceivedBytes(restored)
 		c.Nodes[restored].Start()
-		require.Equal(t, expected.Digest, c.waitUntilConverged()[restored].Digest)
+		require.Equal(t, expected.Digest, c.WaitUntilConverged()[restored].Digest)
 		return c.network.getReceivedBytes(restored) - initialBytes
 	}
 	restoredBytes := measureCatchUp(copyDirectory)

@@ -67,7 +67,7 @@ func TestClusterDeletesAndRebootsAtZeroFreeBytes(t *testing.T) {
 		keys = append(keys, fmt.Sprintf("tile/%d", index))
 		c.putObject(keys[index], objectBytes)
 	}
-	c.waitUntilConverged()
+	c.WaitUntilConverged()
 	for round := range roundCount {
 		c.fillDisks()
 		deletion := c.recorder.DeleteKeys(t.Context(), round, keys[round*keysPerRound:][:keysPerRound])
@@ -102,7 +102,7 @@ func TestFullDiskRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 				for range 64 {
 					c.retryUntilSuccess(putNextObject)
 				}
-				c.waitUntilConverged()
+				c.WaitUntilConverged()
 				c.fillDisks()
 			}
 			var refusal *history.Operation
@@ -168,7 +168,7 @@ func TestDiskUseAndTombstonesLevelOff(t *testing.T) {
 			var diskBytes int64
 			var tombstoneCount uint64
 			steps := stepCount.Load()
-			for index, node := range c.waitForStatus("all nodes vote", func(_, _ *admin.NodeStatus) bool { return true }) {
+			for index, node := range c.WaitForStatus("all nodes vote", func(_, _ *admin.NodeStatus) bool { return true }) {
 				diskBytes, tombstoneCount = max(diskBytes, measureDiskUse(c.Nodes[index])), max(tombstoneCount, node.TombstoneCount)
 			}
 			if time.Since(lastLogTime) > 4*time.Second {
@@ -182,6 +182,6 @@ func TestDiskUseAndTombstonesLevelOff(t *testing.T) {
 		})
 	}
 	stopLoad()
-	c.waitForStatus("no tombstone is left", func(node, _ *admin.NodeStatus) bool { return node.TombstoneCount == 0 })
+	c.WaitForStatus("no tombstone is left", func(node, _ *admin.NodeStatus) bool { return node.TombstoneCount == 0 })
 	c.checkHistory()
 }

@@ -13,12 +13,6 @@ import (
 	"plenum/test/harness"
 )
 
-func (c *cluster) getVerdict() admin.Verdict {
-	status, err := admin.NewClient(c.Nodes[0].Config.Admin.Listen, "").GetStatus(c.t.Context())
-	require.NoError(c.t, err)
-	return status.Verdict
-}
-
 func TestStatusCountsTheFilesOfOtherPrograms(t *testing.T) {
 	t.Parallel()
 	const diskBytes = 1 << 30
@@ -34,10 +28,12 @@ func TestStatusCountsTheFilesOfOtherPrograms(t *testing.T) {
 			c := newCluster(t, 3, func(node *harness.Node) { mountSmallDisk(t, node.GetDataDirectory(), diskBytes) })
 			node := c.Nodes[1]
 			fillDisk(t, node.GetDataDirectory(), test.freeBytes)
-			c.waitForStatus("the node has measured its free space", func(status, _ *admin.NodeStatus) bool {
+			c.WaitForStatus("the node has measured its free space", func(status, _ *admin.NodeStatus) bool {
 				return status.Name != node.Config.Name || status.FreeBytes < diskBytes/2
 			})
-			verdict := c.getVerdict()
+			status, err := c.Nodes[0].TryGetStatus()
+			require.NoError(t, err)
+			verdict := status.Verdict
 			require.True(t, slices.ContainsFunc(verdict.Conditions, func(condition admin.Condition) bool {
 				return condition.Code == test.code && condition.Node == node.Config.Name
 			}), "%+v", verdict)

@@ -3,9 +3,9 @@ package harness
 import (
 	"cmp"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"plenum/internal/admin"
 	"plenum/internal/config"
 )
 
@@ -114,16 +115,31 @@ func (c *Cluster) WaitUntilVoting() {
 	})
 }
 
-// WaitUntilConverged waits until all nodes vote and have equal digests.
-func (c *Cluster) WaitUntilConverged() []NodeStatus {
+// WaitForStatus waits until the first node sees that all members vote and satisfy condition.
+func (c *Cluster) WaitForStatus(
+	description string, condition func(node, first *admin.NodeStatus) bool,
+) (nodes []admin.NodeStatus) {
 	c.t.Helper()
-	c.WaitUntilVoting()
-	var nodes []NodeStatus
-	c.WaitUntil("all nodes have equal digests", func() bool {
-		nodes = c.Nodes[0].GetStatus()
-		return !slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.State != "voting" || node.Digest != nodes[0].Digest })
+	c.WaitUntil(description, func() bool {
+		status, err := c.Nodes[0].TryGetStatus()
+		if err != nil {
+			return false
+		}
+		nodes = status.Nodes
+		return !slices.ContainsFunc(nodes, func(node admin.NodeStatus) bool {
+			return node.State != admin.StateVoting || !condition(&node, &nodes[0])
+		})
 	})
 	return nodes
+}
+
+// WaitUntilConverged waits until all nodes vote, are ready, and have equal digests and no damage.
+func (c *Cluster) WaitUntilConverged() []admin.NodeStatus {
+	c.t.Helper()
+	c.WaitUntilVoting()
+	return c.WaitForStatus("all nodes have equal digests and no damaged record", func(node, first *admin.NodeStatus) bool {
+		return node.Digest == first.Digest && node.DamagedCount == 0
+	})
 }
 
 // GetConfigPath returns the path of the node's configuration file.
@@ -149,17 +165,27 @@ func (n *Node) IsRunning() bool { return n.process != nil }
 func (n *Node) GetPID() int { return n.process.Process.Pid }
 
 // Start runs plenum serve. It does not wait until the node votes.
-func (n *Node) Start() {
+func (n *Node) Start() { n.StartCommand(n.NewCommand("serve")) }
+
+// StartCommand is Start with another command as the node's process. Its standard
+// error goes to the node's log unless command has one.
+func (n *Node) StartCommand(command *exec.Cmd) {
 	t := n.cluster.t
 	require.False(t, n.IsRunning(), "%s is running already", n.Config.Name)
 	log, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(t, err)
 	defer log.Close()
-	process := NewCommand("serve", "--config", n.GetConfigPath())
-	process.Env = append(process.Env, "PLENUM_CLOCK_OFFSET="+n.ClockOffset.String())
-	process.Stdout, process.Stderr = log, log
-	require.NoError(t, process.Start())
-	n.process = process
+	command.Env = append(command.Env, "PLENUM_CLOCK_OFFSET="+n.ClockOffset.String())
+	command.Stdout, command.Stderr = log, cmp.Or[io.Writer](command.Stderr, log)
+	require.NoError(t, command.Start())
+	n.process = command
+}
+
+// ReadLog returns the output of all of the node's processes.
+func (n *Node) ReadLog() string {
+	log, err := os.ReadFile(n.getLogPath())
+	require.NoError(n.cluster.t, err)
+	return string(log)
 }
 
 // Signal sends a signal, such as SIGSTOP, to a running node.
@@ -219,21 +245,21 @@ func (c *Cluster) probeURL(url string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// NodeStatus is one node in the output of plenum status --json.
-type NodeStatus struct {
-	Name           string `json:"name"`
-	State          string `json:"state"`
-	ObjectCount    int    `json:"object_count"`
-	TombstoneCount int    `json:"tombstone_count"`
-	Digest         string `json:"digest"`
+// TryGetStatus returns the cluster as this node sees it, or the error of its admin port.
+func (n *Node) TryGetStatus() (*admin.Status, error) {
+	return admin.NewClient(n.Config.Admin.Listen, "").GetStatus(n.cluster.t.Context())
 }
 
-// GetStatus returns the cluster as this node sees it.
-func (n *Node) GetStatus() []NodeStatus {
-	output, err := NewCommand("status", "--json", "--config", n.GetConfigPath()).Output()
-	var status struct{ Nodes []NodeStatus }
-	require.NoError(n.cluster.t, json.Unmarshal(output, &status), "plenum status: %v", err)
+// GetStatus returns the members as this node sees them.
+func (n *Node) GetStatus() []admin.NodeStatus {
+	status, err := n.TryGetStatus()
+	require.NoError(n.cluster.t, err, "status of %s", n.Config.Name)
 	return status.Nodes
+}
+
+// NewCommand returns a plenum command with the node's configuration.
+func (n *Node) NewCommand(arguments ...string) *exec.Cmd {
+	return NewCommand(slices.Concat(arguments, []string{"--config", n.GetConfigPath()})...)
 }
 
 // NewClient returns an SDK client for this node with the root key. It does not

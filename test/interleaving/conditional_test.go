@@ -3,10 +3,6 @@ package interleaving
 import (
 	"errors"
 	"fmt"
-	"plenum/internal/quorum"
-	"plenum/internal/register"
-	"plenum/internal/replica"
-	"plenum/internal/testcluster"
 	"slices"
 	"strconv"
 	"sync"
@@ -16,6 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/register"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
 )
 
 // In these scripts B is often the only node that both A and C reach.

@@ -2,16 +2,17 @@ package interleaving
 
 import (
 	"fmt"
-	"plenum/internal/quorum"
-	"plenum/internal/record"
-	"plenum/internal/replica"
-	"plenum/internal/testcluster"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
 )
 
 // deleteWithoutA deletes the key through B and C, of which C has not heard from A.

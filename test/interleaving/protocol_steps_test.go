@@ -3,16 +3,17 @@ package interleaving
 import (
 	"cmp"
 	"errors"
-	"plenum/internal/quorum"
-	"plenum/internal/record"
-	"plenum/internal/replica"
-	"plenum/internal/testcluster"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
 )
 
 var errConditionFailed = errors.New("the condition does not hold")
