@@ -91,7 +91,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := checkDataMount(n.settings, n.logger); err != nil {
 		return err
 	}
-	if n.store, err = OpenStore(n.settings, n.logger); err != nil {
+	if n.store, err = openStore(n.settings, n.logger, n.scheduler); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
@@ -133,6 +133,10 @@ func (n *node) run(ctx context.Context) (err error) {
 
 // OpenStore opens a node's store with its witness. It fails while the node runs.
 func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, error) {
+	return openStore(settings, logger, nil)
+}
+
+func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *scheduler.Scheduler) (*store.Store, error) {
 	descriptors, err := getDescriptorBudget(len(settings.Members))
 	if err != nil {
 		return nil, err
@@ -147,6 +151,7 @@ func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, erro
 	}
 	return store.Open(store.Options{
 		Now:             now,
+		Scheduler:       nodeScheduler,
 		Directory:       settings.Storage.DataDirectory,
 		BodyDirectories: settings.Storage.BodyDirectories,
 		Witness:         witness,

@@ -140,7 +140,7 @@ func TestHungWriteOfStoreIsReportedAsStall(t *testing.T) {
 		"body writes in /data/bodies": func(operation errorfs.Op) bool {
 			return operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".body")
 		},
-		"body reclaim": func(operation errorfs.Op) bool {
+		"body reclaim in /data/bodies": func(operation errorfs.Op) bool {
 			return operation.Kind == errorfs.OpRemove && strings.HasSuffix(operation.Path, ".body")
 		},
 	} {

@@ -193,7 +193,7 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 				return err
 			}
 		}
-		s.counters.jobs.fileCheck.RecordProgress()
+		s.counters.jobs.blobCheck.RecordProgress()
 		start = keys[len(keys)-1] + "\x00"
 	}
 }

@@ -132,6 +132,15 @@ func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation fu
 	return operation(state)
 }
 
+// runBlobCollections is apart from runCompactions, so that a body disk that hangs does not delay those.
+func (s *Store) runBlobCollections() {
+	for s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
+		s.lifecycle.LogFailure("blob collection", s.counters.jobs.blobCollection.RunStep(func() error {
+			return s.collectBlobs(s.running)
+		}))
+	}
+}
+
 // collectBlobs deletes the blobs that are unreferenced and idle.
 func (s *Store) collectBlobs(ctx context.Context) error {
 	t := &s.blobs
@@ -147,7 +156,9 @@ func (s *Store) collectBlobs(ctx context.Context) error {
 	for _, id := range idle {
 		var useCount uint64
 		var finished bool
+		var collected *blobState
 		err := s.withBlobLock(ctx, id, func(state *blobState) (err error) {
+			collected = state
 			useCount, finished, err = s.collectBlob(id, state)
 			return err
 		})
@@ -155,10 +166,10 @@ func (s *Store) collectBlobs(ctx context.Context) error {
 			return err
 		}
 		if finished {
-			s.recordMaintenanceProgress()
+			s.counters.jobs.blobCollection.RecordProgress()
 		}
 		t.mutex.Lock()
-		if state := t.entries[id]; finished && state.users == 0 && state.useCount == useCount {
+		if state := t.entries[id]; finished && state == collected && state.users == 0 && state.useCount == useCount {
 			delete(t.entries, id)
 		}
 		t.mutex.Unlock()
@@ -231,7 +242,7 @@ func (s *Store) listBlobFiles(ctx context.Context, d blobDirectory, found *blobF
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
 		}
-		s.counters.jobs.fileCheck.RecordProgress()
+		s.counters.jobs.blobCheck.RecordProgress()
 		found.totalBytes += max(size, 0)
 		if hasSuffix {
 			found.others = append(found.others, record.Blob{ID: record.BlobID(decoded)})

@@ -383,3 +383,48 @@ func TestBodiesInSegmentsStayWhenBodyFilesBegin(t *testing.T) {
 		require.Zero(t, metrics.BodyBytesWritten+metrics.RelocatedBytes)
 	})
 }
+
+func isOnDisk0(operation errorfs.Op) bool { return strings.HasPrefix(operation.Path, "/disk0/") }
+
+func TestHungDiskDelaysNoReclaimOrCheckOfOtherDisks(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items := h.applyObjects(60, tileSize)
+		hung, _ := h.splitByDirectory(items, "/disk0")
+		deleted, _ := h.splitByDirectory(items, "/disk1")
+		lost, _ := h.splitByDirectory(items, "/disk2")
+		h.apply(makeBlobObject("oscan", 99, h.writeBlob(1, 3000)))
+		defer h.blockOperations(isOnDisk0)()
+		h.apply(makeTombstone(hung[0].Key, 100), makeTombstone("oscan", 101))
+		time.Sleep(2 * time.Minute)
+
+		for index, item := range deleted {
+			h.apply(makeTombstone(item.Key, uint64(200+index)))
+		}
+		for index := range uint64(100) {
+			h.apply(makeObject("osmall", 300+index, 1000))
+		}
+		h.restoreDirectory(nil, "/disk2")
+		time.Sleep(2 * time.Minute)
+		require.Empty(t, h.listBodyFiles("/disk1"))
+		require.NotZero(t, h.GetMetrics().DeletedSegments)
+		require.EqualValues(t, len(lost), h.getStatus().DamagedCount)
+	})
+}
+
+func TestCloseReturnsWhileADiskHangs(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items := h.applyObjects(6, tileSize)
+		resume := h.blockOperations(isOnDisk0)
+		defer resume()
+		go func() { _, _ = h.tryApply(makeObject("ohung", 100, tileSize)) }()
+		time.Sleep(2 * time.Minute)
+		require.ErrorContains(t, h.Close(), "/disk0")
+		_, err := Open(h.options)
+		require.ErrorContains(t, err, "lock the data directory")
+		resume()
+		synctest.Wait()
+		h.open(h.disk)
+		require.True(t, h.GetHeader().Voting)
+		h.requireStored(items...)
+	})
+}

@@ -107,11 +107,16 @@ func (s *Store) mountBodyDisks() (truncations []bodies.Truncation, err error) {
 	if truncations, err = s.bodies.Mount(owner, s.savedMounts); err != nil || s.offline {
 		return truncations, err
 	}
+	for _, path := range s.bodies.ListDirectories() {
+		s.bodyDirectories = append(s.bodyDirectories, &bodyDirectory{path: path})
+	}
 	s.lifecycle.LogFailure("saving "+bodyDisksName, s.saveMounts()) // The next check tries again.
 	return truncations, nil
 }
 
 func (s *Store) saveMounts() error {
+	s.mountsMutex.Lock()
+	defer s.mountsMutex.Unlock()
 	mounts := s.bodies.ListMounts()
 	if slices.Equal(mounts, s.savedMounts) {
 		return nil
@@ -123,15 +128,14 @@ func (s *Store) saveMounts() error {
 	return err
 }
 
-// runBodyDiskChecks is apart from runFileChecks, so that a body disk that hangs delays nothing else.
-func (s *Store) runBodyDiskChecks() {
+func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
 	for s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
-		s.lifecycle.LogFailure("body disk check", s.counters.jobs.bodyDiskCheck.RunStep(s.checkBodyDisks))
+		s.lifecycle.LogFailure("body disk check", d.checkJob.RunStep(func() error { return s.checkBodyDisk(d) }))
 	}
 }
 
-func (s *Store) checkBodyDisks() error {
-	truncations, err := s.bodies.Check(s.counters.jobs.bodyDiskCheck.RecordProgress)
+func (s *Store) checkBodyDisk(d *bodyDirectory) error {
+	truncations, err := s.bodies.Check(d.path, d.checkJob.RecordProgress)
 	if errors.Is(err, bodies.ErrNoDisk) {
 		return s.lifecycle.Fail(err)
 	}

@@ -325,7 +325,7 @@ func TestStartReclaimsOnlyFilesThatChanged(t *testing.T) {
 		h.apply(makeTombstone(items[0].Key, 100))
 		h.crash()
 		require.Len(t, h.listBodyFiles(h.directory.GetPath(bodiesName)), 10)
-		require.Len(t, h.bodies.ListCandidates(true, nil), 1)
+		require.Len(t, h.bodies.ListCandidates(h.directory.GetPath(bodiesName), true, nil), 1)
 		h.requireNoDeadBodies()
 	})
 }

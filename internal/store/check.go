@@ -3,22 +3,27 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
+	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
 )
 
-// runFileChecks looks for lost files until the store stops. Open does not wait
+// runSegmentChecks looks for lost segments until the store stops. Open does not wait
 // for it: like any damage, a loss that it has not found yet fails the read.
-func (s *Store) runFileChecks() {
+func (s *Store) runSegmentChecks() {
+	s.runChecks("file check", &s.counters.jobs.fileCheck, s.checkSegments)
+}
+
+// runBlobChecks is apart from runSegmentChecks, so that a body disk that hangs does not delay those.
+func (s *Store) runBlobChecks() { s.runChecks("blob check", &s.counters.jobs.blobCheck, s.checkBlobs) }
+
+func (s *Store) runChecks(name string, job *lifecycle.JobMeter, check func(context.Context) error) {
 	for running := true; running; running = s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
-		s.lifecycle.LogFailure("file check", s.counters.jobs.fileCheck.RunStep(func() error {
-			return errors.Join(s.checkBlobs(s.running), s.checkSegments(s.running))
-		}))
+		s.lifecycle.LogFailure(name, job.RunStep(func() error { return check(s.running) }))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
 )
@@ -44,7 +45,8 @@ func (s *Store) Compact(ctx context.Context) error {
 	defer s.releaseReference()
 	// The first pass leaves fewer dead decisions, and the second deletes retired segments.
 	return errors.Join(
-		s.reclaimBodies(ctx), s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0), s.reclaimSpace(ctx, 0))
+		s.reclaimBodies(ctx), s.collectBlobs(ctx),
+		s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0), s.reclaimSpace(ctx, 0))
 }
 
 // withMaintenanceSlot runs operation as the only one that moves bodies or
@@ -73,12 +75,11 @@ func (s *Store) getCompactionLimits(minBytes int64) (threshold float64, _ int64)
 	return cmp.Or(threshold, s.options.CompactionThreshold), max(minBytes, recordCost)
 }
 
-// reclaimSpace deletes idle blobs and compacts the segments that are mostly
-// dead, the current one only from minCurrentBytes on.
+// reclaimSpace compacts the segments that are mostly dead,
+// the current one only from minCurrentBytes on.
 func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	defer s.measureIndex()
 	defer s.restoreSpareSpace()
-	blobFailure := s.withMaintenanceSlot(ctx, func() error { return s.collectBlobs(ctx) })
 	threshold, minCurrentBytes := s.getCompactionLimits(minCurrentBytes)
 	var victims []commitlog.Segment
 	var deadBytes int64
@@ -106,7 +107,7 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	slices.SortStableFunc(victims, func(a, b commitlog.Segment) int {
 		return cmp.Compare(a.GetRetainedBytes(), b.GetRetainedBytes())
 	})
-	return errors.Join(blobFailure, s.compactInBatches(ctx, victims))
+	return s.compactInBatches(ctx, victims)
 }
 
 // compactInBatches goes on after a batch that fails, and returns the first error.
@@ -160,22 +161,27 @@ func (s *Store) compactSegments(ctx context.Context, victims []commitlog.Segment
 			return err
 		}
 		s.counters.deletedSegments.Add(1)
-		if err := s.pace(ctx, started); err != nil {
+		if err := s.pace(ctx, started, scheduler.Cost{Records: 1}); err != nil {
 			return err
 		}
 	}
 	return errors.Join(failure, s.runInCommitter(s.running, func() error { return s.index.RemoveSegments(drained) }))
 }
 
-// pace limits maintenance to a third of the time, unless space is short. Paced
-// compaction is slowest when writes are fastest, because its commits wait behind
-// theirs, so it must not wait for a full disk to catch up.
-func (s *Store) pace(ctx context.Context, started time.Time) error {
+// pace follows a step of maintenance with that cost. It yields to tile reads and limits the
+// work to a third of the time, unless space is short. Paced compaction is slowest when
+// writes are fastest, because its commits wait behind theirs, so it must not wait for a
+// full disk to catch up.
+func (s *Store) pace(ctx context.Context, started time.Time, cost scheduler.Cost) error {
 	space := s.directory.MeasureSpace()
 	if !s.lifecycle.IsServing() || space.IsFull || space.FreeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
 		return errors.Join(ctx.Err(), s.Err())
 	}
-	return s.lifecycle.Sleep(ctx, 2*time.Since(started))
+	earliest := time.Now().Add(2 * time.Since(started))
+	if err := s.options.Scheduler.Wait(ctx, scheduler.ClassCompaction, cost); err != nil {
+		return errors.Join(err, s.Err())
+	}
+	return s.lifecycle.Sleep(ctx, time.Until(earliest))
 }
 
 // drainSegment retires a sealed segment, relocates its intact bodies, and reports

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
@@ -160,7 +161,7 @@ func (s *Store) logEntries(ctx context.Context, p keyindex.Prefetch, started tim
 		}
 	}
 	s.recordMaintenanceProgress()
-	return s.pace(ctx, started)
+	return s.pace(ctx, started, scheduler.Cost{Records: len(p.Entries)})
 }
 
 // findCurrentDecisions visits, in batches, the keys whose state is still what g

@@ -15,7 +15,7 @@ const commitStallTimeout = 10 * time.Second
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
-	bodyReclaim, bodyDiskCheck                               lifecycle.JobMeter
+	blobCollection, blobCheck                                lifecycle.JobMeter
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -33,8 +33,8 @@ func (s *Store) GetJobStates() []replica.JobState {
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.GetState("segment compaction", diskCause)
 	segmentCompaction.Progress += s.counters.relocatedBytes.Load() + s.counters.deletedSegments.Load()
-	bodyDiskCause := "A read or write in " +
-		cmp.Or(strings.Join(s.options.BodyDirectories, " or "), s.directory.GetPath(bodiesName)) + " has not returned."
+	blobCause := "A read or write in " +
+		cmp.Or(strings.Join(s.options.BodyDirectories, " or "), s.directory.GetPath(blobsName)) + " has not returned."
 	states := []replica.JobState{
 		commit,
 		indexFlush,
@@ -42,8 +42,13 @@ func (s *Store) GetJobStates() []replica.JobState {
 		segmentCompaction,
 		jobs.decisionCompaction.GetState("decision compaction", diskCause),
 		jobs.fileCheck.GetState("file check", diskCause),
-		jobs.bodyReclaim.GetState("body reclaim", bodyDiskCause),
-		jobs.bodyDiskCheck.GetState("body disk check", bodyDiskCause),
+		jobs.blobCollection.GetState("blob collection", blobCause),
+		jobs.blobCheck.GetState("blob check", blobCause),
+	}
+	for _, d := range s.bodyDirectories {
+		cause := "A read or write in " + d.path + " has not returned."
+		states = append(states,
+			d.reclaimJob.GetState("body reclaim in "+d.path, cause), d.checkJob.GetState("body disk check in "+d.path, cause))
 	}
 	for _, disk := range s.bodies.ListActivity() {
 		states = append(states, replica.JobState{

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"plenum/internal/scheduler"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -22,6 +24,8 @@ type Options struct {
 	Member, MemberCount int
 
 	Logger *slog.Logger
+	// Scheduler delays compaction and hole punching in favor of tile reads.
+	Scheduler *scheduler.Scheduler
 	// Now is the wall clock that replies report. It may be arbitrarily wrong.
 	Now func() time.Time
 	// BodyDirectories hold the large bodies, one directory for each disk. The store never
@@ -75,6 +79,8 @@ type Options struct {
 	// ReleasedBodyGrace is how long a body in a body file stays readable after its record
 	// is gone, unless space is short. Default 6 s, in which 1.5 MB/s transfer the largest.
 	ReleasedBodyGrace time.Duration
+	// CloseTimeout is how long Close waits for the file operations in progress. Default 10 s.
+	CloseTimeout time.Duration
 }
 
 // WithSmallSizes returns o with sizes for tests and simulations: the store is
@@ -109,6 +115,7 @@ func (o Options) withDefaults() Options {
 	o.CompactionThreshold = cmp.Or(o.CompactionThreshold, 0.5)
 	o.CompactionInterval = cmp.Or(o.CompactionInterval, 5*time.Second)
 	o.CheckInterval = cmp.Or(o.CheckInterval, time.Minute)
+	o.CloseTimeout = cmp.Or(o.CloseTimeout, 10*time.Second)
 	o.NewBlobGrace = cmp.Or(o.NewBlobGrace, time.Hour)
 	o.ReleasedBodyGrace = cmp.Or(o.ReleasedBodyGrace, 6*time.Second)
 	o.ReleasedBlobGrace = cmp.Or(o.ReleasedBlobGrace, 10*time.Second)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/scheduler"
 	"plenum/internal/store/schema"
 )
 
@@ -43,6 +44,9 @@ func (r *relocator) commit(ctx context.Context) error {
 	var damaged []schema.Entry
 	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
 	for index := range entries {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if e := &entries[index]; e.HasSameBody(&p.Entries[index]) {
 			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
 				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.GetSummary().FileBytes
@@ -68,7 +72,7 @@ func (r *relocator) commit(ctx context.Context) error {
 	}})
 	if err == nil {
 		s.recordMaintenanceProgress()
-		err = s.pace(ctx, r.started)
+		err = s.pace(ctx, r.started, scheduler.Cost{Records: len(entries), Bytes: cost - recordCost*int64(len(entries))})
 	}
 	r.started = time.Now()
 	return err

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,7 +56,7 @@ const openRetryTimeout = 10 * time.Second
 //
 // A goroutine takes these in the order shown, and never waits for an earlier one:
 //
-//  1. maintenanceSlot.
+//  1. maintenanceSlot, or mountsMutex. Neither is held during an operation on a body disk.
 //  2. The lock of one blob.
 //  3. The committer, by waiting for a commit. So decide functions take neither of the above.
 //  4. The locks of the index, in the order that keyindex.Index states.
@@ -93,7 +94,10 @@ type Store struct {
 	files     *filecache.Cache
 	blobs     blobTable
 	bodies    *bodies.Set
-	// savedMounts is the content of the file bodyDisksName.
+	// bodyDirectories is set once the disks are mounted.
+	bodyDirectories []*bodyDirectory
+	// mountsMutex guards savedMounts, the content of the file bodyDisksName.
+	mountsMutex sync.Mutex
 	savedMounts []bodies.MountRecord
 	// checkedMountCount is the result of GetMountCount that checkBlobs has acted on.
 	checkedMountCount int
@@ -196,14 +200,19 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.directory.RunSpareUpdates)
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runDecisionCompactions)
-	s.goroutines.Go(s.runFileChecks)
-	s.goroutines.Go(s.runBodyDiskChecks)
-	s.goroutines.Go(s.runBodyReclaims)
+	s.goroutines.Go(s.runSegmentChecks)
+	s.goroutines.Go(s.runBlobChecks)
+	s.goroutines.Go(s.runBlobCollections)
+	for _, d := range s.bodyDirectories {
+		s.goroutines.Go(func() { s.runBodyDiskChecks(d) })
+		s.goroutines.Go(func() { s.runBodyReclaims(d) })
+	}
 	return s.Err()
 }
 
 // Close flushes the index, ends all goroutines and releases the directory. It
-// keeps the witness, so the member votes again at the next Open.
+// keeps the witness, so the member votes again at the next Open. If a disk hangs, Close returns
+// an error after Options.CloseTimeout, and the directory stays locked until that operation ends.
 func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
@@ -212,6 +221,19 @@ func (s *Store) Close() error {
 		_ = s.Flush(context.Background()) // It only shortens the next replay.
 	}
 	s.lifecycle.Stop(errClosed)
+	released := make(chan error, 1)
+	go func() { released <- s.releaseFiles() }()
+	select {
+	case err := <-released:
+		return err
+	case <-time.After(s.options.CloseTimeout):
+		return fmt.Errorf("close store: a file operation in %s has not returned after %s",
+			strings.Join(append([]string{s.options.Directory}, s.options.BodyDirectories...), " or "), s.options.CloseTimeout)
+	}
+}
+
+// releaseFiles waits until nothing uses the stopped store, and closes its files.
+func (s *Store) releaseFiles() error {
 	s.goroutines.Wait()
 	if s.referenceCount.Add(closedBias) != closedBias {
 		<-s.drained

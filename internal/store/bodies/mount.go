@@ -1,10 +1,12 @@
 package bodies
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -31,6 +33,8 @@ type directory struct {
 	disk    *disk
 	state   replica.DiskState
 	problem error
+	// newNumber is reserved for the disk that the directory is about to become.
+	newNumber uint32
 }
 
 func (r *directory) isUsable() bool { return r.isWritable && r.disk != nil }
@@ -38,9 +42,9 @@ func (r *directory) isUsable() bool { return r.isWritable && r.disk != nil }
 // disk is one identity's files.
 type disk struct {
 	number uint32
-	// directory is nil unless the disk is mounted.
-	directory *directory
-	lock      io.Closer
+	// directory is nil unless the disk is mounted, and mountingDirectory unless it is being mounted.
+	directory, mountingDirectory *directory
+	lock                         io.Closer
 	// failure is the I/O error that keeps the disk from being mounted again.
 	failure        error
 	readErrorCount int
@@ -92,43 +96,81 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 		s.directories[index].isWritable = true
 	}
 	s.mutex.Unlock()
-	truncations, err := s.Check(func() {})
-	if s.options.IsReadOnly && errors.Is(err, ErrNoDisk) {
-		err = nil
-	}
-	return truncations, err
-}
-
-// Check unmounts the disks that have gone, mounts those that have come, and finds missing
-// and truncated files. Its error is transient or ErrNoDisk.
-func (s *Set) Check(recordProgress func()) (truncations []Truncation, err error) {
-	for _, d := range s.listMounted() {
-		s.checkIdentity(d)
-	}
 	// A new disk gets its number once all others are known.
 	for _, mayFormat := range []bool{false, !s.options.IsReadOnly} {
 		for _, r := range s.directories {
-			if err := s.tryMount(r, mayFormat, recordProgress); err != nil {
+			if err := s.tryMount(r, mayFormat, func() {}); err != nil {
 				return nil, err
 			}
 		}
 	}
-	for _, d := range s.listMounted() {
-		path, isMounted := s.getDiskPath(d)
-		if !isMounted {
-			continue
-		}
-		found, err := s.checkFiles(d, path, recordProgress)
-		if filesystem.IsTransient(err) {
+	if s.options.IsReadOnly {
+		return nil, nil
+	}
+	var truncations []Truncation
+	for _, r := range s.directories {
+		found, err := s.checkMountedFiles(r, func() {})
+		if err != nil {
 			return nil, err
-		} else if err != nil {
-			s.failDisk(d, err)
 		}
 		truncations = append(truncations, found...)
 	}
+	return truncations, s.checkUsable()
+}
+
+// ListDirectories returns the path of each directory that may have a disk. It must follow Mount.
+func (s *Set) ListDirectories() (paths []string) {
+	for _, r := range s.directories {
+		paths = append(paths, r.path)
+	}
+	return paths
+}
+
+// findDirectory returns the directory of a result of ListDirectories.
+func (s *Set) findDirectory(path string) *directory {
+	return s.directories[slices.IndexFunc(s.directories, func(r *directory) bool { return r.path == path })]
+}
+
+// getMountedDisk returns the disk in r, or nil.
+func (s *Set) getMountedDisk(r *directory) *disk {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return truncations, s.checkUsableLocked()
+	return r.disk
+}
+
+// Check unmounts the disk that has left the directory at path, mounts one that has come, and
+// finds missing and truncated files. It accesses no other directory. Its error is transient
+// or ErrNoDisk.
+func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
+	r := s.findDirectory(path)
+	if d := s.getMountedDisk(r); d != nil {
+		s.checkIdentity(d)
+	}
+	if err := s.tryMount(r, true, recordProgress); err != nil {
+		return nil, err
+	}
+	truncations, err := s.checkMountedFiles(r, recordProgress)
+	return truncations, cmp.Or(err, s.checkUsable())
+}
+
+// checkMountedFiles returns only transient errors.
+func (s *Set) checkMountedFiles(r *directory, recordProgress func()) ([]Truncation, error) {
+	d := s.getMountedDisk(r)
+	if d == nil {
+		return nil, nil
+	}
+	truncations, err := s.checkFiles(d, r.path, recordProgress)
+	if err != nil && !filesystem.IsTransient(err) {
+		s.failDisk(d, err)
+		return nil, nil
+	}
+	return truncations, err
+}
+
+func (s *Set) checkUsable() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.checkUsableLocked()
 }
 
 // checkUsableLocked returns ErrNoDisk with each directory's problem, or nil.
@@ -190,10 +232,7 @@ var errAbsent = errors.New("the disk is absent")
 
 // tryMount mounts r if it can, and otherwise notes why not. It returns only transient errors.
 func (s *Set) tryMount(r *directory, mayFormat bool, recordProgress func()) error {
-	s.mutex.RLock()
-	isMounted := r.disk != nil
-	s.mutex.RUnlock()
-	if isMounted {
+	if s.getMountedDisk(r) != nil {
 		return nil
 	}
 	number, err := s.readDiskNumber(r.path)
@@ -201,7 +240,7 @@ func (s *Set) tryMount(r *directory, mayFormat bool, recordProgress func()) erro
 		if !mayFormat && !s.options.IsReadOnly {
 			return nil
 		}
-		number, err = s.formatDirectory(r.path)
+		number, err = s.formatDirectory(r)
 	}
 	if err == nil {
 		err = s.mountDisk(r, number, recordProgress)
@@ -224,7 +263,8 @@ func (s *Set) tryMount(r *directory, mayFormat bool, recordProgress func()) erro
 }
 
 // formatDirectory makes a directory without an identity a new disk, if that is safe.
-func (s *Set) formatDirectory(path string) (uint32, error) {
+func (s *Set) formatDirectory(r *directory) (uint32, error) {
+	path := r.path
 	names, err := s.options.FS.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("%w: the directory does not exist", errAbsent)
@@ -233,10 +273,6 @@ func (s *Set) formatDirectory(path string) (uint32, error) {
 	}
 	s.mutex.RLock()
 	wasUsed := slices.ContainsFunc(s.mounts, func(mount MountRecord) bool { return mount.Path == path })
-	number := uint32(defaultDiskNumber + 1)
-	for known := range s.disks {
-		number = max(number, known+1)
-	}
 	s.mutex.RUnlock()
 	switch {
 	case len(parseSequences(names)) > 0 || slices.Contains(names, BlobsName):
@@ -247,6 +283,13 @@ func (s *Set) formatDirectory(path string) (uint32, error) {
 			"%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
 			errAbsent, NewDiskName)
 	}
+	s.mutex.Lock()
+	if r.newNumber == 0 {
+		r.newNumber = slices.Max(append(slices.Collect(maps.Keys(s.disks)), defaultDiskNumber)) + 1
+		s.getDiskLocked(r.newNumber)
+	}
+	number := r.newNumber
+	s.mutex.Unlock()
 	s.options.Logger.Info("adding a body disk", "path", path, "disk_number", number)
 	return number, s.writeIdentity(path, number)
 }
@@ -255,15 +298,22 @@ func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err
 	s.mutex.Lock()
 	d := s.getDiskLocked(number)
 	err = d.failure
-	if d.directory != nil {
-		err = fmt.Errorf("the directory is a copy or another name of %s", d.directory.path)
+	if other := cmp.Or(d.directory, d.mountingDirectory); other != nil {
+		err = fmt.Errorf("the directory is a copy or another name of %s", other.path)
 	} else if err == nil && len(d.writers) > 0 {
 		err = fmt.Errorf("%w: writes from before it left have not returned", errAbsent)
+	} else if err == nil {
+		d.mountingDirectory = r
 	}
 	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		d.mountingDirectory = nil
+	}()
 	var lock io.Closer
 	if number != defaultDiskNumber {
 		if lock, err = s.options.FS.Lock(s.options.FS.PathJoin(r.path, lockName)); err != nil {
@@ -284,7 +334,7 @@ func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.disk, r.state, r.problem, d.directory, d.lock = d, "", nil, r, lock
+	r.disk, r.state, r.problem, r.newNumber, d.directory, d.lock = d, "", nil, 0, r, lock
 	for _, sequence := range parseSequences(names) {
 		if f := s.getFileLocked(makeFileID(number, sequence)); !f.usage.IsReclaimed {
 			f.isInherited = true

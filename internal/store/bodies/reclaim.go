@@ -48,16 +48,13 @@ func (c *Candidate) AddLiveRange(live Range) {
 // GetHoleCount returns how many ranges the candidate holds in memory.
 func (c *Candidate) GetHoleCount() int { return len(c.holes) }
 
-// GetDiskNumber is equal for the candidates of one disk.
-func (c *Candidate) GetDiskNumber() uint32 { return c.File.getDiskNumber() }
-
 func compareFiles(a, b *file) int { return cmp.Compare(a.id, b.id) }
 
-// ListCandidates returns the files to reclaim, those with the most dead bytes first. It
+// ListCandidates returns the files to reclaim at path, those with the most dead bytes first. It
 // omits those that have not changed since they were queued. Without includesInherited, it
 // also omits the files that may hold bodies which an earlier process committed and which
 // the index has lost.
-func (s *Set) ListCandidates(includesInherited bool, queued []*Candidate) (candidates []*Candidate) {
+func (s *Set) ListCandidates(path string, includesInherited bool, queued []*Candidate) (candidates []*Candidate) {
 	generations := make(map[*file]uint64, len(queued))
 	for _, c := range queued {
 		generations[c.file] = c.generation
@@ -65,7 +62,7 @@ func (s *Set) ListCandidates(includesInherited bool, queued []*Candidate) (candi
 	deadBytes := map[*file]int64{}
 	s.mutex.RLock()
 	for _, f := range s.dirty {
-		if f.isLost() || f.isInherited && !includesInherited || generations[f] == f.generation {
+		if f.isLost() || f.disk.directory.path != path || f.isInherited && !includesInherited || generations[f] == f.generation {
 			continue
 		}
 		deadBytes[f] = f.getDeadBytes()
@@ -90,23 +87,23 @@ func (s *Set) ListCandidates(includesInherited bool, queued []*Candidate) (candi
 	return candidates
 }
 
-// IsReclaimUrgent reports whether a disk with dead bytes is full, or nearly so.
-func (s *Set) IsReclaimUrgent() bool {
-	s.measureAllSpace()
+// IsReclaimUrgent reports whether the disk at path is full, or has little space beside its dead bytes.
+func (s *Set) IsReclaimUrgent(path string) bool {
+	d := s.getMountedDisk(s.findDirectory(path))
+	if d == nil {
+		return false
+	}
+	s.measureSpace(func(other *disk) bool { return other == d })
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	deadBytes := map[*disk]int64{}
+	var deadBytes int64
 	for _, f := range s.dirty {
-		deadBytes[f.disk] += f.getDeadBytes()
-	}
-	for d, size := range deadBytes {
-		isShort := d.space.totalBytes > 0 &&
-			d.space.freeBytes < s.options.GetReserveBytes(d.space.totalBytes)+minFreePerDeadByte*size
-		if d.directory != nil && (isShort || s.isFullLocked(d)) {
-			return true
+		if f.disk == d {
+			deadBytes += f.getDeadBytes()
 		}
 	}
-	return false
+	return s.isFullLocked(d) || d.space.totalBytes > 0 &&
+		d.space.freeBytes < s.options.GetReserveBytes(d.space.totalBytes)+minFreePerDeadByte*deadBytes
 }
 
 // Reclaim frees what c does not keep: the whole file if it is closed and has no live range.

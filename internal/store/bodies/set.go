@@ -119,8 +119,8 @@ type Options struct {
 //   - A failed sync is never repeated, and fails every unsynced body of its file.
 //   - Whether a file is lost follows from the disks as they are, and is stored nowhere.
 //
-// All methods are safe for concurrent use, except that Mount and Check exclude each
-// other, as do the calls of SetUsage and FinishReclaim.
+// All methods are safe for concurrent use, except that Mount precedes Check, that one Check
+// at a time may have a directory, and that the calls of SetUsage and FinishReclaim exclude each other.
 type Set struct {
 	options Options
 	// owner is set by Mount.
