@@ -195,6 +195,7 @@ func (w metricWriter) addQuorum(options *Options) {
 	w.addCounter("quorum_write_backs", "Reads that had to store the winner on a majority first.", float64(metrics.WriteBacks))
 	w.addCounter("quorum_read_repairs", "Stale copies updated after a read.", float64(metrics.ReadRepairs))
 	w.addCounter("quorum_remote_body_reads", "Bodies read from a peer.", float64(metrics.RemoteBodyReads))
+	w.addCounter("expired_objects", "Objects that this node deleted by lifecycle rules.", float64(options.Catalog.GetExpiredCount()))
 }
 
 func (w metricWriter) addPeers(options *Options) {

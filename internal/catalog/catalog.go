@@ -10,7 +10,10 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"plenum/internal/quorum"
 )
@@ -27,6 +30,8 @@ type Options struct {
 	RootKeys []RootKey
 	// UploadExpiry is the age at which an unfinished multipart upload is aborted.
 	UploadExpiry time.Duration
+	// LifecycleDay is the length of a day in lifecycle rules, in whole seconds. Only tests shorten it.
+	LifecycleDay time.Duration
 	Now          func() time.Time
 	// Random must be unpredictable outside tests: it generates secrets.
 	Random io.Reader
@@ -47,11 +52,16 @@ type Catalog struct {
 	knownRecords sync.Map
 	knownMutex   sync.Mutex
 	randomMutex  sync.Mutex
+	// lifecycles is indexed by scope. Its writer holds lifecycleLock.
+	lifecycles    atomic.Pointer[map[string]*lifecycle]
+	lifecycleLock *semaphore.Weighted
+	expiredCount  atomic.Uint64
 }
 
 // New returns a catalog that reads and writes through coordinator.
 func New(coordinator *quorum.Coordinator, options Options) *Catalog {
 	options.UploadExpiry = cmp.Or(options.UploadExpiry, defaultUploadExpiry)
+	options.LifecycleDay = cmp.Or(options.LifecycleDay, 24*time.Hour)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Now == nil {
 		options.Now = time.Now
@@ -59,7 +69,7 @@ func New(coordinator *quorum.Coordinator, options Options) *Catalog {
 	if options.Random == nil {
 		options.Random = rand.Reader
 	}
-	return &Catalog{coordinator: coordinator, options: options}
+	return &Catalog{coordinator: coordinator, options: options, lifecycleLock: semaphore.NewWeighted(1)}
 }
 
 func (c *Catalog) readRandom(size int) []byte {

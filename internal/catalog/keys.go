@@ -19,11 +19,15 @@ const (
 	bucketSpace    = string(record.BucketKeySpace) // bucket
 	policySpace    = "p"                           // scope
 	corsSpace      = "c"                           // scope
+	lifecycleSpace = "l"                           // scope
+	progressSpace  = "e"                           // scope
 	accessKeySpace = "k"                           // access key ID
 
 	separator           = "\x00"
 	generationSeparator = ":"
 )
+
+var settingSpaces = []string{policySpace, corsSpace, lifecycleSpace}
 
 const (
 	maxBucketNameSize = 63

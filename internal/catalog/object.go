@@ -24,6 +24,9 @@ func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key str
 	if opened.body != nil && !opened.result.value.IsScanRange(opened.selected.Length) {
 		c.coordinator.GetScheduler().ObserveRead(started)
 	}
+	if err == nil {
+		opened.object.Expiration = c.getLifecycles()[opened.result.scope].getObjectExpiration(opened.object)
+	}
 	return opened.object, opened.body, err
 }
 
@@ -145,6 +148,7 @@ func (c *Catalog) storeObject(
 		return nil, err
 	}
 	object.Modified = write.getTimestamp()
+	object.Expiration = c.getLifecycles()[write.pending.scope].getObjectExpiration(object)
 	item := NewObjectItem(write.pending.scope, object, content.body)
 	item.Buffer, item.Blobs = content.buffer, content.blobs
 	if err := write.commitObject(ctx, item); err != nil {

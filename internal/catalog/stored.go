@@ -19,8 +19,9 @@ type RecordSource interface {
 type StoredBucket struct {
 	Bucket
 	// Policy is nil if the bucket has none.
-	Policy *Policy
-	CORS   []CORSRule
+	Policy    *Policy
+	CORS      []CORSRule
+	Lifecycle []LifecycleRule
 	// UploadCount counts the open multipart uploads.
 	UploadCount int
 }
@@ -41,18 +42,21 @@ func ListStoredBuckets(source RecordSource) (buckets []StoredBucket, err error) 
 }
 
 // loadDetails sets the fields other than Bucket.
-func (b *StoredBucket) loadDetails(source RecordSource, state bucketState) error {
-	policy, err := source.GetRecord(policySpace + state.getScope(b.Name))
-	if err != nil {
+func (b *StoredBucket) loadDetails(source RecordSource, state bucketState) (err error) {
+	payloads := map[string][]byte{}
+	for _, space := range settingSpaces {
+		setting, err := source.GetRecord(space + state.getScope(b.Name))
+		if err != nil {
+			return err
+		} else if setting != nil {
+			payloads[space] = getSetting(setting, state)
+		}
+	}
+	b.Policy = decodePolicy(payloads[policySpace])
+	if b.CORS, err = decodeCORS(payloads[corsSpace]); err != nil {
 		return err
-	} else if policy != nil {
-		b.Policy = decodePolicy(getSetting(policy, state))
 	}
-	rules, err := source.GetRecord(corsSpace + state.getScope(b.Name))
-	if rules != nil && err == nil {
-		b.CORS, err = decodeCORS(getSetting(rules, state))
-	}
-	if err != nil {
+	if b.Lifecycle, err = decodeLifecycle(payloads[lifecycleSpace]); err != nil {
 		return err
 	}
 	return source.ScanRecords(uploadSpace+b.Name+"/", func(stored *record.Record) error {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -32,27 +34,45 @@ type sweeper struct {
 	tagStart, bucketStart string
 }
 
-// RunSweeper expires uploads, and deletes the parts of closed uploads, the tags of
+// RunSweeper expires objects and uploads, and deletes the parts of closed uploads, the tags of
 // replaced objects and what deleted buckets have left, until ctx ends.
 func (c *Catalog) RunSweeper(ctx context.Context) {
-	state := sweeper{Catalog: c}
-	ticker := time.NewTicker(max(min(c.options.UploadExpiry/16, maxSweepInterval), time.Millisecond))
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { c.repeat(ctx, lifecycleInterval, "reading the lifecycle rules", c.refreshLifecycles) })
+	workers.Go(func() { c.repeat(ctx, lifecycleInterval, "lifecycle expiration", (&expirer{Catalog: c}).advancePasses) })
+	interval := max(min(c.options.UploadExpiry/16, c.options.LifecycleDay, maxSweepInterval), time.Millisecond)
+	c.repeat(ctx, interval, "the sweep of unreachable records", (&sweeper{Catalog: c}).sweepAll)
+}
+
+// repeat runs step at each interval until ctx ends. It logs one failure in each maxSweepInterval.
+func (c *Catalog) repeat(ctx context.Context, interval time.Duration, description string, step func(context.Context) error) {
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	for {
+	for lastLogged := (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if err := state.sweepAll(ctx); err != nil && ctx.Err() == nil {
-			c.options.Logger.Warn("the sweep of unreachable records failed and will be repeated", "error", err)
+		if err := step(ctx); err != nil && ctx.Err() == nil && time.Since(lastLogged) >= maxSweepInterval {
+			lastLogged = time.Now()
+			c.options.Logger.Warn(description+" failed and will be repeated", "error", err)
 		}
 	}
 }
 
+// waitToDelete lets tile reads go before a background delete of recordCount records.
+func (c *Catalog) waitToDelete(ctx context.Context, recordCount int) error {
+	return c.coordinator.GetScheduler().Wait(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: recordCount})
+}
+
 func (s *sweeper) sweepAll(ctx context.Context) error {
-	return errors.Join(s.sweepUploads(ctx), s.sweepParts(ctx), s.sweepObjects(ctx), s.sweepTags(ctx),
-		s.sweepSettings(ctx, policySpace), s.sweepSettings(ctx, corsSpace))
+	err := errors.Join(s.sweepUploads(ctx), s.sweepParts(ctx), s.sweepObjects(ctx), s.sweepTags(ctx))
+	for _, space := range append([]string{progressSpace}, settingSpaces...) {
+		err = errors.Join(err, s.sweepSettings(ctx, space))
+	}
+	return err
 }
 
 // sweepObjects deletes the objects that writes have left in deleted generations, for one
@@ -111,6 +131,9 @@ func (s *sweeper) deletePrefix(ctx context.Context, prefix string) error {
 		if err := s.writeRecords(ctx, new(Caller), records...); err != nil {
 			return err
 		}
+		if err := s.waitToDelete(ctx, len(records)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -128,6 +151,9 @@ func (s *sweeper) sweepUploads(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.refreshLifecycles(ctx); err != nil {
+		return err
+	}
 	firstSeen := map[record.KeyVersion]time.Time{}
 	_, err = s.sweepSpace(ctx, uploadSpace, "", math.MaxInt, getBucketKey, func(listed, bucket *record.Record) bool {
 		state, err := decodeBucket(bucket)
@@ -143,6 +169,10 @@ func (s *sweeper) sweepUploads(ctx context.Context) error {
 			seen = time.Now()
 		}
 		firstSeen[listed.KeyVersion()] = seen
+		rules := s.getLifecycles()[state.getScope(bucket.Key[1:])]
+		if expiration := rules.getUploadExpiration(&upload.Upload); upload.result == nil && !expiration.Date.IsZero() {
+			return expiration.isDue(now) && s.areRulesCurrent(ctx, rules)
+		}
 		return s.isExpired(upload, time.Since(seen), now)
 	})
 	if err == nil {
@@ -151,8 +181,14 @@ func (s *sweeper) sweepUploads(ctx context.Context) error {
 	return err
 }
 
-// isExpired judges an upload that this node has watched for the given time. The
-// wall clocks only account for the time before that, as after a restart.
+// areRulesCurrent reports whether a quorum read shows that rules have not been replaced.
+func (s *sweeper) areRulesCurrent(ctx context.Context, rules *lifecycle) bool {
+	values, err := s.readRecords(ctx, rules.source.Key)
+	return err == nil && values[0].Version == rules.source.Version
+}
+
+// isExpired judges an upload without a rule, which this node has watched for the given time.
+// The wall clocks only account for the time before that, as after a restart.
 func (s *sweeper) isExpired(upload *uploadState, watched time.Duration, now time.Time) bool {
 	lifetime := s.options.UploadExpiry
 	if upload.result != nil {
@@ -215,6 +251,9 @@ func (s *sweeper) sweepSpace(
 			}
 		}
 		if err := s.deleteVersions(ctx, new(Caller), garbage...); err != nil {
+			return start, err
+		}
+		if err := s.waitToDelete(ctx, len(garbage)); err != nil {
 			return start, err
 		}
 		start = getNextKey(records[len(records)-1].Key)

@@ -130,6 +130,8 @@ type Object struct {
 	// Attributes has the tags given when the object was written. Listings leave
 	// it empty.
 	Attributes
+	// Expiration is not stored. GetObject and writes set it, from rules that may be a second old.
+	Expiration Expiration
 
 	// tagVersion, unless zero, replaces the write version in the key of the tag record.
 	tagVersion record.Version

@@ -44,6 +44,11 @@ func TestExportKeepsTagsAndSettingsAndNamesWhatItLeavesOut(t *testing.T) {
 	putTile(t, client, "d")
 	requireSuccess(client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: bucket, Key: new("e")}))
 	requireSuccess(client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("empty")}))
+	requireSuccess(client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{
+			{ID: new("old"), Status: types.ExpirationStatusEnabled, Expiration: &types.LifecycleExpiration{Days: new(int32(9))}},
+		}},
+	}))
 	rules := []types.CORSRule{{AllowedOrigins: []string{"*"}, AllowedMethods: []string{"GET"}}}
 	requireSuccess(client.PutBucketCors(ctx, &s3.PutBucketCorsInput{
 		Bucket: bucket, CORSConfiguration: &types.CORSConfiguration{CORSRules: rules},
@@ -69,6 +74,7 @@ func TestExportKeepsTagsAndSettingsAndNamesWhatItLeavesOut(t *testing.T) {
 	buckets := readLines(t, filepath.Join(directory, "_buckets.jsonl"))
 	require.Len(t, buckets, 2)
 	require.Contains(t, buckets[1], "s3:GetObject")
+	require.Contains(t, buckets[1], `"lifecycle":[{"id":"old","prefix":"","enabled":true,"days":9}]`)
 	require.Contains(t, buckets[1], `"cors":[{"AllowedOrigins":["*"],"AllowedMethods":["GET"]`)
 	require.DirExists(t, filepath.Join(directory, "empty"))
 }

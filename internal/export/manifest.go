@@ -78,10 +78,21 @@ func newManifestEntry(filePath, bucket string, object *catalog.Object) manifestE
 
 // bucketEntry is one line of the bucket list.
 type bucketEntry struct {
-	Bucket  string      `json:"bucket"`
-	Created time.Time   `json:"created"`
-	Policy  string      `json:"policy,omitempty"`
-	CORS    []corsEntry `json:"cors,omitempty"`
+	Bucket    string           `json:"bucket"`
+	Created   time.Time        `json:"created"`
+	Policy    string           `json:"policy,omitempty"`
+	CORS      []corsEntry      `json:"cors,omitempty"`
+	Lifecycle []lifecycleEntry `json:"lifecycle,omitempty"`
+}
+
+type lifecycleEntry struct {
+	ID         string    `json:"id"`
+	Prefix     string    `json:"prefix"`
+	IsEnabled  bool      `json:"enabled"`
+	HasFilter  bool      `json:"-"`
+	Days       int       `json:"days,omitempty"`
+	Date       time.Time `json:"date,omitzero"`
+	UploadDays int       `json:"upload_days,omitempty"`
 }
 
 // corsEntry has the field names of S3's CORSRule.
@@ -98,6 +109,9 @@ func newBucketEntry(bucket catalog.StoredBucket) bucketEntry {
 	}
 	for _, rule := range bucket.CORS {
 		entry.CORS = append(entry.CORS, corsEntry(rule))
+	}
+	for _, rule := range bucket.Lifecycle {
+		entry.Lifecycle = append(entry.Lifecycle, lifecycleEntry(rule))
 	}
 	return entry
 }

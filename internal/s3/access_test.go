@@ -66,6 +66,8 @@ func TestEveryOperationRequiresItsRight(t *testing.T) {
 		{writer, "POST", "/tiles?delete", "<Delete><Object><Key>scan</Key></Object></Delete>", nil},
 		{root, "PUT", "/tiles?cors", viewerCORS, nil}, {root, "GET", "/tiles?cors", "", nil}, {root, "DELETE", "/tiles?cors", "", nil},
 		{root, "PUT", "/tiles?policy", publicReadPolicy, nil}, {root, "GET", "/tiles?policy", "", nil}, {root, "DELETE", "/tiles?policy", "", nil},
+		{root, "PUT", "/tiles?lifecycle", "<LifecycleConfiguration><Rule><Status>Disabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>", nil},
+		{root, "GET", "/tiles?lifecycle", "", nil}, {root, "DELETE", "/tiles?lifecycle", "", nil},
 		{root, "PUT", "/other", "", nil}, {root, "DELETE", "/other", "", nil},
 	} {
 		for index, key := range keys[:test.required+1] {

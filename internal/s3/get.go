@@ -46,6 +46,7 @@ func (x *exchange) getObject() error {
 	x.addHeader("ETag", formatETag(object.MD5, object.PartCount))
 	x.addHeader("Last-Modified", formatHTTPDate(object.Modified))
 	x.addHeader("Accept-Ranges", "bytes")
+	x.addExpirationHeader(object)
 	if partNumber > 0 && object.PartCount > 0 {
 		x.addHeader("x-amz-mp-parts-count", strconv.Itoa(object.PartCount))
 	}

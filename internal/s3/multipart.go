@@ -146,6 +146,7 @@ func (x *exchange) completeUpload() error {
 	if x.server.tlsConfig != nil {
 		scheme = "https://"
 	}
+	x.addExpirationHeader(object)
 	document := newXMLDocument("CompleteMultipartUploadResult")
 	document.addText("Location", scheme+x.Headers.Get("host")+x.Path)
 	document.addText("Bucket", x.bucket)

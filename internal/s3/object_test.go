@@ -271,7 +271,7 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	etag := e.putBytes("key", []byte("content"))
 	for _, test := range [][]string{
 		{"PUT", "/tiles/key?acl"}, {"PUT", "/tiles/key?partNumber=1"}, {"PUT", "/tiles/key?unknown=1"}, {"PUT", "/tiles?versioning"},
-		{"DELETE", "/tiles/key?retention"}, {"DELETE", "/tiles?lifecycle"}, {"DELETE", "/tiles/key?tagging&uploadId=1"},
+		{"DELETE", "/tiles/key?retention"}, {"DELETE", "/tiles?replication"}, {"DELETE", "/tiles/key?tagging&uploadId=1"},
 		{"GET", "/tiles/key?attributes"}, {"GET", "/tiles?object-lock"}, {"POST", "/tiles/key?restore"}, {"POST", "/tiles"},
 		{"PUT", "/tiles/key", "If-None-Match", etag}, {"PUT", "/tiles/key", "If-None-Match", ""},
 		{"PUT", "/tiles/key", "If-Match", etag, "If-None-Match", "*"}, {"DELETE", "/tiles/key", "If-None-Match", "*"},
@@ -302,7 +302,7 @@ func TestInputWithoutEffectIsRefused(t *testing.T) {
 	for _, test := range [][]string{
 		{"NotImplemented", "GET", "/tiles?prefx=a", ""},
 		{"NotImplemented", "GET", "/tiles?start-after=key", ""},
-		{"NotImplemented", "GET", "/tiles?lifecycle=1", ""},
+		{"NotImplemented", "GET", "/tiles?replication=1", ""},
 		{"NotImplemented", "GET", "/tiles/key?acl=1", ""},
 		{"NotImplemented", "GET", "/tiles/key?versionid=7", ""},
 		{"NotImplemented", "GET", "/tiles/key?response-etag=1", ""},

@@ -6,7 +6,7 @@ import "net/http"
 type Operation uint8
 
 // OperationCount is the number of operations.
-const OperationCount = 34
+const OperationCount = 37
 
 // The operations that code refers to by name.
 const (
@@ -111,13 +111,17 @@ func init() {
 		{name: "GetBucketVersioning", method: get, scope: bucket, subresource: "versioning", run: (*exchange).getVersioning},
 		{name: "GetBucketPolicy", method: get, scope: bucket, subresource: "policy", run: (*exchange).getPolicy},
 		{name: "GetBucketCors", method: get, scope: bucket, subresource: "cors", run: (*exchange).getCORS},
+		{name: "GetBucketLifecycleConfiguration", method: get, scope: bucket, subresource: "lifecycle", run: (*exchange).getLifecycle,
+			parameters: []string{"withUpdatedAt"}}, // mc sends it to every server, and does not depend on it.
 		{name: "ListObjects", method: get, scope: bucket, parameters: getListParameters("max-keys", "marker"), run: (*exchange).listObjectsV1},
 		{name: "HeadBucket", method: head, scope: bucket, run: (*exchange).headBucket},
 		{name: "PutBucketPolicy", method: put, scope: bucket, subresource: "policy", run: (*exchange).putPolicy},
 		{name: "PutBucketCors", method: put, scope: bucket, subresource: "cors", run: (*exchange).putCORS},
+		{name: "PutBucketLifecycleConfiguration", method: put, scope: bucket, subresource: "lifecycle", run: (*exchange).putLifecycle},
 		{name: "DeleteObjects", method: post, scope: bucket, subresource: "delete", run: (*exchange).deleteObjects},
 		{name: "DeleteBucketPolicy", method: remove, scope: bucket, subresource: "policy", run: (*exchange).deletePolicy},
 		{name: "DeleteBucketCors", method: remove, scope: bucket, subresource: "cors", run: (*exchange).deleteCORS},
+		{name: "DeleteBucketLifecycle", method: remove, scope: bucket, subresource: "lifecycle", run: (*exchange).deleteLifecycle},
 		{name: "DeleteBucket", method: remove, scope: bucket, run: (*exchange).deleteBucket},
 
 		{name: "ListBuckets", method: get, scope: service, run: (*exchange).listBuckets,

@@ -25,6 +25,7 @@ func (x *exchange) putObject() error {
 	}
 	x.addHeader("ETag", formatETag(object.MD5, 0))
 	x.addObjectChecksumHeaders(object)
+	x.addExpirationHeader(object)
 	return nil
 }
 
@@ -45,6 +46,7 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
+	x.addExpirationHeader(object)
 	document := newXMLDocument("CopyObjectResult")
 	document.addTime("LastModified", object.Modified)
 	document.addText("ETag", formatETag(object.MD5, object.PartCount))

@@ -1,0 +1,208 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+const (
+	lifecycleInterval = time.Second
+	// A node scans for expiryTurnDuration, and then leaves the pass to the next voting member.
+	// Each further member waits expiryTakeoverDelay longer before it continues a pass.
+	expiryTurnDuration  = 10 * time.Second
+	expiryTakeoverDelay = 3 * expiryTurnDuration
+	// maxExpiryBatches bounds the batches of deletes in flight.
+	maxExpiryBatches = 4
+)
+
+// expiryProgress is the replicated position of the pass over one scope. Objects expire only at
+// the start of a day, so there is one pass for each day and each version of the rules.
+//
+// It is written without a condition, and only once all earlier keys have been handled. Nodes
+// that work at the same time thus repeat work, but skip none.
+type expiryProgress struct {
+	rulesVersion record.Version
+	day          int64
+	// prefixIndex is an index in the result of listDuePrefixes, and start a record key or "".
+	prefixIndex int
+	start       string
+}
+
+func (p *expiryProgress) Code(c *wire.Codec) {
+	p.rulesVersion.Code(c)
+	wire.Int(c, &p.day)
+	wire.Int(c, &p.prefixIndex)
+	c.String(&p.start)
+}
+
+// listDuePrefixes returns the prefixes under which objects can have expired on day. Those of
+// dates come first, because each key under them is deleted.
+func (l *lifecycle) listDuePrefixes(day int64) []string {
+	var byDate, byAge []string
+	for _, rule := range l.rules {
+		if rule.Days > 0 {
+			byAge = append(byAge, rule.Prefix)
+		} else if (Expiration{Date: rule.Date}).isDue(l.getDayStart(day)) {
+			byDate = append(byDate, rule.Prefix)
+		}
+	}
+	return append(removeNestedPrefixes(byDate), removeNestedPrefixes(byAge)...)
+}
+
+func removeNestedPrefixes(prefixes []string) (outermost []string) {
+	for _, prefix := range slices.Sorted(slices.Values(prefixes)) {
+		if len(outermost) == 0 || !strings.HasPrefix(prefix, outermost[len(outermost)-1]) {
+			outermost = append(outermost, prefix)
+		}
+	}
+	return outermost
+}
+
+// expirer deletes the objects that lifecycle rules have expired. Every node runs one.
+type expirer struct {
+	*Catalog
+	// waits has an element for each scope with an unfinished pass.
+	waits map[string]expiryWait
+}
+
+// expiryWait is how long this node has seen a pass without a change.
+type expiryWait struct {
+	progress expiryProgress
+	since    time.Time
+}
+
+// GetExpiredCount returns the number of objects that this process has deleted by lifecycle rules.
+func (c *Catalog) GetExpiredCount() uint64 { return c.expiredCount.Load() }
+
+// advancePasses takes one turn at each pass that is waiting for this node.
+func (e *expirer) advancePasses(ctx context.Context) error {
+	lifecycles := e.getLifecycles()
+	if len(lifecycles) == 0 {
+		return nil
+	}
+	now, err := e.coordinator.ReadWallTime(ctx)
+	if err != nil {
+		return err
+	}
+	waits := map[string]expiryWait{}
+	for _, scope := range slices.Sorted(maps.Keys(lifecycles)) {
+		err = errors.Join(err, e.advancePass(ctx, lifecycles[scope], now, waits))
+	}
+	e.waits = waits
+	return err
+}
+
+func (e *expirer) advancePass(ctx context.Context, rules *lifecycle, now time.Time, waits map[string]expiryWait) error {
+	scope := rules.getScope()
+	progress, lastWriter, err := e.readProgress(ctx, rules, rules.getDay(now))
+	if err != nil {
+		return err
+	}
+	prefixes := rules.listDuePrefixes(progress.day)
+	if progress.rulesVersion != rules.source.Version || progress.prefixIndex >= len(prefixes) {
+		return nil
+	}
+	wait := e.waits[scope]
+	if wait.progress != progress {
+		wait = expiryWait{progress, time.Now()}
+	}
+	waits[scope] = wait
+	if time.Since(wait.since) < time.Duration(e.coordinator.CountVotersBetween(lastWriter))*expiryTakeoverDelay {
+		return nil
+	}
+	next, err := e.runTurn(ctx, rules, now, prefixes, progress)
+	if errors.Is(err, quorum.ErrGuardFailed) {
+		return nil // The new rules have a pass of their own.
+	} else if next == progress {
+		return err
+	}
+	return errors.Join(err, e.writeRecords(ctx, new(Caller), record.Record{Key: progressSpace + scope, Metadata: encodeMetadata(&next)}))
+}
+
+// readProgress returns the position of the current pass, and the member after which it continues.
+// The position may be for newer rules than this node has read.
+func (e *expirer) readProgress(ctx context.Context, rules *lifecycle, today int64) (progress expiryProgress, lastWriter int, err error) {
+	values, err := e.readRecords(ctx, progressSpace+rules.getScope())
+	if err == nil && values[0].IsLive() {
+		err = decodeMetadata(&values[0].Record, &progress)
+	}
+	// A pass that runs past midnight ends before the next begins, so that it reaches the last key.
+	// Around midnight, another node may be a day ahead.
+	isFinished := progress.prefixIndex >= len(rules.listDuePrefixes(progress.day))
+	isOtherDay := isFinished && progress.day < today || progress.day > today+1
+	if order := progress.rulesVersion.Compare(rules.source.Version); order < 0 || order == 0 && isOtherDay {
+		progress = expiryProgress{rulesVersion: rules.source.Version, day: today}
+	}
+	return progress, values[0].Version.Max(rules.source.Version).Member(), err
+}
+
+// runTurn scans from progress on, and returns the position before which nothing is left to delete.
+func (e *expirer) runTurn(
+	ctx context.Context, rules *lifecycle, now time.Time, prefixes []string, progress expiryProgress,
+) (expiryProgress, error) {
+	type batch struct {
+		position   expiryProgress
+		isFinished bool
+	}
+	var batches []*batch
+	deletes, untilFailure := errgroup.WithContext(ctx)
+	deletes.SetLimit(maxExpiryBatches)
+	var err error
+	for started := time.Now(); err == nil && progress.prefixIndex < len(prefixes) && time.Since(started) < expiryTurnDuration; {
+		next := &batch{position: progress}
+		var expired []record.Record
+		if expired, err = e.scanPage(untilFailure, rules, now, prefixes, &progress); len(expired) == 0 {
+			continue
+		}
+		batches = append(batches, next)
+		deletes.Go(func() error {
+			deletedCount, err := e.coordinator.DeleteUnchanged(ctx, rules.source, expired)
+			e.expiredCount.Add(uint64(deletedCount))
+			next.isFinished = err == nil
+			return err
+		})
+		err = cmp.Or(untilFailure.Err(), e.waitToDelete(untilFailure, len(expired)))
+	}
+	err = cmp.Or(deletes.Wait(), err)
+	if index := slices.IndexFunc(batches, func(b *batch) bool { return !b.isFinished }); index >= 0 {
+		progress = batches[index].position
+	}
+	return progress, err
+}
+
+// scanPage returns the expired objects of the page at progress, which it advances unless it fails.
+func (e *expirer) scanPage(
+	ctx context.Context, rules *lifecycle, now time.Time, prefixes []string, progress *expiryProgress,
+) (expired []record.Record, err error) {
+	options := quorum.ListOptions{Prefix: getObjectKey(rules.getScope(), prefixes[progress.prefixIndex]), Start: progress.start, Limit: batchSize}
+	page, err := e.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
+	if err != nil {
+		return nil, err
+	}
+	for index := range page.Records {
+		_, object, err := DecodeObject(&page.Records[index])
+		if err != nil {
+			return nil, err
+		}
+		if rules.getObjectExpiration(object).isDue(now) {
+			expired = append(expired, page.Records[index])
+		}
+	}
+	if page.Truncated {
+		progress.start = getNextKey(page.Records[len(page.Records)-1].Key)
+	} else {
+		progress.prefixIndex, progress.start = progress.prefixIndex+1, ""
+	}
+	return expired, nil
+}

@@ -1,0 +1,177 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/record"
+	"plenum/internal/register"
+	"plenum/internal/replica"
+)
+
+// errReplaced is the failed condition of one key of DeleteUnchanged.
+var errReplaced = errors.New("the record has been replaced")
+
+// batchDelete is a conditional write to each of several keys. They share their messages
+// until one is denied its votes.
+type batchDelete struct {
+	pendingCommit
+	guard record.KeyVersion
+}
+
+// DeleteUnchanged deletes each of records, whose keys are distinct and have promises, unless a
+// later write has replaced it. It skips a key that damage leaves undecided. Without contention
+// the whole batch costs what one conditional write does.
+//
+// It returns ErrGuardFailed, and deletes nothing, unless a quorum read during the call finds
+// exactly guard. It sends no tombstone later than operationTimeout after its start. After any
+// other error, more than deletedCount deletes may take effect.
+func (c *Coordinator) DeleteUnchanged(
+	ctx context.Context, guard record.KeyVersion, records []record.Record,
+) (deletedCount int, err error) {
+	b := &batchDelete{guard: guard}
+	b.begin(c)
+	deadline := b.started.Add(operationTimeout)
+	b.IsAbandoned = func() bool { return time.Now().After(deadline) }
+	var operations []*operation
+	var lockError error
+	for index := range records {
+		o := &operation{pendingCommit: &b.pendingCommit, deadline: deadline}
+		o.Operation, o.own.Key, o.own.Tombstone = newUnchangedOperation(&records[index]), records[index].Key, true
+		if !c.keyLocks.tryLock(o.own.Key) {
+			lockError = fmt.Errorf("%w: key %q has a conditional write in progress", ErrConflict, o.own.Key)
+			continue
+		}
+		operations = append(operations, o)
+	}
+	defer func() {
+		for _, o := range operations {
+			c.keyLocks.unlock(o.own.Key, o.Proposal.Version, o.WasSent())
+		}
+	}()
+	results, err := b.run(ctx, operations)
+	for index, result := range results {
+		if result == nil {
+			deletedCount++
+		} else if errors.Is(result, errReplaced) {
+			results[index] = nil
+		}
+	}
+	return deletedCount, errors.Join(explainWriteFailure(err), explainWriteFailure(selectFailure(results)), lockError)
+}
+
+func newUnchangedOperation(expected *record.Record) register.Operation {
+	writeVersion := expected.GetWriteVersion()
+	return register.Operation{
+		Kind: register.Conditional, Proposal: replica.Proposal{Mode: replica.ModePrepare},
+		Check: func(current *record.Record) error {
+			if !current.IsLive() || current.GetWriteVersion() != writeVersion {
+				return errReplaced
+			}
+			return nil
+		},
+	}
+}
+
+// run returns the results of the operations that it has sent.
+func (b *batchDelete) run(ctx context.Context, operations []*operation) ([]error, error) {
+	var ready []*operation
+	var bases []*record.Record
+	// As for a single key, a prepare that was too low is repeated with a higher version.
+	for pending := operations; len(pending) > 0; {
+		values, err := b.prepare(ctx, pending)
+		if err != nil {
+			return nil, err
+		}
+		var repeated []*operation
+		for index, o := range pending {
+			if current := &values[index]; current.checkDecided(false) == nil {
+				switch o.Decide(current.getObservation()).Step {
+				case register.Send:
+					ready, bases = append(ready, o), append(bases, &current.Record)
+				case register.Query:
+					repeated = append(repeated, o)
+				default: // The condition has failed, and no client waits for proof of that.
+				}
+			}
+		}
+		pending = repeated
+	}
+	if len(ready) == 0 {
+		return nil, nil
+	}
+	return b.commit(ctx, ready, bases), nil
+}
+
+// prepare returns the base of each of operations.
+func (b *batchDelete) prepare(ctx context.Context, operations []*operation) ([]Value, error) {
+	keys, proposals := make([]string, len(operations)), make([]replica.Proposal, len(operations))
+	version := b.coordinator.stampVersions(len(operations))
+	for index, o := range operations {
+		o.Proposal.Version = version
+		keys[index], proposals[index] = o.own.Key, o.Proposal
+		version.Time++
+	}
+	values, err := b.queryKeys(ctx, append(keys, b.guard.Key), proposals...)
+	switch {
+	case err != nil:
+		return nil, err
+	case values[len(operations)].Version != b.guard.Version:
+		return nil, fmt.Errorf("key %q: %w", b.guard.Key, ErrGuardFailed)
+	case b.checkClient(ctx) != nil:
+		return nil, fmt.Errorf("%w: the prepare was canceled or took over %v", ErrNoQuorum, operationTimeout)
+	}
+	return values, nil
+}
+
+func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases []*record.Record) []error {
+	request := &replica.ApplyRequest{Origin: b.origin, Items: make([]replica.Item, len(operations))}
+	for index, o := range operations {
+		request.Items[index].Record = o.BeginSend(o.own.Record, bases[index])
+	}
+	started := time.Now()
+	results := slices.Clone(b.coordinator.replicate(ctx, request))
+	attempt := time.Since(started)
+	var retries errgroup.Group
+	retries.SetLimit(maxParallelRetries)
+	for index, o := range operations {
+		if errors.Is(results[index], errDenied) {
+			retries.Go(func() error {
+				_, results[index] = o.retry(ctx, attempt)
+				return nil
+			})
+		}
+	}
+	_ = retries.Wait() // The errors are in results.
+	return results
+}
+
+// tryLock is lock without a wait.
+func (k *keyLocks) tryLock(key string) bool {
+	isLocked := k.changeUserCount(key, 1).semaphore.TryAcquire(1)
+	if !isLocked {
+		k.changeUserCount(key, -1)
+	}
+	return isLocked
+}
+
+// CountVotersBetween returns how many voting members follow previous and precede this member,
+// in cyclic order. Members that take turns at a task use it as their rank. One that does not
+// vote comes last.
+func (c *Coordinator) CountVotersBetween(previous int) (count int) {
+	size := c.cluster.Size()
+	if !c.isVoting(c.cluster.Self) {
+		return size
+	}
+	for member := (previous + 1) % size; member != c.cluster.Self; member = (member + 1) % size {
+		if c.isVoting(member) {
+			count++
+		}
+	}
+	return count
+}

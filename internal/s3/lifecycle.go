@@ -1,0 +1,237 @@
+package s3
+
+import (
+	"crypto/rand"
+	"encoding/xml"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"plenum/internal/catalog"
+	"plenum/internal/sigv4"
+)
+
+const (
+	maxLifecycleRuleCount = 1000
+	maxLifecycleBytes     = 1 << 20
+	maxRuleIDCharacters   = 255
+	statusEnabled         = "Enabled"
+	statusDisabled        = "Disabled"
+)
+
+var codeNoSuchLifecycle = errorCode{"NoSuchLifecycleConfiguration", 404}
+
+func (x *exchange) getLifecycle() error {
+	rules, err := x.catalog.GetLifecycle(x.ctx, &x.caller, x.bucket)
+	if err != nil {
+		return err
+	}
+	if len(rules) == 0 {
+		return codeNoSuchLifecycle.newError("the bucket has no lifecycle configuration")
+	}
+	document := newXMLDocument("LifecycleConfiguration")
+	for index := range rules {
+		document.addLifecycleRule(&rules[index])
+	}
+	x.setXML(document)
+	return nil
+}
+
+func (d *xmlDocument) addLifecycleRule(rule *catalog.LifecycleRule) {
+	addParent := func(name string, addChildren func()) {
+		d.openElement(name)
+		addChildren()
+		d.closeElement(name)
+	}
+	addParent("Rule", func() {
+		d.addText("ID", rule.ID)
+		if rule.HasFilter {
+			addParent("Filter", func() { d.addText("Prefix", rule.Prefix) })
+		} else {
+			d.addText("Prefix", rule.Prefix)
+		}
+		if rule.IsEnabled {
+			d.addText("Status", statusEnabled)
+		} else {
+			d.addText("Status", statusDisabled)
+		}
+		if rule.Days > 0 {
+			addParent("Expiration", func() { d.addInteger("Days", int64(rule.Days)) })
+		} else if !rule.Date.IsZero() {
+			addParent("Expiration", func() { d.addTime("Date", rule.Date) })
+		}
+		if rule.UploadDays > 0 {
+			addParent("AbortIncompleteMultipartUpload", func() { d.addInteger("DaysAfterInitiation", int64(rule.UploadDays)) })
+		}
+	})
+}
+
+func (x *exchange) putLifecycle() error {
+	body, err := x.readBody(catalog.ActionConfigure, maxLifecycleBytes)
+	if err != nil {
+		return err
+	}
+	rules, err := parseLifecycleRules(body)
+	if err != nil {
+		return err
+	}
+	return x.catalog.SetLifecycle(x.ctx, &x.caller, x.bucket, rules)
+}
+
+func (x *exchange) deleteLifecycle() error {
+	return x.setNoContent(x.catalog.SetLifecycle(x.ctx, &x.caller, x.bucket, nil))
+}
+
+// lifecycleRuleElement has a slice for each element that selects what is deleted. The decoder
+// would otherwise keep the last of several without notice.
+type lifecycleRuleElement struct {
+	ID, Status string
+	Prefix     []filterElement
+	Filter     []filterElement
+	Expiration []struct {
+		Days                      []int64
+		Date                      []time.Time
+		ExpiredObjectDeleteMarker bool
+		xmlRoot
+	}
+	AbortIncompleteMultipartUpload []struct {
+		DaysAfterInitiation int64
+		xmlRoot
+	}
+	xmlRoot
+}
+
+// filterElement is a Filter, an And or a Prefix. Content that was ignored in any of them would
+// extend the rule to the whole bucket.
+type filterElement struct {
+	Text        string `xml:",chardata"`
+	Prefix, And []filterElement
+	xmlRoot
+}
+
+// appendPrefixes appends the Prefix elements in filters, at any depth.
+func appendPrefixes(prefixes, filters []filterElement) (_ []filterElement, err error) {
+	for _, filter := range filters {
+		if err := refuseElements(filter.Others); err != nil {
+			return nil, err
+		} else if text := strings.TrimSpace(filter.Text); text != "" {
+			return nil, codeMalformedXML.newError("a Filter has the text %.100q outside a Prefix", text)
+		}
+		if prefixes, err = appendPrefixes(append(prefixes, filter.Prefix...), filter.And); err != nil {
+			return nil, err
+		}
+	}
+	return prefixes, nil
+}
+
+func parseLifecycleRules(body []byte) ([]catalog.LifecycleRule, error) {
+	var request struct {
+		XMLName xml.Name               `xml:"LifecycleConfiguration"`
+		Rules   []lifecycleRuleElement `xml:"Rule"`
+		xmlRoot
+	}
+	if err := decodeXML(body, &request); err != nil {
+		return nil, err
+	}
+	if count := len(request.Rules); count == 0 || count > maxLifecycleRuleCount {
+		return nil, codeMalformedXML.newError("the configuration has %d rules, expected 1 to %d", count, maxLifecycleRuleCount)
+	}
+	rules := make([]catalog.LifecycleRule, len(request.Rules))
+	for index := range rules {
+		rule := &rules[index]
+		if err := request.Rules[index].convert(rule); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(rules[:index], func(other catalog.LifecycleRule) bool { return other.ID == rule.ID }) {
+			return nil, codeInvalidArgument.newError("more than one rule has the ID %q", rule.ID)
+		}
+	}
+	return rules, nil
+}
+
+func (e *lifecycleRuleElement) convert(rule *catalog.LifecycleRule) error {
+	if err := refuseElements(e.Others); err != nil {
+		return err
+	}
+	if e.Status != statusEnabled && e.Status != statusDisabled {
+		return codeMalformedXML.newError("Status is %.100q, expected %s or %s", e.Status, statusEnabled, statusDisabled)
+	}
+	if count := utf8.RuneCountInString(e.ID); count > maxRuleIDCharacters {
+		return codeInvalidArgument.newError("a rule's ID has %d characters, and the limit is %d", count, maxRuleIDCharacters)
+	}
+	if rule.ID, rule.IsEnabled = e.ID, e.Status == statusEnabled; rule.ID == "" {
+		rule.ID = rand.Text()
+	}
+	if err := e.convertFilter(rule); err != nil {
+		return err
+	}
+	return e.convertActions(rule)
+}
+
+func (e *lifecycleRuleElement) convertFilter(rule *catalog.LifecycleRule) error {
+	prefixes, err := appendPrefixes(e.Prefix, e.Filter)
+	if err != nil {
+		return err
+	}
+	for index, prefix := range prefixes {
+		if index+len(prefix.Prefix)+len(prefix.And)+len(prefix.Others) > 0 {
+			return codeMalformedXML.newError("a rule can have one Prefix, which contains only text")
+		}
+		rule.Prefix = prefix.Text
+	}
+	if len(rule.Prefix) > maxKeyBytes {
+		return codeInvalidArgument.newError("a rule's Prefix has %d bytes, and the limit is %d", len(rule.Prefix), maxKeyBytes)
+	}
+	rule.HasFilter = len(e.Prefix) == 0
+	return nil
+}
+
+func (e *lifecycleRuleElement) convertActions(rule *catalog.LifecycleRule) (err error) {
+	aborts := e.AbortIncompleteMultipartUpload
+	switch {
+	case len(e.Expiration) > 1 || len(aborts) > 1:
+		return codeMalformedXML.newError("a rule has the same action more than once")
+	case len(e.Expiration)+len(aborts) == 0:
+		return codeInvalidRequest.newError("a rule must have an Expiration or an AbortIncompleteMultipartUpload")
+	case len(aborts) == 1:
+		if err := refuseElements(aborts[0].Others); err != nil {
+			return err
+		}
+		if rule.UploadDays, err = convertDays("DaysAfterInitiation", aborts[0].DaysAfterInitiation); err != nil || len(e.Expiration) == 0 {
+			return err
+		}
+	}
+	switch expiration := &e.Expiration[0]; {
+	case len(expiration.Others) > 0:
+		return refuseElements(expiration.Others)
+	case expiration.ExpiredObjectDeleteMarker:
+		return codeNotImplemented.newError("ExpiredObjectDeleteMarker is not implemented")
+	case len(expiration.Days)+len(expiration.Date) != 1:
+		return codeMalformedXML.newError("an Expiration must have either Days or Date")
+	case len(expiration.Days) == 1:
+		rule.Days, err = convertDays("Days", expiration.Days[0])
+		return err
+	default:
+		if rule.Date = expiration.Date[0].UTC(); rule.Date.Unix() < 0 || !rule.Date.Equal(rule.Date.Truncate(24*time.Hour)) {
+			return codeInvalidArgument.newError("Date is %s, expected midnight UTC in 1970 or later", rule.Date.Format(time.RFC3339Nano))
+		}
+		return nil
+	}
+}
+
+func convertDays(name string, days int64) (int, error) {
+	if days < 1 || days > math.MaxInt32 {
+		return 0, codeInvalidArgument.newError("%s is %d, expected 1 to %d", name, days, math.MaxInt32)
+	}
+	return int(days), nil
+}
+
+func (x *exchange) addExpirationHeader(object *catalog.Object) {
+	// An HTTP date has four digits for the year.
+	if expiration := &object.Expiration; !expiration.Date.IsZero() && expiration.Date.Year() <= 9999 {
+		x.addHeader("x-amz-expiration",
+			`expiry-date="`+formatHTTPDate(expiration.Date)+`", rule-id="`+sigv4.EscapePath(expiration.RuleID)+`"`)
+	}
+}
