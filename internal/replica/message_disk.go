@@ -43,3 +43,9 @@ func (d *DiskStatus) Code(c *wire.Codec) {
 	}
 	wire.Int(c, &d.LostRecordCount)
 }
+
+// ScopeUsage is the live objects whose keys have one scope: what follows the key space, up to the first "/".
+type ScopeUsage struct {
+	Scope              string
+	ObjectCount, Bytes int64
+}

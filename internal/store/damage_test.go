@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -261,11 +260,10 @@ func TestScrubCorrectsWrongDigest(t *testing.T) {
 		h.applyObjects(50, 10)
 		expected := h.getStatus().Digest
 		start := h.index.GetOverview().FindRun(makeVersion(25)).Start
-		require.NoError(t, h.Close())
-		db, err := pebble.Open(h.directory.GetPath(keyindex.DirectoryName), &pebble.Options{FS: h.disk, DisableWAL: true})
-		require.NoError(t, err)
 		runKey := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte("w"), start.Time), start.Writer)
-		require.NoError(t, errors.Join(db.Set(runKey, wire.Append(nil, &record.Digest{Count: 3}), pebble.NoSync), db.Flush(), db.Close()))
+		h.editIndex(func(db *pebble.DB) error {
+			return db.Set(runKey, wire.Append(nil, &record.Digest{Count: 3}), pebble.NoSync)
+		})
 		h.open(h.disk)
 		require.Len(t, h.verify().Problems, 1)
 		h.scrub()

@@ -15,7 +15,7 @@ const commitStallTimeout = 10 * time.Second
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
-	blobCollection, blobCheck                                lifecycle.JobMeter
+	blobCollection, blobCheck, scopeCount                    lifecycle.JobMeter
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -42,6 +42,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 		segmentCompaction,
 		jobs.decisionCompaction.GetState("decision compaction", diskCause),
 		jobs.fileCheck.GetState("file check", diskCause),
+		jobs.scopeCount.GetState("bucket usage count", diskCause),
 		jobs.blobCollection.GetState("blob collection", blobCause),
 		jobs.blobCheck.GetState("blob check", blobCause),
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"sync/atomic"
 	"time"
+
+	"plenum/internal/replica"
 )
 
 type counters struct {
@@ -38,6 +40,10 @@ type Metrics struct {
 	// IndexReadAmplification is the number of files that a lookup may consult. It is
 	// at most nine, unless compactions fail or lack space.
 	IndexReadAmplification int
+	// Scopes has the live objects of each bucket generation. It is empty unless AreScopesCounted,
+	// which is false only during one count after an upgrade from format 1.
+	Scopes           []replica.ScopeUsage
+	AreScopesCounted bool
 }
 
 // GetMetrics returns the current metrics. It also works on a stopped store.
@@ -51,6 +57,7 @@ func (s *Store) GetMetrics() Metrics {
 		DamagedRecords:  c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.totalBytes.Load(),
 	}
+	metrics.Scopes, metrics.AreScopesCounted = s.index.ListScopes()
 	disks := s.bodies.GetStatus()
 	metrics.BodyBytesWritten, metrics.BodySyncs = disks.WrittenBytes, disks.Syncs
 	metrics.DeletedBodyFiles, metrics.BodyFileCount = disks.DeletedFiles, disks.FileCount
@@ -73,3 +80,21 @@ func (s *Store) GetMetrics() Metrics {
 }
 
 func (s *Store) measureIndex() { s.indexBytes.Store(s.index.GetMetrics().DiskBytes) }
+
+// runScopeCount counts the objects of a directory of format 1, and then ends.
+func (s *Store) runScopeCount() {
+	job := &s.counters.jobs.scopeCount
+	for s.Err() == nil && !s.index.GetOverview().AreScopesCounted {
+		err := job.RunStep(func() error {
+			missing, err := s.index.CountScopes(s.running, job.RecordProgress)
+			if err != nil {
+				return err
+			}
+			return s.runInCommitter(s.running, func() error { return s.index.CompleteScopes(missing) })
+		})
+		if err != nil {
+			s.lifecycle.LogFailure("counting the objects of each bucket", err)
+			_ = s.lifecycle.Sleep(s.running, s.options.CheckInterval)
+		}
+	}
+}

@@ -202,6 +202,7 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runDecisionCompactions)
 	s.goroutines.Go(s.runSegmentChecks)
 	s.goroutines.Go(s.runBlobChecks)
+	s.goroutines.Go(s.runScopeCount)
 	s.goroutines.Go(s.runBlobCollections)
 	for _, d := range s.bodyDirectories {
 		s.goroutines.Go(func() { s.runBodyDiskChecks(d) })

@@ -54,7 +54,7 @@ type Options struct {
 //
 //  1. publishMutex.
 //  2. Pebble's own locks. Its callbacks and guardedFS run under them.
-//  3. Those of the data directory, the lifecycle, Segments, Bodies and deletionRanges.
+//  3. Those of the data directory, the lifecycle, Segments, Bodies, scopes and deletionRanges.
 type Index struct {
 	// Reader reads the current state.
 	Reader
@@ -70,6 +70,7 @@ type Index struct {
 	publishMutex sync.Mutex
 	overview     atomic.Pointer[Overview]
 	slots        slotTable
+	scopes       scopeTable
 	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
 	lostKeys    atomic.Pointer[lostKeyFilter]
 	lostKeysDue chan struct{}
@@ -96,7 +97,7 @@ type jobMeters struct {
 // New returns the index in directory without accessing it.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Index {
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
-	x.lostKeysDue = make(chan struct{}, 1)
+	x.lostKeysDue, x.scopes.changes = make(chan struct{}, 1), ScopeSums{}
 	x.listingDeletions.ready, x.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
 }

@@ -16,6 +16,7 @@ const (
 	recordSpace    = 'k' // Key: entry.
 	tentativeSpace = 'n' // Version, key: nothing.
 	tombstoneSpace = 't' // Version, key: lineageMarker if the tombstone has a lineage.
+	scopeSpace     = 'u' // Scope: the count and size of its live objects.
 	versionSpace   = 'v' // Version, key: nothing.
 	runSpace       = 'w' // First version: the run's digest.
 	segmentSpace   = 'x' // Segment number: its usage.

@@ -22,7 +22,9 @@ const memTableEntryOverhead = 56
 type Overview struct {
 	Position commitlog.Position
 	Totals   Totals
-	runs     *runTree
+	// AreScopesCounted is false in an index of format 1, until CompleteScopes.
+	AreScopesCounted bool
+	runs             *runTree
 }
 
 // Code covers everything but the runs, which have their own index keys.
@@ -32,7 +34,7 @@ func (n *Overview) Code(c *wire.Codec) {
 	c.Fixed64(&n.Position.History)
 	c.Fixed64(&n.Position.PreviousHistory)
 	hasTentative := n.Totals.Tentative != 0
-	c.Flags(&n.Position.HasGaps, &hasTentative)
+	c.Flags(&n.Position.HasGaps, &hasTentative, &n.AreScopesCounted)
 	if hasTentative {
 		wire.Int(c, &n.Totals.Tentative)
 	}
@@ -58,7 +60,7 @@ func (x *Index) ReadMemberState() (state schema.MemberState, err error) {
 
 // loadOverview reads what is kept in memory.
 func (x *Index) loadOverview() error {
-	loaded := &Overview{Position: x.options.Start}
+	loaded := &Overview{Position: x.options.Start, AreScopesCounted: true}
 	loaded.runs = loaded.runs.put(record.Version{}, record.Digest{})
 	if err := x.get([]byte{positionSpace}, loaded); err != nil {
 		return err
@@ -73,6 +75,9 @@ func (x *Index) loadOverview() error {
 		return err
 	}
 	x.overview.Store(loaded)
+	if x.scopes.sums, err = x.readScopes(); err != nil {
+		return err
+	}
 	if err := x.loadBodyUsage(); err != nil {
 		return err
 	}
@@ -139,6 +144,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 		u.set(makeSegmentKey(number), &updated)
 	}
 	u.writeBodyUsage()
+	u.writeScopes(x.scopes.changes)
 	x.longRuns = u.applyRunChanges(uint64(x.options.RunLength))
 	if f.State != nil {
 		u.set([]byte{stateSpace}, f.State)
@@ -231,6 +237,7 @@ func (u *update) writeDerivedData(ch *schema.Change) {
 
 func (u *update) addUsage(key string, f *schema.Summary, sign int64) {
 	u.Totals.add(key, f, sign)
+	u.index.scopes.changes.addEntry(key, f, sign)
 	if f.File != 0 && !bodies.IsFileID(f.File) {
 		u.segmentChanges[f.File] += sign * f.FileBytes
 	}

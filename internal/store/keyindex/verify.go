@@ -48,10 +48,12 @@ func (d derivedSums) addEntry(e *schema.Entry) {
 func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProblem func(format string, arguments ...any)) error {
 	stored := x.overview.Load()
 	var counted Totals
+	scopes := ScopeSums{}
 	sums, liveBytes, usages := derivedSums{}, map[uint64]int64{}, x.options.Bodies.ListUsage()
 	err := x.ScanEntries("", func(e *schema.Entry) error {
 		f := e.GetSummary()
 		counted.add(e.Key, &f, 1)
+		scopes.addEntry(e.Key, &f, 1)
 		liveBytes[f.File] += f.FileBytes
 		for _, share := range appendExtents(nil, &f) {
 			usage := usages[share.file]
@@ -67,6 +69,9 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 	}
 	if counted != stored.Totals {
 		addProblem("the stored totals are %+v, but the records have %+v", stored.Totals, counted)
+	}
+	if stored.AreScopesCounted && !maps.Equal(scopes, x.scopes.sums) {
+		addProblem("the stored usage of the buckets is %+v, but the records have %+v", x.scopes.sums, scopes)
 	}
 	for _, g := range x.options.Segments.List() {
 		if g.LiveBytes != liveBytes[g.Number] {
