@@ -48,7 +48,7 @@ func listOperations(f *fixture) []operation {
 			return getError(c.CopyObject(ctx, u, b, "new", source, catalog.CopyOptions{}))
 		}},
 		{"DeleteObjects", writers, func(u caller, b string) error { return c.DeleteObjects(ctx, u, b, []string{"new"}) }},
-		{"SetTags", writers, func(u caller, b string) error { return c.SetTags(ctx, u, b, "key", nil) }},
+		{"SetTags", writers, func(u caller, b string) error { return c.SetTags(ctx, u, catalog.Source{Bucket: b, Key: "key"}, nil) }},
 		{"CreateUpload", writers, func(u caller, b string) error {
 			return getError(c.CreateUpload(ctx, u, b, "new", catalog.Attributes{}, catalog.Checksum{}))
 		}},
@@ -139,7 +139,7 @@ func TestCopyNeedsTheRightToReadItsSource(t *testing.T) {
 		require.ErrorIs(t, getError(c.CopyPart(f.ctx, caller, "other", "copy", upload.ID, 1, source)), catalog.ErrAccessDenied)
 
 		// A public-read policy covers the content, but not the tags.
-		require.NoError(t, c.SetTags(f.ctx, newRoot(), bucket, "key", testAttributes.Tags))
+		require.NoError(t, c.SetTags(f.ctx, newRoot(), catalog.Source{Bucket: bucket, Key: "key"}, testAttributes.Tags))
 		require.NoError(t, c.SetPolicy(f.ctx, newRoot(), bucket, &catalog.Policy{PublicRead: true}))
 		copied, err := c.CopyObject(f.ctx, caller, "other", "copy", source, catalog.CopyOptions{})
 		require.NoError(t, err)

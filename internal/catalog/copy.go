@@ -38,7 +38,7 @@ func (c *Catalog) CopyObject(
 		return nil, err
 	}
 	defer copied.content.buffer.Release()
-	copied.object.Key, copied.object.tagVersion = key, record.Version{}
+	copied.object.Key = key
 	return c.storeObject(ctx, write, &copied.object, copied.content)
 }
 
@@ -46,8 +46,12 @@ func (c *Catalog) CopyObject(
 func (c *Catalog) copyOntoSource(
 	ctx context.Context, caller *Caller, source Source, options CopyOptions,
 ) (*Object, error) {
+	needed := permissionSelfCopy
+	if options.isTagChange {
+		needed = permissionWrite
+	}
 	for range maxSelfCopyAttempts {
-		copied, err := c.readCopy(ctx, caller, source, permissionSelfCopy, options)
+		copied, err := c.readCopy(ctx, caller, source, needed, options)
 		if err != nil {
 			return nil, err
 		}
@@ -60,6 +64,7 @@ func (c *Catalog) copyOntoSource(
 		var object *Object
 		write, err := c.beginObjectWrite(ctx, caller, source.Bucket, source.Key, condition)
 		if err == nil {
+			write.keepsTimestamp = options.isTagChange
 			object, err = c.storeObject(ctx, write, &copied.object, copied.content)
 		}
 		copied.content.buffer.Release()
@@ -110,13 +115,12 @@ func (c *Catalog) readCopy(
 
 	copied := &objectCopy{source: &opened.result.value.Record, object: *opened.object}
 	object := &copied.object
-	// Sharing the source's tag record preserves a concurrent SetTags.
-	object.tagVersion, object.uploadID = object.getTagVersion(copied.source), ""
+	object.uploadID = ""
 	if options.Headers != nil {
 		object.Headers = *options.Headers
 	}
 	if options.Tags != nil {
-		object.Tags, object.tagVersion = *options.Tags, record.Version{}
+		object.Tags = *options.Tags
 	}
 
 	digests := newDigester(options.Algorithm)

@@ -58,7 +58,6 @@ const (
 	flagComposite uint8 = 8 << iota
 	flagParts
 	flagTags
-	flagTagVersion
 	flagUploadID
 )
 
@@ -73,9 +72,6 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if len(o.Tags) > 0 {
 		flags |= flagTags
 	}
-	if !o.tagVersion.IsZero() {
-		flags |= flagTagVersion
-	}
 	if o.uploadID != "" {
 		flags |= flagUploadID
 	}
@@ -89,9 +85,6 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &o.Headers, codeHeader)
 	if flags&flagTags != 0 {
 		wire.SliceFunc(c, &o.Tags, codePair)
-	}
-	if flags&flagTagVersion != 0 {
-		o.tagVersion.Code(c)
 	}
 	if flags&flagUploadID != 0 {
 		c.String(&o.uploadID)

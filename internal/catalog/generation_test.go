@@ -101,11 +101,11 @@ func TestRecordsOfDeletedGenerationsAreNotExportedAndAreSwept(t *testing.T) {
 		}
 		configureBucket()
 		require.NoError(t, f.putObject(0, "key", []byte("current")))
-		require.NoError(t, c.SetTags(f.ctx, newRoot(), bucket, "key", testAttributes.Tags))
+		require.NoError(t, c.SetFormatOneTags(f.ctx, newRoot(), bucket, "key", testAttributes.Tags))
 		source := catalog.Source{Bucket: bucket, Key: "key"}
 		require.NoError(t, getError(c.CopyObject(f.ctx, newRoot(), bucket, "key", source, catalog.CopyOptions{})))
 		tags := []catalog.Pair{{Name: "project", Value: "second"}}
-		require.NoError(t, c.SetTags(f.ctx, newRoot(), bucket, "key", tags))
+		require.NoError(t, c.SetFormatOneTags(f.ctx, newRoot(), bucket, "key", tags))
 
 		requireExport := func(expectedObsoleteCount int) {
 			f.waitForReplicas()
@@ -191,7 +191,7 @@ func TestPutThatAListingHasShownIsNotReportedAsRefused(t *testing.T) {
 func TestTagsSurviveAReproposal(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.putObjectIf(0, "key", nil, ifAbsent))
-		require.NoError(t, f.getCatalog(0).SetTags(f.ctx, newRoot(), bucket, "key", testAttributes.Tags))
+		require.NoError(t, f.getCatalog(0).SetFormatOneTags(f.ctx, newRoot(), bucket, "key", testAttributes.Tags))
 		f.waitForReplicas()
 		stored := f.listLocalRecords(0, "o")[0]
 		var item replica.Item

@@ -147,7 +147,9 @@ func (c *Catalog) storeObject(
 	if err := write.renew(ctx); err != nil {
 		return nil, err
 	}
-	object.Modified = write.getTimestamp()
+	if !write.keepsTimestamp {
+		object.Modified = write.getTimestamp()
+	}
 	object.Expiration = c.getLifecycles()[write.pending.scope].getObjectExpiration(object)
 	item := NewObjectItem(write.pending.scope, object, content.body)
 	item.Buffer, item.Blobs = content.buffer, content.blobs

@@ -140,7 +140,7 @@ func TestCopyKeepsOrReplacesAttributes(t *testing.T) {
 			original, err := f.getCatalog(0).PutObject(f.ctx, newRoot(), bucket, "source", testAttributes, newContent(body), catalog.Condition{})
 			require.NoError(t, err)
 			tags := []catalog.Pair{{Name: "project", Value: "second"}}
-			require.NoError(t, f.getCatalog(0).SetTags(f.ctx, newRoot(), bucket, "source", tags))
+			require.NoError(t, f.getCatalog(0).SetFormatOneTags(f.ctx, newRoot(), bucket, "source", tags))
 			blobWrites := f.Observe(testcluster.Requests("WriteBlob").From(1))
 
 			source := catalog.Source{Bucket: bucket, Key: "source"}
@@ -167,10 +167,10 @@ func TestCopyKeepsOrReplacesAttributes(t *testing.T) {
 	})
 }
 
-func TestDelayedSetTagsAffectsOnlyTheVersionThatItRead(t *testing.T) {
+func TestFormatOneTagsAffectOnlyTheVersionThatWasRead(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		setTag := func(member int, value string) error {
-			return f.getCatalog(member).SetTags(f.ctx, newRoot(), bucket, "key", []catalog.Pair{{Name: "name", Value: value}})
+			return f.getCatalog(member).SetFormatOneTags(f.ctx, newRoot(), bucket, "key", []catalog.Pair{{Name: "name", Value: value}})
 		}
 		requireTags := func(expected ...catalog.Pair) {
 			tags, err := f.getCatalog(2).GetTags(f.ctx, newRoot(), bucket, "key")
@@ -181,7 +181,7 @@ func TestDelayedSetTagsAffectsOnlyTheVersionThatItRead(t *testing.T) {
 		_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")), catalog.Condition{})
 		require.NoError(t, err)
 		requireTags(testAttributes.Tags...)
-		require.NoError(t, f.getCatalog(1).SetTags(f.ctx, newRoot(), bucket, "key", nil))
+		require.NoError(t, f.getCatalog(1).SetFormatOneTags(f.ctx, newRoot(), bucket, "key", nil))
 		requireTags()
 
 		f.Nodes[0].SetClockOffset(time.Hour)
@@ -205,7 +205,7 @@ func TestTagsAreReadAgainAfterAnOverwriteAndSweep(t *testing.T) {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			_, err := f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent([]byte("first")), catalog.Condition{})
 			require.NoError(t, err)
-			require.NoError(t, f.getCatalog(1).SetTags(f.ctx, newRoot(), bucket, "key", nil))
+			require.NoError(t, f.getCatalog(1).SetFormatOneTags(f.ctx, newRoot(), bucket, "key", nil))
 			f.waitForReplicas()
 			held := f.Hold(testcluster.Requests("Query").From(0).And(func(message *testcluster.Message) bool {
 				return message.Request.(*replica.QueryRequest).Keys[0].Key[0] == 't'
@@ -229,4 +229,36 @@ func TestTagsAreReadAgainAfterAnOverwriteAndSweep(t *testing.T) {
 			require.Empty(t, tags, "these tags were deleted before the read of %q began", key)
 		}, withUploadExpiry(100*time.Millisecond))
 	}
+}
+
+func TestSetTagsKeepsTheObjectAndUndoesNoConcurrentWrite(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		tags := []catalog.Pair{{Name: "project", Value: "second"}}
+		setTags := func() error {
+			return f.getCatalog(0).SetTags(f.ctx, newRoot(), catalog.Source{Bucket: bucket, Key: "key"}, tags)
+		}
+		require.ErrorIs(t, setTags(), catalog.ErrNoSuchKey)
+		for _, size := range []int{0, 50_000, record.MaxBodySize + 1} {
+			body := generateBody(size)
+			require.NoError(t, getError(f.getCatalog(1).PutObject(f.ctx, newRoot(), bucket, "key", testAttributes, newContent(body), catalog.Condition{})))
+			require.NoError(t, f.getCatalog(1).SetFormatOneTags(f.ctx, newRoot(), bucket, "key", nil))
+			expected := f.requireBody("key", body)
+			time.Sleep(time.Minute)
+			require.NoError(t, setTags())
+			expected.Tags = tags
+			require.Equal(t, expected, f.requireBody("key", body))
+			actual, err := f.getCatalog(2).GetTags(f.ctx, newRoot(), bucket, "key")
+			require.NoError(t, err)
+			require.Equal(t, tags, actual)
+		}
+
+		resume := f.holdCall(testcluster.Requests("Apply").From(0), setTags)
+		require.NoError(t, f.putObject(1, "key", []byte("second")))
+		_ = resume() // It may not learn whether it took effect before the PUT.
+		f.requireBody("key", []byte("second"))
+		resume = f.holdCall(testcluster.Requests("Apply").From(0), setTags)
+		require.NoError(t, f.deleteObjects(1, "key"))
+		_ = resume()
+		f.requireAbsent("key")
+	})
 }

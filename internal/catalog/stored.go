@@ -124,7 +124,7 @@ func readStoredObject(source RecordSource, stored *record.Record) (*Object, erro
 	if err != nil {
 		return nil, err
 	}
-	tags, err := source.GetRecord(object.getTagKey(stored))
+	tags, err := source.GetRecord(getTagKey(stored))
 	if tags == nil || err != nil {
 		return object, err
 	}

@@ -215,11 +215,7 @@ func (s *sweeper) sweepTags(ctx context.Context) (err error) {
 		return objectKey
 	}
 	s.tagStart, err = s.sweepSpace(ctx, tagSpace, s.tagStart, maxTagBatches, getParentKey, func(listed, object *record.Record) bool {
-		if !object.IsLive() {
-			return true
-		}
-		_, decoded, err := DecodeObject(object)
-		return err == nil && listed.Key != decoded.getTagKey(object)
+		return !object.IsLive() || listed.Key != getTagKey(object)
 	})
 	return err
 }

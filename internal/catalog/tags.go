@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 
 	"plenum/internal/quorum"
@@ -9,21 +8,15 @@ import (
 	"plenum/internal/wire"
 )
 
-// tagMetadata overrides the tags of one version of an object. It is a separate
-// record, so that a change does not rewrite the body. The object's write version is in
-// its key, so a delayed SetTags cannot replace the tags of a later write.
+// tagMetadata overrides the tags of one write of an object. Only disk format 1 has such
+// records: SetTags now rewrites the object.
 type tagMetadata []Pair
 
 func (t *tagMetadata) Code(c *wire.Codec) { wire.SliceFunc(c, (*[]Pair)(t), codePair) }
 
-// getTagVersion returns the version in the key of the tag record of o, which was decoded
-// from source.
-func (o *Object) getTagVersion(source *record.Record) record.Version {
-	return cmp.Or(o.tagVersion, source.GetWriteVersion())
-}
-
-func (o *Object) getTagKey(source *record.Record) string {
-	return getChildKey(tagSpace, source.Key, o.getTagVersion(source).String())
+// getTagKey returns the key of the tag record of the object in source.
+func getTagKey(source *record.Record) string {
+	return getChildKey(tagSpace, source.Key, source.GetWriteVersion().String())
 }
 
 // decodeTags replaces the tags of object with those of a live tag record.
@@ -68,7 +61,7 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 		return true, nil
 	}
 	value, consistency, values := opened.result.value, opened.result.consistency, make([]quorum.Value, 1)
-	tagKey := opened.object.getTagKey(&value.Record)
+	tagKey := getTagKey(&value.Record)
 	if err := c.readValues(ctx, caller, consistency, []string{tagKey}, values); err != nil {
 		return false, err
 	}
@@ -81,12 +74,9 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 	return values[0].GetWriteVersion() == value.GetWriteVersion(), err
 }
 
-// SetTags replaces the tags of the current version of an object.
-func (c *Catalog) SetTags(ctx context.Context, caller *Caller, bucket, key string, tags []Pair) error {
-	opened, err := c.openObject(ctx, newQuorumCaller(caller), Source{Bucket: bucket, Key: key}, permissionWrite)
-	if err != nil {
-		return err
-	}
-	tagKey := opened.object.getTagKey(&opened.result.value.Record)
-	return c.writeRecords(ctx, caller, record.Record{Key: tagKey, Metadata: encodeMetadata((*tagMetadata)(&tags))})
+// SetTags replaces the tags of an object, and keeps its time. It is a copy onto the object's
+// own key, so that a GET knows the tags without a further read. source.Select is as in CopyObject.
+func (c *Catalog) SetTags(ctx context.Context, caller *Caller, source Source, tags []Pair) error {
+	_, err := c.copyOntoSource(ctx, caller, source, CopyOptions{Tags: &tags, isTagChange: true})
+	return err
 }

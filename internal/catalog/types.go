@@ -6,7 +6,6 @@ import (
 
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
-	"plenum/internal/record"
 )
 
 // Caller is the authenticated sender of a request. Every operation checks the
@@ -133,8 +132,6 @@ type Object struct {
 	// Expiration is not stored. GetObject and writes set it, from rules that may be a second old.
 	Expiration Expiration
 
-	// tagVersion, unless zero, replaces the write version in the key of the tag record.
-	tagVersion record.Version
 	// uploadID names the upload of an object that a conditional completion wrote.
 	uploadID string
 }
@@ -213,4 +210,7 @@ type CopyOptions struct {
 	Condition Condition
 	// Algorithm, unless None, is that of the copy's checksum.
 	Algorithm checksum.Algorithm
+
+	// isTagChange keeps the object's time, and needs no right to read it.
+	isTagChange bool
 }

@@ -22,6 +22,8 @@ type writePlan struct {
 	// ignoresMark is for a write that can only make the bucket emptier. Any other cancels
 	// a mark, so that the last write of a failed DeleteBucket cannot undo it.
 	ignoresMark bool
+	// keepsTimestamp leaves the time of the written object as it is.
+	keepsTimestamp bool
 }
 
 // authorizedWrite is a write whose caller has been authorized at quorum.

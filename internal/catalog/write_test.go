@@ -46,7 +46,7 @@ func TestNoWriteOfADisconnectedClientIsSent(t *testing.T) {
 			"self-copy":                getError(c.CopyObject(ctx, caller, bucket, "key", source, options)),
 			"DeleteObjects":            c.DeleteObjects(ctx, caller, bucket, []string{"key"}),
 			"DeleteObjectsIf":          getError(c.DeleteObjectsIf(ctx, caller, bucket, deletes)),
-			"SetTags":                  c.SetTags(ctx, caller, bucket, "key", nil),
+			"SetTags":                  c.SetTags(ctx, caller, catalog.Source{Bucket: bucket, Key: "key"}, nil),
 			"CreateUpload":             getError(c.CreateUpload(ctx, caller, bucket, "new", testAttributes, sum)),
 			"UploadPart":               getError(c.UploadPart(ctx, caller, bucket, "scan", upload.ID, 2, openPart)),
 			"CopyPart":                 getError(c.CopyPart(ctx, caller, bucket, "scan", upload.ID, 2, source)),

@@ -1,8 +1,11 @@
 package s3
 
 import (
+	"mime"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"plenum/internal/catalog"
 )
@@ -72,10 +75,30 @@ func removeChunkedEncoding(encodings string) string {
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
+// encodeMetadataValue applies RFC 2047 to a value that is not ASCII, which many clients could not read.
+func encodeMetadataValue(value string) string {
+	charset := "UTF-8"
+	if !utf8.ValidString(value) {
+		charset = "ISO-8859-1"
+	}
+	encoded := mime.BEncoding.Encode(charset, value)
+	if encoded == value {
+		return value
+	}
+	return strings.ReplaceAll(encoded, charset+"?b?", charset+"?B?")
+}
+
 // addStoredHeaders adds the object's headers and the request's overrides of them.
 func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 	for _, header := range object.Headers {
+		if strings.HasPrefix(header.Name, userMetadataPrefix) {
+			header.Value = encodeMetadataValue(header.Value)
+		}
 		x.addHeader(header.Name, header.Value)
+	}
+	// A bucket policy does not grant access to tags.
+	if len(object.Tags) > 0 && x.caller.AccessKeyID != "" {
+		x.addHeader("x-amz-tagging-count", strconv.Itoa(len(object.Tags)))
 	}
 	if !x.responseHeaders.Has("Content-Type") {
 		x.addHeader("Content-Type", defaultContentType)

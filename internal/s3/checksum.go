@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/hex"
 	"strconv"
@@ -56,6 +57,10 @@ func (x *exchange) getHeaderChecksum() (result catalog.Checksum, err error) {
 		}
 		if result, err = parseChecksum(algorithm, header.Value); err != nil {
 			return result, err
+		}
+		// The JavaScript SDK presigns without the body, and puts the checksum of no bytes in the query.
+		if x.authorization.Presigned && !x.authorization.IsHeaderListed(header.Name) && bytes.Equal(result.Value, algorithm.NewHash().Sum(nil)) {
+			result = catalog.Checksum{}
 		}
 	}
 	return result, nil

@@ -220,6 +220,17 @@ func (e *endpoint) signRequest(request *http.Request, key aws.Credentials) *http
 	return request
 }
 
+// presignRequest signs request in its query, which must have X-Amz-Expires.
+func (e *endpoint) presignRequest(request *http.Request, key aws.Credentials) *http.Request {
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	signedURL, header, err := signer.PresignHTTP(e.ctx, key, request, sigv4.UnsignedPayload, "s3", region, time.Now())
+	require.NoError(e.t, err)
+	request.URL, err = request.URL.Parse(signedURL)
+	require.NoError(e.t, err)
+	request.Header = header
+	return request
+}
+
 type response struct {
 	status int
 	header http.Header

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
@@ -247,7 +248,7 @@ func TestTagging(t *testing.T) {
 			output, err := e.GetObjectTagging(e.ctx, &sdk.GetObjectTaggingInput{Bucket: bucket, Key: key})
 			require.NoError(t, err)
 			require.ElementsMatch(t, expected, output.TagSet)
-			e.requireContent("key", []byte("content"))
+			require.EqualValues(t, len(expected), aws.ToInt32(e.requireContent("key", []byte("content")).TagCount))
 		}
 		require.Equal(t, "NoSuchKey", e.sendSigned("GET", "/tiles/key?tagging", "").code)
 		e.sendSigned("PUT", "/tiles/key", "content", "x-amz-tagging", "b=x+y&a")
@@ -270,9 +271,9 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	e := startEndpoint(t, s3.Options{})
 	etag := e.putBytes("key", []byte("content"))
 	for _, test := range [][]string{
-		{"PUT", "/tiles/key?acl"}, {"PUT", "/tiles/key?partNumber=1"}, {"PUT", "/tiles/key?unknown=1"}, {"PUT", "/tiles?versioning"},
+		{"PUT", "/tiles/key?acl"}, {"PUT", "/tiles/key?partNumber=1"}, {"PUT", "/tiles/key?unknown"}, {"PUT", "/tiles?versioning"},
 		{"DELETE", "/tiles/key?retention"}, {"DELETE", "/tiles?replication"}, {"DELETE", "/tiles/key?tagging&uploadId=1"},
-		{"GET", "/tiles/key?attributes"}, {"GET", "/tiles?object-lock"}, {"POST", "/tiles/key?restore"}, {"POST", "/tiles"},
+		{"GET", "/tiles/key?torrent"}, {"GET", "/tiles?object-lock"}, {"POST", "/tiles/key?restore"}, {"POST", "/tiles"},
 		{"PUT", "/tiles/key", "If-None-Match", etag}, {"PUT", "/tiles/key", "If-None-Match", ""},
 		{"PUT", "/tiles/key", "If-Match", etag, "If-None-Match", "*"}, {"DELETE", "/tiles/key", "If-None-Match", "*"},
 		{"PUT", "/tiles/key", "If-Unmodified-Since", "Thu, 01 Jan 1970 00:00:00 GMT"},
@@ -300,10 +301,9 @@ func TestInputWithoutEffectIsRefused(t *testing.T) {
 	const tag, part = "<Tag><Key>a</Key><Value>1</Value></Tag>", "<Part><PartNumber>1</PartNumber><ETag>00000000000000000000000000000000</ETag>"
 	// The fields are the expected code, method, target, body and headers.
 	for _, test := range [][]string{
-		{"NotImplemented", "GET", "/tiles?prefx=a", ""},
-		{"NotImplemented", "GET", "/tiles?start-after=key", ""},
+		{"NotImplemented", "GET", "/tiles?events=s3%3AObjectCreated&ping=10", ""},
 		{"NotImplemented", "GET", "/tiles?replication=1", ""},
-		{"NotImplemented", "GET", "/tiles/key?acl=1", ""},
+		{"NotImplemented", "GET", "/tiles/key?torrent=1", ""},
 		{"NotImplemented", "GET", "/tiles/key?versionid=7", ""},
 		{"NotImplemented", "GET", "/tiles/key?response-etag=1", ""},
 		{"NotImplemented", "GET", "/tiles/key?x-plenum-consistancy=available", ""},
@@ -312,10 +312,6 @@ func TestInputWithoutEffectIsRefused(t *testing.T) {
 		{"InvalidArgument", "GET", "/tiles?prefix=a&prefix=b", ""},
 		{"InvalidArgument", "GET", "/tiles/key?versionId=null&versionId=7", ""},
 		{"NotImplemented", "PUT", "/tiles/copy", "", "x-amz-copy-source", "tiles/key", "x-amz-checksum-crc32", "AAAAAA=="},
-		{"NotImplemented", "PUT", "/tiles/copy", "", "x-amz-metadata-directive", "COPY"},
-		{"NotImplemented", "PUT", "/tiles/copy", "", "x-amz-mp-object-size", "7"},
-		{"NotImplemented", "PUT", "/tiles/key?uploadId=1&partNumber=1", "", "x-amz-meta-a", "1"},
-		{"NotImplemented", "POST", "/tiles/key?uploadId=1", "", "x-amz-tagging", "a=1"},
 		{"NotImplemented", "PUT", "/tiles/key?tagging", "<Tagging>" + tag + "</Tagging>"},
 		{"MalformedXML", "PUT", "/tiles/key?tagging", "<Tagging/>"},
 		{"NotImplemented", "POST", "/tiles?delete", "<Delete><DryRun>true</DryRun><Object><Key>key</Key></Object></Delete>"},

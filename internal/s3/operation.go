@@ -41,7 +41,7 @@ type route struct {
 	subresource string
 	// isCopy requires the x-amz-copy-source header.
 	isCopy bool
-	// hasAttributes allows user metadata and tags in headers.
+	// hasAttributes means that the request creates an object, and sets its metadata and tags in headers.
 	hasAttributes bool
 	// conditions has the precondition headers that a write honors.
 	conditions []string
@@ -84,6 +84,9 @@ func init() {
 		{name: "ListParts", method: get, scope: object, subresource: "uploadId", run: (*exchange).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
 		{name: "GetObjectTagging", method: get, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).getTags},
+		{name: "GetObjectAcl", method: get, scope: object, subresource: "acl", parameters: versionParameters, run: (*exchange).getObjectACL},
+		{name: "GetObjectAttributes", method: get, scope: object, subresource: "attributes", parameters: versionParameters,
+			run: (*exchange).getObjectAttributes},
 		{name: "HeadObject", method: head, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
 		{name: "UploadPartCopy", method: put, scope: object, subresource: "uploadId", isCopy: true, parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).copyPart},
@@ -108,6 +111,7 @@ func init() {
 		{name: "ListMultipartUploads", method: get, scope: bucket, subresource: "uploads", run: (*exchange).listUploads,
 			parameters: getListParameters("max-uploads", "key-marker", "upload-id-marker")},
 		{name: "GetBucketLocation", method: get, scope: bucket, subresource: "location", run: (*exchange).getLocation},
+		{name: "GetBucketAcl", method: get, scope: bucket, subresource: "acl", run: (*exchange).getBucketACL},
 		{name: "GetBucketVersioning", method: get, scope: bucket, subresource: "versioning", run: (*exchange).getVersioning},
 		{name: "GetBucketPolicy", method: get, scope: bucket, subresource: "policy", run: (*exchange).getPolicy},
 		{name: "GetBucketCors", method: get, scope: bucket, subresource: "cors", run: (*exchange).getCORS},

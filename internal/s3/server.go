@@ -158,7 +158,7 @@ func (x *exchange) authenticate() (err error) {
 		return codeInvalidArgument.newError("%s: %v", consistencyHeader, err)
 	}
 	if x.caller.AccessKeyID = x.authorization.AccessKeyID; x.caller.AccessKeyID == "" {
-		if !x.isRead() {
+		if !x.isRead() && x.operation != operationUnknown {
 			return catalog.ErrAccessDenied
 		}
 	} else {

@@ -53,11 +53,18 @@ func (x *exchange) putTags() error {
 	if err := sortAndValidateTags(tags); err != nil {
 		return err
 	}
-	return x.catalog.SetTags(x.ctx, &x.caller, x.bucket, x.key, tags)
+	return x.setTags(tags)
 }
 
 func (x *exchange) deleteTags() error {
-	return x.setNoContent(x.catalog.SetTags(x.ctx, &x.caller, x.bucket, x.key, nil))
+	return x.setNoContent(x.setTags(nil))
+}
+
+func (x *exchange) setTags(tags []catalog.Pair) error {
+	admitCopy := func(object *catalog.Object, _ bool) (catalog.Range, error) {
+		return catalog.Range{}, x.admitUpload(min(object.Size, maxTileBytes))
+	}
+	return x.catalog.SetTags(x.ctx, &x.caller, catalog.Source{Bucket: x.bucket, Key: x.key, Select: admitCopy}, tags)
 }
 
 // parseTagHeader decodes x-amz-tagging, which has the form of a query string.

@@ -27,7 +27,7 @@ func (x *exchange) validateRequest() error {
 			if x.Query[:index].Has(parameter.Name) {
 				return codeInvalidArgument.newError("the parameter %q occurs more than once", parameter.Name)
 			}
-		case routes[x.operation].class != classRead || !isApplicationParameter(parameter):
+		case !isApplicationParameter(parameter):
 			return codeNotImplemented.newError("the subresource or parameter %q is not implemented for this request", parameter.Name)
 		}
 	}
@@ -88,19 +88,26 @@ func (x *exchange) isParameterAccepted(name string) bool {
 	return slices.Contains(r.parameters, name)
 }
 
-// objectParameters has every parameter that S3 defines on an object, in lower
-// case, but for those with the prefix response-.
-var objectParameters = []string{
-	"acl", "annotation", "attributes", "legal-hold", "partnumber", "renameobject", "restore", "retention", "select",
-	"tagging", "torrent", "uploadid", "uploads", "versionid",
+// selectingParameters has, in lower case, every parameter with which S3 selects an operation
+// or its target, and MinIO's for notifications. Those of listings select nothing.
+var selectingParameters = []string{
+	"abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption", "events",
+	"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "list-type", "location", "logging", "metrics",
+	"notification", "object-lock", "ownershipcontrols", "partnumber", "policy", "policystatus", "publicaccessblock",
+	"renameobject", "replication", "requestpayment", "restore", "retention", "select", "select-type", "session",
+	"tagging", "torrent", "uploadid", "uploads", "versionid", "versioning", "versions", "website",
 }
 
-// isApplicationParameter reports whether a parameter in an object's URL asks for
-// nothing, such as ?v=2 to bypass a cache. One without a value may be a new subresource.
+// isApplicationParameter reports whether S3 ignores a parameter that the route does not name,
+// such as ?v=2 to bypass a cache. One without a value may be a new subresource.
 func isApplicationParameter(parameter sigv4.Field) bool {
 	name := strings.ToLower(parameter.Name)
-	return parameter.Value != "" && !slices.Contains(objectParameters, name) &&
-		!strings.HasPrefix(name, "response-") && !strings.HasPrefix(name, extensionPrefix)
+	return parameter.Value != "" && !slices.Contains(selectingParameters, name) &&
+		!hasAnyPrefix(name, "response-", "metadata", extensionPrefix)
+}
+
+func hasAnyPrefix(text string, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(text, prefix) })
 }
 
 func (x *exchange) validateHeader(header sigv4.Field) error {
@@ -129,33 +136,34 @@ func (x *exchange) validateHeader(header sigv4.Field) error {
 	return nil
 }
 
-// isAmazonHeaderAccepted takes the name of a header without its x-amz- prefix.
+// unimplementedHeaderPrefixes select the x-amz- headers of features that Plenum lacks.
+var unimplementedHeaderPrefixes = []string{
+	"bucket-object-lock-", "copy-source-server-side-encryption", "expected-bucket-owner", "grant-", "if-match-", "mfa",
+	"object-if-match", "object-lock-", "rename-source", "s3session-token", "security-token", "server-side-encryption",
+	"source-expected-bucket-owner", "website-redirect-location", "write-offset-bytes",
+}
+
+// onlineStorageClasses differ only in price, so Plenum stores them all as storageClass.
+var onlineStorageClasses = []string{
+	storageClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR",
+}
+
+// isAmazonHeaderAccepted takes the name of a header without its x-amz- prefix. Like S3, it
+// accepts a header that has no meaning, or none for this operation.
 func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 	r := &routes[x.operation]
 	switch name {
-	case "date", "content-sha256", "decoded-content-length", "trailer",
-		"checksum-mode", "checksum-algorithm", "checksum-type", "sdk-checksum-algorithm":
+	case "date", "content-sha256", "checksum-mode", "checksum-algorithm", "checksum-type":
 		return true
-	case "tagging":
-		return r.hasAttributes
-	case "metadata-directive", "tagging-directive":
-		return r.isCopy
-	case "mp-object-size":
-		return r.method == http.MethodPost && r.subresource == "uploadId"
-	case "copy-source", "copy-source-if-match", "copy-source-if-none-match",
-		"copy-source-if-modified-since", "copy-source-if-unmodified-since":
-		return r.isCopy
+	case "copy-source":
+		return r.isCopy || x.Method != http.MethodPut
 	case "copy-source-range":
-		return r.isCopy && x.Query.Has("uploadId")
-
-	// These ask for nothing, or for what always holds.
-	case "user-agent", "api-version", "te", "request-payer", "bypass-governance-retention",
-		"optional-object-attributes", "confirm-remove-self-bucket-access", "object-annotation-directive":
-		return true
+		return !r.isCopy || x.Query.Has("uploadId")
 	case "acl":
-		return value == "private" || value == "bucket-owner-full-control"
+		return value == "private" || value == "bucket-owner-full-control" || value == "bucket-owner-read" ||
+			!r.hasAttributes && x.operation != operationCreateBucket
 	case "storage-class":
-		return value == storageClass
+		return slices.Contains(onlineStorageClasses, value) || !r.hasAttributes
 	case "bucket-namespace":
 		return value == "global"
 	case "object-ownership":
@@ -163,11 +171,11 @@ func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 	case "bucket-object-lock-enabled":
 		return strings.EqualFold(value, "false")
 	}
-	if strings.HasPrefix(name, "meta-") {
-		return r.hasAttributes
+	if algorithm, isChecksum := strings.CutPrefix(name, "checksum-"); isChecksum {
+		// A copy has no body to verify.
+		return checksum.Parse(algorithm) != checksum.None && !r.isCopy
 	}
-	// A copy has no body to verify.
-	return getHeaderAlgorithm("x-amz-"+name) != checksum.None && !r.isCopy
+	return !hasAnyPrefix(name, unimplementedHeaderPrefixes...)
 }
 
 func validateKey(key string) error {

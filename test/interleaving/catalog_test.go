@@ -170,7 +170,7 @@ func TestSelfCopyKeepsTagsThatAreSetBeforeItCommits(t *testing.T) {
 			result <- err
 		}()
 		s.WaitForMessages(commits, len(s.Nodes))
-		s.requireSuccess(s.getCatalog(nodeB).SetTags(ctx, newRoot(), bucketName, "object", tags))
+		s.requireSuccess(s.getCatalog(nodeB).SetTags(ctx, newRoot(), catalog.Source{Bucket: bucketName, Key: "object"}, tags))
 		commits.Release()
 		require.NoError(s.t, <-result)
 

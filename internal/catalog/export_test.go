@@ -1,0 +1,16 @@
+package catalog
+
+import (
+	"context"
+
+	"plenum/internal/record"
+)
+
+// SetFormatOneTags changes the tags of an object as release 0.1.0 did, in a record of their own.
+func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, key string, tags []Pair) error {
+	result, err := c.readObject(ctx, caller, bucket, key, permissionWrite)
+	if err != nil {
+		return err
+	}
+	return c.writeRecords(ctx, caller, record.Record{Key: getTagKey(&result.value.Record), Metadata: encodeMetadata((*tagMetadata)(&tags))})
+}
