@@ -75,8 +75,10 @@ Two reads were not enough. An overwrite and a sweep between them made the tag re
 CopyObject returned tags that had been replaced before the request began. An absent tag record now counts only if a
 third read still finds the same version of the object. That costs GetTags, and a copy that keeps tags, one round trip.
 
-`x-amz-tagging-count` on GET and HEAD would need those round trips on every tile read. The count from the original PUT
-is free but wrong after PutObjectTagging, so the header is left out.
+`x-amz-tagging-count` on GET and HEAD would need those round trips on every tile read, and the count from the original PUT
+is wrong after PutObjectTagging. Conditional writes removed the reason for the separate record. SetTags is now a copy onto the
+object's own key that keeps its time, so the count is free and exact, and a self-copy no longer shares a tag record. The price
+is that tagging rewrites a body of up to 8 MiB, and can get 503 when it races a PUT. Tag records of format 1 are still read and swept.
 
 ## Size and cost
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,39 @@ func TestKeyCreateNamesLikelyMistakesAndEnablesAvailableMode(t *testing.T) {
 	require.Contains(t, output, `Warning: bucket "tlies" does not exist`)
 	require.Contains(t, output, "Warning: key "+key.ID+` is also named "viewer"`)
 	require.Contains(t, output, "export AWS_SECRET_ACCESS_KEY=")
+}
+
+func TestKeyCreateParsesRightsAndExpiry(t *testing.T) {
+	cluster := createDevCluster(t, 1)
+	cluster.start()
+	cluster.waitForOutput(". '" + cluster.directory + "/env'")
+	runKeyCommand := func(arguments ...string) (string, error) {
+		return runCommand(slices.Concat([]string{"key"}, arguments, []string{"--config", cluster.getConfigPath(0)})...)
+	}
+	output, err := runKeyCommand("create", "rig", "--allow", "put,get:tiles/a,b: c", "--allow", "list:tiles/a,b: c", "--allow", "delete:*/tmp/",
+		"--allow", "list,get:scans", "--expires", "2d")
+	require.NoError(t, err)
+	require.Contains(t, output, `prefix "a,b: c" does not end with a slash`)
+	output, err = runKeyCommand("list", "--json")
+	require.NoError(t, err)
+	var keys []admin.AccessKey
+	require.NoError(t, json.Unmarshal([]byte(output), &keys))
+	require.Equal(t, []string{"delete:*/tmp/", "get,list,put:tiles/a,b: c"}, keys[0].Allow)
+	require.Equal(t, []string{"scans"}, keys[0].Read)
+	require.WithinDuration(t, time.Now().Add(48*time.Hour), keys[0].Expires, 10*time.Minute)
+	output, err = runKeyCommand("list")
+	require.NoError(t, err)
+	require.Contains(t, output, `delete:*/tmp/ "get,list,put:tiles/a,b: c"`)
+
+	for _, test := range [][]string{
+		{"expected ACTIONS:BUCKET[/PREFIX]", "--allow", "tiles"},
+		{"with actions from get,list,put,delete", "--allow", "write:tiles"},
+		{"a prefix has no wildcard", "--allow", "get:tiles/run-1/*"},
+		{`bucket name "Tiles"`, "--allow", "get:Tiles/run-1/"},
+		{"expected a positive duration", "--read", "tiles", "--expires", "0s"},
+		{"duration in ms, s, m, h or d", "--read", "tiles", "--expires", "30"},
+	} {
+		_, err := runKeyCommand(append([]string{"create", "rig"}, test[1:]...)...)
+		require.ErrorContains(t, err, test[0])
+	}
 }

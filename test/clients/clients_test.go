@@ -186,9 +186,10 @@ func runKeyCommand(t *testing.T, node *harness.Node, arguments ...string) []byte
 	return output
 }
 
-// createAccessKey returns a new key with one right, "--read" or "--write", in bucket.
-func (d *deployment) createAccessKey(t *testing.T, right, bucket string) (key accessKey) {
-	require.NoError(t, json.Unmarshal(runKeyCommand(t, d.Nodes[len(d.Nodes)-1], "create", bucket+right, right, bucket, "--json"), &key))
+// createAccessKey returns a new key with those options of plenum key create.
+func (d *deployment) createAccessKey(t *testing.T, options ...string) (key accessKey) {
+	arguments := append([]string{"create", t.Name(), "--json"}, options...)
+	require.NoError(t, json.Unmarshal(runKeyCommand(t, d.Nodes[len(d.Nodes)-1], arguments...), &key))
 	return key
 }
 

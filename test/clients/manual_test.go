@@ -33,6 +33,7 @@ func checkManual(t *testing.T, d *deployment) {
 	for _, section := range []struct{ client, heading, expectedKey string }{
 		{"aws", "AWS CLI", "run-1/0.png"}, {"boto3", "boto3", "run-1/0.png"}, {"zarr", "Zarr", "run-1.zarr/c/0/0"},
 		{"rclone", "rclone", "run-1/0.png"}, {"s5cmd", "s5cmd", "run-1/0.png"}, {"mc", "MinIO client", "run-1/0.png"},
+		{"s3cmd", "s3cmd", "run-1/0.png"},
 	} {
 		t.Run(section.client, func(t *testing.T) {
 			requireClient(t, section.client)
