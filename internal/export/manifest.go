@@ -1,8 +1,6 @@
 package export
 
 import (
-	"encoding/hex"
-	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -54,11 +52,8 @@ func newChecksumEntry(sum catalog.Checksum) *checksumEntry {
 func newManifestEntry(filePath, bucket string, object *catalog.Object) manifestEntry {
 	entry := manifestEntry{
 		Path: filePath, Bucket: bucket, Key: object.Key, Size: object.Size, Modified: object.Modified.UTC(),
-		ETag: hex.EncodeToString(object.MD5[:]), Checksum: newChecksumEntry(object.Checksum),
+		ETag: object.GetETag(), Checksum: newChecksumEntry(object.Checksum),
 		Headers: map[string]string{}, BinaryHeaders: map[string][]byte{}, Tags: map[string]string{},
-	}
-	if object.PartCount > 0 {
-		entry.ETag += "-" + strconv.Itoa(object.PartCount)
 	}
 	for _, header := range object.Headers {
 		if utf8.ValidString(header.Value) {

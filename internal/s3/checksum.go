@@ -3,7 +3,6 @@ package s3
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/hex"
 	"strconv"
 	"strings"
 
@@ -120,9 +119,5 @@ func (d *xmlDocument) addChecksumAlgorithm(sum catalog.Checksum) {
 
 // formatETag returns a quoted ETag. partCount is 0 unless the object is multipart.
 func formatETag(md5 [16]byte, partCount int) string {
-	etag := hex.AppendEncode(append(make([]byte, 0, 48), '"'), md5[:])
-	if partCount > 0 {
-		etag = strconv.AppendInt(append(etag, '-'), int64(partCount), 10)
-	}
-	return string(append(etag, '"'))
+	return string(append(catalog.AppendETag(append(make([]byte, 0, 48), '"'), md5, partCount), '"'))
 }

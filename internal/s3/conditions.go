@@ -84,7 +84,7 @@ func parseHTTPDate(text string) (date time.Time, isValid bool) {
 
 // containsETag accepts ETags without quotes too, as S3 does.
 func containsETag(list string, object *catalog.Object, acceptWeak bool) bool {
-	etag := strings.Trim(formatETag(object.MD5, object.PartCount), `"`)
+	etag := object.GetETag()
 	for candidate := range strings.SplitSeq(list, ",") {
 		if candidate = strings.TrimSpace(candidate); acceptWeak {
 			candidate = strings.TrimPrefix(candidate, "W/")
@@ -99,7 +99,7 @@ func containsETag(list string, object *catalog.Object, acceptWeak bool) bool {
 // isRangeCurrent evaluates If-Range. A date never matches: two versions can have
 // the same one, and the client would then join bytes of both (RFC 9110, section 13.1.5).
 func isRangeCurrent(validator string, object *catalog.Object) bool {
-	return validator == "" || strings.Trim(validator, `"`) == strings.Trim(formatETag(object.MD5, object.PartCount), `"`)
+	return validator == "" || strings.Trim(validator, `"`) == object.GetETag()
 }
 
 // parseByteRange parses bytes=FIRST-LAST. An omitted position is -1.

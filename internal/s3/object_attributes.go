@@ -31,7 +31,7 @@ func (x *exchange) getObjectAttributes() error {
 	x.addHeader("Last-Modified", formatHTTPDate(object.Modified))
 	document := newXMLDocument("GetObjectAttributesResponse")
 	if selected["ETag"] {
-		document.addText("ETag", strings.Trim(formatETag(object.MD5, object.PartCount), `"`))
+		document.addText("ETag", object.GetETag())
 	}
 	if sum := object.Checksum; selected["Checksum"] && sum.Algorithm != checksum.None {
 		document.openElement("Checksum")
