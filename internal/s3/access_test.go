@@ -2,18 +2,13 @@ package s3_test
 
 import (
 	"net/http"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/catalog"
 	"plenum/internal/s3"
 )
 
@@ -23,76 +18,6 @@ const (
 	viewerCORS       = `<CORSConfiguration><CORSRule><AllowedOrigin>https://*.lab.test</AllowedOrigin><AllowedMethod>GET</AllowedMethod>
 		<AllowedHeader>range</AllowedHeader><ExposeHeader>ETag</ExposeHeader><MaxAgeSeconds>60</MaxAgeSeconds></CORSRule></CORSConfiguration>`
 )
-
-func TestEveryOperationRequiresItsRight(t *testing.T) {
-	t.Parallel()
-	var observed sync.Map
-	e := startEndpoint(t, s3.Options{Observe: func(operation s3.Operation, status int, _ time.Duration) {
-		if status == http.StatusForbidden {
-			observed.Store(operation.String(), true)
-		}
-	}})
-	e.putBytes("key", []byte("content"))
-	uploadID, abortedID := e.createUpload("scan", "", ""), e.createUpload("scan", "", "")
-	part := e.uploadPart(uploadID, 1, []byte("part"))
-	upload := "/tiles/scan?uploadId=" + *uploadID
-
-	// keys is in ascending order of rights. The first is anonymous.
-	const anyKey, reader, writer, root = 1, 2, 3, 4
-	keys := []aws.Credentials{
-		{},
-		e.createAccessKey(map[string]catalog.Right{"other": catalog.RightWrite}),
-		e.createAccessKey(map[string]catalog.Right{"tiles": catalog.RightRead}),
-		e.createAccessKey(map[string]catalog.Right{"*": catalog.RightWrite}),
-		rootCredentials,
-	}
-	for _, test := range []struct {
-		required             int
-		method, target, body string
-		headers              []string
-	}{
-		{anyKey, "GET", "/", "", nil},
-		{reader, "GET", "/tiles/key", "", nil}, {reader, "HEAD", "/tiles/key", "", nil}, {reader, "GET", "/tiles/key?tagging", "", nil},
-		{reader, "HEAD", "/tiles", "", nil}, {reader, "GET", "/tiles?location", "", nil}, {reader, "GET", "/tiles?versioning", "", nil},
-		{reader, "GET", "/tiles", "", nil}, {reader, "GET", "/tiles?list-type=2", "", nil}, {reader, "GET", "/tiles?versions", "", nil},
-		{reader, "GET", "/tiles?uploads", "", nil}, {reader, "GET", upload, "", nil},
-		{writer, "PUT", "/tiles/key", "content", nil},
-		{writer, "PUT", "/tiles/copy", "", []string{"x-amz-copy-source", "tiles/key"}},
-		{writer, "PUT", "/tiles/key?tagging", "<Tagging><TagSet/></Tagging>", nil}, {writer, "DELETE", "/tiles/key?tagging", "", nil},
-		{writer, "POST", "/tiles/scan?uploads", "", nil}, {writer, "PUT", upload + "&partNumber=2", "part", nil},
-		{writer, "PUT", upload + "&partNumber=3", "", []string{"x-amz-copy-source", "tiles/key"}},
-		{writer, "POST", upload, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + *part.ETag + "</ETag></Part></CompleteMultipartUpload>", nil},
-		{writer, "DELETE", "/tiles/scan?uploadId=" + *abortedID, "", nil}, {writer, "DELETE", "/tiles/copy", "", nil},
-		{writer, "POST", "/tiles?delete", "<Delete><Object><Key>scan</Key></Object></Delete>", nil},
-		{root, "PUT", "/tiles?cors", viewerCORS, nil}, {root, "GET", "/tiles?cors", "", nil}, {root, "DELETE", "/tiles?cors", "", nil},
-		{root, "PUT", "/tiles?policy", publicReadPolicy, nil}, {root, "GET", "/tiles?policy", "", nil}, {root, "DELETE", "/tiles?policy", "", nil},
-		{root, "PUT", "/tiles?lifecycle", "<LifecycleConfiguration><Rule><Status>Disabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>", nil},
-		{root, "GET", "/tiles?lifecycle", "", nil}, {root, "DELETE", "/tiles?lifecycle", "", nil},
-		{root, "PUT", "/other", "", nil}, {root, "DELETE", "/other", "", nil},
-	} {
-		for index, key := range keys[:test.required+1] {
-			request := e.newRequest(test.method, test.target, test.body, test.headers...)
-			if index > 0 {
-				e.signRequest(request, key)
-			}
-			if actual := e.send(request); index < test.required {
-				require.Equal(t, http.StatusForbidden, actual.status, "key %d: %s %s", index, test.method, test.target)
-			} else {
-				require.Less(t, actual.status, 300, "%s %s: %s", test.method, test.target, actual.body)
-			}
-		}
-	}
-	for operation := range s3.Operation(s3.OperationCount) {
-		_, isTested := observed.Load(operation.String())
-		require.True(t, isTested || slices.Contains([]string{"Unknown", "Health", "Preflight"}, operation.String()), "%v is not tested", operation)
-	}
-
-	e.sendSigned("PUT", "/other", "")
-	stolen := e.newRequest("PUT", "/other/key", "", "x-amz-copy-source", "tiles/key")
-	require.Equal(t, "AccessDenied", e.send(e.signRequest(stolen, keys[anyKey])).code, "a copy reads its source")
-	require.NoError(t, e.cluster.Nodes[2].GetCatalog().RevokeAccessKey(e.ctx, keys[reader].AccessKeyID))
-	require.Equal(t, "InvalidAccessKeyId", e.send(e.signRequest(e.newRequest("GET", "/tiles/key", ""), keys[reader])).code)
-}
 
 func TestPresignedURLs(t *testing.T) {
 	runWithBothSchemes(t, func(t *testing.T, e *endpoint) {

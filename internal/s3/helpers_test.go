@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -225,7 +226,7 @@ func (e *endpoint) presignRequest(request *http.Request, key aws.Credentials) *h
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	signedURL, header, err := signer.PresignHTTP(e.ctx, key, request, sigv4.UnsignedPayload, "s3", region, time.Now())
 	require.NoError(e.t, err)
-	request.URL, err = request.URL.Parse(signedURL)
+	request.URL, err = url.Parse(signedURL)
 	require.NoError(e.t, err)
 	request.Header = header
 	return request

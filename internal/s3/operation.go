@@ -6,7 +6,7 @@ import "net/http"
 type Operation uint8
 
 // OperationCount is the number of operations.
-const OperationCount = 37
+const OperationCount = 40
 
 // The operations that code refers to by name.
 const (
