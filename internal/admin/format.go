@@ -27,6 +27,7 @@ type view struct {
 	Collection string
 	// DiskTable has no rows if each node has one disk, which NodeTable then describes.
 	NodeTable, DiskTable table
+	BucketTable          table
 	Jobs                 []job
 }
 
@@ -61,7 +62,7 @@ type job struct {
 func (s *Status) buildView() view {
 	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
 	result.Notices = mergeConditions(s.Conditions)
-	result.DiskTable = s.buildDiskTable()
+	result.DiskTable, result.BucketTable = s.buildDiskTable(), buildBucketTable(s.Buckets)
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.NodeTable.Rows = append(result.NodeTable.Rows, s.buildNodeRow(node))
@@ -180,6 +181,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	v.NodeTable.writeText(table)
 	v.DiskTable.writeText(table)
+	v.BucketTable.writeText(table)
 	if len(v.Jobs) > 0 {
 		fmt.Fprintln(table)
 	}

@@ -1,6 +1,6 @@
 // Package admin serves a node's admin port: the cluster's status as JSON and as
 // a page, Prometheus metrics, profiles and the operator's actions. Status and
-// metrics are open to whoever reaches the port; the rest needs the admin token.
+// metrics are open to whoever reaches the port; bucket names and the rest need the admin token.
 package admin
 
 import (
@@ -69,6 +69,7 @@ type Server struct {
 	traffic     trafficHistory
 	statuses    sharedResult[*renderedStatus]
 	metrics     sharedResult[document]
+	buckets     sharedResult[[]BucketUsage]
 	connections connectionTable
 	limiter     *rate.Limiter
 	http        *http.Server
@@ -105,13 +106,21 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 	s.metrics.compute = func() document {
 		return renderDocument(func(output io.Writer) error { return writeMetrics(output, registry) })
 	}
+	s.buckets.compute = func() []BucketUsage { return sumBuckets(options.GetStoreMetrics()) }
 	routes := http.NewServeMux()
-	routes.Handle("GET /{$}", serveShared(s, &s.statuses, "text/html; charset=utf-8",
-		func(status *renderedStatus) document { return status.getPage() }))
+	page := serveShared(s, &s.statuses, "text/html; charset=utf-8", newStatusRenderer(s.writePage, func(r *renderedStatus) document { return r.getPage() }))
+	routes.Handle("GET /{$}", page)
+	// The 401 of this path makes a browser ask for the token.
+	routes.HandleFunc("GET /buckets", func(response http.ResponseWriter, request *http.Request) {
+		if err := s.checkToken(request); err != nil {
+			writeError(response, err)
+		} else {
+			page(response, request)
+		}
+	})
 	routes.Handle("GET /v1/status", serveShared(s, &s.statuses, "application/json",
-		func(status *renderedStatus) document { return status.getJSON() }))
-	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)),
-		func(metrics document) document { return metrics }))
+		newStatusRenderer(writeStatusJSON, func(r *renderedStatus) document { return r.getJSON() })))
+	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)), addBucketMetrics))
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /v1/keys":              serveJSON(s.listAccessKeys),
@@ -166,22 +175,42 @@ func (s *Server) RunSampler(ctx context.Context) {
 
 func (s *Server) pollStatus() *renderedStatus {
 	status := s.monitor.poll()
-	renderOnce := func(write func(io.Writer) error) func() document {
-		return sync.OnceValue(func() document { return renderDocument(write) })
+	renderOnce := func(write func(io.Writer, *Status) error) func() document {
+		return sync.OnceValue(func() document { return renderStatus(write, status) })
 	}
-	return &renderedStatus{
-		Status:  status,
-		getJSON: renderOnce(func(output io.Writer) error { return json.NewEncoder(output).Encode(status) }),
-		getPage: renderOnce(func(output io.Writer) error {
-			return writePage(output, status, s.traffic.getSamples())
-		}),
+	return &renderedStatus{Status: status, getJSON: renderOnce(writeStatusJSON), getPage: renderOnce(s.writePage)}
+}
+
+func writeStatusJSON(output io.Writer, status *Status) error {
+	return json.NewEncoder(output).Encode(status)
+}
+
+func (s *Server) writePage(output io.Writer, status *Status) error {
+	return writePage(output, status, s.traffic.getSamples())
+}
+
+func renderStatus(write func(io.Writer, *Status) error, status *Status) document {
+	return renderDocument(func(output io.Writer) error { return write(output, status) })
+}
+
+// newStatusRenderer returns a function that uses the shared document unless there are buckets to add.
+func newStatusRenderer(
+	write func(io.Writer, *Status) error, getShared func(*renderedStatus) document,
+) func(*renderedStatus, []BucketUsage) document {
+	return func(shared *renderedStatus, buckets []BucketUsage) document {
+		if len(buckets) == 0 {
+			return getShared(shared)
+		}
+		status := *shared.Status
+		status.Buckets = buckets
+		return renderStatus(write, &status)
 	}
 }
 
 // serveShared answers from a computation that starts after the request. While
 // clients wait for a connection slot, a recent one suffices.
 func serveShared[T any](
-	s *Server, source *sharedResult[T], contentType string, render func(T) document,
+	s *Server, source *sharedResult[T], contentType string, render func(T, []BucketUsage) document,
 ) http.HandlerFunc {
 	getDocument := func(request *http.Request) document {
 		defer s.connections.protect(request)()
@@ -195,7 +224,7 @@ func serveShared[T any](
 		if err != nil {
 			return document{err: fmt.Errorf("the node did not compute %s within %s: %w", request.URL.Path, computeTimeout, err)}
 		}
-		return render(value)
+		return render(value, s.getBuckets(request))
 	}
 	return func(response http.ResponseWriter, request *http.Request) {
 		result := getDocument(request)

@@ -25,6 +25,7 @@ import (
 	"plenum/internal/peer"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/store"
 )
 
 const testToken = "test-token"
@@ -74,6 +75,7 @@ func startServer(t *testing.T, options Options) *testServer {
 	s := &testServer{Listener: listener}
 	options.Tokens = append(options.Tokens, Token{Value: testToken})
 	options.Traffic, options.Logger = NewTraffic(), slog.New(slog.DiscardHandler)
+	options.GetStoreMetrics = func() store.Metrics { return store.Metrics{} }
 	gather := func() ([]*model.MetricFamily, error) {
 		s.gatherCount.Add(1)
 		return nil, nil

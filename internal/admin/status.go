@@ -29,6 +29,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	Verdict
 	Nodes []NodeStatus `json:"nodes"`
+	// Buckets is the reporting node's view, and is set only for a request with the admin token.
+	Buckets []BucketUsage `json:"buckets,omitempty"`
 }
 
 // NodeStatus describes one member. An unreachable one has no counts and no digest.

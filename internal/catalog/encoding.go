@@ -47,7 +47,7 @@ func NewObjectItem(bucket string, object *Object, body []byte) replica.Item {
 func DecodeObject(source *record.Record) (bucket string, object *Object, err error) {
 	scope, key := splitObjectKey(source.Key)
 	object = &Object{Key: key, Size: source.Size}
-	return getBucketName(scope), object, decodeMetadata(source, (*objectMetadata)(object))
+	return GetBucketName(scope), object, decodeMetadata(source, (*objectMetadata)(object))
 }
 
 // objectMetadata codes an Object but for its Key and Size, which the record has.

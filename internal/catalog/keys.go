@@ -102,7 +102,8 @@ func splitObjectKey(objectKey string) (scope, key string) {
 	return scope, key
 }
 
-func getBucketName(scope string) string {
+// GetBucketName returns the bucket of a scope, which is the part of a record's key that names its generation.
+func GetBucketName(scope string) string {
 	bucket, _, _ := strings.Cut(scope, generationSeparator)
 	return bucket
 }
@@ -110,7 +111,7 @@ func getBucketName(scope string) string {
 // getBucketKey returns the key of the bucket that owns recordKey.
 func getBucketKey(recordKey string) string {
 	scope, _ := splitObjectKey(recordKey)
-	return bucketSpace + getBucketName(scope)
+	return bucketSpace + GetBucketName(scope)
 }
 
 func getPartPrefix(uploadKey string) string { return getChildKey(partSpace, uploadKey, "") }

@@ -100,7 +100,7 @@ func WalkStoredObjects(
 		if err != nil {
 			return err
 		}
-		return visit(getBucketName(scope), object, stored)
+		return visit(GetBucketName(scope), object, stored)
 	}
 	for _, prefix := range prefixes {
 		if err := source.ScanRecords(prefix, visitRecord); err != nil {

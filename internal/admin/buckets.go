@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"plenum/internal/catalog"
+	"plenum/internal/store"
+)
+
+// BucketUsage is what one node holds of a bucket, without unfinished uploads.
+type BucketUsage struct {
+	Name        string `json:"name"`
+	ObjectCount int64  `json:"object_count"`
+	Bytes       int64  `json:"bytes"`
+}
+
+// sumBuckets returns the buckets that have objects, in name order.
+func sumBuckets(metrics store.Metrics) (buckets []BucketUsage) {
+	if !metrics.AreScopesCounted {
+		return nil
+	}
+	sums := map[string]BucketUsage{}
+	for _, scope := range metrics.Scopes {
+		name := catalog.GetBucketName(scope.Scope)
+		sums[name] = BucketUsage{name, sums[name].ObjectCount + scope.ObjectCount, sums[name].Bytes + scope.Bytes}
+	}
+	for _, name := range slices.Sorted(maps.Keys(sums)) {
+		buckets = append(buckets, sums[name])
+	}
+	return buckets
+}
+
+// getBuckets returns nil unless request has the admin token, since bucket names are not public.
+// It also returns nil if the store does not answer, so that the remaining status is still served.
+func (s *Server) getBuckets(request *http.Request) []BucketUsage {
+	if s.checkToken(request) != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), pollTimeout)
+	defer cancel()
+	buckets, _ := s.buckets.get(ctx, minRefreshInterval)
+	return buckets
+}
+
+func buildBucketTable(buckets []BucketUsage) table {
+	result := table{Columns: []string{"Bucket", "Objects", "Size"}}
+	for _, bucket := range buckets {
+		result.Rows = append(result.Rows, row{Cells: []string{bucket.Name, humanize.Comma(bucket.ObjectCount), formatBytes(bucket.Bytes)}})
+	}
+	return result
+}
+
+func addBucketMetrics(shared document, buckets []BucketUsage) document {
+	if len(buckets) == 0 || shared.err != nil {
+		return shared
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		for _, bucket := range buckets {
+			w := metricWriter(metrics)
+			w.addGauge("bucket_objects", "Live objects of the bucket on this node.", float64(bucket.ObjectCount), "bucket", bucket.Name)
+			w.addGauge("bucket_bytes", "Their content size.", float64(bucket.Bytes), "bucket", bucket.Name)
+		}
+	}))
+	added := renderDocument(func(output io.Writer) error { return writeMetrics(output, registry) })
+	return document{slices.Concat(shared.body, added.body), added.err}
+}
