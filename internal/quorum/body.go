@@ -10,6 +10,7 @@ import (
 	"plenum/internal/cluster"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // chunkSize bounds the memory that one reader of a local body holds.
@@ -30,6 +31,10 @@ type Body struct {
 	// loaded is not consumed yet.
 	loaded []byte
 	buffer *[]byte
+	// chunkLimit, unless 0, is the argument of LimitChunks.
+	chunkLimit int64
+	// isScan means that each chunk after the first lets tile reads go first.
+	isScan bool
 
 	// value.Blobs[blobIndex] starts at blobStart.
 	blobIndex int
@@ -62,6 +67,7 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		_ = b.Close()
 		return nil, err
 	}
+	b.isScan = value.IsScanRange(length)
 	return b, nil
 }
 
@@ -85,6 +91,25 @@ func (b *Body) Next() ([]byte, error) {
 	return chunk, nil
 }
 
+// LimitChunks frees the current chunk, whose last unreadBytes the next chunk repeats. Later chunks have at most
+// limit bytes, also those from a peer. limit is a multiple of 32 KiB, and at most replica.BlobChunkSize.
+func (b *Body) LimitChunks(limit, unreadBytes int) {
+	b.offset -= int64(unreadBytes + len(b.loaded))
+	b.loaded, b.chunkLimit = nil, int64(limit)
+	b.releaseBuffer()
+	if len(b.value.Location.Inline) > limit {
+		b.value.Location, b.value.isLocal = replica.Location{}, false
+		b.retryLocalLookup()
+	}
+}
+
+func (b *Body) releaseBuffer() {
+	if b.buffer != nil {
+		recycle.PutBuffer(b.buffer)
+		b.buffer = nil
+	}
+}
+
 // Read implements io.Reader.
 func (b *Body) Read(output []byte) (int, error) {
 	if err := b.load(); err != nil {
@@ -97,11 +122,9 @@ func (b *Body) Read(output []byte) (int, error) {
 
 // Close releases the buffer and the blobs. It never fails.
 func (b *Body) Close() error {
-	if b.buffer != nil {
-		recycle.PutBuffer(b.buffer)
-		if b.unpin != nil {
-			b.unpin()
-		}
+	b.releaseBuffer()
+	if b.unpin != nil {
+		b.unpin()
 	}
 	*b = Body{isClosed: true}
 	return nil
@@ -116,20 +139,37 @@ func (b *Body) load() (err error) {
 		return nil
 	case b.offset == b.end:
 		return io.EOF
-	case len(b.value.Blobs) > 0:
+	case b.isScan:
+		cost := scheduler.Cost{Bytes: min(b.getLoadableLength(0), chunkSize)}
+		if err := b.coordinator.Yield(b.ctx, scheduler.ClassScan, cost); err != nil {
+			return err
+		}
+	}
+	if b.buffer == nil {
+		b.buffer = recycle.GetBuffer(int(b.chunkLimit))
+	}
+	if len(b.value.Blobs) > 0 {
 		b.loaded, err = b.readBlobChunk()
-	default:
+	} else {
 		b.loaded, err = b.readBodyChunk()
 	}
 	b.offset += int64(len(b.loaded))
 	return err
 }
 
+// getLoadableLength applies chunkLimit to the length of the remaining range.
+func (b *Body) getLoadableLength(offset int64) int64 {
+	if b.chunkLimit == 0 {
+		return b.end - b.offset
+	}
+	return min(b.end-b.offset, b.chunkLimit-offset%readAlignment)
+}
+
 func (b *Body) readBodyChunk() ([]byte, error) {
-	length := b.end - b.offset
+	length := b.getLoadableLength(b.offset)
 	var localError error
 	if location := &b.value.Location; b.value.isLocal && location.File == 0 {
-		return location.Inline[b.offset:b.end], nil
+		return location.Inline[b.offset:][:length], nil
 	}
 	if b.value.isLocal {
 		data, err := b.coordinator.cluster.Local.ReadLocalBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
@@ -152,7 +192,7 @@ func (b *Body) readBlobChunk() ([]byte, error) {
 		b.blobIndex++
 	}
 	blob, offset := blobs[b.blobIndex], b.offset-b.blobStart
-	length := min(b.end-b.offset, blob.Size-offset, chunkSize-offset%chunkSize)
+	length := min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize)
 	var localError error
 	if local := b.coordinator.cluster.Local; local.GetHeader().Voting {
 		data, err := local.ReadLocalBlob(blob.ID, offset, length, b.buffer)

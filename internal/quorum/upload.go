@@ -66,8 +66,7 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 		if err := u.waitForMembers(ctx, uploadWindow-1); err != nil {
 			return blob, err
 		}
-		buffer := recycle.NewShared(replica.BlobChunkSize)
-		data, err := readChunk(content, buffer.GetBytes())
+		buffer, data, err := readChunk(content)
 		if last = errors.Is(err, io.EOF); err != nil && !last {
 			return blob, fmt.Errorf("read content at offset %d: %w", blob.Size, err)
 		}
@@ -88,14 +87,19 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 
 // readChunk differs from io.ReadFull in keeping io.EOF, the end of verified
 // content, apart from io.ErrUnexpectedEOF, a truncated upload.
-func readChunk(content io.Reader, data []byte) (_ []byte, err error) {
-	size := 0
+func readChunk(content io.Reader) (buffer *recycle.Shared, data []byte, err error) {
+	// The first Read may wait for memory or for a slow client, so it precedes the allocation.
+	probe := make([]byte, 1)
+	size, err := content.Read(probe)
+	buffer = recycle.NewShared(replica.BlobChunkSize)
+	data = buffer.GetBytes()
+	copy(data, probe)
 	for size < len(data) && err == nil {
 		var count int
 		count, err = content.Read(data[size:])
 		size += count
 	}
-	return data[:size], err
+	return buffer, data[:size], err
 }
 
 func (u *upload) send(member int) {
