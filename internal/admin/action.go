@@ -57,7 +57,7 @@ func (s *Server) checkToken(request *http.Request) error {
 func (s *Server) requireToken(next http.HandlerFunc) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		if s.hasToken(request) {
-			defer s.connections.protect(request)()
+			defer protectConnection(request)()
 		}
 		if err := s.checkToken(request); err != nil {
 			writeError(response, err)

@@ -24,6 +24,7 @@ import (
 
 	"plenum/internal/audit"
 	"plenum/internal/catalog"
+	"plenum/internal/connections"
 	"plenum/internal/peer"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
@@ -70,7 +71,7 @@ type Server struct {
 	statuses    sharedResult[*renderedStatus]
 	metrics     sharedResult[document]
 	buckets     sharedResult[[]BucketUsage]
-	connections connectionTable
+	connections *connections.Table
 	limiter     *rate.Limiter
 	http        *http.Server
 }
@@ -101,7 +102,9 @@ func NewServer(options Options) *Server {
 
 func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) *Server {
 	s := &Server{options: options, monitor: monitor, limiter: newAnonymousLimiter()}
-	s.connections.limit = cmp.Or(options.MaxConnections, defaultMaxConnections)
+	s.connections = connections.NewTable(connections.Options{
+		Limit: cmp.Or(options.MaxConnections, defaultMaxConnections), MinIdleDuration: evictionGrace, Logger: options.Logger,
+	})
 	s.statuses.compute = s.pollStatus
 	s.metrics.compute = func() document {
 		return renderDocument(func(output io.Writer) error { return writeMetrics(output, registry) })
@@ -144,14 +147,14 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    maxRequestSize,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+		ConnContext:       addConnectionToContext,
 	}
-	s.connections.attachTo(s.http)
 	return s
 }
 
 // Serve answers requests until Close.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.http.Serve(s.connections.limitListener(listener))
+	return s.http.Serve(pacedListener{s.connections.LimitListener(listener), newAnonymousLimiter()})
 }
 
 // Close closes the listener and all connections.
@@ -213,9 +216,9 @@ func serveShared[T any](
 	s *Server, source *sharedResult[T], contentType string, render func(T, []BucketUsage) document,
 ) http.HandlerFunc {
 	getDocument := func(request *http.Request) document {
-		defer s.connections.protect(request)()
+		defer protectConnection(request)()
 		var maxAge time.Duration
-		if s.connections.isContended() && !s.hasToken(request) {
+		if s.connections.IsContended() && !s.hasToken(request) {
 			maxAge = sampleInterval
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), computeTimeout)
@@ -245,11 +248,11 @@ func serveShared[T any](
 // slot after one request while clients wait for a slot.
 func (s *Server) limitRequests(next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		if s.connections.isContended() {
+		if s.connections.IsContended() {
 			response.Header().Set("Connection", "close")
 		}
 		if !s.hasToken(request) {
-			release := s.connections.protect(request)
+			release := protectConnection(request)
 			err := s.limiter.Wait(request.Context())
 			release()
 			if err != nil {

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,9 +43,18 @@ func newTestMonitor(onPoll func()) *monitor {
 // testServer is an admin port that counts its work and its descriptors.
 type testServer struct {
 	net.Listener
-	connections *connectionTable
 
 	pollCount, gatherCount, openCount, peakOpenCount atomic.Int64
+	// hasLoggedRequest means that a request with the token has reached its handler.
+	hasLoggedRequest atomic.Bool
+}
+
+// Write receives the server's log.
+func (s *testServer) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "admin request") {
+		s.hasLoggedRequest.Store(true)
+	}
+	return len(line), nil
 }
 
 type countedConnection struct {
@@ -74,14 +81,13 @@ func startServer(t *testing.T, options Options) *testServer {
 	require.NoError(t, err)
 	s := &testServer{Listener: listener}
 	options.Tokens = append(options.Tokens, Token{Value: testToken})
-	options.Traffic, options.Logger = NewTraffic(), slog.New(slog.DiscardHandler)
+	options.Traffic, options.Logger = NewTraffic(), slog.New(slog.NewTextHandler(s, nil))
 	options.GetStoreMetrics = func() store.Metrics { return store.Metrics{} }
 	gather := func() ([]*model.MetricFamily, error) {
 		s.gatherCount.Add(1)
 		return nil, nil
 	}
 	server := newServer(options, newTestMonitor(func() { s.pollCount.Add(1) }), prometheus.GathererFunc(gather))
-	s.connections = &server.connections
 	served := make(chan error)
 	go func() { served <- server.Serve(s) }()
 	t.Cleanup(func() {
@@ -89,13 +95,6 @@ func startServer(t *testing.T, options Options) *testServer {
 		require.ErrorIs(t, <-served, http.ErrServerClosed)
 	})
 	return s
-}
-
-// isServingRequest reports whether a request has been read and is in its handler.
-func (s *testServer) isServingRequest() bool {
-	s.connections.mutex.Lock()
-	defer s.connections.mutex.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.connections.waitingSince)), time.Time.IsZero)
 }
 
 // fetchPath returns an error with the status and the body unless the status is 200.
@@ -153,7 +152,7 @@ func TestOtherClientsNeitherExceedTheLimitNorLockTheOperatorOut(t *testing.T) {
 			server := startServer(t, Options{MaxConnections: maxConnections})
 			profile := make(chan error, 1)
 			go func() { profile <- server.fetchPath(newHTTPClient(t), testToken, "/debug/pprof/heap?seconds=1") }()
-			require.Eventually(t, server.isServingRequest, time.Minute, time.Millisecond)
+			require.Eventually(t, server.hasLoggedRequest.Load, time.Minute, time.Millisecond)
 			for range clientCount {
 				connection, err := net.Dial("tcp", server.Addr().String())
 				require.NoError(t, err)

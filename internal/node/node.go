@@ -234,6 +234,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		Domain:             settings.S3.Domain,
 		TLSCertificateFile: settings.S3.TLSCertificateFile,
 		TLSKeyFile:         settings.S3.TLSKeyFile,
+		SpoolDirectory:     settings.Storage.DataDirectory,
 		IsReady:            n.coordinator.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,

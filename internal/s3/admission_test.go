@@ -15,7 +15,7 @@ import (
 
 // With these limits each class admits one request, and no transfer times out.
 var singleRequestLimits = s3.Limits{
-	BufferBytes: 1, HeaderTimeout: time.Hour, TransferTimeout: time.Hour, StallTimeout: time.Hour,
+	BufferBytes: 1, HeaderTimeout: time.Hour, TransferTimeout: time.Hour,
 }
 
 // getRequestsWithBody returns the method, target and body length of each operation that reads a body.
@@ -94,7 +94,7 @@ func TestSlowBodyDoesNotStarveListings(t *testing.T) {
 	}
 
 	// The node ignores the body of a listing, whether its response is small or large.
-	for _, prepare := range []func(){func() {}, func() { e.startStalledListing().Close() }} {
+	for _, prepare := range []func(){func() {}, e.putLongKeys} {
 		prepare()
 		raw := e.connect()
 		raw.sendHeaders(rootCredentials, "GET", "/tiles", "Content-Length", "100")

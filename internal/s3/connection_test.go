@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
@@ -195,122 +194,10 @@ func (e *endpoint) startStalledDownload(key string) *connection {
 	return raw
 }
 
-// startStalledListing stores keys whose listing exceeds the socket buffers.
-func (e *endpoint) startStalledListing() *connection {
+// putLongKeys stores keys whose listing exceeds the socket buffers.
+func (e *endpoint) putLongKeys() {
 	for index := range 200 {
 		e.putBytes(strings.Repeat(`"`, 1000)+strconv.Itoa(index), nil)
-	}
-	return e.startStalledDownload("")
-}
-
-func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
-	t.Parallel()
-	// Each class admits one request.
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: waitTimeout, StallTimeout: waitTimeout}})
-	tile := makeBody(256 << 10)
-	e.putBytes("tile", tile)
-	e.putBytes("scan", makeBody(unbufferedBytes))
-	e.allowViewer()
-
-	e.putBytes("large-tile", makeBody(8<<20))
-	stalled := []*connection{
-		e.startStalledDownload("scan"), e.startStalledDownload("large-tile"), e.startStalledListing(),
-	}
-	for _, request := range [][3]string{{"PUT", "/tiles/a", "100"}, {"PUT", "/tiles/b", "100000000"}} {
-		raw := e.connect()
-		raw.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", request[2], "Expect", "100-continue")
-		require.Equal(t, http.StatusContinue, raw.receiveResponse().status)
-		stalled = append(stalled, raw)
-	}
-	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/c", "content").code)
-	refused := e.sendSigned("GET", "/tiles", "", "Origin", viewerOrigin)
-	require.Equal(t, "SlowDown", refused.code)
-	requireCORSHeaders(t, 503, refused)
-	e.requireContent("tile", tile)
-
-	for _, raw := range stalled {
-		raw.Close()
-	}
-	e.cluster.WaitUntil("the closed connections release their budgets", func() bool {
-		return e.sendSigned("PUT", "/tiles/c", "").status == 200 && e.sendSigned("GET", "/tiles", "").status == 200 && e.sendSigned("GET", "/tiles/scan", "").status == 200
-	})
-}
-
-func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
-	t.Parallel()
-	// Writes get 10 MiB.
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 24 << 20, TransferTimeout: time.Hour, StallTimeout: time.Hour}})
-	tile := string(makeBody(6 << 20))
-	require.Equal(t, "BadDigest", e.sendSigned("PUT", "/tiles/tile", tile, "x-amz-checksum-crc32", "AAAAAA==").code)
-	e.cluster.WaitUntil("the failed upload releases its budget", func() bool { return e.sendSigned("PUT", "/tiles/tile", tile).status == 200 })
-	slow := e.connect()
-	slow.sendHeaders(rootCredentials, "PUT", "/tiles/slow", "Content-Length", strconv.Itoa(len(tile)), "Expect", "100-continue")
-	require.Equal(t, http.StatusContinue, slow.receiveResponse().status)
-	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/other", tile, "Expect", "100-continue").code)
-	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").code)
-	e.putBytes("small", makeBody(1<<20))
-	slow.sendText(tile)
-	require.Equal(t, http.StatusOK, slow.receiveResponse().status)
-	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").status)
-}
-
-// This test is not parallel: beside the others, the race detector slows its 8 MiB writes beyond their timeout.
-func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
-	// Large tile downloads get 9 MiB.
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 72 << 20, TransferTimeout: time.Hour, StallTimeout: time.Hour}})
-	e.cluster.StopRepair()
-	e.putBytes("local", makeBody(8<<20))
-	e.cluster.WaitUntilConverged()
-	// Node 0 must not acquire the second tile by read repair either.
-	e.cluster.Nodes[0].GetFS().TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40})
-	e.cluster.WaitUntil("the disk of node 0 is full", func() bool { return e.cluster.Nodes[0].GetStatus().DiskFull })
-	e.putBytes("remote", makeBody(8<<20))
-
-	defer e.startStalledDownload("remote").Close()
-	require.Equal(t, "SlowDown", e.sendSigned("GET", "/tiles/remote", "").code)
-	require.Equal(t, http.StatusOK, e.sendSigned("GET", "/tiles/local", "").status)
-}
-
-func TestStalledDownloadReleasesItsBudget(t *testing.T) {
-	t.Parallel()
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 1, TransferTimeout: 2 * time.Second, StallTimeout: time.Hour}})
-	e.putBytes("scan", makeBody(unbufferedBytes))
-	stalled := e.startStalledDownload("scan")
-	e.cluster.WaitUntil("another download is admitted", func() bool { return e.sendSigned("GET", "/tiles/scan", "").status == 200 })
-	require.Less(t, len(stalled.waitUntilClosed()), unbufferedBytes)
-}
-
-func TestStalledClientYieldsItsBudgetOnlyOnDemand(t *testing.T) {
-	t.Parallel()
-	for _, options := range []s3.Options{{}, writeCertificate(t, t.TempDir(), 1)} {
-		options.Limits = s3.Limits{BufferBytes: 1, TransferTimeout: time.Hour}
-		e, tile := startEndpoint(t, options), makeBody(1<<20)
-		e.putBytes("tile", tile)
-		paused := e.connect()
-		paused.sendHeaders(rootCredentials, "GET", "/tiles/tile")
-		time.Sleep(1500 * time.Millisecond)
-		require.Len(t, paused.receiveResponse().body, len(tile), "no other request needed the budget")
-
-		stalled := e.startStalledDownload("tile")
-		e.cluster.WaitUntil("another download is admitted", func() bool { return e.sendSigned("GET", "/tiles/tile", "").status == 200 })
-		require.Less(t, len(stalled.waitUntilClosed()), len(tile))
-
-		for _, request := range [][2]string{{"PUT", "/tiles/a"}, {"POST", "/tiles?delete"}} {
-			stalled = e.connect()
-			stalled.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", "100", "Expect", "100-continue")
-			require.Equal(t, http.StatusContinue, stalled.receiveResponse().status)
-			stalled.sendText("<<")
-			e.cluster.WaitUntil("another request is admitted", func() bool {
-				return e.sendSigned("PUT", "/tiles/b", "").status == 200
-			})
-			require.Equal(t, "RequestTimeout", stalled.receiveResponse().code)
-			stalled.Close()
-		}
-		stalled = e.startStalledListing()
-		e.cluster.WaitUntil("another listing is admitted", func() bool {
-			return e.sendSigned("GET", "/tiles", "").status == 200
-		})
-		require.NotContains(t, stalled.waitUntilClosed(), "</ListBucketResult>")
 	}
 }
 

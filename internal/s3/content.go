@@ -16,6 +16,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/checksum"
+	"plenum/internal/s3/admission"
 	"plenum/internal/sigv4"
 )
 
@@ -28,8 +29,8 @@ type content struct {
 	chunks               *sigv4.ChunkReader
 	size, remainingBytes int64
 	err                  error
-	// admit, unless nil, is called with size by the first Read.
-	admit func(size int64) error
+	// upload reads from the verifier.
+	upload admission.Upload
 
 	// payloadHash and checksumHash may be nil.
 	md5Hash, payloadHash, checksumHash hash.Hash
@@ -67,7 +68,8 @@ func (x *exchange) openContent(maxBytes int64, tooLarge errorCode) (*content, er
 	if size > maxBytes {
 		return nil, tooLarge.newError("the body has %d bytes, and the limit is %d", size, maxBytes)
 	}
-	c := &content{source: x.requestBody, size: size, remainingBytes: size, md5Hash: md5.New()}
+	c := &content{source: x.request.Body, size: size, remainingBytes: size, md5Hash: md5.New()}
+	x.admitContent(c)
 	switch mode := x.authorization.PayloadHash; {
 	case x.authorization.IsChunked():
 		if c.chunks, err = x.authorization.NewChunkReader(c.source); err != nil {
@@ -137,12 +139,7 @@ func (c *content) requireAlgorithm(algorithm checksum.Algorithm) error {
 // openUpload opens the body of an object or a part. The catalog reads it only once
 // it has authorized the caller, so the first Read reserves its memory.
 func (x *exchange) openUpload() (*content, error) {
-	c, err := x.openCheckedContent(maxUploadBytes, codeEntityTooLarge)
-	if err != nil {
-		return nil, err
-	}
-	c.admit = x.admitUpload
-	return c, nil
+	return x.openCheckedContent(maxUploadBytes, codeEntityTooLarge)
 }
 
 // readBody returns the verified body of a request that is not an upload.
@@ -160,15 +157,12 @@ func (x *exchange) readDocument(c *content, action catalog.Action) ([]byte, erro
 	if err != nil && (x.operation != operationCreateBucket || !errors.Is(err, catalog.ErrNoSuchBucket)) {
 		return nil, err
 	}
-	if err := x.reserveBudget(classWrite, c.size); err != nil {
-		return nil, err
-	}
-	document := bytes.NewBuffer(make([]byte, 0, c.size+bytes.MinRead))
-	if _, err := document.ReadFrom(c); err != nil {
+	document, err := io.ReadAll(c)
+	if err != nil {
 		return nil, err
 	}
 	// The client's speed does not decide how long the memory for decoding is held.
-	return document.Bytes(), x.reserveBudget(classWrite, xmlExpansion*c.size)
+	return document, x.reservation.Reserve(x.ctx, classWrite, xmlExpansion*c.size)
 }
 
 // GetSize implements catalog.Content.
@@ -178,10 +172,13 @@ func (c *content) GetSize() int64 { return c.size }
 func (c *content) GetDigests() ([md5.Size]byte, catalog.Checksum) { return c.md5, c.checksum }
 
 // Read implements catalog.Content.
-func (c *content) Read(buffer []byte) (count int, err error) {
-	if c.admit != nil {
-		c.err, c.admit = c.admit(c.size), nil
-	}
+func (c *content) Read(buffer []byte) (int, error) { return c.upload.Read(buffer) }
+
+// verifier reads a content from its client.
+type verifier content
+
+func (v *verifier) Read(buffer []byte) (count int, err error) {
+	c := (*content)(v)
 	if c.err != nil {
 		return 0, c.err
 	}

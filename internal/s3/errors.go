@@ -9,6 +9,8 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/s3/admission"
+	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
 )
 
@@ -76,6 +78,10 @@ var sentinelCodes = []struct {
 	{quorum.ErrDiskFull, errorCode{"InsufficientStorage", 507}},
 	{quorum.ErrAbandoned, codeServiceUnavailable},
 	{quorum.ErrOverloaded, codeSlowDown},
+	{admission.ErrOverloaded, codeSlowDown},
+	{transport.ErrLimit, codeSlowDown},
+	{transport.ErrHeadersTooLarge, codeHeadersTooLarge},
+	{transport.ErrMalformed, codeInvalidRequest},
 	{quorum.ErrNoQuorum, codeServiceUnavailable},
 	{quorum.ErrDamaged, codeInternalError},
 	{quorum.ErrBodyGone, codeServiceUnavailable},
@@ -127,7 +133,7 @@ func convertError(err error) (converted apiError, isKnown bool) {
 func (x *exchange) reportError(err error) apiError {
 	converted, _ := convertError(err)
 	switch {
-	case errors.Is(err, quorum.ErrAbandoned): // The client is the cause.
+	case errors.Is(err, quorum.ErrAbandoned), x.ctx.Err() != nil: // The client is the cause.
 	case converted.status == http.StatusInternalServerError:
 		x.logError("request failed", err)
 	case converted.status > http.StatusNotImplemented:

@@ -15,23 +15,22 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/s3/admission"
+	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
 )
 
-// exchange is one request and its response, independent of the HTTP library.
-// The transport fills in the request, calls Server.handleRequest, sends the
-// response and calls release. Its strings are ordinary immutable strings that
-// alias no connection buffer, so the catalog may retain them.
+// exchange is one request and its response, independent of the HTTP version. It implements transport.Handler. Its
+// strings are ordinary immutable strings that alias no connection buffer, so the catalog may retain them.
 type exchange struct {
 	server  *Server
 	catalog *catalog.Catalog
+	// ctx ends when the client disconnects, except for a GET or HEAD of an object.
 	ctx     context.Context
+	request *transport.Request
 
-	// The transport sets Method and Headers of Request, and these fields.
+	// Request starts with the method and headers of request.
 	sigv4.Request
-	target                 string
-	requestBody            io.Reader
-	exceedsConnectionLimit bool
 
 	startTime                  time.Time
 	requestID                  string
@@ -40,34 +39,52 @@ type exchange struct {
 	operation                  Operation
 	authorization              sigv4.Authorization
 	caller                     catalog.Caller
-	// reservedBytes is what the request holds of the budget of reservedClass.
-	reservedBytes int64
-	reservedClass class
+	reservation                admission.Reservation
 
 	status          int
 	responseHeaders sigv4.Fields
 	// The response has contentLength bytes: body, then the remainder of stream
 	// unless that is nil. The response to HEAD has only the length.
-	contentLength   int64
-	body            []byte
-	stream          *quorum.Body
+	contentLength int64
+	body          []byte
+	stream        *quorum.Body
+	// bufferBytes is the memory of stream, unless hasSmallChunks.
+	bufferBytes    int64
+	hasSmallChunks bool
+	// spooledBody, unless nil, has the remainder of a document, and body is its buffer.
+	spooledBody     io.Reader
 	closeConnection bool
 }
 
 // reset prepares x for a new request and keeps the capacity of its lists.
-func (x *exchange) reset(s *Server) {
+func (x *exchange) reset(request *transport.Request) {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	s := x.server
 	*x = exchange{
-		server: s, catalog: s.catalog, ctx: s.ctx, status: http.StatusOK, requestID: hex.EncodeToString(id[:]),
-		Request: sigv4.Request{Headers: x.Headers[:0], Query: x.Query[:0]}, responseHeaders: x.responseHeaders[:0],
+		server: s, catalog: s.catalog, ctx: context.Background(), request: request,
+		Request:   sigv4.Request{Method: request.Method, Headers: request.Headers, Query: x.Query[:0]},
+		startTime: time.Now(), requestID: hex.EncodeToString(id[:]),
+		caller: catalog.Caller{IsDisconnected: request.IsDisconnected}, reservation: s.budget.NewReservation(request.QueuedBytes),
+		status: http.StatusOK, responseHeaders: x.responseHeaders[:0],
 	}
 }
 
-// release frees the buffers and the budget of a response that has been sent.
-func (x *exchange) release() {
+// HandleRequest implements transport.Handler.
+func (x *exchange) HandleRequest(request *transport.Request) transport.Response {
+	x.reset(request)
+	x.server.handleRequest(x)
+	x.reduceReservation()
+	return transport.Response{
+		Status: x.status, Headers: x.responseHeaders, ContentLength: x.contentLength, Chunk: x.body,
+		CloseConnection: x.closeConnection,
+	}
+}
+
+// Release implements transport.Handler.
+func (x *exchange) Release() {
 	x.discardBody()
-	x.releaseBudget(x.reservedClass)
+	x.reservation.Release()
 }
 
 func (x *exchange) discardBody() {
@@ -86,7 +103,7 @@ func (x *exchange) parseTarget() error {
 		return codeHeadersTooLarge.newError("the request has %d headers, and the limit is %d", len(x.Headers), maxFieldCount)
 	}
 	var query string
-	x.Path, query, _ = strings.Cut(x.target, "?")
+	x.Path, query, _ = strings.Cut(x.request.Target, "?")
 	if !strings.HasPrefix(x.Path, "/") {
 		// A proxy sends the absolute form, SCHEME://HOST/PATH.
 		if elements := strings.SplitN(x.Path, "/", 4); len(elements) == 4 && elements[1] == "" {

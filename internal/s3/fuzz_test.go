@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
+	"plenum/internal/s3/admission"
+	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
 )
 
@@ -24,7 +26,9 @@ func requireClientError(t *testing.T, err error) {
 }
 
 func newFuzzedExchange(method, target string, headers ...sigv4.Field) *exchange {
-	return &exchange{server: &Server{options: Options{Domain: "s3.test"}}, target: target, Request: sigv4.Request{Method: method, Headers: headers}}
+	x := &exchange{server: &Server{options: Options{Domain: "s3.test"}, budget: admission.NewBudget(1<<30, "")}}
+	x.reset(&transport.Request{Method: method, Target: target, Headers: headers})
+	return x
 }
 
 func FuzzParseRequest(f *testing.F) {
@@ -75,7 +79,7 @@ func FuzzContent(f *testing.F) {
 	f.Add("0", "", "0\r\n\r\n")
 	f.Fuzz(func(t *testing.T, size, trailer, body string) {
 		x := newFuzzedExchange("PUT", "", sigv4.Field{Name: "x-amz-decoded-content-length", Value: size}, sigv4.Field{Name: "x-amz-trailer", Value: trailer})
-		x.authorization.PayloadHash, x.requestBody = sigv4.StreamingUnsignedTrailer, strings.NewReader(body)
+		x.authorization.PayloadHash, x.request.Body = sigv4.StreamingUnsignedTrailer, strings.NewReader(body)
 		c, err := x.openCheckedContent(maxUploadBytes, codeEntityTooLarge)
 		if err == nil {
 			var data []byte

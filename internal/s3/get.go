@@ -1,19 +1,16 @@
 package s3
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"plenum/internal/catalog"
+	"plenum/internal/s3/transport"
 )
 
 // getObject serves GetObject and HeadObject.
 func (x *exchange) getObject() error {
-	// A client that does not read a small body must not hold the budget of all
-	// reads. The connection limit bounds the memory of such bodies.
-	defer x.releaseBudget(classRead)
 	partNumber := 0
 	if x.Query.Has("partNumber") {
 		var err error
@@ -25,9 +22,7 @@ func (x *exchange) getObject() error {
 		}
 	}
 	var selected catalog.Range
-	// Reads have their own timeouts. The server's context would make every read
-	// lock the same Done channel.
-	object, stream, err := x.catalog.GetObject(context.Background(), &x.caller, x.bucket, x.key, func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
+	object, stream, err := x.catalog.GetObject(x.ctx, &x.caller, x.bucket, x.key, func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
 		if selected, err = x.selectBytes(object, partNumber); err != nil || x.Method == http.MethodHead {
 			return catalog.Range{}, err
 		}
@@ -44,7 +39,7 @@ func (x *exchange) getObject() error {
 	}
 
 	x.addHeader("ETag", formatETag(object.MD5, object.PartCount))
-	x.addHeader("Last-Modified", formatHTTPDate(object.Modified))
+	x.addHeader("Last-Modified", transport.FormatDate(object.Modified))
 	x.addHeader("Accept-Ranges", "bytes")
 	x.addExpirationHeader(object)
 	if partNumber > 0 && object.PartCount > 0 {

@@ -60,6 +60,7 @@ type endpoint struct {
 	address, url string
 	httpClient   *http.Client
 	tlsConfig    *tls.Config
+	usesHTTP2    bool
 }
 
 // testListener makes a client that does not read block the server within one chunk.
@@ -105,11 +106,7 @@ func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	require.NoError(t, err)
 	served := make(chan error)
 	go func() { served <- e.server.Serve(e.listener) }()
-	e.httpClient = &http.Client{Transport: &http.Transport{
-		TLSClientConfig: e.tlsConfig, DisableCompression: true, ExpectContinueTimeout: waitTimeout,
-		// Every host name, virtual hosts included, reaches the test's own listener.
-		DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("tcp", e.address) },
-	}}
+	e.httpClient = e.newHTTPClient()
 	t.Cleanup(func() {
 		e.httpClient.CloseIdleConnections()
 		ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
@@ -122,11 +119,42 @@ func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	return e
 }
 
-// runWithBothSchemes exists because the SDK's payload mode depends on the scheme.
-func runWithBothSchemes(t *testing.T, test func(t *testing.T, e *endpoint)) {
+// newHTTPClient returns a client with its own connections. Like testListener, it buffers little of a response.
+func (e *endpoint) newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: e.tlsConfig.Clone(), DisableCompression: true, ExpectContinueTimeout: waitTimeout,
+		ForceAttemptHTTP2: e.usesHTTP2, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 128 << 10},
+		// Every host name, virtual hosts included, reaches the test's own listener.
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("tcp", e.address) },
+	}}
+}
+
+// startProtocolEndpoint takes "http", "https" or "h2". Raw connections always use HTTP/1.1.
+func startProtocolEndpoint(t *testing.T, protocol string, options s3.Options) *endpoint {
+	if protocol != "http" {
+		files := writeCertificate(t, t.TempDir(), 1)
+		options.TLSCertificateFile, options.TLSKeyFile = files.TLSCertificateFile, files.TLSKeyFile
+	}
+	e := startEndpoint(t, options)
+	e.usesHTTP2 = protocol == "h2"
+	e.httpClient = e.newHTTPClient()
+	e.Client = e.newClient(rootCredentials)
+	return e
+}
+
+func runWithEachProtocol(t *testing.T, test func(t *testing.T, protocol string)) {
 	t.Parallel()
-	t.Run("http", func(t *testing.T) { test(t, startEndpoint(t, s3.Options{})) })
-	t.Run("https", func(t *testing.T) { test(t, startEndpoint(t, writeCertificate(t, t.TempDir(), 1))) })
+	for _, protocol := range []string{"http", "https", "h2"} {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			test(t, protocol)
+		})
+	}
+}
+
+// runWithBothSchemes exists because the SDK's payload mode depends on the scheme. It also covers both HTTP versions.
+func runWithBothSchemes(t *testing.T, test func(t *testing.T, e *endpoint)) {
+	runWithEachProtocol(t, func(t *testing.T, protocol string) { test(t, startProtocolEndpoint(t, protocol, s3.Options{})) })
 }
 
 // writeCertificate returns the options that use the new self-signed certificate.
@@ -263,6 +291,7 @@ func (e *endpoint) send(request *http.Request) response {
 	e.t.Helper()
 	raw, err := e.httpClient.Do(request)
 	require.NoError(e.t, err)
+	require.Equal(e.t, e.usesHTTP2, raw.ProtoMajor == 2)
 	return readResponse(e.t, raw)
 }
 

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"plenum/internal/catalog"
+	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
 )
 
@@ -232,6 +233,6 @@ func (x *exchange) addExpirationHeader(object *catalog.Object) {
 	// An HTTP date has four digits for the year.
 	if expiration := &object.Expiration; !expiration.Date.IsZero() && expiration.Date.Year() <= 9999 {
 		x.addHeader("x-amz-expiration",
-			`expiry-date="`+formatHTTPDate(expiration.Date)+`", rule-id="`+sigv4.EscapePath(expiration.RuleID)+`"`)
+			`expiry-date="`+transport.FormatDate(expiration.Date)+`", rule-id="`+sigv4.EscapePath(expiration.RuleID)+`"`)
 	}
 }

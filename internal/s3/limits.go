@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"plenum/internal/catalog"
+	"plenum/internal/s3/transport"
 )
 
 // The limits of the S3 API.
@@ -26,35 +27,30 @@ const (
 
 // Limits on the size of a request.
 const (
-	// maxHeaderBytes includes the request line.
-	maxHeaderBytes = 16 << 10
 	// maxFieldCount applies to headers and to query parameters.
 	maxFieldCount = 256
 	// maxListXMLBytes applies to lists of keys or parts, maxXMLBytes to other XML.
 	maxListXMLBytes = 4 << 20
 	maxXMLBytes     = 64 << 10
-	// uploadProgressBytes must arrive in each Limits.TransferTimeout.
-	uploadProgressBytes = 64 << 10
 )
+
+// ConnectionMargin is the number of connections that a Server holds beyond Limits.MaxConnections.
+const ConnectionMargin = transport.ConnectionMargin
 
 // Limits bounds what clients can hold. The zero value of a field is its default.
 type Limits struct {
 	// MaxConnections is the number of connections above which a new one replaces an
 	// idle one, or else gets SlowDown. See also ConnectionMargin.
 	MaxConnections int
-	// BufferBytes is the memory for requests in progress, which the classes of
-	// admission control share in fixed proportions.
+	// BufferBytes is the memory for requests in progress, which package admission divides.
 	BufferBytes int64
 	// HeaderTimeout bounds the TLS handshake and the arrival of a request's headers.
 	HeaderTimeout time.Duration
 	// IdleTimeout bounds the time between requests on a connection.
 	IdleTimeout time.Duration
-	// TransferTimeout bounds the wait for each 64 KiB of a request body and for
-	// the client to accept each chunk, about 1 MiB, of a response body.
+	// TransferTimeout bounds the wait for each 64 KiB of a request body, and for
+	// the client to accept each 16 KiB of a response body.
 	TransferTimeout time.Duration
-	// StallTimeout replaces TransferTimeout while other requests wait for the
-	// memory that the transfer holds.
-	StallTimeout time.Duration
 }
 
 func (l *Limits) setDefaults() {
@@ -63,5 +59,4 @@ func (l *Limits) setDefaults() {
 	l.HeaderTimeout = cmp.Or(l.HeaderTimeout, 10*time.Second)
 	l.IdleTimeout = cmp.Or(l.IdleTimeout, 2*time.Minute)
 	l.TransferTimeout = cmp.Or(l.TransferTimeout, 20*time.Second)
-	l.StallTimeout = cmp.Or(l.StallTimeout, time.Second)
 }

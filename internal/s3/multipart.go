@@ -143,7 +143,7 @@ func (x *exchange) completeUpload() error {
 		return err
 	}
 	scheme := "http://"
-	if x.server.tlsConfig != nil {
+	if x.server.options.TLSCertificateFile != "" {
 		scheme = "https://"
 	}
 	x.addExpirationHeader(object)

@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/checksum"
+	"plenum/internal/s3/transport"
 )
 
 const objectAttributesHeader = "x-amz-object-attributes"
@@ -28,7 +29,7 @@ func (x *exchange) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	x.addHeader("Last-Modified", formatHTTPDate(object.Modified))
+	x.addHeader("Last-Modified", transport.FormatDate(object.Modified))
 	document := newXMLDocument("GetObjectAttributesResponse")
 	if selected["ETag"] {
 		document.addText("ETag", object.GetETag())

@@ -1,6 +1,10 @@
 package s3
 
-import "net/http"
+import (
+	"net/http"
+
+	"plenum/internal/s3/admission"
+)
 
 // Operation identifies an S3 operation. Values run from 0 to OperationCount - 1.
 type Operation uint8
@@ -47,7 +51,7 @@ type route struct {
 	conditions []string
 	parameters []string
 	// class is the one that admits the request. A body may move it to another.
-	class class
+	class admission.Class
 	run   func(*exchange) error
 }
 

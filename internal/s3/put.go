@@ -121,5 +121,5 @@ func (x *exchange) selectCopyBytes(object *catalog.Object, _ bool) (catalog.Rang
 		return selected, codeInvalidRequest.newError("the source has %d bytes, and the limit of one copy is %d", selected.Length, maxUploadBytes)
 	}
 	// CopyObject holds a tile in memory, as PutObject does, and streams or shares larger content.
-	return selected, x.admitUpload(min(selected.Length, maxTileBytes))
+	return selected, x.admitCopy(min(selected.Length, maxTileBytes))
 }

@@ -4,7 +4,7 @@ package s3
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,6 +18,8 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/s3/admission"
+	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
 )
 
@@ -34,9 +36,11 @@ type Options struct {
 	Region string
 	// Domain enables virtual-hosted addressing as BUCKET.Domain.
 	Domain string
-	// TLSCertificateFile and TLSKeyFile enable HTTPS. Changes to the files take
+	// TLSCertificateFile and TLSKeyFile enable HTTPS and HTTP/2. Changes to the files take
 	// effect without a restart.
 	TLSCertificateFile, TLSKeyFile string
+	// SpoolDirectory gets an unnamed file for the bodies of slow transfers. The default is os.TempDir.
+	SpoolDirectory string
 	// IsReady and IsVoting answer /-/ready and /-/voting. nil means true.
 	IsReady, IsVoting func() bool
 	// Observe is called once for each request, when its response is ready to send.
@@ -53,14 +57,10 @@ type Server struct {
 	catalog        *catalog.Catalog
 	options        Options
 	verifier       sigv4.Verifier
-	budgets        []budget
-	tlsConfig      *tls.Config
-	transport      *transport
+	budget         *admission.Budget
+	transport      *transport.Server
 	draining       atomic.Bool
 	unavailableLog rate.Sometimes
-	// ctx ends when Shutdown stops waiting for requests.
-	ctx    context.Context
-	cancel context.CancelFunc
 }
 
 // NewServer returns a server that is not yet listening.
@@ -69,26 +69,23 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	options.Domain = strings.ToLower(options.Domain)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.setDefaults()
-	s := &Server{catalog: objects, options: options, budgets: newBudgets(options.BufferBytes)}
-	if options.TLSCertificateFile != "" || options.TLSKeyFile != "" {
-		var err error
-		if s.tlsConfig, err = newTLSConfig(options.TLSCertificateFile, options.TLSKeyFile, options.Logger); err != nil {
-			return nil, err
-		}
-	}
+	s := &Server{catalog: objects, options: options, budget: admission.NewBudget(options.BufferBytes, options.SpoolDirectory)}
 	s.unavailableLog.Interval = logInterval
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.transport = newTransport(s)
+	var err error
+	s.transport, err = transport.NewServer(transport.Options{
+		NewHandler:         func() transport.Handler { return &exchange{server: s} },
+		TLSCertificateFile: options.TLSCertificateFile, TLSKeyFile: options.TLSKeyFile,
+		MaxConnections: options.MaxConnections, HeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
+		TransferTimeout: options.TransferTimeout, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
-// Serve accepts connections until Shutdown, and then returns nil.
-func (s *Server) Serve(listener net.Listener) error {
-	if s.tlsConfig != nil {
-		listener = tls.NewListener(listener, s.tlsConfig)
-	}
-	return s.transport.serve(listener)
-}
+// Serve accepts TCP connections until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.transport.Serve(listener) }
 
 // BeginDrain makes /-/ready answer 503 and every response close its connection.
 func (s *Server) BeginDrain() { s.draining.Store(true) }
@@ -97,17 +94,17 @@ func (s *Server) BeginDrain() { s.draining.Store(true) }
 // ctx ends it aborts them and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.BeginDrain()
-	defer s.cancel()
-	defer context.AfterFunc(ctx, s.cancel)()
-	return s.transport.shutdown(ctx)
+	defer s.budget.Close()
+	return s.transport.Shutdown(ctx)
 }
 
 // handleRequest fills in the response of x.
 func (s *Server) handleRequest(x *exchange) {
-	x.startTime = time.Now()
 	if err := s.runRequest(x); err != nil {
 		x.setError(err)
 	}
+	// The CORS lookup fills a cache that other clients use.
+	x.ctx = context.Background()
 	x.addHeader(requestIDHeader, x.requestID)
 	if x.isRead() && x.status < http.StatusInternalServerError && routes[x.operation].scope != scopeNone {
 		x.addConsistencyHeaders()
@@ -127,13 +124,18 @@ func (s *Server) runRequest(x *exchange) (err error) {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	refusal := x.request.Err
+	if refusal != nil && !errors.Is(refusal, transport.ErrLimit) {
+		return refusal
+	}
 	if err := x.parseTarget(); err != nil {
 		return err
 	}
 	x.operation = x.findOperation()
-	if x.exceedsConnectionLimit {
+	if refusal != nil {
+		// The response needs the bucket, for its CORS headers.
 		x.closeConnection = true
-		return codeSlowDown.newError("the node has reached its limit of %d connections", s.options.MaxConnections)
+		return refusal
 	}
 	if x.operation == OperationHealth || x.operation == operationPreflight {
 		return routes[x.operation].run(x)

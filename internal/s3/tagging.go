@@ -62,7 +62,7 @@ func (x *exchange) deleteTags() error {
 
 func (x *exchange) setTags(tags []catalog.Pair) error {
 	admitCopy := func(object *catalog.Object, _ bool) (catalog.Range, error) {
-		return catalog.Range{}, x.admitUpload(min(object.Size, maxTileBytes))
+		return catalog.Range{}, x.admitCopy(min(object.Size, maxTileBytes))
 	}
 	return x.catalog.SetTags(x.ctx, &x.caller, catalog.Source{Bucket: x.bucket, Key: x.key, Select: admitCopy}, tags)
 }

@@ -1,4 +1,4 @@
-package s3
+package transport
 
 import (
 	"crypto/tls"
@@ -35,5 +35,5 @@ func newTLSConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Co
 		})
 		return current.Load(), nil
 	}
-	return &tls.Config{GetCertificate: getCertificate, NextProtos: []string{"http/1.1"}}, loadCertificate()
+	return &tls.Config{GetCertificate: getCertificate, NextProtos: []string{protocolHTTP2, "http/1.1"}}, loadCertificate()
 }

@@ -1,18 +1,12 @@
-package s3
+package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
-	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// A write whose client has closed the connection must not be stored: the client may
+// A write whose client has closed the connection or reset the stream must not be stored: the client may
 // have sent later writes through other nodes. See journal/late-writes.md.
 const (
 	// minReceiveWindowBytes is half of Linux's initial TCP receive window. With less
@@ -28,46 +22,51 @@ const (
 	backlogDuration = 5 * time.Second
 )
 
-// getSocket returns the connection without its TLS layer, if it has one.
-func getSocket(connection net.Conn) net.Conn {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		return encrypted.NetConn()
-	}
-	return connection
+// isClientDisconnected also returns true for a delayed request if so much input is unread, from pipelined requests or
+// an ignored body, that a FIN could be queued behind it.
+func (c *http1Call) isClientDisconnected() bool {
+	unreadBytes, isConnected := c.socket.poll()
+	return !isConnected || unreadBytes >= minReceiveWindowBytes && c.isDelayed()
 }
 
-// isClientDisconnected implements catalog.Caller.IsDisconnected. For a delayed request
-// it also returns true if so much input is unread, from pipelined requests or an
-// ignored body, that a FIN could be queued behind it.
-func (c *call) isClientDisconnected() bool {
-	socket, hasDescriptor := getSocket(c.connection).(syscall.Conn)
-	if !hasDescriptor {
-		return false
-	}
-	var unreadBytes int
-	var isConnected bool
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { unreadBytes, isConnected = pollSocket(int(descriptor)) })
-	}
-	return err != nil || !isConnected || unreadBytes >= minReceiveWindowBytes && c.isDelayed()
+// isClientGone leaves a close within the body to the reader of the body, which reports how much is missing.
+func (c *http1Call) isClientGone() bool {
+	_, isConnected := c.socket.poll()
+	return !isConnected && !c.expectsBody.Load()
 }
 
-func pollSocket(descriptor int) (unreadBytes int, isConnected bool) {
-	polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
-	_, err := unix.Poll(polled, 0)
-	for errors.Is(err, unix.EINTR) {
-		_, err = unix.Poll(polled, 0)
+// isClientDisconnected waits until net/http has processed all frames that the kernel has received, because a reset
+// can be queued behind the frames of other streams. After a pause, a connection window of those can still be in the
+// client's kernel, so it also waits until they have arrived or the client stops sending.
+func (c *http2Call) isClientDisconnected() bool {
+	receivedBytes, isConnected := c.waitForParser()
+	if !c.hasDrainedClient && c.server.pauses.wasPausedRecently() {
+		c.hasDrainedClient = true
+		lastBytes := receivedBytes + http2ConnectionWindowBytes + minReceiveWindowBytes
+		for previousBytes := uint64(0); isConnected && receivedBytes < lastBytes &&
+			receivedBytes >= previousBytes+minReceiveWindowBytes; {
+			previousBytes = receivedBytes
+			time.Sleep(closeWaitDuration)
+			receivedBytes, isConnected = c.waitForParser()
+		}
 	}
-	if err == nil && polled[0].Revents == unix.POLLIN {
-		unreadBytes, err = unix.IoctlGetInt(descriptor, unix.SIOCINQ)
-	}
-	return unreadBytes, err == nil && polled[0].Revents&^unix.POLLIN == 0
+	return !isConnected
 }
+
+func (c *http2Call) waitForParser() (receivedBytes uint64, isConnected bool) {
+	receivedBytes, _ = c.socket.getTraffic()
+	// A FIN counts as a received byte that is never parsed, so this test follows getTraffic.
+	if _, isConnected = c.socket.poll(); isConnected {
+		c.socket.parser.waitUntilParsed(receivedBytes)
+	}
+	return receivedBytes, isConnected && !c.isClientGone()
+}
+
+func (c *http2Call) isClientGone() bool { return c.httpRequest.Context().Err() != nil }
 
 // isDelayed reports whether the request may be old enough for its client to have timed out.
 func (c *call) isDelayed() bool {
-	return time.Since(c.startTime) >= minClientTimeout || c.transport.pauses.wasPausedRecently()
+	return time.Since(c.startTime) >= minClientTimeout || c.server.pauses.wasPausedRecently()
 }
 
 // waitForQueuedClose runs when the last of bodyBytes has been read. A client that

@@ -1,4 +1,4 @@
-package s3
+package transport
 
 import (
 	"context"
@@ -9,16 +9,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/connections"
 )
 
-func connectSockets(t *testing.T) (client *net.TCPConn, server net.Conn) {
+func connectSockets(t *testing.T) (client *net.TCPConn, server *socket) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
 	client, err = net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
-	server, err = listener.Accept()
+	table := connections.NewTable(connections.Options{Limit: 1})
+	accepted, err := socketListener{table.LimitListener(listener)}.Accept()
 	require.NoError(t, err)
+	server = getSocket(accepted)
 	t.Cleanup(func() {
 		client.Close()
 		server.Close()
@@ -44,7 +48,8 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, server := connectSockets(t)
-			plain, encrypted := &call{connection: server}, &call{connection: tls.Server(server, nil)}
+			plain := &http1Call{call: call{socket: server}}
+			encrypted := &http1Call{call: call{socket: getSocket(tls.Server(server, nil))}}
 			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected())
 			_, err := client.Write([]byte("GET / HTTP/1.1\r\n"))
 			require.NoError(t, err)
@@ -61,7 +66,7 @@ func TestUnreadInputAbandonsOnlyDelayedWrites(t *testing.T) {
 	client, server := connectSockets(t)
 	_, err := client.Write(make([]byte, minReceiveWindowBytes))
 	require.NoError(t, err)
-	c := &call{connection: server, transport: new(transport)}
+	c := &http1Call{call: call{socket: server, server: new(Server)}}
 	require.Eventually(t, c.isClientDisconnected, time.Minute, time.Millisecond)
 	c.startTime = time.Now().Add(time.Hour)
 	require.False(t, c.isClientDisconnected())
@@ -69,7 +74,7 @@ func TestUnreadInputAbandonsOnlyDelayedWrites(t *testing.T) {
 
 func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &call{transport: new(transport)}
+		c := &call{server: new(Server)}
 		getWait := func(age time.Duration, bodyBytes int64) time.Duration {
 			start := time.Now()
 			c.startTime = start.Add(-age)
@@ -77,7 +82,7 @@ func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {
 			return time.Since(start)
 		}
 		ctx, cancel := context.WithCancel(t.Context())
-		go c.transport.pauses.detectPauses(ctx)
+		go c.server.pauses.detectPauses(ctx)
 		time.Sleep(time.Second)
 		require.Zero(t, getWait(minClientTimeout-1, 8<<20))
 		require.Zero(t, getWait(time.Minute, 16<<10))
@@ -86,7 +91,7 @@ func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {
 		cancel()
 		time.Sleep(time.Second)
 		require.Equal(t, closeWaitDuration, getWait(0, 8<<20), "a request may run before the detector does")
-		go c.transport.pauses.detectPauses(t.Context())
+		go c.server.pauses.detectPauses(t.Context())
 		time.Sleep(time.Second)
 		require.Equal(t, closeWaitDuration, getWait(0, 8<<20))
 		time.Sleep(backlogDuration)

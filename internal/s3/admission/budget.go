@@ -1,0 +1,224 @@
+// Package admission divides the memory for requests in progress, so that no group of clients can exhaust it for the
+// others. journal/admission.md has the reasons.
+//
+// A request holds one Reservation. While the node decides how long that lasts, it is in a class that queues when it is
+// full. While a client decides, it is in a paced class if that has room, and otherwise the transfer continues with a
+// small buffer. So a slow client is never refused for being slow, and never makes another one wait.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"plenum/internal/s3/transport"
+)
+
+// ErrOverloaded is wrapped by the errors of requests that cannot get memory.
+var ErrOverloaded = errors.New("reduce the request rate")
+
+// Class is a kind of work. No class has a fixed share: each may grow to a multiple of the memory that is still free,
+// so a class alone gets much of the budget, and any number of them leave some for the next.
+type Class uint8
+
+// The classes that Reservation.Reserve accepts.
+const (
+	// ClassOther has listings, and other requests that have no body.
+	ClassOther Class = iota
+	// ClassRead has every GET and HEAD of an object until the length of its response is known.
+	ClassRead
+	ClassTileDownload
+	ClassScanDownload
+	ClassWrite
+	ClassLargeWrite
+
+	classPacedDownload
+	classPacedUpload
+	// classSmallBuffer is bounded by the number of connections and streams, and is never refused.
+	classSmallBuffer
+	classCount
+)
+
+// pacedHeadroom makes a transfer leave room in its paced class for three more of its size, or for many smaller ones.
+const pacedHeadroom = 4
+
+var classes = [classCount]struct {
+	name string
+	// divisor bounds the class to the free memory / divisor.
+	divisor int64
+	// minBytes is the least that a request reserves, and so bounds concurrency.
+	minBytes int64
+	// timeout is how long a request waits in the queue. Clients retry only a few
+	// times, so transfers that take seconds wait for seconds.
+	timeout time.Duration
+}{
+	ClassOther:         {"listings and other requests", 10, 512 << 10, time.Second},
+	ClassRead:          {"reads", 10, 32 << 10, 50 * time.Millisecond},
+	ClassTileDownload:  {"tile downloads", 1, 0, time.Second},
+	ClassScanDownload:  {"large downloads", 4, 0, 10 * time.Second},
+	ClassWrite:         {"writes", 1, 320 << 10, time.Second},
+	ClassLargeWrite:    {"large uploads", 4, 0, 20 * time.Second},
+	classPacedDownload: {divisor: 3},
+	classPacedUpload:   {divisor: 3},
+}
+
+// Budget is the memory of one node.
+type Budget struct {
+	spool spool
+
+	mutex     sync.Mutex
+	freeBytes int64
+	usedBytes [classCount]int64
+	// queues have the *waiter of each class in order of arrival.
+	queues      [classCount]list.List
+	waiterCount int
+}
+
+type waiter struct {
+	reservation *Reservation
+	size        int64
+	// granted is closed once the reservation holds size bytes.
+	granted chan struct{}
+}
+
+// NewBudget returns a budget of capacityBytes. Slow transfers use an unnamed file in spoolDirectory, which is
+// os.TempDir if empty.
+func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
+	return &Budget{freeBytes: capacityBytes, spool: spool{directory: spoolDirectory}}
+}
+
+// Close frees the spool file. No reservation may be in use.
+func (b *Budget) Close() { b.spool.close() }
+
+// hasRoom requires the mutex.
+func (b *Budget) hasRoom(class Class, size int64) bool {
+	return (b.usedBytes[class]+size)*classes[class].divisor <= b.freeBytes-size
+}
+
+// canAdmit requires the mutex. It lets each class run one request, however small the budget is.
+func (b *Budget) canAdmit(class Class, size int64) bool {
+	return b.usedBytes[class] == 0 || b.hasRoom(class, size)
+}
+
+// assign replaces what r holds. It requires the mutex.
+func (b *Budget) assign(r *Reservation, class Class, size int64) {
+	b.usedBytes[r.class] -= r.size
+	b.usedBytes[class] += size
+	b.freeBytes += r.size - size
+	r.class, r.size = class, size
+}
+
+// unlock admits the waiters for which there is now room, and releases the mutex.
+func (b *Budget) unlock() {
+	for class := Class(0); b.waiterCount > 0 && class < classCount; class++ {
+		queue := &b.queues[class]
+		for queue.Len() > 0 && b.canAdmit(class, queue.Front().Value.(*waiter).size) {
+			next := queue.Remove(queue.Front()).(*waiter)
+			b.waiterCount--
+			b.assign(next.reservation, class, next.size)
+			close(next.granted)
+		}
+	}
+	b.mutex.Unlock()
+}
+
+// Reservation is the memory of one request. Its methods must not be called concurrently.
+type Reservation struct {
+	budget *Budget
+	// queuedBytes is charged while the request waits.
+	queuedBytes int64
+	class       Class
+	size        int64
+	// spooled is nil until the request has used the spool.
+	spooled *spoolSlot
+}
+
+// NewReservation returns an empty reservation for a request that occupies queuedBytes even while it waits.
+func (b *Budget) NewReservation(queuedBytes int64) Reservation {
+	return Reservation{budget: b, queuedBytes: queuedBytes}
+}
+
+// Reserve replaces what r holds by size bytes of class. It waits for at most the timeout of that class.
+func (r *Reservation) Reserve(ctx context.Context, class Class, size int64) error {
+	return r.reserveWithin(ctx, class, size, classes[class].timeout)
+}
+
+func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64, timeout time.Duration) error {
+	b := r.budget
+	size = max(size, classes[class].minBytes)
+	if class == r.class && size == r.size {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.unlock()
+	// A request that grows within its class has had its turn.
+	hasTurn := r.class == class && r.size > 0 || b.queues[class].Len() == 0
+	b.assign(r, class, 0)
+	if hasTurn && b.canAdmit(class, size) {
+		b.assign(r, class, size)
+		return nil
+	}
+	if r.queuedBytes == 0 || r.queuedBytes <= b.freeBytes/2 {
+		b.assign(r, classSmallBuffer, r.queuedBytes)
+		w := &waiter{reservation: r, size: size, granted: make(chan struct{})}
+		element := b.queues[class].PushBack(w)
+		b.waiterCount++
+		b.unlock()
+		select {
+		case <-w.granted:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+		b.mutex.Lock()
+		if r.class == class {
+			return nil
+		}
+		b.queues[class].Remove(element)
+		b.waiterCount--
+		b.assign(r, class, 0)
+	}
+	return fmt.Errorf("the node has too many concurrent %s; %w", classes[class].name, ErrOverloaded)
+}
+
+// move replaces what r holds, even if that exceeds the limit of class.
+func (r *Reservation) move(class Class, size int64) {
+	r.budget.mutex.Lock()
+	defer r.budget.unlock()
+	r.budget.assign(r, class, max(size, classes[class].minBytes))
+}
+
+// moveToPaced moves size bytes to a paced class and returns true, or else reduces r to a small buffer.
+func (r *Reservation) moveToPaced(class Class, size int64) bool {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.unlock()
+	b.assign(r, classSmallBuffer, transport.SmallBufferBytes)
+	hasRoom := b.hasRoom(class, size*pacedHeadroom)
+	if hasRoom {
+		b.assign(r, class, size)
+	}
+	return hasRoom
+}
+
+// YieldDownload reports whether a response may hold size bytes for as long as its client takes. Otherwise the caller
+// must continue in chunks of transport.SmallChunkBytes. It may ask again later.
+func (r *Reservation) YieldDownload(size int64) (mayKeep bool) {
+	return r.moveToPaced(classPacedDownload, size)
+}
+
+// KeepSmallBuffer reduces r to what a response of at most transport.SmallChunkBytes needs.
+func (r *Reservation) KeepSmallBuffer() { r.move(classSmallBuffer, transport.SmallBufferBytes) }
+
+// Release frees what r holds. It may be repeated.
+func (r *Reservation) Release() {
+	if r.size > 0 {
+		r.move(classSmallBuffer, 0)
+	}
+	if r.spooled != nil {
+		r.spooled.release()
+		r.spooled = nil
+	}
+}

@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"plenum/internal/recycle"
+)
+
+const (
+	// yieldDelay is how long a response holds its buffer regardless of the client's speed.
+	yieldDelay = 100 * time.Millisecond
+	pieceBytes = SmallChunkBytes / 2
+	// downloadProgressBytes must cross the connection in each Options.TransferTimeout while a response waits for it.
+	downloadProgressBytes = 16 << 10
+	// progressCheckCount is the number of checks in one Options.TransferTimeout.
+	progressCheckCount = 10
+)
+
+// sender writes a response body. It calls Handler.YieldBuffer, and aborts a response whose client makes no progress.
+type sender struct {
+	call *call
+	// vector and buffers are the storage of a vectored write.
+	vector  [2][]byte
+	buffers net.Buffers
+
+	// mutex guards the handler and the following fields against the timer.
+	mutex sync.Mutex
+	timer *time.Timer
+	// isWatching means that the timer is running. mustYield means that it has yet to call yieldBuffer.
+	isWatching, mustYield bool
+	// unsent is the end of the handler's current chunk.
+	unsent []byte
+	// The connection had carried trafficBytes at the last progress, and stalledCheckCount checks have seen none since.
+	trafficBytes      uint64
+	stalledCheckCount int
+}
+
+// sendDirectly writes headers and the body to a socket without TLS. If the kernel takes a body of one chunk at once,
+// that is one system call, with no copy and no timer.
+func (s *sender) sendDirectly(headers []byte) error {
+	c := s.call
+	remainingBytes, unsent := c.response.ContentLength, s.takeFirstChunk()
+	// A smaller body has the deadline that fasthttp set.
+	hasYieldDeadline := remainingBytes > SmallChunkBytes
+	if hasYieldDeadline {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(yieldDelay)) // Write fails too on a closed socket.
+	}
+	for {
+		s.vector = [2][]byte{headers, unsent}
+		s.buffers = s.vector[:]
+		written, err := s.buffers.WriteTo(c.socket.tcp)
+		s.vector = [2][]byte{}
+		headerBytes := min(int(written), len(headers))
+		headers, unsent = headers[headerBytes:], unsent[int(written)-headerBytes:]
+		remainingBytes -= written - int64(headerBytes)
+		if hasYieldDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
+			_ = c.socket.SetWriteDeadline(time.Time{})
+			s.startWatching(s.yieldBuffer(unsent), false)
+			defer s.stopWatching()
+			if _, err := c.socket.Write(headers); err != nil {
+				return err
+			}
+			return s.sendPieces(c.socket, remainingBytes, nil)
+		}
+		if err != nil || remainingBytes == 0 {
+			return err
+		}
+		if unsent, err = c.handler.GetNextChunk(); err != nil {
+			return err
+		}
+	}
+}
+
+// sendEncrypted writes the body through TLS or HTTP/2, where a write cannot be interrupted and resumed. It writes
+// copies of small pieces, so that the timer can free the chunk during a write.
+func (s *sender) sendEncrypted(writer io.Writer) error {
+	length := s.call.response.ContentLength
+	copied := recycle.GetBuffer(int(min(length, pieceBytes)))
+	s.startWatching(s.takeFirstChunk(), length > SmallChunkBytes)
+	defer s.stopWatching()
+	err := s.sendPieces(writer, length, *copied)
+	// net/http may still read the data of a write that has failed.
+	if err == nil {
+		recycle.PutBuffer(copied)
+	}
+	return err
+}
+
+// takeFirstChunk removes the response's reference, which would keep a freed chunk from the garbage collector.
+func (s *sender) takeFirstChunk() (chunk []byte) {
+	chunk, s.call.response.Chunk = s.call.response.Chunk, nil
+	return chunk
+}
+
+// sendPieces writes remainingBytes, through the buffer copied unless that is nil.
+func (s *sender) sendPieces(writer io.Writer, remainingBytes int64, copied []byte) error {
+	for remainingBytes > 0 {
+		piece, err := s.takePiece(copied)
+		if err != nil {
+			return err
+		}
+		if _, err := writer.Write(piece); err != nil {
+			return err
+		}
+		remainingBytes -= int64(len(piece))
+	}
+	return nil
+}
+
+func (s *sender) takePiece(copied []byte) (piece []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unsent) == 0 {
+		if s.unsent, err = s.call.handler.GetNextChunk(); err != nil {
+			return nil, err
+		}
+	}
+	if piece = s.unsent; copied != nil {
+		piece = copied[:copy(copied, piece)]
+	}
+	s.unsent, s.stalledCheckCount = s.unsent[len(piece):], 0
+	return piece, nil
+}
+
+// yieldBuffer returns what remains of unsent.
+func (s *sender) yieldBuffer(unsent []byte) []byte {
+	if s.call.handler.YieldBuffer(unsent) {
+		return nil
+	}
+	return unsent
+}
+
+func (s *sender) getCheckInterval() time.Duration {
+	return s.call.server.options.TransferTimeout / progressCheckCount
+}
+
+func (s *sender) startWatching(unsent []byte, mustYield bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isWatching, s.mustYield, s.unsent, s.trafficBytes, s.stalledCheckCount = true, mustYield, unsent, 0, 0
+	delay := s.getCheckInterval()
+	if mustYield {
+		delay = yieldDelay
+	}
+	restartTimer(&s.timer, delay, s, (*sender).checkProgress)
+}
+
+func (s *sender) stopWatching() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timer.Stop()
+	s.isWatching, s.unsent = false, nil
+}
+
+// checkProgress asks the kernel, which wakes a blocked writer only after the client has taken megabytes. Any traffic
+// counts, because HTTP/2 streams share their connection.
+func (s *sender) checkProgress() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isWatching {
+		return
+	}
+	s.timer.Reset(s.getCheckInterval())
+	if s.mustYield {
+		s.mustYield = false
+		s.unsent = s.yieldBuffer(s.unsent)
+	}
+	receivedBytes, acknowledgedBytes := s.call.socket.getTraffic()
+	s.stalledCheckCount++
+	switch {
+	case receivedBytes+acknowledgedBytes >= s.trafficBytes+downloadProgressBytes:
+		s.trafficBytes, s.stalledCheckCount = receivedBytes+acknowledgedBytes, 0
+	case s.stalledCheckCount == progressCheckCount:
+		s.call.protocol.abortResponse()
+	case s.stalledCheckCount > progressCheckCount:
+		s.call.socket.Close()
+	}
+}
