@@ -81,8 +81,9 @@ type Log struct {
 type stream struct {
 	file    io.WriteCloser
 	flushed chan struct{}
-	// isTorn means that a failed write may have left part of a line. Only the writer uses it.
-	isTorn bool
+	// Only the writer uses these. isTorn means that a failed write may have left part of a line.
+	isTorn      bool
+	spareBuffer []byte
 
 	mutex   sync.Mutex
 	pending []byte
@@ -176,8 +177,9 @@ func (l *Log) runWriter(s *stream) {
 func (l *Log) flush(s *stream) {
 	s.mutex.Lock()
 	lines, unreportedCount := s.pending, s.unreportedCount
-	s.pending, s.unreportedCount = nil, 0
+	s.pending, s.unreportedCount = s.spareBuffer[:0], 0
 	s.mutex.Unlock()
+	s.spareBuffer = lines
 
 	unwritten, err := s.writeLines(lines)
 	failedCount := uint64(bytes.Count(unwritten, []byte("\n")))

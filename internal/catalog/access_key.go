@@ -122,7 +122,7 @@ func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error)
 
 // GetAccessKeyName returns the name of a key that has signed a request to this node, or "".
 func (c *Catalog) GetAccessKeyName(caller *Caller) string {
-	if c.isRoot(caller) {
+	if c.IsRoot(caller) {
 		return "root"
 	} else if cached, found := c.accessKeys.Load(caller.AccessKeyID); found {
 		return cached.(*cachedAccessKey).Name
@@ -148,7 +148,8 @@ func (c *Catalog) findRootKey(caller *Caller) *RootKey {
 	return nil
 }
 
-func (c *Catalog) isRoot(caller *Caller) bool { return c.findRootKey(caller) != nil }
+// IsRoot reports whether caller has a root key.
+func (c *Catalog) IsRoot(caller *Caller) bool { return c.findRootKey(caller) != nil }
 
 // loadAccessKey tries the local disk before the quorum, so that a key whose
 // default is available mode works on a node that starts without a majority.

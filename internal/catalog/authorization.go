@@ -53,7 +53,7 @@ func (c *Catalog) getRight(
 	switch {
 	case caller.AccessKeyID == "":
 		return RightNone, nil, nil
-	case c.isRoot(caller):
+	case c.IsRoot(caller):
 		return rightRoot, nil, nil
 	}
 	if key, err = c.loadAccessKey(ctx, caller); err != nil {

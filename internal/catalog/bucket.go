@@ -104,7 +104,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket strin
 			return c.changeBucket(ctx, caller, bucket, result.bucket, result.bucket.withPhase(phaseActive))
 		case !errors.Is(err, ErrNoSuchBucket):
 			return err
-		case !c.isRoot(caller):
+		case !c.IsRoot(caller):
 			return ErrAccessDenied
 		}
 		previous := result.bucket

@@ -238,6 +238,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		IsReady:            n.coordinator.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
+		Audit:              n.audit,
 		Limits: s3.Limits{
 			BufferBytes: settings.GetRequestBufferBytes(), MaxConnections: n.descriptors.s3Connections,
 		},

@@ -23,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/admin"
@@ -207,8 +208,21 @@ func TestKeysAreReplicatedAndSecretsStayOutOfLogsAndStatus(t *testing.T) {
 	_, err = nodes[0].admin.CreateAccessKey(t.Context(), admin.AccessKey{Name: "no rights"})
 	require.ErrorContains(t, err, "at least one bucket")
 
+	var auditLog []byte
+	for index, expected := range []string{
+		`"CreateAccessKey","status":200,"key_name":"admin token","client":"127[^{]*{"access_key_id":"` + key.ID + `","name":"viewer","read":\["tiles"\]`,
+		`"RevokeAccessKey","status":200,.*` + key.ID + `.*\n.*"RevokeAccessKey","status":404`,
+	} {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			text, _ := os.ReadFile(filepath.Join(nodes[index].settings.Storage.DataDirectory, "audit", "admin.log"))
+			require.Regexp(t, expected, string(text))
+			auditLog = append(auditLog, text...)
+		}, waitTimeout, pollInterval)
+	}
+	require.Contains(t, string(auditLog), `"operation":"CreateBucket"`)
+
 	for _, node := range nodes {
-		output, cluster := node.readLog(), node.settings.Cluster
+		output, cluster := node.readLog()+string(auditLog), node.settings.Cluster
 		for _, path := range []string{"/", "/metrics", "/v1/status"} {
 			code, body := fetchURL(http.MethodGet, "http://"+node.settings.Admin.Listen+path)
 			require.Equal(t, http.StatusOK, code)

@@ -51,7 +51,7 @@ func (x *exchange) deleteObjects() error {
 		return codeMalformedXML.newError("the request has %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
 	deletes := make([]catalog.ConditionalDelete, 0, len(request.Objects))
-	parseErrors := make([]error, len(request.Objects))
+	keyResults := make([]error, len(request.Objects))
 	for index, object := range request.Objects {
 		if err := refuseElements(object.Others); err != nil {
 			return err
@@ -63,20 +63,24 @@ func (x *exchange) deleteObjects() error {
 		if err == nil {
 			deletes = append(deletes, parsed)
 		}
-		parseErrors[index] = err
+		keyResults[index] = err
 	}
 	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
+	for index := range keyResults {
+		if keyResults[index] == nil && err != nil {
+			keyResults[index] = err
+		} else if keyResults[index] == nil {
+			keyResults[index], results = results[0], results[1:]
+		}
+	}
+	x.auditDeletes(request.Objects, keyResults)
 	if err != nil {
 		return err
 	}
 	document := newXMLDocument("DeleteResult")
-	for index, object := range request.Objects {
-		result := parseErrors[index]
-		if result == nil {
-			result, results = results[0], results[1:]
-		}
+	for index, result := range keyResults {
 		if result != nil || !request.Quiet {
-			x.addDeleteResult(document, &object, result)
+			x.addDeleteResult(document, &request.Objects[index], result)
 		}
 	}
 	x.setXML(document)

@@ -39,6 +39,7 @@ type exchange struct {
 	operation                  Operation
 	authorization              sigv4.Authorization
 	caller                     catalog.Caller
+	audit                      auditState
 	reservation                admission.Reservation
 
 	status          int

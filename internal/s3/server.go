@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"plenum/internal/audit"
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/s3/admission"
@@ -45,7 +46,9 @@ type Options struct {
 	IsReady, IsVoting func() bool
 	// Observe is called once for each request, when its response is ready to send.
 	Observe func(operation Operation, status int, duration time.Duration)
-	Logger  *slog.Logger
+	// Audit gets deletes, overwrites and changes of buckets.
+	Audit  *audit.Log
+	Logger *slog.Logger
 	Limits
 }
 
@@ -105,6 +108,7 @@ func (s *Server) handleRequest(x *exchange) {
 	}
 	// The CORS lookup fills a cache that other clients use.
 	x.ctx = context.Background()
+	x.auditRequest()
 	x.addHeader(requestIDHeader, x.requestID)
 	if x.isRead() && x.status < http.StatusInternalServerError && routes[x.operation].scope != scopeNone {
 		x.addConsistencyHeaders()
@@ -171,6 +175,7 @@ func (x *exchange) authenticate() (err error) {
 		if err := x.server.verifier.Verify(&x.Request, &x.authorization, secret, x.virtualBucket); err != nil {
 			return err
 		}
+		x.audit.isSigned, x.caller.IsOverwrite = true, &x.audit.isOverwrite
 	}
 	if x.moveQueryToHeaders() {
 		x.operation = x.findOperation()

@@ -1,0 +1,73 @@
+package s3
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"plenum/internal/audit"
+)
+
+// maxForwardedForBytes keeps the end of X-Forwarded-For, which the nearest proxies have written.
+const maxForwardedForBytes = 200
+
+// auditState is what the audit log needs to know of a request.
+type auditState struct {
+	// isSigned means that the signature is valid. Anyone could fill the log with other requests.
+	isSigned, isOverwrite bool
+	// hasKeyEvents means that the operation has logged each key's own result.
+	hasKeyEvents bool
+}
+
+// auditRequest logs a request that deletes, overwrites or configures, once it has its status.
+func (x *exchange) auditRequest() {
+	if !x.audit.isSigned || x.isRead() || x.audit.hasKeyEvents {
+		return
+	}
+	subresource := routes[x.operation].subresource
+	switch {
+	case x.operation == operationUnknown || x.status == http.StatusNotImplemented:
+	case x.scope == scopeObject:
+		if x.audit.isOverwrite || x.Method == http.MethodDelete || subresource == "tagging" {
+			x.recordEvent(audit.StreamObjects, x.status, x.key)
+		}
+	case subresource != "delete" && x.catalog.IsRoot(&x.caller):
+		x.recordEvent(audit.StreamAdmin, x.status)
+	case x.status >= http.StatusBadRequest:
+		// The only other success is a CreateBucket of an existing bucket, which changes nothing.
+		x.recordEvent(audit.StreamObjects, x.status)
+	}
+}
+
+func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) {
+	var addresses []string
+	for _, header := range x.Headers {
+		if header.Name == "x-forwarded-for" {
+			addresses = append(addresses, header.Value)
+		}
+	}
+	forwardedFor := strings.Join(addresses, ", ")
+	x.server.options.Audit.Record(stream, audit.Event{
+		Operation: x.operation.String(), Status: status, RequestID: x.requestID, Bucket: x.bucket, Keys: keys,
+		AccessKeyID: x.caller.AccessKeyID, KeyName: x.catalog.GetAccessKeyName(&x.caller),
+		Client: x.request.GetClientAddress(), ForwardedFor: forwardedFor[max(0, len(forwardedFor)-maxForwardedForBytes):],
+	})
+}
+
+// auditDeletes logs the keys of a DeleteObjects, grouped by the status that each would have had alone.
+func (x *exchange) auditDeletes(objects []deletedObject, results []error) {
+	keysByStatus := map[int][]string{}
+	for index, object := range objects {
+		status := http.StatusNoContent
+		if results[index] != nil {
+			converted, _ := convertError(results[index])
+			status = converted.status
+		}
+		keysByStatus[status] = append(keysByStatus[status], object.Key[:min(len(object.Key), maxKeyBytes)])
+	}
+	for _, status := range slices.Sorted(maps.Keys(keysByStatus)) {
+		x.recordEvent(audit.StreamObjects, status, keysByStatus[status]...)
+	}
+	x.audit.hasKeyEvents = true
+}
