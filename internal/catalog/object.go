@@ -54,12 +54,18 @@ type openedObject struct {
 
 // openObject sets the object also if source.Select fails.
 func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source, needed permission) (opened openedObject, err error) {
-	for range maxReadAttempts {
-		opened = openedObject{}
-		if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, needed); err != nil {
-			return opened, err
+	for attempt := range maxReadAttempts {
+		opened = openedObject{result: opened.result}
+		// The first repetition is an ordinary read, which writes nothing.
+		if attempt < 2 || c.coordinator.ReadNewer(ctx, opened.result.value) != nil {
+			if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, needed); err != nil {
+				return opened, err
+			}
 		}
 		value := opened.result.value
+		if !value.IsLive() {
+			return opened, ErrNoSuchKey
+		}
 		if _, opened.object, err = DecodeObject(&value.Record); err != nil || source.Select == nil {
 			return opened, err
 		}

@@ -64,6 +64,9 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 	traffic, auditLog := admin.NewTraffic(), audit.Open(settings.GetAuditDirectory(), settings.Audit.MaxSize.Bytes, logger)
 	defer auditLog.Close()
+	tuning, stopTuning := context.WithCancel(ctx)
+	defer stopTuning()
+	go tuneGarbageCollector(tuning, settings.MemoryLimit.Bytes, traffic.CountRequests)
 	for {
 		n := &node{
 			settings: settings, logger: logger, descriptors: descriptors, traffic: traffic, audit: auditLog,
@@ -196,7 +199,9 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 
 func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (err error) {
 	settings := n.settings
-	n.repairer = repair.New(cluster, repair.Options{Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration})
+	n.repairer = repair.New(cluster, repair.Options{
+		Now: now, Logger: n.logger, Jobs: n.coordinator, TombstoneGrace: settings.Repair.TombstoneGrace.Duration,
+	})
 	n.catalog = catalog.New(n.coordinator, catalog.Options{
 		RootKeys: []catalog.RootKey{
 			{ID: settings.Cluster.RootAccessKeyID, Secret: settings.Cluster.RootSecretAccessKey, IsCurrent: n.newSettingCheck(config.RootSecretKey)},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"plenum/internal/cluster"
 	"plenum/internal/recycle"
@@ -19,6 +20,9 @@ const chunkSize = replica.BlobChunkSize
 // readAlignment is the size of the checksummed blocks that the store reads whole. It would
 // replace a buffer that cannot hold all blocks of a range by a new allocation.
 const readAlignment = 32 << 10
+
+// overwriteDelayFactor is how many hedge delays other members get once one has lost a version to an overwrite.
+const overwriteDelayFactor = 4
 
 // Body streams a range of one version's content, from this node's disk where it
 // can and otherwise from peers. Every byte has passed its stored checksum.
@@ -37,10 +41,10 @@ type Body struct {
 	isScan bool
 
 	// value.Blobs[blobIndex] starts at blobStart.
-	blobIndex int
-	blobStart int64
-	unpin     func()
-	isClosed  bool
+	blobIndex           int
+	blobStart           int64
+	unpin               func()
+	hasLoaded, isClosed bool
 }
 
 // IsUnchunked reports whether a Body of v is expected to hold its whole range in
@@ -69,16 +73,6 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 	}
 	b.isScan = value.IsScanRange(length)
 	return b, nil
-}
-
-// retryLocalLookup finds a version that reached this node during the query, or
-// that a write in flight has replaced here.
-func (b *Body) retryLocalLookup() {
-	local := b.coordinator.cluster.Local
-	var entry replica.LocalEntry
-	if local.GetHeader().Voting && local.LookupVersion(b.value.KeyVersion(), &entry) == nil {
-		b.value.LocalEntry, b.value.isLocal = entry, !entry.Damaged
-	}
 }
 
 // Next returns the next chunk, which is valid until the next call, or io.EOF.
@@ -153,7 +147,7 @@ func (b *Body) load() (err error) {
 	} else {
 		b.loaded, err = b.readBodyChunk()
 	}
-	b.offset += int64(len(b.loaded))
+	b.offset, b.hasLoaded = b.offset+int64(len(b.loaded)), true
 	return err
 }
 
@@ -172,7 +166,7 @@ func (b *Body) readBodyChunk() ([]byte, error) {
 		return location.Inline[b.offset:][:length], nil
 	}
 	if b.value.isLocal {
-		data, err := b.coordinator.cluster.Local.ReadLocalBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
+		data, err := b.readLocalBody(min(length, chunkSize))
 		if err == nil {
 			return data, nil
 		}
@@ -195,7 +189,7 @@ func (b *Body) readBlobChunk() ([]byte, error) {
 	length := min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize)
 	var localError error
 	if local := b.coordinator.cluster.Local; local.GetHeader().Voting {
-		data, err := local.ReadLocalBlob(blob.ID, offset, length, b.buffer)
+		data, err := b.readDisk(length, func(buffer *[]byte) ([]byte, error) { return local.ReadLocalBlob(blob.ID, offset, length, buffer) })
 		if err == nil {
 			return data, nil
 		}
@@ -214,10 +208,26 @@ func (b *Body) readRemotely(
 ) ([]byte, error) {
 	c := b.coordinator
 	c.counters.remoteBodyReads.Add(1)
-	peers := c.getPeers()
-	failure := localError
-	for _, candidates := range []cluster.Set{peers & b.value.holders, peers &^ b.value.holders} {
-		reply, err := askAny(b.ctx, c, candidates, length, read)
+	members, failure := c.getPeers(), localError
+	if errors.Is(localError, errDiskSlow) {
+		defer c.bodyGuard.observeBypass(time.Now())
+		members, failure = c.configuration.Members, nil // The slow disk may have the only copy.
+	} else if localError == nil && b.value.holders.Contains(c.cluster.Self) {
+		members = c.configuration.Members // The second lookup was slow.
+	}
+	ctx, cancel := context.WithCancel(b.ctx)
+	defer cancel()
+	// After an overwrite, a new read is faster than a member that may have stalled.
+	canRestart := !b.hasLoaded && len(b.value.Blobs) == 0
+	readUntilOverwrite := func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
+		reply, err := read(ctx, target)
+		if canRestart && errors.Is(err, replica.ErrGone) {
+			time.AfterFunc(overwriteDelayFactor*c.getTransferHedgeDelay(length), cancel)
+		}
+		return reply, err
+	}
+	for _, candidates := range []cluster.Set{members & b.value.holders, members &^ b.value.holders} {
+		reply, err := askAny(ctx, c, candidates, length, readUntilOverwrite)
 		if err == nil {
 			return reply.Data, nil
 		}

@@ -49,8 +49,8 @@ func (c *Coordinator) beginConditionalWrite(ctx context.Context, key string, rea
 	w.begin(c)
 	// A prepare denies the votes of concurrent writes, so one that is likely to
 	// fail its condition starts with a read.
-	var local replica.LocalEntry
-	if !condition.IsSlow && !c.keyLocks.isLocked(key) && c.cluster.Local.Lookup(key, &local) == nil && condition.Check(&local.Record) == nil {
+	var local Value
+	if !condition.IsSlow && !c.keyLocks.isLocked(key) && c.ReadLocal(key, &local) == nil && condition.Check(&local.Record) == nil {
 		w.operation.Proposal = replica.Proposal{Mode: replica.ModePrepare, Version: c.stampVersions(1)}
 	}
 	values, err := w.queryKeys(ctx, append([]string{key}, readKeys...), w.operation.Proposal)

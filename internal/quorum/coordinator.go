@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,8 @@ type Metrics struct {
 	// first-choice peer and WidenedRounds found the first majority divided.
 	Queries, Rounds, HedgedRounds, WidenedRounds uint64
 	WriteBacks, ReadRepairs, RemoteBodyReads     uint64
+	// BypassedLookups and BypassedBodyReads went to peers because this node's disk was slow.
+	BypassedLookups, BypassedBodyReads uint64
 	// WaitingRounds had a proposal that waited for a commit. Retries followed a
 	// conflict with a promise, and Reproposals gave a record a new version.
 	WaitingRounds, Retries, Reproposals uint64
@@ -116,8 +119,13 @@ type Coordinator struct {
 	// passClocks has the clock at each of the latest passes of resolveTentative, newest first.
 	passClocks [minIdlePasses + record.MaxMembers]uint64
 	health     health
-	queries    batcher[*query]
-	writes     batcher[*pendingWrite]
+	// replicas is cluster.Replicas with a boundedReplica for this member.
+	replicas []replica.Replica
+	// The index and the bodies may be on different disks, and a listing may be slow on a healthy one.
+	indexGuard, bodyGuard, listGuard diskGuard
+	// remoteQueries have no local vote, and so need one more peer than queries.
+	queries, remoteQueries batcher[*query]
+	writes                 batcher[*pendingWrite]
 	// sendWindow has replica.MaxUnacknowledgedBytes for the writes that are not combined.
 	sendWindow *semaphore.Weighted
 
@@ -152,7 +160,10 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
 	c.queries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
+	c.remoteQueries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.writes = batcher[*pendingWrite]{run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
+	c.replicas = slices.Clone(view.Replicas)
+	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	if c.now == nil {
 		c.now = time.Now
@@ -167,6 +178,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	}
 	c.workers.Go(func() { c.repeat(interval, c.observeWallClock) })
 	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
+	c.workers.Go(func() { c.repeat(diskSampleInterval, c.sampleDisks) })
 	c.workers.Go(c.runReadRepairs)
 	return c
 }
@@ -177,8 +189,14 @@ func (c *Coordinator) Close() {
 	c.workers.Wait()
 }
 
-// IsReady reports whether a majority was voting at the last contact.
-func (c *Coordinator) IsReady() bool { return c.configuration.IsMajority(c.getVoters()) }
+// IsReady reports whether a majority was voting at the last contact. This member counts unless its disk is hung.
+func (c *Coordinator) IsReady() bool {
+	voters := c.getVoters()
+	if c.indexGuard.isHung() || c.bodyGuard.isHung() && voters&c.getPeers() == 0 {
+		voters.Remove(c.cluster.Self)
+	}
+	return c.configuration.IsMajority(voters)
+}
 
 // getVoters returns the members that were voting at the last contact.
 func (c *Coordinator) getVoters() (voters cluster.Set) {
@@ -197,16 +215,18 @@ func (c *Coordinator) getPeers() cluster.Set {
 // GetMetrics returns the event counts.
 func (c *Coordinator) GetMetrics() Metrics {
 	return Metrics{
-		Queries:         c.counters.queries.Load(),
-		Rounds:          c.counters.rounds.Load(),
-		HedgedRounds:    c.counters.hedgedRounds.Load(),
-		WidenedRounds:   c.counters.widenedRounds.Load(),
-		WriteBacks:      c.counters.writeBacks.Load(),
-		ReadRepairs:     c.counters.readRepairs.Load(),
-		RemoteBodyReads: c.counters.remoteBodyReads.Load(),
-		WaitingRounds:   c.counters.waitingRounds.Load(),
-		Retries:         c.counters.retries.Load(),
-		Reproposals:     c.counters.reproposals.Load(),
+		Queries:           c.counters.queries.Load(),
+		Rounds:            c.counters.rounds.Load(),
+		HedgedRounds:      c.counters.hedgedRounds.Load(),
+		WidenedRounds:     c.counters.widenedRounds.Load(),
+		WriteBacks:        c.counters.writeBacks.Load(),
+		ReadRepairs:       c.counters.readRepairs.Load(),
+		RemoteBodyReads:   c.counters.remoteBodyReads.Load(),
+		BypassedLookups:   c.indexGuard.bypassCount.Load(),
+		BypassedBodyReads: c.bodyGuard.bypassCount.Load(),
+		WaitingRounds:     c.counters.waitingRounds.Load(),
+		Retries:           c.counters.retries.Load(),
+		Reproposals:       c.counters.reproposals.Load(),
 	}
 }
 

@@ -44,6 +44,14 @@ func (h *health) getHedgeDelay() time.Duration {
 	return min(max(3*h.round.get(), minHedgeDelay), maxHedgeDelay)
 }
 
+// getTransferAllowance returns the time for size bytes at 100 MB/s.
+func getTransferAllowance(size int64) time.Duration { return time.Duration(size) * 10 }
+
+// getTransferHedgeDelay returns how long a call for size bytes waits before it asks another member.
+func (c *Coordinator) getTransferHedgeDelay(size int64) time.Duration {
+	return 2*c.health.getHedgeDelay() + getTransferAllowance(size)
+}
+
 // observeReply records a member's reply to a query sent at started.
 func (h *health) observeReply(member int, started time.Time, smoothingDivisor time.Duration) {
 	h.latencies[member].observe(min(time.Since(started), maxHedgeDelay), smoothingDivisor)
@@ -62,6 +70,13 @@ func (c *Coordinator) isVoting(member int) bool {
 	return c.health.voting[member].Load()
 }
 
+func (c *Coordinator) isStalled(member int) bool {
+	if member == c.cluster.Self {
+		return max(c.indexGuard.overdueCount.Load(), c.bodyGuard.overdueCount.Load(), c.listGuard.overdueCount.Load()) > 0
+	}
+	return c.health.stalled[member].Load()
+}
+
 // selectFastest returns the best of candidates, which is not empty.
 func (c *Coordinator) selectFastest(candidates cluster.Set) int {
 	best, bestLatency := 0, time.Duration(math.MaxInt64)
@@ -69,7 +84,7 @@ func (c *Coordinator) selectFastest(candidates cluster.Set) int {
 		latency := c.health.latencies[member].get()
 		if !c.isVoting(member) {
 			latency += time.Hour
-		} else if c.health.stalled[member].Load() {
+		} else if c.isStalled(member) {
 			latency += time.Second
 		}
 		if latency < bestLatency {

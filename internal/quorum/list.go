@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -93,21 +94,20 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 		timeout = availableTimeout
 	}
 	self := c.cluster.Self
-	var localPage *replica.ListReply
-	localError := replica.ErrNotVoting
-	if c.isVoting(self) {
-		localPage, localError = c.cluster.Local.List(ctx, &request)
-	}
+	localPage, localError := c.listLocally(ctx, &request, timeout)
 	peerRequest := request
 	if localError == nil {
 		peerRequest.Known = &localPage.Digest
 	}
-	p := newPoll(ctx, c, c.getPeers(), timeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
+	p := newPoll(ctx, c, c.configuration.Members, timeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
 		return target.List(ctx, &peerRequest)
 	})
 	defer p.cancel()
-	p.repeated.Add(self) // A second local page would not match Known.
-	p.accept(self, localPage, localError)
+	if !errors.Is(localError, errDiskSlow) {
+		p.unasked.Remove(self)
+		p.repeated.Add(self) // A second local page would not match Known.
+		p.accept(self, localPage, localError)
+	}
 	if !p.collect(c.configuration.GetMajoritySize(), listHedgeDelay+c.health.getHedgeDelay()) && (!available || p.Voters == 0) {
 		return nil, p.explainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
 	}

@@ -81,7 +81,7 @@ func (p *poll[R]) ask(member int) {
 		defer p.release()
 		recycle.GrowStack()
 		started := time.Now()
-		reply, err := p.call(p.ctx, p.coordinator.cluster.Replicas[member])
+		reply, err := p.call(p.ctx, p.coordinator.replicas[member])
 		if err == nil {
 			p.coordinator.cluster.Local.ObserveClock(reply.GetReplyHeader().Clock)
 			if p.timed {
@@ -191,8 +191,7 @@ func askAny[R replica.Reply](
 ) (reply R, err error) {
 	p := newPoll(ctx, c, candidates, transferTimeout, call)
 	defer p.cancel()
-	// The allowance for size is that of a 100 MB/s link.
-	if p.collect(1, 2*c.health.getHedgeDelay()+time.Duration(size)*10) {
+	if p.collect(1, c.getTransferHedgeDelay(size)) {
 		return p.replies[c.selectFastest(p.Voters)], nil
 	}
 	return reply, cmp.Or(findCause(p.errors[:], ErrBodyGone, ErrDamaged, ErrOverloaded), errHoldersUnavailable)

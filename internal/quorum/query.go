@@ -2,9 +2,11 @@ package quorum
 
 import (
 	"errors"
+	"sync"
+	"time"
+
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"sync"
 )
 
 // maxSharedKeys is the size above which a query gets a round of its own, so that
@@ -37,11 +39,22 @@ type query struct {
 // runQuery looks up keys locally and on enough peers. It takes no context,
 // because the round writes to q.values until it ends, within its timeout.
 func (c *Coordinator) runQuery(q *query, keys []string) error {
-	c.lookUpLocally(q, keys)
+	hasBypassedDisk := errors.Is(c.voteLocally(q, keys), errDiskSlow)
+	rounds := &c.queries
+	if q.localIncarnation == 0 {
+		q.clearLocalState(keys)
+		rounds = &c.remoteQueries
+	}
+	if hasBypassedDisk {
+		defer c.indexGuard.observeBypass(time.Now())
+		for index := range keys {
+			q.values[index].hasBypassedDisk = true
+		}
+	}
 	q.done.Add(1)
 	if len(keys) > maxSharedKeys {
 		c.runRound([]*query{q})
-	} else if err := c.queries.add(q); err != nil {
+	} else if err := rounds.add(q); err != nil {
 		return err
 	}
 	q.done.Wait()
@@ -54,26 +67,25 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 	return q.err
 }
 
-func (c *Coordinator) lookUpLocally(q *query, keys []string) {
+// voteLocally sets the local state of q, or returns why this member has no vote.
+func (c *Coordinator) voteLocally(q *query, keys []string) error {
 	local := c.cluster.Local
 	header := local.GetHeader()
-	voting := header.Voting
-	for index := 0; index < len(keys) && voting; index++ {
-		value := &q.values[index]
-		*value = Value{}
-		if index < len(q.proposals) {
-			outcome, err := local.LookupAndPropose(q.origin, keys[index], q.proposals[index], &value.LocalEntry)
-			q.localOutcome, voting = max(q.localOutcome, outcome), err == nil
-		} else {
-			voting = local.Lookup(keys[index], &value.LocalEntry) == nil
-		}
-		value.Key = keys[index]
+	if !header.Voting {
+		return replica.ErrNotVoting
 	}
-	if voting {
-		q.localIncarnation = header.Incarnation
-	} else {
-		q.clearLocalState(keys)
+	for index, proposal := range q.proposals {
+		q.localOutcome = max(q.localOutcome, local.RecordProposal(keys[index], proposal))
 	}
+	if err := c.lookUpKeys(keys, q.values); err != nil {
+		return err
+	}
+	// The fence is read last, so it covers each purge that a lookup saw.
+	if len(q.proposals) > 0 && local.IsFenced(q.origin) {
+		q.localOutcome = replica.ProposalDeferred
+	}
+	q.localIncarnation = header.Incarnation
+	return nil
 }
 
 func (q *query) clearLocalState(keys []string) {

@@ -24,6 +24,8 @@ type Value struct {
 	holders, outdated cluster.Set
 	// isLocal means that Location is that of this version's undamaged body.
 	isLocal bool
+	// hasBypassedDisk means that the local lookup was too slow for the query.
+	hasBypassedDisk bool
 	// mayBePurged means that an absent entry may stand for a newer tombstone,
 	// which was purged after the holders answered.
 	mayBePurged bool
@@ -88,12 +90,6 @@ func (v *Value) checkDecided(allowDamage bool) error {
 // possiblyStale is true, which needs ConsistencyAvailable.
 func (c *Coordinator) Read(ctx context.Context, consistency Consistency, keys []string, values []Value) (possiblyStale bool, err error) {
 	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
-}
-
-// ReadLocal sets *value from this node's disk, which may be arbitrarily stale.
-func (c *Coordinator) ReadLocal(key string, value *Value) error {
-	*value = Value{}
-	return c.cluster.Local.Lookup(key, &value.LocalEntry)
 }
 
 type readOptions struct {

@@ -41,7 +41,7 @@ func (c *Coordinator) runReadRepairs() {
 		case repair := <-c.readRepairs:
 			if c.sleep(time.Until(repair.due)) {
 				for member := range repair.outdated.All() {
-					if err := c.repairMember(&repair, c.cluster.Replicas[member]); err != nil {
+					if err := c.repairMember(&repair, c.replicas[member]); err != nil {
 						c.logger.Debug("read repair failed", "member", c.cluster.Names[member], "error", err)
 					}
 				}

@@ -53,13 +53,18 @@ func (c *Coordinator) runWaitingRound(q *query) {
 
 // runRound asks the fastest majority. If that is late or divided, the round
 // continues in the background with all members, and frees its dispatcher.
+// Either all of queries have a local vote, or none has.
 func (c *Coordinator) runRound(queries []*query) {
-	r := c.newRound(queries, c.getPeers(), queryTimeout, replica.Replica.Query)
-	r.timed = len(queries[0].values) <= maxSharedKeys
-
-	peerCount := c.configuration.GetMajoritySize() - 1
-	if slices.ContainsFunc(queries, func(q *query) bool { return q.localIncarnation == 0 }) {
-		peerCount++
+	isShared, hasLocalVote := len(queries[0].values) <= maxSharedKeys, queries[0].localIncarnation != 0
+	method := replica.Replica.Query
+	if !isShared {
+		method = replica.Replica.Propose // Tile queries would wait behind it on their lane.
+	}
+	r := c.newRound(queries, c.configuration.Members, queryTimeout, method)
+	r.timed, r.unasked = isShared, c.getPeers()
+	peerCount := c.configuration.GetMajoritySize()
+	if hasLocalVote {
+		peerCount--
 	}
 	timer := time.NewTimer(r.hedgeDelay)
 	defer timer.Stop()
@@ -83,6 +88,9 @@ func (c *Coordinator) runRound(queries []*query) {
 		c.counters.hedgedRounds.Add(1)
 	} else {
 		c.counters.widenedRounds.Add(1)
+	}
+	if !hasLocalVote && r.localHeader.Voting {
+		r.unasked.Add(c.cluster.Self) // A slow disk may be needed for a majority.
 	}
 	go r.queryAllMembers()
 }

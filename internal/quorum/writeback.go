@@ -33,6 +33,16 @@ func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
 	return group.Wait()
 }
 
+// ReadNewer follows an OpenBody of value that failed with ErrBodyGone. It replaces value with a committed
+// record that is at least as new, possibly a tombstone, and whose body is in memory. A new Read would
+// race the next overwrite again, which on a busy key it can lose any number of times.
+func (c *Coordinator) ReadNewer(ctx context.Context, value *Value) error {
+	if value.certainty != register.Committed || len(value.Blobs) > 0 {
+		return ErrBodyGone
+	}
+	return c.writeBackAll(ctx, []*Value{value})
+}
+
 // shareWriteBack is writeBack, which concurrent readers of one version run only once.
 func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replica.Item, error) {
 	write, size, holders := value.KeyVersion(), value.BodySize(), value.holders

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"log/slog"
 	"time"
+
+	"plenum/internal/replica"
 )
 
 // Options configures a Repairer. The zero value of each field selects the
@@ -12,6 +14,8 @@ type Options struct {
 	// Now is the clock for the ages and rates in a Report.
 	Now    func() time.Time
 	Logger *slog.Logger
+	// Jobs, unless nil, are watched for stalls beside those of the store and of this package.
+	Jobs replica.JobReporter
 
 	// CallTimeout bounds each request to a member.
 	CallTimeout time.Duration

@@ -115,6 +115,9 @@ func (r *Repairer) runWatchdog(ctx context.Context) {
 	for sleep(ctx, watchdogInterval) == nil {
 		r.tracker.update((*trackedState).refreshCatchUp)
 		jobs := r.local.GetJobStates()
+		if r.options.Jobs != nil {
+			jobs = append(jobs, r.options.Jobs.GetJobStates()...)
+		}
 		if local, err := r.getLocalStatus(ctx); err == nil && !local.Failed {
 			jobs = append(jobs, r.getJobStates(local)...)
 			r.tracker.update(func(state *trackedState) { state.measureCopyBack(local) })

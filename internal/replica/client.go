@@ -24,7 +24,11 @@ func (c client) Query(ctx context.Context, request *QueryRequest) (*QueryReply, 
 }
 
 func (c client) Propose(ctx context.Context, request *QueryRequest) (*QueryReply, error) {
-	return call[QueryReply](ctx, c, LaneWrite, methodPropose, request)
+	lane := LaneWrite
+	if len(request.Proposals) == 0 {
+		lane = LaneRead
+	}
+	return call[QueryReply](ctx, c, lane, methodPropose, request)
 }
 
 func (c client) List(ctx context.Context, request *ListRequest) (*ListReply, error) {

@@ -59,6 +59,8 @@ type LocalReader interface {
 
 	// Lookup sets *entry to the state of key.
 	Lookup(key string, entry *LocalEntry) error
+	// LookupCached is Lookup if that succeeds from memory, and otherwise returns false.
+	LookupCached(key string, entry *LocalEntry) bool
 	// LookupVersion sets *entry to that of one version, or returns ErrGone. It
 	// may find a version that has been overwritten.
 	LookupVersion(write record.KeyVersion, entry *LocalEntry) error
@@ -68,6 +70,8 @@ type LocalReader interface {
 	// overwritten body while its segment exists. It returns ErrGone, or records
 	// the damage and returns ErrDamaged.
 	ReadLocalBody(entry *LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error)
+	// ReadCachedBody is ReadLocalBody if that succeeds from memory, and otherwise returns nil.
+	ReadCachedBody(entry *LocalEntry, offset, length int64, buffer *[]byte) []byte
 	// ReadLocalBlob is ReadBlob with the buffer contract of ReadLocalBody.
 	ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error)
 	// PinBlobs keeps those of blobs that are on this disk until release.

@@ -12,9 +12,10 @@ type LocalProposer interface {
 	ObserveClock(time uint64)
 	// ReserveTimes returns the first of count new, consecutive times of that clock.
 	ReserveTimes(count int) uint64
-	// LookupAndPropose is Query for one key with one proposal, and returns the entry
-	// as LocalReader.Lookup does.
-	LookupAndPropose(origin Origin, key string, proposal Proposal, entry *LocalEntry) (ProposalOutcome, error)
+	// RecordProposal, a Lookup of key, and IsFenced, in that order, are Query for one key with
+	// one proposal. A fenced origin makes the outcome ProposalDeferred. Both use only memory.
+	RecordProposal(key string, proposal Proposal) ProposalOutcome
+	IsFenced(origin Origin) bool
 	// MergeMark durably raises the mark to a donor's StatusReply.Mark, and treats all
 	// versions below that as promised.
 	MergeMark(mark uint64) error

@@ -143,16 +143,15 @@ func (s *Store) checkOrigin(origin replica.Origin, state *schema.MemberState) er
 	return nil
 }
 
-// LookupAndPropose implements replica.LocalProposer.
-func (s *Store) LookupAndPropose(
-	origin replica.Origin, key string, proposal replica.Proposal, result *replica.LocalEntry,
-) (replica.ProposalOutcome, error) {
+// RecordProposal implements replica.LocalProposer.
+func (s *Store) RecordProposal(key string, proposal replica.Proposal) replica.ProposalOutcome {
 	outcome, _ := s.recordProposal(s.running, key, proposal, false) // Only a wait can fail.
-	err := s.Lookup(key, result)
-	if s.checkOrigin(origin, &s.votingState.Load().MemberState) != nil {
-		outcome = replica.ProposalDeferred
-	}
-	return outcome, err
+	return outcome
+}
+
+// IsFenced implements replica.LocalProposer.
+func (s *Store) IsFenced(origin replica.Origin) bool {
+	return s.checkOrigin(origin, &s.votingState.Load().MemberState) != nil
 }
 
 // NeedsProof implements replica.LocalProposer.

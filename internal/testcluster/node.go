@@ -31,6 +31,7 @@ type Node struct {
 	process     atomic.Pointer[process]
 	clockOffset atomic.Int64
 	diskHook    atomic.Pointer[errorfs.InjectorFunc]
+	diskQueue   diskQueue
 	diskSize    diskSize
 	startCount  uint64
 

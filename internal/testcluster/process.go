@@ -86,7 +86,7 @@ func startProcess(n *Node) (*process, error) {
 	// The intervals are short, but the tombstone grace is that of production, so
 	// that a slow machine does not get operations fenced.
 	p.repairer = repair.New(p.view, configure(repair.Options{
-		Now: n.getTime, Logger: logger,
+		Now: n.getTime, Logger: logger, Jobs: p.coordinator,
 		StatusInterval: 500 * time.Millisecond, RecoveryInterval: 50 * time.Millisecond,
 		PassInterval: time.Second, SettleDelay: 50 * time.Millisecond, DamageInterval: 200 * time.Millisecond,
 		CollectInterval: 200 * time.Millisecond, TakeoverDelay: time.Second, ScrubInterval: 20 * time.Second,
@@ -119,6 +119,7 @@ func (p *process) interceptDisk(operation errorfs.Op) (err error) {
 	if hook := p.node.diskHook.Load(); hook != nil && *hook != nil && p.ctx.Err() == nil {
 		err = (*hook)(operation)
 	}
+	p.node.diskQueue.delayOperation(p.ctx, operation)
 	if delay := p.node.cluster.options.SyncDelay; delay > 0 && IsLogSync(operation) {
 		time.Sleep(delay)
 	}

@@ -113,7 +113,7 @@ func (f *injector) getNodeFaults() []func() {
 	return append(f.getBodyDiskFaults(),
 		f.partitionNodes, f.partitionNodes, f.dropWrites, f.dropWrites, f.delayMessages, f.pauseNode, f.pauseNode,
 		f.killNodes, f.cutPower, f.failSync, f.jumpClock, f.jumpClock, f.fillDisks, f.limitDescriptors, f.startNodes,
-		f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.corruptBodies, f.corruptIndex,
+		f.wipeDisk, f.rollBackDisk, f.rollBackDisk, f.corruptBodies, f.corruptIndex, f.stallDisks,
 	)
 }
 

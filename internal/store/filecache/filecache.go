@@ -11,7 +11,8 @@ import (
 // File is an open file. The cache and each reader hold a reference.
 type File struct {
 	vfs.File
-	references atomic.Int64
+	references     atomic.Int64
+	isMemoryBacked bool
 }
 
 func (f *File) tryRetain() bool {
@@ -46,17 +47,25 @@ type Cache struct {
 // New returns a cache of up to capacity files of fs, and at least one.
 func New(fs vfs.FS, capacity int) *Cache { return &Cache{fs: fs, capacity: max(1, capacity)} }
 
+// GetIfOpen is Open for a hit, and returns nil on a miss.
+func (c *Cache) GetIfOpen(number uint64) *File {
+	if cached, ok := c.files.Load(number); ok && cached.(*File).tryRetain() {
+		return cached.(*File)
+	}
+	return nil
+}
+
 // Open returns a file for reading, which the caller releases. It calls getPath on a miss.
 func (c *Cache) Open(number uint64, getPath func(number uint64) string) (*File, error) {
-	if cached, ok := c.files.Load(number); ok && cached.(*File).tryRetain() {
-		return cached.(*File), nil
+	if file := c.GetIfOpen(number); file != nil {
+		return file, nil
 	}
 	removals := c.removals.Load()
 	opened, err := c.fs.Open(getPath(number), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	file := &File{File: opened}
+	file := &File{File: opened, isMemoryBacked: isMemoryBacked(opened)}
 	file.references.Store(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

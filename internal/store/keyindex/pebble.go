@@ -10,12 +10,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/crlib/fifo"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"plenum/internal/store/filesystem"
 )
+
+// maxBlockReads bounds the threads that lookups can leave in a hung disk.
+const maxBlockReads = 256
 
 func (x *Index) makePebbleOptions() *pebble.Options {
 	memTableBytes := x.options.MemTableBytes
@@ -26,6 +30,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		DisableWAL:         true,
 		CacheSize:          x.options.CacheBytes,
 		MaxOpenFiles:       x.options.MaxOpenFiles,
+		LoadBlockSema:      fifo.NewSemaphore(maxBlockReads),
 		// The committer flushes before a memtable is full, and applies its own
 		// backpressure: a write stall in Pebble cannot be interrupted.
 		MemTableSize:                uint64(memTableBytes + memTableBytes/4),

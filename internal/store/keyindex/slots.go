@@ -111,11 +111,11 @@ func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
 	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest && !x.mayBeLost(keyHash)
 }
 
-// LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
-func (x *Index) LookUp(key string, e *schema.Entry) error {
+// LookUpCached is LookUp if the key is in the cache or its slot is empty, and otherwise returns false.
+func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 	t := &x.slots
 	if !t.built.Load() {
-		return x.GetEntry(key, e)
+		return false
 	}
 	sum, stripe := t.locate(xxh3.HashString(key))
 	sequence := stripe.sequence.Load()
@@ -125,8 +125,26 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 		if e.Location.IsLost {
 			e.SlotDigest = 0
 		}
-		return nil
+		return true
 	}
+	if sum.Load() != 0 || sequence&1 != 0 || stripe.sequence.Load() != sequence {
+		return false
+	}
+	*e = schema.Entry{SlotDigest: toSlotDigest(0)}
+	e.Key = key
+	return true
+}
+
+// LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
+func (x *Index) LookUp(key string, e *schema.Entry) error {
+	t := &x.slots
+	if x.LookUpCached(key, e) {
+		return nil
+	} else if !t.built.Load() {
+		return x.GetEntry(key, e)
+	}
+	sum, stripe := t.locate(xxh3.HashString(key))
+	sequence := stripe.sequence.Load()
 	slotDigest := toSlotDigest(sum.Load())
 	err := x.GetEntry(key, e)
 	if err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence || e.Location.IsLost {

@@ -1,0 +1,129 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+const (
+	// diskLookupAllowance extends the timeout of local lookups for each key that is not cached.
+	diskLookupAllowance = 100 * time.Microsecond
+	// neededLookupTimeout applies if the peers alone are no majority. The round then asks this member
+	// again, and three such timeouts and queryTimeout keep a refusal within 2 s.
+	neededLookupTimeout = 100 * time.Millisecond
+)
+
+var errDiskSlow = errors.New("this node's disk has not answered in time")
+
+func (c *Coordinator) hasPeerMajority() bool {
+	return c.configuration.IsMajority(c.getVoters() & c.getPeers())
+}
+
+// getLookupTimeout returns how long a request waits for the local lookups of keyCount keys.
+func (c *Coordinator) getLookupTimeout(keyCount int) time.Duration {
+	timeout := neededLookupTimeout
+	if c.hasPeerMajority() {
+		timeout = c.indexGuard.getHedgeDelay(&c.health)
+	}
+	return timeout + time.Duration(keyCount)*diskLookupAllowance
+}
+
+// lookUpKeys sets each of values to the local entry of the key at the same index. Only keys that
+// are not cached cost a goroutine and a timer. It returns errDiskSlow instead of waiting for the disk.
+func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
+	type lookup struct {
+		index int
+		entry replica.LocalEntry
+		err   error
+	}
+	local := c.cluster.Local
+	var misses []lookup
+	for index, key := range keys {
+		values[index] = Value{}
+		if !local.LookupCached(key, &values[index].LocalEntry) {
+			misses = append(misses, lookup{index: index})
+			misses[len(misses)-1].entry.Key = key
+		}
+	}
+	if len(misses) == 0 {
+		return nil
+	}
+	lookups := misses // A captured variable that is reassigned would be allocated for hits too.
+	isFinished := c.indexGuard.tryCall(c.getLookupTimeout(len(lookups)), func() {
+		for index := range lookups {
+			l := &lookups[index]
+			l.err = local.Lookup(l.entry.Key, &l.entry)
+		}
+	})
+	if !isFinished {
+		return errDiskSlow
+	}
+	for index := range lookups {
+		l := &lookups[index]
+		if l.err != nil {
+			return l.err
+		}
+		values[l.index].LocalEntry = l.entry
+	}
+	return nil
+}
+
+// ReadLocal sets *value from this node's disk, which may be arbitrarily stale. It fails if the disk is slow.
+func (c *Coordinator) ReadLocal(key string, value *Value) error {
+	*value = Value{}
+	if c.cluster.Local.LookupCached(key, &value.LocalEntry) {
+		return nil
+	}
+	values := make([]Value, 1)
+	err := c.lookUpKeys([]string{key}, values)
+	*value = values[0]
+	return err
+}
+
+// listLocally returns this member's page, or errDiskSlow. It waits for timeout only if the peers cannot replace it.
+func (c *Coordinator) listLocally(ctx context.Context, request *replica.ListRequest, timeout time.Duration) (*replica.ListReply, error) {
+	if !c.isVoting(c.cluster.Self) {
+		return nil, replica.ErrNotVoting
+	} else if c.hasPeerMajority() {
+		timeout = maxHedgeDelay
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var page *replica.ListReply
+	var err error
+	if !c.listGuard.tryCall(timeout, func() { page, err = c.cluster.Local.List(ctx, request) }) {
+		return nil, errDiskSlow
+	}
+	return page, err
+}
+
+// StoreLocally makes this node's disk hold value, which a read has returned, or a newer version. Unlike
+// a read repair it is never dropped. It is durable on return, or goes on in the background if the disk is slow.
+func (c *Coordinator) StoreLocally(value *Value) error {
+	var local Value
+	if c.ReadLocal(value.Key, &local) == nil && !local.Version.Less(value.Version) {
+		return nil
+	}
+	request, err := c.fetchForApply(value.KeyVersion(), value.BodySize(), value.holders)
+	if err != nil {
+		return err
+	}
+	request.WriteBack = true
+	timeout := availableTimeout
+	if c.indexGuard.isStalled() {
+		timeout = 0
+	}
+	var applyError error
+	isFinished := c.indexGuard.runCall(timeout, func() {
+		ctx, cancel := context.WithTimeout(c.lifetime, transferTimeout)
+		defer cancel()
+		_, applyError = c.replicas[c.cluster.Self].Apply(ctx, request)
+	})
+	if !isFinished {
+		return errDiskSlow
+	}
+	return applyError
+}

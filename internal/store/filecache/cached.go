@@ -1,0 +1,45 @@
+package filecache
+
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// ErrNotCached means that a read would have to wait for a disk.
+var ErrNotCached = errors.New("the range is not in the page cache")
+
+func isMemoryBacked(file vfs.File) bool {
+	var status unix.Statfs_t
+	return file.Fd() != vfs.InvalidFd && unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.TMPFS_MAGIC
+}
+
+// CachedReader is an io.ReaderAt that never waits for a disk. It fails with ErrNotCached
+// instead, and also in place of any other error.
+type CachedReader struct{ *File }
+
+// ReadAt implements io.ReaderAt.
+func (r CachedReader) ReadAt(data []byte, offset int64) (count int, err error) {
+	switch {
+	case r.isMemoryBacked: // tmpfs does not support RWF_NOWAIT.
+		count, _ = r.File.ReadAt(data, offset)
+	case r.Fd() != vfs.InvalidFd && !r.hasMissingPages(offset, len(data)):
+		count, _ = unix.Preadv2(int(r.Fd()), [][]byte{data}, offset, unix.RWF_NOWAIT)
+	}
+	if count != len(data) {
+		return 0, ErrNotCached
+	}
+	return count, nil
+}
+
+// hasMissingPages precedes RWF_NOWAIT, which on recent kernels submits reads of missing pages, and
+// then blocks on file system metadata or a full device queue. It does not replace that flag,
+// because a page that is still being read counts as present. Kernels without cachestat submit nothing.
+func (r CachedReader) hasMissingPages(offset int64, length int) bool {
+	var status unix.Cachestat_t
+	err := unix.Cachestat(uint(r.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0)
+	pageSize := int64(os.Getpagesize())
+	return err == nil && int64(status.Cache) < (offset%pageSize+int64(length)+pageSize-1)/pageSize
+}
