@@ -84,6 +84,9 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	var victims []commitlog.Segment
 	var deadBytes int64
 	current := s.index.GetOverview().Position.Segment
+	if current > maxTailSegments {
+		s.advanceSlotFile(ctx, current-maxTailSegments)
+	}
 	for _, g := range s.log.Segments.List() {
 		stuck := g.LiveBytes > 0 && g.LiveBytes == g.StuckBytes
 		if g.Number > current || stuck || float64(g.Size-g.GetRetainedBytes()) < threshold*float64(g.Size) {
@@ -108,6 +111,11 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 		return cmp.Compare(a.GetRetainedBytes(), b.GetRetainedBytes())
 	})
 	return s.compactInBatches(ctx, victims)
+}
+
+// advanceSlotFile only logs a failure, which costs the next start a scan.
+func (s *Store) advanceSlotFile(ctx context.Context, lastUnneeded uint64) {
+	s.lifecycle.LogFailure("saving the slot file", s.index.AdvanceSlotFile(ctx, lastUnneeded, s.recordMaintenanceProgress))
 }
 
 // compactInBatches goes on after a batch that fails, and returns the first error.
@@ -152,6 +160,7 @@ func (s *Store) compactSegments(ctx context.Context, victims []commitlog.Segment
 	if err := s.Flush(ctx); err != nil {
 		return err
 	}
+	s.advanceSlotFile(ctx, slices.Max(drained))
 	if err := s.saveManifest(); err != nil {
 		return err
 	}

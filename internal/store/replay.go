@@ -15,7 +15,7 @@ func (s *Store) createLogAndIndex() {
 	s.index = keyindex.New(s.directory, s.lifecycle, keyindex.Options{
 		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,
 		RunLength: o.RunLength, SlotCount: o.SlotCount, Member: o.Member, MaxUnflushedLogBytes: maxTailSegments * o.SegmentBytes,
-		Start: s.log.GetStart(), Segments: &s.log.Segments, Bodies: s.bodies,
+		Start: s.log.GetStart(), Log: s.log, Bodies: s.bodies,
 	})
 }
 

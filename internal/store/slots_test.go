@@ -2,17 +2,22 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/keyindex"
 )
 
 // getSlotDigest returns the digest of the slot of the key "oa".
@@ -154,5 +159,123 @@ func TestRecordThatIsCommittedToALostDiskMatchesNoSlotDigest(t *testing.T) {
 		slotDigest := h.lookup(items[1].Key).SlotDigest
 		require.True(t, h.index.MatchesSlot(items[1].Key, slotDigest))
 		h.requireNoVotes([]*replica.QueryRequest{{Keys: []record.KeyVersion{late.KeyVersion()}, SlotDigests: []uint64{slotDigest}}})
+	})
+}
+
+// getSlotDigests returns those of the slots of items, once the table is built.
+func (h *harness) getSlotDigests(items []replica.Item) (digests []uint64) {
+	synctest.Wait()
+	for _, query := range h.makeMatchingQueries(items) {
+		digests = append(digests, query.SlotDigests[0])
+	}
+	return digests
+}
+
+func TestStartFillsTheSlotTableWithoutAScan(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(200, 1000)
+		for round := range uint64(12) {
+			for index := range 20 * (round % 4) {
+				h.apply(makeObject(items[index].Key, 1000+100*round+index, 1000))
+			}
+			tombstone := makeTombstone(items[199-round].Key, 1099+100*round)
+			h.apply(tombstone)
+			h.purge(tombstone)
+			time.Sleep(time.Minute)
+			if round%3 == 2 { // Compaction deletes the newest segments.
+				for index := range uint64(60) {
+					h.apply(makeObject("ooverwritten", 1000+100*round+index, 1000))
+				}
+				require.NoError(t, h.Compact(background))
+			}
+			// The file lacks these changes.
+			h.apply(makeObject(items[100].Key, 1098+100*round, 10))
+			require.NoError(t, h.MarkSuspect([]record.KeyVersion{{Key: items[101+round].Key, Version: makeVersion(1 << 20)}}))
+			require.NoError(t, h.SetTentative(background, []record.KeyVersion{items[150+round].KeyVersion()}, true))
+			if round > 0 {
+				require.Zero(t, h.index.GetMetrics().SlotScans, "round %d", round)
+			}
+			expected := h.getSlotDigests(items)
+			h.crash()
+			require.Equal(t, expected, h.getSlotDigests(items))
+			require.Zero(t, h.index.GetMetrics().SlotScans, "round %d", round)
+		}
+	})
+}
+
+func TestUnusableSlotFileIsReplacedByAScan(t *testing.T) {
+	const path = "/data/" + keyindex.SlotFileName
+	saveSlots := func(h *harness) {
+		require.NoError(h.t, h.sealSegment(background))
+		require.NoError(h.t, h.index.AdvanceSlotFile(background, h.index.GetOverview().Position.Segment-1, func() {}))
+	}
+	for name, damage := range map[string]func(*harness){
+		"missing":     func(h *harness) { require.NoError(h.t, h.disk.Remove(path)) },
+		"flipped bit": func(h *harness) { h.flipBit(path, 3) },
+		"truncated":   func(h *harness) { h.replaceFile(path, h.readFile(path)[:64]) },
+		"older than the segments": func(h *harness) {
+			old := h.readFile(path)
+			for index := range uint64(100) {
+				h.apply(makeObject("ooverwritten", 100+index, 1000))
+			}
+			require.NoError(h.t, h.Compact(background))
+			h.replaceFile(path, old)
+		},
+		// Both histories have the same records and commit numbers.
+		"of another history": func(h *harness) {
+			common, witnessed := h.cloneDisk(), h.options.Witness.Load()
+			require.NoError(h.t, h.MarkSuspect([]record.KeyVersion{{Key: "oa", Version: makeVersion(100)}}))
+			saveSlots(h)
+			other := h.readFile(path)
+			h.kill()
+			h.options.Witness.Store(witnessed)
+			h.open(common)
+			require.NoError(h.t, h.MarkSuspect([]record.KeyVersion{{Key: "ob", Version: makeVersion(100)}}))
+			saveSlots(h)
+			h.replaceFile(path, other)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+				items := h.applyObjects(60, 1000)
+				saveSlots(h)
+				damage(h)
+				expected := h.getSlotDigests(items)
+				h.restart()
+				require.Equal(t, expected, h.getSlotDigests(items))
+				require.EqualValues(t, 1, h.index.GetMetrics().SlotScans)
+			})
+		})
+	}
+}
+
+func TestSlotBuildOutlastsALackOfDescriptorsThatFailsLookups(t *testing.T) {
+	runStoreTest(t, Options{SlotCount: 1 << 20}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(10, 10)
+		expected := h.getSlotDigests(items)
+		require.NoError(t, h.Close())
+		h.inject(func(operation errorfs.Op) error {
+			if strings.HasSuffix(operation.Path, keyindex.SlotFileName) {
+				time.Sleep(time.Second) // The scan begins after the next injection.
+			}
+			return nil
+		})
+		h.open(h.disk)
+		synctest.Wait()
+		h.apply(makeObject("onew", 100, 10))
+		var failureCount atomic.Int64
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpOpen && keyindex.IsTable(operation.Path) {
+				failureCount.Add(1)
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		require.NoError(t, h.Flush(background)) // The scan has to open the new table.
+		time.Sleep(5 * time.Second)
+		require.NotZero(t, failureCount.Load())
+		h.inject(nil)
+		time.Sleep(time.Second)
+		require.Equal(t, expected, h.getSlotDigests(items))
 	})
 }

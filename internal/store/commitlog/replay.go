@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"plenum/internal/store/filesystem"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -67,4 +69,27 @@ func (l *Log) modifySegment(number uint64, modify func(vfs.File) error) error {
 		return l.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", number, err))
 	}
 	return nil
+}
+
+// ScanBetween visits the frames from start to end, and reports whether those are exactly the
+// frames that led to end. If not, the caller must discard what it has seen.
+func (l *Log) ScanBetween(start, end Position, visit func(*Frame) error) (isComplete bool, err error) {
+	position := start
+	isDone := func() bool { return position.HasGaps || position.Commit >= end.Commit }
+	for _, g := range l.Segments.List() {
+		if g.Number < start.Segment || isDone() {
+			continue
+		}
+		err := l.ScanFrames(g.Number, start.getOffsetIn(g.Number), func(f *Frame) error {
+			position = position.Advance(f)
+			if err := visit(f); err != nil || !isDone() {
+				return err
+			}
+			return ErrStopScan
+		})
+		if err != nil && !filesystem.IsDamage(err) {
+			return false, err
+		}
+	}
+	return !position.HasGaps && position.Commit == end.Commit && position.History == end.History, nil
 }

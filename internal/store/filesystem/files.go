@@ -1,7 +1,6 @@
 package filesystem
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -26,8 +25,9 @@ func WriteFile(files vfs.FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(bytes.Clone(data)) // A vfs.File may modify its argument.
+	_, err = file.WriteAt(data, 0) // Write may modify its argument.
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		_ = files.Remove(path + ".tmp") // That only returns its space.
 		return err
 	}
 	if err := files.Rename(path+".tmp", path); err != nil {
@@ -42,8 +42,14 @@ func ReadFile(files vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	count, err := io.ReadFull(file, data)
+	return data[:count], err
 }
 
 // RemoveFile removes path if it exists.

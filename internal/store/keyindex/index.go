@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,9 +43,10 @@ type Options struct {
 	MaxUnflushedLogBytes int64
 	// Start is the position of an empty index.
 	Start commitlog.Position
-	// The index stores the usage of Segments and Bodies, and reports each change to them.
-	Segments *commitlog.SegmentTable
-	Bodies   BodyFiles
+	// The index stores the usage of the segments of Log and of Bodies, and reports each change to them.
+	// It reads frames only to bring the slot file up to date.
+	Log    *commitlog.Log
+	Bodies BodyFiles
 }
 
 // Index is the result of a prefix of the log, whose end it stores. It has no log of its own.
@@ -52,9 +54,9 @@ type Options struct {
 // One goroutine at a time may call the methods that say that they are a write. All others
 // are safe for concurrent use until Close. Locks are taken in this order:
 //
-//  1. publishMutex.
+//  1. slotFileLock, and then publishMutex.
 //  2. Pebble's own locks. Its callbacks and guardedFS run under them.
-//  3. Those of the data directory, the lifecycle, Segments, Bodies, scopes and deletionRanges.
+//  3. Those of the data directory, the lifecycle, Log, Bodies, scopes and deletionRanges.
 type Index struct {
 	// Reader reads the current state.
 	Reader
@@ -70,7 +72,13 @@ type Index struct {
 	publishMutex sync.Mutex
 	overview     atomic.Pointer[Overview]
 	slots        slotTable
-	scopes       scopeTable
+	// slotFileLock admits one user of the slot file, and guards the next two fields.
+	// slotFileSegment is the first segment that the file needs, or 0 without a usable file.
+	slotFileLock     chan struct{}
+	slotFileSegment  uint64
+	nextSlotFileTime time.Time
+	slotScanCount    atomic.Uint64
+	scopes           scopeTable
 	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
 	lostKeys    atomic.Pointer[lostKeyFilter]
 	lostKeysDue chan struct{}
@@ -97,6 +105,7 @@ type jobMeters struct {
 // New returns the index in directory without accessing it.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Index {
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
+	x.slotFileLock, x.slots.flagSeed = make(chan struct{}, 1), uint64(options.Member)+1
 	x.lostKeysDue, x.scopes.changes = make(chan struct{}, 1), ScopeSums{}
 	x.listingDeletions.ready, x.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
@@ -191,7 +200,9 @@ type Metrics struct {
 	// Scans have stepped over SkippedKeys deletion markers and old values, and
 	// ScanCompactions were started for that reason.
 	SkippedKeys, ScanCompactions uint64
-	FailedCompactions            int64
+	// SlotScans computed the slot table from all records, for lack of a slot file.
+	SlotScans         uint64
+	FailedCompactions int64
 
 	DiskBytes, ActiveCompactions int64
 	// WriteAmplification is all bytes written to tables for each flushed one.
@@ -209,7 +220,7 @@ func (x *Index) GetMetrics() Metrics {
 	return Metrics{
 		ActiveCompactions: m.Compact.NumInProgress, WriteAmplification: float64(writtenBytes) / float64(max(1, m.Levels[0].TableBytesFlushed)),
 		CacheHits: uint64(m.BlockCache.Hits), CacheMisses: uint64(m.BlockCache.Misses),
-		SkippedKeys: x.skippedKeyCount.Load(), ScanCompactions: x.compactionCount.Load(),
+		SlotScans: x.slotScanCount.Load(), SkippedKeys: x.skippedKeyCount.Load(), ScanCompactions: x.compactionCount.Load(),
 		FailedCompactions: m.Compact.FailedCount, DiskBytes: int64(m.DiskSpaceUsage()), ReadAmplification: m.ReadAmp(),
 	}
 }

@@ -82,7 +82,7 @@ func (x *Index) loadOverview() error {
 		return err
 	}
 	return x.scanSpace(segmentSpace, func(key, value []byte) (err error) {
-		x.options.Segments.Update(binary.BigEndian.Uint64(key), func(g *commitlog.Segment) { err = x.decode(value, g) })
+		x.options.Log.Segments.Update(binary.BigEndian.Uint64(key), func(g *commitlog.Segment) { err = x.decode(value, g) })
 		return err
 	})
 }
@@ -126,7 +126,7 @@ func (u *update) set(key []byte, message wire.Message) {
 // Publish makes a durable frame visible. It is the only function that changes a
 // record in the index, for commits and replay alike. It is a write, and Maintain must follow.
 func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
-	x.options.Segments.CountDecisions(f)
+	x.options.Log.Segments.CountDecisions(f)
 	u := x.beginUpdate()
 	u.Position = position
 	u.segmentChanges[f.Segment] = 0
@@ -135,7 +135,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 		u.writeDerivedData(&f.Changes[index])
 	}
 	for number, difference := range u.segmentChanges {
-		updated := x.options.Segments.Update(number, func(g *commitlog.Segment) {
+		updated := x.options.Log.Segments.Update(number, func(g *commitlog.Segment) {
 			g.LiveBytes += difference
 			if number == f.Segment {
 				g.Size = f.End
@@ -190,7 +190,7 @@ func (x *Index) SetPosition(position commitlog.Position) error {
 func (x *Index) RemoveSegments(numbers []uint64) error {
 	u := x.beginUpdate()
 	for _, number := range numbers {
-		x.options.Segments.Remove(number)
+		x.options.Log.Segments.Remove(number)
 		u.write(-1, makeSegmentKey(number), nil)
 	}
 	return x.writeBatch(u.batch, &u.Overview)

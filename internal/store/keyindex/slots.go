@@ -1,8 +1,6 @@
 package keyindex
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -174,44 +172,4 @@ func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 		}
 	}
 	return fmt.Errorf("key %q has version %s, not %s: %w", e.Key, e.Version, write.Version, replica.ErrGone)
-}
-
-// startSlotBuild runs between the replay and the first commit. Commits add their
-// differences to the sums while the records that precede them are still being
-// added in the background, which works because addition commutes.
-func (x *Index) startSlotBuild() {
-	t, slotCount := &x.slots, x.options.SlotCount
-	t.sums, t.stripes = make([]atomic.Uint64, slotCount), make([]stripe, (slotCount+slotsPerStripe-1)/slotsPerStripe)
-	t.flagSeed = uint64(x.options.Member) + 1
-	view := x.TakeSnapshot()
-	x.goroutines.Go(func() {
-		defer view.Release()
-		err := x.directory.RetryTransient(func() error {
-			sums, err := t.computeSums(x.lifecycle.Context(), view)
-			for slot := 0; slot < len(sums) && err == nil; slot++ {
-				if sums[slot] != 0 {
-					t.sums[slot].Add(sums[slot])
-				}
-			}
-			return err
-		})
-		x.lifecycle.LogFailure("building the slot table", err)
-		t.built.Store(err == nil)
-	})
-}
-
-// computeSums returns the sum of each slot in view.
-func (t *slotTable) computeSums(ctx context.Context, view Snapshot) ([]uint64, error) {
-	sums := make([]uint64, len(t.sums))
-	addTerm := func(key []byte, term uint64) error {
-		sums[xxh3.Hash(key)%uint64(len(sums))] += term
-		return ctx.Err()
-	}
-	addFlag := func(key []byte) error { return addTerm(key, xxh3.HashSeed(key, t.flagSeed)) }
-	return sums, errors.Join(
-		view.scanVersions(versionSpace, record.AllVersions, func(version record.Version, key []byte) error {
-			return addTerm(key, hashRecord(key, version).Low)
-		}),
-		view.scanSpace(damageSpace, func(key, _ []byte) error { return addFlag(key) }),
-		view.scanSpace(tentativeSpace, func(key, _ []byte) error { return addFlag(key[versionSize:]) }))
 }

@@ -73,7 +73,7 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 	if stored.AreScopesCounted && !maps.Equal(scopes, x.scopes.sums) {
 		addProblem("the stored usage of the buckets is %+v, but the records have %+v", x.scopes.sums, scopes)
 	}
-	for _, g := range x.options.Segments.List() {
+	for _, g := range x.options.Log.Segments.List() {
 		if g.LiveBytes != liveBytes[g.Number] {
 			addProblem("segment %d has %d live bytes, but the records have %d", g.Number, g.LiveBytes, liveBytes[g.Number])
 		}
@@ -83,6 +83,11 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 			addProblem("the stored usage of %s differs from that of the records by %d bytes, %d records and %d countable ones",
 				id, excess.LiveBytes, excess.RecordCount, excess.CountableCount)
 		}
+	}
+	if isCorrect, err := x.verifySlots(ctx); err != nil {
+		return err
+	} else if !isCorrect {
+		addProblem("the file %s differs from the records, and should be removed", SlotFileName)
 	}
 	return x.verifyDerivedKeys(ctx, sums, addProblem)
 }
