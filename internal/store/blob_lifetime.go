@@ -3,18 +3,13 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"errors"
-	"io/fs"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"plenum/internal/record"
-	"plenum/internal/store/filesystem"
-	"plenum/internal/store/schema"
 )
 
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
@@ -214,78 +209,4 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 	}
 	err = errors.Join(s.removeBlobFiles(id, completeSuffix), s.removeBlobFiles(id, damagedSuffix))
 	return before.useCount, true, err
-}
-
-// blobFiles is what the blob directories hold.
-type blobFiles struct {
-	totalBytes    int64
-	completeSizes map[record.BlobID]int64
-	// others have a partial or damaged file.
-	others []record.Blob
-}
-
-func (s *Store) listBlobFiles(ctx context.Context, d blobDirectory, found *blobFiles) error {
-	names, err := s.fs.List(d.path)
-	if err != nil {
-		if d.isOnBodyDisk() && errors.Is(err, fs.ErrNotExist) {
-			return nil // The disk has never had a blob.
-		}
-		return s.skipFailedDisk(d, err)
-	}
-	for _, name := range names {
-		digits, _, hasSuffix := strings.Cut(name, ".")
-		decoded, err := hex.DecodeString(digits)
-		if err != nil || len(decoded) != len(record.BlobID{}) {
-			continue
-		}
-		size, err := filesystem.GetFileSize(s.fs, s.fs.PathJoin(d.path, name))
-		if err != nil || ctx.Err() != nil {
-			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
-		}
-		s.counters.jobs.blobCheck.RecordProgress()
-		found.totalBytes += max(size, 0)
-		if hasSuffix {
-			found.others = append(found.others, record.Blob{ID: record.BlobID(decoded)})
-		} else {
-			found.completeSizes[record.BlobID(decoded)] = size
-		}
-	}
-	return nil
-}
-
-// checkBlobs compares the blob files with the references. It marks the records
-// of missing and truncated blobs, and hands all other files to collectBlobs.
-func (s *Store) checkBlobs(ctx context.Context) (err error) {
-	found, directories := blobFiles{completeSizes: map[record.BlobID]int64{}}, s.listBlobDirectories(record.BlobID{})
-	for _, d := range directories {
-		if err := s.listBlobFiles(ctx, d, &found); err != nil {
-			return err
-		}
-	}
-	s.blobs.totalBytes.Store(found.totalBytes)
-	candidates, completeSizes := found.others, found.completeSizes
-	var suspects []record.Blob
-	err = s.index.ScanBlobs(func(blob record.Blob) {
-		if size, found := completeSizes[blob.ID]; !found || size != schema.GetStoredSize(blob.Size) {
-			suspects = append(suspects, blob)
-		}
-		delete(completeSizes, blob.ID)
-	})
-	if err != nil {
-		return err
-	}
-	for id := range completeSizes {
-		candidates = append(candidates, record.Blob{ID: id})
-	}
-	s.blobs.update(candidates, func(*blobState) {})
-	if _, _, err := s.locateBlobs(ctx, suspects); err != nil {
-		return err
-	}
-	if mountCount := s.bodies.GetMountCount(); mountCount != s.checkedMountCount {
-		if err := s.unmarkRestoredBlobs(ctx); err != nil {
-			return err
-		}
-		s.checkedMountCount = mountCount
-	}
-	return nil
 }

@@ -34,8 +34,12 @@ func (s *Store) createFileSets() {
 	if s.offline {
 		files = filesystem.SharedLockFS{FS: files}
 	}
+	if !s.offline {
+		s.watcher = filesystem.NewWatcher(o.FS, o.Logger)
+	}
 	s.bodies = bodies.New(bodies.Options{
-		FS: files, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
+		Watcher: s.watcher,
+		FS:      files, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
 	})

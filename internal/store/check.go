@@ -30,42 +30,59 @@ func (s *Store) runChecks(name string, job *lifecycle.JobMeter, check func(conte
 // checkSegments finds missing and truncated segments and marks their lost bodies.
 func (s *Store) checkSegments(ctx context.Context) error {
 	return s.withMaintenanceSlot(ctx, func() error {
-		var lost []uint64
-		var seal bool
-		position := s.index.GetOverview().Position
-		for _, g := range s.log.Segments.List() {
-			size, err := s.log.GetSegmentSize(g.Number)
-			if err != nil {
-				return err
-			}
-			s.counters.jobs.fileCheck.RecordProgress()
-			if size >= g.Size || g.Size+g.LiveBytes == 0 || g.IsIndexScanned {
-				continue
-			}
-			s.files.Forget(g.Number)
-			if g.IsListed() {
-				s.requestRewrite(g.Number)
-			}
-			seal = seal || g.Number >= position.Segment
-			if seal || g.LiveBytes > 0 {
-				s.options.Logger.Error("segment is missing or truncated", "segment", g.Number, "size", max(size, 0), "expected_size", g.Size)
-				lost = append(lost, g.Number)
-			}
+		path := s.directory.GetPath(commitlog.DirectoryName)
+		changes := s.watcher.TakeChanges(path)
+		var segments []commitlog.Segment
+		if changes.IsUnknown {
+			segments = s.log.Segments.List()
 		}
-		if len(lost) == 0 {
-			return nil
+		for _, number := range commitlog.ParseSegmentNames(changes.Names) {
+			segments = append(segments, s.log.Segments.Get(number))
 		}
-		if seal {
-			if err := s.sealSegment(ctx); err != nil {
-				return err
-			}
+		err := s.checkSegmentSizes(ctx, segments)
+		if err != nil {
+			s.watcher.Invalidate(path)
 		}
-		// The flush keeps a replay from needing the lost frames.
-		if err := s.Flush(ctx); err != nil {
+		return err
+	})
+}
+
+func (s *Store) checkSegmentSizes(ctx context.Context, segments []commitlog.Segment) error {
+	var lost []uint64
+	var seal bool
+	position := s.index.GetOverview().Position
+	for _, g := range segments {
+		size, err := s.log.GetSegmentSize(g.Number)
+		if err != nil {
 			return err
 		}
-		return s.relocateByIndexScan(ctx, lost)
-	})
+		s.counters.jobs.fileCheck.RecordProgress()
+		if size >= g.Size || g.Size+g.LiveBytes == 0 || g.IsIndexScanned {
+			continue
+		}
+		s.files.Forget(g.Number)
+		if g.IsListed() {
+			s.requestRewrite(g.Number)
+		}
+		seal = seal || g.Number >= position.Segment
+		if seal || g.LiveBytes > 0 {
+			s.options.Logger.Error("segment is missing or truncated", "segment", g.Number, "size", max(size, 0), "expected_size", g.Size)
+			lost = append(lost, g.Number)
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	if seal {
+		if err := s.sealSegment(ctx); err != nil {
+			return err
+		}
+	}
+	// The flush keeps a replay from needing the lost frames.
+	if err := s.Flush(ctx); err != nil {
+		return err
+	}
+	return s.relocateByIndexScan(ctx, lost)
 }
 
 // relocateByIndexScan scans the whole index for the bodies in some sealed segments,

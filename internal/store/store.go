@@ -94,6 +94,8 @@ type Store struct {
 	files     *filecache.Cache
 	blobs     blobTable
 	bodies    *bodies.Set
+	// watcher tells the checks which files have changed.
+	watcher *filesystem.Watcher
 	// bodyDirectories is set once the disks are mounted.
 	bodyDirectories []*bodyDirectory
 	// mountsMutex guards savedMounts, the content of the file bodyDisksName.
@@ -240,6 +242,7 @@ func (s *Store) releaseFiles() error {
 		<-s.drained
 	}
 	s.bodies.Close()
+	s.watcher.Close()
 	s.files.EvictAll()
 	var err error
 	if s.log != nil {

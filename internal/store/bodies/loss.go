@@ -152,6 +152,7 @@ func (s *Set) checkFilesBeforeMount(d *disk, path string, recordProgress func())
 	if s.options.IsReadOnly {
 		return nil
 	}
+	s.options.Watcher.Invalidate(path)
 	truncations, err := s.checkFiles(d, path, recordProgress)
 	for _, truncation := range truncations {
 		s.setMissingByID(truncation.File, true)
@@ -159,17 +160,32 @@ func (s *Set) checkFilesBeforeMount(d *disk, path string, recordProgress func())
 	return err
 }
 
-// checkFiles compares the files on a disk, which is at path, with their usage.
+// checkFiles compares the files on a disk, which is at path, with their usage, unless they
+// are known to be unchanged since the last check.
 func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncations []Truncation, err error) {
 	type expectation struct {
 		file *file
 		end  int64
 	}
 	var expectations []expectation
-	s.mutex.RLock()
-	for _, f := range s.files {
+	expect := func(f *file) {
 		if f.disk == d && f.usage.LiveBytes > 0 {
 			expectations = append(expectations, expectation{f, f.usage.End})
+		}
+	}
+	changes := s.options.Watcher.TakeChanges(path)
+	s.mutex.RLock()
+	// A read may have missed a file while its disk was briefly away, which leaves no change.
+	if changes.IsUnknown || d.missing.RecordCount > 0 {
+		for _, f := range s.files {
+			if changes.IsUnknown || f.isMissing {
+				expect(f)
+			}
+		}
+	}
+	for _, sequence := range parseSequences(changes.Names) {
+		if f := s.files[makeFileID(d.number, sequence)]; f != nil && !f.isMissing {
+			expect(f)
 		}
 	}
 	s.mutex.RUnlock()
@@ -177,6 +193,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	for _, expected := range expectations {
 		info, err := s.options.FS.Stat(s.getPath(path, expected.file.id))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.options.Watcher.Invalidate(path)
 			return nil, err
 		}
 		if err != nil || info.Size() >= expected.end {
@@ -184,6 +201,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 		} else {
 			s.options.Readers.Forget(uint64(expected.file.id))
 			s.sealFile(expected.file)
+			s.options.Watcher.Retain(path, expected.file.id.getName()) // The caller may fail to mark its records.
 			truncations = append(truncations, Truncation{expected.file.id, info.Size()})
 		}
 		recordProgress()

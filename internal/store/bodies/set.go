@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/store/filecache"
+	"plenum/internal/store/filesystem"
 	"plenum/internal/wire"
 )
 
@@ -99,6 +100,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Readers may be shared with files whose numbers are no FileID.
 	Readers *filecache.Cache
+	// Watcher limits each check to the files that have changed.
+	Watcher *filesystem.Watcher
 	// DefaultDirectory is always read. It takes new bodies if Directories is empty or has it.
 	DefaultDirectory string
 	Directories      []string

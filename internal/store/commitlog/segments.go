@@ -157,7 +157,11 @@ func (l *Log) GetSegmentPath(number uint64) string {
 // listSegmentFiles returns the numbers of the segments on disk, ascending.
 func (l *Log) listSegmentFiles() ([]uint64, error) {
 	names, err := l.directory.FS.List(l.directory.GetPath(DirectoryName))
-	var numbers []uint64
+	return ParseSegmentNames(names), err
+}
+
+// ParseSegmentNames returns the numbers of the segment files among names, ascending.
+func ParseSegmentNames(names []string) (numbers []uint64) {
 	for _, name := range names {
 		digits, found := strings.CutSuffix(name, SegmentSuffix)
 		if number, err := strconv.ParseUint(digits, 10, 64); found && err == nil {
@@ -165,5 +169,5 @@ func (l *Log) listSegmentFiles() ([]uint64, error) {
 		}
 	}
 	slices.Sort(numbers)
-	return numbers, err
+	return numbers
 }

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/replica"
+	"plenum/internal/store/keyindex"
+)
+
+// This test runs in real time on the real file system, where the kernel reports changes.
+func TestChecksFindLostFilesAndSkipUnchangedOnes(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(path string) error{
+		"removed":   os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, 100) },
+		"renamed":   func(path string) error { return os.Rename(path, filepath.Join(t.TempDir(), "moved")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var statCount, identityReadCount atomic.Int64
+			countOperations := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpStat && !strings.Contains(operation.Path, "/"+keyindex.DirectoryName+"/") {
+					statCount.Add(1)
+				} else if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, "DISK-IDENTITY") {
+					identityReadCount.Add(1)
+				}
+				return nil
+			})
+			s, err := Open(Options{
+				FS: errorfs.Wrap(vfs.Default, countOperations), Directory: t.TempDir(), BodyDirectories: []string{t.TempDir()},
+				MemberCount: 1, CheckInterval: 10 * time.Millisecond, CompactionInterval: time.Hour,
+			}.WithSmallSizes())
+			require.NoError(t, err)
+			defer func() { require.NoError(t, s.Close()) }()
+			h := &harness{Store: s, t: t}
+			h.vote()
+			small, tile := makeObject("osmall", 101, 1000), makeObject("otile", 102, tileSize)
+			scan := makeBlobObject("oscan", 103, h.writeBlob(1, 3000))
+			h.apply(small, tile, scan)
+			h.applyObjects(40, tileSize)
+			require.NoError(t, h.sealSegment(background))
+
+			require.Eventually(t, func() bool {
+				previousStatCount, end := statCount.Load(), identityReadCount.Load()+10
+				for identityReadCount.Load() < end {
+					time.Sleep(time.Millisecond)
+				}
+				return statCount.Load() == previousStatCount
+			}, 20*time.Second, time.Millisecond, "ten checks in a row look at no file")
+
+			paths := map[string]string{
+				small.Key: h.getBodyPath(h.lookup(small.Key).Location),
+				tile.Key:  h.getBodyPath(h.lookup(tile.Key).Location),
+				scan.Key:  h.findBlobPath(scan.Blobs[0].ID),
+			}
+			for key, path := range paths {
+				require.False(t, h.lookup(key).Damaged)
+				require.NoError(t, damage(path))
+				require.Eventually(t, func() bool { return h.lookup(key).Damaged }, 20*time.Second, time.Millisecond, key)
+			}
+		})
+	}
+}
+
+func TestFileThatOneReadMissedCountsAgainWithoutAChange(t *testing.T) {
+	t.Parallel()
+	var isAway atomic.Bool
+	hideBodies := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isAway.Load() && operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".body") {
+			return syscall.ENOENT
+		}
+		return nil
+	})
+	s, err := Open(Options{
+		FS: errorfs.Wrap(vfs.Default, hideBodies), Directory: t.TempDir(), MemberCount: 1, CheckInterval: time.Hour,
+	}.WithSmallSizes())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.Close()) }()
+	h := &harness{Store: s, t: t}
+	h.vote()
+	items := h.applyObjects(1, tileSize)
+	for range 2 { // These consume the events of the write.
+		require.NoError(t, h.checkBodyDisk(h.bodyDirectories[0]))
+	}
+	isAway.Store(true)
+	_, err = h.read(items[0].Key)
+	require.ErrorIs(t, err, replica.ErrDamaged)
+	isAway.Store(false)
+	require.NoError(t, h.checkBodyDisk(h.bodyDirectories[0]))
+	h.requireDamaged(nil, items)
+}
