@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
@@ -76,7 +77,7 @@ func (l *outboundLane) readReplies(c *outboundConnection) error {
 		if err != nil {
 			return err
 		}
-		reply := make([]byte, size, size+tagSize)
+		reply := allocateReply(size)
 		if err := c.receivePayload(reply); err != nil {
 			return err
 		}
@@ -91,6 +92,14 @@ func (l *outboundLane) readReplies(c *outboundConnection) error {
 		}
 		completed.replies <- reply
 	}
+}
+
+// allocateReply returns size bytes with room for a tag. The caller of RoundTrip may recycle a large reply.
+func allocateReply(size int) []byte {
+	if size < replica.MinRecycledSize {
+		return make([]byte, size, size+tagSize)
+	}
+	return (*recycle.GetBuffer(size + tagSize))[:size]
 }
 
 // failCalls fails all outstanding and future calls.

@@ -215,7 +215,8 @@ func (s *server) readRequest() (id uint64, request *[]byte, err error) {
 
 func (s *server) handleRequest(id uint64, buffer *[]byte) {
 	request, started := *buffer, time.Now()
-	reply := newFrame(id, replica.Serve(s.ctx, s.target, request))
+	encoded, content := replica.ServeRecyclable(s.ctx, s.target, request)
+	reply := newFrame(id, encoded)
 	if replica.IsQuery(request) {
 		s.wasLastQuerySlow.Store(time.Since(started) > maxInlineDuration)
 	}
@@ -226,6 +227,7 @@ func (s *server) handleRequest(id uint64, buffer *[]byte) {
 		return
 	}
 	s.sealer.forget(s.sealer.seal(&reply))
+	content.Release()
 	recycle.PutBuffer(buffer)
 	s.send(reply)
 }

@@ -160,7 +160,7 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 }
 
 // apply applies the intact items of reply to target, with their blobs. It
-// returns the keys that must be fetched again.
+// returns the keys that must be fetched again, and may release reply.
 func (s *session) apply(ctx context.Context, target replica.Replica, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
 	r := s.repairer
 	request := &replica.ApplyRequest{
@@ -186,6 +186,7 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)
 	}
+	reply.Release() // After any other error, the store may still be reading the bodies.
 	var refused []record.KeyVersion
 	for index := range request.Items {
 		switch {

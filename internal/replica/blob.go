@@ -27,7 +27,7 @@ type BlobReader struct {
 
 // ReadChunk returns up to BlobChunkSize bytes of a blob. If no source has them,
 // the error joins those of all sources.
-func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, length int64) ([]byte, error) {
+func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, length int64) (*DataReply, error) {
 	request := &ReadBlobRequest{ID: id, Offset: offset, Length: length}
 	var failures error
 	for range r.Sources {
@@ -35,7 +35,7 @@ func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, le
 		reply, err := r.Sources[r.current].ReadBlob(chunkContext, request)
 		cancel()
 		if err == nil {
-			return reply.Data, nil
+			return reply, nil
 		}
 		failures = errors.Join(failures, err)
 		r.current = (r.current + 1) % len(r.Sources)
@@ -84,13 +84,14 @@ func ApplyWithBlobs(ctx context.Context, target Replica, request *ApplyRequest, 
 func (r *BlobReader) copyBlob(ctx context.Context, target Replica, blob record.Blob) error {
 	for offset, last := int64(0), false; !last; offset += BlobChunkSize {
 		last = offset+BlobChunkSize >= blob.Size
-		data, err := r.ReadChunk(ctx, blob.ID, offset, min(BlobChunkSize, blob.Size-offset))
+		chunk, err := r.ReadChunk(ctx, blob.ID, offset, min(BlobChunkSize, blob.Size-offset))
 		if err != nil {
 			return err
 		}
-		if err := WriteChunk(ctx, target, &WriteBlobRequest{ID: blob.ID, Offset: offset, Last: last, Data: data}); err != nil {
+		if err := WriteChunk(ctx, target, &WriteBlobRequest{ID: blob.ID, Offset: offset, Last: last, Data: chunk.Data}); err != nil {
 			return err
 		}
+		chunk.Release()
 	}
 	return nil
 }

@@ -404,6 +404,7 @@ func (r *ReadBlobRequest) Code(c *wire.Codec) {
 // DataReply has exactly the requested bytes, verified against their checksums.
 type DataReply struct {
 	Header
+	ContentBuffers
 	Data []byte
 }
 

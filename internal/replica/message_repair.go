@@ -195,6 +195,7 @@ func (r *FetchRequest) Code(c *wire.Codec) {
 // has no body. Header.DiskEpoch is the origin epoch for applying the items.
 type FetchReply struct {
 	Header
+	ContentBuffers
 	Items []Item
 	// End is as in ScanReply, if the request had a Range.
 	End record.Version

@@ -69,22 +69,31 @@ func (e *remoteError) Unwrap() error { return e.cause }
 // caller may then reuse request, unless ctx has ended: the target copies what
 // it retains or returns, but may still be committing an abandoned request.
 func Serve(ctx context.Context, target Replica, request []byte) [][]byte {
+	encoded, _ := ServeRecyclable(ctx, target, request)
+	return encoded
+}
+
+// ServeRecyclable is Serve. Releasing content recycles those buffers of encoded that have at least MinRecycledSize bytes.
+func ServeRecyclable(ctx context.Context, target Replica, request []byte) (encoded [][]byte, content ContentBuffers) {
 	if len(request) < 2 {
-		return encodeError(fmt.Errorf("%w: request of %d bytes", wire.ErrMalformed, len(request)))
+		return encodeError(fmt.Errorf("%w: request of %d bytes", wire.ErrMalformed, len(request))), content
 	}
 	version := int(request[1])
 	if !SupportedVersions.Contains(version) {
-		return encodeError(fmt.Errorf("%w %d, expected %v", errUnsupportedVersion, version, SupportedVersions))
+		return encodeError(fmt.Errorf("%w %d, expected %v", errUnsupportedVersion, version, SupportedVersions)), content
 	}
 	reply, err := dispatch(ctx, target, request)
 	if err != nil {
-		return encodeError(err)
+		return encodeError(err), content
 	}
-	buffers := wire.Version(version).EncodeBuffers([]byte{0}, reply)
-	if size := wire.GetSize(buffers); size > MaxMessageSize {
-		return encodeError(fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size))
+	if owner, ok := reply.(contentOwner); ok {
+		content = *owner.getContentBuffers()
 	}
-	return buffers
+	encoded = wire.Version(version).EncodeBuffers([]byte{0}, reply)
+	if size := wire.GetSize(encoded); size > MaxMessageSize {
+		return encodeError(fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size)), content
+	}
+	return encoded, content
 }
 
 func encodeError(err error) [][]byte {
@@ -131,6 +140,9 @@ func callInVersion[R any, P wire.Pointer[R]](
 	reply := new(R)
 	if err := version.Decode(data[1:], P(reply)); err != nil {
 		return nil, fmt.Errorf("reply to method %d: %w", method, err)
+	}
+	if owner, ok := any(reply).(contentOwner); ok && len(data) >= MinRecycledSize {
+		owner.getContentBuffers().buffers = []*[]byte{new(data)}
 	}
 	if !matchesRequest(request, reply) {
 		return reply, fmt.Errorf("method %d: %w", method, errMismatchedReply)

@@ -74,7 +74,9 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		}
 	default:
 		for _, field := range value.Fields() {
-			fillRandomly(random, field)
+			if field.Type() != reflect.TypeFor[ContentBuffers]() { // It is not coded either.
+				fillRandomly(random, field)
+			}
 		}
 	}
 }

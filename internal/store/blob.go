@@ -253,7 +253,7 @@ func (s *Store) ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]
 // ReadBlob implements replica.Replica.
 func (s *Store) ReadBlob(_ context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
-		reply.Data, err = s.readBlob(request.ID, request.Offset, request.Length, new([]byte))
+		reply.Data, err = s.readBlob(request.ID, request.Offset, request.Length, newReadBuffer(&reply.ContentBuffers, request.Length))
 		return err
 	})
 }

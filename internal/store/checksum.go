@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
@@ -73,6 +74,12 @@ func (x extent) read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]
 		}
 	}
 	return data[offset-start:][:length:length], nil
+}
+
+// newReadBuffer returns a buffer of a reply that holds all blocks of any range of length bytes, and their checksums.
+func newReadBuffer(buffers *replica.ContentBuffers, length int64) *[]byte {
+	length = min(length, replica.MaxMessageSize)
+	return buffers.NewBuffer(length, schema.GetStoredSize(length+2*schema.BlockSize))
 }
 
 func growBuffer(buffer *[]byte, size int64) []byte {

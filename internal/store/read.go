@@ -169,7 +169,7 @@ func (s *Store) ReadBody(_ context.Context, request *replica.ReadBodyRequest) (*
 		if err := s.index.LookUpVersion(request.KeyVersion, &e); err != nil {
 			return err
 		}
-		reply.Data, err = s.readBody(&e, request.Offset, request.Length, new([]byte))
+		reply.Data, err = s.readBody(&e, request.Offset, request.Length, newReadBuffer(&reply.ContentBuffers, request.Length))
 		return err
 	})
 }
@@ -220,7 +220,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 		}
 		reply.Items = make([]replica.Item, len(entries))
 		for _, index := range sortByLocation(entries) {
-			if err := cmp.Or(ctx.Err(), s.readItem(&entries[index], &reply.Items[index])); err != nil {
+			if err := cmp.Or(ctx.Err(), s.readItem(&entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
 				return err
 			}
 		}
@@ -253,12 +253,12 @@ func sortByLocation(entries []schema.Entry) []int {
 
 // readItem sets *item to e with its body, or to a later state of the key if that
 // body is gone.
-func (s *Store) readItem(e *schema.Entry, item *replica.Item) (err error) {
+func (s *Store) readItem(e *schema.Entry, item *replica.Item, buffers *replica.ContentBuffers) (err error) {
 	for {
 		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
 			return nil
 		}
-		item.Body, err = s.readBody(e, 0, e.Size, new([]byte))
+		item.Body, err = s.readBody(e, 0, e.Size, newReadBuffer(buffers, e.Size))
 		if errors.Is(err, replica.ErrDamaged) {
 			e.Damaged = true
 		} else if !errors.Is(err, replica.ErrGone) {

@@ -203,7 +203,8 @@ func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [
 	for _, part := range request {
 		encoded = append(encoded, part...)
 	}
-	reply := replica.Serve(ctx, t.target, encoded)
+	reply, content := replica.ServeRecyclable(ctx, t.target, encoded)
+	defer content.Release()
 	if ctx.Err() == nil {
 		// The peer server too recycles the request before it sends the reply. The
 		// overwrite makes a retained alias fail in every build.

@@ -1,0 +1,31 @@
+package replica
+
+import "plenum/internal/recycle"
+
+// ContentBuffers is the part of a reply that owns the memory of its content. It is not coded. A reply that is never
+// released leaves that memory to the garbage collector.
+type ContentBuffers struct{ buffers []*[]byte }
+
+// contentOwner is a reply with ContentBuffers.
+type contentOwner interface{ getContentBuffers() *ContentBuffers }
+
+func (c *ContentBuffers) getContentBuffers() *ContentBuffers { return c }
+
+// NewBuffer returns a buffer of size bytes, into which to read contentSize bytes of the reply's content.
+// Content below MinRecycledSize gets an empty one, because a transport may read it after Release.
+func (c *ContentBuffers) NewBuffer(contentSize, size int64) *[]byte {
+	if contentSize < MinRecycledSize || size > MaxMessageSize {
+		return new([]byte)
+	}
+	buffer := recycle.GetBuffer(int(size))
+	c.buffers = append(c.buffers, buffer)
+	return buffer
+}
+
+// Release recycles the memory of all byte slices in the reply.
+func (c *ContentBuffers) Release() {
+	for _, buffer := range c.buffers {
+		recycle.PutBuffer(buffer)
+	}
+	c.buffers = nil
+}
