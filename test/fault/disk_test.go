@@ -135,6 +135,8 @@ func newDamage(name string, signals []syscall.Signal, damage damageFunction, pat
 }
 
 var (
+	contentPatterns = []string{"segments/*", "bodies/*.body", "blobs/*"}
+
 	anySignal = []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGTERM}
 	// Only a graceful stop is certain to leave index tables.
 	gracefulSignal = []syscall.Signal{syscall.SIGTERM}
@@ -166,15 +168,15 @@ var diskFaults = []fault{
 		s.splitNetwork(nodes[:4])
 		s.holdFault(nodes[:4], nodes[4:])
 		s.pauseNodes(nodes[0])
-		s.damageFiles(nodes[0], flipBits, "segments/*", "blobs/*")
+		s.damageFiles(nodes[0], flipBits, contentPatterns...)
 		s.splitNetwork(nodes[1:4])
 		s.resumeNodes(nodes[0])
 		s.holdFault(append(nodes[:1:1], nodes[4:]...), nodes[1:4])
 		s.network.heal()
 	}},
-	newDamage("flip bits in segments and blobs", anySignal, flipBits, "segments/*", "blobs/*"),
-	newDamage("truncate segments and blobs", anySignal, truncateFile, "segments/*", "blobs/*"),
-	newDamage("delete segments and blobs", anySignal, removeFile, "segments/*", "blobs/*"),
+	newDamage("flip bits in content files", anySignal, flipBits, contentPatterns...),
+	newDamage("truncate content files", anySignal, truncateFile, contentPatterns...),
+	newDamage("delete content files", anySignal, removeFile, contentPatterns...),
 	newDamage("flip bits in index tables", gracefulSignal, flipBits, "index/*.sst"),
 	newDamage("flip bits in all index files", anySignal, flipBits, "index/*"),
 }
