@@ -4,6 +4,7 @@ package fault
 
 import (
 	"context"
+	"crypto/tls"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,15 +35,21 @@ type cluster struct {
 	t        *testing.T
 	network  network
 	recorder *history.Recorder
+	tls      *tls.Config
 }
 
-// newCluster starts size nodes and creates the history's bucket. configure may be nil.
+// newCluster starts size nodes and creates the history's bucket. The nodes with odd
+// indexes serve HTTPS, and so HTTP/2. configure may be nil.
 func newCluster(t *testing.T, size int, configure func(*harness.Node)) *cluster {
-	c := &cluster{t: t, network: network{}}
-	c.Cluster = harness.NewCluster(t, harness.Options{Size: size, Configure: func(node *harness.Node) {
+	certificatePath, clientTLS := writeCertificate(t)
+	c := &cluster{t: t, network: network{}, tls: clientTLS}
+	c.Cluster = harness.NewCluster(t, harness.Options{Size: size, TLS: clientTLS, Configure: func(node *harness.Node) {
 		settings := node.Config
 		settings.Repair.TombstoneGrace.Duration = tombstoneGrace
 		settings.S3.DrainDelay.Duration = 100 * time.Millisecond
+		if node.Index%2 == 1 {
+			settings.S3.TLSCertificateFile, settings.S3.TLSKeyFile = certificatePath, certificatePath
+		}
 		for index, name := range settings.GetMemberNames() {
 			if index != node.Index {
 				settings.Members[name] = c.network.addProxy(t, node.Index, index, settings.Members[name])
@@ -66,6 +73,7 @@ func (c *cluster) newRecorder(endpoints []string) *history.Recorder {
 	secrets := c.Nodes[0].Config.Cluster
 	recorder := history.NewRecorder(history.Options{
 		Endpoints: endpoints, AccessKeyID: secrets.RootAccessKeyID, SecretAccessKey: secrets.RootSecretAccessKey,
+		TLS: c.tls,
 	})
 	c.t.Cleanup(recorder.Close)
 	c.retryUntilSuccess(func() *history.Operation { return recorder.CreateBucket(c.t.Context(), history.Target{}) })

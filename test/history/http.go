@@ -43,7 +43,9 @@ type httpBackend struct {
 
 func newHTTPBackend(options Options) *httpBackend {
 	options.Region = cmp.Or(options.Region, "us-east-1")
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}}
+	client := &http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: 64, DisableCompression: true, TLSClientConfig: options.TLS.Clone(), ForceAttemptHTTP2: true,
+	}}
 	return &httpBackend{options, client, v4.NewSigner()}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ type Options struct {
 	AccessKeyID, SecretAccessKey string
 	// Region defaults to us-east-1.
 	Region string
+	// TLS, unless nil, applies to the https endpoints. They get HTTP/2 if they offer it.
+	TLS *tls.Config
 	// Backend, unless nil, replaces HTTP. Then only the number of Endpoints matters.
 	Backend Backend
 	// Bucket is that of a new history. The default is a random name.
