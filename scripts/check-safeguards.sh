@@ -137,6 +137,8 @@ check_safeguard conflict-unsent internal/quorum/operation.go \
 	'o.Kind == register.Conditional && !o.WasSent()' 'o.Kind == register.Conditional'
 check_safeguard backoff internal/register/operation.go \
 	$'o.retryCount++\n' $'o.retryCount, backoffLimit = retriesPerPrepare, 1\n'
+check_safeguard expiry-condition internal/quorum/batch_delete.go \
+	'!current.IsLive() || current.GetWriteVersion() != writeVersion' 'writeVersion.IsZero()'
 
 # Tombstone collection
 check_safeguard epoch-check internal/store/promise.go \

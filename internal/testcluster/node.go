@@ -98,6 +98,9 @@ func (n *Node) GetServer() Server { return Server{n.getProcess()} }
 // GetCatalog returns the process's catalog.
 func (s Server) GetCatalog() *catalog.Catalog { return s.process.catalog }
 
+// GetCoordinator returns the process's quorum coordinator.
+func (s Server) GetCoordinator() *quorum.Coordinator { return s.process.coordinator }
+
 // GetLifetime returns a context that ends when the process crashes.
 func (s Server) GetLifetime() context.Context { return s.process.ctx }
 

@@ -74,6 +74,9 @@ func (b *backend) Send(ctx context.Context, operation *history.Operation, body [
 	h.caller.IsDisconnected = isDisconnected.Load
 	// A server may notice a disconnect at once, or only when it asks.
 	isDisconnectNoticed := b.requestCount.Add(1)%2 == 0
+	if h.Bucket == mainBucket && b.requestCount.Load()%3 == 0 {
+		h.coordinator = server.GetCoordinator()
+	}
 	responded := make(chan struct{})
 	b.handlers.Go(func() {
 		defer cancelHandler()
@@ -106,6 +109,8 @@ type handler struct {
 	ctx     context.Context
 	catalog *catalog.Catalog
 	caller  *catalog.Caller
+	// coordinator, unless nil, selects expireObject for a conditional delete.
+	coordinator *quorum.Coordinator
 	// content is the body of the response to a GET.
 	content []byte
 }
@@ -234,6 +239,8 @@ func (h *handler) deleteObjects() error {
 		return h.catalog.DeleteObjects(h.ctx, h.caller, h.Bucket, h.Keys)
 	case h.Condition == history.Condition{}:
 		return h.catalog.DeleteObjects(h.ctx, h.caller, h.Bucket, []string{h.Key})
+	case h.coordinator != nil:
+		return h.expireObject()
 	default:
 		deletes := []catalog.ConditionalDelete{{Key: h.Key, Condition: h.getCondition()}}
 		results, err := h.catalog.DeleteObjectsIf(h.ctx, h.caller, h.Bucket, deletes)

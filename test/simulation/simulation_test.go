@@ -35,6 +35,7 @@ var (
 
 const (
 	clientCount = 5
+	mainBucket  = "main"
 	// requestTimeout is short enough that paused nodes do not stop all clients.
 	requestTimeout = 4 * time.Second
 	// diskBytes holds a run's data many times over.
@@ -186,7 +187,7 @@ func drawSize(random *rand.Rand) int64 {
 func (r *run) simulate(t *testing.T, seed uint64) {
 	options, b := drawOptions(seed), &backend{}
 	r.t, r.recorder = t, history.NewRecorder(history.Options{
-		Endpoints: make([]string, options.Size), Backend: b, Bucket: "main", Timeout: requestTimeout,
+		Endpoints: make([]string, options.Size), Backend: b, Bucket: mainBucket, Timeout: requestTimeout,
 	})
 	if *nodeLogs {
 		options.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
