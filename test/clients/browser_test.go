@@ -5,16 +5,22 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"hash/fnv"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/test/harness"
@@ -36,12 +42,12 @@ type browserResponse struct {
 }
 
 // renderInBrowser returns the DOM of a page after its scripts have run for a minute of virtual time.
-func (d *deployment) renderInBrowser(t *testing.T, pageURL string) string {
-	arguments := []string{
+func (d *deployment) renderInBrowser(t *testing.T, pageURL string, arguments ...string) string {
+	arguments = append(arguments,
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
 		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=profile",
 		"--virtual-time-budget=60000", "--dump-dom", pageURL,
-	}
+	)
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
@@ -51,6 +57,16 @@ func (d *deployment) renderInBrowser(t *testing.T, pageURL string) string {
 		arguments = append(arguments, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(hash[:]))
 	}
 	return d.newShell(t).runScript(`chromium "$@"`, arguments...)
+}
+
+// readPageOutput decodes the percent-encoded JSON in the output element of a page.
+func (d *deployment) readPageOutput(t *testing.T, pageURL string, output any, arguments ...string) {
+	document := d.renderInBrowser(t, pageURL, arguments...)
+	match := regexp.MustCompile(`<output>(.+)</output>`).FindStringSubmatch(document)
+	require.NotNil(t, match, document)
+	encoded, err := url.PathUnescape(match[1])
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal([]byte(encoded), output))
 }
 
 // fetchInBrowser sends requests from a page of another origin, and also returns
@@ -66,12 +82,7 @@ func (d *deployment) fetchInBrowser(t *testing.T, requests ...browserRequest) (r
 	}))
 	defer origin.Close()
 
-	document := d.renderInBrowser(t, origin.URL)
-	match := regexp.MustCompile(`<output>(.+)</output>`).FindStringSubmatch(document)
-	require.NotNil(t, match, document)
-	encodedResults, err := url.PathUnescape(match[1])
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal([]byte(encodedResults), &[]any{&responses, &manualResults}))
+	d.readPageOutput(t, origin.URL, &[]any{&responses, &manualResults})
 	require.Len(t, responses, len(requests))
 	return responses, manualResults
 }
@@ -131,6 +142,69 @@ func TestBrowserReadsTilesFromAnotherOrigin(t *testing.T) {
 		}
 		require.Contains(t, manualResults[1], "status 503")
 	})
+}
+
+func TestBrowserDrawsTiledImageOverHTTP2WhileANodeIsKilled(t *testing.T) {
+	harness.RequireTool(t, "chromium")
+	requireClient(t, "aws")
+	t.Parallel()
+	const screenCount, screenBytes, killedScreen = 8, 48 * 128 * 128 * 4, 3
+	for _, path := range []string{"direct", "proxy"} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			d := newDeployment(t, "https")
+			bucket := d.createBucket(t, "tiles")
+			d.newShell(t).runScript(readSnippets(t, "s3-api.md", "Anonymous access and CORS")[0].code)
+			// Directly, the browser loses one of its node's peers. Behind the proxy, it loses a node that serves it.
+			endpoint := d.Nodes[0].GetEndpoint()
+			if path == "proxy" {
+				endpoint = "https://" + d.startProxy(t, d.Nodes).HTTP2Address
+			}
+			var screenURLs []string
+			var expectedDigests []uint32
+			for screen := range screenCount {
+				pixels := generateContent(screen, screenBytes)
+				// A canvas keeps only opaque pixels exactly.
+				for alpha := 3; alpha < len(pixels); alpha += 4 {
+					pixels[alpha] = 255
+				}
+				key := fmt.Sprint("screen-", screen)
+				require.NoError(t, bucket.Put(t.Context(), key, pixels))
+				screenURLs = append(screenURLs, endpoint+"/tiles/"+key)
+				digest := fnv.New32a()
+				digest.Write(pixels)
+				expectedDigests = append(expectedDigests, digest.Sum32())
+			}
+			page, err := os.ReadFile("testdata/tiled_image.html")
+			require.NoError(t, err)
+			encodedURLs, err := json.Marshal(screenURLs)
+			require.NoError(t, err)
+			var requestedCount atomic.Int64
+			victimPID := d.Nodes[1].GetPID()
+			origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != "/screen-requested" {
+					_, _ = io.WriteString(writer, strings.Replace(string(page), "SCREEN_URLS", string(encodedURLs), 1))
+				} else if requestedCount.Add(1) == killedScreen {
+					assert.NoError(t, syscall.Kill(victimPID, syscall.SIGKILL))
+				}
+			}))
+			defer origin.Close()
+
+			var result struct {
+				Digests []uint32
+				Errors  []string
+			}
+			logPath := filepath.Join(t.TempDir(), "network.json")
+			d.readPageOutput(t, origin.URL, &result, "--log-net-log="+logPath)
+			require.Error(t, d.Nodes[1].Stop(syscall.SIGTERM), "the node has been killed")
+			require.Empty(t, result.Errors)
+			require.Equal(t, expectedDigests, result.Digests)
+			networkLog, err := os.ReadFile(logPath)
+			require.NoError(t, err)
+			// The log has this pseudo-header only for requests over HTTP/2.
+			require.GreaterOrEqual(t, strings.Count(string(networkLog), ":path: /tiles/screen-"), screenCount*48)
+		})
+	}
 }
 
 func getStatuses(responses []browserResponse) (statuses []int) {

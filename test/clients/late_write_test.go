@@ -3,6 +3,7 @@ package clients_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -29,13 +30,20 @@ const writeTimeout = 250 * time.Millisecond
 // abandonedWrite is a request whose client or proxy times out while the node is paused.
 type abandonedWrite struct {
 	method, key string
-	connection  *connection
+	// abandon sends the rest of the request, and reports whether it timed out.
+	abandon func() bool
+	close   func()
+}
+
+// rawWrite is an abandonedWrite over HTTP/1.1.
+type rawWrite struct {
+	connection *connection
 	// remainder is what the client sends once the node is paused.
 	remainder []byte
 }
 
 // beginWrites opens one connection per write to the endpoint of bucket.
-func (d *deployment) beginWrites(t *testing.T, address string, bucket harness.Bucket) (writes []abandonedWrite) {
+func (d *deployment) beginWrites(t *testing.T, address string, bucket harness.Bucket, abandon func(rawWrite) bool) (writes []abandonedWrite) {
 	content := generateContent(8, 8_000_000)
 	for _, kind := range []struct {
 		method                        string
@@ -56,14 +64,50 @@ func (d *deployment) beginWrites(t *testing.T, address string, bucket harness.Bu
 			head := c.formatRequest(kind.method, target, formatContentLength(kind.size))
 			request := append([]byte(head), content[:kind.size]...)
 			c.send(string(request[:kind.bytesBeforePause]))
-			writes = append(writes, abandonedWrite{kind.method, key, c, request[kind.bytesBeforePause:]})
+			writes = append(writes, abandonedWrite{
+				kind.method, key, func() bool { return abandon(rawWrite{c, request[kind.bytesBeforePause:]}) }, func() { c.Close() },
+			})
+		}
+	}
+	return writes
+}
+
+// beginStreams prepares writes that share a few HTTP/2 connections. Each client resets its streams at the timeout, and
+// keeps its connection open. On most connections the resets follow megabytes of other streams' data.
+func (d *deployment) beginStreams(t *testing.T, bucket harness.Bucket) (writes []abandonedWrite) {
+	content, endpoint := generateContent(8, 1<<20), *bucket.Options().BaseEndpoint
+	for largeCount := range 4 {
+		client := d.newHTTP2Client(t)
+		response, err := client.Get(endpoint + "/-/live")
+		require.NoError(t, err)
+		response.Body.Close()
+		for index := range 40 + 2*largeCount {
+			method, size, delay := "DELETE", 0, time.Duration(0)
+			if index >= 40 {
+				method, size, delay = "PUT", len(content), writeTimeout/5
+			} else if index%2 == 1 {
+				method, size = "PUT", 1<<10
+			}
+			key := fmt.Sprintf("%s-%d-%d", method, size, len(writes))
+			target := endpoint + presignTarget(t, bucket, method, key)
+			writes = append(writes, abandonedWrite{method, key, func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), writeTimeout)
+				defer cancel()
+				time.Sleep(delay)
+				request, _ := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(content[:size])) // The URL is valid.
+				response, err := client.Do(request)
+				if err == nil {
+					response.Body.Close()
+				}
+				return errors.Is(err, context.DeadlineExceeded)
+			}, client.CloseIdleConnections})
 		}
 	}
 	return writes
 }
 
 // abandonAtClient reports whether the write timed out, and closes its connection.
-func (w abandonedWrite) abandonAtClient() bool {
+func (w rawWrite) abandonAtClient() bool {
 	socket := w.connection.Conn
 	defer socket.Close()
 	_ = socket.SetDeadline(time.Now().Add(writeTimeout))
@@ -79,7 +123,7 @@ func (w abandonedWrite) abandonAtClient() bool {
 }
 
 // abandonAtProxy reports whether the proxy timed out. The client does not close.
-func (w abandonedWrite) abandonAtProxy() bool {
+func (w rawWrite) abandonAtProxy() bool {
 	go w.connection.send(string(w.remainder))
 	statusLine, err := w.connection.reader.ReadString('\n')
 	// If the node has not taken the whole body, the proxy closes without a response.
@@ -87,13 +131,13 @@ func (w abandonedWrite) abandonAtProxy() bool {
 	return isClosed || strings.HasPrefix(statusLine, "HTTP/1.1 504")
 }
 
-// abandonWrites reports whether abandon returned true for all writes.
-func abandonWrites(writes []abandonedWrite, abandon func(abandonedWrite) bool) bool {
+// abandonWrites reports whether all writes timed out.
+func abandonWrites(writes []abandonedWrite) bool {
 	var clients sync.WaitGroup
 	var wasAnswered atomic.Bool
 	for _, write := range writes {
 		clients.Go(func() {
-			if !abandon(write) {
+			if !write.abandon() {
 				wasAnswered.Store(true)
 			}
 		})
@@ -104,7 +148,7 @@ func abandonWrites(writes []abandonedWrite, abandon func(abandonedWrite) bool) b
 
 func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 	t.Parallel()
-	for _, path := range []string{"http", "https", "proxy", "proxy-timeout"} {
+	for _, path := range []string{"http", "https", "h2", "proxy", "proxy-timeout"} {
 		// Peers end their sessions with a node that is silent for 1 s, and its connections after 10 s.
 		for _, pause := range []time.Duration{0, 11 * time.Second} {
 			t.Run(fmt.Sprint(path, "/", pause), func(t *testing.T) {
@@ -118,18 +162,18 @@ func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 // checkAbandonedWrites keeps node 0 paused for pause after the later writes.
 func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 	scheme := "http"
-	if path == "https" {
-		scheme = path
+	if path == "https" || path == "h2" {
+		scheme = "https"
 	}
 	d := newDeploymentOfSize(t, scheme, 3)
 	paused, healthy := d.Nodes[0], d.createBucket(t, "tiles")
 	address, bucket := paused.Config.S3.Listen, paused.OpenBucket(healthy.Name)
-	abandon := abandonedWrite.abandonAtClient
+	abandon := rawWrite.abandonAtClient
 	if strings.HasPrefix(path, "proxy") {
 		var replacements []string
 		if path == "proxy-timeout" {
 			replacements = []string{"timeout server 5m", fmt.Sprint("timeout server ", writeTimeout)}
-			abandon = abandonedWrite.abandonAtProxy
+			abandon = rawWrite.abandonAtProxy
 		}
 		proxy := d.StartProxy(d.Nodes[:1], replacements...)
 		address, bucket = proxy.Address, proxy.OpenBucket(healthy.Name)
@@ -143,11 +187,15 @@ func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 			return false
 		}
 		for _, write := range writes {
-			write.connection.Close()
+			write.close()
 		}
-		writes = d.beginWrites(t, address, bucket)
+		if path == "h2" {
+			writes = d.beginStreams(t, bucket)
+		} else {
+			writes = d.beginWrites(t, address, bucket, abandon)
+		}
 		paused.Pause()
-		return abandonWrites(writes, abandon)
+		return abandonWrites(writes)
 	})
 	acknowledged := []byte("acknowledged")
 	var group errgroup.Group

@@ -19,13 +19,24 @@ type Proxy struct {
 	// Address is HOST:PORT. PID is that of the master process, whose child serves it.
 	Address string
 	PID     int
-	cluster *Cluster
+	// HTTP2Address is served only with TLS.
+	HTTP2Address string
+	scheme       string
+	cluster      *Cluster
 }
+
+// ProxyTLS has the files with which a proxy serves HTTPS, and verifies the nodes. The zero value selects HTTP.
+type ProxyTLS struct{ CertificateAndKeyFile, NodeCAFile string }
 
 // StartProxy returns once the proxy serves, and kills it when the test ends. The
 // configuration's seven servers repeat nodes if there are fewer. replacements has
 // alternating old and new text of the configuration.
 func (c *Cluster) StartProxy(nodes []*Node, replacements ...string) *Proxy {
+	return c.StartTLSProxy(ProxyTLS{}, nodes, replacements...)
+}
+
+// StartTLSProxy is StartProxy with TLS on both sides.
+func (c *Cluster) StartTLSProxy(files ProxyTLS, nodes []*Node, replacements ...string) *Proxy {
 	const serverCount = 7
 	t := c.t
 	_, thisFile, _, _ := runtime.Caller(0)
@@ -36,8 +47,13 @@ func (c *Cluster) StartProxy(nodes []*Node, replacements ...string) *Proxy {
 	require.NoError(t, os.WriteFile(configPath, []byte(text), 0o600))
 	// A change of user clears Pdeathsig. The master process keeps its user, and its child ends with it.
 	command := exec.Command(RequireTool(t, "haproxy"), "-W", "-db", "-f", configPath)
-	proxy := &Proxy{Address: fmt.Sprint("127.0.0.1:", ReservePorts(t)), cluster: c}
-	command.Env = append(os.Environ(), "PLENUM_BIND="+proxy.Address)
+	port := ReservePorts(t)
+	proxy := &Proxy{Address: fmt.Sprint("127.0.0.1:", port), HTTP2Address: fmt.Sprint("127.0.0.1:", port+1), scheme: "http", cluster: c}
+	command.Env = append(os.Environ(), "PLENUM_BIND="+proxy.Address, "PLENUM_HTTP2_BIND="+proxy.HTTP2Address)
+	if files != (ProxyTLS{}) {
+		proxy.scheme = "https"
+		command.Env = append(command.Env, "PLENUM_CERTIFICATE="+files.CertificateAndKeyFile, "PLENUM_NODE_CA="+files.NodeCAFile)
+	}
 	for index := range serverCount {
 		address := nodes[index%len(nodes)].Config.S3.Listen
 		command.Env = append(command.Env, fmt.Sprintf("PLENUM_NODE_%d=%s", index, address))
@@ -62,7 +78,7 @@ func (c *Cluster) StartProxy(nodes []*Node, replacements ...string) *Proxy {
 }
 
 // GetEndpoint returns the proxy's URL.
-func (p *Proxy) GetEndpoint() string { return "http://" + p.Address }
+func (p *Proxy) GetEndpoint() string { return p.scheme + "://" + p.Address }
 
 // OpenBucket returns a client for the named bucket that sends every request to the proxy.
 func (p *Proxy) OpenBucket(name string) Bucket {
