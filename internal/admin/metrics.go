@@ -227,6 +227,8 @@ func (w metricWriter) addStore(options *Options) {
 	w.addGauge("store_body_files", "Body files on all disks.", float64(metrics.BodyFileCount))
 	w.addCounter("store_relocated_bytes", "Bytes copied by segment compaction.", float64(metrics.RelocatedBytes))
 	w.addCounter("store_damaged_records", "Records found damaged.", float64(metrics.DamagedRecords))
+	w.addCounter("store_tile_cache_hits", "Body reads served by the cache of popular tiles.", float64(metrics.TileCacheHits))
+	w.addCounter("store_tile_cache_misses", "Other body reads for this node's clients.", float64(metrics.TileCacheMisses))
 	w.addCounter("store_cache_hits", "Index block reads served by the cache.", float64(metrics.CacheHits))
 	w.addCounter("store_cache_misses", "Index block reads served by the file system.", float64(metrics.CacheMisses))
 	w.addGauge("store_queued_requests", "Requests that wait for a commit.", float64(metrics.QueuedRequests))

@@ -125,11 +125,13 @@ func (c *Config) GetMemberNames() []string { return slices.Sorted(maps.Keys(c.Me
 // GetMemberIndex returns the member index of this node.
 func (c *Config) GetMemberIndex() int { return slices.Index(c.GetMemberNames(), c.Name) }
 
-// GetRequestBufferBytes returns the memory for S3 requests in progress: three
-// quarters of what the index cache leaves of the memory limit.
-func (c *Config) GetRequestBufferBytes() int64 {
-	return (c.MemoryLimit.Bytes - c.Storage.IndexCacheSize.Bytes) / 4 * 3
+// GetTileCacheBytes returns the memory for popular tiles: an eighth of what the index cache leaves of the memory limit.
+func (c *Config) GetTileCacheBytes() int64 {
+	return (c.MemoryLimit.Bytes - c.Storage.IndexCacheSize.Bytes) / 8
 }
+
+// GetRequestBufferBytes returns the memory for S3 requests in progress, which is five such eighths.
+func (c *Config) GetRequestBufferBytes() int64 { return 5 * c.GetTileCacheBytes() }
 
 // The keys of the credentials in GetClusterSettings.
 const (

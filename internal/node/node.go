@@ -162,6 +162,7 @@ func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *sche
 		Member:          settings.GetMemberIndex(),
 		MemberCount:     len(settings.Members),
 		CacheBytes:      settings.Storage.IndexCacheSize.Bytes,
+		TileCacheBytes:  settings.GetTileCacheBytes(),
 		MaxOpenFiles:    descriptors.storeFiles,
 		Logger:          logger,
 	})

@@ -30,6 +30,7 @@ type Metrics struct {
 	// IndexCompactions were started because scans met many deletion markers.
 	IndexCompactions                                uint64
 	DamagedRecords, ScrubbedBytes, CorrectedDigests uint64
+	TileCacheHits, TileCacheMisses                  uint64
 	CacheHits, CacheMisses                          uint64
 
 	QueuedRequests, SegmentCount, BodyFileCount int
@@ -58,6 +59,7 @@ func (s *Store) GetMetrics() Metrics {
 		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.totalBytes.Load(),
 	}
 	metrics.Scopes, metrics.AreScopesCounted = s.index.ListScopes()
+	metrics.TileCacheHits, metrics.TileCacheMisses = s.tiles.GetCounts()
 	disks := s.bodies.GetStatus()
 	metrics.BodyBytesWritten, metrics.BodySyncs = disks.WrittenBytes, disks.Syncs
 	metrics.DeletedBodyFiles, metrics.BodyFileCount = disks.DeletedFiles, disks.FileCount

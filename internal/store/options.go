@@ -34,6 +34,8 @@ type Options struct {
 	// CacheBytes is the size of the index's block cache, memtables included.
 	// Default 1 GiB.
 	CacheBytes int64
+	// TileCacheBytes is the size of the cache of popular bodies. Default 256 MiB.
+	TileCacheBytes int64
 	// MaxOpenFiles bounds the file descriptors that the store keeps open for
 	// reading, half for the index and half for segments and body files. Default 16,384.
 	MaxOpenFiles int
@@ -87,6 +89,7 @@ type Options struct {
 // cheap to open, and a few records exercise segment rotation and run splits.
 func (o Options) WithSmallSizes() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<20)
+	o.TileCacheBytes = cmp.Or(o.TileCacheBytes, 1<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, 64<<10)
 	o.MaxLogBodyBytes = cmp.Or(o.MaxLogBodyBytes, 1<<10)
@@ -104,6 +107,7 @@ func (o Options) withDefaults() Options {
 		o.Now = time.Now
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, 1<<30)
+	o.TileCacheBytes = cmp.Or(o.TileCacheBytes, 256<<20)
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 16_384)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 256<<20)
 	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 16<<10)

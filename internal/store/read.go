@@ -159,7 +159,9 @@ func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, b
 		return nil, err
 	}
 	defer s.releaseReference()
-	return s.readBody((*schema.Entry)(found), offset, length, buffer)
+	data, err := s.readBody((*schema.Entry)(found), offset, length, buffer)
+	s.tiles.Offer(makeTileCacheKey(found, offset, length), data)
+	return data, err
 }
 
 // ReadBody implements replica.Replica.

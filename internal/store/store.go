@@ -24,6 +24,7 @@ import (
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/lifecycle"
+	"plenum/internal/store/tilecache"
 )
 
 // ErrReopen marks a stop that Close and Open heal, by rebuilding the index.
@@ -92,6 +93,7 @@ type Store struct {
 	queue     commitQueue
 	committer committer
 	files     *filecache.Cache
+	tiles     *tilecache.Cache
 	blobs     blobTable
 	bodies    *bodies.Set
 	// watcher tells the checks which files have changed.
@@ -140,6 +142,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
 	s.committer.pending = map[string]int{}
 	s.offline = isOffline
+	s.tiles = tilecache.New(s.options.TileCacheBytes)
 	s.createFileSets()
 	return s
 }

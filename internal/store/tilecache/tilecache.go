@@ -1,0 +1,94 @@
+// Package tilecache keeps the most popular ranges of bodies in memory, after their checksums
+// have passed. A hit saves the copy from the page cache and the checksums. The page cache still
+// holds everything less popular. journal/byte-path.md has the measurements.
+package tilecache
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"plenum/internal/record"
+)
+
+const (
+	// bytesPerSlot gives about five slots for each cached tile of the mean size.
+	bytesPerSlot = 64 << 10
+	// A range is copied into the cache at admissionScore. maxScore bounds the misses that evict it.
+	admissionScore, maxScore = 4, 16
+)
+
+// Key names a range of one stored copy of a body. Its content never changes.
+type Key struct {
+	Write          record.Version
+	File           uint64
+	Offset, Length int64
+}
+
+// slot belongs to the key that has most of its lookups: each of those raises score, any other
+// lookup lowers it, and at zero the slot changes hands. Ranges that are read once thus cost no
+// allocation, and evict no range that is read more often than all of them together.
+type slot struct {
+	mutex sync.Mutex
+	key   Key
+	score int
+	data  []byte
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	slots        []slot
+	freeBytes    atomic.Int64
+	hits, misses atomic.Uint64
+}
+
+// New returns a cache of up to capacity bytes.
+func New(capacity int64) *Cache {
+	c := &Cache{slots: make([]slot, capacity/bytesPerSlot+1)}
+	c.freeBytes.Store(capacity)
+	return c
+}
+
+func (c *Cache) lockSlot(key Key) *slot {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	index, _ := bits.Mul64((key.File*goldenRatio+uint64(key.Offset))*goldenRatio, uint64(len(c.slots)))
+	s := &c.slots[index]
+	s.mutex.Lock()
+	return s
+}
+
+// Get returns the content of key, which the caller must not change, or nil.
+func (c *Cache) Get(key Key) (data []byte) {
+	s := c.lockSlot(key)
+	defer s.mutex.Unlock()
+	if s.key == key {
+		s.score, data = min(s.score+1, maxScore), s.data
+	} else if s.score--; s.score <= 0 {
+		c.freeBytes.Add(int64(len(s.data)))
+		s.key, s.score, s.data = key, 1, nil
+	}
+	if data != nil {
+		c.hits.Add(1)
+	} else {
+		c.misses.Add(1)
+	}
+	return data
+}
+
+// Offer stores a copy of the verified content of key, if calls of Get have made key popular and there is room.
+func (c *Cache) Offer(key Key, data []byte) {
+	s := c.lockSlot(key)
+	defer s.mutex.Unlock()
+	if s.key != key || s.score < admissionScore || s.data != nil || len(data) == 0 {
+		return
+	}
+	if size := int64(len(data)); c.freeBytes.Add(-size) < 0 {
+		c.freeBytes.Add(size)
+		return
+	}
+	s.data = slices.Clip(slices.Clone(data))
+}
+
+// GetCounts returns the number of calls of Get that found their key, and of the others.
+func (c *Cache) GetCounts() (hits, misses uint64) { return c.hits.Load(), c.misses.Load() }
