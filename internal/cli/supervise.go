@@ -23,6 +23,8 @@ const (
 	waitNoticeInterval = 10 * time.Second
 	// stopTimeout is how long a node may drain before it is killed.
 	stopTimeout = 10 * time.Second
+	// minCPUsPerNode lets a node answer queries while it hashes an upload.
+	minCPUsPerNode = 2
 )
 
 // devNode is one node of a dev cluster.
@@ -31,7 +33,8 @@ type devNode struct {
 	settings            *config.Config
 }
 
-// runProcess runs the node as a child process until it exits or ctx ends.
+// runProcess runs the node as a child process until it exits or ctx ends. The nodes divide the
+// CPUs unless GOMAXPROCS is set, because idle threads that look for work would delay the other nodes.
 func (n *devNode) runProcess(ctx context.Context) error {
 	executable, err := os.Executable()
 	if err != nil {
@@ -43,6 +46,8 @@ func (n *devNode) runProcess(ctx context.Context) error {
 	}
 	defer log.Close()
 	process := exec.CommandContext(ctx, executable, "serve", "--config", n.configPath)
+	cpuShare := max(minCPUsPerNode, (runtime.GOMAXPROCS(0)-1)/len(n.settings.Members)+1)
+	process.Env = append([]string{fmt.Sprint("GOMAXPROCS=", cpuShare)}, os.Environ()...)
 	process.Stdout, process.Stderr = log, log
 	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
 	process.WaitDelay = stopTimeout
