@@ -137,8 +137,10 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		return s.handleBlobSyncError(d, fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
 	if !request.Last {
+		filesystem.EvictRange(file, 0, schema.GetStoredSize(request.Offset))
 		return nil
 	}
+	filesystem.EvictRange(file, 0, schema.GetStoredSize(end))
 	if err := s.renameBlob(d, request.ID, partialSuffix, completeSuffix); err != nil {
 		return err
 	}

@@ -12,8 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// minFilesPerDisk limits the size of a file on a small disk.
-const minFilesPerDisk = 64
+const (
+	// minFilesPerDisk limits the size of a file on a small disk.
+	minFilesPerDisk = 64
+	// evictionStep is the unit in which synced bodies leave the page cache. It is a multiple of the kernel's largest
+	// folio, which could not be evicted in part. The last whole step stays, for the readers of new tiles.
+	evictionStep = 4 << 20
+)
 
 // writer appends to one file. The kernel serializes the writes to a file, so a disk has several.
 type writer struct {
@@ -29,11 +34,14 @@ type writer struct {
 	// nextRound has the bodies for which no sync has begun.
 	nextRound *syncRound
 	syncError error
+	// evictedEnd is used only while isSyncing.
+	evictedEnd int64
 }
 
 // syncRound is one sync, which all bodies that were written before it began share.
 type syncRound struct {
-	size int64
+	// end is the offset after its last body.
+	size, end int64
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -133,7 +141,7 @@ func (w *writer) joinSync(size int64) *syncRound {
 	if w.nextRound == nil {
 		w.nextRound = &syncRound{done: make(chan struct{})}
 	}
-	w.nextRound.size += size
+	w.nextRound.size, w.nextRound.end = w.nextRound.size+size, w.end
 	return w.nextRound
 }
 
@@ -157,6 +165,10 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 				w.syncError = fmt.Errorf("sync %s: %w", w.file.id, err)
 				s.handleWriteError(d, w.syncError)
 			}
+		}
+		if end := round.end - round.end%evictionStep - evictionStep; end > w.evictedEnd {
+			filesystem.EvictRange(w.handle, w.evictedEnd, end)
+			w.evictedEnd = end
 		}
 		finished := round
 		s.updateWriter(w, func() {

@@ -1,0 +1,14 @@
+package filesystem
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// EvictRange removes the clean pages from start to end of file from the page cache. Written content would otherwise
+// replace the index and the popular bodies there (journal/real-disks.md).
+func EvictRange(file vfs.File, start, end int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd && start < end {
+		_ = unix.Fadvise(int(descriptor), start, end-start, unix.FADV_DONTNEED) // It is only advice.
+	}
+}

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"os"
+	"strconv"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// getCachedBytes returns how much of the first size bytes of a file is in the page cache.
+func getCachedBytes(t *testing.T, path string, size int) (total int) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	pages := make([]byte, size/os.Getpagesize()+1)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(size), uintptr(unsafe.Pointer(&pages[0])))
+	require.Zero(t, errno)
+	for _, flags := range pages {
+		total += int(flags&1) * os.Getpagesize()
+	}
+	return total
+}
+
+func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(directory, &fileSystem))
+	if fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("tmpfs keeps every page")
+	}
+	s, err := Open(Options{Directory: directory, MemberCount: 1, BodyFileBytes: 1 << 30}.WithSmallSizes())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.Close()) }()
+	h := &harness{Store: s, t: t}
+	h.vote()
+	const tileSize, tileCount, blobSize = 1 << 20, 32, 20 << 20
+	writeTiles := func(prefix string) {
+		for index := range tileCount {
+			h.apply(makeObject(prefix+strconv.Itoa(index), 1, tileSize))
+		}
+	}
+	writeTiles("a")
+	path := h.getBodyPath(h.lookup("a0").Location)
+	require.Less(t, getCachedBytes(t, path, tileCount*tileSize), tileCount*tileSize/2)
+	_, err = h.read("a0")
+	require.NoError(t, err)
+	writeTiles("b")
+	require.Equal(t, tileSize, getCachedBytes(t, path, tileSize))
+
+	blob := h.writeBlob(1, blobSize)
+	require.Less(t, getCachedBytes(t, h.findBlobPath(blob.ID), blobSize), blobSize/4)
+}
