@@ -63,9 +63,7 @@ replace_disk_under_load() {
   print_total "$output_directory/replace.txt"
 }
 
-create_output_directory "$@"
-prepare_work_directory
-trap clean_up EXIT
+prepare_nodes "$@"
 create_cgroup blkio
 for ((run = 1; run <= REPEAT_COUNT; run++)); do
   line="phase=put run=$run disk_mb_s=$DISK_MB_PER_SECOND"

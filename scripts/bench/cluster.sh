@@ -86,3 +86,17 @@ start_cluster() {
   # shellcheck source=/dev/null
   source "$cluster_directory/env"
 }
+
+# Usage: get_figure REPORT_FILE OPERATION NAME. Prints a figure of a JSON report; "errors" is the sum of all kinds.
+get_figure() {
+  jq --arg operation "$2" --arg name "$3" \
+    '.summary[] | select(.operation == $operation) | .errors |= ([.[]?] | add // 0) | .[$name] * 100 | round / 100' "$1"
+}
+
+# Usage: summarize_report REPORT_FILE OPERATION. Prints the figures of one operation, and the errors of all.
+summarize_report() {
+  jq --raw-output --arg operation "$2" '(.summary[] | select(.operation == $operation) | map_values((numbers | . * 100 | round / 100) // .)
+      | "\($operation)_rate=\(.rate | round) p50_ms=\(.p50_ms) p99_ms=\(.p99_ms) worst_second_p99_ms=\(.worst_second_p99_ms) max_ms=\(.max_ms)")
+    + " failed_reads=\([.summary[] | select(.operation | test("^(get|head|range|not-found)")) | .errors[]?] | add // 0)"
+    + " errors=\(.summary[-1].errors // 0)"' "$1"
+}

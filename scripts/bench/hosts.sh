@@ -6,7 +6,7 @@
 #   HOSTS           names of the hosts, separated by spaces
 #   HOST_INDEX      index of this host in HOSTS
 #   DISK_DIRECTORY  directory on the disk under test (default /var/tmp)
-#   BASELINE        another binary, which is measured in turn with PLENUM
+#   BASELINE        other binaries, which are measured in turn with PLENUM
 #   BARE            binary of ./bare (default: built)
 #   REPEAT_COUNT    measurements of each program (default 3)
 
@@ -87,9 +87,7 @@ start_hosted_cluster() {
 
 # Usage: prepare_hosts OUTPUT_DIRECTORY. Starts the bare servers, and sets bare_pid.
 prepare_hosts() {
-  create_output_directory "$@"
-  prepare_work_directory
-  trap clean_up EXIT
+  prepare_nodes "$@"
   BARE=${BARE:-$(build_program scripts/bench/bare)}
   create_disk_directory
   taskset -c "$SERVER_CPUS" "$BARE" serve "$listen_host:$((BASE_PORT + 300 + HOST_INDEX))" "$disk_directory" &
@@ -105,7 +103,7 @@ compare_programs() {
     "$1"
     run_on_generator echo "run=$run program=bare$figures"
     run_on_nodes delete_data
-    for binary in ${BASELINE:+"$BASELINE"} "$PLENUM"; do
+    for binary in ${BASELINE:-} "$PLENUM"; do
       figures=
       PLENUM=$binary start_hosted_cluster
       PLENUM=$binary "$2"

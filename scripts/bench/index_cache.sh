@@ -33,9 +33,7 @@ look_up_during() {
     "p50_ms=$(get_figure "$report" head p50_ms) p99_ms=$(get_figure "$report" head p99_ms)"
 }
 
-create_output_directory "$@"
-prepare_work_directory
-trap clean_up EXIT
+prepare_nodes "$@"
 create_disk_directory
 create_cgroup memory
 limit_memory "$MEMORY_GIB"

@@ -24,6 +24,19 @@ create_cluster() {
 # Usage: set_key INDEX KEY TOML_VALUE
 set_key() { sed -i "s|^$2 = .*|$2 = $3|" "$cluster_directory/node-$1/plenum.toml"; }
 
+# Usage: enable_tls COUNT. Gives the nodes a new certificate, and changes the exported endpoints.
+enable_tls() {
+  local node_index
+  export AWS_CA_BUNDLE=$work_directory/certificate.pem
+  openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=plenum -addext subjectAltName=IP:127.0.0.1 \
+    -keyout "$work_directory/key.pem" -out "$AWS_CA_BUNDLE" 2>/dev/null
+  for ((node_index = 0; node_index < $1; node_index++)); do
+    set_key "$node_index" tls_certificate_file "'$AWS_CA_BUNDLE'"
+    set_key "$node_index" tls_key_file "'$work_directory/key.pem'"
+  done
+  AWS_ENDPOINT_URL=${AWS_ENDPOINT_URL/http:/https:} PLENUM_ENDPOINTS=${PLENUM_ENDPOINTS//http:/https:}
+}
+
 # Usage: set_body_directories INDEX COUNT [COMMAND]... Runs COMMAND with each new directory as its last argument.
 # With a COUNT of 0 the one new directory is the data directory, which then holds the bodies too.
 set_body_directories() {
@@ -100,6 +113,11 @@ kill_node() {
   unset "node_pids[$1]"
 }
 
+get_peak_memory_mib() { awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/${node_pids[$1]}/status"; }
+
+# Usage: evict_files DIRECTORY. Removes their clean pages from the page cache.
+evict_files() { find "$1" -type f -size +64k -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true; }
+
 is_ready() { (($(get_metric "$1" ready) && $(get_metric "$1" voting))); }
 
 # Usage: start_nodes COUNT
@@ -116,7 +134,13 @@ delete_cluster() {
   rm -rf "$cluster_directory"
 }
 
-# Is the EXIT trap of a script that uses these functions.
+# Usage: prepare_nodes OUTPUT_DIRECTORY
+prepare_nodes() {
+  create_output_directory "$@"
+  prepare_work_directory
+  trap clean_up EXIT
+}
+
 clean_up() {
   delete_cluster
   stop_cluster
@@ -132,9 +156,3 @@ calculate() { awk "BEGIN { printf \"$1\", ($2) }"; }
 
 # Usage: print_total REPORT_FILE. Prints the heading and the total of a report of plenum bench.
 print_total() { sed -n '/ operation /p; / total /p' "$1"; }
-
-# Usage: get_figure REPORT_FILE OPERATION NAME. Prints a figure of a JSON report; "errors" is the sum of all kinds.
-get_figure() {
-  jq --arg operation "$2" --arg name "$3" \
-    '.summary[] | select(.operation == $operation) | .errors |= ([.[]?] | add // 0) | .[$name] * 100 | round / 100' "$1"
-}

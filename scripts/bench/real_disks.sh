@@ -13,14 +13,20 @@ source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/hosts.sh"
 
 readonly DATA_BYTES=$((3 * MEMORY_GIB << 30)) TILE_BYTES=333000 LAST_NODE=$((MEMBER_COUNT - 1))
-readonly KEY_COUNT=$((DATA_BYTES / TILE_BYTES))
+readonly KEY_COUNT=$((DATA_BYTES / TILE_BYTES)) WARMUP=4s
 # An MD5 of every tile would limit the generator. It still compares every byte that it reads.
 readonly tiles=(--sizes lab --keys "$KEY_COUNT" --connections 96 --skip-etags)
 
+measure_bare_gets() {
+  local flags=(--bytes "$DATA_BYTES" --connections 96 --download --random --request-bytes "$TILE_BYTES" "${bare_servers[@]}")
+  "$BARE" transfer "${flags[@]}" --duration "$WARMUP" >/dev/null
+  measure_bare cold_get "${flags[@]}" --duration "${RUN_SECONDS}s"
+}
+
 measure_bare_program() {
   run_on_generator measure_bare put --bytes "$DATA_BYTES" --connections 24 --replicas "$bare_replicas" "${bare_servers[@]}"
-  run_on_generator measure_bare cold_get --bytes "$DATA_BYTES" --connections 96 --download --random \
-    --request-bytes "$TILE_BYTES" --duration "${RUN_SECONDS}s" "${bare_servers[@]}"
+  run_on_nodes evict_files "$disk_directory"
+  run_on_generator measure_bare_gets
   ((MEMBER_COUNT >= 3)) || return 0
   ((HOST_INDEX != LAST_NODE)) || delete_data
   wait_for_hosts
@@ -38,7 +44,7 @@ measure_puts() {
 
 measure_gets() {
   local report=$output_directory/get.json
-  "${generator[@]}" "${tiles[@]}" --skip-prefill --mix get --skew 0 --warmup 0s --duration "${RUN_SECONDS}s" \
+  "${generator[@]}" "${tiles[@]}" --skip-prefill --mix get --skew 0 --warmup "$WARMUP" --duration "${RUN_SECONDS}s" \
     --output "$report" >>"$output_directory/generator.log"
   figures+=" cold_get=$(get_figure "$report" get megabytes_per_second) errors=$(get_figure "$report" get errors)"
 }
@@ -61,6 +67,7 @@ measure_rebuild() {
 
 measure_plenum() {
   run_on_generator measure_puts
+  run_on_nodes evict_files "$disk_directory"
   run_on_generator measure_gets
   ((MEMBER_COUNT >= 3)) || return 0
   ((HOST_INDEX != LAST_NODE)) || measure_rebuild

@@ -108,11 +108,9 @@ measure_reclaim() {
   echo "phase=reclaim deleted_mb=$((deleted_bytes / 1000000)) freed_percent=$freed_percent seconds=$((SECONDS - start_time))"
 }
 
-create_output_directory "$@"
+prepare_nodes "$@"
 command -v s5cmd >/dev/null || exit_with_error "s5cmd is not on PATH"
 : >"$output_directory/rigs.json"
-prepare_work_directory
-trap clean_up EXIT
 create_cluster "$CLUSTER_SIZE"
 for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
   set_body_directories "$node_index" "$DISK_COUNT" mount_disk "$((DISK_GIB * 1024 / (DISK_COUNT ? DISK_COUNT : 1)))M"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scan.sh OUTPUT_DIRECTORY
-# Measures MB/s of one scan through node 0: up by multipart until every node has it, and down by ranges, in turn with a
-# bare program that moves and syncs the same copies. hosts.sh lists more variables.
+# Measures MB/s of one scan through node 0: up by multipart until every node has it, and down by ranges from a cold cache,
+# in turn with a bare program that moves and syncs the same copies. hosts.sh lists more variables.
 #
 #   SCAN_MIB     size of the scan (default 5120)
 #   PART_MIB     size of each part and range (default 8, as in the AWS CLI)
@@ -15,6 +15,7 @@ source "$(dirname "$0")/hosts.sh"
 measure_bare_program() {
   local flags=(--bytes $((SCAN_MIB << 20)) --request-bytes $((PART_MIB << 20)) --connections "$CONCURRENCY")
   run_on_generator measure_bare up "${flags[@]}" --replicas "$bare_replicas" "${bare_servers[0]}"
+  run_on_nodes evict_files "$disk_directory"
   run_on_generator measure_bare down "${flags[@]}" --download "${bare_servers[0]}"
 }
 
@@ -23,15 +24,20 @@ transfer_scan() {
     --connections "$CONCURRENCY" --json "$@" | jq '.megabytes_per_second | round'
 }
 
-measure_scan() {
+measure_upload() {
   local start_time=$EPOCHREALTIME
   figures+=" up_acknowledged=$(transfer_scan upload --skip-etags)"
   wait_for_copies 1 # The download verifies the ETag.
   add_rate up $((SCAN_MIB << 20)) "$start_time"
-  figures+=" down=$(transfer_scan download)"
 }
 
-measure_plenum() { run_on_generator measure_scan; }
+measure_download() { figures+=" down=$(transfer_scan download)"; }
+
+measure_plenum() {
+  run_on_generator measure_upload
+  run_on_nodes evict_files "$disk_directory"
+  run_on_generator measure_download
+}
 
 prepare_hosts "$@"
 compare_programs measure_bare_program measure_plenum

@@ -31,14 +31,25 @@ run_timeline() {
   done >"$output_directory/events.txt"
   wait "$generator_pid" || exit_status=$?
 
-  "$PLENUM" bench plot "$result_file" "${selection[@]}" --events "$output_directory/events.txt" \
+  "$GENERATOR" bench plot "$result_file" "${selection[@]}" --events "$output_directory/events.txt" \
     --operations get,put --title "$title" >"$output_directory/$name.svg"
   for phase_index in "${!PHASES[@]}"; do
     echo "== ${PHASES[phase_index]%%:*}"
     # Only the table: the lines after it describe the whole run.
-    "$PLENUM" bench merge "$result_file" "${selection[@]}" --from $((phase_index * PHASE_SECONDS)) \
+    "$GENERATOR" bench merge "$result_file" "${selection[@]}" --from $((phase_index * PHASE_SECONDS)) \
       --to $(((phase_index + 1) * PHASE_SECONDS)) | sed -n '/ operation /,/ total /p' || exit_status=$?
   done >"$output_directory/phases.txt"
   cat "$output_directory/phases.txt"
   return "$exit_status"
+}
+
+# Usage: summarize_phases NAME [flags of plenum bench merge]. Prints a line for each phase of a finished timeline.
+summarize_phases() {
+  local phase_index
+  for phase_index in "${!PHASES[@]}"; do
+    # The status is 1 for a phase without a success too.
+    "$GENERATOR" bench merge "$output_directory/$1.json" --json --from $((phase_index * PHASE_SECONDS)) \
+      --to $(((phase_index + 1) * PHASE_SECONDS)) "${@:2}" >"$output_directory/phase.json" || true
+    echo "phase=${PHASES[phase_index]%%:*} $(summarize_report "$output_directory/phase.json" get)"
+  done
 }
