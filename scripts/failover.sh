@@ -17,14 +17,13 @@ source "$(dirname "$0")/bench/nodes.sh"
 readonly PROXY_ADDRESS=127.0.0.1:$((BASE_PORT + 50))
 
 start_proxy() {
-  local node_index tls_options=
-  [[ ${NODE_TLS:-0} == 0 ]] || tls_options="ssl ca-file $AWS_CA_BUNDLE"
+  local node_index
+  [[ ${NODE_TLS:-0} == 0 ]] || export PLENUM_NODE_CA=$AWS_CA_BUNDLE
   for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
     export "PLENUM_NODE_$node_index=127.0.0.1:$((BASE_PORT + node_index))"
   done
-  sed "s|^ *default-server .*|& $tls_options|" "$(dirname "$0")/../deploy/haproxy.cfg" >"$work_directory/haproxy.cfg"
   PLENUM_BIND=$PROXY_ADDRESS PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) taskset -c "${PROXY_CPUS:-$GENERATOR_CPUS}" \
-    haproxy -db -f "$work_directory/haproxy.cfg" 2>"$output_directory/haproxy.log" &
+    haproxy -db -f "$(dirname "$0")/../deploy/haproxy.cfg" 2>"$output_directory/haproxy.log" &
   wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$PROXY_ADDRESS/-/ready"
 }
 
