@@ -168,3 +168,16 @@ func TestInvalidFlagsAreRefusedBeforeAnyRequest(t *testing.T) {
 	_, err = executeCommand("%s --skip-prefill --start-at %d", getRunFlags(url), time.Now().Unix()-1)
 	require.ErrorContains(t, err, "passed before")
 }
+
+func TestWrongETagOfALargeBodyFailsTheCommandAfterTheMeasurement(t *testing.T) {
+	server := newTestServer()
+	flags := getRunFlags(startServer(t, server)) + " --sizes 100KB --json"
+	_, err := executeCommand("%s --prefill-only", flags)
+	require.NoError(t, err)
+	server.plantBug("wrong ETag")
+	output, err := executeCommand("%s --mix put", flags)
+	require.EqualError(t, err, fmt.Sprintf("%d wrong answers", parseReport(t, output).GetTotal().Count))
+	output, err = executeCommand("%s --mix get --skip-prefill", flags)
+	require.ErrorContains(t, err, "wrong answers")
+	require.Contains(t, output, "GET /plenum-bench/tiles-100KB/")
+}

@@ -26,7 +26,7 @@ type model struct {
 
 	shards         [256]modelShard
 	unacknowledged sync.Map // keyGeneration to struct{}
-	// etagCache is a direct-mapped set of fingerprints of verified (body, ETag) pairs, which saves an MD5 per read.
+	// etagCache is a direct-mapped set of fingerprints of verified or deferred (body, ETag) pairs, which saves an MD5 per read.
 	etagCache [1 << 20]atomic.Uint64
 }
 
@@ -57,6 +57,10 @@ func newModel(workload *workload) (*model, error) {
 		model.shards[index].keys = map[uint64]keyState{}
 	}
 	return model, nil
+}
+
+func (model *model) getETagEntry(body dataset.Body) *atomic.Uint64 {
+	return &model.etagCache[body.ID%uint64(len(model.etagCache))]
 }
 
 func (model *model) lockShard(index uint64) *modelShard {

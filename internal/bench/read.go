@@ -2,16 +2,10 @@ package bench
 
 import (
 	"bytes"
-	"crypto/md5"
-	"encoding/hex"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
 
-	"github.com/zeebo/xxh3"
-
-	"plenum/internal/bench/client"
 	"plenum/internal/bench/dataset"
 )
 
@@ -139,31 +133,4 @@ func (worker *worker) explainRefusedRead() error {
 		return err
 	}
 	return worker.newStatusError()
-}
-
-// verifyETag compares etag with the MD5 of body or, if partSize is not 0, with the MD5 of its parts' MD5s.
-func (worker *worker) verifyETag(etag []byte, body dataset.Body, partSize int64) error {
-	etag = bytes.Trim(etag, `"`)
-	entry := &worker.model.etagCache[body.ID%uint64(len(worker.model.etagCache))]
-	fingerprint := xxh3.Hash(etag) ^ body.ID
-	if worker.target.skipETags || entry.Load() == fingerprint {
-		return nil
-	}
-	digests := worker.scratch[:0]
-	var expected []byte
-	if partSize == 0 {
-		digests = client.AppendDigest(digests, worker.md5, worker.getSection(body, 0, body.Size))
-		worker.scratch = hex.AppendEncode(digests, digests)
-		expected = worker.scratch[len(digests):]
-	} else {
-		for offset := int64(0); offset < body.Size; offset += partSize {
-			digests = client.AppendDigest(digests, worker.md5, worker.getSection(body, offset, partSize))
-		}
-		expected = fmt.Appendf(nil, "%x-%d", md5.Sum(digests), len(digests)/md5.Size)
-	}
-	if !bytes.Equal(etag, expected) {
-		return worker.newWrongAnswer("ETag %s, expected %s", etag, expected)
-	}
-	entry.Store(fingerprint)
-	return nil
 }

@@ -52,6 +52,7 @@ type run struct {
 	// start is the end of the warm-up.
 	start     time.Time
 	recorders []*report.Recorder
+	deferred  *deferredChecks      // nil before the measurement
 	queues    []chan time.Duration // of scheduled send times; nil in a closed loop
 }
 
@@ -132,6 +133,7 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 			run.queues = append(run.queues, make(chan time.Duration, int(min(length+100, maxQueueLength))))
 		}
 	}
+	run.deferred = &deferredChecks{}
 	run.start = time.Now().Add(workload.warmup)
 	result.Start = run.start
 
@@ -162,6 +164,7 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 	if result.Seconds == 0 {
 		return nil, errors.New("interrupted during the warm-up")
 	}
+	run.verifyDeferredETags()
 	for _, recorder := range run.recorders {
 		recorder.AddToResult(result)
 	}

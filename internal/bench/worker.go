@@ -59,8 +59,9 @@ func classifyError(err error) string {
 // worker performs operations on one connection. Its buffers are reused, so common operations allocate nothing.
 type worker struct {
 	*run
-	connection client.Connection
-	request    client.Request
+	endpointIndex int
+	connection    client.Connection
+	request       client.Request
 	// headerValue, body and section back the request's extra header and its body.
 	headerValue []byte
 	body        dataset.Body
@@ -84,7 +85,7 @@ func (run *run) newWorker(endpointIndex int) *worker {
 // newWorkers returns the workers of one client, which share a connection if the protocol allows that.
 func (run *run) newWorkers(endpointIndex, count int) (workers workerGroup) {
 	for _, connection := range client.NewConnections(run.target.endpoints[endpointIndex], &run.target.options, count) {
-		workers = append(workers, &worker{run: run, connection: connection, md5: md5.New()})
+		workers = append(workers, &worker{run: run, endpointIndex: endpointIndex, connection: connection, md5: md5.New()})
 	}
 	return workers
 }
