@@ -47,7 +47,7 @@ func checkRcloneStorageClass(t *testing.T, d *deployment) {
 	requireClient(t, "rclone")
 	s := d.newSession(t, findProgram("rclone"), "storage-class")
 	s.writeFile("run/tile", []byte("content"))
-	s.runScript(`rclone sync --retries 1 --metadata --metadata-set tier=REDUCED_REDUNDANCY --metadata-set unit=µm run plenum:storage-class/run`)
+	s.runScript(`rclone sync --retries 1 --metadata --s3-storage-class REDUCED_REDUNDANCY --metadata-set unit=µm run plenum:storage-class/run`)
 	requireObject(t, s.bucket, "run/tile", []byte("content"))
 }
 

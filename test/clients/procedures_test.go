@@ -115,3 +115,28 @@ func TestBackupOfOneNodeRestoresThatNodeAndTheWholeCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, key.ID, keys[0].ID)
 }
+
+func TestHostIsReplacedAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	d := newDeploymentOfSize(t, "http", 5)
+	bucket, content := d.createBucket(t, "tiles"), generateContent(1, 50_000)
+	require.NoError(t, bucket.Put(t.Context(), "tile", content))
+	replaced, others := d.Nodes[4], d.Nodes[:4]
+	replaced.Kill()
+	replaced.RemoveWitness()
+	require.NoError(t, os.RemoveAll(replaced.GetDataDirectory()))
+	address := strings.Replace(replaced.Config.Peer.Listen, "127.0.0.1", "127.0.0.2", 1)
+	replaced.Config.Peer.Listen = address
+	require.NoError(t, replaced.Config.Write(replaced.GetConfigPath()))
+	replaced.Start()
+
+	for index, node := range others {
+		require.NoError(t, node.Stop(syscall.SIGTERM))
+		requireObject(t, others[(index+1)%len(others)].OpenBucket("tiles"), "tile", content)
+		node.Config.Members[replaced.Config.Name] = address
+		require.NoError(t, node.Config.Write(node.GetConfigPath()))
+		node.Start()
+		harness.WaitUntil(t, "the restarted node votes and is ready", func() bool { return node.Probe("/-/voting") && node.Probe("/-/ready") })
+	}
+	require.EqualValues(t, 1, d.WaitUntilConverged()[4].ObjectCount)
+}
