@@ -128,8 +128,7 @@ func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bo
 	if mostlyMissing := len(missing) > len(sample.Keys)/2; !mostlyMissing || !p.deferrable {
 		return mostlyMissing, err
 	}
-	request := &replica.QueryRequest{Keys: []record.KeyVersion{{Key: missing[0].Key, Version: record.MaxVersion}}}
-	reply, err := callDonor(ctx, p.session, replica.Replica.Query, request)
+	reply, err := p.queryEntries(ctx, missing[0].Key)
 	return err == nil && !slices.ContainsFunc(reply.Differences, func(key replica.Difference) bool { return key.Entry.Confirmed }), err
 }
 

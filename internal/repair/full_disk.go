@@ -78,11 +78,7 @@ func (s *session) pullTombstones(ctx context.Context) error {
 // pullWithoutSpace is pullKeys for at most fetchRecordLimit keys on a full disk. It
 // reads the donor's entries first, and fetches only what the store accepts.
 func (s *session) pullWithoutSpace(ctx context.Context, keys []string) (changedCount int, err error) {
-	request := &replica.QueryRequest{}
-	for _, key := range keys {
-		request.Keys = append(request.Keys, record.KeyVersion{Key: key, Version: record.MaxVersion})
-	}
-	reply, err := callDonor(ctx, s, replica.Replica.Query, request)
+	reply, err := s.queryEntries(ctx, keys...)
 	if err != nil {
 		return 0, err
 	}

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -76,6 +77,16 @@ func (r *Repairer) mergeStatus(ctx context.Context, peer *replica.StatusReply) e
 		return nil
 	}
 	return r.local.MergeFences(&peer.MinEpochs, peer.ClockFloor)
+}
+
+// mergeView merges the status of each reachable peer in view, and then refreshes view.
+func (r *Repairer) mergeView(ctx context.Context, view *recovery.View) error {
+	for member := range view.SelectReachable().All() {
+		if err := r.mergeStatus(ctx, view.States[member].Status); err != nil {
+			return fmt.Errorf("store the state of member %s: %w", r.cluster.Names[member], err)
+		}
+	}
+	return r.refreshView(ctx, view)
 }
 
 // mergeFences reads the donor's state again and merges it. Its fences then cover each

@@ -80,12 +80,7 @@ func (r *Repairer) pollMembers(ctx context.Context) (*recovery.View, error) {
 	for _, member := range r.peers {
 		view.States[member] = peers[member].getMember()
 	}
-	for member := range view.SelectReachable().All() {
-		if err := r.mergeStatus(ctx, view.States[member].Status); err != nil {
-			return nil, fmt.Errorf("store the state of member %s: %w", r.cluster.Names[member], err)
-		}
-	}
-	return view, r.refreshView(ctx, view)
+	return view, r.mergeView(ctx, view)
 }
 
 // AcknowledgeDataLoss clears Report.PossibleDataLoss on all members. Those that are

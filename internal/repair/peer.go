@@ -45,8 +45,7 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		return peerState{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
 	}
 	r.local.ObserveIncarnations(&status.Incarnations)
-	disk := recovery.ClassifyDisk(member, status, local)
-	return peerState{status: status, disk: disk, stale: disk == recovery.DiskStale}, nil
+	return peerState{status: status, disk: recovery.ClassifyDisk(member, status, local)}, nil
 }
 
 // newView returns a view in which all members are unreachable.
@@ -139,9 +138,7 @@ func (p *peerState) getMember() recovery.Member {
 }
 
 // setStatus copies the result of readPeerState.
-func (p *peerState) setStatus(read peerState) {
-	p.status, p.disk, p.stale = read.status, read.disk, read.stale
-}
+func (p *peerState) setStatus(read peerState) { p.status, p.disk = read.status, read.disk }
 
 // isDonor reports whether the peer votes and is not itself far behind.
 func (p *peerState) isDonor() bool { return p.isVoter() && !p.status.CatchingUp }

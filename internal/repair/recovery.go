@@ -101,12 +101,7 @@ func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
 // is necessary, and returns the view that results.
 func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
 	view := c.getTrackedView()
-	for member := range view.SelectReachable().All() {
-		if err := c.mergeStatus(ctx, view.States[member].Status); err != nil {
-			return nil, err
-		}
-	}
-	err := c.refreshView(ctx, view)
+	err := c.mergeView(ctx, view)
 	if err != nil || !c.NeedsIncarnation(view) {
 		return view, err
 	}
@@ -172,7 +167,7 @@ func (c *recoveryRun) syncWithPeer(ctx context.Context, member int, selected rec
 	if err != nil {
 		return err
 	}
-	if !donor.stale {
+	if !donor.isStale() {
 		c.setPhase(PhaseCertifying)
 		err = c.pullAllFromPeer(ctx, donor)
 		c.recordPass(member, err)
@@ -206,7 +201,7 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *session) error
 	}
 	// If the fences make this disk stale, a drop pass comes next.
 	last, err := donor.mergeFences(ctx)
-	if err == nil && last.stale {
+	if err == nil && last.isStale() {
 		return errDonorChanged
 	}
 	return err

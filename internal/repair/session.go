@@ -78,9 +78,18 @@ func callDonor[Q wire.Message, R replica.Reply](
 	return reply, s.checkHeader(reply.GetReplyHeader())
 }
 
+// queryEntries returns the donor's entry of each of keys as a difference, without its metadata.
+func (s *session) queryEntries(ctx context.Context, keys ...string) (*replica.QueryReply, error) {
+	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys))}
+	for index, key := range keys {
+		request.Keys[index] = record.KeyVersion{Key: key, Version: record.MaxVersion}
+	}
+	return callDonor(ctx, s, replica.Replica.Query, request)
+}
+
 // fetch sets the limits of request, and may cover only a prefix of its keys or range.
 func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*replica.FetchReply, error) {
-	if s.stale {
+	if s.isStale() {
 		return nil, fmt.Errorf("member %s has a stale disk", s.repairer.cluster.Names[s.member])
 	}
 	recordLimit, byteLimit := s.getFetchLimits()

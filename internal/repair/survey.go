@@ -24,10 +24,6 @@ type survey struct {
 // member's incarnation. This member then takes over the peer's fences: if it removes a
 // record because a peer has purged the key, it must refuse what that peer refuses.
 func (r *Repairer) queryPeerEntries(ctx context.Context, keys []record.KeyVersion) (*survey, error) {
-	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys))}
-	for index, key := range keys {
-		request.Keys[index] = record.KeyVersion{Key: key.Key, Version: record.MaxVersion}
-	}
 	state := r.tracker.getState()
 	members := r.selectPeers(&state, (*peerState).isReachable)
 	var replies [record.MaxMembers]*replica.QueryReply
@@ -36,7 +32,7 @@ func (r *Repairer) queryPeerEntries(ctx context.Context, keys []record.KeyVersio
 		if err != nil {
 			return peerState{}, err
 		}
-		if replies[member], err = callDonor(ctx, donor, replica.Replica.Query, request); err != nil {
+		if replies[member], err = donor.queryEntries(ctx, record.GetKeys(keys)...); err != nil {
 			return peerState{}, err
 		}
 		return donor.mergeFences(ctx)

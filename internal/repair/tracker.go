@@ -65,9 +65,7 @@ type peerState struct {
 	tombstonesPulledAt record.Digest
 	// status is the last reply to the monitor, or nil if the peer is unreachable.
 	status *replica.StatusReply
-	// stale is whether the disk was stale when it gave that reply.
-	stale bool
-	disk  recovery.DiskState
+	disk   recovery.DiskState
 
 	verifiedAt, behindSince time.Time
 	bytesExchanged          int64
@@ -75,7 +73,9 @@ type peerState struct {
 	passFailure error
 }
 
-func (p *peerState) isVoter() bool { return p.status != nil && p.status.Voting && !p.stale }
+func (p *peerState) isVoter() bool { return p.disk == recovery.DiskVoting }
+
+func (p *peerState) isStale() bool { return p.disk == recovery.DiskStale }
 
 func (p *peerState) markBehind(now time.Time) {
 	if p.behindSince.IsZero() {
