@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // laneNames are the values of the lane label.
@@ -59,6 +60,7 @@ func (c scrapeCollector) Collect(output chan<- prometheus.Metric) {
 	writer.addCounter("audit_dropped_events", "Lines that the audit log lost to a slow, full or failed disk.",
 		float64(options.Audit.GetDroppedCount()))
 	writer.addQuorum(options)
+	writer.addScheduler(options.Cluster.Scheduler)
 	writer.addPeers(options)
 	writer.addStore(options)
 }
@@ -237,4 +239,13 @@ func (w metricWriter) addStore(options *Options) {
 	w.addGauge("store_blob_bytes", "Size of the blob files.", float64(metrics.BlobBytes))
 	w.addGauge("store_index_bytes", "Size of the index.", float64(metrics.IndexBytes))
 	w.addGauge("store_index_read_amplification", "Files that an index lookup may consult.", float64(metrics.IndexReadAmplification))
+}
+
+func (w metricWriter) addScheduler(nodeScheduler *scheduler.Scheduler) {
+	w.addGauge("scheduler_speed", "Multiple of its floor at which other work may run beside tile reads; +Inf without them.",
+		nodeScheduler.GetSpeed())
+	for class := range scheduler.ClassCount {
+		w.addCounter("scheduler_delay_seconds", "Time that work has waited for the scheduler.",
+			nodeScheduler.GetTotalDelay(class).Seconds(), "class", class.String())
+	}
 }

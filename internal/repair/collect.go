@@ -20,6 +20,8 @@ import (
 
 const (
 	collectBatchSize = 2048
+	// A slow collection has batchesPerSecond smaller batches, because each occupies a core on every member at once.
+	minCollectBatchSize, batchesPerSecond = 256, 20
 	// collectConcurrency batches may be in their first two steps at once, and as
 	// many in the third. More would overflow the commit queue of a slow member.
 	collectConcurrency = 8
@@ -42,6 +44,8 @@ type collector struct {
 	// inGrace counts tombstones, and inPurge batches.
 	inGrace, inPurge *semaphore.Weighted
 	purges           sync.WaitGroup
+	// listingTime is how long the last sweep has read the index.
+	listingTime time.Duration
 }
 
 // writerSchedule decides when to collect the tombstones that one member wrote.
@@ -96,6 +100,7 @@ func (r *Repairer) runCollection(ctx context.Context) {
 	defer c.purges.Wait()
 	for delay := r.options.CollectInterval; sleep(ctx, delay) == nil; {
 		started := time.Now()
+		c.listingTime = 0
 		blocker := c.findBlocker()
 		if blocker != "" {
 			// An outage does not count as a stall, so each writer still goes first.
@@ -106,8 +111,8 @@ func (r *Repairer) runCollection(ctx context.Context) {
 			blocker = "Tombstone collection failed and is retried: " + err.Error()
 		}
 		c.setBlocker(blocker)
-		// Sweeps over millions of tombstones take at most half of the time.
-		delay = max(r.options.CollectInterval, min(time.Since(started), r.options.TombstoneGrace))
+		// The scheduler paces the batches. Listing millions of tombstones takes at most half of the time.
+		delay = max(r.options.CollectInterval-time.Since(started), min(c.listingTime, r.options.TombstoneGrace))
 	}
 }
 
@@ -157,11 +162,14 @@ func (c *collector) sweep(ctx context.Context) error {
 		if ctx.Err() != nil || c.findBlocker() != "" {
 			return group.Wait()
 		}
+		listedAt := time.Now()
 		tombstones, err := c.local.ListTombstones(start, collectBatchSize)
+		c.listingTime += time.Since(listedAt)
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
 		more = len(tombstones) == collectBatchSize
+		batchSize := c.getBatchSize()
 		for _, tombstone := range tombstones {
 			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
 			if last[writer].IsZero() {
@@ -169,7 +177,7 @@ func (c *collector) sweep(ctx context.Context) error {
 			}
 			last[writer], start = version, version.Next()
 			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {
-				if due = append(due, tombstone); len(due) == collectBatchSize {
+				if due = append(due, tombstone); len(due) >= batchSize {
 					startBatch()
 				}
 			}
@@ -185,6 +193,11 @@ func (c *collector) sweep(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("members refused %d tombstones, whose keys are damaged there", refusedCount.Load())
+}
+
+func (c *collector) getBatchSize() int {
+	rate := c.cluster.Scheduler.GetRate(scheduler.ClassCollection)
+	return int(min(max(rate.Records/batchesPerSecond, minCollectBatchSize), collectBatchSize))
 }
 
 // collectBatch confirms those of keys that are still current, and schedules

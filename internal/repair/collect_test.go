@@ -9,6 +9,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 )
 
@@ -164,5 +165,21 @@ func TestMissedPurgesConvergeInAnyClusterSize(t *testing.T) {
 		h.WaitUntilCollected()
 		require.Less(t, time.Since(started), 80*time.Second)
 		t.Log("converged after", time.Since(started))
+	})
+}
+
+func TestCollectionKeepsUpWithDeletesNearItsOwnRate(t *testing.T) {
+	const deleteRate = 1000
+	limitRate := func(options *scheduler.Options) {
+		options.Limits[scheduler.ClassCollection].Ceiling.Records = deleteRate * 5 / 4
+	}
+	runCluster(t, testcluster.Options{Size: 2, ConfigureScheduler: limitRate}, func(t *testing.T, h *harness) {
+		var peakCount uint64
+		for second := range 90 {
+			h.write(h.getMembers(), h.newTombstones(h.newItems(second*deleteRate, deleteRate, 1)...)...)
+			time.Sleep(time.Second)
+			peakCount = max(peakCount, h.Nodes[0].GetStatus().TombstoneCount)
+		}
+		require.LessOrEqual(t, peakCount, uint64(17*deleteRate), "the grace period and three sweeps")
 	})
 }

@@ -26,7 +26,7 @@ func (s *session) getFetchLimits() (recordLimit int, byteLimit int64) {
 	meanBytes := s.lastMeanBodyBytes.Load()
 	byteLimit = fetchByteLimit
 	if meanBytes >= largeBodyBytes {
-		byteLimit = min(max(int64(s.repairer.getCatchUpByteRate())/fetchesPerSecond, byteLimit), largeFetchByteLimit)
+		byteLimit = min(max(s.repairer.getCatchUpRate().Bytes/fetchesPerSecond, byteLimit), largeFetchByteLimit)
 	}
 	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit)), byteLimit
 }

@@ -77,10 +77,8 @@ func (r *Repairer) getCatchUpLimits() scheduler.Limits {
 	return r.cluster.Scheduler.GetLimits(scheduler.ClassCatchUp)
 }
 
-// getCatchUpByteRate returns the bytes per second that the scheduler now allows.
-func (r *Repairer) getCatchUpByteRate() float64 {
-	limits := r.getCatchUpLimits()
-	return min(r.cluster.Scheduler.GetSpeed()*float64(limits.Floor.Bytes), float64(limits.Ceiling.Bytes))
+func (r *Repairer) getCatchUpRate() scheduler.Rate {
+	return r.cluster.Scheduler.GetRate(scheduler.ClassCatchUp)
 }
 
 func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }

@@ -108,7 +108,7 @@ func (r *Repairer) GetReport() Report {
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
 		Scrub: state.scrub.getProgress(now), CopyBack: state.copyBack.getProgress(time.Now()),
 		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
-		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: r.getCatchUpByteRate() / float64(r.getCatchUpLimits().Ceiling.Bytes), Counters: state.counters,
+		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: float64(r.getCatchUpRate().Bytes) / float64(r.getCatchUpLimits().Ceiling.Bytes), Counters: state.counters,
 	}
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase

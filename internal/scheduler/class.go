@@ -48,12 +48,13 @@ func (r Rate) getSeconds(cost Cost) (seconds float64) {
 type Limits struct{ Floor, Ceiling Rate }
 
 // defaultLimits keep the floor of collection above that of deletes, so that tombstones do not accumulate at any speed.
+// The first four floors are for the work that one node coordinates, so a cluster may do that for each member.
 // The scrub's ceiling reads 60 TB in two weeks.
 var defaultLimits = [ClassCount]Limits{
-	ClassScan:       {Floor: Rate{Bytes: 32 << 20}},
-	ClassListing:    {Floor: Rate{Records: 25_000}},
-	ClassMassDelete: {Floor: Rate{Records: 2500}},
-	ClassCollection: {Floor: Rate{Records: 5000}},
+	ClassScan:       {Floor: Rate{Bytes: 16 << 20}},
+	ClassListing:    {Floor: Rate{Records: 10_000}},
+	ClassMassDelete: {Floor: Rate{Records: 1500}},
+	ClassCollection: {Floor: Rate{Records: 3000}},
 	ClassCompaction: {Floor: Rate{Records: 25_000, Bytes: 32 << 20}},
 	ClassScrub:      {Floor: Rate{Bytes: 25_000_000}, Ceiling: Rate{Bytes: 50_000_000}},
 	ClassCatchUp:    {Floor: Rate{Records: 25_000, Bytes: 32 << 20}, Ceiling: Rate{Records: 500_000, Bytes: 4 << 30}},

@@ -31,8 +31,9 @@ const (
 )
 
 const (
-	// latencyTolerance is the ratio to the baseline at which the policy holds the 99th percentile.
-	latencyTolerance = 1.2
+	// latencyTolerance is the ratio to the baseline at which the policy holds the 99th percentile. Clients see more of
+	// an increase, because their requests also wait before the node starts to measure them (journal/scheduler.md).
+	latencyTolerance = 1.12
 	// latencyOffset is added to every percentile, so that microseconds on a lightly loaded node do not slow anything.
 	latencyOffset = 200 * time.Microsecond
 	// gain is the change of the speed's logarithm for each unit by which that of the latency misses its target.

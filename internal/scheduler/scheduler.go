@@ -2,6 +2,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -13,6 +14,8 @@ const (
 	// An idle class saves up what it may do in burstDuration, and at least minBurstSeconds of work at its floor.
 	burstDuration   = 5 * time.Millisecond
 	minBurstSeconds = 0.1
+
+	unlimitedRate = 1 << 50
 )
 
 // Options configure a Scheduler. Each zero field selects its default.
@@ -157,6 +160,15 @@ func (s *Scheduler) GetSpeed() float64 {
 	defer s.mutex.Unlock()
 	s.advance()
 	return s.policy.getSpeed(phaseProbe + 1)
+}
+
+// GetRate returns the rate that class may use between probes. A field without a limit is very large, not zero.
+func (s *Scheduler) GetRate(class Class) Rate {
+	limits, speed := s.GetLimits(class), s.GetSpeed()
+	scale := func(floor, ceiling int64) int64 {
+		return int64(min(speed*float64(cmp.Or(floor, unlimitedRate)), float64(cmp.Or(ceiling, unlimitedRate))))
+	}
+	return Rate{Records: scale(limits.Floor.Records, limits.Ceiling.Records), Bytes: scale(limits.Floor.Bytes, limits.Ceiling.Bytes)}
 }
 
 // GetTotalDelay returns the sum of the waits of class.

@@ -115,8 +115,8 @@ func TestLatencyStaysNearItsBaseline(t *testing.T) {
 				recordRate, latency := runCatchUp(t, idleDuration, func(recordRate float64) float64 {
 					return (1 + recordRate/600_000) * drawNoise()
 				})
-				require.Less(t, latency, 1.25)
-				require.Greater(t, recordRate, 100_000.0)
+				require.Less(t, latency, 1.15)
+				require.Greater(t, recordRate, 60_000.0, "two thirds of the rate at that latency")
 			})
 		}
 	}
@@ -131,7 +131,7 @@ func TestBaselineFromColdCachesIsReplaced(t *testing.T) {
 		}
 		return 1 + recordRate/600_000
 	})
-	require.Less(t, latency, 1.25)
+	require.Less(t, latency, 1.15)
 }
 
 func TestEachClassKeepsItsFloorUnderHighLatency(t *testing.T) {
