@@ -91,7 +91,7 @@ func (p *proof) isProven(index int) bool {
 // askVoters asks members about the writes that are not proven yet.
 func (p *proof) askVoters(ctx context.Context, members []int) {
 	var indexes []int
-	request := &replica.QueryRequest{}
+	request := &replica.QueryRequest{Background: true}
 	for index, write := range p.writes {
 		if !p.isProven(index) {
 			indexes, request.Keys = append(indexes, index), append(request.Keys, write)

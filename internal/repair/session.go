@@ -80,7 +80,7 @@ func callDonor[Q wire.Message, R replica.Reply](
 
 // queryEntries returns the donor's entry of each of keys as a difference, without its metadata.
 func (s *session) queryEntries(ctx context.Context, keys ...string) (*replica.QueryReply, error) {
-	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys))}
+	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys)), Background: true}
 	for index, key := range keys {
 		request.Keys[index] = record.KeyVersion{Key: key, Version: record.MaxVersion}
 	}

@@ -20,7 +20,7 @@ func (c client) GetStatus(ctx context.Context, request *StatusRequest) (*StatusR
 }
 
 func (c client) Query(ctx context.Context, request *QueryRequest) (*QueryReply, error) {
-	return call[QueryReply](ctx, c, LaneQuery, methodQuery, request)
+	return call[QueryReply](ctx, c, selectLane(LaneQuery, request.Background), methodQuery, request)
 }
 
 func (c client) Propose(ctx context.Context, request *QueryRequest) (*QueryReply, error) {

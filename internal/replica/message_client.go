@@ -172,6 +172,8 @@ type QueryRequest struct {
 	Origin    Origin
 	// Clock is the sender's.
 	Clock uint64
+	// Background requests do not share a connection with the queries of client operations.
+	Background bool
 }
 
 // Code implements wire.Message.
@@ -181,6 +183,7 @@ func (r *QueryRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &r.Proposals)
 	r.Origin.Code(c)
 	wire.Int(c, &r.Clock)
+	c.Flags(&r.Background)
 }
 
 // QueryReply omits each key that is a vote for the requested version.

@@ -116,9 +116,10 @@ func TestEveryMethodPreservesRequestAndReply(t *testing.T) {
 func TestOnlyQueriesAndStatusUseQueryLane(t *testing.T) {
 	target, client := newRecorder()
 	for _, method := range allMethods {
-		_, _, err := callMethod(client, method, target.random)
+		request, _, err := callMethod(client, method, target.random)
 		require.NoError(t, err)
-		require.Equal(t, method.Name == "Query" || method.Name == "GetStatus", target.lane == LaneQuery, method.Name)
+		query, _ := request.(*QueryRequest)
+		require.Equal(t, method.Name == "Query" && !query.Background || method.Name == "GetStatus", target.lane == LaneQuery, method.Name)
 	}
 }
 
@@ -132,8 +133,11 @@ func TestBackgroundRequestsUseRepairLane(t *testing.T) {
 		_, err = client.Fetch(t.Context(), &FetchRequest{Background: background})
 		require.NoError(t, ignoreMismatch(err))
 		lanes = append(lanes, target.lane)
+		_, err = client.Query(t.Context(), &QueryRequest{Background: background})
+		require.NoError(t, ignoreMismatch(err))
+		lanes = append(lanes, target.lane)
 	}
-	require.Equal(t, []Lane{LaneWrite, LaneRead, LaneRepair, LaneRepair}, lanes)
+	require.Equal(t, []Lane{LaneWrite, LaneRead, LaneQuery, LaneRepair, LaneRepair, LaneRepair}, lanes)
 }
 
 func TestErrorsKeepTextAndIdentity(t *testing.T) {

@@ -2,7 +2,8 @@
 # Usage: catch_up.sh OUTPUT_DIRECTORY WRITER_COUNT
 # The last node of a temporary local cluster is killed and misses 16-byte writes from sequential writers, each with its
 # own bucket. It then catches up under load, twice from the same disk: as a restarted process, and without its witness,
-# as after a reboot. Prints one line for each phase. Fails on a wrong answer, unequal digests, a catch-up that stops,
+# as after a reboot. Prints one line for each phase, with the GET p99 during and after it, for the load on the other nodes
+# and for readers on the returning one. Fails on a wrong answer, unequal digests, a catch-up that stops,
 # or an index read amplification of 10 or more. cluster.sh lists more environment variables.
 #
 #   WRITE_COUNT    writes that the node misses (default 12000000, which takes about 6 GB)
@@ -13,7 +14,8 @@ set -euo pipefail
 : "${CLUSTER_SIZE:=3}" "${WRITE_COUNT:=12000000}" "${LOAD_SCALE:=0.1}" "${STALL_SECONDS:=120}"
 source "$(dirname "$0")/cluster.sh"
 
-readonly LAST_NODE=$((CLUSTER_SIZE - 1)) MAX_READ_AMPLIFICATION=9 WRITER_CONNECTIONS=768
+readonly LAST_NODE=$((CLUSTER_SIZE - 1)) MAX_READ_AMPLIFICATION=9 WRITER_CONNECTIONS=768 SETTLE_SECONDS=4
+declare -A load_pids=() load_start_times=()
 
 # Prints "TIME INDEX READ_AMPLIFICATION OBJECT_COUNT" for each running node, four times a second.
 sample_nodes() {
@@ -92,24 +94,42 @@ has_equal_digests() {
   (($(wc -l <<<"$digests") == CLUSTER_SIZE && $(wc -l <<<"$digest") == 1))
 }
 
+# Usage: start_load NAME [flags of plenum bench]
+start_load() {
+  "${generator[@]}" "${@:2}" --skip-prefill --warmup 0s --duration 1h --output "$output_directory/$1.json" >"$output_directory/$1.txt" &
+  load_pids[$1]=$! load_start_times[$1]=$EPOCHSECONDS
+}
+
+# Usage: stop_load NAME START_TIME END_TIME. Prints the GET p99 in that period, and after the following SETTLE_SECONDS.
+stop_load() {
+  local from=$(($2 - load_start_times[$1])) to=$(($3 - load_start_times[$1])) result_file=$output_directory/$1.json
+  kill "${load_pids[$1]}"
+  wait "${load_pids[$1]}" || exit_with_error "the load failed; see $output_directory/$1.txt"
+  echo "load=$1 p99_ms_during=$(get_read_p99 "$result_file" --from "$((from > 0 ? from : 0))" --to "$to")" \
+    "p99_ms_after=$(get_read_p99 "$result_file" --from $((to + SETTLE_SECONDS)))"
+}
+
+is_serving() { (($(get_metric "$LAST_NODE" ready))); }
+
 # Usage: measure_catch_up PHASE
 measure_catch_up() {
-  local phase=$1 start_time seconds cpu_seconds load_pid
-  "${generator[@]}" "${load_flags[@]}" --skip-prefill --warmup 0s --duration 1h >"$output_directory/$phase.txt" &
-  load_pid=$!
-  sleep 5 # The throttle measures its baseline.
+  local phase=$1 start_time end_time cpu_seconds
+  start_load "$phase" "${load_flags[@]}"
+  sleep 3
   start_time=$EPOCHSECONDS
   taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$last_directory/plenum.toml" >>"$last_directory/log" 2>&1 &
   disown # Its kill is no news.
+  wait_until is_serving
+  start_load "$phase-own" "${own_load_flags[@]}"
   wait_for_catch_up
-  seconds=$((EPOCHSECONDS - start_time)) cpu_seconds=$(get_metric "$LAST_NODE" process_cpu_seconds_total)
-  kill "$load_pid"
-  wait "$load_pid" || exit_with_error "the load failed; see $output_directory/$phase.txt"
+  end_time=$EPOCHSECONDS cpu_seconds=$(get_metric "$LAST_NODE" process_cpu_seconds_total)
+  sleep $((2 * SETTLE_SECONDS))
+  stop_load "$phase" "$start_time" "$end_time"
+  stop_load "$phase-own" "$start_time" "$end_time"
   wait_until has_equal_digests
-  echo "phase=$phase writers=$writer_count seconds=$seconds cpu_seconds=$cpu_seconds" \
+  echo "phase=$phase writers=$writer_count seconds=$((end_time - start_time)) cpu_seconds=$cpu_seconds" \
     "read_amplification=$(format_peaks "$start_time")" \
     "recoveries=$(get_metric "$LAST_NODE" recoveries_total) equal_digests=$digest"
-  sed -n '/ operation /p; / total /p' "$output_directory/$phase.txt"
 }
 
 # Keeps the logs, and ends the last node, which is no longer a child of plenum dev.
@@ -128,10 +148,12 @@ readonly writer_count=$2 samples_file=$output_directory/samples.txt
 start_cluster
 readonly last_directory=$cluster_directory/node-$LAST_NODE
 readonly load_flags=(--lab --scale "$LOAD_SCALE" --endpoints "${PLENUM_ENDPOINTS%,*}")
+readonly own_load_flags=(--lab --scale "$(awk "BEGIN { print $LOAD_SCALE / $LAST_NODE }")" --mix get --prefix own/ --endpoints "${PLENUM_ENDPOINTS##*,}")
 trap stop_all EXIT
 sample_nodes >"$samples_file" &
 
 "${generator[@]}" "${load_flags[@]}" --prefill-only 2>"$output_directory/writers.log"
+"${generator[@]}" "${own_load_flags[@]}" --prefill-only 2>>"$output_directory/writers.log"
 wait_until has_equal_digests
 kill_last_node
 cp -a --sparse=always "$last_directory/data" "$work_directory/saved-data"

@@ -38,6 +38,9 @@ get_metric() {
 # Usage: has_as_many_objects INDEX OTHER_INDEX
 has_as_many_objects() { (($(get_metric "$1" objects) >= $(get_metric "$2" objects))); }
 
+# Usage: get_read_p99 RESULT_FILE [flags of plenum bench merge]. Prints milliseconds.
+get_read_p99() { "$PLENUM" bench merge "$@" | awk '$1 == "get" { print $6 }'; }
+
 # Ends this shell's background jobs and deletes the cluster.
 stop_cluster() {
   local pid

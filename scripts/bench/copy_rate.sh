@@ -2,7 +2,7 @@
 # Usage: copy_rate.sh OUTPUT_DIRECTORY
 # Measures how fast the last node of a temporary cluster copies tiles of real sizes with default settings: after an
 # outage, onto empty disks, and after losing five of its six body disks. The rate counts from the first copied byte,
-# and that of the second half leaves out the throttle's start.
+# and that of the second half leaves out the start.
 # cluster.sh and nodes.sh list more environment variables.
 #
 #   DATA_GB       size of the tiles, which each node stores (default 10)
@@ -21,7 +21,7 @@ start_reads() {
   "${generator[@]}" "${flags[@]}" --skip-prefill --mix get --rate "$GET_RATE" --warmup 0s --duration 1h \
     --output "$output_directory/$1.json" >"$output_directory/$1.txt" &
   load_pid=$! load_start_time=$EPOCHREALTIME
-  sleep 8 # The throttles measure their baselines.
+  sleep 8 # The schedulers measure their baselines.
 }
 
 # Usage: stop_reads NAME START_TIME. Prints the reads since then, and those of the seconds before.

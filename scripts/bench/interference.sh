@@ -60,21 +60,20 @@ plan_phases() {
   done
 }
 
-# Usage: get_read_p99 PHASE_INDEX
-get_read_p99() {
-  "$PLENUM" bench merge "$output_directory/interference.json" --from $(($1 * PHASE_SECONDS)) --to $((($1 + 1) * PHASE_SECONDS)) |
-    awk '$1 == "get" { print $6 }'
+# Usage: get_phase_p99 PHASE_INDEX
+get_phase_p99() {
+  get_read_p99 "$output_directory/interference.json" --from $(($1 * PHASE_SECONDS)) --to $((($1 + 1) * PHASE_SECONDS))
 }
 
 print_ratios() {
   local phase_index=0 start_time name healthy_p99
   while read -r start_time name; do
     case $name in
-    healthy) healthy_p99=$(get_read_p99 "$phase_index") ;;
+    healthy) healthy_p99=$(get_phase_p99 "$phase_index") ;;
     start | end | collection) ;;
     *)
       awk -v name="$name" -v start="$start_time" -v seconds="$PHASE_SECONDS" -v healthy="$healthy_p99" \
-        -v loaded="$(get_read_p99 "$phase_index")" '$1 >= start && $1 < start + seconds { sum += $2 }
+        -v loaded="$(get_phase_p99 "$phase_index")" '$1 >= start && $1 < start + seconds { sum += $2 }
         END { printf "work=%s rate=%d healthy_p99=%s p99=%s ratio=%.2f\n", name, sum / seconds, healthy, loaded, loaded / healthy }' \
         "$output_directory/steps.txt"
       ;;
