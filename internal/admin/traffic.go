@@ -164,14 +164,6 @@ func (t *Traffic) readLatencyCounts(operation s3.Operation) (counts latencyCount
 	return counts
 }
 
-// CountRequests returns the number of requests so far, without health checks.
-func (t *Traffic) CountRequests() (count float64) {
-	for _, groupCount := range t.readCounts().Requests {
-		count += groupCount
-	}
-	return count
-}
-
 func (t *Traffic) readCounts() trafficCounts {
 	counts := trafficCounts{
 		StartedMicroseconds: t.started.UnixMicro(),

@@ -64,9 +64,6 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 	traffic, auditLog := admin.NewTraffic(), audit.Open(settings.GetAuditDirectory(), settings.Audit.MaxSize.Bytes, logger)
 	defer auditLog.Close()
-	tuning, stopTuning := context.WithCancel(ctx)
-	defer stopTuning()
-	go tuneGarbageCollector(tuning, settings.MemoryLimit.Bytes, traffic.CountRequests)
 	for {
 		n := &node{
 			settings: settings, logger: logger, descriptors: descriptors, traffic: traffic, audit: auditLog,

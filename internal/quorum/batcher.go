@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"plenum/internal/recycle"
 )
 
 const (
@@ -20,6 +18,7 @@ const (
 // batches would spend all idle CPU time on those, so one that had concurrent
 // callers takes at least busyPeriod. See journal/batching.md.
 type batcher[T any] struct {
+	pool       *workerPool
 	run        func(batch []T)
 	busyPeriod time.Duration
 	sleep      func(time.Duration) bool
@@ -27,6 +26,8 @@ type batcher[T any] struct {
 	mutex   sync.Mutex
 	queue   []T
 	running bool
+	// lastSize is that of the latest batch.
+	lastSize int
 }
 
 func (b *batcher[T]) add(element T) error {
@@ -35,16 +36,18 @@ func (b *batcher[T]) add(element T) error {
 	if len(b.queue) >= maxQueueSize {
 		return fmt.Errorf("%w: %d operations are waiting", ErrOverloaded, len(b.queue))
 	}
+	if b.queue == nil {
+		b.queue = make([]T, 0, 2*b.lastSize)
+	}
 	b.queue = append(b.queue, element)
 	if !b.running {
 		b.running = true
-		go b.dispatch()
+		b.pool.start(b.dispatch)
 	}
 	return nil
 }
 
 func (b *batcher[T]) dispatch() {
-	recycle.GrowStack()
 	for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
 		started := time.Now()
 		b.run(batch)
@@ -59,6 +62,7 @@ func (b *batcher[T]) takeBatch() []T {
 	defer b.mutex.Unlock()
 	size := min(len(b.queue), maxBatchSize)
 	batch := b.queue[:size:size]
+	b.lastSize = size
 	if b.queue, b.running = b.queue[size:], size > 0; len(b.queue) == 0 {
 		b.queue = nil
 	}

@@ -29,7 +29,8 @@ const overwriteDelayFactor = 4
 type Body struct {
 	coordinator *Coordinator
 	ctx         context.Context
-	value       Value
+	// value is the caller's, and is copied before a change.
+	value *Value
 	// The range [offset, end) is not loaded yet.
 	offset, end int64
 	// loaded is not consumed yet.
@@ -54,12 +55,12 @@ func (v *Value) IsUnchunked() bool {
 }
 
 // OpenBody returns the range of value's content with its first chunk loaded, so
-// that errors usually come before any byte is sent. The caller must Close it.
+// that errors usually come before any byte is sent. The caller must Close it, and must not change value until then.
 func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length int64) (*Body, error) {
 	if offset < 0 || length < 0 || length > value.Size-offset {
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
-	b := &Body{coordinator: c, ctx: ctx, value: *value, offset: offset, end: offset + length}
+	b := &Body{coordinator: c, ctx: ctx, value: value, offset: offset, end: offset + length}
 	alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, value.Size)
 	b.buffer = recycle.GetBuffer(int(min(alignedEnd-offset/readAlignment*readAlignment, chunkSize)))
 	if len(value.Blobs) > 0 {
@@ -92,6 +93,7 @@ func (b *Body) LimitChunks(limit, unreadBytes int) {
 	b.loaded, b.chunkLimit = nil, int64(limit)
 	b.releaseBuffer()
 	if len(b.value.Location.Inline) > limit {
+		b.value = new(*b.value)
 		b.value.Location, b.value.isLocal = replica.Location{}, false
 		b.retryLocalLookup()
 	}

@@ -16,6 +16,7 @@ func (b *Body) retryLocalLookup() {
 	var entry replica.LocalEntry
 	var err error
 	if c.indexGuard.tryCall(c.getLookupTimeout(1), func() { err = local.LookupVersion(write, &entry) }) && err == nil {
+		b.value = new(*b.value)
 		b.value.LocalEntry, b.value.isLocal = entry, !entry.Damaged
 	}
 }

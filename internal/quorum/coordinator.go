@@ -145,6 +145,7 @@ type Coordinator struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
+	pool     workerPool
 }
 
 // New starts a Coordinator.
@@ -159,12 +160,14 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		sendWindow:    semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
 		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
-	c.queries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
-	c.remoteQueries = batcher[*query]{run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
-	c.writes = batcher[*pendingWrite]{run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
+	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
+	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
+	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
 	c.replicas = slices.Clone(view.Replicas)
 	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
+	c.indexGuard.pool, c.bodyGuard.pool, c.listGuard.pool = &c.pool, &c.pool, &c.pool
 	if c.now == nil {
 		c.now = time.Now
 	}

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -31,6 +30,7 @@ const (
 // diskGuard runs the calls that may wait for this node's disk, so that their requests can go on without
 // them. A system call cannot be interrupted, so each call has its own goroutine. See journal/slow-disks.md.
 type diskGuard struct {
+	pool *workerPool
 	// An overdue call has exceeded its timeout and is still running.
 	callCount, overdueCount atomic.Int32
 	stallScore              atomic.Int32
@@ -81,8 +81,7 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 	var isDecided atomic.Bool
 	finished := make(chan struct{})
 	g.callCount.Add(1)
-	go func() {
-		recycle.GrowStack()
+	g.pool.start(func() {
 		call()
 		g.callCount.Add(-1)
 		if isDecided.Swap(true) {
@@ -90,7 +89,7 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 			g.overdueCount.Add(-1)
 		}
 		close(finished)
-	}()
+	})
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {

@@ -11,7 +11,6 @@ import (
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
-	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -77,9 +76,8 @@ func (p *poll[R]) ask(member int) {
 	p.unasked.Remove(member)
 	p.pending.Add(member)
 	p.references.Add(1)
-	go func() {
+	p.coordinator.pool.start(func() {
 		defer p.release()
-		recycle.GrowStack()
 		started := time.Now()
 		reply, err := p.call(p.ctx, p.coordinator.replicas[member])
 		if err == nil {
@@ -89,7 +87,7 @@ func (p *poll[R]) ask(member int) {
 			}
 		}
 		p.results <- result[R]{member, reply, err}
-	}()
+	})
 }
 
 // askFastest asks further members until voterCount have answered or may yet.

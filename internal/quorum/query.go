@@ -102,6 +102,8 @@ func (q *query) needsRecord(position int) bool {
 	return position >= len(q.proposals) || q.proposals[position].Mode != replica.ModePropose
 }
 
+var keyIndexMaps = sync.Pool{New: func() any { return map[record.KeyVersion]int{} }}
+
 // buildRequest returns the request for queries, with each key and local version
 // once, and sets their indexes.
 func buildRequest(queries []*query) *replica.QueryRequest {
@@ -110,7 +112,11 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 		keyCount += len(q.values)
 	}
 	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, 0, keyCount), SlotDigests: make([]uint64, 0, keyCount)}
-	indexByKey := make(map[record.KeyVersion]int, keyCount)
+	indexByKey := keyIndexMaps.Get().(map[record.KeyVersion]int)
+	if keyCount <= maxBatchSize { // Clearing a map costs as much as its highest size.
+		defer keyIndexMaps.Put(indexByKey)
+		defer clear(indexByKey)
+	}
 	indexes := make([]int, keyCount)
 	for _, q := range queries {
 		q.indexes, indexes = indexes[:len(q.values)], indexes[len(q.values):]

@@ -92,7 +92,7 @@ func (c *Coordinator) runRound(queries []*query) {
 	if !hasLocalVote && r.localHeader.Voting {
 		r.unasked.Add(c.cluster.Self) // A slow disk may be needed for a majority.
 	}
-	go r.queryAllMembers()
+	c.pool.start(r.queryAllMembers)
 }
 
 // queryAllMembers accepts a winner that needs a write-back only after

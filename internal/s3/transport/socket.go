@@ -13,6 +13,10 @@ import (
 	"plenum/internal/connections"
 )
 
+// readAheadBytes holds the headers of a usual request. fasthttp waits for a request by reading one byte,
+// and would need another system call for the rest.
+const readAheadBytes = 1 << 10
+
 // socket is a TCP connection, below its TLS layer if it has one.
 type socket struct {
 	*connections.Connection
@@ -24,6 +28,9 @@ type socket struct {
 	readBytes uint64
 	// parser is set for HTTP/2.
 	parser *parserProgress
+	// unread is the part of readAhead that Read has yet to return.
+	unread    []byte
+	readAhead [readAheadBytes]byte
 }
 
 type socketListener struct{ net.Listener }
@@ -51,7 +58,18 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.parser != nil {
 		s.parser.advance(s.readBytes)
 	}
-	count, err := s.tcp.Read(buffer)
+	var count int
+	var err error
+	if len(s.unread) == 0 && len(buffer) == 1 && s.parser == nil {
+		count, err = s.tcp.Read(s.readAhead[:])
+		s.unread = s.readAhead[:count]
+	} else if len(s.unread) == 0 {
+		count, err = s.tcp.Read(buffer)
+	}
+	if len(s.unread) > 0 {
+		count = copy(buffer, s.unread)
+		s.unread = s.unread[count:]
+	}
 	s.readBytes += uint64(count)
 	return count, err
 }

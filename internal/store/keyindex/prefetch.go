@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,14 +22,27 @@ type Prefetch struct {
 // PrefetchEntries looks keys up outside the committer.
 func (x *Index) PrefetchEntries(keys []string) (p Prefetch, err error) {
 	p.Commit = x.overview.Load().Position.Commit
-	if len(keys) >= MinBatchLookups {
-		p.Entries, err = x.GetEntries(keys)
+	p.Entries = make([]schema.Entry, len(keys))
+	// Every PUT names its bucket, which the cache has.
+	var misses []int
+	for index, key := range keys {
+		if !x.LookUpCached(key, &p.Entries[index]) {
+			misses = append(misses, index)
+		}
+	}
+	if len(misses) < MinBatchLookups {
+		for _, index := range misses {
+			err = cmp.Or(err, x.LookUp(keys[index], &p.Entries[index]))
+		}
 		return p, err
 	}
-	// Every PUT names its bucket, which the cache has.
-	p.Entries = make([]schema.Entry, len(keys))
-	for index := 0; index < len(keys) && err == nil; index++ {
-		err = x.LookUp(keys[index], &p.Entries[index])
+	missedKeys := make([]string, len(misses))
+	for position, index := range misses {
+		missedKeys[position] = keys[index]
+	}
+	entries, err := x.GetEntries(missedKeys)
+	for position := range entries {
+		p.Entries[misses[position]] = entries[position]
 	}
 	return p, err
 }
