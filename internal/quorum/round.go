@@ -75,10 +75,8 @@ func (c *Coordinator) runRound(queries []*query) {
 	}
 	if r.timed {
 		c.health.round.observe(time.Since(r.started), 16)
-		for member := range r.pending.All() {
-			c.health.stalled[member].Store(true)
-		}
 	}
+	r.markStalled()
 	r.answer(register.Committed)
 	if len(r.queries) == 0 {
 		r.release()
@@ -100,11 +98,36 @@ func (c *Coordinator) runRound(queries []*query) {
 func (r *round) queryAllMembers() {
 	defer r.release()
 	r.askAll()
-	r.waitForAnswers(register.Committed, time.After(r.hedgeDelay))
+	r.answer(register.Committed)
+	for timer := time.After(r.hedgeDelay); len(r.queries) > 0 && r.expectsReply(); r.answer(register.Committed) {
+		if !r.receive(timer) {
+			r.markStalled()
+			break
+		}
+	}
 	r.waitForAnswers(register.NeedsWriteBack, time.After(availableTimeout-time.Since(r.started)))
 	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return q.available && r.finish(q, register.Undecided) })
 	r.waitForAnswers(register.NeedsWriteBack, nil)
 	r.answer(register.Undecided)
+}
+
+// markStalled marks the members that have missed the hedge delay.
+func (r *round) markStalled() {
+	if r.timed {
+		for member := range r.pending.All() {
+			r.coordinator.health.stalled[member].Store(true)
+		}
+	}
+}
+
+// expectsReply reports whether a member that has not stalled has yet to reply.
+func (r *round) expectsReply() bool {
+	for member := range r.pending.All() {
+		if !r.coordinator.isStalled(member) {
+			return true
+		}
+	}
+	return false
 }
 
 // waitForAnswers answers each query as it reaches required, until timer fires.
