@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +19,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/keyindex"
 )
 
 var (
@@ -174,5 +177,34 @@ func benchmarkLookup(b *testing.B, s *Store, count int) {
 		if err := s.Lookup(keys[index%len(keys)], &found); err != nil || !found.IsLive() {
 			b.Fatalf("key %q: live %t, error %v", found.Key, found.IsLive(), err)
 		}
+	}
+}
+
+// BenchmarkSlotTable measures the time from Open until slot digests answer queries.
+func BenchmarkSlotTable(b *testing.B) {
+	const count, batchSize = 4_000_000, 1000
+	options := Options{Directory: b.TempDir()}
+	s := openBenchmarkStore(b, options)
+	runWorkers(b, 4, count/batchSize, func(batch int) error {
+		request := &replica.ApplyRequest{Background: true}
+		for number := range batchSize {
+			request.Items = append(request.Items, makeTile(batch*batchSize+number, nil))
+		}
+		_, err := s.Apply(b.Context(), request)
+		return err
+	})
+	require.NoError(b, s.index.AdvanceSlotFile(b.Context(), s.index.GetOverview().Position.Segment, func() {}))
+	require.NoError(b, s.Close())
+	for _, source := range []string{"file", "scan"} {
+		b.Run(source, func(b *testing.B) {
+			for b.Loop() {
+				reopened := openBenchmarkStore(b, options)
+				for found := new(replica.LocalEntry); found.SlotDigest == 0; time.Sleep(time.Millisecond) {
+					require.NoError(b, reopened.Lookup(makeTileKey(0), found))
+				}
+				require.NoError(b, reopened.Close())
+			}
+		})
+		require.NoError(b, os.RemoveAll(filepath.Join(options.Directory, keyindex.SlotFileName)))
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -320,5 +321,30 @@ func TestRelocationDoesNotRestorePurgedRecord(t *testing.T) {
 		require.True(t, h.lookup("o").Version.IsZero())
 		h.crash()
 		require.True(t, h.lookup("o").Version.IsZero())
+	})
+}
+
+func TestContentWhoseCommitACrashPreventedIsFreedInTheBackground(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items, blob := h.applyObjects(6, tileSize), h.writeBlob(1, 3000)
+		blobPath := h.findBlobPath(blob.ID)
+		resume := h.blockOperations(isLogSync)
+		go func() { _, _ = h.tryApply(makeBlobObject("oscan", 100, blob)) }()
+		for index := range uint64(6) {
+			go func() { _, _ = h.tryApply(makeObject(fmt.Sprint("ouncommitted", index), 101+index, tileSize)) }()
+		}
+		synctest.Wait()
+		crashed := h.cloneDisk()
+		resume()
+		h.kill()
+		h.options.Witness = NewMemoryWitness()
+		h.open(crashed)
+		require.Greater(t, h.countDeadBytes(), 5*tileSize)
+		h.vote()
+		time.Sleep(2 * time.Hour)
+		require.Zero(t, h.countDeadBytes())
+		_, err := h.disk.Stat(blobPath)
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		h.requireStored(items...)
 	})
 }
