@@ -1,0 +1,40 @@
+# No scan at each start or each minute
+
+Each start read the whole version index to fill the slot table, and each minute the store called `stat` on every segment, body file
+and blob, about 220,000 files at 60 TB.
+
+## The slot table
+
+| Option | Result |
+|---|---|
+| Store each slot's sum in the index | Not built: one more random key for each change, on the commit path. |
+| Copy the live table at each index flush | Not built: the committer would stop for a copy of 64 MiB, or need copy-on-write. |
+| Compute the file from its predecessor and the log | Chosen. Each frame has the summary of what it replaces, so the sums follow from the log alone. Saving and starting are the same function, and a commit does nothing new. |
+
+A wrong sum could give a wrong answer, so a file counts only if the frames after it lead to the index's history hash, and its records'
+terms to the index's digest. `plenum verify` compares it with a scan, so each power loss test does too.
+
+`go test ./internal/store -run xxx -bench SlotTable`, 4 million records, from `Open` until a lookup has a slot digest:
+
+RESULTS
+
+The scan grows with the records. The file's cost grows with the log after it, which is at most about four segments.
+
+## File sizes
+
+Listing a directory finds a missing file but not a truncated one. Spreading the `stat` calls over four minutes keeps them
+proportional to the file count. inotify reports both kinds of loss, so the check now covers only the names that it reported.
+
+- The node's own writes are events too. A blocking reader, as in fsnotify, would wake up for each, so the queue is drained every
+  100 ms. An overflow makes the next check a full one.
+- A name is checked twice, since the first check may come between a write and its commit.
+- A wrong guess was that no change means nothing to check. A read can find a file missing while its disk is briefly away, and its
+  return is no event. Missing files are therefore always checked.
+- What happened while the node was stopped can only be found by looking at each file, so a start still does that once.
+- The simulation's file system has no events, and checks all files each time. Tests on the real file system cover the rest.
+
+## Objects and bytes per bucket
+
+The sums are one more kind of derived data in the frame's index batch, so crashes and rebuilds need no code of their own. An index
+of format 1 starts from zero and takes differences at once. One scan of a snapshot then adds what the snapshot's sums lack, together
+with the flag that they are complete. A crash before that only repeats the scan.
