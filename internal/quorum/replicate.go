@@ -43,7 +43,10 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
 		return results
 	}
-	sources := append([]replica.Replica{c.cluster.Local}, c.cluster.Replicas...)
+	sources := []replica.BlobSource{c.cluster.Local}
+	for _, member := range c.cluster.Replicas {
+		sources = append(sources, member)
+	}
 	return c.applyToMajority(ctx, request, blobCopyTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return replica.ApplyWithBlobs(ctx, target, request, sources)

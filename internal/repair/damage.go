@@ -162,7 +162,7 @@ func (r *Repairer) revertWrite(
 // revertTarget turns an Apply of at most one item into a Revert, so that a
 // replacement gets its blobs like any pulled record.
 type revertTarget struct {
-	replica.Replica
+	replica.Applier
 	repairer    *Repairer
 	lost        record.KeyVersion
 	incarnation uint64

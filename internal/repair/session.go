@@ -141,7 +141,7 @@ func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int
 // fetchKeys is pullKeys without regard to the free space. isWriteBack lets the
 // records use the reserve.
 func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool) (changedCount int, err error) {
-	var target replica.Replica = s.repairer.local
+	var target replica.Applier = s.repairer.local
 	if isWriteBack {
 		target = writeBackTarget{target}
 	}
@@ -170,7 +170,7 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 
 // apply applies the intact items of reply to target, with their blobs. It
 // returns the keys that must be fetched again, and may release reply.
-func (s *session) apply(ctx context.Context, target replica.Replica, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
+func (s *session) apply(ctx context.Context, target replica.Applier, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
 	r := s.repairer
 	request := &replica.ApplyRequest{
 		Origin:     replica.Origin{Member: s.member, Epoch: reply.DiskEpoch},
@@ -220,23 +220,23 @@ func (s *session) apply(ctx context.Context, target replica.Replica, reply *repl
 
 // timeoutTarget bounds each Apply, and not the blob copies between them.
 type timeoutTarget struct {
-	replica.Replica
+	replica.Applier
 	timeout time.Duration
 }
 
 func (t timeoutTarget) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.timeout)
 	defer cancel()
-	return t.Replica.Apply(ctx, request)
+	return t.Applier.Apply(ctx, request)
 }
 
 // writeBackTarget makes each Apply a write-back.
-type writeBackTarget struct{ replica.Replica }
+type writeBackTarget struct{ replica.Applier }
 
 func (t writeBackTarget) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
 	writeBack := *request
 	writeBack.WriteBack = true
-	return t.Replica.Apply(ctx, &writeBack)
+	return t.Applier.Apply(ctx, &writeBack)
 }
 
 func (r *Repairer) markSuspect(writes []record.KeyVersion) error {
@@ -248,10 +248,10 @@ func (r *Repairer) markSuspect(writes []record.KeyVersion) error {
 
 // getBlobSources returns the donor and then the other reachable peers. A blob
 // never changes, so any copy will do.
-func (s *session) getBlobSources() []replica.Replica {
+func (s *session) getBlobSources() []replica.BlobSource {
 	r := s.repairer
 	state := r.tracker.getState()
-	sources := []replica.Replica{blobSource{repairer: r, member: s.member}}
+	sources := []replica.BlobSource{blobSource{repairer: r, member: s.member}}
 	for _, member := range r.selectPeers(&state, (*peerState).isReachable) {
 		if member != s.member {
 			sources = append(sources, blobSource{repairer: r, member: member})
@@ -260,10 +260,8 @@ func (s *session) getBlobSources() []replica.Replica {
 	return sources
 }
 
-// blobSource throttles and counts the blob reads from one peer. It supports no
-// other method.
+// blobSource throttles and counts the blob reads from one peer.
 type blobSource struct {
-	replica.Replica
 	repairer *Repairer
 	member   int
 }

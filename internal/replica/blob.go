@@ -18,10 +18,21 @@ const (
 	blobRefreshInterval = time.Minute
 )
 
+// BlobSource is the part of a Replica that supplies blobs.
+type BlobSource interface {
+	ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error)
+}
+
+// Applier is the part of a Replica that stores records and their blobs.
+type Applier interface {
+	Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, error)
+	WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error)
+}
+
 // BlobReader reads blob chunks from whichever source has them. It starts with
 // the source that answered last.
 type BlobReader struct {
-	Sources []Replica
+	Sources []BlobSource
 	current int
 }
 
@@ -44,7 +55,7 @@ func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, le
 }
 
 // WriteChunk sends one blob chunk to target under a timeout.
-func WriteChunk(ctx context.Context, target Replica, request *WriteBlobRequest) error {
+func WriteChunk(ctx context.Context, target Applier, request *WriteBlobRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
 	_, err := target.WriteBlob(ctx, request)
@@ -54,7 +65,7 @@ func WriteChunk(ctx context.Context, target Replica, request *WriteBlobRequest) 
 // ApplyWithBlobs applies request to target. It copies any blobs that target
 // lacks from sources and applies again, so a result is BlobsMissing only if a
 // copy failed.
-func ApplyWithBlobs(ctx context.Context, target Replica, request *ApplyRequest, sources []Replica) (*ApplyReply, error) {
+func ApplyWithBlobs(ctx context.Context, target Applier, request *ApplyRequest, sources []BlobSource) (*ApplyReply, error) {
 	reader := BlobReader{Sources: sources}
 	attempted := map[record.BlobID]bool{}
 	for {
@@ -81,7 +92,7 @@ func ApplyWithBlobs(ctx context.Context, target Replica, request *ApplyRequest, 
 	}
 }
 
-func (r *BlobReader) copyBlob(ctx context.Context, target Replica, blob record.Blob) error {
+func (r *BlobReader) copyBlob(ctx context.Context, target Applier, blob record.Blob) error {
 	for offset, last := int64(0), false; !last; offset += BlobChunkSize {
 		last = offset+BlobChunkSize >= blob.Size
 		chunk, err := r.ReadChunk(ctx, blob.ID, offset, min(BlobChunkSize, blob.Size-offset))

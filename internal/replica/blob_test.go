@@ -77,7 +77,7 @@ func (r *blobReplica) WriteBlob(_ context.Context, request *WriteBlobRequest) (*
 	return &Header{}, nil
 }
 
-func applyItems(t *testing.T, target Replica, sources []Replica, items ...Item) (outcomes []ApplyOutcome) {
+func applyItems(t *testing.T, target Replica, sources []BlobSource, items ...Item) (outcomes []ApplyOutcome) {
 	reply, err := ApplyWithBlobs(t.Context(), target, &ApplyRequest{Items: items}, sources)
 	require.NoError(t, err)
 	for _, result := range reply.Results {
@@ -89,7 +89,7 @@ func applyItems(t *testing.T, target Replica, sources []Replica, items ...Item) 
 func TestApplyWithBlobsCopiesBlobsOfEverySize(t *testing.T) {
 	source, target := newBlobReplica(), newBlobReplica()
 	item := source.addItem(0, 1, BlobChunkSize-1, BlobChunkSize, BlobChunkSize+1, 3*BlobChunkSize)
-	require.Equal(t, []ApplyOutcome{Stored, Stored}, applyItems(t, target, []Replica{source}, item, item))
+	require.Equal(t, []ApplyOutcome{Stored, Stored}, applyItems(t, target, []BlobSource{source}, item, item))
 	for id, expected := range source.complete {
 		require.True(t, bytes.Equal(expected, target.complete[id]), "blob %s", id)
 	}
@@ -100,7 +100,7 @@ func TestApplyWithBlobsStoresOtherItemsWhenBlobIsLost(t *testing.T) {
 	source, target := newBlobReplica(), newBlobReplica()
 	lost, intact := source.addItem(10), source.addItem(10)
 	delete(source.complete, lost.Blobs[0].ID)
-	require.Equal(t, []ApplyOutcome{BlobsMissing, Stored}, applyItems(t, target, []Replica{source}, lost, intact))
+	require.Equal(t, []ApplyOutcome{BlobsMissing, Stored}, applyItems(t, target, []BlobSource{source}, lost, intact))
 }
 
 func TestApplyWithBlobsReportsFailedCopyAsMissing(t *testing.T) {
@@ -108,7 +108,7 @@ func TestApplyWithBlobsReportsFailedCopyAsMissing(t *testing.T) {
 	item := source.addItem(10)
 	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, nil, item))
 	target.writeErr = ErrDiskFull
-	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, []Replica{source}, item))
+	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, []BlobSource{source}, item))
 }
 
 func TestApplyWithBlobsReturnsApplyError(t *testing.T) {
@@ -123,7 +123,7 @@ func TestApplyWithBlobsTriesUnresponsiveSourceOnce(t *testing.T) {
 		unresponsive, source, target := newBlobReplica(), newBlobReplica(), newBlobReplica()
 		unresponsive.readDelay = time.Hour
 		started := time.Now()
-		require.Equal(t, []ApplyOutcome{Stored}, applyItems(t, target, []Replica{unresponsive, source}, source.addItem(3*BlobChunkSize, 1)))
+		require.Equal(t, []ApplyOutcome{Stored}, applyItems(t, target, []BlobSource{unresponsive, source}, source.addItem(3*BlobChunkSize, 1)))
 		require.Equal(t, chunkTimeout, time.Since(started))
 	})
 }
@@ -132,14 +132,14 @@ func TestLongCopyAppliesAgainToRefreshCopiedBlobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, target := newBlobReplica(), newBlobReplica()
 		source.readDelay = blobRefreshInterval/10 + time.Second
-		require.Equal(t, []ApplyOutcome{Stored}, applyItems(t, target, []Replica{source}, source.addItem(make([]int, 27)...)))
+		require.Equal(t, []ApplyOutcome{Stored}, applyItems(t, target, []BlobSource{source}, source.addItem(make([]int, 27)...)))
 		require.Equal(t, 4, target.applyCount)
 	})
 }
 
 func TestReadChunkJoinsErrorsOfAllSources(t *testing.T) {
 	unreachable := NewClient(transportFunc(func(Lane, []byte) ([]byte, error) { return nil, ErrUnreachable }))
-	reader := BlobReader{Sources: []Replica{unreachable, newBlobReplica()}}
+	reader := BlobReader{Sources: []BlobSource{unreachable, newBlobReplica()}}
 	_, err := reader.ReadChunk(t.Context(), record.BlobID{}, 0, 1)
 	require.ErrorIs(t, err, ErrUnreachable)
 	require.ErrorIs(t, err, ErrGone)
