@@ -68,6 +68,8 @@ because the descent itself takes longer.
 
 ## The throttle
 
+The [scheduler](scheduler.md) has since replaced it.
+
 Each node has one limit on bytes and one on records, for what it pulls and donates together. Both move between a
 floor (32 MiB/s, 25,000 records/s) and a ceiling (1 GiB/s, 500,000 records/s): additive increase, and
 multiplicative decrease while the node's read p99 is above 1.2 times its baseline.

@@ -81,3 +81,14 @@ Two million tombstones, old and new version at the same time, at a load average 
 
 A third run of the old version took 108 s, and its listing was fast at once. What remains is Pebble's own work: four
 index writes for each copy, and their compactions. Until the purge, a listing has to page through the tombstones.
+
+### Keeping up with deletes
+
+After each sweep the collector paused for as long as the sweep had taken, batches included. It therefore used half of its
+capacity, and under the [scheduler](scheduler.md) half of its rate. Only the time spent listing counts now. In virtual time, with
+1,000 deletes/s and a capacity of 1,250, the backlog reached 38,232 tombstones in 90 s before, and stays within 17,000, of which the
+grace period holds 10,000.
+
+A guess that the sweeps, which every member makes over all tombstones, had become the main cost was wrong. Three nodes on a busy
+machine took 22 µs of CPU each for a delete with its collection: 34% in the index's flushes and compactions, 23% in the committer,
+and 5% in the sweeps. At 50,000 deletes/s that is about one core.

@@ -1,0 +1,83 @@
+package catalog_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/catalog"
+	"plenum/internal/record"
+	"plenum/internal/scheduler"
+)
+
+// startViewer reads a tile through member 50 times a second, and returns once the scheduler has noticed that.
+func (f *fixture) startViewer(member int) (stop func()) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	var viewer sync.WaitGroup
+	viewer.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, _, err := f.readObject(member, newRoot(), "tile")
+			assert.NoError(f.t, err)
+		}
+	})
+	time.Sleep(time.Second)
+	return func() {
+		cancel()
+		viewer.Wait()
+	}
+}
+
+func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
+	scan := generateBody(record.MaxBodySize + 1)
+	keys := make([]string, 1000)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key-", index)
+	}
+	cases := map[string]struct {
+		class scheduler.Class
+		// involvesPeers means that every peer shares the work.
+		involvesPeers bool
+		run           func(f *fixture) error
+	}{
+		"upload": {scheduler.ClassScan, true, func(f *fixture) error { return f.putObject(0, "scan", scan) }},
+		"download": {scheduler.ClassScan, false, func(f *fixture) error {
+			_, _, err := f.readObject(0, newRoot(), "scan")
+			return err
+		}},
+		"delete": {scheduler.ClassMassDelete, true, func(f *fixture) error { return f.deleteObjects(0, keys...) }},
+		"listing": {scheduler.ClassListing, false, func(f *fixture) (err error) {
+			for index := 0; index < 100 && err == nil; index++ {
+				_, err = f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 10})
+			}
+			return err
+		}},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.putObject(0, "tile", []byte("tile")))
+				require.NoError(t, f.putObject(0, "scan", scan))
+				getDelay := func(member int) time.Duration { return f.Nodes[member].GetView().Scheduler.GetTotalDelay(c.class) }
+				require.NoError(t, c.run(f))
+				require.Zero(t, getDelay(0)+getDelay(1)+getDelay(2))
+
+				stop := f.startViewer(1)
+				require.NoError(t, c.run(f))
+				time.Sleep(time.Second) // The request has not waited for that peer.
+				stop()
+				require.Zero(t, getDelay(0))
+				require.Equal(t, c.involvesPeers, getDelay(1) > 0)
+
+				defer f.startViewer(0)()
+				require.NoError(t, c.run(f))
+				require.Positive(t, getDelay(0))
+			})
+		})
+	}
+}
