@@ -108,6 +108,9 @@ func TestReadRestartsWhenItsVersionIsOverwritten(t *testing.T) {
 		_, body, err := f.getCatalog(2).GetObject(f.ctx, newRoot(), bucket, "key", func(object *catalog.Object, _ bool) (catalog.Range, error) {
 			if sizes = append(sizes, object.Size); len(sizes) == 1 {
 				require.NoError(t, f.putObject(0, "key", []byte("second")))
+				// A running store may still serve the version that was replaced last.
+				f.Nodes[0].Restart()
+				f.Nodes[1].Restart()
 			}
 			return selectAll(object, false)
 		})
