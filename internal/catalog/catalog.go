@@ -56,6 +56,7 @@ type Catalog struct {
 	lifecycles    atomic.Pointer[map[string]*lifecycle]
 	lifecycleLock *semaphore.Weighted
 	expiredCount  atomic.Uint64
+	expiryFailure atomic.Pointer[string]
 }
 
 // New returns a catalog that reads and writes through coordinator.

@@ -142,6 +142,7 @@ func assembleObject(upload *uploadState, uploadKey string, stored []record.Recor
 		return nil, nil, err
 	}
 	object := &Object{Key: upload.Key, MD5: completion.computeMD5(), PartCount: len(completion.Parts), Attributes: upload.attributes}
+	var parts []Part
 	var blobs []record.Blob
 	for _, requested := range completion.Parts {
 		index, found := slices.BinarySearchFunc(stored, getPartKey(uploadKey, requested.Number), func(part record.Record, key string) int {
@@ -157,9 +158,10 @@ func assembleObject(upload *uploadState, uploadKey string, stored []record.Recor
 		if part.MD5 != requested.MD5 || !requested.Checksum.accepts(part.Checksum) {
 			return nil, nil, fmt.Errorf("%w: part %d has another ETag or checksum", ErrInvalidPart, part.Number)
 		}
-		object.Parts, object.Size, blobs = append(object.Parts, part), object.Size+part.Size, append(blobs, stored[index].Blobs...)
+		parts, object.Size, blobs = append(parts, part), object.Size+part.Size, append(blobs, stored[index].Blobs...)
 	}
-	for _, part := range object.Parts[:len(object.Parts)-1] {
+	object.Parts = NewPartList(parts)
+	for _, part := range parts[:len(parts)-1] {
 		if part.Size < minPartSize {
 			return nil, nil, fmt.Errorf("%w: part %d has %d bytes; the minimum is %d", ErrPartTooSmall, part.Number, part.Size, minPartSize)
 		}
@@ -172,7 +174,7 @@ func assembleObject(upload *uploadState, uploadKey string, stored []record.Recor
 		kind = completion.Checksum
 	}
 	var err error
-	if object.Checksum, err = combineChecksums(kind, object.Parts); err != nil {
+	if object.Checksum, err = combineChecksums(kind, parts); err != nil {
 		return nil, nil, err
 	}
 	if !completion.Checksum.accepts(object.Checksum) {

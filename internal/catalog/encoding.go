@@ -91,7 +91,7 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	}
 	if flags&flagParts != 0 {
 		wire.Int(c, &o.PartCount)
-		wire.SliceFunc(c, &o.Parts, codeObjectPart)
+		o.Parts.code(c)
 	}
 }
 

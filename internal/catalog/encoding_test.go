@@ -40,8 +40,10 @@ func TestObjectSurvivesEncoding(t *testing.T) {
 		object.Modified = time.Unix(rapid.Int64Range(-1<<35, 1<<35).Draw(t, "time"), 0).UTC()
 		object.Checksum = computeChecksum(checksum.Algorithm(rapid.IntRange(0, len(checksum.All)).Draw(t, "algorithm")), nil)
 		object.PartCount = rapid.IntRange(0, 3).Draw(t, "part count")
+		var parts []catalog.Part
 		for number := range object.PartCount {
-			object.Parts = append(object.Parts, catalog.Part{Number: 200 * number, Size: 1 << 32, Checksum: object.Checksum})
+			parts = append(parts, catalog.Part{Number: 200 * number, Size: 1 << 32, Checksum: object.Checksum})
+			object.Parts = catalog.NewPartList(parts)
 		}
 		object.Checksum.Composite = rapid.Bool().Draw(t, "composite")
 		object.Headers = append([]catalog.Pair(nil), pairs.Draw(t, "headers")...)
@@ -51,6 +53,9 @@ func TestObjectSurvivesEncoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, bucket, decodedBucket)
 		require.Equal(t, object, decoded)
+		decodedParts, err := decoded.Parts.Decode()
+		require.NoError(t, err)
+		require.Equal(t, parts, decodedParts)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
 
@@ -24,6 +26,8 @@ const (
 	expiryTakeoverDelay = 3 * expiryTurnDuration
 	// maxExpiryBatches bounds the batches of deletes in flight.
 	maxExpiryBatches = 4
+	// maxExpiryBatchBytes of content bound the lists of parts that one batch reads.
+	maxExpiryBatchBytes = 64 << 30
 )
 
 // expiryProgress is the replicated position of the pass over one scope. Objects expire only at
@@ -76,10 +80,22 @@ type expirer struct {
 	waits map[string]expiryWait
 }
 
+// GetJobStates implements replica.JobReporter. Expiry has work while a turn of this node has failed, and no
+// node has advanced that pass since.
+func (c *Catalog) GetJobStates() []replica.JobState {
+	state := replica.JobState{Name: "lifecycle expiration"}
+	if cause := c.expiryFailure.Load(); cause != nil {
+		state.HasWork, state.Cause = true, *cause
+	}
+	return []replica.JobState{state}
+}
+
 // expiryWait is how long this node has seen a pass without a change.
 type expiryWait struct {
 	progress expiryProgress
 	since    time.Time
+	// failure, unless nil, describes the error of this node's last turn at progress.
+	failure *string
 }
 
 // GetExpiredCount returns the number of objects that this process has deleted by lifecycle rules.
@@ -89,6 +105,7 @@ func (c *Catalog) GetExpiredCount() uint64 { return c.expiredCount.Load() }
 func (e *expirer) advancePasses(ctx context.Context) error {
 	lifecycles := e.getLifecycles()
 	if len(lifecycles) == 0 {
+		e.expiryFailure.Store(nil)
 		return nil
 	}
 	now, err := e.coordinator.ReadWallTime(ctx)
@@ -96,10 +113,13 @@ func (e *expirer) advancePasses(ctx context.Context) error {
 		return err
 	}
 	waits := map[string]expiryWait{}
+	var failure *string
 	for _, scope := range slices.Sorted(maps.Keys(lifecycles)) {
 		err = errors.Join(err, e.advancePass(ctx, lifecycles[scope], now, waits))
+		failure = cmp.Or(failure, waits[scope].failure)
 	}
 	e.waits = waits
+	e.expiryFailure.Store(failure)
 	return err
 }
 
@@ -115,7 +135,7 @@ func (e *expirer) advancePass(ctx context.Context, rules *lifecycle, now time.Ti
 	}
 	wait := e.waits[scope]
 	if wait.progress != progress {
-		wait = expiryWait{progress, time.Now()}
+		wait = expiryWait{progress: progress, since: time.Now()}
 	}
 	waits[scope] = wait
 	if time.Since(wait.since) < time.Duration(e.coordinator.CountVotersBetween(lastWriter))*expiryTakeoverDelay {
@@ -125,6 +145,8 @@ func (e *expirer) advancePass(ctx context.Context, rules *lifecycle, now time.Ti
 	if errors.Is(err, quorum.ErrGuardFailed) {
 		return nil // The new rules have a pass of their own.
 	} else if next == progress {
+		wait.failure = new(fmt.Sprintf("The pass over bucket %s fails: %v.", GetBucketName(scope), err))
+		waits[scope] = wait
 		return err
 	}
 	return errors.Join(err, e.writeRecords(ctx, new(Caller), record.Record{Key: progressSpace + scope, Metadata: encodeMetadata(&next)}))
@@ -190,13 +212,17 @@ func (e *expirer) scanPage(
 	if err != nil {
 		return nil, err
 	}
-	for index := range page.Records {
+	for index, byteCount := 0, int64(0); index < len(page.Records); index++ {
+		if byteCount >= maxExpiryBatchBytes {
+			page.Records, page.Truncated = page.Records[:index], true
+			break
+		}
 		_, object, err := DecodeObject(&page.Records[index])
 		if err != nil {
 			return nil, err
 		}
 		if rules.getObjectExpiration(object).isDue(now) {
-			expired = append(expired, page.Records[index])
+			expired, byteCount = append(expired, page.Records[index]), byteCount+object.Size
 		}
 	}
 	if page.Truncated {

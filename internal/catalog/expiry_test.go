@@ -311,3 +311,34 @@ func TestRulesAddNoMessageToAPutOrGet(t *testing.T) {
 		require.EqualValues(t, 2, countRounds())
 	})
 }
+
+func TestExpiryOfLargeScansUsesSmallBatches(t *testing.T) {
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		f.plantMultipartObjects("scan", 5, 10_000, generateBody(minPartSize))
+		f.setRules(catalog.LifecycleRule{Date: pastDate})
+		prepares := f.Observe(selectPrepares())
+		f.startSweeper(1)
+		time.Sleep(10 * time.Second)
+		f.requireKeys()
+		for _, message := range prepares.GetMessages() {
+			require.LessOrEqual(t, len(message.Request.(*replica.QueryRequest).Proposals), 2)
+		}
+	})
+}
+
+func TestFailingExpiryIsReportedAndResumes(t *testing.T) {
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		f.setRules(catalog.LifecycleRule{Date: pastDate})
+		dropped := f.Drop(selectWrites("o"))
+		f.startSweepers()
+		time.Sleep(10 * time.Second)
+		state := f.getCatalog(1).GetJobStates()[0]
+		require.True(t, state.HasWork)
+		require.Contains(t, state.Cause, "bucket tiles fails: no majority")
+		dropped.Disable()
+		time.Sleep(3 * time.Second)
+		f.requireKeys()
+		require.False(t, f.getCatalog(1).GetJobStates()[0].HasWork)
+	})
+}

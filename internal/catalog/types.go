@@ -123,7 +123,7 @@ type Object struct {
 	MD5      [16]byte
 	// Parts is empty unless the object came from a multipart upload, whose
 	// ETag is MD5 followed by the part count. Listings set only PartCount.
-	Parts     []Part
+	Parts     PartList
 	PartCount int
 	Checksum  Checksum
 	// Attributes has the tags given when the object was written. Listings leave

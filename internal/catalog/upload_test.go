@@ -62,7 +62,10 @@ func TestUploadCompletesWithoutCopyingAndFreesItsSpace(t *testing.T) {
 		object := f.requireBody(upload.Key, slices.Concat(bodies[0], bodies[2]))
 		require.Equal(t, md5.Sum(slices.Concat(completion.Parts[0].MD5[:], completion.Parts[1].MD5[:], completion.Parts[2].MD5[:])), object.MD5)
 		require.Equal(t, object.MD5, result.MD5)
-		require.Equal(t, []catalog.Part{{Number: 1, Size: minPartSize}, {Number: 3, Size: minPartSize + 1}, {Number: 4}}, object.Parts)
+		expectedParts := []catalog.Part{{Number: 1, Size: minPartSize}, {Number: 3, Size: minPartSize + 1}, {Number: 4}}
+		parts, err := object.Parts.Decode()
+		require.NoError(t, err)
+		require.Equal(t, expectedParts, parts)
 		require.Equal(t, testAttributes, object.Attributes)
 		require.NoError(t, f.deleteObjects(2, upload.Key))
 		f.requireBlobsGone(blobs)

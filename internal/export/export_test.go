@@ -99,7 +99,7 @@ func TestOrdinaryKeyKeepsItsPathAndUnreadableObjectLeavesNoFile(t *testing.T) {
 	object.Headers = append(object.Headers, catalog.Pair{Name: "x-amz-meta-unit", Value: "\xb5m"})
 	object.Tags, object.MD5 = []catalog.Pair{{Name: "stain", Value: "DAPI"}}, [16]byte{0xab}
 	object.Checksum = catalog.Checksum{Algorithm: checksum.CRC32, Value: []byte{0, 0, 0, 1}, Composite: true}
-	object.PartCount, object.Parts = 1, []catalog.Part{{Number: 3, Size: 4}}
+	object.PartCount, object.Parts = 1, catalog.NewPartList([]catalog.Part{{Number: 3, Size: 4}})
 	require.NoError(t, writer.WriteObject("tiles", object, strings.NewReader("tile")))
 	require.NoError(t, writer.Close())
 

@@ -49,7 +49,7 @@ func newChecksumEntry(sum catalog.Checksum) *checksumEntry {
 	return &checksumEntry{sum.Algorithm.String(), sum.Value, sum.Composite}
 }
 
-func newManifestEntry(filePath, bucket string, object *catalog.Object) manifestEntry {
+func newManifestEntry(filePath, bucket string, object *catalog.Object) (manifestEntry, error) {
 	entry := manifestEntry{
 		Path: filePath, Bucket: bucket, Key: object.Key, Size: object.Size, Modified: object.Modified.UTC(),
 		ETag: object.GetETag(), Checksum: newChecksumEntry(object.Checksum),
@@ -65,10 +65,11 @@ func newManifestEntry(filePath, bucket string, object *catalog.Object) manifestE
 	for _, tag := range object.Tags {
 		entry.Tags[tag.Name] = tag.Value
 	}
-	for _, part := range object.Parts {
+	parts, err := object.Parts.Decode()
+	for _, part := range parts {
 		entry.Parts = append(entry.Parts, partEntry{part.Number, part.Size, newChecksumEntry(part.Checksum)})
 	}
-	return entry
+	return entry, err
 }
 
 // bucketEntry is one line of the bucket list.

@@ -69,7 +69,11 @@ func (w *Writer) WriteObject(bucket string, object *catalog.Object, content io.R
 	if err := w.root.Chtimes(filePath, time.Time{}, object.Modified); err != nil {
 		return err
 	}
-	return json.NewEncoder(w.buffer).Encode(newManifestEntry(filePath, bucket, object))
+	entry, err := newManifestEntry(filePath, bucket, object)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w.buffer).Encode(entry)
 }
 
 // WriteBuckets creates the directory of each bucket, and the list of their settings.

@@ -151,6 +151,7 @@ func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *sche
 	}
 	return store.Open(store.Options{
 		Now:             now,
+		AbridgeMetadata: catalog.AbridgeMetadata,
 		Scheduler:       nodeScheduler,
 		Directory:       settings.Storage.DataDirectory,
 		BodyDirectories: settings.Storage.BodyDirectories,
@@ -197,9 +198,6 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 
 func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (err error) {
 	settings := n.settings
-	n.repairer = repair.New(cluster, repair.Options{
-		Now: now, Logger: n.logger, Jobs: n.coordinator, TombstoneGrace: settings.Repair.TombstoneGrace.Duration,
-	})
 	n.catalog = catalog.New(n.coordinator, catalog.Options{
 		RootKeys: []catalog.RootKey{
 			{ID: settings.Cluster.RootAccessKeyID, Secret: settings.Cluster.RootSecretAccessKey, IsCurrent: n.newSettingCheck(config.RootSecretKey)},
@@ -211,6 +209,10 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		UploadExpiry: settings.S3.UploadExpiry.Duration,
 		Now:          now,
 		Logger:       n.logger,
+	})
+	n.repairer = repair.New(cluster, repair.Options{
+		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration,
+		Jobs: replica.JobReporters{n.coordinator, n.catalog},
 	})
 	n.admin = admin.NewServer(admin.Options{
 		Listen:          settings.Admin.Listen,

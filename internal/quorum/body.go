@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
@@ -64,7 +65,7 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 	alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, value.Size)
 	b.buffer = recycle.GetBuffer(int(min(alignedEnd-offset/readAlignment*readAlignment, chunkSize)))
 	if len(value.Blobs) > 0 {
-		b.unpin = c.cluster.Local.PinBlobs(value.Blobs)
+		b.unpin = c.cluster.Local.PinBlobs(b.selectBlobs())
 	} else if !value.isLocal {
 		b.retryLocalLookup()
 	}
@@ -74,6 +75,28 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 	}
 	b.isScan = value.IsScanRange(length)
 	return b, nil
+}
+
+// selectBlobs moves to the first blob of the range, and returns those that the range overlaps.
+func (b *Body) selectBlobs() []record.Blob {
+	if b.offset == b.end {
+		return nil
+	}
+	b.advanceToBlob()
+	blobs, count := b.value.Blobs[b.blobIndex:], 0
+	for end := b.blobStart; end < b.end; count++ {
+		end += blobs[count].Size
+	}
+	return blobs[:count]
+}
+
+// advanceToBlob moves to the blob that contains b.offset.
+func (b *Body) advanceToBlob() {
+	blobs, index, start := b.value.Blobs, b.blobIndex, b.blobStart
+	for ; b.offset >= start+blobs[index].Size; index++ {
+		start += blobs[index].Size
+	}
+	b.blobIndex, b.blobStart = index, start
 }
 
 // Next returns the next chunk, which is valid until the next call, or io.EOF.
@@ -182,12 +205,8 @@ func (b *Body) readBodyChunk() ([]byte, error) {
 }
 
 func (b *Body) readBlobChunk() ([]byte, error) {
-	blobs := b.value.Blobs
-	for b.offset >= b.blobStart+blobs[b.blobIndex].Size {
-		b.blobStart += blobs[b.blobIndex].Size
-		b.blobIndex++
-	}
-	blob, offset := blobs[b.blobIndex], b.offset-b.blobStart
+	b.advanceToBlob()
+	blob, offset := b.value.Blobs[b.blobIndex], b.offset-b.blobStart
 	length := min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize)
 	var localError error
 	if local := b.coordinator.cluster.Local; local.GetHeader().Voting {

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 )
 
@@ -45,5 +47,37 @@ func TestLimitedChunksContinueAtTheFirstUnreadByte(t *testing.T) {
 				require.NoError(t, body.Close())
 			}
 		}
+	})
+}
+
+// pinRecorder records the blobs that a coordinator pins.
+type pinRecorder struct {
+	replica.Local
+	pinned []record.Blob
+}
+
+func (r *pinRecorder) PinBlobs(blobs []record.Blob) func() {
+	r.pinned = append(r.pinned, blobs...)
+	return r.Local.PinBlobs(blobs)
+}
+
+func TestRangeReadPinsOnlyItsOwnBlobs(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		view := *cluster.Nodes[0].GetView()
+		recorder := &pinRecorder{Local: view.Local}
+		view.Local = recorder
+		coordinator := quorum.New(&view, quorum.Options{})
+		defer coordinator.Close()
+		var scan quorum.Value
+		for range 20 {
+			blob, err := coordinator.UploadBlob(t.Context(), strings.NewReader("part"))
+			require.NoError(t, err)
+			scan.Blobs, scan.Size = append(scan.Blobs, blob), scan.Size+blob.Size
+		}
+		recorder.pinned = nil
+		body, err := coordinator.OpenBody(t.Context(), &scan, 40, 8)
+		require.NoError(t, err)
+		require.NoError(t, body.Close())
+		require.Equal(t, scan.Blobs[10:12], recorder.pinned)
 	})
 }

@@ -183,6 +183,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
 	c.workers.Go(func() { c.repeat(diskSampleInterval, c.sampleDisks) })
 	c.workers.Go(c.runReadRepairs)
+	c.workers.Go(func() { c.repeat(hideInterval, c.hideTombstones) })
 	return c
 }
 

@@ -3,10 +3,10 @@ package quorum
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
@@ -18,6 +18,8 @@ const (
 	// maxStepLimit is the page size that a listing grows to while it crosses
 	// keys which a stale replica still holds.
 	maxStepLimit = 1001
+	// minWideningDisputes is more than concurrent writes usually cause in one page.
+	minWideningDisputes = 8
 )
 
 // ListOptions select a page. The fields are those of replica.ListRequest.
@@ -33,6 +35,7 @@ type ListOptions struct {
 
 // Page is one page of live keys, in key order.
 type Page struct {
+	// Records with many blobs may be abridged, as in replica.ListRequest.
 	Records []record.Record
 	// CommonPrefixes each have a live key under them.
 	CommonPrefixes []string
@@ -89,13 +92,41 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 
 // listStep merges one page from each member of a majority.
 func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest, available bool) (*step, error) {
+	m, err := c.collectPages(ctx, &request, available)
+	if err != nil {
+		return nil, err
+	}
+	possiblyStale := !c.configuration.IsMajority(m.voters)
+	for disputed := m.disputed; len(disputed) > 0; {
+		var batch []*candidate
+		batch, disputed = splitDisputed(disputed)
+		keys, values := make([]string, len(batch)), make([]Value, len(batch))
+		for index, next := range batch {
+			keys[index] = next.key
+		}
+		isStale, err := c.read(ctx, keys, values, readOptions{available: available, allowDamage: true})
+		if err != nil {
+			return nil, err
+		}
+		possiblyStale = possiblyStale || isStale
+		for index, next := range batch {
+			next.setWinner(values[index].Record)
+		}
+	}
+	result := m.resolve()
+	result.possiblyStale = possiblyStale
+	return result, nil
+}
+
+// collectPages returns the merged pages of a majority, or with available of any voters.
+func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListRequest, available bool) (*merger, error) {
 	timeout := transferTimeout
 	if available {
 		timeout = availableTimeout
 	}
-	self := c.cluster.Self
-	localPage, localError := c.listLocally(ctx, &request, timeout)
-	peerRequest := request
+	self, started := c.cluster.Self, time.Now()
+	localPage, localError := c.listLocally(ctx, request, timeout)
+	peerRequest := *request
 	if localError == nil {
 		peerRequest.Known = &localPage.Digest
 	}
@@ -108,44 +139,36 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 		p.repeated.Add(self) // A second local page would not match Known.
 		p.accept(self, localPage, localError)
 	}
-	if !p.collect(c.configuration.GetMajoritySize(), listHedgeDelay+c.health.getHedgeDelay()) && (!available || p.Voters == 0) {
-		return nil, p.explainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
-	}
-
-	m := merger{request: &request, voters: p.Voters, configuration: c.configuration}
-	for member := range p.Voters.All() {
-		reply := p.replies[member]
-		m.pages[member] = reply.Entries
-		if reply.Omitted {
-			m.pages[member] = withoutLocalState(localPage.Entries)
+	majoritySize, hedgeDelay := c.configuration.GetMajoritySize(), listHedgeDelay+c.health.getHedgeDelay()
+	mergeMajority := func() (*merger, error) {
+		if !p.collect(majoritySize, hedgeDelay) && (!available || p.Voters == 0) {
+			return nil, p.explainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
 		}
-		if reply.Truncated {
-			m.cutAfter(m.pages[member][len(m.pages[member])-1].Key)
-		}
+		pages := newPageSet(p.Voters, &p.replies, localPage)
+		return newMerger(request, pages.selectClosest(majoritySize), c.configuration), nil
 	}
-	candidates, disputedKeys := m.merge()
-	possiblyStale := !c.configuration.IsMajority(p.Voters)
-	values := make([]Value, len(disputedKeys))
-	if len(disputedKeys) > 0 {
-		var err error
-		possiblyStale, err = c.read(ctx, disputedKeys, values, readOptions{available: available, allowDamage: true})
-		if err != nil {
-			return nil, err
+	m, err := mergeMajority()
+	if err != nil || len(m.disputed) < min(minWideningDisputes, request.Limit) || p.unasked|p.pending == 0 {
+		return m, err
+	}
+	// A member that is far behind would cut every step short. A majority without it costs one more round trip.
+	timer := time.After(maxHedgeDelay + 4*time.Since(started))
+	for p.askAll(); p.isOpen() && !c.hasEqualMajority(p); {
+		if !p.receive(timer) {
+			break
 		}
 	}
-	result := m.resolve(candidates, values)
-	result.possiblyStale = possiblyStale
-	return result, nil
+	return mergeMajority()
 }
 
-// withoutLocalState returns entries as a peer with an equal digest holds them.
-func withoutLocalState(entries []replica.Entry) []replica.Entry {
-	if !slices.ContainsFunc(entries, func(entry replica.Entry) bool { return !entry.IsVote() }) {
-		return entries
+// hasEqualMajority reports whether a majority has sent the same page.
+func (c *Coordinator) hasEqualMajority(p *poll[*replica.ListReply]) bool {
+	groups := map[record.Digest]cluster.Set{}
+	for member := range p.Voters.All() {
+		digest := p.replies[member].Digest
+		if groups[digest] |= cluster.NewSet(member); c.configuration.IsMajority(groups[digest]) {
+			return true
+		}
 	}
-	copied := make([]replica.Entry, len(entries))
-	for index := range entries {
-		copied[index].Record = entries[index].Record
-	}
-	return copied
+	return false
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,7 +42,7 @@ func TestListingMatchesAModelWhenReplicasDiverge(t *testing.T) {
 	for seed := range uint64(40) {
 		runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
 			random, live := rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
-			for time := range uint64(120) {
+			for version := range uint64(120) {
 				key := "o"
 				for range 1 + random.IntN(4) {
 					key += string("ab/"[random.IntN(3)])
@@ -50,7 +51,10 @@ func TestListingMatchesAModelWhenReplicasDiverge(t *testing.T) {
 				if live[key] = random.IntN(5) < 2; live[key] {
 					item = newItem(key, "value")
 				}
-				applyItemsDirectly(t, cluster, random.Perm(5)[:3], 10+time, item)
+				applyItemsDirectly(t, cluster, random.Perm(5)[:3], 10+version, item)
+				if seed%4 > 1 && version%20 == 0 {
+					time.Sleep(hideTime)
+				}
 			}
 			cluster.Nodes[4].Kill()
 			options := quorum.ListOptions{Prefix: []string{"o", "oa"}[seed%2], Delimiter: []string{"", "/", "/", "ab"}[random.IntN(4)], Limit: 1 + random.IntN(5)}

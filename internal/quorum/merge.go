@@ -1,14 +1,21 @@
 package quorum
 
 import (
+	"iter"
+	"slices"
+
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
-// maxDisputedKeys bounds the keys that one listing step reads one by one.
-const maxDisputedKeys = 1024
+const (
+	// maxDisputedKeys bounds the keys of one read of a listing step.
+	maxDisputedKeys = 1024
+	// A record counts as one more key for each disputedBytesPerKey of content, which may be a dozen parts.
+	disputedBytesPerKey = 64 << 20
+)
 
 // step is the verified stretch of a listing that one round of pages yields.
 type step struct {
@@ -22,84 +29,170 @@ type step struct {
 	possiblyStale   bool
 }
 
+// pageSet has one reply from each of voters.
+type pageSet struct {
+	voters cluster.Set
+	pages  [record.MaxMembers]replica.ListReply
+}
+
+// newPageSet fills in the entries that replies omit from localPage.
+func newPageSet(voters cluster.Set, replies *[record.MaxMembers]*replica.ListReply, localPage *replica.ListReply) *pageSet {
+	s := &pageSet{voters: voters}
+	for member := range voters.All() {
+		if s.pages[member] = *replies[member]; replies[member].Omitted {
+			s.pages[member].Entries = withoutLocalState(localPage.Entries)
+		}
+	}
+	return s
+}
+
+// withoutLocalState returns entries as a peer with an equal digest holds them.
+func withoutLocalState(entries []replica.Entry) []replica.Entry {
+	if !slices.ContainsFunc(entries, func(entry replica.Entry) bool { return !entry.IsVote() }) {
+		return entries
+	}
+	copied := make([]replica.Entry, len(entries))
+	for index := range entries {
+		copied[index].Record = entries[index].Record
+	}
+	return copied
+}
+
+// findLastKey returns the last key that every page covers, or "" if none is truncated.
+func (s *pageSet) findLastKey() (last string) {
+	for member := range s.voters.All() {
+		if page := &s.pages[member]; page.Truncated {
+			if key := page.Entries[len(page.Entries)-1].Key; last == "" || key < last {
+				last = key
+			}
+		}
+	}
+	return last
+}
+
+// walkKeys yields each key up to findLastKey with its entries, which the next iteration replaces.
+// A page that lacks a key votes "absent". That is wrong where the page skipped the rest of a
+// group, but resolve then either has the group's prefix already or stops before the key.
+func (s *pageSet) walkKeys() iter.Seq2[string, *register.Entries] {
+	return func(yield func(string, *register.Entries) bool) {
+		var remaining [record.MaxMembers][]replica.Entry
+		for member := range s.voters.All() {
+			remaining[member] = s.pages[member].Entries
+		}
+		var entries register.Entries
+		for absent, last := new(replica.Entry), s.findLastKey(); ; {
+			key := ""
+			for member := range s.voters.All() {
+				if page := remaining[member]; len(page) > 0 && (key == "" || page[0].Key < key) {
+					key = page[0].Key
+				}
+			}
+			if key == "" || last != "" && key > last {
+				return
+			}
+			for member := range s.voters.All() {
+				entries[member] = absent
+				if page := remaining[member]; len(page) > 0 && page[0].Key == key {
+					entries[member], remaining[member] = &page[0], page[1:]
+				}
+			}
+			if !yield(key, &entries) {
+				return
+			}
+		}
+	}
+}
+
+// selectClosest keeps at most count voters, and returns s. It repeatedly drops the voter that
+// differs most from the others, whose page may be the one that hides the differences of the next.
+func (s *pageSet) selectClosest(count int) *pageSet {
+	for s.voters.Count() > count {
+		var differences [record.MaxMembers]int
+		for _, entries := range s.walkKeys() {
+			for member := range s.voters.All() {
+				for other := range s.voters.All() {
+					if entries[member].Version != entries[other].Version || !entries[member].IsVote() {
+						differences[member]++
+					}
+				}
+			}
+		}
+		s.voters.Remove(slices.MaxFunc(slices.Collect(s.voters.All()), func(a, b int) int { return differences[a] - differences[b] }))
+	}
+	return s
+}
+
 // merger combines the pages of several members.
 type merger struct {
-	request       *replica.ListRequest
-	pages         [record.MaxMembers][]replica.Entry
-	voters        cluster.Set
-	configuration cluster.Configuration
-	// last, unless empty, is the last key that every page covers.
-	last string
+	*pageSet
+	request    *replica.ListRequest
+	candidates []candidate
+	// disputed are the candidates that a quorum read must decide.
+	disputed []*candidate
 }
 
 // candidate is a key that is live on some page, or disputed.
 type candidate struct {
-	// winner is nil if the key is disputed, and a quorum read must decide.
+	key string
+	// winner is nil while the key is disputed.
 	winner *record.Record
 	// newestLive is nil if no page has the key live.
 	newestLive *record.Record
 }
 
-func (m *merger) cutAfter(key string) {
-	if m.last == "" || key < m.last {
-		m.last = key
+// setWinner prefers the record of a page, which has no long list of blobs.
+func (c *candidate) setWinner(winner record.Record) {
+	if c.winner = &winner; c.newestLive != nil && c.newestLive.Version == winner.Version {
+		c.winner = c.newestLive
 	}
 }
 
-// merge walks the pages in key order. A page that lacks a key votes "absent".
-// That is wrong where the page skipped the rest of a group, but resolve then
-// either has the group's prefix already or stops before the key.
-func (m *merger) merge() (candidates []candidate, disputedKeys []string) {
-	absent := &replica.Entry{}
-	for {
-		key := ""
+func newMerger(request *replica.ListRequest, pages *pageSet, configuration cluster.Configuration) *merger {
+	m := &merger{pageSet: pages, request: request}
+	for key, entries := range pages.walkKeys() {
+		next := candidate{key: key}
 		for member := range m.voters.All() {
-			if page := m.pages[member]; len(page) > 0 && (key == "" || page[0].Key < key) {
-				key = page[0].Key
+			if entry := entries[member]; entry.IsLive() && (next.newestLive == nil || next.newestLive.Version.Less(entry.Version)) {
+				next.newestLive = &entry.Record
 			}
 		}
-		if key == "" || m.last != "" && key > m.last {
-			return candidates, disputedKeys
-		}
-		var entries register.Entries
-		var next candidate
-		for member := range m.voters.All() {
-			entries[member] = absent
-			if page := m.pages[member]; len(page) > 0 && page[0].Key == key {
-				entry := &page[0]
-				entries[member], m.pages[member] = entry, page[1:]
-				if entry.IsLive() && (next.newestLive == nil || next.newestLive.Version.Less(entry.Version)) {
-					next.newestLive = &entry.Record
-				}
-			}
-		}
-		t := entries.Count(m.voters, m.configuration)
-		if t.Certainty == register.Committed || !m.configuration.IsMajority(m.voters) {
+		// Without a majority the newest entry wins, unless an absent one may stand for a hidden tombstone.
+		t := entries.Count(m.voters, configuration)
+		if t.Certainty == register.Committed || !configuration.IsMajority(m.voters) && (!t.HasAbsentEntry || !t.Winner.IsLive()) {
 			next.winner = &t.Winner.Record
-		} else {
-			disputedKeys = append(disputedKeys, key)
-		}
-		if len(disputedKeys) == maxDisputedKeys {
-			m.cutAfter(key)
 		}
 		if next.winner == nil || next.newestLive != nil {
-			candidates = append(candidates, next)
+			m.candidates = append(m.candidates, next)
 		}
 	}
+	for index := range m.candidates {
+		if m.candidates[index].winner == nil {
+			m.disputed = append(m.disputed, &m.candidates[index])
+		}
+	}
+	return m
 }
 
-// resolve builds the step from candidates and the values of the disputed keys.
-func (m *merger) resolve(candidates []candidate, values []Value) *step {
-	result := &step{records: make([]*record.Record, 0, len(candidates))}
-	if m.last != "" {
-		result.next = m.last + "\x00"
+// splitDisputed returns as many of disputed as one read may hold in memory, and the others.
+func splitDisputed(disputed []*candidate) (batch, rest []*candidate) {
+	count := 0
+	for weight := int64(0); count < len(disputed) && weight < maxDisputedKeys; count++ {
+		if weight++; disputed[count].newestLive != nil {
+			weight += disputed[count].newestLive.Size / disputedBytesPerKey
+		}
+	}
+	return disputed[:count], disputed[count:]
+}
+
+// resolve builds the step, once every candidate has a winner.
+func (m *merger) resolve() *step {
+	result := &step{records: make([]*record.Record, 0, len(m.candidates))}
+	if last := m.findLastKey(); last != "" {
+		result.next = last + "\x00"
 	}
 	livePrefix := ""
-	for _, next := range candidates {
+	for _, next := range m.candidates {
 		winner := next.winner
-		if winner == nil {
-			winner, values = &values[0].Record, values[1:]
-		}
 		// A write that a guarded member stored may still gain a majority.
 		if m.request.Guard != nil && next.newestLive != nil && winner.Version.Less(next.newestLive.Version) {
 			winner = next.newestLive

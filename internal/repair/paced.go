@@ -74,6 +74,9 @@ func (p pacedReplica) List(ctx context.Context, request *replica.ListRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if request.VerifiedEnd != "" {
+		return reply, p.delayShared(ctx, scheduler.ClassCollection, int(reply.Digest.Count)/replica.VerifiedPerRecord, 0)
+	}
 	return reply, p.delayShared(ctx, scheduler.ClassListing, int(reply.Digest.Count), 0)
 }
 

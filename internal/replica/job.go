@@ -22,3 +22,14 @@ type JobReporter interface {
 	// GetJobStates reads only memory, and takes no lock that is held during I/O.
 	GetJobStates() []JobState
 }
+
+// JobReporters combines several components.
+type JobReporters []JobReporter
+
+// GetJobStates implements JobReporter.
+func (r JobReporters) GetJobStates() (states []JobState) {
+	for _, reporter := range r {
+		states = append(states, reporter.GetJobStates()...)
+	}
+	return states
+}

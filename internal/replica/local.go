@@ -39,6 +39,7 @@ type LocalEntry struct {
 type Local interface {
 	Replica
 	LocalReader
+	LocalLister
 	LocalProposer
 	LocalRecovery
 	LocalMaintenance

@@ -220,11 +220,12 @@ func (d *Difference) Code(c *wire.Codec) {
 	d.Entry.Code(c)
 }
 
-// ListRequest asks for one page of entries in key order, tombstones included.
-// A key that has only a suspect mark is included with the zero Version.
+// ListRequest asks for one page of entries in key order. It has every tombstone that the
+// replica does not know to be committed, and may have others. A key that has only a suspect mark
+// is included with the zero Version. A record with many blobs has none, and abridged metadata.
 //
-// The page is a function of the request and the records alone, so replicas
-// that hold the same records cut it at the same key. It ends after Limit live
+// Replicas that hold the same records and hide the same tombstones cut the page at the
+// same key. It ends after Limit live
 // entries, or earlier at a fixed bound on its entry count and size.
 type ListRequest struct {
 	// Prefix restricts the page to keys that start with it. It is not empty.
@@ -240,6 +241,8 @@ type ListRequest struct {
 	Guard *record.KeyVersion
 	// Known, if set, is the digest of a page that the caller has.
 	Known *record.Digest
+	// VerifiedEnd, if not empty, ends the page before that key, and includes all tombstones.
+	VerifiedEnd string
 }
 
 // GetCommonPrefix returns key up to and including the first Delimiter after
@@ -260,6 +263,7 @@ func (r *ListRequest) Code(c *wire.Codec) {
 	wire.Int(c, &r.Limit)
 	wire.Optional(c, &r.Guard)
 	wire.Optional(c, &r.Known)
+	c.String(&r.VerifiedEnd)
 }
 
 // ListReply is one page.

@@ -146,16 +146,13 @@ func resolveRange(header string, size int64) (selected catalog.Range, isPartial 
 // resolvePart returns the bytes of the part at that position, counted from 1.
 // An object from a single PUT has one part.
 func resolvePart(number int, object *catalog.Object) (selected catalog.Range, err error) {
-	if partCount := max(1, len(object.Parts)); number > partCount {
+	if partCount := max(1, object.PartCount); number > partCount {
 		return selected, codeInvalidPartNumber.newError("partNumber is %d, but the object has %d parts", number, partCount)
 	}
-	if len(object.Parts) == 0 {
+	if object.PartCount == 0 {
 		return catalog.Range{Length: object.Size}, nil
 	}
-	for _, part := range object.Parts[:number] {
-		selected = catalog.Range{Offset: selected.Offset + selected.Length, Length: part.Size}
-	}
-	return selected, nil
+	return object.Parts.FindRange(number)
 }
 
 func formatContentRange(selected catalog.Range, size int64) string {

@@ -42,7 +42,11 @@ func (x *exchange) getObjectAttributes() error {
 		document.closeElement("Checksum")
 	}
 	if selected["ObjectParts"] && object.PartCount > 0 {
-		document.addObjectParts(object.Parts, int(marker), min(int(limit), maxPageSize))
+		parts, err := object.Parts.Decode()
+		if err != nil {
+			return err
+		}
+		document.addObjectParts(parts, int(marker), min(int(limit), maxPageSize))
 	}
 	if selected["StorageClass"] {
 		document.addText("StorageClass", storageClass)

@@ -60,6 +60,10 @@ type Options struct {
 	// at 8 bytes a slot. It is effective only between members with equal counts.
 	// Default 2^23.
 	SlotCount int
+	// MinHiddenTombstones is the length from which listings skip a run of committed tombstones. Default 32.
+	MinHiddenTombstones int
+	// AbridgeMetadata returns what a listing needs of the metadata of a record with many blobs. The default keeps all.
+	AbridgeMetadata func(metadata []byte) []byte
 	// ReserveBytes is the free space below which new content is refused. The
 	// default is 5% of the file system, and at most 4 GiB.
 	ReserveBytes int64
@@ -96,6 +100,7 @@ func (o Options) WithSmallSizes() Options {
 	o.BodyFileBytes = cmp.Or(o.BodyFileBytes, 32<<10)
 	o.RunLength = cmp.Or(o.RunLength, 8)
 	o.SlotCount = cmp.Or(o.SlotCount, 16)
+	o.MinHiddenTombstones = cmp.Or(o.MinHiddenTombstones, 1)
 	return o
 }
 
@@ -116,6 +121,7 @@ func (o Options) withDefaults() Options {
 	o.BodyFileBytes = cmp.Or(o.BodyFileBytes, 1<<30)
 	o.RunLength = cmp.Or(o.RunLength, 1000)
 	o.SlotCount = cmp.Or(o.SlotCount, 1<<23)
+	o.MinHiddenTombstones = cmp.Or(o.MinHiddenTombstones, 32)
 	o.CompactionThreshold = cmp.Or(o.CompactionThreshold, 0.5)
 	o.CompactionInterval = cmp.Or(o.CompactionInterval, 5*time.Second)
 	o.CheckInterval = cmp.Or(o.CheckInterval, time.Minute)

@@ -280,22 +280,3 @@ func (s *Store) Summarize(ctx context.Context, request *replica.SummarizeRequest
 		return err
 	})
 }
-
-// List implements replica.Replica.
-func (s *Store) List(_ context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
-	return serve(s, &replica.ListReply{}, func(reply *replica.ListReply) error {
-		if request.Prefix == "" {
-			return errors.New("list: the prefix is empty")
-		}
-		if guard := request.Guard; guard != nil {
-			var held schema.Entry
-			if err := s.index.GetEntry(guard.Key, &held); err != nil {
-				return err
-			}
-			if held.Version.Less(guard.Version) {
-				return fmt.Errorf("key %q has version %s, below %s: %w", guard.Key, held.Version, guard.Version, replica.ErrGuardFailed)
-			}
-		}
-		return s.index.ReadPage(request, reply)
-	})
-}

@@ -64,7 +64,8 @@ func startProcess(n *Node) (*process, error) {
 		FS: errorfs.Wrap(n.getVolume(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
 		BodyDirectories: n.listBodyDirectories(),
 		Witness:         processWitness{n.witness, p}, ClusterID: "test",
-		Member: n.Member, MemberCount: len(c.Nodes), Logger: logger, Now: n.getTime, Scheduler: nodeScheduler,
+		Member: n.Member, MemberCount: len(c.Nodes), Logger: logger, Now: n.getTime,
+		AbridgeMetadata: catalog.AbridgeMetadata, Scheduler: nodeScheduler,
 		CloseTimeout: 24 * time.Hour, // The next process needs the directory's lock.
 	}.WithSmallSizes()
 	var err error

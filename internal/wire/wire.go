@@ -119,6 +119,15 @@ func (c *Codec) SkipRemainder() {
 	}
 }
 
+// Remainder codes the last field of a message, which needs no length.
+func (c *Codec) Remainder(value *[]byte) {
+	if c.decoding {
+		*value = c.consume(uint64(len(c.buffer)))
+	} else {
+		c.Array(*value)
+	}
+}
+
 // Fail records a decoding error unless there is one already.
 func (c *Codec) Fail(format string, arguments ...any) {
 	if c.err == nil {

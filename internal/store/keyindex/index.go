@@ -37,6 +37,8 @@ type Options struct {
 	CacheBytes, MemTableBytes int64
 	RunLength, SlotCount      int
 	Member                    int
+	MinHiddenTombstones       int
+	AbridgeMetadata           func(metadata []byte) []byte
 	// MaxOpenFiles bounds the open tables.
 	MaxOpenFiles int
 	// MaxUnflushedLogBytes bounds the log that a replay has to read.
@@ -79,6 +81,8 @@ type Index struct {
 	nextSlotFileTime time.Time
 	slotScanCount    atomic.Uint64
 	scopes           scopeTable
+	gaps             gapTable
+	largeCache       largeCache
 	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
 	lostKeys    atomic.Pointer[lostKeyFilter]
 	lostKeysDue chan struct{}
@@ -107,6 +111,7 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
 	x.slotFileLock, x.slots.flagSeed = make(chan struct{}, 1), uint64(options.Member)+1
 	x.lostKeysDue, x.scopes.changes = make(chan struct{}, 1), ScopeSums{}
+	x.gaps.minLength = options.MinHiddenTombstones
 	x.listingDeletions.ready, x.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
 }

@@ -9,19 +9,20 @@ import (
 // The first byte of an index key. Everything but recordSpace and stateSpace is
 // derived from those two by Publish.
 const (
-	blobSpace      = 'b' // Blob ID, key: the blob's size.
-	damageSpace    = 'd' // Key: the highest version of a damaged or suspect key.
-	extentSpace    = 'e' // Body file, offset, key: the body's stored size.
-	bodyFileSpace  = 'f' // Body file: its usage.
-	recordSpace    = 'k' // Key: entry.
-	tentativeSpace = 'n' // Version, key: nothing.
-	tombstoneSpace = 't' // Version, key: lineageMarker if the tombstone has a lineage.
-	scopeSpace     = 'u' // Scope: the count and size of its live objects.
-	versionSpace   = 'v' // Version, key: nothing.
-	runSpace       = 'w' // First version: the run's digest.
-	segmentSpace   = 'x' // Segment number: its usage.
-	positionSpace  = 'y' // The log position and the totals.
-	stateSpace     = 'z' // The member state.
+	blobSpace       = 'b' // Blob ID, key: the blob's size.
+	damageSpace     = 'd' // Key: the highest version of a damaged or suspect key.
+	extentSpace     = 'e' // Body file, offset, key: the body's stored size.
+	bodyFileSpace   = 'f' // Body file: its usage.
+	recordSpace     = 'k' // Key: entry.
+	largeEntrySpace = 'l' // Key: entry, if that in recordSpace is abridged.
+	tentativeSpace  = 'n' // Version, key: nothing.
+	tombstoneSpace  = 't' // Version, key: lineageMarker if the tombstone has a lineage.
+	scopeSpace      = 'u' // Scope: the count and size of its live objects.
+	versionSpace    = 'v' // Version, key: nothing.
+	runSpace        = 'w' // First version: the run's digest.
+	segmentSpace    = 'x' // Segment number: its usage.
+	positionSpace   = 'y' // The log position and the totals.
+	stateSpace      = 'z' // The member state.
 )
 
 const versionSize = 16

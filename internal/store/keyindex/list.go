@@ -1,13 +1,16 @@
 package keyindex
 
 import (
-	"bytes"
+	"fmt"
+	"strings"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
+	"plenum/internal/wire"
 )
 
 const (
@@ -19,8 +22,11 @@ const (
 
 // ReadPage sets reply, except for its header. It ignores request.Guard.
 func (x *Index) ReadPage(request *replica.ListRequest, reply *replica.ListReply) error {
-	lower := appendRecordKey(nil, recordSpace, max(request.Prefix, request.Start))
-	return x.iterate(lower, getRecordPrefixEnd(request.Prefix), func(iterator *pebble.Iterator) error {
+	lower, upper := appendRecordKey(nil, recordSpace, max(request.Prefix, request.Start)), getRecordPrefixEnd(request.Prefix)
+	if request.VerifiedEnd != "" {
+		upper = appendRecordKey(nil, recordSpace, request.VerifiedEnd)
+	}
+	return x.iterate(lower, upper, func(iterator *pebble.Iterator) error {
 		if request.Known != nil {
 			areVotes, err := x.scanPage(iterator, request, reply, false)
 			reply.Omitted = areVotes && reply.Digest == *request.Known
@@ -38,25 +44,62 @@ func getRecordPrefixEnd(prefix string) []byte {
 	return []byte(record.GetPrefixEnd(string(recordSpace) + prefix))
 }
 
+// decodeListed sets *e to an entry that aliases key and value, as a page has it.
+func (x *Index) decodeListed(key, value []byte, e *schema.Entry) error {
+	*e = schema.Entry{}
+	e.Key = unsafe.String(unsafe.SliceData(key), len(key))
+	if err := wire.Decode(value, e); err != nil {
+		return x.FailCorrupt(fmt.Errorf("decode the entry of key %q: %w", key, err))
+	}
+	if isLarge(e.Blobs) { // Format 1 has no abridged entries.
+		x.abridge(e)
+	}
+	if isAbridged(e) {
+		e.Blobs = nil
+	}
+	x.UpdateLoss(e)
+	return nil
+}
+
+// cloneListed returns a copy of the result of decodeListed, in one allocation.
+func cloneListed(borrowed *schema.Entry) replica.Entry {
+	e, keySize := borrowed.Entry, len(borrowed.Key)
+	both := append(append(make([]byte, 0, keySize+len(e.Metadata)), e.Key...), e.Metadata...)
+	if e.Key = unsafe.String(unsafe.SliceData(both), keySize); e.Metadata != nil {
+		e.Metadata = both[keySize:]
+	}
+	return e
+}
+
 // scanPage sets the digest and extent of a page, and with materialize also its
 // entries. It reports whether all entries are votes.
 func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest, reply *replica.ListReply, materialize bool) (bool, error) {
 	*reply = replica.ListReply{}
-	areVotes := true
-	var entryCount, liveCount int
+	areVotes, usesGaps := true, request.VerifiedEnd == ""
+	seek := func(key string) bool {
+		if usesGaps {
+			key, _ = x.gaps.skip(key)
+		}
+		return iterator.SeekGE(appendRecordKey(nil, recordSpace, key))
+	}
+	var entryCount, liveCount, runLength int
 	var size int64
 	var e schema.Entry
-	for valid := iterator.First(); valid; {
-		key, value := iterator.Key()[1:], iterator.Value()
-		if materialize {
-			both := bytes.Join([][]byte{key, value}, nil)
-			key, value = both[:len(key)], both[len(key):]
-		}
-		if err := x.decodeBorrowed(key, value, &e); err != nil {
+	for valid := seek(max(request.Prefix, request.Start)); valid; {
+		if err := x.decodeListed(iterator.Key()[1:], iterator.Value(), &e); err != nil {
 			return false, err
 		}
+		if !usesGaps || !isHideable(&e) {
+			runLength = 0
+		} else if next, isHidden := x.gaps.skip(e.Key); isHidden {
+			valid = seek(next)
+			continue
+		} else if runLength++; runLength == x.gaps.minLength {
+			key := strings.Clone(e.Key)
+			x.gaps.addHints(hint{key, key})
+		}
 		if materialize {
-			reply.Entries = append(reply.Entries, e.Entry)
+			reply.Entries = append(reply.Entries, cloneListed(&e))
 		}
 		if !e.Version.IsZero() {
 			reply.Digest = reply.Digest.Add(record.HashRecord(e.Key, e.Version))
@@ -72,7 +115,7 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 			reply.Truncated = true
 			return areVotes, nil
 		case group != "":
-			valid = iterator.SeekGE(getRecordPrefixEnd(group))
+			valid = seek(record.GetPrefixEnd(group))
 		default:
 			valid = iterator.Next()
 		}

@@ -150,12 +150,14 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 		u.set([]byte{stateSpace}, f.State)
 	}
 	x.unflushedLogBytes += f.End - f.Offset
+	x.gaps.beginChanges(f.Changes)
 	if err := x.writeBatch(u.batch, &u.Overview); err != nil {
 		return err
 	}
 	u.reportBodyUsage()
 	x.addLostKeys(f.Changes)
 	x.slots.finishChanges()
+	x.gaps.finishChanges()
 	return nil
 }
 
@@ -200,11 +202,7 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 // each memtable insertion continues the search of the one before.
 func (u *update) writeEntries(changes []schema.Change) {
 	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
-		if e := &changes[index].Next; e.IsEmpty() {
-			u.write(-1, appendRecordKey(u.key, recordSpace, e.Key), nil)
-		} else {
-			u.set(appendRecordKey(u.key, recordSpace, e.Key), e)
-		}
+		u.writeEntry(&changes[index])
 	}
 }
 

@@ -48,9 +48,16 @@ func (r Reader) decode(data []byte, message wire.Message) error {
 	if err := wire.Decode(data, message); err != nil {
 		return r.index.FailCorrupt(fmt.Errorf("decode %T: %w", message, err))
 	}
-	if e, isEntry := message.(*schema.Entry); isEntry {
-		r.index.UpdateLoss(e)
+	e, isEntry := message.(*schema.Entry)
+	if !isEntry {
+		return nil
 	}
+	if isAbridged(e) {
+		if err := r.expand(e); err != nil {
+			return err
+		}
+	}
+	r.index.UpdateLoss(e)
 	return nil
 }
 
@@ -70,7 +77,11 @@ func (r Reader) get(indexKey []byte, message wire.Message) error {
 func (r Reader) GetEntry(key string, e *schema.Entry) error {
 	*e = schema.Entry{}
 	e.Key = key
-	return r.get(appendRecordKey(make([]byte, 0, 1+len(key)), recordSpace, key), e)
+	err := r.get(appendRecordKey(make([]byte, 0, 1+len(key)), recordSpace, key), e)
+	if err == nil && isLarge(e.Blobs) {
+		r.index.largeCache.add(e)
+	}
+	return err
 }
 
 // GetEntries returns the state of keys. It visits them in key order, and unlike
@@ -148,7 +159,7 @@ func (r Reader) ScanEntries(prefix string, visit func(*schema.Entry) error) erro
 	return r.scan(lower, getRecordPrefixEnd(prefix), func(key, value []byte) error {
 		e := new(schema.Entry)
 		e.Key = string(key)
-		if err := r.decode(bytes.Clone(value), e); err != nil {
+		if err := r.decode(bytes.Clone(value), e); err != nil || e.IsEmpty() {
 			return err
 		}
 		return visit(e)
@@ -238,7 +249,7 @@ func (r Reader) ListTombstones(versions record.VersionRange, limit int) ([]recor
 func (r Reader) ScanBorrowedEntries(start string, visit func(*schema.Entry) error) error {
 	var e schema.Entry
 	return r.scan(appendRecordKey(nil, recordSpace, start), []byte{recordSpace + 1}, func(key, value []byte) error {
-		if err := r.decodeBorrowed(key, value, &e); err != nil {
+		if err := r.decodeBorrowed(key, value, &e); err != nil || e.IsEmpty() {
 			return err
 		}
 		return visit(&e)
