@@ -186,6 +186,20 @@ check_safeguard checkpoint internal/repair/gossip.go \
 check_safeguard recovering-vote internal/store/promise.go \
 	't.group.number) && t.voting' 't.group.number)'
 
+# Listings and expiry
+check_safeguard hide-only-committed internal/quorum/tombstones.go \
+	'!tombstone.Confirmed && !c.configuration.IsMajority(votes)' 'false'
+check_safeguard split-gap internal/store/keyindex/gaps.go \
+	't.split(next.Key)' ''
+check_safeguard watch-gap internal/store/keyindex/gaps.go \
+	't.split(key)' '_ = key'
+check_safeguard expiry-version internal/quorum/batch_delete.go \
+	'current.GetWriteVersion() != writeVersion' 'writeVersion.IsZero()'
+check_safeguard expiry-guard internal/quorum/batch_delete.go \
+	'values[len(operations)].Version != b.guard.Version' 'false'
+check_safeguard median-clock internal/quorum/wall_time.go \
+	'return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]' 'return now, now'
+
 # Buckets and progress
 check_safeguard bucket-guard internal/quorum/replicate.go \
 	'if p.replies[member].IsGuardOutdated {' 'if member < 0 {'

@@ -10,7 +10,7 @@ import (
 
 // expireObject serves a conditional delete in the history's bucket as a lifecycle rule
 // would: it reads the object, and deletes it unless it has changed since. That puts the
-// batched deletes of expiry under the checker, which has no model of the rules.
+// batched deletes of expiry under the checker, also in seeds without rules.
 func (h *handler) expireObject() error {
 	key := catalog.NewObjectItem(h.Bucket, &catalog.Object{Key: h.Key}, nil).Key
 	values := make([]quorum.Value, 1)

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/store"
@@ -48,8 +49,9 @@ type run struct {
 	cluster  *testcluster.Cluster
 	recorder *history.Recorder
 
-	mutex sync.Mutex
-	notes []note
+	mutex  sync.Mutex
+	notes  []note
+	expiry history.ExpiryModel
 }
 
 // note is a line of the printed history.
@@ -107,8 +109,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestSeeds(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seedCount) }
+
+func runSeeds(t *testing.T, first, count uint64) {
+	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &run{}
@@ -124,7 +128,7 @@ func TestSeeds(t *testing.T) {
 			}
 			synctest.Test(t, func(t *testing.T) { r.simulate(t, seed) })
 			// The search runs outside the bubble, where its timeout is in real time.
-			report := history.Check(r.recorder.GetHistory())
+			report := history.Check(r.expiry.AddTo(r.recorder.GetHistory()))
 			require.True(t, len(report.Violations) == 0, "%s", report)
 		})
 	}
@@ -189,6 +193,10 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	r.t, r.recorder = t, history.NewRecorder(history.Options{
 		Endpoints: make([]string, options.Size), Backend: b, Bucket: mainBucket, Timeout: requestTimeout,
 	})
+	if seed >= firstExpirySeed {
+		r.expiry = history.ExpiryModel{DayLength: expiryDay, Tolerance: expiryTolerance}
+		options.ConfigureCatalog = func(options *catalog.Options) { options.LifecycleDay = expiryDay }
+	}
 	if *nodeLogs {
 		options.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
@@ -208,10 +216,18 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stopClients()
-	clients.Go(func() { r.recorder.Run(ctx, workload) })
-	faults.runEpisodes()
+	if seed >= firstExpirySeed {
+		clients.Go(func() { r.runExpiryClients(ctx, seed) })
+		faults.runExpiryEpisodes()
+	} else {
+		clients.Go(func() { r.recorder.Run(ctx, workload) })
+		faults.runEpisodes()
+	}
 	stopClients()
 	clients.Wait()
+	if seed >= firstExpirySeed {
+		faults.checkExpiryProgress()
+	}
 	faults.endAllFaults()
 	faults.checkFinalState()
 }
