@@ -13,7 +13,7 @@ import (
 
 const (
 	// yieldDelay is how long a response holds its buffer regardless of the client's speed.
-	yieldDelay = 100 * time.Millisecond
+	yieldDelay = 20 * time.Millisecond
 	pieceBytes = SmallChunkBytes / 2
 	// downloadProgressBytes must cross the connection in each Options.TransferTimeout while a response waits for it.
 	downloadProgressBytes = 16 << 10

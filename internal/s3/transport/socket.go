@@ -17,6 +17,10 @@ import (
 // and would need another system call for the rest.
 const readAheadBytes = 1 << 10
 
+// maxUnsentBytes bounds what the kernel queues for a slow client, beyond the bytes in flight. With the default of 4 MiB, a
+// thousand of them exhaust the host's TCP memory, and all of its connections lose packets.
+const maxUnsentBytes = 512 << 10
+
 // socket is a TCP connection, below its TLS layer if it has one.
 type socket struct {
 	*connections.Connection
@@ -42,8 +46,14 @@ func (l socketListener) Accept() (net.Conn, error) {
 	}
 	s := &socket{Connection: connection.(*connections.Connection)}
 	s.tcp = s.Conn.(*net.TCPConn)
-	s.raw, err = s.tcp.SyscallConn()
-	return s, err
+	if s.raw, err = s.tcp.SyscallConn(); err != nil {
+		return nil, err
+	}
+	// If this fails, the connection only uses more of the kernel's memory.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+	return s, nil
 }
 
 // getSocket returns the socket of a connection of socketListener, with or without TLS.
