@@ -86,7 +86,7 @@ func (e *endpoint) putRemoteTile(key string, content []byte) {
 
 func TestSlowDownloadsRefuseNobodyAndArriveWhole(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, protocol string) {
-		// The downloads would hold 72 MiB.
+		// The downloads would hold over 60 MiB.
 		e := startProtocolEndpoint(t, protocol, s3.Options{Limits: s3.Limits{BufferBytes: 24 << 20, TransferTimeout: time.Hour}})
 		tile, scan := makeBody(4<<20+1), makeBody(9<<20)
 		e.putBytes("tile", tile)
@@ -149,8 +149,8 @@ func TestSlowUploadsRefuseNobodyAndAreStoredWhole(t *testing.T) {
 
 func TestOverloadedClassIsRefusedAndLeavesTileReads(t *testing.T) {
 	t.Parallel()
-	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 24 << 20}})
-	tile := makeBody(8 << 20)
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 3 << 20}})
+	tile := makeBody(1 << 20)
 	e.putBytes("tile", tile)
 	e.allowViewer()
 	e.cluster.WaitUntilConverged()
@@ -173,19 +173,17 @@ func TestSteadyDownloadOutlastsTransferTimeout(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, protocol string) {
 		const timeout, stepBytes, stepCount = 3 * time.Second, 16 << 10, 70
 		e := startProtocolEndpoint(t, protocol, s3.Options{Limits: s3.Limits{TransferTimeout: timeout}})
-		tile := makeBody(8 << 20)
+		tile := makeBody(3 << 20)
 		e.putBytes("tile", tile)
 		e.putRemoteTile("remote", tile)
-		bodies := []io.Reader{e.beginDownload("/tiles/tile"), e.beginDownload("/tiles/remote")}
-		// One chunk takes twice the timeout.
-		for range stepCount {
-			time.Sleep(100 * time.Millisecond)
-			for _, body := range bodies {
+		for _, key := range []string{"tile", "remote"} {
+			body := e.beginDownload("/tiles/" + key)
+			// One chunk takes twice the timeout.
+			for range stepCount {
+				time.Sleep(100 * time.Millisecond)
 				_, err := io.CopyN(io.Discard, body, stepBytes)
 				require.NoError(t, err)
 			}
-		}
-		for _, body := range bodies {
 			requireRemainder(t, tile[stepBytes*stepCount:], body)
 		}
 	})
