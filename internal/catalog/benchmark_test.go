@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,18 @@ func BenchmarkGetObject(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkExpiry deletes b.N objects from seven nodes in this process. Run it with -benchtime 200000x.
+func BenchmarkExpiry(b *testing.B) {
+	f := newExpiryFixture(b, 7)
+	f.plantObjects("acquisition/", b.N)
+	f.setRules(catalog.LifecycleRule{Date: pastDate})
+	f.startSweepers()
+	time.Sleep(time.Second)
+	b.ResetTimer()
+	f.WaitUntil("all objects are deleted", func() bool { return f.Nodes[0].GetStatus().ObjectCount == 0 })
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "objects/s")
+	metrics := f.Nodes[1].GetCoordinator().GetMetrics()
+	b.Logf("%+v", metrics)
 }

@@ -26,7 +26,7 @@ func runExpiryFixture(t *testing.T, size int, test func(t *testing.T, f *fixture
 	synctest.Test(t, func(t *testing.T) { test(t, newExpiryFixture(t, size)) })
 }
 
-func newExpiryFixture(t *testing.T, size int) *fixture {
+func newExpiryFixture(t testing.TB, size int) *fixture {
 	f := &fixture{t: t, ctx: t.Context(), Cluster: testcluster.New(t, testcluster.Options{
 		Size: size, ManualRepair: true,
 		ConfigureCatalog: func(options *catalog.Options) { options.LifecycleDay = testDay },
@@ -37,7 +37,8 @@ func newExpiryFixture(t *testing.T, size int) *fixture {
 }
 
 func configureLargeStore(options *store.Options) {
-	options.SlotCount, options.RunLength, options.MemTableBytes, options.SegmentBytes = 1<<17, 1000, 4<<20, 4<<20
+	options.SlotCount, options.RunLength, options.MemTableBytes, options.SegmentBytes = 1<<17, 1000, 32<<20, 32<<20
+	options.CacheBytes = 256 << 20
 }
 
 func (f *fixture) startSweepers() {

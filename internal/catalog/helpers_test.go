@@ -34,7 +34,7 @@ var (
 // fixture is a three-node cluster with one bucket and no background work.
 type fixture struct {
 	*testcluster.Cluster
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
