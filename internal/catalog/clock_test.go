@@ -49,3 +49,15 @@ func TestClockThatHasJustJumpedBackDoesNotMakeLastModifiedEarly(t *testing.T) {
 		}
 	})
 }
+
+// Node 0 has measured the clock of node 1 since its jump, but that of node 2 only before.
+func TestHeartbeatFromBeforeAClockJumpDoesNotDateAWrite(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Second)
+		defer f.Hold(testcluster.Requests("Query").From(0).To(2)).Release()
+		f.Nodes[0].SetClockOffset(-year)
+		time.Sleep(700 * time.Millisecond)
+		require.NoError(t, f.putObject(0, "key", nil))
+		require.WithinDuration(t, time.Now(), f.requireBody("key", nil).Modified, 2*time.Second)
+	})
+}

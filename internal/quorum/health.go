@@ -34,8 +34,7 @@ type health struct {
 	stalled   [record.MaxMembers]atomic.Bool
 	latencies [record.MaxMembers]estimate
 	round     estimate
-	// clockOffsets are each peer's wall clock minus this member's at the last heartbeat, in microseconds.
-	clockOffsets [record.MaxMembers]atomic.Int64
+	clocks    peerClocks
 }
 
 // getHedgeDelay returns how long a query waits before it asks every member. It
@@ -99,10 +98,10 @@ func (c *Coordinator) selectFastest(candidates cluster.Set) int {
 func (c *Coordinator) sendHeartbeat(member int) {
 	ctx, cancel := context.WithTimeout(c.lifetime, queryTimeout)
 	defer cancel()
-	started := time.Now()
+	started, jumpCount := time.Now(), c.health.clocks.jumpCount.Load()
 	reply, err := c.cluster.Replicas[member].Query(ctx, &replica.QueryRequest{})
 	if err == nil {
-		c.health.clockOffsets[member].Store(reply.WallTime - c.now().UnixMicro())
+		c.health.clocks.observe(member, reply.WallTime-c.now().UnixMicro(), jumpCount)
 		c.health.observeReply(member, started, 2)
 		c.cluster.Local.ObserveIncarnations(&reply.Incarnations)
 		c.cluster.Local.ObserveClock(reply.Clock)

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/cluster"
@@ -14,26 +15,49 @@ import (
 // at its last heartbeat while neither clock has jumped.
 const maxOffsetChange = 1_000_000
 
+// peerClocks has each peer's wall clock minus this member's at the last heartbeat, in microseconds.
+type peerClocks struct {
+	offsets [record.MaxMembers]atomic.Int64
+	// The clock that jumps may be this member's, which outdates all offsets. One is therefore
+	// current only if its element of jumpCounts, from before its heartbeat, equals jumpCount.
+	jumpCount  atomic.Uint64
+	jumpCounts [record.MaxMembers]atomic.Uint64
+}
+
+func (p *peerClocks) hasJumped(member int, offset int64) bool {
+	change := offset - p.offsets[member].Load()
+	return max(change, -change) > maxOffsetChange
+}
+
+func (p *peerClocks) observe(member int, offset int64, jumpCount uint64) {
+	if p.hasJumped(member, offset) {
+		p.jumpCount.Add(1)
+	}
+	p.offsets[member].Store(offset)
+	p.jumpCounts[member].Store(jumpCount)
+}
+
 // computeMedianTimes returns the lower and upper median of the wall clocks of voters, which
 // is not empty. Whatever one of two or more clocks says, lower is not above every other
 // clock, and upper is not below every other clock. This member may have no element in replies.
 func (c *Coordinator) computeMedianTimes(
 	voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply,
 ) (lower, upper int64) {
-	now, hasJumped := c.now().UnixMicro(), false
+	clocks, now, hasJumped := &c.health.clocks, c.now().UnixMicro(), false
 	offsets := make([]int64, 0, record.MaxMembers)
 	for member := range voters.All() {
 		var offset int64
 		if member != c.cluster.Self {
 			offset = replies[member].WallTime - now
 		}
-		change := offset - c.health.clockOffsets[member].Load()
-		offsets, hasJumped = append(offsets, offset), hasJumped || max(change, -change) > maxOffsetChange
+		offsets, hasJumped = append(offsets, offset), hasJumped || clocks.hasJumped(member, offset)
 	}
 	// Two clocks cannot show which is wrong, so the heartbeats supply a third.
 	if len(offsets) == 2 && !hasJumped {
 		for member := range (c.getVoters() &^ voters).All() {
-			offsets = append(offsets, c.health.clockOffsets[member].Load())
+			if member == c.cluster.Self || clocks.jumpCounts[member].Load() == clocks.jumpCount.Load() {
+				offsets = append(offsets, clocks.offsets[member].Load())
+			}
 		}
 	}
 	slices.Sort(offsets)
