@@ -60,7 +60,7 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 	q.done.Wait()
 	if errors.Is(q.err, errDeferred) {
 		// Shared rounds never wait for a disk, because tile reads are in them.
-		q.clearLocalState(keys)
+		q.withdrawLocalVote()
 		q.done.Add(1)
 		c.runWaitingRound(q)
 	}
@@ -86,6 +86,17 @@ func (c *Coordinator) voteLocally(q *query, keys []string) error {
 	}
 	q.localIncarnation = header.Incarnation
 	return nil
+}
+
+// withdrawLocalVote keeps the local entries, so that members that vote for the same ones need not send them.
+func (q *query) withdrawLocalVote() {
+	q.localIncarnation, q.localOutcome, q.err = 0, replica.ProposalAccepted, nil
+	for index := range q.values {
+		// This member is asked too, and its own digest would pass any entry as a vote.
+		if value := &q.values[index]; !value.IsVote() {
+			value.SlotDigest = 0
+		}
+	}
 }
 
 func (q *query) clearLocalState(keys []string) {

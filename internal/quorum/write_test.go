@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -140,5 +141,27 @@ func TestCancelledWriteStopsWaiting(t *testing.T) {
 			require.Equal(t, time.Second, time.Since(started), "virtual time")
 			cancel()
 		}
+	})
+}
+
+// The record is on nodes 0 and 1, but node 0 has not voted for it.
+func TestWaitingRoundDoesNotCountATentativeLocalRecordAsAVote(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		items := []replica.Item{newItem("okey", "value")}
+		applyItemsDirectly(t, cluster, []int{0, 1}, 10, items...)
+		require.NoError(t, cluster.Nodes[0].GetStore().SetTentative(t.Context(), []record.KeyVersion{items[0].KeyVersion()}, true))
+		cluster.Nodes[2].Kill()
+		cluster.Observe(testcluster.Replies("Query").And(func(message *testcluster.Message) bool {
+			if reply, _ := message.Reply.(*replica.QueryReply); reply != nil && len(reply.Outcomes) > 0 {
+				reply.Outcomes[0] = replica.ProposalDeferred
+			}
+			return false
+		}))
+		coordinator := cluster.Nodes[0].GetCoordinator()
+		refuse := quorum.Condition{Check: func(*record.Record) error { return errors.ErrUnsupported }}
+		write, err := coordinator.BeginConditionalWrite(t.Context(), "okey", nil, refuse)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, coordinator.GetMetrics().WaitingRounds)
+		require.NoError(t, write.GetRefusal(), "only a committed record can refuse a write")
 	})
 }
