@@ -46,8 +46,7 @@ Three variants of the writer are in 3527cd7. With 64 writers on ext4:
 | `POSIX_FADV_DONTNEED` after each sync | 897, 847, 713 | 2.4, 2.5, 2.6 | No cost in speed, but every first read goes to the disk. |
 | `O_DIRECT`, through an aligned copy | 572, 756, 648 | 2.6, 2.0, 2.0 | Slower, although a lone writer gained (107, 117, 81). Preallocation was not tried. |
 
-Whether ingest evicts the index under a memory limit was not measured, so the choice between the last two and the plain page
-cache is open.
+Under a memory limit, ingest did evict the index, and the advice was chosen after all: see [real disks](real-disks.md).
 
 ## Holes against files per acquisition
 

@@ -88,3 +88,15 @@ and merging generators is exact.
 With 28 connections Garage answered 4 KiB GETs in 45 ms and HEADs in 1 ms, which looks like Nagle's algorithm meeting
 delayed acknowledgements. A closed loop with few connections would understate such a server many times over, so the
 default is 512.
+
+## Real tile sizes
+
+At 10 GETs per PUT the generator cost 0.58 to 0.59 core-seconds per GB against the bare handler, so 12 GB/s needed 7 of its
+8 cores. MD5 was 27% of the profile, the socket's copy 15%, and computing and comparing the bodies 19%. Reusing bodies would
+avoid the MD5, but lets a deduplicating store skip its writes. The MD5s of large bodies are now computed after the
+measurement instead: 0.43 to 0.47, in three alternating runs on an 8-vCPU virtual machine. It also keeps the 12 ms that an
+8 MB tile takes to hash away from the connection's next request.
+
+HTTP/2 uses the standard library's client, and costs what that costs. A slow link also shrinks its socket buffers, or the kernel
+would take a whole tile from the server at once. The round trip is a delay in the generator, since `netem` needs root and a
+kernel module that the test machines lacked.

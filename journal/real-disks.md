@@ -1,0 +1,62 @@
+# Real disks: ingest and the page cache
+
+All earlier figures at real tile sizes were memory-backed. These are from 8-vCPU EPYC virtual machines with ext4 on a virtual
+disk, each node in a cgroup of 6 GiB, page cache included, with three times that much data. The generator shares the CPUs.
+The limit is `scripts/bench/bare`, which moves and syncs the same bytes with no hash, encryption or index.
+
+## Ingest evicted the index
+
+`index_cache.sh` gives a node an index far larger than its block cache, and looks up uniformly chosen keys at the rate per block
+that the lab has. A block is then read less often than ingest replaces the page cache, so the kernel never protects it.
+
+| Writer | Index cached after 18 GiB | PUT, MB/s | PUT of the bare program in that run |
+|---|---|---|---|
+| Previous release | 59%, 59%, and 44% of a larger index | 500, 469, 518 | 2,187, 2,014, 2,108 |
+| Page cache | 12% of the larger index | 1,214, 1,272, 1,145 | 2,101, 2,188, 1,948 |
+| `O_DIRECT` (9560aee) | 100%, 100%, 100% | 1,003, 1,018, 851 | The same |
+| `O_DIRECT`, preallocated (9560aee) | Not measured | 1,009, 896, 876 | The same |
+| **Page cache, evicted after the sync** | 99%, 99%, 100% | 1,209, 1,117, 1,176 | The same |
+
+Direct writes protect the index as well, but were 9 to 28% slower: each of a disk's eight writers waits for its own request.
+
+The advice covers only synced ranges. Advice on the whole file also evicted the popular tiles of open files. It goes in steps of
+4 MiB, because the kernel cannot evict part of a large folio, and it leaves the last step for readers of new tiles. Blobs are
+evicted whole. The cost is that a tile's first read on each node goes to the disk: uniform GETs in the first 4 s after the ingest
+ran at 1,770 to 1,900 MB/s instead of 2,540 to 2,980, and are equal once the cache has filled.
+
+The lookups' p99 during the ingest was 18 ms with the larger index evicted, and is 9 to 11 ms now, against 2 ms when idle. The
+rest is presumably the wait for a CPU, since the ingest is a closed loop. Cold reads also fill the page cache, and whether they
+evict the index was not measured.
+
+## Against the bare program
+
+MB/s, `real_disks.sh`. A PUT counts when it is acknowledged, and in brackets when the metrics of every node show it, which adds
+up to 2 s.
+
+| Nodes | Case | Bare | Previous release | Now |
+|---|---|---|---|---|
+| One | PUT | 2,063, 2,029, 1,832 | 475, 465, 457 | 1,251, 1,273, 1,300 |
+| | Cold GET | 2,374, 2,108, 2,073 | 2,645, 2,471, 2,481 | 2,443, 2,404, 2,436 |
+| Three on one disk, 2 GiB each | PUT | 610, 702, 706 | 471, 393, 428 (405, 359, 396) | 547, 530, 588 (447, 459, 481) |
+| | Rebuild | 1,242, 1,200, 1,322 | 537, 441, 477 | 1,049, 1,081, 967 |
+| Three machines, one run | PUT | 202 | 151 (128) | 246 (97) |
+| | Cold GET | 333 | 500 | 498 |
+| | Rebuild | 137 | 202 | 230 |
+
+One node's PUTs are limited by the CPUs, not the disk: they were 81% busy, and a third of that was MD5, which S3's ETag requires.
+The links between machines carried about 130 MB/s and varied by a factor of two, so the last rows measure them. There a majority
+acknowledged faster than the third node could follow, and that node then needed two minutes to catch up.
+
+## Scans
+
+`scan.sh`: parts of 8 MiB, ten at a time, through one of seven nodes. The brackets are as above.
+
+| Nodes | Direction | Bare | Previous release | Now |
+|---|---|---|---|---|
+| Seven on one disk, 2.5 GiB | Up | 161, 169, 178 | 258, 263, 232 (191, 230, 169) | 274, 271, 284 (229, 181, 180) |
+| | Down, cold | 3,071, 3,090, 3,040 | 3,265, 3,687, 3,301 | 3,547, 3,320, 3,403 |
+| Seven machines, 0.5 GiB | Up | 39, 44, 47 | 28, 32, 33 (25, 27, 27) | 40, 38, 39 (25, 28, 26) |
+| | Down, cold | 100, 105, 94 | 96, 96, 123 | 119, 109, 110 |
+
+Without the eviction of blobs, the first row's uploads were acknowledged at 224, 209 and 215. The bare program evicts nothing, and
+these machines are slow to map memory that they have not used lately, so that row flatters Plenum.
