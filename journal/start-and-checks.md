@@ -16,7 +16,10 @@ terms to the index's digest. `plenum verify` compares it with a scan, so each po
 
 `go test ./internal/store -run xxx -bench SlotTable`, 4 million records, from `Open` until a lookup has a slot digest:
 
-RESULTS
+| Source | Seconds, in three runs on a 32-vCPU EPYC VM |
+|---|--:|
+| Scan | 5.3, 3.9, 4.7 |
+| File, with no log after it | 0.67, 0.48, 0.71 |
 
 The scan grows with the records. The file's cost grows with the log after it, which is at most about four segments.
 

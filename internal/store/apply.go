@@ -52,7 +52,8 @@ func checkItem(item *replica.Item) error {
 	}
 	size := int64(len(item.Body))
 	if size != item.BodySize() || size > record.MaxBodySize {
-		return fmt.Errorf("key %q has a body of %d bytes; expected %d, and at most %d", item.Key, size, item.BodySize(), record.MaxBodySize)
+		return fmt.Errorf("key %q has a body of %d bytes; expected %d, and at most %d",
+			item.Key, size, item.BodySize(), record.MaxBodySize)
 	}
 	for _, blob := range item.Blobs {
 		if size += blob.Size; blob.Size < 0 || size < 0 {

@@ -188,3 +188,21 @@ func TestBlobsOfAFailedDiskAreLostAtOnceAndNeedNoMarks(t *testing.T) {
 		h.requireCompleteRebuild()
 	})
 }
+
+func TestDiskWithHungWritesDelaysNoDeletionOfBlobsElsewhere(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		h.applyScans(30)
+		defer h.blockOperations(func(operation errorfs.Op) bool {
+			return isOnDisk0(operation) && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
+		})()
+		for id := range 30 {
+			h.apply(makeTombstone(fmt.Sprint("oscan", id), uint64(100+id)))
+		}
+		time.Sleep(time.Minute)
+		for _, directory := range threeDisks.BodyDirectories {
+			names, err := h.disk.List(directory + "/" + bodies.BlobsName)
+			require.NoError(t, err)
+			require.Equal(t, directory != "/disk0", len(names) == 0, directory)
+		}
+	})
+}

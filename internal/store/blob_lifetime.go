@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -127,26 +128,32 @@ func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation fu
 	return operation(state)
 }
 
-// runBlobCollections is apart from runCompactions, so that a body disk that hangs does not delay those.
-func (s *Store) runBlobCollections() {
+func (s *Store) runBlobCollections(d *bodyDirectory) {
 	for s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
-		s.lifecycle.LogFailure("blob collection", s.counters.jobs.blobCollection.RunStep(func() error {
-			return s.collectBlobs(s.running)
+		s.lifecycle.LogFailure("blob collection", d.collectionJob.RunStep(func() error {
+			return s.collectBlobs(s.running, d)
 		}))
 	}
 }
 
-// collectBlobs deletes the blobs that are unreferenced and idle.
-func (s *Store) collectBlobs(ctx context.Context) error {
+// findBlobCollector returns the directory that a blob's ID prefers, which usually has it.
+func (s *Store) findBlobCollector(id record.BlobID) string {
+	return cmp.Or(s.listBlobDirectories(id)[0].disk.Path, s.bodyDirectories[0].path)
+}
+
+// collectBlobs deletes those blobs of d that are unreferenced and idle.
+func (s *Store) collectBlobs(ctx context.Context, d *bodyDirectory) error {
 	t := &s.blobs
 	var idle []record.BlobID
+	minGrace := min(s.options.ReleasedBlobGrace, s.options.NewBlobGrace, fullDiskBlobGrace)
 	t.mutex.Lock()
 	for id, state := range t.entries {
-		if state.users == 0 && time.Since(state.lastUse) >= min(s.options.ReleasedBlobGrace, s.options.NewBlobGrace, fullDiskBlobGrace) {
+		if state.users == 0 && time.Since(state.lastUse) >= minGrace {
 			idle = append(idle, id)
 		}
 	}
 	t.mutex.Unlock()
+	idle = slices.DeleteFunc(idle, func(id record.BlobID) bool { return s.findBlobCollector(id) != d.path })
 	slices.SortFunc(idle, func(a, b record.BlobID) int { return bytes.Compare(a[:], b[:]) })
 	for _, id := range idle {
 		var useCount uint64
@@ -161,7 +168,7 @@ func (s *Store) collectBlobs(ctx context.Context) error {
 			return err
 		}
 		if finished {
-			s.counters.jobs.blobCollection.RecordProgress()
+			d.collectionJob.RecordProgress()
 		}
 		t.mutex.Lock()
 		if state := t.entries[id]; finished && state == collected && state.users == 0 && state.useCount == useCount {

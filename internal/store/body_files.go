@@ -20,7 +20,8 @@ import (
 
 const maxWritersPerDisk = 8
 
-// createFileSets divides the descriptors that the index leaves between writers and readers.
+// createFileSets sets up the data directory and the body disks without accessing them. It divides
+// the descriptors that the index leaves between writers and readers.
 func (s *Store) createFileSets() {
 	o := &s.options
 	diskCount := max(1, len(o.BodyDirectories))
@@ -33,13 +34,11 @@ func (s *Store) createFileSets() {
 	files := o.FS
 	if s.offline {
 		files = filesystem.SharedLockFS{FS: files}
-	}
-	if !s.offline {
+	} else {
 		s.watcher = filesystem.NewWatcher(o.FS, o.Logger)
 	}
 	s.bodies = bodies.New(bodies.Options{
-		Watcher: s.watcher,
-		FS:      files, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
+		FS: files, Watcher: s.watcher, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
 	})

@@ -22,8 +22,8 @@ const (
 // bodyDirectory has the background work on one body disk. Each has goroutines of its own, so a
 // disk that hangs delays no other.
 type bodyDirectory struct {
-	path                 string
-	reclaimJob, checkJob lifecycle.JobMeter
+	path                                string
+	reclaimJob, collectionJob, checkJob lifecycle.JobMeter
 }
 
 // reclaimQueue has the candidates that wait for readers who looked a body up before it
@@ -65,11 +65,11 @@ func (s *Store) advanceReclaims(d *bodyDirectory, queue *reclaimQueue) error {
 	return errors.Join(err, s.reclaimCandidates(s.running, d, due))
 }
 
-// reclaimBodies frees all dead ranges at once. It may overlap with runBodyReclaims.
+// reclaimBodies frees all dead ranges and idle blobs at once. It may overlap with runBodyReclaims.
 func (s *Store) reclaimBodies(ctx context.Context) (failure error) {
 	for _, d := range s.bodyDirectories {
 		candidates, err := s.findReclaimCandidates(ctx, d, nil)
-		failure = errors.Join(failure, err, s.reclaimCandidates(ctx, d, candidates))
+		failure = errors.Join(failure, err, s.reclaimCandidates(ctx, d, candidates), s.collectBlobs(ctx, d))
 	}
 	return failure
 }

@@ -66,7 +66,8 @@ func (s *Store) checkSegmentSizes(ctx context.Context, segments []commitlog.Segm
 		}
 		seal = seal || g.Number >= position.Segment
 		if seal || g.LiveBytes > 0 {
-			s.options.Logger.Error("segment is missing or truncated", "segment", g.Number, "size", max(size, 0), "expected_size", g.Size)
+			s.options.Logger.Error("segment is missing or truncated",
+				"segment", g.Number, "size", max(size, 0), "expected_size", g.Size)
 			lost = append(lost, g.Number)
 		}
 	}

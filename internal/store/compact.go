@@ -45,8 +45,7 @@ func (s *Store) Compact(ctx context.Context) error {
 	defer s.releaseReference()
 	// The first pass leaves fewer dead decisions, and the second deletes retired segments.
 	return errors.Join(
-		s.reclaimBodies(ctx), s.collectBlobs(ctx),
-		s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0), s.reclaimSpace(ctx, 0))
+		s.reclaimBodies(ctx), s.reclaimSpace(ctx, 0), s.maintainDecisions(ctx, 0), s.reclaimSpace(ctx, 0))
 }
 
 // withMaintenanceSlot runs operation as the only one that moves bodies or

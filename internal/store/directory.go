@@ -60,7 +60,8 @@ func (s *Store) prepareDirectory() error {
 	if err != nil {
 		return err
 	}
-	if stored, o := s.identity, s.options; stored.ClusterID != o.ClusterID || stored.Member != o.Member || stored.MemberCount != o.MemberCount {
+	stored, o := s.identity, &s.options
+	if stored.ClusterID != o.ClusterID || stored.Member != o.Member || stored.MemberCount != o.MemberCount {
 		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
 			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
 	}
@@ -75,7 +76,8 @@ func (s *Store) prepareDirectory() error {
 	}
 	// A killed process may have left directory entries that are not durable.
 	for _, name := range []string{commitlog.DirectoryName, blobsName, bodiesName, keyindex.DirectoryName, datadir.SparesName, ""} {
-		if err := errors.Join(s.directory.MakeDirectory(s.directory.GetPath(name)), filesystem.SyncDirectory(s.fs, s.directory.GetPath(name))); err != nil {
+		path := s.directory.GetPath(name)
+		if err := errors.Join(s.directory.MakeDirectory(path), filesystem.SyncDirectory(s.fs, path)); err != nil {
 			return err
 		}
 	}

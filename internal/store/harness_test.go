@@ -261,7 +261,7 @@ func (h *harness) replaceFile(path string, data []byte) {
 	file, err := h.disk.Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(h.t, err)
 	defer file.Close()
-	_, err = file.Write(data)
+	_, err = file.WriteAt(data, 0) // With -race, Write modifies its argument.
 	require.NoError(h.t, err)
 	require.NoError(h.t, file.Sync())
 	require.NoError(h.t, filesystem.SyncDirectory(h.fs, h.disk.PathDir(path)))

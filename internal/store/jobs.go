@@ -15,7 +15,7 @@ const commitStallTimeout = 10 * time.Second
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
-	blobCollection, blobCheck, scopeCount                    lifecycle.JobMeter
+	blobCheck, scopeCount                                    lifecycle.JobMeter
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -43,13 +43,14 @@ func (s *Store) GetJobStates() []replica.JobState {
 		jobs.decisionCompaction.GetState("decision compaction", diskCause),
 		jobs.fileCheck.GetState("file check", diskCause),
 		jobs.scopeCount.GetState("bucket usage count", diskCause),
-		jobs.blobCollection.GetState("blob collection", blobCause),
 		jobs.blobCheck.GetState("blob check", blobCause),
 	}
 	for _, d := range s.bodyDirectories {
 		cause := "A read or write in " + d.path + " has not returned."
 		states = append(states,
-			d.reclaimJob.GetState("body reclaim in "+d.path, cause), d.checkJob.GetState("body disk check in "+d.path, cause))
+			d.reclaimJob.GetState("body reclaim in "+d.path, cause),
+			d.collectionJob.GetState("blob collection in "+d.path, blobCause),
+			d.checkJob.GetState("body disk check in "+d.path, cause))
 	}
 	for _, disk := range s.bodies.ListActivity() {
 		states = append(states, replica.JobState{

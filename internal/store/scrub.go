@@ -107,7 +107,8 @@ func (step *scrubStep) readRun(ctx context.Context) ([]schema.Entry, record.Vers
 	entries, err := view.GetEntries(record.GetKeys(keys))
 	for index := range entries {
 		if e := &entries[index]; e.Version != keys[index].Version {
-			return nil, end, s.index.FailCorrupt(fmt.Errorf("key %q has version %s, but the version index has %s", e.Key, e.Version, keys[index].Version))
+			return nil, end, s.index.FailCorrupt(fmt.Errorf("key %q has version %s, but the version index has %s",
+				e.Key, e.Version, keys[index].Version))
 		}
 	}
 	return entries, end, err

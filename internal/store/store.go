@@ -208,10 +208,10 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runSegmentChecks)
 	s.goroutines.Go(s.runBlobChecks)
 	s.goroutines.Go(s.runScopeCount)
-	s.goroutines.Go(s.runBlobCollections)
 	for _, d := range s.bodyDirectories {
 		s.goroutines.Go(func() { s.runBodyDiskChecks(d) })
 		s.goroutines.Go(func() { s.runBodyReclaims(d) })
+		s.goroutines.Go(func() { s.runBlobCollections(d) })
 	}
 	return s.Err()
 }

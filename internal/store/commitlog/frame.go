@@ -74,10 +74,12 @@ func (l *Log) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int64
 	if _, err := file.ReadAt(header, offset); err != nil {
 		return nil, err
 	}
-	if string(header[:len(frameMagic)]) != frameMagic || binary.LittleEndian.Uint32(header[frameHeaderCheckOffset:]) != l.checksumHeader(f, header) {
+	if string(header[:len(frameMagic)]) != frameMagic ||
+		binary.LittleEndian.Uint32(header[frameHeaderCheckOffset:]) != l.checksumHeader(f, header) {
 		return nil, filesystem.ErrChecksum
 	}
-	f.Commit, f.checksum = binary.LittleEndian.Uint64(header[frameCommitOffset:]), binary.LittleEndian.Uint64(header[frameChecksumOffset:])
+	f.Commit = binary.LittleEndian.Uint64(header[frameCommitOffset:])
+	f.checksum = binary.LittleEndian.Uint64(header[frameChecksumOffset:])
 	bodyEnd := offset + FrameHeaderSize + int64(binary.LittleEndian.Uint32(header[frameBodyBytesOffset:]))
 	if f.End = bodyEnd + int64(binary.LittleEndian.Uint32(header[frameDecisionsOffset:])); f.End > fileSize {
 		return nil, io.ErrUnexpectedEOF

@@ -71,7 +71,8 @@ func (v Snapshot) advanceToVersion(from boundary, version record.Version) (bound
 func (v Snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
 	found := from.skipTo(v.runs.findRank(rank))
 	sum, reached := found.below, false
-	err := v.scanVersions(versionSpace, record.VersionRange{Start: found.version, End: record.MaxVersion}, func(version record.Version, key []byte) error {
+	remaining := record.VersionRange{Start: found.version, End: record.MaxVersion}
+	err := v.scanVersions(versionSpace, remaining, func(version record.Version, key []byte) error {
 		if version != found.version {
 			found = boundary{version: version, below: sum}
 		}
