@@ -30,6 +30,8 @@ proportional to the file count. inotify reports both kinds of loss, so the check
 
 - The node's own writes are events too. A blocking reader, as in fsnotify, would wake up for each, so the queue is drained every
   100 ms. An overflow makes the next check a full one.
+- An event is not free. With eight threads that did nothing but overwrite 32 KiB on tmpfs, a watch raised the CPU time of a write from
+  3.6-3.8 to 6.8-7.4 µs, in four alternating runs. A tile of 256 KiB takes the store about 230 µs.
 - A name is checked twice, since the first check may come between a write and its commit.
 - A wrong guess was that no change means nothing to check. A read can find a file missing while its disk is briefly away, and its
   return is no event. Missing files are therefore always checked.

@@ -210,7 +210,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		Now:          now,
 		Logger:       n.logger,
 	})
-	n.repairer = repair.New(cluster, repair.Options{
+	n.repairer = repair.New(cluster, n.store, repair.Options{
 		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration,
 		Jobs: replica.JobReporters{n.coordinator, n.catalog},
 	})

@@ -20,7 +20,7 @@ import (
 //     a tombstone.
 type Repairer struct {
 	cluster *replica.Cluster
-	local   replica.Local
+	local   replica.Repairable
 	options Options
 	tracker *tracker
 	// peers has the indexes of the other members, from the next higher one on,
@@ -31,11 +31,11 @@ type Repairer struct {
 	incarnationLock chan struct{}
 }
 
-// New returns the Repairer of cluster.Self. It does nothing until Run.
-func New(cluster *replica.Cluster, options Options) *Repairer {
+// New returns the Repairer of cluster.Self, whose replica is local. It does nothing until Run.
+func New(cluster *replica.Cluster, local replica.Repairable, options Options) *Repairer {
 	options.applyDefaults()
 	r := &Repairer{
-		cluster: cluster, local: cluster.Local, options: options,
+		cluster: cluster, local: local, options: options,
 		tracker:         &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
 		incarnationLock: make(chan struct{}, 1),
 	}

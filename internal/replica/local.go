@@ -34,13 +34,18 @@ type LocalEntry struct {
 	SlotDigest uint64
 }
 
-// Local is the replica on this node. Methods that change state return once the
-// change is durable.
+// Local is the replica on this node, as client operations use it. Methods that change
+// state return once the change is durable.
 type Local interface {
 	Replica
 	LocalReader
 	LocalLister
 	LocalProposer
+}
+
+// Repairable is Local with the methods that only recovery and repair may call.
+type Repairable interface {
+	Local
 	LocalRecovery
 	LocalMaintenance
 	JobReporter

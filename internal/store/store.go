@@ -35,7 +35,7 @@ var errClosed = errors.New("closed")
 // openRetryTimeout is how long Open starts again after transient errors.
 const openRetryTimeout = 10 * time.Second
 
-// Store implements replica.Local.
+// Store implements replica.Repairable.
 //
 // One goroutine, the committer, decides all changes. It appends each group of
 // decisions to the log as one frame, syncs it, updates the witness, and only
@@ -128,7 +128,7 @@ type Store struct {
 	closed         atomic.Bool
 }
 
-var _ replica.Local = (*Store)(nil)
+var _ replica.Repairable = (*Store)(nil)
 
 const closedBias = -1 << 40
 

@@ -34,7 +34,7 @@ func callPeer[Q any, R replica.Reply](
 // network, so that rules and pauses affect them, and so that a crashed process
 // gets no acknowledgment from a disk that it no longer has.
 type localReplica struct {
-	replica.Local
+	replica.Repairable
 	self peerReplica
 }
 

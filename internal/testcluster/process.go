@@ -76,7 +76,8 @@ func startProcess(n *Node) (*process, error) {
 
 	c.tasks.Go(p.closeStoreWhenDue)
 
-	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: localReplica{p.store, peerReplica{p, n.Member}}, Scheduler: nodeScheduler}
+	local := localReplica{p.store, peerReplica{p, n.Member}}
+	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: local, Scheduler: nodeScheduler}
 	for member := range c.Nodes {
 		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
 	}
@@ -86,7 +87,7 @@ func startProcess(n *Node) (*process, error) {
 	}, c.options.ConfigureQuorum))
 	// The intervals are short, but the tombstone grace is that of production, so
 	// that a slow machine does not get operations fenced.
-	p.repairer = repair.New(p.view, configure(repair.Options{
+	p.repairer = repair.New(p.view, local, configure(repair.Options{
 		Now: n.getTime, Logger: logger, Jobs: p.coordinator,
 		StatusInterval: 500 * time.Millisecond, RecoveryInterval: 50 * time.Millisecond,
 		PassInterval: time.Second, SettleDelay: 50 * time.Millisecond, DamageInterval: 200 * time.Millisecond,
