@@ -200,10 +200,15 @@ func (c *collector) getBatchSize() int {
 	return int(min(max(rate.Records/batchesPerSecond, minCollectBatchSize), collectBatchSize))
 }
 
+// waitForStep charges half of the cost of tombstones: once for their first two steps, and once for their purge.
+func (c *collector) waitForStep(ctx context.Context, tombstones []record.KeyVersion) error {
+	return c.cluster.Scheduler.Wait(ctx, scheduler.ClassCollection, scheduler.Cost{Records: len(tombstones) / 2})
+}
+
 // collectBatch confirms those of keys that are still current, and schedules
 // their purge. It returns how many of them some member refused.
 func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) (refusedCount int, err error) {
-	if err := c.cluster.Scheduler.Wait(ctx, scheduler.ClassCollection, scheduler.Cost{Records: len(keys)}); err != nil {
+	if err := c.waitForStep(ctx, keys); err != nil {
 		return 0, err
 	}
 	origin := c.cluster.CaptureOrigin()
@@ -234,7 +239,7 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 		}
 		c.purges.Go(func() {
 			defer c.inGrace.Release(count)
-			if sleep(ctx, c.options.TombstoneGrace) == nil {
+			if sleep(ctx, c.options.TombstoneGrace) == nil && c.waitForStep(ctx, purge.Tombstones) == nil {
 				c.logFailure(ctx, "tombstone purge failed", c.purgeBatch(ctx, purge))
 			}
 		})
