@@ -285,13 +285,21 @@ func TestListingDoesNotWaitForThePauseAfterASlowCompaction(t *testing.T) {
 			}
 			return nil
 		})
-		_, err := h.ListTombstones(record.Version{}, 1)
-		require.NoError(t, err)
+		scanTombstones := func() {
+			_, err := h.ListTombstones(record.Version{}, 1)
+			require.NoError(t, err)
+		}
+		scanTombstones()
+		time.Sleep(time.Minute)
+		require.Zero(t, h.index.GetMetrics().ScanCompactions, "one scan costs less than a flush")
+		for h.index.GetMetrics().SkippedKeys < uint64(h.options.MemTableBytes/keyindex.MemTableBytesPerSkippedKey) {
+			scanTombstones()
+		}
 		time.Sleep(21 * time.Second)
 		require.True(t, delayed.Load())
 
 		h.purge(tombstones[len(tombstones)/2:]...)
-		_, err = h.List(background, &replica.ListRequest{Prefix: "o", Limit: 1})
+		_, err := h.List(background, &replica.ListRequest{Prefix: "o", Limit: 1})
 		require.NoError(t, err)
 		time.Sleep(6 * time.Second)
 		h.requireNoSkippedMarkers()

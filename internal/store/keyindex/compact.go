@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +18,9 @@ const (
 	// clients wait for, and maxBackgroundPause that for all other scans.
 	maxListingPause    = 5 * time.Second
 	maxBackgroundPause = 5 * time.Minute
+	// A compaction begins with a flush of the whole memtable. For background scans it waits until they have skipped one
+	// key for every MemTableBytesPerSkippedKey of that, which costs about as much (journal/deletes.md).
+	MemTableBytesPerSkippedKey = 16
 )
 
 // deletionRanges has, for each key space, the latest range in which a scan had
@@ -25,6 +29,8 @@ type deletionRanges struct {
 	mutex  sync.Mutex
 	ranges []pebble.KeyRange
 	ready  chan struct{}
+	// lastSkippedCount is the index's skippedKeyCount after the last compaction.
+	lastSkippedCount atomic.Uint64
 }
 
 // scheduleCompaction asks for the removal of the deletion markers in keys.
@@ -32,6 +38,8 @@ func (x *Index) scheduleCompaction(keys pebble.KeyRange) {
 	d := &x.backgroundDeletions
 	if keys.Start[0] == recordSpace {
 		d = &x.listingDeletions
+	} else if x.skippedKeyCount.Load() < d.lastSkippedCount.Load()+uint64(x.options.MemTableBytes/MemTableBytesPerSkippedKey) {
+		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -63,6 +71,7 @@ func (x *Index) runCompactions(d *deletionRanges, maxPause time.Duration) {
 				return x.db.Compact(x.lifecycle.Context(), keys.Start, keys.End, false)
 			}))
 		}
+		d.lastSkippedCount.Store(x.skippedKeyCount.Load())
 		d.takeAll() // Scans during the compaction reported the same markers.
 		_ = x.lifecycle.Sleep(x.lifecycle.Context(), min(max(time.Second, 3*time.Since(started)), maxPause))
 	}
