@@ -92,3 +92,7 @@ grace period holds 10,000.
 A guess that the sweeps, which every member makes over all tombstones, had become the main cost was wrong. Three nodes on a busy
 machine took 22 µs of CPU each for a delete with its collection: 34% in the index's flushes and compactions, 23% in the committer,
 and 5% in the sweeps. At 50,000 deletes/s that is about one core.
+
+After each purge, the next sweep skipped its deletion markers and asked for a compaction, which begins with a flush of the whole
+memtable: on all nodes at once, up to every second, and outside the scheduler. Background scans now ask only after skipping 4 million
+keys. For a million deletes at 40,000/s that did not change the CPU time (53, 53 and 50 s on three nodes, against 51, 52 and 54).
