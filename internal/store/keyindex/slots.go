@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// slotsPerStripe gives the default table 32,768 stripes, and so cached entries.
+	// slotsPerStripe gives the default table 32,768 stripes, each with cacheWayCount cached entries.
 	slotsPerStripe = 256
+	cacheWayCount  = 2
 	// maxCachedRecordSize keeps long part lists out of the cache.
 	maxCachedRecordSize = 2 << 10
 )
@@ -41,10 +42,15 @@ type slotTable struct {
 
 type stripe struct {
 	sequence atomic.Uint64
-	// cached is the stripe's latest lookup, and is valid at its sequence only.
-	cached atomic.Pointer[cachedEntry]
+	// cached has the stripe's latest lookups by key hash, each valid at its sequence only.
+	cached [cacheWayCount]atomic.Pointer[cachedEntry]
 	// replaced is the entry that cached held before its key was overwritten.
 	replaced atomic.Pointer[cachedEntry]
+}
+
+// getCached uses the bits of keyHash that select no slot.
+func (s *stripe) getCached(keyHash uint64) *atomic.Pointer[cachedEntry] {
+	return &s.cached[keyHash>>56%cacheWayCount]
 }
 
 type cachedEntry struct {
@@ -115,9 +121,10 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 	if !t.built.Load() {
 		return false
 	}
-	sum, stripe := t.locate(xxh3.HashString(key))
+	keyHash := xxh3.HashString(key)
+	sum, stripe := t.locate(keyHash)
 	sequence := stripe.sequence.Load()
-	if cached := stripe.cached.Load(); cached != nil && cached.sequence == sequence && cached.Key == key {
+	if cached := stripe.getCached(keyHash).Load(); cached != nil && cached.sequence == sequence && cached.Key == key {
 		*e = cached.Entry
 		x.UpdateLoss(e)
 		if e.Location.IsLost {
@@ -141,7 +148,8 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	} else if !t.built.Load() {
 		return x.GetEntry(key, e)
 	}
-	sum, stripe := t.locate(xxh3.HashString(key))
+	keyHash := xxh3.HashString(key)
+	sum, stripe := t.locate(keyHash)
 	sequence := stripe.sequence.Load()
 	slotDigest := toSlotDigest(sum.Load())
 	err := x.GetEntry(key, e)
@@ -150,7 +158,7 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	}
 	e.SlotDigest = slotDigest
 	if e.GetRecordSize() <= maxCachedRecordSize {
-		if old := stripe.cached.Swap(&cachedEntry{*e, sequence}); old != nil && old.Key == key && old.Version != e.Version {
+		if old := stripe.getCached(keyHash).Swap(&cachedEntry{*e, sequence}); old != nil && old.Key == key && old.Version != e.Version {
 			stripe.replaced.Store(old)
 		}
 	}
