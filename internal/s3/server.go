@@ -61,6 +61,7 @@ type Server struct {
 	options        Options
 	verifier       sigv4.Verifier
 	budget         *admission.Budget
+	shedder        *admission.Shedder
 	transport      *transport.Server
 	draining       atomic.Bool
 	unavailableLog rate.Sometimes
@@ -73,7 +74,7 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.setDefaults()
 	s := &Server{catalog: objects, options: options, budget: admission.NewBudget(options.BufferBytes, options.SpoolDirectory)}
-	s.unavailableLog.Interval = logInterval
+	s.shedder, s.unavailableLog.Interval = admission.NewShedder(), logInterval
 	var err error
 	s.transport, err = transport.NewServer(transport.Options{
 		NewHandler:         func() transport.Handler { return &exchange{server: s} },
@@ -143,6 +144,13 @@ func (s *Server) runRequest(x *exchange) (err error) {
 	}
 	if x.operation == OperationHealth || x.operation == operationPreflight {
 		return routes[x.operation].run(x)
+	}
+	if routes[x.operation].class == classRead {
+		// This precedes the signature, because a refusal must cost much less than an answer.
+		if err := s.shedder.BeginRead(); err != nil {
+			return err
+		}
+		defer func() { s.shedder.EndRead(x.startTime, int64(len(x.body))) }()
 	}
 	if err := x.authenticate(); err != nil {
 		return err
