@@ -37,3 +37,23 @@ All runs were at a tenth of the lab load on an oversubscribed 32-vCPU machine. A
 the healthy case had a GET of 1,113 ms, and the pause pushed the median to 852 ms. Once ordinary reads approach 600 ms,
 retries add load to a cluster that has none to spare. How much of that median was the retries and how much the other
 work on the machine was not separated.
+
+## Nodes with TLS
+
+With TLS to the nodes, a healthy cluster refused 90% of a tenth of the lab load, and never recovered (HAProxy 2.6, OpenSSL 3.0,
+4 of 8 vCPUs, `NODE_TLS=1 scripts/failover.sh`). While the pool is too small every request starts a handshake, which costs the proxy
+over a millisecond. Its loop slows, the connect timeout aborts the handshakes, the checks fail, and it starts again.
+
+| Variant | Runs from a cold start without a failed read |
+|---|--:|
+| As it was | 0 of 4 |
+| Connect timeout of 600 ms, with or without a longer check timeout | 0 of 2 |
+| `maxconn 32` on the read servers; `maxconn 16` on all, with longer timeouts | 0 of 1; 1 of 1 |
+| HTTP/2 to the nodes for reads | 2 of 2 |
+| TLS 1.2 alone | 1 of 1, and 2 of 4 with other single changes |
+| Short run queue, longer timeouts, three failed checks, idle connections kept | 3 of 6, and all recovered |
+| That, and a fallback backend that outlasts slow checks | 4 of 9 |
+| **That, and TLS 1.2** | 9 of 9 |
+
+`maxconn` and HTTP/2 would let slow viewers block the others. TLS 1.2 resumes without a key exchange, so a resumed connection is only
+as secret as the node's ticket key. A frozen node now stays in use for about 7 s, during which its share of reads takes 600 ms.
