@@ -53,7 +53,7 @@ over a millisecond. Its loop slows, the connect timeout aborts the handshakes, t
 | TLS 1.2 alone | 1 of 1, and 2 of 4 with other single changes |
 | Short run queue, longer timeouts, three failed checks, idle connections kept | 3 of 6, and all recovered |
 | That, and a fallback backend that outlasts slow checks | 4 of 9 |
-| **That, and TLS 1.2** | 9 of 9 |
+| **That, and TLS 1.2** | 18 of 18 |
 
 `maxconn` and HTTP/2 would let slow viewers block the others. TLS 1.2 resumes without a key exchange, so a resumed connection is only
 as secret as the node's ticket key. A frozen node now stays in use for about 7 s, during which its share of reads takes 600 ms.

@@ -57,6 +57,9 @@ acknowledged faster than the third node could follow, and that node then needed 
 | | Down, cold | 3,071, 3,090, 3,040 | 3,265, 3,687, 3,301 | 3,547, 3,320, 3,403 |
 | Seven machines, 0.5 GiB | Up | 39, 44, 47 | 28, 32, 33 (25, 27, 27) | 40, 38, 39 (25, 28, 26) |
 | | Down, cold | 100, 105, 94 | 96, 96, 123 | 119, 109, 110 |
+| Seven machines, 5 GiB, one run | Up, and down | 46 and 115 | | 39 (37) and 122 |
+| Seven on one machine, memory-backed, 1 GiB | Up | 199, 479, 499 | 171, 176, 188 | 209, 221, 214 |
 
 Without the eviction of blobs, the first row's uploads were acknowledged at 224, 209 and 215. The bare program evicts nothing, and
-these machines are slow to map memory that they have not used lately, so that row flatters Plenum.
+these machines are slow to map memory that they have not used lately, so that row flatters Plenum. In the last row neither
+disk nor network limits, and eight CPUs hash, encrypt and store all seven copies. The bare program's first run there had fresh memory.
