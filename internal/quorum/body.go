@@ -191,7 +191,7 @@ func (b *Body) readBodyChunk() ([]byte, error) {
 		return location.Inline[b.offset:][:length], nil
 	}
 	if b.value.isLocal {
-		data, err := b.readLocalBody(min(length, chunkSize))
+		data, err := b.readLocalBody(min(length, chunkSize), false)
 		if err == nil {
 			return data, nil
 		}
@@ -199,9 +199,14 @@ func (b *Body) readBodyChunk() ([]byte, error) {
 	}
 	// A peer sends all that remains, since an overwrite ends its ability to.
 	request := &replica.ReadBodyRequest{KeyVersion: b.value.KeyVersion(), Offset: b.offset, Length: length}
-	return b.readRemotely(localError, length, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
+	data, err := b.readRemotely(localError, length, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
 		return target.ReadBody(ctx, request)
 	})
+	if b.hasLoaded && errors.Is(localError, errDiskSlow) && errors.Is(err, ErrBodyGone) {
+		// The read cannot restart. After an overwrite, only the Location in b.value still finds the body.
+		return b.readLocalBody(min(length, chunkSize), true)
+	}
+	return data, err
 }
 
 func (b *Body) readBlobChunk() ([]byte, error) {
@@ -210,7 +215,9 @@ func (b *Body) readBlobChunk() ([]byte, error) {
 	length := min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize)
 	var localError error
 	if local := b.coordinator.cluster.Local; local.GetHeader().Voting {
-		data, err := b.readDisk(length, func(buffer *[]byte) ([]byte, error) { return local.ReadLocalBlob(blob.ID, offset, length, buffer) })
+		data, err := b.readDisk(length, false, func(buffer *[]byte) ([]byte, error) {
+			return local.ReadLocalBlob(blob.ID, offset, length, buffer)
+		})
 		if err == nil {
 			return data, nil
 		}

@@ -21,29 +21,32 @@ func (b *Body) retryLocalLookup() {
 	}
 }
 
-// readLocalBody returns the next length bytes from this node's copy, or errDiskSlow.
-func (b *Body) readLocalBody(length int64) ([]byte, error) {
+// readLocalBody returns the next length bytes from this node's copy, or errDiskSlow. isOnlyCopy is as in readDisk.
+func (b *Body) readLocalBody(length int64, isOnlyCopy bool) ([]byte, error) {
 	local := b.coordinator.cluster.Local
 	if data := local.ReadCachedBody(&b.value.LocalEntry, b.offset, length, b.buffer); data != nil {
 		return data, nil
 	}
 	entry, offset := b.value.LocalEntry, b.offset
-	return b.readDisk(length, func(buffer *[]byte) ([]byte, error) { return local.ReadLocalBody(&entry, offset, length, buffer) })
+	return b.readDisk(length, isOnlyCopy, func(buffer *[]byte) ([]byte, error) {
+		return local.ReadLocalBody(&entry, offset, length, buffer)
+	})
 }
 
 // readDisk returns the result of read, which reads length bytes and may outlive b, or errDiskSlow.
-func (b *Body) readDisk(length int64, read func(buffer *[]byte) ([]byte, error)) ([]byte, error) {
+// With isOnlyCopy it waits for transferTimeout, also on a stalled disk.
+func (b *Body) readDisk(length int64, isOnlyCopy bool, read func(buffer *[]byte) ([]byte, error)) ([]byte, error) {
 	c := b.coordinator
 	timeout := transferTimeout
-	if c.getVoters()&c.getPeers() != 0 {
+	if !isOnlyCopy && c.getVoters()&c.getPeers() != 0 {
 		timeout = c.bodyGuard.getHedgeDelay(&c.health) + getTransferAllowance(length)
 	}
 	var data []byte
 	var err error
 	buffer, size := b.buffer, len(*b.buffer)
-	if c.bodyGuard.isStalled() {
+	if !isOnlyCopy && c.bodyGuard.isStalled() || c.bodyGuard.isFull() {
 		return nil, errDiskSlow
-	} else if !c.bodyGuard.tryCall(timeout, func() { data, err = read(buffer) }) {
+	} else if !c.bodyGuard.runCall(timeout, func() { data, err = read(buffer) }) {
 		b.buffer = recycle.GetBuffer(size)
 		return nil, errDiskSlow
 	}

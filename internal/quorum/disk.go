@@ -43,6 +43,8 @@ type diskGuard struct {
 
 func (g *diskGuard) isStalled() bool { return g.overdueCount.Load() >= maxOverdueCalls }
 
+func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
+
 // isHung reports whether no overdue call has ended for as long as a query may take.
 func (g *diskGuard) isHung() bool {
 	return time.Duration(g.hungSampleCount.Load())*diskSampleInterval >= queryTimeout
@@ -72,7 +74,7 @@ func (g *diskGuard) observeBypass(started time.Time) {
 
 // tryCall is runCall, unless the disk is stalled.
 func (g *diskGuard) tryCall(timeout time.Duration, call func()) bool {
-	return !g.isStalled() && g.callCount.Load() < maxDiskCalls && g.runCall(timeout, call)
+	return !g.isStalled() && !g.isFull() && g.runCall(timeout, call)
 }
 
 // runCall reports whether call has finished within timeout. If not, call keeps all that it refers to.
