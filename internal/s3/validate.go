@@ -27,7 +27,7 @@ func (x *exchange) validateRequest() error {
 			if x.Query[:index].Has(parameter.Name) {
 				return codeInvalidArgument.newError("the parameter %q occurs more than once", parameter.Name)
 			}
-		case !isApplicationParameter(parameter):
+		case !x.isApplicationParameter(parameter):
 			return codeNotImplemented.newError("the subresource or parameter %q is not implemented for this request", parameter.Name)
 		}
 	}
@@ -100,8 +100,11 @@ var selectingParameters = []string{
 
 // isApplicationParameter reports whether S3 ignores a parameter that the route does not name,
 // such as ?v=2 to bypass a cache. One without a value may be a new subresource.
-func isApplicationParameter(parameter sigv4.Field) bool {
+func (x *exchange) isApplicationParameter(parameter sigv4.Field) bool {
 	name := strings.ToLower(parameter.Name)
+	if strings.HasPrefix(name, "if-") && !x.isRead() {
+		return false // A precondition in the query of a presigned URL would not protect the object.
+	}
 	return parameter.Value != "" && !slices.Contains(selectingParameters, name) &&
 		!hasAnyPrefix(name, "response-", "metadata", extensionPrefix)
 }
