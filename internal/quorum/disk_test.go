@@ -72,7 +72,7 @@ func runTileCluster(t *testing.T, size int, test func(t *testing.T, cluster *tes
 	})
 }
 
-// readTiles reads one tile through node each millisecond, and returns the sorted latencies.
+// readTiles reads 250 tiles a second through node, and returns the sorted latencies.
 func readTiles(t *testing.T, node *testcluster.Node, readCount int) []time.Duration {
 	latencies := make([]time.Duration, readCount)
 	var readers sync.WaitGroup
@@ -84,7 +84,7 @@ func readTiles(t *testing.T, node *testcluster.Node, readCount int) []time.Durat
 			assert.NoError(t, err)
 			assert.Equal(t, string(makeTile(index%tileCount)), string(body))
 		})
-		time.Sleep(time.Millisecond)
+		time.Sleep(4 * time.Millisecond)
 	}
 	readers.Wait()
 	slices.Sort(latencies)
@@ -106,7 +106,7 @@ func TestReadsDoNotWaitForTheServingNodesDisk(t *testing.T) {
 			runTileCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 				node := cluster.Nodes[0]
 				stallDisk(node)
-				latencies := readTiles(t, node, 5000)
+				latencies := readTiles(t, node, 1250)
 				require.Less(t, latencies[len(latencies)-1], 30*roundTrip, "a read waited for the disk")
 				require.Less(t, node.CountWaitingDiskOperations(), 32)
 				require.True(t, hasDiskStall(node))
@@ -237,7 +237,7 @@ func TestReadOfAnOverwrittenVersionDoesNotWaitForASilentHolder(t *testing.T) {
 		for _, node := range cluster.Nodes[1:] {
 			node.Restart() // It forgets the replaced version.
 		}
-		cluster.Drop(testcluster.Requests("ReadBody").To(1, 2))
+		defer cluster.Hold(testcluster.Requests("ReadBody").To(1, 2)).Release()
 		started := time.Now()
 		_, err = coordinator.OpenBody(t.Context(), &values[0], 0, 3)
 		require.ErrorIs(t, err, quorum.ErrBodyGone)

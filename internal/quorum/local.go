@@ -113,7 +113,7 @@ func (c *Coordinator) StoreLocally(value *Value) error {
 	}
 	request.WriteBack = true
 	timeout := availableTimeout
-	if c.indexGuard.isStalled() {
+	if c.indexGuard.overdueCount.Load() > 0 {
 		timeout = 0
 	}
 	var applyError error
