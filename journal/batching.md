@@ -68,3 +68,36 @@ Garbage collection sets the maximum latency. Recycling blob chunks on both sides
 heap without breaking the scan's memory bound, but a request may still be read after its call returns, so that needs
 ownership rules in the transport first.
 `byte-path.md` later added those rules, and recycles the chunks of uploads.
+
+## What a request costs at lab load
+
+Seven nodes on 24 CPUs of an otherwise idle machine use 440 µs per request at lab load, and 100 µs per GET at saturation. The
+bare handler shows the same ratio, 97 against 23 µs, because each request wakes a thread. One request in eleven is also a PUT, which
+costs 320 µs when saturated and more in small groups, and a round of queries is shared by about five requests instead of twenty
+or more. Three runs of each variant; the last five rows have `GOMAXPROCS=4` and are from two series, each beside its own control.
+
+| Variant | GET p50, ms | p99, ms | µs per request | Kept |
+|---|---|---|--:|---|
+| `GOMAXPROCS=24` | 2.4, 1.9, 1.7 | 9.2, 6.4, 5.8 | 457 | |
+| `GOMAXPROCS=4` | 1.6, 1.4, 1.3 | 5.5, 6.4, 5.8 | 396 | In `plenum dev` |
+| Hedge at 2 x the round time, from 0.5 ms | 1.5, 1.3, 1.2 | 6.5, 5.5, 5.0 | 398 | No: five times the hedges, no clear gain |
+| Ask one more peer at once | 1.3, 1.2, 1.1 | 6.4, 5.9, 7.8 | 409 | No: a third of the divided rounds, the same tail |
+| Query period 0.2 ms | 1.4, 1.3, 1.2 | 5.9, 6.1, 5.8 | 406 | No |
+| No query period (control: p99 7.4, 7.9, 8.5) | 1.8, 1.9, 1.4 | 8.5, 10.2, 6.8 | 385 | No |
+| Write period 1 ms (the same control) | 2.1, 1.6, 1.5 | 10.8, 9.2, 10.2 | 389 | No |
+
+So the earlier verdict on fewer threads was too broad: they help seven nodes that share a machine. No setting of the
+rounds moves the p99, which without collections is about twice the bare handler's, as two round trips would suggest.
+
+These went in together, and their shares of a CPU profile are given in place of separate measurements:
+
+| Change | Share before |
+|---|---|
+| Read a request's first byte and its headers with one system call | One of three reads, which were 8% of a GET |
+| Calls to peers run on reused goroutines | Stack growth, 1.9% at lab load |
+| No copy of the value in a body, and a reused map for a round's keys | About 15% of a GET's allocated bytes |
+| Two cached entries in each stripe | Index lookups and their hand-offs, 4% of a GET |
+| An empty slot answers "absent" without a lookup | 3.7% of a PUT. It gains nothing beyond about ten million objects. |
+
+A round that found a busy key divided waited a hedge delay for members that were silent. With three of seven paused, in virtual
+time, the 98th percentile of that key's GETs was 6.4 ms against 2.9 healthy. It now waits only for members that have not stalled: 3.6 ms.

@@ -44,3 +44,28 @@ The store then gained a 64 MiB slot table, which is a second ballast, and `GOGC=
 
 The code now has no ballast and `GOGC=75` (9db5e98): the slot table alone keeps collections rare. The effect of these
 settings on the GET p99 was not measured in this series.
+
+## Garbage in proportion to the connections
+
+The effect was measured later, and is large. A node at lab load allocates 60 MB/s and collected every 1.5 s. Each collection
+scans and shrinks 1,300 stacks, about 80 ms of CPU, and the pacer starts it 5 MB before the goal, so requests do much of the
+marking. `plenum bench --lab`, 4 s windows, seven nodes on 24 CPUs of an otherwise idle 32-vCPU machine, three runs, in ms:
+
+| Setting | GET p50 | p99 | p99.9 | Worst second |
+|---|---|---|---|---|
+| `GOGC=75` | 2.2, 2.2, 2.4 | 7.9, 20.5, 10.2 | 20, 38, 25 | 12, 32, 18 |
+| `GOGC=1000`, so no collection in the window | 2.0, 1.9, 2.4 | 5.9, 6.5, 7.0 | 8.7, 11, 11 | 6.9, 7.9, 8.5 |
+| `GOGC=75`, `GOMAXPROCS=4` | 1.5, 1.3, 1.5 | 7.4, 7.9, 8.5 | 22, 20, 19 | 16, 14, 15 |
+| `GOGC=1000`, `GOMAXPROCS=4` | 1.4, 1.4, 1.7 | 6.1, 5.4, 5.4 | 9.2, 9.2, 7.4 | 6.7, 7.3, 5.5 |
+| Bare handler | 0.4 | 2.5, 2.7, 3.1 | 5.8, 5.5, 6.8 | 3.3, 4.0, 5.3 |
+
+The garbage allowance now follows the goroutine count, up to a sixth of `memory_limit`. A scan has few connections, and so
+keeps its bound. Each process draws a factor from 0.75 to 1, so that the nodes do not collect together.
+
+Two mistakes on the way, both page faults. Go reads a new page before it writes it, so the kernel first maps the zero page and
+then replaces it, with a TLB shootdown that is expensive in a virtual machine.
+
+- The allowance first followed the request rate (`42041f8`). A closed loop with few connections, whose collections are cheap,
+  then spent 14% of its CPU on faults while the heap grew.
+- The slot table's 64 MiB start-up image made the first heap goal 249 MB instead of 135, and faults were 10% of the first seconds'
+  CPU. One collection a second after the start corrects the goal.
