@@ -86,3 +86,23 @@ majorities checks each of them. Seeds 1 to 3 pass with that too.
 
 The manual promised too much in three places, now corrected: damage can cause a 503 for a listing or a write although a majority answers,
 a Complete that overlaps an Abort can succeed, and a revocation does not stop a request that has already been authorized.
+
+## Do the regression tests fail on the released code?
+
+A second reviewer ran the tests of the known faults against the first release: process tests unchanged, and Go tests copied into
+that tree with the helpers that it lacks. Each fault had a test that failed there for the fault's own reason. Three traps on the way:
+
+- A test can pass on old code for a reason that has nothing to do with the fault. One dropped `MergeGossip` messages, which that
+  release does not have. With the old message named instead, it failed.
+- A test with several assertions shows only the first. The export and the status page each needed a run for each fault.
+- The unit tests of stalls, of shared status polls and of other programs' files all used new fields. Each now has a twin that reads only the status.
+
+| Gap in the test infrastructure | Change |
+|---|---|
+| The harness checked only its lock port. A test whose nodes could not bind went on with another program's cluster. | It checks every port, and fails when a node exits. |
+| The fault test damaged segments and blobs, but not the body files that hold the tiles. | It damages all three. |
+| No checked history used TLS or HTTP/2. | Every other node of the fault test serves both. |
+| The batched conditional delete of expiry had no linearizability check. | It serves a third of the simulation's conditional deletes in the main bucket. Without its condition, at least 9 of 60 seeds fail. |
+
+None of these found a fault in the product. With `-failfast`, the tests that use `forEachStep` fail after any other failure, so such
+a run overstates what a planted bug breaks.
