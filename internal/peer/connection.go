@@ -66,12 +66,6 @@ func (c *connection) send(f frame) {
 	case c.isWriting:
 		c.queue = append(c.queue, f)
 		c.mutex.Unlock()
-	case f.size > maxDirectSize && xDirect:
-		c.isWriting = true
-		c.mutex.Unlock()
-		if c.writeBatch([]frame{f}) != nil || !c.finishWriting() {
-			c.wakeWriter <- struct{}{}
-		}
 	case f.size > maxDirectSize:
 		c.queue, c.isWriting = append(c.queue, f), true
 		c.mutex.Unlock()

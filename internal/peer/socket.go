@@ -84,9 +84,6 @@ func (s *socket) readSegment(ciphertext []byte) error {
 	s.isReading.Store(true)
 	defer s.isReading.Store(false)
 	for len(ciphertext) > 0 {
-		if xLow && s.input.Buffered() == 0 {
-			return s.readWithLowWater(ciphertext)
-		}
 		size, err := s.readInput(ciphertext)
 		if err != nil {
 			return err

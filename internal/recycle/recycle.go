@@ -4,8 +4,6 @@ package recycle
 
 import (
 	"math/bits"
-	"os"
-	"strings"
 	"sync"
 	"weak"
 )
@@ -41,19 +39,13 @@ func getClassSize(class int) int {
 type stack struct {
 	mutex   sync.Mutex
 	buffers []weak.Pointer[[]byte]
-	strong  []*[]byte
 }
-
-var xStrong = strings.Contains(os.Getenv("X"), "S")
 
 func (s *stack) push(buffer *[]byte) {
 	pointer := weak.Make(buffer)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.buffers = append(s.buffers, pointer)
-	if xStrong {
-		s.strong = append(s.strong, buffer)
-	}
 }
 
 // pop returns the most recently used buffer, or nil.
@@ -62,9 +54,6 @@ func (s *stack) pop() (buffer *[]byte) {
 	defer s.mutex.Unlock()
 	for buffer == nil && len(s.buffers) > 0 {
 		last := len(s.buffers) - 1
-		if xStrong {
-			s.strong = s.strong[:last]
-		}
 		buffer, s.buffers = s.buffers[last].Value(), s.buffers[:last]
 	}
 	return buffer

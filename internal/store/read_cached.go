@@ -18,8 +18,7 @@ func (s *Store) ReadCachedBody(found *replica.LocalEntry, offset, length int64, 
 		return nil
 	}
 	key := makeTileCacheKey(found, offset, length)
-	if xNoCache {
-	} else if data := s.tiles.Get(key); data != nil {
+	if data := s.tiles.Get(key); data != nil {
 		return data
 	}
 	file := s.files.GetIfOpen(found.Location.File)

@@ -1,8 +1,0 @@
-package store
-
-import (
-	"os"
-	"strings"
-)
-
-var xNoCache = strings.Contains(os.Getenv("X"), "N")
