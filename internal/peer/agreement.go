@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"plenum/internal/cluster"
 )
 
 // ErrUndecided means that too few members have been heard to tell whether the cluster uses a setting's value.
@@ -113,10 +115,11 @@ func (a *agreement) getDifferences(index int) (keys []string) {
 }
 
 func (a *agreement) updateVerdicts() {
-	majority := len(a.members)/2 + 1
+	configuration := cluster.NewConfiguration(len(a.members))
+	majority := configuration.GetMajoritySize()
 	for _, setting := range a.settings {
 		// With this many agreeing members, no majority can have another value.
-		requiredCount, predecessor := len(a.members)-majority+1, setting.predecessor
+		requiredCount, predecessor := configuration.GetCoverSize(), setting.predecessor
 		if slices.ContainsFunc(a.members, func(member memberSettings) bool {
 			return slices.Contains(member.byKey[setting.key].retired, setting.current)
 		}) {
