@@ -18,7 +18,7 @@ const (
 	// SmallChunkBytes is the largest body that is sent without a call of Handler.YieldBuffer.
 	SmallChunkBytes = 64 << 10
 	// SmallBufferBytes is the memory of a response that is sent in such chunks.
-	SmallBufferBytes = SmallChunkBytes + pieceBytes
+	SmallBufferBytes = SmallChunkBytes + maxPieceBytes
 )
 
 // The values of Request.Err wrap these errors.

@@ -268,7 +268,10 @@ func (c *http1Call) Close() error {
 		close(c.bodyStreams)
 		<-c.finished
 	}
-	c.socket.heldOutput = nil
+	// A shutdown may be writing a TLS alert by now, so this must not assign needlessly.
+	if c.socket.heldOutput != nil {
+		c.socket.heldOutput = nil
+	}
 	c.end()
 	if c.hasUnreadInput {
 		// Closing with unread input resets the connection, and the client could lose the response.
@@ -299,7 +302,7 @@ func (b streamedBody) WriteTo(writer io.Writer) (_ int64, err error) {
 		_, err = writer.Write(c.response.Chunk)
 	default:
 		_ = c.socket.SetWriteDeadline(time.Time{})
-		err = c.sender.sendEncrypted(writer)
+		err = c.sender.sendEncrypted(writer, maxPieceBytes)
 		// fasthttp has yet to flush its buffer.
 		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.options.TransferTimeout))
 	}

@@ -22,7 +22,9 @@ const (
 	// The windows bound the request bodies that net/http buffers before a handler reads them.
 	http2StreamWindowBytes     = 1 << 20
 	http2ConnectionWindowBytes = 4<<20 - 1
-	maxStreamsPerConnection    = 128
+	// http2PieceBytes and a frame header fill one TLS record. A full frame would take a second record and system call.
+	http2PieceBytes         = 16<<10 - 9
+	maxStreamsPerConnection = 128
 	// maxStreamCount bounds the streams of all connections, apart from the first of each.
 	maxStreamCount = 8192
 	// streamHeadroom makes a connection with many streams leave the last free ones to connections with few.
@@ -222,7 +224,7 @@ func (c *http2Call) writeResponse() error {
 	if len(response.Chunk) == 0 {
 		return nil
 	}
-	return c.sender.sendEncrypted(flushingWriter{c})
+	return c.sender.sendEncrypted(flushingWriter{c}, http2PieceBytes)
 }
 
 // flushingWriter keeps all waiting for the client within the sender, which detects a stall.

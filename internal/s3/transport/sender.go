@@ -14,7 +14,8 @@ import (
 const (
 	// yieldDelay is how long a response holds its buffer regardless of the client's speed.
 	yieldDelay = 20 * time.Millisecond
-	pieceBytes = SmallChunkBytes / 2
+	// maxPieceBytes is the most that sendEncrypted copies at once.
+	maxPieceBytes = SmallChunkBytes / 2
 	// downloadProgressBytes must cross the connection in each Options.TransferTimeout while a response waits for it.
 	downloadProgressBytes = 16 << 10
 	// progressCheckCount is the number of checks in one Options.TransferTimeout.
@@ -78,7 +79,7 @@ func (s *sender) sendDirectly(headers []byte) error {
 
 // sendEncrypted writes the body through TLS or HTTP/2, where a write cannot be interrupted and resumed. It writes
 // copies of small pieces, so that the timer can free the chunk during a write.
-func (s *sender) sendEncrypted(writer io.Writer) error {
+func (s *sender) sendEncrypted(writer io.Writer, pieceBytes int64) error {
 	length := s.call.response.ContentLength
 	copied := recycle.GetBuffer(int(min(length, pieceBytes)))
 	s.startWatching(s.takeFirstChunk(), length > SmallChunkBytes)

@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/pem"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	frameHeaders, frameReset, frameSettings, frameUnknown = 1, 3, 4, 0xfe
+	flagsEndStreamAndHeaders                              = 5
+)
+
+// blockingHandler passes each request to the test, and returns when the test ends.
+type blockingHandler struct {
+	Handler
+	t        *testing.T
+	requests chan *Request
+}
+
+func (h blockingHandler) HandleRequest(request *Request) Response {
+	h.requests <- request
+	<-h.t.Context().Done()
+	return Response{Status: http.StatusOK}
+}
+
+func (blockingHandler) Release() {}
+
+type testServer struct {
+	*Server
+	address  string
+	requests chan *Request
+}
+
+func startTLSServer(t *testing.T) *testServer {
+	public, private, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(nil, template, template, public, private)
+	require.NoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "server.pem")
+	pair := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	require.NoError(t, os.WriteFile(path, append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	s := &testServer{address: listener.Addr().String(), requests: make(chan *Request)}
+	s.Server, err = NewServer(Options{
+		NewHandler:         func() Handler { return blockingHandler{t: t, requests: s.requests} },
+		TLSCertificateFile: path, TLSKeyFile: path, MaxConnections: 10, Logger: slog.New(slog.DiscardHandler),
+		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, TransferTimeout: time.Minute,
+	})
+	require.NoError(t, err)
+	served := make(chan error)
+	go func() { served <- s.Serve(listener) }()
+	t.Cleanup(func() {
+		require.NoError(t, s.Shutdown(context.Background()))
+		require.NoError(t, <-served)
+	})
+	return s
+}
+
+func formatFrame(kind, flags byte, streamID uint32, payload ...byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(payload)), kind, flags}, streamID), payload...)
+}
+
+type frameClient struct {
+	*tls.Conn
+	t      *testing.T
+	server *testServer
+	// streamID is that of the last request.
+	streamID uint32
+}
+
+func (s *testServer) connect(t *testing.T) *frameClient {
+	connection, err := tls.Dial("tcp", s.address, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocolHTTP2}, DynamicRecordSizingDisabled: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	c := &frameClient{Conn: connection, t: t, server: s, streamID: 1}
+	c.send(append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), formatFrame(frameSettings, 0, 0)...))
+	return c
+}
+
+func (c *frameClient) send(frames []byte) {
+	_, err := c.Write(frames)
+	require.NoError(c.t, err)
+}
+
+// beginRequest sends POST https://a/, and returns once it is in the handler.
+func (c *frameClient) beginRequest() *Request {
+	c.streamID += 2
+	c.send(formatFrame(frameHeaders, flagsEndStreamAndHeaders, c.streamID, 0x83, 0x87, 0x84, 0x01, 1, 'a'))
+	return <-c.server.requests
+}
+
+func TestResetBehindOtherFramesIsSeen(t *testing.T) {
+	t.Parallel()
+	c := startTLSServer(t).connect(t)
+	other := c.beginRequest()
+	for range 10 {
+		request := c.beginRequest()
+		require.False(t, request.IsDisconnected())
+		receivedBytes, _ := request.call.socket.getTraffic()
+		frames := append(bytes.Repeat(formatFrame(frameUnknown, 0, 0), 1000), formatFrame(frameReset, 0, c.streamID, 0, 0, 0, 8)...)
+		c.send(frames)
+		// The frames are one TLS record, which the kernel receives at once.
+		for current := receivedBytes; current < receivedBytes+uint64(len(frames)); {
+			current, _ = request.call.socket.getTraffic()
+		}
+		require.True(t, request.IsDisconnected())
+		require.False(t, other.IsDisconnected())
+	}
+	c.Close()
+	require.Eventually(t, other.IsDisconnected, time.Minute, time.Millisecond)
+}
+
+func TestLastStreamsAreLeftToConnectionsWithFew(t *testing.T) {
+	t.Parallel()
+	s := startTLSServer(t)
+	s.http2.streamCount.Store(maxStreamCount - 90)
+	busy := s.connect(t)
+	for range 10 {
+		require.NoError(t, busy.beginRequest().Err)
+	}
+	require.ErrorIs(t, busy.beginRequest().Err, ErrLimit)
+	other := s.connect(t)
+	require.NoError(t, other.beginRequest().Err)
+	require.NoError(t, other.beginRequest().Err)
+
+	s.http2.streamCount.Store(maxStreamCount)
+	require.NoError(t, s.connect(t).beginRequest().Err, "the connection limit bounds the first streams")
+}
