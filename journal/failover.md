@@ -57,3 +57,13 @@ over a millisecond. Its loop slows, the connect timeout aborts the handshakes, t
 
 `maxconn` and HTTP/2 would let slow viewers block the others. TLS 1.2 resumes without a key exchange, so a resumed connection is only
 as secret as the node's ticket key. A frozen node now stays in use for about 7 s, during which its share of reads takes 600 ms.
+
+## A slow read must succeed
+
+With one timeout of 600 ms for all attempts, a read that was slow on every node was sent four times and got 504. HAProxy cannot change
+the timeout between retries. Object reads now pass through one of the proxy's own frontends with two short attempts, and then through another
+with a long one. The price is that each crosses the proxy twice; that was not measured. A response above 4 MiB goes to the long attempt
+too, because a node pauses scan downloads for longer than 600 ms.
+
+Rejected without a trial: one short attempt, after which the checks may not yet have found the frozen node; interim responses from a slow
+node, which would keep a read on a node that is cut off; and closing sessions when a check fails, which would break downloads in a drain.

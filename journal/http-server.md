@@ -1,5 +1,7 @@
 # The HTTP server: fasthttp or net/http
 
+[HTTP/2](http2.md) and [a new admission design](admission.md) came later, and replace what this entry says about them.
+
 ## Problem
 
 A quorum GET should cost at most three times the CPU of a bare HTTP handler (T1), so the HTTP library is a large part

@@ -1,0 +1,69 @@
+# HTTP/2
+
+## Problem
+
+A browser opens six HTTP/1.1 connections to a host, so a screen of 20 to 60 tiles takes four to ten round trips in
+sequence. fasthttp, which serves HTTP/1.1, has no HTTP/2. All figures are from a 32-vCPU virtual machine at a load average of 75
+to 200, so only CPU per request and counts mean anything.
+
+## The library
+
+Bare handlers over TLS, `GOMAXPROCS=4`, 8 clients with 20 requests each in flight, 16 KiB frames; server CPU in µs per GET:
+
+| Server | 8 KiB | 333 KB | Request bodies |
+|---|---|---|---|
+| fasthttp, HTTP/1.1 | 40, 40, 44 | 435, 400, 444 | Streamed |
+| `github.com/dgrr/http2` 0.4.2 | 37, 42, 45 | 548, 583, 512 | Buffered whole before the handler runs |
+| `net/http` | 98, 106, 88 | 658, 625, 723 | Streamed, with flow control |
+
+`net/http` it is. `dgrr/http2` is 2.4 times cheaper for small tiles and 1.2 times at the lab's mean size, but it cannot authorize before
+a body, or take a 5 GiB one. `golang.org/x/net/http2` is the code of `net/http`, and its server API is deprecated.
+
+fasthttp accepts every connection, and passes one that negotiates `h2` to an `http.Server` through an in-memory listener. So there
+is one connection table, and a plain connection never meets HTTP/2 code. Both protocols call one `transport.Handler`.
+
+| One node, per GET | Before: allocations, writes | After |
+|---|---|---|
+| HTTP/1.1, 4 KiB | 22.2, 1.05 | 21.8, 1.05 |
+| HTTP/1.1, 333 KB | 28.8, 1.02 | 27.3, 1.04 |
+| HTTP/1.1 with TLS, 4 KiB | 24.0, 1.05 | 24.9, 1.05 |
+| HTTP/1.1 with TLS, 333 KB | 32.3, 21.0 | 33.3, 22.1 |
+| HTTP/2, 4 KiB | | 88, 2.5 |
+| HTTP/2, 333 KB | | 156, 22.8 |
+
+A GET over HTTP/2 costs the node 2 to 3 times the CPU of one over HTTP/1.1 with TLS at 4 KiB (about 210 against 70 to 120 µs), and
+up to 1.6 times at 333 KB (about 900 against 570 to 800). Go clients negotiate it too, and then use one connection for everything.
+
+**Pieces of 16,375 bytes.** A full frame and its 9-byte header are two TLS records and two system calls. Shorter frames took
+a 333 KB tile from 42.6 to 22.8 writes, and from 967, 1,010, 1,002 to 956, 869, 900 µs. Not tried: a goroutine that
+coalesces the writes of several streams.
+
+## Late writes
+
+On HTTP/1.1 the socket shows a close. A stream's reset is a frame, which may wait behind others, and `net/http` has no way to ask
+whether it has caught up. But it reads a frame only after it has processed the previous one, and `crypto/tls` reads the socket only
+when it has no complete record. So a call of the socket's `Read` proves that all earlier bytes have taken effect. Before a write
+is stored, the node takes the kernel's count of received bytes from `TCP_INFO`, and waits for that proof.
+
+That was not enough after a pause. The client may send 4 MiB, the paused node's kernel takes far less, and the resets are
+still in the client. So after a pause the check also waits, in steps of 50 ms, until a window has arrived or the client is quiet.
+
+| Check | Of 172 abandoned writes, took effect late |
+|---|---|
+| The request's context only | 122, 123, 114 |
+| Also parse what has been received | 82, 71, 121 |
+| Also drain the client after a pause | 0 in 13 runs |
+
+**The proxy serves only reads over HTTP/2.** With writes allowed, up to 18 of 172 took effect late in four of five runs. HAProxy 2.6 stops
+parsing a connection while one stream's buffer is full, so an upload to a paused node hides the resets of all other streams. The
+first idea was that the node only had to wait: 250 ms after the first write that follows a pause. That left 1 to 40 late writes in eight
+of eight runs, because the blocked upload can be in a connection retry for much longer. No wait is a proof, so it was removed. HTTP/2 has a
+port of its own on the proxy, where writes get 405. On the main port, SDKs that prefer HTTP/2 keep using HTTP/1.1.
+
+## Limits
+
+| What | Bound |
+|---|---|
+| Request bodies that `net/http` buffers | 1 MiB per stream, 4 MiB per connection. A request is charged its window while it waits for admission, but not before its signature is verified. |
+| Streams | 8,192 per node. A connection may have an eighth of those still free, and always one. |
+| A stream that the client does not read | Reset once the whole connection has been still for the transfer timeout |
