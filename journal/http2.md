@@ -52,7 +52,7 @@ still in the client. So after a pause the check also waits, in steps of 50 ms, u
 |---|---|
 | The request's context only | 122, 123, 114 |
 | Also parse what has been received | 82, 71, 121 |
-| Also drain the client after a pause | 0 in 13 runs |
+| Also drain the client after a pause | 0 in five runs |
 
 **The proxy serves only reads over HTTP/2.** With writes allowed, up to 18 of 172 took effect late in four of five runs. HAProxy 2.6 stops
 parsing a connection while one stream's buffer is full, so an upload to a paused node hides the resets of all other streams. The
