@@ -92,7 +92,8 @@ func (x *exchange) reduceReservation() {
 // a generated document is spooled.
 func (x *exchange) YieldBuffer(unsent []byte) (isFreed bool) {
 	if x.stream != nil {
-		if x.hasSmallChunks = !x.reservation.YieldDownload(x.bufferBytes); x.hasSmallChunks {
+		x.hasYielded = true
+		if x.hasSmallChunks = !x.reservation.YieldDownload(max(x.bufferBytes, int64(len(x.body)))); x.hasSmallChunks {
 			x.stream.LimitChunks(transport.SmallChunkBytes, len(unsent))
 			x.body = nil
 		}
@@ -112,7 +113,12 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 		x.hasSmallChunks = false
 	}
 	if x.stream != nil {
-		chunk, err = x.stream.Next()
+		x.body, err = x.stream.Next()
+		// A peer that replaces a slow disk sends the whole remainder, which exceeds the reservation.
+		if x.hasYielded && int64(len(x.body)) > x.bufferBytes && x.YieldBuffer(x.body) {
+			x.body, err = x.stream.Next()
+		}
+		chunk = x.body
 	} else {
 		var count int
 		count, err = io.ReadAtLeast(x.spooledBody, x.body, 1)

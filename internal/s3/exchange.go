@@ -49,9 +49,9 @@ type exchange struct {
 	contentLength int64
 	body          []byte
 	stream        *quorum.Body
-	// bufferBytes is the memory of stream, unless hasSmallChunks.
-	bufferBytes    int64
-	hasSmallChunks bool
+	// bufferBytes is the expected memory of stream, unless hasSmallChunks. hasYielded follows YieldBuffer.
+	bufferBytes                int64
+	hasSmallChunks, hasYielded bool
 	// spooledBody, unless nil, has the remainder of a document, and body is its buffer.
 	spooledBody     io.Reader
 	closeConnection bool
