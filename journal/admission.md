@@ -65,3 +65,7 @@ At twice the highest rate, requests waited for the CPU, where no budget counts t
 A refusal before the signature check still costs about 58 µs against 130 for a small read. Serving 80% while refusing the other 120%
 needs a ratio of one to six, so for small reads no policy does both. The node therefore sheds only reads with a mean of 128 KiB or more, and
 only when every read has been slow for a second while goroutines wait for the CPU. A stall or a burst must never fail a GET.
+
+The final policy, at lab sizes, in four runs: 0.79, 0.99, 0.71 and 0.72 of the highest rate served, all others answered with `SlowDown`, no
+timeout, at most 710 MiB. The p99 was 2.5, 0.7, 3.7 and 3.4 s, including the wait for one of the generator's connections. So the goal of 80% with prompt
+refusals is borderline on this machine. 63% of the profile is system calls, and the whole S3 layer 15%.

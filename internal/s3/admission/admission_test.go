@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"plenum/internal/s3/transport"
 )
@@ -183,4 +184,45 @@ func TestSpoolFailuresAreReported(t *testing.T) {
 	remainder, err := io.ReadAll(damaged)
 	require.ErrorIs(t, err, errSpoolDamaged)
 	require.Less(t, 1+len(remainder), len(content))
+}
+
+func TestSpoolNeverFillsTheDisk(t *testing.T) {
+	const totalBytes, reserveBytes, freeBytes = 200 << 20, 10 << 20, 30 << 20
+	b := NewBudget(1, t.TempDir())
+	defer b.Close()
+	var writtenBytes uint64
+	b.spool.statFS = func(_ string, usage *unix.Statfs_t) error {
+		*usage = unix.Statfs_t{Frsize: 1, Blocks: totalBytes, Bavail: freeBytes - writtenBytes}
+		return nil
+	}
+	for ; writtenBytes < freeBytes; writtenBytes += 1 << 20 {
+		if _, err := io.ReadAll(new(b.NewReservation(0)).SpoolResponse(make([]byte, 1<<20))); err != nil {
+			require.ErrorIs(t, err, ErrOverloaded)
+			break
+		}
+	}
+	require.EqualValues(t, (freeBytes-2*reserveBytes)/2, writtenBytes)
+}
+
+func TestHungSpoolDiskBlocksABoundedNumberOfRequests(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b, resumed := NewBudget(1, directory), make(chan struct{})
+		defer b.Close()
+		b.spool.statFS = func(string, *unix.Statfs_t) error {
+			<-resumed
+			return os.ErrClosed
+		}
+		errs := make(chan error, 3*maxOperationCount)
+		for range cap(errs) {
+			go func() {
+				_, err := io.ReadAll(new(b.NewReservation(0)).SpoolResponse([]byte("document")))
+				errs <- err
+			}()
+		}
+		time.Sleep(operationTimeout + 1)
+		require.Len(t, errs, 2*maxOperationCount)
+		require.ErrorIs(t, <-errs, ErrOverloaded)
+		close(resumed)
+	})
 }

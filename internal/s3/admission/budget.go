@@ -7,12 +7,16 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"plenum/internal/s3/transport"
 )
@@ -87,7 +91,9 @@ type waiter struct {
 // NewBudget returns a budget of capacityBytes. Slow transfers use an unnamed file in spoolDirectory, which is
 // os.TempDir if empty.
 func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
-	return &Budget{freeBytes: capacityBytes, spool: spool{directory: spoolDirectory}}
+	return &Budget{freeBytes: capacityBytes, spool: spool{
+		directory: cmp.Or(spoolDirectory, os.TempDir()), operations: make(chan struct{}, maxOperationCount), statFS: unix.Statfs,
+	}}
 }
 
 // Close frees the spool file. No reservation may be in use.

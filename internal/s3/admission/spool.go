@@ -8,8 +8,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"plenum/internal/store/datadir"
 )
 
 const (
@@ -17,6 +20,9 @@ const (
 	slotBytes = 32 << 20
 	// maxSpoolBytes bounds the disk space of all slots.
 	maxSpoolBytes = 16 << 30
+	// A hung disk blocks at most maxOperationCount requests, and their threads. Others fail after operationTimeout.
+	maxOperationCount = 64
+	operationTimeout  = 2 * time.Second
 )
 
 var (
@@ -29,6 +35,9 @@ var (
 type spool struct {
 	directory string
 	usedBytes atomic.Int64
+	// operations has one element for each file operation in progress.
+	operations chan struct{}
+	statFS     func(path string, output *unix.Statfs_t) error
 
 	mutex       sync.Mutex
 	file        *os.File
@@ -49,13 +58,40 @@ func newSpoolError(err error) error {
 	return fmt.Errorf("the node cannot spool a slow transfer (%w); %w", err, ErrOverloaded)
 }
 
+// runOperation returns the error of operation, or of the wait for its turn, as a refusal.
+func (s *spool) runOperation(operation func() error) error {
+	select {
+	case s.operations <- struct{}{}:
+		defer func() { <-s.operations }()
+	case <-time.After(operationTimeout):
+		return newSpoolError(fmt.Errorf("its disk has not answered for %v", operationTimeout))
+	}
+	if err := operation(); err != nil {
+		return newSpoolError(err)
+	}
+	return nil
+}
+
+// checkSpace leaves the store twice its reserve, and at least as much above that as the spool holds.
+func (s *spool) checkSpace(usedBytes int64) error {
+	var usage unix.Statfs_t
+	if err := s.statFS(s.directory, &usage); err != nil {
+		return err
+	}
+	reserveBytes := datadir.GetDefaultReserveBytes(int64(usage.Blocks) * usage.Frsize)
+	if limit := min(int64(usage.Bavail)*usage.Frsize-2*reserveBytes, maxSpoolBytes); usedBytes > limit {
+		return fmt.Errorf("its disk has room for %d bytes of them", max(limit, 0))
+	}
+	return nil
+}
+
 func (s *spool) allocateSlot() (*spoolSlot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.file == nil {
 		file, err := os.CreateTemp(s.directory, "spool-")
 		if err != nil {
-			return nil, newSpoolError(err)
+			return nil, err
 		}
 		_ = os.Remove(file.Name()) // The file works in any case.
 		s.file = file
@@ -81,11 +117,19 @@ func (s *spool) close() {
 func (s *spoolSlot) Write(data []byte) (int, error) {
 	offset := s.offset + s.writtenBytes
 	s.writtenBytes += int64(len(data))
-	if s.spool.usedBytes.Add(int64(len(data))) > maxSpoolBytes || s.writtenBytes > slotBytes {
-		return 0, newSpoolError(fmt.Errorf("it holds at most %d bytes, and %d of one request", maxSpoolBytes, slotBytes))
-	}
-	if _, err := s.file.WriteAt(data, offset); err != nil {
-		return 0, newSpoolError(err)
+	usedBytes := s.spool.usedBytes.Add(int64(len(data)))
+	err := s.spool.runOperation(func() error {
+		if s.writtenBytes > slotBytes {
+			return fmt.Errorf("it holds at most %d bytes of one request", slotBytes)
+		}
+		err := s.spool.checkSpace(usedBytes)
+		if err == nil {
+			_, err = s.file.WriteAt(data, offset)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
 	}
 	s.writtenChecksum = crc32.Update(s.writtenChecksum, castagnoli, data)
 	return len(data), nil
@@ -97,8 +141,12 @@ func (s *spoolSlot) Read(buffer []byte) (int, error) {
 	if s.readBytes == s.writtenBytes {
 		return 0, io.EOF
 	}
-	if _, err := s.file.ReadAt(buffer, s.offset+s.readBytes); err != nil {
-		return 0, newSpoolError(err)
+	err := s.spool.runOperation(func() error {
+		_, err := s.file.ReadAt(buffer, s.offset+s.readBytes)
+		return err
+	})
+	if err != nil {
+		return 0, err
 	}
 	s.readBytes += int64(len(buffer))
 	s.checksum = crc32.Update(s.checksum, castagnoli, buffer)
@@ -109,8 +157,10 @@ func (s *spoolSlot) Read(buffer []byte) (int, error) {
 }
 
 func (s *spoolSlot) release() {
-	// If the file system cannot punch holes, the next user of the slot overwrites the bytes.
-	_ = unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, s.offset, slotBytes)
+	// If this fails, the next user of the slot overwrites the bytes.
+	_ = s.spool.runOperation(func() error {
+		return unix.Fallocate(int(s.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, s.offset, slotBytes)
+	})
 	s.spool.usedBytes.Add(-s.writtenBytes)
 	s.spool.mutex.Lock()
 	defer s.spool.mutex.Unlock()
@@ -118,12 +168,15 @@ func (s *spoolSlot) release() {
 }
 
 // renewSlot replaces r.spooled by an empty slot.
-func (r *Reservation) renewSlot() (err error) {
+func (r *Reservation) renewSlot() error {
 	if r.spooled != nil {
 		r.spooled.release()
 	}
-	r.spooled, err = r.budget.spool.allocateSlot()
-	return err
+	r.spooled = nil
+	return r.budget.spool.runOperation(func() (err error) {
+		r.spooled, err = r.budget.spool.allocateSlot()
+		return err
+	})
 }
 
 // SpoolResponse moves the unsent bytes of a generated response out of memory. The reader is valid until Release, and

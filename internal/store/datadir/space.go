@@ -52,8 +52,11 @@ func (d *Directory) MeasureSpace() Space {
 
 // GetReserveBytes returns the free space below which a file system takes no new content.
 func (d *Directory) GetReserveBytes(totalBytes int64) int64 {
-	return cmp.Or(d.options.ReserveBytes, min(totalBytes/20, MaxDefaultReserve))
+	return cmp.Or(d.options.ReserveBytes, GetDefaultReserveBytes(totalBytes))
 }
+
+// GetDefaultReserveBytes is GetReserveBytes if Options.ReserveBytes is zero.
+func GetDefaultReserveBytes(totalBytes int64) int64 { return min(totalBytes/20, MaxDefaultReserve) }
 
 // IsFull reports whether new content is refused.
 func (d *Directory) IsFull() bool { return d.MeasureSpace().IsFull }
