@@ -39,6 +39,8 @@ up to 2 s.
 | | Cold GET | 2,374, 2,108, 2,073 | 2,645, 2,471, 2,481 | 2,443, 2,404, 2,436 |
 | Three on one disk, 2 GiB each | PUT | 610, 702, 706 | 471, 393, 428 (405, 359, 396) | 547, 530, 588 (447, 459, 481) |
 | | Rebuild | 1,242, 1,200, 1,322 | 537, 441, 477 | 1,049, 1,081, 967 |
+| The same, later code and another machine | PUT | 560, 561, 578 | 340, 331, 324 (323, 293, 291) | 416, 417, 405 (362, 354, 355) |
+| | Rebuild | 866, 947, 871 | 175, 190, 157 | 731, 812, 729 |
 | Three machines, one run | PUT | 202 | 151 (128) | 246 (97) |
 | | Cold GET | 333 | 500 | 498 |
 | | Rebuild | 137 | 202 | 230 |

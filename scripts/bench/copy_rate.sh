@@ -6,14 +6,15 @@
 # cluster.sh and nodes.sh list more environment variables.
 #
 #   DATA_GB       size of the tiles, which each node stores (default 10)
+#   DISK_COUNT    body disks of the last node (default 6); with 0 it has only its data directory, and loses no disk
 #   GET_RATE      GET/s on the other nodes meanwhile, whose latency is printed beside that without a copy (default 0)
 #   REPEAT_COUNT  measurements of the last two cases (default 3)
 set -euo pipefail
-: "${DATA_GB:=10}" "${GET_RATE:=0}" "${REPEAT_COUNT:=3}"
+: "${DATA_GB:=10}" "${DISK_COUNT:=6}" "${GET_RATE:=0}" "${REPEAT_COUNT:=3}"
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 
-readonly LAST_NODE=$((CLUSTER_SIZE - 1)) DISK_COUNT=6
+readonly LAST_NODE=$((CLUSTER_SIZE - 1))
 
 # Usage: start_reads NAME
 start_reads() {
@@ -29,8 +30,8 @@ stop_reads() {
   ((GET_RATE > 0)) || return 0
   kill "$load_pid"
   wait "$load_pid" || exit_with_error "the load failed; see $output_directory/$1.txt"
-  print_total <("$PLENUM" bench merge "$output_directory/$1.json" --from 2 --to 8) | sed '2s/ total/before/'
-  print_total <("$PLENUM" bench merge "$output_directory/$1.json" --from "$(calculate %d "$2 - $load_start_time")") |
+  print_total <("$GENERATOR" bench merge "$output_directory/$1.json" --from 2 --to 8) | sed '2s/ total/before/'
+  print_total <("$GENERATOR" bench merge "$output_directory/$1.json" --from "$(calculate %d "$2 - $load_start_time")") |
     sed '1d; s/ total/during/'
 }
 
@@ -74,10 +75,8 @@ replace_directory() {
   touch "$1/NEW-DISK"
 }
 
-create_output_directory "$@"
+prepare_nodes "$@"
 ((CLUSTER_SIZE >= 3)) || exit_with_error "CLUSTER_SIZE is $CLUSTER_SIZE, expected at least 3"
-prepare_work_directory
-trap 'delete_cluster; stop_cluster' EXIT
 create_cluster "$CLUSTER_SIZE"
 readonly last_directory=$cluster_directory/node-$LAST_NODE
 readonly flags=(--sizes lab --keys $((DATA_GB * 3000)) --endpoints "${PLENUM_ENDPOINTS%,*}")
@@ -92,9 +91,10 @@ sleep 2 # The metrics are sampled.
 data_bytes=$(get_metric 0 live_bytes)
 measure_copy outage
 for ((run = 1; run <= REPEAT_COUNT; run++)); do
-  rm -r "${last_directory:?}"/{data,witness}
+  rm -rf "${last_directory:?}"/{data,witness}
   set_body_directories "$LAST_NODE" "$DISK_COUNT" replace_directory
   measure_copy "empty-$run"
+  ((DISK_COUNT > 1)) || continue
   for directory in "$last_directory"/disk-[1-9]; do replace_directory "$directory"; done
   measure_copy "copy-back-$run"
 done
