@@ -39,6 +39,13 @@ type query struct {
 // runQuery looks up keys locally and on enough peers. It takes no context,
 // because the round writes to q.values until it ends, within its timeout.
 func (c *Coordinator) runQuery(q *query, keys []string) error {
+	if len(q.proposals) > maxSharedKeys && q.proposals[0].Mode == replica.ModePrepare {
+		// One of so many prepares usually has to wait, and they would delay tile reads on the lane of queries.
+		if c.lookUpKeys(keys, q.values) != nil {
+			q.clearLocalState(keys)
+		}
+		return c.runWaitingQuery(q)
+	}
 	hasBypassedDisk := errors.Is(c.voteLocally(q, keys), errDiskSlow)
 	rounds := &c.queries
 	if q.localIncarnation == 0 {
@@ -60,10 +67,15 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 	q.done.Wait()
 	if errors.Is(q.err, errDeferred) {
 		// Shared rounds never wait for a disk, because tile reads are in them.
-		q.withdrawLocalVote()
-		q.done.Add(1)
-		c.runWaitingRound(q)
+		return c.runWaitingQuery(q)
 	}
+	return q.err
+}
+
+func (c *Coordinator) runWaitingQuery(q *query) error {
+	q.withdrawLocalVote()
+	q.done.Add(1)
+	c.runWaitingRound(q)
 	return q.err
 }
 
