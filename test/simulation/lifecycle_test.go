@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"plenum/internal/catalog"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -178,5 +176,6 @@ func (f *injector) checkExpiryProgress() {
 		listing := f.recorder.List(f.t.Context(), history.Operation{Key: expiringPrefix}, "", 1000)
 		return listing.IsSuccess() && len(listing.Page.Entries) == 0
 	})
-	require.True(f.t, f.changeRule(0, history.RuleChange{}))
+	// A purge of the expired objects' tombstones can fence this write, as the short grace period allows.
+	f.waitUntil("the last rule is removed", func() bool { return f.changeRule(0, history.RuleChange{}) })
 }
