@@ -23,11 +23,18 @@ run yet when a node resumes.
 
 **A half-close counts as a close.** TCP does not distinguish them. No S3 client that we test half-closes.
 
-**Much unread input counts as a close, if the request is delayed.** A FIN is ordered behind the data before it. With
+**Much unread input needs a probe, if the request is delayed.** A FIN is ordered behind the data before it. With
 pipelined requests or an ignored body, the receive window can be full while the FIN is still in the client's kernel. With
-32 KiB unread the node cannot know. Refusing every such write broke the test of pipelining, so it refuses only a *delayed*
-one: 500 ms old, or within 5 s of a pause of the process. Later requests on the connection are safe, because the first
-response to a closed socket brings back a reset.
+32 KiB unread the socket's state proves nothing. That matters only for a *delayed* write: 500 ms old, or within 5 s of a
+pause of the process. Refusing those was the first design, and a 300 ms pause then failed a connected client's pipeline in
+6 of 6 runs. Trusting the socket let 128 and 136 of 148 abandoned writes take effect.
+
+The node now sends the next byte of `HTTP/1.1`, with which every response begins. A closed socket answers data with a reset,
+and an open one with an acknowledgement. A probe takes at least 50 ms, and a request has seven; a further check refuses the write.
+An unsolicited `100 Continue` would have no such limit but is visible to the client, and reading ahead to the FIN needs megabytes
+for each connection. An ignored body still counts as a close, because HAProxy forwards one and would acknowledge the probe
+itself. It does not pipeline. Behind a TCP proxy, the probe relies on the proxy passing the reset on within those 50 ms. A
+half-close behind pipelined requests is not detected.
 
 **A delayed large body is followed by a 50 ms wait.** The write's own body hides the FIN in the same way, until the node
 has read it. The first guess was that the FIN then arrives with the last segment. A backend that left bodies of up to

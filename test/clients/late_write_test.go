@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -148,7 +149,7 @@ func abandonWrites(writes []abandonedWrite) bool {
 
 func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 	t.Parallel()
-	for _, path := range []string{"http", "https", "h2", "proxy", "proxy-timeout"} {
+	for _, path := range []string{"http", "https", "http-pipelined", "https-pipelined", "h2", "proxy", "proxy-timeout"} {
 		// Peers end their sessions with a node that is silent for 1 s, and its connections after 10 s.
 		for _, pause := range []time.Duration{0, 11 * time.Second} {
 			t.Run(fmt.Sprint(path, "/", pause), func(t *testing.T) {
@@ -162,13 +163,20 @@ func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 // checkAbandonedWrites keeps node 0 paused for pause after the later writes.
 func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 	scheme := "http"
-	if path == "https" || path == "h2" {
+	if strings.HasPrefix(path, "https") || path == "h2" {
 		scheme = "https"
 	}
 	d := newDeploymentOfSize(t, scheme, 3)
 	paused, healthy := d.Nodes[0], d.createBucket(t, "tiles")
 	address, bucket := paused.Config.S3.Listen, paused.OpenBucket(healthy.Name)
 	abandon := rawWrite.abandonAtClient
+	if strings.HasSuffix(path, "-pipelined") {
+		// The client's FIN waits behind these requests, which exceed the node's receive window.
+		pipelined := bytes.Repeat([]byte("GET /-/live HTTP/1.1\r\nHost: h\r\n\r\n"), 30_000)
+		abandon = func(w rawWrite) bool {
+			return rawWrite{w.connection, slices.Concat(w.remainder, pipelined)}.abandonAtClient()
+		}
+	}
 	if strings.HasPrefix(path, "proxy") {
 		var replacements []string
 		if path == "proxy-timeout" {
@@ -227,4 +235,21 @@ func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 		}
 	}
 	assert.Empty(t, replacedKeys, "%d of %d abandoned writes took effect late", len(replacedKeys), len(writes))
+}
+
+func TestPipelinedWritesOfConnectedClientSucceedAfterPause(t *testing.T) {
+	t.Parallel()
+	for _, scheme := range []string{"http", "https"} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			// With one node, no peer can time out during the pause.
+			d := newDeploymentOfSize(t, scheme, 1)
+			bucket := rawBucket{d.Nodes[0].OpenBucket("tiles"), d}
+			require.NoError(t, bucket.Create(t.Context()))
+			d.Nodes[0].Pause()
+			time.Sleep(300 * time.Millisecond)
+			d.Nodes[0].Signal(syscall.SIGCONT)
+			checkPipelining(t, bucket)
+		})
+	}
 }

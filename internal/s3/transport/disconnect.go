@@ -20,13 +20,45 @@ const (
 	closeWaitDuration = 50 * time.Millisecond
 	// backlogDuration bounds the time to start the requests that arrived during a pause.
 	backlogDuration = 5 * time.Second
+	// probeTimeout bounds the wait for a client's TCP acknowledgement of a probe.
+	probeTimeout = 2 * time.Second
+	// responseProtocol begins every response, whatever its status.
+	responseProtocol = "HTTP/1.1"
 )
 
-// isClientDisconnected also returns true for a delayed request if so much input is unread, from pipelined requests or
-// an ignored body, that a FIN could be queued behind it.
+// isClientDisconnected distrusts the socket's state if the request is delayed and a FIN could be queued behind unread
+// input. It then probes a client that pipelines. An ignored body counts as a close, because it may come from a proxy,
+// which would acknowledge the probe in place of its client.
 func (c *http1Call) isClientDisconnected() bool {
 	unreadBytes, isConnected := c.socket.poll()
-	return !isConnected || unreadBytes >= minReceiveWindowBytes && c.isDelayed()
+	if !isConnected || unreadBytes < minReceiveWindowBytes || !c.isDelayed() {
+		return !isConnected
+	}
+	return c.expectsBody.Load() || !c.probeClient()
+}
+
+// probeClient sends the next byte of responseProtocol ahead of the response, and reports whether the client's kernel
+// acknowledges it within probeTimeout. A closed socket answers with a reset, which flow control does not delay.
+func (c *http1Call) probeClient() (isAcknowledged bool) {
+	// fasthttp would replace an empty remainder with the whole of responseProtocol.
+	if c.probeCount == len(responseProtocol)-1 {
+		return false
+	}
+	deadline := time.Now().Add(probeTimeout)
+	_ = c.connection.SetWriteDeadline(deadline) // Write fails too on a closed connection.
+	if _, err := c.connection.Write([]byte{responseProtocol[c.probeCount]}); err != nil {
+		return false
+	}
+	c.probeCount++
+	for isConnected := true; isConnected && time.Now().Before(deadline); {
+		time.Sleep(closeWaitDuration)
+		// The reverse order would miss a reset between the two calls.
+		isAcknowledged = c.socket.isOutputAcknowledged()
+		if _, isConnected = c.socket.poll(); isConnected && isAcknowledged {
+			return true
+		}
+	}
+	return false
 }
 
 // isClientGone leaves a close within the body to the reader of the body, which reports how much is missing.

@@ -48,8 +48,8 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, server := connectSockets(t)
-			plain := &http1Call{call: call{socket: server}}
-			encrypted := &http1Call{call: call{socket: getSocket(tls.Server(server, nil))}}
+			plain := &http1Call{call: call{socket: server}, connection: server}
+			encrypted := &http1Call{call: call{socket: getSocket(tls.Server(server, nil))}, connection: server}
 			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected())
 			_, err := client.Write([]byte("GET / HTTP/1.1\r\n"))
 			require.NoError(t, err)
@@ -61,15 +61,29 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 	}
 }
 
-func TestUnreadInputAbandonsOnlyDelayedWrites(t *testing.T) {
+func TestIgnoredBodyAbandonsOnlyDelayedWrites(t *testing.T) {
 	t.Parallel()
 	client, server := connectSockets(t)
 	_, err := client.Write(make([]byte, minReceiveWindowBytes))
 	require.NoError(t, err)
 	c := &http1Call{call: call{socket: server, server: new(Server)}}
+	c.expectsBody.Store(true)
 	require.Eventually(t, c.isClientDisconnected, time.Minute, time.Millisecond)
 	c.startTime = time.Now().Add(time.Hour)
 	require.False(t, c.isClientDisconnected())
+}
+
+func TestProbeFailsWithoutAcknowledgement(t *testing.T) {
+	t.Parallel()
+	_, server := connectSockets(t)
+	c := &http1Call{call: call{socket: server}, connection: server}
+	require.True(t, c.probeClient())
+	// This exceeds the receive window of the client, which does not read, and fits in the send buffer.
+	require.NoError(t, server.tcp.SetWriteBuffer(maxUnsentBytes))
+	require.NoError(t, server.SetWriteDeadline(time.Now().Add(time.Minute)))
+	_, err := server.Write(make([]byte, 256<<10))
+	require.NoError(t, err)
+	require.False(t, c.probeClient())
 }
 
 func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {

@@ -35,6 +35,8 @@ type http1Call struct {
 	source io.Reader
 	// hasUnreadInput means that the client may be sending when the connection closes.
 	hasUnreadInput bool
+	// probeCount is the number of bytes of responseProtocol that probeClient has sent.
+	probeCount int
 
 	// The channels are set for Expect: 100-continue. See handleExpect.
 	bodyRequested, finished chan struct{}
@@ -99,6 +101,7 @@ func hasBody(header *fasthttp.RequestHeader) bool {
 func (s *Server) beginCall(ctx *fasthttp.RequestCtx) *http1Call {
 	c := s.http1Calls.Get().(*http1Call)
 	c.connection, c.source, c.hasUnreadInput, c.bodyRequested, c.finished = ctx.Conn(), nil, false, nil, nil
+	c.probeCount = 0
 	c.begin(getSocket(c.connection))
 	ctx.SetUserValue(callKey{}, c)
 	return c
@@ -227,6 +230,9 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	// Clients expose the case of x-amz-meta- names.
 	response.Header.DisableNormalizing()
 	response.SetStatusCode(c.response.Status)
+	if c.probeCount > 0 {
+		response.Header.SetProtocol([]byte(responseProtocol[c.probeCount:]))
+	}
 	for _, header := range c.response.Headers {
 		response.Header.Add(header.Name, header.Value)
 	}

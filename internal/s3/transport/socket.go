@@ -111,6 +111,15 @@ func (s *socket) poll() (unreadBytes int, isConnected bool) {
 	return unreadBytes, isConnected
 }
 
+// isOutputAcknowledged reports whether the client's kernel has acknowledged every byte written.
+func (s *socket) isOutputAcknowledged() (isAcknowledged bool) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		queuedBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		isAcknowledged = err == nil && queuedBytes == 0
+	})
+	return isAcknowledged
+}
+
 // getTraffic returns the totals that the kernel has received and that the client has acknowledged, or zeros if the
 // socket is closed.
 func (s *socket) getTraffic() (receivedBytes, acknowledgedBytes uint64) {
