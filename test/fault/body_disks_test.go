@@ -70,7 +70,10 @@ func TestReplacedBodyDiskFailsNoRequestAndCostsOnlyItsShare(t *testing.T) {
 		_, err := os.Stat(filepath.Join(path, bodies.NewDiskName))
 		return err != nil
 	})
-	c.WaitForStatus("the bodies are copied back", func(node, _ *admin.NodeStatus) bool { return node.DamagedCount == 0 })
+	// The other disks may have taken all copies before that, so the new one may need the load's writes.
+	c.WaitForStatus("the bodies are copied back, and the new disk holds some", func(node, first *admin.NodeStatus) bool {
+		return node.DamagedCount == 0 && first.BodyDisks[1].UsedBytes > 0
+	})
 	stopLoad()
 
 	after := c.WaitUntilConverged()[0]
