@@ -146,6 +146,22 @@ func TestWritesAndScansDoNotWaitForTheServingNodesDisk(t *testing.T) {
 	})
 }
 
+func TestListingDoesNotWaitForTheDiskWhileThePeersStillSeemDown(t *testing.T) {
+	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		node := cluster.Nodes[0]
+		cluster.Partition(0)
+		_, err := getTile(t, node, "0")
+		require.ErrorIs(t, err, quorum.ErrNoQuorum)
+		cluster.Heal()
+		node.HangDisk()
+		started := time.Now()
+		page, err := node.GetCoordinator().List(t.Context(), quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: "o", Limit: 1000})
+		require.NoError(t, err)
+		require.Len(t, page.Records, tileCount)
+		require.Less(t, time.Since(started), time.Second)
+	})
+}
+
 func TestSlowDiskServesWhenNoPeerCanReplaceIt(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		runTileCluster(t, size, func(t *testing.T, cluster *testcluster.Cluster) {

@@ -125,7 +125,7 @@ func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListReq
 		timeout = availableTimeout
 	}
 	self, started := c.cluster.Self, time.Now()
-	localPage, localError := c.listLocally(ctx, request, timeout)
+	localPage, localError := c.listLocally(ctx, request)
 	peerRequest := *request
 	if localError == nil {
 		peerRequest.Known = &localPage.Digest

@@ -83,18 +83,17 @@ func (c *Coordinator) ReadLocal(key string, value *Value) error {
 	return err
 }
 
-// listLocally returns this member's page, or errDiskSlow. It waits for timeout only if the peers cannot replace it.
-func (c *Coordinator) listLocally(ctx context.Context, request *replica.ListRequest, timeout time.Duration) (*replica.ListReply, error) {
+// listLocally returns this member's page, or errDiskSlow. The timeout is short even if the peers seem to be
+// no majority, since that knowledge may be outdated. The caller then asks this member beside them.
+func (c *Coordinator) listLocally(ctx context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
 	if !c.isVoting(c.cluster.Self) {
 		return nil, replica.ErrNotVoting
-	} else if c.hasPeerMajority() {
-		timeout = maxHedgeDelay
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var page *replica.ListReply
 	var err error
-	if !c.listGuard.tryCall(timeout, func() { page, err = c.cluster.Local.List(ctx, request) }) {
+	if !c.listGuard.tryCall(maxHedgeDelay, func() { page, err = c.cluster.Local.List(ctx, request) }) {
 		return nil, errDiskSlow
 	}
 	return page, err
