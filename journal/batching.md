@@ -101,3 +101,12 @@ These went in together, and their shares of a CPU profile are given in place of 
 
 A round that found a busy key divided waited a hedge delay for members that were silent. With three of seven paused, in virtual
 time, the 98th percentile of that key's GETs was 6.4 ms against 2.9 healthy. It now waits only for members that have not stalled: 3.6 ms.
+
+Afterwards, in thousands per second at 4 KiB with 512 connections, seven nodes on 16 CPUs, memory-backed, three alternating 3 s runs:
+
+| | GET | PUT |
+|---|---|---|
+| `84a9951` | 134, 172, 174 | 41.9, 52.6, 53.7 |
+| 0.1.0 | 151, 178, 170 | 46.6, 51.9, 54.1 |
+| Now, with their `GOMAXPROCS=16` | 133, 180, 172 | 41.1, 51.2, 53.5 |
+| Now, as `plenum dev` starts it | 164, 180, 180 | 49.3, 55.7, 56.2 |

@@ -69,3 +69,14 @@ then replaces it, with a TLB shootdown that is expensive in a virtual machine.
   then spent 14% of its CPU on faults while the heap grew.
 - The slot table's 64 MiB start-up image made the first heap goal 249 MB instead of 135, and faults were 10% of the first seconds'
   CPU. One collection a second after the start corrects the goal.
+
+With the allowance, in 10 s windows after 7 s of warm-up, GET p99 was 14.9, 4.9 and 5.0 ms and the worst second 27, 7.4 and 6.3,
+beside 3.0 for the bare handler. The host was overcommitted during the first run.
+
+## The stall after a kill was the generator's collection
+
+`faults.sh` sometimes showed 100 to 200 ms in one phase. Killing three nodes did not reproduce it: in twelve runs the
+surviving node that was sampled took at most 50 ms for any GET. Two runs of the script with `GODEBUG=gctrace=1` had three such phases (one
+node killed, one restarted, three restarted). Each contained a collection in the generator, which marked for 63 to 77 ms, and no other
+phase did. Failed connections probably supply the garbage that ties it to a fault. An open loop now allows 2 GiB of garbage; the
+script was not measured again after that change.

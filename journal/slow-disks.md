@@ -40,6 +40,17 @@ knowledge of the kernel, and neither failure was reproduced. tmpfs gets a plain 
   concurrent lookups wait for one index block and all end together. It now scores samples.
 - With 250 ms for a lookup that a majority needs, a refusal took 2.25 s: a GET looks up its bucket before and after the query.
 
+## Measurement
+
+0.3 x the lab load on 30,000 keys, seven nodes on 24 CPUs. Node 0 has ext4 on a loop device in a block I/O cgroup, and restarts
+with its files evicted before each window. Its GETs in one 4 s window each; none failed:
+
+| Operations/s | p50, ms | p99, ms | Maximum, ms | Threads |
+|---|--:|--:|--:|--:|
+| No limit | 1.2 | 3.1 | 15 | 30 |
+| 20 | 1.5 | 4.1 | 15 | 233 |
+| 1 | 1.5 | 4.1 | 12 | 288 |
+
 # A key that is overwritten 1,800 times a second
 
 A read that must fetch its body from a peer races the next overwrite, and 1.2% lost eight times in a row. More attempts or a

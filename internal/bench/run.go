@@ -145,6 +145,7 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 		})
 	}
 	if run.queues != nil {
+		defer deferCollections()()
 		group.Go(func() error { return run.paceRequests(ctx, result.OfferedRate, &result.PacerDelay) })
 	}
 	if waitUntil(ctx, run.start) {
