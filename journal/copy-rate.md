@@ -39,3 +39,12 @@ that noise in the latency triggers its decreases.
 A recovering node took a suspect mark for each record that its first donor could not supply: 750 of 3,000 in the test, and
 millions in the lab. It now leaves such donors out of a bulk copy, and asks the other voters before it takes a mark. After a
 power loss of all nodes there is no voter to ask, and it takes the marks as before.
+
+## Recycled replies
+
+The donor allocated and zeroed a buffer for each tile, and the puller one for each reply. A `FetchReply` or `DataReply` now owns
+recycled buffers, which the server releases once it has encrypted them and the puller once it has committed them. Bodies below
+64 KiB are still allocated, because the transport may read those later. Without the server's release, 100 replies of 1 MiB allocate
+110 MB (`TestContentOfRepliesIsRecycledOnBothSides`).
+
+The [scheduler](scheduler.md) has replaced the throttle above. Without tile reads, a copy starts at its ceiling.
