@@ -48,3 +48,14 @@ recycled buffers, which the server releases once it has encrypted them and the p
 110 MB (`TestContentOfRepliesIsRecycledOnBothSides`).
 
 The [scheduler](scheduler.md) has replaced the throttle above. Without tile reads, a copy starts at its ceiling.
+
+Three nodes on 20 vCPUs at a load of 5 to 10, 3 GB, one run of each version. Each figure is the GB/s of a copy's second half.
+
+| Code | After an outage | Empty node | Copy-back |
+|---|--:|--:|--:|
+| Throttle, new buffers | 2.25 | 2.02, 2.28 | 2.02, 1.52 |
+| Scheduler, recycled buffers | 2.60 | 2.70, 2.44 | 2.61, 2.11 |
+
+The two changes were not timed apart. A catch-up of 2 million tiny objects from eight writers without reads, both versions at the
+same time, took 16 s after a kill with either, and 11 s before and 12 s after following a reboot. Its limit is the committer, which
+was busy 72% of the time at 200,000 records/s, with no part above a fifth of that. Copying in key order was not built.

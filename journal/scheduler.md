@@ -50,3 +50,6 @@ has each run's GET p99 as a multiple of that of the healthy phase 8 s before, an
 
 The first floors were 32 MiB/s, 25,000 listed keys/s and 2,500 deletes/s. They apply on each of seven coordinators, so listings,
 uploads and deletes never left them. Downloads did, and show that a node which holds its own p99 at 1.2 gives its clients 1.45.
+The floors are now about half of that, the tolerance is 1.12, and purges are paced too. **That version has not been measured on a
+quiet machine.** In the second row's runs, the p99 also stayed at 12 to 24 ms for 12 s after the deletes had ended, against 6 ms at
+the start. The purges and the flushes that they caused ([deletes.md](deletes.md)) are the suspects, but that is not shown.
