@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/s3"
+	"plenum/internal/testcluster"
 )
 
 // With these limits each class admits one request, and no transfer times out.
@@ -58,19 +59,113 @@ func TestUnauthorizedBodyIsNotRead(t *testing.T) {
 	}
 }
 
+// holdUpload returns once a PUT of size bytes waits for its peers to receive method. Only then does it occupy its
+// class: an upload that waits for its client does not.
+func (e *endpoint) holdUpload(method string, size int) (finish func()) {
+	held := e.cluster.Hold(testcluster.Requests(method).From(0))
+	upload := e.beginUpload("/tiles/held-"+method, size)
+	go func() {
+		_, _ = upload.Write(makeBody(size)) // The status reports a failure.
+		upload.Close()
+	}()
+	e.cluster.WaitForMessages(held, 1)
+	return func() {
+		held.Release()
+		require.Equal(e.t, http.StatusOK, <-upload.status)
+	}
+}
+
+func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
+	t.Parallel()
+	// Writes get 10 MiB.
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 20 << 20}})
+	tile := string(makeBody(6 << 20))
+	require.Equal(t, "BadDigest", e.sendSigned("PUT", "/tiles/tile", tile, "x-amz-checksum-crc32", "AAAAAA==").code)
+	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/tile", tile).status, "the failed upload releases its budget")
+	e.cluster.WaitUntilConverged()
+	finish := e.holdUpload("Apply", len(tile))
+	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/other", tile, "Expect", "100-continue").code)
+	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").code)
+	small := e.connect()
+	defer small.Close()
+	small.sendHeaders(rootCredentials, "PUT", "/tiles/small", "Content-Length", "1048576", "Expect", "100-continue")
+	require.Equal(t, http.StatusContinue, small.receiveResponse().status)
+	finish()
+	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").status)
+}
+
+func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
+	t.Parallel()
+	// Tile downloads get 6 MiB.
+	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 12 << 20}})
+	tile := makeBody(4 << 20)
+	e.putBytes("local", tile)
+	e.putRemoteTile("remote", tile)
+	held := e.cluster.Hold(testcluster.Requests("ReadBody").From(0))
+	first := e.connect()
+	defer first.Close()
+	first.sendHeaders(rootCredentials, "GET", "/tiles/remote")
+	e.cluster.WaitForMessages(held, 1)
+	require.Equal(t, "SlowDown", e.sendSigned("GET", "/tiles/remote", "").code)
+	e.requireContent("local", tile)
+	held.Release()
+	require.Len(t, first.receiveResponse().body, len(tile))
+}
+
+func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{Limits: singleRequestLimits})
+	tile := makeBody(256 << 10)
+	e.putBytes("tile", tile)
+	e.putBytes("scan", makeBody(unbufferedBytes))
+	e.putBytes("large-tile", makeBody(8<<20))
+	e.allowViewer()
+	e.cluster.WaitUntilConverged()
+
+	defer e.startStalledDownload("scan").Close()
+	defer e.startStalledDownload("large-tile").Close()
+	held := e.cluster.Hold(testcluster.Requests("List").From(0))
+	var refused response
+	// A held listing times out, so a second one that starts late is admitted.
+	e.cluster.WaitUntil("one of two concurrent listings gets SlowDown", func() bool {
+		listings := []*connection{e.connect(), e.connect()}
+		for _, listing := range listings {
+			listing.sendHeaders(rootCredentials, "GET", "/tiles", "Origin", viewerOrigin)
+		}
+		for _, listing := range listings {
+			if actual := listing.receiveResponse(); actual.code == "SlowDown" {
+				refused = actual
+			}
+			listing.Close()
+		}
+		return refused.code != ""
+	})
+	requireCORSHeaders(t, 503, refused)
+	e.requireContent("tile", tile)
+	// A held message delays the others of its lane, so the uploads cannot be held at the same time.
+	held.Release()
+
+	finishScan, finishTile := e.holdUpload("WriteBlob", 9<<20), e.holdUpload("Apply", 100)
+	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/c", "content").code)
+	e.requireContent("tile", tile)
+	finishTile()
+	finishScan()
+	e.cluster.WaitUntil("the requests release their budgets", func() bool {
+		return e.sendSigned("PUT", "/tiles/c", "").status == 200 && e.sendSigned("GET", "/tiles", "").status == 200 &&
+			e.sendSigned("GET", "/tiles/scan", "").status == 200
+	})
+}
+
 func TestUnauthorizedUploadDoesNotWaitForBudget(t *testing.T) {
 	t.Parallel()
 	limits := singleRequestLimits
-	// Writes get 10 MiB, and large uploads one slot.
-	limits.BufferBytes = 24 << 20
+	// The two held uploads leave no room for another of their size.
+	limits.BufferBytes = 26 << 20
 	e := startEndpoint(t, s3.Options{Limits: limits})
 	uploads, keys := e.getRequestsWithBody()[:3], e.createUnauthorizedKeys()
-	for _, request := range uploads[:2] {
-		raw := e.connect()
-		defer raw.Close()
-		raw.sendHeaders(rootCredentials, request[0], request[1], "Content-Length", request[2], "Expect", "100-continue")
-		require.Equal(t, http.StatusContinue, raw.receiveResponse().status)
-	}
+	e.cluster.WaitUntilConverged()
+	defer e.holdUpload("WriteBlob", 9<<20)()
+	defer e.holdUpload("Apply", 8_000_000)()
 	for _, request := range uploads {
 		for _, key := range keys {
 			raw := e.connect()

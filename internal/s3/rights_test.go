@@ -183,6 +183,19 @@ func TestEveryOperationRequiresItsRight(t *testing.T) {
 	e.requireExactAccess(subject{name: "expired", key: expiring, isRefused: true})
 }
 
+func TestCopyNeedsTheRightToReadItsSourceBucket(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.putBytes("key", []byte("content"))
+	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/other", "").status)
+	for expectedCode, rights := range map[string]map[string]catalog.Right{
+		"AccessDenied": {"other": catalog.RightWrite}, "": {"other": catalog.RightWrite, "tiles": catalog.RightRead},
+	} {
+		request := e.newRequest("PUT", "/other/key", "", "x-amz-copy-source", "tiles/key")
+		require.Equal(t, expectedCode, e.send(e.signRequest(request, e.createAccessKey(rights))).code)
+	}
+}
+
 func TestEveryOperationRespectsActionsAndPrefixes(t *testing.T) {
 	t.Parallel()
 	for _, resource := range []string{"tiles", "tiles/a/", "tiles/b/", "tiles/a/key", "*/a/"} {

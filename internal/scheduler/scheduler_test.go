@@ -147,6 +147,24 @@ func TestEachClassKeepsItsFloorUnderHighLatency(t *testing.T) {
 	}
 }
 
+func TestCatchUpKeepsItsDocumentedFloorUnderHighLatency(t *testing.T) {
+	t.Parallel()
+	recordRate, _ := runCatchUp(t, 10*time.Second, func(recordRate float64) float64 { return 1 + recordRate })
+	require.InEpsilon(t, 25_000, recordRate, 0.1)
+}
+
+func TestLatencyThatBeginsWithTheWorkBecomesTheBaseline(t *testing.T) {
+	t.Parallel()
+	latency := 1.0
+	recordRate, _ := runCatchUp(t, 10*time.Second, func(recordRate float64) float64 {
+		if recordRate > 0 {
+			latency = 2
+		}
+		return latency
+	})
+	require.Greater(t, recordRate, 100_000.0)
+}
+
 func TestLatencyWithAnotherCauseDoesNotSlowTheWork(t *testing.T) {
 	t.Parallel()
 	drawNoise, slotCount := newNoise(0.5), 0

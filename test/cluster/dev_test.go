@@ -53,6 +53,9 @@ func TestDevRunsSevenProcessesAndOutlivesOne(t *testing.T) {
 	waitForLine("node-6")
 	status, err := harness.NewCommand("status", "--json", "--config", filepath.Join(directory, "node-0", "plenum.toml")).Output()
 	require.Equal(t, 1, strings.Count(string(status), `"state": "unreachable"`), "%s %v", status, err)
+	for _, field := range []string{"nodes", "name", "object_count", "tombstone_count", "digest"} {
+		require.Contains(t, string(status), `"`+field+`": `)
+	}
 
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	for lines.Scan() {
