@@ -46,13 +46,21 @@ when it has no complete record. So a call of the socket's `Read` proves that all
 is stored, the node takes the kernel's count of received bytes from `TCP_INFO`, and waits for that proof.
 
 That was not enough after a pause. The client may send 4 MiB, the paused node's kernel takes far less, and the resets are
-still in the client. So after a pause the check also waits, in steps of 50 ms, until a window has arrived or the client is quiet.
+still in the client. The first remedy drained the client until it had been silent for 50 ms. But a client without CPU time is silent
+too: that failed once in 33 runs under load, and always when the client's blocked write resumed 400 ms late.
+
+Now the first read after a pause measures the connection's unread input. With 32 KiB or more, flow control may have blocked the client,
+and every write on that connection is refused. GOAWAY moves the retry to a new one. The exception is a stream that goes on to deliver
+more than its window: its client has answered a window update from after the pause, so a large upload survives. The price is a 503 for
+a connected client's smaller writes. A PING round trip was rejected without a trial: `net/http` cannot send one on request, and RFC 9113
+lets its answer overtake a queued reset.
 
 | Check | Of 172 abandoned writes, took effect late |
 |---|---|
 | The request's context only | 122, 123, 114 |
 | Also parse what has been received | 82, 71, 121 |
-| Also drain the client after a pause | 0 in five runs |
+| Also drain the client after a pause | 0 in five runs; with the late client 120, 120, 120 |
+| Instead refuse after a backlog | 0 in nine runs with each client |
 
 **The proxy serves only reads over HTTP/2.** With writes allowed, up to 18 of 172 took effect late in four of five runs. HAProxy 2.6 stops
 parsing a connection while one stream's buffer is full, so an upload to a paused node hides the resets of all other streams. The

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -73,12 +74,36 @@ func (d *deployment) beginWrites(t *testing.T, address string, bucket harness.Bu
 	return writes
 }
 
+// starvedConnection resumes a blocked write 400 ms late, as a client without CPU time does.
+type starvedConnection struct{ net.Conn }
+
+func (c starvedConnection) Write(data []byte) (int, error) {
+	start := time.Now()
+	count, err := c.Conn.Write(data)
+	if time.Since(start) > 100*time.Millisecond {
+		time.Sleep(400 * time.Millisecond)
+	}
+	return count, err
+}
+
+// dialStarvedConnection uses a small send buffer, so that resets wait in the client's process.
+func dialStarvedConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return starvedConnection{socket}, socket.(*net.TCPConn).SetWriteBuffer(256 << 10)
+}
+
 // beginStreams prepares writes that share a few HTTP/2 connections. Each client resets its streams at the timeout, and
 // keeps its connection open. On most connections the resets follow megabytes of other streams' data.
-func (d *deployment) beginStreams(t *testing.T, bucket harness.Bucket) (writes []abandonedWrite) {
+func (d *deployment) beginStreams(t *testing.T, bucket harness.Bucket, isStarved bool) (writes []abandonedWrite) {
 	content, endpoint := generateContent(8, 1<<20), *bucket.Options().BaseEndpoint
 	for largeCount := range 4 {
 		client := d.newHTTP2Client(t)
+		if isStarved {
+			client.Transport.(*http.Transport).DialContext = dialStarvedConnection
+		}
 		response, err := client.Get(endpoint + "/-/live")
 		require.NoError(t, err)
 		response.Body.Close()
@@ -149,7 +174,9 @@ func abandonWrites(writes []abandonedWrite) bool {
 
 func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 	t.Parallel()
-	for _, path := range []string{"http", "https", "http-pipelined", "https-pipelined", "h2", "proxy", "proxy-timeout"} {
+	for _, path := range []string{
+		"http", "https", "http-pipelined", "https-pipelined", "h2", "h2-starved", "proxy", "proxy-timeout",
+	} {
 		// Peers end their sessions with a node that is silent for 1 s, and its connections after 10 s.
 		for _, pause := range []time.Duration{0, 11 * time.Second} {
 			t.Run(fmt.Sprint(path, "/", pause), func(t *testing.T) {
@@ -163,7 +190,7 @@ func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 // checkAbandonedWrites keeps node 0 paused for pause after the later writes.
 func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 	scheme := "http"
-	if strings.HasPrefix(path, "https") || path == "h2" {
+	if strings.HasPrefix(path, "https") || strings.HasPrefix(path, "h2") {
 		scheme = "https"
 	}
 	d := newDeploymentOfSize(t, scheme, 3)
@@ -197,8 +224,8 @@ func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 		for _, write := range writes {
 			write.close()
 		}
-		if path == "h2" {
-			writes = d.beginStreams(t, bucket)
+		if strings.HasPrefix(path, "h2") {
+			writes = d.beginStreams(t, bucket, path == "h2-starved")
 		} else {
 			writes = d.beginWrites(t, address, bucket, abandon)
 		}
@@ -251,5 +278,41 @@ func TestPipelinedWritesOfConnectedClientSucceedAfterPause(t *testing.T) {
 			d.Nodes[0].Signal(syscall.SIGCONT)
 			checkPipelining(t, bucket)
 		})
+	}
+}
+
+func TestHTTP2WriteDuringPauseNeedsAtMostOneRetry(t *testing.T) {
+	t.Parallel()
+	d := newDeploymentOfSize(t, "https", 1)
+	node, bucket := d.Nodes[0], d.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	// The first body causes no backlog, and the last needs window updates after the pause.
+	for size, retryCount := range map[int]int{1 << 10: 0, 512 << 10: 1, 8_000_000: 0} {
+		client, content := d.newHTTP2Client(t), generateContent(size, size)
+		target := node.GetEndpoint() + presignTarget(t, bucket, "PUT", "key")
+		putObject := func(body []byte) error {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, target, bytes.NewReader(body)) // The URL is valid.
+			response, err := client.Do(request)
+			if err != nil {
+				return err
+			}
+			if response.Body.Close(); response.StatusCode != http.StatusOK {
+				return fmt.Errorf("a PUT of %d bytes got %s", len(body), response.Status)
+			}
+			return nil
+		}
+		require.NoError(t, putObject(nil))
+		node.Pause()
+		result := make(chan error)
+		go func() { result <- putObject(content) }()
+		time.Sleep(500 * time.Millisecond)
+		node.Signal(syscall.SIGCONT)
+		err := <-result
+		if err != nil && retryCount > 0 {
+			require.ErrorContains(t, err, "503")
+			err = putObject(content)
+		}
+		require.NoError(t, err)
+		requireContent(t, "key", content, bucket.Get(t.Context(), "key").Body)
 	}
 }

@@ -68,30 +68,45 @@ func (c *http1Call) isClientGone() bool {
 }
 
 // isClientDisconnected waits until net/http has processed all frames that the kernel has received, because a reset
-// can be queued behind the frames of other streams. After a pause, a connection window of those can still be in the
-// client's kernel, so it also waits until they have arrived or the client stops sending.
+// can be queued behind the frames of other streams. After a backlog it can still be in the client, for any length of
+// time, so every stream then counts as reset unless its client has since used a window update.
 func (c *http2Call) isClientDisconnected() bool {
-	receivedBytes, isConnected := c.waitForParser()
-	if !c.hasDrainedClient && c.server.pauses.wasPausedRecently() {
-		c.hasDrainedClient = true
-		lastBytes := receivedBytes + http2ConnectionWindowBytes + minReceiveWindowBytes
-		for previousBytes := uint64(0); isConnected && receivedBytes < lastBytes &&
-			receivedBytes >= previousBytes+minReceiveWindowBytes; {
-			previousBytes = receivedBytes
-			time.Sleep(closeWaitDuration)
-			receivedBytes, isConnected = c.waitForParser()
-		}
+	receivedBytes, _ := c.socket.getTraffic()
+	// A FIN counts as a received byte that is never parsed, so this test follows getTraffic.
+	if _, isConnected := c.socket.poll(); !isConnected {
+		return true
 	}
-	return !isConnected
+	c.socket.parser.waitUntilParsed(receivedBytes)
+	return c.isClientGone() || c.socket.backlogs.count.Load() != c.survivedBacklogCount
 }
 
-func (c *http2Call) waitForParser() (receivedBytes uint64, isConnected bool) {
-	receivedBytes, _ = c.socket.getTraffic()
-	// A FIN counts as a received byte that is never parsed, so this test follows getTraffic.
-	if _, isConnected = c.socket.poll(); isConnected {
-		c.socket.parser.waitUntilParsed(receivedBytes)
+// countBodyBytes takes the result of a read, and the connection's number of backlogs before that read. Whatever exceeds
+// the stream's window was sent in reply to a later window update, when the client had not reset the stream.
+func (c *http2Call) countBodyBytes(byteCount int, backlogCount int64) {
+	if backlogCount != c.backlogCount {
+		c.backlogCount, c.bytesSinceBacklog = backlogCount, 0
 	}
-	return receivedBytes, isConnected && !c.isClientGone()
+	if c.bytesSinceBacklog += int64(byteCount); c.bytesSinceBacklog > http2StreamWindowBytes {
+		c.survivedBacklogCount = backlogCount
+	}
+}
+
+// backlogDetector counts the pauses during which TCP flow control may have blocked the client of an HTTP/2 connection.
+type backlogDetector struct {
+	pauses       *pauseDetector
+	lastReadTime time.Time
+	count        atomic.Int64
+}
+
+// observeRead runs after each read of s, which returned byteCount bytes.
+func (d *backlogDetector) observeRead(s *socket, byteCount int) {
+	now := time.Now()
+	if d.pauses.wasPausedSince(d.lastReadTime) && d.pauses.wasPausedRecently() {
+		if unreadBytes, _ := s.poll(); byteCount+unreadBytes >= minReceiveWindowBytes {
+			d.count.Add(1)
+		}
+	}
+	d.lastReadTime = now
 }
 
 func (c *http2Call) isClientGone() bool { return c.httpRequest.Context().Err() != nil }
@@ -141,10 +156,13 @@ func (d *pauseDetector) isTickOverdue(now time.Time) bool {
 }
 
 func (d *pauseDetector) wasPausedRecently() bool {
-	now := time.Now()
-	if d.isTickOverdue(now) {
+	return d.wasPausedSince(time.Now().Add(-backlogDuration))
+}
+
+func (d *pauseDetector) wasPausedSince(moment time.Time) bool {
+	if d.isTickOverdue(time.Now()) {
 		return true
 	}
 	lastResume := d.lastResume.Load()
-	return lastResume != nil && now.Sub(*lastResume) < backlogDuration
+	return lastResume != nil && lastResume.After(moment)
 }

@@ -89,8 +89,8 @@ func (h *http2Server) serve() { _ = h.Serve(http2Listener{h}) }
 
 // serveConnection returns when the connection has closed.
 func (h *http2Server) serveConnection(connection net.Conn) error {
-	parser := newParserProgress()
-	getSocket(connection).parser = parser
+	socket, parser := getSocket(connection), newParserProgress()
+	socket.parser, socket.backlogs = parser, &backlogDetector{pauses: &h.server.pauses, lastReadTime: time.Now()}
 	select {
 	case h.accepted <- connection:
 		<-parser.closed
@@ -129,8 +129,10 @@ type http2Call struct {
 	call
 	httpRequest *http.Request
 	writer      http.ResponseWriter
-	// hasDrainedClient means that isClientDisconnected has waited for the input that a pause delayed.
-	hasDrainedClient bool
+	// bytesSinceBacklog of the body were read after the connection's first backlogCount backlogs.
+	backlogCount, bytesSinceBacklog int64
+	// survivedBacklogCount is the number of backlogs that cannot hide a reset of this stream.
+	survivedBacklogCount int64
 }
 
 func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Request) {
@@ -145,7 +147,8 @@ func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Req
 	defer connection.streamCount.Add(-1)
 
 	c := h.calls.Get().(*http2Call)
-	c.httpRequest, c.writer, c.hasDrainedClient = request, writer, false
+	c.httpRequest, c.writer = request, writer
+	c.backlogCount, c.bytesSinceBacklog, c.survivedBacklogCount = 0, 0, 0
 	c.begin(connection.socket)
 	c.readRequest()
 	if c.request.Err == nil {
@@ -197,7 +200,9 @@ func (c *http2Call) readRequest() {
 func (c *http2Call) readBody(buffer []byte, timeout time.Duration) (int, error) {
 	body := c.httpRequest.Body
 	timer := time.AfterFunc(timeout, func() { body.Close() })
+	backlogCount := c.socket.backlogs.count.Load()
 	count, err := body.Read(buffer)
+	c.countBodyBytes(count, backlogCount)
 	if !timer.Stop() {
 		err = os.ErrDeadlineExceeded
 	}
@@ -216,7 +221,8 @@ func (c *http2Call) writeResponse() error {
 	if response.Status != http.StatusNoContent && response.Status != http.StatusNotModified {
 		header["Content-Length"] = []string{strconv.FormatInt(response.ContentLength, 10)}
 	}
-	if response.CloseConnection {
+	// After a backlog, only a new connection can carry small writes.
+	if response.CloseConnection || c.socket.backlogs.count.Load() > 0 {
 		// net/http sends GOAWAY instead of this header.
 		header["Connection"] = []string{"close"}
 	}

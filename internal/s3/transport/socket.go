@@ -30,8 +30,9 @@ type socket struct {
 	heldOutput *[]byte
 	// readBytes is the total that Read has returned.
 	readBytes uint64
-	// parser is set for HTTP/2.
-	parser *parserProgress
+	// parser and backlogs are set for HTTP/2.
+	parser   *parserProgress
+	backlogs *backlogDetector
 	// unread is the part of readAhead that Read has yet to return.
 	unread    []byte
 	readAhead [readAheadBytes]byte
@@ -79,6 +80,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if len(s.unread) > 0 {
 		count = copy(buffer, s.unread)
 		s.unread = s.unread[count:]
+	}
+	if s.backlogs != nil {
+		s.backlogs.observeRead(s, count)
 	}
 	s.readBytes += uint64(count)
 	return count, err
