@@ -125,21 +125,12 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 	defer e.startStalledDownload("scan").Close()
 	defer e.startStalledDownload("large-tile").Close()
 	held := e.cluster.Hold(testcluster.Requests("List").From(0))
-	var refused response
-	// A held listing times out, so a second one that starts late is admitted.
-	e.cluster.WaitUntil("one of two concurrent listings gets SlowDown", func() bool {
-		listings := []*connection{e.connect(), e.connect()}
-		for _, listing := range listings {
-			listing.sendHeaders(rootCredentials, "GET", "/tiles", "Origin", viewerOrigin)
-		}
-		for _, listing := range listings {
-			if actual := listing.receiveResponse(); actual.code == "SlowDown" {
-				refused = actual
-			}
-			listing.Close()
-		}
-		return refused.code != ""
-	})
+	listing := e.connect()
+	defer listing.Close()
+	listing.sendHeaders(rootCredentials, "GET", "/tiles")
+	e.cluster.WaitForMessages(held, 1)
+	refused := e.sendSigned("GET", "/tiles", "", "Origin", viewerOrigin)
+	require.Equal(t, "SlowDown", refused.code)
 	requireCORSHeaders(t, 503, refused)
 	e.requireContent("tile", tile)
 	// A held message delays the others of its lane, so the uploads cannot be held at the same time.
