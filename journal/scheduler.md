@@ -47,9 +47,13 @@ has each run's GET p99 as a multiple of that of the healthy phase 8 s before, an
 |---|---|---|---|---|
 | No scheduler (e2e9cfd) | 1.28; 208,000 | 11.9; 4,100 | 24.3; 256 | 2.8; 71,500 |
 | Tolerance 1.2, first floors (48c55d1) | 1.30, 1.20, 1.48; 120,000 | 1.45, 1.37, 1.51; 530 to 750 | 1.05, 1.17, 1.58; 112 | 2.0, 1.6, 1.0; 15,000 |
+| **Tolerance 1.12, lower floors (dcd6e80)** | 0.47; 104,000 | 0.93; 496 | 1.54; 112 | 1.42; 9,000 |
 
 The first floors were 32 MiB/s, 25,000 listed keys/s and 2,500 deletes/s. They apply on each of seven coordinators, so listings,
 uploads and deletes never left them. Downloads did, and show that a node which holds its own p99 at 1.2 gives its clients 1.45.
-The floors are now about half of that, the tolerance is 1.12, and purges are paced too. **That version has not been measured on a
-quiet machine.** In the second row's runs, the p99 also stayed at 12 to 24 ms for 12 s after the deletes had ended, against 6 ms at
-the start. The purges and the flushes that they caused ([deletes.md](deletes.md)) are the suspects, but that is not shown.
+The floors are now about half of that, the tolerance is 1.12, and purges are paced too. These changes were not measured apart.
+
+The target of 1.25 is not shown. The last row is one run, whose healthy phases had a p99 of 4.6 to 14.3 ms; the listing's ratio is
+against the highest. Seven uploaders at the floor still cost 1.5, so for them only a lower floor or a cheaper upload helps. Two
+phases that are not in the table were worse: 42 ms in the first 4 s of the mass delete, and 172 ms in one phase of its collection.
+The cause is not known. The index's flushes and compactions, which are not scheduled, are the first suspect.
