@@ -101,7 +101,9 @@ type backlogDetector struct {
 // observeRead runs after each read of s, which returned byteCount bytes.
 func (d *backlogDetector) observeRead(s *socket, byteCount int) {
 	now := time.Now()
-	if d.pauses.wasPausedSince(d.lastReadTime) && d.pauses.wasPausedRecently() {
+	// Under overload the pause detector can miss its ticks while this connection is still being read.
+	wasUnread := now.Sub(d.lastReadTime) >= minPauseDuration
+	if wasUnread && d.pauses.wasPausedSince(d.lastReadTime) && d.pauses.wasPausedRecently() {
 		if unreadBytes, _ := s.poll(); byteCount+unreadBytes >= minReceiveWindowBytes {
 			d.count.Add(1)
 		}
