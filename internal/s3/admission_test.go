@@ -60,7 +60,8 @@ func TestUnauthorizedBodyIsNotRead(t *testing.T) {
 }
 
 // holdUpload returns once a PUT of size bytes waits for its peers to receive method. Only then does it occupy its
-// class: an upload that waits for its client does not.
+// class: an upload that waits for its client does not. Tests that hold messages are not parallel: beside the others,
+// the race detector slows them beyond the timeout of those messages.
 func (e *endpoint) holdUpload(method string, size int) (finish func()) {
 	held := e.cluster.Hold(testcluster.Requests(method).From(0))
 	upload := e.beginUpload("/tiles/held-"+method, size)
@@ -76,7 +77,6 @@ func (e *endpoint) holdUpload(method string, size int) (finish func()) {
 }
 
 func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
-	t.Parallel()
 	// Writes get 10 MiB.
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 20 << 20}})
 	tile := string(makeBody(6 << 20))
@@ -95,7 +95,6 @@ func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
 }
 
 func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
-	t.Parallel()
 	// Tile downloads get 6 MiB.
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 12 << 20}})
 	tile := makeBody(4 << 20)
@@ -113,7 +112,6 @@ func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
 }
 
 func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
-	t.Parallel()
 	e := startEndpoint(t, s3.Options{Limits: singleRequestLimits})
 	tile := makeBody(256 << 10)
 	e.putBytes("tile", tile)
@@ -148,7 +146,6 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 }
 
 func TestUnauthorizedUploadDoesNotWaitForBudget(t *testing.T) {
-	t.Parallel()
 	limits := singleRequestLimits
 	// The two held uploads leave no room for another of their size.
 	limits.BufferBytes = 26 << 20

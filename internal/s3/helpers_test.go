@@ -102,6 +102,8 @@ func startEndpoint(t *testing.T, options s3.Options) *endpoint {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	}
+	// The race detector stops this process for over 200 ms at a time. test/clients pauses real nodes.
+	options.IgnorePauses = true
 	e.server, err = s3.NewServer(e.cluster.Nodes[0].GetCatalog(), options)
 	require.NoError(t, err)
 	served := make(chan error)

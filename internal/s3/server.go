@@ -49,6 +49,8 @@ type Options struct {
 	// Audit gets deletes, overwrites and changes of buckets.
 	Audit  *audit.Log
 	Logger *slog.Logger
+	// IgnorePauses is for tests whose clients share the server's process, and so are paused with it.
+	IgnorePauses bool
 	Limits
 }
 
@@ -80,7 +82,7 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 		NewHandler:         func() transport.Handler { return &exchange{server: s} },
 		TLSCertificateFile: options.TLSCertificateFile, TLSKeyFile: options.TLSKeyFile,
 		MaxConnections: options.MaxConnections, HeaderTimeout: options.HeaderTimeout, IdleTimeout: options.IdleTimeout,
-		TransferTimeout: options.TransferTimeout, Logger: options.Logger,
+		TransferTimeout: options.TransferTimeout, Logger: options.Logger, IgnorePauses: options.IgnorePauses,
 	})
 	if err != nil {
 		return nil, err

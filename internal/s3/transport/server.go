@@ -31,6 +31,8 @@ type Options struct {
 	// s3.Limits documents the timeouts.
 	HeaderTimeout, IdleTimeout, TransferTimeout time.Duration
 	Logger                                      *slog.Logger
+	// s3.Options documents IgnorePauses.
+	IgnorePauses bool
 }
 
 // Server accepts every connection with fasthttp, and passes those that negotiate HTTP/2 on to net/http.
@@ -84,7 +86,9 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer s.serving.Done()
 	// fasthttp does not close a listener that it gets during its shutdown.
 	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
-	go s.pauses.detectPauses(s.ctx)
+	if !s.options.IgnorePauses {
+		go s.pauses.detectPauses(s.ctx)
+	}
 	go s.http2.serve()
 	return s.http1.Serve(listener)
 }
