@@ -34,7 +34,7 @@ var (
 	ErrDamaged     = replica.ErrDamaged
 	ErrGuardFailed = replica.ErrGuardFailed
 	// ErrAbandoned means that a write stopped because its client had disconnected.
-	ErrAbandoned = errors.New("the client has disconnected")
+	ErrAbandoned = errors.New("the client has disconnected, or may have done so while the node was stalled; repeat the request")
 	// ErrConflict means that concurrent writes kept a conditional write from being
 	// sent until its timeout. It has not taken effect, and never will.
 	ErrConflict = errors.New("concurrent writes to the key conflict")
