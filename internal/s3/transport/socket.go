@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/connections"
+	"plenum/internal/rawsocket"
 )
 
 // readAheadBytes holds the headers of a usual request. fasthttp waits for a request by reading one byte,
@@ -26,6 +27,8 @@ type socket struct {
 	*connections.Connection
 	tcp *net.TCPConn
 	raw syscall.RawConn
+	// direct serves the small reads and writes of tcp.
+	direct *rawsocket.Socket
 	// heldOutput, unless nil, receives what is written instead of the network.
 	heldOutput *[]byte
 	// readBytes is the total that Read has returned.
@@ -50,6 +53,9 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if s.raw, err = s.tcp.SyscallConn(); err != nil {
 		return nil, err
 	}
+	if s.direct, err = rawsocket.New(s.tcp); err != nil {
+		return nil, err
+	}
 	// If this fails, the connection only uses more of the kernel's memory.
 	_ = s.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
@@ -72,10 +78,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	var count int
 	var err error
 	if len(s.unread) == 0 && len(buffer) == 1 && s.parser == nil {
-		count, err = s.tcp.Read(s.readAhead[:])
+		count, err = s.direct.Read(s.readAhead[:])
 		s.unread = s.readAhead[:count]
 	} else if len(s.unread) == 0 {
-		count, err = s.tcp.Read(buffer)
+		count, err = s.direct.Read(buffer)
 	}
 	if len(s.unread) > 0 {
 		count = copy(buffer, s.unread)
@@ -93,7 +99,12 @@ func (s *socket) Write(data []byte) (int, error) {
 		*s.heldOutput = append(*s.heldOutput, data...)
 		return len(data), nil
 	}
-	return s.tcp.Write(data)
+	count := s.direct.TryWrite(data, nil)
+	if count == len(data) {
+		return count, nil
+	}
+	remainderCount, err := s.tcp.Write(data[count:])
+	return count + remainderCount, err
 }
 
 func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
