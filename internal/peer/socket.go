@@ -6,9 +6,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
-
-	"plenum/internal/rawsocket"
 )
 
 const (
@@ -27,8 +26,7 @@ const (
 // the records, and so never lets TLS read beyond the end of a record.
 type socket struct {
 	net.Conn
-	// raw is nil during the handshake.
-	raw   *rawsocket.Socket
+	raw   syscall.RawConn
 	input *bufio.Reader
 	// recordBytes is the unread size of the current TLS record.
 	recordBytes int
@@ -49,19 +47,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
-	s.input = bufio.NewReaderSize((*unbufferedInput)(s), handshakeBufferSize)
-	return s
-}
-
-// unbufferedInput is the source of socket.input.
-type unbufferedInput socket
-
-func (s *unbufferedInput) Read(data []byte) (int, error) {
-	if s.raw == nil {
-		return s.Conn.Read(data)
-	}
-	return s.raw.Read(data)
+	return &socket{Conn: conn, input: bufio.NewReaderSize(conn, handshakeBufferSize)}
 }
 
 // startBuffering ends the handshake phase. From then on Close resets the
@@ -70,7 +56,7 @@ func (s *socket) startBuffering() (err error) {
 	s.input, s.isBuffering = bufio.NewReaderSize(s.input, inputBufferSize), true
 	s.readBytes.Store(0)
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
-		if s.raw, err = rawsocket.New(tcp); err == nil {
+		if s.raw, err = tcp.SyscallConn(); err == nil {
 			err = tcp.SetLinger(0)
 		}
 	}
@@ -161,13 +147,20 @@ func (s *socket) writeSegment(ciphertext []byte) error {
 	return err
 }
 
-// tryFlush writes what the kernel accepts at once of a small output, and reports whether that was
+// tryFlush writes what the kernel accepts at once, and reports whether that was
 // everything. It leaves errors for flush to find.
 func (s *socket) tryFlush() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.raw != nil && len(s.output) > 0 {
-		s.output = s.output[:copy(s.output, s.output[s.raw.TryWrite(s.output, nil):])]
+		_ = s.raw.Write(s.writeOnce)
 	}
 	return len(s.output) == 0
+}
+
+func (s *socket) writeOnce(descriptor uintptr) (done bool) {
+	if size, _ := syscall.Write(int(descriptor), s.output); size > 0 {
+		s.output = s.output[:copy(s.output, s.output[size:])]
+	}
+	return true
 }

@@ -52,7 +52,10 @@ func (s *sender) sendDirectly(headers []byte) error {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(yieldDelay)) // Write fails too on a closed socket.
 	}
 	for {
-		written, err := s.writeVector(headers, unsent)
+		s.vector = [2][]byte{headers, unsent}
+		s.buffers = s.vector[:]
+		written, err := s.buffers.WriteTo(c.socket.tcp)
+		s.vector = [2][]byte{}
 		headerBytes := min(int(written), len(headers))
 		headers, unsent = headers[headerBytes:], unsent[int(written)-headerBytes:]
 		remainingBytes -= written - int64(headerBytes)
@@ -72,20 +75,6 @@ func (s *sender) sendDirectly(headers []byte) error {
 			return err
 		}
 	}
-}
-
-// writeVector writes all of headers and chunk, unless it fails.
-func (s *sender) writeVector(headers, chunk []byte) (int64, error) {
-	count := s.call.socket.direct.TryWrite(headers, chunk)
-	if count == len(headers)+len(chunk) {
-		return int64(count), nil
-	}
-	headerBytes := min(count, len(headers))
-	s.vector = [2][]byte{headers[headerBytes:], chunk[count-headerBytes:]}
-	s.buffers = s.vector[:]
-	written, err := s.buffers.WriteTo(s.call.socket.tcp)
-	s.vector = [2][]byte{}
-	return int64(count) + written, err
 }
 
 // sendEncrypted writes the body through TLS or HTTP/2, where a write cannot be interrupted and resumed. It writes

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/connections"
-	"plenum/internal/rawsocket"
 )
 
 // readAheadBytes holds the headers of a usual request. fasthttp waits for a request by reading one byte,
@@ -27,8 +26,6 @@ type socket struct {
 	*connections.Connection
 	tcp *net.TCPConn
 	raw syscall.RawConn
-	// direct serves the small reads and writes of tcp.
-	direct *rawsocket.Socket
 	// heldOutput, unless nil, receives what is written instead of the network.
 	heldOutput *[]byte
 	// readBytes is the total that Read has returned.
@@ -53,9 +50,6 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if s.raw, err = s.tcp.SyscallConn(); err != nil {
 		return nil, err
 	}
-	if s.direct, err = rawsocket.New(s.tcp); err != nil {
-		return nil, err
-	}
 	// If this fails, the connection only uses more of the kernel's memory.
 	_ = s.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
@@ -78,10 +72,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	var count int
 	var err error
 	if len(s.unread) == 0 && len(buffer) == 1 && s.parser == nil {
-		count, err = s.direct.Read(s.readAhead[:])
+		count, err = s.tcp.Read(s.readAhead[:])
 		s.unread = s.readAhead[:count]
 	} else if len(s.unread) == 0 {
-		count, err = s.direct.Read(buffer)
+		count, err = s.tcp.Read(buffer)
 	}
 	if len(s.unread) > 0 {
 		count = copy(buffer, s.unread)
@@ -99,12 +93,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		*s.heldOutput = append(*s.heldOutput, data...)
 		return len(data), nil
 	}
-	count := s.direct.TryWrite(data, nil)
-	if count == len(data) {
-		return count, nil
-	}
-	remainderCount, err := s.tcp.Write(data[count:])
-	return count + remainderCount, err
+	return s.tcp.Write(data)
 }
 
 func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
