@@ -160,9 +160,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		sendWindow:    semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
 		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
-	// A proposal is deferrable, because its write then waits for writePeriod anyway.
-	isRead := func(q *query) bool { return len(q.proposals) == 0 }
-	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep, isUrgent: isRead}
+	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
 	c.replicas = slices.Clone(view.Replicas)
