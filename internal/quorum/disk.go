@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -25,6 +26,8 @@ const (
 	// A boundedReplica has the limits of a peer's write lane.
 	maxLocalApplyBytes = 4 * replica.MaxUnacknowledgedBytes
 	maxLocalApplyCount = 4096
+	// maxLocalContentBytes bounds the buffers of reads that return to a slow disk because the peers are slow too.
+	maxLocalContentBytes = record.MaxBodySize
 )
 
 // diskGuard runs the calls that may wait for this node's disk, so that their requests can go on without
@@ -126,45 +129,51 @@ func (c *Coordinator) GetJobStates() []replica.JobState {
 // boundedReplica is the local replica in a poll. It limits the calls in progress, as the transport does for a peer.
 type boundedReplica struct {
 	replica.Replica
-	reads, applyBytes *semaphore.Weighted
+	reads, contentBytes, applyBytes *semaphore.Weighted
 }
 
 func newBoundedReplica(local replica.Replica) boundedReplica {
-	return boundedReplica{local, semaphore.NewWeighted(maxDiskCalls), semaphore.NewWeighted(maxLocalApplyBytes)}
+	return boundedReplica{
+		Replica: local, reads: semaphore.NewWeighted(maxDiskCalls),
+		contentBytes: semaphore.NewWeighted(maxLocalContentBytes), applyBytes: semaphore.NewWeighted(maxLocalApplyBytes),
+	}
 }
 
+// getContentCost has a lower bound, so that maxLocalContentBytes enforces maxDiskCalls too.
+func getContentCost(length int64) int64 { return max(length, maxLocalContentBytes/maxDiskCalls) }
+
 func callBounded[Q, R any](
-	ctx context.Context, calls *semaphore.Weighted, method func(context.Context, Q) (R, error), request Q,
+	ctx context.Context, calls *semaphore.Weighted, cost int64, method func(context.Context, Q) (R, error), request Q,
 ) (reply R, err error) {
-	if err := calls.Acquire(ctx, 1); err != nil {
+	if err := calls.Acquire(ctx, cost); err != nil {
 		return reply, err
 	}
-	defer calls.Release(1)
+	defer calls.Release(cost)
 	return method(ctx, request)
 }
 
 func (r boundedReplica) Query(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
-	return callBounded(ctx, r.reads, r.Replica.Query, request)
+	return callBounded(ctx, r.reads, 1, r.Replica.Query, request)
 }
 
 func (r boundedReplica) Propose(ctx context.Context, request *replica.QueryRequest) (*replica.QueryReply, error) {
-	return callBounded(ctx, r.reads, r.Replica.Propose, request)
+	return callBounded(ctx, r.reads, 1, r.Replica.Propose, request)
 }
 
 func (r boundedReplica) List(ctx context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
-	return callBounded(ctx, r.reads, r.Replica.List, request)
+	return callBounded(ctx, r.reads, 1, r.Replica.List, request)
 }
 
 func (r boundedReplica) Fetch(ctx context.Context, request *replica.FetchRequest) (*replica.FetchReply, error) {
-	return callBounded(ctx, r.reads, r.Replica.Fetch, request)
+	return callBounded(ctx, r.reads, 1, r.Replica.Fetch, request)
 }
 
 func (r boundedReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
-	return callBounded(ctx, r.reads, r.Replica.ReadBody, request)
+	return callBounded(ctx, r.contentBytes, getContentCost(request.Length), r.Replica.ReadBody, request)
 }
 
 func (r boundedReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
-	return callBounded(ctx, r.reads, r.Replica.ReadBlob, request)
+	return callBounded(ctx, r.contentBytes, getContentCost(request.Length), r.Replica.ReadBlob, request)
 }
 
 // Apply does not wait for its turn, since a waiting request would hold its bodies too.
