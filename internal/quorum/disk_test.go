@@ -198,6 +198,37 @@ func TestNodeIsNotReadyWhileAMajorityNeedsItsHungDisk(t *testing.T) {
 	})
 }
 
+func TestReadsHoldBoundedMemoryInAHungDiskWhileThePeersAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readerCount = 8
+		cluster := testcluster.New(t, testcluster.Options{Size: 3, ManualRepair: true})
+		node := cluster.Nodes[0]
+		require.NoError(t, node.GetCatalog().CreateBucket(t.Context(), testcluster.NewRootCaller(), tileBucket))
+		require.NoError(t, putTile(t, node, "tile", make([]byte, record.MaxBodySize)))
+		cluster.WaitUntilConverged()
+		readTile := func() {
+			_, err := getTile(t, node, "tile")
+			assert.NoError(t, err)
+		}
+		readTile()
+		node.HangDisk()
+		defer node.HealDisk()
+		for range readerCount {
+			readTile() // After these, a read goes to the disk only as a hedge.
+		}
+		initialCount := node.CountWaitingDiskOperations()
+		peerReads := cluster.Hold(testcluster.Requests("ReadBody").From(0).To(1, 2))
+		var readers sync.WaitGroup
+		for range readerCount {
+			readers.Go(readTile)
+		}
+		time.Sleep(2 * time.Second)
+		assert.LessOrEqual(t, node.CountWaitingDiskOperations()-initialCount, 1, "whole bodies that wait for the disk")
+		peerReads.Release()
+		readers.Wait()
+	})
+}
+
 func TestWritesHoldBoundedMemoryInAHungDisk(t *testing.T) {
 	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		node, body := cluster.Nodes[0], make([]byte, record.MaxBodySize)
