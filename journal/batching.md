@@ -110,3 +110,35 @@ Afterwards, in thousands per second at 4 KiB with 512 connections, seven nodes o
 | 0.1.0 | 151, 178, 170 | 46.6, 51.9, 54.1 |
 | Now, with their `GOMAXPROCS=16` | 133, 180, 172 | 41.1, 51.2, 53.5 |
 | Now, as `plenum dev` starts it | 164, 180, 180 | 49.3, 55.7, 56.2 |
+
+## Small requests at equal `GOMAXPROCS`
+
+Dividing the CPUs helps only nodes that share a machine, so the comparison was repeated with `GOMAXPROCS=2` for every binary: 4 KiB,
+512 connections, seven saturated nodes on six vCPUs, in rotating order on each of 12 to 20 virtual machines. Each figure is the median
+over the machines of the ratio of rates. Single machines gave 0.67 to 2.2.
+
+| Current against | GET, 1 s windows in two series | GET, 6 s on new clusters, in two series | PUT, 1 s windows | PUT, 6 s |
+|---|---|---|---|---|
+| `84a9951`, before conditional writes | 0.97, 0.97 | 0.99, 0.98 | 0.96, 1.05 | 0.95, 0.82 |
+| 0.1.0 | 0.94, 0.95 | 0.99, 1.00 | 1.05, 1.03 | 0.88, 0.86 |
+
+So a small GET is a few percent slower than in 0.1.0, and a PUT is slower in the longer runs. GET profiles of both binaries have the same shape: HTTP is 1.3 points
+larger, the catalog 1.0 and the quorum layer 0.9, and the store is 2.9 smaller. They do not explain the difference. One guess is that short
+windows charge a burst for the heap that was returned while the node was idle. Two attempts to win it back failed:
+
+| Attempt | GET | PUT |
+|---|---|---|
+| Rounds of four or more proposals and no read start 2 ms apart (1f6e60f) | 1.02 | 0.95 |
+| Raw system calls for small socket reads and writes, so that the runtime's monitor sleeps (fa6bebf). Its share fell from 7.7% to about 4%. | 0.98 | 0.87 |
+
+To find where PUTs lost their speed, ten commits ran once each, in random order, on 24 machines. Rates are relative to each machine's median.
+
+| Commit | 84a9951 | 2a7d7fe | 87d6d3f | 5144f85 | eb85c8b | 42041f8 | 2e9bd30 | cc2ae1c | 10860ea | 79399f1 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Rate | 1.06 | 1.00 | 0.98 | 0.99 | 0.98 | 0.98 | 0.97 | 1.02 | 1.01 | 1.00 |
+| CPU µs per PUT | 365 | 384 | 394 | 384 | 382 | 399 | 412 | 374 | 390 | 392 |
+| Page faults, thousands | 574 | 576 | 760 | 765 | 766 | 808 | 775 | 788 | 789 | 739 |
+
+The step of 6% lies before 2a7d7fe, where conditional writes and body files were added. Page faults rose by a third between 2a7d7fe and 87d6d3f;
+these machines map memory slowly, which may be why some series are much worse. Against 0.1.0, a PUT's profile has these additional points: page
+faults 1.9, the memtable's skip list 1.3, the table of promises 1.3 and garbage collection 0.9.

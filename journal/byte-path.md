@@ -116,11 +116,88 @@ so only a peer that trails the majority by 192 MiB refuses one.
 4 KiB objects cost the same as before: 566, 478, 385, 431, 476 µs per PUT against 595, 492, 484, 396, 397, and 97, 107,
 99, 118, 100 µs per GET against 96, 108, 106, 107, 112.
 
+## The remaining cost
+
+`perf record -g` on the 24 vCPUs of seven saturated nodes, on an otherwise idle 32-vCPU machine. Each sample is counted once,
+for the first of these parts that its stack contains. The figures are percent of those CPUs, and medians of three runs with the
+reader's hand-off and a tile cache, both described below.
+
+| Part | PUT | 10 GETs per PUT | GET |
+|---|--:|--:|--:|
+| File write: tmpfs allocates, zeroes and fills a page at a time | 21.5 | 12.1 | |
+| Sockets between peers, sealed segments | 20.4 | 11.8 | |
+| AES-GCM | 10.3 | 6.5 | |
+| MD5 | 6.6 | 4.0 | |
+| CRC-32C | 5.4 | 4.0 | 2.3 |
+| File read | | 2.6 | 7.5 |
+| Socket write to the client | 0.4 | 10.9 | 25.5 |
+| **Work on bytes** | **64.6** | **51.9** | **35.3** |
+| Small messages between peers | 7.1 | 7.0 | 5.1 |
+| Committer and index | 3.9 | 3.4 | |
+| Go's scheduler | 4.5 | 7.4 | 13.1 |
+| Allocation, page faults and collection | 4.0 | 4.8 | 3.5 |
+| HTTP, signatures, quorum logic and lookups | 12.7 | 16.8 | 19.4 |
+| Idle | 2.2 | 6.2 | 21.2 |
+
+A PUT then cost 3.2 to 3.7 per GB, so the work on bytes alone was 2.1 to 2.4: above the goal of 2. The same write costs 2.6 on nine
+vCPUs. The guess is that the vCPUs span several L3 caches and share their memory bandwidth; the guest cannot see that.
+
+## A bare program
+
+`scripts/bench/bare_tiles` in a9b0bca does only the work on bytes: MD5, one encryption, six sends and decryptions, and seven CRCs,
+writes and syncs for a PUT, and a read, a CRC and a send for a GET. It has no signature, quorum, log or index.
+
+| Seven processes on 24 vCPUs, three alternating runs | Bare program | Plenum |
+|---|---|---|
+| GET/s, with 10 GETs per PUT | 18,094, 17,456, 17,446 | 16,169, 15,232, 15,763 |
+| PUTs alone, core-seconds per GB on each node | 3.89, 3.80, 3.85 | 4.73, 4.51, 4.65 |
+| GETs alone, core-seconds per GB | 1.28, 1.27, 1.27 | 1.02, 1.04, 1.02 |
+
+The machine was in one of its slow periods; ten minutes earlier Plenum's writes had cost 2.49 and its reads 0.69. The previous release
+served 10,500 to 14,100 GET/s in that half hour, so the bare program does not reach twice its rate either, nor 2.0 per GB written.
+Plenum has 87 to 90% of its rate. The rest of the goal needs fewer passes over the bytes, not a leaner protocol.
+
+## Popular tiles
+
+The page cache costs a copy and a CRC for each read, 29% of a GET's CPU. A cache of verified ranges in the process saves both.
+
+| Cache, 3,000 keys with Zipf 0.99, eight vCPUs | GET/s | Core-seconds per GB |
+|---|---|---|
+| None | 24,630 and 20,318 | 0.92 and 1.08 |
+| 256 MiB in front of the page cache (**chosen**) | 27,917 and 24,669 | 0.80 and 0.89 |
+
+That is with a quarter of the data cached. The lab has 200,000 times more data than this cache, and the same skew would give it about
+a third of the reads, or a tenth of their CPU. Uniform reads gain nothing.
+
+These runs used the library otter (9560aee). It admits every miss, which allocates each tile that is read, so it needed a filter in
+front. That filter, a table of scores, can just as well hold the entries, and it needs no goroutine and no random seed, which the
+simulation could not replay. So `store/tilecache` is that table alone.
+
+**Direct reads with only such a cache** (9560aee) lost. One node on ext4, limited to 2 GiB, served 1,000 GET/s of 700 MB of tiles
+beside a closed loop of PUTs. With a cache of 640 MiB it read 95 and 81 MB from the disk in 8 s; with the page cache, 2 to 106 MB, and
+1 to 3 MB once the writes bypassed it. The page cache can use all 64 GB of a node, and a cache in Go's heap cannot. For writes, see
+[real disks](real-disks.md).
+
+## Further attempts
+
+| Attempt | Core-seconds per GB written, against the same binary without it | Verdict |
+|---|---|---|
+| The goroutine that decrypted a request also stores it, and another takes over the reading | 2.66 against 2.92, and 2.96 against 3.10 | **Kept** |
+| `vmsplice` and `splice` of the ciphertext, instead of six copies (9560aee) | 3.05 against 2.92, and 2.99 against 3.10 | No gain on loopback |
+| `SO_RCVLOWAT`, so that a receiver wakes once for a segment (a9b0bca) | 0.99, 1.00 and 1.00 times | No gain |
+| The caller writes a segment itself, instead of the connection's goroutine (a9b0bca) | 0.97, 0.93 and 0.96 times | Within the control's 0.88 to 0.95 |
+| Segments of 192 KiB (a9b0bca) | 0.87, 1.04 and 0.96 times | The same |
+| Idle buffers that survive a collection (a9b0bca) | 1.05, 1.01 and 1.19 times | No gain |
+| `GOMAXPROCS=8` instead of 24, for seven nodes on 24 vCPUs | 3.15, 3.01 and 3.00 against 3.21, 3.34 and 3.66 | `plenum dev` divides the CPUs. A node with its own machine is unaffected. |
+
+The rows with ratios are from two clusters that ran at once on a machine with a load average above 70, and the control is two equal
+clusters. A gain of a few percent would not have shown.
+
 ## Not tried
 
 - **Forwarding a tile while it is received.** It saves no CPU, and no member may store a body before its digests have
   been verified. Bodies are already hashed as they arrive, and scans are forwarded chunk by chunk.
 - **Faster AES.** OpenSSL 3.6 encrypts at 0.10 per GB on this CPU, a quarter of Go's cost, which would save 0.27. It needs
-  cgo, kernel TLS or vector code in Go's library.
-- **Recycling replies.** Catch-up and reads from a peer still allocate each body, and the store allocates the replies
-  that it sends. Both need an owner for a reply.
+  cgo, kernel TLS or vector code, which Go 1.27 does not have either.
+- **`sendfile` or a mapping for GETs.** The bytes that are sent would not be those that passed the CRC: a page can be read
+  from the disk again in between, or be zeroed by a hole.

@@ -51,6 +51,10 @@ with its files evicted before each window. Its GETs in one 4 s window each; none
 | 20 | 1.5 | 4.1 | 15 | 233 |
 | 1 | 1.5 | 4.1 | 12 | 288 |
 
+Two faults were found afterwards. In 3 of 10,000 seeds a listing waited 10 s for a hung disk, because the node had not yet heard that a
+partition was over and took its own page for indispensable. The first local attempt is now always short. And when the peers were slow too, the
+hedge came back to the hung disk with a buffer for the whole tile, up to 256 times. The race detector's slowness showed that. Those reads now share 8 MiB.
+
 # A key that is overwritten 1,800 times a second
 
 A read that must fetch its body from a peer races the next overwrite, and 1.2% lost eight times in a row. More attempts or a
