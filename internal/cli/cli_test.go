@@ -58,10 +58,18 @@ type devCluster struct {
 }
 
 func createDevCluster(t *testing.T, nodeCount int) *devCluster {
+	const nodeLimit = 4
+	require.LessOrEqual(t, nodeCount, nodeLimit)
 	cluster := &devCluster{t: t, directory: filepath.Join(t.TempDir(), "my cluster"), outputPath: filepath.Join(t.TempDir(), "output")}
 	options := devOptions{directory: cluster.directory, nodeCount: nodeCount}
 	require.Eventually(t, func() bool {
-		options.basePort = 23400 + rand.N(90)
+		options.basePort = 23400 + nodeLimit*rand.N(100/nodeLimit)
+		// Tests in other processes may select the same ports while these nodes are not running.
+		reservation, err := net.Listen("unix", "@plenum-cli-test-"+strconv.Itoa(options.basePort))
+		if err != nil {
+			return false
+		}
+		t.Cleanup(func() { _ = reservation.Close() })
 		return options.createCluster() == nil
 	}, waitTimeout, pollInterval)
 	for index := range nodeCount {
