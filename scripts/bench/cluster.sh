@@ -8,12 +8,14 @@
 #   CLUSTER_SIZE    number of nodes (default 7)
 #   BASE_PORT       S3 port of node 0 (default 9000)
 #   TMPDIR          parent of the cluster's data, so it selects the disk under test
+#
+# exchange.sh lists those for separate machines.
 
-readonly CLUSTER_SIZE=${CLUSTER_SIZE:-7}
 READY_TIMEOUT_SECONDS=120 POLL_SECONDS=0.1
-hosts=() # of the nodes, unless they are local
 cpu_count=$(nproc)
 : "${SERVER_CPUS:=0-$(((cpu_count - 1) / 2))}" "${GENERATOR_CPUS:=$((cpu_count / 2))-$((cpu_count - 1))}" "${BASE_PORT:=9000}"
+: "${CLUSTER_SIZE:=7}"
+source "$(dirname "${BASH_SOURCE[0]}")/exchange.sh"
 
 exit_with_error() {
   echo "$(basename "$0"): $*" >&2
@@ -33,6 +35,14 @@ get_metrics() { curl --silent --max-time 5 "http://${hosts[$1]:-127.0.0.1}:$((BA
 # Usage: get_metric INDEX NAME. Prints the sum of its series.
 get_metric() {
   get_metrics "$1" | awk -v name="plenum_$2" '$1 ~ "^" name "({|$)" { sum += $NF } END { printf "%.0f\n", sum }'
+}
+
+# Usage: signal_nodes SIGNAL INDEX...
+signal_nodes() {
+  local node_index
+  for node_index in "${@:2}"; do
+    ! is_local_node "$node_index" || kill "-$1" "$(<"$cluster_directory/node-$node_index/pid")"
+  done
 }
 
 # Usage: has_as_many_objects INDEX OTHER_INDEX
@@ -68,7 +78,7 @@ build_program() {
   go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$path" "./$1" && echo "$path"
 }
 
-# Sets work_directory, cluster_directory, PLENUM, GENERATOR and generator.
+# Sets work_directory, cluster_directory, PLENUM, GENERATOR and generator, which does nothing on a host that runs a node.
 prepare_work_directory() {
   work_directory=$(mktemp -d)
   cluster_directory=$work_directory/cluster
@@ -76,10 +86,18 @@ prepare_work_directory() {
   PLENUM=${PLENUM:-$(build_program cmd/plenum)}
   GENERATOR=${GENERATOR:-$PLENUM}
   generator=(taskset -c "$GENERATOR_CPUS" "$GENERATOR" bench)
+  is_generator || generator=(true)
+  if has_hosts; then start_exchange; fi
 }
 
-# Starts the cluster, and exports its endpoints and credentials.
+# Starts the cluster, and exports its endpoints and credentials. With HOSTS it needs nodes.sh.
 start_cluster() {
+  if has_hosts; then
+    prepare_nodes "$output_directory"
+    create_cluster "$CLUSTER_SIZE"
+    start_nodes "$CLUSTER_SIZE"
+    return
+  fi
   prepare_work_directory
   : >"$output_directory/dev.log"
   taskset -c "$SERVER_CPUS" "$PLENUM" dev --nodes "$CLUSTER_SIZE" --dir "$cluster_directory" --base-port "$BASE_PORT" \

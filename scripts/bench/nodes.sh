@@ -1,6 +1,7 @@
 # shellcheck shell=bash
 # Sourced after cluster.sh: temporary clusters whose nodes start one by one, and ext4 disks on loop devices.
 # The disks need root. Their images are under TMPDIR, which is /dev/shm unless it is set.
+# With HOSTS, a function that takes a node's index acts only on that node's host.
 
 export TMPDIR=${TMPDIR:-/dev/shm}
 node_pids=()
@@ -8,7 +9,7 @@ declare -A loop_devices=()
 
 # Usage: create_cluster SIZE. Replaces the previous cluster, and starts no node.
 create_cluster() {
-  local node_index members=()
+  local node_index members=() secrets key value
   delete_cluster
   for ((node_index = 0; node_index < $1; node_index++)); do
     members+=(--node "node-$node_index=${hosts[node_index]:-127.0.0.1}:$((BASE_PORT + node_index))")
@@ -16,8 +17,12 @@ create_cluster() {
   "$PLENUM" init --dir "$cluster_directory" "${members[@]}" >/dev/null
   # shellcheck source=/dev/null
   source "$cluster_directory/env"
+  secrets=$(sed -n '/^\[cluster\]/,/^$/s/ = / /p' "$cluster_directory/node-0/plenum.toml")
+  share_variable secrets
   for ((node_index = 0; node_index < $1; node_index++)); do
+    while read -r key value; do set_key "$node_index" "$key" "$value"; done <<<"$secrets"
     set_key "$node_index" witness_directory "'witness'"
+    sed -i "s|^listen = '127.0.0.1:|listen = '$listen_host:|" "$cluster_directory/node-$node_index/plenum.toml" # The admin port
   done
 }
 
@@ -26,10 +31,16 @@ set_key() { sed -i "s|^$2 = .*|$2 = $3|" "$cluster_directory/node-$1/plenum.toml
 
 # Usage: enable_tls COUNT. Gives the nodes a new certificate, and changes the exported endpoints.
 enable_tls() {
-  local node_index
+  local node_index certificate key names=IP:127.0.0.1
+  [[ -n $listen_host ]] || names=$(printf '%s\n' "${hosts[@]}" | sed -E 's/^[0-9.]+$/IP:&/; t; s/^/DNS:/' | paste -s -d ,)
   export AWS_CA_BUNDLE=$work_directory/certificate.pem
-  openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=plenum -addext subjectAltName=IP:127.0.0.1 \
+  openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=plenum -addext "subjectAltName=$names" \
     -keyout "$work_directory/key.pem" -out "$AWS_CA_BUNDLE" 2>/dev/null
+  certificate=$(<"$AWS_CA_BUNDLE") key=$(<"$work_directory/key.pem")
+  share_variable certificate
+  share_variable key
+  echo "$certificate" >"$AWS_CA_BUNDLE"
+  echo "$key" >"$work_directory/key.pem"
   for ((node_index = 0; node_index < $1; node_index++)); do
     set_key "$node_index" tls_certificate_file "'$AWS_CA_BUNDLE'"
     set_key "$node_index" tls_key_file "'$work_directory/key.pem'"
@@ -41,6 +52,7 @@ enable_tls() {
 # With a COUNT of 0 the one new directory is the data directory, which then holds the bodies too.
 set_body_directories() {
   local node_index=$1 count=$2 index list=
+  is_local_node "$node_index" || return 0
   shift 2
   for ((index = 0; index < count || index == 0; index++)); do
     mkdir -p "$cluster_directory/node-$node_index/disk-$index"
@@ -100,12 +112,15 @@ limit_memory() {
 join_cgroup() { echo "$1" >"$cgroup/cgroup.procs"; }
 
 start_node() {
+  is_local_node "$1" || return 0
   taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$cluster_directory/node-$1/plenum.toml" \
     >>"$output_directory/node-$1.log" 2>&1 &
   node_pids[$1]=$!
+  echo $! >"$cluster_directory/node-$1/pid"
 }
 
 kill_node() {
+  is_local_node "$1" || return 0
   {
     kill -KILL "${node_pids[$1]}"
     wait "${node_pids[$1]}"
@@ -113,7 +128,14 @@ kill_node() {
   unset "node_pids[$1]"
 }
 
-get_peak_memory_mib() { awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/${node_pids[$1]}/status"; }
+# Usage: get_peak_memory_mib INDEX. Another host's node needs continue_on_generator.
+get_peak_memory_mib() {
+  if is_local_node "$1"; then
+    awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/$(<"$cluster_directory/node-$1/pid")/status"
+  else
+    wait_until fetch_text "peak-memory-$1"
+  fi
+}
 
 # Usage: evict_files DIRECTORY. Removes their clean pages from the page cache.
 evict_files() { find "$1" -type f -size +64k -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true; }
