@@ -58,3 +58,20 @@ There are three exceptions.
   starts over, Pebble replaces a table, and its other files are rewritten from memory. The test's file system zeroes
   unsynced data when a sync fails. The sync of a replayed segment has nothing to write again, so it removes the witness.
 - **Open** starts over instead of waiting. Pebble holds its mutex there, and sleeping under it froze the tests' clock.
+
+## Refused writes on a minority
+
+`TestFullDiskRefusesWritesAndServesReadsAndDeletes` once never converged. After a delete, the nodes regain space up to
+a second apart, because each frees bodies and restores its spare files on its own timer. In that second the client's
+writes got 507, yet the first node stored each of them. It was full again before the others had space, so it could not
+copy what they acknowledged, and they filled up copying its refused objects. A lab whose instruments keep sending to a
+full cluster would likewise lose the space of every node that still had some, a newly enlarged one too.
+
+| Option | Verdict |
+|---|---|
+| Wake the timers at a delete | Shortens the window in this test, and does nothing for an enlarged disk. |
+| Remove a refused write from the minority | A read may have seen it, so it needs a round of the write protocol, on full disks. |
+| Report free space in each reply to a proposal | Exact, but a `statfs` and a wider query for every write of a healthy cluster. |
+| After a refusal, ask for the members' status before each object (**kept**) | One atomic load while there is space. Each node still sends the writes that it began before its first refusal. |
+
+Of ten refused writes through one node, the node with space stored ten before and stores one now.

@@ -27,6 +27,9 @@ type pendingWrite struct {
 
 // replicateCombined is replicate, in one request with concurrent small writes.
 func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.ApplyRequest) []error {
+	if err := c.checkSpace(request.Items); err != nil {
+		return slices.Repeat([]error{err}, len(request.Items))
+	}
 	write := &pendingWrite{request: request, result: make(chan []error, 1)}
 	isCombinable := true
 	for index := range request.Items {

@@ -129,6 +129,7 @@ type Coordinator struct {
 	// sendWindow has replica.MaxUnacknowledgedBytes for the writes that are not combined.
 	sendWindow *semaphore.Weighted
 
+	space       spaceState
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair
 

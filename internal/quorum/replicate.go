@@ -179,6 +179,9 @@ func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) err
 	}
 	// A denial is the cause only if a higher version could get a majority.
 	cause := findCause(failures[:], errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, errNewerIsDamaged)
+	if errors.Is(cause, ErrDiskFull) {
+		c.space.isShort.Store(true)
+	}
 	denials := selectByOutcome(p, index, replica.Denied)
 	if denials != 0 && !errors.Is(cause, errBlobsMissing) && c.configuration.IsMajority(votes|denials|p.pending) {
 		cause = errDenied

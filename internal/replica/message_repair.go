@@ -52,6 +52,9 @@ type StatusReply struct {
 	// Disks are the body directories. UsedBytes includes them, and DiskFull is also
 	// set if none of them takes new bodies.
 	Disks []DiskStatus
+	// LogBodyBytes is the size of the largest new body that the member accepts although
+	// DiskFull is set, because only its body disks are full. Otherwise it is 0.
+	LogBodyBytes int64
 
 	// CatchingUp means that the member is copying records in bulk. Package
 	// repair sets it and Report.
@@ -65,6 +68,11 @@ type StatusReply struct {
 // GetGossip returns what the member knows about all members.
 func (r *StatusReply) GetGossip() *Gossip {
 	return &Gossip{Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss}
+}
+
+// HasSpaceFor reports whether the member accepts a new object whose body has size bytes.
+func (r *StatusReply) HasSpaceFor(size int64) bool {
+	return !r.DiskFull || max(size, 1) <= r.LogBodyBytes
 }
 
 // Code implements wire.Message.
@@ -81,7 +89,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	for _, count := range []*uint64{&r.ObjectCount, &r.TombstoneCount, &r.DamagedCount, &r.TentativeCount} {
 		wire.Int(c, count)
 	}
-	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes, &r.TotalBytes} {
+	for _, size := range []*int64{&r.LiveBytes, &r.UsedBytes, &r.FreeBytes, &r.TotalBytes, &r.LogBodyBytes} {
 		wire.Int(c, size)
 	}
 	wire.Slice(c, &r.Disks)

@@ -88,5 +88,8 @@ func (s *Store) describeSpace(status *replica.StatusReply) {
 	space, disks := s.directory.MeasureSpace(), s.bodies.GetStatus()
 	status.FreeBytes, status.TotalBytes = space.FreeBytes, space.TotalBytes
 	status.DiskFull = space.IsFull || disks.IsFull
+	if disks.IsFull && !space.IsFull {
+		status.LogBodyBytes = s.options.MaxLogBodyBytes
+	}
 	status.Disks, status.UsedBytes = disks.Disks, status.UsedBytes+disks.LiveBytes
 }

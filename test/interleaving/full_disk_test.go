@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,6 +85,46 @@ func TestFullClusterServesAfterPowerLossAndWithOneNodeDown(t *testing.T) {
 			s.requireRead(via, key, absent)
 		})
 	}
+}
+
+// The nodes regain space at different times after a delete. Refused writes would take that
+// of the first one, which could then never copy what the others acknowledge.
+func TestRefusedWritesDoNotFillTheNodeThatHasSpace(t *testing.T) {
+	t.Parallel()
+	for via := range 3 {
+		runScript(t, 3, func(s *script) {
+			s.setFreeBytes(fullDiskFreeBytes, nodeA, nodeB)
+			for index := range 10 {
+				require.ErrorIs(s.t, <-s.startWrite(via, fmt.Sprint("o/refused", index), "refused"), quorum.ErrDiskFull)
+			}
+			require.EqualValues(s.t, 1, s.Nodes[nodeC].GetStatus().ObjectCount, "only the first write is sent")
+			s.write(via, "o/refused0", absent)
+
+			s.setFreeBytes(emptyDiskFreeBytes, nodeA)
+			s.write(via, key, "first")
+			statusRequests := s.Observe(testcluster.Requests("GetStatus").From(via))
+			for range 10 {
+				require.NoError(s.t, s.tryWriteItems(via, newItem(key, "later")))
+			}
+			require.Less(s.t, len(statusRequests.GetMessages()), 10, "only heartbeats are expected")
+		})
+	}
+}
+
+func TestSmallObjectsAreAcceptedAfterFullBodyDisksRefuseLargeOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{t: t, Cluster: testcluster.New(t, testcluster.Options{Size: 3, ManualRepair: true, BodyDiskCount: 1})}
+		for _, node := range s.Nodes {
+			node.BodyDisks[0].Fill(0)
+		}
+		small := newItem("o/small", "small")
+		small.Body, small.Size = small.Body[:bodySize/2], bodySize/2
+		for range 2 {
+			require.ErrorIs(t, s.tryWriteItems(nodeA, newItem(key, "large")), quorum.ErrDiskFull)
+			require.NoError(t, s.tryWriteItems(nodeA, small))
+		}
+	})
 }
 
 func TestFullNodeReceivesTombstonesAndNoContent(t *testing.T) {
