@@ -19,6 +19,7 @@ shift
 create_cluster "$CLUSTER_SIZE"
 enable_tls "$CLUSTER_SIZE"
 start_nodes "$CLUSTER_SIZE"
+continue_on_generator
 {
   "${generator[@]}" "${tiles[@]}" --prefill-only
   "${generator[@]}" --lab --prefill-only "$@"

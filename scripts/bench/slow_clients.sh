@@ -24,6 +24,7 @@ start_group() {
 }
 
 start_slow_clients() {
+  is_generator || return 0
   start_group viewers "${tiles[@]}" --mix get --link-rate 1.5MB --connections "$VIEWER_COUNT"
   start_group scans "${scans[@]}" --mix get --link-rate 1.5MB --connections "$TRANSFER_COUNT"
   start_group uploads --sizes 4MB-8MB --mix put --link-rate 0.5MB --connections "$TRANSFER_COUNT"

@@ -12,9 +12,10 @@ source "$(dirname "$0")/timeline.sh"
 
 readonly PHASES=("healthy:start_evictions" "slow:limit_operations 20" "hung:limit_operations 1" "recovering:limit_operations 0")
 
-limit_operations() { limit_disk "$mount_point" 0 "$1"; }
+limit_operations() { ! is_local_node 0 || limit_disk "$mount_point" 0 "$1"; }
 
 start_evictions() {
+  is_local_node 0 || return 0
   while sleep 0.2; do evict_files "$mount_point"; done >/dev/null &
 }
 
@@ -25,7 +26,7 @@ create_cluster "$CLUSTER_SIZE"
 readonly mount_point=$cluster_directory/node-0/disk-0
 set_body_directories 0 0 mount_disk "${DISK_SIZE:-8G}"
 start_nodes "$CLUSTER_SIZE"
-join_cgroup "${node_pids[0]}"
+! is_local_node 0 || join_cgroup "${node_pids[0]}"
 run_timeline slow_disk "Lab load on a node with a slow disk" "$(seq -s , $((CLUSTER_SIZE - 1)))" --skew 0 --keys 100000 "$@" \
   >"$output_directory/generator.log" 2>&1 || true # A phase without a success is in the summary.
 summarize_phases slow_disk --exclude "$(seq -s , $((CLUSTER_SIZE - 1)))"
