@@ -53,6 +53,9 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return true
 	case item.Tombstone && (current.IsLive() || !request.Background), isReproposalOf(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)
+	case item.isInBodyFile():
+		// There was space when the body was written, and it may be what has filled the file system.
+		return t.getRemainingSpace().StaysAboveFloor(0)
 	case item.Tombstone, request.WriteBack, !isNewContent:
 		return t.getRemainingSpace().StaysAboveFloor(size)
 	}

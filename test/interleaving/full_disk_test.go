@@ -15,6 +15,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/datadir"
 	"plenum/internal/testcluster"
 )
 
@@ -109,6 +110,23 @@ func TestRefusedWritesDoNotFillTheNodeThatHasSpace(t *testing.T) {
 			require.Less(s.t, len(statusRequests.GetMessages()), 10, "only heartbeats are expected")
 		})
 	}
+}
+
+// The body that takes a shared file system into its reserve must be kept. If it were freed
+// again, the node would refuse every write, and never report a full disk.
+func TestNodeThatRefusesWritesReportsAFullDisk(t *testing.T) {
+	t.Parallel()
+	runScriptWithStore(t, 1, useLargeStore, func(s *script) {
+		const objectBytes = 1 << 20
+		item := newItem(key, "large")
+		item.Body, item.Size = make([]byte, objectBytes), objectBytes
+		s.Nodes[nodeA].FillDisk(datadir.MaxDefaultReserve + objectBytes/2)
+		require.False(s.t, s.Nodes[nodeA].GetStatus().DiskFull)
+		require.NoError(s.t, s.tryWriteItems(nodeA, item))
+		time.Sleep(settleTime)
+		require.True(s.t, s.Nodes[nodeA].GetStatus().DiskFull)
+		require.ErrorIs(s.t, s.tryWriteItems(nodeA, item), quorum.ErrDiskFull)
+	})
 }
 
 func TestSmallObjectsAreAcceptedAfterFullBodyDisksRefuseLargeOnes(t *testing.T) {
