@@ -1,7 +1,9 @@
 package catalog_test
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -342,4 +344,14 @@ func TestFailingExpiryIsReportedAndResumes(t *testing.T) {
 		f.requireKeys()
 		require.False(t, f.getCatalog(1).GetJobStates()[0].HasWork)
 	})
+}
+
+func TestSweeperLogsNoWarningWhileItWaitsForAMajority(t *testing.T) {
+	var log bytes.Buffer
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.Partition(0)
+		f.startSweeper(0)
+		time.Sleep(time.Minute)
+	}, func(options *catalog.Options) { options.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	require.Empty(t, log.String())
 }

@@ -45,7 +45,8 @@ func (c *Catalog) RunSweeper(ctx context.Context) {
 	c.repeat(ctx, interval, "the sweep of unreachable records", (&sweeper{Catalog: c}).sweepAll)
 }
 
-// repeat runs step at each interval until ctx ends. It logs one failure in each maxSweepInterval.
+// repeat runs step at each interval until ctx ends. It logs one failure in each maxSweepInterval, except
+// for the lack of a majority, which is normal at a start and which the status reports.
 func (c *Catalog) repeat(ctx context.Context, interval time.Duration, description string, step func(context.Context) error) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -55,7 +56,8 @@ func (c *Catalog) repeat(ctx context.Context, interval time.Duration, descriptio
 			return
 		case <-ticker.C:
 		}
-		if err := step(ctx); err != nil && ctx.Err() == nil && time.Since(lastLogged) >= maxSweepInterval {
+		err := step(ctx)
+		if err != nil && !errors.Is(err, quorum.ErrNoQuorum) && ctx.Err() == nil && time.Since(lastLogged) >= maxSweepInterval {
 			lastLogged = time.Now()
 			c.options.Logger.Warn(description+" failed and will be repeated", "error", err)
 		}
