@@ -34,41 +34,33 @@ func (c *Coordinator) getLookupTimeout(keyCount int) time.Duration {
 // lookUpKeys sets each of values to the local entry of the key at the same index. Only keys that
 // are not cached cost a goroutine and a timer. It returns errDiskSlow instead of waiting for the disk.
 func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
-	type lookup struct {
-		index int
-		entry replica.LocalEntry
-		err   error
-	}
 	local := c.cluster.Local
-	var misses []lookup
+	var misses []int
 	for index, key := range keys {
 		values[index] = Value{}
 		if !local.LookupCached(key, &values[index].LocalEntry) {
-			misses = append(misses, lookup{index: index})
-			misses[len(misses)-1].entry.Key = key
+			misses = append(misses, index)
 		}
 	}
 	if len(misses) == 0 {
 		return nil
 	}
-	lookups := misses // A captured variable that is reassigned would be allocated for hits too.
-	isFinished := c.indexGuard.tryCall(c.getLookupTimeout(len(lookups)), func() {
-		for index := range lookups {
-			l := &lookups[index]
-			l.err = local.Lookup(l.entry.Key, &l.entry)
-		}
+	// The call may outlast keys and values.
+	missedKeys, entries := make([]string, len(misses)), make([]replica.LocalEntry, len(misses))
+	for position, index := range misses {
+		missedKeys[position] = keys[index]
+	}
+	var err error
+	isFinished := c.indexGuard.tryCall(c.getLookupTimeout(len(misses)), func() {
+		err = local.LookupAll(missedKeys, func(position int, entry *replica.LocalEntry) { entries[position] = *entry })
 	})
 	if !isFinished {
 		return errDiskSlow
 	}
-	for index := range lookups {
-		l := &lookups[index]
-		if l.err != nil {
-			return l.err
-		}
-		values[l.index].LocalEntry = l.entry
+	for position, index := range misses {
+		values[index].LocalEntry = entries[position]
 	}
-	return nil
+	return err
 }
 
 // ReadLocal sets *value from this node's disk, which may be arbitrarily stale. It fails if the disk is slow.

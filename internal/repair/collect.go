@@ -212,18 +212,14 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 		return 0, err
 	}
 	origin := c.cluster.CaptureOrigin()
-	var tombstones []replica.Item
-	for _, key := range keys {
-		var entry replica.LocalEntry
-		if err := c.local.Lookup(key.Key, &entry); err != nil {
-			return 0, err
-		}
-		if entry.Version == key.Version {
+	tombstones := make([]replica.Item, 0, len(keys))
+	err = c.local.LookupAll(record.GetKeys(keys), func(index int, entry *replica.LocalEntry) {
+		if entry.Version == keys[index].Version {
 			tombstones = append(tombstones, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
 		}
-	}
-	if len(tombstones) == 0 {
-		return 0, nil
+	})
+	if err != nil || len(tombstones) == 0 {
+		return 0, err
 	}
 	purge, err := c.confirmBatch(ctx, origin, tombstones)
 	if err != nil {

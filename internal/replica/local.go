@@ -65,6 +65,8 @@ type LocalReader interface {
 
 	// Lookup sets *entry to the state of key.
 	Lookup(key string, entry *LocalEntry) error
+	// LookupAll visits the result of Lookup for each of keys, in any order. Each visit overwrites *entry.
+	LookupAll(keys []string, visit func(index int, entry *LocalEntry)) error
 	// LookupCached is Lookup if that succeeds from memory, and otherwise returns false.
 	LookupCached(key string, entry *LocalEntry) bool
 	// LookupVersion sets *entry to that of one version, or returns ErrGone. It

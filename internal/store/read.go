@@ -28,6 +28,15 @@ func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
 	return s.index.LookUp(key, (*schema.Entry)(result))
 }
 
+// LookupAll implements replica.LocalReader.
+func (s *Store) LookupAll(keys []string, visit func(index int, entry *replica.LocalEntry)) error {
+	if err := s.acquireReference(); err != nil {
+		return err
+	}
+	defer s.releaseReference()
+	return s.index.LookUpAll(keys, func(index int, e *schema.Entry) { visit(index, (*replica.LocalEntry)(e)) })
+}
+
 // LookupVersion implements replica.LocalReader.
 func (s *Store) LookupVersion(write record.KeyVersion, result *replica.LocalEntry) error {
 	if err := s.acquireReference(); err != nil {
@@ -83,24 +92,29 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 }
 
 func (s *Store) findDifferences(request *replica.QueryRequest) (differences []replica.Difference, err error) {
-	var e schema.Entry
+	var keys []string
+	var indexes []int
 	for index, known := range request.Keys {
-		if index < len(request.SlotDigests) && s.index.MatchesSlot(known.Key, request.SlotDigests[index]) {
-			continue
+		if index >= len(request.SlotDigests) || !s.index.MatchesSlot(known.Key, request.SlotDigests[index]) {
+			keys, indexes = append(keys, known.Key), append(indexes, index)
 		}
-		if err := s.index.LookUp(known.Key, &e); err != nil {
-			return nil, err
-		}
-		if e.IsVote() && e.Version == known.Version {
-			continue
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	err = s.index.LookUpAll(keys, func(position int, e *schema.Entry) {
+		known := request.Keys[indexes[position]].Version
+		if e.IsVote() && e.Version == known {
+			return
 		}
 		e.Key = ""
-		if known.Version == record.MaxVersion {
+		if known == record.MaxVersion {
 			e.Lineage, e.Size, e.Metadata, e.Blobs = nil, 0, nil, nil
 		}
-		differences = append(differences, replica.Difference{Index: index, Entry: e.Entry})
-	}
-	return differences, nil
+		differences = append(differences, replica.Difference{Index: indexes[position], Entry: e.Entry})
+	})
+	slices.SortFunc(differences, func(a, b replica.Difference) int { return a.Index - b.Index })
+	return differences, err
 }
 
 // readStoredBody reads a range of the copy that e names.

@@ -16,7 +16,7 @@ const (
 	recordSpace     = 'k' // Key: entry.
 	largeEntrySpace = 'l' // Key: entry, if that in recordSpace is abridged.
 	tentativeSpace  = 'n' // Version, key: nothing.
-	tombstoneSpace  = 't' // Version, key: lineageMarker if the tombstone has a lineage.
+	tombstoneSpace  = 't' // Version, key: the tombstone's lineage, if it has one.
 	scopeSpace      = 'u' // Scope: the count and size of its live objects.
 	versionSpace    = 'v' // Version, key: nothing.
 	runSpace        = 'w' // First version: the run's digest.
@@ -26,8 +26,6 @@ const (
 )
 
 const versionSize = 16
-
-var lineageMarker = []byte{1}
 
 func appendRecordKey(buffer []byte, space byte, key string) []byte {
 	return append(append(buffer, space), key...)

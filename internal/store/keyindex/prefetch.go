@@ -2,9 +2,9 @@ package keyindex
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
 	"plenum/internal/store/schema"
@@ -20,31 +20,40 @@ type Prefetch struct {
 }
 
 // PrefetchEntries looks keys up outside the committer.
-func (x *Index) PrefetchEntries(keys []string) (p Prefetch, err error) {
-	p.Commit = x.overview.Load().Position.Commit
-	p.Entries = make([]schema.Entry, len(keys))
-	// Every PUT names its bucket, which the cache has.
+func (x *Index) PrefetchEntries(keys []string) (Prefetch, error) {
+	p := Prefetch{Entries: make([]schema.Entry, len(keys)), Commit: x.overview.Load().Position.Commit}
+	return p, x.LookUpAll(keys, func(index int, e *schema.Entry) { p.Entries[index] = *e })
+}
+
+// LookUpAll visits the result of LookUp for each of keys, in any order. Each visit overwrites *e.
+// Many keys share an iterator, and do not replace the cached entries.
+func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry)) error {
+	var e schema.Entry
 	var misses []int
 	for index, key := range keys {
-		if !x.LookUpCached(key, &p.Entries[index]) {
+		if x.LookUpCached(key, &e) {
+			visit(index, &e)
+		} else {
 			misses = append(misses, index)
 		}
 	}
 	if len(misses) < MinBatchLookups {
 		for _, index := range misses {
-			err = cmp.Or(err, x.LookUp(keys[index], &p.Entries[index]))
+			if err := x.LookUp(keys[index], &e); err != nil {
+				return err
+			}
+			visit(index, &e)
 		}
-		return p, err
+		return nil
 	}
-	missedKeys := make([]string, len(misses))
+	missedKeys, readings := make([]string, len(misses)), make([]slotReading, len(misses))
 	for position, index := range misses {
-		missedKeys[position] = keys[index]
+		missedKeys[position], readings[position] = keys[index], x.slots.beginRead(xxh3.HashString(keys[index]))
 	}
-	entries, err := x.GetEntries(missedKeys)
-	for position := range entries {
-		p.Entries[misses[position]] = entries[position]
-	}
-	return p, err
+	return x.visitEntries(missedKeys, func(position int, e *schema.Entry) {
+		readings[position].finish(e)
+		visit(misses[position], e)
+	})
 }
 
 // PrefetchWrites is PrefetchEntries for a decision about certain versions. A key
@@ -52,57 +61,58 @@ func (x *Index) PrefetchEntries(keys []string) (p Prefetch, err error) {
 // a batch is contiguous (journal/deletes.md). Its entry then lacks Confirmed, so the
 // decision must not store it again without that flag.
 func (x *Index) PrefetchWrites(writes []record.KeyVersion) (Prefetch, error) {
-	current := x.overview.Load()
-	// tombstoneSpace does not show suspect marks and tentative flags.
-	totals := &current.Totals
-	if len(writes) < MinBatchLookups || totals.Tombstones == 0 || totals.Damaged > 0 || totals.Tentative > 0 {
+	if len(writes) < MinBatchLookups {
 		return x.PrefetchEntries(record.GetKeys(writes))
 	}
-	held, err := x.findTombstones(writes)
-	if err != nil {
-		return Prefetch{}, err
+	view := x.TakeSnapshot()
+	defer view.Release()
+	p := Prefetch{Entries: make([]schema.Entry, len(writes)), Commit: view.Position.Commit}
+	if err := view.readTombstones(writes, p.Entries); err != nil {
+		return p, err
 	}
 	var otherKeys []string
+	var otherIndexes []int
 	for index := range writes {
-		if !held[index] {
-			otherKeys = append(otherKeys, writes[index].Key)
+		if !p.Entries[index].Tombstone {
+			otherKeys, otherIndexes = append(otherKeys, writes[index].Key), append(otherIndexes, index)
 		}
 	}
-	others, err := x.PrefetchEntries(otherKeys)
-	if err != nil {
-		return Prefetch{}, err
-	}
-	p := Prefetch{Entries: make([]schema.Entry, len(writes)), Commit: current.Position.Commit}
-	for index, write := range writes {
-		if held[index] {
-			p.Entries[index].Record = record.Record{Key: write.Key, Version: write.Version, Tombstone: true}
-		} else {
-			p.Entries[index], others.Entries = others.Entries[0], others.Entries[1:]
-		}
-	}
-	return p, nil
+	return p, x.LookUpAll(otherKeys, func(position int, e *schema.Entry) { p.Entries[otherIndexes[position]] = *e })
 }
 
-// findTombstones reports for each of writes whether it is a current tombstone
-// without a lineage.
-func (r Reader) findTombstones(writes []record.KeyVersion) ([]bool, error) {
-	held := make([]bool, len(writes))
+// readTombstones sets the entry of each of writes that is a current tombstone. It sets none
+// if any may have a suspect mark or a tentative flag, which tombstoneSpace does not show.
+func (v Snapshot) readTombstones(writes []record.KeyVersion, entries []schema.Entry) error {
+	if v.Totals.Tombstones == 0 || v.Totals.Damaged > 0 {
+		return nil
+	}
 	order := SortIndexes(len(writes), func(a, b int) int { return writes[a].Version.Compare(writes[b].Version) })
-	lower := appendVersionKey(nil, tombstoneSpace, writes[order[0]].Version, "")
-	upper := appendVersionKey(nil, tombstoneSpace, writes[order[len(order)-1]].Version.Next(), "")
-	return held, r.iterate(lower, upper, func(iterator *pebble.Iterator) error {
+	versions := record.VersionRange{Start: writes[order[0]].Version, End: writes[order[len(order)-1]].Version.Next()}
+	if tentative, _, err := v.ListTentative(versions, 1); err != nil || len(tentative) > 0 {
+		return err
+	}
+	lower, upper := appendVersionKey(nil, tombstoneSpace, versions.Start, ""), appendVersionKey(nil, tombstoneSpace, versions.End, "")
+	return v.iterate(lower, upper, func(iterator *pebble.Iterator) error {
 		var indexKey []byte
 		for _, index := range order {
-			indexKey = appendVersionKey(indexKey[:0], tombstoneSpace, writes[index].Version, writes[index].Key)
+			write := writes[index]
+			indexKey = appendVersionKey(indexKey[:0], tombstoneSpace, write.Version, write.Key)
 			// The next key is usually the one, and a step costs less than a seek.
-			if !iterator.Valid() || bytes.Compare(iterator.Key(), indexKey) < 0 {
-				if !iterator.SeekGE(indexKey) {
-					break
+			if (!iterator.Valid() || bytes.Compare(iterator.Key(), indexKey) < 0) && !iterator.SeekGE(indexKey) {
+				break
+			}
+			if !bytes.Equal(iterator.Key(), indexKey) {
+				continue
+			}
+			tombstone := &entries[index].Record
+			tombstone.Key, tombstone.Version, tombstone.Tombstone = write.Key, write.Version, true
+			if value := iterator.Value(); len(value) > 0 {
+				tombstone.Lineage = new(record.Lineage)
+				if err := v.decode(value, tombstone.Lineage); err != nil {
+					return err
 				}
 			}
-			isCurrent := bytes.Equal(iterator.Key(), indexKey)
-			held[index] = isCurrent && len(iterator.Value()) == 0
-			if isCurrent && !iterator.Next() {
+			if !iterator.Next() {
 				break
 			}
 		}

@@ -118,6 +118,17 @@ func (u *update) write(sign int64, key, value []byte) {
 	}
 }
 
+// writeOnce is write for a key whose sets and deletes alternate. The first compaction that has both
+// drops both, so no deletion marker is left for scans and later compactions.
+func (u *update) writeOnce(sign int64, key, value []byte) {
+	if sign > 0 {
+		u.write(sign, key, value)
+	} else {
+		u.key = key[:0]
+		_ = u.batch.SingleDelete(key, nil)
+	}
+}
+
 func (u *update) set(key []byte, message wire.Message) {
 	u.value = wire.Append(u.value[:0], message)
 	u.write(1, key, u.value)
@@ -224,11 +235,7 @@ func (u *update) writeDerivedData(ch *schema.Change) {
 	u.addUsage(key, &next, 1)
 	var recordDifference uint64
 	if previous.Version != next.Version {
-		var marker []byte
-		if ch.Next.Lineage != nil {
-			marker = lineageMarker
-		}
-		recordDifference = u.addVersion(key, previous, -1, nil).Low + u.addVersion(key, &next, 1, marker).Low
+		recordDifference = u.addVersion(key, previous, -1, nil).Low + u.addVersion(key, &next, 1, ch.Next.Lineage).Low
 	}
 	u.index.slots.beginChange(key, previous, &next, recordDifference)
 }
@@ -243,13 +250,16 @@ func (u *update) addUsage(key string, f *schema.Summary, sign int64) {
 
 // addVersion adds or removes everything that depends only on key and version, and
 // returns what it adds to the digest.
-func (u *update) addVersion(key string, f *schema.Summary, sign int64, tombstoneValue []byte) record.Digest {
+func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *record.Lineage) record.Digest {
 	if f.Version.IsZero() {
 		return record.Digest{}
 	}
-	u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
+	u.writeOnce(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
 	if f.Tombstone {
-		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), tombstoneValue)
+		if u.value = u.value[:0]; lineage != nil {
+			u.value = wire.Append(u.value, lineage)
+		}
+		u.writeOnce(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), u.value)
 	}
 	for _, blob := range f.Blobs {
 		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))

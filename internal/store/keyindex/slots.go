@@ -140,26 +140,43 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 	return true
 }
 
-// LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
-func (x *Index) LookUp(key string, e *schema.Entry) error {
-	t := &x.slots
-	if x.LookUpCached(key, e) {
-		return nil
-	} else if !t.built.Load() {
-		return x.GetEntry(key, e)
+// slotReading is the state of a slot before the lookup of one of its keys. It has no stripe until the table is built.
+type slotReading struct {
+	stripe           *stripe
+	sequence, digest uint64
+}
+
+func (t *slotTable) beginRead(keyHash uint64) slotReading {
+	if !t.built.Load() {
+		return slotReading{}
 	}
-	keyHash := xxh3.HashString(key)
 	sum, stripe := t.locate(keyHash)
 	sequence := stripe.sequence.Load()
-	slotDigest := toSlotDigest(sum.Load())
-	err := x.GetEntry(key, e)
-	if err != nil || sequence&1 != 0 || stripe.sequence.Load() != sequence || e.Location.IsLost {
+	return slotReading{stripe, sequence, toSlotDigest(sum.Load())}
+}
+
+// finish sets e.SlotDigest and returns true, unless a write may have overlapped with the lookup of e.
+func (r slotReading) finish(e *schema.Entry) bool {
+	if r.stripe == nil || r.sequence&1 != 0 || r.stripe.sequence.Load() != r.sequence || e.Location.IsLost {
+		return false
+	}
+	e.SlotDigest = r.digest
+	return true
+}
+
+// LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
+func (x *Index) LookUp(key string, e *schema.Entry) error {
+	if x.LookUpCached(key, e) {
+		return nil
+	}
+	keyHash := xxh3.HashString(key)
+	reading := x.slots.beginRead(keyHash)
+	if err := x.GetEntry(key, e); err != nil || !reading.finish(e) {
 		return err
 	}
-	e.SlotDigest = slotDigest
 	if e.GetRecordSize() <= maxCachedRecordSize {
-		if old := stripe.getCached(keyHash).Swap(&cachedEntry{*e, sequence}); old != nil && old.Key == key && old.Version != e.Version {
-			stripe.replaced.Store(old)
+		if old := reading.stripe.getCached(keyHash).Swap(&cachedEntry{*e, reading.sequence}); old != nil && old.Key == key && old.Version != e.Version {
+			reading.stripe.replaced.Store(old)
 		}
 	}
 	return nil
