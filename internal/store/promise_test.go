@@ -137,3 +137,19 @@ func TestConfirmKeepsTheLineageOfTombstones(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchOfTombstonesVotesForItsTentativeOne(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		var tombstones []replica.Item
+		for index := range uint64(2 * keyindex.MinBatchLookups) {
+			tombstones = append(tombstones, makeTombstone(fmt.Sprint("o", index), 10+index))
+		}
+		h.apply(tombstones...)
+		last := &tombstones[len(tombstones)-1]
+		require.NoError(t, h.SetTentative(background, []record.KeyVersion{last.KeyVersion()}, true))
+		last.Committed = true
+		_, err := h.Apply(background, &replica.ApplyRequest{Background: true, Items: tombstones})
+		require.NoError(t, err)
+		require.False(t, h.lookup(last.Key).Tentative)
+	})
+}
