@@ -1,95 +1,218 @@
 #!/usr/bin/env bash
 # Usage: interference.sh OUTPUT_DIRECTORY [flags of plenum bench, such as --scale 0.5]
-# Runs the lab load against a temporary local cluster, alternately alone and beside other work that goes as fast as the
-# cluster lets it. Prints, for each kind of work, its rate and the GET p99 with and without it. Also writes
-# interference.json, interference.svg, events.txt and phases.txt. cluster.sh and timeline.sh list more environment variables.
+# Runs the lab load in alternating windows: alone, and beside other work that goes as fast as the cluster lets it. Each
+# kind of work has a new cluster. Prints one line for each kind: the medians of its rate (keys or MB per second; for
+# compaction and scrub on one node), of the GET p99 without and with it and of their ratio, the ratio's range, and the
+# worst second's p99. Writes KIND.json and windows.txt, which has every pair. cluster.sh lists more variables.
 #
-#   WORK         any of: nothing listing mass_delete scan_upload scan_download (default: all)
-#   ROUND_COUNT  measurements of each (default 3)
-#   WORK_CPUS    taskset list for the clients of that work (default: GENERATOR_CPUS)
+#   WORK            any of: control listing abandoned_listing scan_upload scan_download mass_delete compaction scrub
+#                   catch_up (default: all). mass_delete also measures collection.
+#   ROUND_COUNT     pairs of windows (default 10)
+#   WINDOW_SECONDS  length of a window (default 2). Those of collection and catch-up last until the work is done.
+#   WORK_CPUS       taskset list for the clients of the work (default: GENERATOR_CPUS)
+#
+# Real sizes need, for example, --sizes lab --keys 2000 --scale 0.1 --mix get=10,overwrite=1, which bounds the data.
 set -euo pipefail
 source "$(dirname "$0")/cluster.sh"
+source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/timeline.sh"
-: "${WORK:=nothing listing mass_delete scan_upload scan_download}" "${ROUND_COUNT:=3}" "${WORK_CPUS:=$GENERATOR_CPUS}"
+: "${WORK:=control listing abandoned_listing scan_upload scan_download mass_delete compaction scrub catch_up}"
+: "${ROUND_COUNT:=10}" "${WINDOW_SECONDS:=2}" "${WORK_CPUS:=$GENERATOR_CPUS}"
 
-readonly SCAN_MB=64 DELETE_KEY_COUNT=1000 LISTING_KEY_COUNT=1000 BUCKET=plenum-bench
-# The time from a delete to the end of its collection.
-readonly COLLECTION_SECONDS=15
+readonly SCAN_MB=16 DELETE_KEY_COUNT=1000 LISTING_KEY_COUNT=1000 BUCKET=plenum-bench LAST_NODE=$((CLUSTER_SIZE - 1))
+# A compaction pass starts every 5 s.
+readonly COMPACTION_TIMEOUT_SECONDS=7
 
 # Usage: send_request ENDPOINT PATH [flags of curl]
 send_request() {
-  curl --silent --show-error --fail --output /dev/null --aws-sigv4 aws:amz:us-east-1:s3 \
-    --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:3}" "$1/$BUCKET$2"
+  curl --silent --fail --output /dev/null --aws-sigv4 aws:amz:us-east-1:s3 --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
+    --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:3}" "$1/$BUCKET$2"
 }
 
-# Each of these takes an endpoint, does one step, and prints its size in keys or MB.
-run_nothing() { sleep 0.1 && echo 0; }
-run_listing() { send_request "$1" '?list-type=2' && echo "$LISTING_KEY_COUNT"; }
-run_scan_upload() { send_request "$1" "/~scan-${1##*:}" --upload-file "$work_directory/scan" && echo "$SCAN_MB"; }
-run_scan_download() { send_request "$1" '/~scan' && echo "$SCAN_MB"; }
-run_mass_delete() {
+# Each of these takes an endpoint, does one step, and prints its size in keys, requests or MB.
+send_listing() { send_request "$1" '?list-type=2' && echo "$LISTING_KEY_COUNT"; }
+send_abandoned_listing() { send_request "$1" '?list-type=2' --max-time 0.003 || true && echo 1; }
+send_scan_upload() { send_request "$1" "/~scan-${1//[^0-9]/}" --upload-file "$work_directory/scan" && echo "$SCAN_MB"; }
+send_scan_download() { send_request "$1" '/~scan' && echo "$SCAN_MB"; }
+send_mass_delete() {
   local document
   document="<Delete>$(seq --format "<Object><Key>~deleted/$EPOCHREALTIME/%g</Key></Object>" "$DELETE_KEY_COUNT")</Delete>"
   send_request "$1" '?delete=' --data-binary "$document" \
     --header "Content-MD5: $(printf %s "$document" | openssl md5 -binary | base64)" && echo "$DELETE_KEY_COUNT"
 }
 
-# Usage: start_work NAME. One client on each node works for two phases, and logs "TIME SIZE" for each step.
-start_work() {
-  local endpoint end_time=$((EPOCHSECONDS + 2 * PHASE_SECONDS))
-  for endpoint in ${PLENUM_ENDPOINTS//,/ }; do
+# Sets window_start. The load reports whole seconds, so this waits for the next one unless one has just begun.
+begin_window() {
+  window_start=$(((${EPOCHREALTIME/[.,]/} + 850000) / 1000000))
+  sleep_until "$window_start"
+}
+
+# Usage: end_window KIND AMOUNT [END_TIME]. AMOUNT is the work since window_start.
+end_window() {
+  echo "$1 $((healthy_start - load_start)) $((window_start - load_start)) $((${3:-$EPOCHSECONDS} - load_start))" \
+    "$(calculate %.0f "($2) / ($EPOCHREALTIME - $window_start)")" >>"$work_directory/windows"
+}
+
+run_healthy_window() {
+  begin_window
+  healthy_start=$window_start
+  sleep_until $((window_start + WINDOW_SECONDS))
+}
+
+# Usage: run_metric_window KIND COUNTER_OF_BYTES
+run_metric_window() {
+  local before
+  begin_window
+  before=$(get_metric 0 "$2")
+  sleep_until $((window_start + WINDOW_SECONDS))
+  end_window "$1" "($(get_metric 0 "$2") - $before) / 1e6"
+}
+
+# Usage: run_client_window KIND. One client on each node repeats its step. Sets amount.
+run_client_window() {
+  local endpoint
+  begin_window
+  amount=$(for endpoint in ${PLENUM_ENDPOINTS//,/ }; do
     {
       taskset --cpu-list --pid "$WORK_CPUS" "$BASHPID" >/dev/null
-      while ((EPOCHSECONDS < end_time)); do
-        size=$("run_$1" "$endpoint") && echo "$EPOCHREALTIME $size"
-      done
-    } >>"$output_directory/steps.txt" &
+      chrt --idle --pid 0 "$BASHPID" # The generator may share these CPUs.
+      while ((EPOCHSECONDS < window_start + WINDOW_SECONDS)); do "send_$1" "$endpoint" || true; done
+    } &
+  done | awk '{ sum += $1 } END { print sum + 0 }')
+  end_window "$1" "$amount" $((window_start + WINDOW_SECONDS))
+}
+
+# Usage: run_writers [flags of plenum bench]. The last node may be down.
+run_writers() {
+  taskset -c "$WORK_CPUS" "$GENERATOR" bench --endpoints "${PLENUM_ENDPOINTS%,*}" --bucket other-work --warmup 0s "$@" \
+    >>"$output_directory/writers.log" 2>&1
+}
+
+# Usage: restart_cluster SCRUB_BYTES_PER_SECOND. Only a start begins or resumes a scrub.
+restart_cluster() {
+  local node_index
+  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
+    kill_node "$node_index"
+    set_key "$node_index" scrub_bytes_per_second "'$1'"
   done
+  start_nodes "$CLUSTER_SIZE"
+  sleep 2
 }
 
-# The first phase of the work lets the scheduler find its speed, and the second is measured.
-plan_phases() {
-  local round name seconds
-  for ((round = 0; round < ROUND_COUNT; round++)); do
-    for name in $WORK; do
-      PHASES+=("healthy:true" "start:start_work $name" "$name:true" "end:true")
-      for ((seconds = PHASE_SECONDS; seconds < COLLECTION_SECONDS; seconds += PHASE_SECONDS)); do
-        [[ $name != mass_delete ]] || PHASES+=("collection:true")
-      done
-    done
+has_no_tombstones() { (($(get_metric 0 tombstones) + $(get_metric "$LAST_NODE" tombstones) == 0)); }
+
+is_serving() { (($(get_metric "$1" ready))); }
+
+has_caught_up() { (($(get_metric 0 objects) <= $(get_metric "$LAST_NODE" objects))) && is_ready "$LAST_NODE"; }
+
+get_relocated_bytes() { get_metric 0 store_relocated_bytes_total; }
+
+# Each of these measures one pair of windows.
+run_control_round() {
+  run_healthy_window
+  begin_window
+  sleep_until $((window_start + WINDOW_SECONDS))
+  end_window control 0
+}
+
+run_mass_delete_round() {
+  run_healthy_window
+  run_client_window mass_delete
+  begin_window
+  sleep 1
+  wait_until has_no_tombstones
+  end_window collection "$amount" $((EPOCHSECONDS + 1))
+}
+
+# Overwrites leave the log's newest segments mostly dead. The next round waits for the end of their compaction.
+run_compaction_round() {
+  local before deadline
+  run_healthy_window
+  run_writers --mix overwrite=4,put=1 --keys 100 --skew 0 --sizes 16KiB --connections 64 --duration 2s
+  before=$(get_relocated_bytes) deadline=$((SECONDS + COMPACTION_TIMEOUT_SECONDS))
+  while ((SECONDS < deadline && $(get_relocated_bytes) == before)); do sleep "$POLL_SECONDS"; done
+  run_metric_window compaction store_relocated_bytes_total
+  until (($(get_relocated_bytes) == before)); do before=$(get_relocated_bytes) && sleep 0.5; done
+}
+
+run_scrub_round() {
+  restart_cluster 1KiB
+  run_healthy_window
+  restart_cluster 50MB
+  run_metric_window scrub scrub_bytes_total
+}
+
+run_catch_up_round() {
+  run_healthy_window
+  kill_node "$LAST_NODE"
+  run_writers --mix put --sizes 16 --duration 3s
+  start_node "$LAST_NODE"
+  wait_until is_serving "$LAST_NODE"
+  sleep 0.3 # The viewers connect.
+  begin_window
+  amount=$(get_metric "$LAST_NODE" repair_pulled_records_total)
+  sleep 1
+  wait_until has_caught_up
+  end_window catch_up "$(get_metric "$LAST_NODE" repair_pulled_records_total) - $amount"
+  sleep 1
+}
+
+# Usage: start_load KIND [flags of plenum bench]. Starts a cluster and its load, and returns after the warm-up.
+start_load() {
+  local node_index
+  create_cluster "$CLUSTER_SIZE"
+  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
+    sed -i "/^\[repair\]/a tombstone_grace = '1s'\nscrub_bytes_per_second = '1KiB'" "$cluster_directory/node-$node_index/plenum.toml"
   done
+  start_nodes "$CLUSTER_SIZE"
+  "${generator[@]}" --lab --prefill-only "${@:2}" 2>>"$output_directory/writers.log"
+  [[ $1 != scan_download ]] || send_request "${PLENUM_ENDPOINTS%%,*}" '/~scan' --upload-file "$work_directory/scan"
+  load_start=$((EPOCHSECONDS + CONNECT_SECONDS + WARMUP_SECONDS))
+  "${generator[@]}" --lab --skip-prefill --start-at $((load_start - WARMUP_SECONDS)) --warmup "${WARMUP_SECONDS}s" --duration 1h \
+    --output "$output_directory/$1.json" "${@:2}" >"$output_directory/$1.txt" &
+  load_pid=$!
+  sleep_until "$load_start"
 }
 
-# Usage: get_phase_p99 PHASE_INDEX
-get_phase_p99() {
-  get_read_p99 "$output_directory/interference.json" --from $(($1 * PHASE_SECONDS)) --to $((($1 + 1) * PHASE_SECONDS))
+# Usage: stop_load KIND. Appends the pairs to windows.txt.
+stop_load() {
+  local kind healthy_from from to rate
+  sleep_until $((EPOCHSECONDS + 1))
+  kill "$load_pid"
+  wait "$load_pid" || exit_with_error "the load failed; see $output_directory/$1.txt"
+  while read -r kind healthy_from from to rate; do
+    "$GENERATOR" bench merge "$output_directory/$1.json" --json --from "$from" --to "$to" >"$work_directory/window.json" &
+    echo "$kind $from $rate $(get_read_p99 "$output_directory/$1.json" --from "$healthy_from" --to $((healthy_from + WINDOW_SECONDS)))" | tr '\n' ' '
+    wait $!
+    jq --raw-output '.summary[] | select(.operation == "get") | "\(.p99_ms) \(.worst_second_p99_ms) \([.errors[]?] | add // 0)"' "$work_directory/window.json"
+  done <"$work_directory/windows" | tee -a "$output_directory/windows.txt" | print_summary
+  rm "$work_directory/windows"
 }
 
-print_ratios() {
-  local phase_index=0 start_time name healthy_p99
-  while read -r start_time name; do
-    case $name in
-    healthy) healthy_p99=$(get_phase_p99 "$phase_index") ;;
-    start | end | collection) ;;
-    *)
-      awk -v name="$name" -v start="$start_time" -v seconds="$PHASE_SECONDS" -v healthy="$healthy_p99" \
-        -v loaded="$(get_phase_p99 "$phase_index")" '$1 >= start && $1 < start + seconds { sum += $2 }
-        END { printf "work=%s rate=%d healthy_p99=%s p99=%s ratio=%.2f\n", name, sum / seconds, healthy, loaded, loaded / healthy }' \
-        "$output_directory/steps.txt"
-      ;;
-    esac
-    phase_index=$((phase_index + 1))
-  done <"$output_directory/events.txt"
+# Reads lines of windows.txt.
+print_summary() {
+  jq --raw-input --null-input --raw-output 'def median: sort | (.[(length - 1) / 2 | floor] + .[length / 2 | floor]) / 2;
+    def short: . * 100 | round / 100;
+    [inputs | split(" ") | [.[0]] + (.[1:] | map(tonumber))] | group_by(.[0])[] | map(.[4] / .[3]) as $ratios
+    | "work=\(.[0][0]) rate=\(map(.[2]) | median | round) healthy_p99_ms=\(map(.[3]) | median | short) p99_ms=\(map(.[4]) | median | short)"
+    + " ratio=\($ratios | median | short) min_ratio=\($ratios | min | short) max_ratio=\($ratios | max | short)"
+    + " worst_second_p99_ms=\(map(.[5]) | max | short) failed_reads=\(map(.[6]) | add)"'
 }
 
-create_output_directory "$@"
+prepare_nodes "$@"
 shift
-: >"$output_directory/steps.txt"
-start_cluster
+echo "work second rate healthy_p99_ms p99_ms worst_second_p99_ms failed_reads" >"$output_directory/windows.txt"
 head --bytes "${SCAN_MB}MB" /dev/urandom >"$work_directory/scan"
-send_request "${PLENUM_ENDPOINTS%%,*}" '' --request PUT
-send_request "${PLENUM_ENDPOINTS%%,*}" '/~scan' --upload-file "$work_directory/scan"
-PHASES=()
-plan_phases
-run_timeline interference "Lab load beside other work" "" "$@" >/dev/null
-print_ratios
+for kind in $WORK; do
+  [[ $(type -t "send_$kind")$(type -t "run_${kind}_round") ]] || exit_with_error "WORK has the unknown kind $kind"
+  start_load "$kind" "$@"
+  for ((round = 0; round < ROUND_COUNT; round++)); do
+    if declare -F "run_${kind}_round" >/dev/null; then
+      "run_${kind}_round"
+    else
+      run_healthy_window
+      run_client_window "$kind"
+    fi
+  done
+  stop_load "$kind"
+done
