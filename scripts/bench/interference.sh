@@ -6,9 +6,10 @@
 # worst second's p99. Writes KIND.json and windows.txt, which has every pair. cluster.sh lists more variables.
 #
 #   WORK            any of: control listing abandoned_listing scan_upload scan_download mass_delete compaction scrub
-#                   catch_up (default: all). mass_delete also measures collection.
+#                   catch_up (default: all). mass_delete also measures collection. Kinds that are joined by + share
+#                   a cluster, whose data grows by 34 MB/s on each node at the lab load.
 #   ROUND_COUNT     pairs of windows (default 10)
-#   WINDOW_SECONDS  length of a window (default 2). Those of collection and catch-up last until the work is done.
+#   WINDOW_SECONDS  length of a window (default 2). Those of collection, compaction and catch-up last as long as the work.
 #   WORK_CPUS       taskset list for the clients of the work (default: GENERATOR_CPUS)
 #
 # Real sizes need, for example, --sizes lab --keys 2000 --scale 0.1 --mix get=10,overwrite=1, which bounds the data.
@@ -57,15 +58,6 @@ run_healthy_window() {
   begin_window
   healthy_start=$window_start
   sleep_until $((window_start + WINDOW_SECONDS))
-}
-
-# Usage: run_metric_window KIND COUNTER_OF_BYTES
-run_metric_window() {
-  local before
-  begin_window
-  before=$(get_metric 0 "$2")
-  sleep_until $((window_start + WINDOW_SECONDS))
-  end_window "$1" "($(get_metric 0 "$2") - $before) / 1e6"
 }
 
 # Usage: run_client_window KIND. One client on each node repeats its step. Sets amount.
@@ -124,22 +116,27 @@ run_mass_delete_round() {
   end_window collection "$amount" $((EPOCHSECONDS + 1))
 }
 
-# Overwrites leave the log's newest segments mostly dead. The next round waits for the end of their compaction.
+# Overwrites leave the log's newest segments mostly dead. The window has the seconds in which node 0 then moves bodies.
 run_compaction_round() {
-  local before deadline
+  local first before now earliest_start deadline
   run_healthy_window
-  run_writers --mix overwrite=4,put=1 --keys 100 --skew 0 --sizes 16KiB --connections 64 --duration 2s
-  before=$(get_relocated_bytes) deadline=$((SECONDS + COMPACTION_TIMEOUT_SECONDS))
-  while ((SECONDS < deadline && $(get_relocated_bytes) == before)); do sleep "$POLL_SECONDS"; done
-  run_metric_window compaction store_relocated_bytes_total
-  until (($(get_relocated_bytes) == before)); do before=$(get_relocated_bytes) && sleep 0.5; done
+  run_writers --mix overwrite=4,put=1 --keys 100 --skew 0 --sizes 16KiB --connections 128 --duration 3s
+  first=$(get_relocated_bytes) earliest_start=$((EPOCHSECONDS + 1)) deadline=$((SECONDS + COMPACTION_TIMEOUT_SECONDS))
+  while ((SECONDS < deadline && $(get_relocated_bytes) == first)); do sleep "$POLL_SECONDS"; done
+  window_start=$((EPOCHSECONDS > earliest_start ? EPOCHSECONDS : earliest_start)) before=$first
+  sleep_until $((window_start + 1))
+  while now=$(get_relocated_bytes) && ((now > before)); do before=$now && sleep 0.5; done
+  end_window compaction "($now - $first) / 1e6"
 }
 
 run_scrub_round() {
   restart_cluster 1KiB
   run_healthy_window
   restart_cluster 50MB
-  run_metric_window scrub scrub_bytes_total
+  begin_window
+  amount=$(get_metric 0 scrub_bytes_total)
+  sleep_until $((window_start + WINDOW_SECONDS))
+  end_window scrub "($(get_metric 0 scrub_bytes_total) - $amount) / 1e6"
 }
 
 run_catch_up_round() {
@@ -157,7 +154,16 @@ run_catch_up_round() {
   sleep 1
 }
 
-# Usage: start_load KIND [flags of plenum bench]. Starts a cluster and its load, and returns after the warm-up.
+run_round() {
+  if declare -F "run_$1_round" >/dev/null; then
+    "run_$1_round"
+  else
+    run_healthy_window
+    run_client_window "$1"
+  fi
+}
+
+# Usage: start_load NAME [flags of plenum bench]. Starts a cluster and its load, and returns after the warm-up.
 start_load() {
   local node_index
   create_cluster "$CLUSTER_SIZE"
@@ -166,7 +172,7 @@ start_load() {
   done
   start_nodes "$CLUSTER_SIZE"
   "${generator[@]}" --lab --prefill-only "${@:2}" 2>>"$output_directory/writers.log"
-  [[ $1 != scan_download ]] || send_request "${PLENUM_ENDPOINTS%%,*}" '/~scan' --upload-file "$work_directory/scan"
+  [[ $1 != *scan_download* ]] || send_request "${PLENUM_ENDPOINTS%%,*}" '/~scan' --upload-file "$work_directory/scan"
   load_start=$((EPOCHSECONDS + CONNECT_SECONDS + WARMUP_SECONDS))
   "${generator[@]}" --lab --skip-prefill --start-at $((load_start - WARMUP_SECONDS)) --warmup "${WARMUP_SECONDS}s" --duration 1h \
     --output "$output_directory/$1.json" "${@:2}" >"$output_directory/$1.txt" &
@@ -174,7 +180,7 @@ start_load() {
   sleep_until "$load_start"
 }
 
-# Usage: stop_load KIND. Appends the pairs to windows.txt.
+# Usage: stop_load NAME. Appends the pairs to windows.txt.
 stop_load() {
   local kind healthy_from from to rate
   sleep_until $((EPOCHSECONDS + 1))
@@ -200,19 +206,17 @@ print_summary() {
 }
 
 prepare_nodes "$@"
+divide_cpus
 shift
 echo "work second rate healthy_p99_ms p99_ms worst_second_p99_ms failed_reads" >"$output_directory/windows.txt"
 head --bytes "${SCAN_MB}MB" /dev/urandom >"$work_directory/scan"
-for kind in $WORK; do
-  [[ $(type -t "send_$kind")$(type -t "run_${kind}_round") ]] || exit_with_error "WORK has the unknown kind $kind"
-  start_load "$kind" "$@"
-  for ((round = 0; round < ROUND_COUNT; round++)); do
-    if declare -F "run_${kind}_round" >/dev/null; then
-      "run_${kind}_round"
-    else
-      run_healthy_window
-      run_client_window "$kind"
-    fi
+for kind in ${WORK//+/ }; do
+  [[ $(type -t "send_$kind" "run_${kind}_round") ]] || exit_with_error "WORK has the unknown kind $kind"
+done
+for kinds in $WORK; do
+  start_load "$kinds" "$@"
+  for kind in ${kinds//+/ }; do
+    for ((round = 0; round < ROUND_COUNT; round++)); do run_round "$kind"; done
   done
-  stop_load "$kind"
+  stop_load "$kinds"
 done

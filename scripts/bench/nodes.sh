@@ -5,6 +5,8 @@
 
 export TMPDIR=${TMPDIR:-/dev/shm}
 node_pids=()
+# By node index, the words that start_node puts before the binary.
+node_wrappers=()
 declare -A loop_devices=()
 
 # Usage: create_cluster SIZE. Replaces the previous cluster, and starts no node.
@@ -111,9 +113,19 @@ limit_memory() {
 
 join_cgroup() { echo "$1" >"$cgroup/cgroup.procs"; }
 
+# Gives nodes that share this machine the thread count that plenum dev would.
+divide_cpus() {
+  ! has_hosts || return 0
+  local node_index share=$((($(taskset -c "$SERVER_CPUS" nproc) - 1) / CLUSTER_SIZE + 1))
+  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
+    node_wrappers[node_index]="env GOMAXPROCS=${GOMAXPROCS:-$((share > 2 ? share : 2))}"
+  done
+}
+
 start_node() {
   is_local_node "$1" || return 0
-  taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$cluster_directory/node-$1/plenum.toml" \
+  # shellcheck disable=SC2086
+  taskset -c "$SERVER_CPUS" ${node_wrappers[$1]:-} "$PLENUM" serve --config "$cluster_directory/node-$1/plenum.toml" \
     >>"$output_directory/node-$1.log" 2>&1 &
   node_pids[$1]=$!
   echo $! >"$cluster_directory/node-$1/pid"
