@@ -50,6 +50,7 @@ begin_window() {
 
 # Usage: end_window KIND AMOUNT [END_TIME]. AMOUNT is the work since window_start.
 end_window() {
+  is_generator || return 0
   echo "$1 $((healthy_start - load_start)) $((window_start - load_start)) $((${3:-$EPOCHSECONDS} - load_start))" \
     "$(calculate %.0f "($2) / ($EPOCHREALTIME - $window_start)")" >>"$work_directory/windows"
 }
@@ -76,6 +77,7 @@ run_client_window() {
 
 # Usage: run_writers [flags of plenum bench]. The last node may be down.
 run_writers() {
+  is_generator || return 0
   taskset -c "$WORK_CPUS" "$GENERATOR" bench --endpoints "${PLENUM_ENDPOINTS%,*}" --bucket other-work --warmup 0s "$@" \
     >>"$output_directory/writers.log" 2>&1
 }
@@ -83,10 +85,12 @@ run_writers() {
 # Usage: restart_cluster SCRUB_BYTES_PER_SECOND. Only a start begins or resumes a scrub.
 restart_cluster() {
   local node_index
+  wait_for_hosts
   for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
     kill_node "$node_index"
     set_key "$node_index" scrub_bytes_per_second "'$1'"
   done
+  wait_for_hosts
   start_nodes "$CLUSTER_SIZE"
   sleep 2
 }
@@ -141,9 +145,12 @@ run_scrub_round() {
 
 run_catch_up_round() {
   run_healthy_window
+  wait_for_hosts
   kill_node "$LAST_NODE"
   run_writers --mix put --sizes 16 --duration 3s
+  wait_for_hosts
   start_node "$LAST_NODE"
+  is_generator || return 0
   wait_until is_serving "$LAST_NODE"
   sleep 0.3 # The viewers connect.
   begin_window
@@ -155,6 +162,7 @@ run_catch_up_round() {
 }
 
 run_round() {
+  is_generator || [[ $1 == scrub || $1 == catch_up ]] || return 0 # Only these two stop nodes.
   if declare -F "run_$1_round" >/dev/null; then
     "run_$1_round"
   else
@@ -171,6 +179,7 @@ start_load() {
     sed -i "/^\[repair\]/a tombstone_grace = '1s'\nscrub_bytes_per_second = '1KiB'" "$cluster_directory/node-$node_index/plenum.toml"
   done
   start_nodes "$CLUSTER_SIZE"
+  is_generator || return 0
   "${generator[@]}" --lab --prefill-only "${@:2}" 2>>"$output_directory/writers.log"
   [[ $1 != *scan_download* ]] || send_request "${PLENUM_ENDPOINTS%%,*}" '/~scan' --upload-file "$work_directory/scan"
   load_start=$((EPOCHSECONDS + CONNECT_SECONDS + WARMUP_SECONDS))
@@ -218,5 +227,7 @@ for kinds in $WORK; do
   for kind in ${kinds//+/ }; do
     for ((round = 0; round < ROUND_COUNT; round++)); do run_round "$kind"; done
   done
-  stop_load "$kinds"
+  ! is_generator || stop_load "$kinds"
+  [[ $kinds == "${WORK##* }" ]] || wait_for_hosts
 done
+continue_on_generator
