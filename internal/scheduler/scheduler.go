@@ -91,6 +91,12 @@ func (s *Scheduler) advance() (now time.Time, phase int) {
 // such as 1,000 records or 1 MiB. If its cost is known only afterwards, Wait may follow it. The caller must hold nothing
 // that a tile read or a commit needs.
 func (s *Scheduler) Wait(ctx context.Context, class Class, cost Cost) error {
+	return s.Delay(ctx, class, cost, math.MaxInt64)
+}
+
+// Delay is Wait for at most timeout, after which the step may run all the same. It is for work whose caller would give up.
+// A step that need not wait allocates nothing.
+func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout time.Duration) error {
 	if s == nil {
 		return ctx.Err()
 	}
@@ -105,17 +111,25 @@ func (s *Scheduler) Wait(ctx context.Context, class Class, cost Cost) error {
 	defer func() { q.delayNanoseconds.Add(int64(time.Since(started))) }()
 	select {
 	case q.head <- struct{}{}:
-		defer func() { <-q.head }()
-	case <-ctx.Done():
-		return ctx.Err()
+	default:
+		select {
+		case q.head <- struct{}{}:
+		case <-time.After(timeout):
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	defer func() { <-q.head }()
 	for hasWaited := false; ; hasWaited = true {
 		var delay time.Duration
-		if owed, delay = s.takeTokens(q, owed, maxSpeed, hasWaited); owed == 0 {
+		owed, delay = s.takeTokens(q, owed, maxSpeed, hasWaited)
+		remaining := timeout - time.Since(started)
+		if owed == 0 || remaining <= 0 {
 			return nil
 		}
 		select {
-		case <-time.After(delay):
+		case <-time.After(min(delay, remaining)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -141,14 +155,6 @@ func (s *Scheduler) takeTokens(q *queue, owed, maxSpeed float64, hasWaited bool)
 	q.refillSpeed, remaining = speed, owed-taken
 	untilNextSlot := slotDuration - time.Duration(now.UnixNano())%slotDuration
 	return remaining, min(time.Duration(remaining/speed*float64(time.Second))+time.Microsecond, untilNextSlot)
-}
-
-// Delay is Wait for at most timeout, after which the step may run all the same. It is for work whose caller would give up.
-func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout time.Duration) error {
-	limited, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_ = s.Wait(limited, class, cost)
-	return ctx.Err()
 }
 
 // GetLimits returns the limits of class, with the defaults filled in.
