@@ -236,9 +236,9 @@ func (b *Body) readRemotely(
 ) ([]byte, error) {
 	c := b.coordinator
 	c.counters.remoteBodyReads.Add(1)
-	members, failure := c.getPeers(), localError
+	members, failure, guard := c.getPeers(), localError, c.getBodyGuard(&b.value.LocalEntry)
 	if errors.Is(localError, errDiskSlow) {
-		defer c.bodyGuard.observeBypass(time.Now())
+		defer guard.observeBypass(time.Now())
 		members, failure = c.configuration.Members, nil // The slow disk may have the only copy.
 	} else if localError == nil && b.value.holders.Contains(c.cluster.Self) {
 		members = c.configuration.Members // The second lookup was slow.
@@ -248,6 +248,10 @@ func (b *Body) readRemotely(
 	// After an overwrite, a new read is faster than a member that may have stalled.
 	canRestart := !b.hasLoaded && len(b.value.Blobs) == 0
 	readUntilOverwrite := func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
+		if local, isLocal := target.(boundedReplica); isLocal {
+			local.bodyGuard = guard
+			target = local
+		}
 		reply, err := read(ctx, target)
 		if canRestart && errors.Is(err, replica.ErrGone) {
 			time.AfterFunc(overwriteDelayFactor*c.getTransferHedgeDelay(length), cancel)

@@ -21,6 +21,25 @@ func (b *Body) retryLocalLookup() {
 	}
 }
 
+// prefetchBody lets the disk read the body of entry during the query's round trip. The kernel's page cache holds the
+// result, so a request that then needs no body, or another version, has nothing to free. See journal/slow-disks.md.
+func (c *Coordinator) prefetchBody(entry *replica.LocalEntry) {
+	local := c.cluster.Local
+	if c.getPeers() == 0 || !local.NeedsPrefetch(entry) {
+		return
+	}
+	guard, copied := c.getBodyGuard(entry), *entry
+	if guard.prefetchCallCount.Add(1) > maxPrefetchCalls || guard.hasOverdueCalls() {
+		guard.prefetchCallCount.Add(-1)
+		return
+	}
+	c.counters.prefetchedBodies.Add(1)
+	c.pool.start(func() {
+		defer guard.prefetchCallCount.Add(-1)
+		local.PrefetchBody(&copied)
+	})
+}
+
 // readLocalBody returns the next length bytes from this node's copy, or errDiskSlow. isOnlyCopy is as in readDisk.
 func (b *Body) readLocalBody(length int64, isOnlyCopy bool) ([]byte, error) {
 	local := b.coordinator.cluster.Local
@@ -37,16 +56,16 @@ func (b *Body) readLocalBody(length int64, isOnlyCopy bool) ([]byte, error) {
 // With isOnlyCopy it waits for transferTimeout, also on a stalled disk.
 func (b *Body) readDisk(length int64, isOnlyCopy bool, read func(buffer *[]byte) ([]byte, error)) ([]byte, error) {
 	c := b.coordinator
-	timeout := transferTimeout
+	guard, timeout := c.getBodyGuard(&b.value.LocalEntry), transferTimeout
 	if !isOnlyCopy && c.getVoters()&c.getPeers() != 0 {
-		timeout = c.bodyGuard.getHedgeDelay(&c.health) + getTransferAllowance(length)
+		timeout = guard.getHedgeDelay(&c.health) + getTransferAllowance(length)
 	}
 	var data []byte
 	var err error
 	buffer, size := b.buffer, len(*b.buffer)
-	if !isOnlyCopy && c.bodyGuard.isStalled() || c.bodyGuard.isFull() {
+	if !isOnlyCopy && guard.isStalled() || guard.isFull() {
 		return nil, errDiskSlow
-	} else if !c.bodyGuard.runCall(timeout, func() { data, err = read(buffer) }) {
+	} else if !guard.runCall(timeout, func() { data, err = read(buffer) }) {
 		b.buffer = recycle.GetBuffer(size)
 		return nil, errDiskSlow
 	}

@@ -102,6 +102,8 @@ type Metrics struct {
 	WriteBacks, ReadRepairs, RemoteBodyReads     uint64
 	// BypassedLookups and BypassedBodyReads went to peers because this node's disk was slow.
 	BypassedLookups, BypassedBodyReads uint64
+	// PrefetchedBodies were not cached, and were read from the disk during their query.
+	PrefetchedBodies uint64
 	// WaitingRounds had a proposal that waited for a commit. Retries followed a
 	// conflict with a promise, and Reproposals gave a record a new version.
 	WaitingRounds, Retries, Reproposals uint64
@@ -122,7 +124,8 @@ type Coordinator struct {
 	// replicas is cluster.Replicas with a boundedReplica for this member.
 	replicas []replica.Replica
 	// The index and the bodies may be on different disks, and a listing may be slow on a healthy one.
-	indexGuard, bodyGuard, listGuard diskGuard
+	indexGuard, listGuard diskGuard
+	bodyGuards            bodyGuardTable
 	// remoteQueries have no local vote, and so need one more peer than queries.
 	queries, remoteQueries batcher[*query]
 	writes                 batcher[*pendingWrite]
@@ -140,6 +143,7 @@ type Coordinator struct {
 		queries, rounds, hedgedRounds, widenedRounds atomic.Uint64
 		writeBacks, readRepairs, remoteBodyReads     atomic.Uint64
 		waitingRounds, retries, reproposals          atomic.Uint64
+		prefetchedBodies                             atomic.Uint64
 	}
 
 	// lifetime ends at Close. Calls that outlive their request derive from it.
@@ -165,10 +169,10 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
 	c.replicas = slices.Clone(view.Replicas)
-	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
-	c.indexGuard.pool, c.bodyGuard.pool, c.listGuard.pool = &c.pool, &c.pool, &c.pool
+	c.indexGuard.pool, c.bodyGuards.pool, c.listGuard.pool = &c.pool, &c.pool, &c.pool
+	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self], c.bodyGuards.getGuard(0))
 	if c.now == nil {
 		c.now = time.Now
 	}
@@ -197,7 +201,7 @@ func (c *Coordinator) Close() {
 // IsReady reports whether a majority was voting at the last contact. This member counts unless its disk is hung.
 func (c *Coordinator) IsReady() bool {
 	voters := c.getVoters()
-	if c.indexGuard.isHung() || c.bodyGuard.isHung() && voters&c.getPeers() == 0 {
+	if c.indexGuard.isHung() || voters&c.getPeers() == 0 && slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).isHung) {
 		voters.Remove(c.cluster.Self)
 	}
 	return c.configuration.IsMajority(voters)
@@ -228,7 +232,8 @@ func (c *Coordinator) GetMetrics() Metrics {
 		ReadRepairs:       c.counters.readRepairs.Load(),
 		RemoteBodyReads:   c.counters.remoteBodyReads.Load(),
 		BypassedLookups:   c.indexGuard.bypassCount.Load(),
-		BypassedBodyReads: c.bodyGuard.bypassCount.Load(),
+		BypassedBodyReads: c.bodyGuards.countBypasses(),
+		PrefetchedBodies:  c.counters.prefetchedBodies.Load(),
 		WaitingRounds:     c.counters.waitingRounds.Load(),
 		Retries:           c.counters.retries.Load(),
 		Reproposals:       c.counters.reproposals.Load(),

@@ -3,12 +3,12 @@ package quorum
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -26,8 +26,6 @@ const (
 	// A boundedReplica has the limits of a peer's write lane.
 	maxLocalApplyBytes = 4 * replica.MaxUnacknowledgedBytes
 	maxLocalApplyCount = 4096
-	// maxLocalContentBytes bounds the buffers of reads that return to a slow disk because the peers are slow too.
-	maxLocalContentBytes = record.MaxBodySize
 )
 
 // diskGuard runs the calls that may wait for this node's disk, so that their requests can go on without
@@ -54,7 +52,7 @@ func (g *diskGuard) isHung() bool {
 }
 
 func (g *diskGuard) takeSample() {
-	if g.overdueCount.Load() > 0 {
+	if g.hasOverdueCalls() {
 		g.stallScore.Store(min(g.stallScore.Load()+1, maxStallScore))
 		g.hungSampleCount.Add(1)
 	} else {
@@ -109,38 +107,45 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 	return false
 }
 
-func (g *diskGuard) getJobState(name string) replica.JobState {
+func (g *diskGuard) hasOverdueCalls() bool { return g.overdueCount.Load() > 0 }
+
+func (g *diskGuard) isSlow() bool { return g.stallScore.Load() >= minStallScore }
+
+func getDiskJobState(name string, isSlow bool) replica.JobState {
 	return replica.JobState{
-		Name: name, HasWork: g.stallScore.Load() >= minStallScore, Timeout: diskStallTimeout,
+		Name: name, HasWork: isSlow, Timeout: diskStallTimeout,
 		Cause: "This node's disk is slow or does not respond. Its clients are served through the other nodes.",
 	}
 }
 
 func (c *Coordinator) sampleDisks() {
 	c.indexGuard.takeSample()
-	c.bodyGuard.takeSample()
+	for _, guard := range c.bodyGuards.getAll() {
+		guard.takeSample()
+	}
 }
 
 // GetJobStates implements replica.JobReporter.
 func (c *Coordinator) GetJobStates() []replica.JobState {
-	return []replica.JobState{c.indexGuard.getJobState("index lookups"), c.bodyGuard.getJobState("body reads")}
+	return []replica.JobState{
+		getDiskJobState("index lookups", c.indexGuard.isSlow()),
+		getDiskJobState("body reads", slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).isSlow)),
+	}
 }
 
 // boundedReplica is the local replica in a poll. It limits the calls in progress, as the transport does for a peer.
 type boundedReplica struct {
 	replica.Replica
-	reads, contentBytes, applyBytes *semaphore.Weighted
+	reads, applyBytes *semaphore.Weighted
+	// bodyGuard limits the reads of content. A caller that knows the body's disk sets it in a copy.
+	bodyGuard *bodyGuard
 }
 
-func newBoundedReplica(local replica.Replica) boundedReplica {
+func newBoundedReplica(local replica.Replica, guard *bodyGuard) boundedReplica {
 	return boundedReplica{
-		Replica: local, reads: semaphore.NewWeighted(maxDiskCalls),
-		contentBytes: semaphore.NewWeighted(maxLocalContentBytes), applyBytes: semaphore.NewWeighted(maxLocalApplyBytes),
+		Replica: local, reads: semaphore.NewWeighted(maxDiskCalls), applyBytes: semaphore.NewWeighted(maxLocalApplyBytes), bodyGuard: guard,
 	}
 }
-
-// getContentCost has a lower bound, so that maxLocalContentBytes enforces maxDiskCalls too.
-func getContentCost(length int64) int64 { return max(length, maxLocalContentBytes/maxDiskCalls) }
 
 func callBounded[Q, R any](
 	ctx context.Context, calls *semaphore.Weighted, cost int64, method func(context.Context, Q) (R, error), request Q,
@@ -169,11 +174,13 @@ func (r boundedReplica) Fetch(ctx context.Context, request *replica.FetchRequest
 }
 
 func (r boundedReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
-	return callBounded(ctx, r.contentBytes, getContentCost(request.Length), r.Replica.ReadBody, request)
+	budget, cost := r.bodyGuard.getReadBudget(request.Length)
+	return callBounded(ctx, budget, cost, r.Replica.ReadBody, request)
 }
 
 func (r boundedReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
-	return callBounded(ctx, r.contentBytes, getContentCost(request.Length), r.Replica.ReadBlob, request)
+	budget, cost := r.bodyGuard.getReadBudget(request.Length)
+	return callBounded(ctx, budget, cost, r.Replica.ReadBlob, request)
 }
 
 // Apply does not wait for its turn, since a waiting request would hold its bodies too.

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,8 @@ func (c *Coordinator) isVoting(member int) bool {
 
 func (c *Coordinator) isStalled(member int) bool {
 	if member == c.cluster.Self {
-		return max(c.indexGuard.overdueCount.Load(), c.bodyGuard.overdueCount.Load(), c.listGuard.overdueCount.Load()) > 0
+		return c.indexGuard.hasOverdueCalls() || c.listGuard.hasOverdueCalls() ||
+			slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).hasOverdueCalls)
 	}
 	return c.health.stalled[member].Load()
 }

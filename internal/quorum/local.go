@@ -104,7 +104,7 @@ func (c *Coordinator) StoreLocally(value *Value) error {
 	}
 	request.WriteBack = true
 	timeout := availableTimeout
-	if c.indexGuard.overdueCount.Load() > 0 {
+	if c.indexGuard.hasOverdueCalls() {
 		timeout = 0
 	}
 	var applyError error

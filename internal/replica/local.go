@@ -80,6 +80,12 @@ type LocalReader interface {
 	ReadLocalBody(entry *LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error)
 	// ReadCachedBody is ReadLocalBody if that succeeds from memory, and otherwise returns nil.
 	ReadCachedBody(entry *LocalEntry, offset, length int64, buffer *[]byte) []byte
+	// NeedsPrefetch reports whether the body of entry is in a body file, and a read of it would wait for the disk.
+	NeedsPrefetch(entry *LocalEntry) bool
+	// PrefetchBody starts to read such a body into the page cache. It may block on a slow disk.
+	PrefetchBody(entry *LocalEntry)
+	// GetBodyDisk returns the disk with the body of entry, or 0 unless that is in a body file.
+	GetBodyDisk(entry *LocalEntry) DiskNumber
 	// ReadLocalBlob is ReadBlob with the buffer contract of ReadLocalBody.
 	ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error)
 	// PinBlobs keeps those of blobs that are on this disk until release.

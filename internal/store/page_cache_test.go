@@ -28,18 +28,12 @@ func getCachedBytes(t *testing.T, path string, size int) (total int) {
 }
 
 func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
+	h := openOnRealDisk(t)
 	var fileSystem unix.Statfs_t
-	require.NoError(t, unix.Statfs(directory, &fileSystem))
+	require.NoError(t, unix.Statfs(t.TempDir(), &fileSystem))
 	if fileSystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("tmpfs keeps every page")
 	}
-	s, err := Open(Options{Directory: directory, MemberCount: 1, BodyFileBytes: 1 << 30}.WithSmallSizes())
-	require.NoError(t, err)
-	defer func() { require.NoError(t, s.Close()) }()
-	h := &harness{Store: s, t: t}
-	h.vote()
 	const tileSize, tileCount, blobSize = 1 << 20, 32, 20 << 20
 	writeTiles := func(prefix string) {
 		for index := range tileCount {
@@ -49,7 +43,7 @@ func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
 	writeTiles("a")
 	path := h.getBodyPath(h.lookup("a0").Location)
 	require.Less(t, getCachedBytes(t, path, tileCount*tileSize), tileCount*tileSize/2)
-	_, err = h.read("a0")
+	_, err := h.read("a0")
 	require.NoError(t, err)
 	writeTiles("b")
 	require.Equal(t, tileSize, getCachedBytes(t, path, tileSize))

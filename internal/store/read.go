@@ -173,9 +173,7 @@ func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, b
 		return nil, err
 	}
 	defer s.releaseReference()
-	data, err := s.readBody((*schema.Entry)(found), offset, length, buffer)
-	s.tiles.Offer(makeTileCacheKey(found, offset, length), data)
-	return data, err
+	return s.readBody((*schema.Entry)(found), offset, length, buffer)
 }
 
 // ReadBody implements replica.Replica.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
 	"plenum/internal/store/tilecache"
@@ -17,18 +18,44 @@ func (s *Store) ReadCachedBody(found *replica.LocalEntry, offset, length int64, 
 	if s.Err() != nil || checkRange(offset, length, found.BodySize()) != nil {
 		return nil
 	}
-	key := makeTileCacheKey(found, offset, length)
-	if data := s.tiles.Get(key); data != nil {
+	return s.tiles.Load(makeTileCacheKey(found, offset, length), func() []byte {
+		file := s.files.GetIfOpen(found.Location.File)
+		if file == nil {
+			return nil
+		}
+		defer file.Release()
+		data, _ := getBodyExtent((*schema.Entry)(found)).read(filecache.CachedReader{File: file}, offset, length, buffer)
 		return data
+	})
+}
+
+// GetBodyDisk implements replica.LocalReader.
+func (s *Store) GetBodyDisk(found *replica.LocalEntry) replica.DiskNumber {
+	return replica.DiskNumber(bodies.FileID(found.Location.File).GetDiskNumber())
+}
+
+// NeedsPrefetch implements replica.LocalReader.
+func (s *Store) NeedsPrefetch(found *replica.LocalEntry) bool {
+	if !bodies.IsFileID(found.Location.File) || found.Damaged {
+		return false
+	}
+	if s.tiles.Contains(makeTileCacheKey(found, 0, min(found.Size, replica.BlobChunkSize))) {
+		return false
 	}
 	file := s.files.GetIfOpen(found.Location.File)
 	if file == nil {
-		return nil
+		return true
 	}
 	defer file.Release()
-	data, _ := getBodyExtent((*schema.Entry)(found)).read(filecache.CachedReader{File: file}, offset, length, buffer)
-	s.tiles.Offer(key, data)
-	return data
+	return file.HasMissingPages(found.Location.Offset, schema.GetStoredSize(found.Size))
+}
+
+// PrefetchBody implements replica.LocalReader.
+func (s *Store) PrefetchBody(found *replica.LocalEntry) {
+	if s.acquireReference() == nil {
+		defer s.releaseReference()
+		s.bodies.Prefetch(bodies.FileID(found.Location.File), found.Location.Offset, schema.GetStoredSize(found.Size))
+	}
 }
 
 func makeTileCacheKey(found *replica.LocalEntry, offset, length int64) tilecache.Key {

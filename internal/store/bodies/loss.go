@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 )
 
@@ -51,28 +52,42 @@ func (s *Set) ListLostFiles() (lost []FileID) {
 // ReadAt fills data from a file. A range that has been reclaimed reads as zeros, or
 // fails with ErrLost.
 func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
+	reader, d, err := s.openReader(id)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Release()
+	count, err := reader.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		s.countReadError(d, err)
+	}
+	return count, err
+}
+
+// Prefetch starts to read a range into the page cache. It leaves errors for ReadAt to report.
+func (s *Set) Prefetch(id FileID, offset, length int64) {
+	if reader, _, err := s.openReader(id); err == nil {
+		defer reader.Release()
+		_ = reader.Prefetch(offset, length)
+	}
+}
+
+func (s *Set) openReader(id FileID) (*filecache.File, *disk, error) {
 	s.mutex.RLock()
 	f := s.files[id]
 	if f == nil || f.isLost() {
 		s.mutex.RUnlock()
-		return 0, ErrLost
+		return nil, nil, ErrLost
 	}
 	path := f.disk.directory.path
 	s.mutex.RUnlock()
 	reader, err := s.options.Readers.Open(uint64(id), func(uint64) string { return s.getPath(path, id) })
 	if errors.Is(err, fs.ErrNotExist) {
 		s.setMissing(f, true)
-		return 0, err
 	} else if err != nil {
 		s.countReadError(f.disk, err)
-		return 0, err
 	}
-	defer reader.Release()
-	count, err := reader.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		s.countReadError(f.disk, err)
-	}
-	return count, err
+	return reader, f.disk, err
 }
 
 // countReadError spares the last usable disk, whose other bodies could go nowhere else.

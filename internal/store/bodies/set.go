@@ -52,14 +52,15 @@ func makeFileID(diskNumber, sequence uint32) FileID {
 	return FileID(diskNumber)<<sequenceBits | FileID(sequence)
 }
 
-func (id FileID) getDiskNumber() uint32 { return uint32(id >> sequenceBits) }
+// GetDiskNumber returns 0 for the number of a segment.
+func (id FileID) GetDiskNumber() uint32 { return uint32(id >> sequenceBits) }
 
 func (id FileID) getSequence() uint32 { return uint32(id) }
 
 func (id FileID) getName() string { return fmt.Sprintf("%010d%s", id.getSequence(), fileSuffix) }
 
 func (id FileID) String() string {
-	return fmt.Sprintf("%s on body disk %d", id.getName(), id.getDiskNumber())
+	return fmt.Sprintf("%s on body disk %d", id.getName(), id.GetDiskNumber())
 }
 
 // Range is the bytes of a file from Start up to End.
@@ -206,7 +207,7 @@ func (s *Set) getDiskLocked(number uint32) *disk {
 func (s *Set) getFileLocked(id FileID) *file {
 	f := s.files[id]
 	if f == nil {
-		f = &file{id: id, disk: s.getDiskLocked(id.getDiskNumber())}
+		f = &file{id: id, disk: s.getDiskLocked(id.GetDiskNumber())}
 		f.disk.lastSequence = max(f.disk.lastSequence, id.getSequence())
 		s.files[id] = f
 	}

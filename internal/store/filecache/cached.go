@@ -25,7 +25,7 @@ func (r CachedReader) ReadAt(data []byte, offset int64) (count int, err error) {
 	switch {
 	case r.isMemoryBacked: // tmpfs does not support RWF_NOWAIT.
 		count, _ = r.File.ReadAt(data, offset)
-	case r.Fd() != vfs.InvalidFd && !r.hasMissingPages(offset, len(data)):
+	case !r.HasMissingPages(offset, int64(len(data))):
 		count, _ = unix.Preadv2(int(r.Fd()), [][]byte{data}, offset, unix.RWF_NOWAIT)
 	}
 	if count != len(data) {
@@ -34,12 +34,18 @@ func (r CachedReader) ReadAt(data []byte, offset int64) (count int, err error) {
 	return count, nil
 }
 
-// hasMissingPages precedes RWF_NOWAIT, which on recent kernels submits reads of missing pages, and
+// HasMissingPages reports whether a part of the range is known to be absent from the page cache, which a file
+// without a descriptor does not have.
+//
+// It precedes RWF_NOWAIT, which on recent kernels submits reads of missing pages, and
 // then blocks on file system metadata or a full device queue. It does not replace that flag,
 // because a page that is still being read counts as present. Kernels without cachestat submit nothing.
-func (r CachedReader) hasMissingPages(offset int64, length int) bool {
+func (f *File) HasMissingPages(offset, length int64) bool {
+	if f.isMemoryBacked || f.Fd() == vfs.InvalidFd {
+		return !f.isMemoryBacked
+	}
 	var status unix.Cachestat_t
-	err := unix.Cachestat(uint(r.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0)
+	err := unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0)
 	pageSize := int64(os.Getpagesize())
-	return err == nil && int64(status.Cache) < (offset%pageSize+int64(length)+pageSize-1)/pageSize
+	return err == nil && int64(status.Cache) < (offset%pageSize+length+pageSize-1)/pageSize
 }

@@ -58,37 +58,55 @@ func (c *Cache) lockSlot(key Key) *slot {
 	return s
 }
 
-// Get returns the content of key, which the caller must not change, or nil.
-func (c *Cache) Get(key Key) (data []byte) {
-	s := c.lockSlot(key)
-	defer s.mutex.Unlock()
-	if s.key == key {
-		s.score, data = min(s.score+1, maxScore), s.data
-	} else if s.score--; s.score <= 0 {
-		c.freeBytes.Add(int64(len(s.data)))
-		s.key, s.score, s.data = key, 1, nil
-	}
+// Load returns the content of key, which the caller must not change. On a miss that is the result of read, which returns
+// the verified content or nil. It is copied into the cache if calls of Load have made key popular and there is room.
+func (c *Cache) Load(key Key, read func() []byte) []byte {
+	data, isAdmitted := c.lookUp(key)
 	if data != nil {
 		c.hits.Add(1)
-	} else {
-		c.misses.Add(1)
+		return data
+	}
+	c.misses.Add(1)
+	if data = read(); isAdmitted && len(data) > 0 {
+		c.store(key, slices.Clip(slices.Clone(data)))
 	}
 	return data
 }
 
-// Offer stores a copy of the verified content of key, if calls of Get have made key popular and there is room.
-func (c *Cache) Offer(key Key, data []byte) {
+func (c *Cache) lookUp(key Key) (data []byte, isAdmitted bool) {
 	s := c.lockSlot(key)
 	defer s.mutex.Unlock()
-	if s.key != key || s.score < admissionScore || s.data != nil || len(data) == 0 {
+	if s.key == key {
+		s.score = min(s.score+1, maxScore)
+		return s.data, s.score >= admissionScore && c.freeBytes.Load() >= key.Length
+	}
+	if s.score--; s.score <= 0 {
+		c.freeBytes.Add(int64(len(s.data)))
+		s.key, s.score, s.data = key, 1, nil
+	}
+	return nil, false
+}
+
+// store keeps data, unless the slot or the room has been taken since lookUp.
+func (c *Cache) store(key Key, data []byte) {
+	s := c.lockSlot(key)
+	defer s.mutex.Unlock()
+	if s.key != key || s.data != nil {
 		return
 	}
 	if size := int64(len(data)); c.freeBytes.Add(-size) < 0 {
 		c.freeBytes.Add(size)
 		return
 	}
-	s.data = slices.Clip(slices.Clone(data))
+	s.data = data
 }
 
-// GetCounts returns the number of calls of Get that found their key, and of the others.
+// Contains reports whether Load would find key. It does not count as a lookup.
+func (c *Cache) Contains(key Key) bool {
+	s := c.lockSlot(key)
+	defer s.mutex.Unlock()
+	return s.key == key && s.data != nil
+}
+
+// GetCounts returns the number of calls of Load that found their key, and of the others.
 func (c *Cache) GetCounts() (hits, misses uint64) { return c.hits.Load(), c.misses.Load() }

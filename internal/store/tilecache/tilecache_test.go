@@ -19,16 +19,17 @@ func makeKey(number uint64) Key {
 	return Key{File: 1 + number/100, Offset: int64(number%100) * tileSize, Length: tileSize}
 }
 
-// readTile gets a tile whose content is its number, or offers it in a buffer that it then overwrites.
+// readTile gets a tile whose content is its number, or reads it into a buffer that it then overwrites.
 func readTile(t *testing.T, c *Cache, key Key, number uint64) (isHit bool) {
 	expected := bytes.Repeat(binary.BigEndian.AppendUint64(nil, number), int(key.Length/8))
-	if data := c.Get(key); data != nil {
-		assert.True(t, bytes.Equal(expected, data), "content of tile %d", number)
-		return true
-	}
-	c.Offer(key, expected)
-	clear(expected)
-	return false
+	var buffer []byte
+	data := c.Load(key, func() []byte {
+		buffer = bytes.Clone(expected)
+		return buffer
+	})
+	assert.True(t, bytes.Equal(expected, data), "content of tile %d", number)
+	clear(buffer)
+	return buffer == nil
 }
 
 func countCachedBytes(c *Cache) (size int64) {
