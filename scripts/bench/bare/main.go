@@ -1,4 +1,4 @@
-// Command bare measures the limit of disks and a network: it moves and syncs bytes with no hash, encryption or index.
+// Command bare measures the limit of disks and a network: it moves and syncs bytes with no index, and by default no hash or encryption.
 // Its server has no authentication, so run it only on a trusted network.
 package main
 
@@ -56,6 +56,7 @@ type transfer struct {
 	connectionCount              int
 	duration                     time.Duration
 	isRandom, isCopy, isDownload bool
+	doesWork                     bool
 }
 
 func newTransferCommand() *cobra.Command {
@@ -76,6 +77,7 @@ func newTransferCommand() *cobra.Command {
 	flags.DurationVar(&t.duration, "duration", time.Hour, "time after which no request starts")
 	flags.BoolVar(&t.isDownload, "download", false, "read the data")
 	flags.BoolVar(&t.isCopy, "copy", false, "make the servers read the data from --replicas and store it")
+	flags.BoolVar(&t.doesWork, "work", false, "add one MD5 and one encryption to an upload, and a decryption and a CRC to each copy")
 	flags.BoolVar(&t.isRandom, "random", false, "select offsets at random until --duration has passed")
 	return command
 }
@@ -127,6 +129,9 @@ func (t *transfer) performRequest(index int64, buffer []byte) error {
 	case t.isCopy:
 		query.Set("source", t.replicas[index%int64(len(t.replicas))])
 		return sendRequest(http.MethodPut, target+query.Encode(), nil, nil)
+	}
+	if t.doesWork {
+		query.Set("work", workOfReceiver)
 	}
 	query["replica"] = slices.DeleteFunc(slices.Clone(t.replicas), func(replica string) bool { return replica == server })
 	return sendRequest(http.MethodPut, target+query.Encode(), buffer, nil)

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"crypto/md5"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"os"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 const maxRequestBytes = 64 << 20
@@ -54,12 +57,12 @@ func newHandler(directory *os.Root, openFlags int, handle rangeHandler) http.Han
 	}
 }
 
-// withBuffer runs use with a pooled buffer of length bytes.
+// withBuffer runs use with a pooled buffer of length bytes, and room for a tag.
 func withBuffer(length int64, use func([]byte) error) error {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	if int64(len(*buffer)) < length {
-		*buffer = make([]byte, length)
+		*buffer = make([]byte, length, length+tagSize)
 	}
 	return use((*buffer)[:length])
 }
@@ -77,31 +80,52 @@ func sendRange(writer http.ResponseWriter, _ *http.Request, file *os.File, offse
 }
 
 // storeRange returns once the content is synced here and on each server in the parameter "replica". The content is the
-// request's body, or the same range of the server in the parameter "source".
+// request's body, or the same range of the server in the parameter "source". The parameter "work" is a value of work.go.
 func storeRange(_ http.ResponseWriter, request *http.Request, file *os.File, offset, length int64) error {
 	getURL := func(server string) string {
 		return fmt.Sprintf("http://%s%s?offset=%d&length=%d", server, request.URL.EscapedPath(), offset, length)
 	}
 	query := request.URL.Query()
+	work := query.Get("work")
 	return withBuffer(length, func(data []byte) (err error) {
-		if source := query.Get("source"); source != "" {
+		switch source := query.Get("source"); {
+		case source != "":
 			err = sendRequest(http.MethodGet, getURL(source), nil, data)
-		} else {
+		case work == workOfReplica:
+			err = receiveSealed(request.Body, data)
+		case work == workOfReceiver:
+			_, err = io.ReadFull(io.TeeReader(request.Body, md5.New()), data)
+		default:
 			_, err = io.ReadFull(request.Body, data)
 		}
 		if err != nil {
 			return err
 		}
 		var group errgroup.Group
-		for _, replica := range query["replica"] {
-			group.Go(func() error { return sendRequest(http.MethodPut, getURL(replica), data, nil) })
-		}
-		group.Go(func() error {
-			if _, err := file.WriteAt(data, offset); err != nil {
-				return err
+		group.Go(func() error { return writeRange(file, data, offset, work != "") })
+		replicate := func(content []byte, parameters string) error {
+			for _, replica := range query["replica"] {
+				group.Go(func() error { return sendRequest(http.MethodPut, getURL(replica)+parameters, content, nil) })
 			}
-			return file.Sync()
-		})
-		return group.Wait()
+			return group.Wait()
+		}
+		if work != workOfReceiver {
+			return replicate(data, "")
+		}
+		return withBuffer(length, func(buffer []byte) error { return replicate(sealContent(buffer, data), "&work="+workOfReplica) })
 	})
+}
+
+// writeRange evicts what it has synced, as a node does. Otherwise the kernel would first have to map or reclaim memory.
+func writeRange(file *os.File, data []byte, offset int64, hasChecksum bool) error {
+	if hasChecksum {
+		_ = crc32.Checksum(data, castagnoli)
+	}
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	if err := unix.Fdatasync(int(file.Fd())); err != nil {
+		return err
+	}
+	return unix.Fadvise(int(file.Fd()), offset, int64(len(data)), unix.FADV_DONTNEED)
 }
