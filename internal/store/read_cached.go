@@ -47,7 +47,8 @@ func (s *Store) NeedsPrefetch(found *replica.LocalEntry) bool {
 		return true
 	}
 	defer file.Release()
-	return file.HasMissingPages(found.Location.Offset, schema.GetStoredSize(found.Size))
+	// The pages of a body are usually read and evicted together, and each one that is checked costs a cached GET time.
+	return file.HasMissingPages(found.Location.Offset, 1)
 }
 
 // PrefetchBody implements replica.LocalReader.

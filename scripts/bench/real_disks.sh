@@ -2,12 +2,12 @@
 # Usage: real_disks.sh OUTPUT_DIRECTORY
 # Limits each node's memory, page cache included, which needs root. Measures MB/s of PUTs of three times that much data
 # at real tile sizes, of GETs of uniformly chosen tiles, and of rebuilding the last node, in turn with a bare program.
-# The rebuild needs three nodes, which is the default. hosts.sh lists more variables.
+# The rebuild needs two nodes, which is the default. hosts.sh lists more variables.
 #
 #   MEMORY_GIB   limit of each node (default 6)
 #   RUN_SECONDS  length of the GETs, and the most that the rebuild is measured for (default 10)
 set -euo pipefail
-: "${CLUSTER_SIZE:=3}" "${MEMORY_GIB:=6}" "${RUN_SECONDS:=10}"
+: "${CLUSTER_SIZE:=2}" "${MEMORY_GIB:=6}" "${RUN_SECONDS:=10}"
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/hosts.sh"
@@ -27,7 +27,7 @@ measure_bare_program() {
   run_on_generator measure_bare put --bytes "$DATA_BYTES" --connections 24 --replicas "$bare_replicas" "${bare_servers[@]}"
   run_on_nodes evict_files "$disk_directory"
   run_on_generator measure_bare_gets
-  ((MEMBER_COUNT >= 3)) || return 0
+  ((MEMBER_COUNT >= 2)) || return 0
   ((HOST_INDEX != LAST_NODE)) || delete_data
   wait_for_hosts
   run_on_generator measure_bare rebuild --bytes "$DATA_BYTES" --connections 24 --copy --replicas "${bare_replicas%,*}" \
@@ -69,7 +69,7 @@ measure_plenum() {
   run_on_generator measure_puts
   run_on_nodes evict_files "$disk_directory"
   run_on_generator measure_gets
-  ((MEMBER_COUNT >= 3)) || return 0
+  ((MEMBER_COUNT >= 2)) || return 0
   ((HOST_INDEX != LAST_NODE)) || measure_rebuild
   wait_for_hosts
   figures+=" $(exchange_file rebuild 0 32 | xargs)"
