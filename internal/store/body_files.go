@@ -18,7 +18,11 @@ import (
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
 
-const maxWritersPerDisk = 8
+const (
+	maxWritersPerDisk = 8
+	// minAlignedAllocation is a size from which Go allocates whole pages.
+	minAlignedAllocation = 32 << 10
+)
 
 // createFileSets sets up the data directory and the body disks without accessing them. It divides
 // the descriptors that the index leaves between writers and readers.
@@ -94,6 +98,24 @@ type bodyReader struct {
 
 func (r bodyReader) ReadAt(data []byte, offset int64) (int, error) {
 	return r.bodies.ReadAt(r.id, data, offset)
+}
+
+// directBodyReader reads one body file past the page cache.
+type directBodyReader bodyReader
+
+func (r directBodyReader) ReadAt(data []byte, offset int64) (int, error) {
+	return r.bodies.ReadDirectly(r.id, data, offset)
+}
+
+// readWholeBody is readBody for a copy or a scrub, which reads each body once and must not evict the index and the popular tiles.
+func (s *Store) readWholeBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
+	if bodies.IsFileID(e.Location.File) {
+		growBuffer(buffer, max(bodies.AlignUp(schema.GetStoredSize(e.Size)), minAlignedAllocation))
+		if data, err := getBodyExtent(e).read(directBodyReader{s.bodies, bodies.FileID(e.Location.File)}, 0, e.Size, buffer); err == nil {
+			return data, nil
+		}
+	}
+	return s.readBody(e, 0, e.Size, buffer)
 }
 
 // mountBodyDisks runs after the replay. The records in truncated files get their marks later,

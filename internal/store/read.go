@@ -272,7 +272,7 @@ func (s *Store) readItem(e *schema.Entry, item *replica.Item, buffers *replica.C
 		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
 			return nil
 		}
-		item.Body, err = s.readBody(e, 0, e.Size, newReadBuffer(buffers, e.Size))
+		item.Body, err = s.readWholeBody(e, newReadBuffer(buffers, e.Size))
 		if errors.Is(err, replica.ErrDamaged) {
 			e.Damaged = true
 		} else if !errors.Is(err, replica.ErrGone) {

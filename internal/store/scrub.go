@@ -65,7 +65,7 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 			}
 		}
 		if len(e.Blobs) == 0 {
-			_, err = s.readBody(e, 0, e.Size, &step.buffer)
+			_, err = s.readWholeBody(e, &step.buffer)
 			step.PassBytes += e.Size
 		} else if err = step.verifyBlobs(e); err == nil && step.Offset < e.Size {
 			return nil

@@ -11,6 +11,7 @@ import (
 // File is an open file. The cache and each reader hold a reference.
 type File struct {
 	vfs.File
+	path           string
 	references     atomic.Int64
 	isMemoryBacked bool
 }
@@ -61,11 +62,12 @@ func (c *Cache) Open(number uint64, getPath func(number uint64) string) (*File, 
 		return file, nil
 	}
 	removals := c.removals.Load()
-	opened, err := c.fs.Open(getPath(number), vfs.RandomReadsOption)
+	path := getPath(number)
+	opened, err := c.fs.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	file := &File{File: opened, isMemoryBacked: isMemoryBacked(opened)}
+	file := &File{File: opened, path: path, isMemoryBacked: isMemoryBacked(opened)}
 	file.references.Store(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
