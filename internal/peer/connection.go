@@ -174,12 +174,12 @@ func (c *connection) dropQueue() {
 }
 
 // receivePayload is readPayload, and counts the frame.
-func (c *connection) receivePayload(payload []byte) error {
-	err := c.readPayload(payload)
+func (c *connection) receivePayload(data []byte) (sealedPayload, error) {
+	payload, err := c.readPayload(data)
 	if err == nil {
-		c.counters.receivedBytes.Add(uint64(frameHeaderSize + len(payload)))
+		c.counters.receivedBytes.Add(uint64(frameHeaderSize + len(data)))
 	}
-	return err
+	return payload, err
 }
 
 // checkSilence updates silentTicks, and fails at laneSilenceTicks. Call it once

@@ -111,28 +111,51 @@ func (r *frameReader) readHeader(maxSize uint32) (id uint64, size int, err error
 	}
 }
 
-// readPayload fills payload, which has the size from readHeader and a capacity of tagSize more.
-func (r *frameReader) readPayload(payload []byte) error {
-	var descriptors []descriptor
-	if r.isSealed {
-		var err error
-		if descriptors, err = r.readDescriptors(len(payload)); err != nil {
-			return err
+// sealedPayload is a received payload whose segments are still ciphertext. The goroutine that uses it decrypts it, so
+// that one connection is not limited to the 2.8 GB/s at which one core does.
+type sealedPayload struct {
+	data        []byte
+	descriptors []descriptor
+}
+
+// readPayload fills data, which has the size from readHeader and a capacity of tagSize more.
+func (r *frameReader) readPayload(data []byte) (payload sealedPayload, err error) {
+	if payload.data = data; r.isSealed {
+		if payload.descriptors, err = r.readDescriptors(len(data)); err != nil {
+			return payload, err
 		}
 	}
 	offset := 0
-	for _, next := range descriptors {
-		if _, err := io.ReadFull(r.source, payload[offset:next.start]); err != nil {
-			return err
+	for _, next := range payload.descriptors {
+		if _, err := io.ReadFull(r.source, data[offset:next.start]); err != nil {
+			return payload, err
 		}
 		offset = next.end
 	}
-	if _, err := io.ReadFull(r.source, payload[offset:]); err != nil {
-		return err
+	if _, err := io.ReadFull(r.source, data[offset:]); err != nil {
+		return payload, err
 	}
-	for index := range descriptors {
-		if err := r.openSegment(payload, &descriptors[index]); err != nil {
-			return err
+	for index := range payload.descriptors {
+		d := &payload.descriptors[index]
+		d.swapTag(data)
+		err := r.readCiphertext(d.getCiphertext(data))
+		if d.swapTag(data); err != nil {
+			return payload, err
+		}
+	}
+	return payload, nil
+}
+
+// open decrypts and authenticates the segments in place. After an error, the connection must end.
+func (p sealedPayload) open() error {
+	for index := range p.descriptors {
+		d := &p.descriptors[index]
+		aead, nonce := d.secret.newCipher()
+		ciphertext := d.getCiphertext(p.data)
+		d.swapTag(p.data)
+		_, err := aead.Open(ciphertext[:0], nonce, ciphertext, nil)
+		if d.swapTag(p.data); err != nil {
+			return fmt.Errorf("segment at offset %d of a payload of %d bytes: %w", d.start, len(p.data), err)
 		}
 	}
 	return nil
@@ -142,6 +165,15 @@ func (r *frameReader) readPayload(payload []byte) error {
 type descriptor struct {
 	start, end int
 	secret     segmentSecret
+	tag        [tagSize]byte
+}
+
+// getCiphertext ends with the bytes after the segment, where swapTag puts its tag.
+func (d *descriptor) getCiphertext(data []byte) []byte { return data[d.start : d.end+tagSize] }
+
+func (d *descriptor) swapTag(data []byte) {
+	following := (*[tagSize]byte)(data[d.end : d.end+tagSize])
+	d.tag, *following = *following, d.tag
 }
 
 // readDescriptors returns segments that are ascending, disjoint and within payloadSize.
@@ -165,22 +197,7 @@ func (r *frameReader) readDescriptors(payloadSize int) ([]descriptor, error) {
 				wire.ErrMalformed, size, start, end, payloadSize)
 		}
 		end = start + size
-		descriptors[index] = descriptor{start, end, segmentSecret(encoded[8:])}
+		descriptors[index] = descriptor{start: start, end: end, secret: segmentSecret(encoded[8:])}
 	}
 	return descriptors, nil
-}
-
-// openSegment reads and decrypts a segment in place. Its tag overwrites the bytes after it meanwhile.
-func (r *frameReader) openSegment(payload []byte, d *descriptor) error {
-	ciphertext, following := payload[d.start:d.end+tagSize], (*[tagSize]byte)(payload[d.end:d.end+tagSize])
-	saved := *following
-	if err := r.readCiphertext(ciphertext); err != nil {
-		return err
-	}
-	aead, nonce := d.secret.newCipher()
-	if _, err := aead.Open(ciphertext[:0], nonce, ciphertext, nil); err != nil {
-		return fmt.Errorf("segment at offset %d of a payload of %d bytes: %w", d.start, len(payload), err)
-	}
-	*following = saved
-	return nil
 }

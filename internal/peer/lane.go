@@ -20,10 +20,16 @@ type outboundConnection struct {
 	hasFailedRenewal bool
 }
 
+// receivedReply is a reply and the connection on which it arrived.
+type receivedReply struct {
+	sealedPayload
+	connection *outboundConnection
+}
+
 // call is a request that awaits its reply.
 type call struct {
 	// replies receives the reply, or is closed when the session fails.
-	replies     chan []byte
+	replies     chan receivedReply
 	requestSize int
 }
 
@@ -48,8 +54,8 @@ func (l *outboundLane) getConnections() []*outboundConnection {
 }
 
 // startCall assigns request an ID and sends it. After an error the caller still owns request.
-func (l *outboundLane) startCall(request frame) (<-chan []byte, error) {
-	replies := make(chan []byte, 1)
+func (l *outboundLane) startCall(request frame) (<-chan receivedReply, error) {
+	replies := make(chan receivedReply, 1)
 	l.mutex.Lock()
 	switch {
 	case l.calls == nil:
@@ -77,8 +83,8 @@ func (l *outboundLane) readReplies(c *outboundConnection) error {
 		if err != nil {
 			return err
 		}
-		reply := allocateReply(size)
-		if err := c.receivePayload(reply); err != nil {
+		reply, err := c.receivePayload(allocateReply(size))
+		if err != nil {
 			return err
 		}
 		l.mutex.Lock()
@@ -90,7 +96,7 @@ func (l *outboundLane) readReplies(c *outboundConnection) error {
 		if !found {
 			return fmt.Errorf("%w: reply to unknown request %d", wire.ErrMalformed, id)
 		}
-		completed.replies <- reply
+		completed.replies <- receivedReply{reply, c}
 	}
 }
 

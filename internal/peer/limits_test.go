@@ -84,7 +84,7 @@ func TestDirectWritesSurviveFullSocket(t *testing.T) {
 	gate := newGate()
 	pair := startPair(t, &stubReplica{onRequest: gate.block})
 	lane := pair.client.members[1].session.Load().lanes[replica.LaneBlob]
-	var replies []<-chan []byte
+	var replies []<-chan receivedReply
 	client := replica.NewClient(transportFunc(func(request [][]byte) {
 		reply, err := lane.startCall(newFrame(0, request))
 		require.NoError(t, err)
@@ -95,7 +95,7 @@ func TestDirectWritesSurviveFullSocket(t *testing.T) {
 	}
 	close(gate.opened)
 	for _, reply := range replies {
-		require.NotEmpty(t, receiveValue(t, reply))
+		require.NotEmpty(t, receiveValue(t, reply).data)
 	}
 }
 

@@ -85,7 +85,11 @@ func (m *member) RoundTrip(ctx context.Context, lane replica.Lane, request [][]b
 		if !ok {
 			return nil, m.dropCall(lane, replica.ErrUnreachable)
 		}
-		return reply, nil
+		if err := reply.open(); err != nil {
+			reply.connection.cancel(err)
+			return nil, m.dropCall(lane, replica.ErrUnreachable)
+		}
+		return reply.data, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

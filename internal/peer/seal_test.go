@@ -49,8 +49,11 @@ func (e encodedFrame) decodePayload() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload := make([]byte, size, size+tagSize)
-	return payload, reader.readPayload(payload)
+	payload, err := reader.readPayload(make([]byte, size, size+tagSize))
+	if err != nil {
+		return nil, err
+	}
+	return payload.data, payload.open()
 }
 
 func TestAnyMixOfSealedAndPlainBuffersIsDecoded(t *testing.T) {
@@ -83,6 +86,27 @@ func TestSegmentsAreConfidentialAndAuthenticated(t *testing.T) {
 		change(encoded.segments)
 		_, err := encoded.decodePayload()
 		require.ErrorContains(t, err, "message authentication failed", name)
+	}
+}
+
+func TestChangedSegmentFailsItsCallAndItsConnection(t *testing.T) {
+	const size = maxSegmentSize + minSealedSize
+	for _, isReply := range []bool{false, true} {
+		pair := startPair(t, &stubReplica{})
+		// Calls with the same memory share this ciphertext.
+		changed, sender := newFrame(0, [][]byte{testContent[:size]}), pair.client
+		if isReply {
+			sender = pair.server
+		}
+		(*sender.sealer.seal(&changed)[0].segments[1].ciphertext)[0] ^= 1
+		var err error
+		if isReply {
+			_, err = pair.ReadBody(t.Context(), &replica.ReadBodyRequest{Length: size})
+		} else {
+			_, err = pair.Apply(t.Context(), newApply(0, size))
+		}
+		require.ErrorIs(t, err, replica.ErrUnreachable, "isReply is %v", isReply)
+		waitUntil(t, func() bool { return pair.client.log.countMatches("peer unreachable") > 0 })
 	}
 }
 

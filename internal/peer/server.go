@@ -169,14 +169,19 @@ func (s *server) runTick() error {
 func (s *server) readRequests() {
 	recycle.GrowStack()
 	for {
-		id, request, err := s.readRequest()
+		id, request, payload, err := s.readRequest()
 		if err != nil {
 			s.cancel()
 			return
 		}
 		if len(*request) >= minSealedSize {
-			// The decrypted request is in this CPU's cache, so the reading moves to another goroutine instead.
+			// The request is in this CPU's cache, so the reading moves to another goroutine instead.
 			s.goroutines.Go(s.readRequests)
+			if payload.open() != nil {
+				s.capacity.Release(s.limit.getHandlerCost(len(*request)))
+				s.cancel()
+				return
+			}
 			s.handleRequest(id, request)
 			return
 		}
@@ -195,22 +200,22 @@ func (s *server) readRequests() {
 	}
 }
 
-// readRequest acquires the cost of the next request before it allocates it.
-func (s *server) readRequest() (id uint64, request *[]byte, err error) {
+// readRequest acquires the cost of the next request before it allocates it. Only one of minSealedSize bytes or more needs payload.open.
+func (s *server) readRequest() (id uint64, request *[]byte, payload sealedPayload, err error) {
 	id, size, err := s.readHeader(replica.MaxMessageSize)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, payload, err
 	}
 	cost := s.limit.getHandlerCost(size)
 	if err := s.capacity.Acquire(s.ctx, cost); err != nil {
-		return 0, nil, err
+		return 0, nil, payload, err
 	}
 	request = recycle.GetBuffer(size + tagSize)
 	*request = (*request)[:size]
-	if err = s.receivePayload(*request); err != nil {
+	if payload, err = s.receivePayload(*request); err != nil {
 		s.capacity.Release(cost)
 	}
-	return id, request, err
+	return id, request, payload, err
 }
 
 func (s *server) handleRequest(id uint64, buffer *[]byte) {
