@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"plenum/internal/replica"
 )
 
 // getCachedBytes returns how much of the first size bytes of a file is in the page cache.
@@ -50,4 +52,28 @@ func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
 
 	blob := h.writeBlob(1, blobSize)
 	require.Less(t, getCachedBytes(t, h.findBlobPath(blob.ID), blobSize), blobSize/4)
+}
+
+func TestCopiesAndTheScrubLeaveThePageCacheAlone(t *testing.T) {
+	h := openOnRealDisk(t)
+	items := []replica.Item{makeObject("small", 1, 20_000), makeObject("large", 2, 1_000_001)}
+	for _, item := range items {
+		h.apply(item)
+	}
+	found := h.lookup("small")
+	path, size := h.getBodyPath(found.Location), 1_020_001
+	evictBodyFile(t, h, found)
+	if getCachedBytes(t, path, size) > 0 {
+		t.Skip("TMPDIR is memory-backed")
+	}
+	reply, err := h.Fetch(t.Context(), &replica.FetchRequest{Keys: []string{"small", "large"}})
+	require.NoError(t, err)
+	for index, item := range items {
+		require.Equal(t, item.Body, reply.Items[index].Body)
+	}
+	for progress := (replica.ScrubProgress{}); !progress.PassComplete; {
+		progress, err = h.ScrubNext(t.Context(), 1<<20)
+		require.NoError(t, err)
+	}
+	require.Zero(t, getCachedBytes(t, path, size))
 }
