@@ -15,6 +15,9 @@ import (
 const (
 	// maxOverdueCalls stall a diskGuard. A slow disk thus gets new reads only as fast as it finishes old ones.
 	maxOverdueCalls = 4
+	// For probationSampleCount samples after a call was overdue by probationLatency, calls count toward maxOverdueCalls from their
+	// start. Otherwise all requests of one hedge delay would enter the disk whenever it has finished the previous ones.
+	probationLatency, probationSampleCount = 2 * maxHedgeDelay, 8
 	// maxDiskCalls bounds the threads and buffers in the calls of one diskGuard, and in reads of a boundedReplica.
 	maxDiskCalls = 256
 	// A diskGuard is sampled every diskSampleInterval. Its stallScore rises by 1 if it has overdue calls, and otherwise
@@ -36,13 +39,18 @@ type diskGuard struct {
 	callCount, overdueCount atomic.Int32
 	stallScore              atomic.Int32
 	// hungSampleCount counts the samples in a row with overdue calls of which none has ended.
-	hungSampleCount atomic.Int32
+	hungSampleCount           atomic.Int32
+	remainingProbationSamples atomic.Int32
 	// remoteLatency is how long peers take in place of the disk.
 	remoteLatency estimate
 	bypassCount   atomic.Uint64
 }
 
-func (g *diskGuard) isStalled() bool { return g.overdueCount.Load() >= maxOverdueCalls }
+func (g *diskGuard) isStalled() bool {
+	return g.overdueCount.Load() >= maxOverdueCalls || g.isOnProbation() && g.callCount.Load() >= maxOverdueCalls
+}
+
+func (g *diskGuard) isOnProbation() bool { return g.remainingProbationSamples.Load() > 0 }
 
 func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
 
@@ -58,6 +66,7 @@ func (g *diskGuard) takeSample() {
 	} else {
 		g.stallScore.Store(max(g.stallScore.Load()-stallScoreDecrement, 0))
 		g.hungSampleCount.Store(0)
+		g.remainingProbationSamples.Store(max(g.remainingProbationSamples.Load()-1, 0))
 	}
 }
 
@@ -82,12 +91,15 @@ func (g *diskGuard) tryCall(timeout time.Duration, call func()) bool {
 func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 	// Whichever side sets isDecided first decides whether the call is overdue.
 	var isDecided atomic.Bool
-	finished := make(chan struct{})
+	finished, started := make(chan struct{}), time.Now()
 	g.callCount.Add(1)
 	g.pool.start(func() {
 		call()
 		g.callCount.Add(-1)
 		if isDecided.Swap(true) {
+			if time.Since(started) >= timeout+probationLatency {
+				g.remainingProbationSamples.Store(probationSampleCount)
+			}
 			g.hungSampleCount.Store(0)
 			g.overdueCount.Add(-1)
 		}
