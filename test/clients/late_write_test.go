@@ -169,6 +169,9 @@ func abandonWrites(writes []abandonedWrite) bool {
 		})
 	}
 	clients.Wait()
+	// A child that another test has forked keeps the closed sockets open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	return !wasAnswered.Load()
 }
 
