@@ -9,8 +9,8 @@ import (
 // A write whose client has closed the connection or reset the stream must not be stored: the client may
 // have sent later writes through other nodes. See journal/late-writes.md.
 const (
-	// minReceiveWindowBytes is half of Linux's initial TCP receive window. With less
-	// unread input than this, flow control cannot be delaying a FIN.
+	// minReceiveWindowBytes is half of Linux's initial TCP receive window. Less input than
+	// this cannot close the window. Once closed, it can stay so until the last byte is read.
 	minReceiveWindowBytes = 32 << 10
 	// minClientTimeout is the age from which a request's client may have timed out.
 	minClientTimeout = 500 * time.Millisecond
@@ -31,10 +31,13 @@ const (
 // which would acknowledge the probe in place of its client.
 func (c *http1Call) isClientDisconnected() bool {
 	unreadBytes, isConnected := c.socket.poll()
-	if !isConnected || unreadBytes < minReceiveWindowBytes || !c.isDelayed() {
+	if !isConnected || unreadBytes == 0 || !c.isDelayed() {
 		return !isConnected
 	}
-	return c.expectsBody.Load() || !c.probeClient()
+	if c.expectsBody.Load() {
+		return unreadBytes >= minReceiveWindowBytes
+	}
+	return !c.probeClient()
 }
 
 // probeClient sends the next byte of responseProtocol ahead of the response, and reports whether the client's kernel

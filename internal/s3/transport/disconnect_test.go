@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -54,11 +55,28 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 			_, err := client.Write([]byte("GET / HTTP/1.1\r\n"))
 			require.NoError(t, err)
 			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected(), "a pipelined request")
+			// Unread probes would turn a close into a reset.
+			_, err = io.ReadFull(client, make([]byte, plain.probeCount+encrypted.probeCount))
+			require.NoError(t, err)
 			disconnect(client, server)
 			require.Eventually(t, plain.isClientDisconnected, time.Minute, time.Millisecond)
 			require.True(t, encrypted.isClientDisconnected())
 		})
 	}
+}
+
+// Flow control can hold back a FIN behind any unread input, so its size must not decide.
+func TestDelayedWriteProbesItsClientBehindOneUnreadByte(t *testing.T) {
+	t.Parallel()
+	client, server := connectSockets(t)
+	c := &http1Call{call: call{socket: server}, connection: server}
+	require.False(t, c.isClientDisconnected())
+	require.Zero(t, c.probeCount)
+	_, err := client.Write([]byte("G"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { unreadBytes, _ := server.poll(); return unreadBytes == 1 }, time.Minute, time.Millisecond)
+	require.False(t, c.isClientDisconnected())
+	require.Equal(t, 1, c.probeCount)
 }
 
 func TestIgnoredBodyAbandonsOnlyDelayedWrites(t *testing.T) {
