@@ -155,6 +155,7 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 
 func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		synctest.Wait() // The jobs that run at start could otherwise cache the block before it is damaged.
 		for index := range uint64(keyindex.Level0FileThreshold) {
 			h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))
 			if index == keyindex.Level0FileThreshold-1 {
