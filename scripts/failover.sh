@@ -24,6 +24,7 @@ start_proxy() {
   done
   PLENUM_BIND=$PROXY_ADDRESS PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) taskset -c "${PROXY_CPUS:-$GENERATOR_CPUS}" \
     haproxy -db -f "$(dirname "$0")/../deploy/haproxy.cfg" 2>"$output_directory/haproxy.log" &
+  generator+=(--server-pids $!)
   wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$PROXY_ADDRESS/-/ready"
 }
 
@@ -74,7 +75,8 @@ for scenario in ${SCENARIOS:-healthy restart kill pause}; do
   sleep 3
   kill "$load_pid"
   wait "$load_pid" || exit_status=1
-  echo "scenario=$scenario $(summarize_report "$report" get)"
+  echo "scenario=$scenario $(summarize_report "$report" get)" \
+    "proxy_cpu_us_per_request=$(jq '1e6 * .server_cpu_seconds / .summary[-1].count | round' "$report")"
   if ! jq --exit-status '[.summary[] | select(.operation | test("^(get|head|range|not-found)"))]
       | length > 0 and all(.errors == null and .max_ms <= 1000)' "$report" >/dev/null; then
     echo "FAILED: a read failed or took over 1 s"

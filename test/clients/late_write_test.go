@@ -284,13 +284,13 @@ func TestPipelinedWritesOfConnectedClientSucceedAfterPause(t *testing.T) {
 	}
 }
 
-func TestHTTP2WriteDuringPauseNeedsAtMostOneRetry(t *testing.T) {
+func TestHTTP2WriteOfConnectedClientSucceedsAfterPause(t *testing.T) {
 	t.Parallel()
 	d := newDeploymentOfSize(t, "https", 1)
 	node, bucket := d.Nodes[0], d.Nodes[0].OpenBucket("tiles")
 	require.NoError(t, bucket.Create(t.Context()))
-	// The first body causes no backlog, and the last needs window updates after the pause.
-	for size, retryCount := range map[int]int{1 << 10: 0, 512 << 10: 1, 8_000_000: 0} {
+	// The first body causes no backlog, and the last two need window updates after the pause.
+	for _, size := range []int{1 << 10, 128 << 10, 512 << 10, 8_000_000} {
 		client, content := d.newHTTP2Client(t), generateContent(size, size)
 		target := node.GetEndpoint() + presignTarget(t, bucket, "PUT", "key")
 		putObject := func(body []byte) error {
@@ -310,12 +310,7 @@ func TestHTTP2WriteDuringPauseNeedsAtMostOneRetry(t *testing.T) {
 		go func() { result <- putObject(content) }()
 		time.Sleep(500 * time.Millisecond)
 		node.Signal(syscall.SIGCONT)
-		err := <-result
-		if err != nil && retryCount > 0 {
-			require.ErrorContains(t, err, "503")
-			err = putObject(content)
-		}
-		require.NoError(t, err)
+		require.NoError(t, <-result)
 		requireContent(t, "key", content, bucket.Get(t.Context(), "key").Body)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	closeWaitDuration = 50 * time.Millisecond
 	// backlogDuration bounds the time to start the requests that arrived during a pause.
 	backlogDuration = 5 * time.Second
-	// probeTimeout bounds the wait for a client's TCP acknowledgement of a probe.
+	// probeTimeout bounds the wait for a client to acknowledge a probe, or the PINGs after a backlog.
 	probeTimeout = 2 * time.Second
 	// responseProtocol begins every response, whatever its status.
 	responseProtocol = "HTTP/1.1"
@@ -71,47 +71,56 @@ func (c *http1Call) isClientGone() bool {
 }
 
 // isClientDisconnected waits until net/http has processed all frames that the kernel has received, because a reset
-// can be queued behind the frames of other streams. After a backlog it can still be in the client, for any length of
-// time, so every stream then counts as reset unless its client has since used a window update.
+// can be queued behind the frames of other streams. After a backlog it can still be in the client, so the stream
+// counts as reset unless that backlog ends within probeTimeout.
 func (c *http2Call) isClientDisconnected() bool {
-	receivedBytes, _ := c.socket.getTraffic()
-	// A FIN counts as a received byte that is never parsed, so this test follows getTraffic.
-	if _, isConnected := c.socket.poll(); !isConnected {
-		return true
-	}
-	c.socket.parser.waitUntilParsed(receivedBytes)
-	return c.isClientGone() || c.socket.backlogs.count.Load() != c.survivedBacklogCount
-}
-
-// countBodyBytes takes the result of a read, and the connection's number of backlogs before that read. Whatever exceeds
-// the stream's window was sent in reply to a later window update, when the client had not reset the stream.
-func (c *http2Call) countBodyBytes(byteCount int, backlogCount int64) {
-	if backlogCount != c.backlogCount {
-		c.backlogCount, c.bytesSinceBacklog = backlogCount, 0
-	}
-	if c.bytesSinceBacklog += int64(byteCount); c.bytesSinceBacklog > http2StreamWindowBytes {
-		c.survivedBacklogCount = backlogCount
-	}
-}
-
-// backlogDetector counts the pauses during which TCP flow control may have blocked the client of an HTTP/2 connection.
-type backlogDetector struct {
-	pauses       *pauseDetector
-	lastReadTime time.Time
-	count        atomic.Int64
-}
-
-// observeRead runs after each read of s, which returned byteCount bytes.
-func (d *backlogDetector) observeRead(s *socket, byteCount int) {
-	now := time.Now()
-	// Under overload the pause detector can miss its ticks while this connection is still being read.
-	wasUnread := now.Sub(d.lastReadTime) >= minPauseDuration
-	if wasUnread && d.pauses.wasPausedSince(d.lastReadTime) && d.pauses.wasPausedRecently() {
-		if unreadBytes, _ := s.poll(); byteCount+unreadBytes >= minReceiveWindowBytes {
-			d.count.Add(1)
+	for connection := c.socket.http2; ; {
+		receivedBytes, _ := c.socket.getTraffic()
+		// A FIN counts as a received byte that is never parsed, so this test follows getTraffic.
+		if _, isConnected := c.socket.poll(); !isConnected {
+			return true
+		}
+		connection.parsed.waitUntil(receivedBytes)
+		backlogEnd := connection.backlogEnd.Load()
+		if backlogEnd == nil {
+			return c.isClientGone()
+		}
+		select {
+		case <-*backlogEnd:
+		case <-c.httpRequest.Context().Done():
+			return true
+		case <-time.After(probeTimeout):
+			return true
 		}
 	}
-	d.lastReadTime = now
+}
+
+// observeRead runs after each read of the socket, which returned byteCount bytes. It detects a backlog: a pause during
+// which TCP flow control may have blocked the client.
+func (c *http2Connection) observeRead(byteCount int) {
+	now := time.Now()
+	// Under overload the pause detector can miss its ticks while this connection is still being read.
+	wasUnread := now.Sub(c.lastReadTime) >= minPauseDuration
+	if wasUnread && c.pauses.wasPausedSince(c.lastReadTime) && c.pauses.wasPausedRecently() {
+		if unreadBytes, _ := c.socket.poll(); byteCount+unreadBytes >= minReceiveWindowBytes {
+			c.beginBacklog()
+		}
+	}
+	c.lastReadTime = now
+}
+
+// beginBacklog sets backlogEnd until the client has sent what it had queued. The first acknowledgement shows that it
+// is no longer blocked, but may overtake its resets. The second follows them.
+func (c *http2Connection) beginBacklog() {
+	end := make(chan struct{})
+	c.backlogEnd.Store(&end)
+	go func() {
+		c.pingClient()
+		time.Sleep(closeWaitDuration)
+		c.pingClient()
+		c.backlogEnd.CompareAndSwap(&end, nil)
+		close(end)
+	}()
 }
 
 func (c *http2Call) isClientGone() bool { return c.httpRequest.Context().Err() != nil }

@@ -14,16 +14,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"plenum/internal/recycle"
 	"plenum/internal/sigv4"
 )
 
 const (
 	protocolHTTP2 = "h2"
-	// The windows bound the request bodies that net/http buffers before a handler reads them.
-	http2StreamWindowBytes     = 1 << 20
-	http2ConnectionWindowBytes = 4<<20 - 1
+	// http2StreamWindowBytes bounds the request body that net/http buffers before a handler reads it. The connection's
+	// window has room for all streams, so that uploads which wait cannot block the others.
+	http2StreamWindowBytes     = 256 << 10
+	http2ConnectionWindowBytes = maxStreamsPerConnection * http2StreamWindowBytes
 	// http2PieceBytes and a frame header fill one TLS record. A full frame would take a second record and system call.
-	http2PieceBytes         = 16<<10 - 9
+	http2PieceBytes         = tlsRecordBytes - frameHeaderBytes
 	maxStreamsPerConnection = 128
 	// maxStreamCount bounds the streams of all connections, apart from the first of each.
 	maxStreamCount = 8192
@@ -47,10 +49,21 @@ type http2Server struct {
 	isStopped bool
 }
 
-// http2Connection is in the context of each request.
+// http2Connection is what net/http gets, and is in the context of each request.
 type http2Connection struct {
+	*frameConnection
 	socket      *socket
 	streamCount atomic.Int64
+	closed      chan struct{}
+	// parsed counts the bytes of socket whose frames have taken effect. net/http reads a frame only after it has
+	// processed the previous one, and crypto/tls reads the socket only when it has no complete record. So when
+	// socket.Read is called, every complete frame in the bytes read so far has been processed.
+	parsed *progress
+
+	pauses       *pauseDetector
+	lastReadTime time.Time
+	// backlogEnd is nil unless the client may have resets that it could not send.
+	backlogEnd atomic.Pointer[chan struct{}]
 }
 
 type connectionKey struct{}
@@ -64,7 +77,7 @@ func newHTTP2Server(s *Server) *http2Server {
 		return c
 	}
 	h.Server = http.Server{
-		Handler: http.HandlerFunc(h.handleStream), IdleTimeout: s.options.IdleTimeout,
+		Handler: http.HandlerFunc(h.handleStream), ReadHeaderTimeout: s.options.HeaderTimeout, IdleTimeout: s.options.IdleTimeout,
 		// HTTP/2 counts 32 more bytes for each header. readRequest applies the exact limit.
 		MaxHeaderBytes: 2 * MaxHeaderBytes, DisableGeneralOptionsHandler: true,
 		HTTP2: &http.HTTP2Config{
@@ -72,15 +85,20 @@ func newHTTP2Server(s *Server) *http2Server {
 			MaxReceiveBufferPerStream: http2StreamWindowBytes, MaxReceiveBufferPerConnection: http2ConnectionWindowBytes,
 		},
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, &http2Connection{socket: getSocket(connection)})
+			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				getSocket(connection).parser.close()
+			if c := connection.(*http2Connection); state == http.StateClosed {
+				c.parsed.end()
+				c.pongs.end()
+				close(c.closed)
 			}
 		},
-		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:  slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+		Protocols: new(http.Protocols),
 	}
+	// frameConnection hides the TLS layer.
+	h.Protocols.SetUnencryptedHTTP2(true)
 	return h
 }
 
@@ -89,11 +107,14 @@ func (h *http2Server) serve() { _ = h.Serve(http2Listener{h}) }
 
 // serveConnection returns when the connection has closed.
 func (h *http2Server) serveConnection(connection net.Conn) error {
-	socket, parser := getSocket(connection), newParserProgress()
-	socket.parser, socket.backlogs = parser, &backlogDetector{pauses: &h.server.pauses, lastReadTime: time.Now()}
+	c := &http2Connection{
+		frameConnection: newFrameConnection(connection), socket: getSocket(connection), closed: make(chan struct{}),
+		parsed: newProgress(), pauses: &h.server.pauses, lastReadTime: time.Now(),
+	}
+	c.socket.http2 = c
 	select {
-	case h.accepted <- connection:
-		<-parser.closed
+	case h.accepted <- c:
+		<-c.closed
 	case <-h.listening.Done():
 	}
 	return nil
@@ -129,13 +150,10 @@ type http2Call struct {
 	call
 	httpRequest *http.Request
 	writer      http.ResponseWriter
-	// bytesSinceBacklog of the body were read after the connection's first backlogCount backlogs.
-	backlogCount, bytesSinceBacklog int64
-	// survivedBacklogCount is the number of backlogs that cannot hide a reset of this stream.
-	survivedBacklogCount int64
 }
 
 func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Request) {
+	recycle.GrowStack()
 	h.running.RLock()
 	defer h.running.RUnlock()
 	if h.isStopped {
@@ -148,7 +166,6 @@ func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Req
 
 	c := h.calls.Get().(*http2Call)
 	c.httpRequest, c.writer = request, writer
-	c.backlogCount, c.bytesSinceBacklog, c.survivedBacklogCount = 0, 0, 0
 	c.begin(connection.socket)
 	c.readRequest()
 	if c.request.Err == nil {
@@ -200,9 +217,7 @@ func (c *http2Call) readRequest() {
 func (c *http2Call) readBody(buffer []byte, timeout time.Duration) (int, error) {
 	body := c.httpRequest.Body
 	timer := time.AfterFunc(timeout, func() { body.Close() })
-	backlogCount := c.socket.backlogs.count.Load()
 	count, err := body.Read(buffer)
-	c.countBodyBytes(count, backlogCount)
 	if !timer.Stop() {
 		err = os.ErrDeadlineExceeded
 	}
@@ -221,8 +236,7 @@ func (c *http2Call) writeResponse() error {
 	if response.Status != http.StatusNoContent && response.Status != http.StatusNotModified {
 		header["Content-Length"] = []string{strconv.FormatInt(response.ContentLength, 10)}
 	}
-	// After a backlog, only a new connection can carry small writes.
-	if response.CloseConnection || c.socket.backlogs.count.Load() > 0 {
+	if response.CloseConnection {
 		// net/http sends GOAWAY instead of this header.
 		header["Connection"] = []string{"close"}
 	}

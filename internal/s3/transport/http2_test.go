@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"encoding/pem"
+	"io"
 	"log/slog"
 	"math/big"
 	"net"
@@ -21,8 +22,8 @@ import (
 )
 
 const (
-	frameHeaders, frameReset, frameSettings, frameUnknown = 1, 3, 4, 0xfe
-	flagsEndStreamAndHeaders                              = 5
+	frameReset, frameSettings, frameUnknown = 3, 4, 0xfe
+	flagsEndStreamAndHeaders                = flagEndStream | flagEndHeaders
 )
 
 // blockingHandler passes each request to the test, and returns when the test ends.
@@ -128,6 +129,57 @@ func TestResetBehindOtherFramesIsSeen(t *testing.T) {
 	}
 	c.Close()
 	require.Eventually(t, other.IsDisconnected, time.Minute, time.Millisecond)
+}
+
+// answerPing skips other frames, and sends frames after the acknowledgement.
+func (c *frameClient) answerPing(frames ...byte) {
+	for header := make([]byte, frameHeaderBytes); header[3] != framePing; {
+		_, err := io.ReadFull(c, header)
+		require.NoError(c.t, err)
+		_, err = io.CopyN(io.Discard, c, int64(binary.BigEndian.Uint16(header[1:])))
+		require.NoError(c.t, err)
+	}
+	c.send(append(formatFrame(framePing, flagAcknowledgement, 0, make([]byte, 8)...), frames...))
+}
+
+func TestBacklogAbandonsOnlyStreamsThatAreReset(t *testing.T) {
+	t.Parallel()
+	c := startTLSServer(t).connect(t)
+	connected, abandoned := c.beginRequest(), c.beginRequest()
+	connection := connected.call.socket.http2
+	connection.beginBacklog()
+	end := *connection.backlogEnd.Load()
+	require.True(t, connected.IsDisconnected(), "the client does not answer")
+
+	result := make(chan bool)
+	go func() { result <- abandoned.IsDisconnected() }()
+	c.answerPing()
+	time.Sleep(closeWaitDuration / 2)
+	c.send(formatFrame(frameReset, 0, c.streamID, 0, 0, 0, 8))
+	c.answerPing()
+	require.True(t, <-result)
+	<-end
+	require.False(t, connected.IsDisconnected())
+}
+
+func TestUnreadUploadsLeaveWindowForAnother(t *testing.T) {
+	t.Parallel()
+	s := startTLSServer(t)
+	client := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+	for range maxStreamsPerConnection {
+		body, sender := io.Pipe()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "https://"+s.address, body)
+		require.NoError(t, err)
+		go func() { _, _ = client.RoundTrip(request) }() //nolint:bodyclose // The test ends before a response.
+		<-s.requests
+		// The client takes the second write only when it has sent the first.
+		for _, size := range []int{http2StreamWindowBytes, 1} {
+			_, err = sender.Write(make([]byte, size))
+			require.NoError(t, err)
+		}
+		sender.Close()
+	}
+	require.EqualValues(t, maxStreamsPerConnection, s.http2.streamCount.Load())
 }
 
 func TestLastStreamsAreLeftToConnectionsWithFew(t *testing.T) {

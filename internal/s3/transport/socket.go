@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
-	"math"
 	"net"
 	"sync"
 	"syscall"
@@ -28,11 +27,10 @@ type socket struct {
 	raw syscall.RawConn
 	// heldOutput, unless nil, receives what is written instead of the network.
 	heldOutput *[]byte
-	// readBytes is the total that Read has returned.
-	readBytes uint64
-	// parser and backlogs are set for HTTP/2.
-	parser   *parserProgress
-	backlogs *backlogDetector
+	// unparsedBytes is what Read has returned and has not yet added to http2.parsed.
+	unparsedBytes uint64
+	// http2 is nil for HTTP/1.1.
+	http2 *http2Connection
 	// unread is the part of readAhead that Read has yet to return.
 	unread    []byte
 	readAhead [readAheadBytes]byte
@@ -66,12 +64,13 @@ func getSocket(connection net.Conn) *socket {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.parser != nil {
-		s.parser.advance(s.readBytes)
+	if s.http2 != nil {
+		s.http2.parsed.add(s.unparsedBytes)
+		s.unparsedBytes = 0
 	}
 	var count int
 	var err error
-	if len(s.unread) == 0 && len(buffer) == 1 && s.parser == nil {
+	if len(s.unread) == 0 && len(buffer) == 1 && s.http2 == nil {
 		count, err = s.tcp.Read(s.readAhead[:])
 		s.unread = s.readAhead[:count]
 	} else if len(s.unread) == 0 {
@@ -81,10 +80,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		count = copy(buffer, s.unread)
 		s.unread = s.unread[count:]
 	}
-	if s.backlogs != nil {
-		s.backlogs.observeRead(s, count)
+	if s.http2 != nil {
+		s.http2.observeRead(count)
 	}
-	s.readBytes += uint64(count)
+	s.unparsedBytes += uint64(count)
 	return count, err
 }
 
@@ -135,39 +134,39 @@ func (s *socket) getTraffic() (receivedBytes, acknowledgedBytes uint64) {
 	return receivedBytes, acknowledgedBytes
 }
 
-// parserProgress counts the bytes of a socket whose HTTP/2 frames have taken effect. net/http reads a frame only after
-// it has processed the previous one, and crypto/tls reads the socket only when it has no complete record. So when
-// socket.Read is called, every complete frame in the bytes read so far has been processed.
-type parserProgress struct {
-	mutex       sync.Mutex
-	advanced    sync.Cond
-	parsedBytes uint64
-	// closed is closed with the connection.
-	closed chan struct{}
+// progress is a count that goroutines wait for.
+type progress struct {
+	mutex    sync.Mutex
+	advanced sync.Cond
+	count    uint64
+	hasEnded bool
 }
 
-func newParserProgress() *parserProgress {
-	p := &parserProgress{closed: make(chan struct{})}
+func newProgress() *progress {
+	p := new(progress)
 	p.advanced.L = &p.mutex
 	return p
 }
 
-func (p *parserProgress) advance(parsedBytes uint64) {
+func (p *progress) add(count uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.parsedBytes = max(p.parsedBytes, parsedBytes)
+	p.count += count
 	p.advanced.Broadcast()
 }
 
-func (p *parserProgress) close() {
-	p.advance(math.MaxUint64)
-	close(p.closed)
-}
-
-func (p *parserProgress) waitUntilParsed(byteCount uint64) {
+// end makes every wait return.
+func (p *progress) end() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.parsedBytes < byteCount {
+	p.hasEnded = true
+	p.advanced.Broadcast()
+}
+
+func (p *progress) waitUntil(count uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.count < count && !p.hasEnded {
 		p.advanced.Wait()
 	}
 }

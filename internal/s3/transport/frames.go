@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"plenum/internal/recycle"
+)
+
+// These are from RFC 9113.
+const (
+	clientPrefaceBytes = 24
+	frameHeaderBytes   = 9
+
+	frameData, frameHeaders, framePing, frameContinuation = 0, 1, 6, 9
+	flagEndStream, flagAcknowledgement, flagEndHeaders    = 1, 1, 4
+)
+
+const (
+	tlsRecordBytes = 16 << 10
+	// maxHoldDuration bounds the time for which the start of a response waits for its remainder.
+	maxHoldDuration = time.Millisecond
+)
+
+var pingFrame = [frameHeaderBytes + 8]byte{2: 8, 3: framePing}
+
+// frameScanner follows the frame boundaries in one direction of a connection.
+type frameScanner struct {
+	// header has headerBytes of the next frame's header. skipBytes precede the remainder of that.
+	header                 [frameHeaderBytes]byte
+	headerBytes, skipBytes int
+	// kind and flags are from the last complete header.
+	kind, flags byte
+}
+
+// scanFrames returns the number of PING acknowledgements whose header ends in data.
+func (s *frameScanner) scanFrames(data []byte) (acknowledgementCount int) {
+	for len(data) > s.skipBytes {
+		count := copy(s.header[s.headerBytes:], data[s.skipBytes:])
+		data, s.skipBytes, s.headerBytes = data[s.skipBytes+count:], 0, s.headerBytes+count
+		if h := &s.header; s.headerBytes == frameHeaderBytes {
+			s.headerBytes, s.skipBytes, s.kind, s.flags = 0, int(h[0])<<16|int(h[1])<<8|int(h[2]), h[3], h[4]
+			if s.kind == framePing && s.flags&flagAcknowledgement != 0 {
+				acknowledgementCount++
+			}
+		}
+	}
+	s.skipBytes -= len(data)
+	return acknowledgementCount
+}
+
+func (s *frameScanner) isBetweenFrames() bool { return s.headerBytes == 0 && s.skipBytes == 0 }
+
+// mayInsertFrame is false within a frame or a header block.
+func (s *frameScanner) mayInsertFrame() bool {
+	return s.isBetweenFrames() && (s.kind != frameHeaders && s.kind != frameContinuation || s.flags&flagEndHeaders != 0)
+}
+
+func (s *frameScanner) isWithinResponse() bool {
+	return !s.isBetweenFrames() || (s.kind == frameData || s.kind == frameHeaders) && s.flags&flagEndStream == 0
+}
+
+// frameConnection is between net/http and TLS, and adds what net/http lacks: it sends a PING on request, and joins the
+// three writes of a small response.
+type frameConnection struct {
+	net.Conn
+	input frameScanner
+	// pongs counts the acknowledged PINGs.
+	pongs *progress
+
+	// mutex guards the output, also while a write is blocked.
+	mutex  sync.Mutex
+	output frameScanner
+	// held is nil, or has output that timer will send at the latest.
+	held  *[]byte
+	timer *time.Timer
+	// unsentPingCount of pingCount wait for the end of a frame.
+	pingCount, unsentPingCount uint64
+}
+
+func newFrameConnection(encrypted net.Conn) *frameConnection {
+	return &frameConnection{
+		Conn: encrypted, input: frameScanner{skipBytes: clientPrefaceBytes}, pongs: newProgress(),
+		// As in a header block, no PING may precede the server's SETTINGS.
+		output: frameScanner{kind: frameContinuation},
+	}
+}
+
+func (c *frameConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if acknowledgementCount := c.input.scanFrames(buffer[:count]); acknowledgementCount > 0 {
+		c.pongs.add(uint64(acknowledgementCount))
+	}
+	return count, err
+}
+
+func (c *frameConnection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.scanFrames(data)
+	c.holdOutput(data)
+	if c.insertPings() || !c.output.isWithinResponse() || len(*c.held) >= tlsRecordBytes {
+		return len(data), c.flushOutput()
+	}
+	if len(*c.held) == len(data) {
+		restartTimer(&c.timer, maxHoldDuration, c, (*frameConnection).flushLate)
+	}
+	return len(data), nil
+}
+
+func (c *frameConnection) holdOutput(data []byte) {
+	if c.held == nil {
+		c.held = recycle.GetBuffer(2 * tlsRecordBytes)
+		*c.held = (*c.held)[:0]
+	}
+	*c.held = append(*c.held, data...)
+}
+
+func (c *frameConnection) insertPings() (hasInserted bool) {
+	for ; c.unsentPingCount > 0 && c.output.mayInsertFrame(); c.unsentPingCount-- {
+		c.holdOutput(pingFrame[:])
+		hasInserted = true
+	}
+	return hasInserted
+}
+
+func (c *frameConnection) flushOutput() error {
+	if c.held == nil {
+		return nil
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	_, err := c.Conn.Write(*c.held)
+	recycle.PutBuffer(c.held)
+	c.held = nil
+	return err
+}
+
+func (c *frameConnection) flushLate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_ = c.flushOutput() // TLS fails every later write too.
+}
+
+// pingClient returns once the client has acknowledged a new PING, or pongs has ended. net/http has then processed all
+// frames before that acknowledgement.
+func (c *frameConnection) pingClient() {
+	c.mutex.Lock()
+	c.pingCount++
+	c.unsentPingCount++
+	pingCount := c.pingCount
+	c.insertPings()
+	c.mutex.Unlock()
+	c.flushLate()
+	c.pongs.waitUntil(pingCount)
+}
