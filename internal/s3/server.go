@@ -76,7 +76,7 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.setDefaults()
 	s := &Server{catalog: objects, options: options, budget: admission.NewBudget(options.BufferBytes, options.SpoolDirectory)}
-	s.shedder, s.unavailableLog.Interval = admission.NewShedder(), logInterval
+	s.shedder, s.unavailableLog.Interval = admission.NewShedder(s.budget), logInterval
 	var err error
 	s.transport, err = transport.NewServer(transport.Options{
 		NewHandler:         func() transport.Handler { return &exchange{server: s} },
@@ -91,7 +91,17 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 }
 
 // Serve accepts TCP connections until Shutdown, and then returns nil.
-func (s *Server) Serve(listener net.Listener) error { return s.transport.Serve(listener) }
+func (s *Server) Serve(listener net.Listener) error {
+	probe, err := admission.NewPollProbe()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer probe.Close()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.shedder.Run(ctx, probe.MeasureDelay)
+	return s.transport.Serve(listener)
+}
 
 // BeginDrain makes /-/ready answer 503 and every response close its connection.
 func (s *Server) BeginDrain() { s.draining.Store(true) }
@@ -147,13 +157,12 @@ func (s *Server) runRequest(x *exchange) (err error) {
 	if x.operation == OperationHealth || x.operation == operationPreflight {
 		return routes[x.operation].run(x)
 	}
-	if routes[x.operation].class == classRead {
-		// This precedes the signature, because a refusal must cost much less than an answer.
-		if err := s.shedder.BeginRead(); err != nil {
-			return err
-		}
-		defer func() { s.shedder.EndRead(x.startTime, int64(len(x.body))) }()
+	// This precedes the signature, because a refusal must cost much less than an answer.
+	class := routes[x.operation].class
+	if err := s.shedder.Admit(class); err != nil {
+		return err
 	}
+	defer func() { s.shedder.ObserveResponse(class, x.request.GetReadBytes()+x.contentLength) }()
 	if err := x.authenticate(); err != nil {
 		return err
 	}

@@ -76,6 +76,8 @@ type Budget struct {
 	mutex     sync.Mutex
 	freeBytes int64
 	usedBytes [classCount]int64
+	// holderCounts has the number of reservations that are not empty.
+	holderCounts [classCount]int64
 	// queues have the *waiter of each class in order of arrival.
 	queues      [classCount]list.List
 	waiterCount int
@@ -113,8 +115,20 @@ func (b *Budget) canAdmit(class Class, size int64) bool {
 func (b *Budget) assign(r *Reservation, class Class, size int64) {
 	b.usedBytes[r.class] -= r.size
 	b.usedBytes[class] += size
+	b.holderCounts[r.class] -= min(r.size, 1)
+	b.holderCounts[class] += min(size, 1)
 	b.freeBytes += r.size - size
 	r.class, r.size = class, size
+}
+
+// countRequests returns the number of requests that hold or wait for memory of those classes.
+func (b *Budget) countRequests(classes []Class) (count int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, class := range classes {
+		count += b.holderCounts[class] + int64(b.queues[class].Len())
+	}
+	return count
 }
 
 // unlock admits the waiters for which there is now room, and releases the mutex.

@@ -1,115 +1,216 @@
 package admission
 
 import (
+	"context"
 	"fmt"
-	"runtime"
-	"runtime/metrics"
-	"sync"
+	"math"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxStandingDelay is the latency that the fastest read of a window may have.
-	maxStandingDelay = 100 * time.Millisecond
-	windowDuration   = 100 * time.Millisecond
-	// onsetWindowCount slow windows in a row begin shedding, and as many without a refusal end it. So a burst or a
-	// stall is never answered with refusals.
-	onsetWindowCount = 10
-	// minReadLimit is the least number of concurrent reads that a node allows.
-	minReadLimit = 256
+	sampleInterval = 20 * time.Millisecond
+	// smoothingDuration is the time constant of the moving averages.
+	smoothingDuration = 200 * time.Millisecond
+	// decisionDuration is how long a queue must stand to begin shedding, and how long refusals must be rare to end it.
+	decisionDuration = time.Second
 
-	// A refusal costs almost half as much CPU as a small read, so below this mean length it frees too little.
-	minMeanReadBytes = 128 << 10
-	// Refusals take about a fifth of the CPU if there is one for each bytesPerRefusal served.
-	bytesPerRefusal = 160 << 10
-	maxRefusalDelay = 2 * time.Second
+	// A queue stands if it is long and takes minLongQueueDelay to serve, or is short and takes minShortQueueDelay. A
+	// benchmark saturates a node with less than shortQueueLength.
+	longQueueLength, minLongQueueDelay   = 600, 25 * time.Millisecond
+	shortQueueLength, minShortQueueDelay = 160, 750 * time.Millisecond
+	// minPollDelay is the wait of a ready socket from which the node counts as short of CPU.
+	minPollDelay = 2 * time.Millisecond
+
+	// Shedding reduces the queue to targetQueueDelay, within these lengths.
+	targetQueueDelay                 = 400 * time.Millisecond
+	minTargetLength, maxTargetLength = 32, 256
+	// Refusals are rare below minRefusedShare of the served requests.
+	minRefusedShare = 0.02
+	// A refusal takes creditPerRefusal. Each served request earns its gate's credit, so that refusals use at most about
+	// a sixth of the CPU. One costs half as much as a small read, most of that in the kernel.
+	creditPerRefusal = 160 << 10
+	maxCredit        = 4096 * creditPerRefusal
+
+	// After a stall of minStallDuration or more, its backlog gets stallGraceFactor times as long to drain.
+	minStallDuration = 250 * time.Millisecond
+	stallGraceFactor = 2
+	maxStallGrace    = 20 * time.Second
+
+	noLimit = math.MaxInt64
 )
 
-var errShed = fmt.Errorf("the node lacks the CPU for more reads; %w", ErrOverloaded)
+// ErrShed is the error of Shedder.Admit.
+var ErrShed = fmt.Errorf("the node gets more requests than it can serve; %w", ErrOverloaded)
 
-// Shedder limits the concurrent reads while they form a standing queue for the CPU. Reads that are slow for another
-// reason, such as a disk, get no faster by refusing some, and neither do small ones, so only ClassRead bounds those. It
-// delays refusals as far as necessary to keep most of the CPU for answers, which slows a client through its connection.
+// Shedder refuses requests while they form a standing queue, so that the others are answered promptly. Reads count
+// only while the node is short of CPU: those that wait for a peer or a disk get no faster by refusing some.
 type Shedder struct {
-	created    time.Time
-	isCPUBound func() bool
-
-	// activeCount is at most limit, unless that is 0.
-	activeCount, limit, refusalDelay atomic.Int64
-	// These describe the current window, which ends windowEnd after created. Reads count only if slow or limited.
-	windowEnd, readCount, readBytes, refusalCount atomic.Int64
-	hasFastRead                                   atomic.Bool
-
-	mutex                             sync.Mutex
-	slowWindowCount, quietWindowCount int
+	budget        *Budget
+	reads, writes gate
+	// pollDelay is a moving average, in seconds.
+	pollDelay float64
 }
 
-// NewShedder returns a Shedder without a limit.
-func NewShedder() *Shedder { return &Shedder{created: time.Now(), isCPUBound: hasRunnableBacklog} }
+// gate limits the reads or the writes.
+type gate struct {
+	// A request in one of classes is active: it waits for the node, and not for its client.
+	classes                                          []Class
+	creditPerRequest, creditPerByte, creditPerSecond int64
+	// A request is refused if limit are active and there is credit.
+	limit, credit             atomic.Int64
+	servedCount, refusedCount atomic.Int64
 
-func hasRunnableBacklog() bool {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
+	// The other fields belong to Shedder.Run. queue is a moving average.
+	queue queue
+	// period began when the queue began to stand, or at the last decision.
+	period period
+	// targetLength is 0 unless the gate is shedding.
+	targetLength float64
+	// The last progress was made with a short queue if wasCalm.
+	wasCalm                bool
+	lastProgress, graceEnd time.Time
 }
 
-// BeginRead must be followed by EndRead unless it fails.
-func (s *Shedder) BeginRead() error {
-	if count, limit := s.activeCount.Add(1), s.limit.Load(); limit == 0 || count <= limit {
+type period struct {
+	duration                  time.Duration
+	servedCount, refusedCount int64
+}
+
+// queue has the active requests and those that are still in their sockets, and the requests served per second.
+type queue struct{ length, rate float64 }
+
+func (q queue) isStanding() bool {
+	return q.length >= max(longQueueLength, q.rate*minLongQueueDelay.Seconds()) ||
+		q.length >= max(shortQueueLength, q.rate*minShortQueueDelay.Seconds())
+}
+
+// NewShedder returns a Shedder for the requests of budget. It refuses nothing until Run is called.
+func NewShedder(budget *Budget) *Shedder {
+	s := &Shedder{
+		budget: budget,
+		reads:  gate{classes: []Class{ClassRead, ClassTileDownload}, creditPerRequest: creditPerRefusal / 6, creditPerByte: 1},
+		// Writes that queue for too long time out, and earn nothing.
+		writes: gate{classes: []Class{ClassWrite}, creditPerRequest: 2 * creditPerRefusal, creditPerByte: 4, creditPerSecond: 1000 * creditPerRefusal},
+	}
+	s.reads.limit.Store(noLimit)
+	s.writes.limit.Store(noLimit)
+	return s
+}
+
+// getGate returns nil for a class that only the budget limits.
+func (s *Shedder) getGate(class Class) *gate {
+	switch class {
+	case ClassRead:
+		return &s.reads
+	case ClassWrite:
+		return &s.writes
+	default:
 		return nil
 	}
-	s.activeCount.Add(-1)
-	s.refusalCount.Add(1)
-	time.Sleep(time.Duration(s.refusalDelay.Load()))
-	return errShed
 }
 
-// EndRead reports that the response to a read that began at start is ready, with a first chunk of length bytes.
-func (s *Shedder) EndRead(start time.Time, length int64) {
-	activeCount, latency := s.activeCount.Add(-1), time.Since(start)
-	// The loads keep a node without overload from writing cache lines that every read uses.
-	if latency <= maxStandingDelay && !s.hasFastRead.Load() {
-		s.hasFastRead.Store(true)
+// Admit returns nil or ErrShed for a new request of class.
+func (s *Shedder) Admit(class Class) error {
+	g := s.getGate(class)
+	if g == nil {
+		return nil
 	}
-	if latency > maxStandingDelay || s.limit.Load() > 0 {
-		s.readCount.Add(1)
-		s.readBytes.Add(length)
+	if limit := g.limit.Load(); limit == noLimit || g.credit.Load() < creditPerRefusal || s.budget.countRequests(g.classes) < limit {
+		return nil
 	}
-	now, windowEnd := int64(start.Sub(s.created)+latency), s.windowEnd.Load()
-	if now >= windowEnd && s.windowEnd.CompareAndSwap(windowEnd, now+int64(windowDuration)) {
-		s.endWindow(activeCount)
+	g.credit.Add(-creditPerRefusal)
+	g.refusedCount.Add(1)
+	return ErrShed
+}
+
+// ObserveResponse reports that the response to an admitted request is ready. The two have bodies of bodyBytes together.
+func (s *Shedder) ObserveResponse(class Class, bodyBytes int64) {
+	if g := s.getGate(class); g != nil {
+		g.servedCount.Add(1)
+		g.addCredit(g.creditPerRequest + bodyBytes*g.creditPerByte)
 	}
 }
 
-func (s *Shedder) endWindow(activeCount int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	refusalCount, delay := s.refusalCount.Swap(0), time.Duration(s.refusalDelay.Load())
-	readCount, readBytes := s.readCount.Swap(0), s.readBytes.Swap(0)
-	if refusalCount*bytesPerRefusal > readBytes {
-		delay = min(delay+delay/4+10*time.Millisecond, maxRefusalDelay)
-	} else {
-		delay -= delay / 8
+// addCredit only reads the credit of a gate that is not shedding, since that stays at its maximum.
+func (g *gate) addCredit(credit int64) {
+	if room := maxCredit - g.credit.Load(); room > 0 {
+		g.credit.Add(min(credit, room))
 	}
-	s.refusalDelay.Store(int64(delay))
+}
 
-	s.slowWindowCount, s.quietWindowCount = s.slowWindowCount+1, s.quietWindowCount+1
-	if s.hasFastRead.Swap(false) || readBytes < readCount*minMeanReadBytes {
-		s.slowWindowCount = 0
+// Run adjusts the limits until ctx ends. getPollDelay returns how long a ready socket waits for the CPU.
+func (s *Shedder) Run(ctx context.Context, getPollDelay func() time.Duration) {
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now := time.Now()
+		s.sampleLoad(now, max(now.Sub(last), time.Microsecond), getPollDelay().Seconds())
+		last = now
 	}
-	if refusalCount > 0 {
-		s.quietWindowCount = 0
+}
+
+func updateAverage(average *float64, value float64, elapsed time.Duration) {
+	*average += (value - *average) * min(float64(elapsed)/float64(smoothingDuration), 1)
+}
+
+func (s *Shedder) sampleLoad(now time.Time, elapsed time.Duration, pollDelay float64) {
+	updateAverage(&s.pollDelay, pollDelay, elapsed)
+	gates := [...]*gate{&s.reads, &s.writes}
+	for _, g := range gates {
+		g.measureQueue(now, elapsed, s.budget.countRequests(g.classes), s.pollDelay)
 	}
-	switch limit := s.limit.Load(); {
-	case limit == 0 && s.slowWindowCount >= onsetWindowCount && s.isCPUBound():
-		s.quietWindowCount = 0
-		s.limit.Store(max(activeCount/2, minReadLimit))
-	case limit > 0 && s.slowWindowCount > 0 && s.isCPUBound():
-		s.limit.Store(max(limit-limit/8, minReadLimit))
-	case s.quietWindowCount >= onsetWindowCount:
-		s.limit.Store(0)
-	case refusalCount > 0:
-		s.limit.Store(limit + limit/16)
+	for _, g := range gates {
+		var shared queue
+		switch {
+		case now.Before(g.graceEnd):
+		case s.pollDelay >= minPollDelay.Seconds():
+			shared = queue{s.reads.queue.length + s.writes.queue.length, s.reads.queue.rate + s.writes.queue.rate}
+		case g == &s.writes:
+			shared = g.queue
+		}
+		g.updateTarget(shared)
+		if g.targetLength == 0 {
+			g.limit.Store(noLimit)
+		} else {
+			g.limit.Store(int64(g.targetLength - pollDelay*g.queue.rate))
+		}
 	}
+}
+
+func (g *gate) measureQueue(now time.Time, elapsed time.Duration, activeCount int64, pollDelay float64) {
+	servedCount := g.servedCount.Swap(0)
+	g.addCredit(int64(float64(g.creditPerSecond) * elapsed.Seconds()))
+	g.period = period{g.period.duration + elapsed, g.period.servedCount + servedCount, g.period.refusedCount + g.refusedCount.Swap(0)}
+	updateAverage(&g.queue.rate, float64(servedCount)/elapsed.Seconds(), elapsed)
+	updateAverage(&g.queue.length, float64(activeCount)+pollDelay*g.queue.rate, elapsed)
+
+	// A pause of the process is a stall too. One that begins with a long queue is an effect of the overload.
+	if stall := now.Sub(g.lastProgress); stall >= minStallDuration && g.wasCalm {
+		g.graceEnd = now.Add(min(stallGraceFactor*stall, maxStallGrace))
+	}
+	if servedCount > 0 || activeCount == 0 {
+		g.lastProgress, g.wasCalm = now, g.queue.length < shortQueueLength && now.After(g.graceEnd)
+	}
+}
+
+// updateTarget takes the queue of which that of g is a part.
+func (g *gate) updateTarget(shared queue) {
+	switch {
+	case g.targetLength == 0 && !shared.isStanding():
+	case g.period.duration < decisionDuration:
+		return
+	case g.targetLength > 0 && !shared.isStanding() && float64(g.period.refusedCount) <= minRefusedShare*float64(g.period.servedCount):
+		g.targetLength = 0
+	default:
+		// The target never falls, because a shorter queue can lower the rate that it follows.
+		length := min(g.queue.rate*targetQueueDelay.Seconds(), maxTargetLength*g.queue.length/max(shared.length, g.queue.length, 1))
+		g.targetLength = max(g.targetLength, length, minTargetLength)
+	}
+	g.period = period{}
 }

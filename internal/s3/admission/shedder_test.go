@@ -9,11 +9,28 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// simulatedNode has one CPU, which serves its queue in order of arrival.
+// workload describes the requests of a simulatedNode.
+type workload struct {
+	class     Class
+	bodyBytes int64
+	// maxRate is served without refusals, and a refusal costs 1/costRatio of an answer.
+	maxRate, costRatio int
+	// isDiskBound means that the requests do not wait for the CPU.
+	isDiskBound bool
+}
+
+var (
+	smallReads = workload{class: ClassRead, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 2}
+	largeReads = workload{class: ClassRead, bodyBytes: 300 << 10, maxRate: 4000, costRatio: 8}
+)
+
+// simulatedNode has one resource, which serves its queue in order of arrival. A request uses it before its
+// admission and again afterwards.
 type simulatedNode struct {
-	shedder               *Shedder
-	readCost, refusalCost time.Duration
-	readBytes             int64
+	workload
+	t           *testing.T
+	shedder     *Shedder
+	connections chan struct{}
 
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -25,29 +42,35 @@ type loadResult struct {
 	maxLatency                time.Duration
 }
 
-const simulatedReadRate = 4000
-
-func newSimulatedNode(readBytes int64, isCPUBound bool) *simulatedNode {
-	n := &simulatedNode{shedder: NewShedder(), readCost: time.Second / simulatedReadRate, readBytes: readBytes}
-	n.refusalCost, n.shedder.isCPUBound = n.readCost/8, func() bool { return isCPUBound }
-	return n
-}
-
-func (n *simulatedNode) useCPU(cost time.Duration) (end time.Time) {
+// useResource returns the time until the work is done.
+func (n *simulatedNode) useResource(cost time.Duration) time.Duration {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.busyUntil = time.Now().Add(max(time.Until(n.busyUntil), 0) + cost)
-	return n.busyUntil
+	return time.Until(n.busyUntil)
 }
 
-func (n *simulatedNode) serveRead() {
-	start := time.Now()
-	err := n.shedder.BeginRead()
+func (n *simulatedNode) getPollDelay() time.Duration {
+	if n.isDiskBound {
+		return 0
+	}
+	return n.useResource(0)
+}
+
+func (n *simulatedNode) serveRequest() {
+	start, cost := time.Now(), time.Second/time.Duration(n.maxRate)
+	if !n.isDiskBound {
+		refusalCost := cost / time.Duration(n.costRatio)
+		time.Sleep(n.useResource(refusalCost))
+		cost -= refusalCost
+	}
+	err := n.shedder.Admit(n.class)
 	if err == nil {
-		time.Sleep(time.Until(n.useCPU(n.readCost)))
-		n.shedder.EndRead(start, n.readBytes)
-	} else {
-		time.Sleep(time.Until(n.useCPU(n.refusalCost)))
+		reservation := n.shedder.budget.NewReservation(0)
+		reservation.move(n.class, 1)
+		time.Sleep(n.useResource(cost))
+		reservation.Release()
+		n.shedder.ObserveResponse(n.class, n.bodyBytes)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -60,14 +83,14 @@ func (n *simulatedNode) serveRead() {
 }
 
 // offerLoad sends load times the highest rate on the free connections, and returns the responses of that period.
-func (n *simulatedNode) offerLoad(connections chan struct{}, load float64, duration time.Duration) (result loadResult) {
+func (n *simulatedNode) offerLoad(load float64, duration time.Duration) (result loadResult) {
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		for range int(load * simulatedReadRate / 100) {
+		for range int(load * float64(n.maxRate) / 100) {
 			select {
-			case connections <- struct{}{}:
+			case n.connections <- struct{}{}:
 				go func() {
-					n.serveRead()
-					<-connections
+					n.serveRequest()
+					<-n.connections
 				}()
 			default:
 			}
@@ -79,34 +102,76 @@ func (n *simulatedNode) offerLoad(connections chan struct{}, load float64, durat
 	return result
 }
 
-func runSimulatedNode(t *testing.T, readBytes int64, isCPUBound bool, test func(offerLoad func(float64, time.Duration) loadResult)) {
-	synctest.Test(t, func(*testing.T) {
-		n, connections := newSimulatedNode(readBytes, isCPUBound), make(chan struct{}, 3000)
+func (n *simulatedNode) requireBurstIsServed(message string) {
+	require.Zero(n.t, n.offerLoad(2, 300*time.Millisecond).refusedCount+n.offerLoad(0.5, 2*time.Second).refusedCount, message)
+}
+
+// requireShedding lets the load settle, and returns the responses of the following two seconds.
+func (n *simulatedNode) requireShedding(load float64, minServedPercent int) loadResult {
+	n.offerLoad(load, 5*time.Second)
+	result := n.offerLoad(load, 2*time.Second)
+	require.Greater(n.t, result.servedCount, 2*n.maxRate*minServedPercent/100)
+	require.Greater(n.t, result.refusedCount, result.servedCount/10)
+	return result
+}
+
+func runSimulatedNode(t *testing.T, w workload, connectionCount int, test func(*simulatedNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &simulatedNode{workload: w, t: t, shedder: NewShedder(NewBudget(1<<40, "")), connections: make(chan struct{}, connectionCount)}
+		go n.shedder.Run(t.Context(), n.getPollDelay)
 		defer time.Sleep(time.Minute)
-		test(func(load float64, duration time.Duration) loadResult { return n.offerLoad(connections, load, duration) })
+		test(n)
 	})
 }
 
 func TestOverloadIsRefusedPromptlyAndMostOfTheRateIsServed(t *testing.T) {
-	runSimulatedNode(t, 300<<10, true, func(offerLoad func(float64, time.Duration) loadResult) {
-		require.Zero(t, offerLoad(0.9, 2*time.Second).refusedCount)
-		require.Zero(t, offerLoad(2, 300*time.Millisecond).refusedCount+offerLoad(0.5, 2*time.Second).refusedCount, "a burst")
-		offerLoad(2, 4*time.Second)
-		doubled := offerLoad(2, 2*time.Second)
-		require.Greater(t, doubled.servedCount, 2*simulatedReadRate*8/10)
-		require.Less(t, doubled.maxLatency, 300*time.Millisecond)
+	smallWrites := workload{class: ClassWrite, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 10}
+	for _, w := range []workload{largeReads, smallWrites} {
+		runSimulatedNode(t, w, 3000, func(n *simulatedNode) {
+			require.Zero(n.t, n.offerLoad(0.9, 2*time.Second).refusedCount)
+			n.requireBurstIsServed("a burst")
+			require.Less(n.t, n.requireShedding(2, 80).maxLatency, 300*time.Millisecond)
+			n.requireShedding(10, 70)
+			n.offerLoad(0.5, 3*time.Second)
+			n.requireBurstIsServed("the limit ends")
+		})
+	}
+}
 
-		offerLoad(10, 3*time.Second)
-		require.Greater(t, offerLoad(10, 2*time.Second).servedCount, 2*simulatedReadRate*7/10, "refusals are delayed")
-		offerLoad(0.5, 3*time.Second)
-		require.Zero(t, offerLoad(2, 300*time.Millisecond).refusedCount+offerLoad(0.5, time.Second).refusedCount, "the limit ends")
+func TestRefusalsOfSmallReadsLeaveTheCPUToAnswers(t *testing.T) {
+	runSimulatedNode(t, smallReads, 1285, func(n *simulatedNode) { n.requireShedding(2, 85) })
+}
+
+func TestOnlyWritesAreShedForADisk(t *testing.T) {
+	w := workload{class: ClassWrite, bodyBytes: 300 << 10, maxRate: 100, isDiskBound: true}
+	runSimulatedNode(t, w, 1285, func(n *simulatedNode) {
+		n.offerLoad(2, time.Second)
+		require.Less(n.t, n.requireShedding(2, 95).maxLatency, time.Second)
+	})
+	w = largeReads
+	w.isDiskBound = true
+	runSimulatedNode(t, w, 3000, func(n *simulatedNode) { require.Zero(n.t, n.offerLoad(2, 4*time.Second).refusedCount) })
+}
+
+func TestFewClientsThatSaturateTheNodeAreNotShed(t *testing.T) {
+	runSimulatedNode(t, largeReads, 256, func(n *simulatedNode) { require.Zero(n.t, n.offerLoad(2, 4*time.Second).refusedCount) })
+}
+
+func TestBacklogOfAStallIsNotShed(t *testing.T) {
+	w := workload{class: ClassWrite, maxRate: 1000, isDiskBound: true}
+	runSimulatedNode(t, w, 9000, func(n *simulatedNode) {
+		n.offerLoad(0.6, time.Second)
+		n.useResource(5 * time.Second)
+		require.Zero(n.t, n.offerLoad(0.6, 20*time.Second).refusedCount)
+		n.requireShedding(2, 80)
 	})
 }
 
-func TestReadsAreNotShedWhereThatFreesNothing(t *testing.T) {
-	requireNoRefusal := func(offerLoad func(float64, time.Duration) loadResult) {
-		require.Zero(t, offerLoad(2, 4*time.Second).refusedCount)
-	}
-	runSimulatedNode(t, 4<<10, true, requireNoRefusal)
-	runSimulatedNode(t, 300<<10, false, requireNoRefusal)
+func TestPollProbeReportsADelay(t *testing.T) {
+	probe, err := NewPollProbe()
+	require.NoError(t, err)
+	defer probe.Close()
+	require.Zero(t, probe.MeasureDelay())
+	require.Eventually(t, func() bool { return probe.sentAt.Load() == 0 }, time.Minute, time.Millisecond)
+	require.Positive(t, probe.MeasureDelay())
 }
