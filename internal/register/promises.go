@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
@@ -51,7 +52,9 @@ func (s *promiseSlot) addPromise(keyHash uint64, version record.Version) {
 }
 
 // NewPromises returns an empty table.
-func NewPromises(slotCount int) *Promises { return &Promises{slots: make([]promiseSlot, slotCount)} }
+func NewPromises(slotCount int) *Promises {
+	return &Promises{slots: recycle.MakeTable[promiseSlot](slotCount)}
+}
 
 // RaiseAll treats every version with a Time below mark as proposed and promised.
 func (p *Promises) RaiseAll(mark uint64) { raise(&p.minimum, mark) }

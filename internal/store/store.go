@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
@@ -139,7 +140,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.votingState.Store(&votingState{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.blobs.entries = map[record.BlobID]*blobState{}
-	s.committer.lastChange = make([][8]uint64, s.options.MemTableBytes/1024)
+	s.committer.lastChange = recycle.MakeTable[[8]uint64](int(s.options.MemTableBytes / 1024))
 	s.committer.pending = map[string]int{}
 	s.offline = isOffline
 	s.tiles = tilecache.New(s.options.TileCacheBytes)
