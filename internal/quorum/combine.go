@@ -105,6 +105,9 @@ func (c *Coordinator) replicateGroup(group []*pendingWrite) {
 	for _, write := range group {
 		combined.Items = append(combined.Items, write.request.Items...)
 	}
+	if len(group) > 1 && len(c.cluster.Replicas) > 2 {
+		combined.EncodeOnce()
+	}
 	results := c.replicate(c.lifetime, combined)
 	for _, write := range group {
 		itemCount := len(write.request.Items)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"strings"
 
 	"plenum/internal/record"
@@ -306,6 +307,19 @@ type ApplyRequest struct {
 	// condition waits for their votes.
 	WriteBack bool
 	Items     []Item
+	shared    sharedEncoding
+}
+
+// sharedEncoding is the encoding of request in ProtocolVersion. It does not apply to a copy of request.
+type sharedEncoding struct {
+	request *ApplyRequest
+	data    []byte
+}
+
+// EncodeOnce makes all calls with r send one buffer, which the transport can then encrypt once. That copies the
+// bodies, so it pays only if they are small. r must not change afterwards.
+func (r *ApplyRequest) EncodeOnce() {
+	r.shared = sharedEncoding{r, bytes.Join(wire.Version(ProtocolVersion).EncodeBuffers(nil, r), nil)}
 }
 
 // Code implements wire.Message.
@@ -316,6 +330,10 @@ func (o *Origin) Code(c *wire.Codec) {
 
 // Code implements wire.Message.
 func (r *ApplyRequest) Code(c *wire.Codec) {
+	if r.shared.request == r && c.GetVersion() == ProtocolVersion {
+		c.AppendEncoded(r.shared.data)
+		return
+	}
 	r.Origin.Code(c)
 	wire.Optional(c, &r.Guard)
 	c.Flags(&r.Background, &r.WriteBack)

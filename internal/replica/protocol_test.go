@@ -74,7 +74,8 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		}
 	default:
 		for _, field := range value.Fields() {
-			if field.Type() != reflect.TypeFor[ContentBuffers]() { // It is not coded either.
+			// These are not coded either.
+			if field.Type() != reflect.TypeFor[ContentBuffers]() && field.Type() != reflect.TypeFor[sharedEncoding]() {
 				fillRandomly(random, field)
 			}
 		}
@@ -111,6 +112,21 @@ func TestEveryMethodPreservesRequestAndReply(t *testing.T) {
 			require.Equal(t, method.Name == "Query", IsQuery(target.encodedRequest))
 		}
 	}
+}
+
+func TestEncodeOnceSharesOneBufferButNotWithCopies(t *testing.T) {
+	request := &ApplyRequest{Items: []Item{{Body: make([]byte, 1000)}, {Body: make([]byte, 2000)}}}
+	encode := func(request *ApplyRequest) [][]byte { return wire.Version(ProtocolVersion).EncodeBuffers(nil, request) }
+	expected := slices.Concat(encode(request)...)
+	request.EncodeOnce()
+	first, second := encode(request), encode(request)
+	require.Equal(t, expected, slices.Concat(first...))
+	require.Equal(t, expected, first[1])
+	require.Same(t, &first[1][0], &second[1][0])
+
+	changed := *request
+	changed.Items = changed.Items[:1]
+	require.Equal(t, encode(&ApplyRequest{Items: changed.Items}), encode(&changed))
 }
 
 func TestOnlyQueriesAndStatusUseQueryLane(t *testing.T) {

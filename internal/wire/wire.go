@@ -209,10 +209,17 @@ func (c *Codec) Bytes(value *[]byte) {
 		*value = nil
 	case c.decoding:
 		*value = c.consume(size)
-	case c.referenced && size >= minReferencedSize:
-		c.references = append(c.references, reference{len(c.buffer), *value})
 	default:
-		c.buffer = append(c.buffer, *value...)
+		c.AppendEncoded(*value)
+	}
+}
+
+// AppendEncoded adds data to the encoding as it is. c must not be decoding.
+func (c *Codec) AppendEncoded(data []byte) {
+	if c.referenced && len(data) >= minReferencedSize {
+		c.references = append(c.references, reference{len(c.buffer), data})
+	} else {
+		c.buffer = append(c.buffer, data...)
 	}
 }
 
