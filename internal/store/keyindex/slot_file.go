@@ -129,7 +129,7 @@ func getRecordTerm(key string, f *schema.Summary) uint64 {
 // added in the background, which works because addition commutes.
 func (x *Index) startSlotBuild() {
 	t, slotCount := &x.slots, x.options.SlotCount
-	t.sums, t.stripes = recycle.MakeTable[atomic.Uint64](slotCount), make([]stripe, (slotCount+slotsPerStripe-1)/slotsPerStripe)
+	t.sums, t.stripes = recycle.MakeTable[atomic.Uint64](slotCount), recycle.MakeTable[stripe]((slotCount+slotsPerStripe-1)/slotsPerStripe)
 	view, running := x.TakeSnapshot(), x.lifecycle.Context()
 	x.slotFileLock <- struct{}{}
 	x.goroutines.Go(func() {

@@ -11,13 +11,8 @@ import (
 	"plenum/internal/store/schema"
 )
 
-const (
-	// slotsPerStripe gives the default table 32,768 stripes, each with cacheWayCount cached entries.
-	slotsPerStripe = 256
-	cacheWayCount  = 2
-	// maxCachedRecordSize keeps long part lists out of the cache.
-	maxCachedRecordSize = 2 << 10
-)
+// maxCachedRecordSize keeps long part lists out of the cache.
+const maxCachedRecordSize = 2 << 10
 
 // slotTable answers most version queries without an index lookup.
 //
@@ -40,27 +35,9 @@ type slotTable struct {
 	changes []slotChange
 }
 
-type stripe struct {
-	sequence atomic.Uint64
-	// cached has the stripe's latest lookups by key hash, each valid at its sequence only.
-	cached [cacheWayCount]atomic.Pointer[cachedEntry]
-	// replaced is the entry that cached held before its key was overwritten.
-	replaced atomic.Pointer[cachedEntry]
-}
-
-// getCached uses the bits of keyHash that select no slot.
-func (s *stripe) getCached(keyHash uint64) *atomic.Pointer[cachedEntry] {
-	return &s.cached[keyHash>>56%cacheWayCount]
-}
-
-type cachedEntry struct {
-	schema.Entry
-	sequence uint64
-}
-
-func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe) {
+func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe, cacheTag) {
 	slot := keyHash % uint64(len(t.sums))
-	return &t.sums[slot], &t.stripes[slot/slotsPerStripe]
+	return &t.sums[slot], &t.stripes[slot/slotsPerStripe], makeCacheTag(slot, keyHash)
 }
 
 // getFlagTerm returns what the flags of a key contribute to its slot.
@@ -89,8 +66,8 @@ func (t *slotTable) beginChange(key string, previous, next *schema.Summary, reco
 	if t.sums == nil {
 		return
 	}
-	sum, stripe := t.locate(xxh3.HashString(key))
-	stripe.sequence.Or(1)
+	sum, stripe, tag := t.locate(xxh3.HashString(key))
+	stripe.beginChange(tag, key, previous.Version != next.Version)
 	t.changes = append(t.changes, slotChange{sum, stripe, recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous)})
 }
 
@@ -111,7 +88,7 @@ func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
 		return false
 	}
 	keyHash := xxh3.HashString(key)
-	sum, stripe := x.slots.locate(keyHash)
+	sum, stripe, _ := x.slots.locate(keyHash)
 	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest && !x.mayBeLost(keyHash)
 }
 
@@ -121,11 +98,10 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 	if !t.built.Load() {
 		return false
 	}
-	keyHash := xxh3.HashString(key)
-	sum, stripe := t.locate(keyHash)
+	sum, stripe, tag := t.locate(xxh3.HashString(key))
 	sequence := stripe.sequence.Load()
-	if cached := stripe.getCached(keyHash).Load(); cached != nil && cached.sequence == sequence && cached.Key == key {
-		*e = cached.Entry
+	if cached := stripe.findEntry(tag, key); cached != nil {
+		*e = *cached
 		x.UpdateLoss(e)
 		if e.Location.IsLost {
 			e.SlotDigest = 0
@@ -143,6 +119,7 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 // slotReading is the state of a slot before the lookup of one of its keys. It has no stripe until the table is built.
 type slotReading struct {
 	stripe           *stripe
+	tag              cacheTag
 	sequence, digest uint64
 }
 
@@ -150,9 +127,9 @@ func (t *slotTable) beginRead(keyHash uint64) slotReading {
 	if !t.built.Load() {
 		return slotReading{}
 	}
-	sum, stripe := t.locate(keyHash)
+	sum, stripe, tag := t.locate(keyHash)
 	sequence := stripe.sequence.Load()
-	return slotReading{stripe, sequence, toSlotDigest(sum.Load())}
+	return slotReading{stripe, tag, sequence, toSlotDigest(sum.Load())}
 }
 
 // finish sets e.SlotDigest and returns true, unless a write may have overlapped with the lookup of e.
@@ -169,15 +146,12 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	if x.LookUpCached(key, e) {
 		return nil
 	}
-	keyHash := xxh3.HashString(key)
-	reading := x.slots.beginRead(keyHash)
+	reading := x.slots.beginRead(xxh3.HashString(key))
 	if err := x.GetEntry(key, e); err != nil || !reading.finish(e) {
 		return err
 	}
 	if e.GetRecordSize() <= maxCachedRecordSize {
-		if old := reading.stripe.getCached(keyHash).Swap(&cachedEntry{*e, reading.sequence}); old != nil && old.Key == key && old.Version != e.Version {
-			reading.stripe.replaced.Store(old)
-		}
+		reading.stripe.insertEntry(reading.sequence, reading.tag, new(*e))
 	}
 	return nil
 }
@@ -190,9 +164,9 @@ func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 		return err
 	}
 	if x.slots.built.Load() {
-		_, stripe := x.slots.locate(xxh3.HashString(write.Key))
+		_, stripe, _ := x.slots.locate(xxh3.HashString(write.Key))
 		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
-			*e = old.Entry
+			*e = *old
 			return nil
 		}
 	}
