@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -142,6 +143,30 @@ func newClockSkewError(timestamp string, now time.Time) error {
 	return fmt.Errorf("%w: request time %s, server time %s, limit %v", ErrClockSkew, timestamp, now.UTC().Format(TimeFormat), MaxClockSkew)
 }
 
+type parsedTimestamp struct {
+	text   string
+	moment time.Time
+}
+
+// recentTimestamps is indexed by the last digit, so clients whose clocks differ by some seconds share it.
+var recentTimestamps [16]atomic.Pointer[parsedTimestamp]
+
+// parseTimestamp is time.Parse with TimeFormat, which would otherwise take 1% of a small GET.
+func parseTimestamp(text string) (time.Time, error) {
+	if len(text) != len(TimeFormat) {
+		return time.Time{}, errors.New("wrong length")
+	}
+	recent := &recentTimestamps[text[len(text)-2]%16]
+	if parsed := recent.Load(); parsed != nil && parsed.text == text {
+		return parsed.moment, nil
+	}
+	moment, err := time.Parse(TimeFormat, text)
+	if err == nil {
+		recent.Store(&parsedTimestamp{strings.Clone(text), moment})
+	}
+	return moment, err
+}
+
 // parseComponents checks what header and query authentication have in common.
 func (a *Authorization) parseComponents(credential string) (signedAt time.Time, err error) {
 	prefix, found := strings.CutSuffix(credential, scopeSuffix)
@@ -150,7 +175,7 @@ func (a *Authorization) parseComponents(credential string) (signedAt time.Time, 
 	if !found || a.AccessKeyID == "" || len(credential) > maxCredentialBytes {
 		return signedAt, errors.New("the credential must have the form KEY/DATE/REGION" + scopeSuffix)
 	}
-	if signedAt, err = time.Parse(TimeFormat, a.timestamp); err != nil {
+	if signedAt, err = parseTimestamp(a.timestamp); err != nil {
 		return signedAt, fmt.Errorf("the request time %q must have the form YYYYMMDDTHHMMSSZ", a.timestamp)
 	}
 	if a.date != a.timestamp[:8] {
