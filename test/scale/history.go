@@ -16,40 +16,46 @@ import (
 // The write counts of one cycle. A history has the base writes of all its cycles,
 // and then their recent writes, which a lagging node has missed.
 const (
-	baseTinyCount, baseDeletedCount, baseTileCount = 105, 4, 3
-	baseCycleLength                                = baseTinyCount + baseDeletedCount + baseTileCount
+	baseTileCount, expiringCount, deletedCount = 68, 40, 4
+	baseCycleLength                            = baseTileCount + expiringCount + deletedCount
 
-	recentTinyCount, overwriteCount = 72, 4
-	recentCycleLength               = recentTinyCount + overwriteCount + baseDeletedCount
+	recentTileCount, overwriteCount = 72, 4
+	recentCycleLength               = recentTileCount + overwriteCount + deletedCount
 
-	tinyCount       = baseTinyCount + recentTinyCount
-	objectsPerCycle = tinyCount + baseTileCount
+	tileCount       = baseTileCount + recentTileCount
+	objectsPerCycle = tileCount + expiringCount
 )
 
 const (
-	bucketName = "plenum-bench"
+	// tileBucket gets the load. expiryBucket has the objects that expire, and after them
+	// one page of keptObjects. controlBucket has only that page. rigBucket gets the day's new objects.
+	tileBucket, expiryBucket, controlBucket, rigBucket = "tiles", "expiry", "control", "rigs"
+	tilePrefix, expiringPrefix, keptPrefix             = "live/", "expiring/", "kept/"
+	// bodySize selects bodies that are stored in the index.
+	bodySize   = "8"
+	pageLength = 1000
+
 	// rigCount is the number of writers, each of which appends to its own key range.
 	rigCount = 8
 	// overwriteStride is the distance between overwritten objects, in write order.
-	overwriteStride = baseTinyCount / overwriteCount
-	// writeInterval is that of 4,000 writes per second, in microseconds.
-	writeInterval = 250
-	// historyStart is 2026-01-01 in microseconds.
-	historyStart = 1_767_225_600_000_000
+	overwriteStride = baseTileCount / overwriteCount
+	// baseInterval is that of 4,000 writes per second, in microseconds. recentInterval is
+	// shorter than a write takes to seed, so that no version is ahead of the clock afterwards.
+	baseInterval, recentInterval = 250, 4
 	// scramblePrime exceeds every count, so multiplying by it is a permutation.
 	scramblePrime = 0x9e3779b97f4a7c55
 )
 
-// The data sets, as plenum bench defines them for these prefixes and sizes. Tiny
-// bodies are stored in the index and tiles in segments.
+// The data sets, as plenum bench defines them for these prefixes.
 var (
-	tinyObjects    = newDataset("tiny/", "16")
-	tileObjects    = newDataset("tiles/", "512-1536")
-	deletedObjects = newDataset("deleted/", "16")
+	tileObjects     = newDataset(tilePrefix)
+	deletedObjects  = newDataset("deleted/")
+	expiringObjects = newDataset(expiringPrefix)
+	keptObjects     = newDataset(keptPrefix)
 )
 
-func newDataset(prefix, sizesText string) *dataset.Dataset {
-	sizes, err := dataset.ParseSizes(sizesText)
+func newDataset(prefix string) *dataset.Dataset {
+	sizes, err := dataset.ParseSizes(bodySize)
 	if err != nil {
 		panic(err)
 	}
@@ -64,6 +70,8 @@ func newDataset(prefix, sizesText string) *dataset.Dataset {
 type history struct {
 	cycleCount  uint64
 	memberCount int
+	// recentStart is the version time of the first recent write. The base writes end a day earlier.
+	recentStart time.Time
 }
 
 // newHistory returns the longest history that ends with at most objectCount objects.
@@ -90,65 +98,71 @@ func (h history) getVersion(position uint64) record.Version {
 	random := position * scramblePrime
 	random = (random ^ random>>29) * scramblePrime >> 32
 	member := random % uint64(h.memberCount)
-	return record.Version{
-		Time:   historyStart + position*writeInterval + random>>8%writeInterval,
-		Writer: record.NewWriter((member+1)*scramblePrime, int(member)),
+	start, interval := h.recentStart, int64(recentInterval)
+	if position < h.getBaseLength() {
+		start, interval = start.Add(-24*time.Hour), baseInterval
 	}
+	offset := (int64(position)-int64(h.getBaseLength()))*interval + int64(random>>8)%interval
+	return record.Version{Time: uint64(start.UnixMicro() + offset), Writer: record.NewWriter((member+1)*scramblePrime, int(member))}
 }
 
-// getTinyIndex returns the data set index of the tiny object that was created as number ordinal.
-func (h history) getTinyIndex(ordinal uint64) uint64 {
-	return ordinal%rigCount*(h.cycleCount*tinyCount/rigCount) + ordinal/rigCount
+// getRigIndex returns the data set index of the object that was created as number ordinal,
+// in a data set with countPerCycle objects for each cycle.
+func (h history) getRigIndex(ordinal, countPerCycle uint64) uint64 {
+	return ordinal%rigCount*(h.cycleCount*countPerCycle/rigCount) + ordinal/rigCount
 }
 
 // getItem returns the write at position.
 func (h history) getItem(position uint64) replica.Item {
 	version := h.getVersion(position)
+	newTileItem := func(ordinal, generation uint64) replica.Item {
+		return newObjectItem(tileBucket, tileObjects, h.getRigIndex(ordinal, tileCount), generation, version)
+	}
 	if position < h.getBaseLength() {
 		switch cycle, step := position/baseCycleLength, position%baseCycleLength; {
-		case step < baseTinyCount:
-			return newObjectItem(tinyObjects, h.getTinyIndex(cycle*baseTinyCount+step), 0, version)
-		case step < baseTinyCount+baseDeletedCount:
-			return newObjectItem(deletedObjects, cycle*baseDeletedCount+step-baseTinyCount, 0, version)
+		case step < baseTileCount:
+			return newTileItem(cycle*baseTileCount+step, 0)
+		case step < baseTileCount+expiringCount:
+			index := h.getRigIndex(cycle*expiringCount+step-baseTileCount, expiringCount)
+			return newObjectItem(expiryBucket, expiringObjects, index, 0, version)
 		default:
-			return newObjectItem(tileObjects, cycle*baseTileCount+step-baseTinyCount-baseDeletedCount, 0, version)
+			return newObjectItem(tileBucket, deletedObjects, cycle*deletedCount+step-baseTileCount-expiringCount, 0, version)
 		}
 	}
 	position -= h.getBaseLength()
 	switch cycle, step := position/recentCycleLength, position%recentCycleLength; {
-	case step < recentTinyCount:
-		return newObjectItem(tinyObjects, h.getTinyIndex(h.cycleCount*baseTinyCount+cycle*recentTinyCount+step), 0, version)
-	case step < recentTinyCount+overwriteCount:
-		target := permuteIndex(cycle*overwriteCount+step-recentTinyCount, h.cycleCount*overwriteCount)
-		return newObjectItem(tinyObjects, h.getTinyIndex(target*overwriteStride), 1, version)
+	case step < recentTileCount:
+		return newTileItem(h.cycleCount*baseTileCount+cycle*recentTileCount+step, 0)
+	case step < recentTileCount+overwriteCount:
+		return newTileItem(permuteIndex(cycle*overwriteCount+step-recentTileCount, h.cycleCount*overwriteCount)*overwriteStride, 1)
 	default:
-		target := permuteIndex(cycle*baseDeletedCount+step-recentTinyCount-overwriteCount, h.cycleCount*baseDeletedCount)
-		return newTombstoneItem(deletedObjects, target, version)
+		target := permuteIndex(cycle*deletedCount+step-recentTileCount-overwriteCount, h.cycleCount*deletedCount)
+		return newTombstoneItem(tileBucket, deletedObjects, target, version)
 	}
 }
 
-// isOverwritten reports whether the history overwrites the tiny object at index.
+// isOverwritten reports whether the history overwrites the tile at index.
 func (h history) isOverwritten(index uint64) bool {
-	rigLength := h.cycleCount * tinyCount / rigCount
+	rigLength := h.cycleCount * tileCount / rigCount
 	ordinal := index%rigLength*rigCount + index/rigLength
 	return ordinal%overwriteStride == 0 && ordinal/overwriteStride < h.cycleCount*overwriteCount
 }
 
 // newObjectItem and newTombstoneItem return committed records. A node would otherwise store a
 // past version as tentative, and then write it again under a new one.
-func newObjectItem(objects *dataset.Dataset, index, generation uint64, version record.Version) replica.Item {
+func newObjectItem(bucket string, objects *dataset.Dataset, index, generation uint64, version record.Version) replica.Item {
 	body := objects.GetBody(index, generation).GetBytes()
 	object := &catalog.Object{Key: objects.GetKey(index), Size: int64(len(body)), Modified: time.UnixMicro(int64(version.Time)), MD5: md5.Sum(body)}
 	if generation != 0 {
 		object.Headers = []catalog.Pair{{Name: dataset.GenerationHeader, Value: strconv.FormatUint(generation, 10)}}
 	}
-	item := catalog.NewObjectItem(bucketName, object, body)
+	item := catalog.NewObjectItem(bucket, object, body)
 	item.Version, item.Committed = version, true
 	return item
 }
 
-func newTombstoneItem(objects *dataset.Dataset, index uint64, version record.Version) (item replica.Item) {
-	key := catalog.NewObjectItem(bucketName, &catalog.Object{Key: objects.GetKey(index)}, nil).Key
+func newTombstoneItem(bucket string, objects *dataset.Dataset, index uint64, version record.Version) (item replica.Item) {
+	key := catalog.NewObjectItem(bucket, &catalog.Object{Key: objects.GetKey(index)}, nil).Key
 	item.Record = record.Record{Key: key, Version: version, Tombstone: true}
 	item.Committed = true
 	return item

@@ -1,61 +1,79 @@
-// Command scale fills, disturbs and checks the nodes of a large test cluster. Each
-// subcommand acts on the node of one configuration file. See README.md.
+// Command scale runs one machine's part of the scale test. All machines run it with the
+// same steps, and it prints one verdict for each case. See README.md.
 package main
 
 import (
 	"context"
-	"encoding/json"
+	"fmt"
+	"maps"
 	"os"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
-
-	"plenum/internal/config"
 )
 
-// target is the node that a subcommand acts on.
-type target struct {
-	settings *config.Config
-	history  history
+// options are equal on all machines, apart from index and the paths.
+type options struct {
+	clusterDirectory, outputDirectory, plenumPath string
+	index, generatorCount, runCount               int
+	objectCount                                   uint64
+	loadScale                                     float64
+	phaseDuration, periodDuration, timeLimit      time.Duration
+	scanSize                                      string
+}
+
+// steps begin and end with all nodes running.
+var steps = map[string]func(*machine, context.Context){
+	"seed":       (*machine).runSeed,
+	"catch-up":   (*machine).runCatchUp,
+	"empty-disk": (*machine).runEmptyDisk,
+	"restart":    (*machine).runRestart,
+	"day":        (*machine).runDay,
+	"expiry":     (*machine).runExpiry,
+	"tombstones": (*machine).runTombstones,
+	"scan":       (*machine).runScan,
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "scale", Short: "Fill, disturb and check one node of a large test cluster", SilenceUsage: true}
-	configPath := root.PersistentFlags().String("config", "", "the node's configuration file")
-	objectCount := root.PersistentFlags().Uint64("objects", 180_000_000, "object count at the end of the history")
-	addCommand := func(name, description string, run func(context.Context, target) (any, error)) *cobra.Command {
-		command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) (err error) {
-			var node target
-			if node.settings, err = config.Load(*configPath); err != nil {
-				return err
-			}
-			if node.history, err = newHistory(*objectCount, len(node.settings.Members)); err != nil {
-				return err
-			}
-			result, err := run(command.Context(), node)
+	var o options
+	stepNames := slices.Sorted(maps.Keys(steps))
+	command := &cobra.Command{
+		Use: "scale STEP...", Short: "Run one machine's part of these steps: " + strings.Join(stepNames, ", "),
+		ValidArgs: stepNames, Args: cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs), SilenceUsage: true,
+		RunE: func(command *cobra.Command, names []string) error {
+			m, err := newMachine(o)
 			if err != nil {
 				return err
 			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(result)
-		}}
-		root.AddCommand(command)
-		return command
+			ctx := command.Context()
+			m.joinCluster(ctx)
+			for _, name := range names {
+				m.logger.Info("step", "name", name)
+				steps[name](m, ctx)
+			}
+			m.stopCluster(ctx)
+			if m.wrongCount > 0 {
+				return fmt.Errorf("%d cases had wrong answers", m.wrongCount)
+			}
+			return nil
+		},
 	}
-
-	var seed seedOptions
-	flags := addCommand("seed", "Apply the history to a stopped node's store", seed.seedStore).Flags()
-	flags.BoolVar(&seed.isBaseOnly, "base-only", false, "leave out the recent writes, which are 80 for every 180 objects")
-	flags.Uint64Var(&seed.firstPosition, "from", 0, "position at which to resume an interrupted run")
-
-	var plant plantOptions
-	flags = addCommand("plant", "Make 30 keys differ on one running node; run it on all nodes at once", plant.plantKeys).Flags()
-	flags.StringVar(&plant.socketPath, "socket", "", "the node's PLENUM_REPLICA_SOCKET")
-	flags.Uint64Var(&plant.round, "round", 0, "number that selects the keys and their versions")
-	flags.Int64Var(&plant.startUnixSeconds, "start-at", 0, "Unix time at which the keys diverge; all nodes must have started the command by then")
-	flags.BoolVar(&plant.isVictim, "victim", false, "miss the writes, and report how long the repair takes")
-
-	addCommand("scan", "Hash every record of a stopped node and compare the objects with the history", scanStore)
-	addCommand("converge", "Wait until all members vote and have equal digests", waitUntilConverged)
-	return root
+	flags := command.Flags()
+	flags.StringVar(&o.clusterDirectory, "cluster", "", "a copy of the directory that plenum init wrote; a server keeps its data there")
+	flags.StringVar(&o.outputDirectory, "output", "", "new directory for logs and results; its base name identifies the run, and is equal on all machines")
+	flags.StringVar(&o.plenumPath, "plenum", "plenum", "the plenum binary, built with the tag testhooks")
+	flags.IntVar(&o.index, "index", -1, "this machine: the members in the order of their names from 0, and then the generators")
+	flags.IntVar(&o.generatorCount, "generators", 1, "number of load generators")
+	flags.Uint64Var(&o.objectCount, "objects", 180_000_000, "objects on each node, rounded down to a multiple of 1,440")
+	flags.Float64Var(&o.loadScale, "load", 1, "factor on the lab's request rate and connection count")
+	flags.IntVar(&o.runCount, "runs", 3, "repetitions of a catch-up, a restart and a divergence")
+	flags.DurationVar(&o.phaseDuration, "phase", time.Minute, "length of a measurement of the healthy cluster")
+	flags.DurationVar(&o.periodDuration, "period", 10*time.Minute, "time between two of the day's six faults")
+	flags.DurationVar(&o.timeLimit, "time-limit", 30*time.Minute, "time after which a catch-up or an expiry is reported as unfinished")
+	flags.StringVar(&o.scanSize, "scan-size", "256MiB", "size of the scan that the day uploads and downloads")
+	return command
 }
 
 func main() {

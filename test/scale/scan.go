@@ -6,10 +6,11 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
+	"time"
 
 	"plenum/internal/bench/dataset"
 	"plenum/internal/catalog"
@@ -19,74 +20,107 @@ import (
 )
 
 type scanResult struct {
-	// RecordCount and SHA256 cover the keys, versions, metadata and content of all
-	// live records. They use neither the version index nor the stored digests.
-	RecordCount uint64 `json:"record_count"`
-	SHA256      string `json:"sha256"`
-	// TinyCount and TileCount count the objects of the history, all of them verified.
-	TinyCount uint64 `json:"tiny_count"`
-	TileCount uint64 `json:"tile_count"`
+	// RecordCount and SHA256 cover the keys, versions, metadata and content of all live records
+	// but the barriers. They use neither the version index nor the stored digests.
+	RecordCount uint64
+	SHA256      string
+	// Error, unless empty, says how the store differs from the history.
+	Error string
 }
 
-func scanStore(ctx context.Context, t target) (any, error) {
-	var result scanResult
+// runScan stops the cluster, and has each server read its whole store.
+func (m *machine) runScan(ctx context.Context) {
+	m.waitUntilSettled(ctx)
+	isExpired := m.hasExpiryRule(ctx)
+	m.stopCluster(ctx)
+	started := time.Now()
+	var own scanResult
+	if m.server != nil {
+		own = m.history.scanStore(ctx, m.settings.Storage.DataDirectory, isExpired)
+	}
+	m.startOwnNode(ctx)
+	v := judgeScans(exchangeValues(ctx, m, own)[:len(m.addresses)])
+	v.addFigure("%.0f s", time.Since(started).Seconds())
+	m.printVerdict(v)
+}
+
+func judgeScans(results []scanResult) *verdict {
+	v := &verdict{name: "scan"}
+	v.addFigure("%d stores, the first with %d records and SHA-256 %.16s", len(results), results[0].RecordCount, results[0].SHA256)
+	for member, result := range results {
+		if result.Error != "" {
+			v.addWrongAnswers(fmt.Sprintf("member %d: %s", member, result.Error))
+		} else if result != results[0] {
+			v.addWrongAnswers(fmt.Sprintf("member %d has %d records and SHA-256 %.16s", member, result.RecordCount, result.SHA256))
+		}
+	}
+	return v
+}
+
+// scanStore hashes a stopped node's records in key order, and compares its objects with the history.
+func (h history) scanStore(ctx context.Context, directory string, isExpired bool) (result scanResult) {
+	expectedCounts := map[*dataset.Dataset]uint64{tileObjects: h.cycleCount * tileCount, expiringObjects: h.cycleCount * expiringCount, deletedObjects: 0}
+	if isExpired {
+		expectedCounts[expiringObjects] = 0
+	}
+	counts := map[*dataset.Dataset]uint64{}
 	var content bytes.Buffer
 	var encoded []byte
 	hash := sha256.New()
-	err := store.Walk(ctx, store.Options{Directory: t.settings.Storage.DataDirectory}, "", func(source *record.Record, reader io.Reader) error {
+	err := store.Walk(ctx, store.Options{Directory: directory}, "", func(source *record.Record, reader io.Reader) error {
 		content.Reset()
 		if _, err := content.ReadFrom(reader); err != nil {
 			return err
 		}
+		if source.Key[0] == record.ObjectKeySpace {
+			bucket, object, err := catalog.DecodeObject(source)
+			if err != nil || bucket == barrierBucket {
+				return err
+			}
+			objects, err := h.checkObject(object, content.Bytes())
+			if err != nil {
+				return fmt.Errorf("key %q at version %s: %w", source.Key, source.Version, err)
+			}
+			counts[objects]++
+		}
 		encoded = wire.Append(encoded[:0], source)
 		hash.Write(encoded)
 		hash.Write(content.Bytes())
-		if result.RecordCount++; source.Key[0] != record.ObjectKeySpace {
-			return nil
-		}
-		return t.history.checkObject(source, content.Bytes(), &result)
+		result.RecordCount++
+		return nil
 	})
-	if err != nil {
-		return nil, err
+	for objects, expected := range expectedCounts {
+		if err == nil && counts[objects] != expected {
+			err = fmt.Errorf("found %d objects under %s, expected %d", counts[objects], objects.GetKeyPrefix(), expected)
+		}
 	}
-	if tiny, tiles := t.history.cycleCount*tinyCount, t.history.cycleCount*baseTileCount; result.TinyCount != tiny || result.TileCount != tiles {
-		return nil, fmt.Errorf("found %d tiny objects and %d tiles; expected %d and %d", result.TinyCount, result.TileCount, tiny, tiles)
-	}
-	result.SHA256 = hex.EncodeToString(hash.Sum(nil))
-	return result, nil
+	result.SHA256, result.Error = hex.EncodeToString(hash.Sum(nil)), describeError(err)
+	return result
 }
 
-// checkObject counts an object of the history in result. It accepts generations
-// above the history's, which plenum bench writes.
-func (h history) checkObject(source *record.Record, content []byte, result *scanResult) error {
-	bucket, object, err := catalog.DecodeObject(source)
-	if err != nil || bucket != bucketName {
-		return err
-	}
-	if strings.HasPrefix(object.Key, deletedObjects.GetKeyPrefix()) {
-		return fmt.Errorf("deleted key %q is live at version %s", object.Key, source.Version)
-	}
+// checkObject returns the data set of the history that object belongs to, or nil. It
+// accepts generations above the history's, which plenum bench writes.
+func (h history) checkObject(object *catalog.Object, content []byte) (*dataset.Dataset, error) {
 	var generation uint64
 	for _, header := range object.Headers {
 		if header.Name == dataset.GenerationHeader {
 			generation, _ = strconv.ParseUint(header.Value, 10, 64) // A malformed value fails the comparison below.
 		}
 	}
-	var expected dataset.Body
-	if index, ok := tinyObjects.ParseKey([]byte(object.Key)); ok {
-		if generation == 0 && h.isOverwritten(index) {
-			return fmt.Errorf("key %q lacks its overwrite", object.Key)
+	key := []byte(object.Key)
+	for _, objects := range []*dataset.Dataset{tileObjects, expiringObjects, deletedObjects} {
+		index, ok := objects.ParseKey(key)
+		if !ok {
+			continue
 		}
-		expected = tinyObjects.GetBody(index, generation)
-		result.TinyCount++
-	} else if index, ok := tileObjects.ParseKey([]byte(object.Key)); ok {
-		expected = tileObjects.GetBody(index, generation)
-		result.TileCount++
-	} else {
-		return nil
+		if objects == tileObjects && generation == 0 && h.isOverwritten(index) {
+			return nil, errors.New("the overwrite is missing")
+		}
+		expected := objects.GetBody(index, generation)
+		if int64(len(content)) != expected.Size || !expected.MatchesAt(content, 0) || md5.Sum(content) != object.MD5 {
+			return nil, fmt.Errorf("the body or its MD5 differs from generation %d", generation)
+		}
+		return objects, nil
 	}
-	if int64(len(content)) != expected.Size || !expected.MatchesAt(content, 0) || md5.Sum(content) != object.MD5 {
-		return fmt.Errorf("key %q: the body or its MD5 differs from generation %d", object.Key, generation)
-	}
-	return nil
+	return nil, nil
 }

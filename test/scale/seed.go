@@ -6,90 +6,108 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/config"
 	"plenum/internal/node"
 	"plenum/internal/replica"
-	"plenum/internal/store"
 )
 
 const (
 	seedBatchSize   = 2000
 	seedWorkerCount = 8
-	// maxGarbageBytes is the dead log space at which seeding waits for compaction.
-	maxGarbageBytes = 3 << 30
 	// seedLogInterval is the number of writes between two progress lines.
 	seedLogInterval = 10_000_000
+	// markLeadTime exceeds the time by which a node's mark is ahead of its clock. The recent
+	// writes start that long after the nodes stop, so that they are above every mark, as real missed writes are.
+	markLeadTime = 15 * time.Second
+	// seedTimeName is the file in which a server keeps history.recentStart.
+	seedTimeName = "seed-time"
 )
 
-type seedOptions struct {
-	isBaseOnly    bool
-	firstPosition uint64
-}
-
-type seedResult struct {
-	WriteCount  uint64  `json:"write_count"`
-	Seconds     float64 `json:"seconds"`
-	ObjectCount uint64  `json:"object_count"`
-	Digest      string  `json:"digest"`
-}
-
-// seedStore opens the store with the node's own witness, so a voting node stays voting.
-func (o *seedOptions) seedStore(ctx context.Context, t target) (_ any, err error) {
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	local, err := node.OpenStore(t.settings, logger)
+// seedStore applies the first length writes of h to a stopped node. It opens the
+// store with the node's own witness, so a voting node stays voting.
+func seedStore(ctx context.Context, settings *config.Config, h history, length uint64, logger *slog.Logger) (err error) {
+	local, err := node.OpenStore(settings, logger)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, local.Close()) }()
 
-	length, started := t.history.getLength(), time.Now()
-	if o.isBaseOnly {
-		length = t.history.getBaseLength()
-	}
-	origin := replica.Origin{Member: t.settings.GetMemberIndex(), Epoch: local.GetOperationEpoch()}
-	var nextPosition atomic.Uint64
-	nextPosition.Store(o.firstPosition)
-	group, workContext := errgroup.WithContext(ctx)
-	for range seedWorkerCount {
+	origin := replica.Origin{Member: settings.GetMemberIndex(), Epoch: local.GetOperationEpoch()}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(seedWorkerCount)
+	for start := uint64(0); start < length && ctx.Err() == nil; start += seedBatchSize {
+		if start%seedLogInterval == 0 {
+			metrics := local.GetMetrics()
+			logger.Info("seeding", "position", start, "length", length, "index_bytes", metrics.IndexBytes, "log_bytes", metrics.SegmentBytes)
+		}
 		group.Go(func() error {
-			for {
-				start := nextPosition.Add(seedBatchSize) - seedBatchSize
-				if start >= length {
-					return nil
-				}
-				if start > 0 && start%seedLogInterval == 0 {
-					logger.Info("seeding", "position", start, "length", length, "index_bytes", local.GetMetrics().IndexBytes)
-				}
-				if err := waitUntil(waitTimeout, func() error { return checkGarbage(local) }); err != nil {
-					return err
-				}
-				items := make([]replica.Item, min(seedBatchSize, length-start))
-				for index := range items {
-					items[index] = t.history.getItem(start + uint64(index))
-				}
-				if _, err := local.Apply(workContext, &replica.ApplyRequest{Origin: origin, Background: true, Items: items}); err != nil {
-					return fmt.Errorf("apply the writes from position %d: %w", start, err)
+			items := make([]replica.Item, min(seedBatchSize, length-start))
+			for index := range items {
+				items[index] = h.getItem(start + uint64(index))
+			}
+			reply, err := local.Apply(ctx, &replica.ApplyRequest{Origin: origin, Background: true, Items: items})
+			if err != nil {
+				return fmt.Errorf("apply the writes from position %d: %w", start, err)
+			}
+			for _, result := range reply.Results {
+				if result.Outcome == replica.NoSpace {
+					return fmt.Errorf("the disk is full at position %d of %d", start, length)
 				}
 			}
+			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	status, err := local.GetStatus(ctx, &replica.StatusRequest{})
-	if err != nil {
-		return nil, err
-	}
-	return seedResult{WriteCount: length - min(length, o.firstPosition), Seconds: time.Since(started).Seconds(), ObjectCount: status.ObjectCount, Digest: status.Digest.String()}, nil
+	return group.Wait()
 }
 
-func checkGarbage(local *store.Store) error {
-	if metrics := local.GetMetrics(); metrics.SegmentBytes-metrics.LiveSegmentBytes > maxGarbageBytes {
-		return fmt.Errorf("segments have %d bytes, of which %d are live", metrics.SegmentBytes, metrics.LiveSegmentBytes)
+// seedCluster stops a new cluster and fills its stores. If isVictimLagging, the victim gets only the base writes.
+func (m *machine) seedCluster(ctx context.Context, isVictimLagging bool) {
+	if m.server != nil {
+		if _, err := os.Stat(m.getNodePath(seedTimeName)); err == nil {
+			m.exitOnError(fmt.Errorf("%s is seeded already; seed and catch-up need a new cluster", m.settings.Name))
+		}
 	}
-	return nil
+	if m.isCoordinator() {
+		for _, bucket := range []string{tileBucket, rigBucket, expiryBucket, controlBucket} {
+			m.createBucket(ctx, bucket)
+		}
+		var writes errgroup.Group
+		writes.SetLimit(seedWorkerCount * seedWorkerCount)
+		for index := range uint64(pageLength) {
+			for _, bucket := range []string{expiryBucket, controlBucket} {
+				writes.Go(func() error {
+					return m.putObject(ctx, bucket, keptObjects.GetKey(index), keptObjects.GetBody(index, 0).GetBytes())
+				})
+			}
+		}
+		m.exitOnError(writes.Wait())
+	}
+	m.waitUntilSettled(ctx)
+	m.history.recentStart = exchangeValues(ctx, m, time.Now().Add(markLeadTime))[0]
+	if m.stopCluster(ctx); m.server == nil {
+		return
+	}
+	m.exitOnError(os.WriteFile(m.getNodePath(seedTimeName), []byte(m.history.recentStart.Format(time.RFC3339Nano)), 0o600))
+	length, started := m.history.getLength(), time.Now()
+	if isVictimLagging && m.isVictim() {
+		length = m.history.getBaseLength()
+	}
+	m.exitOnError(seedStore(ctx, m.settings, m.history, length, m.logger))
+	m.logger.Info("seeded", "write_count", length, "seconds", int(time.Since(started).Seconds()))
+}
+
+// loadSeedTime restores history.recentStart, which an earlier run may have chosen.
+func (m *machine) loadSeedTime() {
+	text, err := os.ReadFile(m.getNodePath(seedTimeName))
+	m.exitOnError(err)
+	m.exitOnError(m.history.recentStart.UnmarshalText(text))
+}
+
+func (m *machine) runSeed(ctx context.Context) {
+	m.seedCluster(ctx, false)
+	m.startOwnNode(ctx)
 }
