@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -84,9 +86,12 @@ func runProbes(ctx context.Context, client *s3.Client, situation string) (result
 		result := probeResult{Name: situation + " " + p.name}
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		timeRequest := func(bucket string, milliseconds *[]float64) error {
+			// The client takes longer to parse a page than the server to make it, so the time ends at the first byte.
+			var elapsed atomic.Int64
 			started := time.Now()
-			err := p.send(ctx, client, bucket)
-			*milliseconds = append(*milliseconds, time.Since(started).Seconds()*1000)
+			trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { elapsed.Store(int64(time.Since(started))) }}
+			err := p.send(httptrace.WithClientTrace(ctx, trace), client, bucket)
+			*milliseconds = append(*milliseconds, cmp.Or(time.Duration(elapsed.Load()), time.Since(started)).Seconds()*1000)
 			return err
 		}
 		var err error
