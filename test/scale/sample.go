@@ -11,17 +11,23 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-const sampleInterval = time.Second
+const (
+	sampleInterval = time.Second
+	// collectionJob needs all members, so it counts as stalled only collectionResumeTime after the last one has caught up.
+	collectionJob, collectionResumeTime = "tombstone collection", time.Minute
+)
 
 // sample has one node's metrics at one time.
 type sample struct {
 	Time                             time.Time
 	MemoryBytes, DiskBytes           float64
-	IndexDepth, StalledSeconds       float64
+	IndexDepth                       float64
 	ObjectCount, TombstoneCount      float64
 	CPUSeconds, IndexBytes, LogBytes float64
 	// HeadCount counts the HeadObject requests, which only the load sends.
-	HeadCount float64
+	HeadCount    float64
+	IsPeerBehind bool
+	StalledJobs  []string
 }
 
 func (m *machine) readSample() (result sample, err error) {
@@ -48,7 +54,10 @@ func (m *machine) readSample() (result sample, err error) {
 		*field = metrics[0].GetGauge().GetValue() + metrics[0].GetCounter().GetValue()
 	}
 	for _, metric := range families["plenum_stalled_seconds"].GetMetric() {
-		result.StalledSeconds = max(result.StalledSeconds, metric.GetGauge().GetValue())
+		result.StalledJobs = append(result.StalledJobs, metric.GetLabel()[0].GetValue())
+	}
+	for _, metric := range families["plenum_peer_behind_seconds"].GetMetric() {
+		result.IsPeerBehind = result.IsPeerBehind || metric.GetGauge().GetValue() > 0
 	}
 	for _, metric := range families["plenum_s3_requests_total"].GetMetric() {
 		for _, label := range metric.GetLabel() {
@@ -90,6 +99,22 @@ func selectSamples(samples []sample, window interval) []sample {
 	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !window.contains(s.Time) })
 }
 
+// findStalledJob returns the first job that one node's samples report as stalled, or "".
+func findStalledJob(samples []sample) string {
+	var lastBehind time.Time
+	for index, s := range samples {
+		if s.IsPeerBehind || index == 0 {
+			lastBehind = s.Time
+		}
+		for _, job := range s.StalledJobs {
+			if job != collectionJob || s.Time.Sub(lastBehind) > collectionResumeTime {
+				return job
+			}
+		}
+	}
+	return ""
+}
+
 // getPeak returns the highest value of field, or 0 without samples.
 func getPeak(samples []sample, field func(sample) float64) (peak float64) {
 	for _, s := range samples {
@@ -98,7 +123,6 @@ func getPeak(samples []sample, field func(sample) float64) (peak float64) {
 	return peak
 }
 
-func getMemoryGiB(s sample) float64      { return s.MemoryBytes / (1 << 30) }
-func getDiskGB(s sample) float64         { return s.DiskBytes / 1e9 }
-func getIndexDepth(s sample) float64     { return s.IndexDepth }
-func getStalledSeconds(s sample) float64 { return s.StalledSeconds }
+func getMemoryGiB(s sample) float64  { return s.MemoryBytes / (1 << 30) }
+func getDiskGB(s sample) float64     { return s.DiskBytes / 1e9 }
+func getIndexDepth(s sample) float64 { return s.IndexDepth }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +31,7 @@ func runMachines(t *testing.T, program string, steps ...string) map[string]strin
 	require.NoError(t, err)
 	for _, settings := range configs {
 		settings.Storage.WitnessDirectory = filepath.Join(directory, "witness")
+		settings.Repair.TombstoneGrace.Duration = 100 * time.Millisecond // Every step waits for a collection.
 	}
 	require.NoError(t, config.WriteCluster(directory, members, configs))
 

@@ -55,8 +55,10 @@ func (v *verdict) addLoad(load *measurement) {
 	for _, kind := range slices.Sorted(maps.Keys(load.Failures)) {
 		v.addMiss(fmt.Sprintf("%d x %s", load.Failures[kind], kind))
 	}
-	if seconds := load.getPeak(getStalledSeconds); seconds > 0 {
-		v.addMiss(fmt.Sprintf("a background job stalled for %.0f s", seconds))
+	for _, member := range slices.Sorted(maps.Keys(load.Samples)) {
+		if job := findStalledJob(load.Samples[member]); job != "" {
+			v.addMiss(fmt.Sprintf("%s stalled on member %d", job, member))
+		}
 	}
 }
 

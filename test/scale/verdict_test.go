@@ -73,7 +73,7 @@ func TestDayVerdictNamesEachPlantedFault(t *testing.T) {
 		{"missed", "1 x get on member 0: 503", func(f *loadFixture, _ *dayResult) { f.getRequest(12, 0).Errors = failure }},
 		{"missed", "1 x get on member 1: 503", func(f *loadFixture, _ *dayResult) { f.getRequest(18, 1).Errors = failure }},
 		{"missed", "ABOVE 1000", func(f *loadFixture, _ *dayResult) { f.getRequest(3, 0).Latency.RecordDuration(2 * time.Second) }},
-		{"missed", "stalled for 61 s", func(f *loadFixture, _ *dayResult) { f.samples[3].StalledSeconds = 61 }},
+		{"missed", "scrub stalled on member 0", func(f *loadFixture, _ *dayResult) { f.samples[3].StalledJobs = []string{"scrub"} }},
 		{"missed", "2.20 ABOVE 2.10", func(f *loadFixture, _ *dayResult) { f.samples[25].MemoryBytes *= 1.1 }},
 		{"missed", "7.00 ABOVE 6.00", func(f *loadFixture, _ *dayResult) { f.samples[25].IndexDepth = 7 }},
 		{"missed", "33.00 ABOVE 31.50", func(f *loadFixture, _ *dayResult) { f.samples[25].DiskBytes = 33e9 }},
@@ -119,6 +119,15 @@ func TestVerdictsMissEachLimit(t *testing.T) {
 	requireRow(t, judgeScans([]scanResult{{SHA256: "a"}, {SHA256: "a"}}), "met", "")
 	requireRow(t, judgeScans([]scanResult{{SHA256: "a"}, {SHA256: "b"}}), "WRONG", "member 1")
 	requireRow(t, judgeScans([]scanResult{{Error: "e"}, {Error: "e"}}), "WRONG", "member 0: e")
+}
+
+func TestCollectionCountsAsStalledOnlyAMinuteAfterAllPeersHaveCaughtUp(t *testing.T) {
+	var samples []sample
+	for second := range 200 {
+		samples = append(samples, sample{Time: testStart.Add(time.Duration(second) * time.Second), IsPeerBehind: second <= 100, StalledJobs: []string{collectionJob}})
+	}
+	require.Empty(t, findStalledJob(samples[:161]))
+	require.Equal(t, collectionJob, findStalledJob(samples[:162]))
 }
 
 func TestCatchUpEndsOnlyWhenAllConditionsHold(t *testing.T) {
