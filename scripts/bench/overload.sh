@@ -7,7 +7,7 @@
 # nodes: a row is void if its pacer is late. cluster.sh lists more variables.
 #
 #   CASES           SIZES:MIX of each case (default: get, put and both at 10:1, with 4KiB and with lab)
-#   RUN_SECONDS     length of each measurement (default 5)
+#   RUN_SECONDS     length of the measured overload (default 5)
 #   WARMUP_SECONDS  overload before its measurement (default 6)
 #   MAX_P99_MS      default 2000
 set -euo pipefail
@@ -23,11 +23,12 @@ measure_load() {
 
 # Usage: measure_case SIZES:MIX [flags of plenum bench]
 measure_case() {
-  local name=$1 flags=(--sizes "${1%%:*}" --mix "${1#*:}" "${@:2}") maximum_rate memory_mib
+  local name=$1 flags=(--sizes "${1%%:*}" --mix "${1#*:}" "${@:2}") count maximum_rate memory_mib
   create_cluster "$CLUSTER_SIZE"
   start_nodes "$CLUSTER_SIZE"
-  measure_load "$name-maximum" "${flags[@]}" --warmup 4s --connections $((128 * CLUSTER_SIZE))
-  maximum_rate=$(get_figure "$output_directory/$name-maximum.json" total rate)
+  # Which of these is faster depends on the sizes and the machine.
+  for count in 32 128; do measure_load "$name-maximum-$count" "${flags[@]}" --duration 3s --connections $((count * CLUSTER_SIZE)); done
+  maximum_rate=$(jq --slurp 'map(.summary[-1].rate) | max' "$output_directory/$name"-maximum-*.json)
   flags+=(--skip-prefill --warmup "${WARMUP_SECONDS:-6}s" --start-at $((EPOCHSECONDS + 4)))
   measure_load "$name-probe" "${flags[@]}" --connections 98 --rate "$(calculate %d "20 + $maximum_rate / 1000")" &
   # A node closes a connection that sends no first request within 10 s.

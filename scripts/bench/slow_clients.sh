@@ -5,13 +5,13 @@
 # run. Prints the GET p99 through node 0 in each round, its median ratios to the first window, the slow clients' figures
 # and the node's peak memory. cluster.sh and timeline.sh list more variables.
 #
-#   VIEWER_COUNT    default 1500
-#   TRANSFER_COUNT  number of uploads, and of scan downloads (default 200). Each upload stores about 12 MB on each node.
+#   VIEWER_COUNT, SCAN_COUNT, UPLOAD_COUNT  default 1500, 200 and 200. Each upload stores about 12 MB on each node.
+#   VIEWER_LINK_RATE  bytes per second of each viewer (default 1.5MB)
 #   ROUND_COUNT     default 10. A round has five phases, of 2 s by default and at most 5 s.
 #   SLOW_CPUS       taskset list for the slow clients (default: GENERATOR_CPUS)
 #   SERVER          "floor" replaces the local cluster by one plenum bench floor, to show what the bytes cost any server
 set -euo pipefail
-: "${VIEWER_COUNT:=1500}" "${TRANSFER_COUNT:=200}" "${ROUND_COUNT:=10}" "${PHASE_SECONDS:=2}"
+: "${VIEWER_COUNT:=1500}" "${SCAN_COUNT:=200}" "${UPLOAD_COUNT:=200}" "${VIEWER_LINK_RATE:=1.5MB}" "${ROUND_COUNT:=10}" "${PHASE_SECONDS:=2}"
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/timeline.sh"
@@ -31,9 +31,9 @@ signal_slow_clients() { ((${#group_pids[@]} == 0)) || kill "-$1" "${group_pids[@
 resume_slow_clients() {
   signal_slow_clients CONT
   is_generator && ((${#group_pids[@]} == 0)) || return 0
-  start_group viewers "${tiles[@]}" --mix get --link-rate 1.5MB --connections "$VIEWER_COUNT"
-  start_group scans "${scans[@]}" --mix get --link-rate 1.5MB --connections "$TRANSFER_COUNT"
-  start_group uploads --sizes 1MB-6MB --mix put --link-rate 0.25MB --connections "$TRANSFER_COUNT"
+  start_group viewers "${tiles[@]}" --mix get --link-rate "$VIEWER_LINK_RATE" --connections "$VIEWER_COUNT"
+  start_group scans "${scans[@]}" --mix get --link-rate 1.5MB --connections "$SCAN_COUNT"
+  start_group uploads --sizes 1MB-6MB --mix put --link-rate 0.25MB --connections "$UPLOAD_COUNT"
 }
 
 start_floor() {

@@ -22,18 +22,17 @@ const (
 	// minPollDelay is the wait of a ready socket from which the node counts as short of CPU.
 	minPollDelay = 2 * time.Millisecond
 
-	// Shedding reduces the queue to targetQueueDelay, within these lengths.
-	targetQueueDelay                 = 400 * time.Millisecond
+	// Shedding reduces a queue to its targetDelay, within these lengths. Reads and writes share the maximum.
 	minTargetLength, maxTargetLength = 32, 256
 	// Refusals are rare below minRefusedShare of the served requests.
 	minRefusedShare = 0.02
 	// A refusal takes creditPerRefusal. Each served request earns its gate's credit, so that refusals use at most about
-	// a sixth of the CPU. One costs half as much as a small read, most of that in the kernel.
+	// a sixth of the CPU.
 	creditPerRefusal = 160 << 10
 	maxCredit        = 4096 * creditPerRefusal
 
 	// After a stall of minStallDuration or more, its backlog gets stallGraceFactor times as long to drain.
-	minStallDuration = 250 * time.Millisecond
+	minStallDuration = 500 * time.Millisecond
 	stallGraceFactor = 2
 	maxStallGrace    = 20 * time.Second
 
@@ -56,6 +55,7 @@ type Shedder struct {
 type gate struct {
 	// A request in one of classes is active: it waits for the node, and not for its client.
 	classes                                          []Class
+	targetDelay                                      time.Duration
 	creditPerRequest, creditPerByte, creditPerSecond int64
 	// A request is refused if limit are active and there is credit.
 	limit, credit             atomic.Int64
@@ -89,9 +89,16 @@ func (q queue) isStanding() bool {
 func NewShedder(budget *Budget) *Shedder {
 	s := &Shedder{
 		budget: budget,
-		reads:  gate{classes: []Class{ClassRead, ClassTileDownload}, creditPerRequest: creditPerRefusal / 6, creditPerByte: 1},
-		// Writes that queue for too long time out, and earn nothing.
-		writes: gate{classes: []Class{ClassWrite}, creditPerRequest: 2 * creditPerRefusal, creditPerByte: 4, creditPerSecond: 1000 * creditPerRefusal},
+		// A refusal costs half as much CPU as a small read, and a sixth as much as a small write.
+		reads: gate{
+			classes: []Class{ClassRead, ClassTileDownload}, targetDelay: 100 * time.Millisecond,
+			creditPerRequest: creditPerRefusal / 6, creditPerByte: 1,
+		},
+		writes: gate{
+			classes: []Class{ClassWrite}, targetDelay: 400 * time.Millisecond,
+			// Writes that have queued for too long time out, and would leave no credit to end that.
+			creditPerRequest: creditPerRefusal, creditPerByte: 4, creditPerSecond: 500 * creditPerRefusal,
+		},
 	}
 	s.reads.limit.Store(noLimit)
 	s.writes.limit.Store(noLimit)
@@ -209,7 +216,7 @@ func (g *gate) updateTarget(shared queue) {
 		g.targetLength = 0
 	default:
 		// The target never falls, because a shorter queue can lower the rate that it follows.
-		length := min(g.queue.rate*targetQueueDelay.Seconds(), maxTargetLength*g.queue.length/max(shared.length, g.queue.length, 1))
+		length := min(g.queue.rate*g.targetDelay.Seconds(), maxTargetLength*g.queue.length/max(shared.length, g.queue.length, 1))
 		g.targetLength = max(g.targetLength, length, minTargetLength)
 	}
 	g.period = period{}

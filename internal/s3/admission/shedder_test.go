@@ -20,8 +20,9 @@ type workload struct {
 }
 
 var (
-	smallReads = workload{class: ClassRead, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 2}
-	largeReads = workload{class: ClassRead, bodyBytes: 300 << 10, maxRate: 4000, costRatio: 8}
+	smallReads  = workload{class: ClassRead, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 2}
+	smallWrites = workload{class: ClassWrite, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 6}
+	largeReads  = workload{class: ClassRead, bodyBytes: 300 << 10, maxRate: 4000, costRatio: 8}
 )
 
 // simulatedNode has one resource, which serves its queue in order of arrival. A request uses it before its
@@ -125,8 +126,7 @@ func runSimulatedNode(t *testing.T, w workload, connectionCount int, test func(*
 }
 
 func TestOverloadIsRefusedPromptlyAndMostOfTheRateIsServed(t *testing.T) {
-	smallWrites := workload{class: ClassWrite, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 10}
-	for _, w := range []workload{largeReads, smallWrites} {
+	for _, w := range []workload{largeReads, {class: ClassWrite, bodyBytes: 32 << 10, maxRate: 4000, costRatio: 10}} {
 		runSimulatedNode(t, w, 3000, func(n *simulatedNode) {
 			require.Zero(n.t, n.offerLoad(0.9, 2*time.Second).refusedCount)
 			n.requireBurstIsServed("a burst")
@@ -138,8 +138,9 @@ func TestOverloadIsRefusedPromptlyAndMostOfTheRateIsServed(t *testing.T) {
 	}
 }
 
-func TestRefusalsOfSmallReadsLeaveTheCPUToAnswers(t *testing.T) {
+func TestRefusalsOfSmallRequestsLeaveTheCPUToAnswers(t *testing.T) {
 	runSimulatedNode(t, smallReads, 1285, func(n *simulatedNode) { n.requireShedding(2, 85) })
+	runSimulatedNode(t, smallWrites, 1285, func(n *simulatedNode) { n.requireShedding(2, 80) })
 }
 
 func TestOnlyWritesAreShedForADisk(t *testing.T) {
