@@ -319,13 +319,16 @@ func TestExpiryOfLargeScansUsesSmallBatches(t *testing.T) {
 	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
 		f.plantMultipartObjects("scan", 5, 10_000, generateBody(minPartSize))
 		f.setRules(catalog.LifecycleRule{Date: pastDate})
-		prepares := f.Observe(selectPrepares())
+		// Each batch has its own Apply, whereas the prepares of concurrent batches may share a query.
+		applies := f.Observe(testcluster.Requests("Apply"))
 		f.startSweeper(1)
 		time.Sleep(10 * time.Second)
 		f.requireKeys()
-		for _, message := range prepares.GetMessages() {
-			require.LessOrEqual(t, len(message.Request.(*replica.QueryRequest).Proposals), 2)
+		maxItemCount := 0
+		for _, message := range applies.GetMessages() {
+			maxItemCount = max(maxItemCount, len(message.Request.(*replica.ApplyRequest).Items))
 		}
+		require.Equal(t, 2, maxItemCount)
 	})
 }
 
