@@ -190,9 +190,9 @@ check_safeguard recovering-vote internal/store/promise.go \
 check_safeguard hide-only-committed internal/quorum/tombstones.go \
 	'!tombstone.Confirmed && !c.configuration.IsMajority(votes)' 'false'
 check_safeguard split-gap internal/store/keyindex/gaps.go \
-	't.split(next.Key)' ''
+	't.split(next.Key, &t.writing)' ''
 check_safeguard watch-gap internal/store/keyindex/gaps.go \
-	't.split(key)' '_ = key'
+	't.split(key, &t.pending)' '_ = key'
 check_safeguard expiry-version internal/quorum/batch_delete.go \
 	'current.GetWriteVersion() != writeVersion' 'writeVersion.IsZero()'
 check_safeguard expiry-guard internal/quorum/batch_delete.go \

@@ -60,6 +60,14 @@ func (v Version) Max(other Version) Version {
 	return v
 }
 
+// Min returns the lower of v and other.
+func (v Version) Min(other Version) Version {
+	if other.Less(v) {
+		return other
+	}
+	return v
+}
+
 // IsZero reports whether v stands for an absent key.
 func (v Version) IsZero() bool { return v == Version{} }
 

@@ -27,6 +27,8 @@ const (
 	collectConcurrency = 8
 	// graceLimit bounds the tombstones that wait in memory for their purge.
 	graceLimit = 1 << 20
+	// A sweep is followed by a pause of pausePerListingTime times its reading of the index, up to maxSweepPause.
+	pausePerListingTime, maxSweepPause = 20, time.Minute
 	// purgeAttempts bounds the repetitions of a purge that some member missed.
 	purgeAttempts = 3
 	// maxTakeoverRank makes all members but the writer and its successor take over at the
@@ -44,6 +46,8 @@ type collector struct {
 	// inGrace counts tombstones, and inPurge batches.
 	inGrace, inPurge *semaphore.Weighted
 	purges           sync.WaitGroup
+	// sweepStart is at most the first tombstone of the last sweep. Below it the index has only deletion markers.
+	sweepStart record.Version
 	// listingTime is how long the last sweep has read the index.
 	listingTime time.Duration
 }
@@ -111,8 +115,8 @@ func (r *Repairer) runCollection(ctx context.Context) {
 			blocker = "Tombstone collection failed and is retried: " + err.Error()
 		}
 		c.setBlocker(blocker)
-		// The scheduler paces the batches. Listing millions of tombstones takes at most half of the time.
-		delay = max(r.options.CollectInterval-time.Since(started), min(c.listingTime, r.options.TombstoneGrace))
+		// The scheduler paces the batches. Listing millions of tombstones takes a small share of the time.
+		delay = max(r.options.CollectInterval-time.Since(started), min(pausePerListingTime*c.listingTime, maxSweepPause))
 	}
 }
 
@@ -157,7 +161,8 @@ func (c *collector) sweep(ctx context.Context) error {
 		})
 	}
 	var last, overdueEnd [record.MaxMembers]record.Version
-	for start, more := (record.Version{}), true; more; {
+	c.sweepStart = c.sweepStart.Min(c.local.TakeLowestNewTombstone())
+	for start, more := c.sweepStart, true; more; {
 		// After an incomplete sweep, the next one finds the same tombstones new.
 		if ctx.Err() != nil || c.findBlocker() != "" {
 			return group.Wait()
@@ -167,6 +172,11 @@ func (c *collector) sweep(ctx context.Context) error {
 		c.listingTime += time.Since(listedAt)
 		if err != nil {
 			return errors.Join(err, group.Wait())
+		}
+		if start == c.sweepStart {
+			if c.sweepStart = record.MaxVersion; len(tombstones) > 0 {
+				c.sweepStart = tombstones[0].Version
+			}
 		}
 		more = len(tombstones) == collectBatchSize
 		batchSize := c.getBatchSize()

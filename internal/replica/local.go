@@ -135,6 +135,9 @@ type LocalMaintenance interface {
 	// ListTombstones returns up to limit tombstones from version start on, in
 	// version order.
 	ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error)
+	// TakeLowestNewTombstone returns the lowest version of the tombstones that have become visible since its
+	// last call, or record.MaxVersion. The first call returns the zero Version.
+	TakeLowestNewTombstone() record.Version
 	// ScrubNext verifies the next stretch of stored content or index digests,
 	// about maxBytes long, and records or corrects what it finds wrong. The
 	// position survives a restart.

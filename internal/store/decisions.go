@@ -150,7 +150,7 @@ func (s *Store) logEntries(ctx context.Context, p keyindex.Prefetch, started tim
 			for index := range batch.Entries {
 				if _, isLogged := s.committer.pending[batch.Entries[index].Key]; !isLogged {
 					current := t.get(batch, index)
-					t.put(current, *current)
+					t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: *current, IsCopy: true})
 					s.copiedChangeCount.Add(1)
 				}
 			}

@@ -83,3 +83,6 @@ func (s *Store) ListTombstones(start record.Version, limit int) ([]record.KeyVer
 	keys, _, err := s.index.ListTombstones(record.VersionRange{Start: start, End: record.MaxVersion}, limit)
 	return keys[:min(len(keys), max(limit, 0))], err
 }
+
+// TakeLowestNewTombstone implements replica.LocalMaintenance.
+func (s *Store) TakeLowestNewTombstone() record.Version { return s.index.TakeLowestNewTombstone() }

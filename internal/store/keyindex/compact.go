@@ -34,11 +34,9 @@ type deletionRanges struct {
 }
 
 // scheduleCompaction asks for the removal of the deletion markers in keys.
-func (x *Index) scheduleCompaction(keys pebble.KeyRange) {
-	d := &x.backgroundDeletions
-	if keys.Start[0] == recordSpace {
-		d = &x.listingDeletions
-	} else if x.skippedKeyCount.Load() < d.lastSkippedCount.Load()+uint64(x.options.MemTableBytes/MemTableBytesPerSkippedKey) {
+func (x *Index) scheduleCompaction(d *deletionRanges, keys pebble.KeyRange) {
+	minSkippedCount := d.lastSkippedCount.Load() + uint64(x.options.MemTableBytes/MemTableBytesPerSkippedKey)
+	if d == &x.backgroundDeletions && x.skippedKeyCount.Load() < minSkippedCount {
 		return
 	}
 	d.mutex.Lock()

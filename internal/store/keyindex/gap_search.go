@@ -13,55 +13,48 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// HideTombstones implements replica.LocalLister. Its work follows the changes since its last
-// call. The first call, and one that follows too many changes, also visits each tombstone's key.
-func (x *Index) HideTombstones(ctx context.Context, findUncommitted replica.TombstoneVerifier) error {
-	hints, hasAll := x.gaps.takeHints()
-	if x.overview.Load().Totals.Tombstones < int64(x.gaps.minLength) {
-		x.gaps.clear()
-		return nil
-	}
-	err := x.followHints(ctx, hints, findUncommitted)
-	for versions := record.AllVersions; !hasAll && err == nil; {
-		var tombstones []record.KeyVersion
-		if tombstones, versions.Start, err = x.ListTombstones(versions, maxGapLength); err != nil {
+// HideTombstones implements replica.LocalLister. Its work follows the changes since its last call, also across a restart.
+func (x *Index) HideTombstones(ctx context.Context, findUncommitted replica.TombstoneVerifier) (err error) {
+	search := x.gaps.beginSearch()
+	defer x.gaps.finishSearch(&search)
+	for x.overview.Load().Totals.Tombstones >= int64(x.gaps.minLength) {
+		if search.hints, err = x.followHints(ctx, search.hints, findUncommitted); err != nil {
+			return err
+		} else if !search.hasLostHints {
 			break
 		}
-		hints = hints[:0]
-		for _, tombstone := range tombstones {
-			if _, isHidden := x.gaps.skip(tombstone.Key); !isHidden {
-				hints = append(hints, hint{tombstone.Key, tombstone.Key})
-			}
+		tombstones, end, err := x.ListTombstones(search.versions, maxGapLength)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
 		}
-		err = cmp.Or(x.followHints(ctx, hints, findUncommitted), ctx.Err())
-		hasAll = err == nil && versions.Start == versions.End
+		for _, tombstone := range tombstones {
+			search.addHint(hint{tombstone.Key, tombstone.Key})
+		}
+		search.versions.Start, search.hasLostHints = end, end != search.versions.End
 	}
-	if !hasAll {
-		x.gaps.markHintsLost()
-	}
-	return err
+	search = searchSet{}
+	return nil
 }
 
-// followHints makes gaps of the runs of tombstones that overlap hints. After an error it keeps the remaining hints.
-func (x *Index) followHints(ctx context.Context, hints []hint, findUncommitted replica.TombstoneVerifier) error {
+// followHints makes gaps of the runs of tombstones that overlap hints. With an error it returns the remaining hints.
+func (x *Index) followHints(ctx context.Context, hints []hint, findUncommitted replica.TombstoneVerifier) ([]hint, error) {
 	slices.SortFunc(hints, func(a, b hint) int { return strings.Compare(a.first, b.first) })
 	position := ""
 	for index, h := range hints {
-		for {
+		for position <= h.last {
 			if position, _ = x.gaps.skip(max(position, h.first)); position > h.last {
 				break
 			}
 			run, err := x.hideRun(hint{position, h.last}, findUncommitted)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
-				x.gaps.addHints(append(hints[index:], hint{position, position})...)
-				return err
+				return append(hints[index:], hint{position, position}), err
 			}
 			if position = run.next; run.isTruncated {
 				h.last = max(h.last, position)
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // tombstoneRun is a sequence of consecutive entries that are tombstones and votes.

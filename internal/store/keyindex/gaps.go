@@ -5,6 +5,7 @@ import (
 	"sort"
 	"sync"
 
+	"plenum/internal/record"
 	"plenum/internal/store/schema"
 )
 
@@ -19,12 +20,47 @@ const (
 // gap is a key range [start, end) in which every entry is a committed tombstone.
 type gap struct {
 	start, end string
-	// count estimates the tombstones.
+	// count estimates the tombstones. A gap outlasts their purge, so that listings skip Pebble's deletion markers too.
 	count int
 }
 
 // hint is a key range [first, last] in which a gap may be missing.
 type hint struct{ first, last string }
+
+// searchSet is where gaps may be missing.
+type searchSet struct {
+	hints []hint
+	// versions has those of the tombstones that caused hints. If hasLostHints is set, all tombstones in it must be visited.
+	versions     record.VersionRange
+	hasLostHints bool
+}
+
+func (s *searchSet) addHint(h hint) {
+	if len(s.hints) < maxHintCount {
+		s.hints = append(s.hints, h)
+	} else {
+		s.hasLostHints = true
+	}
+}
+
+func (s *searchSet) add(other *searchSet) {
+	for _, h := range other.hints {
+		s.addHint(h)
+	}
+	s.versions, s.hasLostHints = joinRanges(s.versions, other.versions), s.hasLostHints || other.hasLostHints
+}
+
+// joinRanges returns the smallest range that contains a and b.
+func joinRanges(a, b record.VersionRange) record.VersionRange {
+	switch {
+	case a.Start == a.End:
+		return b
+	case b.Start == b.End:
+		return a
+	default:
+		return record.VersionRange{Start: a.Start.Min(b.Start), End: a.End.Max(b.End)}
+	}
+}
 
 // gapTable has the key ranges that listings skip.
 //
@@ -32,7 +68,7 @@ type hint struct{ first, last string }
 // a majority says that, the newest committed record is a tombstone. A tombstone that may be on
 // a minority must stay in the page, so that the listing commits it before it hides an object.
 //
-// The table is only in memory. A change is removed from it before the change becomes visible.
+// A change is removed from the table before it becomes visible, and from the stored copy in the same index write.
 type gapTable struct {
 	// minLength is the number of tombstones below which stepping over them is cheap enough.
 	minLength int
@@ -40,15 +76,17 @@ type gapTable struct {
 	mutex sync.RWMutex
 	// gaps are disjoint and in key order.
 	gaps []gap
-	// hints are for visible changes, and writingHints for the current write.
-	hints, writingHints []hint
-	// hasAllHints is false at the start, and after hints has overflowed.
-	hasAllHints bool
+	// pending is for visible changes, and writing for the current write. searching has the versions of the current search.
+	pending, writing searchSet
+	searching        record.VersionRange
 	// changed has the keys of the last writingCount changes, which are not visible yet, and
 	// while isWatching also those of earlier changes since startWatch.
 	changed      []string
 	writingCount int
 	isWatching   bool
+	// unsavedStarts are the keys at which the stored gaps may differ, and savedVersions the stored range of the search.
+	unsavedStarts map[string]struct{}
+	savedVersions record.VersionRange
 }
 
 // search returns the index of the first gap that ends after key, and whether that contains key.
@@ -72,30 +110,31 @@ func (t *gapTable) skip(key string) (next string, hasSkipped bool) {
 func (t *gapTable) beginChanges(changes []schema.Change) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	hintCount := len(t.hints)
 	for index := range changes {
 		previous, next := &changes[index].Previous, &changes[index].Next
 		wasHideable := previous.Tombstone && !previous.Tentative && !previous.IsUncountable
 		switch {
+		case changes[index].IsCopy:
 		case next.IsEmpty():
 			t.removeTombstone(next.Key)
 		case wasHideable && isHideable(next) && next.Version == previous.Version:
 		default:
 			t.changed, t.writingCount = append(t.changed, next.Key), t.writingCount+1
-			t.split(next.Key)
+			t.split(next.Key, &t.writing)
 			if isHideable(next) {
-				t.addHint(hint{next.Key, next.Key})
+				t.writing.addHint(hint{next.Key, next.Key})
+				t.writing.versions = joinRanges(t.writing.versions, record.VersionRange{Start: next.Version, End: next.Version.Next()})
 			}
 		}
 	}
-	t.writingHints, t.hints = append(t.writingHints[:0], t.hints[hintCount:]...), t.hints[:hintCount]
 }
 
 // finishChanges must follow that write.
 func (t *gapTable) finishChanges() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.hints = append(t.hints, t.writingHints...)
+	t.pending.add(&t.writing)
+	t.writing = searchSet{hints: t.writing.hints[:0]}
 	if t.writingCount = 0; !t.isWatching {
 		t.changed = t.changed[:0]
 	}
@@ -103,71 +142,74 @@ func (t *gapTable) finishChanges() {
 
 func isHideable(e *schema.Entry) bool { return e.Tombstone && e.IsVote() }
 
+// removeTombstone joins a gap that becomes empty with its empty neighbors.
 func (t *gapTable) removeTombstone(key string) {
-	if index, isInside := t.search(key); isInside {
-		if t.gaps[index].count--; t.gaps[index].count == 0 {
-			t.replace(index)
-		}
+	index, isInside := t.search(key)
+	if !isInside || t.gaps[index].count == 0 {
+		return
+	}
+	t.unsavedStarts[t.gaps[index].start] = struct{}{}
+	if t.gaps[index].count--; t.gaps[index].count == 0 {
+		t.joinWithNext(index, 0)
+		t.joinWithNext(index-1, 0)
 	}
 }
 
-// split removes key from its gap.
-func (t *gapTable) split(key string) {
+// joinWithNext joins the gap at index with an adjacent one, if both have at most maxCount tombstones together.
+func (t *gapTable) joinWithNext(index, maxCount int) {
+	if index < 0 || index+1 >= len(t.gaps) {
+		return
+	}
+	if first, second := t.gaps[index], t.gaps[index+1]; first.end == second.start && first.count+second.count <= maxCount {
+		t.replace(index, index+2, gap{first.start, second.end, first.count + second.count})
+	}
+}
+
+// split removes key from its gap. If that leaves no gap, its tombstones are added to search.
+func (t *gapTable) split(key string, search *searchSet) {
 	index, isInside := t.search(key)
 	if !isInside {
 		return
 	}
 	g := t.gaps[index]
 	if g.count/2 < t.minLength || len(t.gaps) >= maxGapCount {
-		t.replace(index)
+		if t.replace(index, index+1); g.count > 0 {
+			search.addHint(hint{g.start, g.end})
+		}
 		return
 	}
 	parts := []gap{{g.start, key, g.count / 2}, {key + "\x00", g.end, g.count / 2}}
-	t.replace(index, slices.DeleteFunc(parts, func(part gap) bool { return part.start == part.end })...)
+	t.replace(index, index+1, slices.DeleteFunc(parts, func(part gap) bool { return part.start == part.end })...)
 }
 
-// replace puts parts in the place of the gap at index. Without parts, the range is searched again.
-func (t *gapTable) replace(index int, parts ...gap) {
-	if len(parts) == 0 {
-		t.addHint(hint{t.gaps[index].start, t.gaps[index].end})
+// replace puts parts in the place of the gaps with an index in [start, end).
+func (t *gapTable) replace(start, end int, parts ...gap) {
+	for _, g := range slices.Concat(t.gaps[start:end], parts) {
+		t.unsavedStarts[g.start] = struct{}{}
 	}
-	t.gaps = slices.Replace(t.gaps, index, index+1, parts...)
-}
-
-func (t *gapTable) addHint(h hint) {
-	if len(t.hints) < maxHintCount {
-		t.hints = append(t.hints, h)
-	} else {
-		t.hasAllHints = false
-	}
+	t.gaps = slices.Replace(t.gaps, start, end, parts...)
 }
 
 func (t *gapTable) addHints(hints ...hint) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, h := range hints {
-		t.addHint(h)
-	}
+	t.pending.add(&searchSet{hints: hints})
 }
 
-// takeHints returns and removes the hints, and reports whether none is missing.
-func (t *gapTable) takeHints() (hints []hint, hasAll bool) {
+// beginSearch returns and removes what is pending.
+func (t *gapTable) beginSearch() (search searchSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	hints, hasAll, t.hints, t.hasAllHints = t.hints, t.hasAllHints, nil, true
-	return hints, hasAll
+	search, t.pending, t.searching = t.pending, searchSet{}, t.pending.versions
+	return search
 }
 
-func (t *gapTable) clear() {
+// finishSearch makes remaining pending again.
+func (t *gapTable) finishSearch(remaining *searchSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.gaps = nil
-}
-
-func (t *gapTable) markHintsLost() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.hasAllHints = false
+	t.pending.add(remaining)
+	t.searching = record.VersionRange{}
 }
 
 // startWatch must precede the read of the entries from which finishWatch makes a gap. It returns the
@@ -197,28 +239,23 @@ func (t *gapTable) finishWatch(gaps []gap) {
 		t.insert(g)
 	}
 	for _, key := range t.changed {
-		t.split(key)
+		t.split(key, &t.pending)
 	}
 }
 
+// insert replaces the gap with the fewest tombstones if the table is full.
 func (t *gapTable) insert(g gap) {
-	if len(t.gaps) >= maxGapCount && !t.evictShorter(g.count) {
-		return
+	if len(t.gaps) >= maxGapCount {
+		shortest := slices.MinFunc(t.gaps, func(a, b gap) int { return a.count - b.count })
+		if shortest.count >= g.count {
+			return
+		}
+		index, _ := t.search(shortest.start)
+		t.replace(index, index+1)
 	}
 	index, _ := t.search(g.start)
-	if index > 0 && t.gaps[index-1].end == g.start && t.gaps[index-1].count+g.count <= maxGapLength {
-		t.gaps[index-1].end = g.end
-		t.gaps[index-1].count += g.count
-	} else {
-		t.gaps = slices.Insert(t.gaps, index, g)
+	t.replace(index, index, g)
+	if index > 0 && t.gaps[index-1].count > 0 { // An empty gap can be far longer than maxGapLength.
+		t.joinWithNext(index-1, maxGapLength)
 	}
-}
-
-// evictShorter removes a gap with fewer than count tombstones, if there is one.
-func (t *gapTable) evictShorter(count int) bool {
-	index := slices.IndexFunc(t.gaps, func(g gap) bool { return g.count < count })
-	if index >= 0 {
-		t.gaps = slices.Delete(t.gaps, index, index+1)
-	}
-	return index >= 0
 }

@@ -72,8 +72,10 @@ type Index struct {
 	// publishMutex makes a write and the change of overview one step for
 	// TakeSnapshot. Lookups do not take it.
 	publishMutex sync.Mutex
-	overview     atomic.Pointer[Overview]
-	slots        slotTable
+	// lowestNewTombstone is guarded by publishMutex.
+	lowestNewTombstone record.Version
+	overview           atomic.Pointer[Overview]
+	slots              slotTable
 	// slotFileLock admits one user of the slot file, and guards the next two fields.
 	// slotFileSegment is the first segment that the file needs, or 0 without a usable file.
 	slotFileLock     chan struct{}

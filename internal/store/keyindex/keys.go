@@ -6,13 +6,15 @@ import (
 	"plenum/internal/record"
 )
 
-// The first byte of an index key. Everything but recordSpace and stateSpace is
-// derived from those two by Publish.
+// The first byte of an index key. Except for the gaps, everything is derived from
+// recordSpace and stateSpace by Publish.
 const (
 	blobSpace       = 'b' // Blob ID, key: the blob's size.
 	damageSpace     = 'd' // Key: the highest version of a damaged or suspect key.
 	extentSpace     = 'e' // Body file, offset, key: the body's stored size.
 	bodyFileSpace   = 'f' // Body file: its usage.
+	gapSpace        = 'g' // First key: the rest of a gap.
+	gapSearchSpace  = 'h' // The versions of the tombstones that may lack a gap.
 	recordSpace     = 'k' // Key: entry.
 	largeEntrySpace = 'l' // Key: entry, if that in recordSpace is abridged.
 	tentativeSpace  = 'n' // Version, key: nothing.

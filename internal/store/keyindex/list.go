@@ -23,10 +23,11 @@ const (
 // ReadPage sets reply, except for its header. It ignores request.Guard.
 func (x *Index) ReadPage(request *replica.ListRequest, reply *replica.ListReply) error {
 	lower, upper := appendRecordKey(nil, recordSpace, max(request.Prefix, request.Start)), getRecordPrefixEnd(request.Prefix)
+	deletions := &x.listingDeletions
 	if request.VerifiedEnd != "" {
-		upper = appendRecordKey(nil, recordSpace, request.VerifiedEnd)
+		upper, deletions = appendRecordKey(nil, recordSpace, request.VerifiedEnd), &x.backgroundDeletions
 	}
-	return x.iterate(lower, upper, func(iterator *pebble.Iterator) error {
+	return x.iterateFor(deletions, lower, upper, func(iterator *pebble.Iterator) error {
 		if request.Known != nil {
 			areVotes, err := x.scanPage(iterator, request, reply, false)
 			reply.Omitted = areVotes && reply.Digest == *request.Known

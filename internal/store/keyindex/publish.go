@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -78,7 +79,7 @@ func (x *Index) loadOverview() error {
 	if x.scopes.sums, err = x.readScopes(); err != nil {
 		return err
 	}
-	if err := x.loadBodyUsage(); err != nil {
+	if err := errors.Join(x.loadBodyUsage(), x.loadGaps()); err != nil {
 		return err
 	}
 	return x.scanSpace(segmentSpace, func(key, value []byte) (err error) {
@@ -100,12 +101,14 @@ type update struct {
 	bodyChanges    map[bodies.FileID]*usageChange
 	// lastRun saves a search when consecutive versions share a run.
 	lastRun record.VersionRange
+	// lowestTombstone is the lowest version that the update adds to tombstoneSpace.
+	lowestTombstone record.Version
 }
 
 func (x *Index) beginUpdate() *update {
 	return &update{
 		Overview: *x.overview.Load(), index: x, bodyChanges: map[bodies.FileID]*usageChange{}, batch: x.db.NewBatch(),
-		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{},
+		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{}, lowestTombstone: record.MaxVersion,
 	}
 }
 
@@ -143,7 +146,9 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	u.segmentChanges[f.Segment] = 0
 	u.writeEntries(f.Changes)
 	for index := range f.Changes {
-		u.writeDerivedData(&f.Changes[index])
+		if !f.Changes[index].IsCopy {
+			u.writeDerivedData(&f.Changes[index])
+		}
 	}
 	for number, difference := range u.segmentChanges {
 		updated := x.options.Log.Segments.Update(number, func(g *commitlog.Segment) {
@@ -169,7 +174,22 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	x.addLostKeys(f.Changes)
 	x.slots.finishChanges()
 	x.gaps.finishChanges()
+	x.noteNewTombstones(u.lowestTombstone)
 	return nil
+}
+
+func (x *Index) noteNewTombstones(lowest record.Version) {
+	x.publishMutex.Lock()
+	defer x.publishMutex.Unlock()
+	x.lowestNewTombstone = x.lowestNewTombstone.Min(lowest)
+}
+
+// TakeLowestNewTombstone implements replica.LocalMaintenance.
+func (x *Index) TakeLowestNewTombstone() (lowest record.Version) {
+	x.publishMutex.Lock()
+	defer x.publishMutex.Unlock()
+	lowest, x.lowestNewTombstone = x.lowestNewTombstone, record.MaxVersion
+	return lowest
 }
 
 // Maintain splits the runs that the last Publish has made too long, and starts a flush if
@@ -213,7 +233,9 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 // each memtable insertion continues the search of the one before.
 func (u *update) writeEntries(changes []schema.Change) {
 	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
-		u.writeEntry(&changes[index])
+		if !changes[index].IsCopy {
+			u.writeEntry(&changes[index])
+		}
 	}
 }
 
@@ -256,6 +278,9 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 	}
 	u.writeOnce(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
 	if f.Tombstone {
+		if sign > 0 {
+			u.lowestTombstone = u.lowestTombstone.Min(f.Version)
+		}
 		if u.value = u.value[:0]; lineage != nil {
 			u.value = wire.Append(u.value, lineage)
 		}
@@ -327,6 +352,7 @@ func (x *Index) tryRecountRun(version record.Version) error {
 // writeBatch applies and closes batch, and replaces the overview with next.
 func (x *Index) writeBatch(batch *pebble.Batch, next *Overview) (err error) {
 	defer batch.Close()
+	x.gaps.save(batch)
 	_ = batch.Set([]byte{positionSpace}, wire.Append(make([]byte, 0, 64), next), nil)
 	x.unflushedIndexBytes += int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count())
 	x.publishMutex.Lock()

@@ -117,6 +117,11 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 // iterate runs use on an iterator over [lower, upper), and schedules a
 // compaction if deletion markers made that slow.
 func (r Reader) iterate(lower, upper []byte, use func(*pebble.Iterator) error) error {
+	return r.iterateFor(&r.index.backgroundDeletions, lower, upper, use)
+}
+
+// iterateFor is iterate with the queue of that compaction.
+func (r Reader) iterateFor(d *deletionRanges, lower, upper []byte, use func(*pebble.Iterator) error) error {
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
@@ -134,7 +139,7 @@ func (r Reader) iterate(lower, upper []byte, use func(*pebble.Iterator) error) e
 		if iterator.Valid() {
 			upper = append(bytes.Clone(iterator.Key()), 0)
 		}
-		r.index.scheduleCompaction(pebble.KeyRange{Start: lower, End: upper})
+		r.index.scheduleCompaction(d, pebble.KeyRange{Start: lower, End: upper})
 	}
 	return r.index.handleReadError(iterator.Error())
 }

@@ -113,6 +113,8 @@ func (s *Summary) Code(c *wire.Codec) {
 type Change struct {
 	Previous Summary
 	Next     Entry
+	// IsCopy means that the index has Next already, and only the log needs it. It is not coded.
+	IsCopy bool
 }
 
 func (ch *Change) Code(c *wire.Codec) {
