@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	minHedgeDelay = time.Millisecond
-	maxHedgeDelay = 50 * time.Millisecond
+	minHedgeDelay  = time.Millisecond
+	maxHedgeDelay  = 50 * time.Millisecond
+	behindDuration = 30 * time.Second
 )
 
 // estimate is a moving average of durations. Racing updates may lose a sample.
@@ -34,8 +35,10 @@ type health struct {
 	// stalled members missed a hedge delay and have not replied since.
 	stalled   [record.MaxMembers]atomic.Bool
 	latencies [record.MaxMembers]estimate
-	round     estimate
-	clocks    peerClocks
+	// behindUntil is the time until which listings avoid a member whose page differed from that of a majority.
+	behindUntil [record.MaxMembers]atomic.Pointer[time.Time]
+	round       estimate
+	clocks      peerClocks
 }
 
 // getHedgeDelay returns how long a query waits before it asks every member. It
@@ -61,6 +64,31 @@ func (h *health) observeReply(member int, started time.Time, smoothingDivisor ti
 // observeLag moves back a member that lacked a write, which cost a round trip.
 func (h *health) observeLag(member int) {
 	h.latencies[member].observe(h.getHedgeDelay(), 4)
+}
+
+func (h *health) markBehind(members cluster.Set) {
+	for member := range members.All() {
+		h.behindUntil[member].Store(new(time.Now().Add(behindDuration)))
+	}
+}
+
+func (h *health) getMembersBehind() (members cluster.Set) {
+	for member := range h.behindUntil {
+		if until := h.behindUntil[member].Load(); until != nil && time.Now().Before(*until) {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// getUnresponsive returns the members that do not vote or have stalled.
+func (c *Coordinator) getUnresponsive() (members cluster.Set) {
+	for member := range c.configuration.Members.All() {
+		if !c.isVoting(member) || c.isStalled(member) {
+			members.Add(member)
+		}
+	}
+	return members
 }
 
 func (c *Coordinator) isVoting(member int) bool {

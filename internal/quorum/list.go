@@ -1,9 +1,11 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/cluster"
@@ -118,33 +120,41 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 	return result, nil
 }
 
-// collectPages returns the merged pages of a majority, or with available of any voters.
+// collectPages returns the merged pages of a majority, or with available of any voters. One member, which
+// is this one unless it is behind, sends its entries. The others send theirs only if they differ.
 func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListRequest, available bool) (*merger, error) {
 	timeout := transferTimeout
 	if available {
 		timeout = availableTimeout
 	}
-	self, started := c.cluster.Self, time.Now()
-	localPage, localError := c.listLocally(ctx, request)
-	peerRequest := *request
-	if localError == nil {
-		peerRequest.Known = &localPage.Digest
+	self, started, behind := c.cluster.Self, time.Now(), c.health.getMembersBehind()
+	var firstPage *replica.ListReply
+	localError := errDiskSlow
+	if !behind.Contains(self) {
+		firstPage, localError = c.listLocally(ctx, request)
 	}
+	var known knownPage
 	p := newPoll(ctx, c, c.configuration.Members, timeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
-		return target.List(ctx, &peerRequest)
+		return known.list(ctx, target, *request)
 	})
 	defer p.cancel()
+	if behind != 0 {
+		p.askedLast = behind | c.getUnresponsive()
+	}
 	if !errors.Is(localError, errDiskSlow) {
 		p.unasked.Remove(self)
-		p.repeated.Add(self) // A second local page would not match Known.
-		p.accept(self, localPage, localError)
+		p.accept(self, firstPage, localError)
 	}
 	majoritySize, hedgeDelay := c.configuration.GetMajoritySize(), listHedgeDelay+c.health.getHedgeDelay()
+	if behind.Contains(self) && p.collect(1, hedgeDelay) {
+		firstPage = p.replies[p.Voters.First()]
+	}
+	known.Store(firstPage)
 	mergeMajority := func() (*merger, error) {
 		if !p.collect(majoritySize, hedgeDelay) && (!available || p.Voters == 0) {
 			return nil, p.explainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
 		}
-		pages := newPageSet(p.Voters, &p.replies, localPage)
+		pages := &pageSet{voters: cmp.Or(c.findEqualMajority(p), p.Voters), pages: p.replies}
 		return newMerger(request, pages.selectClosest(majoritySize), c.configuration), nil
 	}
 	m, err := mergeMajority()
@@ -152,23 +162,55 @@ func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListReq
 		return m, err
 	}
 	// A member that is far behind would cut every step short. A majority without it costs one more round trip.
+	known.Store(p.replies[findLargestGroup(p).First()])
 	timer := time.After(maxHedgeDelay + 4*time.Since(started))
-	for p.askAll(); p.isOpen() && !c.hasEqualMajority(p); {
+	for p.askAll(); p.isOpen() && c.findEqualMajority(p) == 0; {
 		if !p.receive(timer) {
 			break
 		}
 	}
+	if majority := c.findEqualMajority(p); majority != 0 {
+		c.health.markBehind(m.voters &^ majority)
+	}
 	return mergeMajority()
 }
 
-// hasEqualMajority reports whether a majority has sent the same page.
-func (c *Coordinator) hasEqualMajority(p *poll[*replica.ListReply]) bool {
+// knownPage is a page whose entries other members need not send.
+type knownPage struct {
+	atomic.Pointer[replica.ListReply]
+}
+
+// list returns the page of target with its entries.
+func (k *knownPage) list(ctx context.Context, target replica.Replica, request replica.ListRequest) (*replica.ListReply, error) {
+	known := k.Load()
+	if known != nil {
+		request.Known = &known.Digest
+	}
+	reply, err := target.List(ctx, &request)
+	if err != nil || known == nil || !reply.Omitted {
+		return reply, err
+	}
+	completed := *reply
+	completed.Entries = withoutLocalState(known.Entries)
+	return &completed, nil
+}
+
+// findLargestGroup returns the most voters that have sent the same page.
+func findLargestGroup(p *poll[*replica.ListReply]) (largest cluster.Set) {
 	groups := map[record.Digest]cluster.Set{}
 	for member := range p.Voters.All() {
 		digest := p.replies[member].Digest
-		if groups[digest] |= cluster.NewSet(member); c.configuration.IsMajority(groups[digest]) {
-			return true
+		if groups[digest] |= cluster.NewSet(member); groups[digest].Count() > largest.Count() {
+			largest = groups[digest]
 		}
 	}
-	return false
+	return largest
+}
+
+// findEqualMajority returns a majority that has sent the same page, or the empty set.
+func (c *Coordinator) findEqualMajority(p *poll[*replica.ListReply]) cluster.Set {
+	if group := findLargestGroup(p); c.configuration.IsMajority(group) {
+		return group
+	}
+	return 0
 }

@@ -32,18 +32,7 @@ type step struct {
 // pageSet has one reply from each of voters.
 type pageSet struct {
 	voters cluster.Set
-	pages  [record.MaxMembers]replica.ListReply
-}
-
-// newPageSet fills in the entries that replies omit from localPage.
-func newPageSet(voters cluster.Set, replies *[record.MaxMembers]*replica.ListReply, localPage *replica.ListReply) *pageSet {
-	s := &pageSet{voters: voters}
-	for member := range voters.All() {
-		if s.pages[member] = *replies[member]; replies[member].Omitted {
-			s.pages[member].Entries = withoutLocalState(localPage.Entries)
-		}
-	}
-	return s
+	pages  [record.MaxMembers]*replica.ListReply
 }
 
 // withoutLocalState returns entries as a peer with an equal digest holds them.
@@ -61,7 +50,7 @@ func withoutLocalState(entries []replica.Entry) []replica.Entry {
 // findLastKey returns the last key that every page covers, or "" if none is truncated.
 func (s *pageSet) findLastKey() (last string) {
 	for member := range s.voters.All() {
-		if page := &s.pages[member]; page.Truncated {
+		if page := s.pages[member]; page.Truncated {
 			if key := page.Entries[len(page.Entries)-1].Key; last == "" || key < last {
 				last = key
 			}

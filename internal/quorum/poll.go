@@ -32,6 +32,8 @@ type poll[R replica.Reply] struct {
 	// timed makes the calls update the latency estimates.
 	timed bool
 
+	// askedLast are the members to ask only after all others.
+	askedLast cluster.Set
 	// unasked holds the members that the poll may still ask.
 	unasked, pending, repeated cluster.Set
 	replies                    [record.MaxMembers]R
@@ -93,7 +95,7 @@ func (p *poll[R]) ask(member int) {
 // askFastest asks further members until voterCount have answered or may yet.
 func (p *poll[R]) askFastest(voterCount int) {
 	for p.unasked != 0 && (p.Voters|p.pending).Count() < voterCount {
-		p.ask(p.coordinator.selectFastest(p.unasked))
+		p.ask(p.coordinator.selectFastest(cmp.Or(p.unasked&^p.askedLast, p.unasked)))
 	}
 }
 

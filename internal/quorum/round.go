@@ -153,7 +153,7 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 	if !isMajority(answered) && required != register.Undecided {
 		return false
 	}
-	voters, isBelowFloor := r.selectProposalVoters(q, answered)
+	voters := r.selectProposalVoters(q, answered)
 	if isMajority(answered) && !isMajority(voters) {
 		q.err = errDeferred
 		q.done.Done()
@@ -180,7 +180,7 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 		}
 		if position < len(q.proposals) {
 			value.highest, value.isWinnerLive = t.Highest, t.Winner != nil && t.Winner.IsLive()
-			value.isBelowFloor = isBelowFloor || q.proposals[position].Version.Time <= clockFloor
+			value.isBelowFloor = r.isBelowFloor(q, voters, position) || q.proposals[position].Version.Time <= clockFloor
 			c.cluster.Local.ObserveClock(max(t.Highest.Time, clockFloor))
 		}
 	}
@@ -193,11 +193,10 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 	return true
 }
 
-// selectProposalVoters returns those of answered that have recorded all proposals of
-// q, and whether any of them had seen a higher one.
-func (r *round) selectProposalVoters(q *query, answered cluster.Set) (voters cluster.Set, isBelowFloor bool) {
+// selectProposalVoters returns those of answered that have recorded all proposals of q.
+func (r *round) selectProposalVoters(q *query, answered cluster.Set) (voters cluster.Set) {
 	if len(q.proposals) == 0 {
-		return answered, false
+		return answered
 	}
 	for member := range answered.All() {
 		outcome := q.localOutcome
@@ -206,10 +205,23 @@ func (r *round) selectProposalVoters(q *query, answered cluster.Set) (voters clu
 		}
 		if outcome != replica.ProposalDeferred {
 			voters.Add(member)
-			isBelowFloor = isBelowFloor || outcome == replica.ProposalBelowFloor
 		}
 	}
-	return voters, isBelowFloor
+	return voters
+}
+
+// isBelowFloor reports whether any of voters had seen a proposal above that of q at position.
+func (r *round) isBelowFloor(q *query, voters cluster.Set, position int) bool {
+	for member := range voters.All() {
+		outcome := q.localOutcome
+		if r.Voters.Contains(member) {
+			outcome = r.replies[member].Outcomes[q.firstProposal+position]
+		}
+		if outcome == replica.ProposalBelowFloor {
+			return true
+		}
+	}
+	return false
 }
 
 // countEntries tallies the key at index in the request, whose local entry is local.
