@@ -27,8 +27,6 @@ const (
 	collectConcurrency = 8
 	// graceLimit bounds the tombstones that wait in memory for their purge.
 	graceLimit = 1 << 20
-	// A sweep is followed by a pause of pausePerListingTime times its reading of the index, up to maxSweepPause.
-	pausePerListingTime, maxSweepPause = 20, time.Minute
 	// purgeAttempts bounds the repetitions of a purge that some member missed.
 	purgeAttempts = 3
 	// maxTakeoverRank makes all members but the writer and its successor take over at the
@@ -46,8 +44,9 @@ type collector struct {
 	// inGrace counts tombstones, and inPurge batches.
 	inGrace, inPurge *semaphore.Weighted
 	purges           sync.WaitGroup
-	// sweepStart is at most the first tombstone of the last sweep. Below it the index has only deletion markers.
-	sweepStart record.Version
+	// first is the first tombstone at the last sweep, below which the index has only deletion markers.
+	// firstUnseen is at most each tombstone that no complete sweep has listed.
+	first, firstUnseen record.Version
 	// listingTime is how long the last sweep has read the index.
 	listingTime time.Duration
 }
@@ -115,8 +114,8 @@ func (r *Repairer) runCollection(ctx context.Context) {
 			blocker = "Tombstone collection failed and is retried: " + err.Error()
 		}
 		c.setBlocker(blocker)
-		// The scheduler paces the batches. Listing millions of tombstones takes a small share of the time.
-		delay = max(r.options.CollectInterval-time.Since(started), min(pausePerListingTime*c.listingTime, maxSweepPause))
+		// The scheduler paces the batches. Listing millions of tombstones takes at most half of the time.
+		delay = max(r.options.CollectInterval-time.Since(started), min(c.listingTime, r.options.TombstoneGrace))
 	}
 }
 
@@ -144,6 +143,27 @@ func (c *collector) getTakeoverDelay(writer int) time.Duration {
 	return c.options.getCollectionTime() * time.Duration(1+rank)
 }
 
+// findSweepStart updates c.first. While that advances, no takeover is urgent, and a sweep lists only the new tombstones.
+func (c *collector) findSweepStart() (record.Version, error) {
+	c.firstUnseen = c.firstUnseen.Min(c.local.TakeLowestNewTombstone())
+	tombstones, err := c.local.ListTombstones(c.first.Min(c.firstUnseen), 1)
+	if err != nil {
+		return record.Version{}, err
+	}
+	previousFirst := c.first
+	if c.first = record.MaxVersion; len(tombstones) > 0 {
+		c.first = tombstones[0].Version
+	}
+	if !previousFirst.Less(c.first) {
+		return c.first, nil
+	}
+	start := c.firstUnseen
+	if own := &c.writers[c.cluster.Self]; own.previousHighest.Less(own.highest) {
+		start = start.Min(own.previousHighest.Next())
+	}
+	return start.Max(c.first), nil
+}
+
 // sweep starts the collection of each tombstone that is due. It reads only keys
 // and versions, because most tombstones are another member's to collect.
 func (c *collector) sweep(ctx context.Context) error {
@@ -161,8 +181,12 @@ func (c *collector) sweep(ctx context.Context) error {
 		})
 	}
 	var last, overdueEnd [record.MaxMembers]record.Version
-	c.sweepStart = c.sweepStart.Min(c.local.TakeLowestNewTombstone())
-	for start, more := c.sweepStart, true; more; {
+	start, err := c.findSweepStart()
+	if err != nil {
+		return err
+	}
+	listsAll := start == c.first
+	for more := true; more; {
 		// After an incomplete sweep, the next one finds the same tombstones new.
 		if ctx.Err() != nil || c.findBlocker() != "" {
 			return group.Wait()
@@ -173,16 +197,11 @@ func (c *collector) sweep(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		if start == c.sweepStart {
-			if c.sweepStart = record.MaxVersion; len(tombstones) > 0 {
-				c.sweepStart = tombstones[0].Version
-			}
-		}
 		more = len(tombstones) == collectBatchSize
 		batchSize := c.getBatchSize()
 		for _, tombstone := range tombstones {
 			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
-			if last[writer].IsZero() {
+			if listsAll && last[writer].IsZero() {
 				overdueEnd[writer] = c.writers[writer].beginSweep(version, c.getTakeoverDelay(writer))
 			}
 			last[writer], start = version, version.Next()
@@ -196,7 +215,11 @@ func (c *collector) sweep(ctx context.Context) error {
 	if len(due) > 0 {
 		startBatch()
 	}
+	c.firstUnseen = record.MaxVersion
 	for writer := range c.writers {
+		if !listsAll {
+			last[writer] = last[writer].Max(c.writers[writer].highest)
+		}
 		c.writers[writer].endSweep(last[writer], c.options.getCollectionTime())
 	}
 	if err := group.Wait(); err != nil || refusedCount.Load() == 0 {
