@@ -154,3 +154,26 @@ func TestPossiblyStaleListingPrefersAHiddenTombstoneToAnOlderRecord(t *testing.T
 		require.Empty(t, page.Records)
 	})
 }
+
+func TestListingsAvoidAMemberThatWasFoundBehind(t *testing.T) {
+	runLargeCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
+		applyItemsDirectly(t, cluster, []int{0, 1, 2, 3, 4}, 10, newItem("oz", "live"))
+		applyItemsDirectly(t, cluster, []int{0}, 100, generateItems("oa", 2000, true)...)
+		applyItemsDirectly(t, cluster, []int{1, 2, 3, 4}, 1e6, generateItems("oa", 2000, false)...)
+		time.Sleep(hideTime)
+		require.Equal(t, []string{"oz"}, listAll(t, cluster.Nodes[0], listEverything))
+		synctest.Wait()
+
+		replies := cluster.Observe(testcluster.Replies("List").From(0))
+		require.Equal(t, []string{"oz"}, listAll(t, cluster.Nodes[0], listEverything))
+		replies.Disable()
+		var isOmitted []bool
+		for _, message := range replies.GetMessages() {
+			isOmitted = append(isOmitted, message.Reply.(*replica.ListReply).Omitted)
+		}
+		require.Equal(t, []bool{false, true, true}, isOmitted)
+
+		cluster.Partition(3, 4)
+		require.Equal(t, []string{"oz"}, listAll(t, cluster.Nodes[0], listEverything), "a majority needs that member")
+	})
+}

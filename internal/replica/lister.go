@@ -6,7 +6,7 @@ import "context"
 const VerifiedPerRecord = 32
 
 // TombstoneVerifier takes consecutive entries of one key space that are tombstones, and returns
-// the keys of those that it cannot show to be committed, in the same order.
+// the keys of those that it cannot show to be committed, in the same order. It must not retain the slice.
 type TombstoneVerifier func(tombstones []Entry) (uncommitted []string, err error)
 
 // LocalLister keeps the member's listings from stepping over tombstones.

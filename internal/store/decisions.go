@@ -123,7 +123,8 @@ func (s *Store) finishRewrite() error {
 
 // logEntriesFrom logs one batch of the index, and returns the key after it, or "".
 func (s *Store) logEntriesFrom(ctx context.Context, start string) (nextKey string, err error) {
-	started, p := time.Now(), keyindex.Prefetch{Commit: s.index.GetOverview().Position.Commit}
+	started := time.Now()
+	p := keyindex.Prefetch{Entries: make([]schema.Entry, 0, maxDecisionBatch), Commit: s.index.GetOverview().Position.Commit}
 	err = s.index.ScanBorrowedEntries(start, func(e *schema.Entry) error {
 		if len(p.Entries) == maxDecisionBatch {
 			nextKey = strings.Clone(e.Key)
@@ -140,12 +141,12 @@ func (s *Store) logEntriesFrom(ctx context.Context, start string) (nextKey strin
 
 // logEntries logs the current state of each key in p again, and paces the work since started.
 func (s *Store) logEntries(ctx context.Context, p keyindex.Prefetch, started time.Time) error {
-	for start := 0; start < len(p.Entries); {
-		batch, cost := keyindex.Prefetch{Commit: p.Commit}, int64(0)
-		for ; start < len(p.Entries) && cost < maxRelocationCost; start++ {
-			batch.Entries = append(batch.Entries, p.Entries[start])
-			cost += max(recordCost, p.Entries[start].GetRecordSize())
+	for start, end := 0, 0; start < len(p.Entries); start = end {
+		var cost int64
+		for ; end < len(p.Entries) && cost < maxRelocationCost; end++ {
+			cost += max(recordCost, p.Entries[end].GetRecordSize())
 		}
+		batch := keyindex.Prefetch{Entries: p.Entries[start:end], Commit: p.Commit}
 		err := s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
 			for index := range batch.Entries {
 				if _, isLogged := s.committer.pending[batch.Entries[index].Key]; !isLogged {

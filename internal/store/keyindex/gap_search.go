@@ -40,13 +40,14 @@ func (x *Index) HideTombstones(ctx context.Context, findUncommitted replica.Tomb
 func (x *Index) followHints(ctx context.Context, hints []hint, findUncommitted replica.TombstoneVerifier) ([]hint, error) {
 	slices.SortFunc(hints, func(a, b hint) int { return strings.Compare(a.first, b.first) })
 	position := ""
+	var run tombstoneRun
 	for index, h := range hints {
 		for position <= h.last {
 			if position, _ = x.gaps.skip(max(position, h.first)); position > h.last {
 				break
 			}
-			run, err := x.hideRun(hint{position, h.last}, findUncommitted)
-			if err = cmp.Or(err, ctx.Err()); err != nil {
+			run = tombstoneRun{tombstones: run.tombstones[:0]}
+			if err := cmp.Or(x.hideRun(hint{position, h.last}, &run, findUncommitted), ctx.Err()); err != nil {
 				return append(hints[index:], hint{position, position}), err
 			}
 			if position = run.next; run.isTruncated {
@@ -88,22 +89,22 @@ func (r *tombstoneRun) split(uncommitted []string, minLength int, lower, upper s
 	return gaps
 }
 
-// hideRun makes gaps of the first run that overlaps h, which starts in no gap.
-func (x *Index) hideRun(h hint, findUncommitted replica.TombstoneVerifier) (run tombstoneRun, err error) {
+// hideRun sets *run to the first run that overlaps h, which starts in no gap, and makes gaps of it.
+func (x *Index) hideRun(h hint, run *tombstoneRun, findUncommitted replica.TombstoneVerifier) error {
 	var gaps []gap
 	lower, upper := x.gaps.startWatch(h.first)
 	defer func() { x.gaps.finishWatch(gaps) }()
-	if err := x.readRun(h, lower, upper, &run); err != nil || len(run.split(nil, x.gaps.minLength, lower, upper)) == 0 {
-		return run, err
+	if err := x.readRun(h, lower, upper, run); err != nil || len(run.split(nil, x.gaps.minLength, lower, upper)) == 0 {
+		return err
 	}
 	uncommitted, err := findUncommitted(run.tombstones)
 	if err != nil {
-		return run, err
+		return err
 	}
 	if gaps = run.split(uncommitted, x.gaps.minLength, lower, upper); len(uncommitted) > 0 {
 		x.gaps.addHints(hint{uncommitted[0], uncommitted[len(uncommitted)-1]})
 	}
-	return run, nil
+	return nil
 }
 
 // readRun sets *run from the entries between the gaps that end at lower and start at upper.

@@ -95,15 +95,18 @@ func (t *gapTable) search(key string) (index int, isInside bool) {
 	return index, index < len(t.gaps) && t.gaps[index].start <= key
 }
 
-// skip returns the smallest key from key on that is in no gap. It does not retain key.
-func (t *gapTable) skip(key string) (next string, hasSkipped bool) {
+// skip returns the smallest key from key on that is in no gap, and the index key of the next gap or nil.
+func (t *gapTable) skip(key string) (next string, nextGap []byte) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	index, hasSkipped := t.search(key)
+	index, _ := t.search(key)
 	for ; index < len(t.gaps) && t.gaps[index].start <= key; index++ {
 		key = t.gaps[index].end
 	}
-	return key, hasSkipped
+	if index < len(t.gaps) {
+		nextGap = appendRecordKey(nil, recordSpace, t.gaps[index].start)
+	}
+	return key, nextGap
 }
 
 // beginChanges must precede the index write that makes changes visible.

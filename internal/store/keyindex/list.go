@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"unsafe"
@@ -77,24 +78,28 @@ func cloneListed(borrowed *schema.Entry) replica.Entry {
 func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest, reply *replica.ListReply, materialize bool) (bool, error) {
 	*reply = replica.ListReply{}
 	areVotes, usesGaps := true, request.VerifiedEnd == ""
-	seek := func(key string) bool {
+	// A step stops at the next gap, whose deletion markers Pebble would otherwise read.
+	var nextGap []byte
+	seek := func(key string) pebble.IterValidityState {
 		if usesGaps {
-			key, _ = x.gaps.skip(key)
+			key, nextGap = x.gaps.skip(key)
 		}
-		return iterator.SeekGE(appendRecordKey(nil, recordSpace, key))
+		return iterator.SeekGEWithLimit(appendRecordKey(nil, recordSpace, key), nextGap)
 	}
 	var entryCount, liveCount, runLength int
 	var size int64
 	var e schema.Entry
-	for valid := seek(max(request.Prefix, request.Start)); valid; {
+	for state := seek(max(request.Prefix, request.Start)); state != pebble.IterExhausted; {
+		// Pebble does not promise to respect the limit.
+		if state == pebble.IterAtLimit || nextGap != nil && bytes.Compare(iterator.Key(), nextGap) >= 0 {
+			state = seek(string(nextGap[1:]))
+			continue
+		}
 		if err := x.decodeListed(iterator.Key()[1:], iterator.Value(), &e); err != nil {
 			return false, err
 		}
 		if !usesGaps || !isHideable(&e) {
 			runLength = 0
-		} else if next, isHidden := x.gaps.skip(e.Key); isHidden {
-			valid = seek(next)
-			continue
 		} else if runLength++; runLength == x.gaps.minLength {
 			key := strings.Clone(e.Key)
 			x.gaps.addHints(hint{key, key})
@@ -116,9 +121,9 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 			reply.Truncated = true
 			return areVotes, nil
 		case group != "":
-			valid = seek(record.GetPrefixEnd(group))
+			state = seek(record.GetPrefixEnd(group))
 		default:
-			valid = iterator.Next()
+			state = iterator.NextWithLimit(nextGap)
 		}
 	}
 	return areVotes, x.handleReadError(iterator.Error())

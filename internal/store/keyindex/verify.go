@@ -61,7 +61,7 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 			usages[share.file] = usage
 		}
 		sums.addEntry(e)
-		if _, isHidden := x.gaps.skip(e.Key); isHidden && !isHideable(e) {
+		if _, isHidden := x.gaps.search(e.Key); isHidden && !isHideable(e) {
 			addProblem("listings skip key %q, which is not a committed tombstone", e.Key)
 		}
 		visit(e)
