@@ -15,6 +15,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/wire"
 )
 
@@ -194,7 +195,8 @@ func (e *expirer) runTurn(
 			next.isFinished = err == nil
 			return err
 		})
-		err = cmp.Or(untilFailure.Err(), e.waitToDelete(untilFailure, len(expired)))
+		// Only one member works at a pass. It charges the share that its peers do, so all keep the same speed across turns.
+		err = cmp.Or(untilFailure.Err(), e.waitToDelete(untilFailure, 1+len(expired)/e.coordinator.GetMemberCount()))
 	}
 	err = cmp.Or(deletes.Wait(), err)
 	if index := slices.IndexFunc(batches, func(b *batch) bool { return !b.isFinished }); index >= 0 {
@@ -207,7 +209,10 @@ func (e *expirer) runTurn(
 func (e *expirer) scanPage(
 	ctx context.Context, rules *lifecycle, now time.Time, prefixes []string, progress *expiryProgress,
 ) (expired []record.Record, err error) {
-	options := quorum.ListOptions{Prefix: getObjectKey(rules.getScope(), prefixes[progress.prefixIndex]), Start: progress.start, Limit: batchSize}
+	options := quorum.ListOptions{
+		Prefix: getObjectKey(rules.getScope(), prefixes[progress.prefixIndex]), Start: progress.start,
+		Limit: e.coordinator.GetScheduler().GetBatchSize(scheduler.ClassListing, batchSize),
+	}
 	page, err := e.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 	if err != nil {
 		return nil, err

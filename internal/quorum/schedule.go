@@ -24,6 +24,9 @@ func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost sch
 // GetScheduler returns this node's scheduler.
 func (c *Coordinator) GetScheduler() *scheduler.Scheduler { return c.cluster.Scheduler }
 
+// GetMemberCount returns the size of the cluster.
+func (c *Coordinator) GetMemberCount() int { return c.cluster.Size() }
+
 // maxTileRangeBytes separates a viewer's read of one tile in a large file from a download of that file in parts.
 const maxTileRangeBytes = 4 << 20
 

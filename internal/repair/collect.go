@@ -20,8 +20,6 @@ import (
 
 const (
 	collectBatchSize = 2048
-	// A slow collection has batchesPerSecond smaller batches, because each occupies a core on every member at once.
-	minCollectBatchSize, batchesPerSecond = 256, 20
 	// collectConcurrency batches may be in their first two steps at once, and as
 	// many in the third. More would overflow the commit queue of a slow member.
 	collectConcurrency = 8
@@ -198,7 +196,7 @@ func (c *collector) sweep(ctx context.Context) error {
 			return errors.Join(err, group.Wait())
 		}
 		more = len(tombstones) == collectBatchSize
-		batchSize := c.getBatchSize()
+		batchSize := c.cluster.Scheduler.GetBatchSize(scheduler.ClassCollection, collectBatchSize)
 		for _, tombstone := range tombstones {
 			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
 			if listsAll && last[writer].IsZero() {
@@ -226,11 +224,6 @@ func (c *collector) sweep(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("members refused %d tombstones, whose keys are damaged there", refusedCount.Load())
-}
-
-func (c *collector) getBatchSize() int {
-	rate := c.cluster.Scheduler.GetRate(scheduler.ClassCollection)
-	return int(min(max(rate.Records/batchesPerSecond, minCollectBatchSize), collectBatchSize))
 }
 
 // waitForStep charges half of the cost of tombstones: once for their first two steps, and once for their purge.

@@ -223,7 +223,8 @@ func (d *Difference) Code(c *wire.Codec) {
 
 // ListRequest asks for one page of entries in key order. It has every tombstone that the
 // replica does not know to be committed, and may have others. A key that has only a suspect mark
-// is included with the zero Version. A record with many blobs has none, and abridged metadata.
+// is included with the zero Version. A record with many blobs has none, and abridged metadata. A tombstone
+// may lack its lineage.
 //
 // Replicas that hold the same records and hide the same tombstones cut the page at the
 // same key. It ends after Limit live

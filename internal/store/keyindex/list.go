@@ -50,7 +50,7 @@ func getRecordPrefixEnd(prefix string) []byte {
 func (x *Index) decodeListed(key, value []byte, e *schema.Entry) error {
 	*e = schema.Entry{}
 	e.Key = unsafe.String(unsafe.SliceData(key), len(key))
-	if err := wire.Decode(value, e); err != nil {
+	if err := wire.Decode(value, (*schema.ListedEntry)(e)); err != nil {
 		return x.FailCorrupt(fmt.Errorf("decode the entry of key %q: %w", key, err))
 	}
 	if isLarge(e.Blobs) { // Format 1 has no abridged entries.

@@ -13,7 +13,15 @@ import (
 type Entry replica.LocalEntry
 
 // Code covers everything but the key.
-func (e *Entry) Code(c *wire.Codec) {
+func (e *Entry) Code(c *wire.Codec) { e.code(c, false) }
+
+// ListedEntry decodes like Entry, but without the lineage of a tombstone that has no suspect mark.
+type ListedEntry Entry
+
+// Code only decodes.
+func (e *ListedEntry) Code(c *wire.Codec) { (*Entry)(e).code(c, true) }
+
+func (e *Entry) code(c *wire.Codec, isListed bool) {
 	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
 	damaged := e.HasDamageMark()
 	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage)
@@ -21,6 +29,10 @@ func (e *Entry) Code(c *wire.Codec) {
 		e.Damaged = damaged
 	}
 	e.Version.Code(c)
+	if isListed && e.Tombstone && !suspect {
+		c.SkipRemainder()
+		return
+	}
 	e.CodeLineage(c, hasLineage)
 	c.Bytes(&e.Metadata)
 	wire.Int(c, &e.Size)

@@ -1,0 +1,10 @@
+package scheduler
+
+// Beside tile reads, a batch of records has 1/batchesPerSecond of the current rate, because it occupies a core and the
+// committer on every member at once. Below minBatchSize its messages and syncs would cost more than its records.
+const batchesPerSecond, minBatchSize = 100, 256
+
+// GetBatchSize returns how many records, up to limit, the next step of class should write to all members.
+func (s *Scheduler) GetBatchSize(class Class, limit int) int {
+	return int(min(max(s.GetRate(class).Records/batchesPerSecond, minBatchSize), int64(limit)))
+}
