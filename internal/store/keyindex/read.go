@@ -87,7 +87,10 @@ func (r Reader) GetEntry(key string, e *schema.Entry) error {
 // GetEntries returns the state of keys.
 func (r Reader) GetEntries(keys []string) ([]schema.Entry, error) {
 	entries := make([]schema.Entry, len(keys))
-	return entries, r.visitEntries(keys, func(index int, e *schema.Entry) { entries[index] = *e })
+	if err := r.visitEntries(keys, func(index int, e *schema.Entry) { entries[index] = *e }); err != nil {
+		return nil, err
+	}
+	return entries, nil
 }
 
 // visitEntries visits the state of keys in key order. Unlike a single lookup it uses the last
