@@ -2,11 +2,12 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"plenum/internal/config"
 )
 
 const (
@@ -19,37 +20,65 @@ const (
 	idleGoroutineCount  = 256
 	garbagePerGoroutine = 384 << 10
 	garbageLimitDivisor = 6
-	gcTuningInterval    = time.Second
 )
 
 // version is set by the linker in a release build.
 var version string
 
-// computeGCPercent returns GOGC for a process with goroutineCount and liveBytes. scale is at most 1.
-func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64, scale float64) int {
-	garbageBytes := scale * float64(min(int64(goroutineCount-idleGoroutineCount)*garbagePerGoroutine, memoryLimit/garbageLimitDivisor))
-	return max(minGCPercent, int(100*garbageBytes/float64(max(1, liveBytes))))
+// computeGCPercent returns GOGC for a process with goroutineCount and liveBytes.
+func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) int {
+	garbageBytes := min(int64(goroutineCount-idleGoroutineCount)*garbagePerGoroutine, memoryLimit/garbageLimitDivisor)
+	return max(minGCPercent, int(100*garbageBytes/int64(max(1, liveBytes))))
+}
+
+// heapState has the runtime's figures, in bytes. allocated is the total since the start.
+type heapState struct{ live, used, goal, allocated uint64 }
+
+func readHeapState() heapState {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	metrics.Read(samples)
+	return heapState{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
+}
+
+// collectionSchedule gives each member one second of the wall clock in turn. Nodes have equal loads, and would otherwise
+// often collect together: a quorum could not avoid them, and they would delay over a hundredth of that second's reads.
+type collectionSchedule struct {
+	member, memberCount int
+	// lastAllocated is heapState.allocated in this member's previous second.
+	lastAllocated uint64
+}
+
+// isDue reports whether now is this member's second, and the heap would reach its goal before the next one. It is
+// false while under half of the allowed garbage exists, so the schedule at most doubles the number of collections.
+func (s *collectionSchedule) isDue(now time.Time, heap heapState) bool {
+	if int(now.Unix())%s.memberCount != s.member {
+		return false
+	}
+	// The runtime starts before the goal, and the load varies.
+	expectedGrowth := (heap.allocated - s.lastAllocated) * 9 / 8
+	s.lastAllocated = heap.allocated
+	return heap.used+expectedGrowth > heap.goal && 2*heap.used > heap.live+heap.goal
 }
 
 // TuneGarbageCollector applies all of the process's garbage collection settings until ctx ends.
-func TuneGarbageCollector(ctx context.Context, memoryLimit int64) {
+func TuneGarbageCollector(ctx context.Context, settings *config.Config) {
 	debug.SetGCPercent(minGCPercent)
-	debug.SetMemoryLimit(memoryLimit)
-	// Nodes have equal loads, and would otherwise all collect in the same second.
-	scale := 1 - rand.Float64()/4
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for isFirst, ticks := true, time.Tick(gcTuningInterval); ; isFirst = false {
+	debug.SetMemoryLimit(settings.MemoryLimit.Bytes)
+	schedule := collectionSchedule{member: settings.GetMemberIndex(), memberCount: len(settings.Members)}
+	for isFirst, delay := true, time.Second; ; isFirst, delay = false, time.Second-time.Duration(time.Now().Nanosecond()) {
 		select {
-		case <-ticks:
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}
-		if isFirst {
-			// The buffers that open the store would double the first heap goal, and each new page costs a fault.
+		// The buffers that open the store would double the first heap goal, and each new page costs a fault.
+		if schedule.isDue(time.Now(), readHeapState()) || isFirst {
 			runtime.GC()
 		}
-		metrics.Read(live)
-		debug.SetGCPercent(computeGCPercent(runtime.NumGoroutine(), live[0].Value.Uint64(), memoryLimit, scale))
+		debug.SetGCPercent(computeGCPercent(runtime.NumGoroutine(), readHeapState().live, settings.MemoryLimit.Bytes))
 	}
 }
 

@@ -2,15 +2,44 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestGarbageFollowsTheConnectionCountWithinItsShareOfTheMemoryLimit(t *testing.T) {
 	const mebibyte, memoryLimit = 1 << 20, 3 << 30
-	require.Equal(t, 75, computeGCPercent(250, 128*mebibyte, memoryLimit, 1), "a scan has few connections")
-	require.Equal(t, 300, computeGCPercent(1280, 128*mebibyte, memoryLimit, 1))
-	require.Equal(t, 400, computeGCPercent(1e6, 128*mebibyte, memoryLimit, 1))
-	require.Equal(t, 300, computeGCPercent(1e6, 128*mebibyte, memoryLimit, 0.75))
-	require.Equal(t, 75, computeGCPercent(1e6, 1024*mebibyte, memoryLimit, 1), "a large heap has enough garbage")
+	require.Equal(t, 75, computeGCPercent(250, 128*mebibyte, memoryLimit), "a scan has few connections")
+	require.Equal(t, 300, computeGCPercent(1280, 128*mebibyte, memoryLimit))
+	require.Equal(t, 400, computeGCPercent(1e6, 128*mebibyte, memoryLimit))
+	require.Equal(t, 75, computeGCPercent(1e6, 1024*mebibyte, memoryLimit), "a large heap has enough garbage")
+}
+
+// simulateCollections returns the seconds in which a member of seven collects, if it may have 500 bytes of garbage.
+func simulateCollections(member int, bytesPerSecond uint64) (seconds []int) {
+	schedule, heap := collectionSchedule{member: member, memberCount: 7}, heapState{live: 100, used: 100, goal: 600}
+	for second := range 700 {
+		heap.used, heap.allocated = heap.used+bytesPerSecond, heap.allocated+bytesPerSecond
+		if schedule.isDue(time.Unix(int64(second), 0), heap) || heap.used >= heap.goal {
+			heap.used, seconds = heap.live, append(seconds, second)
+		}
+	}
+	return seconds
+}
+
+func TestMembersWithEqualLoadsCollectInDifferentSeconds(t *testing.T) {
+	for _, bytesPerSecond := range []uint64{5, 30, 60} {
+		for member := range 7 {
+			for _, second := range simulateCollections(member, bytesPerSecond)[1:] {
+				require.Equal(t, member, second%7, "bytesPerSecond %d", bytesPerSecond)
+			}
+		}
+	}
+}
+
+func TestScheduleAddsFewCollections(t *testing.T) {
+	for _, bytesPerSecond := range []uint64{5, 60, 85, 125} {
+		unscheduledCount := 700 * float64(bytesPerSecond) / 500
+		require.Less(t, float64(len(simulateCollections(0, bytesPerSecond))), 1.25*unscheduledCount, "bytesPerSecond %d", bytesPerSecond)
+	}
 }
