@@ -16,12 +16,15 @@ const (
 //
 // A batch costs several system calls and wake-ups on each peer. Back-to-back
 // batches would spend all idle CPU time on those, so one that had concurrent
-// callers takes at least busyPeriod. See journal/batching.md.
+// callers takes at least busyPeriod, and so do the next extraPacedCount. See journal/batching.md.
 type batcher[T any] struct {
-	pool       *workerPool
-	run        func(batch []T)
-	busyPeriod time.Duration
-	sleep      func(time.Duration) bool
+	pool            *workerPool
+	run             func(batch []T)
+	busyPeriod      time.Duration
+	extraPacedCount int
+	sleep           func(time.Duration) bool
+	// remainingPacedCount belongs to the goroutine that runs the batches.
+	remainingPacedCount int
 
 	mutex   sync.Mutex
 	queue   []T
@@ -51,7 +54,10 @@ func (b *batcher[T]) dispatch() {
 	for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
 		started := time.Now()
 		b.run(batch)
-		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && len(batch) > 1 && len(batch) < maxBatchSize {
+		if b.remainingPacedCount--; len(batch) > 1 {
+			b.remainingPacedCount = 1 + b.extraPacedCount
+		}
+		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && b.remainingPacedCount > 0 && len(batch) < maxBatchSize {
 			b.sleep(remaining)
 		}
 	}

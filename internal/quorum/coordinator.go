@@ -80,6 +80,8 @@ const (
 	// These are the busy periods of the two batchers.
 	queryPeriod = 500 * time.Microsecond
 	writePeriod = 4 * time.Millisecond
+	// Unpaced batches are so short that at 600 writes a second only one in ten has two. extraPacedWrites spans the others.
+	extraPacedWrites = 32
 )
 
 // Options configure a Coordinator. Zero values select the defaults.
@@ -167,7 +169,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	}
 	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
-	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, sleep: c.sleep}
+	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites, sleep: c.sleep}
 	c.replicas = slices.Clone(view.Replicas)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
