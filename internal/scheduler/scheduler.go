@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"plenum/internal/timeslice"
 )
 
 const (
@@ -83,6 +85,9 @@ func (s *Scheduler) advance() (now time.Time, phase int) {
 			s.queues[class].usedSeconds = 0
 		}
 		s.policy.update(measured, max(int64(next-ended), 1))
+		if s.policy.hasReads() {
+			timeslice.Enable(time.Second)
+		}
 	}
 	return now, next.getPhase()
 }

@@ -1,0 +1,54 @@
+// Package timeslice splits long computations, so that tile reads do not wait for them.
+//
+// Neither Go nor Linux preempts work of a few milliseconds. Go does not poll the network on behalf of a goroutine that
+// the network has woken, and Linux queues woken threads behind a running one, in a virtual machine even while other CPUs
+// are idle. See journal/scheduler.md. The state is global because it describes the process.
+package timeslice
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// minSliceDuration separates two yields, each of which wakes a thread.
+	minSliceDuration = 150 * time.Microsecond
+	// A yield is followed by workPerPause times its duration without one, so that work on a saturated machine goes on.
+	workPerPause = 2
+	// Loops yield from firstYieldIndex on, which the batches of tile requests rarely reach, and at every yieldStride iterations.
+	firstYieldIndex, yieldStride = 64, 16
+	// MaxBytes is how much may be hashed, encrypted or copied between two calls of Yield.
+	MaxBytes = 128 << 10
+)
+
+var (
+	origin = time.Now()
+	// Yield does something from nextYield until enabledUntil. Both count from origin, so virtual time precedes them.
+	nextYield, enabledUntil atomic.Int64
+)
+
+// Enable makes Yield work for duration.
+func Enable(duration time.Duration) { enabledUntil.Store(int64(time.Since(origin) + duration)) }
+
+// Yield lets other goroutines and threads run, unless it has just done that. It should be called at least every 200 µs
+// of work that may take milliseconds, and not under a lock that a tile read needs.
+func Yield() {
+	started := time.Since(origin)
+	if int64(started) < nextYield.Load() || int64(started) >= enabledUntil.Load() {
+		return
+	}
+	runtime.Gosched()
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It always succeeds.
+	ended := time.Since(origin)
+	nextYield.Store(int64(ended + max(minSliceDuration, workPerPause*(ended-started))))
+}
+
+// YieldInLoop is Yield for iteration index of a loop whose iterations take microseconds.
+func YieldInLoop(index int) {
+	if index >= firstYieldIndex && index%yieldStride == 0 {
+		Yield()
+	}
+}
