@@ -15,9 +15,11 @@ import (
 const (
 	// maxOverdueCalls stall a diskGuard. A slow disk thus gets new reads only as fast as it finishes old ones.
 	maxOverdueCalls = 4
-	// For probationSampleCount samples after a call was overdue by probationLatency, calls count toward maxOverdueCalls from their
-	// start. Otherwise all requests of one hedge delay would enter the disk whenever it has finished the previous ones.
-	probationLatency, probationSampleCount = 2 * maxHedgeDelay, 8
+	// A call that is overdue by probationLatency starts a probation. It divides maxDiskCalls by 2^probationStepCount, and
+	// doubles that limit after each samplesPerProbationStep samples without overdue calls. Otherwise all requests
+	// of one hedge delay would enter a slow disk whenever it has finished the previous ones.
+	probationLatency                            = 2 * maxHedgeDelay
+	probationStepCount, samplesPerProbationStep = 6, 4
 	// maxDiskCalls bounds the threads and buffers in the calls of one diskGuard, and in reads of a boundedReplica.
 	maxDiskCalls = 256
 	// A diskGuard is sampled every diskSampleInterval. Its stallScore rises by 1 if it has overdue calls, and otherwise
@@ -47,7 +49,8 @@ type diskGuard struct {
 }
 
 func (g *diskGuard) isStalled() bool {
-	return g.overdueCount.Load() >= maxOverdueCalls || g.isOnProbation() && g.callCount.Load() >= maxOverdueCalls
+	remainingStepCount := (g.remainingProbationSamples.Load() + samplesPerProbationStep - 1) / samplesPerProbationStep
+	return g.overdueCount.Load() >= maxOverdueCalls || g.callCount.Load() >= maxDiskCalls>>remainingStepCount
 }
 
 func (g *diskGuard) isOnProbation() bool { return g.remainingProbationSamples.Load() > 0 }
@@ -84,7 +87,7 @@ func (g *diskGuard) observeBypass(started time.Time) {
 
 // tryCall is runCall, unless the disk is stalled.
 func (g *diskGuard) tryCall(timeout time.Duration, call func()) bool {
-	return !g.isStalled() && !g.isFull() && g.runCall(timeout, call)
+	return !g.isStalled() && g.runCall(timeout, call)
 }
 
 // runCall reports whether call has finished within timeout. If not, call keeps all that it refers to.
@@ -98,7 +101,7 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 		g.callCount.Add(-1)
 		if isDecided.Swap(true) {
 			if time.Since(started) >= timeout+probationLatency {
-				g.remainingProbationSamples.Store(probationSampleCount)
+				g.remainingProbationSamples.Store(probationStepCount * samplesPerProbationStep)
 			}
 			g.hungSampleCount.Store(0)
 			g.overdueCount.Add(-1)

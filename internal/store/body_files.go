@@ -18,11 +18,7 @@ import (
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
 
-const (
-	maxWritersPerDisk = 8
-	// minAlignedAllocation is a size from which Go allocates whole pages.
-	minAlignedAllocation = 32 << 10
-)
+const maxWritersPerDisk = 8
 
 // createFileSets sets up the data directory and the body disks without accessing them. It divides
 // the descriptors that the index leaves between writers and readers.
@@ -110,7 +106,6 @@ func (r directBodyReader) ReadAt(data []byte, offset int64) (int, error) {
 // readWholeBody is readBody for a copy or a scrub, which reads each body once and must not evict the index and the popular tiles.
 func (s *Store) readWholeBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
 	if bodies.IsFileID(e.Location.File) {
-		growBuffer(buffer, max(bodies.AlignUp(schema.GetStoredSize(e.Size)), minAlignedAllocation))
 		if data, err := getBodyExtent(e).read(directBodyReader{s.bodies, bodies.FileID(e.Location.File)}, 0, e.Size, buffer); err == nil {
 			return data, nil
 		}

@@ -56,12 +56,12 @@ func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
 
 func TestCopiesAndTheScrubLeaveThePageCacheAlone(t *testing.T) {
 	h := openOnRealDisk(t)
-	items := []replica.Item{makeObject("small", 1, 20_000), makeObject("large", 2, 1_000_001)}
+	items := []replica.Item{makeObject("small", 1, 20_000), makeObject("large", 2, 5_000_001)}
 	for _, item := range items {
 		h.apply(item)
 	}
 	found := h.lookup("small")
-	path, size := h.getBodyPath(found.Location), 1_020_001
+	path, size := h.getBodyPath(found.Location), 5_020_001
 	evictBodyFile(t, h, found)
 	if getCachedBytes(t, path, size) > 0 {
 		t.Skip("TMPDIR is memory-backed")
