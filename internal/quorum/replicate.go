@@ -49,7 +49,7 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	}
 	return c.applyToMajority(ctx, request, blobCopyTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			return replica.ApplyWithBlobs(ctx, target, request, sources)
+			return replica.ApplyWithBlobs(ctx, target, request, &replica.BlobReader{Sources: sources})
 		})
 }
 

@@ -18,6 +18,8 @@ const (
 	groupBytes                             = 16 << 20
 	// maxStreamCount streams keep several disks and cores busy, even with few donors.
 	maxStreamCount, streamBytesPerSecond = 24, 64 << 20
+	// A scan is one record, so its stream copies several of its parts at a time.
+	maxBlobCopyCount = 12
 )
 
 // getFetchLimits follows the last reply. The donor looks up every requested record, also those
@@ -40,4 +42,9 @@ func (s *session) estimateRecordCount(byteCount int64, low, high int) int {
 // getStreamCount returns how many concurrent fetches of large bodies the ceiling of a catch-up needs.
 func (r *Repairer) getStreamCount() int {
 	return int(min(max(r.getCatchUpLimits().Ceiling.Bytes/streamBytesPerSecond, 1), maxStreamCount))
+}
+
+// getBlobCopyCount returns how many blobs one stream copies at a time. Each waits for the scheduler within its timeout.
+func (r *Repairer) getBlobCopyCount() int {
+	return int(min(r.getCatchUpRate().Bytes/(2*streamBytesPerSecond), maxBlobCopyCount))
 }

@@ -190,7 +190,7 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	}
 	s.proveItems(ctx, request.Items, reply)
 	target = timeoutTarget{target, r.options.CallTimeout}
-	applied, err := replica.ApplyWithBlobs(ctx, target, request, s.getBlobSources())
+	applied, err := replica.ApplyWithBlobs(ctx, target, request, &replica.BlobReader{Sources: s.getBlobSources(), Concurrency: r.getBlobCopyCount()})
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/record"
@@ -30,10 +32,12 @@ type Applier interface {
 }
 
 // BlobReader reads blob chunks from whichever source has them. It starts with
-// the source that answered last.
+// the source that answered last. It is safe for concurrent use.
 type BlobReader struct {
 	Sources []BlobSource
-	current int
+	// Concurrency is the number of blobs that ApplyWithBlobs copies at a time, and at least one.
+	Concurrency int
+	current     atomic.Int64
 }
 
 // ReadChunk returns up to BlobChunkSize bytes of a blob. If no source has them,
@@ -41,15 +45,17 @@ type BlobReader struct {
 func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, length int64) (*DataReply, error) {
 	request := &ReadBlobRequest{ID: id, Offset: offset, Length: length}
 	var failures error
-	for range r.Sources {
+	first := int(r.current.Load())
+	for step := range r.Sources {
+		index := (first + step) % len(r.Sources)
 		chunkContext, cancel := context.WithTimeout(ctx, chunkTimeout)
-		reply, err := r.Sources[r.current].ReadBlob(chunkContext, request)
+		reply, err := r.Sources[index].ReadBlob(chunkContext, request)
 		cancel()
 		if err == nil {
+			r.current.Store(int64(index))
 			return reply, nil
 		}
 		failures = errors.Join(failures, err)
-		r.current = (r.current + 1) % len(r.Sources)
 	}
 	return nil, fmt.Errorf("read blob %s at offset %d: %w", id, offset, cmp.Or(failures, ErrGone))
 }
@@ -63,33 +69,44 @@ func WriteChunk(ctx context.Context, target Applier, request *WriteBlobRequest) 
 }
 
 // ApplyWithBlobs applies request to target. It copies any blobs that target
-// lacks from sources and applies again, so a result is BlobsMissing only if a
+// lacks from reader and applies again, so a result is BlobsMissing only if a
 // copy failed.
-func ApplyWithBlobs(ctx context.Context, target Applier, request *ApplyRequest, sources []BlobSource) (*ApplyReply, error) {
-	reader := BlobReader{Sources: sources}
+func ApplyWithBlobs(ctx context.Context, target Applier, request *ApplyRequest, reader *BlobReader) (*ApplyReply, error) {
 	attempted := map[record.BlobID]bool{}
 	for {
 		reply, err := target.Apply(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		copied, started := false, time.Now()
-		for _, result := range reply.Results {
-			for _, blob := range result.MissingBlobs {
-				if attempted[blob.ID] || copied && time.Since(started) > blobRefreshInterval {
-					continue
-				}
-				attempted[blob.ID] = true
-				if reader.copyBlob(ctx, target, blob) != nil {
-					break
-				}
-				copied = true
-			}
-		}
-		if !copied {
-			return reply, nil
+		if err != nil || !reader.copyMissingBlobs(ctx, target, reply.Results, attempted) {
+			return reply, err
 		}
 	}
+}
+
+// copyMissingBlobs reports whether it has copied any. It skips the rest of a result's blobs after a
+// failure, and those in attempted, to which it adds. After blobRefreshInterval it starts no further copy.
+func (r *BlobReader) copyMissingBlobs(ctx context.Context, target Applier, results []ApplyResult, attempted map[record.BlobID]bool) bool {
+	var copies sync.WaitGroup
+	var hasCopied atomic.Bool
+	slots, hasFailed, started := make(chan struct{}, max(r.Concurrency, 1)), make([]atomic.Bool, len(results)), time.Now()
+	for index := range results {
+		for _, blob := range results[index].MissingBlobs {
+			slots <- struct{}{}
+			if attempted[blob.ID] || hasFailed[index].Load() || hasCopied.Load() && time.Since(started) > blobRefreshInterval {
+				<-slots
+				continue
+			}
+			attempted[blob.ID] = true
+			copies.Go(func() {
+				if r.copyBlob(ctx, target, blob) == nil {
+					hasCopied.Store(true)
+				} else {
+					hasFailed[index].Store(true)
+				}
+				<-slots
+			})
+		}
+	}
+	copies.Wait()
+	return hasCopied.Load()
 }
 
 func (r *BlobReader) copyBlob(ctx context.Context, target Applier, blob record.Blob) error {

@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +17,8 @@ import (
 // blobReplica holds blobs in memory, and stores an item once it has its blobs.
 type blobReplica struct {
 	Replica
+	// mutex guards what ReadBlob and WriteBlob change.
+	mutex                 sync.Mutex
 	complete, partial     map[record.BlobID][]byte
 	readDelay             time.Duration
 	applyErr, writeErr    error
@@ -50,7 +54,9 @@ func (r *blobReplica) Apply(_ context.Context, request *ApplyRequest) (*ApplyRep
 }
 
 func (r *blobReplica) ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error) {
+	r.mutex.Lock()
 	r.readCount++
+	r.mutex.Unlock()
 	select {
 	case <-time.After(r.readDelay):
 	case <-ctx.Done():
@@ -64,6 +70,8 @@ func (r *blobReplica) ReadBlob(ctx context.Context, request *ReadBlobRequest) (*
 }
 
 func (r *blobReplica) WriteBlob(_ context.Context, request *WriteBlobRequest) (*Header, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.writeErr != nil {
 		return nil, r.writeErr
 	}
@@ -78,7 +86,7 @@ func (r *blobReplica) WriteBlob(_ context.Context, request *WriteBlobRequest) (*
 }
 
 func applyItems(t *testing.T, target Replica, sources []BlobSource, items ...Item) (outcomes []ApplyOutcome) {
-	reply, err := ApplyWithBlobs(t.Context(), target, &ApplyRequest{Items: items}, sources)
+	reply, err := ApplyWithBlobs(t.Context(), target, &ApplyRequest{Items: items}, &BlobReader{Sources: sources})
 	require.NoError(t, err)
 	for _, result := range reply.Results {
 		outcomes = append(outcomes, result.Outcome)
@@ -114,7 +122,7 @@ func TestApplyWithBlobsReportsFailedCopyAsMissing(t *testing.T) {
 func TestApplyWithBlobsReturnsApplyError(t *testing.T) {
 	target := newBlobReplica()
 	target.applyErr = ErrFenced
-	_, err := ApplyWithBlobs(t.Context(), target, &ApplyRequest{}, nil)
+	_, err := ApplyWithBlobs(t.Context(), target, &ApplyRequest{}, &BlobReader{})
 	require.ErrorIs(t, err, ErrFenced)
 }
 
@@ -134,6 +142,19 @@ func TestLongCopyAppliesAgainToRefreshCopiedBlobs(t *testing.T) {
 		source.readDelay = blobRefreshInterval/10 + time.Second
 		require.Equal(t, []ApplyOutcome{Stored}, applyItems(t, target, []BlobSource{source}, source.addItem(make([]int, 27)...)))
 		require.Equal(t, 4, target.applyCount)
+	})
+}
+
+func TestBlobsOfOneRecordAreCopiedConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, target := newBlobReplica(), newBlobReplica()
+		source.readDelay = time.Second
+		request, started := &ApplyRequest{Items: []Item{source.addItem(slices.Repeat([]int{10}, 12)...)}}, time.Now()
+		reply, err := ApplyWithBlobs(t.Context(), target, request, &BlobReader{Sources: []BlobSource{source}, Concurrency: 4})
+		require.NoError(t, err)
+		require.Equal(t, Stored, reply.Results[0].Outcome)
+		require.Equal(t, source.complete, target.complete)
+		require.Equal(t, 3*time.Second, time.Since(started))
 	})
 }
 
