@@ -29,7 +29,7 @@ func (c *Coordinator) prefetchBody(entry *replica.LocalEntry) {
 		return
 	}
 	guard, copied := c.getBodyGuard(entry), *entry
-	if guard.prefetchCallCount.Add(1) > maxPrefetchCalls || guard.hasOverdueCalls() || guard.isOnProbation() {
+	if guard.prefetchCallCount.Add(1) > maxPrefetchCalls || guard.isSuspect() {
 		guard.prefetchCallCount.Add(-1)
 		return
 	}

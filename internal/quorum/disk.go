@@ -53,7 +53,8 @@ func (g *diskGuard) isStalled() bool {
 	return g.overdueCount.Load() >= maxOverdueCalls || g.callCount.Load() >= maxDiskCalls>>remainingStepCount
 }
 
-func (g *diskGuard) isOnProbation() bool { return g.remainingProbationSamples.Load() > 0 }
+// isSuspect reports whether the disk has overdue calls or is on probation.
+func (g *diskGuard) isSuspect() bool { return g.hasOverdueCalls() || g.remainingProbationSamples.Load() > 0 }
 
 func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
 

@@ -100,8 +100,8 @@ func (c *Coordinator) isVoting(member int) bool {
 
 func (c *Coordinator) isStalled(member int) bool {
 	if member == c.cluster.Self {
-		return c.indexGuard.hasOverdueCalls() || c.listGuard.hasOverdueCalls() ||
-			slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).hasOverdueCalls)
+		return c.indexGuard.isSuspect() || c.listGuard.isSuspect() ||
+			slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).isSuspect)
 	}
 	return c.health.stalled[member].Load()
 }

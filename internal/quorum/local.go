@@ -104,7 +104,7 @@ func (c *Coordinator) StoreLocally(value *Value) error {
 	}
 	request.WriteBack = true
 	timeout := availableTimeout
-	if c.indexGuard.hasOverdueCalls() {
+	if c.indexGuard.isSuspect() {
 		timeout = 0
 	}
 	var applyError error
