@@ -127,3 +127,34 @@ func TestFewRequestsWaitForADiskThatIsKnownToBeSlow(t *testing.T) {
 		require.LessOrEqual(t, latencies[readCount*99/100], 4*longRoundTrip, "a wait for a round, the round, and the read from a peer")
 	})
 }
+
+func TestReadsBeyondTheLimitOfAProbationGoToPeersFirst(t *testing.T) {
+	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		const readerCount, admittedCount = 20, 4
+		node := cluster.Nodes[0]
+		readTile := func() {
+			_, err := getTile(t, node, "2")
+			assert.NoError(t, err)
+		}
+		release := hangBodyReads(node, 1)
+		readTile()
+		time.Sleep(time.Second)
+		release()
+		synctest.Wait()
+
+		defer hangBodyReads(node, readerCount)()
+		var readers sync.WaitGroup
+		var promptCount atomic.Int32
+		for range readerCount {
+			readers.Go(func() {
+				started := time.Now()
+				if readTile(); time.Since(started) <= 3*roundTrip {
+					promptCount.Add(1)
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		readers.Wait()
+		require.EqualValues(t, readerCount-admittedCount, promptCount.Load(), "reads that have not waited for the disk")
+	})
+}
