@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -109,52 +110,40 @@ func TestBodyIsPrefetchedDuringTheQuery(t *testing.T) {
 	}
 }
 
-// The disk finishes all waiting reads together once a second, as it does for lookups that need the same block.
-func TestFewRequestsWaitForADiskThatIsKnownToBeSlow(t *testing.T) {
-	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		const longRoundTrip, readCount = 20 * time.Millisecond, 1500
-		node := cluster.Nodes[0]
-		cluster.SetAllLinks(testcluster.Link{Delay: longRoundTrip / 2})
-		node.SetDiskHook(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt {
-				time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-			}
-			return nil
-		})
-		defer node.SetDiskHook(nil)
-		readTiles(t, node, 500)
-		latencies := readTiles(t, node, readCount)
-		require.LessOrEqual(t, latencies[readCount*99/100], 4*longRoundTrip, "a wait for a round, the round, and the read from a peer")
-	})
-}
-
-func TestReadsBeyondTheLimitOfAProbationGoToPeersFirst(t *testing.T) {
-	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		const readerCount, admittedCount = 20, 4
-		node := cluster.Nodes[0]
-		readTile := func() {
-			_, err := getTile(t, node, "2")
-			assert.NoError(t, err)
-		}
-		release := hangBodyReads(node, 1)
-		readTile()
-		time.Sleep(time.Second)
-		release()
-		synctest.Wait()
-
-		defer hangBodyReads(node, readerCount)()
-		var readers sync.WaitGroup
-		var promptCount atomic.Int32
-		for range readerCount {
-			readers.Go(func() {
+func TestProbationAdmitsFewReadsToADiskThatWasSlow(t *testing.T) {
+	const readerCount = 20
+	for calmDuration, admittedCount := range map[time.Duration]int{0: 4, 1100 * time.Millisecond: 8, 7 * time.Second: readerCount} {
+		runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+			node, values := cluster.Nodes[0], make([]quorum.Value, 1)
+			_, err := node.GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{lookUpTile(t, node, "197").Key}, values)
+			require.NoError(t, err)
+			timeRead := func() time.Duration {
 				started := time.Now()
-				if readTile(); time.Since(started) <= 3*roundTrip {
-					promptCount.Add(1)
+				if body, err := node.GetCoordinator().OpenBody(t.Context(), &values[0], 0, values[0].Size); assert.NoError(t, err) {
+					assert.NoError(t, body.Close())
 				}
-			})
-			time.Sleep(time.Microsecond)
-		}
-		readers.Wait()
-		require.EqualValues(t, readerCount-admittedCount, promptCount.Load(), "reads that have not waited for the disk")
-	})
+				return time.Since(started)
+			}
+			release := hangBodyReads(node, 1)
+			timeRead()
+			time.Sleep(time.Second)
+			release()
+			synctest.Wait()
+			time.Sleep(calmDuration)
+
+			defer hangBodyReads(node, readerCount)()
+			var readers sync.WaitGroup
+			var delayedCount atomic.Int32
+			for range readerCount {
+				readers.Go(func() {
+					if timeRead() > roundTrip {
+						delayedCount.Add(1)
+					}
+				})
+				time.Sleep(time.Microsecond)
+			}
+			readers.Wait()
+			require.EqualValues(t, admittedCount, delayedCount.Load(), "reads that waited for the disk, %v after it was slow", calmDuration)
+		})
+	}
 }

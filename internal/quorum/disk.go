@@ -54,7 +54,9 @@ func (g *diskGuard) isStalled() bool {
 }
 
 // isSuspect reports whether the disk has overdue calls or is on probation.
-func (g *diskGuard) isSuspect() bool { return g.hasOverdueCalls() || g.remainingProbationSamples.Load() > 0 }
+func (g *diskGuard) isSuspect() bool {
+	return g.hasOverdueCalls() || g.remainingProbationSamples.Load() > 0
+}
 
 func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
 
