@@ -14,6 +14,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
+	"plenum/internal/timeslice"
 )
 
 // maxParallelDeletes bounds the writes that one DeleteObjectsIf runs at once.
@@ -47,6 +48,7 @@ func (c *Catalog) deleteKeys(
 	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(false), ignoresMark: condition.isZero()}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
+		timeslice.YieldInLoop(index)
 		if err := c.CheckDeleteRight(ctx, caller, bucket, key); err != nil {
 			return err
 		}

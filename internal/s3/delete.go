@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 
 	"plenum/internal/catalog"
+	"plenum/internal/timeslice"
 )
 
 func (x *exchange) deleteObject() error {
@@ -53,6 +54,7 @@ func (x *exchange) deleteObjects() error {
 	deletes := make([]catalog.ConditionalDelete, 0, len(request.Objects))
 	keyResults := make([]error, len(request.Objects))
 	for index, object := range request.Objects {
+		timeslice.YieldInLoop(index)
 		if err := refuseElements(object.Others); err != nil {
 			return err
 		}
@@ -79,6 +81,7 @@ func (x *exchange) deleteObjects() error {
 	}
 	document := newXMLDocument("DeleteResult")
 	for index, result := range keyResults {
+		timeslice.YieldInLoop(index)
 		if result != nil || !request.Quiet {
 			x.addDeleteResult(document, &request.Objects[index], result)
 		}

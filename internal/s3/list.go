@@ -5,6 +5,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/sigv4"
+	"plenum/internal/timeslice"
 )
 
 // listing has what the listings of objects, versions and uploads have in common.
@@ -79,6 +80,7 @@ func (x *exchange) listObjects(format objectListFormat) error {
 	l.addOptions("MaxKeys", page.Truncated)
 	format.addMarkers(l, page)
 	for index := range page.Items {
+		timeslice.YieldInLoop(index)
 		object := &page.Items[index]
 		l.openElement(format.element)
 		l.addKey("Key", object.Key)

@@ -1,14 +1,17 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"plenum/internal/catalog"
+	"plenum/internal/timeslice"
 )
 
 const (
@@ -138,8 +141,16 @@ func (x *exchange) readXML(action catalog.Action, maxBytes int64, document xmlRe
 	return decodeXML(body, document)
 }
 
+// yieldingReader yields before each read. The XML decoder reads 4 KiB at a time, and parses that in 0.2 ms.
+type yieldingReader struct{ source io.Reader }
+
+func (r yieldingReader) Read(buffer []byte) (int, error) {
+	timeslice.Yield()
+	return r.source.Read(buffer)
+}
+
 func decodeXML(body []byte, document xmlRequest) error {
-	if err := xml.Unmarshal(body, document); err != nil {
+	if err := xml.NewDecoder(yieldingReader{bytes.NewReader(body)}).Decode(document); err != nil {
 		return codeMalformedXML.newError("the XML is malformed: %.200s", strings.TrimPrefix(err.Error(), "xml: "))
 	}
 	return refuseElements(document.getOthers())

@@ -105,6 +105,7 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 	if s == nil {
 		return ctx.Err()
 	}
+	timeslice.Yield()
 	q, started := &s.queues[class], time.Now()
 	owed, maxSpeed := q.limits.Floor.getSeconds(cost), math.Inf(1)
 	if owed == 0 || ctx.Err() != nil {

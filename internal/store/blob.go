@@ -14,6 +14,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 )
 
 // The name of a blob file is its ID and one of these suffixes. A damaged file is
@@ -112,10 +113,14 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 	if end > state.writtenBytes {
 		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
 		err := s.writeInBlobDirectory(d, func() error {
-			_, err := file.WriteAt(request.Data, chunk.offset)
-			if err == nil {
-				_, err = file.WriteAt(appendChecksums(nil, chunk.seed, request.Data), chunk.offset+chunk.size)
+			offset := chunk.offset
+			for piece := range timeslice.Split(request.Data) {
+				if _, err := file.WriteAt(piece, offset); err != nil {
+					return err
+				}
+				offset += int64(len(piece))
 			}
+			_, err := file.WriteAt(appendChecksums(nil, chunk.seed, request.Data), offset)
 			return err
 		})
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"plenum/internal/scheduler"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 )
 
 // maxRelocationCost is the size of one relocation commit.
@@ -44,6 +45,7 @@ func (r *relocator) commit(ctx context.Context) error {
 	var damaged []schema.Entry
 	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
 	for index := range entries {
+		timeslice.Yield()
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 )
 
 // scrubRecordBytes is what the scrub counts for a record's index entries.
@@ -58,6 +59,7 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 		return err
 	}
 	for index := range entries {
+		timeslice.Yield()
 		e := &entries[index]
 		if e.Version != step.Version {
 			if step.Version, step.Offset = e.Version, 0; step.PassBytes >= step.limit {

@@ -6,7 +6,9 @@
 package timeslice
 
 import (
+	"iter"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +22,8 @@ const (
 	workPerPause = 2
 	// Loops yield from firstYieldIndex on, which the batches of tile requests rarely reach, and at every yieldStride iterations.
 	firstYieldIndex, yieldStride = 64, 16
-	// MaxBytes is how much may be hashed, encrypted or copied between two calls of Yield.
-	MaxBytes = 128 << 10
+	// maxPieceBytes takes MD5 0.2 ms.
+	maxPieceBytes = 128 << 10
 )
 
 var (
@@ -44,6 +46,20 @@ func Yield() {
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It always succeeds.
 	ended := time.Since(origin)
 	nextYield.Store(int64(ended + max(minSliceDuration, workPerPause*(ended-started))))
+}
+
+// Split returns data in pieces to be hashed or copied, and yields the CPU before each full one.
+func Split(data []byte) iter.Seq[[]byte] {
+	return func(visit func([]byte) bool) {
+		for piece := range slices.Chunk(data, maxPieceBytes) {
+			if len(piece) == maxPieceBytes {
+				Yield()
+			}
+			if !visit(piece) {
+				return
+			}
+		}
+	}
 }
 
 // YieldInLoop is Yield for iteration index of a loop whose iterations take microseconds.
