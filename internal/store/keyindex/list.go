@@ -11,6 +11,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -112,6 +113,7 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 		}
 		areVotes = areVotes && e.IsVote()
 		entryCount, size = entryCount+1, size+e.GetRecordSize()
+		timeslice.YieldInLoop(entryCount)
 		var group string
 		if e.IsLive() {
 			liveCount, group = liveCount+1, request.GetCommonPrefix(e.Key)
