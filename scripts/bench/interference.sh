@@ -10,6 +10,7 @@
 #                   a cluster, whose data grows by 34 MB/s on each node at the lab load.
 #   ROUND_COUNT     pairs of windows (default 10)
 #   WINDOW_SECONDS  length of a window (default 2). Those of collection, compaction and catch-up last as long as the work.
+#   WRITE_SECONDS   length of the overwrites before a compaction (default 3). They must fill a segment of 256 MiB.
 #   WORK_CPUS       taskset list for the clients of the work (default: GENERATOR_CPUS)
 #
 # Real sizes need, for example, --sizes lab --keys 2000 --scale 0.1 --mix get=10,overwrite=1, which bounds the data.
@@ -124,7 +125,7 @@ run_mass_delete_round() {
 run_compaction_round() {
   local first before now earliest_start deadline
   run_healthy_window
-  run_writers --mix overwrite=4,put=1 --keys 100 --skew 0 --sizes 16KiB --connections 128 --duration 3s
+  run_writers --mix overwrite=4,put=1 --keys 100 --skew 0 --sizes 16KiB --connections 128 --duration "${WRITE_SECONDS:-3}s"
   first=$(get_relocated_bytes) earliest_start=$((EPOCHSECONDS + 1)) deadline=$((SECONDS + COMPACTION_TIMEOUT_SECONDS))
   while ((SECONDS < deadline && $(get_relocated_bytes) == first)); do sleep "$POLL_SECONDS"; done
   window_start=$((EPOCHSECONDS > earliest_start ? EPOCHSECONDS : earliest_start)) before=$first
