@@ -26,7 +26,7 @@ func call[Q wire.Message, R replica.Reply](
 	}
 	if member != r.cluster.Self {
 		r.local.ObserveIncarnations(&reply.GetReplyHeader().Incarnations)
-		size := wire.GetSize(wire.EncodeBuffers(nil, request)) + wire.GetSize(wire.EncodeBuffers(nil, reply))
+		size := wire.MeasureEncoding(request) + wire.MeasureEncoding(reply)
 		r.tracker.update(func(state *trackedState) { state.peers[member].bytesExchanged += int64(size) })
 	}
 	return reply, nil

@@ -18,7 +18,7 @@ const minRangeProofItems = 64
 // with those items. Without a proof the record is still stored, so no error is returned.
 func (s *session) proveItems(ctx context.Context, items []replica.Item, source *replica.FetchReply) {
 	r := s.repairer
-	var unproven []*replica.Item
+	unproven := make([]*replica.Item, 0, len(items))
 	for index := range items {
 		if item := &items[index]; !item.Confirmed && r.local.NeedsProof(item.KeyVersion()) {
 			unproven = append(unproven, item)
@@ -28,8 +28,8 @@ func (s *session) proveItems(ctx context.Context, items []replica.Item, source *
 		return
 	}
 	p := &proof{Repairer: r, isRecovering: !r.isVoting(), votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
+	p.getWrite = func(index int) record.KeyVersion { return unproven[index].KeyVersion() }
 	for index, item := range unproven {
-		p.writes = append(p.writes, item.KeyVersion())
 		if item.IsVote() {
 			p.votes[index].Add(s.member)
 		}
@@ -67,7 +67,7 @@ type proof struct {
 	*Repairer
 	isRecovering bool
 	replies      cluster.Replies
-	writes       []record.KeyVersion
+	getWrite     func(index int) record.KeyVersion
 	// votes has the members that hold each write as a vote.
 	votes []cluster.Set
 	// summary, unless nil, is that of a range with all writes.
@@ -91,16 +91,15 @@ func (p *proof) isProven(index int) bool {
 // askVoters asks members about the writes that are not proven yet.
 func (p *proof) askVoters(ctx context.Context, members []int) {
 	var indexes []int
-	request := &replica.QueryRequest{Background: true}
-	for index, write := range p.writes {
+	for index := range p.votes {
 		if !p.isProven(index) {
-			indexes, request.Keys = append(indexes, index), append(request.Keys, write)
+			indexes = append(slices.Grow(indexes, len(p.votes)-index), index)
 		}
 	}
 	if len(indexes) == 0 {
 		return
 	}
-	replies, errs := callEach(members, func(member int) (*replica.QueryReply, error) { return p.askVoter(ctx, member, request) })
+	replies, errs := callEach(members, func(member int) (*replica.QueryReply, error) { return p.askVoter(ctx, member, indexes) })
 	for _, member := range members {
 		if errs[member] != nil {
 			continue
@@ -115,10 +114,10 @@ func (p *proof) askVoters(ctx context.Context, members []int) {
 	}
 }
 
-// askVoter returns member's reply to request. An equal digest stands for one with no
+// askVoter returns member's reply to a query for the writes at indexes. An equal digest stands for one with no
 // differences, and costs a short scan instead of a lookup for each key.
-func (p *proof) askVoter(ctx context.Context, member int, request *replica.QueryRequest) (*replica.QueryReply, error) {
-	if p.summary != nil && len(request.Keys) >= minRangeProofItems {
+func (p *proof) askVoter(ctx context.Context, member int, indexes []int) (*replica.QueryReply, error) {
+	if p.summary != nil && len(indexes) >= minRangeProofItems {
 		summarize := &replica.SummarizeRequest{Ranges: []record.VersionRange{p.summary.Range}}
 		reply, err := call(ctx, p.Repairer, member, replica.Replica.Summarize, summarize)
 		if err != nil {
@@ -127,6 +126,10 @@ func (p *proof) askVoter(ctx context.Context, member int, request *replica.Query
 		if slices.Equal(reply.Summaries, []replica.Summary{*p.summary}) {
 			return &replica.QueryReply{Header: reply.Header}, nil
 		}
+	}
+	request := &replica.QueryRequest{Background: true, Keys: make([]record.KeyVersion, len(indexes))}
+	for position, index := range indexes {
+		request.Keys[position] = p.getWrite(index)
 	}
 	return call(ctx, p.Repairer, member, replica.Replica.Query, request)
 }

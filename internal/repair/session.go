@@ -172,17 +172,14 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 // returns the keys that must be fetched again, and may release reply.
 func (s *session) apply(ctx context.Context, target replica.Applier, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
 	r := s.repairer
-	request := &replica.ApplyRequest{
-		Origin:     replica.Origin{Member: s.member, Epoch: reply.DiskEpoch},
-		Background: true, Items: make([]replica.Item, 0, len(reply.Items)),
+	request := &replica.ApplyRequest{Origin: replica.Origin{Member: s.member, Epoch: reply.DiskEpoch}, Background: true, Items: reply.Items}
+	if isUnusable := func(item replica.Item) bool { return item.Damaged || item.Version.IsZero() }; slices.ContainsFunc(reply.Items, isUnusable) {
+		request.Items = slices.DeleteFunc(slices.Clone(reply.Items), isUnusable)
 	}
 	var suspects []record.KeyVersion
-	for _, item := range reply.Items {
-		if s.marksDamage && !item.IsCountable() {
+	for index := range reply.Items {
+		if item := &reply.Items[index]; s.marksDamage && !item.IsCountable() {
 			suspects = append(suspects, record.KeyVersion{Key: item.Key, Version: item.GetHighestVersion()})
-		}
-		if !item.Damaged && !item.Version.IsZero() {
-			request.Items = append(request.Items, item)
 		}
 	}
 	if err := r.markSuspect(suspects); err != nil || len(request.Items) == 0 {

@@ -63,7 +63,8 @@ func (r *Repairer) proveVotesByKey(ctx context.Context, span record.VersionRange
 		if err := r.waitForCatchUp(ctx, len(page.Keys), 0); err != nil {
 			return err
 		}
-		p := &proof{Repairer: r, isRecovering: true, writes: page.Keys, votes: make([]cluster.Set, len(page.Keys))}
+		p := &proof{Repairer: r, isRecovering: true, votes: make([]cluster.Set, len(page.Keys))}
+		p.getWrite = func(index int) record.KeyVersion { return page.Keys[index] }
 		p.askVoters(ctx, slices.Collect(voters.All()))
 		if !r.cluster.GetConfiguration().IsCover(p.replies.Voters) {
 			return errTooFewVoters

@@ -104,6 +104,9 @@ func TestEncodeBuffersReferencesOnlyLargeSlices(t *testing.T) {
 	expected := Append([]byte{9}, value)
 	require.Equal(t, expected, slices.Concat(buffers...))
 	require.Equal(t, len(expected), GetSize(buffers))
+	for range 2 {
+		require.Equal(t, len(expected)-1, MeasureEncoding(value))
+	}
 	require.Len(t, buffers, 5)
 	require.Same(t, &large[0], &buffers[1][0])
 	require.Same(t, &large[0], &buffers[3][0])
