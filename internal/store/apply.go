@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
@@ -25,6 +26,8 @@ type preparedItem struct {
 	// written is the outcome of writing the body to a body file, if that was tried.
 	written *bodies.Body
 }
+
+var preparedItemPool recycle.SlicePool[preparedItem]
 
 func (item *preparedItem) computeChecksums() {
 	if item.checksums == nil {
@@ -81,7 +84,7 @@ func isReproposalOf(item *replica.Item, current *schema.Entry) bool {
 func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
 	decide func(*transaction, keyindex.Prefetch, []preparedItem) error,
 ) error {
-	items, writes := make([]preparedItem, len(request.Items)), make([]record.KeyVersion, 0, len(request.Items)+1)
+	items, keys := preparedItemPool.Get(len(request.Items)), make([]string, 0, len(request.Items)+1)
 	var blobs []record.Blob
 	for index := range request.Items {
 		item := &request.Items[index]
@@ -89,10 +92,10 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 			return err
 		}
 		items[index].Item = item
-		writes, blobs = append(writes, item.KeyVersion()), append(blobs, item.Blobs...)
+		keys, blobs = append(keys, item.Key), append(blobs, item.Blobs...)
 	}
 	if extraKey != "" {
-		writes = append(writes, record.KeyVersion{Key: extraKey})
+		keys = append(keys, extraKey)
 	}
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
@@ -100,9 +103,13 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	var p keyindex.Prefetch
 	var err error
 	if request.Background && extraKey == "" && !slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
+		writes := make([]record.KeyVersion, len(items))
+		for index := range items {
+			writes[index] = items[index].KeyVersion()
+		}
 		p, err = s.index.PrefetchWrites(writes) // A collection's tombstones are usually here already.
 	} else {
-		p, err = s.index.PrefetchEntries(record.GetKeys(writes))
+		p, err = s.index.PrefetchEntries(keys)
 	}
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].blobDisks, items[index].missingBlobs, err = s.locateBlobs(ctx, items[index].Blobs)
@@ -114,6 +121,8 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	release := func(err error) {
 		unpin()
 		s.releaseBodies(batch, err)
+		preparedItemPool.Put(items)
+		keyindex.ReleaseEntries(p.Entries)
 	}
 	if err != nil {
 		release(err)

@@ -221,6 +221,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 		if err != nil {
 			return err
 		}
+		defer keyindex.ReleaseEntries(entries)
 		var size int64
 		for index := range entries {
 			if size >= limitOrMaximum(request.MaxBytes, maxFetchBytes) && (request.Range == nil || entries[index].Version != entries[index-1].Version) {

@@ -2,11 +2,13 @@ package keyindex
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/store/schema"
 )
 
@@ -19,9 +21,14 @@ type Prefetch struct {
 	Commit  uint64
 }
 
+var entryPool recycle.SlicePool[schema.Entry]
+
+// ReleaseEntries recycles Prefetch.Entries or the result of GetEntries, which is optional. Copies of the entries stay valid.
+func ReleaseEntries(entries []schema.Entry) { entryPool.Put(entries) }
+
 // PrefetchEntries looks keys up outside the committer.
 func (x *Index) PrefetchEntries(keys []string) (Prefetch, error) {
-	p := Prefetch{Entries: make([]schema.Entry, len(keys)), Commit: x.overview.Load().Position.Commit}
+	p := Prefetch{Entries: entryPool.Get(len(keys)), Commit: x.overview.Load().Position.Commit}
 	return p, x.LookUpAll(keys, func(index int, e *schema.Entry) { p.Entries[index] = *e })
 }
 
@@ -34,7 +41,7 @@ func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry))
 		if x.LookUpCached(key, &e) {
 			visit(index, &e)
 		} else {
-			misses = append(misses, index)
+			misses = append(slices.Grow(misses, len(keys)-index), index)
 		}
 	}
 	if len(misses) < MinBatchLookups {
@@ -66,7 +73,7 @@ func (x *Index) PrefetchWrites(writes []record.KeyVersion) (Prefetch, error) {
 	}
 	view := x.TakeSnapshot()
 	defer view.Release()
-	p := Prefetch{Entries: make([]schema.Entry, len(writes)), Commit: view.Position.Commit}
+	p := Prefetch{Entries: entryPool.Get(len(writes)), Commit: view.Position.Commit}
 	if err := view.readTombstones(writes, p.Entries); err != nil {
 		return p, err
 	}

@@ -86,35 +86,11 @@ func (r Reader) GetEntry(key string, e *schema.Entry) error {
 
 // GetEntries returns the state of keys.
 func (r Reader) GetEntries(keys []string) ([]schema.Entry, error) {
-	entries := make([]schema.Entry, len(keys))
+	entries := entryPool.Get(len(keys))
 	if err := r.visitEntries(keys, func(index int, e *schema.Entry) { entries[index] = *e }); err != nil {
 		return nil, err
 	}
 	return entries, nil
-}
-
-// visitEntries visits the state of keys in key order. Unlike a single lookup it uses the last
-// level's filters, since many may be absent. Each visit overwrites *e.
-func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entry)) error {
-	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return r.index.handleReadError(err)
-	}
-	defer iterator.Close()
-	var indexKey []byte
-	var e schema.Entry
-	for _, index := range SortIndexes(len(keys), func(a, b int) int { return strings.Compare(keys[a], keys[b]) }) {
-		e = schema.Entry{}
-		e.Key, indexKey = keys[index], appendRecordKey(indexKey[:0], recordSpace, keys[index])
-		if iterator.SeekPrefixGE(indexKey) {
-			err = r.decode(bytes.Clone(iterator.Value()), &e)
-		}
-		if err := errors.Join(r.index.handleReadError(iterator.Error()), err); err != nil {
-			return err
-		}
-		visit(index, &e)
-	}
-	return nil
 }
 
 // iterate runs use on an iterator over [lower, upper), and schedules a

@@ -1,0 +1,74 @@
+package keyindex
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"plenum/internal/store/schema"
+)
+
+// A writer numbers its keys, so a batch has runs of keys that differ in a few bytes, and little else lies between them.
+// One scan reads such a run for a fraction of the cost of a seek for each key (journal/catch-up.md).
+const (
+	maxNeighborDifference = 4
+	minNeighborCount      = 4
+)
+
+// areNeighbors reports whether at most maxNeighborDifference bytes lie between the common prefix and the common suffix.
+func areNeighbors(a, b string) bool {
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	prefixLength := max(0, max(len(a), len(b))-maxNeighborDifference)
+	return min(len(a), len(b)) >= prefixLength && a[:prefixLength] == b[:prefixLength]
+}
+
+// visitEntries visits the state of keys in key order. Unlike a single lookup it uses the last
+// level's filters, since many may be absent. Each visit overwrites *e.
+func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entry)) error {
+	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return r.index.handleReadError(err)
+	}
+	defer iterator.Close()
+	var indexKey, upper []byte
+	var e schema.Entry
+	order := SortIndexes(len(keys), func(a, b int) int { return strings.Compare(keys[a], keys[b]) })
+	for runLength := 1; len(order) > 0; order, runLength = order[runLength:], 1 {
+		for runLength < len(order) && areNeighbors(keys[order[runLength-1]], keys[order[runLength]]) {
+			runLength++
+		}
+		// The bound keeps a scan from stepping over the deletion markers behind the run.
+		indexKey = appendRecordKey(indexKey[:0], recordSpace, keys[order[0]])
+		upper = append(appendRecordKey(upper[:0], recordSpace, keys[order[runLength-1]]), 0)
+		iterator.SetBounds(indexKey, upper)
+		isScan := runLength >= minNeighborCount
+		if isScan {
+			iterator.First()
+		}
+		for _, index := range order[:runLength] {
+			e = schema.Entry{}
+			e.Key, indexKey = keys[index], appendRecordKey(indexKey[:0], recordSpace, keys[index])
+			if isScan && advanceToKey(iterator, indexKey) || !isScan && iterator.SeekPrefixGE(indexKey) {
+				err = r.decode(bytes.Clone(iterator.Value()), &e)
+			}
+			if err := errors.Join(r.index.handleReadError(iterator.Error()), err); err != nil {
+				return err
+			}
+			visit(index, &e)
+		}
+	}
+	return nil
+}
+
+// advanceToKey moves iterator forward to the first key from indexKey on, and reports whether that is indexKey.
+func advanceToKey(iterator *pebble.Iterator, indexKey []byte) bool {
+	isBehind := func() bool { return iterator.Valid() && bytes.Compare(iterator.Key(), indexKey) < 0 }
+	if isBehind() && iterator.Next() && isBehind() {
+		iterator.SeekGE(indexKey)
+	}
+	return iterator.Valid() && bytes.Equal(iterator.Key(), indexKey)
+}
