@@ -156,10 +156,13 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		synctest.Wait() // The jobs that run at start could otherwise cache the block before it is damaged.
-		for index := range uint64(keyindex.Level0FileThreshold) {
+		const flushCount = (keyindex.Level0FileThreshold + 1) / 2 // Each writes two files.
+		for index := range uint64(flushCount) {
 			h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))
-			if index == keyindex.Level0FileThreshold-1 {
-				h.flipBit(h.listFiles(keyindex.DirectoryName, ".sst")[0], 20)
+			if index == flushCount-1 {
+				for _, path := range h.listFiles(keyindex.DirectoryName, ".sst") {
+					h.flipBit(path, 20)
+				}
 			}
 			_ = h.Flush(t.Context()) // The last one starts the compaction, which stops the store.
 		}

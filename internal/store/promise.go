@@ -162,11 +162,12 @@ func (s *Store) NeedsProof(write record.KeyVersion) bool {
 // isVoteAllowed reports whether the promises let this group vote for item. A
 // recovering member does not know its promises yet.
 func (t *transaction) isVoteAllowed(item *replica.Item) bool {
-	if !record.HasPromises(item.Key) {
+	// A prepare need not wait for the vote for a committed version, which it finds on another member.
+	if !record.HasPromises(item.Key) || item.Committed {
 		return true
 	}
 	isAllowed := t.store.promises.Allows(item.KeyVersion(), t.group.number) && t.voting
-	return isAllowed || item.Committed || item.Tombstone && item.Confirmed
+	return isAllowed || item.Tombstone && item.Confirmed
 }
 
 // SetTentative implements replica.LocalProposer.

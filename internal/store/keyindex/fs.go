@@ -75,8 +75,10 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return err
 	})
 	switch {
+	case err == nil && IsTable(name):
+		return newBufferedTable(&guardedFile{File: file, fs: f, category: category, table: true}), nil
 	case err == nil:
-		return &guardedFile{File: file, fs: f, category: category, table: IsTable(name)}, nil
+		return &guardedFile{File: file, fs: f, category: category}, nil
 	case !IsTable(name):
 		return vfs.NewMem().Create("discarded", category)
 	}

@@ -104,7 +104,7 @@ type Index struct {
 
 type jobMeters struct {
 	flush, compaction lifecycle.JobMeter
-	// level0WaiterCount counts the flushes and applies in WaitForCompactions.
+	// level0WaiterCount counts the flushes and applies in waitForLevel0.
 	level0WaiterCount atomic.Int64
 }
 

@@ -14,17 +14,32 @@ import (
 //   - Pebble compacts level 0 from Level0FileThreshold files on. Its other trigger, the
 //     overlap at one key, can stay low while the sublevels grow without limit.
 //   - A flush, which adds at most one sublevel, waits while level 0 is full. A full
-//     level 0 has more sublevels, and so more files, than that threshold. No wait
+//     level 0 has at least that many sublevels, and so that many files. No wait
 //     therefore depends on a compaction that Pebble has no reason to start.
+//
+// A compaction of level 0 rewrites all of the level below it, since writers and overwrites cover the whole key
+// range. So that level is small, and a flush has only two files, of which four share a compaction (journal/catch-up.md).
 const (
 	// maxReadAmplification holds for up to four levels below level 0, which is an
-	// index of about 280 GB with the default MemTableBytes.
+	// index of about 290 GB with the default MemTableBytes.
 	maxReadAmplification = 9
-	Level0FileThreshold  = 4
+	Level0FileThreshold  = 5
+	levelMultiplier      = 16
+	// maxFlushFileBytes exceeds any flush, and ten times as much the level below, at which Pebble would also split.
+	maxFlushFileBytes = 1 << 30
 	level0PollInterval   = 20 * time.Millisecond
 	// flushWriteCategory is how Pebble labels the files of a flush.
 	flushWriteCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
+
+// findTableSpan ends a table between the key spaces that are ordered by key and those that are ordered by version.
+// The compactions of the two can then run at the same time.
+func findTableSpan(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, _ error) {
+	if startKey[0] < tentativeSpace {
+		endKey = []byte{tentativeSpace}
+	}
+	return policy, endKey, nil
+}
 
 // isLevel0Full reports whether one more flush could exceed maxReadAmplification.
 func isLevel0Full(metrics *pebble.Metrics) bool {
@@ -37,12 +52,20 @@ func isLevel0Full(metrics *pebble.Metrics) bool {
 		}
 	}
 	sublevelCount := int(metrics.Levels[0].Sublevels)
-	return sublevelCount > Level0FileThreshold && sublevelCount+levelCount >= maxReadAmplification
+	return sublevelCount >= Level0FileThreshold && sublevelCount+levelCount >= maxReadAmplification
 }
 
-// WaitForCompactions returns when level 0 is not full. It does not wait for
-// compactions that fail or lack space: freeing space takes deletes and a flush.
+// WaitForCompactions returns when no flush waits for level 0.
 func (x *Index) WaitForCompactions(ctx context.Context) error {
+	if x.jobs.level0WaiterCount.Load() == 0 {
+		return nil
+	}
+	return x.waitForLevel0(ctx)
+}
+
+// waitForLevel0 returns when level 0 is not full. It does not wait for
+// compactions that fail or lack space: freeing space takes deletes and a flush.
+func (x *Index) waitForLevel0(ctx context.Context) error {
 	jobs := &x.jobs
 	mustWait := func() bool {
 		return isLevel0Full(x.db.Metrics()) && !x.directory.HasWriteLackedSpace() && !jobs.compaction.HasFailed()
@@ -68,7 +91,7 @@ type flushLimitFS struct {
 
 func (f flushLimitFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushWriteCategory && f.index.lifecycle.Err() == nil {
-		_ = f.index.WaitForCompactions(f.index.lifecycle.Context()) // guardedFS handles a stopped store.
+		_ = f.index.waitForLevel0(f.index.lifecycle.Context()) // guardedFS handles a stopped store.
 	}
 	return f.FS.Create(name, category)
 }

@@ -290,7 +290,7 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))
 	}
 	if f.Version.Less(u.lastRun.Start) || !f.Version.Less(u.lastRun.End) {
-		u.lastRun = u.runs.findVersion(f.Version).VersionRange
+		u.lastRun, _ = u.runs.findRange(f.Version)
 	}
 	hash := record.HashRecord(key, f.Version)
 	if sign < 0 {
@@ -309,7 +309,8 @@ func (u *update) putRun(start record.Version, digest record.Digest) {
 // and returns the starts of those that must be split.
 func (u *update) applyRunChanges(runLength uint64) (longRuns []record.Version) {
 	for _, start := range slices.SortedFunc(maps.Keys(u.runChanges), record.Version.Compare) {
-		digest := u.runs.findVersion(start).Digest.Add(u.runChanges[start])
+		_, digest := u.runs.findRange(start)
+		digest = digest.Add(u.runChanges[start])
 		if digest.Count <= runLength/4 && !start.IsZero() {
 			if before := u.runs.findBefore(start); digest.Count == 0 || before.Digest.Count+digest.Count <= runLength {
 				u.runs = u.runs.remove(start)

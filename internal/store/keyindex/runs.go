@@ -117,6 +117,18 @@ func (t *runTree) findVersion(version record.Version) Run {
 	return t.findLast(func(start record.Version, _ uint64) bool { return !version.Less(start) })
 }
 
+// findRange is findVersion without the digest of the earlier runs, which doubles the nodes that a search reads.
+func (t *runTree) findRange(version record.Version) (versions record.VersionRange, digest record.Digest) {
+	for versions = record.AllVersions; t != nil; {
+		if version.Less(t.start) {
+			versions.End, t = t.start, t.left
+		} else {
+			versions.Start, digest, t = t.start, t.digest, t.right
+		}
+	}
+	return versions, digest
+}
+
 // findBefore returns the run that precedes the one at start.
 func (t *runTree) findBefore(next record.Version) Run {
 	return t.findLast(func(start record.Version, _ uint64) bool { return start.Less(next) })
