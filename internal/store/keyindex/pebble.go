@@ -50,6 +50,8 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 	// never reach (journal/scale.md).
 	options.Experimental.L0CompactionConcurrency = 2
 	options.Experimental.CompactionDebtConcurrency = uint64(2 * memTableBytes)
+	// Overwrites scatter deletions over the version keys, for which the default of 0.1 rewrites all of those again and again.
+	options.Experimental.TombstoneDenseCompactionThreshold = 0.9
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
