@@ -155,7 +155,7 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 
 func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		synctest.Wait() // The jobs that run at start could otherwise cache the block before it is damaged.
+		synctest.Wait()                                           // The jobs that run at start could otherwise cache the block before it is damaged.
 		const flushCount = (keyindex.Level0FileThreshold + 1) / 2 // Each writes two files.
 		for index := range uint64(flushCount) {
 			h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))

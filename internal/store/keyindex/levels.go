@@ -26,8 +26,8 @@ const (
 	Level0FileThreshold  = 5
 	levelMultiplier      = 16
 	// maxFlushFileBytes exceeds any flush, and ten times as much the level below, at which Pebble would also split.
-	maxFlushFileBytes = 1 << 30
-	level0PollInterval   = 20 * time.Millisecond
+	maxFlushFileBytes  = 1 << 30
+	level0PollInterval = 20 * time.Millisecond
 	// flushWriteCategory is how Pebble labels the files of a flush.
 	flushWriteCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
