@@ -20,7 +20,7 @@ import (
 // maxParallelDeletes bounds the writes that one DeleteObjectsIf runs at once.
 const maxParallelDeletes = 64
 
-// DeleteObjects deletes keys in one write. An absent key gets a tombstone too,
+// DeleteObjects deletes keys in one write, or beside tile reads in several. An absent key gets a tombstone too,
 // so that it supersedes any unfinished PUT.
 func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket string, keys []string) error {
 	if err := validateDeletedKeys(keys); err != nil {
@@ -41,24 +41,37 @@ func validateDeletedKeys(keys []string) error {
 	return nil
 }
 
-// deleteKeys deletes distinct keys in one write. condition must be zero unless there is one key.
+// deleteKeys deletes distinct keys. condition must be zero unless there is one key.
 func (c *Catalog) deleteKeys(
 	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
 ) error {
-	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(false), ignoresMark: condition.isZero()}
-	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
 		timeslice.YieldInLoop(index)
 		if err := c.CheckDeleteRight(ctx, caller, bucket, key); err != nil {
 			return err
 		}
-		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
-		tombstones[index] = newItem(record.Record{Tombstone: true})
 	}
-	if len(keys) >= scheduler.MinMassDeleteKeys {
-		if err := c.coordinator.Yield(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: len(keys)}); err != nil {
+	if len(keys) < scheduler.MinMassDeleteKeys {
+		return c.writeTombstones(ctx, caller, bucket, keys, condition)
+	}
+	if err := c.coordinator.Yield(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: len(keys)}); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(keys, c.coordinator.GetScheduler().GetBatchSize(scheduler.ClassMassDelete, len(keys))) {
+		if err := c.writeTombstones(ctx, caller, bucket, batch, condition); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// writeTombstones is one write of deleteKeys. Without keys it only authorizes the caller.
+func (c *Catalog) writeTombstones(ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition) error {
+	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(false), ignoresMark: condition.isZero()}
+	tombstones := make([]replica.Item, len(keys))
+	for index, key := range keys {
+		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
+		tombstones[index] = newItem(record.Record{Tombstone: true})
 	}
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil || len(keys) == 0 {
@@ -68,7 +81,7 @@ func (c *Catalog) deleteKeys(
 }
 
 // DeleteObjectsIf deletes each key whose condition holds, and returns the result of each.
-// The keys without a condition share one write. A failure that is not specific to a key,
+// The keys without a condition share one result. A failure that is not specific to a key,
 // such as a denial or the lack of a majority, is the result of all keys that have not been
 // started, and is returned as err if no key has a result of its own.
 func (c *Catalog) DeleteObjectsIf(

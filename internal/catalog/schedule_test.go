@@ -12,6 +12,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
 
@@ -32,12 +33,17 @@ func (f *fixture) startViewer(member int) (stop func()) {
 	}
 }
 
-func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
-	scan := generateBody(record.MaxBodySize + 1)
-	keys := make([]string, 1000)
+func makeKeys(count int) []string {
+	keys := make([]string, count)
 	for index := range keys {
 		keys[index] = fmt.Sprint("key-", index)
 	}
+	return keys
+}
+
+func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
+	scan := generateBody(record.MaxBodySize + 1)
+	keys := makeKeys(1000)
 	cases := map[string]struct {
 		class scheduler.Class
 		// involvesPeers means that every peer shares the work.
@@ -80,4 +86,27 @@ func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		keys := makeKeys(1000)
+		deleteKeys := func() (writeSizes []int) {
+			require.NoError(t, f.putObject(0, keys[999], nil))
+			writes := f.Network.Observe(selectWrites(string(record.ObjectKeySpace)).From(0).To(1))
+			defer writes.Disable()
+			require.NoError(t, f.deleteObjects(0, keys...))
+			f.requireAbsent(keys[999])
+			for _, message := range writes.GetMessages() {
+				if request := message.Request.(*replica.ApplyRequest); request.Items[0].Tombstone && !request.Background && !request.WriteBack {
+					writeSizes = append(writeSizes, len(request.Items))
+				}
+			}
+			return writeSizes
+		}
+		require.Equal(t, []int{1000}, deleteKeys())
+		require.NoError(t, f.putObject(0, "tile", []byte("tile")))
+		defer f.startViewer(0)()
+		require.Equal(t, []int{256, 256, 256, 232}, deleteKeys())
+	})
 }
