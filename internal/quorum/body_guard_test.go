@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,4 +147,25 @@ func TestProbationAdmitsFewReadsToADiskThatWasSlow(t *testing.T) {
 			require.EqualValues(t, admittedCount, delayedCount.Load(), "reads that waited for the disk, %v after it was slow", calmDuration)
 		})
 	}
+}
+
+func TestReadsInPlaceOfAHungDiskAreSpreadOverTheNearPeers(t *testing.T) {
+	runTileCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+		const readCount, distantMember = 600, 1
+		cluster.SetLink(0, distantMember, testcluster.Link{Delay: 10 * roundTrip})
+		cluster.Nodes[0].HangDisk()
+		readTiles(t, cluster.Nodes[0], readCount)
+		var rules []*testcluster.Rule
+		for member := range cluster.Nodes {
+			rules = append(rules, cluster.Observe(testcluster.Requests("ReadBody").From(0).To(member)))
+		}
+		readTiles(t, cluster.Nodes[0], readCount)
+		require.Empty(t, rules[distantMember].GetMessages())
+		var counts []int
+		for _, rule := range rules {
+			counts = append(counts, len(rule.GetMessages()))
+		}
+		require.Positive(t, slices.Max(counts))
+		require.LessOrEqual(t, slices.Max(counts), readCount*2/5, "reads from each member: %v", counts)
+	})
 }

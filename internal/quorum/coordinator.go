@@ -128,6 +128,8 @@ type Coordinator struct {
 	// The index and the bodies may be on different disks, and a listing may be slow on a healthy one.
 	indexGuard, listGuard diskGuard
 	bodyGuards            bodyGuardTable
+	// contentReadCount rotates the peers that are asked for content.
+	contentReadCount atomic.Uint64
 	// remoteQueries have no local vote, and so need one more peer than queries.
 	queries, remoteQueries batcher[*query]
 	writes                 batcher[*pendingWrite]

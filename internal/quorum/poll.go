@@ -191,10 +191,27 @@ func askAny[R replica.Reply](
 ) (reply R, err error) {
 	p := newPoll(ctx, c, candidates, transferTimeout, call)
 	defer p.cancel()
+	if size > 0 {
+		p.askedLast = candidates &^ c.selectContentSource(candidates)
+	}
 	if p.collect(1, c.getTransferHedgeDelay(size)) {
 		return p.replies[c.selectFastest(p.Voters)], nil
 	}
 	return reply, cmp.Or(findCause(p.errors[:], ErrBodyGone, ErrDamaged, ErrOverloaded), errHoldersUnavailable)
+}
+
+// selectContentSource returns one of the responsive candidates that are about as near as the fastest, in turn, or none.
+// A node with a slow disk would otherwise put all of its reads on the disks and the link of one peer.
+func (c *Coordinator) selectContentSource(candidates cluster.Set) (source cluster.Set) {
+	if candidates &^= c.getUnresponsive(); candidates == 0 {
+		return 0
+	}
+	maxLatency := 2 * c.health.latencies[c.selectFastest(candidates)].get()
+	near := slices.DeleteFunc(slices.Collect(candidates.All()), func(member int) bool { return c.health.latencies[member].get() > maxLatency })
+	if len(near) > 0 {
+		source.Add(near[c.contentReadCount.Add(1)%uint64(len(near))])
+	}
+	return source
 }
 
 // errHoldersUnavailable makes a read start again, which finds other holders or
