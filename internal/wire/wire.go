@@ -11,8 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"plenum/internal/recycle"
+	"sync"
 )
 
 // ErrMalformed marks input that no encoder produces.
@@ -21,9 +20,6 @@ var ErrMalformed = errors.New("malformed encoding")
 // minReferencedSize is the size from which EncodeBuffers references a byte
 // slice instead of copying it.
 const minReferencedSize = 512
-
-// scratchSize holds the encoding of a usual batch, so that it is allocated once.
-const scratchSize = 16 << 10
 
 // maxUncheckedCount is the longest slice that is allocated without checking that
 // the input can hold that many whole elements.
@@ -56,10 +52,28 @@ type reference struct {
 	data   []byte
 }
 
+// codecs saves an allocation for each index entry, since a Codec escapes through Message.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+func getCodec(state Codec) *Codec {
+	c := codecs.Get().(*Codec)
+	*c = state
+	return c
+}
+
+func (c *Codec) release() {
+	*c = Codec{}
+	codecs.Put(c)
+}
+
+// scratchBuffers keep the capacity that their largest message needed.
+var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Append appends the encoding of message to buffer.
 func Append(buffer []byte, message Message) []byte {
-	c := Codec{buffer: buffer}
-	message.Code(&c)
+	c := getCodec(Codec{buffer: buffer})
+	defer c.release()
+	message.Code(c)
 	return c.buffer
 }
 
@@ -71,10 +85,12 @@ func EncodeBuffers(prefix []byte, message Message) [][]byte {
 // EncodeBuffers returns prefix and the encoding of message as a list of
 // buffers, which reference the large byte slices of message.
 func (v Version) EncodeBuffers(prefix []byte, message Message) [][]byte {
-	scratch := recycle.GetBuffer(scratchSize)
-	defer recycle.PutBuffer(scratch)
-	c := Codec{buffer: append((*scratch)[:0], prefix...), version: v, referenced: true}
-	message.Code(&c)
+	scratch := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(scratch)
+	c := getCodec(Codec{buffer: append((*scratch)[:0], prefix...), version: v, referenced: true})
+	defer c.release()
+	message.Code(c)
+	*scratch = c.buffer
 	encoded, start := slices.Clone(c.buffer), 0
 	buffers := make([][]byte, 0, 2*len(c.references)+1)
 	for _, reference := range c.references {
@@ -97,8 +113,9 @@ func Decode(data []byte, message Message) error { return Version(0).Decode(data,
 
 // Decode fills message from all of data. Byte slices in message alias data.
 func (v Version) Decode(data []byte, message Message) error {
-	c := Codec{buffer: data, version: v, decoding: true}
-	message.Code(&c)
+	c := getCodec(Codec{buffer: data, version: v, decoding: true})
+	defer c.release()
+	message.Code(c)
 	if len(c.buffer) > 0 {
 		c.Fail("%d trailing bytes", len(c.buffer))
 	}
