@@ -16,6 +16,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
+	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -218,6 +219,7 @@ func (e *expirer) scanPage(
 		return nil, err
 	}
 	for index, byteCount := 0, int64(0); index < len(page.Records); index++ {
+		timeslice.YieldInLoop(index)
 		if byteCount >= maxExpiryBatchBytes {
 			page.Records, page.Truncated = page.Records[:index], true
 			break

@@ -12,6 +12,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
+	"plenum/internal/timeslice"
 )
 
 // errReplaced is the failed condition of one key of DeleteUnchanged.
@@ -41,6 +42,7 @@ func (c *Coordinator) DeleteUnchanged(
 	var operations []*operation
 	var lockError error
 	for index := range records {
+		timeslice.YieldInLoop(index)
 		o := &operation{pendingCommit: &b.pendingCommit, deadline: deadline}
 		o.Operation, o.own.Key, o.own.Tombstone = newUnchangedOperation(&records[index]), records[index].Key, true
 		if !c.keyLocks.tryLock(o.own.Key) {
@@ -90,6 +92,7 @@ func (b *batchDelete) run(ctx context.Context, operations []*operation) ([]error
 		}
 		var repeated []*operation
 		for index, o := range pending {
+			timeslice.YieldInLoop(index)
 			if current := &values[index]; current.checkDecided(false) == nil {
 				switch o.Decide(current.getObservation()).Step {
 				case register.Send:

@@ -12,6 +12,7 @@ import (
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 )
 
 const (
@@ -65,7 +66,8 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 			reply.WallTime = s.options.Now().UnixMicro()
 		}
 		reply.Outcomes = slices.Grow(reply.Outcomes, len(request.Proposals))
-		for _, proposal := range request.Proposals {
+		for index, proposal := range request.Proposals {
+			timeslice.YieldInLoop(index)
 			if proposal.Index < 0 || proposal.Index >= len(request.Keys) {
 				return fmt.Errorf("a proposal names key %d of %d", proposal.Index, len(request.Keys))
 			}
@@ -95,6 +97,7 @@ func (s *Store) findDifferences(request *replica.QueryRequest) (differences []re
 	var keys []string
 	var indexes []int
 	for index, known := range request.Keys {
+		timeslice.YieldInLoop(index)
 		if index >= len(request.SlotDigests) || !s.index.MatchesSlot(known.Key, request.SlotDigests[index]) {
 			keys, indexes = append(keys, known.Key), append(indexes, index)
 		}

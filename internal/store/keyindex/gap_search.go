@@ -11,6 +11,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 )
 
 // HideTombstones implements replica.LocalLister. Its work follows the changes since its last call, also across a restart.
@@ -42,6 +43,7 @@ func (x *Index) followHints(ctx context.Context, hints []hint, findUncommitted r
 	position := ""
 	var run tombstoneRun
 	for index, h := range hints {
+		timeslice.YieldInLoop(index)
 		for position <= h.last {
 			if position, _ = x.gaps.skip(max(position, h.first)); position > h.last {
 				break

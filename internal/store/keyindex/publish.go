@@ -13,6 +13,7 @@ import (
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/schema"
+	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -146,6 +147,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	u.segmentChanges[f.Segment] = 0
 	u.writeEntries(f.Changes)
 	for index := range f.Changes {
+		timeslice.YieldInLoop(index)
 		if !f.Changes[index].IsCopy {
 			u.writeDerivedData(&f.Changes[index])
 		}
@@ -232,7 +234,8 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 // writeEntries writes in key order, and apart from the version keys, so that
 // each memtable insertion continues the search of the one before.
 func (u *update) writeEntries(changes []schema.Change) {
-	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
+	for position, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
+		timeslice.YieldInLoop(position)
 		if !changes[index].IsCopy {
 			u.writeEntry(&changes[index])
 		}
