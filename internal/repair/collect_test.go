@@ -183,3 +183,22 @@ func TestCollectionKeepsUpWithDeletesNearItsOwnRate(t *testing.T) {
 		require.LessOrEqual(t, peakCount, uint64(17*deleteRate), "the grace period and three sweeps")
 	})
 }
+
+// While the first tombstone advances, sweeps list only the new ones.
+func TestLateTombstoneOfAStalledWriterIsCollectedDuringOtherDeletes(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.Nodes[2].StopRepair()
+		late := h.newTombstones(h.newItem("olate", nil))[0]
+		late.Version.Writer, late.Committed = record.NewWriter(1, 2), true
+		for second := range 110 {
+			h.write(h.getMembers(), h.newTombstones(h.newItems(10*second, 10, 1)...)...)
+			if second == 30 {
+				h.write(h.getMembers(), late)
+				require.Equal(t, late.Version, h.getEntry(0, late.Key).Version)
+			}
+			time.Sleep(time.Second)
+		}
+		require.Zero(t, h.getEntry(0, late.Key).Version)
+		require.LessOrEqual(t, h.Nodes[0].GetStatus().TombstoneCount, uint64(17*10), "the grace period and three sweeps")
+	})
+}
