@@ -25,6 +25,14 @@ has_no_tombstones() { (($(get_metric 0 tombstones) == 0)); }
 
 is_last_node_voting() { (($(get_metric "$LAST_NODE" voting))); }
 
+# Prints the CPU seconds of all nodes.
+get_cpu_seconds() {
+  for index in $(seq 0 "$LAST_NODE"); do get_metrics "$index"; done | awk '$1 == "process_cpu_seconds_total" { sum += $2 } END { print sum }'
+}
+
+# Usage: format_cpu START_SECONDS. Prints the microseconds for each object on each node, which include those of the load.
+format_cpu() { awk -v copies=$((OBJECT_COUNT * CLUSTER_SIZE)) -v start="$1" -v end="$(get_cpu_seconds)" 'BEGIN { printf "%.1f", 1e6 * (end - start) / copies }'; }
+
 # Usage: format_rate START_TIME
 format_rate() { awk -v count="$OBJECT_COUNT" -v start="$1" -v end="$EPOCHREALTIME" 'BEGIN { printf "%.0f", count / (end - start) }'; }
 
@@ -56,10 +64,11 @@ if [[ $LOAD_SCALE != 0 ]]; then
   "${generator[@]}" --lab --scale "$LOAD_SCALE" --skip-prefill --warmup 0s --duration 1h >"$output_directory/load.txt" &
   load_pid=$!
 fi
+start_cpu=$(get_cpu_seconds)
 expire_prefix first
 expiry_rate=$(format_rate "$start_time")
 wait_until has_no_tombstones
-echo "phase=all_nodes objects_per_second=$expiry_rate with_collection=$(format_rate "$start_time")"
+echo "phase=all_nodes objects_per_second=$expiry_rate with_collection=$(format_rate "$start_time") cpu_us=$(format_cpu "$start_cpu")"
 if [[ $LOAD_SCALE != 0 ]]; then
   kill "$load_pid"
   wait "$load_pid"

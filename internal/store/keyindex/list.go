@@ -11,7 +11,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -113,7 +112,6 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 		}
 		areVotes = areVotes && e.IsVote()
 		entryCount, size = entryCount+1, size+e.GetRecordSize()
-		timeslice.YieldInLoop(entryCount)
 		var group string
 		if e.IsLive() {
 			liveCount, group = liveCount+1, request.GetCommonPrefix(e.Key)
