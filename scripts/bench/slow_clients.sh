@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: slow_clients.sh OUTPUT_DIRECTORY [flags of plenum bench, such as --scale 0.5 or --sizes lab]
-# Runs the lab load while node 0 also serves slow clients: viewers of 2 MB tiles and downloads of scans at 1.5 MB/s, and
+# Runs the lab load while node 0 also serves slow clients: viewers of tiles of 1 to 3 MB and scan downloads at 1.5 MB/s, and
 # uploads at 0.25 MB/s. Each round has two windows in which the slow clients' processes are stopped, and one in which they
 # run. Prints the GET p99 through node 0 in each round, its median ratios to the first window, the slow clients' figures
 # and the node's peak memory. cluster.sh and timeline.sh list more variables.
@@ -17,7 +17,8 @@ source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/timeline.sh"
 
 readonly ROUND=("healthy:true" "control:true" "resuming:resume_slow_clients" "slow_clients:true" "stopping:signal_slow_clients STOP")
-readonly tiles=(--sizes 2MB --keys 100) scans=(--sizes 32MB --keys 2)
+# With equal sizes, all viewers would send each request at the same moment.
+readonly tiles=(--sizes 1MB-3MB --keys 100 --skew 0) scans=(--sizes 32MB --keys 2)
 
 # Usage: start_group NAME [flags of plenum bench]
 start_group() {
