@@ -4,28 +4,30 @@
 # paused. Fails if a read fails or takes over a second, or if any answer is wrong. Needs haproxy, curl and jq.
 # bench/cluster.sh lists more variables.
 #
-#   SCALE       share of the lab load (default 0.1)
-#   SCENARIOS   default "healthy restart kill pause"
-#   NODE_TLS    1 makes the proxy reach the nodes over TLS
-#   PROXY_CPUS  taskset list for the proxy (default: GENERATOR_CPUS)
+#   SCALE        share of the lab load (default 0.1)
+#   SCENARIOS    default "healthy restart kill pause"
+#   NODE_TLS     1 makes the proxy reach the nodes over TLS
+#   PROXY_CPUS   taskset list for the proxies (default: GENERATOR_CPUS)
+#   PROXY_COUNT  number of proxies, which divide the clients and those CPUs (default 1)
 set -euo pipefail
-: "${BASE_PORT:=19000}"
+: "${BASE_PORT:=19000}" "${PROXY_COUNT:=1}"
 CLUSTER_SIZE=7
 source "$(dirname "$0")/bench/cluster.sh"
 source "$(dirname "$0")/bench/nodes.sh"
 
-readonly PROXY_ADDRESS=127.0.0.1:$((BASE_PORT + 50))
-
-start_proxy() {
-  local node_index
+# Also directs the generator to them.
+start_proxies() {
+  local index address cpus=${PROXY_CPUS:-$GENERATOR_CPUS}
   [[ ${NODE_TLS:-0} == 0 ]] || export PLENUM_NODE_CA=$AWS_CA_BUNDLE
-  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
-    export "PLENUM_NODE_$node_index=127.0.0.1:$((BASE_PORT + node_index))"
+  for ((index = 0; index < CLUSTER_SIZE; index++)); do export "PLENUM_NODE_$index=127.0.0.1:$((BASE_PORT + index))"; done
+  printf 'global\n  nbthread %d\n' $((($(taskset -c "$cpus" nproc) - 1) / PROXY_COUNT + 1)) >"$work_directory/threads.cfg"
+  for ((index = 0; index < PROXY_COUNT; index++)); do
+    address=127.0.0.1:$((BASE_PORT + 50 + index))
+    PLENUM_BIND=$address PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) taskset -c "$cpus" haproxy -db \
+      -f "$work_directory/threads.cfg" -f "$(dirname "$0")/../deploy/haproxy.cfg" 2>"$output_directory/haproxy-$index.log" &
+    generator+=(--endpoints "http://$address" --server-pids $!)
+    wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$address/-/ready"
   done
-  PLENUM_BIND=$PROXY_ADDRESS PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) taskset -c "${PROXY_CPUS:-$GENERATOR_CPUS}" \
-    haproxy -db -f "$(dirname "$0")/../deploy/haproxy.cfg" 2>"$output_directory/haproxy.log" &
-  generator+=(--server-pids $!)
-  wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$PROXY_ADDRESS/-/ready"
 }
 
 restart_node() {
@@ -58,11 +60,11 @@ inject_pause() {
 
 prepare_nodes "${1:-.}"
 output_directory=${1:-$work_directory}
-generator+=(--endpoints "http://$PROXY_ADDRESS" --lab --scale "${SCALE:-0.1}")
+generator+=(--lab --scale "${SCALE:-0.1}")
 create_cluster "$CLUSTER_SIZE"
 [[ ${NODE_TLS:-0} == 0 ]] || enable_tls "$CLUSTER_SIZE"
 start_nodes "$CLUSTER_SIZE"
-start_proxy
+start_proxies
 "${generator[@]}" --prefill-only 2>"$output_directory/generator.log"
 
 exit_status=0
