@@ -76,6 +76,7 @@ func runStoreTest(t *testing.T, options Options, test func(*testing.T, *harness)
 		h := newHarness(t, vfs.NewCrashableMem(), options)
 		defer func() { require.NoError(t, h.Close()) }()
 		h.vote()
+		synctest.Wait() // The jobs that run at Open could otherwise compact or cache what test writes.
 		test(t, h)
 	})
 }
