@@ -140,7 +140,7 @@ func TestEachClassKeepsItsFloorUnderHighLatency(t *testing.T) {
 		const stepsAtFloor = 100
 		floor := defaultLimits[class].Floor
 		stepRate, _ := workload{
-			class: class, step: Cost{Records: int(floor.Records / stepsAtFloor), Bytes: floor.Bytes / stepsAtFloor},
+			class: class, step: Cost{Records: int(floor.Records / stepsAtFloor), Bytes: floor.Bytes / stepsAtFloor, Duration: floor.Duration / stepsAtFloor},
 			idleDuration: time.Second, duration: time.Minute, getLatency: func(stepRate float64) float64 { return 1 + stepRate },
 		}.run(t)
 		require.InEpsilon(t, stepsAtFloor, stepRate, 0.05, class)

@@ -83,7 +83,7 @@ func (x *Index) waitForLevel0(ctx context.Context) error {
 }
 
 // flushLimitFS delays flushes, whatever started them, while level 0 is full. Bulk
-// applies stop at the same moment, which leaves the next memtable to client writes.
+// applies stop at the same moment, which leaves the next memtable to client writes. It also paces each table.
 type flushLimitFS struct {
 	vfs.FS
 	index *Index
@@ -93,5 +93,9 @@ func (f flushLimitFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if category == flushWriteCategory && f.index.lifecycle.Err() == nil {
 		_ = f.index.waitForLevel0(f.index.lifecycle.Context()) // guardedFS handles a stopped store.
 	}
-	return f.FS.Create(name, category)
+	file, err := f.FS.Create(name, category)
+	if err == nil && IsTable(name) {
+		file = f.index.newPacedTable(file)
+	}
+	return file, err
 }
