@@ -125,7 +125,8 @@ func (o *devOptions) printSummary(output io.Writer, nodes []*devNode) error {
 		}
 		fmt.Fprintf(&summary, "  %-7s  S3 %s://%s  status page http://%s\n", member.settings.Name, scheme, member.settings.S3.Listen, member.settings.Admin.Listen)
 	}
-	fmt.Fprintf(&summary, "\n%s\nIn another terminal:\n\n  . %s\n  aws s3 mb s3://tiles\n  echo hello | aws s3 cp - s3://tiles/hello.txt\n"+
+	fmt.Fprintf(&summary, "\n%s\nIn another terminal, with the AWS CLI 2.13 or later:\n\n  . %s\n  aws s3 mb s3://tiles\n"+
+		"  echo hello | aws s3 cp - s3://tiles/hello.txt\n"+
 		"  aws s3 cp s3://tiles/hello.txt -\n\nPress Ctrl-C to stop.\n", environment, quoteShell(o.getEnvironmentPath()))
 	_, err = io.WriteString(output, summary.String())
 	return err
