@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/md5"
 	"fmt"
-	"math/bits"
 	"strconv"
 	"time"
 
@@ -16,10 +15,10 @@ import (
 // The write counts of one cycle. A history has the base writes of all its cycles,
 // and then their recent writes, which a lagging node has missed.
 const (
-	baseTileCount, expiringCount, deletedCount = 68, 40, 4
+	baseTileCount, expiringCount, deletedCount = 62, 40, 1
 	baseCycleLength                            = baseTileCount + expiringCount + deletedCount
 
-	recentTileCount, overwriteCount = 72, 4
+	recentTileCount, overwriteCount = 78, 1
 	recentCycleLength               = recentTileCount + overwriteCount + deletedCount
 
 	tileCount       = baseTileCount + recentTileCount
@@ -37,12 +36,10 @@ const (
 
 	// rigCount is the number of writers, each of which appends to its own key range.
 	rigCount = 8
-	// overwriteStride is the distance between overwritten objects, in write order.
-	overwriteStride = baseTileCount / overwriteCount
 	// baseInterval is that of 4,000 writes per second, in microseconds. recentInterval is
 	// shorter than a write takes to seed, so that no version is ahead of the clock afterwards.
 	baseInterval, recentInterval = 250, 4
-	// scramblePrime exceeds every count, so multiplying by it is a permutation.
+	// scramblePrime is the multiplier of a hash function.
 	scramblePrime = 0x9e3779b97f4a7c55
 )
 
@@ -87,11 +84,6 @@ func (h history) getBaseLength() uint64 { return h.cycleCount * baseCycleLength 
 
 func (h history) getLength() uint64 { return h.cycleCount * (baseCycleLength + recentCycleLength) }
 
-func permuteIndex(index, count uint64) uint64 {
-	high, low := bits.Mul64(index, scramblePrime)
-	return bits.Rem64(high, low, count)
-}
-
 // getVersion returns the version of the write at position, with the jitter and the
 // mix of writers that limit compression in a real cluster.
 func (h history) getVersion(position uint64) record.Version {
@@ -134,18 +126,27 @@ func (h history) getItem(position uint64) replica.Item {
 	case step < recentTileCount:
 		return newTileItem(h.cycleCount*baseTileCount+cycle*recentTileCount+step, 0)
 	case step < recentTileCount+overwriteCount:
-		return newTileItem(permuteIndex(cycle*overwriteCount+step-recentTileCount, h.cycleCount*overwriteCount)*overwriteStride, 1)
+		return newTileItem(cycle*overwriteCount+step-recentTileCount, 1)
 	default:
-		target := permuteIndex(cycle*deletedCount+step-recentTileCount-overwriteCount, h.cycleCount*deletedCount)
-		return newTombstoneItem(tileBucket, deletedObjects, target, version)
+		return newTombstoneItem(tileBucket, deletedObjects, cycle*deletedCount+step-recentTileCount-overwriteCount, version)
 	}
+}
+
+// getKeptItems returns the page of objects that both expiryBucket and controlBucket have.
+func (h history) getKeptItems() (items []replica.Item) {
+	for index := range uint64(pageLength) {
+		for _, bucket := range []string{expiryBucket, controlBucket} {
+			items = append(items, newObjectItem(bucket, keptObjects, index, 0, h.getVersion(index%h.getBaseLength())))
+		}
+	}
+	return items
 }
 
 // isOverwritten reports whether the history overwrites the tile at index.
 func (h history) isOverwritten(index uint64) bool {
 	rigLength := h.cycleCount * tileCount / rigCount
 	ordinal := index%rigLength*rigCount + index/rigLength
-	return ordinal%overwriteStride == 0 && ordinal/overwriteStride < h.cycleCount*overwriteCount
+	return ordinal < h.cycleCount*overwriteCount
 }
 
 // newObjectItem and newTombstoneItem return committed records. A node would otherwise store a

@@ -28,7 +28,9 @@ type measurement struct {
 	// Failures has the failed requests to nodes that were up.
 	Failures     map[string]int64
 	WrongAnswers []string
-	Samples      map[int][]sample
+	// PacerMilliseconds is the highest p99 of a generator's own delay, which is part of every latency.
+	PacerMilliseconds float64
+	Samples           map[int][]sample
 }
 
 func newMeasurement(window interval) *measurement {
@@ -49,6 +51,7 @@ func (w *measurement) addLatency(member int, latency *report.Histogram) {
 
 // addResult adds the seconds of result that overlap the window. endpoints and downtimes are in member order.
 func (w *measurement) addResult(result *report.Result, endpoints []string, downtimes [][]interval) {
+	w.PacerMilliseconds = max(w.PacerMilliseconds, result.PacerDelay.GetQuantile(0.99))
 	if result.WrongAnswerCount > 0 {
 		examples := slices.DeleteFunc(result.ErrorExamples, func(text string) bool { return !strings.HasPrefix(text, report.KindWrongAnswer) })
 		w.WrongAnswers = append(w.WrongAnswers, fmt.Sprintf("%d wrong answers, such as %q", result.WrongAnswerCount, examples[:min(1, len(examples))]))
@@ -83,6 +86,7 @@ func mergeMeasurements(parts []*measurement) *measurement {
 		for member, samples := range part.Samples {
 			total.Samples[member] = samples
 		}
+		total.PacerMilliseconds = max(total.PacerMilliseconds, part.PacerMilliseconds)
 		total.RequestCount += part.RequestCount
 		total.WrongAnswers = append(total.WrongAnswers, part.WrongAnswers...)
 	}

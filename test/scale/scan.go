@@ -59,7 +59,9 @@ func judgeScans(results []scanResult) *verdict {
 
 // scanStore hashes a stopped node's records in key order, and compares its objects with the history.
 func (h history) scanStore(ctx context.Context, directory string, isExpired bool) (result scanResult) {
-	expectedCounts := map[*dataset.Dataset]uint64{tileObjects: h.cycleCount * tileCount, expiringObjects: h.cycleCount * expiringCount, deletedObjects: 0}
+	expectedCounts := map[*dataset.Dataset]uint64{
+		tileObjects: h.cycleCount * tileCount, expiringObjects: h.cycleCount * expiringCount, keptObjects: 2 * pageLength, deletedObjects: 0,
+	}
 	if isExpired {
 		expectedCounts[expiringObjects] = 0
 	}
@@ -108,7 +110,7 @@ func (h history) checkObject(object *catalog.Object, content []byte) (*dataset.D
 		}
 	}
 	key := []byte(object.Key)
-	for _, objects := range []*dataset.Dataset{tileObjects, expiringObjects, deletedObjects} {
+	for _, objects := range []*dataset.Dataset{tileObjects, expiringObjects, keptObjects, deletedObjects} {
 		index, ok := objects.ParseKey(key)
 		if !ok {
 			continue

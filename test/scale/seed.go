@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,7 @@ const (
 	seedTimeName = "seed-time"
 )
 
-// seedStore applies the first length writes of h to a stopped node. It opens the
+// seedStore applies the kept objects and the first length writes of h to a stopped node. It opens the
 // store with the node's own witness, so a voting node stays voting.
 func seedStore(ctx context.Context, settings *config.Config, h history, length uint64, logger *slog.Logger) (err error) {
 	local, err := node.OpenStore(settings, logger)
@@ -39,6 +40,14 @@ func seedStore(ctx context.Context, settings *config.Config, h history, length u
 	origin := replica.Origin{Member: settings.GetMemberIndex(), Epoch: local.GetOperationEpoch()}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(seedWorkerCount)
+	applyItems := func(items []replica.Item) error {
+		reply, err := local.Apply(ctx, &replica.ApplyRequest{Origin: origin, Background: true, Items: items})
+		if err == nil && slices.ContainsFunc(reply.Results, func(r replica.ApplyResult) bool { return r.Outcome == replica.NoSpace }) {
+			return fmt.Errorf("the disk of %s is full", settings.Storage.DataDirectory)
+		}
+		return err
+	}
+	group.Go(func() error { return applyItems(h.getKeptItems()) })
 	for start := uint64(0); start < length && ctx.Err() == nil; start += seedBatchSize {
 		if start%seedLogInterval == 0 {
 			metrics := local.GetMetrics()
@@ -49,16 +58,7 @@ func seedStore(ctx context.Context, settings *config.Config, h history, length u
 			for index := range items {
 				items[index] = h.getItem(start + uint64(index))
 			}
-			reply, err := local.Apply(ctx, &replica.ApplyRequest{Origin: origin, Background: true, Items: items})
-			if err != nil {
-				return fmt.Errorf("apply the writes from position %d: %w", start, err)
-			}
-			for _, result := range reply.Results {
-				if result.Outcome == replica.NoSpace {
-					return fmt.Errorf("the disk is full at position %d of %d", start, length)
-				}
-			}
-			return nil
+			return applyItems(items)
 		})
 	}
 	return group.Wait()
@@ -75,16 +75,6 @@ func (m *machine) seedCluster(ctx context.Context, isVictimLagging bool) {
 		for _, bucket := range []string{tileBucket, rigBucket, expiryBucket, controlBucket} {
 			m.createBucket(ctx, bucket)
 		}
-		var writes errgroup.Group
-		writes.SetLimit(seedWorkerCount * seedWorkerCount)
-		for index := range uint64(pageLength) {
-			for _, bucket := range []string{expiryBucket, controlBucket} {
-				writes.Go(func() error {
-					return m.putObject(ctx, bucket, keptObjects.GetKey(index), keptObjects.GetBody(index, 0).GetBytes())
-				})
-			}
-		}
-		m.exitOnError(writes.Wait())
 	}
 	m.waitUntilSettled(ctx)
 	m.history.recentStart = exchangeValues(ctx, m, time.Now().Add(markLeadTime))[0]

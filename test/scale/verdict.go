@@ -51,7 +51,7 @@ func (v *verdict) addWrongAnswers(descriptions ...string) {
 // addLoad requires that no answer was wrong, no request to a live node failed, and no background job stalled.
 func (v *verdict) addLoad(load *measurement) {
 	v.addWrongAnswers(load.WrongAnswers...)
-	v.addFigure("%d requests", load.RequestCount)
+	v.addFigure("%d requests, pacer p99 %.1f ms", load.RequestCount, load.PacerMilliseconds)
 	for _, kind := range slices.Sorted(maps.Keys(load.Failures)) {
 		v.addMiss(fmt.Sprintf("%d x %s", load.Failures[kind], kind))
 	}
