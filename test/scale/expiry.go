@@ -57,13 +57,15 @@ func (m *machine) requireUnexpiredObjects(ctx context.Context) {
 	}
 }
 
-// checkExpired returns nil if the reporting node has only the kept objects in expiryBucket.
+// checkExpired returns nil if the reporting node has no more objects in expiryBucket than the kept ones.
 func checkExpired(status *admin.Status) error {
-	index := slices.IndexFunc(status.Buckets, func(bucket admin.BucketUsage) bool { return bucket.Name == expiryBucket })
-	if index < 0 {
-		return fmt.Errorf("the status of %s lacks bucket %s", status.Node, expiryBucket)
-	} else if count := status.Buckets[index].ObjectCount; count > pageLength {
-		return fmt.Errorf("%s has %d objects to expire", status.Node, count-pageLength)
+	if len(status.Buckets) == 0 {
+		return fmt.Errorf("the status of %s has no buckets", status.Node)
+	}
+	for _, bucket := range status.Buckets {
+		if bucket.Name == expiryBucket && bucket.ObjectCount > pageLength {
+			return fmt.Errorf("%s has %d objects to expire", status.Node, bucket.ObjectCount-pageLength)
+		}
 	}
 	return nil
 }
@@ -97,7 +99,12 @@ func (m *machine) runExpiry(ctx context.Context) {
 			}))
 		}
 	})
-	m.printVerdict(judgeExpiry(m.history.cycleCount*expiringCount, exchangeValues(ctx, m, own), load, healthy))
+	v := judgeExpiry(m.history.cycleCount*expiringCount, exchangeValues(ctx, m, own), load, healthy)
+	kept, err := m.listObjects(ctx, s3.ListObjectsV2Input{Bucket: aws.String(expiryBucket), Prefix: aws.String(keptPrefix)})
+	if m.exitOnError(err); len(kept) != pageLength {
+		v.addWrongAnswers(fmt.Sprintf("%d of the %d objects outside the rule's prefix remain", len(kept), pageLength))
+	}
+	m.printVerdict(v)
 }
 
 func judgeExpiry(objectCount uint64, results []expiryResult, load, healthy *measurement) *verdict {

@@ -21,7 +21,7 @@ const (
 	// probeCount is the number of alternating pairs of requests, of which the medians are compared.
 	probeCount = 21
 	// probeTimeout bounds all pairs of one kind.
-	probeTimeout = time.Minute
+	probeTimeout = 20 * time.Second
 )
 
 // wrongAnswerError is a successful response that a correct cluster cannot give.

@@ -195,7 +195,7 @@ func TestScanRejectsStoresThatDifferFromTheHistory(t *testing.T) {
 			return newObjectItem(tileBucket, tileObjects, 0, 0, h.getVersion(h.getLength()))
 		},
 		"the body or its MD5 differs": func(h history) replica.Item {
-			item := newObjectItem(tileBucket, tileObjects, 1, 0, h.getVersion(h.getLength()))
+			item := newObjectItem(tileBucket, tileObjects, 100, 0, h.getVersion(h.getLength()))
 			item.Body[0]++
 			return item
 		},
@@ -211,7 +211,7 @@ func TestScanHashDependsOnVersions(t *testing.T) {
 	require.Empty(t, expected.Error)
 	require.Equal(t, expected, scanSeededStore(t, false, false, nil))
 	require.NotEqual(t, expected, scanSeededStore(t, false, false, func(h history) replica.Item {
-		item := h.getItem(1)
+		item := h.getItem(50)
 		item.Version = item.Version.Next()
 		return item
 	}))
