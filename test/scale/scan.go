@@ -30,8 +30,11 @@ type scanResult struct {
 
 // runScan stops the cluster, and has each server read its whole store.
 func (m *machine) runScan(ctx context.Context) {
-	m.waitUntilSettled(ctx)
 	isExpired := m.hasExpiryRule(ctx)
+	if isExpired && m.server != nil {
+		m.exitOnError(m.pollStatus(ctx, waitTimeout, checkExpired))
+	}
+	m.waitUntilSettled(ctx)
 	m.stopCluster(ctx)
 	started := time.Now()
 	var own scanResult
