@@ -93,7 +93,7 @@ func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
 		keys := makeKeys(1000)
 		deleteKeys := func() (writeSizes []int) {
 			require.NoError(t, f.putObject(0, keys[999], nil))
-			writes := f.Network.Observe(selectWrites(string(record.ObjectKeySpace)).From(0).To(1))
+			writes := f.Observe(selectWrites(string(record.ObjectKeySpace)).From(0).To(1))
 			defer writes.Disable()
 			require.NoError(t, f.deleteObjects(0, keys...))
 			f.requireAbsent(keys[999])
