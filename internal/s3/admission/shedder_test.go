@@ -108,8 +108,8 @@ func (n *simulatedNode) requireBurstIsServed(message string) {
 }
 
 // requireShedding lets the load settle, and returns the responses of the following two seconds.
-func (n *simulatedNode) requireShedding(load float64, minServedPercent int) loadResult {
-	n.offerLoad(load, 5*time.Second)
+func (n *simulatedNode) requireShedding(load float64, settleTime time.Duration, minServedPercent int) loadResult {
+	n.offerLoad(load, settleTime)
 	result := n.offerLoad(load, 2*time.Second)
 	require.Greater(n.t, result.servedCount, 2*n.maxRate*minServedPercent/100)
 	require.Greater(n.t, result.refusedCount, result.servedCount/10)
@@ -130,8 +130,8 @@ func TestOverloadIsRefusedPromptlyAndMostOfTheRateIsServed(t *testing.T) {
 		runSimulatedNode(t, w, 3000, func(n *simulatedNode) {
 			require.Zero(n.t, n.offerLoad(0.9, 2*time.Second).refusedCount)
 			n.requireBurstIsServed("a burst")
-			require.Less(n.t, n.requireShedding(2, 80).maxLatency, 300*time.Millisecond)
-			n.requireShedding(10, 70)
+			require.Less(n.t, n.requireShedding(2, 4*time.Second, 80).maxLatency, 300*time.Millisecond)
+			n.requireShedding(10, 3*time.Second, 70)
 			n.offerLoad(0.5, 3*time.Second)
 			n.requireBurstIsServed("the limit ends")
 		})
@@ -139,15 +139,15 @@ func TestOverloadIsRefusedPromptlyAndMostOfTheRateIsServed(t *testing.T) {
 }
 
 func TestRefusalsOfSmallRequestsLeaveTheCPUToAnswers(t *testing.T) {
-	runSimulatedNode(t, smallReads, 1285, func(n *simulatedNode) { n.requireShedding(2, 85) })
-	runSimulatedNode(t, smallWrites, 1285, func(n *simulatedNode) { n.requireShedding(2, 80) })
+	runSimulatedNode(t, smallReads, 1285, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 85) })
+	runSimulatedNode(t, smallWrites, 1285, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 80) })
 }
 
 func TestOnlyWritesAreShedForADisk(t *testing.T) {
 	w := workload{class: ClassWrite, bodyBytes: 300 << 10, maxRate: 100, isDiskBound: true}
 	runSimulatedNode(t, w, 1285, func(n *simulatedNode) {
 		n.offerLoad(2, time.Second)
-		require.Less(n.t, n.requireShedding(2, 95).maxLatency, time.Second)
+		require.Less(n.t, n.requireShedding(2, 5*time.Second, 95).maxLatency, time.Second)
 	})
 	w = largeReads
 	w.isDiskBound = true
@@ -164,7 +164,7 @@ func TestBacklogOfAStallIsNotShed(t *testing.T) {
 		n.offerLoad(0.6, time.Second)
 		n.useResource(5 * time.Second)
 		require.Zero(n.t, n.offerLoad(0.6, 20*time.Second).refusedCount)
-		n.requireShedding(2, 80)
+		n.requireShedding(2, 5*time.Second, 80)
 	})
 }
 
