@@ -142,3 +142,33 @@ To find where PUTs lost their speed, ten commits ran once each, in random order,
 The step of 6% lies before 2a7d7fe, where conditional writes and body files were added. Page faults rose by a third between 2a7d7fe and 87d6d3f;
 these machines map memory slowly, which may be why some series are much worse. Against 0.1.0, a PUT's profile has these additional points: page
 faults 1.9, the memtable's skip list 1.3, the table of promises 1.3 and garbage collection 0.9.
+
+## Where the 400 µs go
+
+A kernel profile of two of seven nodes at lab load, on 24 of 32 vCPUs. The cluster used 17.5 cores, with 100,000 context switches a second.
+
+| Work | Share | µs per request |
+|---|--:|--:|
+| The client's connection: HTTP, S3, the body, two or three system calls | 28% | 110 |
+| Go's scheduler, outside any goroutine: parking, `epoll` and `futex` | 17% | 68 |
+| Calls to peers, with the rounds and local lookups; reading the replies | 17%; 4% | 84 |
+| Serving peers' queries and writes | about 16% | 64 |
+| The committer | 11% | 46 |
+
+Context switches and wake-ups alone are 17%, spread over all rows. At saturation they almost vanish, and one message carries twenty or more
+requests. At lab load the cluster sent 33,000 queries and about 20,000 writes a second, which is 1.2 round trips per request. The cost is elastic: with
+`GOMAXPROCS=2` the same load took 12.5 cores, at a p99 of 13 ms against 5.
+
+The writes were a fault. A node's 570 PUTs a second arrive 1.8 ms apart and a batch takes 0.6 ms, so most batches had one write and were not
+paced. Pacing now continues for 32 batches after one with several writes. Single runs of 15 s; the host's load varied between them:
+
+| Variant | Commits/s, all nodes | Rounds/s | Cores | GET p50, ms | p99 | PUT p99 | Kept |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Before | 18,200 (21,000 on a quiet host) | 8,700 | 17.3 | 1.8 | 6.3 | 10.2 | |
+| Pacing continues | 11,200 | 11,000 | 16.6 | 1.3 | 4.5 | 8.2 | Yes |
+| And queries 1 ms apart | 11,200 | 6,300 | 15.5 | 1.6 | 5.6 | 9.2 | No |
+| And time slices of 0.2 ms | 11,300 | 11,400 | 16.6 | 1.3 | 4.9 | 8.4 | No |
+| And `GOMAXPROCS=6` | 11,200 | 11,000 | 17.6 | 1.3 | 5.0 | 8.7 | No |
+| And a hedge at 2 x | 11,300 | 11,600 | 16.5 | 1.2 | 5.8 | 9.5 | No |
+
+Huge pages for the whole heap (16.9 cores against 17.3 and 17.6) and pinning each node to its own CPUs (15.4) did not move the p99 either.

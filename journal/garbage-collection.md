@@ -60,7 +60,7 @@ marking. `plenum bench --lab`, 4 s windows, seven nodes on 24 CPUs of an otherwi
 | Bare handler | 0.4 | 2.5, 2.7, 3.1 | 5.8, 5.5, 6.8 | 3.3, 4.0, 5.3 |
 
 The garbage allowance now follows the goroutine count, up to a sixth of `memory_limit`. A scan has few connections, and so
-keeps its bound. Each process draws a factor from 0.75 to 1, so that the nodes do not collect together.
+keeps its bound. Each process drew a factor from 0.75 to 1, so that the nodes would not collect together.
 
 Two mistakes on the way, both page faults. Go reads a new page before it writes it, so the kernel first maps the zero page and
 then replaces it, with a TLB shootdown that is expensive in a virtual machine.
@@ -80,3 +80,23 @@ surviving node that was sampled took at most 50 ms for any GET. Two runs of the 
 node killed, one restarted, three restarted). Each contained a collection in the generator, which marked for 63 to 77 ms, and no other
 phase did. Failed connections probably supply the garbage that ties it to a fault. An open loop now allows 2 GiB of garbage; the
 script was not measured again after that change.
+
+## One second for each member
+
+A collection marks for 25 ms on four processors, about 55 ms of CPU: a third for stacks, and the rest for cache misses in the heap. Each
+request in that time must first scan 64 KiB, the runtime's smallest assist, however early the cycle starts. Shrinking the stacks is about a
+tenth of the cost, and `GODEBUG=gcshrinkstackoff=1` changed nothing measurable. So one collection delays about 0.5% of a second's reads
+in a cluster of seven, which the p99 hides. Two in one second set it. The random factor did not prevent that, since equal loads kept the
+nodes within two seconds of each other.
+
+Each member now owns every Nth second of the wall clock, and collects in it if its heap would otherwise reach the goal before the next one.
+Lab load, seven nodes on 24 of 32 vCPUs, one run of 15 s each, in ms:
+
+| | GET p99 | Worst second | Seconds above 10 ms |
+|---|--:|--:|--:|
+| Random factor | 10.2 | 21 | 6, in two groups |
+| Own second | 6.3 | 7.6 | 0 |
+| No collection, so every page is new | 7.6 | 10.2 | 1 |
+| Bare handler | 2.4 | 3.8 | 0 |
+
+A node that allocates more than its allowance in N seconds, 73 MB/s with the defaults, also collects in other seconds.

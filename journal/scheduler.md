@@ -57,3 +57,39 @@ The target of 1.25 is not shown. The last row is one run, whose healthy phases h
 against the highest. Seven uploaders at the floor still cost 1.5, so for them only a lower floor or a cheaper upload helps. Two
 phases that are not in the table were worse: 42 ms in the first 4 s of the mass delete, and 172 ms in one phase of its collection.
 The cause is not known. The index's flushes and compactions, which are not scheduled, are the first suspect.
+
+## What tile reads wait for: the length of a step, not its rate
+
+Execution traces of three nodes on an 8-vCPU virtual machine showed no lock, no wait for the committer and no shared connection. The
+slowest 2% of GETs waited for their round or for a processor. A listing that used 3% of one core tripled the p99, while half of the
+CPUs were idle. Each slow GET overlapped one goroutine that ran for 2 to 5 ms: the XML of a page, the MD5 of a chunk, the commit of
+1,000 tombstones. Three percent of the time is more than one percent of the reads, so no floor is low enough.
+
+Neither scheduler preempts such a step. Go's has no priorities and interrupts a goroutine after 10 ms; until then its timers and the
+network may go unattended. Linux often queues a woken thread behind a running one, for up to a tick of 4 ms. The bare handler's threads
+wait 3.5 s a second in run queues with 20 of 24 vCPUs idle.
+
+A goroutine that spins for 3 ms of every 30 was added to each node, and changed its method every second. The table has the median of
+seven seconds' GET p99, in ms, at 6,600 requests/s.
+
+| Method | Series 1 | Series 2 |
+|---|--:|--:|
+| No spinning | 2.5 | 1.7 |
+| 3 ms at once | 5.0 | 4.0 |
+| On a locked thread with a time slice of 50 ms, so that others preempt it | 4.5 | |
+| On a locked thread with `SCHED_IDLE` | 4.0 | |
+| One `Gosched` and `sched_yield` first | | 4.5 |
+| Both every 1 ms; every 0.5 ms | | 2.8; 2.4 |
+| **Both every 0.2 ms** | 2.4 | 2.4 |
+| Only `sched_yield`, every 0.2 ms | 2.6 | 3.6 (as a raw system call) |
+| Eight steps with sleeps between them | 2.6 | |
+
+Time slices of 0.1 ms for all threads did nothing either: listings cost 1.89 against 1.97 times, and uploads 1.87 against 1.86.
+
+So long loops call `timeslice`, which does both. It acts only while the node has tile reads. After a yield it lets the work run twice as long
+as the yield took, so a saturated machine does not starve it. Two kinds of step cannot yield:
+
+- Pebble applies a batch in one call, about 4 ms for 1,000 records. Deletes, expiry and collection therefore use batches of 256 at their floor.
+- Pebble's flushes and compactions have no hook, but they write a block every 0.1 ms through our file system. `Write` yields, and charges the
+  elapsed time to a class of its own. That also keeps them out of the probes. They run at full speed once level 0 is full or the next
+  memtable half full.
