@@ -110,7 +110,8 @@ func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begi
 	if err != nil {
 		return err
 	}
-	return s.commit(ctx, &commitRequest{cost: recordCost * int64(len(writes)), background: true, decide: func(t *transaction) error {
+	release := func(error) { keyindex.ReleaseEntries(p.Entries) }
+	return s.commit(ctx, &commitRequest{cost: recordCost * int64(len(writes)), background: true, finish: release, decide: func(t *transaction) error {
 		if begin != nil {
 			if err := begin(t); err != nil {
 				return err
