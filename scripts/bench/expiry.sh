@@ -27,7 +27,7 @@ is_last_node_voting() { (($(get_metric "$LAST_NODE" voting))); }
 
 # Prints the CPU seconds of all nodes.
 get_cpu_seconds() {
-  for index in $(seq 0 "$LAST_NODE"); do get_metrics "$index"; done | awk '$1 == "process_cpu_seconds_total" { sum += $2 } END { print sum }'
+  for index in $(seq 0 "$LAST_NODE"); do get_metrics "$index"; done | awk '$1 == "plenum_process_cpu_seconds_total" { sum += $2 } END { print sum }'
 }
 
 # Usage: format_cpu START_SECONDS. Prints the microseconds for each object on each node, which include those of the load.
