@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -233,19 +235,20 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	if c.probeCount > 0 {
 		response.Header.SetProtocol([]byte(responseProtocol[c.probeCount:]))
 	}
-	for _, header := range c.response.Headers {
-		response.Header.Add(header.Name, header.Value)
-	}
+	headers := c.response.Headers
 	switch {
 	case len(c.response.Chunk) == 0 || ctx.IsHead():
 		response.Header.SetContentLength(int(c.response.ContentLength))
 	case c.server.tlsConfig == nil:
-		// fasthttp flushes the headers into c.text, and WriteTo sends them with the first chunk.
-		c.text = c.text[:0]
+		// fasthttp flushes its own headers into c.text. WriteTo adds the handler's, and sends all with the first chunk.
+		c.text, headers = c.text[:0], nil
 		c.socket.heldOutput, response.ImmediateHeaderFlush = &c.text, true
 		fallthrough
 	default:
 		response.SetBodyStream(streamedBody{c}, int(c.response.ContentLength))
+	}
+	for _, header := range headers {
+		response.Header.Add(header.Name, header.Value)
 	}
 	if c.response.ContentLength <= SmallChunkBytes {
 		// Such a response needs no resource but the socket.
@@ -302,7 +305,7 @@ func (b streamedBody) WriteTo(writer io.Writer) (_ int64, err error) {
 	length := c.response.ContentLength
 	switch {
 	case c.server.tlsConfig == nil:
-		c.socket.heldOutput = nil
+		c.socket.heldOutput, c.text = nil, insertHeaders(c.text, c.response.Headers)
 		err = c.sender.sendDirectly(c.text)
 	case length <= SmallChunkBytes && int64(len(c.response.Chunk)) == length:
 		_, err = writer.Write(c.response.Chunk)
@@ -316,6 +319,24 @@ func (b streamedBody) WriteTo(writer io.Writer) (_ int64, err error) {
 	c.end()
 	return length, err
 }
+
+// insertHeaders adds headers before the empty line that ends text. fasthttp would copy each one three times, through two
+// buffers of its own. Like fasthttp, it replaces line breaks with spaces.
+func insertHeaders(text []byte, headers sigv4.Fields) []byte {
+	const lineEnd = "\r\n"
+	text = text[:len(text)-len(lineEnd)]
+	for _, header := range headers {
+		start := len(text)
+		text = append(append(append(text, header.Name...), ": "...), header.Value...)
+		if line := text[start:]; bytes.IndexByte(line, '\r') >= 0 || bytes.IndexByte(line, '\n') >= 0 {
+			text = append(text[:start], lineBreakReplacer.Replace(string(line))...)
+		}
+		text = append(text, lineEnd...)
+	}
+	return append(text, lineEnd...)
+}
+
+var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 
 // FormatDate returns the form of moment in an HTTP header.
 func FormatDate(moment time.Time) string {
