@@ -35,7 +35,7 @@ func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // retryWrite returns nil, or the lifecycle's Err if write has not succeeded. No request waits
 // for a compaction, so one uses neither the spare space nor what was released of it.
-// pebble.Open does wait for it, so it then fails with ErrDiskFull.
+// A start or a close can wait for it, so it then fails with ErrDiskFull.
 func (f *guardedFS) retryWrite(category vfs.DiskWriteCategory, write func() error) error {
 	x := f.index
 	for x.lifecycle.Err() == nil {

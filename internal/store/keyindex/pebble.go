@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -111,8 +112,26 @@ func (x *Index) setAside() error {
 	return x.directory.CreateDirectory(x.directory.GetPath(DirectoryName))
 }
 
+// removeEmptyLogs deletes the write-ahead logs that Pebble creates although they are disabled. Their replay
+// forces a flush, which starts the pending compactions, and pebble.Open would wait for those.
+func (x *Index) removeEmptyLogs() error {
+	files, directory := x.directory.FS, x.directory.GetPath(DirectoryName)
+	names, err := files.List(directory)
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".log") {
+			err = filesystem.RemoveFile(files, files.PathJoin(directory, name))
+		}
+	}
+	return err
+}
+
 // openPebble opens Pebble and reads the derived data that is kept in memory.
 func (x *Index) openPebble() (err error) {
+	if !x.directory.IsReadOnly() {
+		if err := x.removeEmptyLogs(); err != nil {
+			return fmt.Errorf("open index: %w", err)
+		}
+	}
 	if x.db, err = pebble.Open(x.directory.GetPath(DirectoryName), x.makePebbleOptions()); err != nil {
 		// Pebble does not mark all corruption as such, so every error but that of
 		// a system call counts.
