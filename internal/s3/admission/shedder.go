@@ -18,7 +18,7 @@ const (
 	// A queue stands if it is long and takes minLongQueueDelay to serve, or is short and takes minShortQueueDelay. A
 	// benchmark saturates a node with less than shortQueueLength.
 	longQueueLength, minLongQueueDelay   = 600, 25 * time.Millisecond
-	shortQueueLength, minShortQueueDelay = 160, 750 * time.Millisecond
+	shortQueueLength, minShortQueueDelay = 300, 750 * time.Millisecond
 	// minPollDelay is the wait of a ready socket from which the node counts as short of CPU.
 	minPollDelay = 2 * time.Millisecond
 

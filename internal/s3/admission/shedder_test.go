@@ -17,11 +17,14 @@ type workload struct {
 	maxRate, costRatio int
 	// isDiskBound means that the requests do not wait for the CPU.
 	isDiskBound bool
+	// isLocal means that they wait for no peer, so their whole queue is in the sockets.
+	isLocal bool
 }
 
 var (
 	smallReads  = workload{class: ClassRead, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 2}
 	smallWrites = workload{class: ClassWrite, bodyBytes: 4 << 10, maxRate: 4000, costRatio: 6}
+	slowWrites  = workload{class: ClassWrite, bodyBytes: 300 << 10, maxRate: 100, isDiskBound: true}
 	largeReads  = workload{class: ClassRead, bodyBytes: 300 << 10, maxRate: 4000, costRatio: 8}
 )
 
@@ -68,7 +71,9 @@ func (n *simulatedNode) serveRequest() {
 	err := n.shedder.Admit(n.class)
 	if err == nil {
 		reservation := n.shedder.budget.NewReservation(0)
-		reservation.move(n.class, 1)
+		if !n.isLocal {
+			reservation.move(n.class, 1)
+		}
 		time.Sleep(n.useResource(cost))
 		reservation.Release()
 		n.shedder.ObserveResponse(n.class, n.bodyBytes)
@@ -143,19 +148,25 @@ func TestRefusalsOfSmallRequestsLeaveTheCPUToAnswers(t *testing.T) {
 	runSimulatedNode(t, smallWrites, 1285, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 80) })
 }
 
+func TestQueueInTheSocketsIsShed(t *testing.T) {
+	w := largeReads
+	w.isLocal = true
+	runSimulatedNode(t, w, 3000, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 80) })
+}
+
 func TestOnlyWritesAreShedForADisk(t *testing.T) {
-	w := workload{class: ClassWrite, bodyBytes: 300 << 10, maxRate: 100, isDiskBound: true}
-	runSimulatedNode(t, w, 1285, func(n *simulatedNode) {
-		n.offerLoad(2, time.Second)
-		require.Less(n.t, n.requireShedding(2, 5*time.Second, 95).maxLatency, time.Second)
+	runSimulatedNode(t, slowWrites, 1285, func(n *simulatedNode) {
+		require.Less(n.t, n.requireShedding(2, 9*time.Second, 95).maxLatency, time.Second)
 	})
-	w = largeReads
+	w := largeReads
 	w.isDiskBound = true
 	runSimulatedNode(t, w, 3000, func(n *simulatedNode) { require.Zero(n.t, n.offerLoad(2, 4*time.Second).refusedCount) })
 }
 
 func TestFewClientsThatSaturateTheNodeAreNotShed(t *testing.T) {
-	runSimulatedNode(t, largeReads, 256, func(n *simulatedNode) { require.Zero(n.t, n.offerLoad(2, 4*time.Second).refusedCount) })
+	for _, w := range []workload{largeReads, slowWrites} {
+		runSimulatedNode(t, w, 256, func(n *simulatedNode) { require.Zero(n.t, n.offerLoad(2, 6*time.Second).refusedCount) })
+	}
 }
 
 func TestBacklogOfAStallIsNotShed(t *testing.T) {
