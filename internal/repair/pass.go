@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/timeslice"
 )
 
 const (
@@ -266,7 +267,8 @@ func (p *pass) pullInGroups(ctx context.Context, keys []string) (int, error) {
 func (r *Repairer) selectMissing(writes []record.KeyVersion) ([]record.KeyVersion, error) {
 	var missing []record.KeyVersion
 	var entry replica.LocalEntry
-	for _, write := range writes {
+	for index, write := range writes {
+		timeslice.YieldInLoop(index)
 		if err := r.local.Lookup(write.Key, &entry); err != nil {
 			return nil, err
 		}
