@@ -87,16 +87,32 @@ func EncodeBuffers(prefix []byte, message Message) [][]byte {
 func (v Version) EncodeBuffers(prefix []byte, message Message) [][]byte {
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
+	references := v.encodeInto(scratch, prefix, message)
+	encoded, start := slices.Clone(*scratch), 0
+	buffers := make([][]byte, 0, 2*len(references)+1)
+	for _, reference := range references {
+		buffers, start = append(buffers, encoded[start:reference.offset], reference.data), reference.offset
+	}
+	return append(buffers, encoded[start:])
+}
+
+// MeasureEncoding returns the length of the stored encoding of message, without keeping a copy.
+func MeasureEncoding(message Message) (size int) {
+	scratch := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(scratch)
+	for _, reference := range Version(0).encodeInto(scratch, nil, message) {
+		size += len(reference.data)
+	}
+	return size + len(*scratch)
+}
+
+// encodeInto sets *scratch to prefix and the encoding of message without its large byte slices, which it returns.
+func (v Version) encodeInto(scratch *[]byte, prefix []byte, message Message) []reference {
 	c := getCodec(Codec{buffer: append((*scratch)[:0], prefix...), version: v, referenced: true})
 	defer c.release()
 	message.Code(c)
 	*scratch = c.buffer
-	encoded, start := slices.Clone(c.buffer), 0
-	buffers := make([][]byte, 0, 2*len(c.references)+1)
-	for _, reference := range c.references {
-		buffers, start = append(buffers, encoded[start:reference.offset], reference.data), reference.offset
-	}
-	return append(buffers, encoded[start:])
+	return c.references
 }
 
 // GetSize returns the total length of buffers.
