@@ -237,7 +237,8 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 			size += entries[index].GetRecordSize() + entries[index].BodySize()
 		}
 		reply.Items = make([]replica.Item, len(entries))
-		for _, index := range sortByLocation(entries) {
+		for position, index := range sortByLocation(entries) {
+			timeslice.YieldInLoop(position)
 			if err := cmp.Or(ctx.Err(), s.readItem(&entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
 				return err
 			}

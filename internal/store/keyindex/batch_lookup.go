@@ -3,6 +3,7 @@ package keyindex
 import (
 	"bytes"
 	"errors"
+	"path"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,12 +19,13 @@ const (
 	minNeighborCount      = 4
 )
 
-// areNeighbors reports whether at most maxNeighborDifference bytes lie between the common prefix and the common suffix.
+// areNeighbors reports whether two keys differ only in the last maxNeighborDifference bytes before a common extension.
+// Keys in different directories never are, since millions of deletion markers may lie between them.
 func areNeighbors(a, b string) bool {
-	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
-		a, b = a[:len(a)-1], b[:len(b)-1]
+	if extension := path.Ext(a); strings.HasSuffix(b, extension) {
+		a, b = a[:len(a)-len(extension)], b[:len(b)-len(extension)]
 	}
-	prefixLength := max(0, max(len(a), len(b))-maxNeighborDifference)
+	prefixLength := max(max(len(a), len(b))-maxNeighborDifference, strings.LastIndexByte(a, '/')+1, strings.LastIndexByte(b, '/')+1)
 	return min(len(a), len(b)) >= prefixLength && a[:prefixLength] == b[:prefixLength]
 }
 
