@@ -14,20 +14,32 @@ func (r *Repairer) runAntiEntropy(ctx context.Context) {
 	// resumeBelow has the end of the range that each deferred pass left over.
 	var resumeBelow [record.MaxMembers]record.Version
 	interval := r.options.PassInterval / time.Duration(max(1, len(r.peers)))
+	// A member that has just started may be behind, and a turn before the first status reply would delay its catch-up.
+	r.waitWhileVoting(ctx, time.Now().Add(interval), r.options.RecoveryInterval, r.hasDonor)
 	for turn := 0; r.isVoting() && ctx.Err() == nil; turn++ {
 		next := time.Now().Add(interval)
 		if len(r.peers) > 0 {
 			member := r.peers[turn%len(r.peers)]
 			if state := r.tracker.getState(); state.peers[member].isDonor() {
 				resumeBelow[member] = r.pullFromPeer(ctx, member, resumeBelow[member])
-			} else if len(r.selectPeers(&state, (*peerState).isDonor)) == 0 {
+			} else if !r.hasDonor() {
 				// Members that all catch up would otherwise wait for each other.
 				r.tracker.update((*trackedState).endCatchUp)
 			}
 		}
-		for r.isVoting() && time.Now().Before(next) && ctx.Err() == nil {
-			_ = sleep(ctx, min(time.Until(next), r.options.StatusInterval/4))
-		}
+		r.waitWhileVoting(ctx, next, r.options.StatusInterval/4, func() bool { return false })
+	}
+}
+
+func (r *Repairer) hasDonor() bool {
+	state := r.tracker.getState()
+	return len(r.selectPeers(&state, (*peerState).isDonor)) > 0
+}
+
+// waitWhileVoting polls isReady until it holds, deadline has passed or the member has stopped voting.
+func (r *Repairer) waitWhileVoting(ctx context.Context, deadline time.Time, pollInterval time.Duration, isReady func() bool) {
+	for r.isVoting() && time.Now().Before(deadline) && ctx.Err() == nil && !isReady() {
+		_ = sleep(ctx, min(time.Until(deadline), pollInterval))
 	}
 }
 
