@@ -193,7 +193,7 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
-	s.index.Start()
+	s.index.Start(s.recordMaintenanceProgress)
 	s.goroutines.Go(s.runCommitter)
 	if err := s.restoreVotingState(); err != nil {
 		return err

@@ -163,9 +163,10 @@ func (x *Index) FinishRebuild() error {
 		filesystem.RemoveFile(files, x.directory.GetPath(RebuildName)), filesystem.SyncDirectory(files, x.directory.GetPath()))
 }
 
-// Start begins the background work, between the replay and the first commit.
-func (x *Index) Start() {
-	x.startSlotBuild()
+// Start begins the background work, between the replay and the first commit. It calls
+// recordProgress during the build of the slot table, for which AdvanceSlotFile waits.
+func (x *Index) Start(recordProgress func()) {
+	x.startSlotBuild(recordProgress)
 	x.goroutines.Go(x.runLostKeyBuilds)
 	x.goroutines.Go(func() { x.runCompactions(&x.listingDeletions, maxListingPause) })
 	x.goroutines.Go(func() { x.runCompactions(&x.backgroundDeletions, maxBackgroundPause) })

@@ -174,7 +174,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	}
 	u.reportBodyUsage()
 	x.addLostKeys(f.Changes)
-	x.slots.finishChanges()
+	x.slots.finishChanges(x.overview.Load())
 	x.gaps.finishChanges()
 	x.noteNewTombstones(u.lowestTombstone)
 	return nil

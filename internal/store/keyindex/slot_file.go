@@ -25,7 +25,7 @@ const (
 	// An index with less than one record for each slotsPerRecord slots has no such file,
 	// since its scan costs less.
 	slotsPerRecord = 8
-	// slotFileRetryInterval follows a failed save, which may have scanned all records.
+	// slotFileRetryInterval follows a failed save.
 	slotFileRetryInterval = 10 * time.Minute
 )
 
@@ -56,8 +56,7 @@ func (m slotImage) setTrailer(word int, value uint64) {
 
 // addTerms adds the terms of a record and of its flags to the slot of keyHash.
 func (m slotImage) addTerms(keyHash, recordTerm, flagTerm uint64) {
-	slot := int(keyHash % uint64(m.getSlotCount()))
-	binary.LittleEndian.PutUint64(m[8*slot:], m.getSum(slot)+recordTerm+flagTerm)
+	m.addToSum(int(keyHash%uint64(m.getSlotCount())), recordTerm+flagTerm)
 	m.setTrailer(recordSumWord, m.getTrailer(recordSumWord)+recordTerm)
 }
 
@@ -127,22 +126,23 @@ func getRecordTerm(key string, f *schema.Summary) uint64 {
 // startSlotBuild runs between the replay and the first commit. Commits add their
 // differences to the sums while the records that precede them are still being
 // added in the background, which works because addition commutes.
-func (x *Index) startSlotBuild() {
+func (x *Index) startSlotBuild(recordProgress func()) {
 	t, slotCount := &x.slots, x.options.SlotCount
 	t.sums, t.stripes = recycle.MakeTable[atomic.Uint64](slotCount), recycle.MakeTable[stripe]((slotCount+slotsPerStripe-1)/slotsPerStripe)
 	view, running := x.TakeSnapshot(), x.lifecycle.Context()
+	t.copy.overview = view.Overview
 	x.slotFileLock <- struct{}{}
 	x.goroutines.Go(func() {
+		defer func() { <-x.slotFileLock }()
 		defer view.Release()
-		m, err := x.loadSlots(running, view.Overview, func() {})
+		m, err := x.loadSlots(running, view.Overview, recordProgress)
 		x.lifecycle.LogFailure("loading the slot file", err)
 		if m != nil {
 			x.slotFileSegment = m.getTrailer(segmentWord)
 		}
-		<-x.slotFileLock
 		if m == nil {
 			err = x.directory.RetryTransient(func() (err error) {
-				m, err = view.scanSlots(running, func() {})
+				m, err = view.scanSlots(running, recordProgress)
 				return err
 			})
 		}
@@ -162,13 +162,16 @@ func (x *Index) startSlotBuild() {
 // AdvanceSlotFile replaces the slot file if it needs a segment up to lastUnneeded, which is sealed.
 // It does nothing on a full disk, and the next start may then have to scan.
 func (x *Index) AdvanceSlotFile(ctx context.Context, lastUnneeded uint64, recordProgress func()) error {
+	if x.directory.IsFull() && !x.slots.built.Load() {
+		return nil // Freeing space must not wait for the build.
+	}
 	if err := x.lifecycle.Acquire(ctx, x.slotFileLock); err != nil {
 		return err
 	}
 	defer func() { <-x.slotFileLock }()
 	path, overview := x.directory.GetPath(SlotFileName), x.GetOverview()
 	switch {
-	case x.slotFileSegment > lastUnneeded || overview.Position.HasGaps || time.Now().Before(x.nextSlotFileTime):
+	case x.slotFileSegment > lastUnneeded || overview.Position.HasGaps || !x.slots.built.Load() || time.Now().Before(x.nextSlotFileTime):
 		return nil
 	case overview.GetDigest().Count <= uint64(x.options.SlotCount/slotsPerRecord), x.directory.IsFull():
 		if x.slotFileSegment == 0 {
@@ -177,23 +180,17 @@ func (x *Index) AdvanceSlotFile(ctx context.Context, lastUnneeded uint64, record
 		x.slotFileSegment = 0
 		return filesystem.RemoveFile(x.directory.FS, path)
 	}
-	err := x.saveSlots(ctx, path, recordProgress)
+	err := x.saveSlots(path, recordProgress)
 	if err != nil {
 		x.nextSlotFileTime = time.Now().Add(slotFileRetryInterval)
 	}
 	return err
 }
 
-func (x *Index) saveSlots(ctx context.Context, path string, recordProgress func()) error {
-	view := x.TakeSnapshot()
-	defer view.Release()
-	m, err := x.loadSlots(ctx, view.Overview, recordProgress)
-	if m == nil && err == nil {
-		m, err = view.scanSlots(ctx, recordProgress)
-	}
-	if err != nil {
-		return err
-	}
+func (x *Index) saveSlots(path string, recordProgress func()) error {
+	m := make(slotImage, x.getSlotImageSize())
+	view := x.slots.copySums(m, recordProgress)
+	m.setTrailer(recordSumWord, view.GetDigest().Low)
 	m.setTrailer(commitWord, view.Position.Commit)
 	m.setTrailer(segmentWord, view.Position.Segment)
 	m.setTrailer(offsetWord, uint64(view.Position.Offset))

@@ -33,6 +33,7 @@ type slotTable struct {
 	built atomic.Bool
 	// changes are those of the current write.
 	changes []slotChange
+	copy    slotCopy
 }
 
 func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe, cacheTag) {
@@ -55,7 +56,7 @@ func toSlotDigest(sum uint64) uint64 { return sum | 1 }
 
 // slotChange is what one change does to its slot.
 type slotChange struct {
-	sum        *atomic.Uint64
+	slot       int
 	stripe     *stripe
 	difference uint64
 }
@@ -66,16 +67,15 @@ func (t *slotTable) beginChange(key string, previous, next *schema.Summary, reco
 	if t.sums == nil {
 		return
 	}
-	sum, stripe, tag := t.locate(xxh3.HashString(key))
+	keyHash := xxh3.HashString(key)
+	_, stripe, tag := t.locate(keyHash)
 	stripe.beginChange(tag, key, previous.Version != next.Version)
-	t.changes = append(t.changes, slotChange{sum, stripe, recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous)})
+	t.changes = append(t.changes, slotChange{int(keyHash % uint64(len(t.sums))), stripe, recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous)})
 }
 
 // finishChanges must follow that write, and precede any acknowledgment.
-func (t *slotTable) finishChanges() {
-	for _, change := range t.changes {
-		change.sum.Add(change.difference)
-	}
+func (t *slotTable) finishChanges(overview *Overview) {
+	t.addChanges(overview)
 	for _, change := range t.changes {
 		change.stripe.sequence.Add(change.stripe.sequence.Load() & 1)
 	}
