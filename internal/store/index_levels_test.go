@@ -33,6 +33,7 @@ func formatSequentialKey(index, writerCount int) string {
 func permuteIndex(index, count int) int { return index * 1_000_003 % count * 7_919 % count }
 
 var keyOrders = []keyOrder{
+	{"sequential1", func(index, _ int) (string, bool) { return formatSequentialKey(index, 1), false }},
 	{"sequential3", func(index, _ int) (string, bool) { return formatSequentialKey(index, 3), false }},
 	{"sequential8", func(index, _ int) (string, bool) { return formatSequentialKey(index, 8), false }},
 	{"reverse", func(index, count int) (string, bool) { return formatSequentialKey(count-1-index, 3), false }},
