@@ -7,7 +7,7 @@
 # or an index read amplification of 10 or more. cluster.sh lists more environment variables.
 #
 #   WRITE_COUNT    writes that the node misses (default 12000000, which takes about 6 GB)
-#   LOAD_SCALE     fraction of the lab load during a catch-up (default 0.1)
+#   LOAD_SCALE     fraction of the lab load during a catch-up (default 0.1); 0 for no clients at all
 #   STALL_SECONDS  time without a copied record after which a catch-up has stopped (default 120)
 #   CLUSTER_SIZE   number of nodes (default 3)
 set -euo pipefail
@@ -109,26 +109,34 @@ stop_load() {
     "p99_ms_after=$(get_read_p99 "$result_file" --from $((to + SETTLE_SECONDS)))"
 }
 
+has_load() { [[ $LOAD_SCALE != 0 ]]; }
+
 is_serving() { (($(get_metric "$LAST_NODE" ready))); }
 
 # Usage: measure_catch_up PHASE
 measure_catch_up() {
   local phase=$1 start_time end_time cpu_seconds
-  start_load "$phase" "${load_flags[@]}"
-  sleep 3
-  start_time=$EPOCHSECONDS
+  if has_load; then
+    start_load "$phase" "${load_flags[@]}"
+    sleep 3
+  fi
+  start_time=$EPOCHREALTIME
   taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$last_directory/plenum.toml" >>"$last_directory/log" 2>&1 &
   disown # Its kill is no news.
-  wait_until is_serving
-  start_load "$phase-own" "${own_load_flags[@]}"
+  if has_load; then
+    wait_until is_serving
+    start_load "$phase-own" "${own_load_flags[@]}"
+  fi
   wait_for_catch_up
-  end_time=$EPOCHSECONDS cpu_seconds=$(get_metric "$LAST_NODE" process_cpu_seconds_total)
-  sleep $((2 * SETTLE_SECONDS))
-  stop_load "$phase" "$start_time" "$end_time"
-  stop_load "$phase-own" "$start_time" "$end_time"
+  end_time=$EPOCHREALTIME cpu_seconds=$(get_metric "$LAST_NODE" process_cpu_seconds_total)
+  if has_load; then
+    sleep $((2 * SETTLE_SECONDS))
+    stop_load "$phase" "${start_time%.*}" "${end_time%.*}"
+    stop_load "$phase-own" "${start_time%.*}" "${end_time%.*}"
+  fi
   wait_until has_equal_digests
-  echo "phase=$phase writers=$writer_count seconds=$((end_time - start_time)) cpu_seconds=$cpu_seconds" \
-    "read_amplification=$(format_peaks "$start_time")" \
+  echo "phase=$phase writers=$writer_count seconds=$(awk "BEGIN { printf \"%.1f\", $end_time - $start_time }")" \
+    "cpu_seconds=$cpu_seconds read_amplification=$(format_peaks "${start_time%.*}")" \
     "recoveries=$(get_metric "$LAST_NODE" recoveries_total) equal_digests=$digest"
 }
 
@@ -152,8 +160,10 @@ readonly own_load_flags=(--lab --scale "$(awk "BEGIN { print $LOAD_SCALE / $LAST
 trap stop_all EXIT
 sample_nodes >"$samples_file" &
 
-"${generator[@]}" "${load_flags[@]}" --prefill-only 2>"$output_directory/writers.log"
-"${generator[@]}" "${own_load_flags[@]}" --prefill-only 2>>"$output_directory/writers.log"
+if has_load; then
+  "${generator[@]}" "${load_flags[@]}" --prefill-only 2>"$output_directory/writers.log"
+  "${generator[@]}" "${own_load_flags[@]}" --prefill-only 2>>"$output_directory/writers.log"
+fi
 wait_until has_equal_digests
 kill_last_node
 cp -a --sparse=always "$last_directory/data" "$work_directory/saved-data"
