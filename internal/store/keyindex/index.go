@@ -86,7 +86,6 @@ type Index struct {
 	slotScanCount    atomic.Uint64
 	scopes           scopeTable
 	gaps             gapTable
-	splitter         gapSplitter
 	largeCache       largeCache
 	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
 	lostKeys    atomic.Pointer[lostKeyFilter]
@@ -195,7 +194,6 @@ func (x *Index) Close() (err error) {
 func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 	if x.unflushedIndexBytes > 0 {
 		x.unflushedIndexBytes, x.unflushedLogBytes = 0, 0
-		x.splitter.planBoundaries(x.db)
 		x.flushed, err = x.db.AsyncFlush()
 	}
 	return x.flushed, err

@@ -37,14 +37,14 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(memTableBytes + memTableBytes/4),
 		MemTableStopWritesThreshold: 1 << 16,
 		L0StopWritesThreshold:       math.MaxInt32,
-		L0CompactionFileThreshold:   1000,
-		L0CompactionThreshold:       8,                  // Pebble halves this one.
-		FlushSplitBytes:             math.MaxInt64 >> 8, // Pebble multiplies it by the sublevel count.
+		L0CompactionFileThreshold:   Level0FileThreshold,
+		L0CompactionThreshold:       2 * Level0FileThreshold, // Pebble halves this one.
+		FlushSplitBytes:             math.MaxInt64 >> 8,      // Pebble multiplies it by the sublevel count.
 		LBaseMaxBytes:               memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		EventListener:               x.makeListener(),
 	}
-	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = 10, x.splitter.findTableSpan
+	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = levelMultiplier, findTableSpan
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+x.options.CacheBytes>>26))
 	// Pebble's defaults start a second compaction only at a depth that bulk applies
@@ -62,7 +62,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		// A filter is read and cached whole, so files stay small.
 		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 16<<20)
 	}
-	options.FlushSplitBytes = 0
+	options.TargetFileSizes[0] = maxFlushFileBytes
 	return options
 }
 

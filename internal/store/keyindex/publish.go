@@ -120,7 +120,6 @@ func (u *update) write(sign int64, key, value []byte) {
 	} else {
 		_ = u.batch.Delete(key, nil)
 	}
-	u.index.splitter.sampleKey(key)
 }
 
 // writeOnce is write for a key whose sets and deletes alternate. The first compaction that has both
