@@ -93,3 +93,16 @@ func TestTakeLowestNewTombstone(t *testing.T) {
 		require.Equal(t, record.MaxVersion, h.TakeLowestNewTombstone())
 	})
 }
+
+func TestSummaryAtTheEndOfDeletedVersionsSkipsFewMarkers(t *testing.T) {
+	runStoreTest(t, gapTestOptions, func(t *testing.T, h *harness) {
+		tombstones := h.applyTombstones("o", 1, 20_000)
+		h.purge(tombstones[:15_000]...)
+		skippedCount := h.index.GetMetrics().SkippedKeys
+		versions := record.VersionRange{Start: makeVersion(14_900), End: record.MaxVersion}
+		reply, err := h.Summarize(background, &replica.SummarizeRequest{Ranges: []record.VersionRange{versions}})
+		require.NoError(t, err)
+		require.Equal(t, h.getStatus().Digest, reply.Summaries[0].Digest)
+		require.Less(t, h.index.GetMetrics().SkippedKeys-skippedCount, uint64(1000))
+	})
+}

@@ -56,12 +56,18 @@ func (from boundary) skipTo(r Run) boundary {
 	return from
 }
 
-// advanceToVersion returns the boundary at version. It scans at most one run.
+// advanceToVersion returns the boundary at version. It scans the part of one run that is shorter in time: during a
+// mass delete, members differ at the end of a run that has absorbed millions of deletion markers.
 func (v Snapshot) advanceToVersion(from boundary, version record.Version) (boundary, error) {
 	if version == record.MaxVersion {
 		return boundary{version: version, below: v.runs.getSum()}, nil
 	}
-	from = from.skipTo(v.runs.findVersion(version))
+	run := v.runs.findVersion(version)
+	from = from.skipTo(run)
+	if run.End.Time-version.Time < version.Time-from.version.Time {
+		rest, err := v.SumVersions(record.VersionRange{Start: version, End: run.End})
+		return boundary{version: version, below: run.below.Add(run.Digest).Subtract(rest)}, err
+	}
 	sum, err := v.SumVersions(record.VersionRange{Start: from.version, End: version})
 	return boundary{version: version, below: from.below.Add(sum)}, err
 }
