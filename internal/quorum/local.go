@@ -106,7 +106,7 @@ func (c *Coordinator) StoreLocally(value *Value) error {
 	}
 	request.WriteBack = true
 	timeout := availableTimeout
-	if c.indexGuard.isSuspect() {
+	if c.indexGuard.hasOverdueCalls() {
 		timeout = 0
 	}
 	var applyError error
