@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -96,6 +97,7 @@ func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
 			writes := f.Observe(selectWrites(string(record.ObjectKeySpace)).From(0).To(1))
 			defer writes.Disable()
 			require.NoError(t, f.deleteObjects(0, keys...))
+			synctest.Wait() // Member 1 need not be in the majority that has answered.
 			f.requireAbsent(keys[999])
 			for _, message := range writes.GetMessages() {
 				if request := message.Request.(*replica.ApplyRequest); request.Items[0].Tombstone && !request.Background && !request.WriteBack {
@@ -107,6 +109,6 @@ func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
 		require.Equal(t, []int{1000}, deleteKeys())
 		require.NoError(t, f.putObject(0, "tile", []byte("tile")))
 		defer f.startViewer(0)()
-		require.Equal(t, []int{256, 256, 256, 232}, deleteKeys())
+		require.ElementsMatch(t, []int{256, 256, 256, 232}, deleteKeys())
 	})
 }

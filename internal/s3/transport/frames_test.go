@@ -50,7 +50,9 @@ func TestResponseIsOneWriteUnlessItsRemainderIsLate(t *testing.T) {
 		headers, data := formatFrame(frameHeaders, flagEndHeaders, 1, 0x88), formatFrame(frameData, 0, 1, 'a')
 		end := formatFrame(frameData, flagEndStream, 1)
 		writeAll(t, c, headers, data, end, headers)
+		c.mutex.Lock() // The race detector does not see that the timer fires later.
 		require.Equal(t, [][]byte{slices.Concat(headers, data, end)}, recorder.writes)
+		c.mutex.Unlock()
 		time.Sleep(maxHoldDuration)
 		synctest.Wait()
 		require.Equal(t, [][]byte{headers}, recorder.writes[1:])
