@@ -16,10 +16,10 @@ const (
 	minGCPercent = 75
 	// A collection scans the stack of every connection's goroutine, and with 1,300 of them delays the requests of
 	// about 20 ms. Each goroutine beyond those of an idle node therefore allows garbagePerGoroutine, up to
-	// 1/garbageLimitDivisor of memory_limit. Such a node then collects about every 8 s. See journal/garbage-collection.md.
-	idleGoroutineCount  = 256
-	garbagePerGoroutine = 384 << 10
-	garbageLimitDivisor = 6
+	// 1/garbageLimitDivisor of memory_limit. Such a node can then wait for its turn, also beside other work. See journal/garbage-collection.md.
+	idleGoroutineCount  = 384
+	garbagePerGoroutine = 768 << 10
+	garbageLimitDivisor = 4
 )
 
 // version is set by the linker in a release build.
@@ -52,7 +52,7 @@ type collectionSchedule struct {
 }
 
 // isDue reports whether now is this member's second, and the heap would reach its goal before the next one. It is
-// false while under half of the allowed garbage exists, so the schedule at most doubles the number of collections.
+// false until two fifths of the allowed garbage exist, which bounds the collections that the schedule adds.
 func (s *collectionSchedule) isDue(now time.Time, heap heapState) bool {
 	if int(now.Unix())%s.memberCount != s.member {
 		return false
@@ -60,7 +60,7 @@ func (s *collectionSchedule) isDue(now time.Time, heap heapState) bool {
 	// The runtime starts before the goal, and the load varies.
 	expectedGrowth := (heap.allocated - s.lastAllocated) * 9 / 8
 	s.lastAllocated = heap.allocated
-	return heap.used+expectedGrowth > heap.goal && 2*heap.used > heap.live+heap.goal
+	return heap.used+expectedGrowth > heap.goal && 5*heap.used > 3*heap.live+2*heap.goal
 }
 
 // TuneGarbageCollector applies all of the process's garbage collection settings until ctx ends.

@@ -10,8 +10,8 @@ import (
 func TestGarbageFollowsTheConnectionCountWithinItsShareOfTheMemoryLimit(t *testing.T) {
 	const mebibyte, memoryLimit = 1 << 20, 3 << 30
 	require.Equal(t, 75, computeGCPercent(250, 128*mebibyte, memoryLimit), "a scan has few connections")
-	require.Equal(t, 300, computeGCPercent(1280, 128*mebibyte, memoryLimit))
-	require.Equal(t, 400, computeGCPercent(1e6, 128*mebibyte, memoryLimit))
+	require.Equal(t, 300, computeGCPercent(896, 128*mebibyte, memoryLimit))
+	require.Equal(t, 600, computeGCPercent(1e6, 128*mebibyte, memoryLimit))
 	require.Equal(t, 75, computeGCPercent(1e6, 1024*mebibyte, memoryLimit), "a large heap has enough garbage")
 }
 

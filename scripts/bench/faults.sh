@@ -12,6 +12,7 @@
 #
 #   LOSS_PERCENT  of the lossy node's peer packets, in each direction (default 5)
 set -euo pipefail
+: "${WARMUP_SECONDS:=12}" # A new node touches new memory until its first collection.
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/timeline.sh"

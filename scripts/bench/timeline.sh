@@ -2,10 +2,11 @@
 # Sourced after cluster.sh: runs the lab load while a command starts each phase.
 #
 #   PHASE_SECONDS  length of each phase (default 10)
+#   WARMUP_SECONDS  load before the first phase (default 3)
 #   START_TIME     Unix time at which the first phase starts, for faults that are scheduled elsewhere (default: when ready)
 #   START_PERIOD   seconds by which START_TIME is postponed, repeatedly, if it is too early (default 1)
 
-readonly PHASE_SECONDS=${PHASE_SECONDS:-10} WARMUP_SECONDS=3 CONNECT_SECONDS=5
+readonly PHASE_SECONDS=${PHASE_SECONDS:-10} WARMUP_SECONDS=${WARMUP_SECONDS:-3} CONNECT_SECONDS=5
 
 sleep_until() {
   while ((EPOCHSECONDS < $1)); do
