@@ -63,7 +63,7 @@ type Limits struct{ Floor, Ceiling Rate }
 // The first four floors are for the work that one node coordinates, so a cluster may do that for each member.
 // The scrub's ceiling reads 60 TB in two weeks.
 var defaultLimits = [ClassCount]Limits{
-	ClassScan:       {Floor: Rate{Bytes: 16 << 20}},
+	ClassScan:       {Floor: Rate{Bytes: 8 << 20}},
 	ClassListing:    {Floor: Rate{Records: 10_000}},
 	ClassMassDelete: {Floor: Rate{Records: 1500}},
 	ClassCollection: {Floor: Rate{Records: 3000}},
