@@ -18,8 +18,9 @@ import (
 const (
 	// minSliceDuration separates two yields, each of which wakes a thread.
 	minSliceDuration = 150 * time.Microsecond
-	// A yield is followed by workPerPause times its duration without one, so that work on a saturated machine goes on.
-	workPerPause = 2
+	// Yields take at most one part in pauseDivisor of the time, so that work on a saturated machine goes on. That
+	// holds over pauseWindow, because one slow yield must not make the next slice long.
+	pauseDivisor, pauseWindow = 3, 100 * time.Millisecond
 	// Loops yield from firstYieldIndex on, which the batches of tile requests rarely reach, and at every yieldStride iterations.
 	firstYieldIndex, yieldStride = 64, 16
 	// maxPieceBytes takes MD5 0.2 ms.
@@ -30,6 +31,8 @@ var (
 	origin = time.Now()
 	// Yield does something from nextYield until enabledUntil. Both count from origin, so virtual time precedes them.
 	nextYield, enabledUntil atomic.Int64
+	// pausesPaidAt is when the earlier yields are within their share. Racing updates may lose one.
+	pausesPaidAt atomic.Int64
 )
 
 // Enable makes Yield work for duration.
@@ -43,9 +46,14 @@ func Yield() {
 		return
 	}
 	runtime.Gosched()
-	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It always succeeds.
-	ended := time.Since(origin)
-	nextYield.Store(int64(ended + max(minSliceDuration, workPerPause*(ended-started))))
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It always succeeds.
+	recordYield(started, time.Since(origin))
+}
+
+func recordYield(started, ended time.Duration) {
+	paidAt := max(time.Duration(pausesPaidAt.Load()), started-pauseWindow) + pauseDivisor*(ended-started)
+	pausesPaidAt.Store(int64(paidAt))
+	nextYield.Store(int64(max(ended+minSliceDuration, paidAt)))
 }
 
 // Split returns data in pieces to be hashed or copied, and yields the CPU before each full one.

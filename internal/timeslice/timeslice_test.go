@@ -1,6 +1,8 @@
 package timeslice
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +35,25 @@ func TestYieldWaitsForTheEndOfTheSlice(t *testing.T) {
 	nextYield.Store(int64(time.Hour))
 	Yield()
 	require.Equal(t, int64(time.Hour), nextYield.Load())
+}
+
+func TestSlowYieldsTakeAThirdOfTheTimeAndOneLengthensNoSlice(t *testing.T) {
+	const pauseDuration, pauseCount, started = 5 * time.Millisecond, 1000, time.Second
+	pausesPaidAt.Store(0)
+	recordYield(started, started+pauseDuration)
+	require.Equal(t, int64(started+pauseDuration+minSliceDuration), nextYield.Load())
+	for range pauseCount {
+		now := time.Duration(nextYield.Load())
+		recordYield(now, now+pauseDuration)
+	}
+	require.InEpsilon(t, 3*pauseCount*pauseDuration, time.Duration(nextYield.Load())-started, 0.01)
+}
+
+func TestSplitReturnsAllBytesInOrder(t *testing.T) {
+	data := bytes.Repeat([]byte("abc"), maxPieceBytes)[1:]
+	pieces := slices.Collect(Split(data))
+	require.Len(t, pieces, 3)
+	require.Equal(t, data, slices.Concat(pieces...))
 }
 
 // The simulation's order of goroutines must not depend on the state of the process.
