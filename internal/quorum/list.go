@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,9 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 			return nil, err
 		}
 		page.PossiblyStale = page.PossiblyStale || step.possiblyStale
+		if options.Delimiter == "" {
+			page.Records = slices.Grow(page.Records, len(step.records))
+		}
 		for _, live := range step.records {
 			prefix := grouping.GetCommonPrefix(live.Key)
 			switch {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"plenum/internal/catalog"
 	"plenum/internal/sigv4"
@@ -59,6 +60,9 @@ func (l *listing) addCommonPrefixes(prefixes []string) {
 	}
 }
 
+// usualListedObjectBytes is the XML of an object with a key of 100 bytes. Growing a page by appends allocates it five times.
+const usualListedObjectBytes = 320
+
 // objectListFormat is how one operation's listing of objects differs from the others.
 type objectListFormat struct {
 	root, element, startAfter string
@@ -79,6 +83,7 @@ func (x *exchange) listObjects(format objectListFormat) error {
 	l.addText("Name", x.bucket)
 	l.addOptions("MaxKeys", page.Truncated)
 	format.addMarkers(l, page)
+	l.buffer = slices.Grow(l.buffer, len(page.Items)*usualListedObjectBytes)
 	for index := range page.Items {
 		timeslice.YieldInLoop(index)
 		object := &page.Items[index]

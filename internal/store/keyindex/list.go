@@ -3,6 +3,7 @@ package keyindex
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -63,6 +64,9 @@ func (x *Index) decodeListed(key, value []byte, e *schema.Entry) error {
 	return nil
 }
 
+// A page with more than shortPageEntries is probably full. Growing that by appends allocates it four times.
+const shortPageEntries = 64
+
 // cloneListed returns a copy of the result of decodeListed, in one allocation.
 func cloneListed(borrowed *schema.Entry) replica.Entry {
 	e, keySize := borrowed.Entry, len(borrowed.Key)
@@ -105,6 +109,9 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 			x.gaps.addHints(hint{key, key})
 		}
 		if materialize {
+			if len(reply.Entries) == shortPageEntries {
+				reply.Entries = slices.Grow(reply.Entries, max(min(request.Limit, MaxPageEntries)-shortPageEntries, 0))
+			}
 			reply.Entries = append(reply.Entries, cloneListed(&e))
 		}
 		if !e.Version.IsZero() {
