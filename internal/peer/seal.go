@@ -22,7 +22,7 @@ const (
 	// minSealedSize is the size from which a buffer is sealed. send never writes such a frame itself.
 	minSealedSize = min(maxDirectSize+1, replica.MinRecycledSize)
 	// maxSegmentSize lets the receiver decrypt a segment while it is in the CPU's cache.
-	maxSegmentSize = 1 << 20
+	maxSegmentSize = 512 << 10
 
 	keySize, nonceSize, tagSize = 16, 12, 16
 )

@@ -17,7 +17,7 @@ import (
 const (
 	// uploadWindow is the number of chunks by which a member may trail the
 	// reader. It bounds the memory of an upload.
-	uploadWindow = 2
+	uploadWindow = 4
 	// An upload waits for members outside the fastest majority for at most
 	// stragglerDelay plus a quarter of its duration, and then leaves them to
 	// anti-entropy.

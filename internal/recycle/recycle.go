@@ -5,6 +5,7 @@ package recycle
 import (
 	"math/bits"
 	"sync"
+	"weak"
 )
 
 // slack keeps a power of two plus its header or checksums in that power's pool.
@@ -37,11 +38,11 @@ func getClassSize(class int) int {
 // pointers are weak, so a garbage collection frees the buffers that are idle.
 type stack struct {
 	mutex   sync.Mutex
-	buffers []*[]byte
+	buffers []weak.Pointer[[]byte]
 }
 
 func (s *stack) push(buffer *[]byte) {
-	pointer := buffer
+	pointer := weak.Make(buffer)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.buffers = append(s.buffers, pointer)
@@ -53,7 +54,7 @@ func (s *stack) pop() (buffer *[]byte) {
 	defer s.mutex.Unlock()
 	for buffer == nil && len(s.buffers) > 0 {
 		last := len(s.buffers) - 1
-		buffer, s.buffers = s.buffers[last], s.buffers[:last]
+		buffer, s.buffers = s.buffers[last].Value(), s.buffers[:last]
 	}
 	return buffer
 }

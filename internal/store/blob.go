@@ -77,9 +77,6 @@ func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBa
 		state.directory, err = s.selectBlobDirectory(id, isWriteBack)
 		return err
 	}
-	if true {
-		return nil
-	}
 	d := state.directory
 	size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, partialSuffix))
 	switch {
@@ -97,7 +94,7 @@ func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBa
 // the last one.
 func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) error {
 	isWriteBack := s.blobs.copyState(request.ID).isWriteBack
-	if request.Offset == 0 && !s.hasSpaceForChunk(int64(len(request.Data)), isWriteBack) {
+	if !s.hasSpaceForChunk(int64(len(request.Data)), isWriteBack) {
 		return replica.ErrDiskFull
 	}
 	if err := s.preparePartialFile(request.ID, state, isWriteBack); err != nil {
