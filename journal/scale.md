@@ -1,5 +1,7 @@
 # 180 million objects on seven machines
 
+The first sections describe the runs of 0.1.0, with the scripts of cca5136. [The last](#running-every-case-unattended) describes today's test.
+
 ## The problem
 
 Everything had been measured with at most 40 million records, on one oversubscribed machine. The question was what breaks with
@@ -96,3 +98,44 @@ the throttle is part of why that took 22 minutes instead of 20.
 
 The first restart measurement hung. The script took a process for dead once its main thread was a zombie, which is the likely
 cause: the other threads still held the data directory's lock. It now waits for all threads, and the hang has not recurred.
+
+## Running every case unattended
+
+The runs above were single runs, some with settings changed midway, and their scripts needed ssh or a person for each scenario. They had no
+case for expiry, for tombstones or for a whole hour, and printed figures but no verdict.
+
+| Question | Options | Choice |
+|---|---|---|
+| Coordination | A controller over ssh, which had never run; a common start time, which needs each duration in advance; watching the status, whose port is loopback only, and whose states one machine can see and another miss | Barriers made of objects in the cluster itself, which also carry the measurements |
+| Stopping all nodes at a barrier | A delay, which a slow machine can exceed | Each machine connects to every node first, and takes a closed connection as the barrier's end |
+| Three catch-ups | Seed three times, at 64 cores; three lagging nodes at once, which changes the quorum; restore only the lagging node, which its peers then treat as an old disk | Restore all seven disks and witnesses from reflink copies |
+| Versions of the missed writes | A year in the past, as before, which is below the lagging node's mark and so needs proofs that real ones do not | From 15 s after the nodes stop, 4 µs apart |
+| Load during a case of unknown length | Windows of fixed length, between which a catch-up runs unthrottled | One run, interrupted at the last barrier |
+| Time of a listing | Until the SDK returns, of which parsing a page is about 30 ms in both buckets | Until the first byte |
+
+**The data no longer fits the test machines.** The log of format 2 keeps every decision: 104 bytes for each write of an 8-byte object, beside 66
+in the index. That is 19 and 12 GiB after 192 million writes, and a VM has 31 GiB in two file systems. The seeder also waited forever, because it took
+those decisions for garbage. The runs therefore use Btrfs with zstd, on which the log shrinks to about a third. Its heuristic declines the
+log, so it needs `compress-force`. It costs sync time: 2.2 ms idle against 0.3 on ext4, and 11 ms beside compactions.
+
+**The missed writes are now in the rigs' order.** A tenth of them used to be overwrites and deletes of random keys, which no rig sends.
+With those, a store took 105,000 to 120,000 writes a second, against 185,000 without. One million of each remain, in key order, and the live load still overwrites
+random keys. So the new catch-up times are not strictly comparable with the old.
+
+**A start waited for index compactions.** At 180 million objects a node voted 2.0 to 3.4 s after its start, against 1.1 s before. The first guess was
+the scan of its 4 million tombstones. Four stack dumps of four were in `pebble.Open`: Pebble creates a write-ahead log even when that is disabled, its replay forces a
+flush, the flush starts the pending compactions, and `Open` waits for them. The index now deletes the empty log first.
+That was shown by a test, in which a start took two compaction delays before and none after. On the large store the backlog was gone by then, and both
+versions started in 0.7 s. Replay remains: 1.7 to 2.2 s in all after a kill under load.
+
+Each verdict was seen to fail on a binary with a planted bug:
+
+| Bug | Verdict |
+|---|---|
+| A donor sends a wrong body for one record in 50 | `catch-up` and `scan`: wrong |
+| DeleteObjects skips its first key | `day`: wrong, 25 violations in the history |
+| Expiry ignores its prefix | `expiry` and `scan`: wrong |
+| Listings skip no tombstones | `tombstones`: missed, 5 to 13 times the control |
+| A start takes 3 s longer | `restart`: missed |
+
+The history checker is quadratic in places, but checked the 626,000 operations that an hour produces in 70 s and 1.2 GB.
