@@ -86,11 +86,15 @@ func (m *machine) plantDivergence(ctx context.Context) (result repairResult) {
 	}
 	m.loadSeedTime()
 	local := newSocketReplica(m.getNodePath("socket"))
+	// A purge between the two calls refuses the epoch, and the writes are then repeated.
 	applyItems := func(items []replica.Item) {
-		status, err := local.GetStatus(ctx, &replica.StatusRequest{})
-		m.exitOnError(err)
-		_, err = local.Apply(ctx, &replica.ApplyRequest{Origin: replica.Origin{Member: m.index, Epoch: status.DiskEpoch}, Items: items})
-		m.exitOnError(err)
+		m.exitOnError(pollUntil(ctx, repairTimeout, func() error {
+			status, err := local.GetStatus(ctx, &replica.StatusRequest{})
+			if err == nil {
+				_, err = local.Apply(ctx, &replica.ApplyRequest{Origin: replica.Origin{Member: m.index, Epoch: status.DiskEpoch}, Items: items})
+			}
+			return err
+		}))
 	}
 	shared, missed := m.history.getPlantedItems(round)
 	applyItems(shared)
