@@ -41,7 +41,7 @@ func (m *machine) runCatchUp(ctx context.Context) {
 		}
 		// The donors of a real catch-up have not just started.
 		m.waitForMachines(ctx)
-		time.Sleep(m.phaseDuration / 2)
+		time.Sleep(m.getWarmUp())
 		result, load := m.measureCopy(ctx)
 		healthy := m.measureHealthyLoad(ctx)
 		v := judgeCopy(fmt.Sprintf("catch-up %d", run), m.history.getLength()-m.history.getBaseLength(), minCatchUpRate, result, load)
@@ -103,7 +103,7 @@ func (m *machine) measureCopy(ctx context.Context) (copyResult, *measurement) {
 		m.startOwnNode(ctx)
 	}
 	var own copyResult
-	load := m.measureLabLoad(ctx, func() {
+	load := m.measureLabLoad(ctx, 0, func() {
 		if m.isVictim() {
 			var donorObjectCount uint64
 			err := m.pollStatus(ctx, m.timeLimit, func(status *admin.Status) error {

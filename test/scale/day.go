@@ -51,7 +51,7 @@ func (m *machine) runDay(ctx context.Context) {
 	if m.isCoordinator() {
 		recorder, finishRecording = m.startRecording(ctx)
 	}
-	load := m.measureUnderLoad(ctx, func() (results []*report.Result) {
+	load := m.measureUnderLoad(ctx, m.getWarmUp(), func() (results []*report.Result) {
 		var prefixes []string
 		for period := range dayFaults {
 			prefix := exchangeValues(ctx, m, fmt.Sprintf("%x/", rand.Uint64()))[0]

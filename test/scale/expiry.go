@@ -82,7 +82,7 @@ func (m *machine) runExpiry(ctx context.Context) {
 	m.requireUnexpiredObjects(ctx)
 	healthy := m.measureHealthyLoad(ctx)
 	var own expiryResult
-	load := m.measureLabLoad(ctx, func() {
+	load := m.measureLabLoad(ctx, m.getWarmUp(), func() {
 		if m.isCoordinator() {
 			m.expirePrefixes(ctx, expiryBucket, expiringPrefix)
 		} else if started := time.Now(); m.server != nil {

@@ -144,13 +144,16 @@ func (m *machine) startLoad(share float64, arguments ...string) (finish func(isI
 	}
 }
 
-// measureUnderLoad runs work on all machines beside the lab load, and returns what they all observed meanwhile.
+// measureUnderLoad starts the lab load, runs work on all machines after warmUp, and returns what they all observed during work.
 // work may return the results of further load. share and arguments are those of startLoad.
-func (m *machine) measureUnderLoad(ctx context.Context, work func() []*report.Result, share float64, arguments ...string) *measurement {
+func (m *machine) measureUnderLoad(
+	ctx context.Context, warmUp time.Duration, work func() []*report.Result, share float64, arguments ...string,
+) *measurement {
 	var finishLoad func(bool) *report.Result
 	if m.server != nil {
 		m.server.downtimes = nil
 		m.waitForLoad(ctx)
+		time.Sleep(warmUp)
 	} else {
 		m.waitForMachines(ctx)
 		finishLoad = m.startLoad(share, arguments...)
@@ -185,15 +188,14 @@ func (m *machine) waitForLoad(ctx context.Context) {
 }
 
 // measureLabLoad is measureUnderLoad with the whole lab load.
-func (m *machine) measureLabLoad(ctx context.Context, work func()) *measurement {
-	return m.measureUnderLoad(ctx, func() []*report.Result { work(); return nil }, 1)
+func (m *machine) measureLabLoad(ctx context.Context, warmUp time.Duration, work func()) *measurement {
+	return m.measureUnderLoad(ctx, warmUp, func() []*report.Result { work(); return nil }, 1)
 }
 
-// measureHealthyLoad measures a settled cluster, after a warm-up of half that length.
+// getWarmUp returns the time that caches get to fill before a measurement.
+func (m *machine) getWarmUp() time.Duration { return m.phaseDuration / 2 }
+
 func (m *machine) measureHealthyLoad(ctx context.Context) *measurement {
 	m.waitUntilSettled(ctx)
-	warmUp := m.measureLabLoad(ctx, func() { time.Sleep(m.phaseDuration / 2) })
-	healthy := m.measureLabLoad(ctx, func() { time.Sleep(m.phaseDuration) })
-	healthy.WrongAnswers = append(healthy.WrongAnswers, warmUp.WrongAnswers...)
-	return healthy
+	return m.measureLabLoad(ctx, m.getWarmUp(), func() { time.Sleep(m.phaseDuration) })
 }

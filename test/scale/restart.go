@@ -23,8 +23,8 @@ type restartResult struct {
 func (m *machine) runRestart(ctx context.Context) {
 	m.waitUntilSettled(ctx)
 	var own restartResult
-	load := m.measureLabLoad(ctx, func() {
-		time.Sleep(m.phaseDuration)
+	load := m.measureLabLoad(ctx, m.getWarmUp(), func() {
+		time.Sleep(m.phaseDuration) // The index cache fills.
 		for range m.runCount {
 			repair := m.plantDivergence(ctx)
 			own.RepairSeconds, own.RepairMegabytes = append(own.RepairSeconds, repair.Seconds), append(own.RepairMegabytes, float64(repair.ByteCount)/1e6)
