@@ -172,3 +172,31 @@ paced. Pacing now continues for 32 batches after one with several writes. Single
 | And a hedge at 2 x | 11,300 | 11,600 | 16.5 | 1.2 | 5.8 | 9.5 | No |
 
 Huge pages for the whole heap (16.9 cores against 17.3 and 17.6) and pinning each node to its own CPUs (15.4) did not move the p99 either.
+
+### A one-time cost in the step, and what remains
+
+On one such machine the PUT rate was only 0.6 of 0.1.0's, and the data directories were larger after fewer writes. A node keeps spare files in which its
+fullest log segment can be compacted, and allocates them while the first segment fills: up to 256 MB, once. On ext4 that is free. On tmpfs it zeroes
+memory, and took 5% of the measured seconds of a new cluster. 0.1.0 grows its one spare file too, but had not done so by the end of that run. The change
+(1969c21) lies in the bisection's step. `scripts/bench/small_objects.sh` now fills the first segment before it measures.
+
+Small machines proved too noisy for differences of 5%. Two methods worked: both clusters at once on the same CPUs, with a profile of each, and
+`GOMAXPROCS=3 small_objects.sh` in random order on an otherwise idle 32-vCPU machine, six times. Gains are in points of the first method's profile,
+or are the median ratio of rates in the second.
+
+| Change | Gain | Kept |
+|---|---|---|
+| A combined write is encoded and encrypted once, not for each peer (1791d3c) | PUT: 2.3 points of encryption and copies | Yes |
+| Huge pages for the slot, promise and change tables (e195fa3) | PUT: 1.9 points of page faults, and 0.6 in the tables. In the first seconds of a node, 12%. | Yes |
+| Four ways in the entry cache, which a write evicts by slot and not by stripe (1f6666f) | Not visible with 70,000 keys, whose misses are first reads. A mass delete no longer empties the cache five times a second. | Yes |
+| Each request time is parsed once (f0b8df7) | 0.7 points | Yes |
+| Response headers bypass fasthttp's buffers (43271d8) | GET: 0.96 to 1.06, median 1.02 | Yes |
+| Raw system calls again, now measured properly | 40% fewer context switches, but GET 0.98 and PUT 1.00 | No |
+| With those, a pause of 100 µs after each large round | 1.00 and 1.00 | No |
+| With those, profile-guided optimization | 1.00 and 0.99. The profile is one of cache misses, not of instructions. | No |
+| Eight times the slots in the tile cache | GET 1.01 | No |
+
+With the kept ones, PUTs run at 1.03 of 0.1.0 and 1.08 of 84a9951. GETs run at 0.94 and 0.97. An experiment names the larger part of that gap: with
+local lookups on the request's own goroutine, GETs are 3% faster. That hand-off is what keeps a hung disk from hanging a viewer
+([slow-disks.md](slow-disks.md)), so it stays. The remaining 3 points are spread over the work that 0.1.0 did not do: bucket generations and grants (1.7),
+the memory budget, the connection table and the scheduler's signal (0.2 to 0.4 each).

@@ -3,7 +3,7 @@
 ## The problem
 
 A quorum read costs two round trips: the client's, and the node's to a majority. On seven virtual machines a bare handler had a
-median of 3.1 ms, and a quorum GET of the same load 9.0 ms ([scale.md](scale.md)). Every node has every object, so the second round trip only
+median of 3.1 ms, and a quorum GET of the same load 9.0 ms. Every node has every object, so the second round trip only
 confirms that the local copy is current. A lease would let a node skip it.
 
 ## Options
