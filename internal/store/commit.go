@@ -185,7 +185,7 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		if stateChanged || t.mustLog || t.Offset == 0 {
 			t.State = &t.state
 		}
-		if err := s.log.Append(end, &t.Frame, &t.buffer); err != nil {
+		if err := s.index.PrepareDuring(&t.Frame, func() error { return s.log.Append(end, &t.Frame, &t.buffer) }); err != nil {
 			return err
 		}
 		position := end.Advance(&t.Frame)

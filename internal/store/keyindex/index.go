@@ -92,6 +92,7 @@ type Index struct {
 	lostKeysDue chan struct{}
 
 	// Only writes use these. flushed is closed when the last flush that was started has finished.
+	prepared                               *update
 	longRuns                               []record.Version
 	flushed                                <-chan struct{}
 	unflushedIndexBytes, unflushedLogBytes int64

@@ -142,10 +142,9 @@ func (u *update) set(key []byte, message wire.Message) {
 // record in the index, for commits and replay alike. It is a write, and Maintain must follow.
 func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	x.options.Log.Segments.CountDecisions(f)
-	u := x.beginUpdate()
+	u := x.takePrepared(f)
 	u.Position = position
 	u.segmentChanges[f.Segment] = 0
-	u.writeEntries(f.Changes)
 	for index := range f.Changes {
 		timeslice.YieldInLoop(index)
 		if !f.Changes[index].IsCopy {
