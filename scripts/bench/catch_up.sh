@@ -113,6 +113,16 @@ has_load() { [[ $LOAD_SCALE != 0 ]]; }
 
 is_serving() { (($(get_metric "$LAST_NODE" ready))); }
 
+# Usage: format_seconds START_TIME END_TIME
+format_seconds() { awk "BEGIN { printf \"%.2f\", $2 - $1 }"; }
+
+# Usage: format_recovery_seconds START_TIME. The log has the exact time of the first vote, while metrics lag by up to 2 s.
+format_recovery_seconds() {
+  local voted_at
+  voted_at=$(sed -n 's/^{"time":"\([^"]*\)".*"msg":"voting".*/\1/p' "$last_directory/log" | tail -n 1)
+  format_seconds "$1" "$(date --date "$voted_at" +%s.%N)" | sed 's/^-.*/0/'
+}
+
 # Usage: measure_catch_up PHASE
 measure_catch_up() {
   local phase=$1 start_time end_time cpu_seconds
@@ -135,8 +145,8 @@ measure_catch_up() {
     stop_load "$phase-own" "${start_time%.*}" "${end_time%.*}"
   fi
   wait_until has_equal_digests
-  echo "phase=$phase writers=$writer_count seconds=$(awk "BEGIN { printf \"%.1f\", $end_time - $start_time }")" \
-    "cpu_seconds=$cpu_seconds read_amplification=$(format_peaks "${start_time%.*}")" \
+  echo "phase=$phase writers=$writer_count seconds=$(format_seconds "$start_time" "$end_time")" \
+    "recovery_seconds=$(format_recovery_seconds "$start_time") cpu_seconds=$cpu_seconds read_amplification=$(format_peaks "${start_time%.*}")" \
     "recoveries=$(get_metric "$LAST_NODE" recoveries_total) equal_digests=$digest"
 }
 
