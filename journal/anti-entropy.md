@@ -46,7 +46,7 @@ member at most an eighth as many. The copy has no saved state. After a restart t
 | Fetch by range from six donors, two workers each (kept) | 114,900; 82,300; 120,900 | 1.005 |
 
 With a million missed writes the kept variant made 125,000 records/s. A fetch is at most 1,024 records or 1 MiB,
-because it becomes one commit that client writes may queue behind.
+because it becomes one commit that client writes may queue behind. [Catch-up](catch-up.md) has the later work on its CPU cost.
 
 ## Peers that are behind
 

@@ -80,9 +80,11 @@ The killed case with three writers took 55 s when the machine was less busy. The
 measurable. With 3 million writes, beside a build that skips them, the two cases took 45 and 31 s against 43 and 35 s.
 With three nodes a proof asks one more voter, and with seven it asks three, which was not measured.
 
+The flushes, the size of the levels and the wait of bulk applies have [changed since](catch-up.md). The two rules are the same.
+
 ## Limits
 
-- The bound of 9 needs at most four levels below level 0, which is about 280 GB of index, or 3.6 billion objects.
+- The bound of 9 needs at most four levels below level 0, which is about 290 GB of index, or 3.7 billion objects.
 - Nothing waits for compactions that lack space or fail, because freeing space takes deletes and a flush. Level 0 can
   then grow, and the status reports the stalled compaction.
 - An index from cca5136 keeps its sublevels until the compaction that starts when it is opened.

@@ -11,6 +11,9 @@ and blob, about 220,000 files at 60 TB.
 | Copy the live table at each index flush | Not built: the committer would stop for a copy of 64 MiB, or need copy-on-write. |
 | Compute the file from its predecessor and the log | Chosen. Each frame has the summary of what it replaces, so the sums follow from the log alone. Saving and starting are the same function, and a commit does nothing new. |
 
+Saving later [became a copy of the live table](catch-up.md), because reading the log again cost 1 µs for every write. The copy takes
+4,096 slots at a time, and commits subtract their changes from the slots that it has yet to reach.
+
 A wrong sum could give a wrong answer, so a file counts only if the frames after it lead to the index's history hash, and its records'
 terms to the index's digest. `plenum verify` compares it with a scan, so each power loss test does too.
 
