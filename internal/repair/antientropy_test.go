@@ -258,3 +258,14 @@ func TestSlowPeerDoesNotDelayPassesOverOthers(t *testing.T) {
 		require.Less(t, time.Since(writtenAt), time.Minute)
 	})
 }
+
+func TestRestartedMemberStartsToPullWithoutWaitingForItsTurn(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.Nodes[0].Kill()
+		item := h.newItem("okey", nil)
+		h.write(h.getMembers(0), item)
+		h.Nodes[0].Start()
+		time.Sleep(3 * time.Second) // A turn takes 5 s.
+		h.requireHeld(0, item)
+	})
+}

@@ -186,7 +186,7 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 		return 0, nil, err
 	}
 	s.proveItems(ctx, request.Items, reply)
-	target = r.splitIfServing(timeoutTarget{target, r.options.CallTimeout})
+	target = timeoutTarget{target, r.options.CallTimeout}
 	applied, err := replica.ApplyWithBlobs(ctx, target, request, &replica.BlobReader{Sources: s.getBlobSources(), Concurrency: r.getBlobCopyCount()})
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {

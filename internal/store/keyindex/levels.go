@@ -25,7 +25,7 @@ const (
 	maxReadAmplification = 9
 	Level0FileThreshold  = 5
 	levelMultiplier      = 16
-	// maxFlushFileBytes exceeds any flush, and ten times as much the level below, at which Pebble would also split.
+	// maxFlushFileBytes keeps Pebble from splitting a flush by its size or by its overlap with the level below.
 	maxFlushFileBytes  = 1 << 30
 	level0PollInterval = 20 * time.Millisecond
 	// flushWriteCategory is how Pebble labels the files of a flush.
