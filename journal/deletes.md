@@ -96,3 +96,13 @@ and 5% in the sweeps. At 50,000 deletes/s that is about one core.
 After each purge, the next sweep skipped its deletion markers and asked for a compaction, which begins with a flush of the whole
 memtable: on all nodes at once, up to every second, and outside the scheduler. Background scans now ask only after skipping 4 million
 keys. For a million deletes at 40,000/s that did not change the CPU time (53, 53 and 50 s on three nodes, against 51, 52 and 54).
+
+### Sweeps of a backlog
+
+Every member listed every tombstone in each sweep, outside the scheduler. After an outage with 40 million that is half of a core on
+all of them until the last purge. A sweep now starts at the first tombstone of the previous one, or at a lower one that the index
+has received since. While that first tombstone advances, a sweep lists only the new ones (66bb55e). A stalled writer's tombstones
+soon become the first, and full sweeps then time the takeover as before.
+
+A pause of 20 times the listing time was tried first (2a13459), and lost. Longer pauses left more tombstones, which made the
+pauses longer, until other members took over: 2 million expired objects took 113 and 115 s until their last purge, against 78 to 97 s.

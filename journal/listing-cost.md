@@ -14,14 +14,26 @@ A tombstone may leave the pages only once it is committed. Otherwise a listing c
   change, and the move leaves Pebble's deletion markers in the listed range. Not built.
 - **Pebble's block property filters** skip blocks in one level, and so expose the older values below. Not built.
 - **Gaps** (kept): key ranges in memory that hold only committed tombstones. A member verifies a run of up to 8,192 with one digest
-  from each of a majority. Nothing on disk changes. The price is one pass over the tombstones' keys at each start, and listings that
-  pay for new tombstones for about a second. Runs below 32 are still stepped over.
+  from each of a majority. The price is that listings pay for new tombstones for about a second. Runs below 32 are still
+  stepped over.
 
 A write splits its gap, and each half gets half of the estimated count. The first version also removed uncommitted keys by splitting,
 once a second, until the estimate fell below the minimum and the gap was lost. Gaps are now cut around them from the start.
 
 No seed failed when uncommitted tombstones were hidden, out of 40. It needs an object on a bare majority, its tombstone on one of
 those, and two particular partitions. With that episode, 5 of 12 seeds fail.
+
+### Gaps across a restart
+
+Gaps were first only in memory, so each start visited every tombstone's key and verified it again. Rebuilding them only when a
+listing finds a long run needs no storage, but that listing pays for all 40 million. They are now stored in the index (2a13459). Each
+index write carries the gaps that have changed, so the stored ones are true for the stored entries, and a replay splits them like
+any commit. One more key has the range of versions that has not been searched, which is all that a start visits. `plenum verify`
+checks that no gap covers anything but tombstones, so each power loss test does too.
+
+A gap used to end with its last tombstone. The search that followed then read the purge's deletion markers, and forced a flush and
+a compaction every few seconds. Gaps now outlast the purge, and empty neighbors join. A wrong guess was that this alone keeps a
+listing off the markers: a seek from before the gap still crossed all 40,000 in a test, until each step got the next gap as its limit.
 
 ## Members that are behind
 
@@ -35,6 +47,16 @@ and two behind. A listing through any member takes at most one page from each, a
 |---|--:|--:|
 | A current node, one node down | 9.2 ms | 8.1 ms |
 | The returning node | 8.5 ms | 19.7 ms |
+
+The returning node read its own outdated page, received the whole page from each peer, merged them, and asked the rest. A member
+whose page loses to a majority is now asked last for 30 s, and one peer's page takes the place of the local one, so that the
+others send only a digest (1ae45af). The first listing in each 30 s still takes two rounds. Seven nodes on one 8-vCPU VM, 200,000
+tombstones, one run each:
+
+| Through | Without tombstones, before and after | Over them, before | After |
+|---|--:|--:|--:|
+| A current node, one node down | 6.9 and 6.5 ms | 6.4 ms | 6.3 ms |
+| The returning node | 6.2 and 6.5 ms | 20.0 ms | 9.0 ms |
 
 ## Parts
 

@@ -38,7 +38,9 @@ proportional to the file count. inotify reports both kinds of loss, so the check
 - A name is checked twice, since the first check may come between a write and its commit.
 - A wrong guess was that no change means nothing to check. A read can find a file missing while its disk is briefly away, and its
   return is no event. Missing files are therefore always checked.
-- What happened while the node was stopped can only be found by looking at each file, so a start still does that once.
+- What happened while the node was stopped can only be found by looking at each file, so a start still does that once, in the
+  background. 220,000 cached files take 0.7 s. A directory's change time could prove that no file is missing, but only after a clean
+  stop, and not that none is truncated. A slower check would miss the five minutes in which a loss must be noticed.
 - The simulation's file system has no events, and checks all files each time. Tests on the real file system cover the rest.
 
 ## Objects and bytes per bucket
