@@ -218,6 +218,7 @@ func (e *expirer) scanPage(
 	if err != nil {
 		return nil, err
 	}
+	expired = make([]record.Record, 0, len(page.Records))
 	for index, byteCount := 0, int64(0); index < len(page.Records); index++ {
 		timeslice.YieldInLoop(index)
 		if byteCount >= maxExpiryBatchBytes {

@@ -40,16 +40,15 @@ func (x *Index) HideTombstones(ctx context.Context, findUncommitted replica.Tomb
 // followHints makes gaps of the runs of tombstones that overlap hints. With an error it returns the remaining hints.
 func (x *Index) followHints(ctx context.Context, hints []hint, findUncommitted replica.TombstoneVerifier) ([]hint, error) {
 	slices.SortFunc(hints, func(a, b hint) int { return strings.Compare(a.first, b.first) })
-	position := ""
-	var run tombstoneRun
+	position, run := "", &x.searchedRun
 	for index, h := range hints {
 		timeslice.YieldInLoop(index)
 		for position <= h.last {
 			if position, _ = x.gaps.skip(max(position, h.first)); position > h.last {
 				break
 			}
-			run = tombstoneRun{tombstones: run.tombstones[:0]}
-			if err := cmp.Or(x.hideRun(hint{position, h.last}, &run, findUncommitted), ctx.Err()); err != nil {
+			*run = tombstoneRun{tombstones: run.tombstones[:0]}
+			if err := cmp.Or(x.hideRun(hint{position, h.last}, run, findUncommitted), ctx.Err()); err != nil {
 				return append(hints[index:], hint{position, position}), err
 			}
 			if position = run.next; run.isTruncated {

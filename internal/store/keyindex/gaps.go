@@ -203,7 +203,8 @@ func (t *gapTable) addHints(hints ...hint) {
 func (t *gapTable) beginSearch() (search searchSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	search, t.pending, t.searching = t.pending, searchSet{}, t.pending.versions
+	search, t.searching = t.pending, t.pending.versions
+	t.pending = searchSet{hints: make([]hint, 0, len(search.hints)*5/4)} // The next search will have about as many.
 	return search
 }
 

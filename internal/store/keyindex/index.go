@@ -87,6 +87,8 @@ type Index struct {
 	scopes           scopeTable
 	gaps             gapTable
 	largeCache       largeCache
+	// searchedRun keeps its buffer between the calls of HideTombstones.
+	searchedRun tombstoneRun
 	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
 	lostKeys    atomic.Pointer[lostKeyFilter]
 	lostKeysDue chan struct{}
