@@ -245,6 +245,18 @@ func TestHealthChecksAndDrain(t *testing.T) {
 	require.NoError(t, <-stopped)
 }
 
+func TestDrainKeepsOnlyTheConnectionsOfAProxy(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.server.BeginDrain()
+	c := e.connect()
+	for _, request := range []string{"GET /-/live HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n", liveRequest} {
+		c.sendText(request)
+		require.Equal(t, http.StatusOK, c.receiveResponse().status)
+	}
+	c.waitUntilClosed()
+}
+
 func TestShutdownAbortsTransfersWhenItsContextEnds(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{TransferTimeout: time.Hour}})

@@ -67,7 +67,7 @@ func (s *Server) configureHTTP1() {
 		// With streaming, this is how much of a body fasthttp buffers before it calls the handler.
 		MaxRequestBodySize: 1, StreamRequestBody: true, DisablePreParseMultipartForm: true,
 		// This flushes every response. Otherwise one waits in the buffer for a pipelined request.
-		ReduceMemoryUsage: true,
+		ReduceMemoryUsage: true, CloseOnShutdown: true,
 		Name:              serverName, NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
 		Logger: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
