@@ -48,7 +48,24 @@ timed out. The two remedies were not measured separately.
 **Steady downloads were cut off** because the kernel wakes a blocked writer only when a third of its buffer is free, and one deadline
 covered a whole chunk, or a whole body from a peer. Progress is now the kernel's count of acknowledged bytes.
 
-## Overload
+### What slow clients cost the others
+
+`scripts/bench/slow_clients.sh` on an 8-vCPU virtual machine with up to 15% steal: three nodes on four CPUs, 500 viewers, 66 scan
+downloads and 66 uploads (0.85 GB/s), four rounds. GET p99 of the other clients, as the median ratio to the healthy window:
+
+| Server | Healthy p99 | Control | With slow clients |
+|---|--:|--:|--:|
+| Plenum, 700 viewers of equal tiles | 11 ms | 0.77 | 7.2, and 0.1% of the others' requests refused |
+| Plenum | 7.9 ms | 0.86 | 2.8 |
+| Plenum, `TCP_NOTSENT_LOWAT` of 128 KiB for shorter writes | 5.2 ms | 0.89 | 4.3 |
+| Bare handler for all clients (`SERVER=floor`), 700 equal viewers; 500 | 3.6; 2.2 ms | 1.00; 0.97 | 2.4; 2.8 |
+
+The bare handler misses the goal of 1.25 by as much. The first row was partly the script's fault: with equal sizes and link rates all
+viewers sent each request at the same moment, on CPUs that were 90% busy. The node's profile there: socket writes 27%, reading and
+checking bodies 18%, and 1.3 core-seconds per GB in all. In the second row a ready socket waited for at most 2 ms after the start, so the
+delay is between processes and not in Go's run queue. A limit on concurrent bulk senders within the node was therefore not built.
+
+## Overload, first design
 
 At twice the highest rate, requests waited for the CPU, where no budget counts them. Three nodes on two cores, 9,000 connections,
 `scripts/bench/overload.sh`; single runs, and the highest rate varied by tens of percent with the machine's other work:
@@ -63,9 +80,37 @@ At twice the highest rate, requests waited for the CPU, where no budget counts t
 | | Limit, delay refusals | 1.50 (noise in the baseline) | 0.40 s | `SlowDown` |
 
 A refusal before the signature check still costs about 58 µs against 130 for a small read. Serving 80% while refusing the other 120%
-needs a ratio of one to six, so for small reads no policy does both. The node therefore sheds only reads with a mean of 128 KiB or more, and
+needs a ratio of one to six, so for small reads no policy does both. That design therefore shed only reads with a mean of 128 KiB or more, and
 only when every read has been slow for a second while goroutines wait for the CPU. A stall or a burst must never fail a GET.
 
-The final policy, at lab sizes, in four runs: 0.79, 0.99, 0.71 and 0.72 of the highest rate served, all others answered with `SlowDown`, no
+That policy, at lab sizes, in four runs: 0.79, 0.99, 0.71 and 0.72 of the highest rate served, all others answered with `SlowDown`, no
 timeout, at most 710 MiB. The p99 was 2.5, 0.7, 3.7 and 3.4 s, including the wait for one of the generator's connections. So the goal of 80% with prompt
 refusals is borderline on this machine. 63% of the profile is system calls, and the whole S3 layer 15%.
+
+## Overload, present design
+
+The first design shed no writes and no small reads. With seven nodes on two CPUs and twice the rate of 4 KiB PUTs it served 2%: every write
+waited until it timed out. It also missed the queue of a node without peers, since Go leaves ready sockets in epoll while it has other work.
+The node now measures that wait with a pipe, and counts the requests that hold memory of their class, which leaves out slow clients.
+
+**What a refusal costs.** Seven nodes on three vCPUs, CPU of all nodes for each request:
+
+| Request | µs |
+|---|--:|
+| 4 KiB GET | 87 to 105 |
+| Refusal before the signature check | 46, 48 |
+| A prototype below the HTTP server: one `read`, one `write` of a constant | 25, 25 |
+| 404 from the bare handler | 28 |
+
+Even the prototype would serve only 63% if it refused all of the excess. It was dropped, and the node instead serves what it cannot afford
+to refuse. A request that has been sent is answered promptly, and a client that ignores `SlowDown` queues on its own side.
+
+| Bound on the refusals' CPU | Result |
+|---|---|
+| Serve 86% of the rate measured in the second before shedding | 0.48 to 0.65 served. That second has the heap growth for 9,000 connections, so the estimate was far too low. |
+| Each served request earns credit for refusals, by its size | Reads 0.85 to 1.36. Small writes 0.07: once they time out they earn nothing, and all are admitted. |
+| The same, and writes also earn credit with time | Kept |
+
+Wrong guesses on the way: a cap of 1,024 refusals on the credit lost so much between bursts that the queue never drained; a target
+length that was fixed at the onset stayed too short; and a batch of slow writes looked like a stall, whose backlog is spared, so that
+shedding never began. The first runs also measured the virtual machine, which maps untouched memory at 250 MB/s.

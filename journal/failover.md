@@ -62,8 +62,17 @@ as secret as the node's ticket key. A frozen node now stays in use for about 7 s
 
 With one timeout of 600 ms for all attempts, a read that was slow on every node was sent four times and got 504. HAProxy cannot change
 the timeout between retries. Object reads now pass through one of the proxy's own frontends with two short attempts, and then through another
-with a long one. The price is that each crosses the proxy twice; that was not measured. A response above 4 MiB goes to the long attempt
+with a long one. The price is that each crosses the proxy twice (see below). A response above 4 MiB goes to the long attempt
 too, because a node pauses scan downloads for longer than 600 ms.
 
 Rejected without a trial: one short attempt, after which the checks may not yet have found the frozen node; interim responses from a slow
 node, which would keep a read on a node that is cut off; and closing sessions when a check fails, which would break downloads in a drain.
+
+CPU of HAProxy 2.6 for each GET of 1 to 16 KiB, in µs, all variants at once on shared CPUs, four threads unless stated:
+
+| Once through the proxy | Twice | Twice, idle pools not shared | Twice, one thread | Twice, 12 threads |
+|---|---|---|---|---|
+| 108, 110, 126, 138 | 164, 186, 180, 215 | 174, 199 | 146, 175 | 270, 281 |
+
+So the second crossing costs 1.4 to 1.7 times the CPU, and many threads cost as much again: several small proxies are cheaper than one large
+one. It stays, because version 2.6 can change the timeout neither between attempts nor after the response headers.

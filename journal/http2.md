@@ -38,6 +38,19 @@ up to 1.6 times at 333 KB (about 900 against 570 to 800). Go clients negotiate i
 a 333 KB tile from 42.6 to 22.8 writes, and from 967, 1,010, 1,002 to 956, 869, 900 µs. Not tried: a goroutine that
 coalesces the writes of several streams.
 
+**One write for a small response.** `net/http` writes the headers, the data and the end of the stream separately. The frame layer holds
+output while a response is incomplete, for at most 1 ms or one TLS record. With that and a stack that grows once (not measured separately),
+both binaries at once on shared CPUs, two runs:
+
+| 4 KiB GETs | Writes per GET, before and after | µs of CPU before | After |
+|---|---|---|---|
+| HTTP/1.1 with TLS | 1.04, 1.04 | 110, 106 | 111, 106 |
+| HTTP/2, one stream at a time | 3.0, 1.25 | 233, 228 | 205, 200 |
+| HTTP/2, bursts of 20 | 2.6, 1.2 | 189, 153 | 183, 161 |
+
+Tiles of 333 KB are unchanged. The expected gain was larger, but the write is now only 10% of the profile, and the S3 handler 14%. The rest is
+the library's hand-offs between four goroutines for each stream, and the scheduler's work for them.
+
 ## Late writes
 
 On HTTP/1.1 the socket shows a close. A stream's reset is a frame, which may wait behind others, and `net/http` has no way to ask
@@ -49,11 +62,15 @@ That was not enough after a pause. The client may send 4 MiB, the paused node's 
 still in the client. The first remedy drained the client until it had been silent for 50 ms. But a client without CPU time is silent
 too: that failed once in 33 runs under load, and always when the client's blocked write resumed 400 ms late.
 
-Now the first read after a pause measures the connection's unread input. With 32 KiB or more, flow control may have blocked the client,
+The next design had the first read after a pause measure the connection's unread input. With 32 KiB or more, flow control may have blocked the client,
 and every write on that connection is refused. GOAWAY moves the retry to a new one. The exception is a stream that goes on to deliver
 more than its window: its client has answered a window update from after the pause, so a large upload survives. The price is a 503 for
 a connected client's smaller writes. A PING round trip was rejected without a trial: `net/http` cannot send one on request, and RFC 9113
 lets its answer overtake a queued reset.
+
+Both objections had an answer. `net/http` now gets the decrypted stream as HTTP/2 without TLS, so a thin layer can follow the frame
+boundaries and insert a PING. After a backlog it sends one, and a second 50 ms after the answer. The first answer shows that the client
+is no longer blocked, however late that is, and the second follows the resets that the first overtook. Writes wait for both, and none is refused.
 
 | Check | Of 172 abandoned writes, took effect late |
 |---|---|
@@ -61,6 +78,7 @@ lets its answer overtake a queued reset.
 | Also parse what has been received | 82, 71, 121 |
 | Also drain the client after a pause | 0 in five runs; with the late client 120, 120, 120 |
 | Instead refuse after a backlog | 0 in nine runs with each client |
+| Instead two PINGs (32ab12a) | 0 in 25 runs with each client; without them 32, 1, 0, and with the late client 80, 80, 81 |
 
 **The proxy serves only reads over HTTP/2.** With writes allowed, up to 18 of 172 took effect late in four of five runs. HAProxy 2.6 stops
 parsing a connection while one stream's buffer is full, so an upload to a paused node hides the resets of all other streams. The
@@ -72,6 +90,6 @@ port of its own on the proxy, where writes get 405. On the main port, SDKs that 
 
 | What | Bound |
 |---|---|
-| Request bodies that `net/http` buffers | 1 MiB per stream, 4 MiB per connection. A request is charged its window while it waits for admission, but not before its signature is verified. |
+| Request bodies that `net/http` buffers | 256 KiB per stream, and 128 times that per connection. With 1 MiB and 4 MiB, four waiting uploads blocked all others. A request is charged its window while it waits for admission, but not before its signature is verified. |
 | Streams | 8,192 per node. A connection may have an eighth of those still free, and always one. |
 | A stream that the client does not read | Reset once the whole connection has been still for the transfer timeout |

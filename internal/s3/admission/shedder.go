@@ -15,12 +15,11 @@ const (
 	// decisionDuration is how long a queue must stand to begin shedding, and how long refusals must be rare to end it.
 	decisionDuration = time.Second
 
-	// A queue stands if it is long and takes minLongQueueDelay to serve, or is short and takes minShortQueueDelay. A
-	// benchmark saturates a node with less than shortQueueLength.
-	longQueueLength, minLongQueueDelay   = 600, 25 * time.Millisecond
-	shortQueueLength, minShortQueueDelay = 300, 750 * time.Millisecond
-	// minPollDelay is the wait of a ready socket from which the node counts as short of CPU.
-	minPollDelay = 2 * time.Millisecond
+	// A benchmark saturates a node with less than shortQueueLength.
+	shortQueueLength = 300
+	// If a ready socket waits for minPollDelay, the node is short of CPU, and from starvedPollDelay it is starved.
+	minPollDelay     = 2 * time.Millisecond
+	starvedPollDelay = 50 * time.Millisecond
 
 	// Shedding reduces a queue to its targetDelay, within these lengths. Reads and writes share the maximum.
 	minTargetLength, maxTargetLength = 32, 256
@@ -80,9 +79,14 @@ type period struct {
 // queue has the active requests and those that are still in their sockets, and the requests served per second.
 type queue struct{ length, rate float64 }
 
-func (q queue) isStanding() bool {
-	return q.length >= max(longQueueLength, q.rate*minLongQueueDelay.Seconds()) ||
-		q.length >= max(shortQueueLength, q.rate*minShortQueueDelay.Seconds())
+// exceeds reports whether q has at least length requests, and takes at least delay to serve.
+func (q queue) exceeds(length float64, delay time.Duration) bool {
+	return q.length >= max(length, q.rate*delay.Seconds())
+}
+
+func (q queue) isStanding(isStarved bool) bool {
+	return q.exceeds(2*shortQueueLength, 25*time.Millisecond) || q.exceeds(shortQueueLength, 750*time.Millisecond) ||
+		isStarved && q.exceeds(2*minTargetLength, 2*time.Second)
 }
 
 // NewShedder returns a Shedder for the requests of budget. It refuses nothing until Run is called.
@@ -181,7 +185,7 @@ func (s *Shedder) sampleLoad(now time.Time, elapsed time.Duration, pollDelay flo
 		case g == &s.writes:
 			shared = g.queue
 		}
-		g.updateTarget(shared)
+		g.updateTarget(shared, shared.isStanding(s.pollDelay >= starvedPollDelay.Seconds()))
 		if g.targetLength == 0 {
 			g.limit.Store(noLimit)
 		} else {
@@ -197,22 +201,22 @@ func (g *gate) measureQueue(now time.Time, elapsed time.Duration, activeCount in
 	updateAverage(&g.queue.rate, float64(servedCount)/elapsed.Seconds(), elapsed)
 	updateAverage(&g.queue.length, float64(activeCount)+pollDelay*g.queue.rate, elapsed)
 
-	// A pause of the process is a stall too. One that begins with a long queue is an effect of the overload.
+	// A pause of the process is a stall too. One that begins with a long queue, or on a starved node, is an effect of overload.
 	if stall := now.Sub(g.lastProgress); stall >= minStallDuration && g.wasCalm {
 		g.graceEnd = now.Add(min(stallGraceFactor*stall, maxStallGrace))
 	}
 	if servedCount > 0 || activeCount == 0 {
-		g.lastProgress, g.wasCalm = now, g.queue.length < shortQueueLength && now.After(g.graceEnd)
+		g.lastProgress, g.wasCalm = now, g.queue.length < shortQueueLength && pollDelay < starvedPollDelay.Seconds() && now.After(g.graceEnd)
 	}
 }
 
 // updateTarget takes the queue of which that of g is a part.
-func (g *gate) updateTarget(shared queue) {
+func (g *gate) updateTarget(shared queue, isStanding bool) {
 	switch {
-	case g.targetLength == 0 && !shared.isStanding():
+	case g.targetLength == 0 && !isStanding:
 	case g.period.duration < decisionDuration:
 		return
-	case g.targetLength > 0 && !shared.isStanding() && float64(g.period.refusedCount) <= minRefusedShare*float64(g.period.servedCount):
+	case g.targetLength > 0 && !isStanding && float64(g.period.refusedCount) <= minRefusedShare*float64(g.period.servedCount):
 		g.targetLength = 0
 	default:
 		// The target never falls, because a shorter queue can lower the rate that it follows.

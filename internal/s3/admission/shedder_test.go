@@ -154,6 +154,11 @@ func TestQueueInTheSocketsIsShed(t *testing.T) {
 	runSimulatedNode(t, w, 3000, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 80) })
 }
 
+func TestStarvedNodeShedsAShortQueue(t *testing.T) {
+	w := workload{class: ClassWrite, bodyBytes: 300 << 10, maxRate: 50, costRatio: 50}
+	runSimulatedNode(t, w, 256, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 80) })
+}
+
 func TestOnlyWritesAreShedForADisk(t *testing.T) {
 	runSimulatedNode(t, slowWrites, 1285, func(n *simulatedNode) {
 		require.Less(n.t, n.requireShedding(2, 9*time.Second, 95).maxLatency, time.Second)
