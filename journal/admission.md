@@ -62,7 +62,7 @@ downloads and 66 uploads (0.85 GB/s), four rounds. GET p99 of the other clients,
 
 The bare handler misses the goal of 1.25 by as much. The first row was partly the script's fault: with equal sizes and link rates all
 viewers sent each request at the same moment, on CPUs that were 90% busy. The node's profile there: socket writes 27%, reading and
-checking bodies 18%, and 1.3 core-seconds per GB in all. In the second row a ready socket waited for at most 2 ms after the start, so the
+checking bodies 18%, and 1.3 core-seconds per GB in all. In the second row the mean wait of a ready socket stayed within 2 ms after the start, so the
 delay is between processes and not in Go's run queue. A limit on concurrent bulk senders within the node was therefore not built.
 
 ## Overload, first design
@@ -107,7 +107,7 @@ to refuse. A request that has been sent is answered promptly, and a client that 
 
 | Bound on the refusals' CPU | Result |
 |---|---|
-| Serve 86% of the rate measured in the second before shedding | 0.48 to 0.65 served. That second has the heap growth for 9,000 connections, so the estimate was far too low. |
+| Serve 86% of the rate measured in the second before shedding | 0.48 to 0.65 of 4 KiB GETs or PUTs served. That second has the heap growth for 9,000 connections, so the estimate was far too low. |
 | Each served request earns credit for refusals, by its size | Reads 0.85 to 1.36. Small writes 0.07: once they time out they earn nothing, and all are admitted. |
 | The same, and writes also earn credit with time | Kept |
 

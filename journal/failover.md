@@ -58,6 +58,18 @@ over a millisecond. Its loop slows, the connect timeout aborts the handshakes, t
 `maxconn` and HTTP/2 would let slow viewers block the others. TLS 1.2 resumes without a key exchange, so a resumed connection is only
 as secret as the node's ticket key. A frozen node now stays in use for about 7 s, during which its share of reads takes 600 ms.
 
+A draining node closed the connection after each response, so the proxy made a handshake for every request until its checks failed. The
+node now keeps connections whose requests have `X-Forwarded-For`. Rolling restart with TLS at a tenth of the lab load, four CPUs for the nodes:
+
+| Variant | Slowest GET (ms) | Proxy CPU per request (µs) |
+|---|---|---|
+| Close every connection | 146, 110, 295 | 311, 302, 346 |
+| Keep the proxy's | 160, 138, 177 | 317, 273, 307 |
+| That, and `slowstart 2s` (not kept) | 158, 157 | 314, 332 |
+
+The gain is within the noise at this load. With three CPUs for the nodes, before the change, the slowest GET took 1,031 ms; at 0.15 of the lab
+load, one proxy with TLS served half of the reads and did not recover. So the proxy still needs spare CPU.
+
 ## A slow read must succeed
 
 With one timeout of 600 ms for all attempts, a read that was slow on every node was sent four times and got 504. HAProxy cannot change

@@ -68,7 +68,7 @@ func (s *Server) configureHTTP1() {
 		MaxRequestBodySize: 1, StreamRequestBody: true, DisablePreParseMultipartForm: true,
 		// This flushes every response. Otherwise one waits in the buffer for a pipelined request.
 		ReduceMemoryUsage: true, CloseOnShutdown: true,
-		Name:              serverName, NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
+		Name: serverName, NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
 		Logger: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	if s.tlsConfig != nil {
