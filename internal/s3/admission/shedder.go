@@ -21,8 +21,9 @@ const (
 	minPollDelay     = 2 * time.Millisecond
 	starvedPollDelay = 50 * time.Millisecond
 
-	// Shedding reduces a queue to its targetDelay, within these lengths. Reads and writes share the maximum.
-	minTargetLength, maxTargetLength = 32, 256
+	// Shedding reduces a queue to targetDelay, within these lengths. Reads and writes share the maximum.
+	minTargetLength, maxTargetLength = 96, 256
+	targetDelay                      = 400 * time.Millisecond
 	// Refusals are rare below minRefusedShare of the served requests.
 	minRefusedShare = 0.02
 	// A refusal takes creditPerRefusal. Each served request earns its gate's credit, so that refusals use at most about
@@ -54,7 +55,6 @@ type Shedder struct {
 type gate struct {
 	// A request in one of classes is active: it waits for the node, and not for its client.
 	classes                                          []Class
-	targetDelay                                      time.Duration
 	creditPerRequest, creditPerByte, creditPerSecond int64
 	// A request is refused if limit are active and there is credit.
 	limit, credit             atomic.Int64
@@ -86,7 +86,7 @@ func (q queue) exceeds(length float64, delay time.Duration) bool {
 
 func (q queue) isStanding(isStarved bool) bool {
 	return q.exceeds(2*shortQueueLength, 25*time.Millisecond) || q.exceeds(shortQueueLength, 750*time.Millisecond) ||
-		isStarved && q.exceeds(2*minTargetLength, 2*time.Second)
+		isStarved && q.exceeds(minTargetLength, 2*time.Second)
 }
 
 // NewShedder returns a Shedder for the requests of budget. It refuses nothing until Run is called.
@@ -95,11 +95,10 @@ func NewShedder(budget *Budget) *Shedder {
 		budget: budget,
 		// A refusal costs half as much CPU as a small read, and a sixth as much as a small write.
 		reads: gate{
-			classes: []Class{ClassRead, ClassTileDownload}, targetDelay: 100 * time.Millisecond,
-			creditPerRequest: creditPerRefusal / 6, creditPerByte: 1,
+			classes: []Class{ClassRead, ClassTileDownload}, creditPerRequest: creditPerRefusal / 6, creditPerByte: 1,
 		},
 		writes: gate{
-			classes: []Class{ClassWrite}, targetDelay: 400 * time.Millisecond,
+			classes: []Class{ClassWrite},
 			// Writes that have queued for too long time out, and would leave no credit to end that.
 			creditPerRequest: creditPerRefusal, creditPerByte: 4, creditPerSecond: 500 * creditPerRefusal,
 		},
@@ -220,7 +219,7 @@ func (g *gate) updateTarget(shared queue, isStanding bool) {
 		g.targetLength = 0
 	default:
 		// The target never falls, because a shorter queue can lower the rate that it follows.
-		length := min(g.queue.rate*g.targetDelay.Seconds(), maxTargetLength*g.queue.length/max(shared.length, g.queue.length, 1))
+		length := min(g.queue.rate*targetDelay.Seconds(), maxTargetLength*g.queue.length/max(shared.length, g.queue.length, 1))
 		g.targetLength = max(g.targetLength, length, minTargetLength)
 	}
 	g.period = period{}

@@ -156,7 +156,11 @@ func TestQueueInTheSocketsIsShed(t *testing.T) {
 
 func TestStarvedNodeShedsAShortQueue(t *testing.T) {
 	w := workload{class: ClassWrite, bodyBytes: 300 << 10, maxRate: 50, costRatio: 50}
-	runSimulatedNode(t, w, 256, func(n *simulatedNode) { n.requireShedding(2, 5*time.Second, 80) })
+	runSimulatedNode(t, w, 256, func(n *simulatedNode) {
+		result := n.offerLoad(2, 30*time.Second)
+		require.Greater(n.t, result.servedCount, 30*w.maxRate*8/10)
+		require.Greater(n.t, result.refusedCount, result.servedCount/2)
+	})
 }
 
 func TestOnlyWritesAreShedForADisk(t *testing.T) {
