@@ -106,3 +106,17 @@ that tree with the helpers that it lacks. Each fault had a test that failed ther
 
 None of these found a fault in the product. With `-failfast`, the tests that use `forEachStep` fail after any other failure, so such
 a run overstates what a planted bug breaks.
+
+## Flaky tests
+
+With all packages at once, several hundred threads were runnable on 24 shared CPUs. A step of
+`TestDiskUseAndTombstonesLevelOff` then took up to 4 s instead of 20 ms, and the test timed out. CI now runs the process
+tests after the others, one package at a time, with no change to their limits.
+
+Whole runs found little. Repeating each unit test alone for some seconds, with 1 to 8 threads, and pinning six copies of
+one process test to two CPUs, found more. Apart from the faults in [full-disks.md](full-disks.md) and
+[late-writes.md](late-writes.md), the failures were races in tests:
+
+- The jobs that a store runs at Open could start after the test's first writes, and compact or cache them.
+- A write returns after a majority, so its message to one particular member may not have been sent yet.
+- Concurrent queries share a round, so the size of a message is not that of a batch.

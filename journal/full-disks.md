@@ -77,6 +77,7 @@ full cluster would likewise lose the space of every node that still had some, a 
 Of ten refused writes through one node, the node with space stored ten before and stores one now.
 
 The test passed 48 of 48 runs while its nodes started together, and failed 7 of 30 once they started up to a second apart.
-The status of those failures showed a second fault: no node reported a full disk. A body was written while there was space,
+With the status check alone it passed 96 of 96 such runs.
+The status of the failures showed a second fault: no node reported a full disk. A body was written while there was space,
 took the file system into its reserve, was refused by the commit for that reason, and was freed again. Anti-entropy repeated
 that in every pass. The commit now keeps a body that has been written, down to the floor.
