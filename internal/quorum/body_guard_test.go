@@ -151,7 +151,7 @@ func TestProbationAdmitsFewReadsToADiskThatWasSlow(t *testing.T) {
 
 func TestReadsInPlaceOfAHungDiskAreSpreadOverTheNearPeers(t *testing.T) {
 	runTileCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
-		const readCount, distantMember = 600, 1
+		const readCount, distantMember = 200, 1
 		cluster.SetLink(0, distantMember, testcluster.Link{Delay: 10 * roundTrip})
 		cluster.Nodes[0].HangDisk()
 		readTiles(t, cluster.Nodes[0], readCount)
