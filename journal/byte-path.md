@@ -193,6 +193,52 @@ beside a closed loop of PUTs. With a cache of 640 MiB it read 95 and 81 MB from 
 The rows with ratios are from two clusters that ran at once on a machine with a load average above 70, and the control is two equal
 clusters. A gain of a few percent would not have shown.
 
+## Scans when the CPUs are the limit
+
+Seven memory-backed nodes and the generator on one 8-vCPU VM, parts of 8 MiB, ten at a time. The bare program now evicts what it has
+synced, and `--work` adds what a store cannot avoid: one MD5, one encryption, six decryptions and seven CRCs. MB/s of `scan.sh` with
+`TOUCH_MEMORY=1`, until the last copy is synced:
+
+| Size | Bare | Bare with that work | Plenum |
+|---|---|---|---|
+| 1,792 MiB | 610 | 331 | 324 |
+| 2,000 MiB | 542, 562, 490 | 312, 350, 363 | 286, 271, 292 |
+
+So Plenum has 48 to 60% of the bare rate, and the bare program with that work has 54 to 74%: it misses 80% too. Percent of all CPUs:
+
+| Part | Share |
+|---|--:|
+| File write to tmpfs | 25.3 |
+| Sockets: segments 15.4, the client 2.1 | 17.5 |
+| AES-GCM: decrypt 10.8, encrypt 3.5 | 14.3 |
+| MD5 | 8.9 |
+| CRC-32C | 3.6 |
+| **Work on bytes** | **69.6** |
+| Small messages between peers | 5.1 |
+| Go's scheduler and monitor | 4.7 |
+| Page faults of new buffers | 3.1 |
+| `stat`, `statfs` and `open` for each chunk | 1.5 |
+| Idle | 5.1 |
+| The generator's content, and parts below 0.5 each | 10.9 |
+
+No member was dropped as a straggler, and the last copy ended within 2% of the acknowledgment. The earlier gap between the two was the
+delay of the metrics. The attempts, in MB/s of 1,792 MiB:
+
+| Attempt | Runs | Without it, in the same series | Verdict |
+|---|---|---|---|
+| The goroutine that uses a segment decrypts it, not the connection's reader (247ac8e) | 332, 347, 321 | 327, 332, 323 | No gain here. **Kept** for [a rebuild](real-disks.md#the-rebuild). |
+| Idle buffers survive a collection (69b337e) | 374, 358, 389 | 357, 357, 381 | Within the noise |
+| Two chunks in flight instead of four (69b337e) | 399, 374, 410; 420, 375 | The same; 415, 423, 341, 371 | Perhaps 5%, for half the tolerance of a distant member |
+| No `stat` or `statfs` after the first chunk (69b337e) | 377, 401, 416; 400, 331 | The same | Within the noise |
+| One segment for each chunk (69b337e) | 391, 406, 397; 372, 315 | The same | Within the noise |
+| The last four together | 444, 329, 352 | 415, 423, 341, 371 | Within the noise |
+
+The first series seemed to show gains of up to 10%, but its control always ran first, on memory that had been unused longest.
+
+Only faster primitives would remove much. On one busy vCPU, Go's AES-CTR alone ran at 3.8 GB/s and its GHASH alone at 3.2, so no
+other arrangement of them beats GCM's 1.9 by much. `klauspost/crc32` 1.3.0 has the standard library's 19 GB/s for CRC-32C. A Go
+module for AEGIS could not be fetched, and was not measured.
+
 ## Not tried
 
 - **Forwarding a tile while it is received.** It saves no CPU, and no member may store a body before its digests have

@@ -56,6 +56,10 @@ Three nodes on 20 vCPUs at a load of 5 to 10, 3 GB, one run of each version. Eac
 | Throttle, new buffers | 2.25 | 2.02, 2.28 | 2.02, 1.52 |
 | Scheduler, recycled buffers | 2.60 | 2.70, 2.44 | 2.61, 2.11 |
 
-The two changes were not timed apart. A catch-up of 2 million tiny objects from eight writers without reads, both versions at the
+Later, three memory-backed nodes on one 8-vCPU VM rebuilt 4 GB at 1.71, 1.75 and 1.84 GB/s, against 1.39, 1.65 and 1.58 before
+the caller decrypted its own reply ([real disks](real-disks.md#the-rebuild)). Nine tenths of the CPUs were busy, at 3.8 to 4.2 core-seconds per GB
+for the donors and the puller together.
+
+The two changes in the table were not timed apart. A catch-up of 2 million tiny objects from eight writers without reads, both versions at the
 same time, took 16 s after a kill with either, and 11 s before and 12 s after following a reboot. Its limit is the committer, which
 was busy 72% of the time at 200,000 records/s, with no part above a fifth of that. Copying in key order was not built.

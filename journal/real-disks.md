@@ -49,6 +49,35 @@ One node's PUTs are limited by the CPUs, not the disk: they were 81% busy, and a
 The links between machines carried about 130 MB/s and varied by a factor of two, so the last rows measure them. There a majority
 acknowledged faster than the third node could follow, and that node then needed two minutes to catch up.
 
+## The rebuild
+
+With one donor on the same virtual disk, the rebuild had 73% of the bare program's rate. The donor read each body into the page cache
+a page at a time, which took 15% of all CPUs and also replaced its index and popular tiles there. And one goroutine received and
+decrypted all of a donor's replies, which took three quarters of a core at 1 GB/s. MB/s of 7 GB with 2 GiB for each node:
+
+| Code | First series | Second series |
+|---|---|---|
+| Before | 967, 920 | |
+| Copies and the scrub read with `O_DIRECT` | 1,038, 994 | |
+| And the caller decrypts its reply | 1,088, 1,018 | 1,201, 1,172 |
+| **And the read goes into a huge page, and is copied from there** | | 1,276, 1,361 |
+
+The guess for the last step was that tiles are too small a request, and should be merged. A test program said otherwise. Direct
+reads into separate pages ran at 1,600 to 2,200 MB/s for 332 KiB and for 4 MiB alike, and into huge pages at 4,000 to 6,000.
+The virtual disk pays for each piece of memory, and the bare program's read-ahead has large folios. NVMe was not measured.
+
+`real_disks.sh` with two nodes of 3 GiB and 9 GiB of data, in MB/s. The bare program reads through the page cache, so it is no longer
+the limit of this disk. The PUTs are limited by the eight CPUs.
+
+| Case | Bare | Before | Now |
+|---|---|---|---|
+| Rebuild | 1,117, 986, 983; in earlier runs 1,354 and 1,229 | 911, 1,037, 1,234 | 1,257, 1,235, 1,497 |
+| Cold GET | 1,983, 1,960, 1,928 | 2,370, 2,195, 2,602 | 2,254, 2,192, 2,582 |
+| PUT, acknowledged by both nodes | 941, 1,100, 1,234 | 642, 644, 744 | 663, 675, 795 |
+
+A scan is one record, so one stream copied its parts in turn, a chunk at a time. With up to 12 parts at a time, a scan of 4 GB is rebuilt at
+1,073 and 1,045 MB/s instead of 253 and 249. The count follows the scheduler's rate, since a chunk waits for the scheduler within its timeout.
+
 ## Scans
 
 `scan.sh`: parts of 8 MiB, ten at a time, through one of seven nodes. The brackets are as above.
@@ -62,6 +91,7 @@ acknowledged faster than the third node could follow, and that node then needed 
 | Seven machines, 5 GiB, one run | Up, and down | 46 and 115 | | 39 (37) and 122 |
 | Seven on one machine, memory-backed, 1 GiB | Up | 199, 479, 499 | 171, 176, 188 | 209, 221, 214 |
 
-Without the eviction of blobs, the first row's uploads were acknowledged at 224, 209 and 215. The bare program evicts nothing, and
+Without the eviction of blobs, the first row's uploads were acknowledged at 224, 209 and 215. The bare program then evicted nothing, and
 these machines are slow to map memory that they have not used lately, so that row flatters Plenum. In the last row neither
 disk nor network limits, and eight CPUs hash, encrypt and store all seven copies. The bare program's first run there had fresh memory.
+It now evicts too, and [the byte path](byte-path.md#scans-when-the-cpus-are-the-limit) has later figures for that row.
