@@ -99,6 +99,7 @@ func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
 			require.NoError(t, f.deleteObjects(0, keys...))
 			synctest.Wait() // Member 1 need not be in the majority that has answered.
 			f.requireAbsent(keys[999])
+			synctest.Wait() // The delete has not waited for that member.
 			for _, message := range writes.GetMessages() {
 				if request := message.Request.(*replica.ApplyRequest); request.Items[0].Tombstone && !request.Background && !request.WriteBack {
 					writeSizes = append(writeSizes, len(request.Items))
