@@ -24,7 +24,8 @@ const (
 type Options struct{ Limits [ClassCount]Limits }
 
 // Scheduler paces each class of work at one common multiple of its floor, the speed, which follows the latency of tile
-// reads. Without tile reads only the ceilings apply. A nil Scheduler accepts Wait, Delay and ObserveRead, and delays nothing.
+// reads. Without tile reads only the ceilings apply. A nil Scheduler accepts Wait, Delay, ObserveRead and
+// GetBatchSize, and delays nothing.
 type Scheduler struct {
 	latencies histogram
 	// current is the interval of latencies and of each queue's usedSeconds. It changes under mutex.
