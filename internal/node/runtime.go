@@ -47,20 +47,17 @@ func readHeapState() heapState {
 // often collect together: a quorum could not avoid them, and they would delay over a hundredth of that second's reads.
 type collectionSchedule struct {
 	member, memberCount int
-	// lastAllocated is heapState.allocated in this member's previous second.
+	// lastAllocated is heapState.allocated one second ago.
 	lastAllocated uint64
 }
 
 // isDue reports whether now is this member's second, and the heap would reach its goal before the next one. It is
 // false until two fifths of the allowed garbage exist, which bounds the collections that the schedule adds.
 func (s *collectionSchedule) isDue(now time.Time, heap heapState) bool {
-	if int(now.Unix())%s.memberCount != s.member {
-		return false
-	}
 	// The runtime starts before the goal, and the load varies.
-	expectedGrowth := (heap.allocated - s.lastAllocated) * 9 / 8
+	expectedGrowth := (heap.allocated - s.lastAllocated) * uint64(s.memberCount) * 9 / 8
 	s.lastAllocated = heap.allocated
-	return heap.used+expectedGrowth > heap.goal && 5*heap.used > 3*heap.live+2*heap.goal
+	return int(now.Unix())%s.memberCount == s.member && heap.used+expectedGrowth > heap.goal && 5*heap.used > 3*heap.live+2*heap.goal
 }
 
 // TuneGarbageCollector applies all of the process's garbage collection settings until ctx ends.

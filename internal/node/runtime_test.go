@@ -37,6 +37,14 @@ func TestMembersWithEqualLoadsCollectInDifferentSeconds(t *testing.T) {
 	}
 }
 
+func TestScheduleExpectsALoadThatHasJustBegunToContinue(t *testing.T) {
+	schedule := collectionSchedule{member: 0, memberCount: 7}
+	for second := range int64(7) {
+		require.False(t, schedule.isDue(time.Unix(second, 0), heapState{live: 100, used: 350, goal: 600}))
+	}
+	require.True(t, schedule.isDue(time.Unix(7, 0), heapState{live: 100, used: 400, goal: 600, allocated: 50}))
+}
+
 func TestScheduleAddsFewCollections(t *testing.T) {
 	for _, bytesPerSecond := range []uint64{5, 60, 85, 125} {
 		unscheduledCount := 700 * float64(bytesPerSecond) / 500
