@@ -4,7 +4,8 @@
 # connections. Prints one row, which passes if 80% of the highest rate is served, and a further client with free
 # connections gets each answer or SlowDown with a p99 within MAX_P99_MS. The p99 of the load also has the wait for one of
 # its connections, and its timeouts are mostly requests that never got one. The generator needs about twice the CPUs of the
-# nodes: a row is void if its pacer is late. cluster.sh lists more variables.
+# nodes: a row is void if its pacer is late. control_share is the closed loop again afterwards.
+# cluster.sh lists more variables.
 #
 #   CASES           SIZES:MIX of each case (default: get, put and both at 10:1, with 4KiB and with lab)
 #   RUN_SECONDS     length of the measured overload (default 5)
@@ -23,27 +24,29 @@ measure_load() {
 
 # Usage: measure_case SIZES:MIX [flags of plenum bench]
 measure_case() {
-  local name=$1 flags=(--sizes "${1%%:*}" --mix "${1#*:}" "${@:2}") count maximum_rate memory_mib
+  local name=$1 flags=(--sizes "${1%%:*}" --mix "${1#*:}" "${@:2}") count schedule maximum_rate memory_mib
   create_cluster "$CLUSTER_SIZE"
   start_nodes "$CLUSTER_SIZE"
   # Which of these is faster depends on the sizes and the machine.
   for count in 32 128; do measure_load "$name-maximum-$count" "${flags[@]}" --duration 3s --connections $((count * CLUSTER_SIZE)); done
   maximum_rate=$(jq --slurp 'map(.summary[-1].rate) | max' "$output_directory/$name"-maximum-*.json)
-  flags+=(--skip-prefill --warmup "${WARMUP_SECONDS:-6}s" --start-at $((EPOCHSECONDS + 4)))
-  measure_load "$name-probe" "${flags[@]}" --connections 98 --rate "$(calculate %d "20 + $maximum_rate / 1000")" &
+  flags+=(--skip-prefill) schedule=(--warmup "${WARMUP_SECONDS:-6}s" --start-at $((EPOCHSECONDS + 4)))
+  measure_load "$name-probe" "${flags[@]}" "${schedule[@]}" --connections 98 --rate "$(calculate %d "20 + $maximum_rate / 1000")" &
   # A node closes a connection that sends no first request within 10 s.
-  measure_load "$name" "${flags[@]}" --rate "$(calculate %d "2 * $maximum_rate")" \
+  measure_load "$name" "${flags[@]}" "${schedule[@]}" --rate "$(calculate %d "2 * $maximum_rate")" \
     --connections "$(calculate %d "$maximum_rate < 900 ? 10 * $maximum_rate : 9000")"
   wait $!
+  measure_load "$name-control" "${flags[@]}" --duration 3s --connections $((128 * CLUSTER_SIZE))
   memory_mib=$(for index in "${!node_pids[@]}"; do get_peak_memory_mib "$index"; done | sort -n | tail -n 1)
   jq --slurp --raw-output --arg name "$name" --argjson maximum "$maximum_rate" --arg memory "$memory_mib" \
     --argjson limit "${MAX_P99_MS:-2000}" --argjson pacer "$(awk '/pacer delay/ { print $8 }' "$output_directory/$name.txt")" '
-    map(.summary[-1]) as [$load, $probe] | ($load.rate / $maximum) as $share
+    map(.summary[-1]) as [$load, $probe, $control] | ($load.rate / $maximum) as $share
     | ([.[].wrong_answer_count, (($load.errors | del(.timeout)), $probe.errors | del(.["503 SlowDown"]) | .[]?)] | add) as $failed
     | (if $pacer > 100 then "void" elif $share >= 0.8 and $failed == 0 and $probe.p99_ms <= $limit then "pass" else "FAIL" end) as $verdict
-    | "case=\($name) maximum_rate=\($maximum | round) served_share=\($share * 100 | floor / 100) probe_p99_ms=\($probe.p99_ms | round)"
+    | "case=\($name) maximum_rate=\($maximum | round) control_share=\($control.rate / $maximum * 100 | floor / 100)"
+      + " served_share=\($share * 100 | floor / 100) probe_p99_ms=\($probe.p99_ms | round)"
       + " load_p99_ms=\($load.p99_ms | round) slow_down=\($load.errors["503 SlowDown"] // 0) timeouts=\($load.errors.timeout // 0)"
-      + " failures=\($failed) peak_memory_mib=\($memory) verdict=\($verdict)"' "$output_directory/$name"{,-probe}.json
+      + " failures=\($failed) peak_memory_mib=\($memory) verdict=\($verdict)"' "$output_directory/$name"{,-probe,-control}.json
 }
 
 prepare_nodes "$@"
