@@ -94,14 +94,19 @@ call counted only once it was overdue, so whenever the disk had finished its cal
 | Four overdue calls | 37, 39 | 94, 61 | 143, 147 |
 | And at most four calls for 2 s after one was 100 ms overdue | 48, 43 | 63, 109 | 70, 65 |
 | The limit doubles after each second without an overdue call | 43 | 48 | 160 |
-| **And a disk on probation is asked last** | 27, 40 | 62, 39 | 48, 62 |
+| And a disk on probation is asked last | 27, 40 | 62, 39 | 48, 62 |
+| **And the reads are spread over the peers** | 28, 30, 45 | 104, 24, 27 | 22, 54, 109 |
 
 With a fixed 2 s the limit lapsed on the slow disk, and the next burst followed. In the third row, a read that the limit had refused
 asked the fastest holder, which was this node whenever no call was overdue. At real sizes and 0.02 of the lab's rate, that row's code had
 10.8, 19.5 and 14.6 ms.
 
+One phase of the last ten is above three times its healthy p99, at 3.7. Its p99 was 135 and 156 ms in the two seconds after the limit
+began, and 22 to 49 ms in the others. Probation starts only once a call has been late, so the requests of the first hedge delay, up to
+100 ms or a hundredth of the phase, still wait for it. Releasing all waiting requests once four are overdue was not tried.
+
 In the 3 s after the disk is healed, its backlog of writes and its catch-up saturate that VM's shared CPUs. The p99 of those 10 s was
-84 to 279 ms, and in the worst run the other nodes were as slow. A trace put the time in the rounds, not in the disk.
+59 to 279 ms, and in the worst run the other nodes were as slow. A trace put the time in the rounds, not in the disk.
 
 All reads in place of the disk also went to the one fastest peer: every one in a test, and 1.9 GB/s in the lab. They now go in turn to
 the holders within twice its latency. No link was a limit in these runs, so the gain was not timed.
