@@ -87,11 +87,37 @@ because they skew the estimate of the time left.
 
 ## Results
 
-RESULTS
+Each cell has thousand records/s, and CPU µs for each record on the receiver and on all donors. The large case ran for 150 s, with
+one donor and so two streams. The read amplification was at most 8. The later build also has other work on the store.
+
+| Case | Before (e3fb11f) | After (6c5724e) |
+|---|---|---|
+| Small, after a kill | 100, 42, 17 | 135, 29, 12 |
+| Small, after a reboot | 101, 43, 14 | 135, 28, 12 |
+| Small, empty disk | 172, 19, 11 | 219, 15, 9 |
+| Large, after a reboot | 85, 43, 12 | 103, 30, 9 |
+
+`LOAD_SCALE=0 WRITE_COUNT=1000000 scripts/bench/catch_up.sh results 3`, six alternating pairs against 84a9951, the last commit before proofs:
+
+| Seconds | 84a9951 | After |
+|---|---|---|
+| After a kill | 10.9 to 11.1 | 6.8 to 7.0 |
+| After a reboot, until the node votes | 3.50, 4.40, 3.87, 4.47, 5.12, 4.71 | 3.52, 4.05, 3.63, 4.28, 4.15, 4.54 |
+
+The gain after a kill is the earlier start. The script used to time by the metrics, in whole seconds, and those change only every 2 s.
+
+## Beside readers
+
+In the small case the receiver got four CPUs and 4,400 GET/s, and the two donors three CPUs and no clients. The copy gave a GET p99
+of 18 ms at 83,000 records/s with whole fetches as commits, and 17 ms at 64,000 with each commit split into 256 records (e2fc765).
+With fetches that follow the scheduler's batch size (**kept**) it was 13 ms at 64,000. The quietest window after a copy had 2 ms, but
+most had 9 to 44 ms, probably from tombstone collection on the unpaced donors. So this compares the variants, and does not show the
+bound of 1.25. The scheduler did not fall to its floor. A likely reason is that a returning node has never seen a healthy baseline,
+and that index compactions and the donors' work go on during its probes.
 
 ## What remains
 
-The targets are missed even without clients. A tenth of random keys costs more than the other nine tenths: its lookups take 4.7 µs
+The cost fell by 30%, not severalfold, and the large case misses the rate even without clients. A tenth of random keys costs more than the other nine tenths: its lookups take 4.7 µs
 for each record of the batch, on the receiver and again on a donor, and it makes compactions rewrite the lower levels. The
 committer has no large item left. Its time is spread over skip list inserts (1.8 µs), the log (0.8), decisions (0.8), derived
 keys (0.8), and splitting and updating runs (1.1). Going beyond it needs memtable inserts in parallel.
