@@ -114,3 +114,24 @@ to refuse. A request that has been sent is answered promptly, and a client that 
 Wrong guesses on the way: a cap of 1,024 refusals on the credit lost so much between bursts that the queue never drained; a target
 length that was fixed at the onset stayed too short; and a batch of slow writes looked like a stall, whose backlog is spared, so that
 shedding never began. The first runs also measured the virtual machine, which maps untouched memory at 250 MB/s.
+
+A shed queue of 32 writes served only 0.28 to 0.53 of the tile PUTs and 0.40 of the mix, so the least is 96. Less credit for small writes (three
+refusals for four served) gave 0.68, 0.72 and 0.69 against 0.86, 0.77 and 0.71: the longer queue cost more than the refusals saved.
+
+`scripts/bench/overload.sh` on an 8-vCPU virtual machine with up to 15% steal. These are all runs with touched memory and the kept credit, and for real
+sizes with the kept queue length. Peak memory was at most 960 MiB.
+
+| Case | Nodes, CPUs | Served, of the highest rate | p99 of a client with free connections (s) |
+|---|---|---|---|
+| 4 KiB GET | 7, 3 | 0.98, 0.87 | 0.6, 0.7 |
+| 4 KiB mix | 7, 3 | 1.54, 1.18 | 0.9, 1.3 |
+| 4 KiB PUT | 7, 3 | 0.71, 0.86, 0.77, 0.71, 1.01, 0.89 | 0.7 to 1.3 |
+| Real sizes, GET | 7, 3 | 1.05 | 0.6 |
+| Real sizes, PUT | 3, 2 | 0.62, 0.89 | 2.1, 1.9 |
+| Real sizes, mix | 3, 2 | 0.85 | 3.8 |
+| Real sizes, PUT | 7, 2 | 0.51, 0.21 | Timeouts |
+| Real sizes, mix | 7, 2 | 0.60, 0.75 | 4.4; timeouts |
+
+The same closed loop, repeated after the overload, gave 0.72 to 1.44 of its first rate, so single rows decide little. In the run of
+0.89 with three nodes, the connections' goroutines went from 9% to 20% of the CPU, and 7% was discarding refused bodies. In the last two rows a node
+writes 30 tiles a second, so 96 of them take most of the generator's timeout of 5 s. A shorter queue lost rate there, and no length met both goals.
