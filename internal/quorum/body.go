@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,7 +166,7 @@ func (b *Body) load() (err error) {
 		}
 	}
 	if b.buffer == nil {
-		b.buffer = recycle.GetBuffer(int(b.chunkLimit))
+		b.buffer = recycle.GetBuffer(int(cmp.Or(b.chunkLimit, chunkSize)))
 	}
 	if len(b.value.Blobs) > 0 {
 		b.loaded, err = b.readBlobChunk()
@@ -261,6 +262,7 @@ func (b *Body) readRemotely(
 	for _, candidates := range []cluster.Set{members & b.value.holders, members &^ b.value.holders} {
 		reply, err := askAny(ctx, c, candidates, length, readUntilOverwrite)
 		if err == nil {
+			b.releaseBuffer() // The reply takes its place in the request's memory.
 			return reply.Data, nil
 		}
 		if failure == nil || errors.Is(err, ErrOverloaded) {

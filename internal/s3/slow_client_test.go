@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/s3"
 	"plenum/internal/testcluster"
 )
@@ -223,7 +225,10 @@ func TestDisconnectEndsListing(t *testing.T) {
 				listingStatus.Store(int64(status))
 			}
 		}})
-		held := e.cluster.Hold(testcluster.Requests("List").From(0))
+		// The sweeper lists other key spaces meanwhile.
+		held := e.cluster.Hold(testcluster.Requests("List").From(0).And(func(m *testcluster.Message) bool {
+			return m.Request.(*replica.ListRequest).Prefix[0] == record.ObjectKeySpace
+		}))
 		ctx, disconnect := context.WithCancel(e.ctx)
 		go func() {
 			if raw, err := e.httpClient.Do(e.signRequest(e.newRequest("GET", "/tiles", ""), rootCredentials).WithContext(ctx)); err == nil {
