@@ -126,7 +126,11 @@ random keys. So the new catch-up times are not strictly comparable with the old.
 the scan of its 4 million tombstones. Four stack dumps of four were in `pebble.Open`: Pebble creates a write-ahead log even when that is disabled, its replay forces a
 flush, the flush starts the pending compactions, and `Open` waits for them. The index now deletes the empty log first.
 That was shown by a test, in which a start took two compaction delays before and none after. On the large store the backlog was gone by then, and both
-versions started in 0.7 s. Replay remains: 1.7 to 2.2 s in all after a kill under load.
+versions started in 0.7 s. The replay of the log remains, and grows with the writes since the last flush: up to 2.2 s in all after a kill under load.
+
+One node on one VM, with the final history: 183 million writes were seeded in 16 minutes, and took 14.6 GiB on Btrfs. Under 6,000 GET/s and 4,000 PUT/s its
+memory peaked at 2.4 GiB within 70 s, and it voted 0.5, 1.0 and 1.4 s after three kills. The earlier store, while it collected 4 million tombstones under
+20,000 requests/s, reached 2.9 GiB.
 
 Each verdict was seen to fail on a binary with a planted bug:
 
