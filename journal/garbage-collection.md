@@ -99,4 +99,10 @@ Lab load, seven nodes on 24 of 32 vCPUs, one run of 15 s each, in ms:
 | No collection, so every page is new | 7.6 | 10.2 | 1 |
 | Bare handler | 2.4 | 3.8 | 0 |
 
-A node that allocates more than its allowance in N seconds, 73 MB/s with the defaults, also collects in other seconds.
+A node that allocates more than its allowance in N seconds also collects in other seconds. The lab load alone nearly did, so the allowance is now
+768 KiB for each goroutine, up to a quarter of `memory_limit`: about 100 MB/s with the defaults.
+
+With [paced writes](batching.md) too, the healthy p99 of thirty 2 s windows had medians of 2.9 to 3.6 ms, and that of a 4 s phase was 4.7, beside 3.3 for the bare handler.
+That phase had a worst second of 13.8 ms, about when the heaps first reached their goal. The growth was then predicted from the previous N seconds, which
+underestimates a load that has just begun; it now comes from the last second. The only run since then missed the aim: p99 10.2 ms and worst second 18.4, beside 3.4.
+Its vCPUs waited for the host 3.6% of their time, against 0.4% in the run before, and even its median was 2.2 ms instead of 1.2.

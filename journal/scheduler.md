@@ -60,10 +60,10 @@ The cause is not known. The index's flushes and compactions, which are not sched
 
 ## What tile reads wait for: the length of a step, not its rate
 
-Execution traces of three nodes on an 8-vCPU virtual machine showed no lock, no wait for the committer and no shared connection. The
-slowest 2% of GETs waited for their round or for a processor. A listing that used 3% of one core tripled the p99, while half of the
-CPUs were idle. Each slow GET overlapped one goroutine that ran for 2 to 5 ms: the XML of a page, the MD5 of a chunk, the commit of
-1,000 tombstones. Three percent of the time is more than one percent of the reads, so no floor is low enough.
+Execution traces of three nodes on an 8-vCPU virtual machine showed almost no wait for a lock or the committer. The
+slowest 2% of GETs waited for their round or for a processor. A listing that used about 4% of one core tripled the p99, while a third of the
+CPUs were idle. What the loaded traces had in common was one goroutine that ran for 2 to 5 ms: the XML of a page, the MD5 of a chunk, the commit of
+1,000 tombstones. Four percent of the time is more than one percent of the reads, so no floor is low enough.
 
 Neither scheduler preempts such a step. Go's has no priorities and interrupts a goroutine after 10 ms; until then its timers and the
 network may go unattended. Linux often queues a woken thread behind a running one, for up to a tick of 4 ms. The bare handler's threads
@@ -86,10 +86,43 @@ seven seconds' GET p99, in ms, at 6,600 requests/s.
 
 Time slices of 0.1 ms for all threads did nothing either: listings cost 1.89 against 1.97 times, and uploads 1.87 against 1.86.
 
-So long loops call `timeslice`, which does both. It acts only while the node has tile reads. After a yield it lets the work run twice as long
-as the yield took, so a saturated machine does not starve it. Two kinds of step cannot yield:
+So long loops call `timeslice`, which does both. It acts only while the node has tile reads. Yields take at most a third of any 100 ms,
+so a saturated machine does not starve the work. The first version (36d6af9) made up for each slow yield at once, with exactly the long slice that
+it should prevent. Two kinds of step cannot yield:
 
-- Pebble applies a batch in one call, about 4 ms for 1,000 records. Deletes, expiry and collection therefore use batches of 256 at their floor.
+- Pebble applies a batch in one call, about 4 ms for 1,000 records. Bulk writes therefore use batches of 256 at their floor.
 - Pebble's flushes and compactions have no hook, but they write a block every 0.1 ms through our file system. `Write` yields, and charges the
   elapsed time to a class of its own. That also keeps them out of the probes. They run at full speed once level 0 is full or the next
   memtable half full.
+
+The second cause is garbage. A page of a listing allocated 2.7 MB, and so made nodes collect outside [their second](garbage-collection.md). It now
+allocates 1.2 MB. The floor of scans was halved, because seven uploaders still stayed on it.
+
+`scripts/bench/interference.sh`, median ratio of the GET p99 and then the rate, in keys or MB a second. A and B are the lab load on seven nodes
+with 24 of 32 vCPUs, in `/dev/shm`. A has three or four pairs of windows and the first yields. B has ten pairs, and also the changes of the last
+paragraph, the larger garbage allowance and the bound over 100 ms. C has ten pairs at real sizes, on three nodes with six of eight vCPUs:
+`--sizes lab --keys 2000 --scale 0.02 --mix get=10,overwrite=1`.
+
+| Work | A | B | C |
+|---|---|---|---|
+| Healthy p99, ms | 2.9 to 3.7 | 2.8 to 3.6 | 5.3 to 6.4 |
+| Control | 0.92 | 1.25 | 1.05 |
+| Listing | 2.04; 114,000 | 0.99; 54,000 | 1.03; 48,000 |
+| Abandoned listing | | | 1.13; 58 requests |
+| Scan download | 0.91; 349 | | 1.06; 33 |
+| Scan upload | 1.71; 110 | 1.13; 58 | 1.04; 18 |
+| Mass delete | 1.58; 12,600 | 1.22; 13,600 | 1.05; 3,200 |
+| Collection | 1.03; 6,200 | **1.30**; 6,200 | 1.07; 2,000 |
+| Log compaction | 1.41; 26 | | 1.21; 20 |
+| Scrub | | | 0.90; 37 |
+| Catch-up, with the returning node's viewers | 1.40; 27,000 | | 1.19; 17,000 |
+
+The worst second of a mass delete and of its collection was 7 and 9 ms in B, where 42 and 172 ms had been seen. The control shows the limit of the method: ten
+windows of 2 s do not resolve 1.25 from 1.30. Such windows also keep most classes near their floor, so they say little about the controller.
+
+On the three nodes with small objects, whose healthy p99 is 2.5 to 4 ms, several kinds still cost more. Listings went from 1.7 to 2.9 without yields to 1.4 with
+them, uploads from 1.9 to 2.2 to 1.5, compaction was 1.4 and abandoned listings 1.6. The traces show what remains: Pebble's `Apply`, 20 to 40 ms of marking, and system
+calls that take 2 to 16 ms to touch new memory. An abandoned listing is also not charged, because a listing pays after its step. Pacing the index was not measured by itself.
+
+In `scripts/bench/faults.sh` on the machine of B, with phases of 4 s, the worst second was 4.2 to 6.0 ms with a node killed, paused, cut off or lossy and with three
+killed, and 4.5 to 11.8 after their returns. The healthy phase's was 13.8, so all ratios were below 1; against a usual healthy worst second of 6 ms, two returns exceed 1.5.
