@@ -122,7 +122,7 @@ func TestSaturatedClassesDoNotStarveTileReads(t *testing.T) {
 
 	defer e.startStalledDownload("scan").Close()
 	defer e.startStalledDownload("large-tile").Close()
-	held := e.cluster.Hold(testcluster.Requests("List").From(0))
+	held := e.holdObjectListings()
 	listing := e.connect()
 	defer listing.Close()
 	listing.sendHeaders(rootCredentials, "GET", "/tiles")

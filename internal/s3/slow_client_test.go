@@ -217,6 +217,13 @@ func TestPauseBeforeBodyMayExceedHeaderTimeout(t *testing.T) {
 	})
 }
 
+// holdObjectListings holds those of node 0. The sweeper's periodic listings are in other key spaces.
+func (e *endpoint) holdObjectListings() *testcluster.Rule {
+	return e.cluster.Hold(testcluster.Requests("List").From(0).And(func(m *testcluster.Message) bool {
+		return m.Request.(*replica.ListRequest).Prefix[0] == record.ObjectKeySpace
+	}))
+}
+
 func TestDisconnectEndsListing(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, protocol string) {
 		var listingStatus atomic.Int64
@@ -225,10 +232,7 @@ func TestDisconnectEndsListing(t *testing.T) {
 				listingStatus.Store(int64(status))
 			}
 		}})
-		// The sweeper lists other key spaces meanwhile.
-		held := e.cluster.Hold(testcluster.Requests("List").From(0).And(func(m *testcluster.Message) bool {
-			return m.Request.(*replica.ListRequest).Prefix[0] == record.ObjectKeySpace
-		}))
+		held := e.holdObjectListings()
 		ctx, disconnect := context.WithCancel(e.ctx)
 		go func() {
 			if raw, err := e.httpClient.Do(e.signRequest(e.newRequest("GET", "/tiles", ""), rootCredentials).WithContext(ctx)); err == nil {

@@ -26,6 +26,7 @@ func TestSlowDownloadsStayWithinBudgetWhenDiskHangs(t *testing.T) {
 			node, tile := e.cluster.Nodes[0], makeBody(8<<20-1)
 			e.putBytes("tile", tile)
 			e.cluster.WaitUntilConverged()
+			e.cluster.StopRepair() // The scrubs' buffers would count as the downloads'.
 			e.requireContent("tile", tile)
 			defer node.HealDisk()
 			if hangsFirst {

@@ -34,6 +34,7 @@ func skipWithoutCachedReads(t *testing.T, h *harness, found *replica.LocalEntry)
 	_, err := h.ReadLocalBody(found, 0, found.Size, new([]byte))
 	require.NoError(t, err)
 	if h.ReadCachedBody(found, 1, 1, new([]byte)) == nil {
+		require.Empty(t, os.Getenv("PLENUM_REQUIRE_TOOLS"), "a body in the page cache is not read with RWF_NOWAIT")
 		t.Skip("the file system of TMPDIR does not support RWF_NOWAIT")
 	}
 }
