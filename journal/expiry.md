@@ -40,7 +40,7 @@ third clock comes from a heartbeat. The first version trusted it if the other pe
 showed an object expiring early: after the node's own clock had jumped back, one offset had been measured again and the other had
 not. A jump of any offset now outdates all.
 
-## Numbers
+## First numbers
 
 `scripts/bench/expiry.sh`, seven nodes sharing 24 vCPUs of an EPYC virtual machine, memory-backed, 16-byte objects. Each run was cut
 off after 80 s. Of three runs for each row, the host took 240 to 1,090 vCPU-seconds from two, so only the third counts.
@@ -50,7 +50,56 @@ off after 80 s. Of three runs for each row, the host took 240 to 1,090 vCPU-seco
 | 700,000 objects, no load | 29,200; 18,200 until the last tombstone is purged, which includes the grace period |
 | 300,000 objects, half the lab load | About 2,000, estimated from the object counts. The scheduler's floor is 2,500. |
 
-The goal of 50,000 is not shown. Seven nodes did not have the cores for it, and it was not run on separate machines.
+## The cost of an object
+
+50,000 objects a second on one spare core allow 20 µs for each object on each node. The protocol makes three logged changes and eight
+index writes: the entry three times, and the version and tombstone keys five times. On an EPYC VM a write costs about 0.4 µs in the memtable, as
+much in its flush, and 1.2 to 1.6 µs in compactions. That is 16 to 19 µs before any lookup, message or sync, so no tuning reaches 20. Only a collection without a
+stored confirmation, or tombstones outside the version index, would lower that bound. Both change recovery, and were not built.
+
+Each run has three nodes on six vCPUs of one VM, with 2 million objects of 16 bytes and no load. The CPU time is one node's until the last purge, and includes
+the rewrite of the log. The same flush took from 0.3 to 0.9 s within a run, and the first version took 60 µs at one time and 80 at another, so
+only neighboring runs compare. Each row includes those above it.
+
+| Attempt | Objects/s | CPU µs | What the profile showed |
+|---|--:|--:|---|
+| e3fb11f | 31,300 | 60 | Compactions 15, committer 11, lookups 10, 16 KB allocated |
+| One iterator for a batch, lineages in the index of tombstones, single deletes (ef06d42) | 24,600 | 80 | Lookups fell by half. Every flush still forced a compaction of all version keys. |
+| Gaps that outlast the purge, no index write for the log's copies, longer pauses between sweeps (2a13459) | 34,500 | 80 | The pauses caused takeovers ([deletes.md](deletes.md)). |
+| Incremental sweeps (66bb55e), larger flush files, no compactions by tombstone density | 31,100 | 67 | Compactions 9 in the first 55 s, but scans over deletion markers 6 |
+| The same with a density threshold of 0.9 | 29,400 | 72 | No difference beyond the noise. Kept, since it removes files that hold only markers. |
+| Reused codecs and slices, scans of neighboring keys | 40,800 | 52 | Compactions 13, flushes 4, committer 13, scans of versions 6, 8 KB allocated |
+| e3fb11f again, right afterwards | 24,100 | 80 | |
+
+ABPLACEHOLDER
+
+Two wrong guesses were that lookups were the main cost, and that single deletes would make most compactions vanish. A
+tombstone lives for about 15 s, and its keys have been through two compactions by then.
+
+Anti-entropy compares versions at the front of a mass delete, and summed its run from the start, across all deletion markers: 1.8 µs
+for each object with two peers. It now sums the shorter side (da28110).
+
+## Beside readers
+
+The coordinator charged its scheduler for every delete, and its peers for 1/N. The speed rises by about 2% in 0.1 s, so each new coordinator
+spent much of its turn of 10 s on that. It now charges 1/N too, which also makes the floor N times 1,500, up to the 9,400 that the listing's floor allows. Beside readers a page
+has 256 keys or a hundredth of the rate, and the loops yield the CPU (b8cd297, 79f2dc9).
+
+Three VMs with four vCPUs for each node, at a fifth of the lab load, for 33 to 66 s after 20 s without expiry:
+
+| Version | Objects/s | GET p99 without and with expiry, ms | Ratio |
+|---|--:|---|--:|
+| e3fb11f | 2,000 | 11.3, 13.8 | 1.23 |
+| da28110 | 9,700 | 8.7, 10.5 | 1.21 |
+| The same, under the CPU profiler for 30 s | 13,100 | 9.5, 22.5 | 2.4 |
+| fdec713 | 6,300 | 10.2, 17.4 | 1.7 |
+| The same, traced for 20 s | 7,200 | 14.3, 22.0 | 1.5 |
+
+The goal of 50,000 at 1.25 times the latency is missed here, also in proportion to the cores. The slow reads come in a few bursts, about as many as Go's
+garbage collections, whose marking took 50 to 115 ms. Expiry roughly triples the allocation rate at this load. One VM also lost 8% of its
+busy time to the host.
+
+## Safeguards
 
 Each of the safeguards `expiry-version`, `expiry-guard` and `median-clock` fails unit tests and 5 or 6 of 12 lifecycle seeds. The guard
 failed no seed until a client removed a rule and wrote under it at once.
