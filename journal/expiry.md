@@ -71,7 +71,9 @@ only neighboring runs compare. Each row includes those above it.
 | Reused codecs and slices, scans of neighboring keys | 40,800 | 52 | Compactions 13, flushes 4, committer 13, scans of versions 6, 8 KB allocated |
 | e3fb11f again, right afterwards | 24,100 | 80 | |
 
-ABPLACEHOLDER
+Two more alternating pairs, fdec713 against e3fb11f, gave 35,700 and 42,600 objects/s against 21,700 and 24,900, at 57 and 61 µs against 89 and 76.
+Until the last purge that is 26,600 and 26,000 against 18,600 and 21,400. These figures include the level sizes of 9282d2a. DeleteObjects showed no
+difference beyond the noise, in a benchmark that spends its time creating the objects.
 
 Two wrong guesses were that lookups were the main cost, and that single deletes would make most compactions vanish. A
 tombstone lives for about 15 s, and its keys have been through two compactions by then.
