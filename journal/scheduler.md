@@ -122,7 +122,11 @@ windows of 2 s do not resolve 1.25 from 1.30. Such windows also keep most classe
 
 On the three nodes with small objects, whose healthy p99 is 2.5 to 4 ms, several kinds still cost more. Listings went from 1.7 to 2.9 without yields to 1.4 with
 them, uploads from 1.9 to 2.2 to 1.5, compaction was 1.4 and abandoned listings 1.6. The traces show what remains: Pebble's `Apply`, 20 to 40 ms of marking, and system
-calls that take 2 to 16 ms to touch new memory. An abandoned listing is also not charged, because a listing pays after its step. Pacing the index was not measured by itself.
+calls that take 2 to 16 ms to touch new memory. Pacing the index was not measured by itself.
+
+Abandoned listings were not charged at all in those runs, because a listing pays after its step, when its size is known. Charging the limit in advance would
+make a listing of an empty prefix wait 100 ms. Instead, each abandoned step is now paid by one later step, in advance. In the test, a client that gives up
+after 1 ms caused 502 steps a second before, and 5 after.
 
 In `scripts/bench/faults.sh` on the machine of B, with phases of 4 s, the worst second was 4.2 to 6.0 ms with a node killed, paused, cut off or lossy and with three
 killed, and 4.5 to 11.8 after their returns. The healthy phase's was 13.8, so all ratios were below 1; against a usual healthy worst second of 6 ms, two returns exceed 1.5.

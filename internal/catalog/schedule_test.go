@@ -15,6 +15,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
+	"plenum/internal/testcluster"
 )
 
 // startViewer reads a tile through member 50 times a second, and returns once the scheduler has noticed that.
@@ -111,5 +112,28 @@ func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
 		require.NoError(t, f.putObject(0, "tile", []byte("tile")))
 		defer f.startViewer(0)()
 		require.ElementsMatch(t, []int{256, 256, 256, 232}, deleteKeys())
+	})
+}
+
+func TestAbandonedListingsStayWithinTheRateOfListings(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const keyCount, duration = 200, time.Second
+		for _, key := range append(makeKeys(keyCount), "tile") {
+			require.NoError(t, f.putObject(0, key, nil))
+		}
+		require.NoError(t, f.putObject(0, "tile", []byte("tile")))
+		defer f.startViewer(0)()
+		steps := f.Observe(testcluster.Requests("List").From(0))
+		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			ctx, cancel := context.WithTimeout(f.ctx, time.Millisecond)
+			_, _ = f.getCatalog(0).ListObjects(ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1000}) // Most time out.
+			cancel()
+		}
+		rate := f.Nodes[0].GetView().Scheduler.GetRate(scheduler.ClassListing).Records
+		require.LessOrEqual(t, int64(len(steps.GetMessages())*keyCount), 2*rate)
+
+		page, err := f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1000})
+		require.NoError(t, err)
+		require.Len(t, page.Items, keyCount+1)
 	})
 }

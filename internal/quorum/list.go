@@ -12,7 +12,6 @@ import (
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/scheduler"
 )
 
 const (
@@ -57,10 +56,7 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 	}
 	lastPrefix := ""
 	for request := grouping; ; {
-		step, err := c.listStep(ctx, request, consistency == ConsistencyAvailable)
-		if err == nil {
-			err = c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: listStepRecords + len(step.records)})
-		}
+		step, err := c.runPacedListStep(ctx, request, consistency == ConsistencyAvailable)
 		if err != nil {
 			return nil, err
 		}

@@ -4,14 +4,19 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
 
 // maxClientDelay bounds the wait of one step of a client's request, well within the timeouts of clients and proxies.
 const maxClientDelay = 5 * time.Second
 
-// listStepRecords is the cost of a listing's round trip, in listed keys.
-const listStepRecords = 16
+const (
+	// listStepRecords is the cost of a listing's round trip, in listed keys.
+	listStepRecords = 16
+	// maxUnpaidListSteps bounds Coordinator.unpaidListSteps.
+	maxUnpaidListSteps = 64
+)
 
 // Yield lets tile reads go first, before or after one step of a client's request.
 func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost scheduler.Cost) error {
@@ -19,6 +24,36 @@ func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost sch
 		return abandonedError{}
 	}
 	return nil
+}
+
+// runPacedListStep is listStep, and pays afterwards, when the number of records is known. A client that leaves before that
+// would list for free, so one later step pays for it in advance.
+func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.ListRequest, available bool) (result *step, err error) {
+	pay := func(recordCount int) error {
+		return c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: listStepRecords + recordCount})
+	}
+	recordCount := min(request.Limit, maxStepLimit)
+	select {
+	case unpaidCount := <-c.unpaidListSteps:
+		if err = pay(unpaidCount); err != nil {
+			recordCount = unpaidCount
+		}
+	default:
+	}
+	if err == nil {
+		result, err = c.listStep(ctx, request, available)
+	}
+	if err == nil {
+		recordCount = len(result.records)
+		err = pay(recordCount)
+	}
+	if err != nil && ctx.Err() != nil {
+		select {
+		case c.unpaidListSteps <- recordCount:
+		default:
+		}
+	}
+	return result, err
 }
 
 // GetScheduler returns this node's scheduler.
