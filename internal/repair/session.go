@@ -173,7 +173,8 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 func (s *session) apply(ctx context.Context, target replica.Applier, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
 	r := s.repairer
 	request := &replica.ApplyRequest{Origin: replica.Origin{Member: s.member, Epoch: reply.DiskEpoch}, Background: true, Items: reply.Items}
-	if isUnusable := func(item replica.Item) bool { return item.Damaged || item.Version.IsZero() }; slices.ContainsFunc(reply.Items, isUnusable) {
+	isUnusable := func(item replica.Item) bool { return item.Damaged || item.Version.IsZero() }
+	if slices.ContainsFunc(reply.Items, isUnusable) {
 		request.Items = slices.DeleteFunc(slices.Clone(reply.Items), isUnusable)
 	}
 	var suspects []record.KeyVersion
