@@ -28,6 +28,7 @@ func copyFile(t *testing.T, source, target *vfs.MemFS, path string) {
 
 // snapshotDisk returns the files as another process sees them, synced or not.
 func (h *harness) snapshotDisk(t *testing.T) *vfs.MemFS {
+	synctest.Wait() // Clone is not atomic, and a flush may have started an index compaction.
 	snapshot := vfs.NewCrashableMem()
 	_, err := vfs.Clone(h.disk, snapshot, "/data", "/data")
 	require.NoError(t, err)
