@@ -38,8 +38,10 @@ resume_slow_clients() {
 }
 
 start_floor() {
-  taskset -c "$SERVER_CPUS" "$GENERATOR" bench floor --listen "127.0.0.1:$BASE_PORT" --memory 32GiB >/dev/null &
-  echo $! >"$cluster_directory/node-0/pid"
+  if is_local_node 0; then
+    taskset -c "$SERVER_CPUS" "$GENERATOR" bench floor --listen "$listen_host:$BASE_PORT" --memory 32GiB >/dev/null &
+    echo $! >"$cluster_directory/node-0/pid"
+  fi
   PLENUM_ENDPOINTS=$AWS_ENDPOINT_URL other_nodes=()
   wait_until curl --silent --noproxy '*' --output /dev/null "$AWS_ENDPOINT_URL"
 }
