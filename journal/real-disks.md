@@ -95,3 +95,10 @@ Without the eviction of blobs, the first row's uploads were acknowledged at 224,
 these machines are slow to map memory that they have not used lately, so that row flatters Plenum. In the last row neither
 disk nor network limits, and eight CPUs hash, encrypt and store all seven copies. The bare program's first run there had fresh memory.
 It now evicts too, and [the byte path](byte-path.md#scans-when-the-cpus-are-the-limit) has later figures for that row.
+
+## PUTs with CPUs to spare
+
+One node on 32 vCPUs once wrote at 93 to 106% of the bare program. With the bare program that evicts, it writes 807, 809 and 886 MB/s against 1,055, 1,362
+and 1,204. That is no regression: e3fb11f and cbda66c gave 889 and 885 in one run, beside 1,271. Nor is it the CPUs. In `vmstat`, 66% of them were idle and 11% waited
+for the disk, where the bare program had 53% waiting. So it keeps about 17 threads in the disk, and the node between 3 and 4. The eight writers of a disk each write, sync and
+evict in turn, which makes their count the first thing to vary. Nothing has been tried yet.

@@ -5,7 +5,7 @@ The first sections describe the runs of 0.1.0, with the scripts of cca5136. [The
 ## The problem
 
 Everything had been measured with at most 40 million records, on one oversubscribed machine. The question was what breaks with
-the lab's object count on separate machines. `test/scale` has the tools, and docs/performance.md the results.
+the lab's object count on separate machines. `test/scale` has the tools, and [first-release-figures.md](first-release-figures.md) the results.
 
 The machines were Firecracker VMs with 8 AMD EPYC vCPUs, 31 GiB of memory and 32 GB of disk in two file systems, which held the
 index and the segments. The same seeding job took from 1,096 to 2,174 s on six of them. Their network is a user-space tunnel
