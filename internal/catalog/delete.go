@@ -20,8 +20,8 @@ import (
 // maxParallelDeletes bounds the writes that one DeleteObjectsIf runs at once.
 const maxParallelDeletes = 64
 
-// DeleteObjects deletes keys in one write, or beside tile reads in several. An absent key gets a tombstone too,
-// so that it supersedes any unfinished PUT.
+// DeleteObjects deletes keys in one write, which is authorized once, so that a refusal leaves all of them.
+// An absent key gets a tombstone too, so that it supersedes any unfinished PUT.
 func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket string, keys []string) error {
 	if err := validateDeletedKeys(keys); err != nil {
 		return err
@@ -41,7 +41,8 @@ func validateDeletedKeys(keys []string) error {
 	return nil
 }
 
-// deleteKeys deletes distinct keys. condition must be zero unless there is one key.
+// deleteKeys deletes distinct keys in one write. condition must be zero unless there is one key.
+// Without keys it only authorizes the caller.
 func (c *Catalog) deleteKeys(
 	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
 ) error {
@@ -51,22 +52,11 @@ func (c *Catalog) deleteKeys(
 			return err
 		}
 	}
-	if len(keys) < scheduler.MinMassDeleteKeys {
-		return c.writeTombstones(ctx, caller, bucket, keys, condition)
-	}
-	if err := c.coordinator.Yield(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: len(keys)}); err != nil {
-		return err
-	}
-	for batch := range slices.Chunk(keys, c.coordinator.GetScheduler().GetBatchSize(scheduler.ClassMassDelete, len(keys))) {
-		if err := c.writeTombstones(ctx, caller, bucket, batch, condition); err != nil {
+	if len(keys) >= scheduler.MinMassDeleteKeys {
+		if err := c.coordinator.Yield(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: len(keys)}); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// writeTombstones is one write of deleteKeys. Without keys it only authorizes the caller.
-func (c *Catalog) writeTombstones(ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition) error {
 	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(false), ignoresMark: condition.isZero()}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
@@ -83,7 +73,8 @@ func (c *Catalog) writeTombstones(ctx context.Context, caller *Caller, bucket st
 // DeleteObjectsIf deletes each key whose condition holds, and returns the result of each.
 // The keys without a condition share one result. A failure that is not specific to a key,
 // such as a denial or the lack of a majority, is the result of all keys that have not been
-// started, and is returned as err if no key has a result of its own.
+// started. It is returned as err only if it describes every key: a refusal as err means that
+// no key is ever deleted.
 func (c *Catalog) DeleteObjectsIf(
 	ctx context.Context, caller *Caller, bucket string, deletes []ConditionalDelete,
 ) (results []error, err error) {
@@ -112,7 +103,7 @@ func (c *Catalog) DeleteObjectsIf(
 			})
 		}
 	}
-	if failure := group.Wait(); !group.hasKeyResult.Load() {
+	if failure := group.Wait(); !group.hasDistinctResults() {
 		return nil, failure
 	}
 	for index, deleted := range deletes {
@@ -126,8 +117,14 @@ func (c *Catalog) DeleteObjectsIf(
 // deleteGroup runs the writes of one DeleteObjectsIf.
 type deleteGroup struct {
 	errgroup.Group
-	failure      atomic.Pointer[error]
-	hasKeyResult atomic.Bool
+	failure atomic.Pointer[error]
+	// Each finished write sets one of these. After an unknown outcome, its keys may still be deleted.
+	hasKeyResult, hasRefusal, hasUnknownOutcome atomic.Bool
+}
+
+// hasDistinctResults reports whether no single error describes all writes.
+func (g *deleteGroup) hasDistinctResults() bool {
+	return g.hasKeyResult.Load() || g.hasRefusal.Load() && g.hasUnknownOutcome.Load()
 }
 
 // start sets *result to that of write, or to the failure of an earlier one.
@@ -138,9 +135,14 @@ func (g *deleteGroup) start(result *error, write func() error) {
 			return nil
 		}
 		*result = write()
-		if isKeyResult(*result) {
+		switch {
+		case isKeyResult(*result):
 			g.hasKeyResult.Store(true)
 			return nil
+		case isRefusal(*result):
+			g.hasRefusal.Store(true)
+		default:
+			g.hasUnknownOutcome.Store(true)
 		}
 		g.failure.Store(result)
 		return *result
@@ -150,6 +152,12 @@ func (g *deleteGroup) start(result *error, write func() error) {
 func isKeyResult(result error) bool {
 	return result == nil || errors.Is(result, ErrPreconditionFailed) || errors.Is(result, ErrNoSuchKey) ||
 		errors.Is(result, quorum.ErrConflict) || errors.Is(result, quorum.ErrDamaged)
+}
+
+// isRefusal reports whether result is that of a write that has failed before it sent any record.
+func isRefusal(result error) bool {
+	return errors.Is(result, ErrAccessDenied) || errors.Is(result, ErrNoSuchAccessKey) ||
+		errors.Is(result, ErrNoSuchBucket) || errors.Is(result, ErrInvalidRequest)
 }
 
 // newConcurrentCaller returns caller for writes that run in parallel.

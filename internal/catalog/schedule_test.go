@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +12,6 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/record"
-	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 )
@@ -88,31 +86,6 @@ func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestMassDeleteIsSeveralWritesOnlyBesideTileReads(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		keys := makeKeys(1000)
-		deleteKeys := func() (writeSizes []int) {
-			require.NoError(t, f.putObject(0, keys[999], nil))
-			writes := f.Observe(selectWrites(string(record.ObjectKeySpace)).From(0).To(1))
-			defer writes.Disable()
-			require.NoError(t, f.deleteObjects(0, keys...))
-			synctest.Wait() // Member 1 need not be in the majority that has answered.
-			f.requireAbsent(keys[999])
-			synctest.Wait() // The delete has not waited for that member.
-			for _, message := range writes.GetMessages() {
-				if request := message.Request.(*replica.ApplyRequest); request.Items[0].Tombstone && !request.Background && !request.WriteBack {
-					writeSizes = append(writeSizes, len(request.Items))
-				}
-			}
-			return writeSizes
-		}
-		require.Equal(t, []int{1000}, deleteKeys())
-		require.NoError(t, f.putObject(0, "tile", []byte("tile")))
-		defer f.startViewer(0)()
-		require.ElementsMatch(t, []int{256, 256, 256, 232}, deleteKeys())
-	})
 }
 
 func TestAbandonedListingsStayWithinTheRateOfListings(t *testing.T) {
