@@ -153,6 +153,12 @@ check_safeguard purge-check internal/quorum/writeback.go \
 # Disks and recovery
 check_safeguard fsync internal/store/commitlog/log.go \
 	'l.file.SyncData()' 'error(nil)'
+check_safeguard old-body-disk-file-number internal/store/bodies/writer.go \
+	'max(d.lastSequence, s.sequenceFloor)' 'd.lastSequence'
+check_safeguard old-body-disk-blobs-at-start internal/store/blob_generation.go \
+	'len(outdated) == 0' 'true'
+check_safeguard old-body-disk-blobs-at-mount internal/store/bodies/mount.go \
+	's.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)' ''
 check_safeguard recovery-gate internal/recovery/attempt.go \
 	'case v.IsCover(a.selectSynced(v, DiskVoting) & donors):' 'case true:'
 check_safeguard stale-drop internal/repair/stale.go \

@@ -150,6 +150,9 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		return err
 	}
 	state.writtenBytes = 0
+	if err := s.advanceGeneration(d); err != nil {
+		return err
+	}
 	return s.removeBlobFiles(request.ID, damagedSuffix)
 }
 
@@ -240,7 +243,9 @@ func (s *Store) readBlob(id record.BlobID, offset, length int64, buffer *[]byte)
 		case !truncated && !isDamage(cause):
 			return cause
 		}
-		return errors.Join(replica.ErrDamaged, cause, s.quarantineBlob(id, keys, cause))
+		ctx, cancel := context.WithTimeout(s.running, damageTimeout)
+		defer cancel()
+		return errors.Join(replica.ErrDamaged, cause, s.quarantineBlob(ctx, id, keys, cause))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read blob %s: %w", id, err)
@@ -267,7 +272,7 @@ func (s *Store) ReadBlob(_ context.Context, request *replica.ReadBlobRequest) (*
 
 // quarantineBlob makes a blob count as missing and marks the records that have
 // it. The caller holds the blob's lock.
-func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) error {
+func (s *Store) quarantineBlob(ctx context.Context, id record.BlobID, keys []string, cause error) error {
 	d, size, err := s.findBlobFile(id)
 	// A file that was missing and is here now has come back with its disk.
 	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
@@ -277,19 +282,17 @@ func (s *Store) quarantineBlob(id record.BlobID, keys []string, cause error) err
 		return err
 	}
 	entries, err := s.index.GetEntries(keys)
-	var affected []schema.Entry
-	for _, e := range entries {
-		for _, blob := range e.Blobs {
-			if blob.ID == id && !e.Damaged {
-				affected = append(affected, e)
-				break
-			}
-		}
+	// A record that is lost with an absent disk needs no mark, since all blobs are checked when that returns.
+	isAbsent := func(number replica.DiskNumber) bool { return !s.bodies.IsMounted(number) }
+	affected := slices.DeleteFunc(entries, func(e schema.Entry) bool {
+		return e.HasDamageMark() || slices.ContainsFunc(e.Location.BlobDisks, isAbsent) ||
+			!slices.ContainsFunc(e.Blobs, func(blob record.Blob) bool { return blob.ID == id })
+	})
+	if err != nil || len(affected) == 0 {
+		return err
 	}
-	if len(affected) > 0 {
-		s.reportDamage(affected, fmt.Errorf("blob %s: %w", id, cause))
-	}
-	return err
+	s.logDamage(&affected[0], fmt.Errorf("blob %s: %w", id, cause))
+	return s.markDamaged(ctx, affected)
 }
 
 // checkBlob reports whether blob is complete on this member, and where. If it is not, that
@@ -308,9 +311,9 @@ func (s *Store) checkBlob(ctx context.Context, blob record.Blob) (directory blob
 		case len(keys) > 0 && size != blob.Size:
 			return fmt.Errorf("blob %s has %d bytes, not %d", blob.ID, size, blob.Size)
 		case fileSize < 0:
-			return s.quarantineBlob(blob.ID, keys, fs.ErrNotExist)
+			return s.quarantineBlob(ctx, blob.ID, keys, fs.ErrNotExist)
 		}
-		return s.quarantineBlob(blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", fileSize))
+		return s.quarantineBlob(ctx, blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", fileSize))
 	})
 	return directory, complete && err == nil, err
 }

@@ -12,12 +12,24 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// checkBlobs marks the records of missing and truncated blobs, and hands the unreferenced
-// files to collectBlobs. It skips the files that are known to be unchanged.
-func (s *Store) checkBlobs(ctx context.Context) (err error) {
+// checkBlobs makes the damage marks agree with the blob files.
+func (s *Store) checkBlobs(ctx context.Context) error {
+	if err := s.checkBlobFiles(ctx); err != nil || s.unmarkedMountCount == s.checkedMountCount {
+		return err
+	}
+	err := s.unmarkRestoredBlobs(ctx)
+	if err == nil {
+		s.unmarkedMountCount = s.checkedMountCount
+	}
+	return err
+}
+
+// checkBlobFiles marks the records of missing and truncated blobs, and hands the unreferenced files to
+// collectBlobs. It skips the files that are known to be unchanged. A disk may be an old copy, so after
+// its mount the records with blobs on it are lost until this has succeeded.
+func (s *Store) checkBlobFiles(ctx context.Context) (err error) {
 	mountCount, directories := s.bodies.GetMountCount(), s.listBlobDirectories(record.BlobID{})
-	hasNewMount := mountCount != s.checkedMountCount
-	isUnknown, names := hasNewMount, []string(nil)
+	isUnknown, names := mountCount != s.checkedMountCount, []string(nil)
 	for _, d := range directories {
 		changes := s.watcher.TakeChanges(d.path)
 		isUnknown, names = isUnknown || changes.IsUnknown, append(names, changes.Names...)
@@ -27,13 +39,11 @@ func (s *Store) checkBlobs(ctx context.Context) (err error) {
 	} else {
 		err = s.checkChangedBlobs(ctx, names)
 	}
-	if err == nil && hasNewMount {
-		err = s.unmarkRestoredBlobs(ctx)
-	}
 	if err != nil {
 		s.watcher.Invalidate(s.directory.GetPath(blobsName)) // One unknown directory suffices.
 		return err
 	}
+	s.bodies.AcceptBlobs(mountCount)
 	s.checkedMountCount = mountCount
 	return nil
 }

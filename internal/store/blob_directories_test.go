@@ -54,8 +54,7 @@ func TestBlobsAreSpreadOverBodyDisksAndCollectedThere(t *testing.T) {
 		}
 		time.Sleep(2 * time.Hour)
 		for _, directory := range threeDisks.BodyDirectories {
-			names, err := h.disk.List(directory + "/" + bodies.BlobsName)
-			require.NoError(t, err)
+			names := h.listBlobNames(directory + "/" + bodies.BlobsName)
 			require.Empty(t, names)
 		}
 	})
@@ -70,7 +69,7 @@ func TestBlobsInTheDataDirectoryStayWhenDisksAreAdded(t *testing.T) {
 		h.open(h.disk)
 		time.Sleep(2 * time.Hour)
 		h.requireScans(scans)
-		require.Len(t, h.listFiles(blobsName, ""), 3)
+		require.Equal(t, 3, h.countBlobFiles())
 	})
 }
 
@@ -200,8 +199,7 @@ func TestDiskWithHungWritesDelaysNoDeletionOfBlobsElsewhere(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		for _, directory := range threeDisks.BodyDirectories {
-			names, err := h.disk.List(directory + "/" + bodies.BlobsName)
-			require.NoError(t, err)
+			names := h.listBlobNames(directory + "/" + bodies.BlobsName)
 			require.Equal(t, directory != "/disk0", len(names) == 0, directory)
 		}
 	})

@@ -22,6 +22,8 @@ type blobTable struct {
 	mutex      sync.Mutex
 	entries    map[record.BlobID]*blobState
 	totalBytes atomic.Int64
+	// generationWriters maps the path of a blob directory to its *generationWriter.
+	generationWriters sync.Map
 }
 
 type blobState struct {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,13 @@ import (
 
 const chunkSize = replica.BlobChunkSize
 
-func (h *harness) countBlobFiles() int { return len(h.listFiles(blobsName, "")) }
+func (h *harness) listBlobNames(path string) []string {
+	names, err := h.disk.List(path)
+	require.NoError(h.t, err)
+	return slices.DeleteFunc(names, func(name string) bool { return name == actualGenerationName })
+}
+
+func (h *harness) countBlobFiles() int { return len(h.listBlobNames(h.directory.GetPath(blobsName))) }
 
 func TestBlobRangesMatchContent(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {

@@ -41,6 +41,7 @@ func (s *Store) createFileSets() {
 		FS: files, Watcher: s.watcher, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
+		SaveSequenceLimit: s.saveSequenceLimit,
 	})
 }
 
@@ -131,7 +132,7 @@ func (s *Store) mountBodyDisks() (truncations []bodies.Truncation, err error) {
 		s.bodyDirectories = append(s.bodyDirectories, &bodyDirectory{path: path})
 	}
 	s.lifecycle.LogFailure("saving "+bodyDisksName, s.saveMounts()) // The next check tries again.
-	return truncations, nil
+	return truncations, s.restoreSequenceLimit()
 }
 
 func (s *Store) saveMounts() error {

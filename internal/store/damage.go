@@ -31,12 +31,16 @@ func (s *Store) markDamaged(ctx context.Context, entries []schema.Entry) error {
 	})
 }
 
+func (s *Store) logDamage(e *schema.Entry, cause error) {
+	s.options.Logger.Warn("content is damaged", "key", e.Key, "version", e.Version, "error", cause)
+}
+
 // reportDamage records damage that a read has found.
-func (s *Store) reportDamage(entries []schema.Entry, cause error) {
-	s.options.Logger.Warn("content is damaged", "key", entries[0].Key, "version", entries[0].Version, "error", cause)
+func (s *Store) reportDamage(e *schema.Entry, cause error) {
+	s.logDamage(e, cause)
 	ctx, cancel := context.WithTimeout(context.Background(), damageTimeout)
 	defer cancel()
-	s.lifecycle.LogFailure("marking damage", s.markDamaged(ctx, entries))
+	s.lifecycle.LogFailure("marking damage", s.markDamaged(ctx, []schema.Entry{*e}))
 }
 
 // MarkSuspect implements replica.LocalMaintenance.

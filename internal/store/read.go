@@ -162,7 +162,7 @@ func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) 
 			return nil, fmt.Errorf("key %q, version %s: %w", e.Key, e.Version, replica.ErrGone)
 		case current.HasSameBody(e):
 			if !current.Damaged {
-				s.reportDamage([]schema.Entry{*current}, cause)
+				s.reportDamage(current, cause)
 			}
 			return nil, fmt.Errorf("key %q, version %s: %w: %w", e.Key, e.Version, replica.ErrDamaged, cause)
 		}

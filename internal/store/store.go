@@ -104,8 +104,8 @@ type Store struct {
 	// mountsMutex guards savedMounts, the content of the file bodyDisksName.
 	mountsMutex sync.Mutex
 	savedMounts []bodies.MountRecord
-	// checkedMountCount is the result of GetMountCount that checkBlobs has acted on.
-	checkedMountCount int
+	// These are the results of GetMountCount that checkBlobFiles and unmarkRestoredBlobs have acted on.
+	checkedMountCount, unmarkedMountCount int
 
 	// maintenanceSlot admits one compaction or file check at a time.
 	// It guards rewrite, the manifest and the retirement of segments.
@@ -199,6 +199,7 @@ func (s *Store) start() error {
 		return err
 	}
 	s.lifecycle.LogFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
+	s.lifecycle.LogFailure("blob check", s.checkBlobGenerations())
 	s.restoreSpareSpace()
 	s.lifecycle.SetServing(true)
 	s.measureIndex()

@@ -135,7 +135,7 @@ func newDamage(name string, signals []syscall.Signal, damage damageFunction, pat
 }
 
 var (
-	contentPatterns = []string{"segments/*", "bodies/*.body", "blobs/*"}
+	contentPatterns = []string{"segments/*", "bodies/*.body", "blobs/[0-9a-f]*"}
 
 	anySignal = []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGTERM}
 	// Only a graceful stop is certain to leave index tables.

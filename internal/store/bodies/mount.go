@@ -51,6 +51,8 @@ type disk struct {
 	// usage is the sum over all files, and missing that over the missing ones.
 	usage, missing Usage
 	lastSequence   uint32
+	// mountNumber is the value of Set.mountCount after the disk's last mount.
+	mountNumber int
 
 	// writerSlots has an element for each writer in use.
 	writerSlots chan struct{}
@@ -343,6 +345,8 @@ func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err
 	}
 	if number != defaultDiskNumber {
 		s.mountCount++
+		d.mountNumber = s.mountCount
+		s.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)
 		if s.findLastPathLocked(number) != r.path {
 			s.mounts = append(s.mounts, MountRecord{number, r.path})
 		}

@@ -26,7 +26,7 @@ const blobsSequence = 0
 func (d Disk) GetNumber() replica.DiskNumber { return replica.DiskNumber(d.disk.number) }
 
 // GetBlobsID returns an ID that stands for all blobs on a disk. Its Usage has records but
-// no bytes, and it is lost while the disk is.
+// no bytes. It is lost while the disk is, and from each mount until AcceptBlobs.
 func GetBlobsID(number replica.DiskNumber) FileID { return makeFileID(uint32(number), blobsSequence) }
 
 // ListDisks returns the mounted disks except the default directory, in an order that
@@ -70,6 +70,33 @@ func (s *Set) Confirm(d Disk) error { return s.confirmDisk(d.disk, d.Path) }
 
 // ReportError fails d, unless err is transient or a lack of space.
 func (s *Set) ReportError(d Disk, err error) { s.handleWriteError(d.disk, err) }
+
+// AcceptBlobs reports that each record has a damage mark if its blob is absent from a disk that was
+// mounted when GetMountCount returned mountCount.
+func (s *Set) AcceptBlobs(mountCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range s.disks {
+		if d.mountNumber <= mountCount {
+			s.setBlobsUncheckedLocked(d, false)
+		}
+	}
+	s.sumLossLocked()
+}
+
+func (s *Set) setBlobsUncheckedLocked(d *disk, isUnchecked bool) {
+	if f := s.files[makeFileID(d.number, blobsSequence)]; f != nil {
+		s.updateFileLocked(f, func() { f.isMissing = isUnchecked })
+	}
+}
+
+// IsMounted reports whether a disk is in use.
+func (s *Set) IsMounted(number replica.DiskNumber) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	d := s.disks[uint32(number)]
+	return d != nil && d.directory != nil
+}
 
 // GetMountCount returns how often a disk other than the default directory has been mounted.
 func (s *Set) GetMountCount() int {

@@ -112,6 +112,8 @@ type Options struct {
 	WritersPerDisk int
 	// GetReserveBytes returns the free space that a file system keeps.
 	GetReserveBytes func(totalBytes int64) int64
+	// SaveSequenceLimit durably stores a value for RestoreSequenceLimit, but not on a body disk.
+	SaveSequenceLimit func(limit uint32) error
 	// IsReadOnly keeps Mount from changing any file.
 	IsReadOnly bool
 }
@@ -120,6 +122,7 @@ type Options struct {
 //
 //   - A range of a file is written once. It is pending from then until Batch.Release,
 //     and no Candidate for reclaiming includes it before that.
+//   - The ID of a deleted file is never used again.
 //   - A failed sync is never repeated, and fails every unsynced body of its file.
 //   - Whether a file is lost follows from the disks as they are, and is stored nowhere.
 //
@@ -128,7 +131,8 @@ type Options struct {
 type Set struct {
 	options Options
 	// owner is set by Mount.
-	owner Owner
+	owner         Owner
+	sequenceLimit sequenceLimit
 
 	// mutex guards everything that follows and all that it refers to. It is never held
 	// during I/O, and only that of Options.Readers is taken under it.
@@ -141,6 +145,8 @@ type Set struct {
 	// dirty has the files that may hold dead bytes, or whose Usage is not IsReclaimed yet.
 	dirty        map[FileID]*file
 	pendingBytes int64
+	// sequenceFloor is at least each sequence number that an earlier process has used.
+	sequenceFloor uint32
 	// rotation spreads the bodies over disks that are equally good.
 	rotation int
 	counters Counters
@@ -182,6 +188,7 @@ func (f *file) isLost() bool { return f.isMissing || f.disk.directory == nil }
 // New returns a set without disks. The caller reports the usage of each file, and then calls Mount.
 func New(options Options) *Set {
 	s := &Set{options: options, disks: map[uint32]*disk{}, files: map[FileID]*file{}, dirty: map[FileID]*file{}}
+	s.sequenceLimit.lock = make(chan struct{}, 1)
 	s.options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return s
 }

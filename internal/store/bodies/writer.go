@@ -52,11 +52,12 @@ type syncRound struct {
 func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if d.directory == nil || d.lastSequence == math.MaxUint32 {
+	lastSequence := max(d.lastSequence, s.sequenceFloor)
+	if d.directory == nil || lastSequence == math.MaxUint32 {
 		return nil, 0, ErrUnavailable
 	}
 	if w = d.selectWriter(); w == nil {
-		f := s.getFileLocked(makeFileID(d.number, d.lastSequence+1))
+		f := s.getFileLocked(makeFileID(d.number, lastSequence+1))
 		w = &writer{file: f, path: s.getPath(d.directory.path, f.id)}
 		f.writer, d.writers = w, append(d.writers, w)
 	}
@@ -83,6 +84,9 @@ func (d *disk) selectWriter() *writer {
 // createFile durably creates the file of w, and checks that it can be reclaimed.
 func (s *Set) createFile(w *writer) error {
 	files := s.options.FS
+	if s.reserveSequence(w.file.id.getSequence()) != nil {
+		return ErrUnavailable // The cause is not on this disk.
+	}
 	if err := s.confirmDisk(w.file.disk, files.PathDir(w.path)); err != nil {
 		return err
 	}
@@ -102,7 +106,7 @@ func (s *Set) createFile(w *writer) error {
 // handleWriteError decides what an error of a write or sync says about its disk.
 func (s *Set) handleWriteError(d *disk, err error) {
 	switch {
-	case filesystem.IsTransient(err):
+	case filesystem.IsTransient(err), errors.Is(err, ErrUnavailable):
 	case filesystem.IsNoSpace(err):
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

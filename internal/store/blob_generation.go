@@ -1,0 +1,98 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"plenum/internal/record"
+	"plenum/internal/store/filesystem"
+)
+
+// The generation of a blob directory rises after each blob that is completed in it. The directory has the
+// actual value and the data directory the expected one, so Open detects an old copy without a listing.
+const (
+	actualGenerationName   = "GENERATION"
+	expectedGenerationName = "BLOB-GENERATION"
+)
+
+// generationWriter lets the concurrent blobs of one directory share an update of its generation.
+type generationWriter struct {
+	// lock is held during an update, and guards finishedCount.
+	lock          chan struct{}
+	startedCount  atomic.Uint64
+	finishedCount uint64
+}
+
+func (s *Store) getGenerationFiles(d blobDirectory) (actual, expected filesystem.CounterFile) {
+	name := expectedGenerationName
+	if d.isOnBodyDisk() {
+		name = fmt.Sprint(name, "-", d.disk.GetNumber())
+	}
+	return s.getCounterFile(s.fs.PathJoin(d.path, actualGenerationName)), s.getCounterFile(s.directory.GetPath(name))
+}
+
+// advanceGeneration makes all earlier copies of d outdated.
+func (s *Store) advanceGeneration(d blobDirectory) error {
+	stored, _ := s.blobs.generationWriters.LoadOrStore(d.path, &generationWriter{lock: make(chan struct{}, 1)})
+	w := stored.(*generationWriter)
+	earlierCount := w.startedCount.Load()
+	if err := s.lifecycle.Acquire(s.running, w.lock); err != nil {
+		return err
+	}
+	defer func() { <-w.lock }()
+	if w.finishedCount > earlierCount {
+		return nil
+	}
+	count := w.startedCount.Add(1)
+	err := s.writeNextGeneration(d)
+	if err == nil {
+		w.finishedCount = count
+	}
+	return err
+}
+
+func (s *Store) writeNextGeneration(d blobDirectory) error {
+	actual, expected := s.getGenerationFiles(d)
+	var next uint64
+	for _, file := range []filesystem.CounterFile{actual, expected} {
+		value, err := file.Read()
+		if filesystem.IsTransient(err) {
+			return s.directory.HandleWriteError(err)
+		}
+		next = max(next, value+1)
+	}
+	if err := s.writeInBlobDirectory(d, func() error { return actual.Write(next) }); err != nil {
+		return err
+	}
+	return s.directory.HandleWriteError(s.directory.WriteWithSpare(func() error { return expected.Write(next) }))
+}
+
+// hasExpectedGeneration allows for a crash between the two writes of an update.
+func (s *Store) hasExpectedGeneration(d blobDirectory) bool {
+	actualFile, expectedFile := s.getGenerationFiles(d)
+	actual, actualError := actualFile.Read()
+	expected, expectedError := expectedFile.Read()
+	return actualError == nil && expectedError == nil && (actual == expected || actual == expected+1)
+}
+
+// checkBlobGenerations runs at Open. It checks the blob files only if a directory may be an old copy,
+// and otherwise leaves that to runBlobChecks.
+func (s *Store) checkBlobGenerations() error {
+	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), s.hasExpectedGeneration)
+	if len(outdated) == 0 {
+		s.bodies.AcceptBlobs(s.bodies.GetMountCount())
+		return nil
+	}
+	s.options.Logger.Warn("checking all blobs, because a directory may be an old copy", "path", outdated[0].path)
+	if err := s.checkBlobFiles(s.running); err != nil {
+		return err
+	}
+	for _, d := range outdated {
+		// The next Open need not repeat the check. An absent directory gets its generation from the repair.
+		if _, err := s.fs.Stat(d.path); err == nil {
+			s.lifecycle.LogFailure("advancing a blob generation", s.advanceGeneration(d))
+		}
+	}
+	return nil
+}
