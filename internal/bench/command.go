@@ -35,7 +35,8 @@ func NewCommand() *cobra.Command {
 		RunE:         runInterruptibly(flags.runBenchmark),
 	}
 	flags.addFlags(command.Flags())
-	command.AddCommand(newSuiteCommand(), newScanCommand(), newMergeCommand(), newPlotCommand(), newFloorCommand())
+	command.AddCommand(newSuiteCommand(), newScanCommand(), newMergeCommand(), newPlotCommand(), newFloorCommand(),
+		newQueueCommand())
 	return command
 }
 
@@ -73,14 +74,22 @@ func addWorkloadFlags(set *pflag.FlagSet, workload *workload) {
 	set.StringVar(&workload.partSize, "part-size", workload.partSize, "size of a multipart object's parts")
 }
 
+// addScheduleFlags adds the flags that single runs and the queue model share.
+func addScheduleFlags(set *pflag.FlagSet, workload *workload) {
+	set.StringVar(&workload.mix, "mix", workload.mix, "NAME[=WEIGHT],... of "+strings.Join(getOperationNames(), ", "))
+	set.StringVar(&workload.sizes, "sizes", workload.sizes, `body sizes: one (4KiB), a range (1KiB-16KiB), `+
+		`"lab" (16 KB to 8 MB, mean 333 KB) or "lab-sparse" (the same sizes, mostly zeros)`)
+	set.StringVar(&workload.prefix, "prefix", "", `key prefix of the data set (default "tiles-SIZES/")`)
+	set.Uint64Var(&workload.scheduleSeed, "schedule-seed", 0,
+		"seed of an open loop's send times and, without --burst, of its operations and keys (default random)")
+}
+
 func (flags *runFlags) addFlags(set *pflag.FlagSet) {
 	workload := &flags.workload
 	flags.target.addFlags(set)
 	flags.report.addFlags(set)
 	addWorkloadFlags(set, workload)
-	set.StringVar(&workload.mix, "mix", workload.mix, "NAME[=WEIGHT],... of "+strings.Join(getOperationNames(), ", "))
-	set.StringVar(&workload.sizes, "sizes", workload.sizes, `body sizes: one (4KiB), a range (1KiB-16KiB) or "lab" (16 KB to 8 MB, mean 333 KB)`)
-	set.StringVar(&workload.prefix, "prefix", "", `key prefix of the data set (default "tiles-SIZES/")`)
+	addScheduleFlags(set, workload)
 	set.Float64Var(&workload.rate, "rate", 0, "requests per second of an open loop; 0 runs a closed loop")
 	set.StringVar(&workload.burstSizes, "burst", "", "requests that a viewer sends at once, such as 20-60; --rate then counts bursts, and --connections viewers")
 	set.DurationVar(&workload.roundTrip, "round-trip", 0, "delay before each operation, which emulates a distant client")

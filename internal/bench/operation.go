@@ -13,10 +13,13 @@ type operation struct {
 	perform      func(*worker) error
 }
 
-var putOperation = &operation{"put", false, (*worker).putNewObject}
+var (
+	getOperation = &operation{"get", true, (*worker).getPopularObject}
+	putOperation = &operation{"put", false, (*worker).putNewObject}
+)
 
 var operations = []*operation{
-	{"get", true, (*worker).getPopularObject},
+	getOperation,
 	{"range", true, (*worker).getPopularRange},
 	{"head", true, (*worker).headPopularObject},
 	{"not-found", false, (*worker).getAbsentObject},

@@ -18,8 +18,12 @@ func (part byteRange) appendText(destination []byte) []byte {
 	return strconv.AppendInt(append(strconv.AppendInt(destination, part.offset, 10), '-'), part.offset+part.length-1, 10)
 }
 
+func (worker *worker) selectPopularIndex() uint64 {
+	return selectPopularIndex(worker.random.Rand, worker.model.keyCount, worker.workload.skew)
+}
+
 func (worker *worker) selectPopularObject() object {
-	object := newObject(worker.model.dataset, selectPopularIndex(worker.model.keyCount, worker.workload.skew))
+	object := newObject(worker.model.dataset, worker.selectPopularIndex())
 	object.minimumGeneration = worker.model.getAcknowledgedGeneration(object.keyIndex)
 	return object
 }

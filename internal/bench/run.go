@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,12 +91,21 @@ func newRun(target *target, workload workload, model *model) (*run, error) {
 	if !workload.isAnonymous && target.options.Credentials == nil {
 		return nil, errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --anonymous")
 	}
-	prefix := fmt.Sprintf("%srun-%016x/", model.prefix, rand.Uint64())
-	if run.newObjects, err = dataset.New(prefix, workload.seed, model.sizes); err != nil {
+	run.workload.scheduleSeed = cmp.Or(workload.scheduleSeed, rand.Uint64()) + uint64(workload.generatorIndex)<<32
+	if run.newObjects, err = run.newCreatedDataset(model.sizes); err != nil {
 		return nil, err
 	}
-	run.multipartObjects, err = dataset.New(prefix+"scans/", workload.seed, dataset.NewFixedSizes(multipartSize))
+	run.multipartObjects, err = run.newCreatedDataset(dataset.NewFixedSizes(multipartSize))
 	return run, err
+}
+
+// newCreatedDataset returns keys that no run has written. Their sizes and bodies depend on the schedule's seed.
+func (run *run) newCreatedDataset(sizes dataset.Sizes) (*dataset.Dataset, error) {
+	objects, err := dataset.New(run.model.prefix, ^run.workload.scheduleSeed, sizes)
+	if err != nil {
+		return nil, err
+	}
+	return objects.AddRunPrefix(rand.Uint64()), nil
 }
 
 // getConnectionCount returns this generator's share of the connections, and at least one per endpoint.
@@ -203,25 +213,25 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		return err
 	}
 	defer timer.Close()
-	scheduled, endpointIndex := -run.workload.warmup, 0
-	for scheduled < run.workload.duration && ctx.Err() == nil {
+	for requestIndex, scheduled := range run.workload.generateArrivals(rate) {
 		now := time.Since(run.start)
-		if now < scheduled {
+		for ; now < scheduled && ctx.Err() == nil; now = time.Since(run.start) {
 			if err := timer.Sleep(min(max(scheduled-now, minPacerSleep), maxPacerSleep)); err != nil {
 				return err
 			}
-			continue
+		}
+		if ctx.Err() != nil {
+			break
 		}
 		if scheduled >= 0 {
 			delays.RecordDuration(now - scheduled)
 		}
+		endpointIndex := requestIndex % len(run.queues)
 		select {
 		case run.queues[endpointIndex] <- scheduled:
 		default:
 			run.recordQueueTimeout(endpointIndex, scheduled)
 		}
-		endpointIndex = (endpointIndex + 1) % len(run.queues)
-		scheduled += time.Duration(min(rand.ExpFloat64()/rate*float64(time.Second), float64(run.workload.duration-scheduled)))
 	}
 	return nil
 }

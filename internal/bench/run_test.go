@@ -145,7 +145,7 @@ func TestPopularityFollowsTheSkew(t *testing.T) {
 	for skew, expectedShare := range map[float64]float64{0: 0.0012, 0.99: 0.097, 1: 0.1} {
 		counts := make([]int, keyCount)
 		for range drawCount {
-			counts[selectPopularIndex(keyCount, skew)]++
+			counts[selectPopularIndex(newRequestRandom().Rand, keyCount, skew)]++
 		}
 		require.Positive(t, slices.Min(counts), "skew %g", skew)
 		require.InEpsilon(t, expectedShare, float64(slices.Max(counts))/drawCount, 0.35, "skew %g", skew)

@@ -59,6 +59,9 @@ func (viewer *viewer) runLoop(ctx context.Context) {
 	perform := viewer.performBurst
 	if viewer.burstSizes.maximum == 0 {
 		perform = func(scheduled time.Duration) report.Outcome {
+			if viewer.queues != nil {
+				viewer.workers[0].random.seedRequest(viewer.workload.scheduleSeed, scheduled)
+			}
 			return viewer.performOperation(viewer.workers[0], scheduled)
 		}
 	}
@@ -82,7 +85,9 @@ func (viewer *viewer) runLoop(ctx context.Context) {
 func (run *run) recordQueueTimeout(endpointIndex int, scheduled time.Duration) {
 	operation := report.BurstOperation
 	if run.burstSizes.maximum == 0 {
-		operation = run.mix.selectOperation().name
+		random := newRequestRandom()
+		random.seedRequest(run.workload.scheduleSeed, scheduled)
+		operation = run.mix.selectOperation(random.Rand).name
 	}
 	run.recorders[endpointIndex].RecordOutcome(report.Outcome{
 		Operation: operation, Scheduled: scheduled, Finished: max(time.Since(run.start), scheduled+run.target.options.Timeout),
@@ -112,7 +117,7 @@ func (viewer *viewer) performBurst(scheduled time.Duration) report.Outcome {
 
 // performOperation performs and records one operation of the mix.
 func (viewer *viewer) performOperation(worker *worker, scheduled time.Duration) report.Outcome {
-	operation := viewer.mix.selectOperation()
+	operation := viewer.mix.selectOperation(worker.random.Rand)
 	worker.byteCount = 0
 	var err error
 	if worker.roundTripTimer != nil {

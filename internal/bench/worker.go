@@ -70,6 +70,7 @@ type worker struct {
 	document []byte
 	scratch  []byte
 	md5      hash.Hash
+	random   requestRandom
 	// roundTripTimer is nil unless the workload has a round trip.
 	roundTripTimer *preciseTimer
 
@@ -85,7 +86,9 @@ func (run *run) newWorker(endpointIndex int) *worker {
 // newWorkers returns the workers of one client, which share a connection if the protocol allows that.
 func (run *run) newWorkers(endpointIndex, count int) (workers workerGroup) {
 	for _, connection := range client.NewConnections(run.target.endpoints[endpointIndex], &run.target.options, count) {
-		workers = append(workers, &worker{run: run, endpointIndex: endpointIndex, connection: connection, md5: md5.New()})
+		workers = append(workers, &worker{
+			run: run, endpointIndex: endpointIndex, connection: connection, md5: md5.New(), random: newRequestRandom(),
+		})
 	}
 	return workers
 }

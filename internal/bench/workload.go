@@ -41,6 +41,7 @@ type workload struct {
 	roundTrip               time.Duration
 
 	rate             float64 // 0 for a closed loop
+	scheduleSeed     uint64  // 0 selects a random one
 	connectionCount  int
 	warmup, duration time.Duration
 	startTime        time.Time // of the warm-up; zero for as soon as possible
@@ -124,8 +125,9 @@ func parseMix(text string) (mix, error) {
 	return parsed, nil
 }
 
-func (mix mix) selectOperation() *operation {
-	index, _ := slices.BinarySearch(mix.cumulativeWeights, rand.Float64()*mix.cumulativeWeights[len(mix.cumulativeWeights)-1])
+func (mix mix) selectOperation(random *rand.Rand) *operation {
+	totalWeight := mix.cumulativeWeights[len(mix.cumulativeWeights)-1]
+	index, _ := slices.BinarySearch(mix.cumulativeWeights, random.Float64()*totalWeight)
 	return mix.operations[index]
 }
 
@@ -138,16 +140,16 @@ const scramblePrime = 0x9e3779b97f4a7c55
 
 // selectPopularIndex draws an index below keyCount. The probability of popularity rank r is proportional to the
 // integral of x^-skew from r to r+1, a Zipf-like law that needs no table. Ranks are scattered over the key space.
-func selectPopularIndex(keyCount uint64, skew float64) uint64 {
+func selectPopularIndex(random *rand.Rand, keyCount uint64, skew float64) uint64 {
 	var position float64
 	bound := float64(keyCount + 1)
 	switch skew {
 	case 0:
-		return rand.Uint64N(keyCount)
+		return random.Uint64N(keyCount)
 	case 1:
-		position = math.Pow(bound, rand.Float64())
+		position = math.Pow(bound, random.Float64())
 	default:
-		position = math.Pow(1+rand.Float64()*(math.Pow(bound, 1-skew)-1), 1/(1-skew))
+		position = math.Pow(1+random.Float64()*(math.Pow(bound, 1-skew)-1), 1/(1-skew))
 	}
 	high, low := bits.Mul64(uint64(position), scramblePrime)
 	return bits.Rem64(high, low, keyCount)

@@ -69,7 +69,7 @@ func (worker *worker) putNewObjectIfAbsent() error {
 
 func (worker *worker) overwritePopularObject() error {
 	for range overwriteAttemptCount * worker.workload.generatorCount {
-		index := selectPopularIndex(worker.model.keyCount, worker.workload.skew)
+		index := worker.selectPopularIndex()
 		if index%uint64(worker.workload.generatorCount) != uint64(worker.workload.generatorIndex) {
 			continue
 		}

@@ -36,7 +36,7 @@ look_up_during() {
 prepare_nodes "$@"
 create_disk_directory
 create_cgroup memory
-limit_memory "$MEMORY_GIB"
+limit_memory "${MEMORY_GIB}G"
 create_cluster 1
 set_key 0 data_directory "'$disk_directory/data'"
 start_nodes 1

@@ -84,11 +84,11 @@ unmount_disk() {
   unset "loop_devices[$1]"
 }
 
-# Usage: create_cgroup CONTROLLER. Sets cgroup, which needs root. CONTROLLER has its name in cgroup version 1.
+# Usage: create_cgroup CONTROLLER [SUFFIX]. Sets cgroup, which needs root. CONTROLLER has its name in cgroup version 1.
 create_cgroup() {
-  cgroup=/sys/fs/cgroup/plenum-bench-$$
+  cgroup=/sys/fs/cgroup/plenum-bench-$$${2:-}
   if [[ -d /sys/fs/cgroup/$1 ]]; then
-    cgroup=/sys/fs/cgroup/$1$(sed -n "s/^[0-9]*:$1://p" /proc/self/cgroup)/plenum-bench-$$
+    cgroup=/sys/fs/cgroup/$1$(sed -n "s/^[0-9]*:$1://p" /proc/self/cgroup)/plenum-bench-$$${2:-}
   fi
   mkdir "$cgroup" || exit_with_error "cannot create the cgroup $cgroup; run as root"
 }
@@ -104,11 +104,11 @@ limit_disk() {
   fi
 }
 
-# Usage: limit_memory GIB. Limits the cgroup, page cache included.
+# Usage: limit_memory SIZE, such as 6G. Limits the cgroup, page cache included.
 limit_memory() {
   local file=$cgroup/memory.max
   [[ -e $file ]] || file=$cgroup/memory.limit_in_bytes
-  echo "$1G" >"$file"
+  echo "$1" >"$file"
 }
 
 join_cgroup() { echo "$1" >"$cgroup/cgroup.procs"; }

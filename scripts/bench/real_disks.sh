@@ -77,6 +77,6 @@ measure_plenum() {
 
 prepare_hosts "$@"
 create_cgroup memory
-limit_memory "$MEMORY_GIB"
+limit_memory "${MEMORY_GIB}G"
 join_cgroup "$bare_pid"
 compare_programs measure_bare_program measure_plenum

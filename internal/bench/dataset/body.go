@@ -11,6 +11,8 @@ import (
 const (
 	blockSize   = 4096
 	windowCount = 1 << 16
+	// sparseStride is the distance in bytes between the random blocks of a sparse body.
+	sparseStride = 1 << 20
 )
 
 // getRandomTable returns two fixed random sequences that together fit in a core's L2 cache.
@@ -28,6 +30,8 @@ var getRandomTable = sync.OnceValue(func() *[2][windowCount + blockSize]byte {
 type Body struct {
 	Size int64
 	ID   uint64
+	// IsSparse replaces all blocks with zeros, except for one in every sparseStride bytes.
+	IsSparse bool
 }
 
 // Fill writes the len(destination) bytes that start at offset to destination.
@@ -38,6 +42,9 @@ func (body Body) Fill(destination []byte, offset int64) {
 		first := table[0][blockHash%windowCount:][offset%blockSize : blockSize]
 		second := table[1][(blockHash>>32)%windowCount:][offset%blockSize : blockSize]
 		length := subtle.XORBytes(destination, first[:min(len(first), len(destination))], second)
+		if body.IsSparse && offset%sparseStride >= blockSize {
+			clear(destination[:length])
+		}
 		destination = destination[length:]
 		offset += int64(length)
 	}

@@ -45,6 +45,11 @@ func New(prefix string, seed uint64, sizes Sizes) (*Dataset, error) {
 	return &Dataset{prefix: prefix, seed: xxh3.HashStringSeed(prefix, seed), sizes: sizes}, nil
 }
 
+// AddRunPrefix returns a data set with the same bodies, whose key prefix ends with a segment that names runID.
+func (dataset *Dataset) AddRunPrefix(runID uint64) *Dataset {
+	return &Dataset{prefix: fmt.Sprintf("%srun-%016x/", dataset.prefix, runID), seed: dataset.seed, sizes: dataset.sizes}
+}
+
 // GetKeyPrefix returns the longest prefix that all keys share.
 func (dataset *Dataset) GetKeyPrefix() string { return dataset.prefix + "image-" }
 
@@ -84,7 +89,10 @@ func (dataset *Dataset) ParseKey(key []byte) (index uint64, ok bool) {
 // GetBody returns the body of index in the given generation.
 func (dataset *Dataset) GetBody(index, generation uint64) Body {
 	objectHash := mixBits(dataset.seed ^ mixBits(index))
-	return Body{Size: dataset.sizes.selectSize(objectHash), ID: mixBits(objectHash ^ mixBits(generation))}
+	return Body{
+		Size: dataset.sizes.selectSize(objectHash), ID: mixBits(objectHash ^ mixBits(generation)),
+		IsSparse: dataset.sizes.isSparse,
+	}
 }
 
 // GetSize returns the body size of index in bytes.

@@ -20,17 +20,18 @@ const (
 
 // Sizes is a distribution of body sizes.
 type Sizes struct {
-	minimum, maximum int64
-	isPareto         bool
+	minimum, maximum   int64
+	isPareto, isSparse bool
 }
 
 // NewFixedSizes returns the distribution in which every body has size bytes.
 func NewFixedSizes(size int64) Sizes { return Sizes{minimum: size, maximum: size} }
 
 // ParseSizes parses a fixed size ("4KiB"), a uniform range ("1KiB-16KiB") or "lab": 16 KB to 8 MB, mean 333 KB.
+// "lab-sparse" has the sizes of "lab", and bodies that are mostly zeros.
 func ParseSizes(text string) (Sizes, error) {
-	if text == "lab" {
-		return Sizes{minimum: labMinimum, maximum: labMaximum, isPareto: true}, nil
+	if text == "lab" || text == "lab-sparse" {
+		return Sizes{minimum: labMinimum, maximum: labMaximum, isPareto: true, isSparse: text != "lab"}, nil
 	}
 	minimumText, maximumText, isRange := strings.Cut(text, "-")
 	if !isRange {

@@ -140,14 +140,15 @@ func summarizeOperations(samples []*Sample, seconds float64) []Row {
 	}
 	var rows []Row
 	for _, operation := range slices.Sorted(maps.Keys(byOperation)) {
-		rows = append(rows, summarizeSamples(operation, byOperation[operation], seconds))
+		rows = append(rows, SummarizeSamples(operation, byOperation[operation], seconds))
 	}
-	return append(rows, summarizeSamples(TotalOperation, slices.DeleteFunc(slices.Clone(samples), isBurst), seconds))
+	return append(rows, SummarizeSamples(TotalOperation, slices.DeleteFunc(slices.Clone(samples), isBurst), seconds))
 }
 
 func isBurst(sample *Sample) bool { return sample.Operation == BurstOperation }
 
-func summarizeSamples(operation string, samples []*Sample, seconds float64) Row {
+// SummarizeSamples returns the row of samples that together cover the given number of seconds.
+func SummarizeSamples(operation string, samples []*Sample, seconds float64) Row {
 	var total Sample
 	bySecond := map[int]*Histogram{}
 	for _, sample := range samples {
