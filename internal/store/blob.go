@@ -58,7 +58,7 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 			case request.Last || end > state.writtenBytes:
 				err := s.writeChunk(state, request)
 				if errors.Is(err, replica.ErrGone) {
-					state.writtenBytes = 0 // The sender starts again, perhaps on another disk.
+					state.resetPartialFile() // The sender starts again, perhaps on another disk.
 				}
 				return err
 			default:
@@ -71,6 +71,7 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 // preparePartialFile selects the directory of a new blob, or checks the file of one that has begun.
 func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBack bool) (err error) {
 	if state.writtenBytes == 0 {
+		state.resetPartialFile()
 		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
 			return err
 		}
@@ -90,6 +91,35 @@ func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBa
 	return nil
 }
 
+// openPartialFile returns state.file, which it opens if necessary.
+func (s *Store) openPartialFile(id record.BlobID, state *blobState) (vfs.File, error) {
+	if state.file != nil {
+		return state.file, nil
+	}
+	err := s.writeInBlobDirectory(state.directory, func() error {
+		path := s.getBlobPath(state.directory, id, partialSuffix)
+		file, err := s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			state.file = file
+		}
+		return err
+	})
+	return state.file, err
+}
+
+// suspendPartialFile releases the descriptor of an idle upload, which can continue if its chunks are durable.
+func (s *Store) suspendPartialFile(id record.BlobID, state *blobState) error {
+	if state.file == nil {
+		return nil
+	}
+	if err := state.file.SyncData(); err != nil {
+		state.resetPartialFile()
+		return s.handleBlobSyncError(state.directory, fmt.Errorf("sync blob %s: %w", id, err))
+	}
+	state.closePartialFile()
+	return nil
+}
+
 // writeChunk appends a chunk that the blob lacks, and completes the blob with
 // the last one.
 func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) error {
@@ -101,15 +131,10 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		return err
 	}
 	d, end := state.directory, request.Offset+int64(len(request.Data))
-	var file vfs.File
-	err := s.writeInBlobDirectory(d, func() (err error) {
-		file, err = s.options.FS.OpenReadWrite(s.getBlobPath(d, request.ID, partialSuffix), vfs.WriteCategoryUnspecified)
-		return err
-	})
+	file, err := s.openPartialFile(request.ID, state)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
 	if end > state.writtenBytes {
 		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
 		err := s.writeInBlobDirectory(d, func() error {
@@ -138,7 +163,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 		_, err = file.SyncTo(schema.GetStoredSize(end))
 	}
 	if err != nil {
-		state.writtenBytes = 0 // Any chunk may be lost, so the sender must start again.
+		state.resetPartialFile() // Any chunk may be lost, so the sender must start again.
 		return s.handleBlobSyncError(d, fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
 	if !request.Last {
@@ -149,7 +174,7 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 	if err := s.renameBlob(d, request.ID, partialSuffix, completeSuffix); err != nil {
 		return err
 	}
-	state.writtenBytes = 0
+	state.resetPartialFile()
 	if err := s.advanceGeneration(d); err != nil {
 		return err
 	}

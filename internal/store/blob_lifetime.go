@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"plenum/internal/record"
 )
 
@@ -32,6 +34,9 @@ type blobState struct {
 	lock         chan struct{}
 	writtenBytes int64
 	directory    blobDirectory
+	// file is the partial file, which lock also guards. It stays open while it has unsynced chunks,
+	// because the kernel forgets a failed writeback when it evicts the inode.
+	file vfs.File
 
 	// The table's mutex guards the rest. users counts pins and lock holders.
 	users int
@@ -42,6 +47,28 @@ type blobState struct {
 	released bool
 	// isWriteBack means that a write-back waits for the blob, so a full disk accepts it.
 	isWriteBack bool
+}
+
+func (state *blobState) closePartialFile() {
+	if state.file != nil {
+		_ = state.file.Close() // Its chunks have been synced or abandoned.
+		state.file = nil
+	}
+}
+
+// resetPartialFile makes the next write start at the first chunk.
+func (state *blobState) resetPartialFile() {
+	state.closePartialFile()
+	state.writtenBytes = 0
+}
+
+// closeFiles must follow the end of all other calls.
+func (t *blobTable) closeFiles() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, state := range t.entries {
+		state.resetPartialFile()
+	}
 }
 
 // getState returns the state of a blob, which it adds if necessary. The caller
@@ -193,10 +220,13 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 	idleTime := time.Since(before.lastUse)
 	expired := idleTime >= s.options.NewBlobGrace || before.released && idleTime >= s.options.ReleasedBlobGrace
 	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.directory.IsFull() {
-		state.writtenBytes = 0
+		state.resetPartialFile()
 		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
 			return 0, false, err
 		}
+	}
+	if err := s.suspendPartialFile(id, state); err != nil {
+		return 0, false, err
 	}
 	if len(keys) > 0 {
 		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) {

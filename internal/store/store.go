@@ -246,6 +246,7 @@ func (s *Store) releaseFiles() error {
 	if s.referenceCount.Add(closedBias) != closedBias {
 		<-s.drained
 	}
+	s.blobs.closeFiles()
 	s.bodies.Close()
 	s.watcher.Close()
 	s.files.EvictAll()
