@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
@@ -212,15 +214,27 @@ func (s *Store) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuff
 	return nil
 }
 
+// readMode says whether a read uses the page cache.
+type readMode int
+
+const (
+	bufferedRead readMode = iota
+	directRead
+)
+
 // readStoredBlob reads a range of a blob's complete file, or else of its damaged
 // one. The file's size gives that of the blob, so truncation may show as errRange.
-func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
-	file, err := s.openBlobFile(id)
+func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, mode readMode, buffer *[]byte) ([]byte, error) {
+	opened, path, err := s.openBlobFile(id)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
+	defer opened.Close()
+	var file io.ReaderAt = opened
+	if mode == directRead {
+		file = filecache.DirectReader{File: opened, Path: path}
+	}
+	info, err := opened.Stat()
 	if err != nil {
 		return nil, err
 	}
@@ -245,18 +259,18 @@ func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, buffer *[
 }
 
 // readBlob is ReadLocalBlob for callers that have entered the store.
-func (s *Store) readBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
+func (s *Store) readBlob(id record.BlobID, offset, length int64, mode readMode, buffer *[]byte) ([]byte, error) {
 	if length > replica.BlobChunkSize {
 		return nil, fmt.Errorf("read blob %s: length %d is above %d", id, length, replica.BlobChunkSize)
 	}
 	s.blobs.markUsed(id)
-	data, err := s.readStoredBlob(id, offset, length, buffer)
+	data, err := s.readStoredBlob(id, offset, length, mode, buffer)
 	if err == nil {
 		return data, nil
 	}
 	// The lock excludes a concurrent replacement or deletion as the cause.
 	err = s.withBlobLock(s.running, id, func(*blobState) (cause error) {
-		if data, cause = s.readStoredBlob(id, offset, length, buffer); cause == nil {
+		if data, cause = s.readStoredBlob(id, offset, length, mode, buffer); cause == nil {
 			return nil
 		}
 		keys, size, err := s.index.FindBlobReferences(id)
@@ -284,13 +298,14 @@ func (s *Store) ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]
 		return nil, err
 	}
 	defer s.releaseReference()
-	return s.readBlob(id, offset, length, buffer)
+	return s.readBlob(id, offset, length, bufferedRead, buffer)
 }
 
 // ReadBlob implements replica.Replica.
 func (s *Store) ReadBlob(_ context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
-		reply.Data, err = s.readBlob(request.ID, request.Offset, request.Length, newReadBuffer(&reply.ContentBuffers, request.Length))
+		buffer := newReadBuffer(&reply.ContentBuffers, request.Length)
+		reply.Data, err = s.readBlob(request.ID, request.Offset, request.Length, bufferedRead, buffer)
 		return err
 	})
 }

@@ -64,20 +64,21 @@ func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 	return blobDirectory{}, -1, nil
 }
 
-// openBlobFile opens the complete file of a blob, or else its damaged one.
-func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
+// openBlobFile opens the complete file of a blob, or else its damaged one. It also returns the path.
+func (s *Store) openBlobFile(id record.BlobID) (vfs.File, string, error) {
 	directories := s.listBlobDirectories(id)
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
-			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
+			path := s.getBlobPath(d, id, suffix)
+			file, err := s.options.FS.Open(path)
 			if err == nil {
-				return file, nil
+				return file, path, nil
 			} else if !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil {
-				return nil, err
+				return nil, "", err
 			}
 		}
 	}
-	return nil, fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist)
+	return nil, "", fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist)
 }
 
 // removeBlobFiles removes a file from all directories. A disk that has been away may have a second copy.

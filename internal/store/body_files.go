@@ -97,23 +97,6 @@ func (r bodyReader) ReadAt(data []byte, offset int64) (int, error) {
 	return r.bodies.ReadAt(r.id, data, offset)
 }
 
-// directBodyReader reads one body file past the page cache.
-type directBodyReader bodyReader
-
-func (r directBodyReader) ReadAt(data []byte, offset int64) (int, error) {
-	return r.bodies.ReadDirectly(r.id, data, offset)
-}
-
-// readWholeBody is readBody for a copy or a scrub, which reads each body once and must not evict the index and the popular tiles.
-func (s *Store) readWholeBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
-	if bodies.IsFileID(e.Location.File) {
-		if data, err := getBodyExtent(e).read(directBodyReader{s.bodies, bodies.FileID(e.Location.File)}, 0, e.Size, buffer); err == nil {
-			return data, nil
-		}
-	}
-	return s.readBody(e, 0, e.Size, buffer)
-}
-
 // mountBodyDisks runs after the replay. The records in truncated files get their marks later,
 // from markTruncatedBodies.
 func (s *Store) mountBodyDisks() (truncations []bodies.Truncation, err error) {

@@ -119,13 +119,14 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 	for len(r.unread) == 0 {
 		switch {
 		case r.offset < r.entry.BodySize():
-			r.unread, err = r.store.readStoredBody(r.entry, 0, r.entry.Size, r.buffer)
+			r.unread, err = r.store.readBodyDirectly(r.entry, r.buffer)
 		case len(r.blobs) == 0:
 			return 0, io.EOF
 		case r.offset == r.blobs[0].Size:
 			r.blobs, r.offset = r.blobs[1:], 0
 		default:
-			r.unread, err = r.store.readStoredBlob(r.blobs[0].ID, r.offset, min(replica.BlobChunkSize, r.blobs[0].Size-r.offset), r.buffer)
+			length := min(replica.BlobChunkSize, r.blobs[0].Size-r.offset)
+			r.unread, err = r.store.readStoredBlob(r.blobs[0].ID, r.offset, length, directRead, r.buffer)
 		}
 		if err != nil {
 			// The cause is text only: a wrapped io.EOF could pass for the end.

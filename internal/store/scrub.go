@@ -67,7 +67,7 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 			}
 		}
 		if len(e.Blobs) == 0 {
-			_, err = s.readWholeBody(e, &step.buffer)
+			_, err = s.verifyBody(e, &step.buffer)
 			step.PassBytes += e.Size
 		} else if err = step.verifyBlobs(e); err == nil && step.Offset < e.Size {
 			return nil
@@ -123,7 +123,7 @@ func (step *scrubStep) verifyBlobs(e *schema.Entry) error {
 	for _, blob := range e.Blobs {
 		for end := start + blob.Size; step.Offset < end && step.PassBytes < step.limit; {
 			length := min(replica.BlobChunkSize, end-step.Offset)
-			_, err := step.store.readBlob(blob.ID, step.Offset-start, length, &step.buffer)
+			_, err := step.store.readBlob(blob.ID, step.Offset-start, length, directRead, &step.buffer)
 			step.PassBytes += length
 			if step.Offset += length; errors.Is(err, replica.ErrDamaged) {
 				step.Offset = end

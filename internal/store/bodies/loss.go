@@ -64,15 +64,14 @@ func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// ReadDirectly is ReadAt past the page cache, for an offset that is a multiple of Alignment.
-// It leaves the diagnosis of any error to ReadAt.
+// ReadDirectly is ReadAt past the page cache. It leaves the diagnosis of any error to ReadAt.
 func (s *Set) ReadDirectly(id FileID, data []byte, offset int64) (int, error) {
 	reader, _, err := s.openReader(id)
 	if err != nil {
 		return 0, err
 	}
 	defer reader.Release()
-	return reader.ReadDirectly(data, offset)
+	return reader.GetDirectReader().ReadAt(data, offset)
 }
 
 // prefetchStep is the default read-ahead of a device, to which the kernel may truncate a request.

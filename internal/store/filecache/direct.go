@@ -3,6 +3,7 @@ package filecache
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -37,30 +38,53 @@ func getHugePage() (*hugePage, error) {
 	return page, nil
 }
 
-// ReadDirectly fills data with O_DIRECT, which displaces nothing from the page cache. It fails unless
-// the file system supports that, and offset is a multiple of 4 KiB.
-func (f *File) ReadDirectly(data []byte, offset int64) (int, error) {
-	if f.isMemoryBacked || f.Fd() == vfs.InvalidFd {
-		return 0, errors.ErrUnsupported
+// DirectReader reads with O_DIRECT, so it sees what the device holds and displaces nothing from the page cache.
+// It reads File instead if the file system has no direct reads, or if Path no longer exists.
+type DirectReader struct {
+	File vfs.File
+	Path string
+}
+
+// GetDirectReader returns a reader that is valid until Release.
+func (f *File) GetDirectReader() DirectReader { return DirectReader{f.File, f.path} }
+
+// ReadAt implements io.ReaderAt.
+func (r DirectReader) ReadAt(data []byte, offset int64) (int, error) {
+	if r.File.Fd() != vfs.InvalidFd {
+		switch err := readDirectly(r.Path, data, offset); {
+		case err == nil:
+			return len(data), nil
+		case !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOENT):
+			return 0, &fs.PathError{Op: "read directly", Path: r.Path, Err: err}
+		}
 	}
+	return r.File.ReadAt(data, offset)
+}
+
+func readDirectly(path string, data []byte, offset int64) error {
 	// The flag belongs to the open file, whose other readers need the page cache.
-	descriptor, err := unix.Open(f.path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer unix.Close(descriptor)
 	page, err := getHugePage()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer hugePages.Put(page)
-	for start := 0; start < len(data); start += hugePageSize {
-		size := min(len(data)-start, hugePageSize)
-		blocks := page.data[:(size+directAlignment-1)&^(directAlignment-1)]
-		if count, err := unix.Pread(descriptor, blocks, offset+int64(start)); count < size {
-			return start, errors.Join(io.ErrUnexpectedEOF, err)
+	for len(data) > 0 {
+		start := int(offset % directAlignment)
+		end := min(start+len(data), hugePageSize)
+		blocks := page.data[:(end+directAlignment-1)&^(directAlignment-1)]
+		switch count, err := unix.Pread(descriptor, blocks, offset-int64(start)); {
+		case err != nil:
+			return err
+		case count < end:
+			return io.EOF
 		}
-		copy(data[start:], blocks)
+		count := copy(data, blocks[start:end])
+		data, offset = data[count:], offset+int64(count)
 	}
-	return len(data), nil
+	return nil
 }

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/replica"
+)
+
+// loopDevice is an ext4 file system in an image file, which a test can change below the page cache.
+type loopDevice struct {
+	t                    *testing.T
+	imagePath, mountPath string
+	options              Options
+}
+
+func runProgram(t *testing.T, name string, arguments ...string) {
+	output, err := exec.Command(name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s %v: %s", name, arguments, output)
+}
+
+func createLoopDevice(t *testing.T) *loopDevice {
+	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	if err != nil {
+		t.Skip("loop devices are unavailable:", err)
+	}
+	require.NoError(t, control.Close())
+	d := &loopDevice{t: t, imagePath: filepath.Join(t.TempDir(), "image"), mountPath: t.TempDir()}
+	d.options = Options{Directory: filepath.Join(d.mountPath, "data"), MemberCount: 1, Witness: NewMemoryWitness()}
+	runProgram(t, "mkfs.ext4", "-q", "-b", "4096", d.imagePath, "64M")
+	d.mount()
+	t.Cleanup(d.unmount)
+	return d
+}
+
+func (d *loopDevice) mount() { runProgram(d.t, "mount", "-o", "loop", d.imagePath, d.mountPath) }
+
+func (d *loopDevice) unmount() { runProgram(d.t, "umount", d.mountPath) }
+
+func (d *loopDevice) openStore() *harness {
+	s, err := Open(d.options)
+	require.NoError(d.t, err)
+	d.t.Cleanup(func() { require.NoError(d.t, s.Close()) })
+	h := &harness{Store: s, t: d.t}
+	if !s.GetHeader().Voting {
+		h.vote()
+	}
+	return h
+}
+
+// corruptContent flips a bit where the image has the start of content.
+func (d *loopDevice) corruptContent(content []byte) {
+	data, err := os.ReadFile(d.imagePath)
+	require.NoError(d.t, err)
+	offset := bytes.Index(data, content[:32])
+	require.Positive(d.t, offset)
+	image, err := os.OpenFile(d.imagePath, os.O_WRONLY, 0)
+	require.NoError(d.t, err)
+	defer image.Close()
+	_, err = image.WriteAt([]byte{content[0] ^ 1}, int64(offset))
+	require.NoError(d.t, err)
+}
+
+var contentFileKinds = []string{"segment", "body file", "blob"}
+
+// applyContent stores or repairs an object in a kind of file, given the default size limits.
+func (h *harness) applyContent(fileKind string) (item replica.Item, content []byte, path string) {
+	if fileKind == "blob" {
+		item = makeBlobObject("ofirst", 1, h.writeBlob(1, 100_000))
+		require.Equal(h.t, replica.Stored, h.apply(item).Outcome)
+		return item, getBlobContent(item.Blobs[0]), h.findBlobPath(item.Blobs[0].ID)
+	}
+	item = makeObject("ofirst", 1, map[string]int{"segment": 1000, "body file": 300_000}[fileKind])
+	require.Equal(h.t, replica.Stored, h.apply(item).Outcome)
+	return item, item.Body, h.getBodyPath(h.lookup(item.Key).Location)
+}
+
+func (h *harness) requireContent(item replica.Item, expected []byte) {
+	require.True(h.t, h.lookup(item.Key).IsVote())
+	if len(item.Blobs) == 0 {
+		h.requireStored(item)
+		return
+	}
+	content, err := h.ReadLocalBlob(item.Blobs[0].ID, 0, item.Size, new([]byte))
+	require.NoError(h.t, err)
+	require.True(h.t, bytes.Equal(expected, content))
+}
+
+func TestScrubAndVerifyFindDamageBelowThePageCache(t *testing.T) {
+	for _, fileKind := range contentFileKinds {
+		t.Run(fileKind, func(t *testing.T) {
+			device := createLoopDevice(t)
+			h := device.openStore()
+			item, content, _ := h.applyContent(fileKind)
+			h.apply(makeObject("olater", 2, 16_000))
+			h.scrub()
+			h.requireContent(item, content)
+			require.NoError(t, h.Close())
+			device.corruptContent(content)
+			report, err := Verify(background, device.options)
+			require.NoError(t, err)
+
+			h = device.openStore()
+			h.scrub()
+			require.Len(t, h.listDamage(), 1)
+			require.Len(t, report.Problems, 1)
+			h.applyContent(fileKind)
+			h.scrub()
+			h.requireContent(item, content)
+		})
+	}
+}
