@@ -20,6 +20,12 @@ it also while a majority is up, so that a viewer's missing grant shows before th
 A key has `--allow-available`. A default of available mode implies it, so existing keys of that kind keep working. A key
 without it falls back to the bucket's policy, since its holder could send the same request unsigned.
 
+## Reads and listings
+
+One bit could not say whether the action was granted on the bucket or on its objects, so a grant for listings also let
+an isolated node serve objects. Two new bits would fix only new policies, and rewriting a stored policy could race with
+its removal. The catalog instead parses the stored document, once for each version, when a request needs the grant.
+
 ## A revocation that a node has seen
 
 A node could refuse a key on the word of its peers, and accept it a moment later from its own disk: read repair waits

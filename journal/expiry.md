@@ -101,6 +101,21 @@ The goal of 50,000 at 1.25 times the latency is missed here, also in proportion 
 garbage collections, whose marking took 50 to 115 ms. Expiry roughly triples the allocation rate at this load. One VM also lost 8% of its
 busy time to the host.
 
+## Keys that a pass missed
+
+The batch skipped a key that damage left undecided, and the pass then counted as finished.
+
+- **Fail the batch.** One key would stop the expiry of all later ones, while the lab writes 115 million a day. Rejected.
+- **Remember the key in memory.** A restart would forget it until the next day, with a healthy status. Rejected.
+- **A field in the replicated position.** Nodes of 0.2.0 rewrite that record during an upgrade. Rejected.
+- **One replicated record for each such key** (kept), written before the position advances.
+
+Most damaged keys need none. If a majority holds the version and no answer knows of a higher one, it is the base that
+the protocol would choose with intact bodies, and a delete reads no body.
+
+A node also read the time once for all buckets. After long turns at other buckets, it continued the new day's pass
+with the previous day's time, found nothing due, and advanced the position. It now leaves a pass of a later day alone.
+
 ## Safeguards
 
 Each of the safeguards `expiry-version`, `expiry-guard` and `median-clock` fails unit tests and 5 or 6 of 12 lifecycle seeds. The guard

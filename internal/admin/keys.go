@@ -1,13 +1,14 @@
 package admin
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
@@ -89,10 +90,12 @@ func (k *AccessKey) parseRights() (map[string]catalog.Right, error) {
 
 func (s *Server) createAccessKey(request *http.Request) (reply, subject any, err error) {
 	var input AccessKey
-	decoder := json.NewDecoder(request.Body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&input); err != nil {
+	if err := json.UnmarshalRead(request.Body, &input, json.RejectUnknownMembers(true)); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
+	}
+	if input.ID != "" || input.Secret != "" || !input.Created.IsZero() || len(input.Warnings) > 0 {
+		return nil, nil, fmt.Errorf("%w: a request cannot set access_key_id, secret_access_key, created or warnings",
+			catalog.ErrInvalidRequest)
 	}
 	consistency, err := quorum.ParseConsistency(input.Consistency)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"plenum/internal/quorum"
@@ -66,7 +67,7 @@ func (c *Catalog) getRight(
 }
 
 var errAvailableDenied = fmt.Errorf("%w: available mode needs the root key, a key created with --allow-available, "+
-	"or a bucket policy that allows plenum:ReadAvailable", ErrAccessDenied)
+	"or a bucket policy that allows plenum:ReadAvailable on this resource", ErrAccessDenied)
 
 // authorization is a pending decision on one operation. The records that decide
 // it are read in the same round trip as those of the operation.
@@ -80,7 +81,7 @@ type authorization struct {
 	// denial, unless nil, means that the caller depends on the bucket's policy. It is the
 	// result if that has none of needed.grants.
 	denial error
-	// needsAvailableGrant means that the policy must have grantAvailable too.
+	// needsAvailableGrant means that the policy must also allow available mode for the operation.
 	needsAvailableGrant bool
 	consistency         quorum.Consistency
 }
@@ -155,14 +156,43 @@ func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStal
 	case a.denial == nil:
 		return bucket, nil
 	}
-	switch grants := a.needed.getPolicyGrants(getSetting(&values[len(values)-1].Record, bucket)); {
-	case grants&a.needed.grants == 0:
-		return bucket, a.denial
-	case a.needsAvailableGrant && grants&grantAvailable == 0:
-		return bucket, errAvailableDenied
+	return bucket, c.checkPolicy(a, &values[len(values)-1].Record, bucket)
+}
+
+// checkPolicy returns nil if the policy record allows the operation.
+func (c *Catalog) checkPolicy(a *authorization, policy *record.Record, bucket bucketState) error {
+	payload := getSetting(policy, bucket)
+	grants := a.needed.getPolicyGrants(payload) & a.needed.grants
+	switch {
+	case grants == 0:
+		return a.denial
+	case a.needsAvailableGrant && grants&a.needed.getPolicyGrants(c.getAvailableGrants(a.bucket, policy, payload)) == 0:
+		return errAvailableDenied
 	default:
-		return bucket, nil
+		return nil
 	}
+}
+
+// availableGrants has the reads and listings that one version of a policy allows in available mode.
+type availableGrants struct {
+	version record.Version
+	// payload has the encoding of a policy.
+	payload []byte
+}
+
+// getAvailableGrants parses the document once for each version of policy. The stored grantAvailable does not say
+// whether it is for reads or for listings.
+func (c *Catalog) getAvailableGrants(bucket string, policy *record.Record, payload []byte) []byte {
+	cached, found := c.availableGrants.Load(policy.Key)
+	if found && cached.(*availableGrants).version == policy.Version {
+		return cached.(*availableGrants).payload
+	}
+	grants := &availableGrants{version: policy.Version}
+	if parsed, err := parsePolicyDocument(decodePolicy(payload).Document, bucket); err == nil {
+		grants.payload = encodePolicy(&parsed.available)
+	}
+	c.availableGrants.Store(strings.Clone(policy.Key), grants)
+	return grants.payload
 }
 
 // usualReadKeyCount covers the operation's key, the bucket, and the access key or the

@@ -44,10 +44,11 @@ type Options struct {
 // on the strength of having read it: a deletion that must lose to any concurrent write
 // takes a version derived from the one that it read.
 type Catalog struct {
-	coordinator *quorum.Coordinator
-	options     Options
-	accessKeys  sync.Map // From ID to *cachedAccessKey.
-	corsRules   sync.Map // From bucket name to *cachedCORS.
+	coordinator     *quorum.Coordinator
+	options         Options
+	accessKeys      sync.Map // From ID to *cachedAccessKey.
+	corsRules       sync.Map // From bucket name to *cachedCORS.
+	availableGrants sync.Map // From the key of a policy record to *availableGrants.
 	// knownRecords maps a key to a *record.Record; see getKnown. Writers hold knownMutex.
 	knownRecords sync.Map
 	knownMutex   sync.Mutex
@@ -56,7 +57,8 @@ type Catalog struct {
 	lifecycles    atomic.Pointer[map[string]*lifecycle]
 	lifecycleLock *semaphore.Weighted
 	expiredCount  atomic.Uint64
-	expiryFailure atomic.Pointer[string]
+	// These have the cause of a stall, or nil.
+	expiryFailure, deferredExpiryFailure atomic.Pointer[string]
 }
 
 // New returns a catalog that reads and writes through coordinator.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -80,13 +79,17 @@ type expirer struct {
 	*Catalog
 	// waits has an element for each scope with an unfinished pass.
 	waits map[string]expiryWait
+	// finished has the version of each scope's rules whose pass of finishedDay this node has seen finished.
+	// Such a scope costs no read until the day or the rules change.
+	finished    map[string]record.Version
+	finishedDay int64
 }
 
 // GetJobStates implements replica.JobReporter. Expiry has work while a turn of this node has failed, and no
-// node has advanced that pass since.
+// node has advanced that pass since; and while a deferred key remains.
 func (c *Catalog) GetJobStates() []replica.JobState {
 	state := replica.JobState{Name: "lifecycle expiration"}
-	if cause := c.expiryFailure.Load(); cause != nil {
+	if cause := cmp.Or(c.expiryFailure.Load(), c.deferredExpiryFailure.Load()); cause != nil {
 		state.HasWork, state.Cause = true, *cause
 	}
 	return []replica.JobState{state}
@@ -116,13 +119,27 @@ func (e *expirer) advancePasses(ctx context.Context) error {
 	}
 	waits := map[string]expiryWait{}
 	var failure *string
-	for _, scope := range slices.Sorted(maps.Keys(lifecycles)) {
+	for _, scope := range e.listUnfinishedScopes(lifecycles, now) {
 		err = errors.Join(err, e.advancePass(ctx, lifecycles[scope], now, waits))
 		failure = cmp.Or(failure, waits[scope].failure)
 	}
 	e.waits = waits
 	e.expiryFailure.Store(failure)
 	return err
+}
+
+// listUnfinishedScopes returns, in order, the scopes whose pass may have work at the time now.
+func (e *expirer) listUnfinishedScopes(lifecycles map[string]*lifecycle, now time.Time) (scopes []string) {
+	for scope, rules := range lifecycles {
+		if today := rules.getDay(now); e.finished == nil || e.finishedDay != today {
+			e.finished, e.finishedDay = map[string]record.Version{}, today
+		}
+		if e.finished[scope] != rules.source.Version {
+			scopes = append(scopes, scope)
+		}
+	}
+	slices.Sort(scopes)
+	return scopes
 }
 
 func (e *expirer) advancePass(ctx context.Context, rules *lifecycle, now time.Time, waits map[string]expiryWait) error {
@@ -132,7 +149,12 @@ func (e *expirer) advancePass(ctx context.Context, rules *lifecycle, now time.Ti
 		return err
 	}
 	prefixes := rules.listDuePrefixes(progress.day)
-	if progress.rulesVersion != rules.source.Version || progress.prefixIndex >= len(prefixes) {
+	// With earlier rules or an earlier day than those of the pass, this node would skip objects that have expired.
+	if progress.rulesVersion != rules.source.Version || progress.day > rules.getDay(now) {
+		return nil
+	}
+	if progress.prefixIndex >= len(prefixes) {
+		e.finished[scope] = rules.source.Version
 		return nil
 	}
 	wait := e.waits[scope]
@@ -171,7 +193,7 @@ func (e *expirer) readProgress(ctx context.Context, rules *lifecycle, today int6
 	return progress, values[0].Version.Max(rules.source.Version).Member(), err
 }
 
-// runTurn scans from progress on, and returns the position before which nothing is left to delete.
+// runTurn scans from progress on, and returns the position before which each expired key is deleted or deferred.
 func (e *expirer) runTurn(
 	ctx context.Context, rules *lifecycle, now time.Time, prefixes []string, progress expiryProgress,
 ) (expiryProgress, error) {
@@ -191,8 +213,10 @@ func (e *expirer) runTurn(
 		}
 		batches = append(batches, next)
 		deletes.Go(func() error {
-			deletedCount, err := e.coordinator.DeleteUnchanged(ctx, rules.source, expired)
-			e.expiredCount.Add(uint64(deletedCount))
+			undecidedKeys, err := e.deleteExpired(ctx, rules, expired)
+			if err == nil {
+				err = e.deferExpiry(ctx, undecidedKeys)
+			}
 			next.isFinished = err == nil
 			return err
 		})

@@ -64,7 +64,9 @@ func (f *fixture) putObjects(keys ...string) {
 }
 
 // plantObjects writes count empty objects under prefix, in batches.
-func (f *fixture) plantObjects(prefix string, count int) {
+func (f *fixture) plantObjects(prefix string, count int) { f.plantBucketObjects(bucket, prefix, count) }
+
+func (f *fixture) plantBucketObjects(bucket, prefix string, count int) {
 	for first := 0; first < count; first += 1000 {
 		var items []replica.Item
 		var keys []string
@@ -357,4 +359,56 @@ func TestSweeperLogsNoWarningWhileItWaitsForAMajority(t *testing.T) {
 		time.Sleep(time.Minute)
 	}, func(options *catalog.Options) { options.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
 	require.Empty(t, log.String())
+}
+
+// Node 2 reads the time before midnight, and then takes its turns at two other buckets. Node 1 has meanwhile begun
+// the new day's pass over the last bucket, at which node 2 is next.
+func TestExpiryPassIsNotContinuedWithTheTimeOfThePreviousDay(t *testing.T) {
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		midnight := time.Now().Truncate(testDay).Add(testDay).UTC()
+		f.plantObjects("raw/", 8000)
+		f.setRules(catalog.LifecycleRule{Prefix: "raw/", Date: midnight})
+		otherBuckets := []string{"archive-1", "archive-2"}
+		for _, other := range otherBuckets {
+			require.NoError(t, f.getCatalog(0).CreateBucket(f.ctx, newRoot(), other))
+			f.plantBucketObjects(other, "", 5000)
+		}
+		// Each page takes 2 s, so a turn covers only a part of a bucket.
+		f.Observe(selectObjectListings().And(func(*testcluster.Message) bool {
+			time.Sleep(2 * time.Second)
+			return false
+		}))
+		f.startSweepers()
+		time.Sleep(time.Until(midnight) - 3*time.Second)
+		// Node 2 has the first turn at rules that node 1 has set, and reads both in one listing.
+		listings := f.Hold(testcluster.Requests("List").From(2))
+		for _, other := range otherBuckets {
+			rules := []catalog.LifecycleRule{{Days: 30, IsEnabled: true}}
+			require.NoError(t, f.getCatalog(1).SetLifecycle(f.ctx, newRoot(), other, rules))
+		}
+		listings.Release()
+
+		time.Sleep(testDay * 3 / 4)
+		f.requireKeys()
+		f.requireNoExpiryFailure()
+	})
+}
+
+func TestFinishedExpiryPassesCostNoReadForEachBucket(t *testing.T) {
+	const bucketCount = 100
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		for index := range bucketCount {
+			name, rules := fmt.Sprint("bucket-", index), []catalog.LifecycleRule{{Days: 30, IsEnabled: index%2 == 0}}
+			require.NoError(t, f.getCatalog(0).CreateBucket(f.ctx, newRoot(), name))
+			require.NoError(t, f.getCatalog(0).SetLifecycle(f.ctx, newRoot(), name, rules))
+		}
+		f.startSweepers()
+		time.Sleep(10 * time.Second)
+		for range 2 {
+			before := f.Nodes[0].GetCoordinator().GetMetrics().Queries
+			time.Sleep(20 * time.Second)
+			require.Less(t, f.Nodes[0].GetCoordinator().GetMetrics().Queries-before, uint64(bucketCount))
+			time.Sleep(testDay)
+		}
+	})
 }

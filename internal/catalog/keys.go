@@ -21,6 +21,7 @@ const (
 	corsSpace      = "c"                           // scope
 	lifecycleSpace = "l"                           // scope
 	progressSpace  = "e"                           // scope
+	deferredSpace  = "x"                           // scope "/" key
 	accessKeySpace = "k"                           // access key ID
 
 	separator           = "\x00"

@@ -11,7 +11,9 @@ import (
 	"plenum/internal/testcluster"
 )
 
-var availablePolicy = &catalog.Policy{PublicRead: true, AllowsAvailable: true}
+var availablePolicy = &catalog.Policy{PublicRead: true, AllowsAvailable: true, Document: []byte(`{"Statement": {
+	"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "plenum:ReadAvailable"],
+	"Resource": "arn:aws:s3:::tiles/*"}}`)}
 
 // readAvailable reads through node 2.
 func (f *fixture) readAvailable(accessKeyID string) error {

@@ -41,6 +41,9 @@ func (c *Catalog) RunSweeper(ctx context.Context) {
 	defer workers.Wait()
 	workers.Go(func() { c.repeat(ctx, lifecycleInterval, "reading the lifecycle rules", c.refreshLifecycles) })
 	workers.Go(func() { c.repeat(ctx, lifecycleInterval, "lifecycle expiration", (&expirer{Catalog: c}).advancePasses) })
+	workers.Go(func() {
+		c.repeat(ctx, deferredExpiryInterval, "the expiry of deferred keys", (&deferredExpirer{Catalog: c}).retryKeys)
+	})
 	interval := max(min(c.options.UploadExpiry/16, c.options.LifecycleDay, maxSweepInterval), time.Millisecond)
 	c.repeat(ctx, interval, "the sweep of unreachable records", (&sweeper{Catalog: c}).sweepAll)
 }

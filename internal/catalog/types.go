@@ -69,7 +69,7 @@ type Bucket struct {
 // Policy is a bucket's anonymous access.
 type Policy struct {
 	PublicRead, PublicList bool
-	// AllowsAvailable permits available mode for what PublicRead and PublicList grant.
+	// AllowsAvailable means that Document permits available mode for reads, for listings or for both.
 	AllowsAvailable bool
 	// These grant the same as the fields above, for the keys that start with one of them.
 	ReadPrefixes, ListPrefixes, AvailablePrefixes []string

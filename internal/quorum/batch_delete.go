@@ -22,19 +22,20 @@ var errReplaced = errors.New("the record has been replaced")
 // until one is denied its votes.
 type batchDelete struct {
 	pendingCommit
-	guard record.KeyVersion
+	guard         record.KeyVersion
+	undecidedKeys []string
 }
 
 // DeleteUnchanged deletes each of records, whose keys are distinct and have promises, unless a
-// later write has replaced it. It skips a key that damage leaves undecided. Without contention
-// the whole batch costs what one conditional write does.
+// later write has replaced it. It skips and returns the keys whose newest version damage may hide.
+// Without contention the whole batch costs what one conditional write does.
 //
 // It returns ErrGuardFailed, and deletes nothing, unless a quorum read during the call finds
 // exactly guard. It sends no tombstone later than operationTimeout after its start. After any
 // other error, more than deletedCount deletes may take effect.
 func (c *Coordinator) DeleteUnchanged(
 	ctx context.Context, guard record.KeyVersion, records []record.Record,
-) (deletedCount int, err error) {
+) (deletedCount int, undecidedKeys []string, err error) {
 	b := &batchDelete{guard: guard}
 	b.begin(c)
 	deadline := b.started.Add(operationTimeout)
@@ -64,7 +65,8 @@ func (c *Coordinator) DeleteUnchanged(
 			results[index] = nil
 		}
 	}
-	return deletedCount, errors.Join(explainWriteFailure(err), explainWriteFailure(selectFailure(results)), lockError)
+	err = errors.Join(explainWriteFailure(err), explainWriteFailure(selectFailure(results)), lockError)
+	return deletedCount, b.undecidedKeys, err
 }
 
 func newUnchangedOperation(expected *record.Record) register.Operation {
@@ -93,14 +95,18 @@ func (b *batchDelete) run(ctx context.Context, operations []*operation) ([]error
 		var repeated []*operation
 		for index, o := range pending {
 			timeslice.YieldInLoop(index)
-			if current := &values[index]; current.checkDecided(false) == nil {
-				switch o.Decide(current.getObservation()).Step {
-				case register.Send:
-					ready, bases = append(ready, o), append(bases, &current.Record)
-				case register.Query:
-					repeated = append(repeated, o)
-				default: // The condition has failed, and no client waits for proof of that.
-				}
+			current := &values[index]
+			// A delete needs no intact body, but must know that no newer version was lost.
+			if current.checkDecided(false) != nil && (!current.isIrrevocable || current.Version != current.highest) {
+				b.undecidedKeys = append(b.undecidedKeys, o.own.Key)
+				continue
+			}
+			switch o.Decide(current.getObservation()).Step {
+			case register.Send:
+				ready, bases = append(ready, o), append(bases, &current.Record)
+			case register.Query:
+				repeated = append(repeated, o)
+			default: // The condition has failed, and no client waits for proof of that.
 			}
 		}
 		pending = repeated

@@ -31,7 +31,8 @@ func TestBatchDeleteRepeatsOnlyThePrepareThatWasTooLow(t *testing.T) {
 		prepares := cluster.Observe(testcluster.Requests("Query", "Propose").From(0).And(func(message *testcluster.Message) bool {
 			return len(message.Request.(*replica.QueryRequest).Proposals) > 0
 		}))
-		deletedCount, err := cluster.Nodes[0].GetCoordinator().DeleteUnchanged(t.Context(), record.KeyVersion{Key: "oguard"}, page.Records)
+		deletedCount, _, err := cluster.Nodes[0].GetCoordinator().DeleteUnchanged(
+			t.Context(), record.KeyVersion{Key: "oguard"}, page.Records)
 		require.NoError(t, err)
 		require.Equal(t, len(items), deletedCount)
 		proposalCounts := map[int]bool{}

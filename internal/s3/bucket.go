@@ -1,7 +1,7 @@
 package s3
 
 import (
-	"encoding/xml"
+	"io"
 	"strings"
 
 	"plenum/internal/catalog"
@@ -12,14 +12,10 @@ func (x *exchange) createBucket() error {
 	if err := catalog.ValidateBucketName(x.bucket); err != nil {
 		return codeInvalidBucketName.newError("%v", err)
 	}
-	if size, _ := x.getContentSize(); size > 0 {
+	if x.hasBucketConfiguration() {
 		// Every location is accepted, like every region in a signature.
-		var request struct {
-			XMLName            xml.Name `xml:"CreateBucketConfiguration"`
-			LocationConstraint string
-			xmlRoot
-		}
-		if err := x.readXML(catalog.ActionConfigure, maxXMLBytes, &request); err != nil {
+		var request struct{ LocationConstraint string }
+		if err := x.readXML(catalog.ActionConfigure, maxXMLBytes, "CreateBucketConfiguration", &request); err != nil {
 			return err
 		}
 	}
@@ -31,6 +27,15 @@ func (x *exchange) createBucket() error {
 		return err
 	}
 	return codeBucketExists.newError("the bucket already exists")
+}
+
+// hasBucketConfiguration may consume a byte of a body without a length, which readXML refuses anyway.
+func (x *exchange) hasBucketConfiguration() bool {
+	size, err := x.getContentSize()
+	if err != nil && x.catalog.IsRoot(&x.caller) { // No other caller creates a bucket, or may make the node wait.
+		size, _ = io.CopyN(io.Discard, x.request.Body, 1)
+	}
+	return size > 0
 }
 
 func (x *exchange) headBucket() error {

@@ -1,7 +1,7 @@
 package s3
 
 import (
-	"encoding/xml"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -60,16 +60,13 @@ func (x *exchange) deleteCORS() error {
 
 func parseCORSRules(body []byte) (rules []catalog.CORSRule, err error) {
 	var request struct {
-		XMLName xml.Name `xml:"CORSConfiguration"`
-		Rules   []struct {
+		Rules []struct {
 			ID                                                        string
 			AllowedOrigin, AllowedMethod, AllowedHeader, ExposeHeader []string
-			MaxAgeSeconds                                             uint32
-			Others                                                    []xmlElement `xml:",any"`
+			MaxAgeSeconds                                             int
 		} `xml:"CORSRule"`
-		xmlRoot
 	}
-	if err := decodeXML(body, &request); err != nil {
+	if err := decodeXML(body, "CORSConfiguration", &request); err != nil {
 		return nil, err
 	}
 	if count := len(request.Rules); count == 0 || count > maxCORSRuleCount {
@@ -78,10 +75,8 @@ func parseCORSRules(body []byte) (rules []catalog.CORSRule, err error) {
 	for _, element := range request.Rules {
 		rule := catalog.CORSRule{
 			ID: element.ID, AllowedOrigins: element.AllowedOrigin, AllowedMethods: element.AllowedMethod,
-			AllowedHeaders: element.AllowedHeader, ExposeHeaders: element.ExposeHeader, MaxAgeSeconds: int(element.MaxAgeSeconds),
-		}
-		if err := refuseElements(element.Others); err != nil {
-			return nil, err
+			AllowedHeaders: element.AllowedHeader, ExposeHeaders: element.ExposeHeader,
+			MaxAgeSeconds: element.MaxAgeSeconds,
 		}
 		if err := validateCORSRule(&rule); err != nil {
 			return nil, err
@@ -94,6 +89,9 @@ func parseCORSRules(body []byte) (rules []catalog.CORSRule, err error) {
 func validateCORSRule(rule *catalog.CORSRule) error {
 	if len(rule.AllowedOrigins) == 0 || len(rule.AllowedMethods) == 0 {
 		return codeMalformedXML.newError("each CORSRule must have an AllowedOrigin and an AllowedMethod")
+	}
+	if age := rule.MaxAgeSeconds; age < 0 || age > math.MaxUint32 {
+		return codeMalformedXML.newError("MaxAgeSeconds is %d, expected 0 to %d", age, math.MaxUint32)
 	}
 	for _, method := range rule.AllowedMethods {
 		if !slices.Contains(corsMethods, method) {

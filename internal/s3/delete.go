@@ -1,8 +1,6 @@
 package s3
 
 import (
-	"encoding/xml"
-
 	"plenum/internal/catalog"
 	"plenum/internal/timeslice"
 )
@@ -17,10 +15,8 @@ func (x *exchange) deleteObject() error {
 }
 
 type deleteRequest struct {
-	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
 	Objects []deletedObject `xml:"Object"`
-	xmlRoot
 }
 
 type deletedObject struct {
@@ -28,8 +24,6 @@ type deletedObject struct {
 	VersionID string `xml:"VersionId"`
 	// ETag is nil without that element. An empty one matches no object.
 	ETag *string
-	// Others includes the conditions Size and LastModifiedTime.
-	Others []xmlElement `xml:",any"`
 }
 
 func (o *deletedObject) parseDelete() (parsed catalog.ConditionalDelete, err error) {
@@ -45,7 +39,7 @@ func (o *deletedObject) parseDelete() (parsed catalog.ConditionalDelete, err err
 
 func (x *exchange) deleteObjects() error {
 	var request deleteRequest
-	if err := x.readXML(catalog.ActionDelete, maxListXMLBytes, &request); err != nil {
+	if err := x.readXML(catalog.ActionDelete, maxListXMLBytes, "Delete", &request); err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > maxDeleteKeyCount {
@@ -55,9 +49,6 @@ func (x *exchange) deleteObjects() error {
 	keyResults := make([]error, len(request.Objects))
 	for index, object := range request.Objects {
 		timeslice.YieldInLoop(index)
-		if err := refuseElements(object.Others); err != nil {
-			return err
-		}
 		parsed, err := object.parseDelete()
 		if err == nil {
 			err = x.catalog.CheckDeleteRight(x.ctx, &x.caller, x.bucket, object.Key)

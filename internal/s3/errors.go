@@ -74,6 +74,8 @@ var sentinelCodes = []struct {
 	{catalog.ErrBadChecksum, codeBadDigest},
 	{catalog.ErrPreconditionFailed, codePreconditionFailed},
 	{quorum.ErrConflict, errorCode{"ConditionalRequestConflict", 409}},
+	{catalog.ErrMalformedPolicy, codeMalformedPolicy},
+	{catalog.ErrUnsupportedPolicy, codeNotImplemented},
 	{catalog.ErrInvalidRequest, codeInvalidRequest},
 	{quorum.ErrDiskFull, errorCode{"InsufficientStorage", 507}},
 	{quorum.ErrAbandoned, codeServiceUnavailable},

@@ -2,10 +2,8 @@ package s3
 
 import (
 	"crypto/rand"
-	"encoding/xml"
 	"math"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -85,55 +83,26 @@ func (x *exchange) deleteLifecycle() error {
 	return x.setNoContent(x.catalog.SetLifecycle(x.ctx, &x.caller, x.bucket, nil))
 }
 
-// lifecycleRuleElement has a slice for each element that selects what is deleted. The decoder
-// would otherwise keep the last of several without notice.
 type lifecycleRuleElement struct {
 	ID, Status string
-	Prefix     []filterElement
-	Filter     []filterElement
-	Expiration []struct {
-		Days                      []int64
-		Date                      []time.Time
+	Prefix     *string
+	Filter     struct {
+		Prefix *string
+		And    struct{ Prefix *string }
+	}
+	Expiration *struct {
+		Days                      *int
+		Date                      *time.Time
 		ExpiredObjectDeleteMarker bool
-		xmlRoot
 	}
-	AbortIncompleteMultipartUpload []struct {
-		DaysAfterInitiation int64
-		xmlRoot
-	}
-	xmlRoot
-}
-
-// filterElement is a Filter, an And or a Prefix. Content that was ignored in any of them would
-// extend the rule to the whole bucket.
-type filterElement struct {
-	Text        string `xml:",chardata"`
-	Prefix, And []filterElement
-	xmlRoot
-}
-
-// appendPrefixes appends the Prefix elements in filters, at any depth.
-func appendPrefixes(prefixes, filters []filterElement) (_ []filterElement, err error) {
-	for _, filter := range filters {
-		if err := refuseElements(filter.Others); err != nil {
-			return nil, err
-		} else if text := strings.TrimSpace(filter.Text); text != "" {
-			return nil, codeMalformedXML.newError("a Filter has the text %.100q outside a Prefix", text)
-		}
-		if prefixes, err = appendPrefixes(append(prefixes, filter.Prefix...), filter.And); err != nil {
-			return nil, err
-		}
-	}
-	return prefixes, nil
+	AbortIncompleteMultipartUpload *struct{ DaysAfterInitiation int }
 }
 
 func parseLifecycleRules(body []byte) ([]catalog.LifecycleRule, error) {
 	var request struct {
-		XMLName xml.Name               `xml:"LifecycleConfiguration"`
-		Rules   []lifecycleRuleElement `xml:"Rule"`
-		xmlRoot
+		Rules []lifecycleRuleElement `xml:"Rule"`
 	}
-	if err := decodeXML(body, &request); err != nil {
+	if err := decodeXML(body, "LifecycleConfiguration", &request); err != nil {
 		return nil, err
 	}
 	if count := len(request.Rules); count == 0 || count > maxLifecycleRuleCount {
@@ -153,9 +122,6 @@ func parseLifecycleRules(body []byte) ([]catalog.LifecycleRule, error) {
 }
 
 func (e *lifecycleRuleElement) convert(rule *catalog.LifecycleRule) error {
-	if err := refuseElements(e.Others); err != nil {
-		return err
-	}
 	if e.Status != statusEnabled && e.Status != statusDisabled {
 		return codeMalformedXML.newError("Status is %.100q, expected %s or %s", e.Status, statusEnabled, statusDisabled)
 	}
@@ -172,61 +138,54 @@ func (e *lifecycleRuleElement) convert(rule *catalog.LifecycleRule) error {
 }
 
 func (e *lifecycleRuleElement) convertFilter(rule *catalog.LifecycleRule) error {
-	prefixes, err := appendPrefixes(e.Prefix, e.Filter)
-	if err != nil {
-		return err
-	}
-	for index, prefix := range prefixes {
-		if index+len(prefix.Prefix)+len(prefix.And)+len(prefix.Others) > 0 {
-			return codeMalformedXML.newError("a rule can have one Prefix, which contains only text")
+	hasPrefix := false
+	for _, prefix := range []*string{e.Prefix, e.Filter.Prefix, e.Filter.And.Prefix} {
+		if prefix == nil {
+			continue
+		} else if hasPrefix {
+			return codeMalformedXML.newError("Rule has more than one Prefix, including those in its Filter")
 		}
-		rule.Prefix = prefix.Text
+		rule.Prefix, hasPrefix = *prefix, true
 	}
 	if len(rule.Prefix) > maxKeyBytes {
 		return codeInvalidArgument.newError("a rule's Prefix has %d bytes, and the limit is %d", len(rule.Prefix), maxKeyBytes)
 	}
-	rule.HasFilter = len(e.Prefix) == 0
+	rule.HasFilter = e.Prefix == nil
 	return nil
 }
 
 func (e *lifecycleRuleElement) convertActions(rule *catalog.LifecycleRule) (err error) {
-	aborts := e.AbortIncompleteMultipartUpload
-	switch {
-	case len(e.Expiration) > 1 || len(aborts) > 1:
-		return codeMalformedXML.newError("a rule has the same action more than once")
-	case len(e.Expiration)+len(aborts) == 0:
-		return codeInvalidRequest.newError("a rule must have an Expiration or an AbortIncompleteMultipartUpload")
-	case len(aborts) == 1:
-		if err := refuseElements(aborts[0].Others); err != nil {
-			return err
-		}
-		if rule.UploadDays, err = convertDays("DaysAfterInitiation", aborts[0].DaysAfterInitiation); err != nil || len(e.Expiration) == 0 {
+	abort, expiration := e.AbortIncompleteMultipartUpload, e.Expiration
+	if abort != nil {
+		rule.UploadDays, err = convertDays("DaysAfterInitiation", abort.DaysAfterInitiation)
+		if err != nil || expiration == nil {
 			return err
 		}
 	}
-	switch expiration := &e.Expiration[0]; {
-	case len(expiration.Others) > 0:
-		return refuseElements(expiration.Others)
+	switch {
+	case expiration == nil:
+		return codeInvalidRequest.newError("a rule must have an Expiration or an AbortIncompleteMultipartUpload")
 	case expiration.ExpiredObjectDeleteMarker:
 		return codeNotImplemented.newError("ExpiredObjectDeleteMarker is not implemented")
-	case len(expiration.Days)+len(expiration.Date) != 1:
+	case (expiration.Days == nil) == (expiration.Date == nil):
 		return codeMalformedXML.newError("an Expiration must have either Days or Date")
-	case len(expiration.Days) == 1:
-		rule.Days, err = convertDays("Days", expiration.Days[0])
+	case expiration.Days != nil:
+		rule.Days, err = convertDays("Days", *expiration.Days)
 		return err
-	default:
-		if rule.Date = expiration.Date[0].UTC(); rule.Date.Unix() < 0 || !rule.Date.Equal(rule.Date.Truncate(24*time.Hour)) {
-			return codeInvalidArgument.newError("Date is %s, expected midnight UTC in 1970 or later", rule.Date.Format(time.RFC3339Nano))
-		}
-		return nil
 	}
+	rule.Date = expiration.Date.UTC()
+	if rule.Date.Unix() < 0 || !rule.Date.Equal(rule.Date.Truncate(24*time.Hour)) {
+		return codeInvalidArgument.newError("Date is %s, expected midnight UTC in 1970 or later",
+			rule.Date.Format(time.RFC3339Nano))
+	}
+	return nil
 }
 
-func convertDays(name string, days int64) (int, error) {
+func convertDays(name string, days int) (int, error) {
 	if days < 1 || days > math.MaxInt32 {
 		return 0, codeInvalidArgument.newError("%s is %d, expected 1 to %d", name, days, math.MaxInt32)
 	}
-	return int(days), nil
+	return days, nil
 }
 
 func (x *exchange) addExpirationHeader(object *catalog.Object) {

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"encoding/hex"
-	"encoding/xml"
 	"strconv"
 	"strings"
 
@@ -159,15 +158,14 @@ func (x *exchange) completeUpload() error {
 
 func parseCompletedParts(body []byte) ([]catalog.CompletedPart, error) {
 	var request struct {
-		XMLName xml.Name `xml:"CompleteMultipartUpload"`
-		Parts   []struct {
+		Parts []struct {
 			PartNumber int
 			ETag       string
-			Others     []xmlElement `xml:",any"`
+			// Checksums is indexed by the name of the algorithm.
+			Checksums map[string]string `xml:"Checksum"`
 		} `xml:"Part"`
-		xmlRoot
 	}
-	if err := decodeXML(body, &request); err != nil {
+	if err := decodeXML(body, "CompleteMultipartUpload", &request); err != nil {
 		return nil, err
 	}
 	if count := len(request.Parts); count == 0 || count > maxPartNumber {
@@ -182,19 +180,15 @@ func parseCompletedParts(body []byte) ([]catalog.CompletedPart, error) {
 			return nil, codeInvalidPart.newError("no part has the number %d and the ETag %.100q", part.Number, element.ETag)
 		}
 		copy(part.MD5[:], md5)
-		for _, other := range element.Others {
-			name, isChecksum := strings.CutPrefix(other.XMLName.Local, checksumElementPrefix)
-			if !isChecksum {
-				return nil, refuseElements([]xmlElement{other})
-			}
-			if other.Text == "" {
+		for name, text := range element.Checksums {
+			if text == "" {
 				continue
 			}
 			algorithm := checksum.Parse(name)
 			if algorithm == checksum.None || part.Checksum.Algorithm != checksum.None {
 				return nil, codeInvalidPart.newError("part %d has no %.100s checksum", part.Number, name)
 			}
-			if part.Checksum, err = parseChecksum(algorithm, strings.TrimSpace(other.Text)); err != nil {
+			if part.Checksum, err = parseChecksum(algorithm, strings.TrimSpace(text)); err != nil {
 				return nil, err
 			}
 		}

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"encoding/xml"
 	"slices"
 	"strings"
 	"unicode"
@@ -30,21 +29,13 @@ func (x *exchange) getTags() error {
 
 func (x *exchange) putTags() error {
 	var request struct {
-		XMLName xml.Name `xml:"Tagging"`
-		TagSet  *struct {
-			Tag    []struct{ Key, Value string }
-			Others []xmlElement `xml:",any"`
-		}
-		xmlRoot
+		TagSet *struct{ Tag []struct{ Key, Value string } }
 	}
-	if err := x.readXML(catalog.ActionWrite, maxXMLBytes, &request); err != nil {
+	if err := x.readXML(catalog.ActionWrite, maxXMLBytes, "Tagging", &request); err != nil {
 		return err
 	}
 	if request.TagSet == nil {
 		return codeMalformedXML.newError("the request has no TagSet element")
-	}
-	if err := refuseElements(request.TagSet.Others); err != nil {
-		return err
 	}
 	var tags []catalog.Pair
 	for _, tag := range request.TagSet.Tag {

@@ -1,17 +1,11 @@
 package s3
 
 import (
-	"bytes"
 	"encoding/xml"
 	"fmt"
-	"io"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
-
-	"plenum/internal/catalog"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -106,52 +100,4 @@ func (d *xmlDocument) addOwner(name string) {
 func (x *exchange) setXML(document *xmlDocument) {
 	document.closeElement(document.root)
 	x.setBody("application/xml", document.buffer)
-}
-
-// xmlElement is a child element that the request's type does not name.
-type xmlElement struct {
-	XMLName xml.Name
-	Text    string `xml:",chardata"`
-}
-
-// refuseElements returns an error if there is an element that has no effect.
-func refuseElements(elements []xmlElement) error {
-	if len(elements) > 0 {
-		return codeNotImplemented.newError("the XML element %s is not implemented", elements[0].XMLName.Local)
-	}
-	return nil
-}
-
-// xmlRoot is embedded in the type of each request document, so that decodeXML
-// can refuse the children that the type does not name.
-type xmlRoot struct {
-	Others []xmlElement `xml:",any"`
-}
-
-func (r *xmlRoot) getOthers() []xmlElement { return r.Others }
-
-type xmlRequest interface{ getOthers() []xmlElement }
-
-// readXML verifies the request body and decodes it into document.
-func (x *exchange) readXML(action catalog.Action, maxBytes int64, document xmlRequest) error {
-	body, err := x.readBody(action, maxBytes)
-	if err != nil {
-		return err
-	}
-	return decodeXML(body, document)
-}
-
-// yieldingReader yields before each read. The XML decoder reads 4 KiB at a time, and parses that in 0.2 ms.
-type yieldingReader struct{ source io.Reader }
-
-func (r yieldingReader) Read(buffer []byte) (int, error) {
-	timeslice.Yield()
-	return r.source.Read(buffer)
-}
-
-func decodeXML(body []byte, document xmlRequest) error {
-	if err := xml.NewDecoder(yieldingReader{bytes.NewReader(body)}).Decode(document); err != nil {
-		return codeMalformedXML.newError("the XML is malformed: %.200s", strings.TrimPrefix(err.Error(), "xml: "))
-	}
-	return refuseElements(document.getOthers())
 }

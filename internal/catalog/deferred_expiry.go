@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+)
+
+const (
+	deferredExpiryInterval = 10 * time.Second
+	// maxDeferredFailures bounds the work of one interval when many keys stay undecided.
+	maxDeferredFailures = 100
+)
+
+var errUndecided = errors.New("damage hides its newest version")
+
+// deleteExpired deletes objects that rules have expired, and returns the keys that damage leaves undecided.
+func (c *Catalog) deleteExpired(ctx context.Context, rules *lifecycle, expired []record.Record) ([]string, error) {
+	deletedCount, undecidedKeys, err := c.coordinator.DeleteUnchanged(ctx, rules.source, expired)
+	c.expiredCount.Add(uint64(deletedCount))
+	return undecidedKeys, err
+}
+
+// deferExpiry stores a record in deferredSpace for each of objectKeys, so that a pass can continue past them.
+func (c *Catalog) deferExpiry(ctx context.Context, objectKeys []string) error {
+	if len(objectKeys) == 0 {
+		return nil
+	}
+	records := make([]record.Record, len(objectKeys))
+	for index, objectKey := range objectKeys {
+		records[index] = record.Record{Key: deferredSpace + objectKey[1:], Metadata: []byte{metadataFormat}}
+	}
+	return c.writeRecords(ctx, new(Caller), records...)
+}
+
+// deferredExpirer retries the keys in deferredSpace, and reports those that remain. Every node runs one.
+type deferredExpirer struct {
+	*Catalog
+	// start is the record key at which the next call of retryKeys starts.
+	start string
+}
+
+func (d *deferredExpirer) retryKeys(ctx context.Context) error {
+	isWholeScan, failureCount := d.start == "", 0
+	for records, err := range d.scanPages(ctx, new(Caller), quorum.ConsistencyQuorum, deferredSpace, d.start) {
+		if err != nil {
+			return err
+		}
+		// The rules must be at least as new as those under which the keys were deferred.
+		if err := d.refreshLifecycles(ctx); err != nil {
+			return err
+		}
+		for _, deferred := range records {
+			d.start = getNextKey(deferred.Key)
+			if err := d.retryKey(ctx, deferred); err != nil {
+				scope, key := splitObjectKey(deferred.Key)
+				cause := fmt.Sprintf("The expired key %q in bucket %s remains: %v.", key, GetBucketName(scope), err)
+				d.deferredExpiryFailure.Store(&cause)
+				failureCount++
+			}
+			if failureCount == maxDeferredFailures {
+				return nil
+			}
+		}
+	}
+	d.start = ""
+	if isWholeScan && failureCount == 0 {
+		d.deferredExpiryFailure.Store(nil)
+	}
+	return nil
+}
+
+// retryKey deletes the object of deferred if that is still expired, and then deferred itself.
+func (d *deferredExpirer) retryKey(ctx context.Context, deferred record.Record) error {
+	scope, key := splitObjectKey(deferred.Key)
+	if err := d.expireObject(ctx, d.getLifecycles()[scope], getObjectKey(scope, key)); err != nil {
+		return err
+	}
+	return d.deleteVersions(ctx, new(Caller), deferred)
+}
+
+// expireObject deletes the object at objectKey if it exists and rules, which may be nil, have expired it.
+func (c *Catalog) expireObject(ctx context.Context, rules *lifecycle, objectKey string) error {
+	// Unlike a read, a listing returns a damaged object.
+	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, quorum.ListOptions{Prefix: objectKey, Limit: 1})
+	if err != nil || len(page.Records) == 0 || page.Records[0].Key != objectKey {
+		return err
+	}
+	_, object, err := DecodeObject(&page.Records[0])
+	if err != nil {
+		return err
+	}
+	now, err := c.coordinator.ReadWallTime(ctx)
+	if err != nil || !rules.getObjectExpiration(object).isDue(now) {
+		return err
+	}
+	undecidedKeys, err := c.deleteExpired(ctx, rules, page.Records)
+	if len(undecidedKeys) > 0 {
+		return errUndecided
+	}
+	return err
+}
