@@ -225,14 +225,14 @@ const (
 // readStoredBlob reads a range of a blob's complete file, or else of its damaged
 // one. The file's size gives that of the blob, so truncation may show as errRange.
 func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, mode readMode, buffer *[]byte) ([]byte, error) {
-	opened, path, err := s.openBlobFile(id)
+	opened, err := s.openBlobFile(id)
 	if err != nil {
 		return nil, err
 	}
 	defer opened.Close()
 	var file io.ReaderAt = opened
 	if mode == directRead {
-		file = filecache.DirectReader{File: opened, Path: path}
+		file = filecache.DirectReader{File: opened}
 	}
 	info, err := opened.Stat()
 	if err != nil {

@@ -64,21 +64,20 @@ func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 	return blobDirectory{}, -1, nil
 }
 
-// openBlobFile opens the complete file of a blob, or else its damaged one. It also returns the path.
-func (s *Store) openBlobFile(id record.BlobID) (vfs.File, string, error) {
+// openBlobFile opens the complete file of a blob, or else its damaged one.
+func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
 	directories := s.listBlobDirectories(id)
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
-			path := s.getBlobPath(d, id, suffix)
-			file, err := s.options.FS.Open(path)
+			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
 			if err == nil {
-				return file, path, nil
+				return file, nil
 			} else if !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil {
-				return nil, "", err
+				return nil, err
 			}
 		}
 	}
-	return nil, "", fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist)
+	return nil, fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist)
 }
 
 // removeBlobFiles removes a file from all directories. A disk that has been away may have a second copy.

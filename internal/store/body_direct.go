@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
 )
@@ -34,7 +35,7 @@ func (s *Store) readBodyDirectly(e *schema.Entry, buffer *[]byte) ([]byte, error
 		return nil, err
 	}
 	defer file.Release()
-	data, err := getBodyExtent(e).read(file.GetDirectReader(), 0, e.Size, buffer)
+	data, err := getBodyExtent(e).read(filecache.DirectReader{File: file}, 0, e.Size, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -113,5 +115,53 @@ func TestScrubAndVerifyFindDamageBelowThePageCache(t *testing.T) {
 			h.scrub()
 			h.requireContent(item, content)
 		})
+	}
+}
+
+// corruptInode clears the magic number of the extent tree of the file at path.
+func (d *loopDevice) corruptInode(path string) {
+	d.unmount()
+	request := "set_inode_field " + strings.TrimPrefix(path, d.mountPath) + " block[0] 0"
+	runProgram(d.t, "debugfs", "-w", "-R", request, d.imagePath)
+	d.mount()
+	_, err := os.Stat(path)
+	require.ErrorIs(d.t, err, syscall.EUCLEAN)
+}
+
+func TestContentWithACorruptExt4InodeIsRepaired(t *testing.T) {
+	for _, fileKind := range contentFileKinds {
+		t.Run(fileKind, func(t *testing.T) {
+			device := createLoopDevice(t)
+			h := device.openStore()
+			item, content, path := h.applyContent(fileKind)
+			require.NoError(t, h.Close())
+			device.corruptInode(path)
+
+			h = device.openStore()
+			h.scrub()
+			require.Len(t, h.listDamage(), 1)
+			h.applyContent(fileKind)
+			require.NoError(t, h.Close())
+			h = device.openStore()
+			require.NoError(t, h.reclaimBodies(background))
+			h.scrub()
+			h.requireContent(item, content)
+		})
+	}
+}
+
+func TestIndexIsRebuiltAfterEachCorruptExt4Inode(t *testing.T) {
+	device := createLoopDevice(t)
+	h := device.openStore()
+	item, content, _ := h.applyContent("body file")
+	for range 2 {
+		require.NoError(t, h.Close())
+		tables, err := filepath.Glob(filepath.Join(device.options.Directory, "index", "*.sst"))
+		require.NoError(t, err)
+		for _, path := range tables {
+			device.corruptInode(path)
+		}
+		h = device.openStore()
+		h.requireContent(item, content)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"plenum/internal/scheduler"
+	"plenum/internal/store/filesystem"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -105,9 +106,9 @@ func (o Options) WithSmallSizes() Options {
 }
 
 func (o Options) withDefaults() Options {
-	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.Witness = cmp.Or[Witness](o.Witness, NewMemoryWitness())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.FS = filesystem.HideCorruptInodes(cmp.Or(o.FS, vfs.Default), o.Logger)
 	if o.Now == nil {
 		o.Now = time.Now
 	}

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
 )
@@ -20,6 +22,8 @@ type scrubStep struct {
 	// limit is the value of PassBytes at which the step ends.
 	limit  int64
 	buffer []byte
+	// readError is the first error for which the step has skipped a record.
+	readError error
 }
 
 // ScrubNext implements replica.LocalMaintenance.
@@ -44,10 +48,11 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 		step.ScrubPosition = schema.ScrubPosition{}
 	}
 	s.counters.scrubbedBytes.Add(uint64(progress.StepBytes))
-	return progress, s.commit(ctx, &commitRequest{background: true, decide: func(t *transaction) error {
+	err = s.commit(ctx, &commitRequest{background: true, decide: func(t *transaction) error {
 		t.state.Scrub = step.ScrubPosition
 		return nil
 	}})
+	return progress, cmp.Or(err, step.readError)
 }
 
 // verifyRun checks the digest of the current run, and then its records until the
@@ -72,10 +77,13 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 		} else if err = step.verifyBlobs(e); err == nil && step.Offset < e.Size {
 			return nil
 		}
-		if err != nil && !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrGone) {
+		if filesystem.IsTransient(err) {
 			return err
 		}
-		if err := ctx.Err(); err != nil {
+		if !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrGone) {
+			step.readError = cmp.Or(step.readError, err)
+		}
+		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
 			return err
 		}
 		step.PassBytes += scrubRecordBytes

@@ -71,7 +71,7 @@ func (s *Set) ReadDirectly(id FileID, data []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	defer reader.Release()
-	return reader.GetDirectReader().ReadAt(data, offset)
+	return filecache.DirectReader{File: reader}.ReadAt(data, offset)
 }
 
 // prefetchStep is the default read-ahead of a device, to which the kernel may truncate a request.

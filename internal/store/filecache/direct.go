@@ -2,8 +2,8 @@ package filecache
 
 import (
 	"errors"
+	"fmt"
 	"io"
-	"io/fs"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -39,23 +39,17 @@ func getHugePage() (*hugePage, error) {
 }
 
 // DirectReader reads with O_DIRECT, so it sees what the device holds and displaces nothing from the page cache.
-// It reads File instead if the file system has no direct reads, or if Path no longer exists.
-type DirectReader struct {
-	File vfs.File
-	Path string
-}
-
-// GetDirectReader returns a reader that is valid until Release.
-func (f *File) GetDirectReader() DirectReader { return DirectReader{f.File, f.path} }
+// It reads File instead if the file system has no direct reads.
+type DirectReader struct{ File vfs.File }
 
 // ReadAt implements io.ReaderAt.
 func (r DirectReader) ReadAt(data []byte, offset int64) (int, error) {
-	if r.File.Fd() != vfs.InvalidFd {
-		switch err := readDirectly(r.Path, data, offset); {
+	if descriptor := r.File.Fd(); descriptor != vfs.InvalidFd {
+		switch err := readDirectly(fmt.Sprint("/proc/self/fd/", descriptor), data, offset); {
 		case err == nil:
 			return len(data), nil
-		case !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOENT):
-			return 0, &fs.PathError{Op: "read directly", Path: r.Path, Err: err}
+		case !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOENT): // ENOENT means that /proc is not mounted.
+			return 0, fmt.Errorf("direct read at offset %d: %w", offset, err)
 		}
 	}
 	return r.File.ReadAt(data, offset)

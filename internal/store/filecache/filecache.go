@@ -11,7 +11,6 @@ import (
 // File is an open file. The cache and each reader hold a reference.
 type File struct {
 	vfs.File
-	path           string
 	references     atomic.Int64
 	isMemoryBacked bool
 }
@@ -67,7 +66,7 @@ func (c *Cache) Open(number uint64, getPath func(number uint64) string) (*File, 
 	if err != nil {
 		return nil, err
 	}
-	file := &File{File: opened, path: path, isMemoryBacked: isMemoryBacked(opened)}
+	file := &File{File: opened, isMemoryBacked: isMemoryBacked(opened)}
 	file.references.Store(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

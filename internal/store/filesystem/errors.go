@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -22,12 +23,18 @@ func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// isCorruptMetadata reports whether a file system has found its own structures invalid, which lasts until fsck.
+func isCorruptMetadata(err error) bool {
+	return errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+}
+
+// damageCauses has ENODATA and EILSEQ because a direct read returns those for a device's medium and integrity errors.
+var damageCauses = []error{
+	ErrChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.ENODATA, syscall.EILSEQ,
+}
+
 // IsDamage tells lost content from other read errors, such as a lack of file descriptors.
 func IsDamage(err error) bool {
-	for _, cause := range []error{ErrChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
-		if errors.Is(err, cause) {
-			return true
-		}
-	}
-	return false
+	return isCorruptMetadata(err) ||
+		slices.ContainsFunc(damageCauses, func(cause error) bool { return errors.Is(err, cause) })
 }
