@@ -48,7 +48,10 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 		return s.withBlobLock(ctx, request.ID, func(state *blobState) error {
 			s.blobs.markNeeded([]record.Blob{{ID: request.ID}})
 			if state.writtenBytes == 0 {
-				if _, size, err := s.findBlobFile(request.ID); err != nil || size >= 0 {
+				// A second copy is better than a wait for a disk that hangs.
+				s.bodies.MeasureAllSpace()
+				responsive, _ := s.splitBlobDirectories(request.ID)
+				if _, size, err := s.findBlobFileIn(responsive, request.ID); err != nil || size >= 0 {
 					return err
 				}
 			}
@@ -74,11 +77,15 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 func (s *Store) preparePartialFile(id record.BlobID, state *blobState, isWriteBack bool) (err error) {
 	if state.writtenBytes == 0 {
 		state.resetPartialFile()
-		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
+		responsive, _ := s.splitBlobDirectories(id)
+		if err := s.removeBlobFilesIn(responsive, id, partialSuffix); err != nil {
 			return err
 		}
 		state.directory, err = s.selectBlobDirectory(id, isWriteBack)
-		return err
+		if err != nil || slices.Contains(responsive, state.directory) {
+			return err
+		}
+		return s.removeBlobFilesIn([]blobDirectory{state.directory}, id, partialSuffix)
 	}
 	d := state.directory
 	size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, partialSuffix))
@@ -180,7 +187,8 @@ func (s *Store) writeChunk(state *blobState, request *replica.WriteBlobRequest) 
 	if err := s.advanceGeneration(d); err != nil {
 		return err
 	}
-	return s.removeBlobFiles(request.ID, damagedSuffix)
+	responsive, _ := s.splitBlobDirectories(request.ID)
+	return s.removeBlobFilesIn(responsive, request.ID, damagedSuffix)
 }
 
 func (s *Store) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {

@@ -42,6 +42,18 @@ func (s *Store) listBlobDirectories(id record.BlobID) (directories []blobDirecto
 	return append(directories, blobDirectory{path: s.directory.GetPath(blobsName)})
 }
 
+// splitBlobDirectories divides the result of listBlobDirectories.
+func (s *Store) splitBlobDirectories(id record.BlobID) (responsive, unresponsive []blobDirectory) {
+	for _, d := range s.listBlobDirectories(id) {
+		if !d.isOnBodyDisk() || s.bodies.IsResponsive(d.disk) {
+			responsive = append(responsive, d)
+		} else {
+			unresponsive = append(unresponsive, d)
+		}
+	}
+	return responsive, unresponsive
+}
+
 // skipFailedDisk returns err, or nil after failing the body disk of d because of it.
 func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
 	if err == nil || !d.isOnBodyDisk() || filesystem.IsTransient(err) || s.Err() != nil {
@@ -53,7 +65,11 @@ func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
 
 // findBlobFile returns the first directory with the complete file of a blob and its size, or the size -1.
 func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
-	for _, d := range s.listBlobDirectories(id) {
+	return s.findBlobFileIn(slices.Concat(s.splitBlobDirectories(id)), id)
+}
+
+func (s *Store) findBlobFileIn(directories []blobDirectory, id record.BlobID) (blobDirectory, int64, error) {
+	for _, d := range directories {
 		size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, completeSuffix))
 		if err == nil && size >= 0 {
 			return d, size, nil
@@ -66,7 +82,7 @@ func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 
 // openBlobFile opens the complete file of a blob, or else its damaged one.
 func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
-	directories := s.listBlobDirectories(id)
+	directories := slices.Concat(s.splitBlobDirectories(id))
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
 			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
@@ -82,7 +98,11 @@ func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
 
 // removeBlobFiles removes a file from all directories. A disk that has been away may have a second copy.
 func (s *Store) removeBlobFiles(id record.BlobID, suffix string) error {
-	for _, d := range s.listBlobDirectories(id) {
+	return s.removeBlobFilesIn(s.listBlobDirectories(id), id, suffix)
+}
+
+func (s *Store) removeBlobFilesIn(directories []blobDirectory, id record.BlobID, suffix string) error {
+	for _, d := range directories {
 		path := s.getBlobPath(d, id, suffix)
 		size, err := filesystem.GetFileSize(s.fs, path)
 		if err == nil && size >= 0 {

@@ -12,8 +12,18 @@ import (
 	"plenum/internal/store/filesystem"
 )
 
-// maxReadErrors fail a disk. Fewer are bad sectors, which cost only their own bodies.
-const maxReadErrors = 16
+// maxUnreadableRanges fail a disk. Fewer are bad sectors, which cost only their own bodies.
+const maxUnreadableRanges = 16
+
+// unreadableRange is the range of a failed read. All reads that one bad sector fails overlap.
+type unreadableRange struct {
+	file FileID
+	Range
+}
+
+func (r unreadableRange) overlaps(other unreadableRange) bool {
+	return r.file == other.file && r.Start < other.End && other.Start < r.End
+}
 
 // HasLoss reports whether a current body is in a lost file.
 func (s *Set) HasLoss() bool { return s.hasLoss.Load() }
@@ -59,7 +69,7 @@ func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
 	defer reader.Release()
 	count, err := reader.ReadAt(data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
-		s.countReadError(d, err)
+		s.countReadError(d, unreadableRange{id, Range{offset, offset + int64(len(data))}}, err)
 	}
 	return count, err
 }
@@ -100,24 +110,25 @@ func (s *Set) openReader(id FileID) (*filecache.File, *disk, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		s.setMissing(f, true)
 	} else if err != nil {
-		s.countReadError(f.disk, err)
+		s.countReadError(f.disk, unreadableRange{id, wholeFile}, err)
 	}
 	return reader, f.disk, err
 }
 
 // countReadError spares the last usable disk, whose other bodies could go nowhere else.
-func (s *Set) countReadError(d *disk, err error) {
+func (s *Set) countReadError(d *disk, failed unreadableRange, err error) {
 	if filesystem.IsTransient(err) {
 		return
 	}
 	s.mutex.Lock()
-	d.readErrorCount++
-	hasFailed := d.readErrorCount >= maxReadErrors && slices.ContainsFunc(s.directories, func(other *directory) bool {
-		return other.isUsable() && other.disk != d
-	})
+	if len(d.unreadableRanges) < maxUnreadableRanges && !slices.ContainsFunc(d.unreadableRanges, failed.overlaps) {
+		d.unreadableRanges = append(d.unreadableRanges, failed)
+	}
+	hasFailed := len(d.unreadableRanges) == maxUnreadableRanges &&
+		slices.ContainsFunc(s.directories, func(other *directory) bool { return other.isUsable() && other.disk != d })
 	s.mutex.Unlock()
 	if hasFailed {
-		s.failDisk(d, fmt.Errorf("%d reads have failed, the last with: %w", maxReadErrors, err))
+		s.failDisk(d, fmt.Errorf("reads of %d separate ranges have failed, the last with: %w", maxUnreadableRanges, err))
 	}
 }
 

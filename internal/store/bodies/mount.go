@@ -46,8 +46,9 @@ type disk struct {
 	directory, mountingDirectory *directory
 	lock                         io.Closer
 	// failure is the I/O error that keeps the disk from being mounted again.
-	failure        error
-	readErrorCount int
+	failure error
+	// unreadableRanges do not overlap.
+	unreadableRanges []unreadableRange
 	// usage is the sum over all files, and missing that over the missing ones.
 	usage, missing Usage
 	lastSequence   uint32
@@ -61,7 +62,9 @@ type disk struct {
 	pendingBytes int64
 	syncCount    uint64
 	space        space
-	lastNoSpace  time.Time
+	// measurement is nil unless one is in progress.
+	measurement *measurement
+	lastNoSpace time.Time
 	// lacksHoles means that the file system of the default directory cannot punch holes.
 	lacksHoles bool
 }

@@ -45,6 +45,13 @@ func (s *Set) ListDisks(key []byte) (disks []Disk) {
 	return disks
 }
 
+// IsResponsive reports whether d has no measurement of free space that hangs.
+func (s *Set) IsResponsive(d Disk) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return !d.disk.isUnresponsive()
+}
+
 // IsDefaultWritable reports whether the default directory is meant to take new bodies.
 func (s *Set) IsDefaultWritable() bool { return s.directories[0].isWritable }
 
@@ -57,6 +64,8 @@ func (s *Set) MeasureAvailableBytes(d Disk) int64 {
 	switch space := d.disk.space; {
 	case d.disk.directory == nil || s.isFullLocked(d.disk):
 		return 0
+	case d.disk.isUnresponsive():
+		return 1
 	case space.totalBytes == 0:
 		return math.MaxInt64
 	default:

@@ -156,7 +156,7 @@ type Set struct {
 	lostCount atomic.Int64
 	// lossGeneration rises whenever a file becomes lost.
 	lossGeneration atomic.Uint64
-	syncers        sync.WaitGroup
+	goroutines     sync.WaitGroup
 }
 
 // Counters count since New.
@@ -195,7 +195,7 @@ func New(options Options) *Set {
 
 // Close waits for the syncs and closes all files. No other call may be in progress.
 func (s *Set) Close() {
-	s.syncers.Wait()
+	s.goroutines.Wait()
 	for _, d := range s.listMounted() {
 		s.unmount(d, "", errors.New("the store is closed"))
 	}

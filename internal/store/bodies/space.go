@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,35 +19,6 @@ const (
 	// fillLevelCount is the number of steps in which the choice of a disk follows free space.
 	fillLevelCount = 20
 )
-
-// space is a measurement of a file system. A failed one has no totalBytes, and
-// ENOSPC then still reveals a full disk.
-type space struct {
-	freeBytes, totalBytes int64
-	measured              time.Time
-}
-
-// measureSpace measures each mounted disk for which isDue holds.
-func (s *Set) measureSpace(isDue func(*disk) bool) {
-	for _, r := range s.directories {
-		s.mutex.RLock()
-		d := r.disk
-		isSkipped := d == nil || !isDue(d)
-		s.mutex.RUnlock()
-		if isSkipped {
-			continue
-		}
-		found := space{measured: time.Now()}
-		if usage, err := s.options.FS.GetDiskUsage(r.path); err == nil {
-			found.freeBytes, found.totalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
-		}
-		s.mutex.Lock()
-		d.space = found
-		s.mutex.Unlock()
-	}
-}
-
-func (s *Set) measureAllSpace() { s.measureSpace(func(*disk) bool { return true }) }
 
 func (s *Set) isFullLocked(d *disk) bool {
 	return time.Since(d.lastNoSpace) < noSpaceBackoff ||
@@ -67,7 +39,11 @@ func (s *Set) selectDiskLocked(size int64, excluded []*disk) (*disk, error) {
 			reason = ErrUnavailable
 		default:
 			freeLevel := fillLevelCount * d.space.freeBytes / max(d.space.totalBytes, 1)
-			if cost := (d.pendingBytes + size) * (2*fillLevelCount - freeLevel); best == nil || cost < bestCost {
+			cost := (d.pendingBytes + size) * (2*fillLevelCount - freeLevel)
+			if d.isUnresponsive() {
+				cost = math.MaxInt64
+			}
+			if best == nil || cost < bestCost {
 				best, bestCost = d, cost
 			}
 		}
@@ -117,7 +93,7 @@ type Status struct {
 
 // GetStatus measures the free space, and reads nothing else from the disks.
 func (s *Set) GetStatus() Status {
-	s.measureAllSpace()
+	s.MeasureAllSpace()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	status := Status{IsFull: true, FileCount: len(s.files), Counters: s.counters}

@@ -155,7 +155,7 @@ func (s *Set) startSync(w *writer) {
 	defer s.mutex.Unlock()
 	if round := w.nextRound; round != nil && !w.isSyncing {
 		w.isSyncing, w.nextRound = true, nil
-		s.syncers.Go(func() { s.runSyncs(w, round) })
+		s.goroutines.Go(func() { s.runSyncs(w, round) })
 	}
 }
 
