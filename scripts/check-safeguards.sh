@@ -155,6 +155,8 @@ check_safeguard fsync internal/store/commitlog/log.go \
 	'l.file.SyncData()' 'error(nil)'
 check_safeguard old-body-disk-file-number internal/store/bodies/writer.go \
 	'max(d.lastSequence, s.sequenceFloor)' 'd.lastSequence'
+check_safeguard old-body-disk-files-at-start internal/store/bodies/mount.go \
+	's.mayBeOldCopy(d, r.path, sequences)' 'false'
 check_safeguard old-body-disk-blobs-at-start internal/store/blob_generation.go \
 	'len(outdated) == 0' 'true'
 check_safeguard old-body-disk-blobs-at-mount internal/store/bodies/mount.go \

@@ -133,9 +133,7 @@ func (s *Store) saveMounts() error {
 }
 
 func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
-	for s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
-		s.lifecycle.LogFailure("body disk check", d.checkJob.RunStep(func() error { return s.checkBodyDisk(d) }))
-	}
+	s.runChecks("body disk check", &d.checkJob, func(context.Context) error { return s.checkBodyDisk(d) })
 }
 
 func (s *Store) checkBodyDisk(d *bodyDirectory) error {

@@ -156,3 +156,39 @@ func TestOpenDoesNotWaitForTheBlobFilesOfCurrentDisks(t *testing.T) {
 		})
 	}
 }
+
+func (h *harness) delayBodyFileStats(delay time.Duration) {
+	h.inject(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpStat && strings.HasSuffix(operation.Path, ".body") {
+			time.Sleep(delay)
+		}
+		return nil
+	})
+}
+
+func TestOpenLeavesOlderBodyFilesToTheBackgroundCheck(t *testing.T) {
+	runStoreTest(t, Options{MaxLogBodyBytes: 1 << 10, BodyFileBytes: 1}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(200, tileSize)
+		h.replaceFile(h.getBodyPath(h.lookup(items[0].Key).Location), nil)
+		h.delayBodyFileStats(time.Millisecond)
+		started := time.Now()
+		h.restart()
+		require.Less(t, time.Since(started), 100*time.Millisecond)
+		time.Sleep(time.Second)
+		h.requireDamaged(items[:1], items[1:])
+	})
+}
+
+func TestOldCopyWithAllFileNamesIsNoVoteAtStart(t *testing.T) {
+	runStoreTest(t, bodyDiskLayouts["body disk"].options, func(t *testing.T, h *harness) {
+		intact, late := h.applyObjects(401, tileSize), makeObject("olate", 500, tileSize)
+		oldCopy, paths := h.cloneDisk(), h.listBodyFiles("/disk0")
+		h.apply(late)
+		require.ElementsMatch(t, paths, h.listBodyFiles("/disk0"))
+		h.kill()
+		h.restoreDirectory(oldCopy, "/disk0")
+		h.delayBodyFileStats(time.Millisecond)
+		h.open(h.disk)
+		h.requireDamaged([]replica.Item{late}, intact)
+	})
+}

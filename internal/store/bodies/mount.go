@@ -76,7 +76,7 @@ func (d *disk) getLostUsage() Usage {
 	return d.missing
 }
 
-// Mount finds the disks of owner, formats the new ones, and checks their files. mounts
+// Mount finds the disks of owner, formats the new ones, and checks the files of old copies. mounts
 // is the last result of ListMounts. A directory that cannot be used is no error, unless
 // none can.
 func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
@@ -104,7 +104,7 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 	// A new disk gets its number once all others are known.
 	for _, mayFormat := range []bool{false, !s.options.IsReadOnly} {
 		for _, r := range s.directories {
-			if err := s.tryMount(r, mayFormat, func() {}); err != nil {
+			if err := s.tryMount(r, mountOptions{mayFormat: mayFormat, isStart: true, recordProgress: func() {}}); err != nil {
 				return nil, err
 			}
 		}
@@ -114,6 +114,9 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 	}
 	var truncations []Truncation
 	for _, r := range s.directories {
+		if !s.hasMissingBodies(r) {
+			continue
+		}
 		found, err := s.checkMountedFiles(r, func() {})
 		if err != nil {
 			return nil, err
@@ -151,7 +154,7 @@ func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
 	if d := s.getMountedDisk(r); d != nil {
 		s.checkIdentity(d)
 	}
-	if err := s.tryMount(r, true, recordProgress); err != nil {
+	if err := s.tryMount(r, mountOptions{mayFormat: true, recordProgress: recordProgress}); err != nil {
 		return nil, err
 	}
 	truncations, err := s.checkMountedFiles(r, recordProgress)
@@ -235,20 +238,27 @@ func (s *Set) checkIdentity(d *disk) {
 // errAbsent marks the problems of state replica.DiskMissing.
 var errAbsent = errors.New("the disk is absent")
 
+type mountOptions struct {
+	mayFormat bool
+	// isStart leaves the files of a disk that is no old copy to the first Check.
+	isStart        bool
+	recordProgress func()
+}
+
 // tryMount mounts r if it can, and otherwise notes why not. It returns only transient errors.
-func (s *Set) tryMount(r *directory, mayFormat bool, recordProgress func()) error {
+func (s *Set) tryMount(r *directory, options mountOptions) error {
 	if s.getMountedDisk(r) != nil {
 		return nil
 	}
 	number, err := s.readDiskNumber(r.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if !mayFormat && !s.options.IsReadOnly {
+		if !options.mayFormat && !s.options.IsReadOnly {
 			return nil
 		}
 		number, err = s.formatDirectory(r)
 	}
 	if err == nil {
-		err = s.mountDisk(r, number, recordProgress)
+		err = s.mountDisk(r, number, options)
 	}
 	if err == nil || filesystem.IsTransient(err) {
 		return err
@@ -299,7 +309,7 @@ func (s *Set) formatDirectory(r *directory) (uint32, error) {
 	return number, s.writeIdentity(path, number)
 }
 
-func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err error) {
+func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err error) {
 	s.mutex.Lock()
 	d := s.getDiskLocked(number)
 	err = d.failure
@@ -330,8 +340,9 @@ func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err
 	if err == nil && !s.options.IsReadOnly && slices.Contains(names, BlobsName) {
 		err = filesystem.SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
 	}
-	if err == nil {
-		err = s.checkFilesBeforeMount(d, r.path, recordProgress)
+	sequences := parseSequences(names)
+	if err == nil && !s.options.IsReadOnly && (!options.isStart || s.mayBeOldCopy(d, r.path, sequences)) {
+		err = s.checkFilesBeforeMount(d, r.path, options.recordProgress)
 	}
 	if err != nil {
 		closeLock(lock)
@@ -340,7 +351,7 @@ func (s *Set) mountDisk(r *directory, number uint32, recordProgress func()) (err
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r.disk, r.state, r.problem, r.newNumber, d.directory, d.lock = d, "", nil, 0, r, lock
-	for _, sequence := range parseSequences(names) {
+	for _, sequence := range sequences {
 		if f := s.getFileLocked(makeFileID(number, sequence)); !f.usage.IsReclaimed {
 			f.isInherited = true
 			s.markDirtyLocked(f, wholeFile)
