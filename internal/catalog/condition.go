@@ -24,10 +24,10 @@ func (c Condition) check(current *record.Record) error {
 	return err
 }
 
-// convert returns nil if c is zero. isSlow is that of quorum.Condition.
-func (c Condition) convert(isSlow bool) *quorum.Condition {
+// convert returns nil if c is zero.
+func (c Condition) convert() *quorum.Condition {
 	if c.isZero() {
 		return nil
 	}
-	return &quorum.Condition{Check: c.check, IsSlow: isSlow}
+	return &quorum.Condition{Check: c.check}
 }

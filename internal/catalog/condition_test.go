@@ -130,9 +130,9 @@ func TestRoundTripsDependOnNeitherConditionNorGeneration(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for range 2 {
 			getObject := func() error { return getLastError(f.readObject(0, newRoot(), "key")) }
-			require.Equal(t, 2, f.countRoundTrips(func() error { return f.putObjectIf(0, "key", tile, ifAbsent) }))
-			require.Equal(t, 2, f.countRoundTrips(func() error { return f.putObjectIf(0, "key", tile, ifContent(tile)) }))
-			require.Equal(t, 2, f.countRoundTrips(func() error { return f.putObject(0, "key", tile) }))
+			require.Equal(t, 3, f.countRoundTrips(func() error { return f.putObjectIf(0, "key", tile, ifAbsent) }))
+			require.Equal(t, 3, f.countRoundTrips(func() error { return f.putObjectIf(0, "key", tile, ifContent(tile)) }))
+			require.Equal(t, 3, f.countRoundTrips(func() error { return f.putObject(0, "key", tile) }))
 			require.Equal(t, 1, f.countRoundTrips(getObject))
 			f.Nodes[0].Restart()
 			require.Equal(t, 1, f.countRoundTrips(getObject))

@@ -57,7 +57,7 @@ func (c *Catalog) deleteKeys(
 			return err
 		}
 	}
-	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(false), ignoresMark: condition.isZero()}
+	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(), ignoresMark: condition.isZero()}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
 		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))

@@ -313,7 +313,7 @@ func TestRulesAddNoMessageToAPutOrGet(t *testing.T) {
 			return f.Nodes[0].GetCoordinator().GetMetrics().Queries - before
 		}
 		f.setRules(catalog.LifecycleRule{Days: 1})
-		require.EqualValues(t, 2, countRounds())
+		require.EqualValues(t, 3, countRounds())
 	})
 }
 

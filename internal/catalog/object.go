@@ -103,7 +103,7 @@ func (o *openedObject) close() {
 func (c *Catalog) PutObject(
 	ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition,
 ) (*Object, error) {
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key, condition.convert(content.GetSize() > record.MaxBodySize))
+	write, err := c.beginObjectWrite(ctx, caller, bucket, key, condition.convert(), true)
 	if err != nil {
 		return nil, err
 	}
@@ -130,12 +130,14 @@ func (c *Catalog) PutObject(
 // beginObjectWrite returns the error of condition, which may be nil, if the first query
 // shows that it fails. Authorization is decided first.
 func (c *Catalog) beginObjectWrite(
-	ctx context.Context, caller *Caller, bucket, key string, condition *quorum.Condition,
+	ctx context.Context, caller *Caller, bucket, key string, condition *quorum.Condition, awaitsContent bool,
 ) (*authorizedWrite, error) {
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, newObjectPlan(key, condition))
+	plan := newObjectPlan(key, condition)
+	plan.awaitsContent = awaitsContent
+	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
 		return nil, err
 	}

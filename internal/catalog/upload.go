@@ -173,7 +173,7 @@ func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, ke
 	}
 	write, err := c.beginWrite(ctx, caller, bucket, writePlan{
 		needed: permissionWrite.on(key), keySelectors: []keySelector{selectFixedKey(getPartKey(uploadKey, number))},
-		readKeys: []string{uploadKey},
+		readKeys: []string{uploadKey}, awaitsContent: true,
 	})
 	if err != nil {
 		return nil, nil, err

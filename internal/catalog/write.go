@@ -24,6 +24,9 @@ type writePlan struct {
 	ignoresMark bool
 	// keepsTimestamp leaves the time of the written object as it is.
 	keepsTimestamp bool
+	// awaitsContent means that the content has yet to be received or copied. The first query
+	// then only reads: a version from that time would lose to writes acknowledged meanwhile.
+	awaitsContent bool
 }
 
 // authorizedWrite is a write whose caller has been authorized at quorum.
@@ -54,7 +57,7 @@ func (w *authorizedWrite) getTimestamp() time.Time {
 }
 
 // beginWrite authorizes an operation, proposes versions for its write keys and reads its
-// read keys, in one round trip.
+// read keys, in one round trip. With plan.awaitsContent, renew makes the proposals.
 func (c *Catalog) beginWrite(
 	ctx context.Context, caller *Caller, bucket string, plan writePlan,
 ) (*authorizedWrite, error) {
@@ -86,17 +89,25 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 	return w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation)
 }
 
-func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) (err error) {
+func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error {
 	coordinator := w.catalog.coordinator
-	if w.condition == nil {
-		if w.plain, err = coordinator.BeginWrite(ctx, w.writeKeys, readKeys); err == nil {
-			w.plain.IsAbandoned, w.values, w.query = w.caller.IsDisconnected, w.plain.Values, w.plain
+	if w.condition != nil {
+		condition := quorum.Condition{Check: w.condition.Check, IsSlow: w.awaitsContent}
+		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
+		if err == nil {
+			write.IsAbandoned = w.caller.IsDisconnected
+			w.conditional, w.values, w.query = write, write.Values, write
 		}
 		return err
 	}
-	if w.conditional, err = coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, *w.condition); err == nil {
-		w.conditional.IsAbandoned = w.caller.IsDisconnected
-		w.values, w.query = w.conditional.Values, w.conditional
+	proposedKeys := w.writeKeys
+	if w.awaitsContent {
+		proposedKeys = nil
+	}
+	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
+	if err == nil {
+		write.IsAbandoned = w.caller.IsDisconnected
+		w.plain, w.values, w.query = write, write.Values, write
 	}
 	return err
 }
@@ -109,15 +120,14 @@ func (w *authorizedWrite) getRefusal() error {
 	return w.conditional.GetRefusal()
 }
 
-// renew begins and authorizes the write again if it has expired. The commit must follow
-// at once. A write does not move into a re-created bucket.
+// renew begins and authorizes the write again if it has awaited its content or has expired. Its
+// version then exceeds that of every write acknowledged so far. The commit must follow at once.
+// A write does not move into a re-created bucket.
 func (w *authorizedWrite) renew(ctx context.Context) error {
-	if !w.query.IsExpired() {
+	if !w.awaitsContent && !w.query.IsExpired() {
 		return nil
 	}
-	if w.condition != nil {
-		w.condition = &quorum.Condition{Check: w.condition.Check}
-	}
+	w.awaitsContent = false
 	generation := w.bucket.generation
 	if err := w.begin(ctx); err != nil {
 		return err

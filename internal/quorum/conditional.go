@@ -22,8 +22,7 @@ type Condition struct {
 	// Check returns nil if the write may replace current, which is not live if the
 	// key is absent or deleted. It runs more than once, and must not block.
 	Check func(current *record.Record) error
-	// IsSlow means that the commit will come much later, as after a blob upload. The
-	// first query then makes no promise.
+	// IsSlow means that the content has yet to be received. The first query then makes no promise.
 	IsSlow bool
 }
 
