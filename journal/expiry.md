@@ -116,6 +116,13 @@ the protocol would choose with intact bodies, and a delete reads no body.
 A node also read the time once for all buckets. After long turns at other buckets, it continued the new day's pass
 with the previous day's time, found nothing due, and advanced the position. It now leaves a pass of a later day alone.
 
+## Idle buckets
+
+Every node read each bucket's position each second. It now remembers a finished pass until the day or the rules change.
+With rules on 1,000 empty buckets, three nodes of `plenum dev` on a busy machine with 32 vCPUs used 0.44, 0.43 and 0.47
+cores at 342780c, and 0.18, 0.12 and 0.15 afterwards, in alternating samples of 6 s. Without buckets, 342780c used 0.09.
+One listing of all rules each second remains, because `x-amz-expiration` must follow a change within a second.
+
 ## Safeguards
 
 Each of the safeguards `expiry-version`, `expiry-guard` and `median-clock` fails unit tests and 5 or 6 of 12 lifecycle seeds. The guard
