@@ -79,6 +79,8 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 	return transport.Response{
 		Status: x.status, Headers: x.responseHeaders, ContentLength: x.contentLength, Chunk: x.body,
 		CloseConnection: x.closeConnection,
+		// A proxy leaves by its health checks. Until then it would open a connection, perhaps with TLS, for each request.
+		DrainConnection: x.server.draining.Load() && !x.Headers.Has("x-forwarded-for"),
 	}
 }
 

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/s3"
 )
@@ -82,12 +85,39 @@ func TestHTTP2DrainFinishesOpenStreams(t *testing.T) {
 	upload.send(t, []byte("con"))
 
 	e.server.BeginDrain()
-	e.cluster.WaitUntil("the node sends GOAWAY", func() bool { return !e.isConnectionReused() })
 	stopped := make(chan error)
 	go func() { stopped <- e.server.Shutdown(e.ctx) }()
+	e.cluster.WaitUntil("the node sends GOAWAY", func() bool {
+		response, err := e.httpClient.Do(e.newRequest("GET", "/-/live", ""))
+		return err != nil || response.Body.Close() != nil
+	})
 	require.Equal(t, http.StatusOK, upload.finish(t, []byte("tent")))
 	requireRemainder(t, scan, download)
 	require.NoError(t, <-stopped)
+}
+
+func TestHTTP2DrainFailsNoUploadInTransit(t *testing.T) {
+	t.Parallel()
+	const uploaderCount, uploadCount = 32, 10
+	e := startProtocolEndpoint(t, "h2", s3.Options{})
+	e.server.BeginDrain()
+	var uploaders errgroup.Group
+	for uploader := range uploaderCount {
+		uploaders.Go(func() error {
+			for range uploadCount {
+				request := e.signRequest(e.newRequest("PUT", fmt.Sprint("/tiles/", uploader), "content"), rootCredentials)
+				request.GetBody = nil // The client then cannot repeat a stream that a GOAWAY refuses.
+				response, err := e.httpClient.Do(request)
+				if err != nil {
+					return err
+				}
+				response.Body.Close()
+				assert.Equal(t, http.StatusOK, response.StatusCode)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, uploaders.Wait())
 }
 
 func TestHTTP2ShutdownAbortsStreamsWhenItsContextEnds(t *testing.T) {

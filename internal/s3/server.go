@@ -103,7 +103,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	return s.transport.Serve(listener)
 }
 
-// BeginDrain makes /-/ready answer 503 and every response close its connection, unless that is a proxy's.
+// BeginDrain makes /-/ready answer 503 and every HTTP/1.1 response close its connection, unless that is a proxy's.
 func (s *Server) BeginDrain() { s.draining.Store(true) }
 
 // Shutdown closes the listeners and waits for the requests in progress. When
@@ -129,8 +129,6 @@ func (s *Server) handleRequest(x *exchange) {
 	if x.bucket != "" && x.Method != http.MethodOptions {
 		x.addCORSHeaders()
 	}
-	// A proxy leaves by its health checks. Until then it would open a connection, perhaps with TLS, for each request.
-	x.closeConnection = x.closeConnection || s.draining.Load() && !x.Headers.Has("x-forwarded-for")
 	if s.options.Observe != nil {
 		s.options.Observe(x.operation, x.status, time.Since(x.startTime))
 	}

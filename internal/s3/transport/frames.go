@@ -13,8 +13,8 @@ const (
 	clientPrefaceBytes = 24
 	frameHeaderBytes   = 9
 
-	frameData, frameHeaders, framePing, frameContinuation = 0, 1, 6, 9
-	flagEndStream, flagAcknowledgement, flagEndHeaders    = 1, 1, 4
+	frameData, frameHeaders, framePing, frameGoAway, frameContinuation = 0, 1, 6, 7, 9
+	flagEndStream, flagAcknowledgement, flagEndHeaders                 = 1, 1, 4
 )
 
 const (
@@ -23,7 +23,11 @@ const (
 	maxHoldDuration = time.Millisecond
 )
 
-var pingFrame = [frameHeaderBytes + 8]byte{2: 8, 3: framePing}
+var (
+	pingFrame = [frameHeaderBytes + 8]byte{2: 8, 3: framePing}
+	// drainFrame is a GOAWAY with the highest stream ID. It forbids new streams, and refuses none that is in transit.
+	drainFrame = [frameHeaderBytes + 8]byte{2: 8, 3: frameGoAway, frameHeaderBytes: 0x7f, 0xff, 0xff, 0xff}
+)
 
 // frameScanner follows the frame boundaries in one direction of a connection.
 type frameScanner struct {
@@ -61,8 +65,8 @@ func (s *frameScanner) isWithinResponse() bool {
 	return !s.isBetweenFrames() || (s.kind == frameData || s.kind == frameHeaders) && s.flags&flagEndStream == 0
 }
 
-// frameConnection is between net/http and TLS, and adds what net/http lacks: it sends a PING on request, and joins the
-// three writes of a small response.
+// frameConnection is between net/http and TLS, and adds what net/http lacks: it sends a PING or a GOAWAY on
+// request, and joins the three writes of a small response.
 type frameConnection struct {
 	net.Conn
 	input frameScanner
@@ -75,8 +79,9 @@ type frameConnection struct {
 	// held is nil, or has output that timer will send at the latest.
 	held  *[]byte
 	timer *time.Timer
-	// unsentPingCount of pingCount wait for the end of a frame.
-	pingCount, unsentPingCount uint64
+	// unsentFrames wait for the end of a frame of net/http.
+	unsentFrames []byte
+	pingCount    uint64
 }
 
 func newFrameConnection(encrypted net.Conn) *frameConnection {
@@ -100,7 +105,7 @@ func (c *frameConnection) Write(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	c.output.scanFrames(data)
 	c.holdOutput(data)
-	if c.insertPings() || !c.output.isWithinResponse() || len(*c.held) >= tlsRecordBytes {
+	if c.insertFrames() || !c.output.isWithinResponse() || len(*c.held) >= tlsRecordBytes {
 		return len(data), c.flushOutput()
 	}
 	if len(*c.held) == len(data) {
@@ -117,12 +122,26 @@ func (c *frameConnection) holdOutput(data []byte) {
 	*c.held = append(*c.held, data...)
 }
 
-func (c *frameConnection) insertPings() (hasInserted bool) {
-	for ; c.unsentPingCount > 0 && c.output.mayInsertFrame(); c.unsentPingCount-- {
-		c.holdOutput(pingFrame[:])
-		hasInserted = true
+func (c *frameConnection) insertFrames() (hasInserted bool) {
+	if c.unsentFrames == nil || !c.output.mayInsertFrame() {
+		return false
 	}
-	return hasInserted
+	c.holdOutput(c.unsentFrames)
+	c.unsentFrames = nil
+	return true
+}
+
+// sendFrame sends frame at the next frame boundary. It blocks while the client does not read.
+func (c *frameConnection) sendFrame(frame []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendFrameLocked(frame)
+}
+
+func (c *frameConnection) sendFrameLocked(frame []byte) {
+	c.unsentFrames = append(c.unsentFrames, frame...)
+	c.insertFrames()
+	_ = c.flushOutput() // TLS fails every later write too.
 }
 
 func (c *frameConnection) flushOutput() error {
@@ -149,10 +168,8 @@ func (c *frameConnection) flushLate() {
 func (c *frameConnection) pingClient() {
 	c.mutex.Lock()
 	c.pingCount++
-	c.unsentPingCount++
 	pingCount := c.pingCount
-	c.insertPings()
+	c.sendFrameLocked(pingFrame[:])
 	c.mutex.Unlock()
-	c.flushLate()
 	c.pongs.waitUntil(pingCount)
 }

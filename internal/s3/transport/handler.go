@@ -68,6 +68,9 @@ type Response struct {
 	Chunk         []byte
 	// CloseConnection ends the connection after its requests in progress.
 	CloseConnection bool
+	// DrainConnection closes an HTTP/1.1 connection. An HTTP/2 connection stays until Server.Shutdown, because each
+	// GOAWAY can fail a request that the client has queued for it.
+	DrainConnection bool
 }
 
 // Handler serves one request at a time, and is reused. Its methods are never called concurrently.

@@ -263,7 +263,7 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	case unreadBytes > 0:
 		_ = c.connection.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
 	}
-	if c.response.CloseConnection || c.hasUnreadInput {
+	if c.response.CloseConnection || c.response.DrainConnection || c.hasUnreadInput {
 		response.SetConnectionClose()
 	}
 }

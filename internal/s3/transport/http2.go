@@ -31,6 +31,8 @@ const (
 	maxStreamCount = 8192
 	// streamHeadroom makes a connection with many streams leave the last free ones to connections with few.
 	streamHeadroom = 8
+	// goAwayInterval is the least time between the two GOAWAY frames of a shutdown. It exceeds a round trip.
+	goAwayInterval = 500 * time.Millisecond
 )
 
 // http2Server serves the connections that have negotiated HTTP/2. It is the listener of its own http.Server.
@@ -41,8 +43,12 @@ type http2Server struct {
 	// listening ends when the http.Server stops accepting.
 	listening     context.Context
 	stopListening context.CancelFunc
-	calls         sync.Pool
-	streamCount   atomic.Int64
+	// draining ends when the shutdown begins.
+	draining        context.Context
+	beginDrain      context.CancelFunc
+	connectionCount atomic.Int64
+	calls           sync.Pool
+	streamCount     atomic.Int64
 
 	// Each handler holds running for reading. net/http may start one after its connection has closed.
 	running   sync.RWMutex
@@ -71,6 +77,7 @@ type connectionKey struct{}
 func newHTTP2Server(s *Server) *http2Server {
 	h := &http2Server{server: s, accepted: make(chan net.Conn)}
 	h.listening, h.stopListening = context.WithCancel(context.Background())
+	h.draining, h.beginDrain = context.WithCancel(context.Background())
 	h.calls.New = func() any {
 		c := new(http2Call)
 		c.initialize(s, c)
@@ -105,6 +112,19 @@ func newHTTP2Server(s *Server) *http2Server {
 // serve returns at Shutdown.
 func (h *http2Server) serve() { _ = h.Serve(http2Listener{h}) }
 
+// drain is the graceful shutdown of RFC 9113, section 6.8. The GOAWAY of net/http refuses the streams in transit, and
+// a client cannot repeat an upload whose source it has consumed. So that frame follows drainFrame and all streams.
+func (h *http2Server) drain(ctx context.Context) error {
+	h.beginDrain()
+	for isBusy := true; isBusy && h.connectionCount.Load() > 0 && ctx.Err() == nil; isBusy = h.streamCount.Load() > 0 {
+		select {
+		case <-time.After(goAwayInterval):
+		case <-ctx.Done():
+		}
+	}
+	return h.Shutdown(ctx)
+}
+
 // serveConnection returns when the connection has closed.
 func (h *http2Server) serveConnection(connection net.Conn) error {
 	c := &http2Connection{
@@ -112,6 +132,9 @@ func (h *http2Server) serveConnection(connection net.Conn) error {
 		parsed: newProgress(), pauses: &h.server.pauses, lastReadTime: time.Now(),
 	}
 	c.socket.http2 = c
+	h.connectionCount.Add(1)
+	defer h.connectionCount.Add(-1)
+	defer context.AfterFunc(h.draining, func() { c.sendFrame(drainFrame[:]) })()
 	select {
 	case h.accepted <- c:
 		<-c.closed

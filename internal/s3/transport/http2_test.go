@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"io"
 	"log/slog"
+	"math"
 	"math/big"
 	"net"
 	"net/http"
@@ -131,14 +132,30 @@ func TestResetBehindOtherFramesIsSeen(t *testing.T) {
 	require.Eventually(t, other.IsDisconnected, time.Minute, time.Millisecond)
 }
 
-// answerPing skips other frames, and sends frames after the acknowledgement.
-func (c *frameClient) answerPing(frames ...byte) {
-	for header := make([]byte, frameHeaderBytes); header[3] != framePing; {
+// receiveFrame skips frames of other kinds.
+func (c *frameClient) receiveFrame(kind byte) (payload []byte) {
+	for header := make([]byte, frameHeaderBytes); header[3] != kind; {
 		_, err := io.ReadFull(c, header)
 		require.NoError(c.t, err)
-		_, err = io.CopyN(io.Discard, c, int64(binary.BigEndian.Uint16(header[1:])))
+		payload = make([]byte, binary.BigEndian.Uint16(header[1:]))
+		_, err = io.ReadFull(c, payload)
 		require.NoError(c.t, err)
 	}
+	return payload
+}
+
+func TestShutdownServesAStreamThatCrossesItsGoAway(t *testing.T) {
+	t.Parallel()
+	c := startTLSServer(t).connect(t)
+	c.beginRequest()
+	go func() { _ = c.server.Shutdown(context.Background()) }() // The cleanup waits for it.
+	require.EqualValues(t, math.MaxInt32, binary.BigEndian.Uint32(c.receiveFrame(frameGoAway)), "last stream ID")
+	require.NoError(t, c.beginRequest().Err)
+}
+
+// answerPing skips other frames, and sends frames after the acknowledgement.
+func (c *frameClient) answerPing(frames ...byte) {
+	c.receiveFrame(framePing)
 	c.send(append(formatFrame(framePing, flagAcknowledgement, 0, make([]byte, 8)...), frames...))
 }
 

@@ -97,7 +97,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // error of ctx. It returns once no handler is running.
 func (s *Server) Shutdown(ctx context.Context) error {
 	http2Result := make(chan error)
-	go func() { http2Result <- s.http2.Shutdown(ctx) }()
+	go func() { http2Result <- s.http2.drain(ctx) }()
 	err := errors.Join(s.http1.ShutdownWithContext(ctx), <-http2Result)
 	s.mutex.Lock()
 	s.cancel()
