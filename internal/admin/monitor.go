@@ -42,7 +42,9 @@ func newMonitor(options Options) *monitor {
 	cluster := options.Cluster
 	m := &monitor{
 		template: Status{Node: cluster.Names[cluster.Self], ClusterID: options.ClusterID, Version: options.Version},
-		isReady:  options.Coordinator.IsReady, getPeerStats: options.GetPeerStats,
+		// The coordinator comes first, because its contact with the peers ends the vote of a restored disk.
+		isReady:      func() bool { return options.Coordinator.IsReady() && options.Repairer.IsEpochAccepted() },
+		getPeerStats: options.GetPeerStats,
 	}
 	for member, target := range cluster.Replicas {
 		if member == cluster.Self {

@@ -100,6 +100,9 @@ func NewServer(options Options) *Server {
 	return newServer(options, monitor, newRegistry(&options, monitor))
 }
 
+// IsReady reports whether quorum reads and writes through this node can succeed.
+func (s *Server) IsReady() bool { return s.monitor.isReady() }
+
 func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) *Server {
 	s := &Server{options: options, monitor: monitor, limiter: newAnonymousLimiter()}
 	s.connections = connections.NewTable(connections.Options{

@@ -240,7 +240,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		TLSCertificateFile: settings.S3.TLSCertificateFile,
 		TLSKeyFile:         settings.S3.TLSKeyFile,
 		SpoolDirectory:     settings.Storage.DataDirectory,
-		IsReady:            n.coordinator.IsReady,
+		IsReady:            n.admin.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
 		Audit:              n.audit,

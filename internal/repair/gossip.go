@@ -133,3 +133,24 @@ func (r *Repairer) sendGossip(
 	}
 	return informed, failures
 }
+
+// IsEpochAccepted reports whether a majority accepts the writes that this member coordinates. After a wipe or a
+// restore, the peers refuse them until recovery has begun a new incarnation.
+func (r *Repairer) IsEpochAccepted() bool {
+	if r.isVoting() {
+		return true
+	}
+	view, epoch := r.getTrackedView(), r.cluster.CaptureOrigin().Epoch
+	known := view.SelectReachable() & view.GetPeers()
+	accepting := known
+	// The start of a recovery discards the peers' statuses, but a disk failure leaves the epoch valid.
+	if local, err := r.getLocalStatus(context.Background()); err == nil && local.Failed {
+		accepting = view.GetPeers()
+	}
+	for member := range known.All() {
+		if epoch.Less(view.States[member].Status.MinEpochs[view.Self]) {
+			accepting.Remove(member)
+		}
+	}
+	return view.IsMajority(accepting)
+}
