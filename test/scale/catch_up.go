@@ -47,7 +47,7 @@ func (m *machine) runCatchUp(ctx context.Context) {
 		v := judgeCopy(fmt.Sprintf("catch-up %d", run), m.history.getLength()-m.history.getBaseLength(), minCatchUpRate, result, load)
 		v.addLatencyRatio(-1, load, healthy)
 		v.addLatencyRatio(m.getVictimIndex(), load, healthy)
-		v.addWrongAnswers(healthy.WrongAnswers...)
+		v.addFailures(healthy)
 		m.printVerdict(v)
 	}
 }
@@ -126,8 +126,9 @@ func checkCaughtUp(node *admin.NodeStatus, donorObjectCount uint64) error {
 }
 
 func judgeCopy(name string, recordCount uint64, minRate float64, result copyResult, load *measurement) *verdict {
-	v := &verdict{name: name}
-	v.addLimit(fmt.Sprintf("%d records in s", recordCount), result.Seconds, float64(recordCount)/minRate)
+	v, maxSeconds := &verdict{name: name}, float64(recordCount)/minRate
+	load.maxCollectionWait = time.Duration(maxSeconds) * time.Second
+	v.addLimit(fmt.Sprintf("%d records in s", recordCount), result.Seconds, maxSeconds)
 	v.addMiss(result.Unfinished)
 	v.addFigure("peak memory %.2f GiB, index depth %.0f", load.getPeak(getMemoryGiB), load.getPeak(getIndexDepth))
 	v.addLoad(load)

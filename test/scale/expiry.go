@@ -116,6 +116,6 @@ func judgeExpiry(objectCount uint64, results []expiryResult, load, healthy *meas
 	v.addLatencyRatio(-1, load, healthy)
 	v.addFigure("peak memory %.2f GiB, index depth %.0f", load.getPeak(getMemoryGiB), load.getPeak(getIndexDepth))
 	v.addLoad(load)
-	v.addWrongAnswers(healthy.WrongAnswers...)
+	v.addFailures(healthy)
 	return v
 }

@@ -25,12 +25,14 @@ type measurement struct {
 	// GetLatency covers the GETs that were scheduled outside the downtimes of their node.
 	GetLatency   map[int]*report.Histogram
 	RequestCount int64
-	// Failures has the failed requests to nodes that were up.
+	// Failures has the failed requests to nodes that were up, including those of the warm-up before Window.
 	Failures     map[string]int64
 	WrongAnswers []string
 	// PacerMilliseconds is the highest p99 of a generator's own delay, which is part of every latency.
 	PacerMilliseconds float64
 	Samples           map[int][]sample
+	// maxCollectionWait bounds the total time for which a node may report tombstone collection as stalled.
+	maxCollectionWait time.Duration
 }
 
 func newMeasurement(window interval) *measurement {
@@ -49,7 +51,8 @@ func (w *measurement) addLatency(member int, latency *report.Histogram) {
 	total.MaxMicroseconds = max(total.MaxMicroseconds, latency.MaxMicroseconds)
 }
 
-// addResult adds the seconds of result that overlap the window. endpoints and downtimes are in member order.
+// addResult adds the seconds of result that overlap the window, and all earlier failures.
+// endpoints and downtimes are in member order.
 func (w *measurement) addResult(result *report.Result, endpoints []string, downtimes [][]interval) {
 	w.PacerMilliseconds = max(w.PacerMilliseconds, result.PacerDelay.GetQuantile(0.99))
 	if result.WrongAnswerCount > 0 {
@@ -61,13 +64,16 @@ func (w *measurement) addResult(result *report.Result, endpoints []string, downt
 		isDown := slices.ContainsFunc(downtimes[member], func(down interval) bool {
 			return interval{down.Start.Add(-downtimeMargin), down.End.Add(downtimeMargin)}.contains(start)
 		})
-		if isDown || !(interval{w.Window.Start.Add(-time.Second), w.Window.End}).contains(start) {
+		if isDown || !(interval{result.Start, w.Window.End}).contains(start) {
 			continue
 		}
-		w.RequestCount += s.Count
 		for kind, count := range s.Errors {
 			w.Failures[fmt.Sprintf("%s on member %d: %s", s.Operation, member, kind)] += count
 		}
+		if start.Before(w.Window.Start.Add(-time.Second)) {
+			continue
+		}
+		w.RequestCount += s.Count
 		if s.Operation == "get" {
 			w.addLatency(member, &s.Latency)
 		}
@@ -177,7 +183,11 @@ func (m *machine) measureUnderLoad(
 	for _, result := range results {
 		own.addResult(result, m.getEndpoints(-1), allDowntimes)
 	}
-	return mergeMeasurements(exchangeValues(ctx, m, own))
+	total := mergeMeasurements(exchangeValues(ctx, m, own))
+	for _, downtime := range slices.Concat(allDowntimes...) {
+		total.maxCollectionWait += downtime.End.Sub(downtime.Start)
+	}
+	return total
 }
 
 // waitForLoad passes the barrier after which the generators start, and waits until their requests arrive.

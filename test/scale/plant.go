@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -91,7 +92,11 @@ func (m *machine) plantDivergence(ctx context.Context) (result repairResult) {
 		m.exitOnError(pollUntil(ctx, repairTimeout, func() error {
 			status, err := local.GetStatus(ctx, &replica.StatusRequest{})
 			if err == nil {
-				_, err = local.Apply(ctx, &replica.ApplyRequest{Origin: replica.Origin{Member: m.index, Epoch: status.DiskEpoch}, Items: items})
+				origin := replica.Origin{Member: m.index, Epoch: status.DiskEpoch}
+				_, err = local.Apply(ctx, &replica.ApplyRequest{Origin: origin, Items: items})
+			}
+			if !errors.Is(err, replica.ErrFenced) {
+				m.exitOnError(err)
 			}
 			return err
 		}))

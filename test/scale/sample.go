@@ -99,15 +99,18 @@ func selectSamples(samples []sample, window interval) []sample {
 	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return !window.contains(s.Time) })
 }
 
-// findStalledJob returns the first job that one node's samples report as stalled, or "".
-func findStalledJob(samples []sample) string {
+// findStalledJob returns the first job that one node's samples report as stalled, or "". Collection may wait for
+// peers that are behind, for at most maxWait in total.
+func findStalledJob(samples []sample, maxWait time.Duration) string {
 	var lastBehind time.Time
-	for index, s := range samples {
-		if s.IsPeerBehind || index == 0 {
+	var totalWait time.Duration
+	for _, s := range samples {
+		if s.IsPeerBehind {
 			lastBehind = s.Time
 		}
 		for _, job := range s.StalledJobs {
-			if job != collectionJob || s.Time.Sub(lastBehind) > collectionResumeTime {
+			totalWait += sampleInterval
+			if job != collectionJob || s.Time.Sub(lastBehind) > collectionResumeTime || totalWait > maxWait {
 				return job
 			}
 		}

@@ -48,15 +48,20 @@ func (v *verdict) addWrongAnswers(descriptions ...string) {
 	}
 }
 
-// addLoad requires that no answer was wrong, no request to a live node failed, and no background job stalled.
-func (v *verdict) addLoad(load *measurement) {
+// addFailures requires that no answer was wrong, and that no request to a live node failed.
+func (v *verdict) addFailures(load *measurement) {
 	v.addWrongAnswers(load.WrongAnswers...)
-	v.addFigure("%d requests, pacer p99 %.1f ms", load.RequestCount, load.PacerMilliseconds)
 	for _, kind := range slices.Sorted(maps.Keys(load.Failures)) {
 		v.addMiss(fmt.Sprintf("%d x %s", load.Failures[kind], kind))
 	}
+}
+
+// addLoad is addFailures, and also requires that no background job stalled.
+func (v *verdict) addLoad(load *measurement) {
+	v.addFigure("%d requests, pacer p99 %.1f ms", load.RequestCount, load.PacerMilliseconds)
+	v.addFailures(load)
 	for _, member := range slices.Sorted(maps.Keys(load.Samples)) {
-		if job := findStalledJob(load.Samples[member]); job != "" {
+		if job := findStalledJob(load.Samples[member], load.maxCollectionWait); job != "" {
 			v.addMiss(fmt.Sprintf("%s stalled on member %d", job, member))
 		}
 	}

@@ -121,13 +121,27 @@ func TestVerdictsMissEachLimit(t *testing.T) {
 	requireRow(t, judgeScans([]scanResult{{Error: "e"}, {Error: "e"}}), "WRONG", "member 0: e")
 }
 
-func TestCollectionCountsAsStalledOnlyAMinuteAfterAllPeersHaveCaughtUp(t *testing.T) {
+func TestCollectionMayWaitOnlyForALaggingPeerAndForALimitedTime(t *testing.T) {
 	var samples []sample
 	for second := range 200 {
 		samples = append(samples, sample{Time: testStart.Add(time.Duration(second) * time.Second), IsPeerBehind: second <= 100, StalledJobs: []string{collectionJob}})
 	}
-	require.Empty(t, findStalledJob(samples[:161]))
-	require.Equal(t, collectionJob, findStalledJob(samples[:162]))
+	require.Empty(t, findStalledJob(samples[:161], time.Hour))
+	require.Equal(t, collectionJob, findStalledJob(samples[:162], time.Hour), "a minute after the peer has caught up")
+	require.Equal(t, collectionJob, findStalledJob(samples[101:102], time.Hour), "no peer was behind")
+	require.Empty(t, findStalledJob(samples[:30], 30*time.Second))
+	require.Equal(t, collectionJob, findStalledJob(samples[:31], 30*time.Second), "the total exceeds maxWait")
+}
+
+func TestWarmUpCountsForFailuresButNotForLatency(t *testing.T) {
+	f := newLoadFixture()
+	f.getRequest(0, 0).Errors = map[string]int64{"503 SlowDown": 1}
+	f.getRequest(0, 0).Latency.RecordDuration(time.Second)
+	load, v := newMeasurement(interval{testStart.Add(20 * time.Second), testStart.Add(30 * time.Second)}), &verdict{}
+	load.addResult(&f.result, []string{"a", "b"}, make([][]interval, 2))
+	v.addLoad(load)
+	requireRow(t, v, "missed", "1 x get on member 0: 503")
+	require.Less(t, load.getQuantile(-1, 1), 11.0)
 }
 
 func TestCatchUpEndsOnlyWhenAllConditionsHold(t *testing.T) {
