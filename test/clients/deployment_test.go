@@ -36,18 +36,21 @@ type deployment struct {
 func newDeployment(t *testing.T, scheme string) *deployment { return newDeploymentOfSize(t, scheme, 7) }
 
 func newDeploymentOfSize(t *testing.T, scheme string, size int) *deployment {
+	return newDeploymentWithOptions(t, scheme, harness.Options{Size: size})
+}
+
+// newDeploymentWithOptions sets options.TLS and options.Configure for HTTPS.
+func newDeploymentWithOptions(t *testing.T, scheme string, options harness.Options) *deployment {
 	if scheme == "http" {
-		return &deployment{Cluster: harness.NewCluster(t, harness.Options{Size: size})}
+		return &deployment{Cluster: harness.NewCluster(t, options)}
 	}
 	ca := newAuthority(t)
-	roots := x509.NewCertPool()
-	roots.AddCert(ca.certificate)
-	return &deployment{authority: ca, Cluster: harness.NewCluster(t, harness.Options{
-		Size: size, TLS: &tls.Config{RootCAs: roots},
-		Configure: func(node *harness.Node) {
-			node.Config.S3.TLSCertificateFile, node.Config.S3.TLSKeyFile = ca.serverCertificatePath, ca.serverKeyPath
-		},
-	})}
+	options.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+	options.TLS.RootCAs.AddCert(ca.certificate)
+	options.Configure = func(node *harness.Node) {
+		node.Config.S3.TLSCertificateFile, node.Config.S3.TLSKeyFile = ca.serverCertificatePath, ca.serverKeyPath
+	}
+	return &deployment{authority: ca, Cluster: harness.NewCluster(t, options)}
 }
 
 // runForEachScheme runs test in parallel on one new cluster per URL scheme.

@@ -131,42 +131,55 @@ func (s *scan) verify(t *testing.T, node *harness.Node, partsPerRequest int) {
 }
 
 func TestScanSurvivesKilledNodeInBoundedMemory(t *testing.T) {
-	runForEachScheme(t, func(t *testing.T, d *deployment) {
-		s := &scan{bucket: d.createBucket(t, "scans").Name, key: "scan.tiff", hashes: make([]uint64, *scanMebibytes<<20/scanPartSize)}
-		size, victim := len(s.hashes)*scanPartSize, d.Nodes[len(d.Nodes)-1]
-		logThroughput := func(description string, transfer func()) {
-			started := time.Now()
-			transfer()
-			t.Logf("%s: %.0f MiB/s", description, float64(size>>20)/time.Since(started).Seconds())
-		}
-		var initialResident []int
-		for _, node := range d.Nodes {
-			initialResident = append(initialResident, readMemoryField(t, node, "VmRSS"))
-		}
-		checkMemory := func(node *harness.Node) {
-			delta := readMemoryField(t, node, "VmHWM") - initialResident[node.Index]
-			t.Logf("%s: peak resident memory grew by %d MiB from %d MiB", node.Config.Name, delta>>20, initialResident[node.Index]>>20)
-			if delta > maxResidentDelta {
-				t.Errorf("%s: expected a growth of at most %d MiB", node.Config.Name, maxResidentDelta>>20)
-			}
-		}
+	runForEachScheme(t, func(t *testing.T, d *deployment) { checkScan(t, d, *scanMebibytes<<20) })
+}
 
-		logThroughput("upload", func() {
-			s.upload(t, d, victim, func() {
-				checkMemory(victim)
-				victim.Kill()
-			})
+// A node that holds a quarter of this scan in memory fails. Each node stores all of it, so the clusters are small
+// and run in sequence.
+func TestScanIsNotBufferedByTheShippedBuild(t *testing.T) {
+	t.Parallel()
+	options := harness.Options{Size: 3, Binary: harness.BuildRelease(t)}
+	for _, scheme := range []string{"http", "https"} {
+		t.Run(scheme, func(t *testing.T) { checkScan(t, newDeploymentWithOptions(t, scheme, options), 4*maxResidentDelta) })
+	}
+}
+
+// checkScan uploads scanBytes while a node is killed, reads them through every node, and checks each node's memory.
+func checkScan(t *testing.T, d *deployment, scanBytes int) {
+	s := &scan{bucket: d.createBucket(t, "scans").Name, key: "scan.tiff", hashes: make([]uint64, scanBytes/scanPartSize)}
+	size, victim := len(s.hashes)*scanPartSize, d.Nodes[len(d.Nodes)-1]
+	logThroughput := func(description string, transfer func()) {
+		started := time.Now()
+		transfer()
+		t.Logf("%s: %.0f MiB/s", description, float64(size>>20)/time.Since(started).Seconds())
+	}
+	var initialResident []int
+	for _, node := range d.Nodes {
+		initialResident = append(initialResident, readMemoryField(t, node, "VmRSS"))
+	}
+	checkMemory := func(node *harness.Node) {
+		delta := readMemoryField(t, node, "VmHWM") - initialResident[node.Index]
+		t.Logf("%s: peak resident memory grew by %d MiB from %d MiB", node.Config.Name, delta>>20, initialResident[node.Index]>>20)
+		if delta > maxResidentDelta {
+			t.Errorf("%s: expected a growth of at most %d MiB", node.Config.Name, maxResidentDelta>>20)
+		}
+	}
+
+	logThroughput("upload", func() {
+		s.upload(t, d, victim, func() {
+			checkMemory(victim)
+			victim.Kill()
 		})
-		victim.Start()
-		d.WaitUntilVoting()
-		logThroughput("concurrent ranges from the restarted node", func() { s.verify(t, victim, 1) })
-		for _, node := range d.Nodes {
-			harness.WaitUntil(t, node.Config.Name+" stores every part", func() bool { return getStoredSize(node) >= int64(size) })
-			logThroughput("concurrent ranges from "+node.Config.Name, func() { s.verify(t, node, 1) })
-		}
-		logThroughput("one stream", func() { s.verify(t, d.Nodes[0], len(s.hashes)) })
-		for _, node := range d.Nodes {
-			checkMemory(node)
-		}
 	})
+	victim.Start()
+	d.WaitUntilVoting()
+	logThroughput("concurrent ranges from the restarted node", func() { s.verify(t, victim, 1) })
+	for _, node := range d.Nodes {
+		harness.WaitUntil(t, node.Config.Name+" stores every part", func() bool { return getStoredSize(node) >= int64(size) })
+		logThroughput("concurrent ranges from "+node.Config.Name, func() { s.verify(t, node, 1) })
+	}
+	logThroughput("one stream", func() { s.verify(t, d.Nodes[0], len(s.hashes)) })
+	for _, node := range d.Nodes {
+		checkMemory(node)
+	}
 }

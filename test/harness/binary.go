@@ -43,6 +43,19 @@ func Main(m *testing.M) {
 	os.Exit(exitCode)
 }
 
+// BuildRelease returns the path of a static binary without test hooks, as it is shipped, or PLENUM_TEST_BINARY.
+func BuildRelease(t testing.TB) string {
+	if os.Getenv("PLENUM_TEST_BINARY") != "" {
+		return Binary
+	}
+	path := filepath.Join(t.TempDir(), "plenum")
+	command := exec.Command("go", "build", "-o", path, "plenum/cmd/plenum")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
+
 // NewCommand returns a plenum command that is killed if the test process dies.
 func NewCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(Binary, arguments...)

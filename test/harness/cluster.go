@@ -33,6 +33,8 @@ type Options struct {
 	Configure func(node *Node)
 	// TLS is the client configuration for nodes that Configure gives a certificate.
 	TLS *tls.Config
+	// Binary, unless empty, replaces the package's Binary in Node.Start.
+	Binary string
 }
 
 // Cluster is a set of plenum processes on loopback addresses.
@@ -40,6 +42,7 @@ type Cluster struct {
 	Nodes      []*Node
 	HTTPClient *http.Client
 	t          testing.TB
+	binary     string
 }
 
 // Node is one member. One goroutine at a time may start or signal it.
@@ -60,6 +63,7 @@ type Node struct {
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: 64}}}
+	c.binary = cmp.Or(options.Binary, Binary)
 	directory, basePort := t.TempDir(), ReservePorts(t)
 	members := make([]config.Member, cmp.Or(options.Size, 7))
 	for index := range members {
@@ -165,7 +169,11 @@ func (n *Node) IsRunning() bool { return n.process != nil }
 func (n *Node) GetPID() int { return n.process.Process.Pid }
 
 // Start runs plenum serve. It does not wait until the node votes.
-func (n *Node) Start() { n.StartCommand(n.NewCommand("serve")) }
+func (n *Node) Start() {
+	command := n.NewCommand("serve")
+	command.Path = n.cluster.binary
+	n.StartCommand(command)
+}
 
 // StartCommand is Start with another command as the node's process. Its standard
 // error goes to the node's log unless command has one.
