@@ -2,15 +2,17 @@
 # Usage: failover.sh [OUTPUT_DIRECTORY]
 # Measures what clients see behind deploy/haproxy.cfg while seven local nodes are healthy, restarted in turn, killed and
 # paused. Fails if a read fails or takes over a second, or if any answer is wrong. Needs haproxy, curl and jq.
+# The scenario "upgrade" replaces OLD_PLENUM by PLENUM one node at a time, and fails if any request fails.
 # bench/cluster.sh lists more variables.
 #
 #   SCALE        share of the lab load (default 0.1)
-#   SCENARIOS    default "healthy restart kill pause"
+#   OLD_PLENUM   older binary that creates and first runs the cluster
+#   SCENARIOS    default "healthy restart kill pause", or "upgrade" with OLD_PLENUM
 #   NODE_TLS     1 makes the proxy reach the nodes over TLS
 #   PROXY_CPUS   taskset list for the proxies (default: GENERATOR_CPUS)
 #   PROXY_COUNT  number of proxies, which divide the clients and those CPUs (default 1)
 set -euo pipefail
-: "${BASE_PORT:=19000}" "${PROXY_COUNT:=1}"
+: "${BASE_PORT:=19000}" "${PROXY_COUNT:=1}" "${SCENARIOS:=${OLD_PLENUM:+upgrade}}"
 CLUSTER_SIZE=7
 source "$(dirname "$0")/bench/cluster.sh"
 source "$(dirname "$0")/bench/nodes.sh"
@@ -37,13 +39,23 @@ restart_node() {
 
 inject_healthy() { sleep 8; }
 
+# Usage: inject_restart [SECONDS_BETWEEN_NODES]
 inject_restart() {
   local node_index
   for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
     kill -TERM "${node_pids[node_index]}"
     wait "${node_pids[node_index]}"
     restart_node "$node_index"
+    sleep "${1:-0}"
   done
+}
+
+inject_upgrade() {
+  local pid
+  for pid in "${node_pids[@]}"; do
+    [[ /proc/$pid/exe -ef ${OLD_PLENUM:-} ]] || exit_with_error "the scenario upgrade needs OLD_PLENUM on every node"
+  done
+  inject_restart 5 # Each mix of versions serves clients through all nodes.
 }
 
 inject_kill() {
@@ -61,9 +73,9 @@ inject_pause() {
 prepare_nodes "${1:-.}"
 output_directory=${1:-$work_directory}
 generator+=(--lab --scale "${SCALE:-0.1}")
-create_cluster "$CLUSTER_SIZE"
+PLENUM=${OLD_PLENUM:-$PLENUM} create_cluster "$CLUSTER_SIZE"
 [[ ${NODE_TLS:-0} == 0 ]] || enable_tls "$CLUSTER_SIZE"
-start_nodes "$CLUSTER_SIZE"
+PLENUM=${OLD_PLENUM:-$PLENUM} start_nodes "$CLUSTER_SIZE"
 start_proxies
 "${generator[@]}" --prefill-only 2>"$output_directory/generator.log"
 
@@ -82,6 +94,10 @@ for scenario in ${SCENARIOS:-healthy restart kill pause}; do
   if ! jq --exit-status '[.summary[] | select(.operation | test("^(get|head|range|not-found)"))]
       | length > 0 and all(.errors == null and .max_ms <= 1000)' "$report" >/dev/null; then
     echo "FAILED: a read failed or took over 1 s"
+    exit_status=1
+  fi
+  if [[ $scenario == upgrade ]] && ! jq --exit-status '.summary | all(.errors == null)' "$report" >/dev/null; then
+    echo "FAILED: a request failed during the upgrade"
     exit_status=1
   fi
 done
