@@ -93,3 +93,19 @@ port of its own on the proxy, where writes get 405. On the main port, SDKs that 
 | Request bodies that `net/http` buffers | 256 KiB per stream, and 128 times that per connection. With 1 MiB and 4 MiB, four waiting uploads blocked all others. A request is charged its window while it waits for admission, but not before its signature is verified. |
 | Streams | 8,192 per node. A connection may have an eighth of those still free, and always one. |
 | A stream that the client does not read | Reset once the whole connection has been still for the transfer timeout |
+
+## The drain
+
+rclone lost uploads at SIGTERM over HTTP/2: it cannot rewind a body, and does not repeat the upload for that error.
+The test was `rclone copy --transfers 64 --retries 1` of 3,072 files of 20 KiB, with a restart of its one node.
+
+| Option | Failed uploads |
+|---|---|
+| The GOAWAY of net/http with each response of the drain, which refuses the streams in transit | 297 |
+| A GOAWAY with the highest stream ID with each response | Not run with rclone; the Go test failed 3 of 3 times |
+| That GOAWAY once, at the shutdown | 33, 19, 29, 32 |
+| The same after 200 ms without output (chosen) | 0, 0, 0 |
+
+The wrong guess was that the two GOAWAY frames of RFC 9113 suffice. The remaining errors were "cannot rewind body", which
+fits requests that Go's client had assigned to the connection but not yet sent. Without responses, a closed-loop uploader
+has none. An open-loop client can still start one at that instant.

@@ -19,6 +19,8 @@ const (
 
 const (
 	tlsRecordBytes = 16 << 10
+	// drainSilence lets a client send the requests that earlier responses have caused.
+	drainSilence = 200 * time.Millisecond
 	// maxHoldDuration bounds the time for which the start of a response waits for its remainder.
 	maxHoldDuration = time.Millisecond
 )
@@ -131,13 +133,17 @@ func (c *frameConnection) insertFrames() (hasInserted bool) {
 	return true
 }
 
-// sendFrame sends frame at the next frame boundary. It blocks while the client does not read.
-func (c *frameConnection) sendFrame(frame []byte) {
+// announceDrain sends drainFrame after drainSilence without output. Go's client fails an upload that it has queued
+// for the connection when a GOAWAY arrives, and an uploader queues its next request when it gets a response.
+func (c *frameConnection) announceDrain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sendFrameLocked(frame)
+	_ = c.flushOutput() // TLS fails every later write too.
+	time.Sleep(drainSilence)
+	c.sendFrameLocked(drainFrame[:])
 }
 
+// sendFrameLocked sends frame at the next frame boundary. It blocks while the client does not read.
 func (c *frameConnection) sendFrameLocked(frame []byte) {
 	c.unsentFrames = append(c.unsentFrames, frame...)
 	c.insertFrames()

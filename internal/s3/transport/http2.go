@@ -31,7 +31,7 @@ const (
 	maxStreamCount = 8192
 	// streamHeadroom makes a connection with many streams leave the last free ones to connections with few.
 	streamHeadroom = 8
-	// goAwayInterval is the least time between the two GOAWAY frames of a shutdown. It exceeds a round trip.
+	// goAwayInterval is the least time before the final GOAWAY of a shutdown. It exceeds drainSilence and a round trip.
 	goAwayInterval = 500 * time.Millisecond
 )
 
@@ -134,7 +134,7 @@ func (h *http2Server) serveConnection(connection net.Conn) error {
 	c.socket.http2 = c
 	h.connectionCount.Add(1)
 	defer h.connectionCount.Add(-1)
-	defer context.AfterFunc(h.draining, func() { c.sendFrame(drainFrame[:]) })()
+	defer context.AfterFunc(h.draining, c.announceDrain)()
 	select {
 	case h.accepted <- c:
 		<-c.closed

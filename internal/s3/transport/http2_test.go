@@ -148,8 +148,10 @@ func TestShutdownServesAStreamThatCrossesItsGoAway(t *testing.T) {
 	t.Parallel()
 	c := startTLSServer(t).connect(t)
 	c.beginRequest()
+	started := time.Now()
 	go func() { _ = c.server.Shutdown(context.Background()) }() // The cleanup waits for it.
 	require.EqualValues(t, math.MaxInt32, binary.BigEndian.Uint32(c.receiveFrame(frameGoAway)), "last stream ID")
+	require.GreaterOrEqual(t, time.Since(started), drainSilence)
 	require.NoError(t, c.beginRequest().Err)
 }
 
