@@ -101,3 +101,15 @@ func BenchmarkMatchesAt(b *testing.B) {
 		}
 	}
 }
+
+func TestSparseBodyKeepsOneBlockOfEveryStride(t *testing.T) {
+	dense, sparse := createDataset(t, "lab").GetBody(1, 0), createDataset(t, "lab-sparse").GetBody(1, 0)
+	require.Equal(t, dense.Size, sparse.Size)
+	dense.Size, sparse.Size = 2*sparseStride, 2*sparseStride
+	expected := make([]byte, sparse.Size)
+	dense.Fill(expected[:blockSize], 0)
+	dense.Fill(expected[sparseStride:][:blockSize], sparseStride)
+	require.True(t, sparse.MatchesAt(expected[100:], 100))
+	expected[2*blockSize] = 1
+	require.False(t, sparse.MatchesAt(expected[100:], 100))
+}
