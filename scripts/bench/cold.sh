@@ -13,7 +13,7 @@
 #   WORKING_SET   data that is read, in multiples of one node's memory (default DATA_RATIO)
 #
 #   REPEAT_COUNT  runs of each combination (default 3). Runs with equal numbers send equal requests.
-#   JOB_COUNT     concurrent runs (default 1). Each needs about 10 x MEMORY_MIB of memory.
+#   JOB_COUNT     concurrent runs (default 1). Each needs about 10 x MEMORY_MIB of memory, and 6 idle cores.
 #   IMAGE_DIRECTORY  keeps the prefilled disks of each program's file name for later calls (default: temporary)
 #
 # cold_run.sh and cluster.sh list more variables.

@@ -7,7 +7,8 @@ def round_figure: if . >= 100 then round elif . >= 10 then (. * 10 | round) / 10
 
 .seconds as $seconds
 | ($after | sum_columns) as $totals
-| ([$totals, ($before | sum_columns)] | transpose | map((.[0] - .[1]) / $seconds)) as [$read, $written, $operations]
+| ([$totals, ($before | sum_columns)] | transpose | map((.[0] - .[1]) / $seconds))
+  as [$read, $written, $operations, $busy, $idle]
 | get_row("get") as $get
 | $queue[0] as {$shared, $local}
 | {
@@ -16,7 +17,7 @@ def round_figure: if . >= 100 then round elif . >= 10 then (. * 10 | round) / 10
   queue_p99_ms: $shared.p99_ms, local_queue_p99_ms: $local.p99_ms, p99_ratio: ($get.p99_ms | divide_by($shared.p99_ms)),
   read_per_served: ($read / 1e6 | divide_by($get.megabytes_per_second)),
   disk_read_mbps: ($read / 1e6), disk_write_mbps: ($written / 1e6), disk_iops: $operations,
-  oom_kills: $totals[3], wrong_answers: .wrong_answer_count,
+  cpu_percent: (100 * $busy | divide_by($busy + $idle)), oom_kills: $totals[5], wrong_answers: .wrong_answer_count,
 }
 + (get_row("put") | if .count then {served_puts: .rate, failed_puts: count_errors, put_p99_ms: .p99_ms} else {} end)
 + (if $fault == "none" then {} else $halves | map(get_row("get")) | {

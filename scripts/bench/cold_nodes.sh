@@ -49,9 +49,11 @@ attach_image() {
   losetup --detach "${disk_devices[$1]}" # Takes effect at the unmount.
 }
 
-# Prints the node's totals: bytes read, bytes written, disk operations, and processes killed for lack of memory.
+# Prints the node's totals: bytes read, bytes written, disk operations, its machine's busy and idle CPU ticks, and
+# processes killed for lack of memory.
 get_node_counters() {
   awk '{ printf "%.0f %.0f %.0f ", $3 * 512, $7 * 512, $1 + $5 }' "/sys/block/${disk_devices[$1]#/dev/}/stat"
+  awk '$1 == "cpu" { printf "%.0f %.0f ", $2 + $3 + $4 + $7 + $8 + $9, $5 + $6 }' /proc/stat
   grep -hs '^oom_kill ' "${node_cgroups[$1]}"/memory.{oom_control,events} | cut -d ' ' -f 2 || true
 }
 
