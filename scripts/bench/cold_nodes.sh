@@ -29,7 +29,7 @@ has_node_exited() { [[ -z $(<"${node_cgroups[$1]}/cgroup.procs") ]]; }
 
 # Usage: create_image INDEX DIRECTORY
 create_image() {
-  truncate --size "$((2 * DATA_RATIO * MEMORY_MIB + 16384))M" "$2/$1.img"
+  truncate --size "$(calculate %.0f "2 * $DATA_RATIO * $MEMORY_MIB + 16384")M" "$2/$1.img"
   mkfs.ext4 -q -m 0 -i 65536 -J size=64 -E lazy_itable_init=0,lazy_journal_init=0 "$2/$1.img"
 }
 
