@@ -197,8 +197,9 @@ func (w metricWriter) addQuorum(options *Options) {
 	w.addCounter("quorum_write_backs", "Reads that had to store the winner on a majority first.", float64(metrics.WriteBacks))
 	w.addCounter("quorum_read_repairs", "Stale copies updated after a read.", float64(metrics.ReadRepairs))
 	w.addCounter("quorum_bypassed_lookups", "Queries that went on without this node's disk, which was slow.", float64(metrics.BypassedLookups))
-	w.addCounter("quorum_bypassed_body_reads", "Reads from a peer because this node's disk was slow.", float64(metrics.BypassedBodyReads))
-	w.addCounter("quorum_prefetched_bodies", "Uncached bodies whose read began during the query.", float64(metrics.PrefetchedBodies))
+	w.addCounter("quorum_bypassed_body_reads", "Reads from a peer because this node's disk was slow or busy.", float64(metrics.BypassedBodyReads))
+	w.addCounter("quorum_estimated_reads", "Reads that compared the disk queues of all nodes.", float64(metrics.EstimatedReads))
+	w.addCounter("quorum_repeated_body_reads", "Late reads that were repeated on another node.", float64(metrics.RepeatedBodyReads))
 	w.addCounter("quorum_remote_body_reads", "Bodies read from a peer.", float64(metrics.RemoteBodyReads))
 	w.addCounter("expired_objects", "Objects that this node deleted by lifecycle rules.", float64(options.Catalog.GetExpiredCount()))
 }

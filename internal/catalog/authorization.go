@@ -223,9 +223,6 @@ func (c *Catalog) readAuthorized(
 	if err != nil {
 		return nil, err
 	}
-	if pending.denial != nil && caller.NeedsWholeBody {
-		caller.NeedsWholeBody = false // It may have no right to cause a read of the disk.
-	}
 	return c.readAndDecide(ctx, caller, &pending, selectKey)
 }
 
@@ -254,12 +251,7 @@ func (c *Catalog) readAndDecide(
 
 // readValues reads keys and labels caller if the answer may be stale.
 func (c *Catalog) readValues(ctx context.Context, caller *Caller, consistency quorum.Consistency, keys []string, values []quorum.Value) (err error) {
-	var possiblyStale bool
-	if caller.NeedsWholeBody {
-		possiblyStale, err = c.coordinator.ReadForBody(ctx, consistency, keys, values)
-	} else {
-		possiblyStale, err = c.coordinator.Read(ctx, consistency, keys, values)
-	}
+	possiblyStale, err := c.coordinator.Read(ctx, consistency, keys, values)
 	caller.PossiblyStale = caller.PossiblyStale || possiblyStale
 	return err
 }

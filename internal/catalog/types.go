@@ -15,8 +15,6 @@ type Caller struct {
 	AccessKeyID string
 	// Consistency applies to reads. The zero value selects the key's default.
 	Consistency quorum.Consistency
-	// NeedsWholeBody is a hint that GetObject will select all of the object.
-	NeedsWholeBody bool
 	// PossiblyStale is set by a read, also one that fails, whose answer came
 	// from fewer than a majority.
 	PossiblyStale bool

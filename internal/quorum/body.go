@@ -7,27 +7,22 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"time"
 
-	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
 
-// chunkSize bounds the memory that one reader of a local body holds.
+// chunkSize bounds the memory of one reader of a cached body or of blobs.
 const chunkSize = replica.BlobChunkSize
 
 // readAlignment is the size of the checksummed blocks that the store reads whole. It would
 // replace a buffer that cannot hold all blocks of a range by a new allocation.
 const readAlignment = 32 << 10
 
-// overwriteDelayFactor is how many hedge delays other members get once one has lost a version to an overwrite.
-const overwriteDelayFactor = 4
-
-// Body streams a range of one version's content, from this node's disk where it
-// can and otherwise from peers. Every byte has passed its stored checksum.
+// Body streams a range of one version's content, from this node's memory where it can, and otherwise
+// from the members that are expected to be fastest. Every byte has passed its stored checksum.
 type Body struct {
 	coordinator *Coordinator
 	ctx         context.Context
@@ -35,8 +30,11 @@ type Body struct {
 	value *Value
 	// The range [offset, end) is not loaded yet.
 	offset, end int64
-	// loaded is not consumed yet.
-	loaded []byte
+	// loaded, and then the data of replies[nextReply:], is not consumed yet.
+	loaded    []byte
+	replies   []*replica.DataReply
+	nextReply int
+	// buffer receives chunks from the page cache.
 	buffer *[]byte
 	// chunkLimit, unless 0, is the argument of LimitChunks.
 	chunkLimit int64
@@ -50,10 +48,17 @@ type Body struct {
 	hasLoaded, isClosed bool
 }
 
-// IsUnchunked reports whether a Body of v is expected to hold its whole range in
-// memory instead of one chunk, because a peer sends it in one reply or already has.
-func (v *Value) IsUnchunked() bool {
-	return len(v.Blobs) == 0 && (!v.isLocal || len(v.Location.Inline) > chunkSize)
+// IsUnchunked reports whether a Body of v is expected to hold its whole range in memory instead of one chunk.
+// It does unless v has blobs, or this node's page cache has the body.
+func (c *Coordinator) IsUnchunked(v *Value) bool {
+	switch {
+	case len(v.Blobs) > 0 || v.isLocal && v.Size <= chunkSize:
+		return false
+	case !v.isLocal || v.Location.File == 0:
+		return true
+	default:
+		return !c.cluster.Local.EstimateRead(&v.LocalEntry, 0, v.Size).IsCached
+	}
 }
 
 // OpenBody returns the range of value's content with its first chunk loaded, so
@@ -63,8 +68,6 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
 	b := &Body{coordinator: c, ctx: ctx, value: value, offset: offset, end: offset + length}
-	alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, value.Size)
-	b.buffer = recycle.GetBuffer(int(min(alignedEnd-offset/readAlignment*readAlignment, chunkSize)))
 	if len(value.Blobs) > 0 {
 		b.unpin = c.cluster.Local.PinBlobs(b.selectBlobs())
 	} else if !value.isLocal {
@@ -114,8 +117,12 @@ func (b *Body) Next() ([]byte, error) {
 // limit bytes, also those from a peer. limit is a multiple of 32 KiB, and at most replica.BlobChunkSize.
 func (b *Body) LimitChunks(limit, unreadBytes int) {
 	b.offset -= int64(unreadBytes + len(b.loaded))
+	for _, reply := range b.replies[b.nextReply:] {
+		b.offset -= int64(len(reply.Data))
+	}
 	b.loaded, b.chunkLimit = nil, int64(limit)
 	b.releaseBuffer()
+	b.releaseReplies()
 	if len(b.value.Location.Inline) > limit {
 		b.value = new(*b.value)
 		b.value.Location, b.value.isLocal = replica.Location{}, false
@@ -128,6 +135,13 @@ func (b *Body) releaseBuffer() {
 		recycle.PutBuffer(b.buffer)
 		b.buffer = nil
 	}
+}
+
+func (b *Body) releaseReplies() {
+	for _, reply := range b.replies {
+		reply.Release()
+	}
+	b.replies, b.nextReply = nil, 0
 }
 
 // Read implements io.Reader.
@@ -143,6 +157,7 @@ func (b *Body) Read(output []byte) (int, error) {
 // Close releases the buffer and the blobs. It never fails.
 func (b *Body) Close() error {
 	b.releaseBuffer()
+	b.releaseReplies()
 	if b.unpin != nil {
 		b.unpin()
 	}
@@ -157,6 +172,10 @@ func (b *Body) load() (err error) {
 		return fs.ErrClosed
 	case len(b.loaded) > 0:
 		return nil
+	case b.nextReply < len(b.replies):
+		b.loaded = b.replies[b.nextReply].Data
+		b.nextReply++
+		return nil
 	case b.offset == b.end:
 		return io.EOF
 	case b.isScan:
@@ -165,15 +184,13 @@ func (b *Body) load() (err error) {
 			return err
 		}
 	}
-	if b.buffer == nil {
-		b.buffer = recycle.GetBuffer(int(cmp.Or(b.chunkLimit, chunkSize)))
-	}
+	b.releaseReplies()
 	if len(b.value.Blobs) > 0 {
-		b.loaded, err = b.readBlobChunk()
+		err = b.loadBlobChunk()
 	} else {
-		b.loaded, err = b.readBodyChunk()
+		err = b.loadBody()
 	}
-	b.offset, b.hasLoaded = b.offset+int64(len(b.loaded)), true
+	b.hasLoaded = true
 	return err
 }
 
@@ -185,93 +202,97 @@ func (b *Body) getLoadableLength(offset int64) int64 {
 	return min(b.end-b.offset, b.chunkLimit-offset%readAlignment)
 }
 
-func (b *Body) readBodyChunk() ([]byte, error) {
-	length := b.getLoadableLength(b.offset)
-	var localError error
-	if location := &b.value.Location; b.value.isLocal && location.File == 0 {
-		return location.Inline[b.offset:][:length], nil
+// retryLocalLookup finds a version that reached this node during the query, or
+// that a write in flight has replaced here.
+func (b *Body) retryLocalLookup() {
+	c := b.coordinator
+	local, write := c.cluster.Local, b.value.KeyVersion()
+	if !local.GetHeader().Voting || b.value.hasBypassedDisk && !b.value.holders.Contains(c.cluster.Self) {
+		return
+	}
+	var entry replica.LocalEntry
+	var err error
+	if c.indexGuard.tryCall(c.getLookupTimeout(1), func() { err = local.LookupVersion(write, &entry) }) && err == nil {
+		b.value = new(*b.value)
+		b.value.LocalEntry, b.value.isLocal = entry, !entry.Damaged
+	}
+}
+
+// readCachedChunk returns the start of the next length bytes if this node has that in memory, and otherwise nil.
+func (b *Body) readCachedChunk(length int64) []byte {
+	if !b.value.isLocal {
+		return nil
+	} else if location := &b.value.Location; location.File == 0 {
+		return location.Inline[b.offset:][:length]
+	}
+	if b.buffer == nil {
+		alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, b.value.Size)
+		alignedLength := alignedEnd - b.offset/readAlignment*readAlignment
+		b.buffer = recycle.GetBuffer(int(min(alignedLength, cmp.Or(b.chunkLimit, chunkSize))))
+	}
+	return b.coordinator.cluster.Local.ReadCachedBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
+}
+
+// loadBody loads one chunk from memory, or else all that remains. Several disks can then work on it at once, and
+// an overwrite cannot take it from a peer between two chunks.
+func (b *Body) loadBody() error {
+	c, length := b.coordinator, b.getLoadableLength(b.offset)
+	if b.loaded = b.readCachedChunk(length); b.loaded != nil {
+		b.offset += int64(len(b.loaded))
+		return nil
+	}
+	b.releaseBuffer()
+	read := b.newContentRead(length)
+	read.canRestart = !b.hasLoaded
+	return b.loadReplies(read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
+		if member == c.cluster.Self && read.entry != nil {
+			return c.cluster.Local.ReadEntryBody(ctx, read.entry, offset, length)
+		}
+		request := &replica.ReadBodyRequest{KeyVersion: read.KeyVersion, Offset: offset, Length: length}
+		return c.replicas[member].ReadBody(ctx, request)
+	})
+}
+
+func (b *Body) loadBlobChunk() error {
+	b.advanceToBlob()
+	c, blob, blobStart := b.coordinator, b.value.Blobs[b.blobIndex], b.blobStart
+	offset := b.offset - blobStart
+	read := b.newContentRead(min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize))
+	return b.loadReplies(read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
+		request := &replica.ReadBlobRequest{ID: blob.ID, Offset: offset - blobStart, Length: length, IsScan: read.isScan}
+		return c.replicas[member].ReadBlob(ctx, request)
+	})
+}
+
+// newContentRead describes the next length bytes. The result shares no memory with b, which its calls may outlive.
+func (b *Body) newContentRead(length int64) *contentRead {
+	c := b.coordinator
+	read := &contentRead{
+		ReadBodyRequest: replica.ReadBodyRequest{KeyVersion: b.value.KeyVersion(), Offset: b.offset, Length: length},
+		candidates:      c.getPeers(), holders: b.value.holders, isScan: b.isScan, canRefuse: !b.hasLoaded,
+	}
+	if !c.isVoting(c.cluster.Self) {
+		return read
 	}
 	if b.value.isLocal {
-		data, err := b.readLocalBody(min(length, chunkSize), false)
-		if err == nil {
-			return data, nil
-		}
-		localError = err
+		read.entry = new(b.value.LocalEntry)
 	}
-	// A peer sends all that remains, since an overwrite ends its ability to.
-	request := &replica.ReadBodyRequest{KeyVersion: b.value.KeyVersion(), Offset: b.offset, Length: length}
-	data, err := b.readRemotely(localError, length, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
-		return target.ReadBody(ctx, request)
-	})
-	if b.hasLoaded && errors.Is(localError, errDiskSlow) && errors.Is(err, ErrBodyGone) {
-		// The read cannot restart. After an overwrite, only the Location in b.value still finds the body.
-		return b.readLocalBody(min(length, chunkSize), true)
+	if b.value.isLocal || len(b.value.Blobs) > 0 || read.holders.Contains(c.cluster.Self) {
+		read.candidates.Add(c.cluster.Self)
 	}
-	return data, err
+	return read
 }
 
-func (b *Body) readBlobChunk() ([]byte, error) {
-	b.advanceToBlob()
-	blob, offset := b.value.Blobs[b.blobIndex], b.offset-b.blobStart
-	length := min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize)
-	var localError error
-	if local := b.coordinator.cluster.Local; local.GetHeader().Voting {
-		data, err := b.readDisk(length, false, func(buffer *[]byte) ([]byte, error) {
-			return local.ReadLocalBlob(blob.ID, offset, length, buffer)
-		})
-		if err == nil {
-			return data, nil
+func (b *Body) loadReplies(read *contentRead, readRange rangeReader) error {
+	replies, err := b.coordinator.content.readParts(b.ctx, read, readRange)
+	if err != nil {
+		// A new read tells an overwrite from damage, which replicas have now recorded.
+		if !errors.Is(err, ErrOverloaded) {
+			err = fmt.Errorf("%w: %v", ErrBodyGone, err) //nolint:errorlint // The cause is only text here.
 		}
-		localError = err
+		return fmt.Errorf("read version %s at offset %d: %w", b.value.Version, b.offset, err)
 	}
-	request := &replica.ReadBlobRequest{ID: blob.ID, Offset: offset, Length: length}
-	return b.readRemotely(localError, length, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
-		return target.ReadBlob(ctx, request)
-	})
-}
-
-// readRemotely asks the peers that are known to hold the version, then the rest.
-func (b *Body) readRemotely(
-	localError error, length int64,
-	read func(ctx context.Context, target replica.Replica) (*replica.DataReply, error),
-) ([]byte, error) {
-	c := b.coordinator
-	c.counters.remoteBodyReads.Add(1)
-	members, failure, guard := c.getPeers(), localError, c.getBodyGuard(&b.value.LocalEntry)
-	if errors.Is(localError, errDiskSlow) {
-		defer guard.observeBypass(time.Now())
-		members, failure = c.configuration.Members, nil // The slow disk may have the only copy.
-	} else if localError == nil && b.value.holders.Contains(c.cluster.Self) {
-		members = c.configuration.Members // The second lookup was slow.
-	}
-	ctx, cancel := context.WithCancel(b.ctx)
-	defer cancel()
-	// After an overwrite, a new read is faster than a member that may have stalled.
-	canRestart := !b.hasLoaded && len(b.value.Blobs) == 0
-	readUntilOverwrite := func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
-		if local, isLocal := target.(boundedReplica); isLocal {
-			local.bodyGuard = guard
-			target = local
-		}
-		reply, err := read(ctx, target)
-		if canRestart && errors.Is(err, replica.ErrGone) {
-			time.AfterFunc(overwriteDelayFactor*c.getTransferHedgeDelay(length), cancel)
-		}
-		return reply, err
-	}
-	for _, candidates := range []cluster.Set{members & b.value.holders, members &^ b.value.holders} {
-		reply, err := askAny(ctx, c, candidates, length, readUntilOverwrite)
-		if err == nil {
-			b.releaseBuffer() // The reply takes its place in the request's memory.
-			return reply.Data, nil
-		}
-		if failure == nil || errors.Is(err, ErrOverloaded) {
-			failure = err
-		}
-	}
-	// A new read tells an overwrite from damage, which replicas have now recorded.
-	if !errors.Is(failure, ErrOverloaded) {
-		failure = fmt.Errorf("%w: %v", ErrBodyGone, failure) //nolint:errorlint // The cause is only text here.
-	}
-	return nil, fmt.Errorf("read version %s at offset %d: %w", b.value.Version, b.offset, failure)
+	b.loaded, b.replies, b.nextReply = replies[0].Data, replies, 1
+	b.offset += read.Length
+	return nil
 }

@@ -102,10 +102,10 @@ type Metrics struct {
 	// first-choice peer and WidenedRounds found the first majority divided.
 	Queries, Rounds, HedgedRounds, WidenedRounds uint64
 	WriteBacks, ReadRepairs, RemoteBodyReads     uint64
-	// BypassedLookups and BypassedBodyReads went to peers because this node's disk was slow.
+	// BypassedLookups and BypassedBodyReads went to peers because this node's disk was slow or busy.
 	BypassedLookups, BypassedBodyReads uint64
-	// PrefetchedBodies were not cached, and were read from the disk during their query.
-	PrefetchedBodies uint64
+	// EstimatedReads asked the peers for their queues. RepeatedBodyReads went to a second member before the first answered.
+	EstimatedReads, RepeatedBodyReads uint64
 	// WaitingRounds had a proposal that waited for a commit. Retries followed a
 	// conflict with a promise, and Reproposals gave a record a new version.
 	WaitingRounds, Retries, Reproposals uint64
@@ -125,11 +125,9 @@ type Coordinator struct {
 	health     health
 	// replicas is cluster.Replicas with a boundedReplica for this member.
 	replicas []replica.Replica
-	// The index and the bodies may be on different disks, and a listing may be slow on a healthy one.
+	// A listing may be slow on a healthy disk, so it has its own guard.
 	indexGuard, listGuard diskGuard
-	bodyGuards            bodyGuardTable
-	// contentReadCount rotates the peers that are asked for content.
-	contentReadCount atomic.Uint64
+	content               contentReader
 	// remoteQueries have no local vote, and so need one more peer than queries.
 	queries, remoteQueries batcher[*query]
 	writes                 batcher[*pendingWrite]
@@ -147,9 +145,8 @@ type Coordinator struct {
 
 	counters struct {
 		queries, rounds, hedgedRounds, widenedRounds atomic.Uint64
-		writeBacks, readRepairs, remoteBodyReads     atomic.Uint64
+		writeBacks, readRepairs                      atomic.Uint64
 		waitingRounds, retries, reproposals          atomic.Uint64
-		prefetchedBodies                             atomic.Uint64
 	}
 
 	// lifetime ends at Close. Calls that outlive their request derive from it.
@@ -177,8 +174,9 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.replicas, c.unpaidListSteps = slices.Clone(view.Replicas), make(chan int, maxUnpaidListSteps)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
-	c.indexGuard.pool, c.bodyGuards.pool, c.listGuard.pool = &c.pool, &c.pool, &c.pool
-	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self], c.bodyGuards.getGuard(0))
+	c.indexGuard.pool, c.listGuard.pool = &c.pool, &c.pool
+	c.content.initialize(c)
+	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
 	if c.now == nil {
 		c.now = time.Now
 	}
@@ -207,7 +205,7 @@ func (c *Coordinator) Close() {
 // IsReady reports whether a majority was voting at the last contact. This member counts unless its disk is hung.
 func (c *Coordinator) IsReady() bool {
 	voters := c.getVoters()
-	if c.indexGuard.isHung() || voters&c.getPeers() == 0 && slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).isHung) {
+	if c.indexGuard.isHung() || voters&c.getPeers() == 0 && c.content.stalls.isHung() {
 		voters.Remove(c.cluster.Self)
 	}
 	return c.configuration.IsMajority(voters)
@@ -236,10 +234,11 @@ func (c *Coordinator) GetMetrics() Metrics {
 		WidenedRounds:     c.counters.widenedRounds.Load(),
 		WriteBacks:        c.counters.writeBacks.Load(),
 		ReadRepairs:       c.counters.readRepairs.Load(),
-		RemoteBodyReads:   c.counters.remoteBodyReads.Load(),
+		RemoteBodyReads:   c.content.remoteCount.Load(),
 		BypassedLookups:   c.indexGuard.bypassCount.Load(),
-		BypassedBodyReads: c.bodyGuards.countBypasses(),
-		PrefetchedBodies:  c.counters.prefetchedBodies.Load(),
+		BypassedBodyReads: c.content.bypassCount.Load(),
+		EstimatedReads:    c.content.estimateCount.Load(),
+		RepeatedBodyReads: c.content.repetitionCount.Load(),
 		WaitingRounds:     c.counters.waitingRounds.Load(),
 		Retries:           c.counters.retries.Load(),
 		Reproposals:       c.counters.reproposals.Load(),

@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,19 +14,13 @@ import (
 const (
 	// maxOverdueCalls stall a diskGuard. A slow disk thus gets new reads only as fast as it finishes old ones.
 	maxOverdueCalls = 4
-	// A call that is overdue by probationLatency starts a probation. It divides maxDiskCalls by 2^probationStepCount, and
-	// doubles that limit after each samplesPerProbationStep samples without overdue calls. Otherwise all requests
+	// A call that is overdue by slowStartLatency begins a slow start. It divides maxDiskCalls by 2^slowStartStepCount, and
+	// doubles that limit after each samplesPerSlowStartStep samples without overdue calls. Otherwise all requests
 	// of one hedge delay would enter a slow disk whenever it has finished the previous ones.
-	probationLatency                            = 2 * maxHedgeDelay
-	probationStepCount, samplesPerProbationStep = 6, 4
+	slowStartLatency                            = 2 * maxHedgeDelay
+	slowStartStepCount, samplesPerSlowStartStep = 6, 4
 	// maxDiskCalls bounds the threads and buffers in the calls of one diskGuard, and in reads of a boundedReplica.
 	maxDiskCalls = 256
-	// A diskGuard is sampled every diskSampleInterval. Its stallScore rises by 1 if it has overdue calls, and otherwise
-	// falls by stallScoreDecrement. The status reports a score that stays at or above minStallScore for diskStallTimeout.
-	diskSampleInterval           = 250 * time.Millisecond
-	stallScoreDecrement          = 3
-	minStallScore, maxStallScore = 4, 12
-	diskStallTimeout             = 2 * time.Second
 	// A boundedReplica has the limits of a peer's write lane.
 	maxLocalApplyBytes = 4 * replica.MaxUnacknowledgedBytes
 	maxLocalApplyCount = 4096
@@ -39,40 +32,29 @@ type diskGuard struct {
 	pool *workerPool
 	// An overdue call has exceeded its timeout and is still running.
 	callCount, overdueCount atomic.Int32
-	stallScore              atomic.Int32
-	// hungSampleCount counts the samples in a row with overdue calls of which none has ended.
-	hungSampleCount           atomic.Int32
-	remainingProbationSamples atomic.Int32
+	stallMeter
+	remainingSlowStartSamples atomic.Int32
 	// remoteLatency is how long peers take in place of the disk.
 	remoteLatency estimate
 	bypassCount   atomic.Uint64
 }
 
 func (g *diskGuard) isStalled() bool {
-	remainingStepCount := (g.remainingProbationSamples.Load() + samplesPerProbationStep - 1) / samplesPerProbationStep
+	remainingStepCount := (g.remainingSlowStartSamples.Load() + samplesPerSlowStartStep - 1) / samplesPerSlowStartStep
 	return g.overdueCount.Load() >= maxOverdueCalls || g.callCount.Load() >= maxDiskCalls>>remainingStepCount
 }
 
-// isSuspect reports whether the disk has overdue calls or is on probation.
+// isSuspect reports whether the disk has overdue calls or is in a slow start.
 func (g *diskGuard) isSuspect() bool {
-	return g.hasOverdueCalls() || g.remainingProbationSamples.Load() > 0
+	return g.hasOverdueCalls() || g.remainingSlowStartSamples.Load() > 0
 }
 
 func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
 
-// isHung reports whether no overdue call has ended for as long as a query may take.
-func (g *diskGuard) isHung() bool {
-	return time.Duration(g.hungSampleCount.Load())*diskSampleInterval >= queryTimeout
-}
-
 func (g *diskGuard) takeSample() {
-	if g.hasOverdueCalls() {
-		g.stallScore.Store(min(g.stallScore.Load()+1, maxStallScore))
-		g.hungSampleCount.Add(1)
-	} else {
-		g.stallScore.Store(max(g.stallScore.Load()-stallScoreDecrement, 0))
-		g.hungSampleCount.Store(0)
-		g.remainingProbationSamples.Store(max(g.remainingProbationSamples.Load()-1, 0))
+	g.recordSample(g.hasOverdueCalls(), g.hasOverdueCalls())
+	if !g.hasOverdueCalls() {
+		g.remainingSlowStartSamples.Store(max(g.remainingSlowStartSamples.Load()-1, 0))
 	}
 }
 
@@ -103,8 +85,8 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 		call()
 		g.callCount.Add(-1)
 		if isDecided.Swap(true) {
-			if time.Since(started) >= timeout+probationLatency {
-				g.remainingProbationSamples.Store(probationStepCount * samplesPerProbationStep)
+			if time.Since(started) >= timeout+slowStartLatency {
+				g.remainingSlowStartSamples.Store(slowStartStepCount * samplesPerSlowStartStep)
 			}
 			g.hungSampleCount.Store(0)
 			g.overdueCount.Add(-1)
@@ -127,42 +109,14 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 
 func (g *diskGuard) hasOverdueCalls() bool { return g.overdueCount.Load() > 0 }
 
-func (g *diskGuard) isSlow() bool { return g.stallScore.Load() >= minStallScore }
-
-func getDiskJobState(name string, isSlow bool) replica.JobState {
-	return replica.JobState{
-		Name: name, HasWork: isSlow, Timeout: diskStallTimeout,
-		Cause: "This node's disk is slow or does not respond. Its clients are served through the other nodes.",
-	}
-}
-
-func (c *Coordinator) sampleDisks() {
-	c.indexGuard.takeSample()
-	for _, guard := range c.bodyGuards.getAll() {
-		guard.takeSample()
-	}
-}
-
-// GetJobStates implements replica.JobReporter.
-func (c *Coordinator) GetJobStates() []replica.JobState {
-	return []replica.JobState{
-		getDiskJobState("index lookups", c.indexGuard.isSlow()),
-		getDiskJobState("body reads", slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).isSlow)),
-	}
-}
-
 // boundedReplica is the local replica in a poll. It limits the calls in progress, as the transport does for a peer.
 type boundedReplica struct {
 	replica.Replica
 	reads, applyBytes *semaphore.Weighted
-	// bodyGuard limits the reads of content. A caller that knows the body's disk sets it in a copy.
-	bodyGuard *bodyGuard
 }
 
-func newBoundedReplica(local replica.Replica, guard *bodyGuard) boundedReplica {
-	return boundedReplica{
-		Replica: local, reads: semaphore.NewWeighted(maxDiskCalls), applyBytes: semaphore.NewWeighted(maxLocalApplyBytes), bodyGuard: guard,
-	}
+func newBoundedReplica(local replica.Replica) boundedReplica {
+	return boundedReplica{local, semaphore.NewWeighted(maxDiskCalls), semaphore.NewWeighted(maxLocalApplyBytes)}
 }
 
 func callBounded[Q, R any](
@@ -192,13 +146,7 @@ func (r boundedReplica) Fetch(ctx context.Context, request *replica.FetchRequest
 }
 
 func (r boundedReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
-	budget, cost := r.bodyGuard.getReadBudget(request.Length)
-	return callBounded(ctx, budget, cost, r.Replica.ReadBody, request)
-}
-
-func (r boundedReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
-	budget, cost := r.bodyGuard.getReadBudget(request.Length)
-	return callBounded(ctx, budget, cost, r.Replica.ReadBlob, request)
+	return callBounded(ctx, r.reads, 1, r.Replica.ReadBody, request)
 }
 
 // Apply does not wait for its turn, since a waiting request would hold its bodies too.

@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,9 +31,9 @@ func (e *estimate) observe(sample, smoothingDivisor time.Duration) {
 // health decides whom to ask first and when to ask more.
 type health struct {
 	voting [record.MaxMembers]atomic.Bool
-	// stalled members missed a hedge delay and have not replied since.
-	stalled   [record.MaxMembers]atomic.Bool
-	latencies [record.MaxMembers]estimate
+	// stalledSince is when a member missed a hedge delay, unless it has replied since.
+	stalledSince [record.MaxMembers]atomic.Pointer[time.Time]
+	latencies    [record.MaxMembers]estimate
 	// behindUntil is the time until which listings avoid a member whose page differed from that of a majority.
 	behindUntil [record.MaxMembers]atomic.Pointer[time.Time]
 	round       estimate
@@ -47,18 +46,22 @@ func (h *health) getHedgeDelay() time.Duration {
 	return min(max(3*h.round.get(), minHedgeDelay), maxHedgeDelay)
 }
 
-// getTransferAllowance returns the time for size bytes at 100 MB/s.
-func getTransferAllowance(size int64) time.Duration { return time.Duration(size) * 10 }
-
-// getTransferHedgeDelay returns how long a call for size bytes waits before it asks another member.
-func (c *Coordinator) getTransferHedgeDelay(size int64) time.Duration {
-	return 2*c.health.getHedgeDelay() + getTransferAllowance(size)
-}
-
 // observeReply records a member's reply to a query sent at started.
 func (h *health) observeReply(member int, started time.Time, smoothingDivisor time.Duration) {
 	h.latencies[member].observe(min(time.Since(started), maxHedgeDelay), smoothingDivisor)
-	h.stalled[member].Store(false)
+	h.stalledSince[member].Store(nil)
+}
+
+func (h *health) markStalled(members cluster.Set) {
+	for member := range members.All() {
+		h.stalledSince[member].CompareAndSwap(nil, new(time.Now()))
+	}
+}
+
+// isSilent reports whether a peer has been stalled for longer than a busy CPU explains.
+func (h *health) isSilent(member int) bool {
+	since := h.stalledSince[member].Load()
+	return since != nil && time.Since(*since) >= maxHedgeDelay
 }
 
 // observeLag moves back a member that lacked a write, which cost a round trip.
@@ -100,10 +103,9 @@ func (c *Coordinator) isVoting(member int) bool {
 
 func (c *Coordinator) isStalled(member int) bool {
 	if member == c.cluster.Self {
-		return c.indexGuard.isSuspect() || c.listGuard.isSuspect() ||
-			slices.ContainsFunc(c.bodyGuards.getAll(), (*bodyGuard).isSuspect)
+		return c.indexGuard.isSuspect() || c.listGuard.isSuspect()
 	}
-	return c.health.stalled[member].Load()
+	return c.health.stalledSince[member].Load() != nil
 }
 
 // selectFastest returns the best of candidates, which is not empty.
@@ -133,6 +135,7 @@ func (c *Coordinator) sendHeartbeat(member int) {
 	if err == nil {
 		c.health.clocks.observe(member, reply.WallTime-c.now().UnixMicro(), jumpCount)
 		c.health.observeReply(member, started, 2)
+		c.content.decayLinkTime(member)
 		c.cluster.Local.ObserveIncarnations(&reply.Incarnations)
 		c.cluster.Local.ObserveClock(reply.Clock)
 	}

@@ -21,7 +21,7 @@ type poll[R replica.Reply] struct {
 	coordinator *Coordinator
 	// localHeader is this member's at the start.
 	localHeader replica.Header
-	call        func(ctx context.Context, target replica.Replica) (R, error)
+	call        func(ctx context.Context, member int) (R, error)
 	ctx         context.Context
 	cancel      context.CancelFunc
 	// references counts the owner and the calls in flight.
@@ -52,6 +52,16 @@ func newPoll[R replica.Reply](
 	ctx context.Context, c *Coordinator, candidates cluster.Set, timeout time.Duration,
 	call func(ctx context.Context, target replica.Replica) (R, error),
 ) *poll[R] {
+	return newMemberPoll(ctx, c, candidates, timeout, func(ctx context.Context, member int) (R, error) {
+		return call(ctx, c.replicas[member])
+	})
+}
+
+// newMemberPoll is newPoll for a call that depends on the member's index.
+func newMemberPoll[R replica.Reply](
+	ctx context.Context, c *Coordinator, candidates cluster.Set, timeout time.Duration,
+	call func(ctx context.Context, member int) (R, error),
+) *poll[R] {
 	p := &poll[R]{
 		coordinator: c,
 		call:        call,
@@ -81,7 +91,7 @@ func (p *poll[R]) ask(member int) {
 	p.coordinator.pool.start(func() {
 		defer p.release()
 		started := time.Now()
-		reply, err := p.call(p.ctx, p.coordinator.replicas[member])
+		reply, err := p.call(p.ctx, member)
 		if err == nil {
 			p.coordinator.cluster.Local.ObserveClock(reply.GetReplyHeader().Clock)
 			if p.timed {
@@ -103,6 +113,16 @@ func (p *poll[R]) askAll() { p.askFastest(record.MaxMembers) }
 
 // isOpen reports whether another reply can arrive.
 func (p *poll[R]) isOpen() bool { return p.pending != 0 && p.ctx.Err() == nil }
+
+// expectsReply reports whether a member that has not stalled has yet to reply.
+func (p *poll[R]) expectsReply() bool {
+	for member := range p.pending.All() {
+		if !p.coordinator.isStalled(member) {
+			return true
+		}
+	}
+	return false
+}
 
 // receive takes one reply. It returns false if timer or the timeout comes first.
 func (p *poll[R]) receive(timer <-chan time.Time) bool {
@@ -184,34 +204,12 @@ func (c *Coordinator) describeFailure(cause error, succeeded cluster.Set) error 
 		cmp.Or(cause, ErrNoQuorum), succeeded.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
 }
 
-// askAny returns the first reply from a voting member of candidates.
-func askAny[R replica.Reply](
-	ctx context.Context, c *Coordinator, candidates cluster.Set, size int64,
-	call func(ctx context.Context, target replica.Replica) (R, error),
-) (reply R, err error) {
-	p := newPoll(ctx, c, candidates, transferTimeout, call)
-	defer p.cancel()
-	if size > 0 {
-		p.askedLast = candidates &^ c.selectContentSource(candidates)
+// getAnyReply returns a voter's reply from a poll of the holders of a version, or why there is none.
+func (p *poll[R]) getAnyReply() (reply R, err error) {
+	if p.Voters == 0 {
+		return reply, cmp.Or(findCause(p.errors[:], ErrBodyGone, ErrDamaged, ErrOverloaded), errHoldersUnavailable)
 	}
-	if p.collect(1, c.getTransferHedgeDelay(size)) {
-		return p.replies[c.selectFastest(p.Voters)], nil
-	}
-	return reply, cmp.Or(findCause(p.errors[:], ErrBodyGone, ErrDamaged, ErrOverloaded), errHoldersUnavailable)
-}
-
-// selectContentSource returns one of the responsive candidates that are about as near as the fastest, in turn, or none.
-// A node with a slow disk would otherwise put all of its reads on the disks and the link of one peer.
-func (c *Coordinator) selectContentSource(candidates cluster.Set) (source cluster.Set) {
-	if candidates &^= c.getUnresponsive(); candidates == 0 {
-		return 0
-	}
-	maxLatency := 2 * c.health.latencies[c.selectFastest(candidates)].get()
-	near := slices.DeleteFunc(slices.Collect(candidates.All()), func(member int) bool { return c.health.latencies[member].get() > maxLatency })
-	if len(near) > 0 {
-		source.Add(near[c.contentReadCount.Add(1)%uint64(len(near))])
-	}
-	return source
+	return p.replies[p.coordinator.selectFastest(p.Voters)], nil
 }
 
 // errHoldersUnavailable makes a read start again, which finds other holders or

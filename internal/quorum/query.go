@@ -24,8 +24,6 @@ type query struct {
 	proposals []replica.Proposal
 	origin    replica.Origin
 	available bool
-	// prefetchesBody starts the read of the first key's local body before the round.
-	prefetchesBody bool
 
 	// localIncarnation is that of the local vote, or 0 if there is none.
 	localIncarnation uint64
@@ -53,8 +51,6 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 	if q.localIncarnation == 0 {
 		q.clearLocalState(keys)
 		rounds = &c.remoteQueries
-	} else if q.prefetchesBody {
-		c.prefetchBody(&q.values[0].LocalEntry)
 	}
 	if hasBypassedDisk {
 		defer c.indexGuard.observeBypass(time.Now())

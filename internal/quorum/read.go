@@ -92,11 +92,6 @@ func (c *Coordinator) Read(ctx context.Context, consistency Consistency, keys []
 	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
 }
 
-// ReadForBody is Read for a caller that will probably open the whole body of the first key.
-func (c *Coordinator) ReadForBody(ctx context.Context, consistency Consistency, keys []string, values []Value) (possiblyStale bool, err error) {
-	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable, prefetchesBody: true})
-}
-
 type readOptions struct {
 	// proposals and origin are those of query. A key with a proposal is left to its
 	// operation, and is not written back.
@@ -106,15 +101,11 @@ type readOptions struct {
 	// allowDamage accepts the newest record of a key that damage leaves undecided,
 	// unless a missing vote or a pending suspect mark may yet change the outcome.
 	allowDamage bool
-	// prefetchesBody is that of query.
-	prefetchesBody bool
 }
 
 func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, options readOptions) (possiblyStale bool, err error) {
 	for range maxReadAttempts {
-		q := &query{
-			values: values, proposals: options.proposals, origin: options.origin, available: options.available, prefetchesBody: options.prefetchesBody,
-		}
+		q := &query{values: values, proposals: options.proposals, origin: options.origin, available: options.available}
 		err = c.runQuery(q, keys)
 		if err == nil {
 			err = c.commitValues(ctx, values[len(options.proposals):], options)

@@ -115,20 +115,8 @@ func (r *round) queryAllMembers() {
 // markStalled marks the members that have missed the hedge delay.
 func (r *round) markStalled() {
 	if r.timed {
-		for member := range r.pending.All() {
-			r.coordinator.health.stalled[member].Store(true)
-		}
+		r.coordinator.health.markStalled(r.pending)
 	}
-}
-
-// expectsReply reports whether a member that has not stalled has yet to reply.
-func (r *round) expectsReply() bool {
-	for member := range r.pending.All() {
-		if !r.coordinator.isStalled(member) {
-			return true
-		}
-	}
-	return false
 }
 
 // waitForAnswers answers each query as it reaches required, until timer fires.

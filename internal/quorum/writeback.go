@@ -77,13 +77,16 @@ func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replic
 // The write-back proves less: it may be shared, and accepts a newer version.
 func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersion, holders cluster.Set) error {
 	request := &replica.QueryRequest{Keys: []record.KeyVersion{write}}
-	_, err := askAny(ctx, c, holders, 0, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
+	p := newPoll(ctx, c, holders, transferTimeout, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 		reply, err := target.Query(ctx, request)
 		if err == nil && len(reply.Differences) > 0 && reply.Differences[0].Entry.Version != write.Version {
 			return nil, replica.ErrGone
 		}
 		return reply, err
 	})
+	defer p.cancel()
+	p.collect(1, 2*c.health.getHedgeDelay())
+	_, err := p.getAnyReply()
 	return err
 }
 
@@ -130,9 +133,9 @@ func (c *Coordinator) readWholeBody(ctx context.Context, value *Value) ([]byte, 
 	if size == 0 || value.isLocal && value.Location.File == 0 {
 		return value.Location.Inline, nil
 	}
-	request := &replica.ReadBodyRequest{KeyVersion: value.KeyVersion(), Length: size}
-	reply, err := askAny(ctx, c, value.holders, size, func(ctx context.Context, target replica.Replica) (*replica.DataReply, error) {
-		return target.ReadBody(ctx, request)
+	read := newWholeRead(value.KeyVersion(), size, value.holders)
+	reply, err := readFromHolder(ctx, c, read, func(ctx context.Context, member int) (*replica.DataReply, error) {
+		return c.replicas[member].ReadBody(ctx, &read.ReadBodyRequest)
 	})
 	if errors.Is(err, ErrDamaged) {
 		return nil, ErrBodyGone // The holders have recorded the damage for the next query.
@@ -146,8 +149,9 @@ func (c *Coordinator) readWholeBody(ctx context.Context, value *Value) ([]byte, 
 func (c *Coordinator) fetchForApply(write record.KeyVersion, size int64, holders cluster.Set) (*replica.ApplyRequest, error) {
 	origin := c.cluster.CaptureOrigin()
 	request := &replica.FetchRequest{Keys: []string{write.Key}, MaxBytes: record.MaxBodySize}
-	reply, err := askAny(c.lifetime, c, holders, size, func(ctx context.Context, target replica.Replica) (*replica.FetchReply, error) {
-		reply, err := target.Fetch(ctx, request)
+	read := newWholeRead(write, size, holders)
+	reply, err := readFromHolder(c.lifetime, c, read, func(ctx context.Context, member int) (*replica.FetchReply, error) {
+		reply, err := c.replicas[member].Fetch(ctx, request)
 		if err == nil && (len(reply.Items) != 1 || reply.Items[0].Damaged || reply.Items[0].Version.Less(write.Version)) {
 			return nil, replica.ErrGone
 		}

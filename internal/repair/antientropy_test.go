@@ -209,9 +209,11 @@ func TestBlobsAreCopiedUnderTheThrottle(t *testing.T) {
 		started := time.Now()
 		h.WaitUntilConverged()
 		require.Greater(t, time.Since(started), 4*time.Second)
-		data, err := h.Nodes[0].GetStore().ReadLocalBlob(item.Blobs[0].ID, item.Size-replica.BlobChunkSize, replica.BlobChunkSize, new([]byte))
+		reply, err := h.Nodes[0].GetStore().ReadBlob(t.Context(), &replica.ReadBlobRequest{
+			ID: item.Blobs[0].ID, Offset: item.Size - replica.BlobChunkSize, Length: replica.BlobChunkSize,
+		})
 		require.NoError(t, err)
-		require.Equal(t, scanChunk, data)
+		require.Equal(t, scanChunk, reply.Data)
 		require.Equal(t, item.Size, h.getReport(0).Counters.BytesPulled)
 	})
 }

@@ -39,6 +39,13 @@ func (c client) Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, 
 	return call[ApplyReply](ctx, c, selectLane(LaneWrite, request.Background), methodApply, request)
 }
 
+func (c client) EstimateReads(ctx context.Context, request *EstimateRequest) (*EstimateReply, error) {
+	if c.GetProtocolVersion() < estimateVersion {
+		return nil, errUnsupportedVersion
+	}
+	return call[EstimateReply](ctx, c, LaneQuery, methodEstimateReads, request)
+}
+
 func (c client) ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataReply, error) {
 	return call[DataReply](ctx, c, LaneRead, methodReadBody, request)
 }

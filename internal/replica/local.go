@@ -72,22 +72,16 @@ type LocalReader interface {
 	// LookupVersion sets *entry to that of one version, or returns ErrGone. It
 	// may find a version that has been overwritten.
 	LookupVersion(write record.KeyVersion, entry *LocalEntry) error
-	// ReadLocalBody returns a verified range of the body of an entry from
-	// Lookup. The result aliases *buffer, which is grown as needed, or memory
-	// that never changes. It follows a relocation, and keeps reading an
-	// overwritten body while its segment exists. It returns ErrGone, or records
-	// the damage and returns ErrDamaged.
-	ReadLocalBody(entry *LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error)
-	// ReadCachedBody is ReadLocalBody if that succeeds from memory, and otherwise returns nil.
+	// ReadEntryBody is ReadBody for an entry from Lookup. It follows a relocation, and keeps reading an
+	// overwritten body while that exists. It returns ErrGone, or records the damage and returns ErrDamaged.
+	ReadEntryBody(ctx context.Context, entry *LocalEntry, offset, length int64) (*DataReply, error)
+	// ReadCachedBody returns the same range if that is in memory, and otherwise nil. The result aliases *buffer,
+	// which is grown as needed, or memory that never changes.
 	ReadCachedBody(entry *LocalEntry, offset, length int64, buffer *[]byte) []byte
-	// NeedsPrefetch reports whether the body of entry is in a body file, and a read of it would wait for the disk.
-	NeedsPrefetch(entry *LocalEntry) bool
-	// PrefetchBody starts to read such a body into the page cache. It may block on a slow disk.
-	PrefetchBody(entry *LocalEntry)
-	// GetBodyDisk returns the disk with the body of entry, or 0 unless that is in a body file.
-	GetBodyDisk(entry *LocalEntry) DiskNumber
-	// ReadLocalBlob is ReadBlob with the buffer contract of ReadLocalBody.
-	ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error)
+	// EstimateRead says how long a read of a range of entry's body or blobs would take. It never blocks.
+	EstimateRead(entry *LocalEntry, offset, length int64) ReadEstimate
+	// HasStalledDisk reports whether ReadEstimate.HasStalled holds for any disk.
+	HasStalledDisk() bool
 	// PinBlobs keeps those of blobs that are on this disk until release.
 	PinBlobs(blobs []record.Blob) (release func())
 }

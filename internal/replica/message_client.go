@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"strings"
+	"time"
 
 	"plenum/internal/record"
 	"plenum/internal/recycle"
@@ -417,6 +418,8 @@ type ReadBlobRequest struct {
 	Offset, Length int64
 	// Background is as in FetchRequest.
 	Background bool
+	// IsScan lets tile reads go first at the disk, as Background does.
+	IsScan bool
 }
 
 // Code implements wire.Message.
@@ -425,6 +428,9 @@ func (r *ReadBlobRequest) Code(c *wire.Codec) {
 	wire.Int(c, &r.Offset)
 	wire.Int(c, &r.Length)
 	c.Flags(&r.Background)
+	if hasEstimates(c) {
+		c.Flags(&r.IsScan)
+	}
 }
 
 // DataReply has exactly the requested bytes, verified against their checksums.
@@ -432,12 +438,17 @@ type DataReply struct {
 	Header
 	ContentBuffers
 	Data []byte
+	// ServiceTime is how long the member took, so that the caller can tell the time in the network.
+	ServiceTime time.Duration
 }
 
 // Code implements wire.Message.
 func (r *DataReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	c.Bytes(&r.Data)
+	if hasEstimates(c) {
+		wire.Int(c, &r.ServiceTime)
+	}
 }
 
 // WriteBlobRequest writes one chunk of a blob. Every chunk but the last has

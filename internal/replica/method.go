@@ -25,11 +25,13 @@ const (
 	methodPropose
 	methodMergeGossip
 	methodVouch
+	methodEstimateReads
 )
 
-// IsQuery reports whether an encoded request is a Query, which never waits for
-// a commit.
-func IsQuery(request []byte) bool { return len(request) > 0 && request[0] == methodQuery }
+// IsQuery reports whether an encoded request is a Query or an EstimateReads, which only look up keys.
+func IsQuery(request []byte) bool {
+	return len(request) > 0 && (request[0] == methodQuery || request[0] == methodEstimateReads)
+}
 
 func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message, error) {
 	if len(request) == 0 {
@@ -46,6 +48,8 @@ func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message
 		return invoke(ctx, target.List, data)
 	case methodApply:
 		return invoke(ctx, target.Apply, data)
+	case methodEstimateReads:
+		return invoke(ctx, target.EstimateReads, data)
 	case methodReadBody:
 		return invoke(ctx, target.ReadBody, data)
 	case methodReadBlob:

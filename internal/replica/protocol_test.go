@@ -109,7 +109,7 @@ func TestEveryMethodPreservesRequestAndReply(t *testing.T) {
 			require.NoError(t, err, method.Name)
 			require.Equal(t, request, target.request, method.Name)
 			require.Equal(t, target.reply, reply, method.Name)
-			require.Equal(t, method.Name == "Query", IsQuery(target.encodedRequest))
+			require.Equal(t, method.Name == "Query" || method.Name == "EstimateReads", IsQuery(target.encodedRequest))
 		}
 	}
 }
@@ -135,7 +135,8 @@ func TestOnlyQueriesAndStatusUseQueryLane(t *testing.T) {
 		request, _, err := callMethod(client, method, target.random)
 		require.NoError(t, err)
 		query, _ := request.(*QueryRequest)
-		require.Equal(t, method.Name == "Query" && !query.Background || method.Name == "GetStatus", target.lane == LaneQuery, method.Name)
+		isQuery := method.Name == "Query" && !query.Background || method.Name == "EstimateReads"
+		require.Equal(t, isQuery || method.Name == "GetStatus", target.lane == LaneQuery, method.Name)
 	}
 }
 
@@ -265,6 +266,10 @@ func (r *recorder) List(_ context.Context, request *ListRequest) (*ListReply, er
 
 func (r *recorder) Apply(_ context.Context, request *ApplyRequest) (*ApplyReply, error) {
 	return recordCall[ApplyReply](r, request)
+}
+
+func (r *recorder) EstimateReads(_ context.Context, request *EstimateRequest) (*EstimateReply, error) {
+	return recordCall[EstimateReply](r, request)
 }
 
 func (r *recorder) ReadBody(_ context.Context, request *ReadBodyRequest) (*DataReply, error) {

@@ -28,6 +28,7 @@ type Replica interface {
 	Propose(ctx context.Context, request *QueryRequest) (*QueryReply, error)
 	List(ctx context.Context, request *ListRequest) (*ListReply, error)
 	Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, error)
+	EstimateReads(ctx context.Context, request *EstimateRequest) (*EstimateReply, error)
 	ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataReply, error)
 	ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error)
 	WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error)

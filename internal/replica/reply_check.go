@@ -26,6 +26,8 @@ func matchesRequest(request wire.Message, reply any) bool {
 			return request.Known != nil && reply.Digest == *request.Known
 		}
 		return !reply.Truncated || len(reply.Entries) > 0
+	case *EstimateRequest:
+		return len(reply.(*EstimateReply).Estimates) == len(request.Reads)
 	case *ReadBodyRequest:
 		return int64(len(reply.(*DataReply).Data)) == request.Length
 	case *ReadBlobRequest:

@@ -3,6 +3,7 @@ package replica
 import (
 	"plenum/internal/record"
 	"plenum/internal/wire"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,9 @@ import (
 
 // replyWith returns a client whose member answers every request with reply.
 func replyWith(reply wire.Message) Replica {
-	return NewClient(transportFunc(func(Lane, []byte) ([]byte, error) { return wire.Append([]byte{0}, reply), nil }))
+	return NewClient(transportFunc(func(Lane, []byte) ([]byte, error) {
+		return slices.Concat(wire.Version(ProtocolVersion).EncodeBuffers([]byte{0}, reply)...), nil
+	}))
 }
 
 func TestReplyThatDoesNotMatchItsRequestIsAnError(t *testing.T) {
@@ -26,6 +29,7 @@ func TestReplyThatDoesNotMatchItsRequestIsAnError(t *testing.T) {
 	requireMismatch(replyWith(&ListReply{Omitted: true}).List(ctx, &ListRequest{}))
 	requireMismatch(replyWith(&DataReply{Data: []byte{1}}).ReadBody(ctx, &ReadBodyRequest{Length: 2}))
 	requireMismatch(replyWith(&DataReply{}).ReadBlob(ctx, &ReadBlobRequest{Length: 2}))
+	requireMismatch(replyWith(&EstimateReply{}).EstimateReads(ctx, &EstimateRequest{Reads: make([]ReadBodyRequest, 1)}))
 	requireMismatch(replyWith(&FetchReply{}).Fetch(ctx, &FetchRequest{Keys: []string{"o"}}))
 	requireMismatch(replyWith(&ConfirmReply{Refused: []int{1}}).Confirm(ctx, &ConfirmRequest{Tombstones: keys}))
 }

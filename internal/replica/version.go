@@ -6,7 +6,7 @@ import "fmt"
 // wire.Codec.GetVersion or Transport.GetProtocolVersion is at least the new version. Raising MinProtocolVersion
 // ends rolling upgrades from the releases that have no higher version.
 const (
-	ProtocolVersion    = 2
+	ProtocolVersion    = 3
 	MinProtocolVersion = 2
 )
 

@@ -94,11 +94,12 @@ func TestUploadsAndCopiesReserveTheSizeOfTheirBodies(t *testing.T) {
 	require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/other", "", "x-amz-copy-source", "tiles/tile").status)
 }
 
-func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
+func TestUncachedTileReservesItsWholeSize(t *testing.T) {
 	// Tile downloads get 6 MiB.
 	e := startEndpoint(t, s3.Options{Limits: s3.Limits{BufferBytes: 12 << 20}})
 	tile := makeBody(4 << 20)
 	e.putBytes("local", tile)
+	e.putBytes("small", tile[:1<<20])
 	e.putRemoteTile("remote", tile)
 	held := e.cluster.Hold(testcluster.Requests("ReadBody").From(0))
 	first := e.connect()
@@ -106,7 +107,8 @@ func TestTileFromAPeerReservesItsWholeSize(t *testing.T) {
 	first.sendHeaders(rootCredentials, "GET", "/tiles/remote")
 	e.cluster.WaitForMessages(held, 1)
 	require.Equal(t, "SlowDown", e.sendSigned("GET", "/tiles/remote", "").code)
-	e.requireContent("local", tile)
+	require.Equal(t, "SlowDown", e.sendSigned("GET", "/tiles/local", "").code)
+	e.requireContent("small", tile[:1<<20])
 	held.Release()
 	require.Len(t, first.receiveResponse().body, len(tile))
 }

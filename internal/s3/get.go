@@ -21,8 +21,6 @@ func (x *exchange) getObject() error {
 			return codeInvalidRequest.newError("a request cannot have both a Range header and partNumber")
 		}
 	}
-	x.caller.NeedsWholeBody = x.Method == http.MethodGet && partNumber == 0 &&
-		!x.Headers.Has("range") && !x.Headers.Has("if-none-match") && !x.Headers.Has("if-modified-since")
 	var selected catalog.Range
 	object, stream, err := x.catalog.GetObject(x.ctx, &x.caller, x.bucket, x.key, func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
 		if selected, err = x.selectBytes(object, partNumber); err != nil || x.Method == http.MethodHead {

@@ -230,19 +230,31 @@ const (
 	directRead
 )
 
-// readStoredBlob reads a range of a blob's complete file, or else of its damaged
-// one. The file's size gives that of the blob, so truncation may show as errRange.
-func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, mode readMode, buffer *[]byte) ([]byte, error) {
-	opened, err := s.openBlobFile(id)
+// readStoredBlob reads a range of a blob's complete file, or else of its damaged one, from the queue of its disk.
+func (s *Store) readStoredBlob(
+	ctx context.Context, request *replica.ReadBlobRequest, mode readMode, buffer *[]byte,
+) ([]byte, error) {
+	file, err := readInTurn(ctx, &s.readQueues.blobSearches, 0, false, func() (*blobFile, error) {
+		return s.openBlobFile(request.ID)
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer opened.Close()
-	var file io.ReaderAt = opened
+	defer file.Close()
+	queue := s.readQueues.getQueue(file.directory.getDiskNumber())
+	return readInTurn(ctx, queue, request.Length, request.Background || request.IsScan, func() ([]byte, error) {
+		return file.readRange(request, mode, buffer)
+	})
+}
+
+// readRange takes the size of the blob from that of its file, so truncation may show as errRange.
+func (f *blobFile) readRange(request *replica.ReadBlobRequest, mode readMode, buffer *[]byte) ([]byte, error) {
+	id, offset, length := request.ID, request.Offset, request.Length
+	var file io.ReaderAt = f
 	if mode == directRead {
-		file = filecache.DirectReader{File: opened}
+		file = filecache.DirectReader{File: f.File}
 	}
-	info, err := opened.Stat()
+	info, err := f.Stat()
 	if err != nil {
 		return nil, err
 	}
@@ -266,19 +278,22 @@ func (s *Store) readStoredBlob(id record.BlobID, offset, length int64, mode read
 	return append(room[:firstLength], second...), err
 }
 
-// readBlob is ReadLocalBlob for callers that have entered the store.
-func (s *Store) readBlob(id record.BlobID, offset, length int64, mode readMode, buffer *[]byte) ([]byte, error) {
+// readBlob is ReadBlob for callers that have entered the store.
+func (s *Store) readBlob(
+	ctx context.Context, request *replica.ReadBlobRequest, mode readMode, buffer *[]byte,
+) ([]byte, error) {
+	id, offset, length := request.ID, request.Offset, request.Length
 	if length > replica.BlobChunkSize {
 		return nil, fmt.Errorf("read blob %s: length %d is above %d", id, length, replica.BlobChunkSize)
 	}
 	s.blobs.markUsed(id)
-	data, err := s.readStoredBlob(id, offset, length, mode, buffer)
-	if err == nil {
-		return data, nil
+	data, err := s.readStoredBlob(ctx, request, mode, buffer)
+	if err == nil || ctx.Err() != nil {
+		return data, err
 	}
 	// The lock excludes a concurrent replacement or deletion as the cause.
 	err = s.withBlobLock(s.running, id, func(*blobState) (cause error) {
-		if data, cause = s.readStoredBlob(id, offset, length, mode, buffer); cause == nil {
+		if data, cause = s.readStoredBlob(ctx, request, mode, buffer); cause == nil {
 			return nil
 		}
 		keys, size, err := s.index.FindBlobReferences(id)
@@ -300,21 +315,10 @@ func (s *Store) readBlob(id record.BlobID, offset, length int64, mode readMode, 
 	return data, nil
 }
 
-// ReadLocalBlob implements replica.LocalReader.
-func (s *Store) ReadLocalBlob(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
-	if err := s.acquireReference(); err != nil {
-		return nil, err
-	}
-	defer s.releaseReference()
-	return s.readBlob(id, offset, length, bufferedRead, buffer)
-}
-
 // ReadBlob implements replica.Replica.
-func (s *Store) ReadBlob(_ context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
-	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
-		buffer := newReadBuffer(&reply.ContentBuffers, request.Length)
-		reply.Data, err = s.readBlob(request.ID, request.Offset, request.Length, bufferedRead, buffer)
-		return err
+func (s *Store) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	return s.serveData(request.Length, func(buffer *[]byte) ([]byte, error) {
+		return s.readBlob(ctx, request, bufferedRead, buffer)
 	})
 }
 

@@ -80,14 +80,28 @@ func (s *Store) findBlobFileIn(directories []blobDirectory, id record.BlobID) (b
 	return blobDirectory{}, -1, nil
 }
 
+// getDiskNumber returns 0 for the data directory.
+func (d blobDirectory) getDiskNumber() replica.DiskNumber {
+	if !d.isOnBodyDisk() {
+		return 0
+	}
+	return d.disk.GetNumber()
+}
+
+// blobFile is an open file of a blob.
+type blobFile struct {
+	vfs.File
+	directory blobDirectory
+}
+
 // openBlobFile opens the complete file of a blob, or else its damaged one.
-func (s *Store) openBlobFile(id record.BlobID) (vfs.File, error) {
+func (s *Store) openBlobFile(id record.BlobID) (*blobFile, error) {
 	directories := slices.Concat(s.splitBlobDirectories(id))
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
 			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
 			if err == nil {
-				return file, nil
+				return &blobFile{file, d}, nil
 			} else if !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil {
 				return nil, err
 			}

@@ -33,7 +33,7 @@ func (h *harness) requireScans(scans map[string][]replica.Item) {
 	for _, items := range scans {
 		for _, item := range items {
 			require.False(h.t, h.lookup(item.Key).Damaged)
-			content, err := h.ReadLocalBlob(item.Blobs[0].ID, 0, item.Size, new([]byte))
+			content, err := h.readBlobRange(item.Blobs[0].ID, 0, item.Size, new([]byte))
 			require.NoError(h.t, err)
 			require.Equal(h.t, getBlobContent(item.Blobs[0]), content)
 		}

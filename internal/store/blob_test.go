@@ -24,6 +24,10 @@ func (h *harness) listBlobNames(path string) []string {
 
 func (h *harness) countBlobFiles() int { return len(h.listBlobNames(h.directory.GetPath(blobsName))) }
 
+func (h *harness) readBlobRange(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
+	return h.readBlob(h.running, &replica.ReadBlobRequest{ID: id, Offset: offset, Length: length}, bufferedRead, buffer)
+}
+
 func TestBlobRangesMatchContent(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		var buffer []byte
@@ -32,7 +36,7 @@ func TestBlobRangesMatchContent(t *testing.T) {
 			content := getBlobContent(blob)
 			for _, offset := range []int64{0, 1, schema.BlockSize - 1, chunkSize - 1, chunkSize, chunkSize + 77, size} {
 				for _, length := range []int64{0, 1, 2, schema.BlockSize, chunkSize} {
-					data, err := h.ReadLocalBlob(blob.ID, offset, length, &buffer)
+					data, err := h.readBlobRange(blob.ID, offset, length, &buffer)
 					if offset+length > size {
 						require.ErrorContains(t, err, "outside")
 						require.NotErrorIs(t, err, replica.ErrDamaged)
@@ -121,7 +125,7 @@ func TestDamagedBlobMarksItsRecordsAndIsReplaced(t *testing.T) {
 					damage(h, h.findBlobPath(blob.ID))
 					switch {
 					case detection == "read":
-						_, err := h.ReadLocalBlob(blob.ID, chunkSize, 100, new([]byte))
+						_, err := h.readBlobRange(blob.ID, chunkSize, 100, new([]byte))
 						require.ErrorIs(t, err, replica.ErrDamaged)
 					case name == "flipped bit":
 						h.scrub()
@@ -130,7 +134,7 @@ func TestDamagedBlobMarksItsRecordsAndIsReplaced(t *testing.T) {
 					}
 					require.Len(t, h.listDamage(), 2)
 					if name != "missing" {
-						_, err := h.ReadLocalBlob(blob.ID, 0, 100, new([]byte))
+						_, err := h.readBlobRange(blob.ID, 0, 100, new([]byte))
 						require.NoError(t, err, "intact chunks stay readable")
 					}
 					require.Equal(t, []record.Blob{blob}, h.apply(items...).MissingBlobs)

@@ -88,7 +88,7 @@ func (h *harness) requireContent(item replica.Item, expected []byte) {
 		h.requireStored(item)
 		return
 	}
-	content, err := h.ReadLocalBlob(item.Blobs[0].ID, 0, item.Size, new([]byte))
+	content, err := h.readBlobRange(item.Blobs[0].ID, 0, item.Size, new([]byte))
 	require.NoError(h.t, err)
 	require.True(h.t, bytes.Equal(expected, content))
 }

@@ -126,7 +126,8 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 			r.blobs, r.offset = r.blobs[1:], 0
 		default:
 			length := min(replica.BlobChunkSize, r.blobs[0].Size-r.offset)
-			r.unread, err = r.store.readStoredBlob(r.blobs[0].ID, r.offset, length, directRead, r.buffer)
+			request := &replica.ReadBlobRequest{ID: r.blobs[0].ID, Offset: r.offset, Length: length}
+			r.unread, err = r.store.readStoredBlob(r.store.running, request, directRead, r.buffer)
 		}
 		if err != nil {
 			// The cause is text only: a wrapped io.EOF could pass for the end.

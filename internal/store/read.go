@@ -170,25 +170,13 @@ func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) 
 	}
 }
 
-// ReadLocalBody implements replica.LocalReader.
+// ReadLocalBody is ReadEntryBody past the queue of the disk, and into *buffer.
 func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error) {
 	if err := s.acquireReference(); err != nil {
 		return nil, err
 	}
 	defer s.releaseReference()
 	return s.readBody((*schema.Entry)(found), offset, length, buffer)
-}
-
-// ReadBody implements replica.Replica.
-func (s *Store) ReadBody(_ context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
-	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
-		var e schema.Entry
-		if err := s.index.LookUpVersion(request.KeyVersion, &e); err != nil {
-			return err
-		}
-		reply.Data, err = s.readBody(&e, request.Offset, request.Length, newReadBuffer(&reply.ContentBuffers, request.Length))
-		return err
-	})
 }
 
 // limitOrMaximum treats a limit that is absent or too high as maximum.
@@ -239,7 +227,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 		reply.Items = make([]replica.Item, len(entries))
 		for position, index := range sortByLocation(entries) {
 			timeslice.YieldInLoop(position)
-			if err := cmp.Or(ctx.Err(), s.readItem(&entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
+			if err := cmp.Or(ctx.Err(), s.readItem(ctx, request, &entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
 				return err
 			}
 		}
@@ -272,12 +260,17 @@ func sortByLocation(entries []schema.Entry) []int {
 
 // readItem sets *item to e with its body, or to a later state of the key if that
 // body is gone.
-func (s *Store) readItem(e *schema.Entry, item *replica.Item, buffers *replica.ContentBuffers) (err error) {
+func (s *Store) readItem(
+	ctx context.Context, request *replica.FetchRequest, e *schema.Entry, item *replica.Item,
+	buffers *replica.ContentBuffers,
+) (err error) {
 	for {
 		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
 			return nil
 		}
-		item.Body, err = s.readWholeBody(e, newReadBuffer(buffers, e.Size))
+		item.Body, err = s.readWholeInTurn(ctx, e, request.Background, func() ([]byte, error) {
+			return s.readWholeBody(e, newReadBuffer(buffers, e.Size))
+		})
 		if errors.Is(err, replica.ErrDamaged) {
 			e.Damaged = true
 		} else if !errors.Is(err, replica.ErrGone) {

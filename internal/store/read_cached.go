@@ -2,7 +2,6 @@ package store
 
 import (
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
 	"plenum/internal/store/tilecache"
@@ -13,50 +12,41 @@ func (s *Store) LookupCached(key string, result *replica.LocalEntry) bool {
 	return s.Err() == nil && s.index.LookUpCached(key, (*schema.Entry)(result))
 }
 
-// ReadCachedBody implements replica.LocalReader. It leaves every failure for ReadLocalBody to diagnose.
+// ReadCachedBody implements replica.LocalReader. It leaves every failure for ReadEntryBody to diagnose.
 func (s *Store) ReadCachedBody(found *replica.LocalEntry, offset, length int64, buffer *[]byte) []byte {
-	if s.Err() != nil || checkRange(offset, length, found.BodySize()) != nil {
+	if s.Err() != nil {
 		return nil
 	}
 	return s.tiles.Load(makeTileCacheKey(found, offset, length), func() []byte {
-		file := s.files.GetIfOpen(found.Location.File)
-		if file == nil {
-			return nil
-		}
-		defer file.Release()
-		data, _ := getBodyExtent((*schema.Entry)(found)).read(filecache.CachedReader{File: file}, offset, length, buffer)
-		return data
+		return s.readPageCache((*schema.Entry)(found), offset, length, buffer)
 	})
 }
 
-// GetBodyDisk implements replica.LocalReader.
-func (s *Store) GetBodyDisk(found *replica.LocalEntry) replica.DiskNumber {
-	return replica.DiskNumber(bodies.FileID(found.Location.File).GetDiskNumber())
+// readPageCache returns a verified range of e's body, or nil if that needs the disk or fails.
+func (s *Store) readPageCache(e *schema.Entry, offset, length int64, buffer *[]byte) []byte {
+	if checkRange(offset, length, e.BodySize()) != nil {
+		return nil
+	}
+	file := s.files.GetIfOpen(e.Location.File)
+	if file == nil {
+		return nil
+	}
+	defer file.Release()
+	data, _ := getBodyExtent(e).read(filecache.CachedReader{File: file}, offset, length, buffer)
+	return data
 }
 
-// NeedsPrefetch implements replica.LocalReader.
-func (s *Store) NeedsPrefetch(found *replica.LocalEntry) bool {
-	if !bodies.IsFileID(found.Location.File) || found.Damaged {
-		return false
-	}
-	if s.tiles.Contains(makeTileCacheKey(found, 0, min(found.Size, replica.BlobChunkSize))) {
-		return false
+// findCachedPieces returns the fields IsCached and CachedPieces of a replica.ReadEstimate.
+func (s *Store) findCachedPieces(found *replica.LocalEntry, offset, length int64) (isCached bool, pieces uint64) {
+	if found.Location.File == 0 {
+		return true, 0
 	}
 	file := s.files.GetIfOpen(found.Location.File)
 	if file == nil {
-		return true
+		return false, 0
 	}
 	defer file.Release()
-	// The pages of a body are usually read and evicted together, and each one that is checked costs a cached GET time.
-	return file.HasMissingPages(found.Location.Offset, 1)
-}
-
-// PrefetchBody implements replica.LocalReader.
-func (s *Store) PrefetchBody(found *replica.LocalEntry) {
-	if s.acquireReference() == nil {
-		defer s.releaseReference()
-		s.bodies.Prefetch(bodies.FileID(found.Location.File), found.Location.Offset, schema.GetStoredSize(found.Size))
-	}
+	return file.FindCachedPieces(found.Location.Offset+offset, length, replica.PieceBytes)
 }
 
 func makeTileCacheKey(found *replica.LocalEntry, offset, length int64) tilecache.Key {

@@ -3,11 +3,11 @@ package store
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -55,28 +55,28 @@ func TestPopularRangesAreCachedOnlyForTheirOwnWrite(t *testing.T) {
 			}
 			h.files.Forget(found.Location.File) // Only the tile cache can answer for a file that is not open.
 			require.Equal(t, tile.Body[offset:offset+length], h.ReadCachedBody(found, offset, length, buffer))
-			if length == tileSize {
-				require.False(t, h.NeedsPrefetch(found), "the tile cache has the body")
-			}
 		}
 	}
 }
 
-func TestPrefetchReadsOnlyAnUncachedBodyIntoThePageCache(t *testing.T) {
+func TestEstimateSaysWhetherARangeIsInMemory(t *testing.T) {
 	h := openOnRealDisk(t)
-	h.apply(makeObject("small", 1, 500), makeObject("tile", 2, 100_000))
-	require.False(t, h.NeedsPrefetch(h.lookup("small")), "the body is in the log")
-	require.False(t, h.NeedsPrefetch(h.lookup("absent")))
+	h.apply(makeObject("tile", 2, 100_000))
 	found := h.lookup("tile")
-	require.True(t, h.NeedsPrefetch(found), "the file is not open")
+	estimate := func(write record.KeyVersion, length int64) replica.ReadEstimate {
+		reads := []replica.ReadBodyRequest{{KeyVersion: write, Length: length}}
+		reply, err := h.EstimateReads(t.Context(), &replica.EstimateRequest{Reads: reads})
+		require.NoError(t, err)
+		return reply.Estimates[0]
+	}
+	other := makeObject("tile", 3, 100_000)
+	require.Zero(t, estimate(other.KeyVersion(), 1))
+	require.Zero(t, estimate(found.KeyVersion(), found.Size+1))
+	require.Equal(t, replica.ReadEstimate{HasBody: true, IsOutdated: true}, estimate(found.KeyVersion(), found.Size))
 	skipWithoutCachedReads(t, h, found)
-	require.False(t, h.NeedsPrefetch(found))
+	require.Equal(t, replica.ReadEstimate{HasBody: true, IsCached: true}, estimate(found.KeyVersion(), found.Size))
 
 	evictBodyFile(t, h, found)
-	if !h.NeedsPrefetch(found) {
-		t.Skip("TMPDIR is memory-backed, or the kernel has no cachestat")
-	}
-	h.PrefetchBody(found)
-	require.False(t, h.NeedsPrefetch(found))
-	require.Eventually(t, func() bool { return h.ReadCachedBody(found, 0, found.Size, new([]byte)) != nil }, time.Minute, 10*time.Millisecond)
+	isCached := estimate(found.KeyVersion(), found.Size).IsCached
+	require.Equal(t, h.ReadCachedBody(found, 0, found.Size, new([]byte)) != nil, isCached)
 }

@@ -72,9 +72,9 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 			}
 		}
 		if len(e.Blobs) == 0 {
-			_, err = s.verifyBody(e, &step.buffer)
+			_, err = s.readWholeInTurn(ctx, e, true, func() ([]byte, error) { return s.verifyBody(e, &step.buffer) })
 			step.PassBytes += e.Size
-		} else if err = step.verifyBlobs(e); err == nil && step.Offset < e.Size {
+		} else if err = step.verifyBlobs(ctx, e); err == nil && step.Offset < e.Size {
 			return nil
 		}
 		if filesystem.IsTransient(err) {
@@ -126,12 +126,13 @@ func (step *scrubStep) readRun(ctx context.Context) ([]schema.Entry, record.Vers
 
 // verifyBlobs reads the blobs of e from step.offset until the step's limit. It
 // goes on after a damaged blob, so that one repair replaces them all.
-func (step *scrubStep) verifyBlobs(e *schema.Entry) error {
+func (step *scrubStep) verifyBlobs(ctx context.Context, e *schema.Entry) error {
 	var start int64
 	for _, blob := range e.Blobs {
 		for end := start + blob.Size; step.Offset < end && step.PassBytes < step.limit; {
 			length := min(replica.BlobChunkSize, end-step.Offset)
-			_, err := step.store.readBlob(blob.ID, step.Offset-start, length, directRead, &step.buffer)
+			request := &replica.ReadBlobRequest{ID: blob.ID, Offset: step.Offset - start, Length: length, Background: true}
+			_, err := step.store.readBlob(ctx, request, directRead, &step.buffer)
 			step.PassBytes += length
 			if step.Offset += length; errors.Is(err, replica.ErrDamaged) {
 				step.Offset = end

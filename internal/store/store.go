@@ -97,6 +97,8 @@ type Store struct {
 	tiles     *tilecache.Cache
 	blobs     blobTable
 	bodies    *bodies.Set
+	// readQueues order the reads of content from each disk.
+	readQueues readQueues
 	// watcher tells the checks which files have changed.
 	watcher *filesystem.Watcher
 	// bodyDirectories is set once the disks are mounted.

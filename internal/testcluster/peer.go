@@ -82,6 +82,10 @@ func (p peerReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (
 	return callPeer(ctx, p, "Apply", replica.Replica.Apply, &copied)
 }
 
+func (p peerReplica) EstimateReads(ctx context.Context, request *replica.EstimateRequest) (*replica.EstimateReply, error) {
+	return callPeer(ctx, p, "EstimateReads", replica.Replica.EstimateReads, request)
+}
+
 func (p peerReplica) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
 	return callPeer(ctx, p, "ReadBody", replica.Replica.ReadBody, request)
 }

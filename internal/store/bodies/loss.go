@@ -84,19 +84,6 @@ func (s *Set) ReadDirectly(id FileID, data []byte, offset int64) (int, error) {
 	return filecache.DirectReader{File: reader}.ReadAt(data, offset)
 }
 
-// prefetchStep is the default read-ahead of a device, to which the kernel may truncate a request.
-const prefetchStep = 128 << 10
-
-// Prefetch starts to read a range into the page cache. It leaves errors for ReadAt to report.
-func (s *Set) Prefetch(id FileID, offset, length int64) {
-	if reader, _, err := s.openReader(id); err == nil {
-		defer reader.Release()
-		for end := offset + length; offset < end; offset += prefetchStep {
-			_ = reader.Prefetch(offset, min(prefetchStep, end-offset))
-		}
-	}
-}
-
 func (s *Set) openReader(id FileID) (*filecache.File, *disk, error) {
 	s.mutex.RLock()
 	f := s.files[id]

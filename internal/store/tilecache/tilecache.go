@@ -101,12 +101,5 @@ func (c *Cache) store(key Key, data []byte) {
 	s.data = data
 }
 
-// Contains reports whether Load would find key. It does not count as a lookup.
-func (c *Cache) Contains(key Key) bool {
-	s := c.lockSlot(key)
-	defer s.mutex.Unlock()
-	return s.key == key && s.data != nil
-}
-
 // GetCounts returns the number of calls of Load that found their key, and of the others.
 func (c *Cache) GetCounts() (hits, misses uint64) { return c.hits.Load(), c.misses.Load() }

@@ -2,7 +2,6 @@ package quorum_test
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -15,10 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/readplan"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 	"plenum/internal/testcluster"
 )
 
@@ -48,7 +48,6 @@ func lookUpTile(t *testing.T, node *testcluster.Node, key string) *replica.Local
 	return entry
 }
 
-// A single node reads its disk through the same budgets as a hedge that returns from slow peers.
 func TestHungBodyReadsBlockNoReadOfAnotherDiskOrOfASmallTile(t *testing.T) {
 	for name, test := range map[string]struct{ diskCount, tileBytes int }{
 		"large tile on another disk": {2, record.MaxBodySize}, "small tile on the same disk": {1, 300_000},
@@ -59,13 +58,14 @@ func TestHungBodyReadsBlockNoReadOfAnotherDiskOrOfASmallTile(t *testing.T) {
 				node := testcluster.New(t, testcluster.Options{Size: 1, BodyDiskCount: test.diskCount, ManualRepair: true}).Nodes[0]
 				require.NoError(t, node.GetCatalog().CreateBucket(t.Context(), testcluster.NewRootCaller(), tileBucket))
 				require.NoError(t, putTile(t, node, "hung", make([]byte, record.MaxBodySize)))
-				getDisk := func(key string) replica.DiskNumber { return node.GetStore().GetBodyDisk(lookUpTile(t, node, key)) }
+				getDisk := func(key string) uint32 {
+					return bodies.FileID(lookUpTile(t, node, key).Location.File).GetDiskNumber()
+				}
 				expected := bytes.Repeat([]byte("tile"), test.tileBytes/4)
 				require.NoError(t, putTile(t, node, "other", expected))
 				require.Equal(t, test.diskCount == 1, getDisk("other") == getDisk("hung"))
 
-				// The first reads stall the guard. One of their repetitions then fills the budget, and the others wait for it.
-				release := hangBodyReads(node, readerCount+1)
+				release := hangBodyReads(node, readerCount)
 				var readers sync.WaitGroup
 				for range readerCount {
 					readers.Go(func() { _, _ = getTile(t, node, "hung") })
@@ -83,37 +83,9 @@ func TestHungBodyReadsBlockNoReadOfAnotherDiskOrOfASmallTile(t *testing.T) {
 	}
 }
 
-func TestBodyIsPrefetchedDuringTheQuery(t *testing.T) {
-	for _, test := range []struct {
-		needsWholeBody, isAnonymous bool
-		expectedCount               uint64
-	}{{true, false, 1}, {false, false, 0}, {true, true, 0}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-				node, caller := cluster.Nodes[0], testcluster.NewRootCaller()
-				if caller.NeedsWholeBody = test.needsWholeBody; test.isAnonymous {
-					caller.AccessKeyID = ""
-				}
-				var reader sync.WaitGroup
-				reader.Go(func() {
-					_, _, err := node.GetCatalog().GetObject(t.Context(), caller, tileBucket, "2", nil)
-					if test.isAnonymous {
-						assert.ErrorIs(t, err, catalog.ErrAccessDenied)
-					} else {
-						assert.NoError(t, err)
-					}
-				})
-				time.Sleep(roundTrip / 4)
-				assert.Equal(t, test.expectedCount, node.GetCoordinator().GetMetrics().PrefetchedBodies, "before a peer has the query")
-				reader.Wait()
-			})
-		})
-	}
-}
-
-func TestProbationAdmitsFewReadsToADiskThatWasSlow(t *testing.T) {
+func TestDiskThatWasSlowGetsOneReadUntilThatEnds(t *testing.T) {
 	const readerCount = 20
-	for calmDuration, admittedCount := range map[time.Duration]int{0: 4, 1100 * time.Millisecond: 8, 7 * time.Second: readerCount} {
+	for idleTime, expectedCount := range map[time.Duration]int{0: 0, 7 * time.Second: 1} {
 		runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 			node, values := cluster.Nodes[0], make([]quorum.Value, 1)
 			_, err := node.GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{lookUpTile(t, node, "197").Key}, values)
@@ -130,21 +102,21 @@ func TestProbationAdmitsFewReadsToADiskThatWasSlow(t *testing.T) {
 			time.Sleep(time.Second)
 			release()
 			synctest.Wait()
-			time.Sleep(calmDuration)
+			time.Sleep(idleTime)
 
 			defer hangBodyReads(node, readerCount)()
 			var readers sync.WaitGroup
 			var delayedCount atomic.Int32
 			for range readerCount {
 				readers.Go(func() {
-					if timeRead() > roundTrip {
+					if timeRead() > readplan.MinGain {
 						delayedCount.Add(1)
 					}
 				})
 				time.Sleep(time.Microsecond)
 			}
 			readers.Wait()
-			require.EqualValues(t, admittedCount, delayedCount.Load(), "reads that waited for the disk, %v after it was slow", calmDuration)
+			require.EqualValues(t, expectedCount, delayedCount.Load(), "reads that waited, %v after the disk was slow", idleTime)
 		})
 	}
 }

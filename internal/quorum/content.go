@@ -1,0 +1,159 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/cluster"
+	"plenum/internal/readplan"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// maxDiskWait is the wait at the least busy disk from which a new GET is refused.
+	maxDiskWait = time.Second
+	// The status reports a local disk that takes slowDiskFactor times as long for a read as a peer's.
+	slowDiskFactor = 8
+)
+
+// contentRead is a range of one version's content that some member must read.
+type contentRead struct {
+	replica.ReadBodyRequest
+	// Any of candidates may be asked. holders had the version during the query.
+	candidates, holders cluster.Set
+	// entry is this member's copy, or nil.
+	entry *replica.LocalEntry
+	// isScan means that tile reads go first at the disk.
+	isScan bool
+	// canRefuse means that the client has no byte yet. canRestart means that it can also read a newer version instead.
+	canRefuse, canRestart bool
+}
+
+func newWholeRead(write record.KeyVersion, size int64, holders cluster.Set) *contentRead {
+	return &contentRead{
+		ReadBodyRequest: replica.ReadBodyRequest{KeyVersion: write, Length: size}, candidates: holders, holders: holders,
+	}
+}
+
+// rangeReader reads a range of the content from one member.
+type rangeReader func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error)
+
+// contentReader reads content that is not in this node's memory. It chooses among the copies, so that the disks of all
+// members act as one queue, and their caches as one cache. See journal/cold-reads.md.
+type contentReader struct {
+	coordinator *Coordinator
+	estimates   batcher[*estimateCall]
+	hedgeBudget hedgeBudget
+	// linkTimesPerMiB is what content from each peer has lately spent in the network.
+	linkTimesPerMiB [record.MaxMembers]estimate
+	// assignedTimes sums the disk time of all parts that each member has been given. planMutex orders the changes.
+	planMutex     sync.Mutex
+	assignedTimes [record.MaxMembers]time.Duration
+
+	stalls           stallMeter
+	wasLocalDiskSlow atomic.Bool
+
+	remoteCount, bypassCount, estimateCount, repetitionCount atomic.Uint64
+}
+
+func (r *contentReader) initialize(c *Coordinator) {
+	r.coordinator = c
+	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: r.askForEstimates, busyPeriod: queryPeriod, sleep: c.sleep}
+}
+
+// readParts returns replies whose data, in order, is the range of read.
+func (r *contentReader) readParts(
+	ctx context.Context, read *contentRead, readRange rangeReader,
+) ([]*replica.DataReply, error) {
+	parts := r.planParts(read)
+	if read.canRefuse && !slices.ContainsFunc(parts, func(part readplan.Part) bool { return part.Wait < maxDiskWait }) {
+		return nil, fmt.Errorf("%w: each disk with the object has more than %v of reads waiting", ErrOverloaded, maxDiskWait)
+	}
+	if slices.ContainsFunc(parts, func(part readplan.Part) bool { return !part.IsLocal }) {
+		r.remoteCount.Add(1)
+		if read.entry != nil {
+			r.bypassCount.Add(1)
+		}
+	}
+	replies := make([]*replica.DataReply, len(parts))
+	readPart := func(ctx context.Context, index int) (err error) {
+		replies[index], err = r.readPart(ctx, *read, parts[index], readRange)
+		return err
+	}
+	if len(parts) == 1 {
+		return replies, readPart(ctx, 0)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range parts {
+		group.Go(func() error { return readPart(ctx, index) })
+	}
+	return replies, group.Wait()
+}
+
+// planParts asks the peers only if one of them could be clearly faster than the local disk.
+func (r *contentReader) planParts(read *contentRead) []readplan.Part {
+	c := r.coordinator
+	local := r.estimateLocally(read)
+	if isUsable(local) && local.GetOptimisticTime(read.Length) <= readplan.MinGain+2*c.health.round.get() {
+		return []readplan.Part{{Source: local, Offset: read.Offset, Length: read.Length}}
+	}
+	r.planMutex.Lock()
+	assignedBefore := r.assignedTimes
+	r.planMutex.Unlock()
+	sources := r.collectSources(read)
+	usable := selectUsable(sources, read.candidates)
+	if peers := c.getPeers() &^ c.getUnresponsive(); len(sources) == 1 && peers != 0 {
+		usable = append(usable, r.guessSource(read, sources, peers)) // They may be of a release without estimates.
+	} else if len(usable) == 0 {
+		usable = append(usable, r.guessSource(read, sources, read.candidates))
+	}
+	r.compareLocalDisk(local, usable, read.Length)
+
+	// The tiles of one screen get the same estimates, and must not all go to the same disk.
+	r.planMutex.Lock()
+	defer r.planMutex.Unlock()
+	for index := range usable {
+		if source := &usable[index]; !source.IsCached {
+			source.Wait += r.assignedTimes[source.Member] - assignedBefore[source.Member]
+		}
+	}
+	parts := readplan.Divide(usable, read.Offset, read.Length)
+	for _, part := range parts {
+		r.assignedTimes[part.Member] += part.GetDiskTime(part.Length)
+	}
+	return parts
+}
+
+// compareLocalDisk records for the status whether the local disk is much slower than that of each peer.
+func (r *contentReader) compareLocalDisk(local readplan.Source, sources []readplan.Source, length int64) {
+	slowest := time.Duration(-1)
+	for _, source := range sources {
+		if !source.IsLocal && !source.IsCached {
+			slowest = max(slowest, source.GetDiskTime(length))
+		}
+	}
+	if slowest >= 0 && local.GetDiskTime(length) > slowDiskFactor*slowest+readplan.MinGain {
+		r.wasLocalDiskSlow.Store(true)
+	}
+}
+
+func (r *contentReader) readPart(
+	ctx context.Context, read contentRead, part readplan.Part, readRange rangeReader,
+) (*replica.DataReply, error) {
+	read.Offset, read.Length = part.Offset, part.Length
+	return readFromSource(ctx, r, &read, part.Source, func(ctx context.Context, member int) (*replica.DataReply, error) {
+		started := time.Now()
+		reply, err := readRange(ctx, member, part.Offset, part.Length)
+		if err == nil && member != r.coordinator.cluster.Self {
+			r.observeLink(member, part.Length, time.Since(started)-reply.ServiceTime)
+		}
+		return reply, err
+	})
+}

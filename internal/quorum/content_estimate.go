@@ -1,0 +1,141 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"plenum/internal/cluster"
+	"plenum/internal/readplan"
+	"plenum/internal/replica"
+)
+
+const (
+	// linkWindowBytes is about the amount of content from which the speed of a link is known. Each heartbeat
+	// removes 1/linkDecayDivisor of its time, so that a link which was slow is tried again.
+	linkWindowBytes  = 8 << 20
+	linkDecayDivisor = 16
+	// unknownTimePerMiB, about 100 MB/s, is assumed for a member that has given no estimate.
+	unknownTimePerMiB = 10 * time.Millisecond
+)
+
+// estimateCall is one read's question to all peers.
+type estimateCall struct {
+	read    replica.ReadBodyRequest
+	sources []readplan.Source
+	done    sync.WaitGroup
+}
+
+func (r *contentReader) newSource(member int, estimate replica.ReadEstimate) readplan.Source {
+	source := readplan.Source{ReadEstimate: estimate, Member: member, IsLocal: member == r.coordinator.cluster.Self}
+	if !source.IsLocal {
+		source.RoundTrip = r.coordinator.health.latencies[member].get()
+		source.LinkTimePerMiB = r.linkTimesPerMiB[member].get()
+	}
+	return source
+}
+
+func (r *contentReader) estimateLocally(read *contentRead) readplan.Source {
+	view := r.coordinator.cluster
+	var estimate replica.ReadEstimate
+	if read.entry != nil {
+		estimate = view.Local.EstimateRead(read.entry, read.Offset, read.Length)
+	}
+	return r.newSource(view.Self, estimate)
+}
+
+// collectSources returns the estimates of this member and of the peers that answer promptly.
+func (r *contentReader) collectSources(read *contentRead) []readplan.Source {
+	call := &estimateCall{read: read.ReadBodyRequest}
+	call.done.Add(1)
+	if r.coordinator.getPeers() != 0 && r.estimates.add(call) == nil {
+		call.done.Wait()
+	}
+	return append(call.sources, r.estimateLocally(read))
+}
+
+// askForEstimates answers calls with one request to each voting peer. It does not wait for those that have stalled.
+func (r *contentReader) askForEstimates(calls []*estimateCall) {
+	c, request := r.coordinator, &replica.EstimateRequest{}
+	for _, call := range calls {
+		request.Reads = append(request.Reads, call.read)
+	}
+	ask := func(ctx context.Context, target replica.Replica) (*replica.EstimateReply, error) {
+		return target.EstimateReads(ctx, request)
+	}
+	p := newPoll(c.lifetime, c, c.getPeers()&c.getVoters(), queryTimeout, ask)
+	defer p.release()
+	for member := range p.unasked.All() {
+		if c.health.isSilent(member) {
+			p.unasked.Remove(member)
+		}
+	}
+	p.timed = true
+	p.askAll()
+	timer := time.NewTimer(c.health.getHedgeDelay() + time.Duration(len(calls))*diskLookupAllowance)
+	defer timer.Stop()
+	for p.expectsReply() {
+		if !p.receive(timer.C) {
+			c.health.markStalled(p.pending)
+			break
+		}
+	}
+	// If no peer has answered, it is probably this process that was delayed.
+	timer.Reset(maxHedgeDelay)
+	for hasTime := true; hasTime && p.Voters == 0 && p.isOpen(); {
+		hasTime = p.receive(timer.C)
+	}
+	members := slices.Collect(p.Voters.All())
+	for index, call := range calls {
+		// The order rotates, so that peers with equal estimates share the reads.
+		first := r.estimateCount.Add(1)
+		for position := range uint64(len(members)) {
+			member := members[(first+position)%uint64(len(members))]
+			call.sources = append(call.sources, r.newSource(member, p.replies[member].Estimates[index]))
+		}
+		call.done.Done()
+	}
+}
+
+func isUsable(source readplan.Source) bool { return source.HasBody && !source.HasStalled }
+
+// selectUsable returns the usable ones of sources that are among members.
+func selectUsable(sources []readplan.Source, members cluster.Set) []readplan.Source {
+	return slices.DeleteFunc(slices.Clone(sources), func(source readplan.Source) bool {
+		return !isUsable(source) || !members.Contains(source.Member)
+	})
+}
+
+// findStopped returns the members that are silent, or whose disk has stalled according to sources.
+func (r *contentReader) findStopped(sources []readplan.Source) (members cluster.Set) {
+	for member := range r.coordinator.getPeers().All() {
+		if r.coordinator.health.isSilent(member) {
+			members.Add(member)
+		}
+	}
+	for _, source := range sources {
+		if source.HasStalled {
+			members.Add(source.Member)
+		}
+	}
+	return members
+}
+
+// guessSource returns the most promising of members, none of which has a usable estimate.
+func (r *contentReader) guessSource(read *contentRead, sources []readplan.Source, members cluster.Set) readplan.Source {
+	members = cmp.Or(members&^r.findStopped(sources), members)
+	member := r.coordinator.selectFastest(cmp.Or(members&read.holders, members))
+	return r.newSource(member, replica.ReadEstimate{TimePerMiB: unknownTimePerMiB})
+}
+
+// observeLink records that length bytes from a peer spent duration in the network.
+func (r *contentReader) observeLink(member int, length int64, duration time.Duration) {
+	duration = max(0, duration-r.coordinator.health.latencies[member].get())
+	r.linkTimesPerMiB[member].observe(duration<<20/time.Duration(length), time.Duration(2+linkWindowBytes/length))
+}
+
+func (r *contentReader) decayLinkTime(member int) {
+	r.linkTimesPerMiB[member].observe(0, linkDecayDivisor)
+}

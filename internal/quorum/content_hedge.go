@@ -1,0 +1,150 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"plenum/internal/readplan"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// Hedges add at most 1/hedgeShareDivisor to the bytes that are read, after a burst of hedgeBurstBytes.
+	// Each read counts as at least minReadCostBytes.
+	hedgeShareDivisor = 32
+	hedgeBurstBytes   = 2 * record.MaxBodySize
+	minReadCostBytes  = 64 << 10
+	// A read that is late by hangTimeout is repeated without regard to the budget.
+	hangTimeout = time.Second
+	// overwriteDelayFactor is how many hedge delays other members get once one has lost a version to an overwrite.
+	overwriteDelayFactor = 8
+)
+
+// hedgeBudget limits the reads that repeat one which is merely late. The zero value is a full budget.
+type hedgeBudget struct {
+	mutex      sync.Mutex
+	spentBytes int64
+}
+
+func (b *hedgeBudget) recordRead(length int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.spentBytes = max(0, b.spentBytes-max(length, minReadCostBytes)/hedgeShareDivisor)
+}
+
+func (b *hedgeBudget) trySpend(length int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	spentBytes := b.spentBytes + max(length, minReadCostBytes)
+	if spentBytes <= hedgeBurstBytes {
+		b.spentBytes = spentBytes
+	}
+	return spentBytes <= hedgeBurstBytes
+}
+
+// readFromHolder is readFromSource without estimates, for reads that are too rare to balance.
+func readFromHolder[R replica.Reply](
+	ctx context.Context, c *Coordinator, read *contentRead, call func(ctx context.Context, member int) (R, error),
+) (R, error) {
+	return readFromSource(ctx, &c.content, read, c.content.guessSource(read, nil, read.candidates), call)
+}
+
+// readFromSource returns the reply to call from source, or from another voting candidate if that fails or hangs.
+func readFromSource[R replica.Reply](
+	ctx context.Context, r *contentReader, read *contentRead, source readplan.Source,
+	call func(ctx context.Context, member int) (R, error),
+) (R, error) {
+	c := r.coordinator
+	r.hedgeBudget.recordRead(read.Length)
+	a := &attempt[R]{reader: r, read: read}
+	a.poll = newMemberPoll(ctx, c, read.candidates, transferTimeout, func(ctx context.Context, member int) (R, error) {
+		reply, err := call(ctx, member)
+		if read.canRestart && read.holders.Contains(member) && errors.Is(err, replica.ErrGone) {
+			// After an overwrite, a new read is faster than a member that may have stalled.
+			time.AfterFunc(overwriteDelayFactor*c.health.getHedgeDelay()+2*source.GetTotalTime(read.Length), a.cancel)
+		}
+		return reply, err
+	})
+	defer a.cancel()
+	a.askSource(source)
+	timer := time.NewTimer(a.getCheckDelay())
+	defer timer.Stop()
+	for a.isOpen() {
+		hasReply := a.receive(timer.C)
+		if a.Voters != 0 || a.ctx.Err() != nil {
+			break
+		}
+		if a.unasked != 0 {
+			a.askAnotherIfNeeded(hasReply)
+		}
+		timer.Reset(a.getCheckDelay())
+	}
+	return a.getAnyReply()
+}
+
+// attempt is the state of readFromSource.
+type attempt[R replica.Reply] struct {
+	*poll[R]
+	reader *contentReader
+	read   *contentRead
+	// The latest call went to askedMember at askedAt, and was expected to take expectedTime.
+	askedMember  int
+	askedAt      time.Time
+	expectedTime time.Duration
+}
+
+func (a *attempt[R]) askSource(source readplan.Source) {
+	a.askedMember, a.askedAt, a.expectedTime = source.Member, time.Now(), source.GetOptimisticTime(a.read.Length)
+	if a.read.isScan && source.Wait > readplan.MinGain {
+		a.expectedTime += replica.MaxBackgroundReadDelay
+	}
+	a.ask(source.Member)
+}
+
+// getCheckDelay returns when to ask for new estimates. The intervals grow, so that a long wait costs few of them.
+func (a *attempt[R]) getCheckDelay() time.Duration {
+	elapsed := time.Since(a.askedAt)
+	return max(a.expectedTime*3/2+readplan.MinGain+a.coordinator.health.getHedgeDelay()-elapsed, elapsed/4)
+}
+
+// isWorthRepeating reports whether the latest call is late by more than another member would take, which is
+// otherTime. If its disk is working as usual according to sources, it is probably about to end, and gets twice as long.
+func (a *attempt[R]) isWorthRepeating(sources []readplan.Source, otherTime time.Duration) bool {
+	timeout := a.expectedTime + otherTime
+	for _, source := range sources {
+		if source.Member == a.askedMember && source.HasBody && source.Overdue <= otherTime/2 &&
+			source.GetDiskTime(a.read.Length) <= 2*a.expectedTime {
+			timeout *= 2
+		}
+	}
+	return time.Since(a.askedAt) > timeout
+}
+
+// askAnotherIfNeeded asks the best remaining candidate if a call has failed or hangs, or if it is late and
+// the budget allows.
+func (a *attempt[R]) askAnotherIfNeeded(hasFailed bool) {
+	r, length := a.reader, a.read.Length
+	sources := r.collectSources(a.read)
+	if len(a.results) > 0 {
+		return
+	}
+	next, stopped := r.guessSource(a.read, sources, a.unasked), r.findStopped(sources)
+	if usable := selectUsable(sources, a.unasked); len(usable) > 0 {
+		next = readplan.SelectBest(usable, length)
+	}
+	nextTime := next.GetTotalTime(length)
+	isHung := a.pending&^stopped == 0 || time.Since(a.askedAt) > hangTimeout+2*(a.expectedTime+nextTime)
+	switch {
+	case a.pending == 0:
+	case stopped.Contains(next.Member):
+		return
+	case hasFailed, isHung, a.isWorthRepeating(sources, nextTime) && r.hedgeBudget.trySpend(length):
+		r.repetitionCount.Add(1)
+	default:
+		return
+	}
+	a.askSource(next)
+}

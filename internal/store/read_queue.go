@@ -1,0 +1,149 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
+	"plenum/internal/store/readqueue"
+	"plenum/internal/store/schema"
+)
+
+// readQueues has a queue for each disk that has been read. Disk 0 is that of the data directory.
+type readQueues struct {
+	byDisk sync.Map // From replica.DiskNumber to *readqueue.Queue.
+	// blobSearches has the searches for a blob's file, whose disk is known only afterwards.
+	blobSearches readqueue.Queue
+}
+
+func (t *readQueues) getQueue(disk replica.DiskNumber) *readqueue.Queue {
+	queue, found := t.byDisk.Load(disk)
+	if !found {
+		queue, _ = t.byDisk.LoadOrStore(disk, new(readqueue.Queue))
+	}
+	return queue.(*readqueue.Queue)
+}
+
+func (t *readQueues) getBodyQueue(location *replica.Location) *readqueue.Queue {
+	return t.getQueue(replica.DiskNumber(bodies.FileID(location.File).GetDiskNumber()))
+}
+
+// HasStalledDisk implements replica.LocalReader.
+func (s *Store) HasStalledDisk() bool {
+	for _, queue := range s.readQueues.byDisk.Range {
+		if queue.(*readqueue.Queue).GetEstimate().HasStalled {
+			return true
+		}
+	}
+	return s.readQueues.blobSearches.GetEstimate().HasStalled
+}
+
+// EstimateRead implements replica.LocalReader.
+func (s *Store) EstimateRead(found *replica.LocalEntry, offset, length int64) replica.ReadEstimate {
+	if found.Damaged || checkRange(offset, length, found.Size) != nil {
+		return replica.ReadEstimate{}
+	} else if len(found.Blobs) > 0 {
+		return s.estimateBlobRead(found.Location.BlobDisks)
+	}
+	isCached, pieces := s.findCachedPieces(found, offset, length)
+	if isCached {
+		return replica.ReadEstimate{HasBody: true, IsCached: true}
+	}
+	estimate := s.readQueues.getBodyQueue(&found.Location).GetEstimate()
+	estimate.CachedPieces = pieces
+	return estimate
+}
+
+// estimateBlobRead assumes the busiest of disks, because a record does not say which of them has which blob.
+func (s *Store) estimateBlobRead(disks []replica.DiskNumber) (busiest replica.ReadEstimate) {
+	if len(disks) == 0 {
+		disks = []replica.DiskNumber{0}
+	}
+	for _, disk := range disks {
+		if estimate := s.readQueues.getQueue(disk).GetEstimate(); estimate.Wait >= busiest.Wait {
+			busiest = estimate
+		}
+	}
+	search := s.readQueues.blobSearches.GetEstimate()
+	busiest.Wait += search.Wait
+	busiest.HasStalled = busiest.HasStalled || search.HasStalled
+	return busiest
+}
+
+// EstimateReads implements replica.Replica.
+func (s *Store) EstimateReads(_ context.Context, request *replica.EstimateRequest) (*replica.EstimateReply, error) {
+	return serve(s, &replica.EstimateReply{}, func(reply *replica.EstimateReply) error {
+		reply.Estimates = make([]replica.ReadEstimate, len(request.Reads))
+		for index, read := range request.Reads {
+			var e schema.Entry
+			if s.index.LookUpVersion(read.KeyVersion, &e) == nil {
+				reply.Estimates[index] = s.EstimateRead((*replica.LocalEntry)(&e), read.Offset, read.Length)
+			}
+		}
+		return nil
+	})
+}
+
+// serveData returns the result of read, which gets a buffer for length bytes.
+func (s *Store) serveData(length int64, read func(buffer *[]byte) ([]byte, error)) (*replica.DataReply, error) {
+	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
+		started := time.Now()
+		reply.Data, err = read(newReadBuffer(&reply.ContentBuffers, length))
+		reply.ServiceTime = time.Since(started)
+		return err
+	})
+}
+
+// ReadBody implements replica.Replica.
+func (s *Store) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
+	return s.serveData(request.Length, func(buffer *[]byte) ([]byte, error) {
+		var e schema.Entry
+		if err := s.index.LookUpVersion(request.KeyVersion, &e); err != nil {
+			return nil, err
+		}
+		return s.readBodyInTurn(ctx, &e, request.Offset, request.Length, buffer)
+	})
+}
+
+// ReadEntryBody implements replica.LocalReader.
+func (s *Store) ReadEntryBody(
+	ctx context.Context, found *replica.LocalEntry, offset, length int64,
+) (*replica.DataReply, error) {
+	return s.serveData(length, func(buffer *[]byte) ([]byte, error) {
+		return s.readBodyInTurn(ctx, (*schema.Entry)(found), offset, length, buffer)
+	})
+}
+
+// readBodyInTurn calls readBody from the queue of the body's disk, unless the range is in memory.
+func (s *Store) readBodyInTurn(
+	ctx context.Context, e *schema.Entry, offset, length int64, buffer *[]byte,
+) ([]byte, error) {
+	read := func() ([]byte, error) { return s.readBody(e, offset, length, buffer) }
+	if e.Location.File == 0 {
+		return read()
+	} else if data := s.readPageCache(e, offset, length, buffer); data != nil {
+		return data, nil
+	}
+	return readInTurn(ctx, s.readQueues.getBodyQueue(&e.Location), length, false, read)
+}
+
+// readWholeInTurn calls read, which reads all of e's body, from the queue of its disk if it is in a body file.
+func (s *Store) readWholeInTurn(
+	ctx context.Context, e *schema.Entry, isBackground bool, read func() ([]byte, error),
+) ([]byte, error) {
+	if !bodies.IsFileID(e.Location.File) {
+		return read()
+	}
+	return readInTurn(ctx, s.readQueues.getBodyQueue(&e.Location), e.Size, isBackground, read)
+}
+
+// readInTurn returns the result of read, or the error of ctx if that ends while read waits in queue.
+func readInTurn[T any](
+	ctx context.Context, queue *readqueue.Queue, length int64, isBackground bool, read func() (T, error),
+) (result T, err error) {
+	queueError := queue.Run(ctx, length, isBackground, func() { result, err = read() })
+	return result, cmp.Or(queueError, err)
+}

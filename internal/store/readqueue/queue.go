@@ -1,0 +1,173 @@
+// Package readqueue orders the reads of one disk, and predicts how long another would take. The reads wait in this
+// process and not in the kernel, so that one can be dropped, and a tile can pass a copy. See journal/cold-reads.md.
+package readqueue
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+const (
+	// The disk gets another read while its current ones are expected to take less than maxRunningTime. A fast or
+	// parallel device thus reaches maxDepth, which also bounds the threads and buffers that a hung disk keeps.
+	minDepth, maxDepth = 2, 32
+	maxRunningTime     = 50 * time.Millisecond
+	// A disk has stalled if no read has ended for minStallTime plus stallFactor times the expected time.
+	minStallTime = 250 * time.Millisecond
+	stallFactor  = 3
+	// The speed of a disk is unknown after it has been idle for maxIdleTime.
+	maxIdleTime = 500 * time.Millisecond
+)
+
+// load is an amount of reads.
+type load struct{ count, bytes int64 }
+
+func (l *load) add(count, bytesEach int64) {
+	l.count += count
+	l.bytes += count * bytesEach
+}
+
+// request is a read that waits for its turn.
+type request struct {
+	bytes        int64
+	isBackground bool
+	// deadline orders the requests. It is when the read would end on an idle disk.
+	deadline time.Time
+	// admitted is closed when the read may start.
+	admitted chan struct{}
+}
+
+// Queue belongs to one disk. The zero value is ready, and is safe for concurrent use.
+type Queue struct {
+	mutex sync.Mutex
+	model serviceModel
+	// waiting is ordered by deadline. foreground sums its requests that are not background work.
+	waiting             []*request
+	foreground, running load
+	// progressTime is when a read last ended, or began on the idle disk.
+	progressTime time.Time
+	// wasIdle means that the next read to end replaces all samples of model.
+	wasIdle bool
+}
+
+// Run calls read, which reads the given number of bytes, when it is its turn. Reads for clients pass a background
+// read for up to replica.MaxBackgroundReadDelay. If ctx ends first, Run returns its error instead.
+func (q *Queue) Run(ctx context.Context, bytes int64, isBackground bool, read func()) error {
+	if r := q.enter(bytes, isBackground); r != nil {
+		select {
+		case <-r.admitted:
+		case <-ctx.Done():
+			if q.withdraw(r) {
+				return ctx.Err()
+			}
+		}
+	}
+	defer q.finish(bytes)
+	read()
+	return nil
+}
+
+// enter returns nil if the read may start at once.
+func (q *Queue) enter(bytes int64, isBackground bool) *request {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	if q.running.count == 0 {
+		q.wasIdle, q.progressTime, q.model.sampleStart = q.isOutdated(now), now, now
+	} else if q.hasStalled(now) {
+		q.model.sampleStart = now
+	}
+	if len(q.waiting) == 0 && q.hasRoom(now) {
+		q.running.add(1, bytes)
+		return nil
+	}
+	r := &request{bytes, isBackground, now.Add(q.model.predict(load{1, bytes})), make(chan struct{})}
+	if isBackground {
+		r.deadline = r.deadline.Add(replica.MaxBackgroundReadDelay)
+	} else {
+		q.foreground.add(1, bytes)
+	}
+	index := len(q.waiting)
+	for index > 0 && q.waiting[index-1].deadline.After(r.deadline) {
+		index--
+	}
+	q.waiting = slices.Insert(q.waiting, index, r)
+	q.admitWaiting(now)
+	return r
+}
+
+// withdraw reports whether r was still waiting.
+func (q *Queue) withdraw(r *request) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.Index(q.waiting, r)
+	if index >= 0 {
+		q.removeWaiting(index)
+	}
+	return index >= 0
+}
+
+func (q *Queue) removeWaiting(index int) *request {
+	r := q.waiting[index]
+	q.waiting = slices.Delete(q.waiting, index, index+1)
+	if !r.isBackground {
+		q.foreground.add(-1, r.bytes)
+	}
+	return r
+}
+
+func (q *Queue) finish(bytes int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.wasIdle {
+		q.model, q.wasIdle = serviceModel{sampleStart: q.model.sampleStart}, false
+	}
+	now := time.Now()
+	q.running.add(-1, bytes)
+	q.model.recordRead(bytes, now, q.running.count == 0)
+	q.progressTime = now
+	q.admitWaiting(now)
+}
+
+func (q *Queue) admitWaiting(now time.Time) {
+	for len(q.waiting) > 0 && q.hasRoom(now) {
+		next := q.removeWaiting(0)
+		q.running.add(1, next.bytes)
+		close(next.admitted)
+	}
+}
+
+// hasRoom holds for a stalled disk, because only some of its reads may hang, such as those of a bad sector.
+func (q *Queue) hasRoom(now time.Time) bool {
+	return q.running.count < minDepth ||
+		q.running.count < maxDepth && (q.model.predict(q.running) < maxRunningTime || q.hasStalled(now))
+}
+
+func (q *Queue) hasStalled(now time.Time) bool {
+	return q.running.count > 0 && now.Sub(q.progressTime) > minStallTime+stallFactor*q.model.predict(q.running)
+}
+
+func (q *Queue) isOutdated(now time.Time) bool {
+	return q.running.count == 0 && now.Sub(q.progressTime) > maxIdleTime
+}
+
+// GetEstimate describes a read for a client that would enter the queue now.
+func (q *Queue) GetEstimate() replica.ReadEstimate {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := time.Now()
+	estimate := replica.ReadEstimate{
+		HasBody: true, HasStalled: q.hasStalled(now), IsOutdated: q.isOutdated(now),
+		Wait: q.model.predict(q.foreground), TimePerRead: q.model.timePerRead, TimePerMiB: q.model.timePerMiB,
+	}
+	if q.running.count > 0 {
+		// Reads that are overdue are expected to take that long again.
+		remaining := q.model.predict(q.running) - now.Sub(q.progressTime)
+		estimate.Wait, estimate.Overdue = estimate.Wait+remaining.Abs(), max(0, -remaining)
+	}
+	return estimate
+}
