@@ -73,10 +73,9 @@ type Cluster struct {
 	names   []string
 }
 
-// New starts a cluster and waits until every node votes. The cluster stops when
-// the test ends.
-func New(t testing.TB, options Options) *Cluster {
-	t.Helper()
+// NewStopped returns a cluster whose nodes have empty disks and no process. The
+// cluster stops when the test ends.
+func NewStopped(t testing.TB, options Options) *Cluster {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -98,7 +97,13 @@ func New(t testing.TB, options Options) *Cluster {
 		}
 		c.tasks.Wait()
 	})
+	return c
+}
 
+// New is NewStopped, and then starts every node and waits until it votes.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := NewStopped(t, options)
 	c.options.ManualRepair = true
 	for _, node := range c.Nodes {
 		node.Start()

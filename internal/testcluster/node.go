@@ -87,7 +87,7 @@ func (n *Node) GetStatus() *replica.StatusReply {
 func (n *Node) GetPendingCalls() int64 { return n.getProcess().pendingCalls.Load() }
 
 // IsRunning reports whether the node has a process, paused or not.
-func (n *Node) IsRunning() bool { return n.getProcess().ctx.Err() == nil }
+func (n *Node) IsRunning() bool { return n.getProcess() != nil && n.getProcess().ctx.Err() == nil }
 
 // Server is one process of a node, as its clients see it.
 type Server struct{ process *process }
@@ -116,7 +116,7 @@ func (n *Node) Start() { require.NoError(n.cluster.t, n.TryStart(), "start node 
 
 // TryStart is Start, but returns the error with which the process exits at once.
 func (n *Node) TryStart() error {
-	require.False(n.cluster.t, n.getProcess() != nil && n.IsRunning(), "node %d is running already", n.Member)
+	require.False(n.cluster.t, n.IsRunning(), "node %d is running already", n.Member)
 	n.startCount++
 	process, err := startProcess(n)
 	// A node opens its store again after ErrReopen, and a supervisor would try
