@@ -144,7 +144,7 @@ func (d *Directory) ReadFile(name string) ([]byte, error) {
 func (d *Directory) CreateDirectory(path string) error {
 	parent := d.FS.PathDir(path)
 	if _, err := d.FS.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return nil
+		return err
 	}
 	if err := d.CreateDirectory(parent); err != nil {
 		return err
