@@ -22,6 +22,18 @@ job_count=${JOBS:-$((($(nproc) + 7) / 8))}
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
+# The cases of TestDamagedFile among which one must fail without a safeguard.
+declare -A sweep_patterns=(
+	["index-proof"]='index:MANIFEST.*,flip,.*,restart'
+	["old-body-disk-file-number"]='^disk-.,revert'
+	["old-body-disk-blobs-at-mount"]='^disk-.,revert'
+)
+
+# count_sweep_failures PATTERN [GO_TEST_FLAG...] prints how many of those cases fail.
+count_sweep_failures() {
+	go test "${@:2}" ./test/damage -run "TestDamagedFile/$1" -cases 0 2>&1 | grep -c 'FAIL: TestDamagedFile/' || true
+}
+
 # run_suites DIRECTORY [GO_TEST_FLAG...] writes the output of all tests to DIRECTORY/output.
 run_suites() {
 	local output=$1/output
@@ -49,6 +61,14 @@ remove_safeguard() {
 		return
 	fi
 	$runs_tests || return 0
+	local pattern=${sweep_patterns[$1]:-} failed_case_count
+	if [[ -n $pattern ]]; then
+		failed_case_count=$(count_sweep_failures "$pattern" -overlay "$directory/overlay.json" -vet off)
+		echo "  failed cases of the damage sweep: $failed_case_count"
+		if ((failed_case_count == 0 || $(count_sweep_failures "$pattern") > 0)); then
+			echo "  PROBLEM: the damage sweep must fail without the safeguard, and pass with it"
+		fi
+	fi
 	run_suites "$directory" -overlay "$directory/overlay.json" -vet off
 	failed_tests=$(sed -n '/TestSeeds/d; s/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$directory/output")
 	failed_seeds=$(sed -n 's|^ *--- FAIL: TestSeeds/\([0-9]*\) .*|\1|p' "$directory/output" | sort -n | xargs)

@@ -2,6 +2,7 @@ package damage
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,10 +22,13 @@ type historyKind struct {
 	compacts bool
 	// A store that is killed has frames that its index lacks.
 	isClosed bool
+	// keepsTables ends the history with purgeAndKeepTables.
+	keepsTables bool
 }
 
 var historyKinds = []historyKind{
 	{name: "killed", compacts: true}, {name: "closed", compacts: true, isClosed: true}, {name: "uncompacted"},
+	{name: "purged", compacts: true, keepsTables: true},
 }
 
 // history is a stopped cluster from which many cases start. It is immutable.
@@ -43,6 +47,9 @@ func makeHistory(t *testing.T, kind historyKind) *history {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRun(t, *seed, kind.compacts)
 		h.writeRecords(r)
+		if kind.keepsTables {
+			r.purgeAndKeepTables()
+		}
 		r.checkSubject(false)
 		if kind.isClosed {
 			require.NoError(t, r.subject.GetStore().Close())
@@ -118,6 +125,26 @@ func (h *history) writeRecords(r *run) {
 	})
 	require.NoError(r.t, err)
 	r.writeToAll(r.makeObject("last/frame", "log"))
+}
+
+// purgeAndKeepTables repeats a restart and a purge until the index has deleted no table meanwhile.
+// Pebble can then open any prefix of its manifest without an error.
+func (r *run) purgeAndKeepTables() {
+	r.cluster.WaitUntil("a purge ends without an index compaction", func() bool {
+		r.overwriteKeys("busy", 32, 64)
+		r.putEachKind("purged-last")
+		require.NoError(r.t, r.subject.GetStore().Close())
+		r.restartSubject()
+		before := r.subject.CopyFiles()
+		r.deleteEachKind("purged-last")
+		r.converge(true)
+		require.NoError(r.t, r.subject.GetStore().Flush(r.newContext()))
+		synctest.Wait()
+		after := r.subject.CopyFiles()
+		return !slices.ContainsFunc(before.ListPaths(), func(name string) bool {
+			return keyindex.IsTable(name) && after[name] == nil
+		})
+	})
 }
 
 // startMode is what happens to the subject's machine besides the fault of a case.
