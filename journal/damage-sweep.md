@@ -7,7 +7,7 @@ counted as a vote. The cluster tests damaged the manifest in every 64 bytes, whi
 
 ## Decision
 
-`test/damage` enumerates about 80,000 cases of file damage and 42,000 failed calls. Each starts from a snapshot of three
+`test/damage` enumerates about 97,000 cases of file damage and 56,000 failed calls. Each starts from a snapshot of three
 nodes and runs in virtual time, for about 0.15 s of CPU. That is hours for all, so CI runs one case of each class.
 Uniformly random offsets were not tried: most bytes are content, and the dangerous ones are a few headers.
 
@@ -25,5 +25,7 @@ would let the intact peer hide most wrong votes.
 ## Findings
 
 - Creating a directory ignored a failed `stat`. A rebuild then reported a missing index instead of the errno.
+- So did the removal of a directory with a corrupt inode, if renaming it failed too.
+- Without a proof of the index, 6 flipped manifest bits brought purged keys back on a voter.
 - Without the floor for body file numbers, 12 cases with an older body disk failed. Without the blob check at a mount, 7 did.
 - The two safeguards that act only until the first background check after a start are invisible to the sweep.

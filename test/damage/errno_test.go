@@ -131,12 +131,14 @@ func TestFailedFileOperation(t *testing.T) {
 	})
 }
 
-func TestRefusalNamesFailedStatOfNewDirectory(t *testing.T) {
+func TestFailedRebuildNamesItsCause(t *testing.T) {
 	h := makeHistory(t, historyKinds[0])
-	synctest.Test(t, func(t *testing.T) {
-		f := fault{callSite: callSite{"start", "data:index", errorfs.OpStat}, errno: unix.EACCES}
-		require.NotEmpty(t, h.checkFault(t, *seed, f, modeRebuild).failedPath)
-	})
+	for _, f := range []fault{
+		{callSite: callSite{"start", "data:index", errorfs.OpStat}, errno: unix.EACCES},
+		{callSite: callSite{"start", "data:index.corrupt", errorfs.OpRemoveAll}, errno: unix.EUCLEAN},
+	} {
+		synctest.Test(t, func(t *testing.T) { require.NotEmpty(t, h.checkFault(t, *seed, f, modeRebuild).failedPath) })
+	}
 }
 
 // listFaultCases returns a case for each errno and duration. Its seed selects one of the callCount calls.

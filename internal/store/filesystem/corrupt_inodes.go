@@ -114,7 +114,10 @@ func (f *corruptInodeFS) RemoveAll(path string) error {
 	}
 	newPath := path + undeletableSuffix + rand.Text()
 	f.logger.Error("a directory has a corrupt inode; run fsck and then delete it", "path", newPath, "error", err)
-	return f.FS.Rename(path, newPath)
+	if renameErr := f.FS.Rename(path, newPath); renameErr != nil {
+		return errors.Join(err, renameErr)
+	}
+	return nil
 }
 
 func (f *corruptInodeFS) List(path string) ([]string, error) {
