@@ -21,6 +21,8 @@ const (
 	rejoinPeriod = 30 * time.Second
 	// reportLag exceeds the time by which one member's view of a link trails another's.
 	reportLag = 10 * time.Second
+	// minThrottledDuration exceeds the time that the scheduler takes to learn a new baseline.
+	minThrottledDuration = 30 * time.Second
 	// minFreeShare is the share of a file system below which its free space is reported.
 	minFreeShare = 0.1
 
@@ -263,6 +265,11 @@ func (e *evaluation) checkBackgroundWork(node *NodeStatus) {
 		summary := fmt.Sprintf("has made no progress in %s for %s. ", stall.Job, formatSeconds(stall.Seconds))
 		e.addCondition("stalled", SeverityWarning, node, summary+formatSentence(stall.Cause),
 			"Resolve that cause. The node's log may say more.")
+	}
+	if seconds := node.Repair.BelowFloorsSeconds; seconds >= minThrottledDuration.Seconds() {
+		e.addCondition("throttled", SeverityWarning, node,
+			fmt.Sprintf("has kept background work below its floor for %s, to serve clients first.", formatSeconds(seconds)),
+			"A catch-up, collection or scan takes longer meanwhile. If this lasts, reduce the load or add capacity.")
 	}
 }
 

@@ -199,6 +199,8 @@ func TestVerdict(t *testing.T) {
 			n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}}
 			n[4].Repair.CollectionBlocker = "Waiting for n4."
 		}, SeverityWarning, 3, "catching_up:n4", "Tombstone collection:  On n4: Waiting for n4.", "Resolve"},
+		{"work below its floor", func(n []NodeStatus) { n[3].Repair.BelowFloorsSeconds, n[4].Repair.BelowFloorsSeconds = 5, 600 },
+			SeverityWarning, 3, "throttled:n4", "below its floor for 10 min, to serve clients first", ""},
 		{"stalled collection",
 			func(n []NodeStatus) { n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob, Seconds: 600}} },
 			SeverityWarning, 3, "stalled:n4", "no progress in tombstone collection for 10 min", ""},

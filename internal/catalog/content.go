@@ -62,8 +62,10 @@ func checkContentEnd(readError error, received, declared int64) error {
 }
 
 // uploadContent stores content, which has size bytes, as a blob.
-func (c *Catalog) uploadContent(ctx context.Context, content io.Reader, size int64) ([]record.Blob, error) {
-	blob, err := c.coordinator.UploadBlob(ctx, content)
+func (c *Catalog) uploadContent(
+	ctx context.Context, caller *Caller, content io.Reader, size int64,
+) ([]record.Blob, error) {
+	blob, err := c.coordinator.UploadBlob(caller.labelContext(ctx), content)
 	if err != nil {
 		return nil, err
 	}

@@ -161,7 +161,7 @@ func (c *Catalog) CopyPart(ctx context.Context, caller *Caller, bucket, key, upl
 	if blobs != nil {
 		_, err = io.Copy(digests, &opened)
 	} else {
-		blobs, err = c.uploadContent(ctx, io.TeeReader(&opened, digests), opened.selected.Length)
+		blobs, err = c.uploadContent(ctx, caller, io.TeeReader(&opened, digests), opened.selected.Length)
 	}
 	if err != nil {
 		return nil, err

@@ -53,7 +53,8 @@ func (c *Catalog) deleteKeys(
 		}
 	}
 	if len(keys) >= scheduler.MinMassDeleteKeys {
-		if err := c.coordinator.Yield(ctx, scheduler.ClassMassDelete, scheduler.Cost{Records: len(keys)}); err != nil {
+		cost := scheduler.Cost{Records: len(keys)}
+		if err := c.coordinator.Yield(caller.labelContext(ctx), scheduler.ClassMassDelete, cost); err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 // listPage lists one page and labels caller if it may be stale.
 func (c *Catalog) listPage(ctx context.Context, caller *Caller, consistency quorum.Consistency, options quorum.ListOptions) (*quorum.Page, error) {
-	page, err := c.coordinator.List(ctx, consistency, options)
+	page, err := c.coordinator.List(caller.labelContext(ctx), consistency, options)
 	if err == nil && page.PossiblyStale {
 		caller.PossiblyStale = true
 	}

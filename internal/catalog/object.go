@@ -76,6 +76,9 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 		if offset < 0 || length < 0 || length > value.Size-offset {
 			return opened, fmt.Errorf("%w: %d bytes at offset %d are outside an object of %d bytes", ErrInvalidRequest, length, offset, value.Size)
 		}
+		if value.IsScanRange(length) {
+			ctx = caller.labelContext(ctx)
+		}
 		if opened.body, err = c.coordinator.OpenBody(ctx, value, offset, length); !errors.Is(err, quorum.ErrBodyGone) {
 			return opened, err
 		}
@@ -115,7 +118,7 @@ func (c *Catalog) PutObject(
 	case object.Size <= record.MaxBodySize:
 		held, err = readBody(content, object.Size)
 	default:
-		held.blobs, err = c.uploadContent(ctx, content, object.Size)
+		held.blobs, err = c.uploadContent(ctx, caller, content, object.Size)
 	}
 	defer held.buffer.Release()
 	if err != nil {

@@ -16,21 +16,31 @@ import (
 	"plenum/internal/testcluster"
 )
 
-// startViewer reads a tile through member 50 times a second, and returns once the scheduler has noticed that.
-func (f *fixture) startViewer(member int) (stop func()) {
+// startRepeating calls step 50 times a second, and returns after the first second.
+func (f *fixture) startRepeating(step func()) (stop func()) {
 	ctx, cancel := context.WithCancel(f.ctx)
-	var viewer sync.WaitGroup
-	viewer.Go(func() {
+	var group sync.WaitGroup
+	group.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			_, _, err := f.readObject(member, newRoot(), "tile")
-			assert.NoError(f.t, err)
+			step()
 		}
 	})
 	time.Sleep(time.Second)
 	return func() {
 		cancel()
-		viewer.Wait()
+		group.Wait()
 	}
+}
+
+func (f *fixture) startViewer(member int) (stop func()) {
+	return f.startRepeating(func() {
+		_, _, err := f.readObject(member, newRoot(), "tile")
+		assert.NoError(f.t, err)
+	})
+}
+
+func (f *fixture) startOverload(member int) (stop func()) {
+	return f.startRepeating(f.Nodes[member].GetView().Scheduler.ObserveOverload)
 }
 
 func makeKeys(count int) []string {
@@ -41,7 +51,7 @@ func makeKeys(count int) []string {
 	return keys
 }
 
-func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
+func TestHeavyRequestsYieldToOverloadAndNotToAnUnharmedViewer(t *testing.T) {
 	scan := generateBody(record.MaxBodySize + 1)
 	keys := makeKeys(1000)
 	cases := map[string]struct {
@@ -57,9 +67,8 @@ func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
 		}},
 		"delete": {scheduler.ClassMassDelete, true, func(f *fixture) error { return f.deleteObjects(0, keys...) }},
 		"listing": {scheduler.ClassListing, false, func(f *fixture) (err error) {
-			for index := 0; index < 100 && err == nil; index++ {
-				_, err = f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 10})
-			}
+			f.plantObjects("listed/", 200)
+			_, err = f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1000})
 			return err
 		}},
 	}
@@ -70,17 +79,18 @@ func TestHeavyRequestsYieldOnlyOnNodesWithTileReads(t *testing.T) {
 				require.NoError(t, f.putObject(0, "tile", []byte("tile")))
 				require.NoError(t, f.putObject(0, "scan", scan))
 				getDelay := func(member int) time.Duration { return f.Nodes[member].GetView().Scheduler.GetTotalDelay(c.class) }
+				defer f.startViewer(0)()
 				require.NoError(t, c.run(f))
 				require.Zero(t, getDelay(0)+getDelay(1)+getDelay(2))
 
-				stop := f.startViewer(1)
+				stop := f.startOverload(1)
 				require.NoError(t, c.run(f))
 				time.Sleep(time.Second) // The request has not waited for that peer.
 				stop()
 				require.Zero(t, getDelay(0))
 				require.Equal(t, c.involvesPeers, getDelay(1) > 0)
 
-				defer f.startViewer(0)()
+				defer f.startOverload(0)()
 				require.NoError(t, c.run(f))
 				require.Positive(t, getDelay(0))
 			})
@@ -95,7 +105,7 @@ func TestAbandonedListingsStayWithinTheRateOfListings(t *testing.T) {
 			require.NoError(t, f.putObject(0, key, nil))
 		}
 		require.NoError(t, f.putObject(0, "tile", []byte("tile")))
-		defer f.startViewer(0)()
+		defer f.startOverload(0)()
 		steps := f.Observe(testcluster.Requests("List").From(0))
 		for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
 			ctx, cancel := context.WithTimeout(f.ctx, time.Millisecond)
@@ -108,5 +118,40 @@ func TestAbandonedListingsStayWithinTheRateOfListings(t *testing.T) {
 		page, err := f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1000})
 		require.NoError(t, err)
 		require.Len(t, page.Items, keyCount+1)
+	})
+}
+
+func TestSmallListingDoesNotWaitBehindBulkListers(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.plantObjects("bulk/", 500)
+		f.putObjects("small/key")
+		measureListing := func(prefix string, limit int) time.Duration {
+			started := time.Now()
+			_, err := f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Prefix: prefix, Limit: limit})
+			assert.NoError(t, err)
+			return time.Since(started)
+		}
+		for member := range f.Nodes {
+			defer f.startOverload(member)()
+		}
+		var listers sync.WaitGroup
+		defer listers.Wait()
+		for range 32 {
+			listers.Go(func() { assert.Greater(t, measureListing("bulk/", 1000), 100*time.Millisecond) })
+		}
+		time.Sleep(10 * time.Millisecond)
+		require.Less(t, measureListing("bulk/", 1), 10*time.Millisecond)
+		require.Less(t, measureListing("small/", 1000), 10*time.Millisecond)
+	})
+}
+
+func TestTileFromMultipartUploadIsNotReadAsAScan(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		upload, body := f.createUpload("tile", catalog.Checksum{}), generateBody(6_000_000)
+		_, err := f.completeUpload(0, upload, f.uploadParts(upload, body))
+		require.NoError(t, err)
+		defer f.startOverload(0)()
+		f.requireBody("tile", body)
+		require.Zero(t, f.Nodes[0].GetView().Scheduler.GetTotalDelay(scheduler.ClassScan))
 	})
 }

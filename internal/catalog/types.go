@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"context"
 	"io"
 	"time"
 
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
+	"plenum/internal/scheduler"
 )
 
 // Caller is the authenticated sender of a request. Every operation checks the
@@ -24,6 +26,11 @@ type Caller struct {
 	IsDisconnected func() bool
 	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
 	IsOverwrite *bool
+}
+
+// labelContext makes the scheduler charge the work of ctx to the caller's access key.
+func (c *Caller) labelContext(ctx context.Context) context.Context {
+	return scheduler.WithClient(ctx, c.AccessKeyID)
 }
 
 // Condition is the precondition of a write. The zero value has none.

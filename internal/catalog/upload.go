@@ -149,7 +149,7 @@ func (c *Catalog) UploadPart(ctx context.Context, caller *Caller, bucket, key, u
 		return nil, err
 	}
 	part := &Part{Number: number, Size: content.GetSize()}
-	blobs, err := c.uploadContent(ctx, content, part.Size)
+	blobs, err := c.uploadContent(ctx, caller, content, part.Size)
 	if err != nil {
 		return nil, err
 	}

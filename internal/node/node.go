@@ -243,6 +243,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		IsReady:            n.admin.IsReady,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
+		Scheduler:          n.scheduler,
 		Audit:              n.audit,
 		Limits: s3.Limits{
 			BufferBytes: settings.GetRequestBufferBytes(), MaxConnections: n.descriptors.s3Connections,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -12,8 +13,8 @@ import (
 const maxClientDelay = 5 * time.Second
 
 const (
-	// listStepRecords is the cost of a listing's round trip, in listed keys.
-	listStepRecords = 16
+	// A step of a listing with at most maxInteractiveRecords never waits: a viewer may be waiting for it.
+	maxInteractiveRecords = 128
 	// maxUnpaidListSteps bounds Coordinator.unpaidListSteps.
 	maxUnpaidListSteps = 64
 )
@@ -29,10 +30,16 @@ func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost sch
 // runPacedListStep is listStep, and pays afterwards, when the number of records is known. A client that leaves before that
 // would list for free, so one later step pays for it in advance.
 func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.ListRequest, available bool) (result *step, err error) {
-	pay := func(recordCount int) error {
-		return c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: listStepRecords + recordCount})
-	}
 	recordCount := min(request.Limit, maxStepLimit)
+	if recordCount <= maxInteractiveRecords {
+		return c.listStep(ctx, request, available)
+	}
+	pay := func(recordCount int) error {
+		if recordCount <= maxInteractiveRecords {
+			return nil
+		}
+		return c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: recordCount})
+	}
 	select {
 	case unpaidCount := <-c.unpaidListSteps:
 		if err = pay(unpaidCount); err != nil {
@@ -66,4 +73,6 @@ func (c *Coordinator) GetMemberCount() int { return c.cluster.Size() }
 const maxTileRangeBytes = 4 << 20
 
 // IsScanRange reports whether a read of length bytes of v belongs to scheduler.ClassScan, and is not a tile read.
-func (v *Value) IsScanRange(length int64) bool { return len(v.Blobs) > 0 && length > maxTileRangeBytes }
+func (v *Value) IsScanRange(length int64) bool {
+	return v.Size > record.MaxBodySize && length > maxTileRangeBytes
+}

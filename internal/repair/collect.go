@@ -45,6 +45,8 @@ type collector struct {
 	// first is the first tombstone at the last sweep, below which the index has only deletion markers.
 	// firstUnseen is at most each tombstone that no complete sweep has listed.
 	first, firstUnseen record.Version
+	// lastStarted is the last tombstone of the previous batch.
+	lastStarted record.Version
 	// listingTime is how long the last sweep has read the index.
 	listingTime time.Duration
 }
@@ -172,6 +174,7 @@ func (c *collector) sweep(ctx context.Context) error {
 	startBatch := func() {
 		batch := due
 		due = nil
+		c.observeDeletes(batch)
 		group.Go(func() error {
 			count, err := c.collectBatch(ctx, batch)
 			refusedCount.Add(int64(count))
@@ -224,6 +227,13 @@ func (c *collector) sweep(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("members refused %d tombstones, whose keys are damaged there", refusedCount.Load())
+}
+
+// observeDeletes makes the floor of collection follow the rate at which the tombstones of batch were written.
+func (c *collector) observeDeletes(batch []record.KeyVersion) {
+	last, cost := batch[len(batch)-1].Version, scheduler.Cost{Records: len(batch)}
+	c.cluster.Scheduler.ObserveBacklog(scheduler.ClassCollection, cost, getTimeBetween(c.lastStarted, last))
+	c.lastStarted = last
 }
 
 // waitForStep charges half of the cost of tombstones: once for their first two steps, and once for their purge.

@@ -9,11 +9,11 @@ import (
 	"plenum/internal/testcluster"
 )
 
-// 900 records are below the size of a bulk copy, so one stream fetches them in turn. The scheduler is at its floor.
-func TestPulledRecordsAreCommittedInStepsBesideTileReads(t *testing.T) {
+// 900 records are below the size of a bulk copy, so one stream fetches them in turn.
+func TestPulledRecordsAreCommittedInStepsDuringOverload(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
 		const recordCount, stepCount = 900, 4
-		defer startWrites(func() { h.Nodes[0].GetView().Scheduler.ObserveRead(time.Now()) })()
+		defer startWrites(func() { h.Nodes[0].GetView().Scheduler.ObserveOverload() })()
 		time.Sleep(2 * time.Second)
 		h.write(h.getMembers(0), h.newItems(0, recordCount, 1)...)
 		commitCount := h.Nodes[0].GetStore().GetMetrics().Commits

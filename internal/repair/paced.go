@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -24,6 +25,21 @@ type pacedReplica struct {
 	// maxCatchUpDelay is a fraction of the caller's timeout. A reply that costs more at the current rate would
 	// otherwise never arrive. The caller's own scheduler, which has no timeout, still charges all of it.
 	maxCatchUpDelay time.Duration
+}
+
+// observeBacklog derives the rate at which fetched items were written from their versions. The puller and the donor
+// both do that, so the floor of a catch-up needs no message.
+func observeBacklog(nodeScheduler *scheduler.Scheduler, items []replica.Item) {
+	if len(items) < 2 {
+		return
+	}
+	cost := scheduler.Cost{Records: len(items) - 1, Bytes: countBodyBytes(items[1:])}
+	duration := getTimeBetween(items[0].Version, items[len(items)-1].Version)
+	nodeScheduler.ObserveBacklog(scheduler.ClassCatchUp, cost, duration)
+}
+
+func getTimeBetween(first, last record.Version) time.Duration {
+	return (time.Duration(last.Time-first.Time) * time.Microsecond).Abs()
 }
 
 func (p pacedReplica) delayCatchUp(ctx context.Context, recordCount int, byteCount int64) error {
@@ -50,6 +66,7 @@ func (p pacedReplica) Fetch(ctx context.Context, request *replica.FetchRequest) 
 	if err != nil || !request.Background {
 		return reply, err
 	}
+	observeBacklog(p.cluster.Scheduler, reply.Items)
 	return reply, p.delayCatchUp(ctx, len(reply.Items), countBodyBytes(reply.Items))
 }
 
@@ -67,17 +84,6 @@ func (p pacedReplica) WriteBlob(ctx context.Context, request *replica.WriteBlobR
 		return nil, err
 	}
 	return reply, p.delayShared(ctx, scheduler.ClassScan, 0, len(request.Data))
-}
-
-func (p pacedReplica) List(ctx context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
-	reply, err := p.Replica.List(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	if request.VerifiedEnd != "" {
-		return reply, p.delayShared(ctx, scheduler.ClassCollection, int(reply.Digest.Count)/replica.VerifiedPerRecord, 0)
-	}
-	return reply, p.delayShared(ctx, scheduler.ClassListing, int(reply.Digest.Count), 0)
 }
 
 // Apply delays a mass delete, unless it shares its request with other clients' objects. Collection is charged in Confirm.

@@ -44,6 +44,8 @@ type Report struct {
 	CollectionBlocker string `json:"collection_blocker,omitempty"`
 	// Scrub counts bytes. It is nil between scrub passes.
 	Scrub *Progress `json:"scrub,omitempty"`
+	// BelowFloorsSeconds is how long the scheduler has kept work below its floor in favor of clients.
+	BelowFloorsSeconds float64 `json:"below_floors_seconds,omitempty"`
 	// ThrottleShare is the fraction of the maximum repair rate now allowed.
 	ThrottleShare float64  `json:"throttle_share"`
 	Counters      Counters `json:"counters"`
@@ -110,6 +112,7 @@ func (r *Repairer) GetReport() Report {
 		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
 		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: float64(r.getCatchUpRate().Bytes) / float64(r.getCatchUpLimits().Ceiling.Bytes), Counters: state.counters,
 	}
+	report.BelowFloorsSeconds = r.cluster.Scheduler.GetState().BelowFloors.Seconds()
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase
 		report.Blocker, report.NextAction = state.blocker, state.nextAction

@@ -112,6 +112,7 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 			state.counters.ContentBytesFetched += reply.Items[index].Size
 		}
 	})
+	observeBacklog(s.repairer.cluster.Scheduler, reply.Items)
 	return reply, s.repairer.waitForCatchUp(ctx, len(reply.Items), byteCount)
 }
 

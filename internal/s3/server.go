@@ -21,6 +21,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
+	"plenum/internal/scheduler"
 	"plenum/internal/sigv4"
 )
 
@@ -46,6 +47,8 @@ type Options struct {
 	IsReady, IsVoting func() bool
 	// Observe is called once for each request, when its response is ready to send.
 	Observe func(operation Operation, status int, duration time.Duration)
+	// Scheduler, unless nil, is told when requests queue or are refused.
+	Scheduler *scheduler.Scheduler
 	// Audit gets deletes, overwrites and changes of buckets.
 	Audit  *audit.Log
 	Logger *slog.Logger
@@ -99,7 +102,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer probe.Close()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go s.shedder.Run(ctx, probe.MeasureDelay)
+	go s.shedder.Run(ctx, probe.MeasureDelay, s.options.Scheduler.ObserveOverload)
 	return s.transport.Serve(listener)
 }
 

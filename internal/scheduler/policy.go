@@ -5,112 +5,110 @@ import (
 	"time"
 )
 
-// A cycle has one slot for the steps in progress to end, a probe, and then ordinary intervals. During the first two,
-// all classes nearly pause, so the probe measures the latency without their work. Cycles follow the wall clock: nodes
-// with synchronized clocks probe together, and do not take each other's work for the baseline.
 const (
-	slotDuration     = 50 * time.Millisecond
-	intervalDuration = 2 * slotDuration
-	slotsPerCycle    = 21
-	pausedSlotCount  = 3
+	// The budget is budgetFactor times the p99 of tile reads without other work, and at least budgetMargin above it.
+	// slowShare of the reads may exceed it.
+	budgetFactor, budgetMargin, slowShare = 1.25, 5 * time.Millisecond, 0.01
+	// The credit for slow reads grows by at least minCreditRate per second. It holds what creditSeconds add, and at
+	// least minCreditLimit, so that a single slow read changes nothing.
+	minCreditRate, creditSeconds, minCreditLimit = 0.2, 2, 3
 
-	phaseSettle = 0
-	phaseProbe  = 1
-	phaseCount  = (slotsPerCycle + 1) / 2
+	// A speed is a multiple of each class's floor. Work at minSpeed counts as none, and above maxSpeed it is unlimited.
+	minSpeed, maxSpeed           = 1.0 / 8, 1024
+	speedIncrease, speedDecrease = 1.2, 0.5
+	// Within nearFactor of the speed that last exceeded the budget, queues build up, so the speed rises slowly.
+	nearFactor, nearSpeedIncrease = 1.6, 1.015
+
+	// An interval lasts twice the last p99, within these bounds, so that its reads show the effect of its speed.
+	minInterval, maxInterval = 200 * time.Millisecond, 2 * time.Second
+	// Work that never ends is paused once in each probePeriod, to measure the baseline. The periods follow the wall
+	// clock, so that nodes do not measure each other's work.
+	probePeriod = 15 * time.Second
+	// The baseline's reads lose half of their weight in baselineHalfLife.
+	baselineHalfLife = 15 * time.Second
 )
-
-// A speed is a multiple of each class's floor.
-const (
-	// pausedSpeed lets light work, such as an occasional listing, pass a probe without a delay.
-	pausedSpeed = 0.25
-	// minSpeed makes the mean over a cycle 1.
-	minSpeed = (slotsPerCycle - pausedSlotCount*pausedSpeed) / (slotsPerCycle - pausedSlotCount)
-	// The speed falls by unusedSpeedDecay in each interval while it is above maxHeadroom times its use.
-	// New work therefore starts slowly.
-	maxHeadroom, unusedSpeedDecay = 2, 0.98
-)
-
-const (
-	// latencyTolerance is the ratio to the baseline at which the policy holds the 99th percentile. Clients see more of
-	// an increase, because their requests also wait before the node starts to measure them (journal/scheduler.md).
-	latencyTolerance = 1.12
-	// latencyOffset is added to every percentile, so that microseconds on a lightly loaded node do not slow anything.
-	latencyOffset = 200 * time.Microsecond
-	// gain is the change of the speed's logarithm for each unit by which that of the latency misses its target.
-	gain = 0.2
-	// baselineWindow is the number of samples in the baseline's moving average.
-	baselineWindow = 24
-	// A node has tile reads while its read count, which decays by readCountDecay in each interval, is at least
-	// minReadCount. That takes about 10 reads a second.
-	minReadCount, readCountDecay = 10, 0.9
-)
-
-// interval numbers the phases of all cycles since the Unix epoch.
-type interval int64
-
-func getInterval(now time.Time) interval {
-	slot := now.UnixNano() / int64(slotDuration)
-	return interval(slot/slotsPerCycle*phaseCount + (slot%slotsPerCycle+1)/2)
-}
-
-func (i interval) getPhase() int { return int(i % phaseCount) }
 
 // sample describes one interval.
 type sample struct {
-	phase     int
-	readCount int
-	// latency is the 99th percentile of the reads.
-	latency time.Duration
-	// usedSpeed is that of the busiest class.
+	start, end time.Time
+	reads      histogram
+	// usedSpeed is the highest speed at which any class has worked.
 	usedSpeed float64
 }
 
-// policy finds the highest speed at which the latency of tile reads stays within latencyTolerance of its baseline. It
-// integrates the error in logarithms, so noise moves the speed up as much as down (journal/scheduler.md).
+// policy finds the highest speed at which tile reads stay within their budget (journal/scheduler.md). Latency with
+// another cause lowers the speed to minSpeed, where it enters the baseline, and the speed then rises again.
 type policy struct {
-	speed           float64
-	recentReadCount float64
-	// baseline is the mean logarithm of the latency, over the last baselineCount intervals without background work.
-	baseline      float64
-	baselineCount int
+	speed float64
+	// harmfulSpeed was in use when credit last became negative.
+	harmfulSpeed float64
+	// credit is the number of further reads that may exceed the budget. The speed does not rise while it is negative.
+	credit float64
+	// baseline has the reads of quiet intervals, which have neither work nor overload.
+	baseline          histogram
+	baselineUpdatedAt time.Time
+	// lastP99 and wasQuiet describe the previous interval, and the others the current one.
+	lastP99                           time.Duration
+	wasQuiet, isProbing, isOverloaded bool
 }
 
-func (p *policy) hasReads() bool { return p.recentReadCount >= minReadCount }
+func (p *policy) getSpeed() float64 {
+	if p.isProbing {
+		return minSpeed
+	}
+	return p.speed
+}
 
-// getSpeed returns the speed for an interval, which is infinite without tile reads.
-func (p *policy) getSpeed(phase int) float64 {
+func (p *policy) getBudget() time.Duration {
+	baseline := p.baseline.getP99()
+	return max(time.Duration(budgetFactor*float64(baseline)), baseline+budgetMargin)
+}
+
+func (p *policy) getInterval() time.Duration { return min(max(2*p.lastP99, minInterval), maxInterval) }
+
+func (p *policy) update(s *sample) {
+	p99, isQuiet := s.reads.getP99(), min(s.usedSpeed, p.getSpeed()) <= minSpeed && !p.isOverloaded
+	// The queues that the work has left must not enter the baseline.
+	isDraining := !p.wasQuiet || p99 > p.getBudget() && p99 < p.lastP99
+	if isQuiet && !isDraining {
+		p.updateBaseline(s)
+		p.isProbing = false
+	} else if s.start.Before(s.end.Truncate(probePeriod)) && p99 > budgetMargin {
+		p.isProbing = true
+	}
+	p.updateSpeed(s, isQuiet)
+	p.lastP99, p.wasQuiet, p.isOverloaded = p99, isQuiet, false
+}
+
+func (p *policy) updateSpeed(s *sample, isQuiet bool) {
+	seconds, hadCredit := s.end.Sub(s.start).Seconds(), p.credit >= 0
+	creditRate := max(slowShare*s.reads[0]/seconds, minCreditRate)
+	change := creditRate*seconds - s.reads.countAbove(p.getBudget())
+	p.credit = min(max(p.credit+change, -creditSeconds*creditRate), max(creditSeconds*creditRate, minCreditLimit))
 	switch {
-	case !p.hasReads():
-		return math.Inf(1)
-	case phase <= phaseProbe:
-		return pausedSpeed
-	default:
-		return p.speed
+	case p.isOverloaded:
+	case p.credit >= 0:
+		increase := speedIncrease
+		if p.speed > max(p.harmfulSpeed/nearFactor, 1) && p.speed < p.harmfulSpeed*nearFactor {
+			increase = nearSpeedIncrease
+		}
+		p.speed *= math.Pow(increase, seconds/p.getInterval().Seconds())
+	case change < 0 && !isQuiet:
+		usedSpeed := min(p.speed, s.usedSpeed, maxSpeed)
+		if hadCredit {
+			p.harmfulSpeed = usedSpeed
+		}
+		p.speed = max(speedDecrease*usedSpeed, minSpeed)
+	}
+	if p.speed > maxSpeed {
+		p.speed = math.Inf(1)
 	}
 }
 
-// update takes the sample of an interval that began elapsedCount intervals ago.
-func (p *policy) update(s sample, elapsedCount int64) {
-	if p.hasReads() && s.readCount > 0 && s.phase != phaseSettle {
-		p.adjust(s)
+func (p *policy) updateBaseline(s *sample) {
+	weight := math.Exp2(-s.end.Sub(p.baselineUpdatedAt).Seconds() / baselineHalfLife.Seconds())
+	for bucket, count := range s.reads {
+		p.baseline[bucket] = weight*p.baseline[bucket] + count
 	}
-	p.recentReadCount = (p.recentReadCount + float64(s.readCount)) * math.Pow(readCountDecay, float64(elapsedCount))
+	p.baselineUpdatedAt = s.end
 }
-
-func (p *policy) adjust(s sample) {
-	latency, speed := math.Log((s.latency + latencyOffset).Seconds()), p.speed
-	switch {
-	case p.baselineCount == 0 && s.phase == phaseProbe:
-		p.baseline, p.baselineCount = latency, 1
-	case p.baselineCount == 0:
-	case s.phase == phaseProbe || s.usedSpeed < pausedSpeed:
-		p.baselineCount = min(p.baselineCount+1, baselineWindow)
-		p.baseline += limitError(latency-p.baseline) / float64(p.baselineCount)
-	default:
-		speed *= math.Exp(gain * limitError(p.baseline+math.Log(latencyTolerance)-latency))
-	}
-	p.speed = max(minSpeed, min(speed, max(maxHeadroom*s.usedSpeed, unusedSpeedDecay*p.speed)))
-}
-
-// limitError bounds the effect of a stall with another cause, such as a peer's failure.
-func limitError(logarithm float64) float64 { return min(max(logarithm, -1.5), 1.5) }

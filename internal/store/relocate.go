@@ -9,12 +9,8 @@ import (
 	"plenum/internal/timeslice"
 )
 
-// maxRelocationCost is the size of one relocation commit without tile reads.
+// maxRelocationCost is the size of one relocation commit.
 const maxRelocationCost = 1 << 20
-
-func (s *Store) getRelocationCost() int64 {
-	return recordCost * int64(s.options.Scheduler.GetBatchSize(scheduler.ClassCompaction, maxRelocationCost/recordCost))
-}
 
 // relocator copies bodies to the end of the log, and marks those that it cannot
 // read. Each is a compare-and-swap on the key's version and location.
@@ -29,7 +25,7 @@ type relocator struct {
 
 func (r *relocator) add(ctx context.Context, e *schema.Entry) error {
 	r.entries = append(r.entries, *e)
-	if r.cost += recordCost + e.Size; r.cost < r.store.getRelocationCost() {
+	if r.cost += recordCost + e.Size; r.cost < maxRelocationCost {
 		return nil
 	}
 	return r.commit(ctx)

@@ -150,7 +150,8 @@ func (g *gate) addCredit(credit int64) {
 }
 
 // Run adjusts the limits until ctx ends. getPollDelay returns how long a ready socket waits for the CPU.
-func (s *Shedder) Run(ctx context.Context, getPollDelay func() time.Duration) {
+// reportOverload is called for each sample in which requests queue or are refused.
+func (s *Shedder) Run(ctx context.Context, getPollDelay func() time.Duration, reportOverload func()) {
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for last := time.Now(); ; {
@@ -160,7 +161,9 @@ func (s *Shedder) Run(ctx context.Context, getPollDelay func() time.Duration) {
 			return
 		}
 		now := time.Now()
-		s.sampleLoad(now, max(now.Sub(last), time.Microsecond), getPollDelay().Seconds())
+		if s.sampleLoad(now, max(now.Sub(last), time.Microsecond), getPollDelay().Seconds()) {
+			reportOverload()
+		}
 		last = now
 	}
 }
@@ -169,7 +172,7 @@ func updateAverage(average *float64, value float64, elapsed time.Duration) {
 	*average += (value - *average) * min(float64(elapsed)/float64(smoothingDuration), 1)
 }
 
-func (s *Shedder) sampleLoad(now time.Time, elapsed time.Duration, pollDelay float64) {
+func (s *Shedder) sampleLoad(now time.Time, elapsed time.Duration, pollDelay float64) (isOverloaded bool) {
 	updateAverage(&s.pollDelay, pollDelay, elapsed)
 	gates := [...]*gate{&s.reads, &s.writes}
 	for _, g := range gates {
@@ -184,13 +187,16 @@ func (s *Shedder) sampleLoad(now time.Time, elapsed time.Duration, pollDelay flo
 		case g == &s.writes:
 			shared = g.queue
 		}
-		g.updateTarget(shared, shared.isStanding(s.pollDelay >= starvedPollDelay.Seconds()))
+		isStanding := shared.isStanding(s.pollDelay >= starvedPollDelay.Seconds())
+		g.updateTarget(shared, isStanding)
+		isOverloaded = isOverloaded || isStanding || g.targetLength > 0
 		if g.targetLength == 0 {
 			g.limit.Store(noLimit)
 		} else {
 			g.limit.Store(int64(g.targetLength - pollDelay*g.queue.rate))
 		}
 	}
+	return isOverloaded
 }
 
 func (g *gate) measureQueue(now time.Time, elapsed time.Duration, activeCount int64, pollDelay float64) {

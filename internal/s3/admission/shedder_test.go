@@ -2,6 +2,7 @@ package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,8 @@ type simulatedNode struct {
 	t           *testing.T
 	shedder     *Shedder
 	connections chan struct{}
+
+	wasOverloadReported atomic.Bool
 
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -118,13 +121,14 @@ func (n *simulatedNode) requireShedding(load float64, settleTime time.Duration, 
 	result := n.offerLoad(load, 2*time.Second)
 	require.Greater(n.t, result.servedCount, 2*n.maxRate*minServedPercent/100)
 	require.Greater(n.t, result.refusedCount, result.servedCount/10)
+	require.True(n.t, n.wasOverloadReported.Load())
 	return result
 }
 
 func runSimulatedNode(t *testing.T, w workload, connectionCount int, test func(*simulatedNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &simulatedNode{workload: w, t: t, shedder: NewShedder(NewBudget(1<<40, "")), connections: make(chan struct{}, connectionCount)}
-		go n.shedder.Run(t.Context(), n.getPollDelay)
+		go n.shedder.Run(t.Context(), n.getPollDelay, func() { n.wasOverloadReported.Store(true) })
 		defer time.Sleep(time.Minute)
 		test(n)
 	})
@@ -184,6 +188,7 @@ func TestBacklogOfAStallIsNotShed(t *testing.T) {
 		n.offerLoad(0.6, time.Second)
 		n.useResource(5 * time.Second)
 		require.Zero(n.t, n.offerLoad(0.6, 20*time.Second).refusedCount)
+		require.False(n.t, n.wasOverloadReported.Load())
 		n.requireShedding(2, 5*time.Second, 80)
 	})
 }

@@ -24,7 +24,7 @@ func measureWorkShare(t *testing.T, hasReads, isUrgent bool) (share float64) {
 			_, err := table.Write([]byte{0})
 			require.NoError(t, err)
 			if hasReads {
-				s.ObserveRead(time.Now().Add(-time.Millisecond))
+				s.ObserveOverload()
 			}
 		}
 		share = float64(blockCount*blockDuration) / float64(time.Since(started))

@@ -1,0 +1,49 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/scheduler"
+	"plenum/internal/testcluster"
+)
+
+// startSensitiveReads gives every node tile reads that exceed their budget once its speed is above 2.
+func (h *harness) startSensitiveReads() (stop func()) {
+	for _, node := range h.Nodes {
+		node.GetView().Scheduler.ObserveOverload()
+	}
+	return startWrites(func() {
+		for _, node := range h.Nodes {
+			nodeScheduler, latency := node.GetView().Scheduler, time.Millisecond
+			if state := nodeScheduler.GetState(); state.Speed > 2 {
+				latency = 2 * state.Budget
+			}
+			nodeScheduler.ObserveRead(time.Now().Add(-latency))
+		}
+	})
+}
+
+func TestCatchUpBesideSensitiveReadsTakesNoLongerThanTheOutage(t *testing.T) {
+	// As in the lab, the writes have 40 times the configured floor.
+	const tileCount, tileBytes, outage = 600, 64 << 10, time.Minute
+	scaleFloor := func(options *scheduler.Options) {
+		options.Limits[scheduler.ClassCatchUp].Floor.Bytes = tileCount * tileBytes / 60 / 40
+	}
+	options := testcluster.Options{Size: 3, ManualRepair: true, ConfigureScheduler: scaleFloor}
+	runCluster(t, options, func(t *testing.T, h *harness) {
+		for index := range tileCount {
+			h.clock.Observe(uint64(time.Now().UnixMicro()))
+			h.write(h.getMembers(0), h.newItem(formatKey(index), make([]byte, tileBytes)))
+			time.Sleep(outage / tileCount)
+		}
+		defer h.startSensitiveReads()()
+		started := time.Now()
+		h.Nodes[0].StartRepair()
+		h.WaitUntil("all is pulled", func() bool { return h.getReport(0).Counters.RecordsPulled == tileCount })
+		require.Less(t, time.Since(started), outage)
+		require.Greater(t, time.Since(started), outage/4, "the reads did not limit the catch-up")
+	})
+}
