@@ -15,7 +15,7 @@ const commitStallTimeout = 10 * time.Second
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
-	blobCheck, scopeCount                                    lifecycle.JobMeter
+	blobCheck, scopeCount, indexAudit                        lifecycle.JobMeter
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -43,6 +43,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 		jobs.decisionCompaction.GetState("decision compaction", diskCause),
 		jobs.fileCheck.GetState("file check", diskCause),
 		jobs.scopeCount.GetState("bucket usage count", diskCause),
+		jobs.indexAudit.GetState("index audit", diskCause),
 		jobs.blobCheck.GetState("blob check", blobCause),
 	}
 	for _, d := range s.bodyDirectories {

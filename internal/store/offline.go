@@ -46,11 +46,7 @@ func (s *Store) openOffline() (indexed commitlog.Position, err error) {
 	if err := s.directory.Open(); err != nil {
 		return indexed, err
 	}
-	if err := s.openIndex(); err != nil {
-		return indexed, err
-	}
-	indexed = s.index.GetOverview().Position
-	if err := s.replayLog(); err != nil {
+	if indexed, err = s.restoreIndex(); err != nil {
 		return indexed, err
 	}
 	_, err = s.mountBodyDisks() // A truncated body fails its read.

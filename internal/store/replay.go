@@ -20,17 +20,30 @@ func (s *Store) createLogAndIndex() {
 	})
 }
 
-// openIndex opens the index, and rebuilds it if that has been requested.
-func (s *Store) openIndex() error {
+// restoreIndex opens the index, rebuilds it if that has been requested, and brings it to the end
+// of the log. It returns the position of the index files before that replay.
+func (s *Store) restoreIndex() (indexed commitlog.Position, err error) {
 	isRebuild, err := s.index.Open()
 	if err != nil {
-		return err
+		return indexed, err
 	}
 	state, err := s.index.ReadMemberState()
 	s.updateVotingState(func(m *votingState) { m.MemberState = state })
-	if err != nil || !isRebuild {
-		return err
+	if err == nil && isRebuild {
+		err = s.completeRebuild()
 	}
+	if err != nil {
+		return indexed, err
+	}
+	indexed = s.index.GetOverview().Position
+	// Offline, CheckDirectory reports the same problems.
+	if err := s.replayLog(); err != nil || isRebuild || s.offline {
+		return indexed, err
+	}
+	return indexed, s.proveIndex(indexed)
+}
+
+func (s *Store) completeRebuild() error {
 	if err := s.replayListedSegments(); err != nil {
 		return err
 	}
@@ -70,24 +83,28 @@ func (s *Store) restoreManifest() (err error) {
 	return err
 }
 
-// replayLastFrame discards f if one of its bodies is torn. If the witness proves
-// that f was synced, such a body is damage like any other.
+// replayLastFrame discards f if it is torn. If the witness proves that f was
+// synced, a bad body is damage like any other.
 func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 	if s.options.Witness.Load() == s.index.GetOverview().Position.Advance(f).History {
 		return s.replayFrame(f)
 	}
+	// The sync of f may have failed, which leaves it in the page cache but not on the disk.
+	err := s.log.Rewrite(f)
 	var buffer []byte
-	for index := range f.Changes {
+	for index := 0; index < len(f.Changes) && err == nil; index++ {
 		if e := &f.Changes[index].Next; f.ContainsBody(e) {
-			if _, err := s.readStoredBody(e, 0, e.Size, &buffer); isDamage(err) {
-				s.options.Logger.Warn("discarding a torn commit", "commit", f.Commit, "error", err)
-				return s.log.Discard(f)
-			} else if err != nil {
-				return err
-			}
+			_, err = s.readStoredBody(e, 0, e.Size, &buffer)
 		}
 	}
-	return s.replayFrame(f)
+	switch {
+	case err == nil:
+		return s.replayFrame(f)
+	case isDamage(err) && s.Err() == nil:
+		s.options.Logger.Warn("discarding a torn commit", "commit", f.Commit, "error", err)
+		return s.log.Discard(f)
+	}
+	return err
 }
 
 func (s *Store) replayFrame(f *commitlog.Frame) error {

@@ -185,8 +185,11 @@ func openOnce(options Options) (*Store, error) {
 }
 
 func (s *Store) start() error {
-	steps := []func() error{s.prepareDirectory, s.openIndex, s.replayLog, s.restoreManifest, s.restorePromises}
-	for _, step := range steps {
+	restoreIndex := func() error {
+		_, err := s.restoreIndex()
+		return err
+	}
+	for _, step := range []func() error{s.prepareDirectory, restoreIndex, s.restoreManifest, s.restorePromises} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -212,6 +215,7 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runSegmentChecks)
 	s.goroutines.Go(s.runBlobChecks)
 	s.goroutines.Go(s.runScopeCount)
+	s.goroutines.Go(s.runIndexAudit)
 	for _, d := range s.bodyDirectories {
 		s.goroutines.Go(func() { s.runBodyDiskChecks(d) })
 		s.goroutines.Go(func() { s.runBodyReclaims(d) })

@@ -84,21 +84,11 @@ func (l *Log) FindPositionProblem(position Position) (string, error) {
 	case size < position.Offset:
 		return problem + fmt.Sprintf("which has %d bytes instead of at least %d", size, position.Offset), nil
 	}
-	problem += "which has another or a damaged commit there"
-	err := l.ScanFrames(position.Segment, 0, func(f *Frame) error {
-		if f.End < position.Offset {
-			return nil
-		}
-		found := Position{History: position.PreviousHistory}.Advance(f)
-		if found.Offset == position.Offset && found.Commit == position.Commit && found.History == position.History {
-			problem = ""
-		}
-		return ErrStopScan
-	})
-	if err != nil {
+	f, err := l.findFrame(position.Commit, position.Segment, position.Offset)
+	if err != nil || f != nil && (Position{History: position.PreviousHistory}).Advance(f).History == position.History {
 		return "", err
 	}
-	return problem, nil
+	return problem + "which has another or a damaged commit there", nil
 }
 
 // CountBytesAfter returns the size of the log beyond end.

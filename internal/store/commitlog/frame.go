@@ -27,6 +27,9 @@ const (
 	FrameHeaderSize        = 32
 )
 
+// searchWindowBytes is what a search for a frame reads at a time.
+const searchWindowBytes = 16 << 10
+
 // Frame is one group commit.
 type Frame struct {
 	Commit      uint64
@@ -128,9 +131,44 @@ func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error)
 	return nil
 }
 
+// findFrame returns the intact frame with that commit number which ends at end, or nil.
+// It searches backward, and so reads no earlier frame if it finds this one.
+func (l *Log) findFrame(commit, segment uint64, end int64) (*Frame, error) {
+	file, err := l.directory.FS.Open(l.GetSegmentPath(segment))
+	if err != nil {
+		return nil, ignoreDamage(err)
+	}
+	defer file.Close()
+	prefix, window := binary.LittleEndian.AppendUint64([]byte(frameMagic), commit), make([]byte, searchWindowBytes)
+	for searchEnd := end; searchEnd >= int64(len(prefix)); {
+		start := max(0, searchEnd-searchWindowBytes)
+		count, err := file.ReadAt(window[:searchEnd-start], start)
+		if ignoreDamage(err) != nil {
+			return nil, err
+		}
+		if index := bytes.LastIndex(window[:count], prefix); index >= 0 {
+			start += int64(index)
+			if f, err := l.readFrame(file, segment, start, end); err == nil && f.End == end {
+				return f, nil
+			} else if ignoreDamage(err) != nil {
+				return nil, err
+			}
+		}
+		searchEnd = start + int64(len(prefix)) - 1
+	}
+	return nil, nil
+}
+
+func ignoreDamage(err error) error {
+	if filesystem.IsDamage(err) {
+		return nil
+	}
+	return err
+}
+
 // findFrameMagic returns the next offset with frameMagic, or fileSize.
 func findFrameMagic(file io.ReaderAt, offset, fileSize int64) (int64, error) {
-	window := make([]byte, 16<<10)
+	window := make([]byte, searchWindowBytes)
 	for ; offset < fileSize; offset += int64(len(window) - len(frameMagic)) {
 		count, err := file.ReadAt(window, offset)
 		if err != nil && !filesystem.IsDamage(err) {

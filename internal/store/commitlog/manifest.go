@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -176,11 +177,21 @@ func (l *Log) CheckListedSegments() (*Listing, error) {
 		if isIntact, err := l.ScanListedFrames(g.number, g.size, func(*Frame) error { return nil }); err != nil {
 			return nil, err
 		} else if !isIntact {
-			l.options.Logger.Error("a segment is damaged, so the rebuilt index is incomplete", "segment", g.number)
+			l.options.Logger.Error("a segment is damaged, so a rebuilt index is incomplete", "segment", g.number)
 			return nil, nil
 		}
 	}
 	return &Listing{End: m.position, log: l, segments: m.segments}, nil
+}
+
+// FindRebuildEnd returns the position that a rebuild would reach. It reads all that a rebuild does,
+// and must follow Log.Replay.
+func (l *Log) FindRebuildEnd() (Position, error) {
+	listing, err := l.CheckListedSegments()
+	if listing == nil {
+		return Position{HasGaps: true}, err
+	}
+	return l.scanAfter(listing.End, math.MaxUint64, func(*Frame) error { return nil })
 }
 
 // Replay passes each listed frame to publish.

@@ -46,6 +46,18 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 	return last, nil
 }
 
+// Rewrite makes the last frame durable although its sync may have failed. It returns a
+// filesystem.IsDamage error if the frame is no longer readable, since its pages have left the cache.
+func (l *Log) Rewrite(last *Frame) error {
+	if err := l.directory.RewriteRange(l.GetSegmentPath(last.Segment), last.Offset, last.End); err != nil {
+		return err
+	}
+	if f, err := l.findFrame(last.Commit, last.Segment, last.End); err != nil || f != nil && f.checksum == last.checksum {
+		return err
+	}
+	return filesystem.ErrChecksum
+}
+
 // Discard makes the last frame unreadable.
 func (l *Log) Discard(last *Frame) error {
 	return l.modifySegment(last.Segment, func(file vfs.File) error {
@@ -74,8 +86,14 @@ func (l *Log) modifySegment(number uint64, modify func(vfs.File) error) error {
 // ScanBetween visits the frames from start to end, and reports whether those are exactly the
 // frames that led to end. If not, the caller must discard what it has seen.
 func (l *Log) ScanBetween(start, end Position, visit func(*Frame) error) (isComplete bool, err error) {
+	position, err := l.scanAfter(start, end.Commit, visit)
+	return err == nil && !position.HasGaps && position.Commit == end.Commit && position.History == end.History, err
+}
+
+// scanAfter visits the frames after start, up to lastCommit or the first gap, and returns where it ended.
+func (l *Log) scanAfter(start Position, lastCommit uint64, visit func(*Frame) error) (Position, error) {
 	position := start
-	isDone := func() bool { return position.HasGaps || position.Commit >= end.Commit }
+	isDone := func() bool { return position.HasGaps || position.Commit >= lastCommit }
 	for _, g := range l.Segments.List() {
 		if g.Number < start.Segment || isDone() {
 			continue
@@ -88,8 +106,8 @@ func (l *Log) ScanBetween(start, end Position, visit func(*Frame) error) (isComp
 			return ErrStopScan
 		})
 		if err != nil && !filesystem.IsDamage(err) {
-			return false, err
+			return position, err
 		}
 	}
-	return !position.HasGaps && position.Commit == end.Commit && position.History == end.History, nil
+	return position, nil
 }

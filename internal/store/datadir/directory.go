@@ -135,6 +135,36 @@ func (d *Directory) WriteFile(name string, data []byte) error {
 	})
 }
 
+// RewriteRange makes the bytes from start to end of the file at path durable as they read now. A sync alone
+// does not: after a failed one the kernel keeps the pages in its cache, but marks them as clean.
+// It returns the error of a read, and stops the store after a failed write or sync.
+func (d *Directory) RewriteRange(path string, start, end int64) error {
+	if d.options.IsReadOnly || start >= end {
+		return nil
+	}
+	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data := make([]byte, end-start)
+	if _, err := file.ReadAt(data, start); err != nil {
+		return err
+	}
+	err = d.WriteWithSpare(func() error {
+		return d.RetryTransient(func() error {
+			if _, err := file.WriteAt(data, start); err != nil {
+				return err
+			}
+			return file.SyncData()
+		})
+	})
+	if err != nil {
+		return d.lifecycle.Fail(fmt.Errorf("rewrite %s: %w", path, err))
+	}
+	return nil
+}
+
 // ReadFile returns the content of a file in the directory.
 func (d *Directory) ReadFile(name string) ([]byte, error) {
 	return filesystem.ReadFile(d.FS, d.GetPath(name))
@@ -152,7 +182,11 @@ func (d *Directory) CreateDirectory(path string) error {
 	if err := d.MakeDirectory(path); err != nil {
 		return err
 	}
-	return filesystem.SyncDirectory(d.FS, parent)
+	err := filesystem.SyncDirectory(d.FS, parent)
+	if err != nil {
+		_ = d.FS.Remove(path) // The next start would take its entry for durable.
+	}
+	return err
 }
 
 // MakeDirectory creates path without syncing its parent.

@@ -77,6 +77,7 @@ type Index struct {
 	// lowestNewTombstone is guarded by publishMutex.
 	lowestNewTombstone record.Version
 	overview           atomic.Pointer[Overview]
+	hasOrigin          atomic.Bool
 	slots              slotTable
 	// slotFileLock admits one user of the slot file, and guards the next two fields.
 	// slotFileSegment is the first segment that the file needs, or 0 without a usable file.

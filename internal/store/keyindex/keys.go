@@ -6,7 +6,7 @@ import (
 	"plenum/internal/record"
 )
 
-// The first byte of an index key. Except for the gaps, everything is derived from
+// The first byte of an index key. Except for the gaps and the origin, everything is derived from
 // recordSpace and stateSpace by Publish.
 const (
 	blobSpace       = 'b' // Blob ID, key: the blob's size.
@@ -15,6 +15,7 @@ const (
 	bodyFileSpace   = 'f' // Body file: its usage.
 	gapSpace        = 'g' // First key: the rest of a gap.
 	gapSearchSpace  = 'h' // The versions of the tombstones that may lack a gap.
+	originSpace     = 'i' // The data directory to which the index belongs.
 	recordSpace     = 'k' // Key: entry.
 	largeEntrySpace = 'l' // Key: entry, if that in recordSpace is abridged.
 	tentativeSpace  = 'n' // Version, key: nothing.

@@ -19,8 +19,12 @@ import (
 	"plenum/internal/store/filesystem"
 )
 
-// maxBlockReads bounds the threads that lookups can leave in a hung disk.
-const maxBlockReads = 256
+const (
+	// maxBlockReads bounds the threads that lookups can leave in a hung disk.
+	maxBlockReads = 256
+	// maxEditBytes exceeds what a flush or compaction appends to the MANIFEST. Losing a larger edit costs a rebuild.
+	maxEditBytes = 1 << 20
+)
 
 func (x *Index) makePebbleOptions() *pebble.Options {
 	memTableBytes := x.options.MemTableBytes
@@ -112,15 +116,31 @@ func (x *Index) setAside() error {
 	return x.directory.CreateDirectory(x.directory.GetPath(DirectoryName))
 }
 
-// removeEmptyLogs deletes the write-ahead logs that Pebble creates although they are disabled. Their replay
-// forces a flush, which starts the pending compactions, and pebble.Open would wait for those.
-func (x *Index) removeEmptyLogs() error {
-	files, directory := x.directory.FS, x.directory.GetPath(DirectoryName)
-	names, err := files.List(directory)
+// prepareFiles precedes pebble.Open.
+func (x *Index) prepareFiles() error {
+	names, err := x.directory.FS.List(x.directory.GetPath(DirectoryName))
 	for _, name := range names {
-		if err == nil && strings.HasSuffix(name, ".log") {
-			err = filesystem.RemoveFile(files, files.PathJoin(directory, name))
+		switch path := x.directory.GetPath(DirectoryName, name); {
+		case err != nil:
+		case strings.HasSuffix(name, ".log"):
+			// Pebble creates write-ahead logs although they are disabled. Their replay forces
+			// a flush, which starts the pending compactions, and pebble.Open would wait for those.
+			err = filesystem.RemoveFile(x.directory.FS, path)
+		case strings.HasPrefix(name, "MANIFEST-"):
+			err = x.rewriteLastEdit(path)
 		}
+	}
+	return err
+}
+
+// rewriteLastEdit makes the end of a MANIFEST durable, before Pebble deletes the tables that it replaces.
+func (x *Index) rewriteLastEdit(path string) error {
+	size, err := filesystem.GetFileSize(x.directory.FS, path)
+	if err == nil {
+		err = x.directory.RewriteRange(path, max(0, size-maxEditBytes), size)
+	}
+	if x.lifecycle.Err() == nil && filesystem.IsDamage(err) {
+		return x.FailCorrupt(err)
 	}
 	return err
 }
@@ -128,7 +148,7 @@ func (x *Index) removeEmptyLogs() error {
 // openPebble opens Pebble and reads the derived data that is kept in memory.
 func (x *Index) openPebble() (err error) {
 	if !x.directory.IsReadOnly() {
-		if err := x.removeEmptyLogs(); err != nil {
+		if err := x.prepareFiles(); err != nil {
 			return fmt.Errorf("open index: %w", err)
 		}
 	}
@@ -145,7 +165,12 @@ func (x *Index) openPebble() (err error) {
 		x.overlay = x.db.NewIndexedBatch()
 		x.source = x.overlay
 	}
-	return cmp.Or(x.lifecycle.Err(), x.loadOverview())
+	for _, step := range []func() error{x.checkTablesAreVisible, x.loadOverview, x.checkOrigin} {
+		if err := cmp.Or(x.lifecycle.Err(), step()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // FailCorrupt requests a rebuild and stops the store.
