@@ -181,6 +181,12 @@ check_safeguard old-body-disk-blobs-at-start internal/store/blob_generation.go \
 	'len(outdated) == 0' 'true'
 check_safeguard old-body-disk-blobs-at-mount internal/store/bodies/mount.go \
 	's.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)' ''
+check_safeguard index-proof internal/store/replay.go \
+	'return indexed, s.proveIndex(indexed)' 'return indexed, nil'
+check_safeguard hidden-tables internal/store/keyindex/proof.go \
+	'table.LargestSeqNum >= nextSequenceNumber' 'false'
+check_safeguard rewrite-unsynced internal/store/datadir/directory.go \
+	'd.options.IsReadOnly || start >= end' 'true'
 check_safeguard recovery-gate internal/recovery/attempt.go \
 	'case v.IsCover(a.selectSynced(v, DiskVoting) & donors):' 'case true:'
 check_safeguard stale-drop internal/repair/stale.go \
