@@ -176,6 +176,7 @@ func TestFlippedBitInAnyIndexFileLosesNothing(t *testing.T) {
 				h.flipBit(path, int64(offset))
 				h.options.Witness.Store(witnessed)
 				h.open(h.disk)
+				synctest.Wait() // Pebble reads tables in the background, which can stop the store.
 				for _, item := range items {
 					var found replica.LocalEntry
 					if err := h.Lookup(item.Key, &found); err != nil {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -82,6 +84,27 @@ func TestDamagedIndexFileChangesNoRecord(t *testing.T) {
 			h.requireStored(items[len(items)-4:]...)
 			h.kill()
 		}
+	})
+}
+
+// The log starts at commit 1, so its replay into an index that looks empty finds no gap.
+func TestIndexWithHiddenTablesIsRebuilt(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(5, 3000)
+		require.NoError(t, h.Close())
+		h.open(h.disk)
+		items = append(items, makeObject("olast", 100, 3000))
+		h.apply(items[5])
+		require.NoError(t, h.Close())
+		path := slices.Max(slices.DeleteFunc(h.listFiles(keyindex.DirectoryName, ""), func(path string) bool {
+			return !strings.Contains(path, "/MANIFEST-")
+		}))
+		const lengthOffset, headerSize = 4, 7
+		data := h.readFile(path)
+		h.replaceFile(path, data[:headerSize+binary.LittleEndian.Uint16(data[lengthOffset:])])
+		h.open(h.disk)
+		require.False(t, h.GetHeader().Voting, "a rebuild removes the witness")
+		h.requireStored(items...)
 	})
 }
 
