@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -13,12 +14,13 @@ const (
 	clientPrefaceBytes = 24
 	frameHeaderBytes   = 9
 
-	frameData, frameHeaders, framePing, frameGoAway, frameContinuation = 0, 1, 6, 7, 9
-	flagEndStream, flagAcknowledgement, flagEndHeaders                 = 1, 1, 4
+	frameData, frameHeaders, frameSettings, framePing, frameGoAway, frameContinuation = 0, 1, 4, 6, 7, 9
+	flagEndStream, flagAcknowledgement, flagEndHeaders                                = 1, 1, 4
 )
 
 const (
-	tlsRecordBytes = 16 << 10
+	// maxHeldBytes of output are sent without waiting for the remainder of a response.
+	maxHeldBytes = 32 << 10
 	// drainSilence lets a client send the requests that earlier responses have caused.
 	drainSilence = 200 * time.Millisecond
 	// maxHoldDuration bounds the time for which the start of a response waits for its remainder.
@@ -46,7 +48,7 @@ func (s *frameScanner) scanFrames(data []byte) (acknowledgementCount int) {
 		count := copy(s.header[s.headerBytes:], data[s.skipBytes:])
 		data, s.skipBytes, s.headerBytes = data[s.skipBytes+count:], 0, s.headerBytes+count
 		if h := &s.header; s.headerBytes == frameHeaderBytes {
-			s.headerBytes, s.skipBytes, s.kind, s.flags = 0, int(h[0])<<16|int(h[1])<<8|int(h[2]), h[3], h[4]
+			s.headerBytes, s.skipBytes, s.kind, s.flags = 0, getPayloadLength(h[:]), h[3], h[4]
 			if s.kind == framePing && s.flags&flagAcknowledgement != 0 {
 				acknowledgementCount++
 			}
@@ -68,16 +70,21 @@ func (s *frameScanner) isWithinResponse() bool {
 }
 
 // frameConnection is between net/http and TLS, and adds what net/http lacks: it sends a PING or a GOAWAY on
-// request, and joins the three writes of a small response.
+// request, sends several DATA frames in one system call, and joins the three writes of a small response.
 type frameConnection struct {
 	net.Conn
-	input frameScanner
+	// preface is the unread part of the result of readPreface, and nil before that call.
+	preface []byte
+	input   frameScanner
 	// pongs counts the acknowledged PINGs.
 	pongs *progress
 
 	// mutex guards the output, also while a write is blocked.
-	mutex  sync.Mutex
-	output frameScanner
+	mutex    sync.Mutex
+	output   frameScanner
+	splitter frameSplitter
+	// records is below Conn.
+	records *recordWriter
 	// held is nil, or has output that timer will send at the latest.
 	held  *[]byte
 	timer *time.Timer
@@ -86,16 +93,27 @@ type frameConnection struct {
 	pingCount    uint64
 }
 
-func newFrameConnection(encrypted net.Conn) *frameConnection {
+func newFrameConnection(encrypted net.Conn, records *recordWriter) *frameConnection {
 	return &frameConnection{
-		Conn: encrypted, input: frameScanner{skipBytes: clientPrefaceBytes}, pongs: newProgress(),
+		Conn: encrypted, records: records, input: frameScanner{skipBytes: clientPrefaceBytes}, pongs: newProgress(),
 		// As in a header block, no PING may precede the server's SETTINGS.
 		output: frameScanner{kind: frameContinuation},
 	}
 }
 
-func (c *frameConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+func (c *frameConnection) Read(buffer []byte) (count int, err error) {
+	if c.preface == nil {
+		c.preface, err = readPreface(c.Conn)
+		if err != nil {
+			return 0, err
+		}
+	}
+	if len(c.preface) > 0 {
+		count = copy(buffer, c.preface)
+		c.preface = c.preface[count:]
+	} else {
+		count, err = c.Conn.Read(buffer)
+	}
 	if acknowledgementCount := c.input.scanFrames(buffer[:count]); acknowledgementCount > 0 {
 		c.pongs.add(uint64(acknowledgementCount))
 	}
@@ -105,12 +123,13 @@ func (c *frameConnection) Read(buffer []byte) (int, error) {
 func (c *frameConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	wasHolding := c.held != nil
 	c.output.scanFrames(data)
 	c.holdOutput(data)
-	if c.insertFrames() || !c.output.isWithinResponse() || len(*c.held) >= tlsRecordBytes {
+	if c.insertFrames() || !c.output.isWithinResponse() || len(*c.held) >= maxHeldBytes {
 		return len(data), c.flushOutput()
 	}
-	if len(*c.held) == len(data) {
+	if !wasHolding {
 		restartTimer(&c.timer, maxHoldDuration, c, (*frameConnection).flushLate)
 	}
 	return len(data), nil
@@ -118,10 +137,10 @@ func (c *frameConnection) Write(data []byte) (int, error) {
 
 func (c *frameConnection) holdOutput(data []byte) {
 	if c.held == nil {
-		c.held = recycle.GetBuffer(2 * tlsRecordBytes)
+		c.held = recycle.GetBuffer(maxHeldBytes + largeFrameBytes)
 		*c.held = (*c.held)[:0]
 	}
-	*c.held = append(*c.held, data...)
+	*c.held = c.splitter.appendFrames(*c.held, data)
 }
 
 func (c *frameConnection) insertFrames() (hasInserted bool) {
@@ -157,10 +176,17 @@ func (c *frameConnection) flushOutput() error {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
+	c.records.beginBatch(len(*c.held))
 	_, err := c.Conn.Write(*c.held)
 	recycle.PutBuffer(c.held)
 	c.held = nil
-	return err
+	return cmp.Or(err, c.records.sendBatch())
+}
+
+// Close does not wait for a blocked write, behind which TLS would queue its closing alert.
+func (c *frameConnection) Close() error {
+	c.records.abortWrite()
+	return c.Conn.Close()
 }
 
 func (c *frameConnection) flushLate() {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"slices"
 	"testing"
@@ -14,8 +15,16 @@ import (
 // recordingConnection keeps each write.
 type recordingConnection struct {
 	net.Conn
+	input  io.Reader
 	writes [][]byte
 }
+
+func newRecordedConnection(recorder *recordingConnection) *frameConnection {
+	records := &recordWriter{tcp: recorder}
+	return newFrameConnection(recordSplitter{recorder, records}, records)
+}
+
+func (c *recordingConnection) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
 
 func (c *recordingConnection) Write(data []byte) (int, error) {
 	c.writes = append(c.writes, bytes.Clone(data))
@@ -46,7 +55,7 @@ func TestAcknowledgementsAreCountedAtAnySplit(t *testing.T) {
 func TestResponseIsOneWriteUnlessItsRemainderIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var recorder recordingConnection
-		c := newFrameConnection(&recorder)
+		c := newRecordedConnection(&recorder)
 		headers, data := formatFrame(frameHeaders, flagEndHeaders, 1, 0x88), formatFrame(frameData, 0, 1, 'a')
 		end := formatFrame(frameData, flagEndStream, 1)
 		writeAll(t, c, headers, data, end, headers)
@@ -69,7 +78,7 @@ func TestPingIsNotSentWithinAFrameOrHeaderBlock(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var recorder recordingConnection
-			c := newFrameConnection(&recorder)
+			c := newRecordedConnection(&recorder)
 			writeAll(t, c, writes[0])
 			go c.pingClient()
 			synctest.Wait()

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"plenum/internal/recycle"
 	"plenum/internal/sigv4"
 )
@@ -24,8 +26,9 @@ const (
 	// window has room for all streams, so that uploads which wait cannot block the others.
 	http2StreamWindowBytes     = 256 << 10
 	http2ConnectionWindowBytes = maxStreamsPerConnection * http2StreamWindowBytes
-	// http2PieceBytes and a frame header fill one TLS record. A full frame would take a second record and system call.
-	http2PieceBytes         = tlsRecordBytes - frameHeaderBytes
+	// maxLargePieceCount bounds the responses that copy their body in pieces of largeFrameBytes, which exceed the
+	// maxPieceBytes that the memory budget reserves. Further responses use pieces of maxFrameBytes.
+	maxLargePieceCount      = 512
 	maxStreamsPerConnection = 128
 	// maxStreamCount bounds the streams of all connections, apart from the first of each.
 	maxStreamCount = 8192
@@ -49,6 +52,7 @@ type http2Server struct {
 	connectionCount atomic.Int64
 	calls           sync.Pool
 	streamCount     atomic.Int64
+	largePieces     *semaphore.Weighted
 
 	// Each handler holds running for reading. net/http may start one after its connection has closed.
 	running   sync.RWMutex
@@ -75,7 +79,7 @@ type http2Connection struct {
 type connectionKey struct{}
 
 func newHTTP2Server(s *Server) *http2Server {
-	h := &http2Server{server: s, accepted: make(chan net.Conn)}
+	h := &http2Server{server: s, accepted: make(chan net.Conn), largePieces: semaphore.NewWeighted(maxLargePieceCount)}
 	h.listening, h.stopListening = context.WithCancel(context.Background())
 	h.draining, h.beginDrain = context.WithCancel(context.Background())
 	h.calls.New = func() any {
@@ -127,9 +131,10 @@ func (h *http2Server) drain(ctx context.Context) error {
 
 // serveConnection returns when the connection has closed.
 func (h *http2Server) serveConnection(connection net.Conn) error {
+	socket := getSocket(connection)
 	c := &http2Connection{
-		frameConnection: newFrameConnection(connection), socket: getSocket(connection), closed: make(chan struct{}),
-		parsed: newProgress(), pauses: &h.server.pauses, lastReadTime: time.Now(),
+		frameConnection: newFrameConnection(connection, &recordWriter{tcp: socket.tcp}), socket: socket,
+		closed: make(chan struct{}), parsed: newProgress(), pauses: &h.server.pauses, lastReadTime: time.Now(),
 	}
 	c.socket.http2 = c
 	h.connectionCount.Add(1)
@@ -267,7 +272,12 @@ func (c *http2Call) writeResponse() error {
 	if len(response.Chunk) == 0 {
 		return nil
 	}
-	return c.sender.sendEncrypted(flushingWriter{c}, http2PieceBytes)
+	largePieces := c.server.http2.largePieces
+	if response.ContentLength <= maxFrameBytes || !largePieces.TryAcquire(1) {
+		return c.sender.sendEncrypted(flushingWriter{c}, maxFrameBytes)
+	}
+	defer largePieces.Release(1)
+	return c.sender.sendEncrypted(flushingWriter{c}, largeFrameBytes)
 }
 
 // flushingWriter keeps all waiting for the client within the sender, which detects a stall.

@@ -23,8 +23,11 @@ import (
 )
 
 const (
-	frameReset, frameSettings, frameUnknown = 3, 4, 0xfe
-	flagsEndStreamAndHeaders                = flagEndStream | flagEndHeaders
+	clientPreface            = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	settingInitialWindow     = 4
+	frameWindowUpdate        = 8
+	frameReset, frameUnknown = 3, 0xfe
+	flagsEndStreamAndHeaders = flagEndStream | flagEndHeaders
 )
 
 // blockingHandler passes each request to the test, and returns when the test ends.
@@ -49,6 +52,13 @@ type testServer struct {
 }
 
 func startTLSServer(t *testing.T) *testServer {
+	requests := make(chan *Request)
+	s := startTLSServerWithHandler(t, blockingHandler{t: t, requests: requests})
+	s.requests = requests
+	return s
+}
+
+func startTLSServerWithHandler(t *testing.T, handler Handler) *testServer {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -62,9 +72,9 @@ func startTLSServer(t *testing.T) *testServer {
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	s := &testServer{address: listener.Addr().String(), requests: make(chan *Request)}
+	s := &testServer{address: listener.Addr().String()}
 	s.Server, err = NewServer(Options{
-		NewHandler:         func() Handler { return blockingHandler{t: t, requests: s.requests} },
+		NewHandler:         func() Handler { return handler },
 		TLSCertificateFile: path, TLSKeyFile: path, MaxConnections: 10, Logger: slog.New(slog.DiscardHandler),
 		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, TransferTimeout: time.Minute,
 	})
@@ -79,7 +89,8 @@ func startTLSServer(t *testing.T) *testServer {
 }
 
 func formatFrame(kind, flags byte, streamID uint32, payload ...byte) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(payload)), kind, flags}, streamID), payload...)
+	header := []byte{0, byte(len(payload) >> 8), byte(len(payload)), kind, flags}
+	return append(binary.BigEndian.AppendUint32(header, streamID), payload...)
 }
 
 type frameClient struct {
@@ -95,7 +106,7 @@ func (s *testServer) connect(t *testing.T) *frameClient {
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	c := &frameClient{Conn: connection, t: t, server: s, streamID: 1}
-	c.send(append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), formatFrame(frameSettings, 0, 0)...))
+	c.send(append([]byte(clientPreface), formatFrame(frameSettings, 0, 0)...))
 	return c
 }
 
@@ -104,10 +115,15 @@ func (c *frameClient) send(frames []byte) {
 	require.NoError(c.t, err)
 }
 
-// beginRequest sends POST https://a/, and returns once it is in the handler.
-func (c *frameClient) beginRequest() *Request {
+// sendRequest sends POST https://a/.
+func (c *frameClient) sendRequest() {
 	c.streamID += 2
 	c.send(formatFrame(frameHeaders, flagsEndStreamAndHeaders, c.streamID, 0x83, 0x87, 0x84, 0x01, 1, 'a'))
+}
+
+// beginRequest returns once a new request is in the handler.
+func (c *frameClient) beginRequest() *Request {
+	c.sendRequest()
 	return <-c.server.requests
 }
 
@@ -134,7 +150,7 @@ func TestResetBehindOtherFramesIsSeen(t *testing.T) {
 
 // receiveFrame skips frames of other kinds.
 func (c *frameClient) receiveFrame(kind byte) (payload []byte) {
-	for header := make([]byte, frameHeaderBytes); header[3] != kind; {
+	for header := formatFrame(frameUnknown, 0, 0); header[3] != kind; {
 		_, err := io.ReadFull(c, header)
 		require.NoError(c.t, err)
 		payload = make([]byte, binary.BigEndian.Uint16(header[1:]))

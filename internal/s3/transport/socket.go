@@ -92,6 +92,9 @@ func (s *socket) Write(data []byte) (int, error) {
 		*s.heldOutput = append(*s.heldOutput, data...)
 		return len(data), nil
 	}
+	if s.http2 != nil {
+		return s.http2.records.Write(data)
+	}
 	return s.tcp.Write(data)
 }
 
