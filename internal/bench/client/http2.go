@@ -2,15 +2,19 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
+
+// These are Chromium's settings.
+const streamWindowBytes, maxFrameBytes = 6 << 20, 16 << 10
 
 // http2Session is the socket that the streams of one client share.
 type http2Session struct {
@@ -29,22 +33,36 @@ func (session *http2Session) getConnection() (_ *http.ClientConn, err error) {
 		return old, nil
 	}
 	transport := &http.Transport{
-		TLSClientConfig: session.endpoint.tlsConfig.Clone(), Protocols: new(http.Protocols), DisableCompression: true,
-		// The stream window and frame size are those of Chromium.
-		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 6 << 20, MaxReadFrameSize: 16 << 10, StrictMaxConcurrentRequests: true},
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dialLink(ctx, address, session.options.LinkRate)
+		Protocols: new(http.Protocols), DisableCompression: true,
+		HTTP2: &http.HTTP2Config{
+			MaxReceiveBufferPerStream: streamWindowBytes, MaxReadFrameSize: maxFrameBytes, StrictMaxConcurrentRequests: true,
 		},
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return session.dialEndpoint() },
 	}
-	transport.Protocols.SetHTTP2(true)
+	// windowUpdateJoiner hides the TLS layer.
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	ctx, cancel := context.WithTimeout(context.Background(), session.options.Timeout)
-	defer cancel()
-	scheme, _, _ := strings.Cut(session.endpoint.URL, ":")
-	if session.connection, err = transport.NewClientConn(ctx, scheme, session.endpoint.address); err != nil {
+	session.connection, err = transport.NewClientConn(context.Background(), "http", session.endpoint.address)
+	if err != nil {
 		return nil, fmt.Errorf("connect with HTTP/2: %w", err)
 	}
 	return session.connection, nil
+}
+
+func (session *http2Session) dialEndpoint() (net.Conn, error) {
+	endpoint := session.endpoint
+	if endpoint.tlsConfig != nil {
+		endpoint.tlsConfig = endpoint.tlsConfig.Clone()
+		endpoint.tlsConfig.NextProtos = []string{"h2"}
+	}
+	socket, err := endpoint.dial(session.options)
+	if err != nil {
+		return nil, err
+	}
+	if encrypted, isTLS := socket.(*tls.Conn); isTLS && encrypted.ConnectionState().NegotiatedProtocol == "" {
+		_ = socket.Close()
+		return nil, errors.New("the server did not negotiate h2")
+	}
+	return &windowUpdateJoiner{Conn: socket, increments: map[uint32]uint32{}}, nil
 }
 
 func (session *http2Session) Connect() error {
