@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
 )
 
 const (
@@ -39,7 +38,7 @@ func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.Ap
 		// A combined request can outlive this call, and has no reference to a buffer.
 		isCombinable = isCombinable && len(item.Blobs) == 0 && item.Buffer == nil
 	}
-	if !isCombinable || write.size > xSize {
+	if !isCombinable || write.size > maxCombinedWriteSize {
 		return c.replicateInWindow(ctx, request, write.size)
 	}
 	err := c.writes.add(write)
@@ -88,7 +87,7 @@ func (c *Coordinator) runWrites(writes []*pendingWrite) {
 			finished <- struct{}{}
 		}()
 	}
-	for timeout := time.After(xWait); groupCount > 0; groupCount-- {
+	for timeout := time.After(maxCombinedWait); groupCount > 0; groupCount-- {
 		select {
 		case <-finished:
 		case <-timeout:
@@ -116,5 +115,3 @@ func (c *Coordinator) replicateGroup(group []*pendingWrite) {
 		results = results[itemCount:]
 	}
 }
-
-var xSize, xWait = bodies.Knob("C", 64) << 10, time.Duration(bodies.Knob("T", 10)) * time.Millisecond

@@ -18,7 +18,7 @@ import (
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
 
-var maxWritersPerDisk = bodies.Knob("W", 8)
+const maxWritersPerDisk = 8
 
 // createFileSets sets up the data directory and the body disks without accessing them. It divides
 // the descriptors that the index leaves between writers and readers.

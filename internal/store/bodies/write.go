@@ -97,7 +97,10 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 		err = s.createFile(w)
 	}
 	if err == nil {
-		err = xWrite(w, b, offset)
+		_, err = w.handle.WriteAt(b.Data, offset)
+	}
+	if err == nil {
+		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
 	}
 	if err != nil {
 		s.handleWriteError(d, fmt.Errorf("write %s: %w", w.file.id, err))

@@ -3,7 +3,6 @@ package bodies
 import (
 	"errors"
 	"fmt"
-	"golang.org/x/sys/unix"
 	"math"
 	"slices"
 	"time"
@@ -36,7 +35,7 @@ type writer struct {
 	nextRound *syncRound
 	syncError error
 	// evictedEnd is used only while isSyncing.
-	evictedEnd, allocated int64
+	evictedEnd int64
 }
 
 // syncRound is one sync, which all bodies that were written before it began share.
@@ -74,20 +73,6 @@ func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err er
 
 // selectWriter returns the first writer that is not busy, or nil.
 func (d *disk) selectWriter() *writer {
-	if spread > 0 {
-		n := 0
-		for _, w := range d.writers {
-			if !w.isSealed {
-				n++
-				if !w.isBusy && !w.isSyncing {
-					return w
-				}
-			}
-		}
-		if n < cap(d.writerSlots) {
-			return nil
-		}
-	}
 	for _, w := range d.writers {
 		if !w.isBusy && !w.isSealed {
 			return w
@@ -186,11 +171,7 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 			}
 		}
 		if end := round.end - round.end%evictionStep - evictionStep; end > w.evictedEnd {
-			if asyncEvict > 0 {
-				go unix.Fadvise(int(w.handle.Fd()), w.evictedEnd, end-w.evictedEnd, unix.FADV_DONTNEED)
-			} else {
-				filesystem.EvictRange(w.handle, w.evictedEnd, end)
-			}
+			filesystem.EvictRange(w.handle, w.evictedEnd, end)
 			w.evictedEnd = end
 		}
 		finished := round
