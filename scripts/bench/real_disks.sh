@@ -4,10 +4,13 @@
 # at real tile sizes, of GETs of uniformly chosen tiles, and of rebuilding the last node, in turn with a bare program.
 # The rebuild needs two nodes, which is the default. hosts.sh lists more variables.
 #
-#   MEMORY_GIB   limit of each node (default 6)
-#   RUN_SECONDS  length of the GETs, and the most that the rebuild is measured for (default 10)
+#   MEMORY_GIB        limit of each node (default 6)
+#   RUN_SECONDS       length of the GETs, and the most that the rebuild and put_tiles are measured for (default 10)
+#   CONNECTION_COUNT  concurrent requests for tiles (default 96; the generator uses at most 256 for these PUTs)
+#
+# The bare program's put has 24 requests of 8 MiB in flight. Its put_tiles has Plenum's connections and mean size.
 set -euo pipefail
-: "${CLUSTER_SIZE:=2}" "${MEMORY_GIB:=6}" "${RUN_SECONDS:=10}"
+: "${CLUSTER_SIZE:=2}" "${MEMORY_GIB:=6}" "${RUN_SECONDS:=10}" "${CONNECTION_COUNT:=96}"
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/hosts.sh"
@@ -15,23 +18,35 @@ source "$(dirname "$0")/hosts.sh"
 readonly DATA_BYTES=$((3 * MEMORY_GIB << 30)) TILE_BYTES=333000 LAST_NODE=$((MEMBER_COUNT - 1))
 readonly KEY_COUNT=$((DATA_BYTES / TILE_BYTES)) WARMUP=4s
 # An MD5 of every tile would limit the generator. It still compares every byte that it reads.
-readonly tiles=(--sizes lab --keys "$KEY_COUNT" --connections 96 --skip-etags)
+readonly tiles=(--sizes lab --keys "$KEY_COUNT" --connections "$CONNECTION_COUNT" --skip-etags)
 
 measure_bare_gets() {
-  local flags=(--bytes "$DATA_BYTES" --connections 96 --download --random --request-bytes "$TILE_BYTES" "${bare_servers[@]}")
+  local flags=(--bytes "$DATA_BYTES" --connections "$CONNECTION_COUNT" --download --random
+    --request-bytes "$TILE_BYTES" "${bare_servers[@]}")
   "$BARE" transfer "${flags[@]}" --duration "$WARMUP" >/dev/null
   measure_bare cold_get "${flags[@]}" --duration "${RUN_SECONDS}s"
+}
+
+# Its requests are whole blocks, so that no two write the same one.
+measure_bare_tile_puts() {
+  measure_bare put_tiles --bytes "$DATA_BYTES" --connections "$CONNECTION_COUNT" --duration "${RUN_SECONDS}s" \
+    --request-bytes $((TILE_BYTES / 4096 * 4096)) --replicas "$bare_replicas" "${bare_servers[@]}"
+}
+
+measure_bare_rebuild() {
+  ((HOST_INDEX != LAST_NODE)) || delete_data
+  wait_for_hosts
+  run_on_generator measure_bare rebuild --bytes "$DATA_BYTES" --connections 24 --copy --replicas "${bare_replicas%,*}" \
+    --duration "${RUN_SECONDS}s" "${bare_servers[-1]}"
 }
 
 measure_bare_program() {
   run_on_generator measure_bare put --bytes "$DATA_BYTES" --connections 24 --replicas "$bare_replicas" "${bare_servers[@]}"
   run_on_nodes evict_files "$disk_directory"
   run_on_generator measure_bare_gets
-  ((MEMBER_COUNT >= 2)) || return 0
-  ((HOST_INDEX != LAST_NODE)) || delete_data
-  wait_for_hosts
-  run_on_generator measure_bare rebuild --bytes "$DATA_BYTES" --connections 24 --copy --replicas "${bare_replicas%,*}" \
-    --duration "${RUN_SECONDS}s" "${bare_servers[-1]}"
+  ((MEMBER_COUNT < 2)) || measure_bare_rebuild
+  run_on_nodes delete_data
+  run_on_generator measure_bare_tile_puts
 }
 
 measure_puts() {
