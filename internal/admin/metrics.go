@@ -22,7 +22,8 @@ var laneNames = [replica.LaneCount]string{
 // from the layers' own counters at each scrape.
 func newRegistry(options *Options, monitor *monitor) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(options.Traffic.requests, options.Traffic.durations, collectors.NewGoCollector(),
+	registry.MustRegister(options.Traffic.requests, options.Traffic.durations, options.Traffic.refusals,
+		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "plenum"}),
 		scrapeCollector{options, monitor})
 	return registry

@@ -44,7 +44,8 @@ func getCodeClass(status int) int {
 type Traffic struct {
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
-	// operations has the children of both vectors, so that Observe looks up no labels.
+	refusals  *prometheus.CounterVec
+	// operations has the children of requests and durations, so that Observe looks up no labels.
 	operations [s3.OperationCount]struct {
 		requests [len(codeClasses)]prometheus.Counter
 		duration prometheus.Histogram
@@ -63,6 +64,12 @@ func NewTraffic() *Traffic {
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "plenum_s3_request_duration_seconds", Help: "Time to answer an S3 request.", Buckets: latencyBounds[:],
 		}, []string{"operation"}),
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "plenum_s3_refusals_total", Help: "S3 requests answered with SlowDown, by the limit that they reached.",
+		}, []string{"limit"}),
+	}
+	for _, limit := range s3.GetLimitNames() {
+		t.refusals.WithLabelValues(limit)
 	}
 	for index := range t.operations {
 		name := s3.Operation(index).String()
@@ -80,6 +87,9 @@ func (t *Traffic) Observe(operation s3.Operation, status int, duration time.Dura
 	counters.requests[getCodeClass(status)].Inc()
 	counters.duration.Observe(duration.Seconds())
 }
+
+// ObserveRefusal counts one SlowDown.
+func (t *Traffic) ObserveRefusal(limit string) { t.refusals.WithLabelValues(limit).Inc() }
 
 // latencyCounts has the number of requests up to each of latencyBounds, and then the total.
 type latencyCounts [len(latencyBounds) + 1]float64

@@ -244,6 +244,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
 		Scheduler:          n.scheduler,
+		ObserveRefusal:     n.traffic.ObserveRefusal,
 		Audit:              n.audit,
 		Limits: s3.Limits{
 			BufferBytes: settings.GetRequestBufferBytes(), MaxConnections: n.descriptors.s3Connections,

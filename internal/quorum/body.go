@@ -113,6 +113,14 @@ func (b *Body) Next() ([]byte, error) {
 	return chunk, nil
 }
 
+// GetLoadedBytes returns the size of the parts from disks and peers that b holds, including those already consumed.
+func (b *Body) GetLoadedBytes() (size int64) {
+	for _, reply := range b.replies {
+		size += int64(len(reply.Data))
+	}
+	return size
+}
+
 // LimitChunks frees the current chunk, whose last unreadBytes the next chunk repeats. Later chunks have at most
 // limit bytes, also those from a peer. limit is a multiple of 32 KiB, and at most replica.BlobChunkSize.
 func (b *Body) LimitChunks(limit, unreadBytes int) {

@@ -18,6 +18,9 @@ const (
 	maxCombinedWait = 10 * time.Millisecond
 )
 
+// ErrSendWindowFull means that a write timed out before it was sent to any member.
+var ErrSendWindowFull = fmt.Errorf("%w: a write was waiting for earlier writes", ErrOverloaded)
+
 // pendingWrite is a small write that waits to share a request with others.
 type pendingWrite struct {
 	request *replica.ApplyRequest
@@ -61,7 +64,7 @@ func (c *Coordinator) replicateInWindow(ctx context.Context, request *replica.Ap
 		waitContext, cancel := context.WithTimeout(ctx, transferTimeout)
 		defer cancel()
 		if err := c.sendWindow.Acquire(waitContext, cost); err != nil {
-			err = fmt.Errorf("%w: a write of %d bytes was waiting for earlier writes: %w", ErrOverloaded, size, err)
+			err = fmt.Errorf("%w (it has %d bytes): %w", ErrSendWindowFull, size, err)
 			return slices.Repeat([]error{err}, len(request.Items))
 		}
 	}

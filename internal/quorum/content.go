@@ -23,6 +23,10 @@ const (
 	slowDiskFactor = 8
 )
 
+// ErrDisksBusy refuses a GET before its first byte.
+var ErrDisksBusy = fmt.Errorf("%w: each disk with the object has more than %v of reads waiting",
+	ErrOverloaded, maxDiskWait)
+
 // contentRead is a range of one version's content that some member must read.
 type contentRead struct {
 	replica.ReadBodyRequest
@@ -74,7 +78,7 @@ func (r *contentReader) readParts(
 ) ([]*replica.DataReply, error) {
 	parts := r.planParts(read)
 	if read.canRefuse && !slices.ContainsFunc(parts, func(part readplan.Part) bool { return part.Wait < maxDiskWait }) {
-		return nil, fmt.Errorf("%w: each disk with the object has more than %v of reads waiting", ErrOverloaded, maxDiskWait)
+		return nil, ErrDisksBusy
 	}
 	if slices.ContainsFunc(parts, func(part readplan.Part) bool { return !part.IsLocal }) {
 		r.remoteCount.Add(1)

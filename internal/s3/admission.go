@@ -2,6 +2,7 @@ package s3
 
 import (
 	"io"
+	"strconv"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -33,10 +34,12 @@ func (x *exchange) admitRequest() error {
 		// A read of an object has its own timeouts, and ends when its response cannot be written.
 		x.ctx = x.request.WatchClient()
 	}
-	if class == classLargeWrite {
-		class = classWrite
+	// The operation validates the length. Here an invalid one counts as 0.
+	var bodyBytes uint64
+	if class == classWrite {
+		bodyBytes, _ = strconv.ParseUint(x.Headers.Get("content-length"), 10, 63)
 	}
-	return x.reservation.Reserve(x.ctx, class, x.request.QueuedBytes)
+	return x.reservation.Admit(x.ctx, class, int64(bodyBytes))
 }
 
 // isBlobUpload reports whether the catalog streams content of size bytes, instead of holding it in memory.
@@ -59,6 +62,7 @@ func (x *exchange) admitContent(c *content) {
 		Class: classWrite, SegmentBytes: c.size, ReservedBytes: c.size,
 	}
 	if x.isBlobUpload(c.size) {
+		x.reservation.FinishWork() // The scheduler paces a scan.
 		c.upload.Class, c.upload.SegmentBytes, c.upload.ReservedBytes = classLargeWrite, replica.BlobChunkSize, blobUploadBytes
 	}
 }
@@ -73,6 +77,7 @@ func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 		x.bufferBytes = min(length, replica.BlobChunkSize)
 		if length >= maxTileBytes {
 			class = admission.ClassScanDownload
+			x.reservation.FinishWork() // Tile reads must not queue behind scans that wait for memory.
 		}
 	}
 	return x.reservation.Reserve(x.ctx, class, x.bufferBytes)
@@ -80,6 +85,7 @@ func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 
 // reduceReservation runs when the response is ready. YieldBuffer does the same for a larger body.
 func (x *exchange) reduceReservation() {
+	x.reservation.FinishWork()
 	switch {
 	case len(x.body) == 0 || x.contentLength <= unchargedBodyBytes:
 		x.reservation.Release()
@@ -92,8 +98,9 @@ func (x *exchange) reduceReservation() {
 // a generated document is spooled.
 func (x *exchange) YieldBuffer(unsent []byte) (isFreed bool) {
 	if x.stream != nil {
-		x.hasYielded = true
-		if x.hasSmallChunks = !x.reservation.YieldDownload(max(x.bufferBytes, int64(len(x.body)))); x.hasSmallChunks {
+		x.hasYielded, x.bufferBytes = true, max(x.bufferBytes, int64(len(x.body)), x.stream.GetLoadedBytes())
+		x.hasSmallChunks = !x.reservation.YieldDownload(x.bufferBytes)
+		if x.hasSmallChunks {
 			x.stream.LimitChunks(transport.SmallChunkBytes, len(unsent))
 			x.body = nil
 		}
@@ -114,8 +121,8 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 	}
 	if x.stream != nil {
 		x.body, err = x.stream.Next()
-		// A peer that replaces a slow disk sends the whole remainder, which exceeds the reservation.
-		if x.hasYielded && int64(len(x.body)) > x.bufferBytes && x.YieldBuffer(x.body) {
+		// A chunk that has left the page cache is loaded with the whole remainder, which exceeds the reservation.
+		if x.hasYielded && x.stream.GetLoadedBytes() > x.bufferBytes && x.YieldBuffer(x.body) {
 			x.body, err = x.stream.Next()
 		}
 		chunk = x.body

@@ -189,3 +189,25 @@ func TestSlowBodyDoesNotStarveListings(t *testing.T) {
 		raw.Close()
 	}
 }
+
+func TestRefusedBodyIsNotReceived(t *testing.T) {
+	e := startEndpoint(t, s3.Options{Limits: singleRequestLimits})
+	e.cluster.WaitUntilConverged()
+	defer e.holdUpload("Apply", 100)()
+	raw := e.connect()
+	raw.sendHeaders(rootCredentials, "PUT", "/tiles/refused", "Content-Length", "33554432")
+	_, err := raw.Write(make([]byte, 32<<20))
+	require.Error(t, err, "the node received the whole body")
+	require.Equal(t, "SlowDown", raw.receiveResponse().code)
+}
+
+func TestRefusalsAreCountedByLimit(t *testing.T) {
+	limits := make(chan string, 10)
+	e := startEndpoint(t, s3.Options{ObserveRefusal: func(limit string) { limits <- limit }})
+	e.cluster.WaitUntilConverged()
+	defer e.holdUpload("Apply", 8<<20)()
+	e.requireAbsent("refused")
+	require.Equal(t, "SlowDown", e.sendSigned("PUT", "/tiles/refused", "content").code)
+	require.Len(t, limits, 1)
+	require.Equal(t, "queue_delay", <-limits)
+}

@@ -134,6 +134,9 @@ func convertError(err error) (converted apiError, isKnown bool) {
 // reportError returns the client's form of err, and logs a failure of the server.
 func (x *exchange) reportError(err error) apiError {
 	converted, _ := convertError(err)
+	if converted.errorCode == codeSlowDown {
+		x.server.observeRefusal(err)
+	}
 	switch {
 	case errors.Is(err, quorum.ErrAbandoned), x.ctx.Err() != nil: // The client is the cause.
 	case converted.status == http.StatusInternalServerError:

@@ -2,9 +2,12 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
 )
 
@@ -59,4 +62,39 @@ func (l *Limits) setDefaults() {
 	l.HeaderTimeout = cmp.Or(l.HeaderTimeout, 10*time.Second)
 	l.IdleTimeout = cmp.Or(l.IdleTimeout, 2*time.Minute)
 	l.TransferTimeout = cmp.Or(l.TransferTimeout, 20*time.Second)
+}
+
+// refusalLimits names the limit behind each cause of SlowDown. The first match applies.
+var refusalLimits = []struct {
+	name string
+	err  error
+}{
+	{"connections", transport.ErrLimit},
+	{"queue_delay", admission.ErrQueueDelay},
+	{"spool", admission.ErrSpool},
+	{"memory", admission.ErrOverloaded},
+	{"disk_reads", quorum.ErrDisksBusy},
+	{"send_window", quorum.ErrSendWindowFull},
+	{"replication", quorum.ErrOverloaded},
+}
+
+// GetLimitNames returns the arguments that Options.ObserveRefusal can get.
+func GetLimitNames() (names []string) {
+	for _, limit := range refusalLimits {
+		names = append(names, limit.name)
+	}
+	return names
+}
+
+// observeRefusal takes the cause of a SlowDown.
+func (s *Server) observeRefusal(err error) {
+	if errors.Is(err, admission.ErrQueueDelay) || errors.Is(err, quorum.ErrDisksBusy) {
+		s.options.Scheduler.ObserveOverload()
+	}
+	for _, limit := range refusalLimits {
+		if s.options.ObserveRefusal != nil && errors.Is(err, limit.err) {
+			s.options.ObserveRefusal(limit.name)
+			return
+		}
+	}
 }

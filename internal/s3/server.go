@@ -47,6 +47,8 @@ type Options struct {
 	IsReady, IsVoting func() bool
 	// Observe is called once for each request, when its response is ready to send.
 	Observe func(operation Operation, status int, duration time.Duration)
+	// ObserveRefusal is called for each SlowDown, with one of GetLimitNames.
+	ObserveRefusal func(limit string)
 	// Scheduler, unless nil, is told when requests queue or are refused.
 	Scheduler *scheduler.Scheduler
 	// Audit gets deletes, overwrites and changes of buckets.
@@ -66,7 +68,6 @@ type Server struct {
 	options        Options
 	verifier       sigv4.Verifier
 	budget         *admission.Budget
-	shedder        *admission.Shedder
 	transport      *transport.Server
 	draining       atomic.Bool
 	unavailableLog rate.Sometimes
@@ -79,7 +80,7 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.setDefaults()
 	s := &Server{catalog: objects, options: options, budget: admission.NewBudget(options.BufferBytes, options.SpoolDirectory)}
-	s.shedder, s.unavailableLog.Interval = admission.NewShedder(s.budget), logInterval
+	s.budget.ObserveOverload, s.unavailableLog.Interval = options.Scheduler.ObserveOverload, logInterval
 	var err error
 	s.transport, err = transport.NewServer(transport.Options{
 		NewHandler:         func() transport.Handler { return &exchange{server: s} },
@@ -95,14 +96,6 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 
 // Serve accepts TCP connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	probe, err := admission.NewPollProbe()
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	defer probe.Close()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go s.shedder.Run(ctx, probe.MeasureDelay, s.options.Scheduler.ObserveOverload)
 	return s.transport.Serve(listener)
 }
 
@@ -159,12 +152,6 @@ func (s *Server) runRequest(x *exchange) (err error) {
 	if x.operation == OperationHealth || x.operation == operationPreflight {
 		return routes[x.operation].run(x)
 	}
-	// This precedes the signature, because a refusal must cost much less than an answer.
-	class := routes[x.operation].class
-	if err := s.shedder.Admit(class); err != nil {
-		return err
-	}
-	defer func() { s.shedder.ObserveResponse(class, x.request.GetReadBytes()+x.contentLength) }()
 	if err := x.authenticate(); err != nil {
 		return err
 	}

@@ -45,7 +45,9 @@ func TestFullClassesLeaveRoomForEachOtherWithinTheCapacity(t *testing.T) {
 			b := NewBudget(capacityBytes, "")
 			for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(int(classSmallBuffer)) {
 				count := 0
-				if class := Class(index); class < classPacedDownload {
+				if class := Class(index); b.getWindow(class) != nil {
+					continue
+				} else if class < classPacedDownload {
 					count = len(fillClass(t, b, class, 64<<10))
 				} else {
 					for new(b.NewReservation(0)).moveToPaced(class, 64<<10) {

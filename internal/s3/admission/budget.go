@@ -1,5 +1,5 @@
-// Package admission divides the memory for requests in progress, so that no group of clients can exhaust it for the
-// others. journal/admission.md has the reasons.
+// Package admission bounds the work in progress and divides its memory, so that no group of clients can exhaust the
+// node for the others. A request is refused once it has queued for too long. journal/admission.md has the reasons.
 //
 // A request holds one Reservation. While the node decides how long that lasts, it is in a class that queues when it is
 // full. While a client decides, it is in a paced class if that has room, and otherwise the transfer continues with a
@@ -21,8 +21,14 @@ import (
 	"plenum/internal/s3/transport"
 )
 
-// ErrOverloaded is wrapped by the errors of requests that cannot get memory.
+// ErrOverloaded is wrapped by every refusal.
 var ErrOverloaded = errors.New("reduce the request rate")
+
+// A refusal also wraps one of these errors, unless it is for lack of memory.
+var (
+	ErrQueueDelay = fmt.Errorf("the request has waited for %v; %w", maxQueueDelay, ErrOverloaded)
+	ErrSpool      = errors.New("the node cannot spool a slow transfer")
+)
 
 // Class is a kind of work. No class has a fixed share: each may grow to a multiple of the memory that is still free,
 // so a class alone gets much of the budget, and any number of them leave some for the next.
@@ -39,6 +45,9 @@ const (
 	ClassWrite
 	ClassLargeWrite
 
+	// A window, and not memory, limits classNewRead and classNewWrite.
+	classNewRead
+	classNewWrite
 	classPacedDownload
 	classPacedUpload
 	// classSmallBuffer is bounded by the number of connections and streams, and is never refused.
@@ -59,25 +68,30 @@ var classes = [classCount]struct {
 	// times, so transfers that take seconds wait for seconds.
 	timeout time.Duration
 }{
-	ClassOther:         {"listings and other requests", 10, 512 << 10, time.Second},
-	ClassRead:          {"reads", 10, 32 << 10, 50 * time.Millisecond},
-	ClassTileDownload:  {"tile downloads", 1, 0, time.Second},
+	ClassOther:         {"listings and other requests", 10, 512 << 10, maxQueueDelay},
+	ClassRead:          {"reads", 10, 32 << 10, maxQueueDelay},
+	ClassTileDownload:  {"tile downloads", 1, 0, maxQueueDelay},
 	ClassScanDownload:  {"large downloads", 4, 0, 10 * time.Second},
-	ClassWrite:         {"writes", 1, 320 << 10, time.Second},
+	ClassWrite:         {"writes", 1, 320 << 10, maxQueueDelay},
 	ClassLargeWrite:    {"large uploads", 4, 0, 20 * time.Second},
+	classNewRead:       {name: "reads", timeout: maxQueueDelay},
+	classNewWrite:      {name: "writes", timeout: maxQueueDelay},
 	classPacedDownload: {divisor: 3},
 	classPacedUpload:   {divisor: 3},
 }
 
 // Budget is the memory of one node.
 type Budget struct {
+	// ObserveOverload is called for each read of a tile that has waited for overloadDelay, so that other work can stop
+	// before a viewer is refused. It must be set before the first request.
+	ObserveOverload func()
+
 	spool spool
 
-	mutex     sync.Mutex
-	freeBytes int64
-	usedBytes [classCount]int64
-	// holderCounts has the number of reservations that are not empty.
-	holderCounts [classCount]int64
+	mutex         sync.Mutex
+	freeBytes     int64
+	usedBytes     [classCount]int64
+	reads, writes window
 	// queues have the *waiter of each class in order of arrival.
 	queues      [classCount]list.List
 	waiterCount int
@@ -93,7 +107,7 @@ type waiter struct {
 // NewBudget returns a budget of capacityBytes. Slow transfers use an unnamed file in spoolDirectory, which is
 // os.TempDir if empty.
 func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
-	return &Budget{freeBytes: capacityBytes, spool: spool{
+	return &Budget{ObserveOverload: func() {}, freeBytes: capacityBytes, spool: spool{
 		directory: cmp.Or(spoolDirectory, os.TempDir()), operations: make(chan struct{}, maxOperationCount), statFS: unix.Statfs,
 	}}
 }
@@ -108,6 +122,9 @@ func (b *Budget) hasRoom(class Class, size int64) bool {
 
 // canAdmit requires the mutex. It lets each class run one request, however small the budget is.
 func (b *Budget) canAdmit(class Class, size int64) bool {
+	if b.getWindow(class) != nil {
+		return b.isWindowOpen(class)
+	}
 	return b.usedBytes[class] == 0 || b.hasRoom(class, size)
 }
 
@@ -115,20 +132,17 @@ func (b *Budget) canAdmit(class Class, size int64) bool {
 func (b *Budget) assign(r *Reservation, class Class, size int64) {
 	b.usedBytes[r.class] -= r.size
 	b.usedBytes[class] += size
-	b.holderCounts[r.class] -= min(r.size, 1)
-	b.holderCounts[class] += min(size, 1)
 	b.freeBytes += r.size - size
 	r.class, r.size = class, size
 }
 
-// countRequests returns the number of requests that hold or wait for memory of those classes.
-func (b *Budget) countRequests(classes []Class) (count int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, class := range classes {
-		count += b.holderCounts[class] + int64(b.queues[class].Len())
+// grant is assign for a request that canAdmit has accepted. It requires the mutex.
+func (b *Budget) grant(r *Reservation, class Class, size int64) {
+	b.assign(r, class, size)
+	if window := b.getWindow(class); window != nil {
+		r.work = &work{window: window}
+		r.work.resize(size)
 	}
-	return count
 }
 
 // unlock admits the waiters for which there is now room, and releases the mutex.
@@ -138,7 +152,7 @@ func (b *Budget) unlock() {
 		for queue.Len() > 0 && b.canAdmit(class, queue.Front().Value.(*waiter).size) {
 			next := queue.Remove(queue.Front()).(*waiter)
 			b.waiterCount--
-			b.assign(next.reservation, class, next.size)
+			b.grant(next.reservation, class, next.size)
 			close(next.granted)
 		}
 	}
@@ -152,6 +166,8 @@ type Reservation struct {
 	queuedBytes int64
 	class       Class
 	size        int64
+	// work is nil unless the request is in a window.
+	work *work
 	// spooled is nil until the request has used the spool.
 	spooled *spoolSlot
 }
@@ -178,15 +194,19 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 	hasTurn := r.class == class && r.size > 0 || b.queues[class].Len() == 0
 	b.assign(r, class, 0)
 	if hasTurn && b.canAdmit(class, size) {
-		b.assign(r, class, size)
+		b.grant(r, class, size)
 		return nil
 	}
+	cause := ErrOverloaded
 	if r.queuedBytes == 0 || r.queuedBytes <= b.freeBytes/2 {
 		b.assign(r, classSmallBuffer, r.queuedBytes)
 		w := &waiter{reservation: r, size: size, granted: make(chan struct{})}
 		element := b.queues[class].PushBack(w)
 		b.waiterCount++
 		b.unlock()
+		if class == classNewRead || class == ClassRead || class == ClassTileDownload {
+			defer time.AfterFunc(overloadDelay, b.ObserveOverload).Stop()
+		}
 		select {
 		case <-w.granted:
 		case <-time.After(timeout):
@@ -199,8 +219,11 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 		b.queues[class].Remove(element)
 		b.waiterCount--
 		b.assign(r, class, 0)
+		if b.getWindow(class) != nil {
+			cause = ErrQueueDelay
+		}
 	}
-	return fmt.Errorf("the node has too many concurrent %s; %w", classes[class].name, ErrOverloaded)
+	return fmt.Errorf("the node has too many concurrent %s; %w", classes[class].name, cause)
 }
 
 // move replaces what r holds, even if that exceeds the limit of class.
@@ -234,6 +257,7 @@ func (r *Reservation) KeepSmallBuffer() { r.move(classSmallBuffer, transport.Sma
 
 // Release frees what r holds. It may be repeated.
 func (r *Reservation) Release() {
+	r.FinishWork()
 	if r.size > 0 {
 		r.move(classSmallBuffer, 0)
 	}

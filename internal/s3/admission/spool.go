@@ -55,7 +55,7 @@ type spoolSlot struct {
 }
 
 func newSpoolError(err error) error {
-	return fmt.Errorf("the node cannot spool a slow transfer (%w); %w", err, ErrOverloaded)
+	return fmt.Errorf("%w (%w); %w", ErrSpool, err, ErrOverloaded)
 }
 
 // runOperation returns the error of operation, or of the wait for its turn, as a refusal.

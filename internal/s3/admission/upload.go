@@ -45,6 +45,7 @@ func (u *Upload) Read(buffer []byte) (count int, err error) {
 	if u.readBytes += int64(count); u.readBytes == u.segmentEnd {
 		u.segment = nil
 		u.Reservation.move(u.Class, u.ReservedBytes)
+		u.Reservation.endArrival(u.Size)
 		if u.err == nil && u.readBytes == u.Size {
 			u.err = io.EOF
 		}
@@ -59,6 +60,7 @@ func (u *Upload) beginSegment() error {
 		if err := r.Reserve(u.Context, u.Class, u.ReservedBytes); err != nil {
 			return err
 		}
+		r.beginArrival()
 	}
 	length := min(u.SegmentBytes, u.Size-u.readBytes)
 	u.segment, u.segmentEnd = u.Source, u.readBytes+length

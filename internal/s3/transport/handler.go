@@ -53,9 +53,6 @@ type Request struct {
 // called once. A request that does not call it pays nothing for it.
 func (r *Request) WatchClient() context.Context { return r.call.watchClient() }
 
-// GetReadBytes returns the total that has been read from Body.
-func (r *Request) GetReadBytes() int64 { return r.call.reader.totalBytes }
-
 // GetClientAddress returns the IP address and port at the other end of the connection.
 func (r *Request) GetClientAddress() string { return r.call.socket.RemoteAddr().String() }
 

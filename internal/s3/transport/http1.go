@@ -25,6 +25,8 @@ const (
 	maxDiscardBytes = 256 << 10
 	// lingerTimeout bounds the wait for a client to stop sending a refused request.
 	lingerTimeout = 2 * time.Second
+	// refusalLingerDuration covers one retransmission of a 503.
+	refusalLingerDuration = 500 * time.Millisecond
 )
 
 // http1Call is stored in a fasthttp request as a user value, so that fasthttp calls
@@ -283,14 +285,24 @@ func (c *http1Call) Close() error {
 	}
 	c.end()
 	if c.hasUnreadInput {
-		// Closing with unread input resets the connection, and the client could lose the response.
-		if c.connection.(interface{ CloseWrite() error }).CloseWrite() == nil {
-			_ = c.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
-			_, _ = io.Copy(io.Discard, c.connection)
-		}
+		c.delayClose()
 	}
 	c.server.http1Calls.Put(c)
 	return nil
+}
+
+// delayClose lets the response reach the client, because closing with unread input resets the connection.
+func (c *http1Call) delayClose() {
+	if c.connection.(interface{ CloseWrite() error }).CloseWrite() != nil {
+		return
+	}
+	if c.response.Status == http.StatusServiceUnavailable {
+		// An overloaded node cannot afford to receive the body, and clients retry after a reset as after this status.
+		time.Sleep(refusalLingerDuration)
+		return
+	}
+	_ = c.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c.connection)
 }
 
 // streamedBody is a response body. fasthttp requires an io.Reader but calls only
