@@ -87,7 +87,7 @@ That policy, at lab sizes, in four runs: 0.79, 0.99, 0.71 and 0.72 of the highes
 timeout, at most 710 MiB. The p99 was 2.5, 0.7, 3.7 and 3.4 s, including the wait for one of the generator's connections. So the goal of 80% with prompt
 refusals is borderline on this machine. 63% of the profile is system calls, and the whole S3 layer 15%.
 
-## Overload, present design
+## Overload, second design (commit 342780c)
 
 The first design shed no writes and no small reads. With seven nodes on two CPUs and twice the rate of 4 KiB PUTs it served 2%: every write
 waited until it timed out. It also missed the queue of a node without peers, since Go leaves ready sockets in epoll while it has other work.
@@ -135,3 +135,19 @@ sizes with the kept queue length. Peak memory was at most 960 MiB.
 The same closed loop, repeated after the overload, gave 0.72 to 1.44 of its first rate, so single rows decide little. In the run of
 0.89 with three nodes, the connections' goroutines went from 9% to 20% of the CPU, and 7% was discarding refused bodies. In the last two rows a node
 writes 30 tiles a second, so 96 of them take most of the generator's timeout of 5 s. A shorter queue lost rate there, and no length met both goals.
+
+## Overload, present design
+
+The shedder refused half of the PUTs of 3,000 closed-loop writers whose median wait was 34 ms. At eight times the highest rate of real
+tiles it ran out of credit, admitted everything, and served a tenth. Both have one cause: a refusal was immediate, so it needed a
+prediction of the wait, and its cost needed a bound of its own.
+
+Now a request waits for a window, and is refused when it has really waited for a second. A waiting goroutine costs no CPU, and a
+connection gets at most one refusal a second. The credit, the poll probe, the sampling goroutine and the grace after a stall are gone.
+
+The window is 8 MiB plus an exponentially decaying sum of completed work. By Little's law the work in progress then takes about half a
+second, whichever resource is the bottleneck. A fixed window was rejected without a trial: the 64 MiB that a fast node needs take six
+seconds at 30 tiles a second. So was serving the newest request first, which starves some clients of a closed loop whose mean wait is short.
+
+The price: a stall of the whole majority for more than a second now refuses the requests beyond the window, and so does a latency
+above half a second that more concurrency would not have raised.
