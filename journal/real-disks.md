@@ -101,4 +101,81 @@ It now evicts too, and [the byte path](byte-path.md#scans-when-the-cpus-are-the-
 One node on 32 vCPUs once wrote at 93 to 106% of the bare program. With the bare program that evicts, it writes 807, 809 and 886 MB/s against 1,055, 1,362
 and 1,204. That is no regression: e3fb11f and cbda66c gave 889 and 885 in one run, beside 1,271. Nor is it the CPUs. In `vmstat`, 66% of them were idle and 11% waited
 for the disk, where the bare program had 53% waiting. So it keeps about 17 threads in the disk, and the node between 3 and 4. The eight writers of a disk each write, sync and
-evict in turn, which makes their count the first thing to vary. Nothing has been tried yet.
+evict in turn, which makes their count the first thing to vary.
+
+That guess was wrong, no variant below reached the aim of 85%, and the write path is unchanged. The figures are MB/s of
+acknowledged PUTs from the first phase of `real_disks.sh`, with `CLUSTER_SIZE=1 MEMORY_GIB=2 SERVER_CPUS=0-23
+GENERATOR_CPUS=24-31`. Each series alternates on its own idle 32-vCPU machine. A run writes 6 GiB in only about 3 s.
+
+| Program, second series | MB/s | Of the bare program |
+|---|---|---|
+| Bare, 24 requests of 8 MiB | 2,989, 3,183, 3,144 | |
+| Bare, 96 requests of 324 KiB, each with its own sync | 1,935, 1,921, 1,525 | 49 to 65% |
+| cca5136, 96 connections | 730, 1,193, 1,126 | 24 to 37% |
+| 342780c | 1,865, 1,910, 1,791 | 57 to 62% |
+| 2418eca | 1,850, 1,867, 1,782 | 57 to 62% |
+
+### What was tried
+
+8ac1676 has the variants. With 96 connections:
+
+| Variant | First series | Second series |
+|---|---|---|
+| Bare | 3,096, 2,557, 2,463 | 2,989, 3,183, 3,144 |
+| Unchanged: eight writers | 1,748, 1,584, 1,552 | 1,850, 1,867, 1,782 |
+| Three writers | | 1,759, 1,816, 1,743 |
+| 32 writers, preferring one that is not syncing | 1,727, 1,419, 1,537 | |
+| Eviction in another goroutine | | 1,816, 2,066, 1,777 |
+| `fallocate` in steps of 32 MiB | | 1,742, 1,872, 1,631 |
+| `maxCombinedWait` of 4 ms instead of 10 | | 1,829, 1,999, 1,718 |
+| The last three, four writers, and one `pwritev` of whole blocks ("all five") | | 2,049, 2,045, 1,868 |
+| Combining writes only up to 16 KiB instead of 64 | 2,065, 1,624, 1,702 | |
+| That, with the eviction and `fallocate` | 2,115, 1,809, 1,761 | |
+| That, with the eviction, 16 writers and `sync_file_range` from 256 KiB | 1,942, 1,561, 1,598 | |
+| That, with `O_DIRECT` from huge pages, 32 writers and `fallocate` | 1,707, 1,410, 1,536 | |
+
+With 256 connections:
+
+| Variant | First series | Second series | Third series |
+|---|---|---|---|
+| Bare, as before | 3,070, 2,297, 2,445 | 2,852, 2,752, 2,592 | 3,280, 3,112, 3,071 |
+| Unchanged | 2,245, 1,951, 1,978 | | 2,465, 2,542, 2,199, and again 2,581, 2,444, 2,331 |
+| Combining up to 16 KiB | 2,032, 1,844, 1,939 | | |
+| Four writers | | | 2,499, 2,495, 2,428 |
+| `fallocate` | | | 2,348, 2,438, 2,467 |
+| `pwritev` | | | 2,466, 2,554, 2,361 |
+| Eviction in another goroutine | | | 2,530, 2,523, 2,432 |
+| The last two | | | 2,703, 2,382, 2,578 |
+| All five | | 2,490, 2,639, 2,199 | 2,583, 2,455, 2,672 |
+
+In the second series all five had 85 to 96%, which looked like the answer. But it had no control, and beside one they
+had 79 to 87% against 72 to 82%, with overlapping rates. With 96 connections they gain 5 to 11% together, but none
+has shown a gain of its own.
+
+The lower limit for combining is the only single change that gained in all three runs, by 3 to 18%. It loses 2 to 9%
+with 256 connections. And seven memory-backed nodes on eight CPUs of a shared machine then took 2,802, 3,253 and 3,730
+PUTs of 32 KiB a second instead of 3,690, 3,800 and 3,806.
+
+### The remaining cost
+
+An execution trace of one second, from a node on eight CPUs of that shared machine (1,327 MB/s, the bare program 2,451),
+shows where the 96 requests are on average:
+
+| State | Requests |
+|---|---|
+| A tile under 64 KiB waits for the previous combined write, and then for its own | 50 |
+| A larger tile waits for the sync of its body (three fifths), and then for the commit | 26 |
+| The query before the write | 4 |
+| Receiving, hashing, waiting for a CPU, or in the generator | 16 |
+
+Less than one waits for a writer, for the measurement of free space or for the send window. In system calls, 2.7 threads
+sync bodies, 0.8 the log, 0.65 write and 0.15 evict. The CPUs are 36% idle, and MD5 takes 24% of them.
+
+So there are two costs. The closed loop is limited by latency: a tile needs two syncs in turn, each after the one that
+is running, and about 15 larger tiles are at the disk at a time, where the bare program has 200 MB in flight. More
+connections remove that part, and give 72 to 85%. The rest is presumably the disk's cost for each request and flush,
+since the bare program loses as much when its requests are tiles. By `iostat`, a GB takes the node 3,000 writes and
+750 flushes with 96 connections, and the bare program about 460 and 30 to 50.
+
+Not tried: delaying syncs to make them larger, which adds to every PUT's latency, and syncing a body together with its
+log frame, which would make the replay verify bodies. The shared machine's ext4 has no journal. NVMe was not measured.
