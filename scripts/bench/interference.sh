@@ -11,6 +11,7 @@
 #   ROUND_COUNT     pairs of windows (default 10)
 #   WINDOW_SECONDS  length of a window (default 2). Those of collection, compaction and catch-up last as long as the work.
 #   WRITE_SECONDS   length of the overwrites before a compaction (default 3). They must fill a segment of 256 MiB.
+#   OUTAGE_SECONDS  time for which a node misses the load's own writes before a catch-up (default: 3 s of 16-byte writes)
 #   WORK_CPUS       taskset list for the clients of the work (default: GENERATOR_CPUS)
 #
 # Real sizes need, for example, --sizes lab --keys 2000 --scale 0.1 --mix get=10,overwrite=1, which bounds the data.
@@ -148,7 +149,7 @@ run_catch_up_round() {
   run_healthy_window
   wait_for_hosts
   kill_node "$LAST_NODE"
-  run_writers --mix put --sizes 16 --duration 3s
+  if [[ -n ${OUTAGE_SECONDS:-} ]]; then sleep "$OUTAGE_SECONDS"; else run_writers --mix put --sizes 16 --duration 3s; fi
   wait_for_hosts
   start_node "$LAST_NODE"
   is_generator || return 0
