@@ -1,9 +1,6 @@
 package scheduler
 
-import (
-	"cmp"
-	"time"
-)
+import "cmp"
 
 // Class is a kind of work that yields to tile reads.
 type Class uint8
@@ -17,7 +14,6 @@ const (
 	ClassCompaction              // Moving and freeing stored data.
 	ClassScrub                   // Verifying stored data.
 	ClassCatchUp                 // Anti-entropy, recovery and damage repair, pulled or donated.
-	ClassIndex                   // Flushes and compactions of the index.
 	ClassCount
 )
 
@@ -25,21 +21,18 @@ const (
 const MinMassDeleteKeys = 32
 
 func (c Class) String() string {
-	return [ClassCount]string{"scan", "listing", "mass_delete", "collection", "compaction", "scrub", "catch_up", "index"}[c]
+	return [ClassCount]string{"scan", "listing", "mass_delete", "collection", "compaction", "scrub", "catch_up"}[c]
 }
 
 // Cost is the size of one step of work.
 type Cost struct {
 	Records int
 	Bytes   int64
-	// Duration is the time that the step has taken, for work whose size says little about that.
-	Duration time.Duration
 }
 
 // Rate is an amount of work per second. A zero field is no limit.
 type Rate struct {
 	Records, Bytes int64
-	Duration       time.Duration
 }
 
 // getSeconds returns how long cost takes at r.
@@ -49,9 +42,6 @@ func (r Rate) getSeconds(cost Cost) (seconds float64) {
 	}
 	if r.Bytes > 0 {
 		seconds = max(seconds, float64(cost.Bytes)/float64(r.Bytes))
-	}
-	if r.Duration > 0 {
-		seconds = max(seconds, float64(cost.Duration)/float64(r.Duration))
 	}
 	return seconds
 }
@@ -70,14 +60,12 @@ var defaultLimits = [ClassCount]Limits{
 	ClassCompaction: {Floor: Rate{Records: 25_000, Bytes: 32 << 20}},
 	ClassScrub:      {Floor: Rate{Bytes: 25_000_000}, Ceiling: Rate{Bytes: 50_000_000}},
 	ClassCatchUp:    {Floor: Rate{Records: 25_000, Bytes: 32 << 20}, Ceiling: Rate{Records: 500_000, Bytes: 4 << 30}},
-	ClassIndex:      {Floor: Rate{Duration: 250 * time.Millisecond}},
 }
 
 // withDefaults fills the zero fields of l.
 func (l Limits) withDefaults(defaults Limits) Limits {
 	l.Floor.Records, l.Ceiling.Records = fillBounds(l.Floor.Records, l.Ceiling.Records, defaults.Floor.Records, defaults.Ceiling.Records)
 	l.Floor.Bytes, l.Ceiling.Bytes = fillBounds(l.Floor.Bytes, l.Ceiling.Bytes, defaults.Floor.Bytes, defaults.Ceiling.Bytes)
-	l.Floor.Duration = cmp.Or(l.Floor.Duration, defaults.Floor.Duration)
 	return l
 }
 

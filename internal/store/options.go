@@ -25,7 +25,7 @@ type Options struct {
 	Member, MemberCount int
 
 	Logger *slog.Logger
-	// Scheduler delays compaction, hole punching and the index's maintenance in favor of tile reads.
+	// Scheduler delays compaction and hole punching in favor of tile reads.
 	Scheduler *scheduler.Scheduler
 	// Now is the wall clock that replies report. It may be arbitrarily wrong.
 	Now func() time.Time

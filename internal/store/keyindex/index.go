@@ -14,7 +14,6 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
@@ -35,7 +34,6 @@ var ErrCorrupt = errors.New("index is corrupt and must be rebuilt")
 // Options configure an Index. The fields without a comment are those of store.Options.
 type Options struct {
 	Logger                    *slog.Logger
-	Scheduler                 *scheduler.Scheduler
 	CacheBytes, MemTableBytes int64
 	RunLength, SlotCount      int
 	Member                    int
@@ -99,8 +97,6 @@ type Index struct {
 	longRuns                               []record.Version
 	flushed                                <-chan struct{}
 	unflushedIndexBytes, unflushedLogBytes int64
-	// isNextFlushNear means that half of the bytes for the next flush have been written.
-	isNextFlushNear atomic.Bool
 
 	listingDeletions, backgroundDeletions deletionRanges
 	compactionCount, skippedKeyCount      atomic.Uint64

@@ -93,9 +93,5 @@ func (f flushLimitFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if category == flushWriteCategory && f.index.lifecycle.Err() == nil {
 		_ = f.index.waitForLevel0(f.index.lifecycle.Context()) // guardedFS handles a stopped store.
 	}
-	file, err := f.FS.Create(name, category)
-	if err == nil && IsTable(name) {
-		file = f.index.newPacedTable(file)
-	}
-	return file, err
+	return f.FS.Create(name, category)
 }

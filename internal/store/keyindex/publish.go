@@ -201,9 +201,9 @@ func (x *Index) Maintain() error {
 			return err
 		}
 	}
-	progress := x.getFlushProgress()
-	x.isNextFlushNear.Store(progress >= 0.5)
-	if progress < 1 || x.directory.IsReadOnly() {
+	isFlushDue := x.unflushedIndexBytes >= x.options.MemTableBytes ||
+		x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes
+	if !isFlushDue || x.directory.IsReadOnly() {
 		return nil
 	}
 	// The wait bounds both the memtables and the log tail.
