@@ -1,5 +1,7 @@
 # One scheduler for everything but tile reads
 
+The [last section](#the-second-controller-a-budget) has the current controller. The earlier ones describe that of 0.2.0 (342780c).
+
 ## The problem
 
 Only repair was throttled. Beside the lab load, scan transfers raised the GET p99 12 to 24 times and a mass delete 3 times.
@@ -130,3 +132,65 @@ after 1 ms caused 502 steps a second before, and 5 after.
 
 In `scripts/bench/faults.sh` on the machine of B, with phases of 4 s, the worst second was 4.2 to 6.0 ms with a node killed, paused, cut off or lossy and with three
 killed, and 4.5 to 11.8 after their returns. The healthy phase's was 13.8, so all ratios were below 1; against a usual healthy worst second of 6 ms, two returns exceed 1.5.
+
+## The second controller: a budget
+
+The first controller protected a p99 of 3 ms at any price. One viewer made a scan upload three times slower, a catch-up ran at a third of the
+write rate, and overload entered the baseline, so the work sped up while clients were refused.
+
+The second (1d1a17e) starts unlimited. It keeps a histogram of the reads without work, derives a budget from its p99, and counts the reads above
+that. A count works at 50 reads a second, where an interval has no p99. Admission reports overload, which stops the work and is no baseline.
+
+**The floor of a catch-up needs no message.** The versions in a fetch say how fast its records were written, to the donor and to the puller.
+Collection does the same with tombstones. Sending the class with each peer request was not built: protocol 2 would still need the guess. Peers no
+longer delay listings at all, since delayed replies filled the lane ahead of small listings.
+
+### Variants, in virtual time
+
+The hard case is one FIFO disk that 50 reads a second keep half busy. Its p99 without work is 59 ms, so the budget is 73 ms.
+
+| Variant | p99 beside the work | Remark |
+|---|--:|---|
+| Halve, and grow by 1.2 in each 200 ms | 230 ms | It saturates the disk again every few seconds |
+| Also slow growth near the last harmful speed, and no baseline while a queue drains | 116 ms | At least 500 reads in the baseline |
+| The same with one half-life of 15 s for the baseline | 150 ms | Kept, as the simpler one. Slow growth was then limited to speeds above 1, since noise had held work at the minimum for a minute. |
+| Reset the credit after each decrease; 24 sets of constants | 110 to 166 ms | Latency with another cause cost 22 to 43% of the rate, instead of 15% |
+
+None meets the budget: at that rate, 30 slow reads take a minute to dilute, and the baseline itself varies twofold. Feedback cannot replace
+priority in the disk's queue. Where latency grows linearly with the work, the p99 was within 5% of the budget, at 3 ms and at 200 ms.
+
+### On separate machines
+
+`scripts/bench/interference.sh`, on three clusters of seven 4-vCPU virtual machines and a generator, in `/dev/shm`. Each cluster ran both versions, in
+different orders. `--sizes lab --keys 1000 --scale 0.02 --mix get=20,overwrite=1`, two windows of 4 s. The healthy p99 was 25 to 55 ms. Cells have the median and the range.
+
+| Work | Rate, 0.2.0 | Rate, new | p99 ratio, 0.2.0 | p99 ratio, new |
+|---|---|---|---|---|
+| Listing, 1,000 keys/s | 104 (96 to 105) | 200 (193 to 229) | 0.96 (0.92 to 0.96) | 1.13 (1.11 to 1.14) |
+| Mass delete, 1,000 keys/s | 13 (13 to 14) | 70 (68 to 74) | 0.98 (0.86 to 1.01) | **1.58** (1.56 to 1.79) |
+| Collection, 1,000 keys/s | 11 (10 to 13) | 41 (39 to 49) | 1.02 (0.93 to 1.50) | 1.12 (1.00 to 2.23) |
+| Scan upload, MB/s | 39 (36 to 40) | 53 (38 to 56) | 1.29 (1.13 to 1.36) | 1.24 (1.14 to 1.34) |
+| Scan download, MB/s | 159 (138 to 194) | 158 (158 to 234) | 5.0 (1.3 to 5.6) | **6.3** (6.1 to 9.4) |
+
+A node stops timing a read when its content is ready, so neither controller sees a queue on the link to the client. The downloads probably
+filled the one generator's link. Windows of 4 s include the unlimited start, which may explain the mass delete.
+
+With `OUTAGE_SECONDS=30` and `--mix get=10,put=1`, or 80 PUT/s, a catch-up copied 36, 56 and 120 tiles/s in 0.2.0, at ratios of 1.22, 1.82 and 1.37.
+The new one copied 128 and 106, at 1.64 and 0.90; its third cluster never became ready, for an unknown reason. At twice that load the machines were
+saturated without any work, and the rates were 136 to 253 against 183 to 245.
+
+### Mechanisms that were removed or not added
+
+The lab load at `--scale 0.2` on three more such clusters, in rotated order. The healthy p99 varied from 12 to 174 ms, so only a large gain would show.
+
+| Version | Listing, p99 ratios | Mass delete, p99 ratios |
+|---|---|---|
+| New controller | 1.61, 2.24, 1.84 | 1.61, 2.28, 1.25 |
+| **Without index pacing, the flush stagger and the collector's turns** | 1.45, 1.73, 1.83 | 1.85, 2.30, 1.56 |
+| Also without `timeslice` | 2.01, 1.08, 1.57 | 2.24, 6.39, 1.03 |
+
+The first three showed no gain beyond that noise, and were deleted. These runs say nothing about `timeslice`, so it stays on the evidence above, except
+under the index's sequence locks, where cached reads wait for it.
+
+`SO_MAX_PACING_RATE` at a fixed 12 MB/s on the lane of blobs gave upload ratios of 1.23, 1.29 and 1.68, against 1.36 and 1.47 without it; one run
+timed out. That is no clear gain, and a real version would have to follow the speed, so it was not added.

@@ -28,7 +28,7 @@ const (
 	LaneQuery  Lane = iota // Version queries and status.
 	LaneRead               // Content for client reads.
 	LaneWrite              // Client writes and write-backs.
-	LaneBlob               // Uploads of blobs, and listings. The scheduler may delay their replies.
+	LaneBlob               // Listings, and uploads of blobs, whose replies the scheduler may delay.
 	LaneRepair             // Anti-entropy and tombstone collection.
 	LaneCount
 )

@@ -13,7 +13,6 @@ import (
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -146,7 +145,6 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	u.Position = position
 	u.segmentChanges[f.Segment] = 0
 	for index := range f.Changes {
-		timeslice.YieldInLoop(index)
 		if !f.Changes[index].IsCopy {
 			u.writeDerivedData(&f.Changes[index])
 		}
@@ -234,8 +232,7 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 // writeEntries writes in key order, and apart from the version keys, so that
 // each memtable insertion continues the search of the one before.
 func (u *update) writeEntries(changes []schema.Change) {
-	for position, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
-		timeslice.YieldInLoop(position)
+	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
 		if !changes[index].IsCopy {
 			u.writeEntry(&changes[index])
 		}
