@@ -66,6 +66,12 @@ all 148 writes took effect late in each of three runs, with the node's check in 
 difference in the tests (9 runs without it). It is set because a reset discards what the proxy's kernel has not yet
 delivered, which it would otherwise retransmit to a frozen or partitioned host long after the proxy has given up.
 
+**Propose after the content.** 0.2.0 proposed in the round trip that authorizes, and again only if the body took over a
+second. A write that was acknowledged during a shorter body had the higher version, so the PUT got 200 and was not stored.
+The first round trip now only reads, and a write with content takes three instead of two; the cost in latency is not
+measured. Authorizing from local records would keep two, and was rejected without a trial: a node could not tell a bucket
+that was re-created during the body from one whose re-creation it had missed.
+
 ## What is not known
 
 All measurements are on loopback. A frozen virtual machine or a partition also stops the node's kernel. The request and

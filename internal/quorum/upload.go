@@ -20,7 +20,7 @@ const (
 	uploadWindow = 4
 	// An upload waits for members outside the fastest majority for at most
 	// stragglerDelay plus a quarter of its duration, and then leaves them to
-	// anti-entropy.
+	// anti-entropy, unless the majority turns out to depend on them.
 	stragglerDelay = 100 * time.Millisecond
 )
 
@@ -37,6 +37,8 @@ type upload struct {
 	results     chan result[struct{}]
 	// active members have not failed or been dropped.
 	active cluster.Set
+	// refusing members are overloaded or have no space.
+	refusing cluster.Set
 	// unacknowledged counts each member's chunks in flight.
 	unacknowledged [record.MaxMembers]int
 	failure        error
@@ -82,7 +84,53 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 			return blob, err
 		}
 	}
-	return blob, u.waitForMembers(ctx, 0)
+	if err := u.waitForMembers(ctx, 0); err != nil {
+		return blob, err
+	}
+	return blob, u.completeMajority(ctx, blob)
+}
+
+// getCandidates returns the members that have left the stream, and could still take a copy of the blob.
+func (u *upload) getCandidates() cluster.Set {
+	return u.coordinator.getVoters() &^ (u.active | u.refusing)
+}
+
+// completeMajority copies blob from the active members, which hold all of it, until a majority does. That is
+// necessary if a member has failed after the stragglers were dropped.
+func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
+	c := u.coordinator
+	if c.configuration.IsMajority(u.active) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, candidates := new(replica.BlobReader), u.getCandidates()
+	for member := range u.active.All() {
+		reader.Sources = append(reader.Sources, c.cluster.Replicas[member])
+	}
+	results := make(chan result[struct{}], candidates.Count())
+	for member := range candidates.All() {
+		go func() {
+			results <- result[struct{}]{member: member, err: reader.CopyBlob(ctx, c.cluster.Replicas[member], blob)}
+		}()
+	}
+	for range candidates.Count() {
+		received := <-results
+		if received.err != nil {
+			u.dropFailedMember(received.member, received.err)
+			continue
+		}
+		u.active.Add(received.member)
+		if c.configuration.IsMajority(u.active) {
+			return nil
+		}
+	}
+	return u.describeFailure()
+}
+
+func (u *upload) describeFailure() error {
+	return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
+		u.failure, u.active.Count(), u.coordinator.cluster.Size(), u.coordinator.configuration.GetMajoritySize())
 }
 
 // readChunk differs from io.ReadFull in keeping io.EOF, the end of verified
@@ -127,9 +175,8 @@ func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 				ready.Add(member)
 			}
 		}
-		if !c.configuration.IsMajority(u.active) {
-			return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
-				u.failure, u.active.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
+		if u.active == 0 || !c.configuration.IsMajority(u.active|u.getCandidates()) {
+			return u.describeFailure()
 		}
 		if ready == u.active {
 			return nil
@@ -156,13 +203,15 @@ func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 
 func (u *upload) accept(member int, err error) {
 	u.unacknowledged[member]--
-	if err == nil {
-		return
+	if err != nil {
+		u.dropFailedMember(member, err)
 	}
+}
+
+func (u *upload) dropFailedMember(member int, err error) {
 	u.active.Remove(member)
-	for _, cause := range []error{ErrOverloaded, ErrDiskFull} {
-		if errors.Is(err, cause) {
-			u.failure = cause
-		}
+	if cause := findCause([]error{err}, ErrDiskFull, ErrOverloaded); cause != nil {
+		u.failure = cause
+		u.refusing.Add(member)
 	}
 }

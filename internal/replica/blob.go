@@ -96,7 +96,7 @@ func (r *BlobReader) copyMissingBlobs(ctx context.Context, target Applier, resul
 			}
 			attempted[blob.ID] = true
 			copies.Go(func() {
-				if r.copyBlob(ctx, target, blob) == nil {
+				if r.CopyBlob(ctx, target, blob) == nil {
 					hasCopied.Store(true)
 				} else {
 					hasFailed[index].Store(true)
@@ -109,7 +109,8 @@ func (r *BlobReader) copyMissingBlobs(ctx context.Context, target Applier, resul
 	return hasCopied.Load()
 }
 
-func (r *BlobReader) copyBlob(ctx context.Context, target Applier, blob record.Blob) error {
+// CopyBlob writes all of blob to target.
+func (r *BlobReader) CopyBlob(ctx context.Context, target Applier, blob record.Blob) error {
 	for offset, last := int64(0), false; !last; offset += BlobChunkSize {
 		last = offset+BlobChunkSize >= blob.Size
 		chunk, err := r.ReadChunk(ctx, blob.ID, offset, min(BlobChunkSize, blob.Size-offset))
