@@ -54,6 +54,7 @@ type rangeReader func(ctx context.Context, member int, offset, length int64) (*r
 type contentReader struct {
 	coordinator *Coordinator
 	estimates   batcher[*estimateCall]
+	fastPeers   atomic.Pointer[fastPeers]
 	hedgeBudget hedgeBudget
 	// linkTimesPerMiB is what content from each peer has lately spent in the network.
 	linkTimesPerMiB [record.MaxMembers]estimate
@@ -69,7 +70,9 @@ type contentReader struct {
 
 func (r *contentReader) initialize(c *Coordinator) {
 	r.coordinator = c
-	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: r.askForEstimates, busyPeriod: queryPeriod, sleep: c.sleep}
+	// Batches overlap, so that an estimate takes only one round trip.
+	startBatch := func(calls []*estimateCall) { c.pool.start(func() { r.askForEstimates(calls) }) }
+	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch, busyPeriod: queryPeriod, sleep: c.sleep}
 }
 
 // readParts returns replies whose data, in order, is the range of read.
@@ -111,7 +114,10 @@ func (r *contentReader) planParts(read *contentRead) []readplan.Part {
 	r.planMutex.Lock()
 	assignedBefore := r.assignedTimes
 	r.planMutex.Unlock()
-	sources := r.collectSources(read)
+	sources := r.recallSources(read)
+	if sources == nil {
+		sources = r.collectSources(read)
+	}
 	usable := selectUsable(sources, read.candidates)
 	if peers := c.getPeers() &^ c.getUnresponsive(); len(sources) == 1 && peers != 0 {
 		usable = append(usable, r.guessSource(read, sources, peers)) // They may be of a release without estimates.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/cluster"
@@ -17,6 +18,8 @@ const (
 	// removes 1/linkDecayDivisor of its time, so that a link which was slow is tried again.
 	linkWindowBytes  = 8 << 20
 	linkDecayDivisor = 16
+	// For fastPeersLifetime after all peers had fast and idle disks, reads do not ask them for estimates.
+	fastPeersLifetime = 100 * time.Millisecond
 	// unknownTimePerMiB, about 100 MB/s, is assumed for a member that has given no estimate.
 	unknownTimePerMiB = 10 * time.Millisecond
 )
@@ -46,12 +49,57 @@ func (r *contentReader) estimateLocally(read *contentRead) readplan.Source {
 	return r.newSource(view.Self, estimate)
 }
 
+// fastPeers has the estimates of peers whose disks were all too fast for a choice among them to matter.
+type fastPeers struct {
+	sources    []readplan.Source
+	receivedAt time.Time
+	// isRenewing means that a read has started to collect newer estimates.
+	isRenewing atomic.Bool
+}
+
+// recordFastPeers keeps sources, unless their estimates differ by enough to be worth a round trip.
+func (r *contentReader) recordFastPeers(sources []readplan.Source) {
+	fast := &fastPeers{receivedAt: time.Now()}
+	for _, source := range sources {
+		if source.Wait+source.GetDiskTime(chunkSize) > readplan.MinGain {
+			r.fastPeers.Store(nil)
+			return
+		} else if source.HasBody && !source.IsCached {
+			source.CachedPieces = 0
+			fast.sources = append(fast.sources, source)
+		}
+	}
+	if 2*len(fast.sources) > len(sources) {
+		r.fastPeers.Store(fast)
+	}
+}
+
+// recallSources is collectSources without a round trip, while the peers are known to be fast. Otherwise it returns nil.
+func (r *contentReader) recallSources(read *contentRead) (sources []readplan.Source) {
+	fast := r.fastPeers.Load()
+	if fast == nil || time.Since(fast.receivedAt) > fastPeersLifetime {
+		return nil
+	} else if time.Since(fast.receivedAt) > fastPeersLifetime/2 && !fast.isRenewing.Swap(true) {
+		r.coordinator.pool.start(func() { r.collectSources(read) })
+	}
+	// A version that this member has is usually on all others too. Taking turns spreads the reads over the links.
+	members := read.holders
+	if read.entry != nil {
+		members = read.candidates
+	}
+	if sources = selectUsable(fast.sources, members&^r.coordinator.getUnresponsive()); len(sources) == 0 {
+		return nil
+	}
+	return []readplan.Source{sources[r.remoteCount.Load()%uint64(len(sources))], r.estimateLocally(read)}
+}
+
 // collectSources returns the estimates of this member and of the peers that answer promptly.
 func (r *contentReader) collectSources(read *contentRead) []readplan.Source {
 	call := &estimateCall{read: read.ReadBodyRequest}
 	call.done.Add(1)
 	if r.coordinator.getPeers() != 0 && r.estimates.add(call) == nil {
 		call.done.Wait()
+		r.recordFastPeers(call.sources)
 	}
 	return append(call.sources, r.estimateLocally(read))
 }

@@ -18,7 +18,7 @@ const (
 	// doubles that limit after each samplesPerSlowStartStep samples without overdue calls. Otherwise all requests
 	// of one hedge delay would enter a slow disk whenever it has finished the previous ones.
 	slowStartLatency                            = 2 * maxHedgeDelay
-	slowStartStepCount, samplesPerSlowStartStep = 6, 4
+	slowStartStepCount, samplesPerSlowStartStep = 8, 4
 	// maxDiskCalls bounds the threads and buffers in the calls of one diskGuard, and in reads of a boundedReplica.
 	maxDiskCalls = 256
 	// A boundedReplica has the limits of a peer's write lane.
@@ -32,6 +32,8 @@ type diskGuard struct {
 	pool *workerPool
 	// An overdue call has exceeded its timeout and is still running.
 	callCount, overdueCount atomic.Int32
+	// hadOverdueCall means that one has ended since the last sample.
+	hadOverdueCall atomic.Bool
 	stallMeter
 	remainingSlowStartSamples atomic.Int32
 	// remoteLatency is how long peers take in place of the disk.
@@ -52,7 +54,7 @@ func (g *diskGuard) isSuspect() bool {
 func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
 
 func (g *diskGuard) takeSample() {
-	g.recordSample(g.hasOverdueCalls(), g.hasOverdueCalls())
+	g.recordSample(g.hadOverdueCall.Swap(false) || g.hasOverdueCalls(), g.hasOverdueCalls())
 	if !g.hasOverdueCalls() {
 		g.remainingSlowStartSamples.Store(max(g.remainingSlowStartSamples.Load()-1, 0))
 	}
@@ -89,6 +91,7 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 				g.remainingSlowStartSamples.Store(slowStartStepCount * samplesPerSlowStartStep)
 			}
 			g.hungSampleCount.Store(0)
+			g.hadOverdueCall.Store(true)
 			g.overdueCount.Add(-1)
 		}
 		close(finished)

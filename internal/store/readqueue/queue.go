@@ -19,8 +19,10 @@ const (
 	// A disk has stalled if no read has ended for minStallTime plus stallFactor times the expected time.
 	minStallTime = 250 * time.Millisecond
 	stallFactor  = 3
-	// The speed of a disk is unknown after it has been idle for maxIdleTime.
-	maxIdleTime = 500 * time.Millisecond
+	// The speed of a disk is unknown after it has been idle for minIdleTime. That time doubles, up to maxIdleDoublings
+	// times in a row, whenever the next read then takes longer than minIdleTime.
+	minIdleTime      = 500 * time.Millisecond
+	maxIdleDoublings = 4
 )
 
 // load is an amount of reads.
@@ -51,7 +53,8 @@ type Queue struct {
 	// progressTime is when a read last ended, or began on the idle disk.
 	progressTime time.Time
 	// wasIdle means that the next read to end replaces all samples of model.
-	wasIdle bool
+	wasIdle           bool
+	idleDoublingCount int
 }
 
 // Run calls read, which reads the given number of bytes, when it is its turn. Reads for clients pass a background
@@ -123,10 +126,15 @@ func (q *Queue) removeWaiting(index int) *request {
 func (q *Queue) finish(bytes int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(q.progressTime) <= minIdleTime {
+		q.idleDoublingCount = 0
+	} else if q.wasIdle && q.model.weight > 0 {
+		q.idleDoublingCount = min(q.idleDoublingCount+1, maxIdleDoublings)
+	}
 	if q.wasIdle {
 		q.model, q.wasIdle = serviceModel{sampleStart: q.model.sampleStart}, false
 	}
-	now := time.Now()
 	q.running.add(-1, bytes)
 	q.model.recordRead(bytes, now, q.running.count == 0)
 	q.progressTime = now
@@ -152,7 +160,7 @@ func (q *Queue) hasStalled(now time.Time) bool {
 }
 
 func (q *Queue) isOutdated(now time.Time) bool {
-	return q.running.count == 0 && now.Sub(q.progressTime) > maxIdleTime
+	return q.running.count == 0 && now.Sub(q.progressTime) > minIdleTime<<q.idleDoublingCount
 }
 
 // GetEstimate describes a read for a client that would enter the queue now.
