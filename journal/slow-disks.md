@@ -1,5 +1,8 @@
 # Reads beside a slow or hung local disk
 
+The guards of body reads and the prefetch have since been [replaced](cold-reads.md). Index lookups and listings still work as described,
+and their probation is now called slow start.
+
 ## Problem
 
 A GET looked its key up and read its body on the request's goroutine. With the serving node's disk limited to 20
