@@ -91,10 +91,11 @@ func runArchive(t *testing.T, speed diskSpeed, test func(t *testing.T, a *archiv
 		const sizeCount = 100
 		a := &archive{t: t, speed: speed, ended: make(chan struct{})}
 		defer close(a.ended)
-		a.Cluster = testcluster.New(t, testcluster.Options{Size: 7, ManualRepair: true, ConfigureStore: func(o *store.Options) {
+		delayReads := func(o *store.Options) {
 			member := o.Member
 			o.FS = delayingFS{o.FS, func(size int) { a.delayRead(member, size) }}
-		}})
+		}
+		a.Cluster = testcluster.New(t, testcluster.Options{Size: 7, ManualRepair: true, ConfigureStore: delayReads})
 		require.NoError(t, a.Nodes[0].GetCatalog().CreateBucket(t.Context(), testcluster.NewRootCaller(), tileBucket))
 		for index := range sizeCount {
 			// These are quantiles of a Pareto distribution from 16 KB to 8 MB, with a mean of 333 KB.
@@ -128,11 +129,12 @@ func (a *archive) readTile(node *testcluster.Node, index int) error {
 	defer body.Close()
 	for expected := getTileContent()[:a.tileSizes[index]]; ; {
 		chunk, err := body.Next()
-		if errors.Is(err, io.EOF) && len(expected) == 0 {
+		switch {
+		case errors.Is(err, io.EOF) && len(expected) == 0:
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if string(chunk) != string(expected[:len(chunk)]) {
+		case string(chunk) != string(expected[:len(chunk)]):
 			return fmt.Errorf("tile %d has wrong content", index)
 		}
 		expected = expected[len(chunk):]

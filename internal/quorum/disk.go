@@ -51,8 +51,6 @@ func (g *diskGuard) isSuspect() bool {
 	return g.hasOverdueCalls() || g.remainingSlowStartSamples.Load() > 0
 }
 
-func (g *diskGuard) isFull() bool { return g.callCount.Load() >= maxDiskCalls }
-
 func (g *diskGuard) takeSample() {
 	g.recordSample(g.hadOverdueCall.Swap(false) || g.hasOverdueCalls(), g.hasOverdueCalls())
 	if !g.hasOverdueCalls() {

@@ -79,7 +79,8 @@ func Divide(sources []Source, offset, length int64) (parts []Part) {
 	// A range that was divided before is now in several caches. In a segment, the same members have all pieces.
 	for start := int64(0); start < length; {
 		end := start + replica.PieceBytes
-		for end < length && !slices.ContainsFunc(sources, func(s Source) bool { return s.hasPiece(start) != s.hasPiece(end) }) {
+		differsAtEnd := func(s Source) bool { return s.hasPiece(start) != s.hasPiece(end) }
+		for end < length && !slices.ContainsFunc(sources, differsAtEnd) {
 			end += replica.PieceBytes
 		}
 		adjusted := make([]Source, len(sources))
