@@ -35,8 +35,8 @@ A GET over HTTP/2 costs the node 2 to 3 times the CPU of one over HTTP/1.1 with 
 up to 1.6 times at 333 KB (about 900 against 570 to 800). Go clients negotiate it too, and then use one connection for everything.
 
 **Pieces of 16,375 bytes.** A full frame and its 9-byte header are two TLS records and two system calls. Shorter frames took
-a 333 KB tile from 42.6 to 22.8 writes, and from 967, 1,010, 1,002 to 956, 869, 900 µs. Not tried: a goroutine that
-coalesces the writes of several streams.
+a 333 KB tile from 42.6 to 22.8 writes, and from 967, 1,010, 1,002 to 956, 869, 900 µs. [Large frames](#cpu-for-real-tiles)
+have replaced them.
 
 **One write for a small response.** `net/http` writes the headers, the data and the end of the stream separately. The frame layer holds
 output while a response is incomplete, for at most 1 ms or one TLS record. With that and a stack that grows once (not measured separately),
@@ -50,6 +50,52 @@ both binaries at once on shared CPUs, two runs:
 
 Tiles of 333 KB are unchanged. The expected gain was larger, but the write is now only 10% of the profile, and the S3 handler 14%. The rest is
 the library's hand-offs between four goroutines for each stream, and the scheduler's work for them.
+
+## CPU for real tiles
+
+The goal was 1.6 times the CPU per GB of plain HTTP/1.1. **It is missed: the median went from 2.0 to 1.8,** and from
+2.7 to 2.0 for screens of tiles. The figures are from `scripts/bench/protocols.sh`: one node on four vCPUs of a shared
+EPYC machine, 2,000 GET/s of cached tiles (300 KB on average), runs of 2 to 6 s. Equal runs differ by up to 35%.
+
+| Core-seconds per GB, alternating runs | Plain HTTP/1.1 | HTTP/2 with TLS | Ratio | Writes per GET |
+|---|---|---|---|---|
+| 342780c | 1.33, 1.40, 1.54 | 2.70, 2.87, 2.61 | 2.03, 2.04, 1.69 | 20 |
+| Large frames | 1.30, 0.99, 1.22 | 2.31, 2.21, 2.17 | 1.78, 2.24, 1.78 | 5.7 |
+| 342780c, with its own generator | 1.17, 1.14, 1.32 | 2.62, 2.78, 3.05 | 2.24, 2.45, 2.31 | 20 |
+| Large frames, with that generator | 1.22, 1.13, 1.22 | 2.00, 2.50, 2.15 | 1.64, 2.22, 1.76 | 5.8 |
+| 342780c, `--burst 20-60 --rate 50` | 0.70, 0.74, 0.80 | 1.89, 2.13, 2.11 | 2.71, 2.88, 2.64 | 20 |
+| Large frames, the same bursts | 0.83, 0.81, 0.66 | 1.50, 1.60, 1.61 | 1.81, 1.98, 2.45 | 5.3 |
+
+**The roofline.** AES-128-GCM runs at 3.9 GB/s, which is 77 µs for such a tile. Five copies take about 60 µs. With the
+356 µs of a plain GET, that is a ratio of 1.4. But a 4 KiB GET at the same rate already costs 394 µs over HTTP/2 and
+226 µs over plain HTTP/1.1. With that fixed cost of a stream, `net/http` reaches 1.7 even if the copies are free.
+
+**The generator** had Chromium's frame size, but not its flow control. For 100 responses of 333 KB, Chromium sent four
+WINDOW_UPDATE frames after its initial one. Go's client sends them after every read. The generator now merges them.
+
+| Attempt | µs per GET | Result |
+|---|---|---|
+| Before (this and the next three rows: single runs, earlier generator) | 1,128 | |
+| Join TLS records into writes of 64 KiB; of 256 KiB | 958; 1,004 | 64 KiB kept. The wrong guess was that the writes were most of the cost. |
+| Also DATA frames of 64 KiB, for a client that allows them | 742; 744 | Kept, by splitting |
+| Frames of 32 KiB; of 256 KiB, with writes of 256 KiB | 905; 796 | Rejected |
+| Frames of 63 KiB, split below `net/http` (chosen) | 681, 636, 666 | |
+| Frames of 126 KiB | 714, 644, 758 | No gain |
+| The handler writes two frames at once; four | 740, 667, 714; 729, 749, 688 | No gain |
+| Output is held for 60 ms instead of 1 ms | 823, 689, 725 | No gain |
+| Output is never held, so there is no timer | 749, 677, 710 | Worse |
+
+`net/http` starts a goroutine for each DATA frame and another for each flush. So the frame layer raises the frame size
+in the client's first SETTINGS frame, and divides the large frames again. The price is memory. `net/http` keeps a
+buffer of the largest frame for each connection, a blocked write holds up to 95 KiB of ciphertext, and a response holds
+a copy of one frame. Only 512 responses at a time get large frames, because 8,192 slow streams would hold 504 MiB.
+
+**The hold of 1 ms stays.** It also saves CPU for screens of 1 to 16 KiB tiles: 175, 148, 167 µs against 181, 185, 172
+without it, and 180, 174, 200 for 342780c. For single 4 KiB GETs at 8,000/s the difference is within the noise: 210,
+206, 213 µs against 231, 172, 217, and 218, 202, 200 for 342780c.
+
+**The remaining profile:** the scheduler's sleeps and wake-ups 23%, socket writes 15%, AES-GCM 14%, copies 10%, the S3
+handler 8%, reading frames 7%. The first needs a library that writes frames from the handler's goroutine.
 
 ## Late writes
 
