@@ -84,6 +84,29 @@ third series was void, because the host withheld a third of the CPU time. The se
 request rose by 2.4 and 3.0%. Catching up on 900,000 writes took 16 s against 16.5 after a kill, and 13 against 14 after a
 reboot (medians of four).
 
+### Catch-up at a163baf
+
+`WRITE_COUNT=1000000 scripts/bench/catch_up.sh results 3`, with `LOAD_SCALE=0` (idle) and 0.1 (loaded): three nodes with default
+settings on 16 of 32 vCPUs and ext4, three alternating runs. The scripts and generator of a163baf drove both binaries. The digests
+were equal after every run. The vCPUs waited for the host for 49, 33 and 3 s in the runs of 84a9951, and 4, 90 and 5 s in the others.
+
+| | 84a9951 | a163baf | Ratio of medians |
+|---|---|---|--:|
+| Idle, after a kill, s | 10.80, 10.83, 11.04 | 6.79, 6.80, 6.98 | 0.63 |
+| Idle, after a reboot, s | 6.86, 4.86, 4.86 | 6.85, 6.82, 6.96 | **1.41** |
+| The same until the node votes, s | 4.52, 3.64, 3.85 | 4.34, 4.98, 4.19 | **1.13** |
+| Loaded, after a kill, s | 17.50, 19.05, 31.29 | 7.19, 7.58, 7.30 | 0.38 |
+| GET p99 meanwhile, other nodes, ms | 4.48, 3.01, 3.39 | 3.26, 3.97, 2.88 | 0.96 |
+| GET p99 meanwhile, returning node, ms | 4.35, 3.20, 3.13 | 2.69, 3.13, 2.69 | 0.84 |
+| Loaded, after a reboot, s | 17.63, 17.63, 17.30 | 7.27, 7.28, 7.28 | 0.41 |
+| The same until the node votes, s | 15.00, 16.21, 15.25 | 5.06, 6.22, 5.09 | 0.33 |
+| GET p99 meanwhile, other nodes, ms | 4.22, 3.58, 3.71 | 3.97, 4.61, 3.58 | **1.07** |
+| GET p99 meanwhile, returning node, ms | 4.99, 4.74, 5.12 | 4.99, 6.14, 4.03 | 1.00 |
+
+Beside readers a catch-up takes 0.4 of its former time. The idle one after a reboot misses the aim of 1.05 in this series. Its total
+comes from metrics that change every 2 s, so 1.41 is one such step. The time until the vote is exact, and its ranges overlap;
+[six earlier pairs](catch-up.md#results) gave 0.92. The idle receiver used 11 to 12 CPU seconds, against 8 to 11 before.
+
 ## Safeguards
 
 Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock
