@@ -103,14 +103,16 @@ func (f *guardedFS) OpenDir(name string) (vfs.File, error) {
 	return &guardedFile{File: file, fs: f}, nil
 }
 
-// List hides the error of a stopped store, because pebble.Open leaks a goroutine if its
+// List stops the store instead of returning an error, because pebble.Open leaks a goroutine if its
 // last step fails.
 func (f *guardedFS) List(directory string) ([]string, error) {
 	names, err := f.FS.List(directory)
-	if err != nil && f.index.lifecycle.Err() != nil {
-		err = nil
+	if filesystem.IsDamage(err) {
+		_ = f.index.FailCorrupt(err)
+	} else if err != nil {
+		_ = f.index.lifecycle.Fail(err)
 	}
-	return names, err
+	return names, nil
 }
 
 func (f *guardedFS) Rename(oldName, newName string) error {
