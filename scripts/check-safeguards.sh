@@ -24,7 +24,7 @@ trap 'rm -rf "$work_directory"' EXIT
 
 # The cases of TestDamagedFile among which one must fail without a safeguard.
 declare -A sweep_patterns=(
-	["index-proof"]='index:MANIFEST.*,flip,.*,restart'
+	["index-checks"]='index:MANIFEST.*,flip,.*,restart'
 	["old-body-disk-file-number"]='^disk-.,revert'
 	["old-body-disk-blobs-at-mount"]='^disk-.,revert'
 )
@@ -43,25 +43,30 @@ run_suites() {
 	fi
 }
 
-# remove_safeguard NAME FILE OLD NEW prints which tests fail with the text OLD, which
-# must occur exactly once in FILE, replaced by NEW.
+# remove_safeguard NAME [FILE OLD NEW]... prints which tests fail with each text OLD, which
+# must occur exactly once in its FILE, replaced by NEW.
 remove_safeguard() {
-	local directory=$work_directory/$1 file=$2 old=$3 new=$4 source failed_tests failed_seeds
-	echo "$1"
-	source=$(<"$file")
-	if [[ $source != *"$old"* || $source == *"$old"*"$old"* ]]; then
-		echo "  PROBLEM: expected exactly one occurrence in $file of: $old"
-		return
-	fi
+	local name=$1 directory=$work_directory/$1 file old new source replacements='' failed_tests failed_seeds
+	echo "$name"
 	mkdir "$directory"
-	printf '%s\n' "${source%%"$old"*}$new${source#*"$old"}" >"$directory/patched.go"
-	printf '{"Replace": {"%s": "%s"}}\n' "$file" "$directory/patched.go" >"$directory/overlay.json"
+	shift
+	while (($# > 0)); do
+		file=$1 old=$2 new=$3 source=$(<"$1")
+		if [[ $source != *"$old"* || $source == *"$old"*"$old"* ]]; then
+			echo "  PROBLEM: expected exactly one occurrence in $file of: $old"
+			return
+		fi
+		printf '%s\n' "${source%%"$old"*}$new${source#*"$old"}" >"$directory/patched-$#.go"
+		replacements+=${replacements:+, }"\"$file\": \"$directory/patched-$#.go\""
+		shift 3
+	done
+	echo "{\"Replace\": {$replacements}}" >"$directory/overlay.json"
 	if ! go build -overlay "$directory/overlay.json" "./$(dirname "$file")"; then
 		echo "  PROBLEM: the patched $file does not compile"
 		return
 	fi
 	$runs_tests || return 0
-	local pattern=${sweep_patterns[$1]:-} failed_case_count
+	local pattern=${sweep_patterns[$name]:-} failed_case_count
 	if [[ -n $pattern ]]; then
 		failed_case_count=$(count_sweep_failures "$pattern" -overlay "$directory/overlay.json" -vet off)
 		echo "  failed cases of the damage sweep: $failed_case_count"
@@ -183,7 +188,9 @@ check_safeguard old-body-disk-blobs-at-mount internal/store/bodies/mount.go \
 	's.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)' ''
 check_safeguard index-proof internal/store/replay.go \
 	'return indexed, s.proveIndex(indexed)' 'return indexed, nil'
-check_safeguard hidden-tables internal/store/keyindex/proof.go \
+# Either check finds a damaged manifest, so the damage sweep needs both removed.
+check_safeguard index-checks internal/store/replay.go \
+	'return indexed, s.proveIndex(indexed)' 'return indexed, nil' internal/store/keyindex/proof.go \
 	'table.LargestSeqNum >= nextSequenceNumber' 'false'
 check_safeguard rewrite-unsynced internal/store/datadir/directory.go \
 	'd.options.IsReadOnly || start >= end' 'true'
