@@ -21,6 +21,8 @@ const (
 	maxDiskWait = time.Second
 	// The status reports a local disk that takes slowDiskFactor times as long for a read as a peer's.
 	slowDiskFactor = 8
+	// A fast local disk may be fastDiskRoundCount rounds later than a slow one before the peers are asked.
+	fastDiskRoundCount = 16
 )
 
 // ErrDisksBusy refuses a GET before its first byte.
@@ -104,11 +106,22 @@ func (r *contentReader) readParts(
 	return replies, group.Wait()
 }
 
+// getMaxLocalTime returns the expected time of a local read from which the peers are asked. A fast disk seems late
+// mostly when the CPUs are busy, which the rounds show too, and a read from a peer would then cost more of them.
+func (r *contentReader) getMaxLocalTime(local readplan.Source) time.Duration {
+	round := r.coordinator.health.round.get()
+	limit := readplan.MinGain + 2*round
+	if local.GetDiskTime(chunkSize) <= limit {
+		limit += min(fastDiskRoundCount*round, maxHedgeDelay)
+	}
+	return limit
+}
+
 // planParts asks the peers only if one of them could be clearly faster than the local disk.
 func (r *contentReader) planParts(read *contentRead) []readplan.Part {
 	c := r.coordinator
 	local := r.estimateLocally(read)
-	if isUsable(local) && local.GetOptimisticTime(read.Length) <= readplan.MinGain+2*c.health.round.get() {
+	if isUsable(local) && local.GetOptimisticTime(read.Length) <= r.getMaxLocalTime(local) {
 		return []readplan.Part{{Source: local, Offset: read.Offset, Length: read.Length}}
 	}
 	r.planMutex.Lock()
