@@ -107,6 +107,20 @@ Beside readers a catch-up takes 0.4 of its former time. The idle one after a reb
 comes from metrics that change every 2 s, so 1.41 is one such step. The time until the vote is exact, and its ranges overlap;
 [six earlier pairs](catch-up.md#results) gave 0.92. The idle receiver used 11 to 12 CPU seconds, against 8 to 11 before.
 
+### Small requests at a163baf
+
+`scripts/bench/small_objects.sh` on tmpfs, six alternating runs on two such machines, in thousands per second. Each binary had the
+`GOMAXPROCS` that its `plenum dev` sets, which favors the newer; [batching.md](batching.md) compares them at equal values.
+
+| | 84a9951 | a163baf | Ratio of medians |
+|---|---|---|--:|
+| GET | 118, 113, 151, 144, 152, 147 | 160, 125, 155, 141, 158, 159 | 1.07 |
+| PUT | 23.0, 38.0, 44.3, 25.1, 47.3, 43.6 | 32.3, 38.9, 42.7, 30.6, 45.0, 44.1 | 1.00 |
+
+In the first three runs, plain PUTs had **1.21, 1.25 and 1.24** times the rate of the PUTs with `If-None-Match: *` that followed them.
+The other three balanced the order (conditional, plain, plain, conditional) and gave 1.02, 1.07 and **1.18**, with a conditional p99 of
+0.96, 1.09 and **1.25** times the plain one. The aim is 1.1. Consecutive 3 s windows of plain PUTs differed by up to 30%.
+
 ## Safeguards
 
 Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock
