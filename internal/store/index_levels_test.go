@@ -156,12 +156,14 @@ func TestFlushDoesNotWaitForIndexCompactionThatLacksSpace(t *testing.T) {
 
 func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		synctest.Wait()                                           // The jobs that run at start could otherwise cache the block before it is damaged.
-		const flushCount = (keyindex.Level0FileThreshold + 1) / 2 // Each writes two files.
-		for index := range uint64(flushCount) {
+		synctest.Wait() // The jobs that run at start could otherwise cache the block before it is damaged.
+		const tablesPerFlush = 2
+		for index, isDamaged := uint64(0), false; !isDamaged; index++ {
 			h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))
-			if index == flushCount-1 {
-				for _, path := range h.listFiles(keyindex.DirectoryName, ".sst") {
+			tables := h.listFiles(keyindex.DirectoryName, ".sst")
+			isDamaged = len(tables)+tablesPerFlush >= keyindex.Level0FileThreshold
+			if isDamaged {
+				for _, path := range tables {
 					h.flipBit(path, 20)
 				}
 			}
