@@ -7,6 +7,7 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
 // maxBucketAttempts bounds how often one operation meets a changed bucket.
@@ -42,7 +43,7 @@ func (c *Catalog) changeBucket(ctx context.Context, caller *Caller, bucket strin
 		return err
 	}
 	write.IsAbandoned = caller.IsDisconnected
-	err = write.Commit(ctx, nil, newItem(changed))
+	err = write.Commit(ctx, nil, []replica.Item{newItem(changed)})
 	if errors.Is(err, quorum.ErrConflict) {
 		return errBucketContended // The client has set no condition.
 	}

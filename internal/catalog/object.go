@@ -144,7 +144,7 @@ func (c *Catalog) beginObjectWrite(
 	if err != nil {
 		return nil, err
 	}
-	return write, write.getRefusal()
+	return write, write.GetRefusal()
 }
 
 func newObjectPlan(key string, condition *quorum.Condition) writePlan {

@@ -40,20 +40,21 @@ type authorizedWrite struct {
 	writeKeys   []string
 	values      []quorum.Value
 	bucket      bucketState
-	plain       *quorum.Write
-	conditional *quorum.ConditionalWrite
-	query       pendingQuery
+	isOverwrite bool
+	quorumWrite
 }
 
-// pendingQuery is what plain and conditional writes have in common.
-type pendingQuery interface {
+// quorumWrite is a plain or a conditional write between its first query and its commit.
+type quorumWrite interface {
 	IsExpired() bool
 	GetWallTime() time.Time
+	GetRefusal() error
+	Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error
 }
 
 // getTimestamp returns the time of the write at the precision that records keep.
 func (w *authorizedWrite) getTimestamp() time.Time {
-	return time.Unix(w.query.GetWallTime().Unix(), 0).UTC()
+	return time.Unix(w.GetWallTime().Unix(), 0).UTC()
 }
 
 // beginWrite authorizes an operation, proposes versions for its write keys and reads its
@@ -96,7 +97,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
 		if err == nil {
 			write.IsAbandoned = w.caller.IsDisconnected
-			w.conditional, w.values, w.query = write, write.Values, write
+			w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		}
 		return err
 	}
@@ -107,24 +108,16 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
 	if err == nil {
 		write.IsAbandoned = w.caller.IsDisconnected
-		w.plain, w.values, w.query = write, write.Values, write
+		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 	}
 	return err
-}
-
-// getRefusal returns the error of the condition if that is already known to be the answer.
-func (w *authorizedWrite) getRefusal() error {
-	if w.condition == nil {
-		return nil
-	}
-	return w.conditional.GetRefusal()
 }
 
 // renew begins and authorizes the write again if it has awaited its content or has expired. Its
 // version then exceeds that of every write acknowledged so far. The commit must follow at once.
 // A write does not move into a re-created bucket.
 func (w *authorizedWrite) renew(ctx context.Context) error {
-	if !w.awaitsContent && !w.query.IsExpired() {
+	if !w.awaitsContent && !w.IsExpired() {
 		return nil
 	}
 	w.awaitsContent = false
@@ -143,16 +136,13 @@ func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, 
 	for index := range items {
 		items[index].Key = w.writeKeys[index]
 	}
-	if w.condition != nil {
-		return w.conditional.Commit(ctx, guard, items[0])
-	}
-	return w.plain.Commit(ctx, guard, items)
+	return w.Commit(ctx, guard, items)
 }
 
 // commitObject returns nil only if no DeleteBucket can miss the object.
 func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) error {
 	if w.caller.IsOverwrite != nil {
-		*w.caller.IsOverwrite = w.condition == nil && w.plain.HasFoundLiveRecord || w.condition != nil && w.conditional.HasFoundLiveRecord
+		*w.caller.IsOverwrite = w.isOverwrite
 	}
 	guard := w.values[len(w.readKeys)].KeyVersion()
 	if err := w.commit(ctx, &guard, item); !errors.Is(err, quorum.ErrGuardOutdated) {

@@ -69,13 +69,14 @@ func (w *ConditionalWrite) GetRefusal() error {
 	return w.operation.Check(&w.current.Record)
 }
 
-// Commit replaces the key's record with item, in one atomic step with the check of
-// the condition. If it returns the condition's error or ErrConflict, item never
-// takes effect. Call it once. guard and item.Body are as in Write.Commit.
-func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion, item replica.Item) error {
-	if item.Key != w.current.Key {
-		return fmt.Errorf("the item has key %q, and the write has key %q", item.Key, w.current.Key)
+// Commit replaces the key's record with the only element of items, in one atomic step with the check of
+// the condition. If it returns the condition's error or ErrConflict, the item never
+// takes effect. Call it once. Write.Commit describes guard and the lifetime of the body.
+func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error {
+	if len(items) != 1 || items[0].Key != w.current.Key {
+		return fmt.Errorf("a conditional write needs one item with key %q, and got %d items", w.current.Key, len(items))
 	}
+	item := items[0]
 	if err := w.GetRefusal(); err != nil {
 		return err
 	}

@@ -144,6 +144,9 @@ func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isP
 	return values, isProposed, nil
 }
 
+// GetRefusal returns nil, because a plain write has no condition.
+func (*Write) GetRefusal() error { return nil }
+
 // Commit stores items durably on a majority. An item with the zero Version must
 // have one of the write keys, and gets its version in place; each key can be
 // committed once. An item with a version must be in a key space without promises.

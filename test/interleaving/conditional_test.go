@@ -145,7 +145,7 @@ func TestConditionalWriteDoesNotMistakeALaterOneOfItsNodeForItself(t *testing.T)
 		first, err := s.beginConditional(nodeA, "initial")
 		require.NoError(s.t, err)
 		require.NoError(s.t, <-s.startConditional(nodeA, "second", "initial"))
-		require.ErrorIs(s.t, first.Commit(s.t.Context(), nil, newItem(key, "first")), errConditionFailed)
+		require.ErrorIs(s.t, first.Commit(s.t.Context(), nil, []replica.Item{newItem(key, "first")}), errConditionFailed)
 		s.requireOutcome("second")
 	})
 }
@@ -320,7 +320,7 @@ func TestContendedIncrementsAreNeitherLostNorDoubled(t *testing.T) {
 					if !assert.NoError(s.t, errors.Join(err, beginError)) {
 						return
 					}
-					if err := write.Commit(s.t.Context(), nil, newItem(key, fmt.Sprint(number+1))); err == nil {
+					if err := write.Commit(s.t.Context(), nil, []replica.Item{newItem(key, fmt.Sprint(number+1))}); err == nil {
 						count++
 					} else if !assert.ErrorIs(s.t, err, errConditionFailed) {
 						return

@@ -142,7 +142,7 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 			} else {
 				write, err := s.beginConditional(via, fmt.Sprint(index))
 				require.NoError(s.t, err)
-				require.NoError(s.t, write.Commit(s.t.Context(), nil, newItem(key, value)))
+				require.NoError(s.t, write.Commit(s.t.Context(), nil, []replica.Item{newItem(key, value)}))
 			}
 			synctest.Wait()
 			require.Equal(s.t, commitCount+1, s.Nodes[nodeD].GetStore().GetMetrics().Commits)

@@ -76,7 +76,7 @@ func (s *script) startConditional(via int, value string, expected ...string) <-c
 	go func() {
 		write, err := s.beginConditional(via, expected...)
 		if err == nil {
-			err = write.Commit(s.t.Context(), nil, newItem(key, value))
+			err = write.Commit(s.t.Context(), nil, []replica.Item{newItem(key, value)})
 		}
 		result <- err
 	}()
