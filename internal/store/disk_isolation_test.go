@@ -77,3 +77,21 @@ func TestManyReadersOfOneBadSectorDoNotFailItsDisk(t *testing.T) {
 		h.requireDamaged([]replica.Item{large}, intact)
 	})
 }
+
+// The race detector checks that a status, which holds no reference to the store, starts nothing that Close awaits.
+func TestStatusIsAvailableDuringClose(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		var readers sync.WaitGroup
+		for range 4 {
+			readers.Go(func() {
+				for range 500 {
+					status, err := h.GetStatus(t.Context(), &replica.StatusRequest{})
+					assert.NoError(t, err)
+					assert.Len(t, status.Disks, 3)
+				}
+			})
+		}
+		require.NoError(t, h.Close())
+		readers.Wait()
+	})
+}

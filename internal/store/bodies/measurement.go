@@ -28,7 +28,7 @@ func (s *Set) measureSpace(isDue func(*disk) bool) {
 	var awaited []*measurement
 	s.mutex.Lock()
 	for _, r := range s.directories {
-		if d := r.disk; d != nil && isDue(d) && !d.isUnresponsive() {
+		if d := r.disk; d != nil && !s.isClosed && isDue(d) && !d.isUnresponsive() {
 			if d.measurement == nil {
 				d.measurement = &measurement{time.Now().Add(measurementTimeout), make(chan struct{})}
 				s.goroutines.Go(func() { s.runMeasurement(d, r.path) })

@@ -150,6 +150,7 @@ type Set struct {
 	// rotation spreads the bodies over disks that are equally good.
 	rotation int
 	counters Counters
+	isClosed bool
 
 	// hasLoss and lostCount describe the bodies in lost files.
 	hasLoss   atomic.Bool
@@ -193,8 +194,11 @@ func New(options Options) *Set {
 	return s
 }
 
-// Close waits for the syncs and closes all files. No other call may be in progress.
+// Close waits for the syncs and closes all files. Only GetStatus may be in progress, or be called later.
 func (s *Set) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
 	s.goroutines.Wait()
 	for _, d := range s.listMounted() {
 		s.unmount(d, "", errors.New("the store is closed"))
