@@ -4,7 +4,7 @@
 # own bucket. It then catches up under load, twice from the same disk: as a restarted process, and without its witness,
 # as after a reboot. Prints one line for each phase, with the GET p99 during and after it, for the load on the other nodes
 # and for readers on the returning one. Fails on a wrong answer, unequal digests, a catch-up that stops,
-# or an index read amplification of 10 or more. cluster.sh lists more environment variables.
+# or an index read amplification of 10 or more. Needs jq. cluster.sh lists more environment variables.
 #
 #   WRITE_COUNT    writes that the node misses (default 12000000, which takes about 6 GB)
 #   LOAD_SCALE     fraction of the lab load during a catch-up (default 0.1); 0 for no clients at all
@@ -67,17 +67,21 @@ write_missed_objects() {
     "read_amplification=$(format_peaks "$start_time")"
 }
 
-# Returns when the last node votes, has nothing left to copy, and holds as many objects as the first held at the start.
+# Usage: get_progress INDEX. Prints "OBJECT_COUNT PULLED_COUNT IS_DONE" from the status, since metrics lag by up to 2 s.
+get_progress() {
+  curl --silent --max-time 5 "http://127.0.0.1:$((BASE_PORT + 200 + $1))/v1/status" |
+    jq --raw-output --argjson index "$1" '.nodes[$index] | [.object_count, .repair.counters.records_pulled // 0,
+      .state == "voting" and (.repair.catch_up.remaining // 0) == 0] | @tsv'
+}
+
+# Usage: wait_for_catch_up EXPECTED_COUNT. Returns when the last node votes, has nothing to copy, and has that many objects.
 wait_for_catch_up() {
-  local expected_count count pulled_count last_pulled_count=0 deadline=$((SECONDS + STALL_SECONDS))
-  expected_count=$(get_metric 0 objects)
-  while sleep 0.25; do
-    count=$(get_metric "$LAST_NODE" objects)
-    if ((count >= expected_count && $(get_metric "$LAST_NODE" voting))) &&
-      (($(get_metric "$LAST_NODE" catch_up_remaining_records) == 0)); then
+  local expected_count=$1 count pulled_count is_done last_pulled_count=0 deadline=$((SECONDS + STALL_SECONDS))
+  while sleep "$POLL_SECONDS"; do
+    read -r count pulled_count is_done < <(get_progress "$LAST_NODE") || count=0 pulled_count=0 is_done=false
+    if [[ $is_done == true ]] && ((count >= expected_count)); then
       return
     fi
-    pulled_count=$(get_metric "$LAST_NODE" repair_pulled_records_total)
     if ((pulled_count > last_pulled_count)); then
       last_pulled_count=$pulled_count deadline=$((SECONDS + STALL_SECONDS))
     fi
@@ -116,7 +120,7 @@ is_serving() { (($(get_metric "$LAST_NODE" ready))); }
 # Usage: format_seconds START_TIME END_TIME
 format_seconds() { awk "BEGIN { printf \"%.2f\", $2 - $1 }"; }
 
-# Usage: format_recovery_seconds START_TIME. The log has the exact time of the first vote, while metrics lag by up to 2 s.
+# Usage: format_recovery_seconds START_TIME. The log has the exact time of the first vote.
 format_recovery_seconds() {
   local voted_at
   voted_at=$(sed -n 's/^{"time":"\([^"]*\)".*"msg":"voting".*/\1/p' "$last_directory/log" | tail -n 1)
@@ -125,11 +129,12 @@ format_recovery_seconds() {
 
 # Usage: measure_catch_up PHASE
 measure_catch_up() {
-  local phase=$1 start_time end_time cpu_seconds
+  local phase=$1 start_time end_time cpu_seconds expected_count
   if has_load; then
     start_load "$phase" "${load_flags[@]}"
     sleep 3
   fi
+  read -r expected_count _ < <(get_progress 0)
   start_time=$EPOCHREALTIME
   taskset -c "$SERVER_CPUS" "$PLENUM" serve --config "$last_directory/plenum.toml" >>"$last_directory/log" 2>&1 &
   disown # Its kill is no news.
@@ -137,7 +142,7 @@ measure_catch_up() {
     wait_until is_serving
     start_load "$phase-own" "${own_load_flags[@]}"
   fi
-  wait_for_catch_up
+  wait_for_catch_up "$expected_count"
   end_time=$EPOCHREALTIME cpu_seconds=$(get_metric "$LAST_NODE" process_cpu_seconds_total)
   if has_load; then
     sleep $((2 * SETTLE_SECONDS))
