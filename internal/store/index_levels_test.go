@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/replica"
@@ -174,6 +176,40 @@ func TestCompactionOfCorruptTableIsNotRetriedInBusyLoop(t *testing.T) {
 		time.Sleep(time.Second) // A busy loop would keep virtual time from advancing.
 		require.Less(t, h.index.GetMetrics().FailedCompactions, int64(20))
 	})
+}
+
+func TestCompactionOfUnreadableTableIsNotRetriedInBusyLoop(t *testing.T) {
+	const maxFailureCount = 1000 // Ends a busy loop, which would keep virtual time from advancing.
+	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileStat, errorfs.OpFileReadAt} {
+		for _, errno := range []syscall.Errno{syscall.EIO, syscall.ESTALE} {
+			t.Run(fmt.Sprint(kind, ",", errno), func(t *testing.T) {
+				runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+					const tablesPerFlush = 2
+					var failureCount atomic.Int64
+					failTables := func(op errorfs.Op) error {
+						if op.Kind == kind && keyindex.IsTable(op.Path) && failureCount.Add(1) < maxFailureCount {
+							return errno
+						}
+						return nil
+					}
+					for index, isFailing := uint64(0), false; !isFailing; index++ {
+						h.apply(makeObject(fmt.Sprint("o", index), index+1, 16))
+						synctest.Wait()
+						isFailing = len(h.listFiles(keyindex.DirectoryName, ".sst"))+tablesPerFlush >=
+							keyindex.Level0FileThreshold
+						if isFailing {
+							h.inject(failTables)
+						}
+						_ = h.Flush(t.Context()) // The last one starts the compaction.
+					}
+					time.Sleep(time.Second)
+					require.Positive(t, failureCount.Load())
+					require.Less(t, failureCount.Load(), int64(maxFailureCount/10))
+					require.Equal(t, errno == syscall.EIO, errors.Is(h.Err(), ErrReopen), "only damage needs a rebuild")
+				})
+			})
+		}
+	}
 }
 
 // BenchmarkKeyOrder applies records as a catch-up does, and then reads them.

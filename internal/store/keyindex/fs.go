@@ -3,6 +3,7 @@ package keyindex
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -18,9 +19,9 @@ const (
 	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// guardedFS is the file system as Pebble sees it. Pebble retries a failed flush in
+// guardedFS is the file system as Pebble sees it. Pebble retries a failed flush or compaction in
 // a busy loop, and cannot survive a failed change to its manifest. So a write that
-// lacks space waits for it, and any failure that is not transient stops the store.
+// lacks space waits for it, and any failure of one that is not transient stops the store.
 //
 // A stopped store discards every change, which leaves the files as a crash would.
 // Only writes to tables report that. All else reports success, so callers must
@@ -89,10 +90,16 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // Open waits only briefly for a descriptor for a table, so that a client's lookup fails
 // and peers answer it.
 func (f *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if IsTable(name) {
-		return f.index.directory.OpenWithOneRetry(name, options...)
+	if !IsTable(name) {
+		return f.FS.Open(name, options...)
 	}
-	return f.FS.Open(name, options...)
+	table := &readableTable{index: f.index, path: name}
+	file, err := f.index.directory.OpenWithOneRetry(name, options...)
+	if err != nil {
+		return nil, table.handleError(err)
+	}
+	table.File = file
+	return table, nil
 }
 
 func (f *guardedFS) OpenDir(name string) (vfs.File, error) {
@@ -123,6 +130,36 @@ func (f *guardedFS) Rename(oldName, newName string) error {
 func (f *guardedFS) Remove(name string) error {
 	f.tryOnce(func() error { return filesystem.RemoveFile(f.index.directory.FS, name) })
 	return nil
+}
+
+// readableTable is a table that a lookup or a compaction reads.
+type readableTable struct {
+	vfs.File
+	index *Index
+	path  string
+}
+
+func (t *readableTable) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := t.File.ReadAt(data, offset)
+	return count, t.handleError(err)
+}
+
+func (t *readableTable) Stat() (vfs.FileInfo, error) {
+	info, err := t.File.Stat()
+	return info, t.handleError(err)
+}
+
+// handleError requests a rebuild for damage, and returns err after a pause. A running store has paused
+// already for a transient error.
+func (t *readableTable) handleError(err error) error {
+	if err == nil || filesystem.IsTransient(err) && t.index.lifecycle.Err() == nil {
+		return err
+	}
+	if filesystem.IsDamage(err) {
+		_ = t.index.FailCorrupt(fmt.Errorf("table %s: %w", t.path, err))
+	}
+	t.index.pauseRetry()
+	return err
 }
 
 type guardedFile struct {

@@ -95,8 +95,7 @@ func (x *Index) makeListener() *pebble.EventListener {
 	}
 }
 
-// pauseRetry delays the failure of a flush or compaction on a stopped store.
-// Pebble starts it again at once, until it is closed.
+// pauseRetry delays the failure of a flush or compaction, which Pebble starts again at once until it is closed.
 func (x *Index) pauseRetry() {
 	select {
 	case <-x.closing:
