@@ -94,10 +94,13 @@ type attempt[R replica.Reply] struct {
 	askedMember  int
 	askedAt      time.Time
 	expectedTime time.Duration
+	// isGuess means that askedMember was chosen without an estimate.
+	isGuess bool
 }
 
 func (a *attempt[R]) askSource(source readplan.Source) {
 	a.askedMember, a.askedAt, a.expectedTime = source.Member, time.Now(), source.GetOptimisticTime(a.read.Length)
+	a.isGuess = !source.HasBody
 	if a.read.isScan && source.Wait > readplan.MinGain {
 		a.expectedTime += replica.MaxBackgroundReadDelay
 	}
@@ -106,8 +109,11 @@ func (a *attempt[R]) askSource(source readplan.Source) {
 
 // getCheckDelay returns when to ask for new estimates. The intervals grow, so that a long wait costs few of them.
 func (a *attempt[R]) getCheckDelay() time.Duration {
-	elapsed := time.Since(a.askedAt)
-	return max(a.expectedTime*3/2+readplan.MinGain+a.coordinator.health.getHedgeDelay()-elapsed, elapsed/4)
+	elapsed, firstDelay := time.Since(a.askedAt), a.expectedTime*3/2+a.coordinator.health.getHedgeDelay()
+	if !a.isGuess {
+		firstDelay += readplan.MinGain // A guess has not been compared with any other source yet.
+	}
+	return max(firstDelay-elapsed, elapsed/4)
 }
 
 // isWorthRepeating reports whether the latest call is late by more than another member would take, which is
