@@ -82,7 +82,7 @@ func (worker *worker) readObject(method string, object object, part byteRange) e
 	if isRange {
 		worker.setHeader("range", part.appendText(append(worker.headerValue[:0], "bytes="...)))
 	}
-	if err := worker.connection.SendRequest(&worker.request); err != nil {
+	if err := worker.sendRequest(); err != nil {
 		return err
 	}
 	if worker.getStatus()/100 != 2 {

@@ -135,7 +135,7 @@ func (viewer *viewer) performOperation(worker *worker, scheduled time.Duration) 
 	}
 	outcome := report.Outcome{
 		Operation: operation.name, Scheduled: scheduled, Finished: worker.finishTime.Sub(viewer.start),
-		ByteCount: worker.byteCount, ErrorKind: classifyError(err), Err: err,
+		ByteCount: worker.byteCount, ErrorKind: classifyError(err), Err: err, HeaderDelay: worker.headerDelay,
 	}
 	viewer.recorders[viewer.endpointIndex].RecordOutcome(outcome)
 	return outcome

@@ -77,6 +77,8 @@ type worker struct {
 	// finishTime is when the latest response ended, before the slower part of its verification.
 	finishTime time.Time
 	byteCount  int64
+	// headerDelay is the time from the start of the latest request until its response header.
+	headerDelay time.Duration
 }
 
 func (run *run) newWorker(endpointIndex int) *worker {
@@ -145,6 +147,13 @@ func (worker *worker) setDocumentBody(document string) {
 	worker.request.Body = io.NewSectionReader(strings.NewReader(document), 0, int64(len(document)))
 }
 
+func (worker *worker) sendRequest() error {
+	sendTime := time.Now()
+	err := worker.connection.SendRequest(&worker.request)
+	worker.headerDelay = time.Since(sendTime)
+	return err
+}
+
 func (worker *worker) readBody(consume func([]byte)) error {
 	err := worker.connection.ReadBody(consume)
 	worker.finishTime = time.Now()
@@ -160,7 +169,7 @@ func (worker *worker) readDocument() error {
 
 // fetchDocument sends the request and reads the response into worker.document. Any status is accepted.
 func (worker *worker) fetchDocument() error {
-	if err := worker.connection.SendRequest(&worker.request); err != nil {
+	if err := worker.sendRequest(); err != nil {
 		return err
 	}
 	return worker.readDocument()

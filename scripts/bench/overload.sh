@@ -1,17 +1,19 @@
 #!/usr/bin/env bash
 # Usage: overload.sh OUTPUT_DIRECTORY [flags of plenum bench]
-# For each case, measures the highest rate of a new cluster in a closed loop, and then offers a multiple of that on 9,000
-# connections. Prints one row, which passes if 80% of the highest rate is served, and a further viewer with free
-# connections gets each tile or SlowDown with a p99 within MAX_P99_MS. The p99 of the load also has the wait for one of
-# its connections, and its timeouts are mostly requests that never got one. The generator needs about twice the CPUs of the
-# nodes: a row is void if its pacer is late. control_share is the closed loop again afterwards.
-# cluster.sh lists more variables.
+# For each case, measures the highest rate in a closed loop, and then offers a multiple of that to a new cluster on 9,000
+# connections, while a further viewer with free connections reads tiles. Prints one row. The load's timeouts are mostly
+# requests that never got a connection. cluster.sh lists more variables.
+#
+#   served_share  bytes served per second, as a share of the closed loop's; put_share is that of the PUTs alone
+#   refusal_*     time from sending a request of the load to its SlowDown
+#   viewer_*      latency and refusals of the further viewer
+#   failures      wrong answers, errors other than SlowDown and timeouts, and the viewer's timeouts
+#   pacer_p99_ms  how late the generator was. Above 100, it lacks CPU and the row is void.
 #
 #   CASES           SIZES:MIX of each case (default: get, put and both at 10:1, with 4KiB and with lab)
-#   LOAD_FACTOR     offered rate, as a multiple of the highest (default 2)
-#   RUN_SECONDS     length of the measured overload (default 5)
-#   WARMUP_SECONDS  overload before its measurement (default 6)
-#   MAX_P99_MS      default 2000
+#   LOAD_FACTORS    offered rates, as multiples of the highest (default "2 10"); 0 is a closed loop of 3,000 clients
+#   RUN_SECONDS     length of the measured overload (default 8)
+#   WARMUP_SECONDS  overload before its measurement (default 5)
 set -euo pipefail
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
@@ -19,40 +21,60 @@ source "$(dirname "$0")/nodes.sh"
 
 # Usage: measure_load NAME [flags of plenum bench]. The row shows any failure.
 measure_load() {
-  "${generator[@]}" --keys 1000 --skew 0 --duration "${RUN_SECONDS:-5}s" --timeout 5s --output "$output_directory/$1.json" "${@:2}" \
-    >"$output_directory/$1.txt" 2>>"$output_directory/generator.log" || true
+  "${generator[@]}" --keys 1000 --skew 0 --duration "${RUN_SECONDS:-8}s" --timeout 5s --output "$output_directory/$1.json" \
+    "${flags[@]}" "${@:2}" >"$output_directory/$1.txt" 2>>"$output_directory/generator.log" || true
 }
 
-# Usage: measure_case SIZES:MIX [flags of plenum bench]
-measure_case() {
-  local name=$1 flags=(--sizes "${1%%:*}" --mix "${1#*:}" "${@:2}") count schedule maximum_rate memory_mib
+start_filled_cluster() {
   create_cluster "$CLUSTER_SIZE"
   start_nodes "$CLUSTER_SIZE"
-  measure_load "$name-prefill" "${flags[@]}" --mix get --prefill-only
-  # Which of these is faster depends on the sizes and the machine.
-  for count in 32 128; do measure_load "$name-maximum-$count" "${flags[@]}" --duration 3s --connections $((count * CLUSTER_SIZE)); done
-  maximum_rate=$(jq --slurp 'map(.summary[-1].rate) | max' "$output_directory/$name"-maximum-*.json)
-  local offered_rate="${LOAD_FACTOR:-2} * $maximum_rate"
-  flags+=(--skip-prefill) schedule=(--warmup "${WARMUP_SECONDS:-6}s" --start-at $((EPOCHSECONDS + 4)))
-  measure_load "$name-probe" "${flags[@]}" "${schedule[@]}" --mix get --connections 98 --rate "$(calculate %d "20 + $maximum_rate / 1000")" &
+  measure_load prefill --mix get --prefill-only
+}
+
+# Usage: measure_maximum NAME. Which connection count is faster depends on the sizes and the machine.
+measure_maximum() {
+  local count
+  start_filled_cluster
+  for count in 32 128; do
+    measure_load "$1-maximum-$count" --skip-prefill --warmup 2s --duration 4s --connections $((count * CLUSTER_SIZE))
+  done
+  jq --slurp 'max_by(.summary[-1].megabytes_per_second)' "$output_directory/$1"-maximum-*.json >"$output_directory/maximum.json"
+}
+
+# Usage: measure_overload NAME FACTOR
+measure_overload() {
+  local name=$1-$2 maximum_rate offered_rate schedule index
+  maximum_rate=$(get_figure "$output_directory/maximum.json" total rate)
+  offered_rate=$(calculate %d "$2 * $maximum_rate")
+  start_filled_cluster
+  schedule=(--skip-prefill --warmup "${WARMUP_SECONDS:-5}s" --start-at $((EPOCHSECONDS + 4)))
+  measure_load "$name-viewer" "${schedule[@]}" --mix get --connections 196 --rate "$(calculate %d "30 + $maximum_rate / 1000")" &
   # A node closes a connection that sends no first request within 10 s.
-  measure_load "$name" "${flags[@]}" "${schedule[@]}" --rate "$(calculate %d "$offered_rate")" \
-    --connections "$(calculate %d "$offered_rate < 1800 ? 5 * $offered_rate : 9000")"
+  measure_load "$name" "${schedule[@]}" --rate "$offered_rate" \
+    --connections $((offered_rate == 0 ? 3000 : offered_rate < 1800 ? 5 * offered_rate : 9000))
   wait $!
-  measure_load "$name-control" "${flags[@]}" --duration 3s --connections $((128 * CLUSTER_SIZE))
-  memory_mib=$(for index in "${!node_pids[@]}"; do get_peak_memory_mib "$index"; done | sort -n | tail -n 1)
-  jq --slurp --raw-output --arg name "$name" --argjson maximum "$maximum_rate" --arg memory "$memory_mib" \
-    --argjson limit "${MAX_P99_MS:-2000}" --argjson pacer "$(awk '/pacer delay/ { print $8 }' "$output_directory/$name.txt")" '
-    map(.summary[-1]) as [$load, $probe, $control] | ($load.rate / $maximum) as $share
-    | ([.[].wrong_answer_count, (($load.errors | del(.timeout)), $probe.errors | del(.["503 SlowDown"]) | .[]?)] | add) as $failed
-    | (if $pacer > 100 then "void" elif $share >= 0.8 and $failed == 0 and $probe.p99_ms <= $limit then "pass" else "FAIL" end) as $verdict
-    | "case=\($name) maximum_rate=\($maximum | round) control_share=\($control.rate / $maximum * 100 | floor / 100)"
-      + " served_share=\($share * 100 | floor / 100) probe_p99_ms=\($probe.p99_ms | round)"
-      + " probe_errors=\([$probe.errors[]?] | add // 0)"
-      + " load_p99_ms=\($load.p99_ms | round) slow_down=\($load.errors["503 SlowDown"] // 0) timeouts=\($load.errors.timeout // 0)"
-      + " failures=\($failed) peak_memory_mib=\($memory) verdict=\($verdict)"' "$output_directory/$name"{,-probe,-control}.json
+  echo "case=$1 factor=$2 $(print_figures "$name")" \
+    "peak_memory_mib=$(for index in "${!node_pids[@]}"; do get_peak_memory_mib "$index"; done | sort -n | tail -n 1)"
+}
+
+print_figures() {
+  jq --slurp --raw-output -L "$(dirname "$0")" 'include "quantile";
+    def get_bandwidth($operation): [.summary[] | select(.operation == $operation).megabytes_per_second][0] // 0;
+    def get_share($operation): map(get_bandwidth($operation)) | if .[0] > 0 then .[1] / .[0] * 100 | floor / 100 else "-" end;
+    map(.summary[-1]) as [$maximum, $load, $viewer]
+    | [.[].wrong_answer_count, (($load.errors | del(.timeout)), $viewer.errors | del(.["503 SlowDown"]) | .[]?)] as $failures
+    | "maximum_rate=\($maximum.rate | round) served_share=\(get_share("total")) put_share=\(get_share("put"))"
+      + " refusals=\($load.errors["503 SlowDown"] // 0) refusal_p50_ms=\(.[1].refusal_delay | get_quantile_ms(0.5))"
+      + " refusal_p99_ms=\(.[1].refusal_delay | get_quantile_ms(0.99)) timeouts=\($load.errors.timeout // 0)"
+      + " viewer_p50_ms=\($viewer.p50_ms | round) viewer_p99_ms=\($viewer.p99_ms | round)"
+      + " viewer_refusals=\($viewer.errors["503 SlowDown"] // 0) failures=\($failures | add)"
+      + " pacer_p99_ms=\(.[1].pacer_delay | get_quantile_ms(0.99))"' "$output_directory"/{maximum,"$1","$1-viewer"}.json
 }
 
 prepare_nodes "$@"
 shift
-for case in $CASES; do measure_case "$case" "$@"; done
+for case in $CASES; do
+  flags=(--sizes "${case%%:*}" --mix "${case#*:}" "$@")
+  measure_maximum "$case"
+  for factor in ${LOAD_FACTORS:-2 10}; do measure_overload "$case" "$factor"; done
+done

@@ -10,6 +10,7 @@ import (
 const (
 	KindTimeout     = "timeout"
 	KindWrongAnswer = "wrong answer"
+	kindSlowDown    = "503 SlowDown"
 )
 
 // maxWrongAnswerExamples is the number of wrong answers per endpoint whose text is kept. Other kinds keep one.
@@ -21,6 +22,8 @@ type Outcome struct {
 	Operation           string
 	Scheduled, Finished time.Duration
 	ByteCount           int64
+	// HeaderDelay runs from the actual start of the operation's last request until the response header.
+	HeaderDelay time.Duration
 	// ErrorKind and Err are empty for a success.
 	ErrorKind string
 	Err       error
@@ -36,10 +39,11 @@ type Recorder struct {
 	endpoint string
 	duration time.Duration
 
-	mutex       sync.Mutex
-	samples     map[sampleKey]*Sample
-	errorCounts map[string]int64
-	examples    []string
+	mutex                        sync.Mutex
+	samples                      map[sampleKey]*Sample
+	errorCounts                  map[string]int64
+	examples                     []string
+	firstByteDelay, refusalDelay Histogram
 }
 
 // NewRecorder returns a recorder for a measurement of the given duration.
@@ -68,6 +72,13 @@ func (recorder *Recorder) RecordOutcome(outcome Outcome) {
 		if kind == "" || kind == KindTimeout {
 			sample.Latency.RecordDuration(outcome.Finished - outcome.Scheduled)
 		}
+		switch {
+		case outcome.Operation == BurstOperation:
+		case kind == "":
+			recorder.firstByteDelay.RecordDuration(outcome.HeaderDelay)
+		case kind == kindSlowDown:
+			recorder.refusalDelay.RecordDuration(outcome.HeaderDelay)
+		}
 	}
 	if kind == "" && 0 <= outcome.Finished && outcome.Finished < recorder.duration {
 		sample := recorder.getSample(outcome.Finished, outcome.Operation)
@@ -93,6 +104,8 @@ func (recorder *Recorder) AddToResult(result *Result) {
 	result.Endpoints = append(result.Endpoints, recorder.endpoint)
 	result.WrongAnswerCount += recorder.errorCounts[KindWrongAnswer]
 	result.ErrorExamples = append(result.ErrorExamples, recorder.examples...)
+	result.FirstByteDelay.merge(recorder.firstByteDelay)
+	result.RefusalDelay.merge(recorder.refusalDelay)
 	for _, sample := range recorder.samples {
 		result.Samples = append(result.Samples, *sample)
 	}

@@ -96,3 +96,17 @@ func TestPlotKeepsLabelsAsText(t *testing.T) {
 	_, err = ParseEvents("noon kill")
 	require.ErrorContains(t, err, "UNIX_SECONDS")
 }
+
+func TestHeaderDelaysOfSuccessesAndRefusalsAreSeparate(t *testing.T) {
+	recorder, result := NewRecorder("a", time.Second), &Result{}
+	recorder.RecordOutcome(Outcome{Scheduled: -1, HeaderDelay: time.Minute})
+	for kind, delay := range map[string]time.Duration{
+		"": time.Millisecond, "503 SlowDown": time.Second, KindTimeout: time.Hour,
+	} {
+		recorder.RecordOutcome(Outcome{ErrorKind: kind, HeaderDelay: delay})
+	}
+	recorder.AddToResult(result)
+	merged := MergeResults([]*Result{result})
+	require.EqualValues(t, 1_000, merged.FirstByteDelay.MaxMicroseconds)
+	require.EqualValues(t, 1_000_000, merged.RefusalDelay.MaxMicroseconds)
+}

@@ -53,6 +53,9 @@ type Result struct {
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
 	// PacerDelay is the time from a request's scheduled send time until it was queued for a connection.
 	PacerDelay Histogram `json:"pacer_delay"`
+	// FirstByteDelay and RefusalDelay hold Outcome.HeaderDelay of the successes and of the SlowDown responses.
+	FirstByteDelay Histogram `json:"first_byte_delay"`
+	RefusalDelay   Histogram `json:"refusal_delay"`
 	// WrongAnswerCount includes the warm-up and every endpoint.
 	WrongAnswerCount int64    `json:"wrong_answer_count"`
 	ErrorExamples    []string `json:"error_examples,omitempty"`
@@ -98,6 +101,8 @@ func MergeResults(results []*Result) *Result {
 		merged.GeneratorSystemSeconds += result.GeneratorSystemSeconds
 		merged.ServerCPUSeconds += result.ServerCPUSeconds
 		merged.PacerDelay.merge(result.PacerDelay)
+		merged.FirstByteDelay.merge(result.FirstByteDelay)
+		merged.RefusalDelay.merge(result.RefusalDelay)
 		merged.WrongAnswerCount += result.WrongAnswerCount
 		merged.ErrorExamples = append(merged.ErrorExamples, result.ErrorExamples...)
 		for _, sample := range result.Samples {

@@ -73,10 +73,15 @@ func (report *Report) FormatText(options TextOptions) string {
 	_ = table.Flush() // strings.Builder never fails.
 	fmt.Fprintf(&text, "\ngenerator CPU: %.2f cores, %.1f µs user + %.1f µs system per request\n",
 		(report.GeneratorUserSeconds+report.GeneratorSystemSeconds)/report.Seconds, report.GeneratorUserMicroseconds, report.GeneratorSystemMicroseconds)
-	if report.OfferedRate > 0 {
-		fmt.Fprintf(&text, "generator pacer delay: p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
-			report.PacerDelay.GetQuantile(0.5), report.PacerDelay.GetQuantile(0.99), report.PacerDelay.GetQuantile(1))
+	writeQuantiles := func(title string, delays Histogram) {
+		if len(delays.Counts) > 0 {
+			fmt.Fprintf(&text, "%s: p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
+				title, delays.GetQuantile(0.5), delays.GetQuantile(0.99), delays.GetQuantile(1))
+		}
 	}
+	writeQuantiles("generator pacer delay", report.PacerDelay)
+	writeQuantiles("time to first byte", report.FirstByteDelay)
+	writeQuantiles("time to SlowDown", report.RefusalDelay)
 	if report.ServerCPUSeconds > 0 {
 		fmt.Fprintf(&text, "server CPU: %.2f cores, %.1f µs per request\n", report.ServerCPUSeconds/report.Seconds, report.ServerMicroseconds)
 	}
