@@ -9,7 +9,9 @@
 #   LOAD          percent of the disks' limit if nothing is cached (default 75), or max for a closed loop
 #   SKEW          Zipf exponent; 0 is uniform (default)
 #   PUT_PERCENT   PUTs for every 100 GETs (default 0). Every disk writes every PUT, which counts towards LOAD.
-#   FAULT         none (default), kill, pause, slow or hang: of node 0 or its disk, in the second half of the run
+#   FAULT         none (default), kill, pause, slow or hang: of node 0 or its disk, in the second half of the run.
+#                 control has the clients and the figures of kill, and no fault.
+#   PROXY         none (default), or HAProxy configurations such as deploy/haproxy.cfg, which all requests then pass
 #   WORKING_SET   data that is read, in multiples of one node's memory (default DATA_RATIO)
 #
 #   REPEAT_COUNT  runs of each combination (default 3). Runs with equal numbers send equal requests.
@@ -34,7 +36,7 @@ list_runs() {
   seq -f RUN=%g "${REPEAT_COUNT:-3}" | append_values DISK "${DISK:-bandwidth}" | append_values LOAD "${LOAD:-75}" |
     append_values SKEW "${SKEW:-0}" | append_values PUT_PERCENT "${PUT_PERCENT:-0}" |
     append_values FAULT "${FAULT:-none}" | append_values WORKING_SET "${WORKING_SET:-$DATA_RATIO}" |
-    append_values PROGRAM "$PROGRAM"
+    append_values PROXY "${PROXY:-none}" | append_values PROGRAM "$PROGRAM"
 }
 
 # Runs cold_run.sh with the variables of each line of the input. On one machine, each run has its own loopback network.

@@ -33,6 +33,16 @@ create_image() {
   mkfs.ext4 -q -m 0 -i 65536 -J size=64 -E lazy_itable_init=0,lazy_journal_init=0 "$2/$1.img"
 }
 
+# Usage: copy_used_blocks INDEX SOURCE_DIRECTORY TARGET_DIRECTORY. Only the free blocks of the copy are holes, because
+# e2image writes blocks of zeros to a device.
+copy_used_blocks() {
+  local device
+  truncate --reference "$2/$1.img" "$3/$1.img"
+  device=$(losetup --find --show "$3/$1.img")
+  e2image -ra "$2/$1.img" "$device" 2>>"$output_directory/copy.log"
+  losetup --detach "$device"
+}
+
 # Usage: attach_image INDEX DIRECTORY. Mounts the node's disk, which has no limit until it receives SIGUSR1.
 attach_image() {
   local file=$2/$1.img mount_point=$cluster_directory/node-$1/disk

@@ -26,7 +26,7 @@ source "$(dirname "$0")/cold_plenum.sh"
 [[ $PROGRAM != *.sh ]] || source "$PROGRAM"
 
 readonly TILE_BYTES=333000 FAULT_SECOND=$((RUN_SECONDS / 2))
-declare -rA FAULT_COMMANDS=([none]=true [kill]="signal_node 0 KILL" [pause]="signal_node 0 STOP"
+declare -rA FAULT_COMMANDS=([none]=true [control]=true [kill]="signal_node 0 KILL" [pause]="signal_node 0 STOP"
   [slow]="signal_disk 0 USR2" [hang]="signal_disk 0 STOP")
 
 is_disk_emulated() { [[ $DISK == @(bandwidth|operations) ]]; }
@@ -75,14 +75,16 @@ prefill_images() {
 wait_for_copies() { READY_TIMEOUT_SECONDS=900 wait_until has_all_copies "$1" "$key_count"; }
 
 start_on_copies() {
-  local directory=$work_directory sparse=always
+  local directory=$work_directory
+  cp --archive "$kept_directory/cluster" "$cluster_directory"
   if [[ $DISK == real ]]; then
     create_disk_directory
-    directory=$disk_directory sparse=never
+    directory=$disk_directory
+    run_for_nodes copy_used_blocks "$kept_directory" "$directory"
+  else
+    find "$kept_directory" -maxdepth 1 -name '*.img' -print0 |
+      xargs -0 -r -n 1 -P 0 cp --reflink=never --sparse=always --target-directory "$directory"
   fi
-  cp --archive "$kept_directory/cluster" "$cluster_directory"
-  find "$kept_directory" -maxdepth 1 -name '*.img' -print0 |
-    xargs -0 -r -n 1 -P 0 cp --reflink=never --sparse=$sparse --target-directory "$directory"
   sync --file-system "$directory"
   start_on_images "$directory"
 }
@@ -115,10 +117,23 @@ gather_counters() {
   fi >"$output_directory/$1.txt"
 }
 
+# Starts HAProxy beside the generator, and makes it the only endpoint.
+start_proxy() {
+  local endpoint node_index=0 settings=("PLENUM_BIND=127.0.0.1:$((BASE_PORT + 80))" PLENUM_USER=root PLENUM_GROUP=root)
+  for endpoint in ${PLENUM_ENDPOINTS//,/ }; do settings+=("PLENUM_NODE_$((node_index++))=${endpoint#http://}"); done
+  env "${settings[@]}" haproxy -f "$PROXY" >"$output_directory/proxy.log" 2>&1 &
+  PLENUM_ENDPOINTS=http://127.0.0.1:$((BASE_PORT + 80))
+  wait_until curl --silent --fail --noproxy '*' --output /dev/null "$PLENUM_ENDPOINTS/-/ready"
+}
+
 measure_load() {
   local start_time generator_pid counters_before counters_after
-  # Clients avoid a failed node, so the other nodes receive the whole load, before the fault too.
-  [[ $FAULT != @(kill|pause) ]] || PLENUM_ENDPOINTS=${PLENUM_ENDPOINTS#*,}
+  if [[ $PROXY != none ]]; then
+    ! is_generator || start_proxy
+  elif [[ $FAULT == @(control|kill|pause) ]]; then
+    # Clients avoid a failed node, so the other nodes receive the whole load, before the fault too.
+    PLENUM_ENDPOINTS=${PLENUM_ENDPOINTS#*,}
+  fi
   run_for_nodes signal_disk USR1
   start_time=$(get_start_time)
   share_variable start_time
@@ -158,6 +173,7 @@ limit_flags=(--disk-bytes $((DISK_MBPS * 1000000)))
 validate_case
 case_name=images
 [[ $RUN == prefill ]] || case_name=$DISK-load$LOAD-skew$SKEW-put$PUT_PERCENT-set$WORKING_SET-$FAULT
+[[ ${PROXY:-none} == none ]] || case_name+=-$(basename "$PROXY" .cfg)
 [[ $RUN != prefill || ! -d $kept_directory/cluster ]] || exit 0
 
 PLENUM=$PROGRAM
