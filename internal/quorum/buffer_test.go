@@ -29,9 +29,9 @@ func requireLocalBody(t *testing.T, node *testcluster.Node, expected string) {
 	t.Helper()
 	var entry replica.LocalEntry
 	require.NoError(t, node.GetStore().Lookup("okey", &entry))
-	body, err := node.GetStore().ReadLocalBody(&entry, 0, int64(len(expected)), new([]byte))
+	body, err := node.GetStore().ReadEntryBody(t.Context(), &entry, 0, int64(len(expected)))
 	require.NoError(t, err)
-	require.True(t, expected == string(body), "member %d has the body %.40q", node.Member, body)
+	require.True(t, expected == string(body.Data), "member %d has the body %.40q", node.Member, body.Data)
 }
 
 func TestBufferOutlivesTheAcknowledgmentUntilTheLastMemberHasIt(t *testing.T) {

@@ -23,7 +23,7 @@ func TestDamagedBodiesAreRepairedInBatches(t *testing.T) {
 		h.write(h.getMembers(), tiles...)
 		h.Nodes[0].CorruptContent([]byte("<tile "))
 		for _, tile := range tiles {
-			_, err := h.Nodes[0].GetStore().ReadLocalBody(h.getEntry(0, tile.Key), 0, tile.Size, new([]byte))
+			_, err := h.Nodes[0].GetStore().ReadEntryBody(t.Context(), h.getEntry(0, tile.Key), 0, tile.Size)
 			require.ErrorIs(t, err, replica.ErrDamaged)
 		}
 		incarnation := h.Nodes[0].GetStatus().Incarnation

@@ -154,9 +154,9 @@ func (h *harness) requireHeld(member int, item replica.Item) {
 	require.Equal(h.t, item.Version, entry.GetWriteVersion(), "version of %q on member %d", item.Key, member)
 	require.True(h.t, entry.IsCountable(), "%q is uncountable on member %d", item.Key, member)
 	if len(item.Body) > 0 {
-		body, err := h.Nodes[member].GetStore().ReadLocalBody(entry, 0, item.Size, new([]byte))
+		body, err := h.Nodes[member].GetStore().ReadEntryBody(h.t.Context(), entry, 0, item.Size)
 		require.NoError(h.t, err)
-		require.Equal(h.t, item.Body, body)
+		require.Equal(h.t, item.Body, body.Data)
 	}
 }
 
@@ -168,7 +168,7 @@ func (h *harness) corrupt(member int, tile replica.Item) {
 // damage corrupts a body from newTile and makes the store notice it.
 func (h *harness) damage(member int, tile replica.Item) {
 	h.corrupt(member, tile)
-	_, err := h.Nodes[member].GetStore().ReadLocalBody(h.getEntry(member, tile.Key), 0, tile.Size, new([]byte))
+	_, err := h.Nodes[member].GetStore().ReadEntryBody(h.t.Context(), h.getEntry(member, tile.Key), 0, tile.Size)
 	require.ErrorIs(h.t, err, replica.ErrDamaged)
 }
 

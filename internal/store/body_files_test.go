@@ -340,11 +340,11 @@ func TestReaderOfFreedBodyHasGraceAndThenGetsErrGone(t *testing.T) {
 				found := h.lookup(item.Key)
 				h.apply(makeObject(item.Key, 11, tileSize))
 				time.Sleep(h.Store.options.ReleasedBodyGrace - time.Millisecond)
-				body, err := h.ReadLocalBody(found, 0, item.Size, new([]byte))
+				body, err := h.readRange(found, 0, item.Size)
 				require.NoError(t, err)
 				require.Equal(t, item.Body, body)
 				time.Sleep(time.Minute)
-				_, err = h.ReadLocalBody(found, 0, item.Size, new([]byte))
+				_, err = h.readRange(found, 0, item.Size)
 				require.ErrorIs(t, err, replica.ErrGone)
 				require.Zero(t, h.getStatus().DamagedCount)
 			})
@@ -574,7 +574,7 @@ func TestReclaimBesideOverwritesDamagesNothing(t *testing.T) {
 					return err
 				}
 				found := h.lookup(fmt.Sprint("o", rand.IntN(10)))
-				body, err := h.ReadLocalBody(found, 0, found.Size, new([]byte))
+				body, err := h.readRange(found, 0, found.Size)
 				if errors.Is(err, replica.ErrGone) {
 					continue
 				} else if err != nil || !bytes.Equal(body, makeBytes(found.Version.Time, int(found.Size))) {

@@ -44,7 +44,7 @@ func TestCorruptBlockIsNeverServedAndIsRepaired(t *testing.T) {
 		require.NoError(t, h.Flush(background))
 		h.corruptBody("o", schema.BlockSize+1)
 		require.Len(t, h.verify().Problems, 1)
-		data, err := h.ReadLocalBody(h.lookup("o"), 10, 100, new([]byte))
+		data, err := h.readRange(h.lookup("o"), 10, 100)
 		require.NoError(t, err)
 		require.Equal(t, item.Body[10:110], data)
 		_, err = h.read("o")

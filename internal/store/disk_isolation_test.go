@@ -68,7 +68,7 @@ func TestManyReadersOfOneBadSectorDoNotFailItsDisk(t *testing.T) {
 		for index := range int64(readerCount) {
 			readers.Go(func() {
 				offset := index * schema.BlockSize // Each range includes the last block.
-				_, err := h.ReadLocalBody(found, offset, large.Size-offset, new([]byte))
+				_, err := h.readRange(found, offset, large.Size-offset)
 				assert.ErrorIs(t, err, replica.ErrDamaged)
 			})
 		}

@@ -170,9 +170,17 @@ func (h *harness) lookup(key string) *replica.LocalEntry {
 	return found
 }
 
+func (h *harness) readRange(found *replica.LocalEntry, offset, length int64) ([]byte, error) {
+	reply, err := h.ReadEntryBody(context.Background(), found, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Data, nil
+}
+
 func (h *harness) read(key string) ([]byte, error) {
 	found := h.lookup(key)
-	return h.ReadLocalBody(found, 0, found.BodySize(), new([]byte))
+	return h.readRange(found, 0, found.BodySize())
 }
 
 func (h *harness) requireStored(items ...replica.Item) {

@@ -144,7 +144,7 @@ func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]
 	return data, nil
 }
 
-// readBody is ReadLocalBody for callers that have entered the store.
+// readBody returns a verified range of e's body in *buffer, past the queue of its disk.
 func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
 	if err := checkRange(offset, length, e.BodySize()); err != nil {
 		return nil, fmt.Errorf("read key %q: %w", e.Key, err)
@@ -168,15 +168,6 @@ func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) 
 		}
 		e = current
 	}
-}
-
-// ReadLocalBody is ReadEntryBody past the queue of the disk, and into *buffer.
-func (s *Store) ReadLocalBody(found *replica.LocalEntry, offset, length int64, buffer *[]byte) ([]byte, error) {
-	if err := s.acquireReference(); err != nil {
-		return nil, err
-	}
-	defer s.releaseReference()
-	return s.readBody((*schema.Entry)(found), offset, length, buffer)
 }
 
 // limitOrMaximum treats a limit that is absent or too high as maximum.

@@ -31,7 +31,7 @@ func evictBodyFile(t *testing.T, h *harness, found *replica.LocalEntry) {
 
 // skipWithoutCachedReads reads the body of found into the page cache.
 func skipWithoutCachedReads(t *testing.T, h *harness, found *replica.LocalEntry) {
-	_, err := h.ReadLocalBody(found, 0, found.Size, new([]byte))
+	_, err := h.readRange(found, 0, found.Size)
 	require.NoError(t, err)
 	if h.ReadCachedBody(found, 1, 1, new([]byte)) == nil {
 		require.Empty(t, os.Getenv("PLENUM_REQUIRE_TOOLS"), "a body in the page cache is not read with RWF_NOWAIT")
