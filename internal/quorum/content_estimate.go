@@ -172,6 +172,7 @@ func (r *contentReader) findStopped(sources []readplan.Source) (members cluster.
 }
 
 // guessSource returns the most promising of members, none of which has a usable estimate.
+// If members is empty, the result must not be asked.
 func (r *contentReader) guessSource(read *contentRead, sources []readplan.Source, members cluster.Set) readplan.Source {
 	members = cmp.Or(members&^r.findStopped(sources), members)
 	member := r.coordinator.selectFastest(cmp.Or(members&read.holders, members))

@@ -45,18 +45,28 @@ func (b *hedgeBudget) trySpend(length int64) bool {
 	return spentBytes <= hedgeBurstBytes
 }
 
+// contentReply is a reply that owns recycled memory.
+type contentReply interface {
+	comparable
+	replica.Reply
+	Release()
+}
+
 // readFromHolder is readFromSource without estimates, for reads that are too rare to balance.
-func readFromHolder[R replica.Reply](
+func readFromHolder[R contentReply](
 	ctx context.Context, c *Coordinator, read *contentRead, call func(ctx context.Context, member int) (R, error),
 ) (R, error) {
 	return readFromSource(ctx, &c.content, read, c.content.guessSource(read, nil, read.candidates), call)
 }
 
 // readFromSource returns the reply to call from source, or from another voting candidate if that fails or hangs.
-func readFromSource[R replica.Reply](
+func readFromSource[R contentReply](
 	ctx context.Context, r *contentReader, read *contentRead, source readplan.Source,
 	call func(ctx context.Context, member int) (R, error),
-) (R, error) {
+) (selected R, err error) {
+	if read.candidates == 0 {
+		return selected, errHoldersUnavailable
+	}
 	c := r.coordinator
 	r.hedgeBudget.recordRead(read.Length)
 	a := &attempt[R]{reader: r, read: read}
@@ -68,6 +78,8 @@ func readFromSource[R replica.Reply](
 		}
 		return reply, err
 	})
+	a.finish = func() { a.releaseRepliesExcept(selected) }
+	defer a.release()
 	defer a.cancel()
 	a.askSource(source)
 	timer := time.NewTimer(a.getCheckDelay())
@@ -86,7 +98,7 @@ func readFromSource[R replica.Reply](
 }
 
 // attempt is the state of readFromSource.
-type attempt[R replica.Reply] struct {
+type attempt[R contentReply] struct {
 	*poll[R]
 	reader *contentReader
 	read   *contentRead
@@ -96,6 +108,21 @@ type attempt[R replica.Reply] struct {
 	expectedTime time.Duration
 	// isGuess means that askedMember was chosen without an estimate.
 	isGuess bool
+}
+
+// releaseRepliesExcept recycles the memory of all other replies. No call is in flight.
+func (a *attempt[R]) releaseRepliesExcept(selected R) {
+	for len(a.results) > 0 {
+		if late := <-a.results; late.err == nil {
+			late.reply.Release()
+		}
+	}
+	var absent R
+	for _, reply := range a.replies {
+		if reply != absent && reply != selected {
+			reply.Release()
+		}
+	}
 }
 
 func (a *attempt[R]) askSource(source readplan.Source) {

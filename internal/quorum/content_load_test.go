@@ -85,6 +85,12 @@ func (a *archive) delayRead(member, size int) {
 	}
 }
 
+func (a *archive) setSlowdown(member int, factor time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.slowdowns[member] = factor
+}
+
 func runArchive(t *testing.T, speed diskSpeed, test func(t *testing.T, a *archive)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -220,11 +226,7 @@ func TestSlowDisksActAsOneQueueAndMoreLoadNeverServesLess(t *testing.T) {
 
 func TestColdReadsHardlyNoticeAFailingNode(t *testing.T) {
 	slowDown := func(factor time.Duration) func(*archive) {
-		return func(a *archive) {
-			a.mutex.Lock()
-			defer a.mutex.Unlock()
-			a.slowdowns[0] = factor
-		}
+		return func(a *archive) { a.setSlowdown(0, factor) }
 	}
 	for name, test := range map[string]struct {
 		injectFault func(*archive)
@@ -247,4 +249,18 @@ func TestColdReadsHardlyNoticeAFailingNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecoveredDiskReturnsToFullLoad(t *testing.T) {
+	runArchive(t, bandwidthLimited, func(t *testing.T, a *archive) {
+		a.setSlowdown(0, 30)
+		a.offerLoad(0.7, 3*time.Second, a.Nodes)
+		a.setSlowdown(0, 1)
+		a.mutex.Lock()
+		backlogTime := time.Until(a.idleAt[0]) // Reads that have started remain slow.
+		a.mutex.Unlock()
+		time.Sleep(backlogTime)
+		a.offerLoad(0.7, 3*time.Second, a.Nodes)
+		assert.Greater(t, a.offerLoad(1.2, 3*time.Second, a.Nodes).utilization, 0.93, "six disks allow at most 0.86")
+	})
 }

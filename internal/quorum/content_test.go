@@ -85,7 +85,7 @@ func TestHungBodyReadsBlockNoReadOfAnotherDiskOrOfASmallTile(t *testing.T) {
 
 func TestDiskThatWasSlowGetsOneReadUntilThatEnds(t *testing.T) {
 	const readerCount = 20
-	for idleTime, expectedCount := range map[time.Duration]int{0: 0, 7 * time.Second: 1} {
+	for idleTime, expectedCount := range map[time.Duration]int{0: 0, 1100 * time.Millisecond: 1, 7 * time.Second: 1} {
 		runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 			node, values := cluster.Nodes[0], make([]quorum.Value, 1)
 			_, err := node.GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{lookUpTile(t, node, "197").Key}, values)
@@ -139,5 +139,16 @@ func TestReadsInPlaceOfAHungDiskAreSpreadOverTheNearPeers(t *testing.T) {
 		}
 		require.Positive(t, slices.Max(counts))
 		require.LessOrEqual(t, slices.Max(counts), readCount*2/5, "reads from each member: %v", counts)
+	})
+}
+
+func TestReadWithoutCandidatesAsksNoMember(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		var absent quorum.Value
+		absent.Key, absent.Size = "oabsent", 1
+		requests := cluster.Observe(testcluster.Requests("ReadBody"))
+		_, err := cluster.Nodes[0].GetCoordinator().OpenBody(t.Context(), &absent, 0, absent.Size)
+		require.ErrorIs(t, err, quorum.ErrBodyGone)
+		require.Empty(t, requests.GetMessages())
 	})
 }
