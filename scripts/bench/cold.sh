@@ -45,7 +45,7 @@ execute_runs() {
   ! has_hosts || wrapper=(unshare --mount env) job_count=1
   while read -r line; do
     echo "$line$(printf ' %q' "$script_directory/cold_run.sh" "$@")"
-  done | xargs --max-lines=1 --max-procs="$job_count" "${wrapper[@]}"
+  done | xargs --no-run-if-empty --max-lines=1 --max-procs="$job_count" "${wrapper[@]}"
 }
 
 create_output_directory "$@"
