@@ -2,7 +2,7 @@
 
 package node
 
-import "plenum/internal/replica"
+import "plenum/internal/store"
 
 // startReplicaHook does nothing in a release build.
-func startReplicaHook(replica.Replica) (stop func(), err error) { return func() {}, nil }
+func startReplicaHook(*store.Store) (stop func(), err error) { return func() {}, nil }

@@ -5,6 +5,7 @@ package fault
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -166,8 +167,9 @@ func (c *cluster) resumeNodes(indexes ...int) {
 
 // checkHistory ends a test whose load has stopped. The nodes must converge with
 // no client request. Then every key is read through every node, first at quorum
-// and then with the nodes isolated, so that each answers from its own disk.
-func (c *cluster) checkHistory() *history.Report {
+// and then with the nodes isolated, so that each answers from its own disk. By then
+// no copy may be damaged. damagedNodes are the nodes whose files the test has damaged.
+func (c *cluster) checkHistory(damagedNodes ...int) *history.Report {
 	t := c.t
 	ctx, cancel := context.WithTimeout(t.Context(), finalReadTimeout)
 	defer cancel()
@@ -179,13 +181,33 @@ func (c *cluster) checkHistory() *history.Report {
 	requireNoViolation()
 	c.WaitUntilConverged()
 	require.NoError(t, c.recorder.ReadAll(ctx, false))
-	c.WaitUntilConverged() // The reads have found the remaining damage.
+	// The reads may have missed damage, because a peer or a cache can serve a node's content.
+	for _, index := range damagedNodes {
+		c.WaitUntil(fmt.Sprintf("node-%d completes a scrub", index), func() bool {
+			_, err := c.Nodes[index].Scrub() // Fails while the node rebuilds a damaged index.
+			return err == nil
+		})
+	}
+	c.WaitUntilConverged()
+	require.NoError(t, c.verifyAllCopies())
 
 	c.network.setPartition(func(int, int) linkState { return linkRefused })
 	start := c.recorder.GetTime()
 	require.NoError(t, c.recorder.ReadAll(ctx, true))
 	c.recorder.AddOutage(start, getIndexes(len(c.Nodes)))
 	return requireNoViolation()
+}
+
+// verifyAllCopies returns an error if a scrub finds damage on any node.
+func (c *cluster) verifyAllCopies() error {
+	for _, node := range c.Nodes {
+		if damagedCount, err := node.Scrub(); err != nil {
+			return err
+		} else if damagedCount > 0 {
+			return fmt.Errorf("%s has %d damaged records or digests, expected 0", node.Config.Name, damagedCount)
+		}
+	}
+	return nil
 }
 
 func getIndexes(count int) []int {

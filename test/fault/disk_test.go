@@ -63,10 +63,15 @@ func (s *schedule) waitForCollection() {
 func (s *schedule) damageFiles(index int, damage damageFunction, patterns ...string) {
 	// The files vary between runs, and must not change the rest of the schedule.
 	random, fileCount := rand.New(rand.NewPCG(s.random.Uint64(), 0)), 0
+	// A node checks its blob files before it starts if this file is damaged, and otherwise while it serves.
+	sparesGeneration := random.IntN(2) == 0
 	for _, pattern := range patterns {
 		paths, err := filepath.Glob(filepath.Join(s.Nodes[index].GetDataDirectory(), pattern))
 		require.NoError(s.t, err)
 		for _, path := range paths {
+			if sparesGeneration && filepath.Base(path) == "GENERATION" {
+				continue
+			}
 			file, err := os.OpenFile(path, os.O_RDWR, 0)
 			require.NoError(s.t, err)
 			info, err := file.Stat()
@@ -135,7 +140,7 @@ func newDamage(name string, signals []syscall.Signal, damage damageFunction, pat
 }
 
 var (
-	contentPatterns = []string{"segments/*", "bodies/*.body", "blobs/[0-9a-f]*"}
+	contentPatterns = []string{"segments/*", "bodies/*.body", "blobs/*"}
 
 	anySignal = []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGTERM}
 	// Only a graceful stop is certain to leave index tables.

@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/admin"
 	"plenum/test/harness"
 	"plenum/test/history"
 )
@@ -121,4 +124,50 @@ func TestCheckerFindsBugsOfBrokenServers(t *testing.T) {
 	require.False(t, hasViolation(recorder, history.RuleMajority))
 	recorder.AddOutage(start, []int{0})
 	require.True(t, hasViolation(recorder, history.RuleMajority))
+}
+
+func TestFinalCheckFindsADamagedCopy(t *testing.T) {
+	t.Parallel()
+	const damagedIndex = 2
+	c := newCluster(t, 3, nil)
+	// The background scrub must not find the damage first. Its next pass is a day later.
+	c.WaitForStatus("the first scrub has ended", func(node, _ *admin.NodeStatus) bool {
+		return node.Repair.Counters.ScrubPasses > 0
+	})
+	writeIDs := map[string]uint64{}
+	for pattern, size := range map[string]int64{"segments/*": 2 << 10, "bodies/*.body": 2 << 20, "blobs/*": 9 << 20} {
+		write := c.recorder.Put(t.Context(), history.Target{Key: filepath.Dir(pattern)}, size)
+		require.True(t, write.IsSuccess(), "%s", write)
+		writeIDs[pattern] = write.Value.WriteID
+	}
+	damageBodies := func() {
+		c.WaitUntilConverged()
+		require.NoError(t, c.verifyAllCopies())
+		for pattern, writeID := range writeIDs {
+			c.damageBody(damagedIndex, pattern, writeID)
+		}
+	}
+	damageBodies()
+	require.EqualError(t, c.verifyAllCopies(), "node-2 has 3 damaged records or digests, expected 0")
+	damageBodies()
+	c.checkHistory(damagedIndex)
+}
+
+// damageBody flips a bit in each intact copy of a write's body in the node's files that match pattern.
+func (c *cluster) damageBody(index int, pattern string, writeID uint64) {
+	c.pauseNodes(index)
+	defer c.resumeNodes(index)
+	paths, err := filepath.Glob(filepath.Join(c.Nodes[index].GetDataDirectory(), pattern))
+	require.NoError(c.t, err)
+	marker, fileCount := history.GetBodyMarker(writeID), 0
+	damagedMarker := append([]byte{marker[0] ^ 1}, marker[1:]...)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		if bytes.Contains(content, marker) {
+			require.NoError(c.t, os.WriteFile(path, bytes.ReplaceAll(content, marker, damagedMarker), 0o600))
+			fileCount++
+		}
+	}
+	require.Positive(c.t, fileCount, "no file that matches %s contains %q", pattern, marker)
 }

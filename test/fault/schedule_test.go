@@ -74,7 +74,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			}
 			stopLoad()
 			t.Logf("%6.1fs final reads", s.recorder.GetTime().Seconds())
-			t.Logf("\n%s", s.checkHistory())
+			t.Logf("\n%s", s.checkHistory(slices.Compact(slices.Sorted(slices.Values(s.damagedNodes)))...))
 		})
 	}
 }

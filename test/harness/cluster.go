@@ -183,7 +183,7 @@ func (n *Node) StartCommand(command *exec.Cmd) {
 	log, err := os.OpenFile(n.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(t, err)
 	defer log.Close()
-	command.Env = append(command.Env, "PLENUM_CLOCK_OFFSET="+n.ClockOffset.String())
+	command.Env = append(command.Env, "PLENUM_CLOCK_OFFSET="+n.ClockOffset.String(), "PLENUM_REPLICA_SOCKET="+n.getSocketName())
 	command.Stdout, command.Stderr = log, cmp.Or[io.Writer](command.Stderr, log)
 	require.NoError(t, command.Start())
 	n.process = command
