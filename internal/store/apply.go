@@ -10,6 +10,7 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
@@ -31,7 +32,7 @@ var preparedItemPool recycle.SlicePool[preparedItem]
 
 func (item *preparedItem) computeChecksums() {
 	if item.checksums == nil {
-		item.checksums = appendChecksums(nil, computeBodySeed(item.GetWriteVersion()), item.Body)
+		item.checksums = extent.AppendChecksums(nil, extent.ComputeBodySeed(item.GetWriteVersion()), item.Body)
 	}
 }
 
@@ -112,7 +113,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		p, err = s.index.PrefetchEntries(keys)
 	}
 	for index := 0; index < len(items) && err == nil; index++ {
-		items[index].blobDisks, items[index].missingBlobs, err = s.locateBlobs(ctx, items[index].Blobs)
+		items[index].blobDisks, items[index].missingBlobs, err = s.blobs.Locate(ctx, items[index].Blobs)
 	}
 	var batch bodies.Batch
 	if err == nil {
@@ -169,7 +170,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 				default:
 					reply.Results[index] = t.applyItem(item, current, current)
 					if request.WriteBack {
-						s.blobs.markWriteBack(reply.Results[index].MissingBlobs)
+						s.blobs.MarkWriteBack(reply.Results[index].MissingBlobs)
 					}
 				}
 			}
@@ -188,7 +189,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 		return makeResult(base, false, isVote)
 	}
 	if len(item.missingBlobs) > 0 {
-		t.store.blobs.markNeeded(item.Blobs)
+		t.store.blobs.MarkNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
 	next := schema.Entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed, Tentative: !isVote}}

@@ -100,7 +100,7 @@ func TestBlobErrorFailsOnlyItsDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 				scans, blob := h.applyScans(30), record.Blob{ID: record.BlobID{100}, Size: 3000}
-				failing := h.listBlobDirectories(blob.ID)[0].disk.Path
+				failing := h.getPreferredDisk(blob.ID)
 				h.failDirectory(failing, func(operation errorfs.Op) bool { return operation.Kind == kind })
 				_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: blob.ID, Last: true, Data: getBlobContent(blob)})
 				require.ErrorIs(t, err, replica.ErrGone)
@@ -142,7 +142,7 @@ func (f nearlyFullFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 // Each attempt removes the partial file of the one before, so it would select the same disk again.
 func TestBlobSkipsANearlyFullDisk(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
-		first := h.listBlobDirectories(record.BlobID{1})[0].disk.Path
+		first := h.getPreferredDisk(record.BlobID{1})
 		h.kill()
 		h.options.FS = nearlyFullFS{h.options.FS, first, replica.BlobChunkSize / 2}
 		var err error

@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/blobs"
 	"plenum/internal/store/schema"
 )
 
@@ -19,13 +20,16 @@ const chunkSize = replica.BlobChunkSize
 func (h *harness) listBlobNames(path string) []string {
 	names, err := h.disk.List(path)
 	require.NoError(h.t, err)
-	return slices.DeleteFunc(names, func(name string) bool { return name == actualGenerationName })
+	return slices.DeleteFunc(names, func(name string) bool { return name == "GENERATION" })
 }
 
-func (h *harness) countBlobFiles() int { return len(h.listBlobNames(h.directory.GetPath(blobsName))) }
+func (h *harness) countBlobFiles() int {
+	return len(h.listBlobNames(h.directory.GetPath(blobs.DirectoryName)))
+}
 
 func (h *harness) readBlobRange(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
-	return h.readBlob(h.running, &replica.ReadBlobRequest{ID: id, Offset: offset, Length: length}, bufferedRead, buffer)
+	request := &replica.ReadBlobRequest{ID: id, Offset: offset, Length: length}
+	return h.blobs.Read(h.running, request, blobs.BufferedRead, buffer)
 }
 
 func TestBlobRangesMatchContent(t *testing.T) {
@@ -82,7 +86,7 @@ func TestBlobLivesWhileReferencedOrPinned(t *testing.T) {
 		require.Equal(t, replica.Stored, h.apply(makeBlobObject("part", 1, blob), makeBlobObject("o", 2, blob, blob)).Outcome)
 		h.apply(makeTombstone("part", 3))
 		time.Sleep(2 * time.Hour)
-		require.Empty(t, h.blobs.entries, "a referenced blob takes no memory")
+		require.Zero(t, h.blobs.GetUsage().TrackedCount, "a referenced blob takes no memory")
 		release := h.PinBlobs([]record.Blob{blob})
 		h.apply(makeTombstone("o", 4))
 		time.Sleep(time.Minute)
@@ -111,6 +115,7 @@ func TestUnreferencedBlobsExpire(t *testing.T) {
 }
 
 func TestDamagedBlobMarksItsRecordsAndIsReplaced(t *testing.T) {
+	storedChunkSize := schema.GetStoredSize(chunkSize)
 	for name, damage := range map[string]func(h *harness, path string){
 		"flipped bit": func(h *harness, path string) { h.flipBit(path, storedChunkSize) },
 		"truncated":   func(h *harness, path string) { h.replaceFile(path, h.readFile(path)[:storedChunkSize]) },

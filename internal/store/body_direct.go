@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
@@ -24,7 +25,7 @@ func (s *Store) readBodyDirectly(e *schema.Entry, buffer *[]byte) ([]byte, error
 		return s.readStoredBody(e, 0, e.Size, buffer)
 	}
 	if id := bodies.FileID(e.Location.File); bodies.IsFileID(e.Location.File) {
-		data, err := getBodyExtent(e).read(directBodyReader{s.bodies, id}, 0, e.Size, buffer)
+		data, err := extent.GetBody(e).Read(directBodyReader{s.bodies, id}, 0, e.Size, buffer)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", id, err)
 		}
@@ -35,7 +36,7 @@ func (s *Store) readBodyDirectly(e *schema.Entry, buffer *[]byte) ([]byte, error
 		return nil, err
 	}
 	defer file.Release()
-	data, err := getBodyExtent(e).read(filecache.DirectReader{File: file}, 0, e.Size, buffer)
+	data, err := extent.GetBody(e).Read(filecache.DirectReader{File: file}, 0, e.Size, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)
 	}
@@ -55,7 +56,7 @@ func (s *Store) readWholeBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
 // and marks the record.
 func (s *Store) verifyBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
 	data, cause := s.readBodyDirectly(e, buffer)
-	if !isDamage(cause) {
+	if !bodies.IsDamage(cause) {
 		return data, cause
 	}
 	data, err := s.readBody(e, 0, e.Size, buffer)

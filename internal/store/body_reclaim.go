@@ -69,7 +69,8 @@ func (s *Store) advanceReclaims(d *bodyDirectory, queue *reclaimQueue) error {
 func (s *Store) reclaimBodies(ctx context.Context) (failure error) {
 	for _, d := range s.bodyDirectories {
 		candidates, err := s.findReclaimCandidates(ctx, d, nil)
-		failure = errors.Join(failure, err, s.reclaimCandidates(ctx, d, candidates), s.collectBlobs(ctx, d))
+		failure = errors.Join(failure, err, s.reclaimCandidates(ctx, d, candidates),
+			s.blobs.Collect(ctx, d.path, d.collectionJob.RecordProgress))
 	}
 	return failure
 }

@@ -18,9 +18,6 @@ func (s *Store) runSegmentChecks() {
 	s.runChecks("file check", &s.counters.jobs.fileCheck, s.checkSegments)
 }
 
-// runBlobChecks is apart from runSegmentChecks, so that a body disk that hangs does not delay those.
-func (s *Store) runBlobChecks() { s.runChecks("blob check", &s.counters.jobs.blobCheck, s.checkBlobs) }
-
 func (s *Store) runChecks(name string, job *lifecycle.JobMeter, check func(context.Context) error) {
 	for running := true; running; running = s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
 		s.lifecycle.LogFailure(name, job.RunStep(func() error { return check(s.running) }))

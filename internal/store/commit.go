@@ -220,7 +220,7 @@ func (s *Store) publish(f *commitlog.Frame, position commitlog.Position) error {
 		s.counters.changes.Add(uint64(len(f.Changes)))
 		for index := range f.Changes {
 			if change := &f.Changes[index]; change.Previous.Version != change.Next.Version {
-				s.blobs.markReleased(change.Previous.Blobs)
+				s.blobs.MarkReleased(change.Previous.Blobs)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
+	"plenum/internal/store/blobs"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
@@ -25,7 +26,6 @@ const minSegmentsPerDisk = 64
 // The entries of a data directory.
 const (
 	identityName  = "IDENTITY"
-	blobsName     = "blobs"
 	bodiesName    = "bodies"
 	bodyDisksName = "BODY-DISKS"
 )
@@ -42,7 +42,8 @@ type identity struct {
 }
 
 func (i identity) computeChecksum() uint32 {
-	return crc32.Checksum(fmt.Appendf(nil, "%d %s %d %d %d", i.Format, i.ClusterID, i.Member, i.MemberCount, i.Salt), castagnoli)
+	text := fmt.Appendf(nil, "%d %s %d %d %d", i.Format, i.ClusterID, i.Member, i.MemberCount, i.Salt)
+	return crc32.Checksum(text, crc32.MakeTable(crc32.Castagnoli))
 }
 
 // prepareDirectory locks the data directory and creates or checks its identity.
@@ -65,7 +66,7 @@ func (s *Store) prepareDirectory() error {
 		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
 			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
 	}
-	s.createLogAndIndex()
+	s.createLogIndexAndBlobs()
 	// An older program must refuse the directory before it has anything new.
 	if s.identity.Format < FormatVersion {
 		s.options.Logger.Info("upgrading the data directory",
@@ -75,7 +76,9 @@ func (s *Store) prepareDirectory() error {
 		}
 	}
 	// A killed process may have left directory entries that are not durable.
-	for _, name := range []string{commitlog.DirectoryName, blobsName, bodiesName, keyindex.DirectoryName, datadir.SparesName, ""} {
+	for _, name := range []string{
+		commitlog.DirectoryName, blobs.DirectoryName, bodiesName, keyindex.DirectoryName, datadir.SparesName, "",
+	} {
 		path := s.directory.GetPath(name)
 		if err := errors.Join(s.directory.MakeDirectory(path), filesystem.SyncDirectory(s.fs, path)); err != nil {
 			return err

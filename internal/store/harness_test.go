@@ -17,6 +17,8 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/blobs"
+	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
 )
 
@@ -229,11 +231,24 @@ func (h *harness) writeBlob(id byte, size int64) record.Blob {
 	return blob
 }
 
+func (h *harness) getPreferredDisk(id record.BlobID) string { return h.bodies.ListDisks(id[:])[0].Path }
+
+// findBlobPath returns the path of the complete file of a blob. It searches unresponsive disks last.
 func (h *harness) findBlobPath(id record.BlobID) string {
-	d, size, err := h.findBlobFile(id)
-	require.NoError(h.t, err)
-	require.GreaterOrEqual(h.t, size, int64(0))
-	return h.getBlobPath(d, id, completeSuffix)
+	directories := []string{h.directory.GetPath(blobs.DirectoryName)}
+	for _, disk := range slices.Backward(h.bodies.ListDisks(id[:])) {
+		position := 0
+		if !h.bodies.IsResponsive(disk) {
+			position = len(directories)
+		}
+		directories = slices.Insert(directories, position, h.fs.PathJoin(disk.Path, bodies.BlobsName))
+	}
+	index := slices.IndexFunc(directories, func(directory string) bool {
+		_, err := h.fs.Stat(h.fs.PathJoin(directory, id.String()))
+		return err == nil
+	})
+	require.GreaterOrEqual(h.t, index, 0, "no directory has blob %s", id)
+	return h.fs.PathJoin(directories[index], id.String())
 }
 
 func (h *harness) listFiles(directory, suffix string) (paths []string) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/blobs"
 	"plenum/internal/store/lifecycle"
 )
 
@@ -33,8 +34,8 @@ func (s *Store) GetJobStates() []replica.JobState {
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.GetState("segment compaction", diskCause)
 	segmentCompaction.Progress += s.counters.relocatedBytes.Load() + s.counters.deletedSegments.Load()
-	blobCause := "A read or write in " +
-		cmp.Or(strings.Join(s.options.BodyDirectories, " or "), s.directory.GetPath(blobsName)) + " has not returned."
+	blobPaths := cmp.Or(strings.Join(s.options.BodyDirectories, " or "), s.directory.GetPath(blobs.DirectoryName))
+	blobCause := "A read or write in " + blobPaths + " has not returned."
 	states := []replica.JobState{
 		commit,
 		indexFlush,

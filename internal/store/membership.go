@@ -245,7 +245,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),
 		DamagedCount:   uint64(contents.Totals.Damaged + s.bodies.GetLostCount()),
 		TentativeCount: uint64(contents.Totals.Tentative), LiveBytes: contents.Totals.LiveBytes,
-		UsedBytes: s.log.Segments.GetTotalBytes() + s.blobs.totalBytes.Load() + s.indexBytes.Load(),
+		UsedBytes: s.log.Segments.GetTotalBytes() + s.blobs.GetUsage().StoredBytes + s.indexBytes.Load(),
 	}
 	if failure := s.lifecycle.GetFailure(); failure != nil {
 		reply.Reason = "the store has stopped: " + failure.Error()

@@ -8,7 +8,7 @@ import (
 )
 
 type counters struct {
-	changes, blobBytes, replayedCommits             atomic.Uint64
+	changes, replayedCommits                        atomic.Uint64
 	relocatedBytes, deletedSegments                 atomic.Uint64
 	damagedRecords, scrubbedBytes, correctedDigests atomic.Uint64
 
@@ -52,11 +52,11 @@ func (s *Store) GetMetrics() Metrics {
 	c, log := &s.counters, s.log.GetCounters()
 	metrics := Metrics{
 		Commits: log.FrameCount, Changes: c.changes.Load(), LogBytes: log.WrittenBytes,
-		SyncTime: log.SyncTime, BlobBytesWritten: c.blobBytes.Load(),
+		SyncTime: log.SyncTime, BlobBytesWritten: uint64(s.blobs.GetUsage().WrittenBytes),
 		ReplayedCommits: c.replayedCommits.Load(), RelocatedBytes: c.relocatedBytes.Load(),
 		DeletedSegments: c.deletedSegments.Load(),
 		DamagedRecords:  c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
-		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.totalBytes.Load(),
+		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.GetUsage().StoredBytes,
 	}
 	metrics.Scopes, metrics.AreScopesCounted = s.index.ListScopes()
 	metrics.TileCacheHits, metrics.TileCacheMisses = s.tiles.GetCounts()

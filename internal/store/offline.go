@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/blobs"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/schema"
 )
@@ -42,7 +43,7 @@ func (s *Store) openOffline() (indexed commitlog.Position, err error) {
 		return indexed, err
 	}
 	s.options.Member = s.identity.Member
-	s.createLogAndIndex()
+	s.createLogIndexAndBlobs()
 	if err := s.directory.Open(); err != nil {
 		return indexed, err
 	}
@@ -123,7 +124,7 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 		default:
 			length := min(replica.BlobChunkSize, r.blobs[0].Size-r.offset)
 			request := &replica.ReadBlobRequest{ID: r.blobs[0].ID, Offset: r.offset, Length: length}
-			r.unread, err = r.store.readStoredBlob(r.store.running, request, directRead, r.buffer)
+			r.unread, err = r.store.blobs.ReadStored(r.store.running, request, blobs.DirectRead, r.buffer)
 		}
 		if err != nil {
 			// The cause is text only: a wrapped io.EOF could pass for the end.

@@ -10,6 +10,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
@@ -120,13 +121,19 @@ func (s *Store) findDifferences(request *replica.QueryRequest) (differences []re
 	return differences, err
 }
 
+// newReadBuffer returns a buffer of a reply that holds all blocks of any range of length bytes, and their checksums.
+func newReadBuffer(buffers *replica.ContentBuffers, length int64) *[]byte {
+	length = min(length, replica.MaxMessageSize)
+	return buffers.NewBuffer(length, schema.GetStoredSize(length+2*schema.BlockSize))
+}
+
 // readStoredBody reads a range of the copy that e names.
 func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
 	if e.Location.File == 0 {
 		return e.Location.Inline[offset : offset+length : offset+length], nil
 	}
 	if id := bodies.FileID(e.Location.File); bodies.IsFileID(e.Location.File) {
-		data, err := getBodyExtent(e).read(bodyReader{s.bodies, id}, offset, length, buffer)
+		data, err := extent.GetBody(e).Read(bodyReader{s.bodies, id}, offset, length, buffer)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", id, err)
 		}
@@ -137,7 +144,7 @@ func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]
 		return nil, err
 	}
 	defer file.Release()
-	data, err := getBodyExtent(e).read(file.File, offset, length, buffer)
+	data, err := extent.GetBody(e).Read(file.File, offset, length, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)
 	}
@@ -146,12 +153,12 @@ func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]
 
 // readBody returns a verified range of e's body in *buffer, past the queue of its disk.
 func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
-	if err := checkRange(offset, length, e.BodySize()); err != nil {
+	if err := extent.CheckRange(offset, length, e.BodySize()); err != nil {
 		return nil, fmt.Errorf("read key %q: %w", e.Key, err)
 	}
 	for {
 		data, cause := s.readStoredBody(e, offset, length, buffer)
-		if cause == nil || !isDamage(cause) {
+		if cause == nil || !bodies.IsDamage(cause) {
 			return data, cause
 		}
 		current := new(schema.Entry)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"plenum/internal/replica"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
 	"plenum/internal/store/tilecache"
@@ -24,7 +25,7 @@ func (s *Store) ReadCachedBody(found *replica.LocalEntry, offset, length int64, 
 
 // readPageCache returns a verified range of e's body, or nil if that needs the disk or fails.
 func (s *Store) readPageCache(e *schema.Entry, offset, length int64, buffer *[]byte) []byte {
-	if checkRange(offset, length, e.BodySize()) != nil {
+	if extent.CheckRange(offset, length, e.BodySize()) != nil {
 		return nil
 	}
 	file := s.files.GetIfOpen(e.Location.File)
@@ -32,7 +33,7 @@ func (s *Store) readPageCache(e *schema.Entry, offset, length int64, buffer *[]b
 		return nil
 	}
 	defer file.Release()
-	data, _ := getBodyExtent(e).read(filecache.CachedReader{File: file}, offset, length, buffer)
+	data, _ := extent.GetBody(e).Read(filecache.CachedReader{File: file}, offset, length, buffer)
 	return data
 }
 

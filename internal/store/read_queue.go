@@ -1,13 +1,13 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/readqueue"
 	"plenum/internal/store/schema"
 )
@@ -15,8 +15,6 @@ import (
 // readQueues has a queue for each disk that has been read. Disk 0 is that of the data directory.
 type readQueues struct {
 	byDisk sync.Map // From replica.DiskNumber to *readqueue.Queue.
-	// blobSearches has the searches for a blob's file, whose disk is known only afterwards.
-	blobSearches readqueue.Queue
 }
 
 func (t *readQueues) getQueue(disk replica.DiskNumber) *readqueue.Queue {
@@ -38,15 +36,15 @@ func (s *Store) HasStalledDisk() bool {
 			return true
 		}
 	}
-	return s.readQueues.blobSearches.GetEstimate().HasStalled
+	return s.blobs.HasStalledSearch()
 }
 
 // EstimateRead implements replica.LocalReader.
 func (s *Store) EstimateRead(found *replica.LocalEntry, offset, length int64) replica.ReadEstimate {
-	if found.Damaged || checkRange(offset, length, found.Size) != nil {
+	if found.Damaged || extent.CheckRange(offset, length, found.Size) != nil {
 		return replica.ReadEstimate{}
 	} else if len(found.Blobs) > 0 {
-		return s.estimateBlobRead(found.Location.BlobDisks)
+		return s.blobs.EstimateRead(found.Location.BlobDisks)
 	}
 	isCached, pieces := s.findCachedPieces(found, offset, length)
 	if isCached {
@@ -55,22 +53,6 @@ func (s *Store) EstimateRead(found *replica.LocalEntry, offset, length int64) re
 	estimate := s.readQueues.getBodyQueue(&found.Location).GetEstimate()
 	estimate.CachedPieces = pieces
 	return estimate
-}
-
-// estimateBlobRead assumes the busiest of disks, because a record does not say which of them has which blob.
-func (s *Store) estimateBlobRead(disks []replica.DiskNumber) (busiest replica.ReadEstimate) {
-	if len(disks) == 0 {
-		disks = []replica.DiskNumber{0}
-	}
-	for _, disk := range disks {
-		if estimate := s.readQueues.getQueue(disk).GetEstimate(); estimate.Wait >= busiest.Wait {
-			busiest = estimate
-		}
-	}
-	search := s.readQueues.blobSearches.GetEstimate()
-	busiest.Wait += search.Wait
-	busiest.HasStalled = busiest.HasStalled || search.HasStalled
-	return busiest
 }
 
 // EstimateReads implements replica.Replica.
@@ -127,7 +109,7 @@ func (s *Store) readBodyInTurn(
 	} else if data := s.readPageCache(e, offset, length, buffer); data != nil {
 		return data, nil
 	}
-	return readInTurn(ctx, s.readQueues.getBodyQueue(&e.Location), length, false, read)
+	return readqueue.Read(ctx, s.readQueues.getBodyQueue(&e.Location), length, false, read)
 }
 
 // readWholeInTurn calls read, which reads all of e's body, from the queue of its disk if it is in a body file.
@@ -137,13 +119,5 @@ func (s *Store) readWholeInTurn(
 	if !bodies.IsFileID(e.Location.File) {
 		return read()
 	}
-	return readInTurn(ctx, s.readQueues.getBodyQueue(&e.Location), e.Size, isBackground, read)
-}
-
-// readInTurn returns the result of read, or the error of ctx if that ends while read waits in queue.
-func readInTurn[T any](
-	ctx context.Context, queue *readqueue.Queue, length int64, isBackground bool, read func() (T, error),
-) (result T, err error) {
-	queueError := queue.Run(ctx, length, isBackground, func() { result, err = read() })
-	return result, cmp.Or(queueError, err)
+	return readqueue.Read(ctx, s.readQueues.getBodyQueue(&e.Location), e.Size, isBackground, read)
 }

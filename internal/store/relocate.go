@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"plenum/internal/scheduler"
+	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
 )
@@ -43,26 +45,26 @@ func (r *relocator) commit(ctx context.Context) error {
 		return err
 	}
 	var damaged []schema.Entry
-	bodies, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
+	contents, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
 	for index := range entries {
 		timeslice.Yield()
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		if e := &entries[index]; e.HasSameBody(&p.Entries[index]) {
-			if bodies[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); isDamage(err) {
+			if contents[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); bodies.IsDamage(err) {
 				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.GetSummary().FileBytes
 			} else if err != nil {
 				return err
 			}
-			checksums[index] = appendChecksums(nil, computeBodySeed(e.GetWriteVersion()), bodies[index])
+			checksums[index] = extent.AppendChecksums(nil, extent.ComputeBodySeed(e.GetWriteVersion()), contents[index])
 		}
 	}
 	if err := s.markDamaged(ctx, damaged); err != nil {
 		return err
 	}
 	err = s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
-		for index, body := range bodies {
+		for index, body := range contents {
 			if current := t.get(p, index); body != nil && current.HasSameBody(&entries[index]) {
 				next := *current
 				next.Location, next.Damaged = t.appendBody(body, checksums[index]), false

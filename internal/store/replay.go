@@ -1,13 +1,15 @@
 package store
 
 import (
+	"plenum/internal/store/blobs"
+	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
-// createLogAndIndex runs once the identity is known.
-func (s *Store) createLogAndIndex() {
+// createLogIndexAndBlobs runs once the identity is known.
+func (s *Store) createLogIndexAndBlobs() {
 	o := &s.options
 	s.log = commitlog.New(s.directory, s.lifecycle, commitlog.Options{
 		Logger: o.Logger, Salt: s.identity.Salt, SegmentBytes: o.SegmentBytes, Readers: s.files,
@@ -17,6 +19,12 @@ func (s *Store) createLogAndIndex() {
 		RunLength: o.RunLength, SlotCount: o.SlotCount, Member: o.Member, MaxUnflushedLogBytes: maxTailSegments * o.SegmentBytes,
 		Start: s.log.GetStart(), Log: s.log, Bodies: s.bodies,
 		MinHiddenTombstones: o.MinHiddenTombstones, AbridgeMetadata: o.AbridgeMetadata,
+	})
+	s.blobs = blobs.New(s.directory, s.lifecycle, blobs.Options{
+		FS: o.FS, Logger: o.Logger, Records: blobRecords{s.index, s}, Bodies: s.bodies, Watcher: s.watcher,
+		Salt: s.identity.Salt, GetReadQueue: s.readQueues.getQueue,
+		RecordCheckProgress: s.counters.jobs.blobCheck.RecordProgress,
+		NewGrace:            o.NewBlobGrace, ReleasedGrace: o.ReleasedBlobGrace, DamageTimeout: damageTimeout,
 	})
 }
 
@@ -100,7 +108,7 @@ func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 	switch {
 	case err == nil:
 		return s.replayFrame(f)
-	case isDamage(err) && s.Err() == nil:
+	case bodies.IsDamage(err) && s.Err() == nil:
 		s.options.Logger.Warn("discarding a torn commit", "commit", f.Commit, "error", err)
 		return s.log.Discard(f)
 	}

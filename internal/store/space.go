@@ -74,12 +74,6 @@ func (t *transaction) checkSpaceForMarks(markCount int) error {
 	return nil
 }
 
-// hasSpaceForChunk reports whether size more bytes of a blob may be written.
-func (s *Store) hasSpaceForChunk(size int64, isWriteBack bool) bool {
-	space := s.directory.MeasureSpace()
-	return !space.IsFull || isWriteBack && space.StaysAboveFloor(size)
-}
-
 // hasSpaceToRelocate reports whether size bytes can be copied with space left to flush
 // the index. A copy that stopped halfway would use up that space and free none.
 func (s *Store) hasSpaceToRelocate(size int64) bool {

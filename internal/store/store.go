@@ -18,6 +18,7 @@ import (
 	"plenum/internal/recycle"
 	"plenum/internal/register"
 	"plenum/internal/replica"
+	"plenum/internal/store/blobs"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
@@ -54,7 +55,8 @@ const openRetryTimeout = 10 * time.Second
 //     written again, and after any other nothing is written or acknowledged.
 //
 // The log, the index and the body files are packages that never call the store. They share
-// only the data directory and the lifecycle, through which any of them can stop it.
+// only the data directory and the lifecycle, through which any of them can stop it. Package blobs
+// calls it only through blobs.Records.
 //
 // A goroutine takes these in the order shown, and never waits for an earlier one:
 //
@@ -76,9 +78,10 @@ type Store struct {
 
 	// An offline store modifies no file.
 	offline bool
-	// log and index are nil until the identity has been read.
+	// log, index and blobs are nil until the identity has been read.
 	log   *commitlog.Log
 	index *keyindex.Index
+	blobs *blobs.Set
 
 	// votingMutex guards updates of votingState, history and the witness.
 	votingMutex sync.Mutex
@@ -95,7 +98,6 @@ type Store struct {
 	committer committer
 	files     *filecache.Cache
 	tiles     *tilecache.Cache
-	blobs     blobTable
 	bodies    *bodies.Set
 	// readQueues order the reads of content from each disk.
 	readQueues readQueues
@@ -106,8 +108,8 @@ type Store struct {
 	// mountsMutex guards savedMounts, the content of the file bodyDisksName.
 	mountsMutex sync.Mutex
 	savedMounts []bodies.MountRecord
-	// These are the results of GetMountCount that checkBlobFiles and unmarkRestoredBlobs have acted on.
-	checkedMountCount, unmarkedMountCount int
+	// unmarkedMountCount is the result of GetMountCount that unmarkRestoredBlobs has acted on.
+	unmarkedMountCount int
 
 	// maintenanceSlot admits one compaction or file check at a time.
 	// It guards rewrite, the manifest and the retirement of segments.
@@ -141,7 +143,6 @@ func newStore(options Options, isOffline bool) *Store {
 	s.running = s.lifecycle.Context()
 	s.votingState.Store(&votingState{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.blobs.entries = map[record.BlobID]*blobState{}
 	s.committer.lastChange = recycle.MakeTable[[8]uint64](int(s.options.MemTableBytes / 1024))
 	s.committer.pending = map[string]int{}
 	s.offline = isOffline
@@ -204,7 +205,7 @@ func (s *Store) start() error {
 		return err
 	}
 	s.lifecycle.LogFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
-	s.lifecycle.LogFailure("blob check", s.checkBlobGenerations())
+	s.lifecycle.LogFailure("blob check", s.blobs.CheckGenerations())
 	s.restoreSpareSpace()
 	s.lifecycle.SetServing(true)
 	s.measureIndex()
@@ -252,7 +253,9 @@ func (s *Store) releaseFiles() error {
 	if s.referenceCount.Add(closedBias) != closedBias {
 		<-s.drained
 	}
-	s.blobs.closeFiles()
+	if s.blobs != nil {
+		s.blobs.Close()
+	}
 	s.bodies.Close()
 	s.watcher.Close()
 	s.files.EvictAll()

@@ -14,6 +14,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/blobs"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
 )
@@ -45,12 +46,15 @@ func listPaths(t *testing.T, disk *vfs.MemFS, directory string) (paths []string)
 }
 
 // combineDisks returns a data directory whose subdirectories come from different disks.
-func combineDisks(t *testing.T, index, segments, blobs *vfs.MemFS) *vfs.MemFS {
+func combineDisks(t *testing.T, index, segments, blobFiles *vfs.MemFS) *vfs.MemFS {
 	combined := vfs.NewCrashableMem()
 	copyFile(t, segments, combined, "/data/"+identityName)
 	// Without it, a start rewrites the log in the background, and the segment numbers vary.
 	copyFile(t, segments, combined, "/data/"+commitlog.ManifestName)
-	for directory, source := range map[string]*vfs.MemFS{keyindex.DirectoryName: index, commitlog.DirectoryName: segments, blobsName: blobs} {
+	sources := map[string]*vfs.MemFS{
+		keyindex.DirectoryName: index, commitlog.DirectoryName: segments, blobs.DirectoryName: blobFiles,
+	}
+	for directory, source := range sources {
 		_, err := vfs.Clone(source, combined, "/data/"+directory, "/data/"+directory)
 		require.NoError(t, err)
 	}

@@ -152,3 +152,7 @@ func (s *Set) sealFile(f *file) {
 		s.updateWriter(w, func() { w.isSealed = true })
 	}
 }
+
+// IsDamage tells lost content from other read errors, such as a lack of file
+// descriptors.
+func IsDamage(err error) bool { return filesystem.IsDamage(err) || errors.Is(err, ErrLost) }

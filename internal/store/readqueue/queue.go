@@ -3,6 +3,7 @@
 package readqueue
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -178,4 +179,12 @@ func (q *Queue) GetEstimate() replica.ReadEstimate {
 		estimate.Wait, estimate.Overdue = estimate.Wait+remaining.Abs(), max(0, -remaining)
 	}
 	return estimate
+}
+
+// Read returns the result of read, or the error of ctx if that ends while read waits in queue.
+func Read[T any](
+	ctx context.Context, queue *Queue, length int64, isBackground bool, read func() (T, error),
+) (result T, err error) {
+	queueError := queue.Run(ctx, length, isBackground, func() { result, err = read() })
+	return result, cmp.Or(queueError, err)
 }

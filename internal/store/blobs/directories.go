@@ -1,8 +1,7 @@
-package store
+package blobs
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +13,6 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
-	"plenum/internal/store/schema"
 )
 
 // ampleBlobBytes holds the largest blob of an S3 request, 5 GiB, with its checksums.
@@ -30,20 +28,20 @@ type blobDirectory struct {
 
 func (d blobDirectory) isOnBodyDisk() bool { return d.disk != bodies.Disk{} }
 
-func (s *Store) getBlobPath(d blobDirectory, id record.BlobID, suffix string) string {
+func (s *Set) getBlobPath(d blobDirectory, id record.BlobID, suffix string) string {
 	return s.fs.PathJoin(d.path, id.String()+suffix)
 }
 
 // listBlobDirectories returns where a blob may be. The data directory is last.
-func (s *Store) listBlobDirectories(id record.BlobID) (directories []blobDirectory) {
+func (s *Set) listBlobDirectories(id record.BlobID) (directories []blobDirectory) {
 	for _, disk := range s.bodies.ListDisks(id[:]) {
 		directories = append(directories, blobDirectory{s.fs.PathJoin(disk.Path, bodies.BlobsName), disk})
 	}
-	return append(directories, blobDirectory{path: s.directory.GetPath(blobsName)})
+	return append(directories, blobDirectory{path: s.directory.GetPath(DirectoryName)})
 }
 
 // splitBlobDirectories divides the result of listBlobDirectories.
-func (s *Store) splitBlobDirectories(id record.BlobID) (responsive, unresponsive []blobDirectory) {
+func (s *Set) splitBlobDirectories(id record.BlobID) (responsive, unresponsive []blobDirectory) {
 	for _, d := range s.listBlobDirectories(id) {
 		if !d.isOnBodyDisk() || s.bodies.IsResponsive(d.disk) {
 			responsive = append(responsive, d)
@@ -55,8 +53,8 @@ func (s *Store) splitBlobDirectories(id record.BlobID) (responsive, unresponsive
 }
 
 // skipFailedDisk returns err, or nil after failing the body disk of d because of it.
-func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
-	if err == nil || !d.isOnBodyDisk() || filesystem.IsTransient(err) || s.Err() != nil {
+func (s *Set) skipFailedDisk(d blobDirectory, err error) error {
+	if err == nil || !d.isOnBodyDisk() || filesystem.IsTransient(err) || s.lifecycle.Err() != nil {
 		return err
 	}
 	s.bodies.ReportError(d.disk, err)
@@ -64,11 +62,11 @@ func (s *Store) skipFailedDisk(d blobDirectory, err error) error {
 }
 
 // findBlobFile returns the first directory with the complete file of a blob and its size, or the size -1.
-func (s *Store) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
+func (s *Set) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 	return s.findBlobFileIn(slices.Concat(s.splitBlobDirectories(id)), id)
 }
 
-func (s *Store) findBlobFileIn(directories []blobDirectory, id record.BlobID) (blobDirectory, int64, error) {
+func (s *Set) findBlobFileIn(directories []blobDirectory, id record.BlobID) (blobDirectory, int64, error) {
 	for _, d := range directories {
 		size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, completeSuffix))
 		if err == nil && size >= 0 {
@@ -95,7 +93,7 @@ type blobFile struct {
 }
 
 // openBlobFile opens the complete file of a blob, or else its damaged one.
-func (s *Store) openBlobFile(id record.BlobID) (*blobFile, error) {
+func (s *Set) openBlobFile(id record.BlobID) (*blobFile, error) {
 	directories := slices.Concat(s.splitBlobDirectories(id))
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
@@ -111,16 +109,16 @@ func (s *Store) openBlobFile(id record.BlobID) (*blobFile, error) {
 }
 
 // removeBlobFiles removes a file from all directories. A disk that has been away may have a second copy.
-func (s *Store) removeBlobFiles(id record.BlobID, suffix string) error {
+func (s *Set) removeBlobFiles(id record.BlobID, suffix string) error {
 	return s.removeBlobFilesIn(s.listBlobDirectories(id), id, suffix)
 }
 
-func (s *Store) removeBlobFilesIn(directories []blobDirectory, id record.BlobID, suffix string) error {
+func (s *Set) removeBlobFilesIn(directories []blobDirectory, id record.BlobID, suffix string) error {
 	for _, d := range directories {
 		path := s.getBlobPath(d, id, suffix)
 		size, err := filesystem.GetFileSize(s.fs, path)
 		if err == nil && size >= 0 {
-			s.blobs.totalBytes.Add(-size)
+			s.storedBytes.Add(-size)
 			err = filesystem.RemoveFile(s.fs, path)
 		}
 		if err := s.skipFailedDisk(d, err); err != nil {
@@ -135,7 +133,7 @@ func (s *Store) removeBlobFilesIn(directories []blobDirectory, id record.BlobID,
 //
 // The blob's size is unknown, and each attempt begins by freeing the space of the one before.
 // So a disk with less than ampleBlobBytes is selected only if no other has more.
-func (s *Store) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirectory, error) {
+func (s *Set) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirectory, error) {
 	directories, availableBytes := s.listBlobDirectories(id), map[blobDirectory]int64{}
 	for _, d := range directories {
 		if d.isOnBodyDisk() {
@@ -161,7 +159,7 @@ func (s *Store) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDir
 	return blobDirectory{}, replica.ErrDiskFull
 }
 
-func (s *Store) prepareBlobDirectory(d blobDirectory) error {
+func (s *Set) prepareBlobDirectory(d blobDirectory) error {
 	if err := s.bodies.Confirm(d.disk); err != nil {
 		return err
 	}
@@ -173,7 +171,7 @@ func (s *Store) prepareBlobDirectory(d blobDirectory) error {
 }
 
 // writeInBlobDirectory runs write, which is no sync, and converts its error.
-func (s *Store) writeInBlobDirectory(d blobDirectory, write func() error) error {
+func (s *Set) writeInBlobDirectory(d blobDirectory, write func() error) error {
 	if !d.isOnBodyDisk() {
 		return s.directory.HandleWriteError(s.directory.WriteWithSpare(write))
 	}
@@ -184,7 +182,7 @@ func (s *Store) writeInBlobDirectory(d blobDirectory, write func() error) error 
 }
 
 // handleBlobSyncError converts the error of a sync in d.
-func (s *Store) handleBlobSyncError(d blobDirectory, err error) error {
+func (s *Set) handleBlobSyncError(d blobDirectory, err error) error {
 	switch {
 	case err == nil:
 		return nil
@@ -198,7 +196,7 @@ func (s *Store) handleBlobSyncError(d blobDirectory, err error) error {
 }
 
 // handleBodyDiskError returns ErrGone for a disk that has failed, so the sender starts again.
-func (s *Store) handleBodyDiskError(d blobDirectory, err error) error {
+func (s *Set) handleBodyDiskError(d blobDirectory, err error) error {
 	switch {
 	case s.skipFailedDisk(d, err) != nil:
 		return s.directory.HandleWriteError(err)
@@ -207,41 +205,4 @@ func (s *Store) handleBodyDiskError(d blobDirectory, err error) error {
 	default:
 		return fmt.Errorf("%w: %w", replica.ErrGone, err)
 	}
-}
-
-// unmarkRestoredBlobs clears the damage mark of each record whose blobs are all complete, as they
-// are once an absent disk is back. If all members lacked it, no peer could repair them.
-func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
-	for start := ""; ; {
-		marked, err := s.index.ListMarked(start, maxDecisionBatch)
-		keys := record.GetKeys(marked)
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		entries, err := s.index.GetEntries(keys)
-		if err != nil {
-			return err
-		}
-		for _, e := range slices.DeleteFunc(entries, func(e schema.Entry) bool { return !e.HasDamageMark() || len(e.Blobs) == 0 }) {
-			if err := s.unmarkIfComplete(ctx, &e); err != nil {
-				return err
-			}
-		}
-		s.counters.jobs.blobCheck.RecordProgress()
-		start = keys[len(keys)-1] + "\x00"
-	}
-}
-
-func (s *Store) unmarkIfComplete(ctx context.Context, e *schema.Entry) error {
-	disks, missing, err := s.locateBlobs(ctx, e.Blobs)
-	if err != nil || len(missing) > 0 {
-		return err
-	}
-	return s.updateKeys(ctx, []record.KeyVersion{e.KeyVersion()}, nil, func(t *transaction, _ int, current *schema.Entry) {
-		if current.Version == e.Version && current.HasDamageMark() {
-			next := *current
-			next.Damaged, next.Location.BlobDisks = false, disks
-			t.put(current, next)
-		}
-	})
 }

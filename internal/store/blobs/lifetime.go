@@ -1,4 +1,4 @@
-package store
+package blobs
 
 import (
 	"bytes"
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,16 +16,6 @@ import (
 
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
 const fullDiskBlobGrace = time.Minute
-
-// blobTable has the blobs that are in use or may be unreferenced. The references
-// are in the index, so other blobs take no memory.
-type blobTable struct {
-	mutex      sync.Mutex
-	entries    map[record.BlobID]*blobState
-	totalBytes atomic.Int64
-	// generationWriters maps the path of a blob directory to its *generationWriter.
-	generationWriters sync.Map
-}
 
 type blobState struct {
 	// lock serializes changes to the blob's files, and guards writtenBytes, the
@@ -38,7 +27,7 @@ type blobState struct {
 	// because the kernel forgets a failed writeback when it evicts the inode.
 	file vfs.File
 
-	// The table's mutex guards the rest. users counts pins and lock holders.
+	// Set.mutex guards the rest. users counts pins and lock holders.
 	users int
 	// useCount rises with each pin, and lets a deletion detect a new reference.
 	useCount uint64
@@ -62,80 +51,73 @@ func (state *blobState) resetPartialFile() {
 	state.writtenBytes = 0
 }
 
-// closeFiles must follow the end of all other calls.
-func (t *blobTable) closeFiles() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, state := range t.entries {
-		state.resetPartialFile()
-	}
-}
-
 // getState returns the state of a blob, which it adds if necessary. The caller
 // holds the mutex.
-func (t *blobTable) getState(id record.BlobID) *blobState {
-	state := t.entries[id]
+func (s *Set) getState(id record.BlobID) *blobState {
+	state := s.entries[id]
 	if state == nil {
 		state = &blobState{lock: make(chan struct{}, 1), lastUse: time.Now()}
-		t.entries[id] = state
+		s.entries[id] = state
 	}
 	return state
 }
 
 // update runs change on the state of each blob.
-func (t *blobTable) update(blobs []record.Blob, change func(*blobState)) {
+func (s *Set) update(blobs []record.Blob, change func(*blobState)) {
 	if len(blobs) == 0 {
 		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, blob := range blobs {
-		change(t.getState(blob.ID))
+		change(s.getState(blob.ID))
 	}
 }
 
 func (state *blobState) touch() { state.useCount, state.lastUse = state.useCount+1, time.Now() }
 
-func (t *blobTable) markReleased(blobs []record.Blob) {
-	t.update(blobs, func(state *blobState) {
+// MarkReleased starts the grace period of blobs that have lost a reference.
+func (s *Set) MarkReleased(blobs []record.Blob) {
+	s.update(blobs, func(state *blobState) {
 		state.released = true
 		state.touch()
 	})
 }
 
-// markNeeded starts the grace period of blobs that are about to be referenced.
-func (t *blobTable) markNeeded(blobs []record.Blob) {
-	t.update(blobs, func(state *blobState) {
+// MarkNeeded starts the grace period of blobs that are about to be referenced.
+func (s *Set) MarkNeeded(blobs []record.Blob) {
+	s.update(blobs, func(state *blobState) {
 		state.released = false
 		state.touch()
 	})
 }
 
-func (t *blobTable) markWriteBack(blobs []record.Blob) {
-	t.update(blobs, func(state *blobState) { state.isWriteBack = true })
+// MarkWriteBack lets a full disk accept blobs, because a write-back waits for them.
+func (s *Set) MarkWriteBack(blobs []record.Blob) {
+	s.update(blobs, func(state *blobState) { state.isWriteBack = true })
 }
 
 // copyState returns the fields of a blob's state. The caller holds its lock.
-func (t *blobTable) copyState(id record.BlobID) (copied blobState) {
-	t.update([]record.Blob{{ID: id}}, func(found *blobState) { copied = *found })
+func (s *Set) copyState(id record.BlobID) (copied blobState) {
+	s.update([]record.Blob{{ID: id}}, func(found *blobState) { copied = *found })
 	return copied
 }
 
-func (t *blobTable) markUsed(id record.BlobID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if state := t.entries[id]; state != nil {
+func (s *Set) markUsed(id record.BlobID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.entries[id]; state != nil {
 		state.touch()
 	}
 }
 
-// PinBlobs implements replica.LocalReader.
-func (s *Store) PinBlobs(blobs []record.Blob) (release func()) {
+// Pin keeps blobs from being deleted until release.
+func (s *Set) Pin(blobs []record.Blob) (release func()) {
 	if len(blobs) == 0 {
 		return func() {}
 	}
 	addUsers := func(count int) {
-		s.blobs.update(blobs, func(state *blobState) {
+		s.update(blobs, func(state *blobState) {
 			state.users += count
 			state.touch()
 		})
@@ -145,11 +127,11 @@ func (s *Store) PinBlobs(blobs []record.Blob) (release func()) {
 }
 
 // withBlobLock runs operation as the only one that changes the blob's files.
-func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation func(*blobState) error) error {
+func (s *Set) withBlobLock(ctx context.Context, id record.BlobID, operation func(*blobState) error) error {
 	var state *blobState
 	blobs := []record.Blob{{ID: id}}
-	s.blobs.update(blobs, func(found *blobState) { state, found.users = found, found.users+1 })
-	defer s.blobs.update(blobs, func(found *blobState) { found.users-- })
+	s.update(blobs, func(found *blobState) { state, found.users = found, found.users+1 })
+	defer s.update(blobs, func(found *blobState) { found.users-- })
 	if err := s.lifecycle.Acquire(ctx, state.lock); err != nil {
 		return err
 	}
@@ -157,32 +139,23 @@ func (s *Store) withBlobLock(ctx context.Context, id record.BlobID, operation fu
 	return operation(state)
 }
 
-func (s *Store) runBlobCollections(d *bodyDirectory) {
-	for s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
-		s.lifecycle.LogFailure("blob collection", d.collectionJob.RunStep(func() error {
-			return s.collectBlobs(s.running, d)
-		}))
-	}
-}
-
 // findBlobCollector returns the directory that a blob's ID prefers, which usually has it.
-func (s *Store) findBlobCollector(id record.BlobID) string {
-	return cmp.Or(s.listBlobDirectories(id)[0].disk.Path, s.bodyDirectories[0].path)
+func (s *Set) findBlobCollector(id record.BlobID) string {
+	return cmp.Or(s.listBlobDirectories(id)[0].disk.Path, s.bodies.ListDirectories()[0])
 }
 
-// collectBlobs deletes those blobs of d that are unreferenced and idle.
-func (s *Store) collectBlobs(ctx context.Context, d *bodyDirectory) error {
-	t := &s.blobs
+// Collect deletes the unreferenced, idle blobs whose IDs prefer the body directory path.
+func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) error {
 	var idle []record.BlobID
-	minGrace := min(s.options.ReleasedBlobGrace, s.options.NewBlobGrace, fullDiskBlobGrace)
-	t.mutex.Lock()
-	for id, state := range t.entries {
+	minGrace := min(s.options.ReleasedGrace, s.options.NewGrace, fullDiskBlobGrace)
+	s.mutex.Lock()
+	for id, state := range s.entries {
 		if state.users == 0 && time.Since(state.lastUse) >= minGrace {
 			idle = append(idle, id)
 		}
 	}
-	t.mutex.Unlock()
-	idle = slices.DeleteFunc(idle, func(id record.BlobID) bool { return s.findBlobCollector(id) != d.path })
+	s.mutex.Unlock()
+	idle = slices.DeleteFunc(idle, func(id record.BlobID) bool { return s.findBlobCollector(id) != path })
 	slices.SortFunc(idle, func(a, b record.BlobID) int { return bytes.Compare(a[:], b[:]) })
 	for _, id := range idle {
 		var useCount uint64
@@ -197,28 +170,28 @@ func (s *Store) collectBlobs(ctx context.Context, d *bodyDirectory) error {
 			return err
 		}
 		if finished {
-			d.collectionJob.RecordProgress()
+			recordProgress()
 		}
-		t.mutex.Lock()
-		if state := t.entries[id]; finished && state == collected && state.users == 0 && state.useCount == useCount {
-			delete(t.entries, id)
+		s.mutex.Lock()
+		if state := s.entries[id]; finished && state == collected && state.users == 0 && state.useCount == useCount {
+			delete(s.entries, id)
 		}
-		t.mutex.Unlock()
+		s.mutex.Unlock()
 	}
 	return nil
 }
 
 // collectBlob deletes what is no longer needed of a locked blob. It reports
-// whether the table can forget the blob, if useCount is still current.
-func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64, finished bool, err error) {
-	before := s.blobs.copyState(id)
-	keys, _, err := s.index.FindBlobReferences(id)
+// whether the set can forget the blob, if useCount is still current.
+func (s *Set) collectBlob(id record.BlobID, state *blobState) (useCount uint64, finished bool, err error) {
+	before := s.copyState(id)
+	keys, _, err := s.options.Records.FindBlobReferences(id)
 	// A new reference is made under a pin, so an unused blob has none but these.
-	if after := s.blobs.copyState(id); err != nil || before.users > 1 || after.useCount != before.useCount {
+	if after := s.copyState(id); err != nil || before.users > 1 || after.useCount != before.useCount {
 		return 0, false, err
 	}
 	idleTime := time.Since(before.lastUse)
-	expired := idleTime >= s.options.NewBlobGrace || before.released && idleTime >= s.options.ReleasedBlobGrace
+	expired := idleTime >= s.options.NewGrace || before.released && idleTime >= s.options.ReleasedGrace
 	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.directory.IsFull() {
 		state.resetPartialFile()
 		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
@@ -229,14 +202,14 @@ func (s *Store) collectBlob(id record.BlobID, state *blobState) (useCount uint64
 		return 0, false, err
 	}
 	if len(keys) > 0 {
-		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) {
+		s.update([]record.Blob{{ID: id}}, func(found *blobState) {
 			found.released = found.released && found.useCount != before.useCount
 		})
 		return before.useCount, state.writtenBytes == 0, nil
 	}
 	// A recovering member may yet pull the records of blobs that it has.
-	if !before.released && !s.votingState.Load().voting {
-		s.blobs.update([]record.Blob{{ID: id}}, func(found *blobState) {
+	if !before.released && !s.options.Records.IsVoting() {
+		s.update([]record.Blob{{ID: id}}, func(found *blobState) {
 			if state.writtenBytes == 0 {
 				found.touch()
 			}

@@ -1,4 +1,4 @@
-package store
+package blobs
 
 import (
 	"fmt"
@@ -24,20 +24,23 @@ type generationWriter struct {
 	finishedCount uint64
 }
 
-func (s *Store) getGenerationFiles(d blobDirectory) (actual, expected filesystem.CounterFile) {
+func (s *Set) getGenerationFiles(d blobDirectory) (actual, expected filesystem.CounterFile) {
 	name := expectedGenerationName
 	if d.isOnBodyDisk() {
 		name = fmt.Sprint(name, "-", d.disk.GetNumber())
 	}
-	return s.getCounterFile(s.fs.PathJoin(d.path, actualGenerationName)), s.getCounterFile(s.directory.GetPath(name))
+	actual = filesystem.CounterFile{FS: s.options.FS, Salt: s.options.Salt}
+	expected = actual
+	actual.Path, expected.Path = s.fs.PathJoin(d.path, actualGenerationName), s.directory.GetPath(name)
+	return actual, expected
 }
 
 // advanceGeneration makes all earlier copies of d outdated.
-func (s *Store) advanceGeneration(d blobDirectory) error {
-	stored, _ := s.blobs.generationWriters.LoadOrStore(d.path, &generationWriter{lock: make(chan struct{}, 1)})
+func (s *Set) advanceGeneration(d blobDirectory) error {
+	stored, _ := s.generationWriters.LoadOrStore(d.path, &generationWriter{lock: make(chan struct{}, 1)})
 	w := stored.(*generationWriter)
 	earlierCount := w.startedCount.Load()
-	if err := s.lifecycle.Acquire(s.running, w.lock); err != nil {
+	if err := s.lifecycle.Acquire(s.lifecycle.Context(), w.lock); err != nil {
 		return err
 	}
 	defer func() { <-w.lock }()
@@ -52,7 +55,7 @@ func (s *Store) advanceGeneration(d blobDirectory) error {
 	return err
 }
 
-func (s *Store) writeNextGeneration(d blobDirectory) error {
+func (s *Set) writeNextGeneration(d blobDirectory) error {
 	actual, expected := s.getGenerationFiles(d)
 	var next uint64
 	for _, file := range []filesystem.CounterFile{actual, expected} {
@@ -69,23 +72,23 @@ func (s *Store) writeNextGeneration(d blobDirectory) error {
 }
 
 // hasExpectedGeneration allows for a crash between the two writes of an update.
-func (s *Store) hasExpectedGeneration(d blobDirectory) bool {
+func (s *Set) hasExpectedGeneration(d blobDirectory) bool {
 	actualFile, expectedFile := s.getGenerationFiles(d)
 	actual, actualError := actualFile.Read()
 	expected, expectedError := expectedFile.Read()
 	return actualError == nil && expectedError == nil && (actual == expected || actual == expected+1)
 }
 
-// checkBlobGenerations runs at Open. It checks the blob files only if a directory may be an old copy,
-// and otherwise leaves that to runBlobChecks.
-func (s *Store) checkBlobGenerations() error {
+// CheckGenerations runs at Open. It checks the blob files only if a directory may be an old copy,
+// and otherwise leaves that to the first periodic CheckFiles.
+func (s *Set) CheckGenerations() error {
 	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), s.hasExpectedGeneration)
 	if len(outdated) == 0 {
 		s.bodies.AcceptBlobs(s.bodies.GetMountCount())
 		return nil
 	}
 	s.options.Logger.Warn("checking all blobs, because a directory may be an old copy", "path", outdated[0].path)
-	if err := s.checkBlobFiles(s.running); err != nil {
+	if _, err := s.CheckFiles(s.lifecycle.Context()); err != nil {
 		return err
 	}
 	for _, d := range outdated {

@@ -1,0 +1,189 @@
+package blobs
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
+)
+
+// CheckFiles marks the records of missing and truncated blobs, and hands the unreferenced files to
+// Collect. It skips the files that are known to be unchanged. A disk may be an old copy, so after
+// its mount the records with blobs on it are lost until this has succeeded. It returns the result of
+// bodies.Set.GetMountCount that it has acted on. Only one call may run at a time.
+func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
+	mountCount, directories := s.bodies.GetMountCount(), s.listBlobDirectories(record.BlobID{})
+	isUnknown, names := mountCount != s.checkedMountCount, []string(nil)
+	for _, d := range directories {
+		changes := s.options.Watcher.TakeChanges(d.path)
+		isUnknown, names = isUnknown || changes.IsUnknown, append(names, changes.Names...)
+	}
+	if isUnknown {
+		err = s.checkAllBlobs(ctx, directories)
+	} else {
+		err = s.checkChangedBlobs(ctx, names)
+	}
+	if err != nil {
+		s.options.Watcher.Invalidate(s.directory.GetPath(DirectoryName)) // One unknown directory suffices.
+		return 0, err
+	}
+	s.bodies.AcceptBlobs(mountCount)
+	s.checkedMountCount = mountCount
+	return mountCount, nil
+}
+
+// checkChangedBlobs checks the referenced blobs among some file names. Set.entries already has
+// the unreferenced ones that this process has written.
+func (s *Set) checkChangedBlobs(ctx context.Context, names []string) error {
+	for _, name := range names {
+		id, _, isBlob := parseBlobName(name)
+		if !isBlob {
+			continue
+		}
+		keys, size, err := s.options.Records.FindBlobReferences(id)
+		if len(keys) > 0 && err == nil {
+			_, _, err = s.checkBlob(ctx, record.Blob{ID: id, Size: size})
+		}
+		if err != nil {
+			return err
+		}
+		s.options.RecordCheckProgress()
+	}
+	return nil
+}
+
+// parseBlobName returns the blob to which a file belongs, and whether that is partial or damaged.
+func parseBlobName(name string) (id record.BlobID, hasSuffix, isBlob bool) {
+	digits, _, hasSuffix := strings.Cut(name, ".")
+	decoded, err := hex.DecodeString(digits)
+	copy(id[:], decoded)
+	return id, hasSuffix, err == nil && len(decoded) == len(id)
+}
+
+// blobFiles is what the blob directories hold.
+type blobFiles struct {
+	totalBytes    int64
+	completeSizes map[record.BlobID]int64
+	// others have a partial or damaged file.
+	others []record.Blob
+}
+
+func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, found *blobFiles) error {
+	names, err := s.fs.List(d.path)
+	if err != nil {
+		if d.isOnBodyDisk() && errors.Is(err, fs.ErrNotExist) {
+			return nil // The disk has never had a blob.
+		}
+		return s.skipFailedDisk(d, err)
+	}
+	for _, name := range names {
+		id, hasSuffix, isBlob := parseBlobName(name)
+		if !isBlob {
+			continue
+		}
+		size, err := filesystem.GetFileSize(s.fs, s.fs.PathJoin(d.path, name))
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
+		}
+		s.options.RecordCheckProgress()
+		found.totalBytes += max(size, 0)
+		if hasSuffix {
+			found.others = append(found.others, record.Blob{ID: id})
+		} else {
+			found.completeSizes[id] = size
+		}
+	}
+	return nil
+}
+
+// checkAllBlobs compares the blob files with the references. It marks the records
+// of missing and truncated blobs, and hands all other files to Collect.
+func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory) (err error) {
+	found := blobFiles{completeSizes: map[record.BlobID]int64{}}
+	for _, d := range directories {
+		if err := s.listBlobFiles(ctx, d, &found); err != nil {
+			return err
+		}
+	}
+	s.storedBytes.Store(found.totalBytes)
+	candidates, completeSizes := found.others, found.completeSizes
+	var suspects []record.Blob
+	err = s.options.Records.ScanBlobs(func(blob record.Blob) {
+		if size, found := completeSizes[blob.ID]; !found || size != schema.GetStoredSize(blob.Size) {
+			suspects = append(suspects, blob)
+		}
+		delete(completeSizes, blob.ID)
+	})
+	if err != nil {
+		return err
+	}
+	for id := range completeSizes {
+		candidates = append(candidates, record.Blob{ID: id})
+	}
+	s.update(candidates, func(*blobState) {})
+	_, _, err = s.Locate(ctx, suspects)
+	return err
+}
+
+// quarantineBlob makes a blob count as missing and marks the records that have
+// it. The caller holds the blob's lock.
+func (s *Set) quarantineBlob(ctx context.Context, id record.BlobID, keys []string, cause error) error {
+	d, size, err := s.findBlobFile(id)
+	// A file that was missing and is here now has come back with its disk.
+	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
+		err = s.renameBlob(d, id, completeSuffix, damagedSuffix)
+	}
+	if err != nil && !errors.Is(err, replica.ErrGone) {
+		return err
+	}
+	return s.options.Records.MarkBlobDamaged(ctx, id, keys, cause)
+}
+
+// checkBlob reports whether blob is complete on this member, and where. If it is not, that
+// is damage to the records that have it.
+func (s *Set) checkBlob(ctx context.Context, blob record.Blob) (directory blobDirectory, complete bool, err error) {
+	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
+		found, fileSize, err := s.findBlobFile(blob.ID)
+		directory, complete = found, fileSize == schema.GetStoredSize(blob.Size)
+		if complete || err != nil {
+			return err
+		}
+		keys, size, err := s.options.Records.FindBlobReferences(blob.ID)
+		switch {
+		case err != nil || len(keys) == 0 && fileSize < 0:
+			return err
+		case len(keys) > 0 && size != blob.Size:
+			return fmt.Errorf("blob %s has %d bytes, not %d", blob.ID, size, blob.Size)
+		case fileSize < 0:
+			return s.quarantineBlob(ctx, blob.ID, keys, fs.ErrNotExist)
+		}
+		return s.quarantineBlob(ctx, blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", fileSize))
+	})
+	return directory, complete && err == nil, err
+}
+
+// Locate returns the body disks that have some of blobs, and the blobs that are absent or damaged.
+func (s *Set) Locate(
+	ctx context.Context, blobs []record.Blob,
+) (disks []replica.DiskNumber, missing []record.Blob, err error) {
+	for _, blob := range blobs {
+		switch directory, complete, err := s.checkBlob(ctx, blob); {
+		case err != nil:
+			return nil, nil, err
+		case !complete:
+			missing = append(missing, blob)
+		case directory.isOnBodyDisk():
+			disks = append(disks, directory.disk.GetNumber())
+		}
+	}
+	slices.Sort(disks)
+	return slices.Compact(disks), missing, nil
+}
