@@ -63,16 +63,14 @@ type LocalReader interface {
 	// higher incarnation of this member than its own, the member stops voting.
 	ObserveIncarnations(incarnations *record.Incarnations)
 
-	// Lookup sets *entry to the state of key.
-	Lookup(key string, entry *LocalEntry) error
-	// LookupAll visits the result of Lookup for each of keys, in any order. Each visit overwrites *entry.
+	// LookupAll visits the state of each of keys, in any order. Each visit overwrites *entry.
 	LookupAll(keys []string, visit func(index int, entry *LocalEntry)) error
-	// LookupCached is Lookup if that succeeds from memory, and otherwise returns false.
+	// LookupCached sets *entry to the state of key if that is in memory, and otherwise returns false.
 	LookupCached(key string, entry *LocalEntry) bool
 	// LookupVersion sets *entry to that of one version, or returns ErrGone. It
 	// may find a version that has been overwritten.
 	LookupVersion(write record.KeyVersion, entry *LocalEntry) error
-	// ReadEntryBody is ReadBody for an entry from Lookup. It follows a relocation, and keeps reading an
+	// ReadEntryBody is ReadBody for an entry from a lookup. It follows a relocation, and keeps reading an
 	// overwritten body while that exists. It returns ErrGone, or records the damage and returns ErrDamaged.
 	ReadEntryBody(ctx context.Context, entry *LocalEntry, offset, length int64) (*DataReply, error)
 	// ReadCachedBody returns the same range if that is in memory, and otherwise nil. The result aliases *buffer,
@@ -97,6 +95,9 @@ type LocalRecovery interface {
 	BeginIncarnation(incarnation uint64) error
 	// MergeFences raises the minimum epochs and the clock floor.
 	MergeFences(minEpochs *record.Epochs, clockFloor uint64) error
+	// MergeMark durably raises the mark to a donor's StatusReply.Mark, and treats all
+	// versions below that as promised.
+	MergeMark(mark uint64) error
 	// ClearStale ends a drop pass: it raises the disk epoch to epoch and clears
 	// Status.IndexRebuilt.
 	ClearStale(epoch record.Epoch) error
@@ -117,6 +118,11 @@ type LocalRecovery interface {
 
 // LocalMaintenance serves damage repair, tombstone collection and the scrub.
 type LocalMaintenance interface {
+	// Lookup sets *entry to the state of key.
+	Lookup(key string, entry *LocalEntry) error
+	// NeedsProof reports whether write would now be stored as tentative, unless it
+	// is Item.Committed.
+	NeedsProof(write record.KeyVersion) bool
 	// MarkSuspect records that this member may have acknowledged those writes
 	// and lost them. Each key reports Entry.Suspect until it holds that version
 	// or a newer one, or until Revert. Keys that already hold one are skipped.

@@ -12,16 +12,10 @@ type LocalProposer interface {
 	ObserveClock(time uint64)
 	// ReserveTimes returns the first of count new, consecutive times of that clock.
 	ReserveTimes(count int) uint64
-	// RecordProposal, a Lookup of key, and IsFenced, in that order, are Query for one key with
+	// RecordProposal, a lookup of key, and IsFenced, in that order, are Query for one key with
 	// one proposal. A fenced origin makes the outcome ProposalDeferred. Both use only memory.
 	RecordProposal(key string, proposal Proposal) ProposalOutcome
 	IsFenced(origin Origin) bool
-	// MergeMark durably raises the mark to a donor's StatusReply.Mark, and treats all
-	// versions below that as promised.
-	MergeMark(mark uint64) error
-	// NeedsProof reports whether write would now be stored as tentative, unless it
-	// is Item.Committed.
-	NeedsProof(write record.KeyVersion) bool
 	// SetTentative sets the flag of each record that still has that version. Clear it
 	// only on the evidence that Item.Committed needs.
 	SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error

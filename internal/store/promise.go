@@ -85,7 +85,7 @@ func (s *Store) advanceMark(ctx context.Context) error {
 	}})
 }
 
-// MergeMark implements replica.LocalProposer.
+// MergeMark implements replica.LocalRecovery.
 func (s *Store) MergeMark(mark uint64) error {
 	if mark > s.votingState.Load().Mark {
 		err := s.update(func(t *transaction) error {
@@ -154,7 +154,7 @@ func (s *Store) IsFenced(origin replica.Origin) bool {
 	return s.checkOrigin(origin, &s.votingState.Load().MemberState) != nil
 }
 
-// NeedsProof implements replica.LocalProposer.
+// NeedsProof implements replica.LocalMaintenance.
 func (s *Store) NeedsProof(write record.KeyVersion) bool {
 	return record.HasPromises(write.Key) && (!s.votingState.Load().voting || !s.promises.Allows(write, 0))
 }

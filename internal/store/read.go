@@ -21,7 +21,7 @@ const (
 	maxFetchBytes = 16 << 20
 )
 
-// Lookup implements replica.LocalReader.
+// Lookup implements replica.LocalMaintenance.
 func (s *Store) Lookup(key string, result *replica.LocalEntry) error {
 	if err := s.acquireReference(); err != nil {
 		return err
