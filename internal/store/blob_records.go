@@ -7,7 +7,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/blobs"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
@@ -46,7 +46,7 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 // ReadBlob implements replica.Replica.
 func (s *Store) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	return s.serveData(request.Length, func(buffer *[]byte) ([]byte, error) {
-		return s.blobs.Read(ctx, request, blobs.BufferedRead, buffer)
+		return s.blobs.Read(ctx, request, filecache.BufferedRead, buffer)
 	})
 }
 

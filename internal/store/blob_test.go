@@ -12,6 +12,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/blobs"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
 )
 
@@ -29,7 +30,7 @@ func (h *harness) countBlobFiles() int {
 
 func (h *harness) readBlobRange(id record.BlobID, offset, length int64, buffer *[]byte) ([]byte, error) {
 	request := &replica.ReadBlobRequest{ID: id, Offset: offset, Length: length}
-	return h.blobs.Read(h.running, request, blobs.BufferedRead, buffer)
+	return h.blobs.Read(h.running, request, filecache.BufferedRead, buffer)
 }
 
 func TestBlobRangesMatchContent(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 // This file connects package bodies to the index and the committer (journal/body-files.md).
 
+// maxWritersPerDisk does not limit a fast SSD: 3 and 32 gave the same rate (journal/real-disks.md).
 const maxWritersPerDisk = 8
 
 // createFileSets sets up the data directory and the body disks without accessing them. It divides
@@ -91,9 +92,13 @@ func (s *Store) releaseBodies(batch bodies.Batch, err error) {
 type bodyReader struct {
 	bodies *bodies.Set
 	id     bodies.FileID
+	mode   filecache.ReadMode
 }
 
 func (r bodyReader) ReadAt(data []byte, offset int64) (int, error) {
+	if r.mode == filecache.DirectRead {
+		return r.bodies.ReadDirectly(r.id, data, offset)
+	}
 	return r.bodies.ReadAt(r.id, data, offset)
 }
 

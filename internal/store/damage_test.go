@@ -16,6 +16,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
@@ -68,7 +69,7 @@ func TestMisdirectedReadFailsItsChecksum(t *testing.T) {
 		items := h.applyObjects(2, 1000)
 		misdirected := h.lookup(items[0].Key)
 		misdirected.Location = h.lookup(items[1].Key).Location
-		_, err := h.readStoredBody((*schema.Entry)(misdirected), 0, 1000, new([]byte))
+		_, err := h.readStoredBody((*schema.Entry)(misdirected), 0, 1000, filecache.BufferedRead, new([]byte))
 		require.ErrorIs(t, err, filesystem.ErrChecksum)
 	})
 }

@@ -9,8 +9,8 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/blobs"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
 )
 
@@ -116,7 +116,7 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 	for len(r.unread) == 0 {
 		switch {
 		case r.offset < r.entry.BodySize():
-			r.unread, err = r.store.readBodyDirectly(r.entry, r.buffer)
+			r.unread, err = r.store.readStoredBody(r.entry, 0, r.entry.Size, filecache.DirectRead, r.buffer)
 		case len(r.blobs) == 0:
 			return 0, io.EOF
 		case r.offset == r.blobs[0].Size:
@@ -124,7 +124,7 @@ func (r *contentReader) Read(target []byte) (count int, err error) {
 		default:
 			length := min(replica.BlobChunkSize, r.blobs[0].Size-r.offset)
 			request := &replica.ReadBlobRequest{ID: r.blobs[0].ID, Offset: r.offset, Length: length}
-			r.unread, err = r.store.blobs.ReadStored(r.store.running, request, blobs.DirectRead, r.buffer)
+			r.unread, err = r.store.blobs.ReadStored(r.store.running, request, filecache.DirectRead, r.buffer)
 		}
 		if err != nil {
 			// The cause is text only: a wrapped io.EOF could pass for the end.

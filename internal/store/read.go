@@ -11,6 +11,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/extent"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
@@ -128,12 +129,14 @@ func newReadBuffer(buffers *replica.ContentBuffers, length int64) *[]byte {
 }
 
 // readStoredBody reads a range of the copy that e names.
-func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
+func (s *Store) readStoredBody(
+	e *schema.Entry, offset, length int64, mode filecache.ReadMode, buffer *[]byte,
+) ([]byte, error) {
 	if e.Location.File == 0 {
 		return e.Location.Inline[offset : offset+length : offset+length], nil
 	}
 	if id := bodies.FileID(e.Location.File); bodies.IsFileID(e.Location.File) {
-		data, err := extent.GetBody(e).Read(bodyReader{s.bodies, id}, offset, length, buffer)
+		data, err := extent.GetBody(e).Read(bodyReader{s.bodies, id, mode}, offset, length, buffer)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", id, err)
 		}
@@ -144,7 +147,7 @@ func (s *Store) readStoredBody(e *schema.Entry, offset, length int64, buffer *[]
 		return nil, err
 	}
 	defer file.Release()
-	data, err := extent.GetBody(e).Read(file.File, offset, length, buffer)
+	data, err := extent.GetBody(e).Read(mode.GetReader(file.File), offset, length, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("segment %d: %w", e.Location.File, err)
 	}
@@ -157,7 +160,7 @@ func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) 
 		return nil, fmt.Errorf("read key %q: %w", e.Key, err)
 	}
 	for {
-		data, cause := s.readStoredBody(e, offset, length, buffer)
+		data, cause := s.readStoredBody(e, offset, length, filecache.BufferedRead, buffer)
 		if cause == nil || !bodies.IsDamage(cause) {
 			return data, cause
 		}

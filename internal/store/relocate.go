@@ -7,6 +7,7 @@ import (
 	"plenum/internal/scheduler"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/extent"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
 )
@@ -52,7 +53,8 @@ func (r *relocator) commit(ctx context.Context) error {
 			return err
 		}
 		if e := &entries[index]; e.HasSameBody(&p.Entries[index]) {
-			if contents[index], err = s.readStoredBody(e, 0, e.Size, new([]byte)); bodies.IsDamage(err) {
+			contents[index], err = s.readStoredBody(e, 0, e.Size, filecache.BufferedRead, new([]byte))
+			if bodies.IsDamage(err) {
 				damaged, r.damagedBytes = append(damaged, *e), r.damagedBytes+e.GetSummary().FileBytes
 			} else if err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"plenum/internal/store/blobs"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
@@ -102,7 +103,7 @@ func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 	var buffer []byte
 	for index := 0; index < len(f.Changes) && err == nil; index++ {
 		if e := &f.Changes[index].Next; f.ContainsBody(e) {
-			_, err = s.readStoredBody(e, 0, e.Size, &buffer)
+			_, err = s.readStoredBody(e, 0, e.Size, filecache.BufferedRead, &buffer)
 		}
 	}
 	switch {

@@ -8,7 +8,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/blobs"
+	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
 	"plenum/internal/timeslice"
@@ -133,7 +133,7 @@ func (step *scrubStep) verifyBlobs(ctx context.Context, e *schema.Entry) error {
 		for end := start + blob.Size; step.Offset < end && step.PassBytes < step.limit; {
 			length := min(replica.BlobChunkSize, end-step.Offset)
 			request := &replica.ReadBlobRequest{ID: blob.ID, Offset: step.Offset - start, Length: length, Background: true}
-			_, err := step.store.blobs.Read(ctx, request, blobs.DirectRead, &step.buffer)
+			_, err := step.store.blobs.Read(ctx, request, filecache.DirectRead, &step.buffer)
 			step.PassBytes += length
 			if step.Offset += length; errors.Is(err, replica.ErrDamaged) {
 				step.Offset = end

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"plenum/internal/replica"
@@ -15,19 +14,10 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// ReadMode says whether a read uses the page cache.
-type ReadMode int
-
-// A direct read returns what the device holds.
-const (
-	BufferedRead ReadMode = iota
-	DirectRead
-)
-
 // ReadStored reads a range of a blob's complete file, or else of its damaged one, from the queue of its disk.
 // It records no damage.
 func (s *Set) ReadStored(
-	ctx context.Context, request *replica.ReadBlobRequest, mode ReadMode, buffer *[]byte,
+	ctx context.Context, request *replica.ReadBlobRequest, mode filecache.ReadMode, buffer *[]byte,
 ) ([]byte, error) {
 	file, err := readqueue.Read(ctx, &s.searches, 0, false, func() (*blobFile, error) {
 		return s.openBlobFile(request.ID)
@@ -43,12 +33,11 @@ func (s *Set) ReadStored(
 }
 
 // readRange takes the size of the blob from that of its file, so truncation may show as extent.ErrRange.
-func (f *blobFile) readRange(request *replica.ReadBlobRequest, mode ReadMode, buffer *[]byte) ([]byte, error) {
+func (f *blobFile) readRange(
+	request *replica.ReadBlobRequest, mode filecache.ReadMode, buffer *[]byte,
+) ([]byte, error) {
 	id, offset, length := request.ID, request.Offset, request.Length
-	var file io.ReaderAt = f
-	if mode == DirectRead {
-		file = filecache.DirectReader{File: f.File}
-	}
+	file := mode.GetReader(f.File)
 	info, err := f.Stat()
 	if err != nil {
 		return nil, err
@@ -76,7 +65,7 @@ func (f *blobFile) readRange(request *replica.ReadBlobRequest, mode ReadMode, bu
 
 // Read returns a verified range of at most one chunk, in *buffer. It records damage and then returns ErrDamaged.
 func (s *Set) Read(
-	ctx context.Context, request *replica.ReadBlobRequest, mode ReadMode, buffer *[]byte,
+	ctx context.Context, request *replica.ReadBlobRequest, mode filecache.ReadMode, buffer *[]byte,
 ) ([]byte, error) {
 	id, offset, length := request.ID, request.Offset, request.Length
 	if length > replica.BlobChunkSize {

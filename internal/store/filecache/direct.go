@@ -82,3 +82,20 @@ func readDirectly(path string, data []byte, offset int64) error {
 	}
 	return nil
 }
+
+// ReadMode says whether a read uses the page cache.
+type ReadMode int
+
+// A direct read returns what the device holds.
+const (
+	BufferedRead ReadMode = iota
+	DirectRead
+)
+
+// GetReader returns a reader of file in mode m.
+func (m ReadMode) GetReader(file vfs.File) io.ReaderAt {
+	if m == DirectRead {
+		return DirectReader{File: file}
+	}
+	return file
+}
