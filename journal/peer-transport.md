@@ -126,3 +126,25 @@ fault test has no time limit and the lane timeout ended the calls after 10 s. It
 
 Reading the decoder found that a slice count was checked against one byte per element, so a 32 MiB message could
 allocate gigabytes. Long slices are now checked against the encoded size of a zero element.
+
+## Audit of the encryption outside TLS
+
+`seal.go` and `frame.go` ([design](byte-path.md#encrypting-once)) were read against the documentation of
+`crypto/cipher` and `crypto/rand`, and the source of `crypto/tls`, in Go 1.26. Nothing needed a change. It was a reading
+and a run of the existing tests, not a review by a cryptographer.
+
+| Question | Finding |
+|---|---|
+| Is a nonce unique for its key? | A key and its nonce are 28 bytes from `rand.Read`, which always fills them, and reach `Seal` once. Sharing resends the ciphertext, and never encrypts again. |
+| Key derivation | There is none for segments. The TLS identity and the server name come from HKDF-SHA-256 with different labels. |
+| Reconnects and key renewal | A segment has no counter and no connection state. A frame and its segments use one connection, and session tickets are off. |
+| Replay, reordering, a move to another frame | TLS authenticates each segment's key, offset and size, so other ciphertext fails the tag and additional data would add nothing. A test covers changed, reordered and replayed segments. |
+| Unauthenticated bytes | Both sides call `open` before they decode. A later frame may be served before an earlier one fails, but requests are independent. |
+| Buffers | `Seal` writes to another buffer, and `Open` exactly in place, as documented. A failed `Open` may overwrite what follows, and that payload is dropped. |
+| A stale ciphertext for reused memory | The table has an address only while a call with it runs, and its pointer keeps the collector from reusing it. |
+| TLS records between a frame and its segments | Only an alert, or the answer to a key update, which Go never requests. Either fails the tag. |
+
+Three limits remain. Without AES instructions Go's GCM is not constant-time, and where TLS would choose ChaCha20,
+segments still use AES; a key encrypts only once. `NewGCM` fails with `GODEBUG=fips140=only`, which also forbids the MD5
+of ETags. And `crypto/tls` does not promise to stop reading at a complete record: if that changed, every test with a
+large body would fail.
