@@ -266,12 +266,15 @@ func (r *run) checkSubject(allowsUnmarkedDamage bool) {
 func (r *run) converge(mustPurge bool) {
 	r.t.Helper()
 	r.cluster.StartRepair()
+	hasCheckpoint := false
 	r.cluster.WaitUntil("all nodes converge", func() bool {
 		if r.reopenCorruptSubject() {
 			r.subject.StartRepair()
 		}
-		return r.cluster.IsConverged() && r.subject.GetStatus().Checkpoint == r.peer.GetStatus().Checkpoints[0] &&
-			(!mustPurge || r.subject.GetStatus().TombstoneCount == 0)
+		isConverged := r.cluster.IsConverged() && (!mustPurge || r.subject.GetStatus().TombstoneCount == 0)
+		// The checkpoint that the peer knows may precede the last writes, so there must be a later one.
+		hasCheckpoint = isConverged && (hasCheckpoint || r.subject.GetStore().AdvanceCheckpoint(r.newContext()) == nil)
+		return hasCheckpoint && r.subject.GetStatus().Checkpoint == r.peer.GetStatus().Checkpoints[0]
 	})
 	r.cluster.StopRepair()
 	synctest.Wait()
