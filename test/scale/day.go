@@ -101,7 +101,7 @@ func (m *machine) startRecording(ctx context.Context) (recorder *recording.Recor
 	clients.Go(func() {
 		// Most bodies are small, since write-once keys accumulate. Some are stored in body files.
 		drawSize := func(random *rand.Rand) int64 { return 1 + random.Int64N(32<<random.IntN(12)) }
-		recorder.Run(ctx, recording.Workload{Seed: 1, Interval: 500 * time.Millisecond, Contention: 0.1, DrawSize: drawSize})
+		recorder.Run(ctx, recording.Workload{Seed: 1, Interval: 400 * time.Millisecond, Contention: 0.1, DrawSize: drawSize})
 	})
 	return recorder, func() { cancel(); clients.Wait() }
 }
