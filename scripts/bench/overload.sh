@@ -34,8 +34,8 @@ start_filled_cluster() {
 # Usage: measure_maximum NAME. Which connection count is faster depends on the sizes and the machine.
 measure_maximum() {
   local count
-  start_filled_cluster
   for count in 32 128; do
+    start_filled_cluster
     measure_load "$1-maximum-$count" --skip-prefill --warmup 2s --duration 4s --connections $((count * CLUSTER_SIZE))
   done
   jq --slurp 'max_by(.summary[-1].megabytes_per_second)' "$output_directory/$1"-maximum-*.json >"$output_directory/maximum.json"
