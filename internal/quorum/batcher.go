@@ -1,15 +1,11 @@
 package quorum
 
 import (
-	"fmt"
 	"sync"
 	"time"
 )
 
-const (
-	maxBatchSize = 512
-	maxQueueSize = 1 << 15
-)
+const maxBatchSize = 512
 
 // batcher runs one batch at a time. What arrives meanwhile forms the next one,
 // so batches grow with load, and a lone caller never waits for a timer.
@@ -33,12 +29,10 @@ type batcher[T any] struct {
 	lastSize int
 }
 
-func (b *batcher[T]) add(element T) error {
+// add never refuses: each element has a caller, and admission bounds those.
+func (b *batcher[T]) add(element T) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.queue) >= maxQueueSize {
-		return fmt.Errorf("%w: %d operations are waiting", ErrOverloaded, len(b.queue))
-	}
 	if b.queue == nil {
 		b.queue = make([]T, 0, 2*b.lastSize)
 	}
@@ -47,7 +41,6 @@ func (b *batcher[T]) add(element T) error {
 		b.running = true
 		b.pool.start(b.dispatch)
 	}
-	return nil
 }
 
 func (b *batcher[T]) dispatch() {

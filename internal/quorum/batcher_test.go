@@ -35,7 +35,7 @@ func TestWritesAtTheLabRateShareBatches(t *testing.T) {
 		var batchCount int
 		b, random := newWriteBatcher(t, &batchCount), rand.New(rand.NewPCG(1, 2))
 		for range writeCount {
-			require.NoError(t, b.add(make(chan struct{})))
+			b.add(make(chan struct{}))
 			time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
 		}
 		time.Sleep(time.Second)
@@ -51,14 +51,14 @@ func TestLoneWriterIsNotPacedForLong(t *testing.T) {
 			started := time.Now()
 			for range count {
 				finished := make(chan struct{})
-				require.NoError(t, b.add(finished))
+				b.add(finished)
 				<-finished
 			}
 			return time.Since(started)
 		}
 		require.Equal(t, 100*batchDuration, timeWrites(100))
 		for range 3 {
-			require.NoError(t, b.add(make(chan struct{})))
+			b.add(make(chan struct{}))
 		}
 		timeWrites(extraPacedWrites + 2)
 		require.Equal(t, 100*batchDuration, timeWrites(100))

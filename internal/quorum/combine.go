@@ -44,16 +44,13 @@ func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.Ap
 	if !isCombinable || write.size > maxCombinedWriteSize {
 		return c.replicateInWindow(ctx, request, write.size)
 	}
-	err := c.writes.add(write)
-	if err == nil {
-		select {
-		case results := <-write.result:
-			return results
-		case <-ctx.Done():
-			err = fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
-		}
+	c.writes.add(write)
+	select {
+	case results := <-write.result:
+		return results
+	case <-ctx.Done():
+		return slices.Repeat([]error{fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())}, len(request.Items))
 	}
-	return slices.Repeat([]error{err}, len(request.Items))
 }
 
 // replicateInWindow is replicate, once sendWindow has size bytes. A burst thus waits here, instead of

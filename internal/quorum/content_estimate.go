@@ -97,7 +97,8 @@ func (r *contentReader) recallSources(read *contentRead) (sources []readplan.Sou
 func (r *contentReader) collectSources(read *contentRead) []readplan.Source {
 	call := &estimateCall{read: read.ReadBodyRequest}
 	call.done.Add(1)
-	if r.coordinator.getPeers() != 0 && r.estimates.add(call) == nil {
+	if r.coordinator.getPeers() != 0 {
+		r.estimates.add(call)
 		call.done.Wait()
 		r.recordFastPeers(call.sources)
 	}

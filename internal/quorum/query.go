@@ -61,8 +61,8 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 	q.done.Add(1)
 	if len(keys) > maxSharedKeys {
 		c.runRound([]*query{q})
-	} else if err := rounds.add(q); err != nil {
-		return err
+	} else {
+		rounds.add(q)
 	}
 	q.done.Wait()
 	if errors.Is(q.err, errDeferred) {

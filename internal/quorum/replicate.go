@@ -15,6 +15,8 @@ const (
 	// blobCopyTimeout bounds copying blobs to complete a majority.
 	blobCopyTimeout = 15 * time.Minute
 	refusalDelay    = time.Second
+	// fullQueueRetryDelay is the time between two requests to a member whose queue is full.
+	fullQueueRetryDelay = 100 * time.Millisecond
 )
 
 // The causes for which a member that answers does not vote for an item.
@@ -86,10 +88,30 @@ func (c *Coordinator) newApplyPoll(
 	return p
 }
 
+// retryOnFullQueue returns an applyFunc that repeats apply after ErrOverloaded, for refusalDelay or until decided is
+// closed. So a short queue fails no write, and no body waits for a member that the majority did not need.
+func retryOnFullQueue(apply applyFunc, decided <-chan struct{}) applyFunc {
+	return func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+		for waited := time.Duration(0); ; waited += fullQueueRetryDelay {
+			reply, err := apply(ctx, target)
+			if !errors.Is(err, ErrOverloaded) || waited >= refusalDelay {
+				return reply, err
+			}
+			select {
+			case <-time.After(fullQueueRetryDelay):
+			case <-decided:
+				return reply, err
+			}
+		}
+	}
+}
+
 func (c *Coordinator) applyToMajority(
 	ctx context.Context, request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
 ) []error {
-	p, itemCount := c.newApplyPoll(request, timeout, apply), len(request.Items)
+	decided := make(chan struct{})
+	defer close(decided)
+	p, itemCount := c.newApplyPoll(request, timeout, retryOnFullQueue(apply, decided)), len(request.Items)
 	defer p.release()
 	// ctx cancels the calls only until a majority has answered.
 	defer context.AfterFunc(ctx, p.cancel)()

@@ -179,6 +179,9 @@ func (n *Network) exchange(caller *process, request Message, handle handler) (re
 	if !n.transmit(&request, outcome) {
 		return reply, false
 	}
+	if request.Err != nil {
+		return request, true
+	}
 	target := caller
 	if request.From != request.To {
 		target = n.nodes[request.To].getProcess()

@@ -61,6 +61,7 @@ const (
 	actionObserve ruleAction = iota
 	actionHold
 	actionDrop
+	actionRefuse
 )
 
 // Rule acts on the messages that its filter selects, from its creation until
@@ -83,6 +84,9 @@ func (n *Network) Hold(filter Filter) *Rule { return n.addRule(filter, actionHol
 
 // Drop discards the selected messages. Their callers get replica.ErrUnreachable.
 func (n *Network) Drop(filter Filter) *Rule { return n.addRule(filter, actionDrop) }
+
+// Refuse answers the selected requests with replica.ErrOverloaded, as a full queue does.
+func (n *Network) Refuse(filter Filter) *Rule { return n.addRule(filter, actionRefuse) }
 
 func (n *Network) addRule(filter Filter, action ruleAction) *Rule {
 	rule := &Rule{filter: filter, action: action, released: make(chan struct{})}
@@ -136,6 +140,10 @@ func (n *Network) applyRules(message *Message) bool {
 		}
 		if rule.action == actionDrop {
 			return false
+		}
+		if rule.action == actionRefuse {
+			message.Err = replica.ErrOverloaded
+			return true
 		}
 		select {
 		case <-rule.released:
