@@ -48,7 +48,7 @@ measure_overload() {
   offered_rate=$(calculate %d "$2 * $maximum_rate")
   start_filled_cluster
   schedule=(--skip-prefill --warmup "${WARMUP_SECONDS:-5}s" --start-at $((EPOCHSECONDS + 4)))
-  measure_load "$name-viewer" "${schedule[@]}" --mix get --connections 196 --rate "$(calculate %d "30 + $maximum_rate / 1000")" &
+  measure_load "$name-viewer" "${schedule[@]}" --mix get --connections 168 --rate "$(calculate %d "50 + $maximum_rate / 1000")" &
   # A node closes a connection that sends no first request within 10 s.
   measure_load "$name" "${schedule[@]}" --rate "$offered_rate" \
     --connections $((offered_rate == 0 ? 3000 : offered_rate < 1800 ? 5 * offered_rate : 9000))
