@@ -30,9 +30,7 @@ const (
 // admitRequest precedes authorization, so it reserves nothing for a request body.
 func (x *exchange) admitRequest() error {
 	class := routes[x.operation].class
-	if class != classRead && xWatch == 1 {
-		defer func() { x.ctx = x.request.WatchClient() }()
-	} else if class != classRead {
+	if class != classRead {
 		// A read of an object has its own timeouts, and ends when its response cannot be written.
 		x.ctx = x.request.WatchClient()
 	}
@@ -138,5 +136,3 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 	}
 	return chunk, err
 }
-
-var xWatch = admission.Env("X_WATCH", 0)

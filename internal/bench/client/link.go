@@ -3,9 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"golang.org/x/sys/unix"
 	"net"
-	"os"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,10 +22,6 @@ type slowLink struct {
 // dialLink returns a TCP connection that is limited to bytesPerSecond, unless that is 0.
 func dialLink(ctx context.Context, address string, bytesPerSecond int64) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil && os.Getenv("X_LOWAT") != "" {
-		raw, _ := socket.(*net.TCPConn).SyscallConn()
-		raw.Control(func(d uintptr) { unix.SetsockoptInt(int(d), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10) })
-	}
 	if err != nil || bytesPerSecond == 0 {
 		return socket, err
 	}

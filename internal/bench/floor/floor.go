@@ -6,11 +6,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"fmt"
-	"io"
-	"os"
-	"strconv"
 	"sync"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -40,9 +36,6 @@ func NewStore(maxBytes int64) *Store {
 
 // NewServer returns an HTTP server for handler that accepts bodies of up to 64 MiB.
 func NewServer(handler fasthttp.RequestHandler) *fasthttp.Server {
-	if hashCount, err := strconv.Atoi(os.Getenv("X_WORK")); err == nil {
-		return newRefusingServer(hashCount)
-	}
 	return &fasthttp.Server{Handler: handler, MaxRequestBodySize: 64 << 20, NoDefaultServerHeader: true}
 }
 
@@ -129,35 +122,4 @@ func sendError(request *fasthttp.RequestCtx, status int, code string) {
 	request.Response.AppendBodyString("<Error><Code>")
 	request.Response.AppendBodyString(code)
 	request.Response.AppendBodyString("</Code></Error>")
-}
-
-// newRefusingServer hashes each body hashCount times, and refuses a PUT that has waited for a second.
-func newRefusingServer(hashCount int) *fasthttp.Server {
-	buffers := make(chan *bytes.Buffer, 32)
-	for range cap(buffers) {
-		buffers <- new(bytes.Buffer)
-	}
-	return &fasthttp.Server{MaxRequestBodySize: 1, StreamRequestBody: true, Handler: func(request *fasthttp.RequestCtx) {
-		if !request.IsPut() {
-			return
-		}
-		select {
-		case buffer := <-buffers:
-			buffer.Reset()
-			_ = request.Request.BodyWriteTo(buffer)
-			var sum [md5.Size]byte
-			for range hashCount {
-				sum = md5.Sum(buffer.Bytes())
-			}
-			request.Response.Header.Set(fasthttp.HeaderETag, fmt.Sprintf(`"%x"`, sum))
-			buffers <- buffer
-		case <-time.After(time.Second):
-			sendError(request, fasthttp.StatusServiceUnavailable, "SlowDown")
-			if request.Request.Header.ContentLength() > 256<<10 {
-				request.SetConnectionClose()
-			} else {
-				_ = request.Request.BodyWriteTo(io.Discard)
-			}
-		}
-	}}
 }

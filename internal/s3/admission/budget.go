@@ -107,7 +107,7 @@ type waiter struct {
 // NewBudget returns a budget of capacityBytes. Slow transfers use an unnamed file in spoolDirectory, which is
 // os.TempDir if empty.
 func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
-	return &Budget{ObserveOverload: func() {}, freeBytes: capacityBytes, reads: window{duration: time.Duration(Env("X_RD", 500)) * time.Millisecond, minBytes: Env("X_RM", 8) << 20}, writes: window{duration: time.Duration(Env("X_WD", 500)) * time.Millisecond, minBytes: Env("X_WM", 8) << 20}, spool: spool{
+	return &Budget{ObserveOverload: func() {}, freeBytes: capacityBytes, spool: spool{
 		directory: cmp.Or(spoolDirectory, os.TempDir()), operations: make(chan struct{}, maxOperationCount), statFS: unix.Statfs,
 	}}
 }
@@ -198,9 +198,7 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 		return nil
 	}
 	cause := ErrOverloaded
-	if xFast > 0 && class == classNewWrite && float64(b.queues[class].Len())*365e3 > (b.writes.completedBytes+float64(b.writes.minBytes))*float64(xFast) {
-		cause = ErrQueueDelay
-	} else if r.queuedBytes == 0 || r.queuedBytes <= b.freeBytes/2 {
+	if r.queuedBytes == 0 || r.queuedBytes <= b.freeBytes/2 {
 		b.assign(r, classSmallBuffer, r.queuedBytes)
 		w := &waiter{reservation: r, size: size, granted: make(chan struct{})}
 		element := b.queues[class].PushBack(w)
@@ -268,5 +266,3 @@ func (r *Reservation) Release() {
 		r.spooled = nil
 	}
 }
-
-var xFast = Env("X_FAST", 0)

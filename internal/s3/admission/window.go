@@ -3,8 +3,6 @@ package admission
 import (
 	"context"
 	"math"
-	"os"
-	"strconv"
 	"time"
 )
 
@@ -16,6 +14,8 @@ const (
 	overloadDelay = maxQueueDelay / 10
 
 	// A window admits minWindowBytes of work, plus what it has completed in about the last windowDuration.
+	minWindowBytes = 8 << 20
+	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
 	// writeWindowDivisor reduces the window of writes while reads are queued.
@@ -24,6 +24,7 @@ const (
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
 	// clients cannot fill the window.
 	maxArrivingBytes = 256 << 10
+	arrivalTimeout   = 50 * time.Millisecond
 )
 
 // window bounds the reads or the writes in progress, so that the excess waits where it costs nothing and can still be
@@ -31,8 +32,6 @@ const (
 // are much faster than that, a full window doubles with each round trip.
 type window struct {
 	activeBytes int64
-	duration    time.Duration
-	minBytes    int64
 	// completedBytes decays exponentially with the time constant windowDuration, and was last updated at updateTime.
 	completedBytes float64
 	updateTime     time.Time
@@ -40,13 +39,13 @@ type window struct {
 
 func (w *window) addCompleted(workBytes int64) {
 	now := time.Now()
-	decay := math.Exp(-float64(now.Sub(w.updateTime)) / float64(w.duration))
+	decay := math.Exp(-float64(now.Sub(w.updateTime)) / float64(windowDuration))
 	w.completedBytes, w.updateTime = w.completedBytes*decay+float64(workBytes), now
 }
 
 // isOpen reports whether less than 1/divisor of w is in use.
 func (w *window) isOpen(divisor int64) bool {
-	excessBytes := w.activeBytes*divisor - w.minBytes
+	excessBytes := w.activeBytes*divisor - minWindowBytes
 	if excessBytes < 0 {
 		return true
 	}
@@ -57,7 +56,7 @@ func (w *window) isOpen(divisor int64) bool {
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
 	if class == classNewWrite && b.queues[classNewRead].Len() > 0 {
-		return b.writes.isOpen(xDivisor)
+		return b.writes.isOpen(writeWindowDivisor)
 	}
 	return b.getWindow(class).isOpen(1)
 }
@@ -144,15 +143,3 @@ func (r *Reservation) FinishWork() {
 		r.work = nil
 	})
 }
-
-func Env(n string, d int64) int64 {
-	v, err := strconv.ParseInt(os.Getenv(n), 10, 64)
-	if err != nil {
-		return d
-	}
-	return v
-}
-
-var arrivalTimeout = time.Duration(Env("X_ARR", 50)) * time.Millisecond
-
-var xDivisor = Env("X_DIV", writeWindowDivisor)

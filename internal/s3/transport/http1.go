@@ -260,7 +260,7 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	length := int64(ctx.Request.Header.ContentLength())
 	unreadBytes := length - c.reader.totalBytes
 	switch {
-	case xClose && c.response.Status == 503 && unreadBytes > 32<<10, c.reader.hasFailed, unreadBytes > maxDiscardBytes, length == chunkedLength && !c.reader.isAtEnd:
+	case c.reader.hasFailed, unreadBytes > maxDiscardBytes, length == chunkedLength && !c.reader.isAtEnd:
 		c.hasUnreadInput = true
 	case unreadBytes > 0:
 		_ = c.connection.SetReadDeadline(time.Now().Add(c.server.options.HeaderTimeout))
@@ -297,9 +297,6 @@ func (c *http1Call) delayClose() {
 		return
 	}
 	if c.response.Status == http.StatusServiceUnavailable {
-		if xNoLinger {
-			return
-		}
 		// An overloaded node cannot afford to receive the body, and clients retry after a reset as after this status.
 		time.Sleep(refusalLingerDuration)
 		return
@@ -357,5 +354,3 @@ var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 func FormatDate(moment time.Time) string {
 	return string(fasthttp.AppendHTTPDate(make([]byte, 0, len(http.TimeFormat)), moment))
 }
-
-var xClose, xNoLinger = os.Getenv("X_CLOSE") != "", os.Getenv("X_NOLINGER") != ""

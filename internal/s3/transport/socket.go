@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"os"
-	"strconv"
 	"sync"
 	"syscall"
 
@@ -53,9 +51,6 @@ func (l socketListener) Accept() (net.Conn, error) {
 	// If this fails, the connection only uses more of the kernel's memory.
 	_ = s.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		if xRcv > 0 {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, xRcv<<10)
-		}
 	})
 	return s, nil
 }
@@ -178,5 +173,3 @@ func (p *progress) waitUntil(count uint64) {
 		p.advanced.Wait()
 	}
 }
-
-var xRcv, _ = strconv.Atoi(os.Getenv("X_RCV"))
