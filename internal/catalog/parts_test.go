@@ -59,7 +59,9 @@ func TestCostOfReadsDoesNotGrowWithThePartCount(t *testing.T) {
 	const objectCount = 8
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, ctx: t.Context(), Cluster: testcluster.New(t, testcluster.Options{
-			Size: 3, ManualRepair: true, ConfigureStore: func(options *store.Options) { options.MemTableBytes = 16 << 20 },
+			Size: 3, ManualRepair: true,
+			// The memory tables count against the block cache. Without cgo, each miss allocates a block on the Go heap.
+			ConfigureStore: func(options *store.Options) { options.MemTableBytes, options.CacheBytes = 16<<20, 256<<20 },
 		})}
 		c := f.getCatalog(1)
 		require.NoError(t, c.CreateBucket(f.ctx, newRoot(), bucket))
