@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -17,15 +18,22 @@ func TestStatusReportsEmptiedMajorityUntilLossIsAcknowledged(t *testing.T) {
 		require.NoError(t, os.RemoveAll(cluster.loadConfig(index).Storage.DataDirectory))
 	}
 	cluster.start()
-	waitForHeadline := func(headline string) (output string) {
-		require.Eventually(t, func() bool {
+	waitForStatus := func(isExpected func(output string) bool) (output string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			output, _ = runCommand("status", "--config", cluster.getConfigPath(2))
-			return strings.HasPrefix(output, headline)
+			assert.True(t, isExpected(output), output)
 		}, waitTimeout, pollInterval)
 		return output
 	}
-	require.NotContains(t, waitForHeadline("Possible data loss: 3 of 3 nodes vote"), "Safe")
+	require.NotContains(t, waitForStatus(func(output string) bool {
+		return strings.HasPrefix(output, "Possible data loss: 3 of 3 nodes vote")
+	}), "Safe")
 	_, err := runCommand("acknowledge-loss", "--config", cluster.getConfigPath(0))
 	require.NoError(t, err)
-	require.Contains(t, waitForHeadline("Healthy"), "Safe")
+	require.Contains(t, waitForStatus(func(output string) bool {
+		// The disk of the machine that runs this test may be nearly full.
+		lowDiskCount := strings.Count(output, "Next: Delete objects or other files")
+		return strings.HasPrefix(output, "Healthy") ||
+			strings.HasPrefix(output, "Degraded: 3 of 3") && lowDiskCount == strings.Count(output, "Next:")
+	}), "Safe")
 }
