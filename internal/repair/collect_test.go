@@ -21,6 +21,8 @@ func TestWriterAloneCollectsItsTombstonesWhateverTheClocks(t *testing.T) {
 		tombstones := h.newTombstones(items...)
 		tombstones[0].Version.Time = uint64(time.Now().Add(100 * time.Hour).UnixMicro())
 		confirms := h.Observe(testcluster.Requests("Confirm").To(0))
+		// Only the writer may spread the tombstones. It would wait for a member that pulls them in a catch-up.
+		h.Drop(testcluster.Requests("Summarize", "Scan"))
 		h.write([]int{0}, tombstones...)
 		time.Sleep(10 * time.Second)
 		require.EqualValues(t, len(items), h.Nodes[0].GetStatus().TombstoneCount, "purged within the grace period")
