@@ -25,6 +25,7 @@ func (f *fixture) putUndecidedObject(key string) {
 	f.waitForReplicas()
 	dropped := f.Drop(selectWrites("o").To(0, 1))
 	require.ErrorIs(f.t, f.putObject(2, key, body), quorum.ErrNoQuorum)
+	time.Sleep(100 * time.Millisecond) // The write fails without waiting for node 2 to store it.
 	dropped.Disable()
 	f.damageObject(key, body)
 }
