@@ -25,8 +25,20 @@ evicted whole. The cost is that a tile's first read on each node goes to the dis
 ran at 1,770 to 1,900 MB/s instead of 2,540 to 2,980, and are equal once the cache has filled.
 
 The lookups' p99 during the ingest was 18 ms with the larger index evicted, and is 9 to 11 ms now, against 2 ms when idle. The
-rest is presumably the wait for a CPU, since the ingest is a closed loop. Cold reads also fill the page cache, and whether they
-evict the index was not measured.
+rest is presumably the wait for a CPU, since the ingest is a closed loop.
+
+## Cold reads evict it too, and that costs little
+
+The last phase of `index_cache.sh`, with `MEMORY_GIB=3`, reads those tiles uniformly in a closed loop. The control is the same run while
+another process locks the index's tables in memory. Three alternating runs, with the index and the tiles on one disk:
+
+| Index | Cached after 30 s | Lookups, p50 and p99 in ms | Tiles, MB/s |
+|---|---|---|---|
+| In the page cache | 37%, 38%, 35% | 4.9 and 19, 4.5 and 18, 6.3 and 25 | 1,776, 1,867, 1,345 |
+| Locked | 100% | 4.2 and 19, 4.4 and 18, 4.4 and 18 | 1,759, 1,780, 1,760 |
+
+A miss is one small read on the node that serves the GET, beside a tile of 333 KB, since peers answer from their slot digests. That is not
+worth locking 16 GB, nor keeping a tile's first read out of the page cache. But it means that the data disk must be an SSD.
 
 ## Against the bare program
 
@@ -74,6 +86,14 @@ the limit of this disk. The PUTs are limited by the eight CPUs.
 | Rebuild | 1,117, 986, 983; in earlier runs 1,354 and 1,229 | 911, 1,037, 1,234 | 1,257, 1,235, 1,497 |
 | Cold GET | 1,983, 1,960, 1,928 | 2,370, 2,195, 2,602 | 2,254, 2,192, 2,582 |
 | PUT, acknowledged by both nodes | 941, 1,100, 1,234 | 642, 644, 744 | 663, 675, 795 |
+
+With the read queues and the second scheduler, and `MEMORY_GIB=2` on another such machine, in three alternating runs:
+
+| Case | Bare | 342780c | 1cd43df |
+|---|---|---|---|
+| Rebuild | 863, 878, 1,073 | 745, 719, 903 | 1,192, 854, 1,015 |
+| Cold GET | 1,383, 1,390, 1,752 | 1,547, 1,250, 1,662 | 2,005, 1,478, 1,509 |
+| PUT, acknowledged | 923, 835, 894; in tiles 469, 426, 585 | 454, 426, 540 | 496, 585, 447 |
 
 A scan is one record, so one stream copied its parts in turn, a chunk at a time. With up to 12 parts at a time, a scan of 4 GB is rebuilt at
 1,073 and 1,045 MB/s instead of 253 and 249. The count follows the scheduler's rate, since a chunk waits for the scheduler within its timeout.

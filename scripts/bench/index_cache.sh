@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: index_cache.sh OUTPUT_DIRECTORY
 # Limits one node's memory, page cache included, which needs root. Its index is far larger than its block cache, as at
-# full scale. Looks up uniformly chosen keys before and during an ingest of three times the limit, and prints their p99
-# and the share of the index that is in the page cache. cluster.sh lists more variables.
+# full scale. Looks up uniformly chosen keys while idle, during an ingest of three times the limit, and during uniform GETs
+# of those tiles. Prints their p99 and the share of the index that is in the page cache. cluster.sh lists more variables.
 #
 #   DISK_DIRECTORY  directory on the disk under test (default /var/tmp)
 #   MEMORY_GIB      limit of the node (default 6)
@@ -14,6 +14,7 @@ source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 
 readonly keys=(--sizes 16 --keys "$KEY_COUNT")
+readonly tiles=(--sizes lab --keys $(((3 * MEMORY_GIB << 30) / 333000)) --connections 32)
 
 get_cached_percent() {
   find "$disk_directory" -name '*.sst' -exec fincore --bytes --noheadings --output RES,SIZE {} + |
@@ -33,6 +34,11 @@ look_up_during() {
     "p50_ms=$(get_figure "$report" head p50_ms) p99_ms=$(get_figure "$report" head p99_ms)"
 }
 
+read_tiles() {
+  "${generator[@]}" "${tiles[@]}" --skip-prefill --skip-etags --mix get --skew 0 --duration 30s \
+    --output "$output_directory/tiles.json" >>"$output_directory/generator.log"
+}
+
 prepare_nodes "$@"
 create_disk_directory
 create_cgroup memory
@@ -48,5 +54,6 @@ set_key 0 index_cache_size "'8MiB'"
 start_nodes 1
 join_cgroup "${node_pids[0]}"
 look_up_during idle sleep 5
-look_up_during ingest "${generator[@]}" --sizes lab --keys $(((3 * MEMORY_GIB << 30) / 333000)) --connections 32 \
-  --prefill-only 2>>"$output_directory/generator.log"
+look_up_during ingest "${generator[@]}" "${tiles[@]}" --prefill-only 2>>"$output_directory/generator.log"
+look_up_during reads read_tiles
+echo "tile_megabytes_per_second=$(get_figure "$output_directory/tiles.json" get megabytes_per_second)"
