@@ -39,7 +39,7 @@ copy_used_blocks() {
   local device
   truncate --reference "$2/$1.img" "$3/$1.img"
   device=$(losetup --find --show "$3/$1.img")
-  e2image -ra "$2/$1.img" "$device" 2>>"$output_directory/copy.log"
+  e2image -ra "$2/$1.img" "$device"
   losetup --detach "$device"
 }
 
@@ -59,12 +59,13 @@ attach_image() {
   losetup --detach "${disk_devices[$1]}" # Takes effect at the unmount.
 }
 
-# Prints the node's totals: bytes read, bytes written, disk operations, its machine's busy and idle CPU ticks, and
-# processes killed for lack of memory.
+# Prints the node's totals: bytes read, bytes written, disk operations, its machine's busy and idle CPU ticks,
+# processes killed for lack of memory, and bytes scrubbed.
 get_node_counters() {
   awk '{ printf "%.0f %.0f %.0f ", $3 * 512, $7 * 512, $1 + $5 }' "/sys/block/${disk_devices[$1]#/dev/}/stat"
   awk '$1 == "cpu" { printf "%.0f %.0f ", $2 + $3 + $4 + $7 + $8 + $9, $5 + $6 }' /proc/stat
-  grep -hs '^oom_kill ' "${node_cgroups[$1]}"/memory.{oom_control,events} | cut -d ' ' -f 2 || true
+  grep -hs '^oom_kill ' "${node_cgroups[$1]}"/memory.{oom_control,events} | awk '{ printf "%d ", $2 }' || true
+  if [[ $FAULT == none ]]; then get_metric "$1" scrub_bytes_total; else echo 0; fi # A failed node would not answer.
 }
 
 # Kills the node, unmounts its disk and removes its cgroup.

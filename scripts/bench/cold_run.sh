@@ -80,7 +80,9 @@ start_on_copies() {
   if [[ $DISK == real ]]; then
     create_disk_directory
     directory=$disk_directory
-    run_for_nodes copy_used_blocks "$kept_directory" "$directory"
+    printf '%s\n' "${local_nodes[@]}" | xargs -r -P 0 -I {} bash -ec \
+      "$(declare -f copy_used_blocks)"'; copy_used_blocks "$@"' bash {} "$kept_directory" "$directory" \
+      2>"$output_directory/copy.log"
   else
     find "$kept_directory" -maxdepth 1 -name '*.img' -print0 |
       xargs -0 -r -n 1 -P 0 cp --reflink=never --sparse=always --target-directory "$directory"
