@@ -3,10 +3,10 @@ package readqueue
 import "time"
 
 const (
-	// Reads overlap, so only a series of them has a known time. A sample ends when the disk becomes
-	// idle, and at the latest after maxSampleReads or maxSampleTime.
-	maxSampleReads = 8
-	maxSampleTime  = 250 * time.Millisecond
+	// Reads overlap, so only a series of them has a known time. A sample ends when the disk becomes idle, or
+	// as canEndSample says.
+	minSampleReads, minSampleFactor = 8, 4
+	minSampleTime, maxSampleTime    = 250 * time.Millisecond, time.Second
 	// sampleWindow is the number of samples after which the weight of one has fallen to 1/e.
 	sampleWindow = 32
 )
@@ -22,15 +22,26 @@ type serviceModel struct {
 	weight, sizeSum, timeSum, squaredSizeSum, productSum float64
 }
 
-// recordRead adds a read that has just ended. isIdle means that the disk has no other.
-func (m *serviceModel) recordRead(bytes int64, now time.Time, isIdle bool) {
+// recordRead adds a read that has just ended. running has the others.
+func (m *serviceModel) recordRead(bytes int64, now time.Time, running load) {
 	m.sample.add(1, bytes)
 	duration := now.Sub(m.sampleStart)
-	if isIdle || m.sample.count >= maxSampleReads || duration >= maxSampleTime || m.weight == 0 {
+	if running.count == 0 || m.weight == 0 || m.canEndSample(duration, running) {
 		count := float64(m.sample.count)
 		m.addSample(count, float64(m.sample.bytes)/(1<<20)/count, float64(duration)/count)
 		m.sample, m.sampleStart = load{}, now
 	}
+}
+
+// canEndSample reports whether a sample of duration can end on a busy disk. The time that the running reads have had
+// counts for this sample, and their bytes for the next, so they must be few. A model that is far too optimistic
+// cannot wait for that, since it attracts more reads.
+func (m *serviceModel) canEndSample(duration time.Duration, running load) bool {
+	if m.sample.count < minSampleReads && duration < minSampleTime {
+		return false
+	}
+	return m.sample.bytes >= minSampleFactor*running.bytes || duration >= maxSampleTime ||
+		duration > m.predict(m.sample)+m.predict(running)
 }
 
 func (m *serviceModel) addSample(weight, size, nanoseconds float64) {
@@ -41,10 +52,10 @@ func (m *serviceModel) addSample(weight, size, nanoseconds float64) {
 	m.squaredSizeSum = m.squaredSizeSum*decay + weight*size*size
 	m.productSum = m.productSum*decay + weight*size*nanoseconds
 
-	// Samples of nearly one size say nothing about the slope, which this term then keeps near zero.
+	// Samples of nearly one size say nothing about the slope, which this term then keeps near its last value.
 	const minVariance = 1e-3
 	variance := m.squaredSizeSum - m.sizeSum*m.sizeSum/m.weight + minVariance
-	slope := max(0, (m.productSum-m.sizeSum*m.timeSum/m.weight)/variance)
+	slope := max(0, (m.productSum-m.sizeSum*m.timeSum/m.weight+minVariance*float64(m.timePerMiB))/variance)
 	if slope*m.sizeSum > m.timeSum {
 		slope = m.timeSum / m.sizeSum
 	}

@@ -134,10 +134,10 @@ func (q *Queue) finish(bytes int64) {
 		q.idleDoublingCount = min(q.idleDoublingCount+1, maxIdleDoublings)
 	}
 	if q.wasIdle {
-		q.model, q.wasIdle = serviceModel{sampleStart: q.model.sampleStart}, false
+		q.model, q.wasIdle = serviceModel{timePerMiB: q.model.timePerMiB, sampleStart: q.model.sampleStart}, false
 	}
 	q.running.add(-1, bytes)
-	q.model.recordRead(bytes, now, q.running.count == 0)
+	q.model.recordRead(bytes, now, q.running)
 	q.progressTime = now
 	q.admitWaiting(now)
 }

@@ -2,6 +2,7 @@ package readqueue
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -47,6 +48,43 @@ func TestEstimateSeparatesOperationsFromBytes(t *testing.T) {
 			require.Zero(t, estimate.Wait)
 		})
 	}
+}
+
+// A disk whose time per MiB is underestimated would attract the largest tiles of all members, undivided.
+func TestSmallReadsThatPassALargeOneDoNotMakeItsBytesSeemFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timePerMiB, requestBytes, meanInterval = 35 * time.Millisecond, 256 << 10, 15 * time.Millisecond
+		var q Queue
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		device, random := make(chan struct{}, 1), rand.New(rand.NewPCG(1, 2))
+		for index := range 5000 {
+			bytes := int64(16_000 * math.Pow(1-0.9619*random.Float64(), -1/0.5257)) // From 16 KB to 8 MB.
+			readers.Go(func() {
+				assert.NoError(t, q.Run(t.Context(), bytes, false, func() {
+					for remaining := bytes; remaining > 0; remaining -= requestBytes {
+						device <- struct{}{}
+						time.Sleep(timePerMiB * time.Duration(min(remaining, requestBytes)) >> 20)
+						<-device
+					}
+				}))
+			})
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
+			if index > 200 {
+				require.InEpsilon(t, timePerMiB, q.GetEstimate().TimePerMiB, 0.25)
+			}
+		}
+	})
+}
+
+func TestIdleDiskKeepsItsTimePerMiB(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		runReaders(t, &q, 1, 1, 0, 32*time.Millisecond)
+		time.Sleep(time.Minute)
+		require.NoError(t, q.Run(t.Context(), 32<<10, false, func() { time.Sleep(time.Millisecond) }))
+		require.Equal(t, 32*time.Millisecond, q.GetEstimate().TimePerMiB.Round(time.Millisecond))
+	})
 }
 
 func TestParallelDeviceGetsADeepQueue(t *testing.T) {
