@@ -42,7 +42,7 @@ func (s *Store) createFileSets() {
 		FS: files, Watcher: s.watcher, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
-		SaveSequenceLimit: s.saveSequenceLimit,
+		SaveSequenceLimit: s.saveSequenceLimit, GetPieceBytes: s.readQueues.getWritePieceBytes,
 	})
 }
 

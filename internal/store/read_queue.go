@@ -29,6 +29,10 @@ func (t *readQueues) getBodyQueue(location *replica.Location) *readqueue.Queue {
 	return t.getQueue(replica.DiskNumber(bodies.FileID(location.File).GetDiskNumber()))
 }
 
+func (t *readQueues) getWritePieceBytes(diskNumber uint32) int64 {
+	return t.getQueue(replica.DiskNumber(diskNumber)).GetWritePieceBytes()
+}
+
 // HasStalledDisk implements replica.LocalReader.
 func (s *Store) HasStalledDisk() bool {
 	for _, queue := range s.readQueues.byDisk.Range {

@@ -110,6 +110,8 @@ type Options struct {
 	FileBytes int64
 	// WritersPerDisk is the most files that are open for writing on one disk.
 	WritersPerDisk int
+	// GetPieceBytes, unless nil, returns how much of a body may be on its way to a disk at a time, or 0 for all.
+	GetPieceBytes func(diskNumber uint32) int64
 	// GetReserveBytes returns the free space that a file system keeps.
 	GetReserveBytes func(totalBytes int64) int64
 	// SaveSequenceLimit durably stores a value for RestoreSequenceLimit, but not on a body disk.

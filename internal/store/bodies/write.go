@@ -1,10 +1,13 @@
 package bodies
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+
+	"plenum/internal/store/filesystem"
 )
 
 // maxPendingBytes bounds the bodies that are being written or synced.
@@ -97,7 +100,7 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 		err = s.createFile(w)
 	}
 	if err == nil {
-		_, err = w.handle.WriteAt(b.Data, offset)
+		err = s.writeInPieces(w, b.Data, offset)
 	}
 	if err == nil {
 		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
@@ -117,6 +120,26 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 		s.releaseBody(b)
 	}
 	return err
+}
+
+// writeInPieces lets reads reach the disk between the pieces of data. All members write a body at the same time,
+// so no choice among the copies avoids the wait behind a large one (journal/cold-reads.md).
+func (s *Set) writeInPieces(w *writer, data []byte, offset int64) error {
+	for {
+		length := int64(len(data))
+		if s.options.GetPieceBytes != nil {
+			length = min(length, cmp.Or(s.options.GetPieceBytes(w.file.disk.number), length))
+		}
+		if _, err := w.handle.WriteAt(data[:length], offset); err != nil || length == int64(len(data)) {
+			return err
+		}
+		// The kernel reports a lost page once to each descriptor, and w.handle needs that report for its sync.
+		if reader, _, err := s.openReader(w.file.id); err == nil {
+			filesystem.WaitForWriteback(reader, offset, offset+length)
+			reader.Release()
+		}
+		data, offset = data[length:], offset+length
+	}
 }
 
 // waitForSyncs reports whether all bodies have an outcome. The others must be written again.

@@ -12,3 +12,11 @@ func EvictRange(file vfs.File, start, end int64) {
 		_ = unix.Fadvise(int(descriptor), start, end-start, unix.FADV_DONTNEED) // It is only advice.
 	}
 }
+
+// WaitForWriteback returns when the device has received the pages from start to end of file. They are not durable
+// then, and a later sync through file does not report their loss.
+func WaitForWriteback(file vfs.File, start, end int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+}

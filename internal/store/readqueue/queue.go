@@ -53,6 +53,8 @@ type Queue struct {
 	foreground, running load
 	// progressTime is when a read last ended, or began on the idle disk.
 	progressTime time.Time
+	// foregroundTime is when a read for a client last entered.
+	foregroundTime time.Time
 	// wasIdle means that the next read to end replaces all samples of model.
 	wasIdle           bool
 	idleDoublingCount int
@@ -84,6 +86,9 @@ func (q *Queue) enter(bytes int64, isBackground bool) *request {
 		q.wasIdle, q.progressTime, q.model.sampleStart = q.isOutdated(now), now, now
 	} else if q.hasStalled(now) {
 		q.model.sampleStart = now
+	}
+	if !isBackground {
+		q.foregroundTime = now
 	}
 	if len(q.waiting) == 0 && q.hasRoom(now) {
 		q.running.add(1, bytes)
@@ -187,4 +192,14 @@ func Read[T any](
 ) (result T, err error) {
 	queueError := queue.Run(ctx, length, isBackground, func() { result, err = read() })
 	return result, cmp.Or(queueError, err)
+}
+
+// GetWritePieceBytes returns how much the disk can write in about maxRunningTime, or 0 if no client has read lately.
+func (q *Queue) GetWritePieceBytes() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if time.Since(q.foregroundTime) > minIdleTime {
+		return 0
+	}
+	return replica.PieceBytes * max(1, int64(maxRunningTime/max(1, q.model.predict(load{1, replica.PieceBytes}))))
 }

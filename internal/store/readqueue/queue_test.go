@@ -87,6 +87,16 @@ func TestIdleDiskKeepsItsTimePerMiB(t *testing.T) {
 	})
 }
 
+func TestWritesAreDividedOnlyWhileClientsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		runReaders(t, &q, 1, 1, 0, 48*time.Millisecond)
+		require.EqualValues(t, 1<<20, q.GetWritePieceBytes())
+		require.NoError(t, q.Run(t.Context(), 1<<20, true, func() { time.Sleep(time.Second) }))
+		require.Zero(t, q.GetWritePieceBytes())
+	})
+}
+
 func TestParallelDeviceGetsADeepQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.Greater(t, runReaders(t, new(Queue), 100, 20, 10*time.Millisecond, 0), 1900.0)
