@@ -95,6 +95,12 @@ type bodyReader struct {
 	mode   filecache.ReadMode
 }
 
+func (r bodyReader) Preload(offset, length int64) {
+	if r.mode != filecache.DirectRead {
+		r.bodies.Preload(r.id, offset, length)
+	}
+}
+
 func (r bodyReader) ReadAt(data []byte, offset int64) (int, error) {
 	if r.mode == filecache.DirectRead {
 		return r.bodies.ReadDirectly(r.id, data, offset)

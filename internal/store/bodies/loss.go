@@ -74,6 +74,14 @@ func (s *Set) ReadAt(id FileID, data []byte, offset int64) (int, error) {
 	return count, err
 }
 
+// Preload starts to load a range into the page cache. It leaves the diagnosis of any error to ReadAt.
+func (s *Set) Preload(id FileID, offset, length int64) {
+	if reader, _, err := s.openReader(id); err == nil {
+		_ = reader.Prefetch(offset, length)
+		reader.Release()
+	}
+}
+
 // ReadDirectly is ReadAt past the page cache. It leaves the diagnosis of any error to ReadAt.
 func (s *Set) ReadDirectly(id FileID, data []byte, offset int64) (int, error) {
 	reader, _, err := s.openReader(id)

@@ -41,6 +41,9 @@ func AppendChecksums(buffer []byte, seed uint32, data []byte) []byte {
 	return buffer
 }
 
+// Preloader is a file that can start to load a range without waiting for it.
+type Preloader interface{ Preload(offset, length int64) }
+
 // Read returns a verified range of the extent, in *buffer. A range that reaches
 // the last block takes one system call, and any other takes two.
 func (x Extent) Read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]byte, error) {
@@ -51,8 +54,13 @@ func (x Extent) Read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]
 	var err error
 	if end == x.Size {
 		_, err = file.ReadAt(stored, x.Offset+start)
-	} else if _, err = file.ReadAt(data, x.Offset+start); err == nil {
-		_, err = file.ReadAt(checksums, x.Offset+x.Size)
+	} else {
+		if preloader, ok := file.(Preloader); ok { // The second read would otherwise wait in the device's queue again.
+			preloader.Preload(x.Offset+x.Size, int64(len(checksums)))
+		}
+		if _, err = file.ReadAt(data, x.Offset+start); err == nil {
+			_, err = file.ReadAt(checksums, x.Offset+x.Size)
+		}
 	}
 	if err != nil {
 		return nil, err
