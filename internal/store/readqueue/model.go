@@ -9,6 +9,8 @@ const (
 	minSampleTime, maxSampleTime    = 250 * time.Millisecond, time.Second
 	// sampleWindow is the number of samples after which the weight of one has fallen to 1/e.
 	sampleWindow = 32
+	// A sample whose mean read exceeds fullWeightMiB has only as much influence on the slope as one of that size.
+	fullWeightMiB = 0.25
 )
 
 // serviceModel fits time = count * timePerRead + size * timePerMiB to the latest reads, by least squares. The first
@@ -41,11 +43,13 @@ func (m *serviceModel) canEndSample(duration time.Duration, running load) bool {
 		return false
 	}
 	return m.sample.bytes >= minSampleFactor*running.bytes || duration >= maxSampleTime ||
-		duration > m.predict(m.sample)+m.predict(running)
+		duration > 2*(m.predict(m.sample)+m.predict(running))
 }
 
 func (m *serviceModel) addSample(weight, size, nanoseconds float64) {
 	const decay = 1 - 1.0/sampleWindow
+	// One large read would otherwise decide the slope, although most of its pages may have been cached.
+	weight /= max(1, size*size/(fullWeightMiB*fullWeightMiB))
 	m.weight = m.weight*decay + weight
 	m.sizeSum = m.sizeSum*decay + weight*size
 	m.timeSum = m.timeSum*decay + weight*nanoseconds

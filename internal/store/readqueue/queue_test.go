@@ -51,7 +51,7 @@ func TestEstimateSeparatesOperationsFromBytes(t *testing.T) {
 }
 
 // A disk whose time per MiB is underestimated would attract the largest tiles of all members, undivided.
-func TestSmallReadsThatPassALargeOneDoNotMakeItsBytesSeemFree(t *testing.T) {
+func TestOverlappingAndCachedReadsDoNotMakeBytesSeemFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timePerMiB, requestBytes, meanInterval = 35 * time.Millisecond, 256 << 10, 15 * time.Millisecond
 		var q Queue
@@ -69,6 +69,10 @@ func TestSmallReadsThatPassALargeOneDoNotMakeItsBytesSeemFree(t *testing.T) {
 					}
 				}))
 			})
+			if index%500 == 499 {
+				readers.Wait()
+				require.NoError(t, q.Run(t.Context(), 8e6, false, func() {})) // All but one page was cached.
+			}
 			time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
 			if index > 200 {
 				require.InEpsilon(t, timePerMiB, q.GetEstimate().TimePerMiB, 0.25)
