@@ -6,6 +6,7 @@
 #
 #   HOSTS       names of the hosts, separated by spaces. Their clocks should agree within 0.1 s.
 #   HOST_INDEX  index of this host in HOSTS
+#   CLIENT_HOST_COUNT  hosts at the end of HOSTS that run no node (default 1)
 #   BARE        binary of ./bare (default: built)
 
 read -ra hosts <<<"${HOSTS:-}"
@@ -13,7 +14,7 @@ readonly EXCHANGE_BYTES=4096
 barrier_count=0 listen_host=127.0.0.1
 if [[ -n ${HOSTS:-} ]]; then
   : "${HOST_INDEX:?}"
-  CLUSTER_SIZE=$((${#hosts[@]} - 1))
+  CLUSTER_SIZE=$((${#hosts[@]} - ${CLIENT_HOST_COUNT:-1}))
   [[ ${hosts[0]} == "${hosts[-1]}" ]] || listen_host='' SERVER_CPUS=0-$((cpu_count - 1)) GENERATOR_CPUS=0-$((cpu_count - 1))
 fi
 
@@ -21,7 +22,7 @@ has_hosts() { [[ -n ${HOSTS:-} ]]; }
 
 is_local_node() { ! has_hosts || ((HOST_INDEX == $1)); }
 
-is_generator() { is_local_node "$CLUSTER_SIZE"; }
+is_generator() { is_local_node $((${#hosts[@]} - 1)); }
 
 # Usage: exchange_file NAME OFFSET LENGTH [flags of curl]
 exchange_file() {
