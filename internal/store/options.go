@@ -116,7 +116,8 @@ func (o Options) withDefaults() Options {
 	o.TileCacheBytes = cmp.Or(o.TileCacheBytes, 256<<20)
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 16_384)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 256<<20)
-	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, 64<<20), 16<<10)
+	// Pebble takes the memtables from the block cache. Without a cache, each lookup reads whole filter blocks.
+	o.MemTableBytes = max(cmp.Or(o.MemTableBytes, min(64<<20, o.CacheBytes/8)), 16<<10)
 	o.MaxInlineBytes = max(cmp.Or(o.MaxInlineBytes, 256), 0)
 	o.MaxLogBodyBytes = cmp.Or(o.MaxLogBodyBytes, 16<<10)
 	o.BodyFileBytes = cmp.Or(o.BodyFileBytes, 1<<30)
