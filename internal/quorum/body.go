@@ -38,7 +38,7 @@ type Body struct {
 	buffer *[]byte
 	// chunkLimit, unless 0, is the argument of LimitChunks.
 	chunkLimit int64
-	// isScan means that each chunk after the first lets tile reads go first.
+	// isScan means that tile reads go first at the disk, and that each chunk after the first waits for the scheduler.
 	isScan bool
 
 	// value.Blobs[blobIndex] starts at blobStart.
@@ -68,6 +68,7 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
 	b := &Body{coordinator: c, ctx: ctx, value: value, offset: offset, end: offset + length}
+	b.isScan = value.IsScanRange(length)
 	if len(value.Blobs) > 0 {
 		b.unpin = c.cluster.Local.PinBlobs(b.selectBlobs())
 	} else if !value.isLocal {
@@ -77,7 +78,6 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		_ = b.Close()
 		return nil, err
 	}
-	b.isScan = value.IsScanRange(length)
 	return b, nil
 }
 
@@ -186,7 +186,7 @@ func (b *Body) load() (err error) {
 		return nil
 	case b.offset == b.end:
 		return io.EOF
-	case b.isScan:
+	case b.isScan && b.hasLoaded:
 		cost := scheduler.Cost{Bytes: min(b.getLoadableLength(0), chunkSize)}
 		if err := b.coordinator.Yield(b.ctx, scheduler.ClassScan, cost); err != nil {
 			return err

@@ -117,11 +117,12 @@ func (r *contentReader) getMaxLocalTime(local readplan.Source) time.Duration {
 	return limit
 }
 
-// planParts asks the peers only if one of them could be clearly faster than the local disk.
+// planParts asks the peers only if one of them could be clearly faster than the local disk. A scan stays
+// there, because the estimates leave out background work, so that all scans would choose one disk.
 func (r *contentReader) planParts(read *contentRead) []readplan.Part {
 	c := r.coordinator
 	local := r.estimateLocally(read)
-	if isUsable(local) && local.GetOptimisticTime(read.Length) <= r.getMaxLocalTime(local) {
+	if isUsable(local) && (read.isScan || local.GetOptimisticTime(read.Length) <= r.getMaxLocalTime(local)) {
 		return []readplan.Part{{Source: local, Offset: read.Offset, Length: read.Length}}
 	}
 	r.planMutex.Lock()

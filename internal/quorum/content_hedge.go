@@ -128,7 +128,7 @@ func (a *attempt[R]) releaseRepliesExcept(selected R) {
 func (a *attempt[R]) askSource(source readplan.Source) {
 	a.askedMember, a.askedAt, a.expectedTime = source.Member, time.Now(), source.GetOptimisticTime(a.read.Length)
 	a.isGuess = !source.HasBody
-	if a.read.isScan && source.Wait > readplan.MinGain {
+	if a.read.isScan {
 		a.expectedTime += replica.MaxBackgroundReadDelay
 	}
 	a.ask(source.Member)

@@ -51,7 +51,11 @@ func (c client) ReadBody(ctx context.Context, request *ReadBodyRequest) (*DataRe
 }
 
 func (c client) ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error) {
-	return call[DataReply](ctx, c, selectLane(LaneRead, request.Background), methodReadBlob, request)
+	lane := LaneRead
+	if request.IsScan {
+		lane = LaneBlob
+	}
+	return call[DataReply](ctx, c, selectLane(lane, request.Background), methodReadBlob, request)
 }
 
 func (c client) WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error) {

@@ -1,28 +1,49 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/readqueue"
 	"plenum/internal/store/schema"
 )
 
 // readWholeBody is readBody for a copy, which must not evict the index and the popular tiles. The bodies in a
 // segment share pages, so they go through the page cache.
-func (s *Store) readWholeBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
+func (s *Store) readWholeBody(ctx context.Context, e *schema.Entry, isBackground bool, buffer *[]byte) ([]byte, error) {
 	if bodies.IsFileID(e.Location.File) {
-		return s.verifyBody(e, buffer)
+		return s.verifyBody(ctx, e, isBackground, buffer)
 	}
 	return s.readBody(e, 0, e.Size, buffer)
 }
 
+// readBodyDirectly returns the whole body of e as its device holds it. A body file is read from its disk's queue.
+func (s *Store) readBodyDirectly(
+	ctx context.Context, e *schema.Entry, isBackground bool, buffer *[]byte,
+) ([]byte, error) {
+	if !bodies.IsFileID(e.Location.File) {
+		return s.readStoredBody(e, 0, e.Size, filecache.DirectRead, buffer)
+	}
+	file := bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.DirectRead}
+	data, err := extent.GetBody(e).Read(readqueue.Reader{
+		Context: ctx, Queue: s.readQueues.getBodyQueue(&e.Location), File: file, IsBackground: isBackground,
+	}, 0, e.Size, buffer)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.id, err)
+	}
+	return data, nil
+}
+
 // verifyBody is readBody past the page cache. If only the cache has an intact body, it returns that
 // and marks the record.
-func (s *Store) verifyBody(e *schema.Entry, buffer *[]byte) ([]byte, error) {
-	data, cause := s.readStoredBody(e, 0, e.Size, filecache.DirectRead, buffer)
+func (s *Store) verifyBody(ctx context.Context, e *schema.Entry, isBackground bool, buffer *[]byte) ([]byte, error) {
+	data, cause := s.readBodyDirectly(ctx, e, isBackground, buffer)
 	if !bodies.IsDamage(cause) {
 		return data, cause
 	}

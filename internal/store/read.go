@@ -269,9 +269,7 @@ func (s *Store) readItem(
 		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
 			return nil
 		}
-		item.Body, err = s.readWholeInTurn(ctx, e, request.Background, func() ([]byte, error) {
-			return s.readWholeBody(e, newReadBuffer(buffers, e.Size))
-		})
+		item.Body, err = s.readWholeBody(ctx, e, request.Background, newReadBuffer(buffers, e.Size))
 		if errors.Is(err, replica.ErrDamaged) {
 			e.Damaged = true
 		} else if !errors.Is(err, replica.ErrGone) {

@@ -80,3 +80,9 @@ func TestEstimateSaysWhetherARangeIsInMemory(t *testing.T) {
 	isCached := estimate(found.KeyVersion(), found.Size).IsCached
 	require.Equal(t, h.ReadCachedBody(found, 0, found.Size, new([]byte)) != nil, isCached)
 }
+
+func TestBlobsOfTheDataDirectoryShareTheQueueOfItsBodyFiles(t *testing.T) {
+	h := openOnRealDisk(t)
+	h.apply(makeObject("tile", 1, tileSize))
+	require.Same(t, h.readQueues.getBodyQueue(&h.lookup("tile").Location), h.readQueues.getQueue(0))
+}

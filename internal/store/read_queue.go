@@ -12,12 +12,14 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// readQueues has a queue for each disk that has been read. Disk 0 is that of the data directory.
+// readQueues has a queue for each disk that has been read.
 type readQueues struct {
 	byDisk sync.Map // From replica.DiskNumber to *readqueue.Queue.
 }
 
 func (t *readQueues) getQueue(disk replica.DiskNumber) *readqueue.Queue {
+	// Log segments and the blobs of the data directory have the number 0, and share a disk with its body files.
+	disk = max(disk, bodies.DefaultDiskNumber)
 	queue, found := t.byDisk.Load(disk)
 	if !found {
 		queue, _ = t.byDisk.LoadOrStore(disk, new(readqueue.Queue))
@@ -54,7 +56,9 @@ func (s *Store) EstimateRead(found *replica.LocalEntry, offset, length int64) re
 	if isCached {
 		return replica.ReadEstimate{HasBody: true, IsCached: true}
 	}
-	estimate := s.readQueues.getBodyQueue(&found.Location).GetEstimate()
+	queue := s.readQueues.getBodyQueue(&found.Location)
+	queue.MarkShared()
+	estimate := queue.GetEstimate()
 	estimate.CachedPieces = pieces
 	return estimate
 }
@@ -114,14 +118,4 @@ func (s *Store) readBodyInTurn(
 		return data, nil
 	}
 	return readqueue.Read(ctx, s.readQueues.getBodyQueue(&e.Location), length, false, read)
-}
-
-// readWholeInTurn calls read, which reads all of e's body, from the queue of its disk if it is in a body file.
-func (s *Store) readWholeInTurn(
-	ctx context.Context, e *schema.Entry, isBackground bool, read func() ([]byte, error),
-) ([]byte, error) {
-	if !bodies.IsFileID(e.Location.File) {
-		return read()
-	}
-	return readqueue.Read(ctx, s.readQueues.getBodyQueue(&e.Location), e.Size, isBackground, read)
 }

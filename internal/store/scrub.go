@@ -73,7 +73,7 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 			}
 		}
 		if len(e.Blobs) == 0 {
-			_, err = s.readWholeInTurn(ctx, e, true, func() ([]byte, error) { return s.verifyBody(e, &step.buffer) })
+			_, err = s.verifyBody(ctx, e, true, &step.buffer)
 			step.PassBytes += e.Size
 		} else if err = step.verifyBlobs(ctx, e); err == nil && step.Offset < e.Size {
 			return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"plenum/internal/replica"
@@ -27,17 +28,23 @@ func (s *Set) ReadStored(
 	}
 	defer file.Close()
 	queue := s.options.GetReadQueue(file.directory.getDiskNumber())
-	return readqueue.Read(ctx, queue, request.Length, request.Background || request.IsScan, func() ([]byte, error) {
-		return file.readRange(request, mode, buffer)
+	isBackground := request.Background || request.IsScan
+	if isBackground && queue.IsShared() {
+		mode = filecache.DirectRead // Read-ahead would bypass the queue, and the page cache is for tiles.
+	}
+	content := mode.GetReader(file.File)
+	if isBackground {
+		content = readqueue.Reader{Context: ctx, Queue: queue, File: content, IsBackground: true}
+		return file.readRange(request, content, buffer)
+	}
+	return readqueue.Read(ctx, queue, request.Length, false, func() ([]byte, error) {
+		return file.readRange(request, content, buffer)
 	})
 }
 
 // readRange takes the size of the blob from that of its file, so truncation may show as extent.ErrRange.
-func (f *blobFile) readRange(
-	request *replica.ReadBlobRequest, mode filecache.ReadMode, buffer *[]byte,
-) ([]byte, error) {
+func (f *blobFile) readRange(request *replica.ReadBlobRequest, file io.ReaderAt, buffer *[]byte) ([]byte, error) {
 	id, offset, length := request.ID, request.Offset, request.Length
-	file := mode.GetReader(f.File)
 	info, err := f.Stat()
 	if err != nil {
 		return nil, err

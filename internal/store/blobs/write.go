@@ -146,12 +146,9 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 		s.storedBytes.Add(schema.GetStoredSize(chunk.Size))
 		s.writtenBytes.Add(chunk.Size)
 	}
-	if request.Last {
+	err = s.startWriteback(d, file, schema.GetStoredSize(request.Offset), schema.GetStoredSize(end))
+	if err == nil && request.Last {
 		err = file.SyncData()
-	} else {
-		// This waits for the previous chunk's writeback and starts this one's, so
-		// dirty pages do not accumulate ahead of the log's syncs.
-		_, err = file.SyncTo(schema.GetStoredSize(end))
 	}
 	if err != nil {
 		state.resetPartialFile() // Any chunk may be lost, so the sender must start again.
@@ -171,6 +168,23 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 	}
 	responsive, _ := s.splitBlobDirectories(request.ID)
 	return s.removeBlobFilesIn(responsive, request.ID, damagedSuffix)
+}
+
+// startWriteback waits for the writeback of file up to start, and starts it up to end, so that dirty pages do not
+// accumulate ahead of the log's syncs. Where tiles are read, it writes the range from the queue of the disk instead.
+func (s *Set) startWriteback(d blobDirectory, file vfs.File, start, end int64) error {
+	syncTo := func(end int64) error {
+		_, err := file.SyncTo(end)
+		return err
+	}
+	queue := s.options.GetReadQueue(d.getDiskNumber())
+	if !queue.IsShared() {
+		return syncTo(end)
+	}
+	// The second call waits for the writeback that the first has started.
+	return queue.RunInPieces(context.Background(), start, end, func(_, end int64) error {
+		return errors.Join(syncTo(end), syncTo(end))
+	})
 }
 
 func (s *Set) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {

@@ -43,7 +43,7 @@ func (i identity) computeChecksum() uint32 {
 // readDiskNumber returns the number of the disk at path, if that is one of the owner's.
 func (s *Set) readDiskNumber(path string) (uint32, error) {
 	if path == s.options.DefaultDirectory {
-		return defaultDiskNumber, nil
+		return DefaultDiskNumber, nil
 	}
 	file, err := s.options.FS.Open(s.options.FS.PathJoin(path, identityName))
 	if err != nil {
@@ -55,7 +55,7 @@ func (s *Set) readDiskNumber(path string) (uint32, error) {
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("read %s: %w", identityName, err)
-	case stored.Checksum != stored.computeChecksum() || stored.DiskNumber <= defaultDiskNumber:
+	case stored.Checksum != stored.computeChecksum() || stored.DiskNumber <= DefaultDiskNumber:
 		return 0, fmt.Errorf("%s fails its checksum", identityName)
 	case stored.ClusterID != s.owner.ClusterID || stored.Member != s.owner.Member:
 		return 0, fmt.Errorf("the directory belongs to member %d of cluster %q, but this is member %d of cluster %q",

@@ -15,8 +15,8 @@ import (
 	"plenum/internal/store/filesystem"
 )
 
-// defaultDiskNumber is that of Options.DefaultDirectory, which needs no identity file.
-const defaultDiskNumber = 1
+// DefaultDiskNumber is that of Options.DefaultDirectory, which needs no identity file.
+const DefaultDiskNumber = 1
 
 // MountRecord says that a disk has been at a path. The caller stores the records, so that
 // the empty mount point of an absent disk is never taken for a new disk.
@@ -300,7 +300,7 @@ func (s *Set) formatDirectory(r *directory) (uint32, error) {
 	}
 	s.mutex.Lock()
 	if r.newNumber == 0 {
-		r.newNumber = slices.Max(append(slices.Collect(maps.Keys(s.disks)), defaultDiskNumber)) + 1
+		r.newNumber = slices.Max(append(slices.Collect(maps.Keys(s.disks)), DefaultDiskNumber)) + 1
 		s.getDiskLocked(r.newNumber)
 	}
 	number := r.newNumber
@@ -330,7 +330,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		d.mountingDirectory = nil
 	}()
 	var lock io.Closer
-	if number != defaultDiskNumber {
+	if number != DefaultDiskNumber {
 		if lock, err = s.options.FS.Lock(s.options.FS.PathJoin(r.path, lockName)); err != nil {
 			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 		}
@@ -357,7 +357,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 			s.markDirtyLocked(f, wholeFile)
 		}
 	}
-	if number != defaultDiskNumber {
+	if number != DefaultDiskNumber {
 		s.mountCount++
 		d.mountNumber = s.mountCount
 		s.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)
@@ -371,7 +371,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 
 // findLastPathLocked returns where a disk is or last was, or "".
 func (s *Set) findLastPathLocked(number uint32) string {
-	if number == defaultDiskNumber {
+	if number == DefaultDiskNumber {
 		return s.options.DefaultDirectory
 	}
 	for _, mount := range slices.Backward(s.mounts) {

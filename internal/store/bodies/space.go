@@ -115,7 +115,7 @@ func (s *Set) GetStatus() Status {
 		index := slices.IndexFunc(status.Disks, func(other replica.DiskStatus) bool { return other.Path == path })
 		if index < 0 {
 			r := &directory{path: path, state: replica.DiskMissing, problem: errNotConfigured}
-			if number == defaultDiskNumber {
+			if number == DefaultDiskNumber {
 				r = s.directories[0]
 			}
 			index, status.Disks = len(status.Disks), append(status.Disks, s.describeDirectoryLocked(r))

@@ -111,7 +111,7 @@ func (s *Set) handleWriteError(d *disk, err error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		d.lastNoSpace = time.Now()
-	case errors.Is(err, errors.ErrUnsupported) && d.number == defaultDiskNumber:
+	case errors.Is(err, errors.ErrUnsupported) && d.number == DefaultDiskNumber:
 		s.options.Logger.Warn("the file system cannot free parts of files, so all bodies go to the log", "error", err)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

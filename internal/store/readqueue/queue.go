@@ -36,8 +36,11 @@ func (l *load) add(count, bytesEach int64) {
 
 // request is a read that waits for its turn.
 type request struct {
-	bytes        int64
-	isBackground bool
+	bytes int64
+	// A piece is background work that also waits for running reads.
+	isBackground, isPiece bool
+	// isAlone means that the piece began on an idle disk.
+	isAlone bool
 	// deadline orders the requests. It is when the read would end on an idle disk.
 	deadline time.Time
 	// admitted is closed when the read may start.
@@ -53,17 +56,25 @@ type Queue struct {
 	foreground, running load
 	// progressTime is when a read last ended, or began on the idle disk.
 	progressTime time.Time
-	// foregroundTime is when a read for a client last entered.
+	// foregroundTime is when a read for a client last entered, or was planned.
 	foregroundTime time.Time
 	// wasIdle means that the next read to end replaces all samples of model.
 	wasIdle           bool
 	idleDoublingCount int
+	pieces            pieceState
 }
 
 // Run calls read, which reads the given number of bytes, when it is its turn. Reads for clients pass a background
 // read for up to replica.MaxBackgroundReadDelay. If ctx ends first, Run returns its error instead.
 func (q *Queue) Run(ctx context.Context, bytes int64, isBackground bool, read func()) error {
-	if r := q.enter(bytes, isBackground); r != nil {
+	return q.run(ctx, &request{bytes: bytes, isBackground: isBackground}, read)
+}
+
+func (q *Queue) run(ctx context.Context, r *request, read func()) error {
+	if !q.enter(r) {
+		if r.isPiece {
+			defer time.AfterFunc(time.Until(r.deadline), q.admitOverdue).Stop()
+		}
 		select {
 		case <-r.admitted:
 		case <-ctx.Done():
@@ -72,33 +83,32 @@ func (q *Queue) Run(ctx context.Context, bytes int64, isBackground bool, read fu
 			}
 		}
 	}
-	defer q.finish(bytes)
+	if r.isPiece {
+		defer q.finishPiece(r, time.Now())
+	} else {
+		defer q.finish(r.bytes)
+	}
 	read()
 	return nil
 }
 
-// enter returns nil if the read may start at once.
-func (q *Queue) enter(bytes int64, isBackground bool) *request {
+// enter reports whether r has started. Otherwise r waits.
+func (q *Queue) enter(r *request) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
-	if q.running.count == 0 {
-		q.wasIdle, q.progressTime, q.model.sampleStart = q.isOutdated(now), now, now
-	} else if q.hasStalled(now) {
-		q.model.sampleStart = now
-	}
-	if !isBackground {
-		q.foregroundTime = now
-	}
-	if len(q.waiting) == 0 && q.hasRoom(now) {
-		q.running.add(1, bytes)
-		return nil
-	}
-	r := &request{bytes, isBackground, now.Add(q.model.predict(load{1, bytes})), make(chan struct{})}
-	if isBackground {
+	r.deadline = now.Add(q.model.predict(load{1, r.bytes}))
+	if r.isBackground {
 		r.deadline = r.deadline.Add(replica.MaxBackgroundReadDelay)
 	} else {
-		q.foreground.add(1, bytes)
+		q.foregroundTime = now
+	}
+	if len(q.waiting) == 0 && q.tryStart(r, now) {
+		return true
+	}
+	r.admitted = make(chan struct{})
+	if !r.isBackground {
+		q.foreground.add(1, r.bytes)
 	}
 	index := len(q.waiting)
 	for index > 0 && q.waiting[index-1].deadline.After(r.deadline) {
@@ -106,7 +116,7 @@ func (q *Queue) enter(bytes int64, isBackground bool) *request {
 	}
 	q.waiting = slices.Insert(q.waiting, index, r)
 	q.admitWaiting(now)
-	return r
+	return false
 }
 
 // withdraw reports whether r was still waiting.
@@ -148,11 +158,31 @@ func (q *Queue) finish(bytes int64) {
 }
 
 func (q *Queue) admitWaiting(now time.Time) {
-	for len(q.waiting) > 0 && q.hasRoom(now) {
-		next := q.removeWaiting(0)
-		q.running.add(1, next.bytes)
-		close(next.admitted)
+	for index := 0; index < len(q.waiting); {
+		switch r := q.waiting[index]; {
+		case q.tryStart(r, now):
+			close(q.removeWaiting(index).admitted)
+		case r.isPiece:
+			index++
+		default:
+			return
+		}
 	}
+}
+
+func (q *Queue) tryStart(r *request, now time.Time) bool {
+	switch {
+	case r.isPiece:
+		return q.tryStartPiece(r, now)
+	case q.running.count == 0:
+		q.wasIdle, q.progressTime, q.model.sampleStart = q.isOutdated(now), now, now
+	case !q.hasRoom(now):
+		return false
+	case q.hasStalled(now):
+		q.model.sampleStart = now
+	}
+	q.running.add(1, r.bytes)
+	return true
 }
 
 // hasRoom holds for a stalled disk, because only some of its reads may hang, such as those of a bad sector.
