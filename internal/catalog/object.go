@@ -22,7 +22,7 @@ func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key str
 	started := time.Now()
 	opened, err := c.openObject(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange}, permissionRead)
 	if opened.body != nil && !opened.result.value.IsScanRange(opened.selected.Length) {
-		c.coordinator.GetScheduler().ObserveRead(started)
+		c.coordinator.GetScheduler().ObserveRead(started, opened.selected.Length)
 	}
 	if err == nil {
 		opened.object.Expiration = c.getLifecycles()[opened.result.scope].getObjectExpiration(opened.object)

@@ -56,17 +56,15 @@ func TestHeavyRequestsYieldToOverloadAndNotToAnUnharmedViewer(t *testing.T) {
 	keys := makeKeys(1000)
 	cases := map[string]struct {
 		class scheduler.Class
-		// involvesPeers means that every peer shares the work.
-		involvesPeers bool
-		run           func(f *fixture) error
+		run   func(f *fixture) error
 	}{
-		"upload": {scheduler.ClassScan, true, func(f *fixture) error { return f.putObject(0, "scan", scan) }},
-		"download": {scheduler.ClassScan, false, func(f *fixture) error {
+		"upload": {scheduler.ClassScan, func(f *fixture) error { return f.putObject(0, "scan", scan) }},
+		"download": {scheduler.ClassScan, func(f *fixture) error {
 			_, _, err := f.readObject(0, newRoot(), "scan")
 			return err
 		}},
-		"delete": {scheduler.ClassMassDelete, true, func(f *fixture) error { return f.deleteObjects(0, keys...) }},
-		"listing": {scheduler.ClassListing, false, func(f *fixture) (err error) {
+		"delete": {scheduler.ClassMassDelete, func(f *fixture) error { return f.deleteObjects(0, keys...) }},
+		"listing": {scheduler.ClassListing, func(f *fixture) (err error) {
 			f.plantObjects("listed/", 200)
 			_, err = f.getCatalog(0).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1000})
 			return err
@@ -82,13 +80,6 @@ func TestHeavyRequestsYieldToOverloadAndNotToAnUnharmedViewer(t *testing.T) {
 				defer f.startViewer(0)()
 				require.NoError(t, c.run(f))
 				require.Zero(t, getDelay(0)+getDelay(1)+getDelay(2))
-
-				stop := f.startOverload(1)
-				require.NoError(t, c.run(f))
-				time.Sleep(time.Second) // The request has not waited for that peer.
-				stop()
-				require.Zero(t, getDelay(0))
-				require.Equal(t, c.involvesPeers, getDelay(1) > 0)
 
 				defer f.startOverload(0)()
 				require.NoError(t, c.run(f))

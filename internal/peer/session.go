@@ -97,6 +97,9 @@ func (s *session) exchangeHeartbeats() error {
 			}
 			silentTicks = min(silentTicks, c.silentTicks)
 			c.sendHeartbeat()
+			if hasReads := s.member.network.options.HasTileReads; lane.id == replica.LaneBlob && hasReads != nil {
+				c.socket.limitSendBuffer(hasReads())
+			}
 		}
 	}
 	if silentTicks >= peerSilenceTicks {

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"plenum/internal/record"
@@ -10,14 +9,10 @@ import (
 	"plenum/internal/scheduler"
 )
 
-const (
-	// listedPerRecord is how many keys of a scan of the version index cost as much as one record.
-	listedPerRecord = 8
-	// maxSharedDelay bounds the delay of a request that a client may be waiting for, and whose lane others need.
-	maxSharedDelay = 200 * time.Millisecond
-)
+// listedPerRecord is how many keys of a scan of the version index cost as much as one record.
+const listedPerRecord = 8
 
-// pacedReplica serves peers under this node's scheduler. It delays a reply after the work, because only then is the
+// pacedReplica serves the catch-up of peers under this node's scheduler. It delays a reply after the work, because only then is the
 // cost known, and the caller sends its next request only after the reply.
 type pacedReplica struct {
 	replica.Replica
@@ -46,13 +41,6 @@ func (p pacedReplica) delayCatchUp(ctx context.Context, recordCount int, byteCou
 	return p.cluster.Scheduler.Delay(ctx, scheduler.ClassCatchUp, scheduler.Cost{Records: recordCount, Bytes: byteCount}, p.maxCatchUpDelay)
 }
 
-// delayShared charges work that every member may be coordinating at once, each under its own scheduler. It counts
-// with one member's share, so the delay matters only if the caller is not paced, or this node's reads suffer more.
-func (p pacedReplica) delayShared(ctx context.Context, class scheduler.Class, recordCount, byteCount int) error {
-	size := p.cluster.Size()
-	return p.cluster.Scheduler.Delay(ctx, class, scheduler.Cost{Records: recordCount / size, Bytes: int64(byteCount / size)}, maxSharedDelay)
-}
-
 func (p pacedReplica) Scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
 	reply, err := p.Replica.Scan(ctx, request)
 	if err != nil {
@@ -76,30 +64,4 @@ func (p pacedReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobReq
 		return reply, err
 	}
 	return reply, p.delayCatchUp(ctx, 1, int64(len(reply.Data)))
-}
-
-func (p pacedReplica) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
-	reply, err := p.Replica.WriteBlob(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return reply, p.delayShared(ctx, scheduler.ClassScan, 0, len(request.Data))
-}
-
-// Apply delays a mass delete, unless it shares its request with other clients' objects. Collection is charged in Confirm.
-func (p pacedReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
-	reply, err := p.Replica.Apply(ctx, request)
-	if err != nil || request.Background || request.WriteBack || len(request.Items) < scheduler.MinMassDeleteKeys ||
-		slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
-		return reply, err
-	}
-	return reply, p.delayShared(ctx, scheduler.ClassMassDelete, len(request.Items), 0)
-}
-
-func (p pacedReplica) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {
-	reply, err := p.Replica.Confirm(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return reply, p.delayShared(ctx, scheduler.ClassCollection, len(request.Tombstones), 0)
 }

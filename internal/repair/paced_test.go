@@ -21,7 +21,7 @@ func (h *harness) startSensitiveReads() (stop func()) {
 			if state := nodeScheduler.GetState(); state.Speed > 2 {
 				latency = 2 * state.Budget
 			}
-			nodeScheduler.ObserveRead(time.Now().Add(-latency))
+			nodeScheduler.ObserveRead(time.Now().Add(-latency), 0)
 		}
 	})
 }

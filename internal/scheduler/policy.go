@@ -23,7 +23,7 @@ const (
 	minInterval, maxInterval = 200 * time.Millisecond, 2 * time.Second
 	// Work that never ends is paused once in each probePeriod, to measure the baseline. The periods follow the wall
 	// clock, so that nodes do not measure each other's work.
-	probePeriod = 15 * time.Second
+	probePeriod, unlimitedProbePeriod = 15 * time.Second, time.Minute
 	// The baseline's reads lose half of their weight in baselineHalfLife.
 	baselineHalfLife = 15 * time.Second
 )
@@ -66,6 +66,13 @@ func (p *policy) getBudget() time.Duration {
 
 func (p *policy) getInterval() time.Duration { return min(max(2*p.lastP99, minInterval), maxInterval) }
 
+func (p *policy) getProbePeriod() time.Duration {
+	if math.IsInf(p.speed, 1) {
+		return unlimitedProbePeriod
+	}
+	return probePeriod
+}
+
 func (p *policy) update(s *sample) {
 	p99, isQuiet := s.reads.getP99(), min(s.usedSpeed, p.getSpeed()) <= minSpeed && !p.isOverloaded
 	// The queues that the work has left must not enter the baseline.
@@ -73,7 +80,7 @@ func (p *policy) update(s *sample) {
 	if isQuiet && !isDraining {
 		p.updateBaseline(s)
 		p.isProbing = false
-	} else if s.start.Before(s.end.Truncate(probePeriod)) && p99 > budgetMargin {
+	} else if s.start.Before(s.end.Truncate(p.getProbePeriod())) && p99 > budgetMargin {
 		p.isProbing = true
 	}
 	p.updateSpeed(s, isQuiet)

@@ -13,6 +13,8 @@ import (
 
 const (
 	unlimitedRate = 1 << 50
+	// A viewer also waits for its link, which the node cannot time. This is 400 Mbit/s.
+	viewerTimePerByte = 20 * time.Nanosecond
 	// A batch of records has 1/batchesPerSecond of the current rate, because it occupies a core and the committer on
 	// every member at once. Below minBatchSize its messages and syncs would cost more than its records.
 	batchesPerSecond, minBatchSize = 100, 256
@@ -34,8 +36,10 @@ type Scheduler struct {
 	intervalStart time.Time
 	// floorsMetAt is the end of the last interval in which the speed kept no work below its floor.
 	floorsMetAt time.Time
-	policy      policy
-	queues      [ClassCount]queue
+	// lastReadAt is the end of the last interval with a tile read.
+	lastReadAt time.Time
+	policy     policy
+	queues     [ClassCount]queue
 }
 
 // New returns the Scheduler of one node.
@@ -49,9 +53,9 @@ func New(options Options) *Scheduler {
 	return s
 }
 
-// ObserveRead records a tile read that began at started, and whose content is now ready to be sent. It takes a lock
-// only once in each interval.
-func (s *Scheduler) ObserveRead(started time.Time) {
+// ObserveRead records a tile read that began at started, and whose byteCount bytes are now ready to be sent. It takes
+// a lock only once in each interval.
+func (s *Scheduler) ObserveRead(started time.Time, byteCount int64) {
 	if s == nil {
 		return
 	}
@@ -61,7 +65,7 @@ func (s *Scheduler) ObserveRead(started time.Time) {
 		s.advanceInterval()
 		s.mutex.Unlock()
 	}
-	s.readCounts[getBucket(now.Sub(started))].Add(1)
+	s.readCounts[getBucket(now.Sub(started)+time.Duration(byteCount)*viewerTimePerByte)].Add(1)
 }
 
 // ObserveOverload reports that clients' requests queue or are refused. All other work drops to its minimal rate at
@@ -98,6 +102,9 @@ func (s *Scheduler) endInterval(now time.Time) {
 		s.floorsMetAt = now
 	}
 	s.policy.update(&measured)
+	if measured.reads[0] > 0 {
+		s.lastReadAt = now
+	}
 	if measured.reads[0] > 1 {
 		timeslice.Enable(maxInterval)
 	}
@@ -121,6 +128,13 @@ func (s *Scheduler) GetState() State {
 	defer s.mutex.Unlock()
 	s.advanceInterval()
 	return State{Speed: s.policy.speed, Budget: s.policy.getBudget(), BelowFloors: s.intervalStart.Sub(s.floorsMetAt)}
+}
+
+// HasReads reports whether the node has lately served a tile read.
+func (s *Scheduler) HasReads() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.advanceInterval().Sub(s.lastReadAt) < baselineHalfLife
 }
 
 // GetLimits returns the limits of class, with the defaults filled in.

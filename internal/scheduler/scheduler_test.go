@@ -72,7 +72,7 @@ func (w workload) run(t *testing.T) (result outcome) {
 				}
 			}
 			for _, latency := range endingReads[elapsed] {
-				s.ObserveRead(time.Now().Add(-latency))
+				s.ObserveRead(time.Now().Add(-latency), 0)
 			}
 		}
 		if slices.Sort(latencies); len(latencies) > 0 {
@@ -277,6 +277,6 @@ func TestDelayAllocatesNothingUnlessItWaits(t *testing.T) {
 func BenchmarkObserveRead(b *testing.B) {
 	s, started := New(Options{}), time.Now()
 	for b.Loop() {
-		s.ObserveRead(started)
+		s.ObserveRead(started, 0)
 	}
 }
