@@ -144,6 +144,29 @@ func TestRoundTripsDependOnNeitherConditionNorGeneration(t *testing.T) {
 	})
 }
 
+func TestPutWithUnaskedContentHasOneQuery(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for _, test := range []struct {
+			bucket         string
+			condition      catalog.Condition
+			expectedError  error
+			roundTripCount int
+		}{
+			{bucket, ifAbsent, nil, 2}, {bucket, catalog.Condition{}, nil, 2},
+			{bucket, ifAbsent, catalog.ErrPreconditionFailed, 1},
+			{"absent", catalog.Condition{}, catalog.ErrNoSuchBucket, 1},
+		} {
+			c, caller := f.getCatalog(0), newRoot()
+			caller.SendsContentUnasked = true
+			require.Equal(t, test.roundTripCount, f.countRoundTrips(func() error {
+				_, err := c.PutObject(f.ctx, caller, test.bucket, "key", testAttributes, newContent(tile), test.condition)
+				require.ErrorIs(t, err, test.expectedError)
+				return nil
+			}))
+		}
+	})
+}
+
 func TestConditionalIncrementsAreNeitherLostNorDoubled(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const clientCount, incrementCount = 9, 10

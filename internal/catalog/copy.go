@@ -29,7 +29,9 @@ func (c *Catalog) CopyObject(
 	if source.Bucket == bucket && source.Key == key {
 		return c.copyOntoSource(ctx, caller, source, options)
 	}
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key, options.Condition.convert(), true)
+	plan := newObjectPlan(key, options.Condition.convert())
+	plan.awaitsContent = true
+	write, err := c.beginObjectWrite(ctx, caller, bucket, key, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +64,7 @@ func (c *Catalog) copyOntoSource(
 			return options.Condition.check(current)
 		}}
 		var object *Object
-		write, err := c.beginObjectWrite(ctx, caller, source.Bucket, source.Key, condition, false)
+		write, err := c.beginObjectWrite(ctx, caller, source.Bucket, source.Key, newObjectPlan(source.Key, condition))
 		if err == nil {
 			write.keepsTimestamp = options.isTagChange
 			object, err = c.storeObject(ctx, write, &copied.object, copied.content)

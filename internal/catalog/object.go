@@ -106,7 +106,9 @@ func (o *openedObject) close() {
 func (c *Catalog) PutObject(
 	ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition,
 ) (*Object, error) {
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key, condition.convert(), true)
+	plan := newObjectPlan(key, condition.convert())
+	plan.awaitsContent, plan.defersQuery = true, caller.SendsContentUnasked
+	write, err := c.beginObjectWrite(ctx, caller, bucket, key, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -130,19 +132,17 @@ func (c *Catalog) PutObject(
 	return c.storeObject(ctx, write, object, held)
 }
 
-// beginObjectWrite returns the error of condition, which may be nil, if the first query
+// beginObjectWrite returns the error of plan.condition if the first query
 // shows that it fails. Authorization is decided first.
 func (c *Catalog) beginObjectWrite(
-	ctx context.Context, caller *Caller, bucket, key string, condition *quorum.Condition, awaitsContent bool,
+	ctx context.Context, caller *Caller, bucket, key string, plan writePlan,
 ) (*authorizedWrite, error) {
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
 	}
-	plan := newObjectPlan(key, condition)
-	plan.awaitsContent = awaitsContent
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
-	if err != nil {
-		return nil, err
+	if err != nil || plan.defersQuery {
+		return write, err
 	}
 	return write, write.GetRefusal()
 }

@@ -40,14 +40,17 @@ type slowWrite func(caller *catalog.Caller, condition catalog.Condition, pause f
 func runSlowWrites(t *testing.T, test func(t *testing.T, f *fixture, body []byte, write slowWrite)) {
 	for _, size := range []int{16, 1 << 20, record.MaxBodySize + 1} {
 		body := generateBody(size)
-		t.Run(fmt.Sprint("PutObject/", size), func(t *testing.T) {
-			runFixture(t, func(t *testing.T, f *fixture) {
-				test(t, f, body, func(caller *catalog.Caller, condition catalog.Condition, pause func()) error {
-					content := newPausedContent(body, pause)
-					return getError(f.getCatalog(0).PutObject(f.ctx, caller, bucket, "key", testAttributes, content, condition))
+		for _, isUnasked := range []bool{false, true} {
+			t.Run(fmt.Sprint("PutObject/", size, "/isUnasked=", isUnasked), func(t *testing.T) {
+				runFixture(t, func(t *testing.T, f *fixture) {
+					test(t, f, body, func(caller *catalog.Caller, condition catalog.Condition, pause func()) error {
+						caller.SendsContentUnasked = isUnasked
+						c, content := f.getCatalog(0), newPausedContent(body, pause)
+						return getError(c.PutObject(f.ctx, caller, bucket, "key", testAttributes, content, condition))
+					})
 				})
 			})
-		})
+		}
 		t.Run(fmt.Sprint("CopyObject/", size), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				test(t, f, body, func(caller *catalog.Caller, condition catalog.Condition, pause func()) error {

@@ -26,6 +26,9 @@ type Caller struct {
 	IsDisconnected func() bool
 	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
 	IsOverwrite *bool
+	// SendsContentUnasked means that a refusal would not spare the transfer of the content. PutObject then reads
+	// it once the local records authorize the caller, which saves the round trip before that read.
+	SendsContentUnasked bool
 }
 
 // labelContext makes the scheduler charge the work of ctx to the caller's access key.
@@ -113,8 +116,8 @@ type Checksum struct {
 type Content interface {
 	// Reader returns io.EOF only once the body is whole and has passed every
 	// check. Any other error is returned, wrapped, by the operation, which then
-	// has stored nothing. The first Read follows authorization, and precedes any
-	// allocation that depends on the size, so it may wait for memory.
+	// has stored nothing. The first Read follows authorization, which is local with
+	// Caller.SendsContentUnasked. It precedes any allocation that depends on the size, so it may wait for memory.
 	io.Reader
 	// GetSize returns the declared length.
 	GetSize() int64

@@ -27,6 +27,8 @@ type writePlan struct {
 	// awaitsContent means that the content has yet to be received or copied. The first query
 	// then only reads: a version from that time would lose to writes acknowledged meanwhile.
 	awaitsContent bool
+	// defersQuery leaves the first query to renew. It needs awaitsContent.
+	defersQuery bool
 }
 
 // authorizedWrite is a write whose caller has been authorized at quorum.
@@ -68,6 +70,9 @@ func (c *Catalog) beginWrite(
 		return nil, err
 	}
 	write := &authorizedWrite{writePlan: plan, catalog: c, caller: caller, pending: pending}
+	if plan.defersQuery {
+		return write, nil
+	}
 	return write, write.begin(ctx)
 }
 
@@ -115,7 +120,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 
 // renew begins and authorizes the write again if it has awaited its content or has expired. Its
 // version then exceeds that of every write acknowledged so far. The commit must follow at once.
-// A write does not move into a re-created bucket.
+// A write that has queried before does not move into a re-created bucket.
 func (w *authorizedWrite) renew(ctx context.Context) error {
 	if !w.awaitsContent && !w.IsExpired() {
 		return nil
@@ -124,6 +129,10 @@ func (w *authorizedWrite) renew(ctx context.Context) error {
 	generation := w.bucket.generation
 	if err := w.begin(ctx); err != nil {
 		return err
+	}
+	if w.defersQuery {
+		w.defersQuery = false
+		return w.GetRefusal()
 	}
 	if w.bucket.generation != generation {
 		return ErrNoSuchBucket

@@ -6,6 +6,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/checksum"
+	"plenum/internal/s3/transport"
 )
 
 const copySourceHeader = "x-amz-copy-source"
@@ -19,6 +20,8 @@ func (x *exchange) putObject() error {
 	if err != nil {
 		return err
 	}
+	// The transport receives a small body even after a refusal, to keep the connection.
+	x.caller.SendsContentUnasked = body.size <= transport.SmallChunkBytes && !x.Headers.Has("expect")
 	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, x.getWriteCondition())
 	if err != nil {
 		return err
