@@ -39,6 +39,8 @@ The one case of each class that CI runs had passed. Larger samples, on 8 vCPUs, 
 | a195e92, `-cases 20` | 5,110 | Four cases spun until the timeout |
 | With the pause below, `-cases 20` | 5,110 | All pass, in 3 minutes |
 | The same, `-cases 60 -seed 2` | 13,785 | Two fail, through the checkpoint below |
+| With that corrected, `-cases 100 -seed 3` | 21,835 | All pass |
+| The same, `-seed 2`: every truncation of a segment of the closed store, with a rebuild | 2,994 | All pass |
 
 - **A compaction that could not open or read a table** was started again at once, over a million times in two minutes. Only
   corruption that Pebble itself detects had a pause. An `EIO` also started no rebuild until a lookup read the same block.

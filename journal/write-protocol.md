@@ -121,6 +121,52 @@ In the first three runs, plain PUTs had **1.21, 1.25 and 1.24** times the rate o
 The other three balanced the order (conditional, plain, plain, conditional) and gave 1.02, 1.07 and **1.18**, with a conditional p99 of
 0.96, 1.09 and **1.25** times the plain one. The aim is 1.1. Consecutive 3 s windows of plain PUTs differed by up to 30%.
 
+### Both comparisons with more pairs, at a195e92
+
+The misses above came from the method. These series ran on 8-vCPU machines, with a new cluster for each measurement, and with the
+order reversed in every other pair. Each cell is a median with its range.
+
+`LOAD_SCALE=0 WRITE_COUNT=1000000 scripts/bench/catch_up.sh results 3`, ten pairs. The script now polls the status, not the metrics.
+
+| Seconds | 84a9951 | a195e92 | Ratio |
+|---|---|---|--:|
+| Idle, after a kill | 9.3 (8.8 to 11.1) | 4.3 (3.5 to 5.1) | 0.46 |
+| Idle, after a reboot | 4.29 (4.04 to 5.82) | 3.93 (3.54 to 5.07) | 0.91 |
+| The same until the node votes | 4.14 (3.94 to 5.67) | 3.85 (3.53 to 4.84) | 0.93 |
+| Writing the million objects | 20.5 (16 to 28) | 25 (19 to 29) | **1.22** |
+
+`MIXES=put scripts/bench/small_objects.sh results --duration 5s`, and the same with `put-if-absent`, eight pairs:
+
+| | Plain | Conditional | Ratio |
+|---|---|---|--:|
+| Thousands per second | 12.5 (10.2 to 13.7) | 12.4 (10.3 to 14.4) | 1.00 |
+| CPU µs of all nodes for each | 467 (420 to 569) | 468 (398 to 558) | 1.00 |
+| p99, ms | 91 (68 to 109) | 76 (66 to 100) | 0.83 |
+| p50 with `--rate 300 --duration 8s`, ms | 2.69 (2.30 to 3.07) | 2.60 (2.37 to 3.01) | 0.96 |
+| Its p99, ms | 10.0 (4.9 to 15.9) | 12.0 (5.5 to 18.4) | **1.21** |
+
+Six pairs at 4,000 a second saturated the CPUs, and gave 1.09 for the p50 and 0.85 for the p99.
+
+### A small PUT queries once
+
+The time to write the million objects was a real loss: at equal `GOMAXPROCS` it took 1.10 to 1.13 times as long, and as much more CPU.
+The profile showed two queries for each PUT, one before its body and [one after it](late-writes.md). The first only spares the
+transfer of a body that will be refused, and the node receives a small body even then, to keep the connection. So a PUT of up
+to 64 KiB without `Expect` now reads its body once the signature and the local records permit it, and has only the second query.
+
+| Option | Verdict |
+|---|---|
+| Propose in the first query if the whole body has arrived | Changes no behavior, but fasthttp, TLS and HTTP/2 each hide how much they have buffered. Not built. |
+| Let fasthttp read small bodies before the handler | A slow or short body would lose its S3 error, and a drain would not see the request. Not built. |
+| Read the body first (**kept**) | A bad digest is now reported before a missing bucket. A PUT whose bucket is re-created during such a body goes to the new bucket, authorized there, as if its headers had been that slow. |
+
+| Before (ff4142f) and after | Pairs | Before | After |
+|---|--:|---|---|
+| p50 at 300 PUTs of 4 KiB a second, ms | 4 | 2.47 (2.37 to 2.62) | 1.73 (1.66 to 1.89) |
+| Their p99, ms | 4 | 5.2 (4.6 to 7.9) | 2.9 (2.6 to 3.7) |
+| Closed loop, thousands per second | 6 | 11.9 (11.5 to 14.3) | 12.6 (12.0 to 14.3) |
+| A million objects of 16 bytes, s | 4 | 25.4 (22.4 to 26.7) | 23.9 (22.5 to 24.5) |
+
 ## Safeguards
 
 Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock
