@@ -70,7 +70,7 @@ delivered, which it would otherwise retransmit to a frozen or partitioned host l
 second. A write that was acknowledged during a shorter body had the higher version, so the PUT got 200 and was not stored.
 The first round trip now only reads, and a write with content takes three instead of two; the cost in latency is not
 measured. Authorizing from local records would keep two, and was rejected without a trial: a node could not tell a bucket
-that was re-created during the body from one whose re-creation it had missed.
+that was re-created during the body from one whose re-creation it had missed. [Small PUTs](write-protocol.md#a-small-put-queries-once) later took that way.
 
 ## What is not known
 
