@@ -21,8 +21,8 @@ const (
 
 	// An interval lasts twice the last p99, within these bounds, so that its reads show the effect of its speed.
 	minInterval, maxInterval = 200 * time.Millisecond, 2 * time.Second
-	// Work that never ends is paused once in each probePeriod, to measure the baseline. The periods follow the wall
-	// clock, so that nodes do not measure each other's work.
+	// Work that never ends is paused once in each probePeriod, to measure the baseline, and less often while it does
+	// no harm. The periods follow the wall clock, so that nodes do not measure each other's work.
 	probePeriod, unlimitedProbePeriod = 15 * time.Second, time.Minute
 	// The baseline's reads lose half of their weight in baselineHalfLife.
 	baselineHalfLife = 15 * time.Second
@@ -91,6 +91,9 @@ func (p *policy) updateSpeed(s *sample, isQuiet bool) {
 	seconds, hadCredit := s.end.Sub(s.start).Seconds(), p.credit >= 0
 	creditRate := max(slowShare*s.reads[0]/seconds, minCreditRate)
 	change := creditRate*seconds - s.reads.countAbove(p.getBudget())
+	if s.usedSpeed <= minSpeed && p.speed > minSpeed {
+		change = max(change, creditRate*seconds) // No work has caused these reads.
+	}
 	p.credit = min(max(p.credit+change, -creditSeconds*creditRate), max(creditSeconds*creditRate, minCreditLimit))
 	switch {
 	case p.isOverloaded:

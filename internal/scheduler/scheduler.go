@@ -95,7 +95,10 @@ func (s *Scheduler) endInterval(now time.Time) {
 		measured.reads[bucket] = measured.reads[bucket+1] + float64(s.readCounts[bucket].Swap(0))
 	}
 	for class := range s.queues {
-		measured.usedSpeed = max(measured.usedSpeed, s.queues[class].usedTokens/now.Sub(measured.start).Seconds())
+		// The scrub runs for weeks, so it belongs to the baseline.
+		if Class(class) != ClassScrub {
+			measured.usedSpeed = max(measured.usedSpeed, s.queues[class].usedTokens/now.Sub(measured.start).Seconds())
+		}
 		s.queues[class].usedTokens = 0
 	}
 	if s.policy.speed >= 1 || measured.usedSpeed == 0 {

@@ -280,3 +280,13 @@ func BenchmarkObserveRead(b *testing.B) {
 		s.ObserveRead(started, 0)
 	}
 }
+
+func TestReadsBesideTheScrubAreTheBaseline(t *testing.T) {
+	t.Parallel()
+	result := workload{
+		class: ClassScrub, idleSpeed: 2, readRate: 50, duration: 10 * time.Second,
+		getLatency: func(float64) time.Duration { return 100 * time.Millisecond },
+	}.run(t)
+	require.Greater(t, result.state.Budget, 120*time.Millisecond)
+	require.True(t, math.IsInf(result.state.Speed, 1))
+}

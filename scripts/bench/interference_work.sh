@@ -21,7 +21,7 @@ readonly SCAN_COUNT=28
 # The time that a kind needs before its window.
 declare -rA LEAD_SECONDS=([collection]=$WINDOW_SECONDS [compaction]=$WINDOW_SECONDS)
 
-# Usage: send_request NODE_INDEX PATH [flags of curl]
+# Usage: send_request INDEX PATH [flags of curl]
 send_request() {
   local endpoints
   IFS=, read -ra endpoints <<<"$PLENUM_ENDPOINTS"
