@@ -14,7 +14,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
-	"plenum/internal/timeslice"
 )
 
 // maxParallelDeletes bounds the writes that one DeleteObjectsIf runs at once.
@@ -46,8 +45,7 @@ func validateDeletedKeys(keys []string) error {
 func (c *Catalog) deleteKeys(
 	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
 ) error {
-	for index, key := range keys {
-		timeslice.YieldInLoop(index)
+	for _, key := range keys {
 		if err := c.CheckDeleteRight(ctx, caller, bucket, key); err != nil {
 			return err
 		}

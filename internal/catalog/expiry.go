@@ -15,7 +15,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
-	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -244,7 +243,6 @@ func (e *expirer) scanPage(
 	}
 	expired = make([]record.Record, 0, len(page.Records))
 	for index, byteCount := 0, int64(0); index < len(page.Records); index++ {
-		timeslice.YieldInLoop(index)
 		if byteCount >= maxExpiryBatchBytes {
 			page.Records, page.Truncated = page.Records[:index], true
 			break

@@ -12,7 +12,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 // errReplaced is the failed condition of one key of DeleteUnchanged.
@@ -43,7 +42,6 @@ func (c *Coordinator) DeleteUnchanged(
 	var operations []*operation
 	var lockError error
 	for index := range records {
-		timeslice.YieldInLoop(index)
 		o := &operation{pendingCommit: &b.pendingCommit, deadline: deadline}
 		o.Operation, o.own.Key, o.own.Tombstone = newUnchangedOperation(&records[index]), records[index].Key, true
 		if !c.keyLocks.tryLock(o.own.Key) {
@@ -94,7 +92,6 @@ func (b *batchDelete) run(ctx context.Context, operations []*operation) ([]error
 		}
 		var repeated []*operation
 		for index, o := range pending {
-			timeslice.YieldInLoop(index)
 			current := &values[index]
 			// A delete needs no intact body, but must know that no newer version was lost.
 			if current.checkDecided(false) != nil && (!current.isIrrevocable || current.Version != current.highest) {

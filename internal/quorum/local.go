@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -38,7 +37,6 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 	local := c.cluster.Local
 	var misses []int
 	for index, key := range keys {
-		timeslice.YieldInLoop(index)
 		values[index] = Value{}
 		if !local.LookupCached(key, &values[index].LocalEntry) {
 			misses = append(misses, index)

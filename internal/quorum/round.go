@@ -9,7 +9,6 @@ import (
 	"plenum/internal/cluster"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 // lookupAllowance extends the hedge delay for each key of a round.
@@ -151,7 +150,6 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 	var storage [4]register.Tally
 	tallies := storage[:0]
 	for position := range q.values {
-		timeslice.YieldInLoop(position)
 		t := r.countEntries(&q.values[position].Entry, q.indexes[position], voters)
 		if t.Certainty < required && q.needsRecord(position) {
 			return false

@@ -8,7 +8,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -40,7 +39,6 @@ func (c *Coordinator) findUncommitted(tombstones []replica.Entry) (uncommitted [
 		Prefix: first[:1], Start: first, VerifiedEnd: last + "\x00", Limit: maxVerifiedLiveKeys, Known: new(record.Digest),
 	}
 	for index := range tombstones {
-		timeslice.YieldInLoop(index)
 		*request.Known = request.Known.Add(record.HashRecord(tombstones[index].Key, tombstones[index].Version))
 	}
 	// This member is asked like any other, so that its votes count under their incarnation.
@@ -65,7 +63,6 @@ func (c *Coordinator) findUncommitted(tombstones []replica.Entry) (uncommitted [
 func (c *Coordinator) selectUncommitted(p *poll[*replica.ListReply], tombstones []replica.Entry) (keys []string) {
 	var positions [record.MaxMembers]int
 	for index := range tombstones {
-		timeslice.YieldInLoop(index)
 		tombstone := &tombstones[index]
 		var votes cluster.Set
 		for member := range p.Voters.All() {

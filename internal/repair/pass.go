@@ -11,7 +11,6 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -267,8 +266,7 @@ func (p *pass) pullInGroups(ctx context.Context, keys []string) (int, error) {
 func (r *Repairer) selectMissing(writes []record.KeyVersion) ([]record.KeyVersion, error) {
 	var missing []record.KeyVersion
 	var entry replica.LocalEntry
-	for index, write := range writes {
-		timeslice.YieldInLoop(index)
+	for _, write := range writes {
 		if err := r.local.Lookup(write.Key, &entry); err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 // minRangeProofItems is the batch size from which a proof compares one range digest
@@ -21,7 +20,6 @@ func (s *session) proveItems(ctx context.Context, items []replica.Item, source *
 	r := s.repairer
 	unproven := make([]*replica.Item, 0, len(items))
 	for index := range items {
-		timeslice.YieldInLoop(index)
 		if item := &items[index]; !item.Confirmed && r.local.NeedsProof(item.KeyVersion()) {
 			unproven = append(unproven, item)
 		}

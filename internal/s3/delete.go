@@ -2,7 +2,6 @@ package s3
 
 import (
 	"plenum/internal/catalog"
-	"plenum/internal/timeslice"
 )
 
 func (x *exchange) deleteObject() error {
@@ -48,7 +47,6 @@ func (x *exchange) deleteObjects() error {
 	deletes := make([]catalog.ConditionalDelete, 0, len(request.Objects))
 	keyResults := make([]error, len(request.Objects))
 	for index, object := range request.Objects {
-		timeslice.YieldInLoop(index)
 		parsed, err := object.parseDelete()
 		if err == nil {
 			err = x.catalog.CheckDeleteRight(x.ctx, &x.caller, x.bucket, object.Key)
@@ -72,7 +70,6 @@ func (x *exchange) deleteObjects() error {
 	}
 	document := newXMLDocument("DeleteResult")
 	for index, result := range keyResults {
-		timeslice.YieldInLoop(index)
 		if result != nil || !request.Quiet {
 			x.addDeleteResult(document, &request.Objects[index], result)
 		}

@@ -14,7 +14,6 @@ import (
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -68,8 +67,7 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 			reply.WallTime = s.options.Now().UnixMicro()
 		}
 		reply.Outcomes = slices.Grow(reply.Outcomes, len(request.Proposals))
-		for index, proposal := range request.Proposals {
-			timeslice.YieldInLoop(index)
+		for _, proposal := range request.Proposals {
 			if proposal.Index < 0 || proposal.Index >= len(request.Keys) {
 				return fmt.Errorf("a proposal names key %d of %d", proposal.Index, len(request.Keys))
 			}
@@ -99,7 +97,6 @@ func (s *Store) findDifferences(request *replica.QueryRequest) (differences []re
 	var keys []string
 	var indexes []int
 	for index, known := range request.Keys {
-		timeslice.YieldInLoop(index)
 		if index >= len(request.SlotDigests) || !s.index.MatchesSlot(known.Key, request.SlotDigests[index]) {
 			keys, indexes = append(keys, known.Key), append(indexes, index)
 		}
@@ -226,8 +223,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 			size += entries[index].GetRecordSize() + entries[index].BodySize()
 		}
 		reply.Items = make([]replica.Item, len(entries))
-		for position, index := range sortByLocation(entries) {
-			timeslice.YieldInLoop(position)
+		for _, index := range sortByLocation(entries) {
 			if err := cmp.Or(ctx.Err(), s.readItem(ctx, request, &entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
 				return err
 			}

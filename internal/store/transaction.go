@@ -11,7 +11,6 @@ import (
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // transaction collects the decisions of one group. Each request sees those of
@@ -68,7 +67,6 @@ func (c *committer) getChangeSlots(key string) (first, second *uint64) {
 // get returns the current state of a prefetched key. It repeats the lookup only
 // if a key with the same hash has changed since.
 func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
-	timeslice.YieldInLoop(index)
 	c, e := &t.store.committer, &p.Entries[index]
 	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.Commit {
 		t.store.index.UpdateLoss(e)

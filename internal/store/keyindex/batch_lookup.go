@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // A writer numbers its keys, so a batch has runs of keys that differ in a few bytes, and little else lies between them.
@@ -39,7 +38,6 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 	defer iterator.Close()
 	var indexKey, upper []byte
 	var e schema.Entry
-	visitCount := 0
 	order := SortIndexes(len(keys), func(a, b int) int { return strings.Compare(keys[a], keys[b]) })
 	for runLength := 1; len(order) > 0; order, runLength = order[runLength:], 1 {
 		for runLength < len(order) && areNeighbors(keys[order[runLength-1]], keys[order[runLength]]) {
@@ -54,8 +52,6 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 			iterator.First()
 		}
 		for _, index := range order[:runLength] {
-			visitCount++
-			timeslice.YieldInLoop(visitCount)
 			e = schema.Entry{}
 			e.Key, indexKey = keys[index], appendRecordKey(indexKey[:0], recordSpace, keys[index])
 			if isScan && advanceToKey(iterator, indexKey) || !isScan && iterator.SeekPrefixGE(indexKey) {

@@ -11,7 +11,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // HideTombstones implements replica.LocalLister. Its work follows the changes since its last call, also across a restart.
@@ -42,7 +41,6 @@ func (x *Index) followHints(ctx context.Context, hints []hint, findUncommitted r
 	slices.SortFunc(hints, func(a, b hint) int { return strings.Compare(a.first, b.first) })
 	position, run := "", &x.searchedRun
 	for index, h := range hints {
-		timeslice.YieldInLoop(index)
 		for position <= h.last {
 			if position, _ = x.gaps.skip(max(position, h.first)); position > h.last {
 				break

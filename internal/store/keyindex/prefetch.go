@@ -10,7 +10,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // MinBatchLookups is the key count from which a prefetch shares an iterator.
@@ -39,7 +38,6 @@ func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry))
 	var e schema.Entry
 	var misses []int
 	for index, key := range keys {
-		timeslice.YieldInLoop(index)
 		if x.LookUpCached(key, &e) {
 			visit(index, &e)
 		} else {
