@@ -21,6 +21,8 @@ const (
 	// Yields take at most one part in pauseDivisor of the time, so that work on a saturated machine goes on. That
 	// holds over pauseWindow, because one slow yield must not make the next slice long.
 	pauseDivisor, pauseWindow = 3, 100 * time.Millisecond
+	// Loops yield from firstYieldIndex on, which the batches of tile requests rarely reach, and at every yieldStride iterations.
+	firstYieldIndex, yieldStride = 64, 16
 	// maxPieceBytes takes MD5 0.2 ms.
 	maxPieceBytes = 128 << 10
 )
@@ -65,5 +67,12 @@ func Split(data []byte) iter.Seq[[]byte] {
 				return
 			}
 		}
+	}
+}
+
+// YieldInLoop is Yield for iteration index of a loop whose iterations take microseconds.
+func YieldInLoop(index int) {
+	if index >= firstYieldIndex && index%yieldStride == 0 {
+		Yield()
 	}
 }

@@ -17,11 +17,17 @@ func hasYielded(call func()) bool {
 	return nextYield.Load() != 0
 }
 
-func TestOnlyWorkBesideTileReadsYields(t *testing.T) {
+func TestOnlyLongLoopsBesideTileReadsYield(t *testing.T) {
 	Enable(0)
 	require.False(t, hasYielded(Yield))
 	Enable(time.Hour)
 	require.True(t, hasYielded(Yield))
+	require.False(t, hasYielded(func() {
+		for index := range firstYieldIndex {
+			YieldInLoop(index)
+		}
+	}))
+	require.True(t, hasYielded(func() { YieldInLoop(firstYieldIndex) }))
 }
 
 func TestYieldWaitsForTheEndOfTheSlice(t *testing.T) {
