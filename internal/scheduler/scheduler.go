@@ -13,8 +13,8 @@ import (
 
 const (
 	unlimitedRate = 1 << 50
-	// A viewer also waits for its link, which the node cannot time. This is 400 Mbit/s.
-	viewerTimePerByte = 20 * time.Nanosecond
+	// A viewer also waits for its link, which the node cannot time. This is 1 Gbit/s.
+	viewerTimePerByte = 8 * time.Nanosecond
 	// A batch of records has 1/batchesPerSecond of the current rate, because it occupies a core and the committer on
 	// every member at once. Below minBatchSize its messages and syncs would cost more than its records.
 	batchesPerSecond, minBatchSize = 100, 256
