@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"plenum/internal/variant"
 	"sync"
 	"time"
 )
@@ -50,12 +49,6 @@ func (b *batcher[T]) dispatch() {
 		b.run(batch)
 		if b.remainingPacedCount--; len(batch) > 1 {
 			b.remainingPacedCount = 1 + b.extraPacedCount
-			if variant.NoExtraPacing.Load() {
-				b.remainingPacedCount = 1
-			}
-		}
-		if b.busyPeriod == queryPeriod && variant.NoQueryPeriod.Load() || b.busyPeriod == writePeriod && variant.NoWritePeriod.Load() {
-			continue
 		}
 		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && b.remainingPacedCount > 0 && len(batch) < maxBatchSize {
 			b.sleep(remaining)

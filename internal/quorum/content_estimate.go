@@ -3,7 +3,6 @@ package quorum
 import (
 	"cmp"
 	"context"
-	"plenum/internal/variant"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -91,9 +90,6 @@ func (r *contentReader) recallSources(read *contentRead) (sources []readplan.Sou
 	if sources = selectUsable(fast.sources, members&^r.coordinator.getUnresponsive()); len(sources) == 0 {
 		return nil
 	}
-	if variant.NoTurns.Load() {
-		return []readplan.Source{readplan.SelectBest(sources, read.Length), r.estimateLocally(read)}
-	}
 	return []readplan.Source{sources[r.remoteCount.Load()%uint64(len(sources))], r.estimateLocally(read)}
 }
 
@@ -144,9 +140,6 @@ func (r *contentReader) askForEstimates(calls []*estimateCall) {
 	for index, call := range calls {
 		// The order rotates, so that peers with equal estimates share the reads.
 		first := r.estimateCount.Add(1)
-		if variant.NoTieRotation.Load() {
-			first = 0
-		}
 		for position := range uint64(len(members)) {
 			member := members[(first+position)%uint64(len(members))]
 			call.sources = append(call.sources, r.newSource(member, p.replies[member].Estimates[index]))

@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"fmt"
-	"plenum/internal/variant"
 	"sync/atomic"
 	"time"
 
@@ -53,9 +52,6 @@ func (g *diskGuard) isSuspect() bool {
 }
 
 func (g *diskGuard) takeSample() {
-	if variant.NoSlowStart.Load() {
-		g.remainingSlowStartSamples.Store(0)
-	}
 	g.recordSample(g.hadOverdueCall.Swap(false) || g.hasOverdueCalls(), g.hasOverdueCalls())
 	if !g.hasOverdueCalls() {
 		g.remainingSlowStartSamples.Store(max(g.remainingSlowStartSamples.Load()-1, 0))
@@ -89,7 +85,7 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 		call()
 		g.callCount.Add(-1)
 		if isDecided.Swap(true) {
-			if time.Since(started) >= timeout+slowStartLatency && !variant.NoSlowStart.Load() {
+			if time.Since(started) >= timeout+slowStartLatency {
 				g.remainingSlowStartSamples.Store(slowStartStepCount * samplesPerSlowStartStep)
 			}
 			g.hungSampleCount.Store(0)

@@ -2,7 +2,6 @@ package keyindex
 
 import (
 	"fmt"
-	"plenum/internal/variant"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -85,7 +84,7 @@ func (t *slotTable) finishChanges(overview *Overview) {
 
 // MatchesSlot reports whether the slot of key has a peer's digest, and the key's record is not lost.
 func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
-	if !x.slots.built.Load() || variant.NoSlots.Load() {
+	if !x.slots.built.Load() {
 		return false
 	}
 	keyHash := xxh3.HashString(key)
@@ -101,7 +100,7 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 	}
 	sum, stripe, tag := t.locate(xxh3.HashString(key))
 	sequence := stripe.sequence.Load()
-	if cached := stripe.findEntry(tag, key); cached != nil && !variant.NoEntryCache.Load() {
+	if cached := stripe.findEntry(tag, key); cached != nil {
 		*e = *cached
 		x.UpdateLoss(e)
 		if e.Location.IsLost {
@@ -109,8 +108,7 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 		}
 		return true
 	}
-	// At 180 million keys no slot is empty.
-	if variant.IsActive || sum.Load() != 0 || sequence&1 != 0 || stripe.sequence.Load() != sequence {
+	if sum.Load() != 0 || sequence&1 != 0 || stripe.sequence.Load() != sequence {
 		return false
 	}
 	*e = schema.Entry{SlotDigest: toSlotDigest(0)}
@@ -152,7 +150,7 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	if err := x.GetEntry(key, e); err != nil || !reading.finish(e) {
 		return err
 	}
-	if e.GetRecordSize() <= maxCachedRecordSize && !variant.NoEntryCache.Load() {
+	if e.GetRecordSize() <= maxCachedRecordSize {
 		reading.stripe.insertEntry(reading.sequence, reading.tag, new(*e))
 	}
 	return nil
