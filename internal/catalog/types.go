@@ -160,7 +160,7 @@ type Range struct{ Offset, Length int64 }
 
 // Selector chooses the bytes to read once the object is known; a zero Length
 // reads none. It may run more than once. Its error ends the operation.
-// isUnchunked is that of quorum.Value.IsUnchunked.
+// isUnchunked means that the whole range will be in memory at once, instead of one chunk.
 type Selector func(object *Object, isUnchunked bool) (Range, error)
 
 // Source names the object and bytes to copy.
