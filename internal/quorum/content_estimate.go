@@ -136,12 +136,9 @@ func (r *contentReader) askForEstimates(calls []*estimateCall) {
 	for hasTime := true; hasTime && p.Voters == 0 && p.isOpen(); {
 		hasTime = p.receive(timer.C)
 	}
-	members := slices.Collect(p.Voters.All())
+	r.estimateCount.Add(uint64(len(calls)))
 	for index, call := range calls {
-		// The order rotates, so that peers with equal estimates share the reads.
-		first := r.estimateCount.Add(1)
-		for position := range uint64(len(members)) {
-			member := members[(first+position)%uint64(len(members))]
+		for member := range p.Voters.All() {
 			call.sources = append(call.sources, r.newSource(member, p.replies[member].Estimates[index]))
 		}
 		call.done.Done()
