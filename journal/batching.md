@@ -200,3 +200,40 @@ With the kept ones, PUTs run at 1.03 of 0.1.0 and 1.08 of 84a9951. GETs run at 0
 local lookups on the request's own goroutine, GETs are 3% faster. That hand-off is what keeps a hung disk from hanging a viewer
 ([slow-disks.md](slow-disks.md)), so it stays. The remaining 3 points are spread over the work that 0.1.0 did not do: bucket generations and grants (1.7),
 the memory budget, the connection table and the scheduler's signal (0.2 to 0.4 each).
+
+## The periods are removed
+
+The periods of 0.5 ms for rounds and 4 ms for writes, and the 32 further paced batches, had only single runs or gains
+together. b688a06 can turn each off in a running node, and has `scripts/bench/variants.sh`. 87319f5 removes all three.
+
+**Two attempts showed nothing.** On seven VMs a round took 3.7 ms through their tunnels, so no period applied. And
+in runs of 3 to 8 s on one VM, equal variants differed up to fourfold. What worked was to change the variant at
+random every 2 s under one load, and to count the second second. Each figure below is the median of five such windows,
+for each third of a run. The machines are EPYC VMs with 8 vCPUs, six of them for the nodes, at `GOMAXPROCS=2`.
+
+| Three nodes | All periods | No query period | No write period | No 32 further batches |
+|---|---|---|---|---|
+| Lab mix at 11,000/s, in memory: GET p99, ms | 2.4, 2.0, 1.7 | 1.9, 1.8, 2.0 | 2.3, 1.9, 1.9 | 2.2, 2.2, 1.7 |
+| Its PUT p50, ms | 4.5, 4.0, 3.6 | 3.8, 3.4, 3.4 | 2.2, 2.1, 2.0 | 2.3, 2.2, 1.8 |
+| The same on a disk: GET p99, ms | 8.7, 7.8, 9.7 | 8.1, 5.9, 4.9 | 7.4, 6.8, 3.9 | 5.9, 9.5, 5.5 |
+| And on a second VM | 3.8, 3.7, 3.5 | 3.8, 3.5, 3.0 | 4.1, 4.7, 2.9 | 4.2, 5.4, 3.7 |
+| 12 callers in a closed loop, in memory: thousand GET/s | 9.3, 9.2, 9.2 | 12.2, 11.9, 12.0 | 10.8, 10.5, 10.5 | 10.5, 10.0, 10.4 |
+| Their PUT p50, ms | 4.0, 4.1, 4.1 | 3.6, 3.6, 3.6 | 2.2, 2.2, 2.3 | 2.2, 2.4, 2.2 |
+| **Seven nodes**, 5,300/s, in memory: GET p99, ms | 9.5, 9.7, 10.5 | 7.4, 10.2, 11.8 | 9.2, 11.3, 10.2 | 7.3, 10.5, 10.2 |
+
+| In memory unless stated | All periods | None |
+|---|---|---|
+| Three nodes at the lab's rate for each: GET p99, ms | 12.8, 10.8, 10.8 | 13.1, 12.8, 10.2 |
+| Three nodes on a disk, 11,000/s: GET p99, ms | 13.1, 9.2, 9.0 | 15.9, 10.0, 10.2 |
+| Seven nodes, 2,600/s: GET p99, ms | 3.2, 3.8, 3.1 | 3.4, 3.5, 3.9 |
+| Seven nodes, 6,600/s: GET p99, ms | 9.2, 9.2, 9.0 | 10.0, 8.2, 7.9 |
+| Three saturated nodes, 10% overwrites: thousand GET/s | 36.8, 41.9, 42.2 | 38.4, 37.0, 42.4 |
+| Seven saturated nodes, the same | 22.2, 21.7, 24.9 | 21.5, 21.8, 14.8 |
+
+Each period loses with few callers. The periods won all thirds in two rows, both on a disk: together by 8 to 18% of the
+p99, and the 32 batches on the second VM. Neither repeated in the other disk runs. The low saturated thirds were not
+examined. Saturated runs of the single variants filled their memory file system, and are left out.
+
+Not repeated: seven nodes at the full lab rate on 16 or more shared CPUs, where the periods won
+[at first](#two-trade-offs-three-alternating-runs-each). Requests for read estimates keep their 0.5 ms, unmeasured:
+their batches overlap, so nothing else would let them grow.

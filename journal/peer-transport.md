@@ -148,3 +148,33 @@ Three limits remain. Without AES instructions Go's GCM is not constant-time, and
 segments still use AES; a key encrypts only once. `NewGCM` fails with `GODEBUG=fips140=only`, which also forbids the MD5
 of ETags. And `crypto/tls` does not promise to stop reading at a complete record: if that changed, every test with a
 large body would fail.
+
+## Choosing peers: turns and the slow start
+
+b688a06 can turn each of these off in a running node. They were [introduced together](slow-disks.md#probation).
+
+**Taking turns among fast peers stays.** Seven VMs with links of 400 Mbit/s served 600 uncached tiles a second, which
+is 57% of each link. GET p99 in ms, in alternating runs of 10 s:
+
+| Variant | Healthy | Node 0 limited to 20 reads/s |
+|---|---|---|
+| Unchanged | 238, 279, 242 | 401, 295, 467 |
+| Always the best of the fast peers | 483, 385, 344 | 483, 369, 483 |
+| No rotation among equal estimates | 270, 246, 393 | 410, 377; the third was not saved |
+
+**The rotation among equal estimates is removed.** A peer's cost includes its measured round trip in nanoseconds, so
+two are practically never equal. The last row is thus a second control, and shows how little the first two are apart.
+
+**The slow start stays, for distant peers.** It now guards only index lookups and listings. With three nodes on one VM,
+4 million keys, 1,500 uniform GET/s through node 0 and its index evicted, it showed no clear gain in the p99:
+
+| Node 0's disk | With, ms | Without |
+|---|---|---|
+| Healthy | 9.7, 4.7, 2.6 | 10.5, 3.6, 9.7 |
+| 20 reads/s | 8.7, 9.7, 7.8 | 7.9, 4.9, 4.2 |
+| 1 read/s | 9.2, 4.2, 4.0 | 9.2, 6.7, 5.0 |
+
+It lost at 20 reads/s and won slightly at one. On seven VMs the peers were overloaded, and the p99 was 217 to
+2,064 ms with it and 221 to 573 without. But the wait that it saves is a hedge delay, which on one machine is about a
+millisecond. With round trips of 20 ms in virtual time, `TestFewRequestsWaitForADiskThatIsKnownToBeSlow` has a p99 of
+76 ms in three runs, and 115, 115 and 117 without it.

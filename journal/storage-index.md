@@ -58,3 +58,29 @@ the smallest tile. Compressing frames was not tried, since at the lab's write ra
 The runs are an immutable treap with subtree sums. An update copies one path, so a root pointer and a Pebble snapshot, taken
 under one short lock, are a consistent view, and all scanning happens outside the lock. Splitting a range in 16 took 0.3 ms
 at 40 million records, because large parts end where runs start and need no scan.
+
+## The slot table and the entry cache, each alone
+
+Both stay. They are meant for 180 million keys, but **this measurement has 4 million**, of 300 bytes, in an index of
+278 MB. b688a06 turns off slot matches or the entry cache in a running node, and always the shortcut for empty slots, which
+a large store lacks. The figures are thousands of GETs a second with 512 connections, and include the upkeep of both.
+
+Three nodes on six vCPUs of one VM, with `index_cache_size` at 256 MiB, in [windows of 2 s](batching.md#the-periods-are-removed):
+
+| Keys | Both | No slot matches | No entry cache |
+|---|---|---|---|
+| Uniform | 52.3, 51.5, 51.7 | 40.5, 39.7, 40.5 | 48.7, 47.7, 50.7 |
+| Zipf | 59.6, 61.3, 66.6 | 54.6, 56.7, 60.6 | 50.8, 51.9, 52.5 |
+| 2,000 of them | 70.4, 67.7, 68.9 | 64.9, 73.3, 69.3 | 61.8, 60.2, 60.8 |
+
+Seven VMs of two vCPUs, with 160 MiB, in alternating runs of 3 to 4 s. One run's output was not saved.
+
+| Keys | Both | No slot matches | No entry cache | Neither |
+|---|---|---|---|---|
+| Uniform | 19.2, 25.2, 21.6 | 4.5, 5.2 | 21.4, 21.2, 18.8 | 6.0, 6.1, 6.0 |
+| Zipf | 26.2, 28.7, 29.6 | 8.0, 9.5 | 24.3, 25.5, 24.1 | 6.8, 7.3, 6.5 |
+| 2,000 of them | 39.1, 33.6, 35.5 | 35.5, 34.5 | 28.5, 33.7, 28.2 | 13.4, 16.3, 14.9 |
+
+So the slots gain 29% on uniform keys with three nodes, and the cache 17 to 27% on Zipf keys. Neither loses in the
+other's case. The factor of four on seven machines probably overstates the lab's gain: two memtables of 80 MiB count against the
+cache, which left almost nothing for filters and index blocks.

@@ -41,3 +41,9 @@ that day. Three alternating runs on an otherwise idle 32-vCPU EPYC VM with tmpfs
 | Uniform lookup, µs | 16.7, 13.5, 17.5 | 20.6, 18.8, 17.3 | 5 to 5 |
 
 All ranges overlap, so these runs show no difference either way. The bucket sums add two allocations to each commit.
+
+## Blobs
+
+`blobs` needs four things from the store, which are `blobs.Records`: a blob's references, all referenced blobs, a damage
+mark, and whether the member votes. Clearing marks stayed in the store, because it is a scan and a commit. The
+checksummed layout, which bodies share, became `extent`. `Store` went from 217 methods to 178, and no stored byte changed.
