@@ -51,7 +51,7 @@ remove_safeguard() {
 	mkdir "$directory"
 	shift
 	while (($# > 0)); do
-		file=$1 old=$2 new=$3 source=$(<"$1")
+		file=$1 old=$2 new=$3 source=$(cat "$1" || true)
 		if [[ $source != *"$old"* || $source == *"$old"*"$old"* ]]; then
 			echo "  PROBLEM: expected exactly one occurrence in $file of: $old"
 			return
@@ -182,7 +182,7 @@ check_safeguard old-body-disk-file-number internal/store/bodies/writer.go \
 	'max(d.lastSequence, s.sequenceFloor)' 'd.lastSequence'
 check_safeguard old-body-disk-files-at-start internal/store/bodies/mount.go \
 	's.mayBeOldCopy(d, r.path, sequences)' 'false'
-check_safeguard old-body-disk-blobs-at-start internal/store/blob_generation.go \
+check_safeguard old-body-disk-blobs-at-start internal/store/blobs/generation.go \
 	'len(outdated) == 0' 'true'
 check_safeguard old-body-disk-blobs-at-mount internal/store/bodies/mount.go \
 	's.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)' ''
