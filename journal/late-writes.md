@@ -72,7 +72,74 @@ The first round trip now only reads, and a write with content takes three instea
 measured. Authorizing from local records would keep two, and was rejected without a trial: a node could not tell a bucket
 that was re-created during the body from one whose re-creation it had missed. [Small PUTs](write-protocol.md#a-small-put-queries-once) later took that way.
 
+## A close that is still in the network
+
+The scale test's `day` ended on 0.2.0 with 28 violations in 177,838 operations, such as an abandoned PUT that beat the
+DELETE after it. Either a node had missed a close, or the close had not arrived. That run had no trace, so it was repeated
+with one. A temporary build logged each check of the socket with the kernel's TCP state, and then polled that socket for
+the FIN. The client logged each `close`. The clocks differed by up to 68 ms, and successful requests bounded each offset
+to within 5 ms.
+
+A day abandons only about 1,000 writes of new keys, so further clients did nothing else: a write with a timeout of 1 to 200 ms,
+the opposite write, and at the end a GET. The machines were nine VMs with 8 vCPUs. Each row is one run, with both recorders at once.
+
+| Late writes of the abandoned ones | Request ends at `close` | Request ends when the FIN is acknowledged |
+|---|--:|--:|
+| a195e92, lab load, clients on the second generator | 0 of 26,172 | 0 of 24,049 |
+| 0.2.0, lab load, clients on the generator that also transfers the scans | 18 of 12,612 | 0 of 11,669 |
+| a195e92, idle; 5% of the client's packets lost and 25% delayed by 10 ms | 385 of 15,614 | 0 of 12,636 |
+| a195e92 with a planted bug that ignores the close, idle | 1,285 of 6,223 | 471 of 5,728 |
+
+**The test was wrong.** In all 403 cases of the second and third rows the socket was still `ESTABLISHED` after the node's last
+check, and the FIN followed. In the 18, the check came 9 to 53 ms after the client's `close`, and the FIN was seen 1 to 19 ms after
+the check. In 17 of them the node began the request itself only after that `close`. All went through three of the seven
+nodes. The next write had taken a faster path, which is the limit that the manual states. The first row was a wrong guess at
+a reproduction: it lacked the scans on the client's link. The third needs no load, and takes two minutes.
+
+**The recorder now ends a request when the server's host has acknowledged the FIN,** or after 5 s. The checker's rules are
+unchanged, and so is loopback, which delivers a FIN within the system call.
+
+| Option | Result |
+|---|---|
+| Excuse a late write for some milliseconds | Not tried. No bound holds: a lost FIN took up to 1.7 s. |
+| Send the next write at once, and record only the end later | Not tried. The two writes would count as concurrent, and nothing would be checked. |
+| `SO_LINGER` | No violation in the first row, but a socket with unread input sends a reset and does not wait, and an HTTP/2 stream is not covered. |
+| A half-close, then poll the TCP state; a failed HTTP/2 request closes its connection | Chosen. It is the right column from the second row on. |
+
+Under load the wait took 5 ms at the median and 46 ms at p99. It has a cost: the recorder cannot catch a node that ignores a
+close only while the acknowledgement travels back, or while Linux delays it. So it found the planted bug in 8% of the abandoned
+writes instead of 21%. On loopback that bug fails `test/fault` with 966 violations, and 12 cases of
+`TestAbandonedWritesDoNotReplaceLaterWrites`. The day's clients now start a burst every 400 ms instead of 500.
+
+### The day
+
+Seven servers and two generators with 8 vCPUs each, `scale --generators 2 --objects 10000000 --period 3m --phase 20s seed day scan`.
+Each run made 46 million requests, and `scan` found seven equal stores.
+
+| Build | Checked operations | Violations | Failed on live nodes | Failed scan transfers | GET p99, ms | Slowest GET, s | Peak disk use by thirds, GB |
+|---|--:|--:|--:|--:|--:|--:|---|
+| a195e92, traced, old recorder | 177,667 | 0 | 0 | 0 of 120 | 55 | 4.3 | 3.2, 4.3, 5.7 |
+| ff4142f | 215,378 | 0 | 0 | 0 of 120 | 64 | 3.0 | 3.6, 4.3, 6.1 |
+
+The traced run of 0.2.0 on the same machines, with `--period 1m`, had 9,920 responses with 503 on live nodes, all from the first member.
+
+Every verdict is `missed`, for two limits. The slowest GETs go to a node that has resumed from a pause. The generator's queue
+of that pause drains at about four times the arrival rate, for up to 6 s, and the test excuses 2 s. Elsewhere the first generator's slowest GET
+took 0.7 and 1.0 s. Disk use does not level off, because 18 minutes hold only one cycle of the
+[log's rewrite](../docs/disk-format.md#reclaiming-space): in the first run the log grew from 1.1 to 4.4 GB, and had 1.6 GB afterwards.
+
+### A GET does not verify a node's copy
+
+`test/fault` ended by reading every key through every node, to expose the remaining damage, and then again with the nodes isolated.
+A peer may now serve the bytes of the first read, and the isolated node then cannot answer. With tiles of up to 8 MiB, a scrub after those
+reads still found 33, 58 and 0 damaged records in three seeds. The test now scrubs the nodes that it has damaged, waits for the repair, and
+requires a scrub of every node to find nothing. Without the first scrub, that failed in two seeds of two.
+
+45228e6 kept the damage faults off the new `blobs/GENERATION`, and still damaged every blob. A damaged generation makes a node check its
+blobs before it starts, and an intact one later, so the faults now include it in half of the cases.
+
 ## What is not known
 
-All measurements are on loopback. A frozen virtual machine or a partition also stops the node's kernel. The request and
-its FIN are then retransmitted separately, and a small request can arrive a round trip before its FIN.
+The measurements under Decisions are on loopback, and the recorder's HTTP/2 path has not run between machines. A frozen virtual machine or a
+partition also stops the node's kernel. The request and its FIN are then retransmitted separately, and a small request can arrive a
+round trip before its FIN.
