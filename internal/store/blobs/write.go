@@ -171,20 +171,16 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 }
 
 // startWriteback waits for the writeback of file up to start, and starts it up to end, so that dirty pages do not
-// accumulate ahead of the log's syncs. Where tiles are read, it writes the range from the queue of the disk instead.
+// accumulate ahead of the log's syncs. Where tiles are read, it first writes the range from the queue of the disk.
 func (s *Set) startWriteback(d blobDirectory, file vfs.File, start, end int64) error {
-	syncTo := func(end int64) error {
-		_, err := file.SyncTo(end)
-		return err
+	if queue := s.options.GetReadQueue(d.getDiskNumber()); queue.IsShared() {
+		writePiece := func(start, end int64) error { return filesystem.WaitForWriteback(file, start, end) }
+		if err := queue.RunInPieces(context.Background(), start, end, writePiece); err != nil {
+			return err
+		}
 	}
-	queue := s.options.GetReadQueue(d.getDiskNumber())
-	if !queue.IsShared() {
-		return syncTo(end)
-	}
-	// The second call waits for the writeback that the first has started.
-	return queue.RunInPieces(context.Background(), start, end, func(_, end int64) error {
-		return errors.Join(syncTo(end), syncTo(end))
-	})
+	_, err := file.SyncTo(end)
+	return err
 }
 
 func (s *Set) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {

@@ -135,7 +135,7 @@ func (s *Set) writeInPieces(w *writer, data []byte, offset int64) error {
 		}
 		// The kernel reports a lost page once to each descriptor, and w.handle needs that report for its sync.
 		if reader, _, err := s.openReader(w.file.id); err == nil {
-			filesystem.WaitForWriteback(reader, offset, offset+length)
+			_ = filesystem.WaitForWriteback(reader, offset, offset+length)
 			reader.Release()
 		}
 		data, offset = data[length:], offset+length

@@ -1,6 +1,8 @@
 package filesystem
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -14,9 +16,13 @@ func EvictRange(file vfs.File, start, end int64) {
 }
 
 // WaitForWriteback returns when the device has received the pages from start to end of file. They are not durable
-// then, and a later sync through file does not report their loss.
-func WaitForWriteback(file vfs.File, start, end int64) {
+// then. A later sync through file does not repeat an error.
+func WaitForWriteback(file vfs.File, start, end int64) error {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_ = unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		err := unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		if !errors.Is(err, unix.ENOSYS) {
+			return err
+		}
 	}
+	return nil
 }

@@ -42,7 +42,7 @@ func (q *Queue) IsShared() bool {
 	return time.Since(q.foregroundTime) < sharingTimeout
 }
 
-// MarkShared records that a client needs content of the disk. Another member may then serve it, because this one is busy.
+// MarkShared records that a client needs content of the disk. Another member may serve it while this one is busy.
 func (q *Queue) MarkShared() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
