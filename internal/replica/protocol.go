@@ -28,7 +28,7 @@ const (
 	LaneQuery  Lane = iota // Version queries and status.
 	LaneRead               // Content for client reads.
 	LaneWrite              // Client writes and write-backs.
-	LaneBlob               // Listings, and uploads of blobs, whose replies the scheduler may delay.
+	LaneBlob               // Listings, uploads of blobs, and reads of scans.
 	LaneRepair             // Anti-entropy and tombstone collection.
 	LaneCount
 )

@@ -51,7 +51,9 @@ share_variable() {
   local name=variable-$barrier_count
   ! is_generator || publish_text "$name" "${!1}"
   wait_for_hosts
-  printf -v "$1" %s "$(fetch_text "$name")"
+  local value
+  value=$(wait_until fetch_text "$name")
+  printf -v "$1" %s "$value"
 }
 
 start_exchange() {

@@ -1,5 +1,7 @@
 # shellcheck shell=bash
 # Sourced by interference.sh: nodes with the limited memory and disks of cold_run.sh, whose variables apply.
+# It needs PLENUM, DISK_EMULATOR and IMAGE_DIRECTORY. Nodes have more memory, for the index, and lose their page cache
+# before each window instead.
 
 : "${MEMORY_MIB:=1024}" "${DATA_RATIO:=5}" "${DISK_MBPS:=30}" "${DISK_IOPS:=200}" "${READ_AHEAD_KIB:=128}"
 : "${IMAGE_DIRECTORY:?}" "${PLENUM:?}" "${DISK_EMULATOR:?}"

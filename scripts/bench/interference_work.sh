@@ -16,7 +16,7 @@
 
 : "${OUTAGE_SECONDS:=40}"
 readonly SCAN_MB=16 BATCH_KEY_COUNT=1000 BUCKET=plenum-bench LAST_NODE=$((CLUSTER_SIZE - 1)) PAUSED_SCRUB_RATE=1KiB
-# A limited disk delivers fewer scans in one window, so none of them is read from the page cache.
+# A limited disk delivers fewer scans in one window, so each is read from it.
 readonly SCAN_COUNT=28
 # The time that a kind needs before its window.
 declare -rA LEAD_SECONDS=([collection]=$WINDOW_SECONDS [compaction]=$WINDOW_SECONDS)
