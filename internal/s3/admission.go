@@ -30,16 +30,17 @@ const (
 // admitRequest precedes authorization, so it reserves nothing for a request body.
 func (x *exchange) admitRequest() error {
 	class := routes[x.operation].class
-	if class != classRead {
-		// A read of an object has its own timeouts, and ends when its response cannot be written.
-		x.ctx = x.request.WatchClient()
-	}
 	// The operation validates the length. Here an invalid one counts as 0.
 	var bodyBytes uint64
 	if class == classWrite {
 		bodyBytes, _ = strconv.ParseUint(x.Headers.Get("content-length"), 10, 63)
 	}
-	return x.reservation.Admit(x.ctx, class, int64(bodyBytes))
+	err := x.reservation.Admit(x.ctx, class, int64(bodyBytes))
+	// A read of an object has its own timeouts, and ends when its response cannot be written.
+	if err == nil && class != classRead {
+		x.ctx = x.request.WatchClient()
+	}
+	return err
 }
 
 // isBlobUpload reports whether the catalog streams content of size bytes, instead of holding it in memory.
