@@ -18,8 +18,9 @@ const (
 	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
-	// writeWindowDivisor reduces the window of writes while reads are queued.
+	// writeWindowDivisor reduces the window of writes while reads take more than slowDuration on average.
 	writeWindowDivisor = 8
+	slowDuration       = windowDuration / 4
 
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
 	// clients cannot fill the window.
@@ -53,12 +54,18 @@ func (w *window) isOpen(divisor int64) bool {
 	return float64(excessBytes) < w.completedBytes
 }
 
+// isSlow estimates the mean duration by Little's law. It is true of any window that is full.
+func (w *window) isSlow() bool {
+	w.addCompleted(0)
+	return float64(w.activeBytes*int64(windowDuration/slowDuration)) > w.completedBytes
+}
+
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewWrite && b.queues[classNewRead].Len() > 0 {
-		return b.writes.isOpen(writeWindowDivisor)
+	if class == classNewRead {
+		return b.reads.isOpen(1)
 	}
-	return b.getWindow(class).isOpen(1)
+	return b.writes.isOpen(writeWindowDivisor) || b.writes.isOpen(1) && !b.reads.isSlow()
 }
 
 // getWindow returns nil for a class that memory limits.

@@ -19,8 +19,8 @@ type workload struct {
 	// A request receives its body for arrivalTime, occupies the node's resource for cost, and then waits for latency.
 	arrivalTime, cost, latency time.Duration
 
-	servedCount, refusedCount int
-	maxDuration               time.Duration
+	servedCount, refusedCount  int
+	maxDuration, totalDuration time.Duration
 }
 
 // simulatedNode has one resource, which serves admitted requests in order of arrival.
@@ -87,6 +87,7 @@ func (n *simulatedNode) sendRequest(w *workload) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	w.maxDuration = max(w.maxDuration, time.Since(startTime))
+	w.totalDuration += time.Since(startTime)
 	if err == nil {
 		w.servedCount++
 	} else {
@@ -163,6 +164,17 @@ func TestViewersAreServedBeforeWriters(t *testing.T) {
 	require.Zero(t, reads.refusedCount)
 	require.Less(t, reads.maxDuration, time.Second)
 	require.Greater(t, writes.servedCount, int(loadDuration/writes.cost)/10)
+}
+
+func TestFewViewersDoNotWaitBehindAFullWindowOfWrites(t *testing.T) {
+	reads := workload{class: ClassRead, cost: 400 * time.Microsecond}
+	writes := workload{class: ClassWrite, bodyBytes: 333_000, cost: 3 * time.Millisecond}
+	simulateNode(t, func(n *simulatedNode) {
+		n.startOpenLoop(&reads, 10*time.Millisecond)
+		n.startOpenLoop(&writes, writes.cost/2)
+	})
+	require.Less(t, reads.totalDuration/time.Duration(reads.servedCount), 400*time.Millisecond)
+	require.Greater(t, writes.servedCount, int(loadDuration/writes.cost)*9/10)
 }
 
 func TestNoClassRefusesWithinOneSecond(t *testing.T) {
