@@ -177,7 +177,6 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 		Settings:        n.settings.GetClusterSettings(),
 		HistoryPath:     filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
 		MaxHandshakes:   n.descriptors.peerHandshakes,
-		HasTileReads:    n.scheduler.HasReads,
 		StatusCheck:     repair.HandshakeCheck{Cluster: cluster, Logger: n.logger},
 		Logger:          n.logger,
 	}

@@ -45,8 +45,6 @@ type Options struct {
 	// MaxHandshakes bounds the inbound connections of a listener that have not
 	// authenticated. Zero selects the default.
 	MaxHandshakes int
-	// HasTileReads, if set, reports whether uploads of blobs must leave room on the links.
-	HasTileReads func() bool
 	// StatusCheck, if set, takes part in each handshake.
 	StatusCheck StatusCheck
 	// Logger defaults to slog.Default.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/timeslice"
 )
 
 // session is one set of outbound lanes to a member.
@@ -97,8 +98,8 @@ func (s *session) exchangeHeartbeats() error {
 			}
 			silentTicks = min(silentTicks, c.silentTicks)
 			c.sendHeartbeat()
-			if hasReads := s.member.network.options.HasTileReads; lane.id == replica.LaneBlob && hasReads != nil {
-				c.socket.limitSendBuffer(hasReads())
+			if lane.id == replica.LaneBlob {
+				c.socket.limitSendBuffer(timeslice.IsEnabled())
 			}
 		}
 	}

@@ -78,7 +78,9 @@ func (s *socket) limitSendBuffer(isLimited bool) {
 	if isLimited {
 		option, value = unix.SO_SNDBUF, limitedSendBufferSize
 	}
-	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value) })
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value)
+	})
 }
 
 // Read returns bytes of one TLS record.

@@ -36,10 +36,8 @@ type Scheduler struct {
 	intervalStart time.Time
 	// floorsMetAt is the end of the last interval in which the speed kept no work below its floor.
 	floorsMetAt time.Time
-	// lastReadAt is the end of the last interval with a tile read.
-	lastReadAt time.Time
-	policy     policy
-	queues     [ClassCount]queue
+	policy      policy
+	queues      [ClassCount]queue
 }
 
 // New returns the Scheduler of one node.
@@ -105,9 +103,6 @@ func (s *Scheduler) endInterval(now time.Time) {
 		s.floorsMetAt = now
 	}
 	s.policy.update(&measured)
-	if measured.reads[0] > 0 {
-		s.lastReadAt = now
-	}
 	if measured.reads[0] > 1 {
 		timeslice.Enable(maxInterval)
 	}
@@ -131,13 +126,6 @@ func (s *Scheduler) GetState() State {
 	defer s.mutex.Unlock()
 	s.advanceInterval()
 	return State{Speed: s.policy.speed, Budget: s.policy.getBudget(), BelowFloors: s.intervalStart.Sub(s.floorsMetAt)}
-}
-
-// HasReads reports whether the node has lately served a tile read.
-func (s *Scheduler) HasReads() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.advanceInterval().Sub(s.lastReadAt) < baselineHalfLife
 }
 
 // GetLimits returns the limits of class, with the defaults filled in.

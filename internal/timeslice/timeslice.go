@@ -38,6 +38,9 @@ var (
 // Enable makes Yield work for duration.
 func Enable(duration time.Duration) { enabledUntil.Store(int64(time.Since(origin) + duration)) }
 
+// IsEnabled reports whether the process has lately served tile reads.
+func IsEnabled() bool { return int64(time.Since(origin)) < enabledUntil.Load() }
+
 // Yield lets other goroutines and threads run, unless it has just done that. It should be called at least every 200 µs
 // of work that may take milliseconds, and not under a lock that a tile read needs.
 func Yield() {
