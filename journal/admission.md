@@ -151,3 +151,67 @@ seconds at 30 tiles a second. So was serving the newest request first, which sta
 
 The price: a stall of the whole majority for more than a second now refuses the requests beyond the window, and so does a latency
 above half a second that more concurrency would not have raised.
+
+### Ten times the highest rate of tile PUTs
+
+All runs below: `scripts/bench/overload.sh` on 8-vCPU EPYC virtual machines, seven nodes on three vCPUs, memory-backed disks. The closed
+loop's rate varied from 280 to 880 PUT/s between runs, so a single share decides nothing.
+
+**The first runs measured the virtual machine.** They served 0.03 and 0.15, with a third of the CPU in first touches of pages: the
+machine returns free memory to its host, so touching it beforehand does not last. The script now starts a new cluster for each phase, and
+the memory was kept mapped by a file that retained one page of each 512 KiB.
+
+**What a refusal may cost.** A stored tile costs 4 to 8 ms of CPU on all nodes. Serving 0.8 while refusing 9.2 leaves 1/46 of that for
+a refusal: 90 to 180 µs. The generator is not the limit (1.8 of its 5 vCPUs, pacer p99 below 1 ms). But the waiting bodies fill the
+kernel's TCP memory (1.9 GB, mostly the generator's), which then drops packets of the peers too.
+
+Commit ce27fdb has each variant behind a switch. Shares of the highest rate, all runs:
+
+| Attempt | Served | Verdict |
+|---|---|---|
+| Unchanged | 0.12, 0.35, 0.44, 0.45, 0.50, 0.64, 0.67, 0.71, 0.74, 0.81 | |
+| Close after 32 KiB of unread body, not 256; also without the linger; only without the linger | 0.57; 0.50; 0.40 | A new connection costs what the discard did |
+| A fixed receive buffer of 64 KiB | 0.18, and failed requests | Admitted bodies arrive slowly too |
+| A body may take 1 s, not 50 ms, before it leaves the window | 0.74, 0.64 | The timeouts of admitted PUTs remain |
+| Eight times the host's TCP memory | 0.17, 0.53 | No drops, but more bytes are received |
+| No polls of the client while it is queued | 0.37, 0.55, 0.59, 0.72, 0.76, 0.87 | Kept: 3% of the profile, and no code |
+| That, and a window of 250 ms | 0.52, 0.56, 0.59, 0.59, 0.96, 1.05 | No clear gain |
+| That, and a window of 125 ms | 0.29, 0.47, 0.55, 0.67, 0.87, 1.15 | The viewer's p99 fell by 10 to 60%, but a sync of 125 ms would limit the rate |
+| 250 ms and 4 MiB, and a generator that leaves 16 KiB unsent in the kernel | 0.61, 0.66, 0.77, 0.79, 0.92, 1.01 | It moves work to the nodes' CPUs, and lowers the highest rate |
+| That, and refusing at once behind a long queue | 0.71, 0.75, 0.78, 0.86, 0.97, 1.08 | `SlowDown` after 0.15 s, but no clear gain in rate. It needs a prediction, and a client without backoff would spin. |
+
+The profile of the unchanged node has about a quarter of its samples in refusals, and no single cost: reading the header 6%, writing the
+response 4%, closing 4%, the polls 3%, the queue and its timer 3%, discarding 2%, accepting 1%.
+
+**A bare program misses it too.** `X_WORK=10 plenum bench floor` of that commit hashes each body ten times, which gives it the nodes' highest
+rate, and refuses after a second. As seven processes on the same CPUs it served 0.43, 0.53, 0.54, 0.63 and 0.67. As one process it served
+0.78 to 0.92, so much of the cost is that of seven processes on three vCPUs.
+
+### Writers yield to slow reads
+
+The window of writes shrank only while reads were queued, and reads queue only once they take half a second. So at twice the highest rate
+of the real-size mix, writers kept most of their rate while viewers were refused. Now it shrinks while the mean duration of reads, by
+Little's law, exceeds 125 ms. A threshold of 62 ms, and a 32nd of the window under the old condition, were tried too:
+
+| Writes yield | Viewer's p50 (ms) | Its p99 (s) | Its refusals |
+|---|---|---|---|
+| While reads are queued | 393, 573, 655, 688, 819, 885 | 1.2, 1.7, 2.5, 2.5, 2.8, 4.5 | 0, 0, 0, 1, 2, 16 |
+| The same, to a 32nd | 705, 836, 918, 967, 1,081 | 2.2, 2.8, 2.8, 3.2, 3.4 | 0, 1, 1, 2, 9 |
+| **Above 125 ms** | 352, 369, 418, 442, 475, 500 | 1.2, 1.2, 1.3, 1.5, 1.5, 2.1 | None |
+| Above 62 ms | 303, 311, 328, 336, 418 | 0.9, 1.1, 1.2, 2.1, 3.3 | 0, 0, 0, 2, 12 |
+
+The opposite case is reads that are slow without overload: `LOAD=90 PUT_PERCENT=10 JOB_COUNT=2 scripts/bench/cold.sh`, three runs with about
+950 PUTs each. The GET p99 went from 1,475, 705 and 590 ms to 1,409, 442 and 393 ms, and refused PUTs from 1, 0 and 0 to 22, 0 and 1. That
+price is accepted, since viewers come first. In the first run, which both versions made at once after the prefill, each failed over 200 GETs.
+
+A window of 100 ms for reads lowered a viewer's p99 under read overload from 1.1–2.5 s to 0.9–1.6 s. It was not kept: it would limit the
+rate of cold reads, and refuse sooner after a stall. With 9,000 busy connections the mean wait is about a second under any policy.
+
+### Limits behind the window
+
+A full lane, disk queue or commit queue refused a write at once. Waiting inside each of them would have kept the bodies for a paused
+member. The coordinator now asks again every 100 ms for up to a second, and stops when the write is decided, which covers all of them in one
+place. The batcher's limit is gone, since each of its elements belongs to an admitted request.
+
+The disks' queues keep their own refusal, at the same second. The window counts a read as 32 KiB before its size is known, so its
+least 256 reads would take a disk of 30 MB/s three seconds, and cached reads would queue behind them.
