@@ -1,6 +1,7 @@
 package bodies
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +10,8 @@ import (
 	"plenum/internal/store/filesystem"
 )
 
-const (
-	// maxPendingBytes bounds the bodies that are being written or synced.
-	maxPendingBytes = 512 << 20
-	// A disk with more than maxPendingPieces to write no longer divides bodies, or their PUTs would soon be refused.
-	maxPendingPieces = 12
-)
+// maxPendingBytes bounds the bodies that are being written or synced.
+const maxPendingBytes = 512 << 20
 
 // Body is one body to write, and the outcome.
 type Body struct {
@@ -129,7 +126,10 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 // so no choice among the copies avoids the wait behind a large one (journal/cold-reads.md).
 func (s *Set) writeInPieces(w *writer, data []byte, offset int64) error {
 	for {
-		length := s.getPieceLength(w.file.disk, int64(len(data)))
+		length := int64(len(data))
+		if s.options.GetPieceBytes != nil {
+			length = min(length, cmp.Or(s.options.GetPieceBytes(w.file.disk.number), length))
+		}
 		if _, err := w.handle.WriteAt(data[:length], offset); err != nil || length == int64(len(data)) {
 			return err
 		}
@@ -140,20 +140,6 @@ func (s *Set) writeInPieces(w *writer, data []byte, offset int64) error {
 		}
 		data, offset = data[length:], offset+length
 	}
-}
-
-// getPieceLength returns how many of remainingBytes to write next.
-func (s *Set) getPieceLength(d *disk, remainingBytes int64) int64 {
-	if s.options.GetPieceBytes == nil {
-		return remainingBytes
-	}
-	pieceBytes := s.options.GetPieceBytes(d.number)
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if d.pendingBytes > maxPendingPieces*pieceBytes {
-		return remainingBytes
-	}
-	return min(pieceBytes, remainingBytes)
 }
 
 // waitForSyncs reports whether all bodies have an outcome. The others must be written again.
