@@ -240,8 +240,8 @@ func (b *Body) readCachedChunk(length int64) []byte {
 	return b.coordinator.cluster.Local.ReadCachedBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
 }
 
-// loadBody loads one chunk from memory or a fast local disk, or else all that remains. Several disks can then work on
-// it at once, and an overwrite cannot take it from a peer between two chunks.
+// loadBody loads one chunk from memory, or else all that remains. Several disks can then work on it at once, and
+// an overwrite cannot take it from a peer between two chunks.
 func (b *Body) loadBody() error {
 	c, length := b.coordinator, b.getLoadableLength(b.offset)
 	if b.loaded = b.readCachedChunk(length); b.loaded != nil {
@@ -300,6 +300,6 @@ func (b *Body) loadReplies(read *contentRead, readRange rangeReader) error {
 		return fmt.Errorf("read version %s at offset %d: %w", b.value.Version, b.offset, err)
 	}
 	b.loaded, b.replies, b.nextReply = replies[0].Data, replies, 1
-	b.offset += b.GetLoadedBytes()
+	b.offset += read.Length
 	return nil
 }

@@ -83,7 +83,7 @@ func (r *contentReader) initialize(c *Coordinator) {
 	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch}
 }
 
-// readParts returns replies whose data, in order, is the range of read or its start.
+// readParts returns replies whose data, in order, is the range of read.
 func (r *contentReader) readParts(
 	ctx context.Context, read *contentRead, readRange rangeReader,
 ) ([]*replica.DataReply, error) {
@@ -129,8 +129,7 @@ func (r *contentReader) planParts(read *contentRead) []readplan.Part {
 	c := r.coordinator
 	local := r.estimateLocally(read)
 	if isUsable(local) && (read.isScan || local.GetOptimisticTime(read.Length) <= r.getMaxLocalTime(local)) {
-		// A larger range would leave the CPU's cache before it is verified and sent.
-		return []readplan.Part{{Source: local, Offset: read.Offset, Length: min(read.Length, chunkSize)}}
+		return readplan.SplitRange(local, read.Offset, read.Length, chunkSize)
 	}
 	r.planMutex.Lock()
 	assignedBefore := r.assignedTimes

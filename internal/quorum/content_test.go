@@ -2,7 +2,6 @@ package quorum_test
 
 import (
 	"bytes"
-	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -151,22 +150,5 @@ func TestReadWithoutCandidatesAsksNoMember(t *testing.T) {
 		_, err := cluster.Nodes[0].GetCoordinator().OpenBody(t.Context(), &absent, 0, absent.Size)
 		require.ErrorIs(t, err, quorum.ErrBodyGone)
 		require.Empty(t, requests.GetMessages())
-	})
-}
-
-func TestFastLocalDiskIsReadOneChunkAtATime(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testcluster.Cluster) {
-		expected, values := generateContent(3*replica.BlobChunkSize), make([]quorum.Value, 1)
-		require.NoError(t, writeItems(t, cluster.Nodes[0], newItem("otile", expected)))
-		coordinator := cluster.Nodes[0].GetCoordinator()
-		_, err := coordinator.Read(t.Context(), quorum.ConsistencyQuorum, []string{"otile"}, values)
-		require.NoError(t, err)
-		body, err := coordinator.OpenBody(t.Context(), &values[0], 1, values[0].Size-1)
-		require.NoError(t, err)
-		defer body.Close()
-		require.EqualValues(t, replica.BlobChunkSize, body.GetLoadedBytes())
-		actual, err := io.ReadAll(body)
-		require.NoError(t, err)
-		require.True(t, expected[1:] == string(actual), "the content differs")
 	})
 }

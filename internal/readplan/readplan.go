@@ -141,3 +141,12 @@ func divideSegment(sources []Source, offset, length int64) []Part {
 	}
 	return parts
 }
+
+// SplitRange returns consecutive parts of at most partBytes for one source. A fast disk serves them in parallel, and
+// several CPUs verify them.
+func SplitRange(source Source, offset, length, partBytes int64) (parts []Part) {
+	for end := offset + length; offset < end; offset += partBytes {
+		parts = append(parts, Part{source, offset, min(end-offset, partBytes)})
+	}
+	return parts
+}
