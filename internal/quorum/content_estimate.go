@@ -102,9 +102,7 @@ func (r *contentReader) collectSources(read *contentRead) []readplan.Source {
 		call.done.Wait()
 		r.recordFastPeers(call.sources)
 	}
-	sources := append(call.sources, r.estimateLocally(read))
-	readplan.CorrectSlowSources(sources)
-	return sources
+	return append(call.sources, r.estimateLocally(read))
 }
 
 // askForEstimates answers calls with one request to each voting peer. It does not wait for those that have stalled.

@@ -18,8 +18,6 @@ const (
 	// Each part costs two operations, since the checksums follow the body. Its bytes must take minTransferFactor times as
 	// long as one operation, or dividing would cost a disk that seeks much of its throughput.
 	minTransferFactor = 4
-	// minSlowFactor is the ratio from which CorrectSlowSources takes a disk for slow.
-	minSlowFactor = 2
 )
 
 // Source is a member that has the range.
@@ -66,25 +64,6 @@ func (s *Source) getCost(length int64) time.Duration {
 	}
 	return s.GetOptimisticTime(length) + MinGain + s.Wait/waitGainDivisor
 }
-
-// CorrectSlowSources assumes that a disk which is several times as slow for one piece as the median one is as much
-// slower for each further byte. It gets only small reads, so its own TimePerMiB is not reliable.
-func CorrectSlowSources(sources []Source) {
-	disks := slices.DeleteFunc(slices.Clone(sources), func(source Source) bool { return source.getPieceTime() == 0 })
-	if len(disks) == 0 {
-		return
-	}
-	slices.SortFunc(disks, func(a, b Source) int { return cmp.Compare(a.getPieceTime(), b.getPieceTime()) })
-	median := disks[(len(disks)-1)/2]
-	for index := range sources {
-		source := &sources[index]
-		if factor := source.getPieceTime() / median.getPieceTime(); factor >= minSlowFactor {
-			source.TimePerMiB = max(source.TimePerMiB, factor*median.TimePerMiB)
-		}
-	}
-}
-
-func (s *Source) getPieceTime() time.Duration { return s.GetDiskTime(replica.PieceBytes) }
 
 // SelectBest returns the one of sources that should read all of length bytes. The first wins among equals.
 func SelectBest(sources []Source, length int64) Source {
