@@ -77,3 +77,8 @@ func TestPartsCoverExactlyTheRange(t *testing.T) {
 		require.Equal(t, offset+length, next)
 	}
 }
+
+func TestSplitRangeCoversExactlyTheRange(t *testing.T) {
+	require.Equal(t, []Part{{Offset: 5, Length: 10}, {Offset: 15, Length: 10}, {Offset: 25, Length: 1}},
+		SplitRange(Source{}, 5, 21, 10))
+}
