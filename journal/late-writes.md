@@ -89,6 +89,7 @@ the opposite write, and at the end a GET. The machines were nine VMs with 8 vCPU
 | 0.2.0, lab load, clients on the generator that also transfers the scans | 18 of 12,612 | 0 of 11,669 |
 | a195e92, idle; 5% of the client's packets lost and 25% delayed by 10 ms | 385 of 15,614 | 0 of 12,636 |
 | a195e92 with a planted bug that ignores the close, idle | 1,285 of 6,223 | 471 of 5,728 |
+| 65e69e8, not traced, otherwise as the second row | 11 of 26,141 | 0 of 23,741 |
 
 **The test was wrong.** In all 403 cases of the second and third rows the socket was still `ESTABLISHED` after the node's last
 check, and the FIN followed. In the 18, the check came 9 to 53 ms after the client's `close`, and the FIN was seen 1 to 19 ms after
@@ -114,18 +115,19 @@ writes instead of 21%. On loopback that bug fails `test/fault` with 966 violatio
 ### The day
 
 Seven servers and two generators with 8 vCPUs each, `scale --generators 2 --objects 10000000 --period 3m --phase 20s seed day scan`.
-Each run made 46 million requests, and `scan` found seven equal stores.
+Each run made 46 million requests, the first and the last also had the further clients, and `scan` found seven equal stores.
 
 | Build | Checked operations | Violations | Failed on live nodes | Failed scan transfers | GET p99, ms | Slowest GET, s | Peak disk use by thirds, GB |
 |---|--:|--:|--:|--:|--:|--:|---|
 | a195e92, traced, old recorder | 177,667 | 0 | 0 | 0 of 120 | 55 | 4.3 | 3.2, 4.3, 5.7 |
 | ff4142f | 215,378 | 0 | 0 | 0 of 120 | 64 | 3.0 | 3.6, 4.3, 6.1 |
+| 65e69e8 | 218,916 | 0 | 0 | 0 of 120 | 70 | 4.6 | 3.7, 4.5, 6.4 |
 
 The traced run of 0.2.0 on the same machines, with `--period 1m`, had 9,920 responses with 503 on live nodes, all from the first member.
 
 Every verdict is `missed`, for two limits. The slowest GETs go to a node that has resumed from a pause. The generator's queue
-of that pause drains at about four times the arrival rate, for up to 6 s, and the test excuses 2 s. Elsewhere the first generator's slowest GET
-took 0.7 and 1.0 s. Disk use does not level off, because 18 minutes hold only one cycle of the
+of that pause drains at about four times the arrival rate, for up to 8 s, and the test excuses 2 s. Elsewhere the first generator's slowest GET
+took 0.7, 1.0 and 1.0 s. Disk use does not level off, because 18 minutes hold only one cycle of the
 [log's rewrite](../docs/disk-format.md#reclaiming-space): in the first run the log grew from 1.1 to 4.4 GB, and had 1.6 GB afterwards.
 
 ### A GET does not verify a node's copy
