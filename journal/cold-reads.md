@@ -211,3 +211,6 @@ latencies at 30 MB/s say little, and the earlier 115 ms is the figure to beat.
 
 At ab4074d, single runs at 90% on both kinds of disk, uniform and Zipf, with and without PUTs, failed no GET. They read at most 0.77 bytes
 per byte, and had a p99 of 35 to 156 ms.
+
+Cached tiles are no slower at that commit: with `DISK=memory LOAD=max WORKING_SET=0.3`, 18,616, 18,125, 18,176 GET/s against 16,391, 17,435,
+17,309 for 0.2.0.
