@@ -30,8 +30,7 @@ const (
 // admitRequest precedes authorization, so it reserves nothing for a request body.
 func (x *exchange) admitRequest() error {
 	class := routes[x.operation].class
-	// The operation validates the length. Here an invalid one counts as 0.
-	var bodyBytes uint64
+	var bodyBytes uint64 // The operation validates the length. Here an invalid one counts as 0.
 	if class == classWrite {
 		bodyBytes, _ = strconv.ParseUint(x.Headers.Get("content-length"), 10, 63)
 	}

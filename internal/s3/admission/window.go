@@ -18,9 +18,8 @@ const (
 	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
-	// writeWindowDivisor reduces the window of writes while reads take more than slowDuration on average.
-	writeWindowDivisor = 8
-	slowDuration       = windowDuration / 4
+	// writeWindowDivisor reduces the window of writes while the mean read takes over windowDuration/slowReadDivisor.
+	writeWindowDivisor, slowReadDivisor = 8, 4
 
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
 	// clients cannot fill the window.
@@ -44,28 +43,22 @@ func (w *window) addCompleted(workBytes int64) {
 	w.completedBytes, w.updateTime = w.completedBytes*decay+float64(workBytes), now
 }
 
-// isOpen reports whether less than 1/divisor of w is in use.
-func (w *window) isOpen(divisor int64) bool {
-	excessBytes := w.activeBytes*divisor - minWindowBytes
-	if excessBytes < 0 {
+// isWithin reports whether the work in progress is at most 1/divisor of baseBytes plus the recently completed work.
+func (w *window) isWithin(divisor, baseBytes int64) bool {
+	excessBytes := w.activeBytes*divisor - baseBytes
+	if excessBytes <= 0 {
 		return true
 	}
 	w.addCompleted(0)
-	return float64(excessBytes) < w.completedBytes
-}
-
-// isSlow estimates the mean duration by Little's law. It is true of any window that is full.
-func (w *window) isSlow() bool {
-	w.addCompleted(0)
-	return float64(w.activeBytes*int64(windowDuration/slowDuration)) > w.completedBytes
+	return float64(excessBytes) <= w.completedBytes
 }
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewRead {
-		return b.reads.isOpen(1)
+	if class == classNewWrite && !b.reads.isWithin(slowReadDivisor, 0) {
+		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
 	}
-	return b.writes.isOpen(writeWindowDivisor) || b.writes.isOpen(1) && !b.reads.isSlow()
+	return b.getWindow(class).isWithin(1, minWindowBytes)
 }
 
 // getWindow returns nil for a class that memory limits.
