@@ -184,7 +184,7 @@ The profile of the unchanged node has about a quarter of its samples in refusals
 response 4%, closing 4%, the polls 3%, the queue and its timer 3%, discarding 2%, accepting 1%.
 
 **A bare program misses it too.** `X_WORK=10 plenum bench floor` of that commit hashes each body ten times, which gives it the nodes' highest
-rate, and refuses after a second. As seven processes on the same CPUs it served 0.43, 0.53, 0.54, 0.63 and 0.67. As one process it served
+rate, and refuses after a second. As seven processes on the same CPUs it served 0.43, 0.47, 0.53, 0.54, 0.63 and 0.67. As one process it served
 0.78 to 0.92, so much of the cost is that of seven processes on three vCPUs.
 
 ### Writers yield to slow reads
@@ -215,3 +215,63 @@ place. The batcher's limit is gone, since each of its elements belongs to an adm
 
 The disks' queues keep their own refusal, at the same second. The window counts a read as 32 KiB before its size is known, so its
 least 256 reads would take a disk of 30 MB/s three seconds, and cached reads would queue behind them.
+
+## Results of f5f6095 beside 342780c
+
+`scripts/bench/compare.sh OLD NEW scripts/bench/overload.sh results` with `SERVER_CPUS=0-2 GENERATOR_CPUS=3-7`: medians of three alternating runs,
+with their range. Each version's share is of its own closed loop, in bytes. A share above 1 means that 9,000 connections batch better than
+that loop's 900, or that cheap reads replaced writes. The excess of GETs and of small PUTs mostly waits for a connection and never reaches a node.
+
+| Sizes, mix | Load | Served | 342780c | p99 to `SlowDown` (s) | Viewer's p99 (s) | 342780c | Viewer's refusals | 342780c |
+|---|--:|---|---|---|---|---|--:|--:|
+| 4 KiB, GET | 2 x | 1.04 (1.03–1.12) | 1.35 (1.05–1.44) | None | 0.6 (0.6–0.7) | 0.5 (0.5–0.6) | 0 | 358 |
+| 4 KiB, GET | 10 x | 1.09 (1.05–1.32) | 1.19 (1.11–1.39) | None | 0.5 (0.5–0.7) | 0.6 (0.5–0.6) | 0 | 352 |
+| 4 KiB, 10:1 | 2 x | 1.19 (1.18–1.24) | 1.56 (0.94–1.61) | 1.2 (1.1–1.3) | 0.5 (0.3–0.6) | 0.5 (0.4–0.5) | 0 | 333 |
+| 4 KiB, 10:1 | 10 x | 1.26 (1.13–1.37) | 1.51 (0.99–1.90) | 1.3 (1.3–1.3) | 0.5 (0.4–0.5) | 0.4 (0.3–0.5) | 0 | 346 |
+| 4 KiB, PUT | 2 x | 0.94 (0.92–1.01) | 0.81 (0.64–0.87) | None | 0.4 (0.3–0.4) | 0.2 (0.2–0.5) | 0 | 0 |
+| 4 KiB, PUT | 10 x | 0.99 (0.88–1.31) | 0.87 (0.86–0.93) | None | 0.4 (0.3–0.4) | 0.6 (0.5–0.9) | 0 | 0 |
+| Real, GET | 2 x | 1.24 (1.12–1.60) | 0.90 (0.84–0.98) | None | 2.3 (2.2–2.4) | 0.7 (0.7–1.3) | 0 | 761 |
+| Real, GET | 10 x | 1.37 (1.30–1.51) | 1.01 (0.83–1.12) | None | 2.0 (2.0–2.2) | 1.6 (1.5–2.4) | 0 | 833 |
+| Real, 10:1 | 2 x | 1.94 (1.79–1.99) | 0.67 (0.67–0.77) | 2.4 (1.7–2.5) | 2.1 (1.1–2.6) | 1.7 (1.4–1.8) | 0 | 856 |
+| Real, 10:1 | 10 x | 3.57 (3.28–4.12) | 1.48 (1.18–1.56) | 2.0 (1.7–2.1) | 1.9 (1.8–2.0) | 2.8 (2.4–3.5) | 0 | 828 |
+| Real, PUT | 2 x | 0.66 (0.65–0.99) | 0.75 (0.59–0.89) | 1.7 (1.6–1.8) | 1.2 (0.8–1.4) | 0.9 (0.9–1.1) | 0 | 0 |
+| Real, PUT | 10 x | 0.47 (0.46–0.64) | 0.01 (0.00–0.01) | 1.7 (1.6–1.9) | 0.5 (0.4–0.9) | 2.7 (2.6–4.2) | 0 | 0 |
+
+The real-size PUTs at 2 x again measured the virtual machine. In the last run, the one whose CPU samples were read, user time fell to a
+tenth of the CPUs after ten seconds, as in the first runs once 15 GB were stored. With `WARMUP_SECONDS=3 RUN_SECONDS=5`, on three machines:
+
+| Load | Runs | Served | 342780c |
+|--:|--:|---|---|
+| 2 x | 9 | 0.87 (0.75–1.03), with one timeout in all | 0.86 (0.43–1.19) |
+| 10 x | 3 | 0.61 (0.56–0.65) | 0.11 (0.11–0.16) |
+
+So only real-size PUTs at 10 x miss 0.8. The seven bare processes served 0.53, 0.72 and 0.59 in turn with the table's runs. A further run under
+a profiler served 0.26. Two things are worse than in 342780c: `SlowDown` takes a second instead of 0.01 to 0.3, by design, and at twice
+the highest rate of real-size GETs a viewer waits for up to 2.4 s, where 342780c refused over half of its requests sooner.
+
+**3,000 closed-loop writers** of 16 bytes on two of seven nodes (`LOAD_FACTORS=0 CASES=16:put`, five vCPUs): no refusal, and 26,150 to 26,760 PUT/s.
+342780c refused 51% and served 19,770 to 21,260.
+
+**Slow clients and the proxy** ran at the full lab load on a 32-vCPU machine, 18 of them for the nodes. The host withheld 1 to 8% of the CPU
+time in this version's runs, and 5 to 19% in those of 342780c.
+
+| `scripts/bench/slow_clients.sh`, `PHASE_SECONDS=8` | f5f6095 | 342780c |
+|---|---|---|
+| Refusals | 0, 0, 0 | 536, 102, 239 |
+| Latest first byte (ms) | 717, 746, 781 | 537, 388, 368 |
+| Peak memory (MiB), with a limit of 3,072 | 2,271, 2,261, 2,197 | 1,961, 2,014, 1,962 |
+
+| `SCALE=1 PROXY_COUNT=4 scripts/failover.sh`: slowest GET (ms) | f5f6095 | 342780c |
+|---|---|---|
+| Healthy, with new proxies | 646, 872, 327 | 6,506, 572, 259 |
+| Rolling restart | 166, 131, 375 | 16,361, 33, 415 |
+| Kill | 134, 91, 92 | 2,242, 49, 2,060 |
+| Pause | 677, 614, 625 | 3,014, 887, 1,137 |
+
+No read failed. A kill broke 9 to 11 writes in flight, which the proxy must not repeat. The proxies need 7 of their 9 vCPUs, so the
+slow runs of 342780c, except in the pause, are probably those of the host. An earlier series of a3bc70e had two runs of slow clients without
+a refusal. In its third, the host withheld over a third of the CPU time: 142 writes were refused, and first bytes took up to 2.7 s.
+
+The pause depends on the proxy's balancing. Round robin gives a frozen node a seventh of the requests until its checks fail, and their
+retries queue in the proxy. Slowest GET in three alternating runs: round robin 1,184, 1,028 and 1,043 ms; `leastconn` 640, 609 and 622;
+the shipped hashing with bounded loads 667, 612 and 609.
