@@ -167,6 +167,26 @@ to 64 KiB without `Expect` now reads its body once the signature and the local r
 | Closed loop, thousands per second | 6 | 11.9 (11.5 to 14.3) | 12.6 (12.0 to 14.3) |
 | A million objects of 16 bytes, s | 4 | 25.4 (22.4 to 26.7) | 23.9 (22.5 to 24.5) |
 
+Against 84a9951, both with the same `GOMAXPROCS`:
+
+| | Pairs | 84a9951 | After | Ratio |
+|---|--:|---|---|--:|
+| 4 KiB GETs, thousands per second | 10 | 52.7 (42.6 to 58.6) | 54.2 (48.7 to 61.5) | 1.03 |
+| 4 KiB PUTs | 10 | 11.3 (9.8 to 15.8) | 13.0 (10.5 to 16.8) | 1.15 |
+| 16-byte PUTs; 0.89 before | 8 | 23.7 (18.9 to 29.4) | 24.5 (20.3 to 31.8) | 1.04 |
+| A million objects of 16 bytes, s | 5 | 21.8 (17.6 to 23.1) | 22.5 (18.0 to 23.2) | 1.03 |
+
+Against 0.1.0: `PHASE_SECONDS=8 scripts/bench/faults.sh results --scale 0.434`, which is half the maximum of these 8 vCPUs, in three
+pairs. No request to the four healthy nodes failed, and no answer was wrong. Each cell has the median p50 and p99 in ms, and the range
+of the p99. Before the change, the healthy PUT p50 was 24 ms (23 to 28), against 14 (13 to 17).
+
+| Phase | GET, 0.1.0 | GET, after | PUT, 0.1.0 | PUT, after |
+|---|---|---|---|---|
+| Healthy | 10.2, 62 (40 to 76) | 8.1, 29 (18 to 41) | 15.1, 84 (56 to 107) | 13.3, 39 (25 to 54) |
+| One killed | 5.5, 26 (24 to 39) | 5.0, 17 (16 to 18) | 8.1, 34 (26 to 58) | 8.7, 24 (23 to 25) |
+| Restarted | 10.2, 43 (37 to 46) | 10.0, 37 (32 to 41) | 14.9, 62 (51 to 63) | 16.9, 50 (45 to 52) |
+| One paused | 6.0, 30 (21 to 34) | 4.7, 16 (15 to 17) | 9.2, 42 (26 to 46) | 9.0, 23 (22 to 26) |
+
 ## Safeguards
 
 Two safeguards stopped failing any test when they were removed, because the new rules cover their old tests: the clock
