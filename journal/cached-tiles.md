@@ -1,0 +1,42 @@
+# Cached tiles and small objects beside 0.2.0
+
+The work on cold reads and load control must not slow what is in memory. These runs alternated with 342780c on an otherwise idle
+32-vCPU EPYC machine, with the newer scripts and generator for both. No request failed.
+
+```sh
+export TMPDIR=/dev/shm; C="scripts/bench/compare.sh OLD_BINARY NEW_BINARY"
+$C scripts/bench/small_objects.sh results --duration 4s
+export SERVER_CPUS=0-23 GENERATOR_CPUS=24-31
+TOUCH_GIB=24 $C scripts/bench/tiles.sh rate
+TOUCH_GIB=48 $C scripts/bench/tiles.sh cpu        # and with CLUSTER_SIZE=1 TOUCH_GIB=32
+PHASE_SECONDS=4 $C scripts/bench/faults.sh results
+```
+
+In the first pair, the vCPUs waited for the host for 192 and 58 s, and in the others for 2 to 24 s.
+
+| | 342780c | de4b701 |
+|---|---|---|
+| Tiles, thousand GET/s | 13.4; 15.8; 13.3; 17.0; 13.4 | 11.7; 16.1; 18.0; 16.1; 16.1 |
+| PUTs into seven nodes, MB/s | 682; 1,098; 861; 1,080; 912 | 822; 890; 1,027; 1,051; 976 |
+| Their core-seconds per GB | 3.73; 2.81; 3.51; 2.93; 3.43 | 3.69; 3.49; 3.05; 3.02; 3.20 |
+| GETs, core-seconds per GB | 1.33; 1.09; 1.15; 1.15; 1.36 | 1.30; 1.28; 1.17; 1.17; 1.18 |
+| PUTs into one node, GB/s | 4.5; 5.6; 6.3; 6.0; 5.3 | 5.6; 5.2; 5.7; 5.2; 5.4 |
+| 4 KiB GETs, thousands per second | 103; 139; 156; 160; 127 | 151; 130; 171; 140; 134 |
+| 4 KiB PUTs | 37.6; 47.6; 51.8; 49.4; 42.0 | 45.5; 41.7; 51.6; 42.9; 44.9 |
+
+4bc7995 no longer has minimum periods between query rounds and between combined writes.
+
+| | 342780c | 4bc7995 |
+|---|---|---|
+| 4 KiB GETs, thousands per second | 145; 154; 161 | 160; 158; 163 |
+| 4 KiB PUTs | 44.3; 47.8; 49.4 | 53.7; 50.9; 52.9 |
+| Their p99, ms | 22; 19; 18 | 22; 22; 22 |
+| Lab load, healthy PUT p99, ms | 12.8; 9.5; 7.4 | 4.9; 4.5; 5.6 |
+| Its GET p99 | 7.6; 5.0; 3.9 | 3.7; 3.4; 4.4 |
+| One node killed | 5.1; 3.5; 3.1 | 3.1; 3.2; 2.4 |
+| Restarted | 4.7; 3.7; 4.0 | **6.3; 7.7; 7.0** |
+| One node paused | 5.5; 5.1; 4.0 | 3.4; 4.7; 3.8 |
+| Resumed | 5.3; 3.5; 4.9 | **9.7; 6.8; 7.9** |
+
+The 4 s after a node returns are worse. That was not profiled. A catch-up now starts at full speed, and here it shares the CPUs of
+the nodes that are measured.
