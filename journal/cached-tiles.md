@@ -40,3 +40,9 @@ In the first pair, the vCPUs waited for the host for 192 and 58 s, and in the ot
 
 The 4 s after a node returns are worse. That was not profiled. A catch-up now starts at full speed, and here it shares the CPUs of
 the nodes that are measured.
+
+## Both at once
+
+Consecutive runs differ by more than the versions do. So two clusters also ran `small_objects.sh --duration 8s --start-at TIME` at the
+same time on the same six vCPUs. 75cc1c6 served 1.02 (0.99 to 1.03) times the GETs of 342780c in five pairs, and **0.98** (0.93 to
+1.05) times its PUTs in eight. In a profile of 14 s of those PUTs, index flushes took 3.3% of its CPU time, and less than 0.5% of 342780c's.

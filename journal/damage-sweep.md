@@ -41,6 +41,7 @@ The one case of each class that CI runs had passed. Larger samples, on 8 vCPUs, 
 | The same, `-cases 60 -seed 2` | 13,785 | Two fail, through the checkpoint below |
 | With that corrected, `-cases 100 -seed 3` | 21,835 | All pass |
 | The same, `-seed 2`: every truncation of a segment of the closed store, with a rebuild | 2,994 | All pass |
+| 75cc1c6, `-cases 20` | 5,130 | All pass |
 
 - **A compaction that could not open or read a table** was started again at once, over a million times in two minutes. Only
   corruption that Pebble itself detects had a pause. An `EIO` also started no rebuild until a lookup read the same block.
@@ -50,7 +51,8 @@ The one case of each class that CI runs had passed. Larger samples, on 8 vCPUs, 
   required a node with a truncated log and no index to know that it had lost those writes. It now makes the checkpoint, and
   keeps the requirement. Before that, 55 of the 458 truncations of one segment failed.
 
-The controls of `scripts/check-safeguards.sh` at a195e92. With the safeguard, each of these cases passes.
+The controls of `scripts/check-safeguards.sh` at a195e92. With the safeguard, each of these cases passes. At 75cc1c6 the
+script counted 6, 15 and 8 failures.
 
 | Removed | Cases | Failures |
 |---|--:|--:|

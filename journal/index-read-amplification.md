@@ -80,6 +80,15 @@ The killed case with three writers took 55 s when the machine was less busy. The
 measurable. With 3 million writes, beside a build that skips them, the two cases took 45 and 31 s against 43 and 35 s.
 With three nodes a proof asks one more voter, and with seven it asks three, which was not measured.
 
+Later runs had 8 vCPUs, six of them for the nodes, and ext4. Each ended with equal digests and no wrong answer. The GET p99 on the other
+nodes was 10 to 26 ms during a catch-up and 2 to 9 ms after it, on CPUs that the copy shares.
+
+| Commit | Writers | Killed, s | Rebooted, s | Peak read amplification on any node |
+|---|--:|--:|--:|--:|
+| a195e92 | 3 | 143 | 193 | 6 |
+| a195e92 | 8 | 195 | 238 | 7 |
+| 75cc1c6 | 8 | 144 | 326 | 8 |
+
 The flushes, the size of the levels and the wait of bulk applies have [changed since](catch-up.md). The two rules are the same.
 
 ## Limits

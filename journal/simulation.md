@@ -125,6 +125,7 @@ Five safeguards are covered by scripted tests and by none of these 60 seeds. Pas
 | 22c624a | 1 to 10,008 | One failure: seed 6042, above | 643 s in 9 processes |
 | e15694e | 1 to 10,010 | All pass | 510 s in 11 processes |
 | a3bb10c | 1 to 10,010 | All pass | 262 s in 22 processes |
+| 75cc1c6 | 1 to 10,000 | All pass, and all 400 that ran twice replay exactly | 7.5 core-hours, as processes of `test/simulation/replay` |
 
 A third of the seeds each have N = 3, 5 and 7. Each process ran a range of seeds with `GOMAXPROCS=1`, on a shared 32-core AMD EPYC machine,
 so a seed takes about 0.56 s of one core. It covers 12 to 35 s of virtual time and records 600 to 1,900 events (measured on 20 seeds, before the

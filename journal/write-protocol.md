@@ -176,6 +176,12 @@ Against 84a9951, both with the same `GOMAXPROCS`:
 | 16-byte PUTs; 0.89 before | 8 | 23.7 (18.9 to 29.4) | 24.5 (20.3 to 31.8) | 1.04 |
 | A million objects of 16 bytes, s | 5 | 21.8 (17.6 to 23.1) | 22.5 (18.0 to 23.2) | 1.03 |
 
+With the single query, eight pairs on new clusters put the conditional PUT at 1.07 in rate, **1.14** in the closed loop's p50 and 1.07
+in CPU time, and seven of them were slower. Ten pairs at 300 a second gave 1.02 for the p50 and 1.04 for the p99. A profile showed no
+retries, and one point more in the coordinator. These machines drift by 20% within a minute, so at 75cc1c6 two clusters ran at once on
+the same CPUs, one with each kind of PUT (`BASE_PORT`, `--start-at`). In seven pairs, the conditional one cost 0.99 (0.86 to 1.13)
+in rate, 1.00 (0.90 to 1.09) in the p50, and 1.03 (0.93 to 1.14) in CPU time.
+
 Against 0.1.0: `PHASE_SECONDS=8 scripts/bench/faults.sh results --scale 0.434`, which is half the maximum of these 8 vCPUs, in three
 pairs. No request to the four healthy nodes failed, and no answer was wrong. Each cell has the median p50 and p99 in ms, and the range
 of the p99. Before the change, the healthy PUT p50 was 24 ms (23 to 28), against 14 (13 to 17).
