@@ -112,23 +112,13 @@ func (x *Index) beginUpdate() *update {
 	}
 }
 
-// write sets key to value with sign 1, and deletes it with sign -1.
+// write sets key to value with sign 1, and deletes it with sign -1. It does not use SingleDelete, because
+// Pebble panics if a read fails while a compaction drops one.
 func (u *update) write(sign int64, key, value []byte) {
 	if u.key = key[:0]; sign > 0 {
 		_ = u.batch.Set(key, value, nil)
 	} else {
 		_ = u.batch.Delete(key, nil)
-	}
-}
-
-// writeOnce is write for a key whose sets and deletes alternate. The first compaction that has both
-// drops both, so no deletion marker is left for scans and later compactions.
-func (u *update) writeOnce(sign int64, key, value []byte) {
-	if sign > 0 {
-		u.write(sign, key, value)
-	} else {
-		u.key = key[:0]
-		_ = u.batch.SingleDelete(key, nil)
 	}
 }
 
@@ -276,7 +266,7 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 	if f.Version.IsZero() {
 		return record.Digest{}
 	}
-	u.writeOnce(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
+	u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
 	if f.Tombstone {
 		if sign > 0 {
 			u.lowestTombstone = u.lowestTombstone.Min(f.Version)
@@ -284,7 +274,7 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 		if u.value = u.value[:0]; lineage != nil {
 			u.value = wire.Append(u.value, lineage)
 		}
-		u.writeOnce(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), u.value)
+		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), u.value)
 	}
 	for _, blob := range f.Blobs {
 		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))
