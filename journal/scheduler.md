@@ -1,6 +1,7 @@
 # One scheduler for everything but tile reads
 
-The [last section](#the-second-controller-a-budget) has the current controller. The earlier ones describe that of 0.2.0 (342780c).
+The last two sections have the [current controller](#the-second-controller-a-budget) and the [priority at disks and links](#priority-where-the-work-queues).
+The earlier ones describe 0.2.0 (342780c).
 
 ## The problem
 
@@ -194,3 +195,172 @@ under the index's sequence locks, where cached reads wait for it.
 
 `SO_MAX_PACING_RATE` at a fixed 12 MB/s on the lane of blobs gave upload ratios of 1.23, 1.29 and 1.68, against 1.36 and 1.47 without it; one run
 timed out. That is no clear gain, and a real version would have to follow the speed, so it was not added.
+
+## Priority where the work queues
+
+### The benchmark was wrong
+
+Scans and viewers had shared one generator. With the work on its own host, the ratio of scan downloads fell from 6.3 to 1.0 without any change
+to the nodes. `interference.sh` now also sends the same requests at the same times in every window, and measures each kind of work without viewers.
+
+All figures below are from virtual machines whose traffic passes a tunnel in user space: 2 ms for a round trip, and about 370 MB/s for each host.
+That link of the generator, not the nodes, sets the highest cached rate. Other users share the network, so a control drifts by up to a half within minutes.
+A node that was not ready after 120 s did not recur in over 60 starts of a cluster. The script did ignore a failed fetch of the shared secrets, which
+would have that effect; it now retries. That cause is a guess.
+
+### Disks
+
+Cold, a scan raised the p99 2 to 10 times. It did not wait behind tiles at all: in the default layout, blobs had queue 0 and body files queue 1 of the same
+device, and uploads had no queue. Three designs were tried before that was found, so their figures say little. Their logs showed these faults:
+
+| Size of a piece from | Fault |
+|---|---|
+| The queue's model of tile reads | The planner needs that model, and pieces of one size hide its time per MiB. |
+| A second least-squares model | Cached reads made the disk seem fast. One wait behind other I/O raised the time per operation, so the pieces grew, and stayed at 1 MiB. |
+| One window of bytes in flight | In virtual time, eight small pieces piled up on a disk that is limited by operations: tiles waited 69 ms. |
+| **Medians of pieces that ran alone, and a separate depth** (0ab245b) | One piece in 128 tests the depth, so a tile can wait for two. |
+
+Two more changes were needed. A disk that is busy with a scan gets no tile reads, and so seemed to have no clients; an estimate now counts as one. And all
+scans chose the one disk that looked idle, so they now stay local. Beside tiles they use direct reads, because read-ahead bypasses the queue.
+
+With the controller off, and the right queue, the ratios at 5% and 50% of the disks' limit were 0.98 and 1.00 for downloads, and 0.85 and 1.02 for uploads.
+With the controller alone (a195e92) they had been 3.1, 1.8, 5.1 and 9.8, and 14 GETs had failed. These are single runs.
+
+The scrub and the donors of a catch-up use the same pieces for body files. The log, its compaction and the index still bypass the queue.
+
+### Links
+
+Uploads at full speed, beside 1,750 GET/s of 1 to 16 KiB on 4-vCPU nodes, with the controller off. The control's p99 was 7 to 17 ms.
+
+| Lane of blobs | GET p99, ms | Upload, MB/s |
+|---|---|---|
+| As before | 45, 50, 44, 45 | 198, 209, 206, 173 |
+| BBR | 41, 46 | 218, 183 |
+| `SO_SNDBUF` of 256 KiB | 44 | 202 |
+| 128 KiB | 27 | 184 |
+| 64 KiB | 18, 19, 23 | 170, 169, 158 |
+| 32 KiB, with a control of 35 ms | 96, 40 | 91, 103 |
+
+So the queue was in the link, as guessed, and the amount in flight bounds it where a rate did not. The choice is 96 KiB, and only while the node has tile
+reads. It limits one node's uploads to 190 KiB for each round trip, so a catch-up, which must outrun the writes, does not have it.
+
+### The controller throttled harmless work
+
+At 5% of the load, uploads had 33% of their idle rate, and cold downloads 40%, with no gain for viewers. The first guess was too few samples, and a larger credit
+did help. The cause was the scrub. It always runs, so no interval was quiet, and other work began against an empty baseline. With the scrub in the baseline
+(055a606), they had 70 to 90%. These were changed at the same time, and not timed apart:
+
+- A read counts with its transfer at 1 Gbit/s. At 400 Mbit/s, uploads ran unthrottled at ratios of 1.1 to 2.1.
+- Unlimited work is probed once a minute. With that period for all work, two tests of the budget fail, so the probe stays at 15 s otherwise.
+- Peers no longer delay uploads, deletes and collection (c2f80ca). That had let the slowest of seven controllers pace the cluster. One run each, with and
+  without it, gave ratios of 1.0 to 1.9 and 1.5 to 2.1, at similar rates, against controls of 17 to 27 and 12 to 19 ms. The cost is that a coordinator without
+  viewers is not slowed by its peers' viewers, except at their disks.
+
+A node with an index cache of 32 MiB stalled for minutes under a mass delete, and one was killed at 512 MiB. Pebble takes its memtables from that cache, so
+each lookup read a filter block. They now have an eighth of it (9dec391).
+
+### Results
+
+Seven nodes, a host for the work and a generator. Three runs of each version in turn, with medians and ranges. A ratio is against the mean of the two windows
+without work at that load; the control's is the second against the first. The idle rates of 0.2.0 are from its first run. "New" is 7312b67, and 273689f
+in the third cold run and where noted. No GET failed on it.
+
+```sh
+export WARMUP_SECONDS=1 WORK="listing scan_download scan_upload control mass_delete collection scrub"   # and RUN=1, 2, 3
+WINDOW_SECONDS=6 MAX_RATE=1000 scripts/bench/interference.sh results
+WINDOW_SECONDS=8 MAX_RATE=630 DISK=bandwidth scripts/bench/interference.sh results
+```
+
+**Cached, real sizes, 4 vCPUs.** The control's p99 was 69 to 104 ms. Idle: 166,000 listed keys/s, 395 MB/s down, 193 MB/s up, 76,000 deletes/s, 56,000 collected/s, 48 MB/s of scrub.
+
+| Work | Load | p99 ratio, 0.2.0 | % of idle rate, 0.2.0 | p99 ratio, new | % of idle rate, new |
+|---|--:|---|---|---|---|
+| Listing | 5% | 1.10 (0.94 to 1.11) | 82 (70 to 82) | 1.00 (0.96 to 1.23) | 96 (96 to 106) |
+| Scan download | 5% | 1.08 (0.86 to 1.69) | 106 (95 to 106) | 0.97 (0.93 to 1.01) | 100 (93 to 106) |
+| Scan upload | 5% | 1.42 (1.11 to 1.54) | 104 (78 to 109) | 1.00 (0.99 to 1.13) | 87 (85 to 96) |
+| Control | 5% | 1.14 (0.85 to 1.19) |  | 1.09 (1.00 to 1.36) |  |
+| Mass delete | 5% | 1.28 (0.91 to 1.81) | 108 (105 to 112) | 1.08 (1.05 to 1.18) | 107 (100 to 107) |
+| Collection | 5% | 1.24 (1.19 to 1.31) | 178 (78 to 241) | 1.02 (0.96 to 1.13) | 120 (51 to 139) |
+| Scrub | 5% | 1.06 (1.04 to 1.21) | 75 | 0.95 (0.88 to 1.00) | 99 (96 to 100) |
+| Listing | 50% | 1.00 (0.91 to 1.20) | 28 (27 to 52) | 1.09 (0.98 to 1.14) | 99 (96 to 110) |
+| Scan download | 50% | 1.03 (0.89 to 1.12) | 52 (25 to 68) | 1.06 (0.75 to 1.16) | 121 (93 to 124) |
+| Scan upload | 50% | 1.05 (0.91 to 1.14) | 17 (16 to 18) | 1.14 (0.88 to 1.31) | 87 (35 to 88) |
+| Control | 50% | 0.87 (0.85 to 0.95) |  | 1.08 (0.94 to 1.49) |  |
+| Mass delete | 50% | 0.84 (0.83 to 0.86) | 32 (31 to 32) | 1.11 (1.08 to 1.33) | 93 (82 to 112) |
+| Collection | 50% | 0.88 (0.75 to 0.92) | 123 (121 to 160) | 1.09 (1.04 to 1.18) | 78 (58 to 111) |
+| Scrub | 50% | 0.89 (0.80 to 0.89) | 60 (44 to 62) | 1.14 (0.98 to 1.16) | 41 (0 to 41) |
+
+The scrub's pass ended during its window at 50%. Alone on a new cluster (273689f), it had 99 to 100% at ratios of 0.75, 1.03 and 1.16. The rate of collection rests on
+metrics that are 2 s late, hence its range. In earlier single runs on a quieter network, with a control of 37 to 52 ms, uploads had ratios of 1.1 to 2.1, and deletes 1.1 to 1.4.
+
+**Cold, 30 MB/s, 2 vCPUs.** Nodes had 1 GiB and 5 GiB of tiles, and lost their page cache before each window. The control's p99 was 117 to 174 ms, and 315 to 373 ms in 0.2.0.
+At 50%, 0.2.0 had a p99 of 6 s without any work, failed 9 GETs beside downloads and did not finish an upload in 170 s, so it ran once.
+
+| Work | Load | p99 ratio, 0.2.0 | % of idle rate, 0.2.0 | p99 ratio, new | % of idle rate, new |
+|---|--:|---|---|---|---|
+| Listing | 5% | 0.91 (0.83 to 1.12) | 87 (82 to 90) | 0.86 (0.78 to 1.05) | 92 (92 to 116) |
+| Scan download | 5% | 1.80 (1.40 to 2.34) | 67 (58 to 76) | 0.92 (0.89 to 1.04) | 85 (83 to 86) |
+| Scan upload | 5% | 1.85 (1.43 to 2.88) | 67 (60 to 71) | 0.99 (0.98 to 1.31) | 76 (70 to 88) |
+| Control | 5% | 1.17 (1.16 to 1.26) |  | 0.93 (0.89 to 1.30) |  |
+| Mass delete | 5% | 1.19 (1.15 to 1.41) | 92 (88 to 102) | 1.58 (1.56 to 1.74) | 101 (87 to 102) |
+| Collection | 5% | 1.25 (1.24 to 1.27) | 90 (56 to 123) | 1.58 (1.47 to 1.60) | 70 (53 to 83) |
+| Scrub | 5% | 1.03 (0.88 to 1.05) | 67 (60 to 73) | 0.89 (0.85 to 1.02) | 108 (96 to 108) |
+| Listing | 50% | 0.92 | 69 | 0.91 (0.90 to 0.94) | 102 (90 to 117) |
+| Scan download | 50% | 1.33 | 2 | 0.97 (0.97 to 1.04) | 48 (45 to 48) |
+| Scan upload | 50% |  |  | 1.06 (1.05 to 1.09) | 50 (45 to 52) |
+| Control | 50% |  |  | 1.00 (0.98 to 1.06) |  |
+| Mass delete | 50% |  |  | 1.62 (1.53 to 1.90) | 40 (37 to 55) |
+| Collection | 50% |  |  | 1.58 (1.55 to 1.68) | 47 (29 to 50) |
+| Scrub | 50% |  |  | 0.95 (0.91 to 1.06) | 29 (25 to 50) |
+
+**Cached, 1 to 16 KiB, 2 vCPUs,** in windows of 5 s at `MAX_RATE=14000`. The control's p99 was 8 to 14 ms at 5%, and 17 to 38 ms at 50%. Collection and the scrub were not run.
+
+| Work | Load | p99 ratio, 0.2.0 | % of idle rate, 0.2.0 | p99 ratio, new | % of idle rate, new |
+|---|--:|---|---|---|---|
+| 32 MiB a second, up and down (MB/s of 67) | 5% | 1.41 (1.38 to 1.47) | 39 (33 to 41) | 2.27 (1.81 to 2.37) | 41 (35 to 66) |
+| Listing | 5% | 1.07 (0.95 to 1.09) | 94 (72 to 102) | 0.99 (0.90 to 1.33) | 102 (98 to 107) |
+| Scan download | 5% | 0.99 (0.93 to 1.02) | 83 (41 to 86) | 1.14 (0.99 to 1.18) | 97 (96 to 108) |
+| Control | 5% | 0.92 (0.78 to 1.10) |  | 0.90 (0.80 to 1.12) |  |
+| Scan upload | 5% | 2.00 (1.94 to 3.05) | 35 (35 to 36) | 4.84 (4.22 to 5.76) | 29 (22 to 30) |
+| Mass delete | 5% | 1.16 (0.97 to 1.56) | 19 (17 to 21) | 2.62 (2.37 to 4.22) | 31 (26 to 38) |
+| 32 MiB a second, up and down (MB/s of 67) | 50% | 1.20 (0.79 to 1.25) | 33 (33 to 36) | 1.42 (1.16 to 1.49) | 28 (23 to 28) |
+| Listing | 50% | 0.69 (0.56 to 0.93) | 78 (70 to 90) | 0.97 (0.80 to 1.02) | 108 (107 to 108) |
+| Scan download | 50% | 0.77 (0.55 to 0.99) | 44 (40 to 50) | 1.05 (1.03 to 1.19) | 102 (102 to 107) |
+| Control | 50% | 0.97 (0.63 to 2.54) |  | 0.95 (0.86 to 1.21) |  |
+| Scan upload | 50% | 1.71 (1.31 to 1.98) | 35 (34 to 36) | 2.40 (2.00 to 3.50) | 20 (17 to 21) |
+| Mass delete | 50% | 1.11 (0.93 to 1.92) | 16 (14 to 18) | 1.68 (1.24 to 2.07) | 29 (24 to 42) |
+
+Uploads and mass deletes harm small objects more than in 0.2.0 here, at least in part because they start unlimited and the windows are short.
+
+**One scan of 32 MiB a second, up and down,** beside 15,000 GET/s of 1 to 16 KiB on 4 vCPUs, in windows of 12 s (273689f): a ratio of 0.99 (0.93 to 1.19) at 67 (63 to 67) MB/s
+of the 67 offered. 0.2.0 had 1.23 (1.15 to 1.57) at 44 (44 to 46).
+
+**Catch-up,** cached: `WORK=catch_up LOAD=33 MAX_RATE=1400 WINDOW_SECONDS=12 OUTAGE_SECONDS=36` and `--mix get=10,put=1`. It took 0.41 (0.39 to 0.45) of the outage, at a ratio of
+0.87 (0.74 to 1.09). 0.2.0 took 0.29 (0.18 to 0.29), at 1.14 (0.88 to 1.15): these 14 MB/s of writes are below its floor. The new version is slower because a
+returning node has no baseline, and spends about 6 s at the minimal rate to learn one. A cold catch-up was not run.
+
+### What remains
+
+| Case | Attempts | Profile |
+|---|---|---|
+| Cold mass delete and collection, ratio 1.6 | Controller on against off: 1.5 to 1.9 against 1.4 to 2.1. Index tables written in pieces: p99 of 242 to 303 ms against 193 and 377. Memtables of 4 MiB: 434 and 442 ms. Collection was not varied by itself. | The CPUs are 71% busy instead of 45%, and queries wait 14 to 18 ms for peers. The log's syncs of 5 to 60 ms share the disk, outside its queue. |
+| Cold upload at 5%, 76% of its idle rate | The controller off (23 MB/s against 17 to 22); the scrub in the baseline; no delays by peers. | No profile of the final code. In a log of an earlier version, on one machine, pieces ran one at a time, and 256 KiB took 9.4 ms instead of 8.7. |
+| Mass delete beside small objects | Controller off: 37 to 48 ms. `GOGC=400`: 34 and 43 ms. Memtables of 8 MiB: 53 and 66 ms. Yields in loops: none. | Half of the CPUs are idle. In a trace of 1 s, the only queries over 14 ms waited 36 and 42 ms for peers, during this node's garbage collection. All nodes allocate alike, so theirs probably coincide. |
+| Upload beside small objects | Pacing rate, BBR and send buffers, above. | The node uses one core, and the tunnel and the machine's agent another 1.2, of four. Half of all CPU time is in the kernel. |
+
+### Mechanisms, removed in turn
+
+Three nodes on one 8-vCPU virtual machine, in alternating runs.
+
+| Mechanism | With it | Without it | Decision |
+|---|---|---|---|
+| All yields, beside uploads | p99 8.2, 9.0, 10.2 ms at 28, 39, 56 MB/s | 12.0, 9.7, 11.3 ms at 27, 23, 19 MB/s | Kept |
+| Yields in loops, beside listings | 7.6 to 8.5 ms at 95,000 to 121,000 keys/s | 8.5 to 9.0 ms at 79,000 to 107,000 | Four calls kept. They were removed on half of the series (c982c58), and restored. |
+| Yields in loops, beside a mass delete | 16, 28, 37 ms | 34, 15, 11 ms | 18 calls removed |
+| `stripe.replaced`: GETs of 100 keys with overwrites | +9, +8, +25% when it ran first; +1, +2, -13% when second | | Removed (34f7ff8) |
+| The second slot of `lastChange`: PUTs of 4 KiB | 0, +8, +20% when first; +16, +19, -3% when second | | Kept |
+| Fetches of 4 MiB: a rebuild | 1.14, 1.34, 1.51 GB/s | 1.12, 1.14, 1.14 with 1 MiB | Kept |
+| Fetch sizes that follow the rate | 1.18, 1.18, 1.32 GB/s | As above, but a slow copy's time left is wrong by 33% | Kept |
+
+`scheduler`, `timeslice`, `repair/paced.go`, `repair/fetch_size.go` and `quorum/schedule.go` went from 836 to 816 lines; with the index's pacing, 0.2.0 had 803.
+The pieces add 155 lines, so load control as a whole has grown.
