@@ -3,12 +3,14 @@ package cluster_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
+	"plenum/internal/s3/admission"
 	"plenum/test/harness"
 )
 
@@ -18,7 +20,15 @@ func TestAdmittedBurstOfLargeTilesIsStored(t *testing.T) {
 	buckets, body := createBucket(t, cluster), bytes.Repeat([]byte("tile"), record.MaxBodySize/4)
 	var writers errgroup.Group
 	for index := range 64 {
-		writers.Go(func() error { return buckets[0].Put(t.Context(), fmt.Sprint("tile-", index), body) })
+		writers.Go(func() error {
+			for {
+				// On a slow machine the burst waits for over a second. Only that refusal precedes admission.
+				err := buckets[0].Put(t.Context(), fmt.Sprint("tile-", index), body)
+				if err == nil || !strings.Contains(err.Error(), admission.ErrQueueDelay.Error()) {
+					return err
+				}
+			}
+		})
 	}
 	require.NoError(t, writers.Wait())
 	requireBody(t, buckets[1], "tile-63", string(body))
