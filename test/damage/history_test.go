@@ -1,6 +1,7 @@
 package damage
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -137,6 +138,7 @@ func (r *run) purgeAndKeepTables() {
 		r.restartSubject()
 		before := r.subject.CopyFiles()
 		r.deleteEachKind("purged-last")
+		r.overwriteKeys(fmt.Sprint("new-", time.Now().UnixNano()), 32, 32) // A table of only deletions is compacted at once.
 		r.converge(true)
 		require.NoError(r.t, r.subject.GetStore().Flush(r.newContext()))
 		synctest.Wait()
