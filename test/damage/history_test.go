@@ -138,8 +138,9 @@ func (r *run) purgeAndKeepTables() {
 		r.restartSubject()
 		before := r.subject.CopyFiles()
 		r.deleteEachKind("purged-last")
-		r.overwriteKeys(fmt.Sprint("new-", time.Now().UnixNano()), 32, 32) // A table of only deletions is compacted at once.
 		r.converge(true)
+		// A table of only deletions would be compacted at once.
+		r.overwriteKeys(fmt.Sprint("new-", time.Now().UnixNano()), 32, 32)
 		require.NoError(r.t, r.subject.GetStore().Flush(r.newContext()))
 		synctest.Wait()
 		after := r.subject.CopyFiles()
