@@ -201,7 +201,7 @@ local lookups on the request's own goroutine, GETs are 3% faster. That hand-off 
 ([slow-disks.md](slow-disks.md)), so it stays. The remaining 3 points are spread over the work that 0.1.0 did not do: bucket generations and grants (1.7),
 the memory budget, the connection table and the scheduler's signal (0.2 to 0.4 each).
 
-## The periods are removed
+## Removing the periods, and restoring them
 
 The periods of 0.5 ms for rounds and 4 ms for writes, and the 32 further paced batches, had only single runs or gains
 together. b688a06 can turn each off in a running node, and has `scripts/bench/variants.sh`. 87319f5 removes all three.
@@ -234,6 +234,14 @@ Each period loses with few callers. The periods won all thirds in two rows, both
 p99, and the 32 batches on the second VM. Neither repeated in the other disk runs. The low saturated thirds were not
 examined. Saturated runs of the single variants filled their memory file system, and are left out.
 
-Not repeated: seven nodes at the full lab rate on 16 or more shared CPUs, where the periods won
-[at first](#two-trade-offs-three-alternating-runs-each). Requests for read estimates keep their 0.5 ms, unmeasured:
-their batches overlap, so nothing else would let them grow.
+None of those runs had the main job: seven nodes at the full lab rate. On 24 of 32 otherwise idle vCPUs, memory-backed, with
+`plenum bench --lab --duration 10s` in five alternating pairs:
+
+| | With the periods (1a61adb) | Without (87319f5) |
+|---|---|---|
+| GET p99, ms | 4.9, 4.5, 4.4, 4.6, 4.0 | 6.3, 5.5, 5.5, 5.9, 5.6 |
+| GET p99.9, ms | 13, 12, 13, 13, 9 | 18, 17, 16, 14, 14 |
+| PUT p50, ms | 4.5, 4.1, 4.1, 4.0, 4.0 | 2.1, 2.0, 2.1, 1.9, 1.8 |
+
+The GET p99 is the figure that matters, so the periods are back. Their price is 2 ms for a small PUT, and a quarter of the rate of a
+dozen callers in a closed loop. These runs do not say which of the three periods gives the gain.

@@ -78,6 +78,10 @@ difference beyond the noise, in a benchmark that spends its time creating the ob
 Two wrong guesses were that lookups were the main cost, and that single deletes would make most compactions vanish. A
 tombstone lives for about 15 s, and its keys have been through two compactions by then.
 
+Single deletes were later removed, because Pebble 2.1.7 panics if a read fails while a compaction drops one. In six alternating pairs of
+`expiry.sh` with 1.5 million objects, the rate until the last purge was 27,600 a second (23,400 to 29,000) without them and 25,000 (22,700 to
+28,200) with them. A table of 0.2.0 keeps its single deletes until it is compacted.
+
 Anti-entropy compares versions at the front of a mass delete, and summed its run from the start, across all deletion markers: 1.8 µs
 for each object with two peers. It now sums the shorter side (da28110).
 

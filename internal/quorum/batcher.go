@@ -1,14 +1,26 @@
 package quorum
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 const maxBatchSize = 512
 
 // batcher runs one batch at a time. What arrives meanwhile forms the next one,
-// so batches grow with load, and no caller waits for a timer (journal/batching.md).
+// so batches grow with load, and a lone caller never waits for a timer.
+//
+// A batch costs several system calls and wake-ups on each peer. Back-to-back
+// batches would spend all idle CPU time on those, so one that had concurrent
+// callers takes at least busyPeriod, and so do the next extraPacedCount. See journal/batching.md.
 type batcher[T any] struct {
-	pool *workerPool
-	run  func(batch []T)
+	pool            *workerPool
+	run             func(batch []T)
+	busyPeriod      time.Duration
+	extraPacedCount int
+	sleep           func(time.Duration) bool
+	// remainingPacedCount belongs to the goroutine that runs the batches.
+	remainingPacedCount int
 
 	mutex   sync.Mutex
 	queue   []T
@@ -33,7 +45,14 @@ func (b *batcher[T]) add(element T) {
 
 func (b *batcher[T]) dispatch() {
 	for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
+		started := time.Now()
 		b.run(batch)
+		if b.remainingPacedCount--; len(batch) > 1 {
+			b.remainingPacedCount = 1 + b.extraPacedCount
+		}
+		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && b.remainingPacedCount > 0 && len(batch) < maxBatchSize {
+			b.sleep(remaining)
+		}
 	}
 }
 

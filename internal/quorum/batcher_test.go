@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,19 +9,58 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestElementsThatArriveDuringABatchFormTheNextWithoutDelay(t *testing.T) {
+const batchDuration = 500 * time.Microsecond
+
+// newWriteBatcher returns a batcher with the pacing of writes. It closes each element at the end of its batch.
+func newWriteBatcher(t *testing.T, batchCount *int) *batcher[chan struct{}] {
+	return &batcher[chan struct{}]{
+		pool: &workerPool{closed: t.Context().Done()}, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites,
+		sleep: func(duration time.Duration) bool {
+			time.Sleep(duration)
+			return true
+		},
+		run: func(batch []chan struct{}) {
+			*batchCount++
+			time.Sleep(batchDuration)
+			for _, finished := range batch {
+				close(finished)
+			}
+		},
+	}
+}
+
+func TestWritesAtTheLabRateShareBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		batches, started := make(chan []int, 2), time.Now()
-		b := &batcher[int]{pool: &workerPool{closed: t.Context().Done()}, run: func(batch []int) {
-			time.Sleep(time.Microsecond)
-			batches <- batch
-		}}
-		b.add(0)
+		const writeCount, meanInterval = 6000, time.Second / 600
+		var batchCount int
+		b, random := newWriteBatcher(t, &batchCount), rand.New(rand.NewPCG(1, 2))
+		for range writeCount {
+			b.add(make(chan struct{}))
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
+		}
+		time.Sleep(time.Second)
 		synctest.Wait()
-		b.add(1)
-		b.add(2)
-		require.Equal(t, []int{0}, <-batches)
-		require.Equal(t, []int{1, 2}, <-batches)
-		require.Equal(t, 2*time.Microsecond, time.Since(started))
+		require.Less(t, batchCount, writeCount/2)
+	})
+}
+
+func TestLoneWriterIsNotPacedForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newWriteBatcher(t, new(int))
+		timeWrites := func(count int) time.Duration {
+			started := time.Now()
+			for range count {
+				finished := make(chan struct{})
+				b.add(finished)
+				<-finished
+			}
+			return time.Since(started)
+		}
+		require.Equal(t, 100*batchDuration, timeWrites(100))
+		for range 3 {
+			b.add(make(chan struct{}))
+		}
+		timeWrites(extraPacedWrites + 2)
+		require.Equal(t, 100*batchDuration, timeWrites(100))
 	})
 }

@@ -72,15 +72,9 @@ type contentReader struct {
 
 func (r *contentReader) initialize(c *Coordinator) {
 	r.coordinator = c
-	// Batches overlap, so that an estimate takes only one round trip. Under load, they start estimatePeriod apart.
-	const estimatePeriod = 500 * time.Microsecond
-	startBatch := func(calls []*estimateCall) {
-		c.pool.start(func() { r.askForEstimates(calls) })
-		if len(calls) > 1 && len(calls) < maxBatchSize {
-			c.sleep(estimatePeriod)
-		}
-	}
-	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch}
+	// Batches overlap, so that an estimate takes only one round trip.
+	startBatch := func(calls []*estimateCall) { c.pool.start(func() { r.askForEstimates(calls) }) }
+	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch, busyPeriod: queryPeriod, sleep: c.sleep}
 }
 
 // readParts returns replies whose data, in order, is the range of read.

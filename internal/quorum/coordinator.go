@@ -77,6 +77,11 @@ const (
 	// transferTimeout bounds calls that wait for a disk. The transport reports
 	// an unreachable member much sooner.
 	transferTimeout = 10 * time.Second
+	// These are the busy periods of the two batchers.
+	queryPeriod = 500 * time.Microsecond
+	writePeriod = 4 * time.Millisecond
+	// Unpaced batches are so short that at 600 writes a second only one in ten has two. extraPacedWrites spans the others.
+	extraPacedWrites = 32
 )
 
 // Options configure a Coordinator. Zero values select the defaults.
@@ -163,9 +168,9 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		sendWindow:    semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
 		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
-	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound}
-	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound}
-	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites}
+	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
+	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
+	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites, sleep: c.sleep}
 	c.replicas, c.unpaidListSteps = slices.Clone(view.Replicas), make(chan int, maxUnpaidListSteps)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
