@@ -117,3 +117,12 @@ an unused body kept; a loss stored as a mark; slot digests or the entry cache us
 ignored store ID; and an ignored truncation. The first round of this was void, because one test raced with the slot table's
 construction and failed by itself. Limiting punches to the freed range later hid the bug of the uncommitted body, until
 its test put that body between two dead ones.
+
+## Power loss while bodies are written in pieces
+
+At 46ee490, seven VMs with three body directories each, on one disk capped at 28 MiB/s, served 200 uncached tile reads/s.
+`test/fault/cmd/record`, with 5% of its sizes above 1 MiB, ran for 450 s through 18 power losses: four of one node, three
+of three, three of four or five, and eight of all running nodes. Each dropped unsynced writes and the witness. `strace` on
+one node counted 1,260 pieces of bodies and 2,968 of blobs. With 14,458 acknowledged PUTs (628 of 1 to 9 MiB) and 1,527
+multipart uploads, 150,012 quorum observations had no violation, and no tile was wrong. All digests were equal, and
+`plenum verify` found no damage on any node. Data that has reached the device survives such a loss even without a flush.
