@@ -41,6 +41,23 @@ In the first pair, the vCPUs waited for the host for 192 and 58 s, and in the ot
 The 4 s after a node returns are worse. That was not profiled. A catch-up now starts at full speed, and here it shares the CPUs of
 the nodes that are measured.
 
+07f5f2e has [the periods again](batching.md#removing-the-periods-and-restoring-them), and no single deletes in the index.
+
+| | 342780c | 07f5f2e |
+|---|---|---|
+| 4 KiB GETs, thousands per second | 148; 163; 158 | 156; 154; 151 |
+| 4 KiB PUTs | 48.0; 50.9; 51.1 | 48.7; **46.0; 46.7** |
+| Lab load, healthy GET p99, ms | 4.2; 3.7; 3.8 | 4.2; 3.8; 3.6 |
+| One node killed | 3.5; 3.8; 3.5 | 2.6; 3.1; 2.6 |
+| Restarted | 5.0; 5.5; 3.7 | 3.4; 6.1; 6.0 |
+| One node paused | 4.7; 5.1; 3.5 | 5.8; 5.1; 4.6 |
+| Resumed | 6.4; 6.8; 4.2 | 3.8; 3.8; 4.0 |
+| `DISK_COUNT=0 DATA_GB=6 copy_rate.sh`: after an outage, GB/s | 3.40; 3.48; 3.75 | 3.40; 3.65; 3.57 |
+| Onto an empty disk | 3.29; 3.02; 3.24 | 3.17; 3.31; 3.38 |
+
+So the loss after a pause came with the removal of the periods. With them, saturated small PUTs are 8% slower than in 0.2.0 by the
+medians. The write period limits a closed loop, so ending it early for a large batch is the next thing to try.
+
 ## Both at once
 
 Consecutive runs differ by more than the versions do. So two clusters also ran `small_objects.sh --duration 8s --start-at TIME` at the

@@ -81,6 +81,11 @@ func TestHeavyRequestsYieldToOverloadAndNotToAnUnharmedViewer(t *testing.T) {
 				require.NoError(t, c.run(f))
 				require.Zero(t, getDelay(0)+getDelay(1)+getDelay(2))
 
+				stop := f.startOverload(1)
+				require.NoError(t, c.run(f))
+				stop()
+				require.Zero(t, getDelay(0)+getDelay(1), "the request has waited for an overloaded peer")
+
 				defer f.startOverload(0)()
 				require.NoError(t, c.run(f))
 				require.Positive(t, getDelay(0))

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,8 +33,10 @@ func TestStatusReportsEmptiedMajorityUntilLossIsAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, waitForStatus(func(output string) bool {
 		// The disk of the machine that runs this test may be nearly full.
+		var disk syscall.Statfs_t
+		isDiskLow := syscall.Statfs(cluster.directory, &disk) == nil && disk.Bavail <= disk.Blocks/10
 		lowDiskCount := strings.Count(output, "Next: Delete objects or other files")
 		return strings.HasPrefix(output, "Healthy") ||
-			strings.HasPrefix(output, "Degraded: 3 of 3") && lowDiskCount == strings.Count(output, "Next:")
+			isDiskLow && strings.HasPrefix(output, "Degraded: 3 of 3") && lowDiskCount == strings.Count(output, "Next:")
 	}), "Safe")
 }

@@ -42,6 +42,7 @@ func TestDamagedIndexFileChangesNoRecord(t *testing.T) {
 		h.purge(makeTombstone("odeleted", 301))
 		require.NoError(t, h.Close())
 		intact, witnessed := h.cloneDisk(), h.options.Witness.Load()
+		h.disk = intact // It lacks the unsynced output of a compaction that Close has interrupted.
 
 		faults := map[string]func(){
 			"older index":   func() { h.restoreDirectory(older, "/data/index") },
