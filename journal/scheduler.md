@@ -357,7 +357,7 @@ Three nodes on one 8-vCPU virtual machine, in alternating runs.
 | All yields, beside uploads | p99 8.2, 9.0, 10.2 ms at 28, 39, 56 MB/s | 12.0, 9.7, 11.3 ms at 27, 23, 19 MB/s | Kept |
 | Yields in loops, beside listings | 7.6 to 8.5 ms at 95,000 to 121,000 keys/s | 8.5 to 9.0 ms at 79,000 to 107,000 | Four calls kept. They were removed on half of the series (c982c58), and restored. |
 | Yields in loops, beside a mass delete | 16, 28, 37 ms | 34, 15, 11 ms | 18 calls removed |
-| `stripe.replaced`: GETs of 100 keys with overwrites | +9, +8, +25% when it ran first; +1, +2, -13% when second | | Removed (34f7ff8) |
+| `stripe.replaced`: GETs of 100 keys with overwrites | +9, +8, +25% when it ran first; +1, +2, -13% when second | | Removed (34f7ff8), and restored: while a minority is silent, reads of a busy key waited for a second hedge in 162 of 350 runs in virtual time, and in none with it |
 | The second slot of `lastChange`: PUTs of 4 KiB | 0, +8, +20% when first; +16, +19, -3% when second | | Kept |
 | Fetches of 4 MiB: a rebuild | 1.14, 1.34, 1.51 GB/s | 1.12, 1.14, 1.14 with 1 MiB | Kept |
 | Fetch sizes that follow the rate | 1.18, 1.18, 1.32 GB/s | As above, but a slow copy's time left is wrong by 33% | Kept |

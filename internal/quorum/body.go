@@ -210,7 +210,8 @@ func (b *Body) getLoadableLength(offset int64) int64 {
 	return min(b.end-b.offset, b.chunkLimit-offset%readAlignment)
 }
 
-// retryLocalLookup finds a version that reached this node during the query.
+// retryLocalLookup finds a version that reached this node during the query, or
+// that a write in flight has replaced here.
 func (b *Body) retryLocalLookup() {
 	c := b.coordinator
 	local, write := c.cluster.Local, b.value.KeyVersion()

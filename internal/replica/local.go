@@ -67,7 +67,8 @@ type LocalReader interface {
 	LookupAll(keys []string, visit func(index int, entry *LocalEntry)) error
 	// LookupCached sets *entry to the state of key if that is in memory, and otherwise returns false.
 	LookupCached(key string, entry *LocalEntry) bool
-	// LookupVersion sets *entry to that of one version, or returns ErrGone.
+	// LookupVersion sets *entry to that of one version, or returns ErrGone. It
+	// may find a version that has been overwritten.
 	LookupVersion(write record.KeyVersion, entry *LocalEntry) error
 	// ReadEntryBody is ReadBody for an entry from a lookup. It follows a relocation, and keeps reading an
 	// overwritten body while that exists. It returns ErrGone, or records the damage and returns ErrDamaged.

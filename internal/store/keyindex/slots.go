@@ -69,7 +69,7 @@ func (t *slotTable) beginChange(key string, previous, next *schema.Summary, reco
 	}
 	keyHash := xxh3.HashString(key)
 	_, stripe, tag := t.locate(keyHash)
-	stripe.beginChange(tag)
+	stripe.beginChange(tag, key, previous.Version != next.Version)
 	t.changes = append(t.changes, slotChange{int(keyHash % uint64(len(t.sums))), stripe, recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous)})
 }
 
@@ -156,10 +156,19 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	return nil
 }
 
-// LookUpVersion sets *e to the entry of write, or returns ErrGone.
+// LookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
+// key is being overwritten, a majority may still vote for its previous version,
+// whose body remains in its segment.
 func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 	if err := x.LookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {
 		return err
+	}
+	if x.slots.built.Load() {
+		_, stripe, _ := x.slots.locate(xxh3.HashString(write.Key))
+		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
+			*e = *old
+			return nil
+		}
 	}
 	return fmt.Errorf("key %q has version %s, not %s: %w", e.Key, e.Version, write.Version, replica.ErrGone)
 }

@@ -23,6 +23,8 @@ type stripe struct {
 	// tags has the cacheTag of each way, or zero if the way is empty.
 	tags atomic.Uint64
 	ways [cacheWayCount]atomic.Pointer[schema.Entry]
+	// replaced is the last cached entry whose key was overwritten.
+	replaced atomic.Pointer[schema.Entry]
 }
 
 // cacheTag has the index of a key's slot within its stripe, and above that further bits of its hash. It is never zero.
@@ -71,14 +73,17 @@ func (s *stripe) insertEntry(sequence uint64, tag cacheTag, e *schema.Entry) {
 	s.setWay(victim, tag, e)
 }
 
-// beginChange makes the sequence odd, and evicts the entries that share a slot with the key of tag.
-func (s *stripe) beginChange(tag cacheTag) {
+// beginChange makes the sequence odd, and evicts the entries that share a slot with key.
+func (s *stripe) beginChange(tag cacheTag, key string, isOverwrite bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sequence.Or(1)
 	tags := s.tags.Load()
 	if tags == 0 {
 		return
+	}
+	if e := s.findEntry(tag, key); e != nil && isOverwrite {
+		s.replaced.Store(e)
 	}
 	for way := range cacheWayCount {
 		if getWayTag(tags, way)%slotsPerStripe == tag%slotsPerStripe {

@@ -23,16 +23,17 @@ func TestChangeEvictsOnlyTheEntriesOfItsSlot(t *testing.T) {
 	for key, tag := range tags {
 		s.insertEntry(0, tag, newKeyedEntry(key))
 	}
-	s.beginChange(tags["changed"])
+	s.beginChange(tags["changed"], "changed", true)
 	for key, isKept := range map[string]bool{"changed": false, "same slot": false, "other slot": true, "slot 0": true} {
 		require.Equal(t, isKept, s.findEntry(tags[key], key) != nil, key)
 	}
+	require.Equal(t, "changed", s.replaced.Load().Key)
 }
 
 func TestLookupThatOverlapsAChangeIsNotCached(t *testing.T) {
 	var s stripe
 	tag, sequence := makeCacheTag(1, 0), s.sequence.Load()
-	s.beginChange(tag)
+	s.beginChange(tag, "key", true)
 	s.insertEntry(sequence, tag, newKeyedEntry("key"))
 	require.Nil(t, s.findEntry(tag, "key"))
 }
