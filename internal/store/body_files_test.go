@@ -556,6 +556,25 @@ func TestBodiesGoToTheLogIfTheDataDirectoryCannotPunchHoles(t *testing.T) {
 	})
 }
 
+func TestReclaimBetweenIndexWriteAndUsageReportLeavesNoUsage(t *testing.T) {
+	runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
+		h.apply(makeObject("o", 1, tileSize))
+		h.restart() // Closes the file.
+		h.vote()
+		before := h.bodies.ListUsage()
+		require.Len(t, before, 1)
+		h.apply(makeTombstone("o", 2))
+		for id, usage := range before {
+			h.bodies.SetUsage(id, usage)
+			require.NoError(t, h.reclaimBodies(background))
+			h.bodies.SetUsage(id, bodies.Usage{}, bodies.Range{End: usage.LiveBytes})
+		}
+		require.NoError(t, h.reclaimBodies(background))
+		require.Zero(t, h.getStatus().Disks[0].UsedBytes)
+		require.EqualValues(t, 1, h.GetMetrics().DeletedBodyFiles)
+	})
+}
+
 // This test runs in real time, so that reclaims overlap with writes, commits and reads.
 func TestReclaimBesideOverwritesDamagesNothing(t *testing.T) {
 	t.Parallel()

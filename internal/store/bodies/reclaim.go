@@ -115,7 +115,8 @@ func (s *Set) Reclaim(c *Candidate) error {
 	err := s.confirmDisk(c.file.disk, path)
 	if err == nil {
 		path = s.getPath(path, c.File)
-		if c.isClosed() && c.liveEnd == 0 {
+		// The index changes before the usage does. A pending SetUsage makes the file a candidate again.
+		if c.isClosed() && c.liveEnd == 0 && s.GetUsage(c.File).RecordCount == 0 {
 			err = s.removeFile(c.file, path)
 		} else {
 			err = s.punchHoles(c, path)
