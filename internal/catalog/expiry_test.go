@@ -233,6 +233,9 @@ func TestNodesTakeTurnsAtExpiryAndReplaceOneThatFails(t *testing.T) {
 	runExpiryFixture(t, 5, func(t *testing.T, f *fixture) {
 		f.plantObjects("acquisition/", objectCount)
 		f.putObjects("kept")
+		// The first batch can be below the mark of a node that has just started, and tentative there. If the kill
+		// left it without a majority of votes, the first listing would repropose each of its keys.
+		f.WaitUntilConverged()
 		f.Nodes[2].Kill()
 		// Each page takes 2 s, so the pass needs several turns.
 		f.Observe(selectObjectListings().And(func(*testcluster.Message) bool { time.Sleep(2 * time.Second); return false }))

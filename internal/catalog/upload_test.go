@@ -276,12 +276,14 @@ func TestPartsRetriedDuringCompletionNeitherCorruptNorLeak(t *testing.T) {
 }
 
 func TestUploadsExpireOnTimeWhateverTheClocks(t *testing.T) {
+	// A sweep runs exactly at expiry, so lastOpen is the last instant with a defined result.
 	const expiry = 70 * time.Second
+	const lastOpen = expiry - time.Nanosecond
 	for name, scenario := range map[string]struct{ initiatorOffset, sweeperOffset, sweeperDelay, open, expired time.Duration }{
-		"correct clocks":             {open: expiry - 2*time.Second, expired: expiry + 5*time.Second},
+		"correct clocks":             {open: lastOpen, expired: expiry + 5*time.Second},
 		"sweeper restarted late":     {sweeperDelay: expiry, open: 10 * time.Second, expired: 20 * time.Second},
-		"initiator's clock is ahead": {initiatorOffset: year, open: expiry, expired: expiry + 10*time.Second},
-		"sweeper's clock is ahead":   {sweeperOffset: year, open: expiry - 2*time.Second, expired: expiry + 5*time.Second},
+		"initiator's clock is ahead": {initiatorOffset: year, open: lastOpen, expired: expiry + 10*time.Second},
+		"sweeper's clock is ahead":   {sweeperOffset: year, open: lastOpen, expired: expiry + 5*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
