@@ -15,23 +15,22 @@ func (x *Index) PrepareDuring(f *commitlog.Frame, appendFrame func() error) erro
 	if len(f.Changes) < minOverlappedChanges {
 		return appendFrame()
 	}
-	u := x.beginUpdate()
+	var u *update
 	var encoding sync.WaitGroup
-	encoding.Go(func() { u.writeEntries(f.Changes) })
+	encoding.Go(func() { u = x.prepareUpdate(f) })
 	err := appendFrame()
 	if encoding.Wait(); err != nil {
-		_ = u.batch.Close()
+		u.discard()
 		return err
 	}
 	x.prepared = u
 	return nil
 }
 
-// takePrepared returns an update that has the entries of f.
+// takePrepared returns the result of prepareUpdate for f.
 func (x *Index) takePrepared(f *commitlog.Frame) (u *update) {
 	if u, x.prepared = x.prepared, nil; u == nil {
-		u = x.beginUpdate()
-		u.writeEntries(f.Changes)
+		u = x.prepareUpdate(f)
 	}
 	return u
 }

@@ -133,12 +133,6 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	x.options.Log.Segments.CountDecisions(f)
 	u := x.takePrepared(f)
 	u.Position = position
-	u.segmentChanges[f.Segment] = 0
-	for index := range f.Changes {
-		if !f.Changes[index].IsCopy {
-			u.writeDerivedData(&f.Changes[index])
-		}
-	}
 	for number, difference := range u.segmentChanges {
 		updated := x.options.Log.Segments.Update(number, func(g *commitlog.Segment) {
 			g.LiveBytes += difference
@@ -155,6 +149,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 		u.set([]byte{stateSpace}, f.State)
 	}
 	x.unflushedLogBytes += f.End - f.Offset
+	x.slots.beginChanges()
 	x.gaps.beginChanges(f.Changes)
 	if err := x.writeBatch(u.batch, &u.Overview); err != nil {
 		return err
@@ -219,14 +214,29 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 	return x.writeBatch(u.batch, &u.Overview)
 }
 
-// writeEntries writes in key order, and apart from the version keys, so that
-// each memtable insertion continues the search of the one before.
-func (u *update) writeEntries(changes []schema.Change) {
+// prepareUpdate is the part of Publish that has no effect on readers. It writes the entries in key order,
+// and apart from the version keys, so that each memtable insertion continues the search of the one before.
+func (x *Index) prepareUpdate(f *commitlog.Frame) *update {
+	u, changes := x.beginUpdate(), f.Changes
+	u.segmentChanges[f.Segment] = 0
 	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
 		if !changes[index].IsCopy {
 			u.writeEntry(&changes[index])
 		}
 	}
+	for index := range changes {
+		if !changes[index].IsCopy {
+			u.writeDerivedData(&changes[index])
+		}
+	}
+	return u
+}
+
+// discard ends an update from prepareUpdate whose frame is not published.
+func (u *update) discard() {
+	_ = u.batch.Close()
+	clear(u.index.scopes.changes)
+	u.index.slots.clearChanges()
 }
 
 func (u *update) writeDerivedData(ch *schema.Change) {
@@ -249,7 +259,7 @@ func (u *update) writeDerivedData(ch *schema.Change) {
 	if previous.Version != next.Version {
 		recordDifference = u.addVersion(key, previous, -1, nil).Low + u.addVersion(key, &next, 1, ch.Next.Lineage).Low
 	}
-	u.index.slots.beginChange(key, previous, &next, recordDifference)
+	u.index.slots.prepareChange(key, previous, &next, recordDifference)
 }
 
 func (u *update) addUsage(key string, f *schema.Summary, sign int64) {

@@ -56,21 +56,34 @@ func toSlotDigest(sum uint64) uint64 { return sum | 1 }
 
 // slotChange is what one change does to its slot.
 type slotChange struct {
-	slot       int
-	stripe     *stripe
-	difference uint64
+	key         string
+	slot        int
+	stripe      *stripe
+	difference  uint64
+	tag         cacheTag
+	isOverwrite bool
 }
 
-// beginChange must precede the index write that makes a change visible. recordDifference is
+// prepareChange adds a change to the current write. recordDifference is
 // what that adds to the low word of the digest of all records.
-func (t *slotTable) beginChange(key string, previous, next *schema.Summary, recordDifference uint64) {
+func (t *slotTable) prepareChange(key string, previous, next *schema.Summary, recordDifference uint64) {
 	if t.sums == nil {
 		return
 	}
 	keyHash := xxh3.HashString(key)
 	_, stripe, tag := t.locate(keyHash)
-	stripe.beginChange(tag, key, previous.Version != next.Version)
-	t.changes = append(t.changes, slotChange{int(keyHash % uint64(len(t.sums))), stripe, recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous)})
+	t.changes = append(t.changes, slotChange{
+		key: key, slot: int(keyHash % uint64(len(t.sums))), stripe: stripe, tag: tag, isOverwrite: previous.Version != next.Version,
+		difference: recordDifference + t.getFlagTerm(key, next) - t.getFlagTerm(key, previous),
+	})
+}
+
+// beginChanges must precede the index write that makes the prepared changes visible.
+func (t *slotTable) beginChanges() {
+	for index := range t.changes {
+		change := &t.changes[index]
+		change.stripe.beginChange(change.tag, change.key, change.isOverwrite)
+	}
 }
 
 // finishChanges must follow that write, and precede any acknowledgment.
@@ -79,6 +92,11 @@ func (t *slotTable) finishChanges(overview *Overview) {
 	for _, change := range t.changes {
 		change.stripe.sequence.Add(change.stripe.sequence.Load() & 1)
 	}
+	t.clearChanges()
+}
+
+func (t *slotTable) clearChanges() {
+	clear(t.changes)
 	t.changes = t.changes[:0]
 }
 
