@@ -38,7 +38,7 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 	defer iterator.Close()
 	var indexKey, upper []byte
 	var e schema.Entry
-	order := SortIndexes(len(keys), func(a, b int) int { return strings.Compare(keys[a], keys[b]) })
+	order := sortIndexesByKey(len(keys), func(index int) string { return keys[index] })
 	for runLength := 1; len(order) > 0; order, runLength = order[runLength:], 1 {
 		for runLength < len(order) && areNeighbors(keys[order[runLength-1]], keys[order[runLength]]) {
 			runLength++

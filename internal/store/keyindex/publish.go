@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -219,7 +218,7 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 func (x *Index) prepareUpdate(f *commitlog.Frame) *update {
 	u, changes := x.beginUpdate(), f.Changes
 	u.segmentChanges[f.Segment] = 0
-	for _, index := range SortIndexes(len(changes), func(a, b int) int { return strings.Compare(changes[a].Next.Key, changes[b].Next.Key) }) {
+	for _, index := range sortIndexesByKey(len(changes), func(index int) string { return changes[index].Next.Key }) {
 		if !changes[index].IsCopy {
 			u.writeEntry(&changes[index])
 		}

@@ -2,11 +2,9 @@ package keyindex
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"unsafe"
 
@@ -190,16 +188,6 @@ func (r Reader) SumVersions(versions record.VersionRange) (sum record.Digest, er
 		return nil
 	})
 	return sum, err
-}
-
-// SortIndexes returns the numbers below count in stable order by compare.
-func SortIndexes(count int, compare func(a, b int) int) []int {
-	order := make([]int, count)
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Or(compare(a, b), a-b) })
-	return order
 }
 
 // FindHighestVersion returns the zero Version for an empty index.
