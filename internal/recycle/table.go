@@ -20,3 +20,13 @@ func MakeTable[T any](count int) []T {
 	}
 	return table
 }
+
+// PrefetchStride is a length for loops of PrefetchElement. It exceeds the number of cache misses that a core overlaps.
+const PrefetchStride = 64
+
+// PrefetchElement starts to load the first cache line of element, and ignores concurrent writes. The cache misses of a short
+// loop of such calls overlap, whereas those of a loop with locks or much other work follow each other.
+//
+//go:noinline
+//go:norace
+func PrefetchElement[T any](element *T) byte { return *(*byte)(unsafe.Pointer(element)) }

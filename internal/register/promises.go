@@ -66,6 +66,11 @@ func (p *Promises) lockSlot(keyHash uint64) (*promiseSlot, *sync.Mutex) {
 	return &p.slots[index], lock
 }
 
+// PrefetchSlot loads the slot of the key with the hash xxh3.HashString into the CPU's cache.
+func (p *Promises) PrefetchSlot(keyHash uint64) {
+	recycle.PrefetchElement(&p.slots[keyHash%uint64(len(p.slots))])
+}
+
 // Propose records a query for key. It reports whether an earlier query had a
 // higher version. A prepare may read the key only after the commit group lastGroup
 // has finished, because that may hold a vote for a lower version.

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
@@ -58,17 +59,32 @@ func (t *transaction) finish() {
 
 // getChangeSlots returns two elements of lastChange in one cache line. As in a
 // Bloom filter, the key can have changed only if both have.
-func (c *committer) getChangeSlots(key string) (first, second *uint64) {
-	hash := xxh3.HashString(key)
+func (c *committer) getChangeSlots(hash uint64) (first, second *uint64) {
 	line := &c.lastChange[hash>>8%uint64(len(c.lastChange))]
 	return &line[hash&3], &line[4+hash>>2&3]
+}
+
+// prefetchTables loads into the CPU's cache what the decisions about up to PrefetchStride entries read.
+func (t *transaction) prefetchTables(entries []schema.Entry) {
+	hashes := make([]uint64, 0, recycle.PrefetchStride)
+	for index := range min(len(entries), recycle.PrefetchStride) {
+		hashes = append(hashes, xxh3.HashString(entries[index].Key))
+	}
+	for _, hash := range hashes {
+		first, _ := t.store.committer.getChangeSlots(hash)
+		recycle.PrefetchElement(first)
+		t.store.promises.PrefetchSlot(hash)
+	}
 }
 
 // get returns the current state of a prefetched key. It repeats the lookup only
 // if a key with the same hash has changed since.
 func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
+	if index%recycle.PrefetchStride == 0 {
+		t.prefetchTables(p.Entries[index:])
+	}
 	c, e := &t.store.committer, &p.Entries[index]
-	if first, second := c.getChangeSlots(e.Key); min(*first, *second) <= p.Commit {
+	if first, second := c.getChangeSlots(xxh3.HashString(e.Key)); min(*first, *second) <= p.Commit {
 		t.store.index.UpdateLoss(e)
 		return e
 	}
@@ -83,7 +99,7 @@ func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
 // put replaces current, which must come from get, with next.
 func (t *transaction) put(current *schema.Entry, next schema.Entry) {
 	c := &t.store.committer
-	first, second := c.getChangeSlots(next.Key)
+	first, second := c.getChangeSlots(xxh3.HashString(next.Key))
 	*first, *second, c.pending[next.Key] = t.Commit, t.Commit, len(t.Changes)
 	t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: next})
 }

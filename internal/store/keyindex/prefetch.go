@@ -38,6 +38,9 @@ func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry))
 	var e schema.Entry
 	var misses []int
 	for index, key := range keys {
+		if index%recycle.PrefetchStride == 0 {
+			x.slots.prefetchKeys(keys[index:])
+		}
 		if x.LookUpCached(key, &e) {
 			visit(index, &e)
 		} else {

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
 )
@@ -39,6 +40,25 @@ type slotTable struct {
 func (t *slotTable) locate(keyHash uint64) (*atomic.Uint64, *stripe, cacheTag) {
 	slot := keyHash % uint64(len(t.sums))
 	return &t.sums[slot], &t.stripes[slot/slotsPerStripe], makeCacheTag(slot, keyHash)
+}
+
+func (t *slotTable) prefetchSlot(slot uint64) {
+	recycle.PrefetchElement(&t.sums[slot])
+	recycle.PrefetchElement(&t.stripes[slot/slotsPerStripe])
+}
+
+// prefetchKeys loads the slots of up to recycle.PrefetchStride keys into the CPU's cache.
+func (t *slotTable) prefetchKeys(keys []string) {
+	if len(keys) < MinBatchLookups || !t.built.Load() {
+		return
+	}
+	slots := make([]uint64, 0, recycle.PrefetchStride)
+	for _, key := range keys[:min(len(keys), recycle.PrefetchStride)] {
+		slots = append(slots, xxh3.HashString(key)%uint64(len(t.sums)))
+	}
+	for _, slot := range slots {
+		t.prefetchSlot(slot)
+	}
 }
 
 // getFlagTerm returns what the flags of a key contribute to its slot.
@@ -80,6 +100,9 @@ func (t *slotTable) prepareChange(key string, previous, next *schema.Summary, re
 
 // beginChanges must precede the index write that makes the prepared changes visible.
 func (t *slotTable) beginChanges() {
+	for index := range t.changes {
+		t.prefetchSlot(uint64(t.changes[index].slot))
+	}
 	for index := range t.changes {
 		change := &t.changes[index]
 		change.stripe.beginChange(change.tag, change.key, change.isOverwrite)
