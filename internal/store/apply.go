@@ -129,15 +129,15 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		release(err)
 		return err
 	}
-	var cost int64
+	cost, keyCount := int64(0), int64(len(items))
 	for index := range items {
 		item := &items[index]
-		cost += recordCost + int64(len(item.Metadata))
-		if !item.isInBodyFile() && item.checksums != nil {
+		cost += recordCost + int64(len(item.Key)+len(item.Metadata))
+		if !item.isInBodyFile() && (item.checksums != nil || item.BodySize() <= s.options.MaxInlineBytes) {
 			cost += int64(len(item.Body))
 		}
 	}
-	return s.commit(ctx, &commitRequest{cost: cost, background: request.Background, finish: release, decide: func(t *transaction) error {
+	return s.commit(ctx, &commitRequest{cost: cost, keyCount: keyCount, background: request.Background, finish: release, decide: func(t *transaction) error {
 		if err := s.checkOrigin(request.Origin, &t.state); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
@@ -24,6 +25,11 @@ const (
 	// bounds how long they delay those.
 	maxGroupCost           = 16 << 20
 	maxBackgroundGroupCost = 2 << 20
+	// A group of maxBackgroundGroupCost takes the committer about twice fastSyncTime. If syncs are slower, the keys of background
+	// applies count for less, down to minRecordCost, so that a catch-up does not get one fetch for each sync (journal/catch-up.md).
+	fastSyncTime             = 2 * time.Millisecond
+	minRecordCost            = recordCost / 16
+	syncTimeSmoothingDivisor = 16
 	// maxBypassCount is how many groups in a row may exclude a waiting background
 	// request, if foreground requests fill them.
 	maxBypassCount = 8
@@ -41,6 +47,8 @@ type commitRequest struct {
 	finish     func(error)
 	cost       int64
 	background bool
+	// keyCount is the number of keys in the cost of an apply.
+	keyCount int64
 	// seal makes the group start a new segment.
 	seal bool
 
@@ -61,13 +69,13 @@ type requestList struct {
 	cost     int64
 }
 
-// moveTo appends requests to group while its cost is below limit.
-func (l *requestList) moveTo(group *requestList, limit int64) {
+// moveTo appends requests to group while its cost is below limit. There each key of a keyCount costs keyDiscount less.
+func (l *requestList) moveTo(group *requestList, limit, keyDiscount int64) {
 	for len(l.requests) > 0 && group.cost < limit {
 		request := l.requests[0]
 		l.requests[0] = nil
 		l.requests, l.cost = l.requests[1:], l.cost-request.cost
-		group.requests, group.cost = append(group.requests, request), group.cost+request.cost
+		group.requests, group.cost = append(group.requests, request), group.cost+request.cost-request.keyCount*keyDiscount
 	}
 }
 
@@ -89,6 +97,12 @@ type committer struct {
 	pending map[string]int
 	buffer  []byte
 	changes []schema.Change
+	// syncTime is the moving average of the time that the log takes to write and sync a frame.
+	syncTime time.Duration
+}
+
+func (c *committer) getKeyDiscount() int64 {
+	return recordCost - max(minRecordCost, int64(recordCost*fastSyncTime/max(c.syncTime, fastSyncTime)))
 }
 
 // commit queues request and waits until its outcome is durable and visible. If
@@ -130,15 +144,15 @@ func (s *Store) enqueue(request *commitRequest) error {
 	return nil
 }
 
-func (q *commitQueue) takeGroup() []*commitRequest {
+func (q *commitQueue) takeGroup(keyDiscount int64) []*commitRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	var group requestList
 	if q.bypassCount >= maxBypassCount {
-		q.background.moveTo(&group, 1)
+		q.background.moveTo(&group, 1, keyDiscount)
 		q.bypassCount = 0
 	}
-	q.foreground.moveTo(&group, maxGroupCost)
+	q.foreground.moveTo(&group, maxGroupCost, 0)
 	limit := int64(maxBackgroundGroupCost)
 	if len(group.requests) > 0 {
 		limit /= 2
@@ -146,14 +160,15 @@ func (q *commitQueue) takeGroup() []*commitRequest {
 	if group.cost >= limit && len(q.background.requests) > 0 {
 		q.bypassCount++
 	}
-	q.background.moveTo(&group, limit)
+	q.background.moveTo(&group, limit, keyDiscount)
 	return group.requests
 }
 
 func (s *Store) runCommitter() {
+	takeGroup := func() []*commitRequest { return s.queue.takeGroup(s.committer.getKeyDiscount()) }
 	for stopped := false; !stopped; {
 		stopped = lifecycle.WaitFor(s.running, s.lifecycle, s.queue.ready) != nil
-		for group := s.queue.takeGroup(); len(group) > 0; group = s.queue.takeGroup() {
+		for group := takeGroup(); len(group) > 0; group = takeGroup() {
 			err := s.Err()
 			if err == nil {
 				s.counters.jobs.commit.BeginStep()
@@ -185,9 +200,11 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		if stateChanged || t.mustLog || t.Offset == 0 {
 			t.State = &t.state
 		}
+		earlierSyncTime := s.log.GetCounters().SyncTime
 		if err := s.index.PrepareDuring(&t.Frame, func() error { return s.log.Append(end, &t.Frame, &t.buffer) }); err != nil {
 			return err
 		}
+		s.committer.syncTime += (s.log.GetCounters().SyncTime - earlierSyncTime - s.committer.syncTime) / syncTimeSmoothingDivisor
 		position := end.Advance(&t.Frame)
 		position.HasGaps = false
 		s.advanceWitness(position.History)
