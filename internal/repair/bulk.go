@@ -35,7 +35,7 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 	donors := p.selectBulkDonors()
 	group, workContext := errgroup.WithContext(ctx)
 	chunks := make(chan record.VersionRange)
-	workerCount := workersPerDonor * len(donors)
+	workerCount := max(workersPerDonor*len(donors), r.getSmallStreamCount())
 	if p.getChunkSize() < maxChunkSize {
 		workerCount = max(workerCount, p.repairer.getStreamCount())
 	}

@@ -20,6 +20,8 @@ const (
 	groupBytes                             = 16 << 20
 	// maxStreamCount streams keep several disks and cores busy, even with few donors.
 	maxStreamCount, streamBytesPerSecond = 24, 64 << 20
+	// A stream of small records waits for a fetch, its lookups and two commits in turn.
+	streamRecordsPerSecond = 50_000
 	// A scan is one record, so its stream copies several of its parts at a time.
 	maxBlobCopyCount = 12
 )
@@ -45,6 +47,11 @@ func (s *session) estimateRecordCount(byteCount int64, low, high int) int {
 // getStreamCount returns how many concurrent fetches of large bodies the ceiling of a catch-up needs.
 func (r *Repairer) getStreamCount() int {
 	return int(min(max(r.getCatchUpLimits().Ceiling.Bytes/streamBytesPerSecond, 1), maxStreamCount))
+}
+
+// getSmallStreamCount is getStreamCount for small records.
+func (r *Repairer) getSmallStreamCount() int {
+	return int(min(r.getCatchUpLimits().Ceiling.Records/streamRecordsPerSecond, int64(r.getStreamCount())))
 }
 
 // getBlobCopyCount returns how many blobs one stream copies at a time. Each waits for the scheduler within its timeout.
