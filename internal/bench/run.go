@@ -213,6 +213,7 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		return err
 	}
 	defer timer.Close()
+	silent := silenceDetector{run.queues, make([]queueProgress, len(run.queues)), run.workload.failoverTimeout}
 	for requestIndex, scheduled := range run.workload.generateArrivals(rate) {
 		now := time.Since(run.start)
 		for ; now < scheduled && ctx.Err() == nil; now = time.Since(run.start) {
@@ -227,8 +228,12 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 			delays.RecordDuration(now - scheduled)
 		}
 		endpointIndex := requestIndex % len(run.queues)
+		if silent.isSilent(endpointIndex, now) {
+			endpointIndex = silent.selectOther(endpointIndex, requestIndex/len(run.queues), now)
+		}
 		select {
 		case run.queues[endpointIndex] <- scheduled:
+			silent.endpoints[endpointIndex].queuedCount++
 		default:
 			run.recordQueueTimeout(endpointIndex, scheduled)
 		}

@@ -45,6 +45,9 @@ type workload struct {
 	connectionCount  int
 	warmup, duration time.Duration
 	startTime        time.Time // of the warm-up; zero for as soon as possible
+	// failoverTimeout keeps the queue of a paused node from delaying the requests after its pause. It is off by default,
+	// because each endpoint then gets exactly its share; set it to measure a resumed node (journal/catch-up.md).
+	failoverTimeout time.Duration
 
 	generatorIndex, generatorCount int
 }

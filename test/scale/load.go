@@ -128,6 +128,8 @@ func (m *machine) startLoad(share float64, arguments ...string) (finish func(isI
 		"--bucket", tileBucket, "--prefix", tilePrefix, "--sizes", bodySize, "--keys", fmt.Sprint(m.history.cycleCount * tileCount),
 		"--generator-count", strconv.Itoa(m.generatorCount), "--generator-index", strconv.Itoa(m.index - len(m.addresses)),
 		"--warmup", "0s", "--duration", "24h", "--output", path + ".json", "--per-endpoint",
+		// A failover hides no stall, since the GETs that wait for the node by then exceed their limit.
+		"--failover-timeout", (maxGetMilliseconds * time.Millisecond).String(),
 	}, arguments...)...)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
