@@ -240,7 +240,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		TLSCertificateFile: settings.S3.TLSCertificateFile,
 		TLSKeyFile:         settings.S3.TLSKeyFile,
 		SpoolDirectory:     settings.Storage.DataDirectory,
-		IsReady:            n.admin.IsReady,
+		IsReady:            func() bool { return n.admin.IsReady() && !n.repairer.IsAloneBehind() },
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
 		Scheduler:          n.scheduler,

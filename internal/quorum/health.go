@@ -113,10 +113,13 @@ func (c *Coordinator) selectFastest(candidates cluster.Set) int {
 	best, bestLatency := 0, time.Duration(math.MaxInt64)
 	for member := range candidates.All() {
 		latency := c.health.latencies[member].get()
-		if !c.isVoting(member) {
+		switch {
+		case !c.isVoting(member):
 			latency += time.Hour
-		} else if c.isStalled(member) {
+		case c.isStalled(member):
 			latency += time.Second
+		case c.cluster.CatchingUp[member].Load():
+			latency += 2 * maxHedgeDelay // Its slots match no digest, and each key that it lacks costs a second round trip.
 		}
 		if latency < bestLatency {
 			best, bestLatency = member, latency

@@ -77,6 +77,14 @@ func (r *Repairer) isCatchingUp() bool {
 	return state.catchUp.isActive() && !r.tracker.watchdog.isStalled(catchUpJob)
 }
 
+// IsAloneBehind reports whether this member has been catching up for catchUpDelay, while every other member votes and is
+// current. Those then answer clients faster, and have carried the same load during the outage.
+func (r *Repairer) IsAloneBehind() bool {
+	state := r.tracker.getState()
+	return r.isCatchingUp() && time.Since(state.pull.startedAt) >= catchUpDelay &&
+		len(r.selectPeers(&state, (*peerState).isDonor)) == len(r.peers)
+}
+
 // getCatchUpProgress returns nil twice unless the member is catching up. Records
 // and bytes share one estimate of the time left, in which each counts with the
 // time that it takes at the floor of a catch-up.

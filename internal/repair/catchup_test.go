@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
@@ -105,4 +106,31 @@ func TestKeyWithoutReadableBlobDoesNotBlockOlderRecords(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMemberThatAloneCatchesUpGetsNeitherQueriesNorClients(t *testing.T) {
+	options := testcluster.Options{Size: 3, ConfigureScheduler: limitCatchUp(scheduler.Rate{Records: 100, Bytes: 1 << 20})}
+	runCluster(t, options, func(t *testing.T, h *harness) {
+		h.Nodes[0].StopRepair()
+		items := h.newItems(0, 5000, 1)
+		h.write([]int{1, 2}, items...)
+		h.Nodes[0].StartRepair()
+		require.False(t, h.Nodes[0].GetRepairer().IsAloneBehind())
+		h.WaitUntil("member 0 is alone behind", h.Nodes[0].GetRepairer().IsAloneBehind)
+		require.False(t, h.Nodes[1].GetRepairer().IsAloneBehind())
+
+		coordinator := h.Nodes[1].GetCoordinator()
+		widenedCount := coordinator.GetMetrics().WidenedRounds
+		_, err := coordinator.Read(t.Context(), quorum.ConsistencyQuorum, []string{items[0].Key}, make([]quorum.Value, 1))
+		require.NoError(t, err)
+		require.Equal(t, widenedCount, coordinator.GetMetrics().WidenedRounds)
+
+		h.Nodes[2].Pause()
+		h.WaitUntil("member 0 takes clients", func() bool { return !h.Nodes[0].GetRepairer().IsAloneBehind() })
+		require.NotNil(t, h.getReport(0).CatchUp)
+		h.Nodes[2].Resume()
+		h.WaitUntilConverged()
+		h.WaitUntil("member 0 gets queries", func() bool { return !h.Nodes[1].GetView().CatchingUp[0].Load() })
+		require.False(t, h.Nodes[0].GetRepairer().IsAloneBehind())
+	})
 }

@@ -90,6 +90,7 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 		if err == nil {
 			r.checkOwnDisk(ctx, member, peer.status)
 		}
+		r.cluster.CatchingUp[member].Store(err == nil && peer.status.CatchingUp)
 		r.tracker.update(func(state *trackedState) {
 			tracked := &state.peers[member]
 			if state.generation == generation {

@@ -6,6 +6,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -83,6 +84,8 @@ type Cluster struct {
 	Local    Local
 	// Scheduler paces this node's work other than tile reads and plain writes.
 	Scheduler *scheduler.Scheduler
+	// CatchingUp has StatusReply.CatchingUp of each peer, as repair last saw it. Queries avoid those peers.
+	CatchingUp [record.MaxMembers]atomic.Bool
 }
 
 // Size returns the member count.
