@@ -213,7 +213,9 @@ func (f *guardedFile) runSync(sync func() error) (tableError error) {
 
 func (f *guardedFile) runFullSync(sync func() error) error {
 	err := f.runSync(sync)
-	f.unsynced, f.syncedSize = nil, f.syncedSize+int64(len(f.unsynced))
+	if len(f.unsynced) > 0 { // Concurrent compactions sync one handle of the directory.
+		f.unsynced, f.syncedSize = nil, f.syncedSize+int64(len(f.unsynced))
+	}
 	return err
 }
 
