@@ -7,6 +7,9 @@ const (
 	// as canEndSample says.
 	minSampleReads, minSampleFactor = 8, 4
 	minSampleTime, maxSampleTime    = 250 * time.Millisecond, time.Second
+	// A sample that takes minSlowdown times as long as expected scales the whole model. As a mere sample of small
+	// reads it would flatten the slope, and the slow disk would attract the largest reads.
+	minSlowdown = 4
 	// sampleWindow is the number of samples after which the weight of one has fallen to 1/e.
 	sampleWindow = 32
 	// A sample whose mean read exceeds fullWeightMiB has only as much influence on the slope as one of that size.
@@ -28,6 +31,9 @@ type serviceModel struct {
 func (m *serviceModel) recordRead(bytes int64, now time.Time, running load) {
 	m.sample.add(1, bytes)
 	duration := now.Sub(m.sampleStart)
+	if expected := m.predict(m.sample) + m.predict(running); expected > 0 && duration > max(minSampleTime, minSlowdown*expected) {
+		m.scale(float64(duration) / float64(expected))
+	}
 	if running.count == 0 || m.weight == 0 || m.canEndSample(duration, running) {
 		count := float64(m.sample.count)
 		m.addSample(count, float64(m.sample.bytes)/(1<<20)/count, float64(duration)/count)
@@ -64,6 +70,11 @@ func (m *serviceModel) addSample(weight, size, nanoseconds float64) {
 		slope = m.timeSum / m.sizeSum
 	}
 	m.timePerMiB, m.timePerRead = time.Duration(slope), time.Duration((m.timeSum-slope*m.sizeSum)/m.weight)
+}
+
+func (m *serviceModel) scale(factor float64) {
+	m.timeSum, m.productSum = m.timeSum*factor, m.productSum*factor
+	m.timePerRead, m.timePerMiB = time.Duration(float64(m.timePerRead)*factor), time.Duration(float64(m.timePerMiB)*factor)
 }
 
 func (m *serviceModel) predict(reads load) time.Duration {

@@ -81,6 +81,16 @@ func TestOverlappingAndCachedReadsDoNotMakeBytesSeemFree(t *testing.T) {
 	})
 }
 
+func TestSlowSmallReadDoesNotMakeBytesSeemFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timePerMiB, slowdown = 35 * time.Millisecond, 300
+		var q Queue
+		runReaders(t, &q, 10, 1, 0, timePerMiB)
+		require.NoError(t, q.Run(t.Context(), 32<<10, false, func() { time.Sleep(slowdown * timePerMiB / 32) }))
+		require.InEpsilon(t, slowdown*timePerMiB, q.GetEstimate().TimePerMiB, 0.5)
+	})
+}
+
 func TestIdleDiskKeepsItsTimePerMiB(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q Queue
