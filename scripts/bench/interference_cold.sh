@@ -16,7 +16,8 @@ create_cold_images() {
 }
 
 attach_cold_disks() {
-  local key_count=$((DATA_RATIO * MEMORY_MIB * 1048576 / 333000)) directory
+  local key_count directory
+  key_count=$(calculate %.0f "$DATA_RATIO * $MEMORY_MIB * 1048576 / 333000")
   directory=$IMAGE_DIRECTORY/$(basename "${PREFILL_PROGRAM:-$PLENUM}")-lab-sparse-$key_count-$CLUSTER_SIZE
   directory+=${HOST_INDEX:+-host-$HOST_INDEX}
   data_flags=(--sizes lab-sparse --keys "$key_count") limit_flags=(--disk-bytes $((DISK_MBPS * 1000000)))
