@@ -137,8 +137,8 @@ type Coordinator struct {
 	space       spaceState
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair
-	// unpaidListSteps has the record count of each abandoned step of a listing.
-	unpaidListSteps chan int
+	// unpaidListSteps counts the abandoned steps of listings.
+	unpaidListSteps atomic.Int32
 
 	randomMutex sync.Mutex
 	random      io.Reader
@@ -171,7 +171,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
 	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites, sleep: c.sleep}
-	c.replicas, c.unpaidListSteps = slices.Clone(view.Replicas), make(chan int, maxUnpaidListSteps)
+	c.replicas = slices.Clone(view.Replicas)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
 	c.indexGuard.pool, c.listGuard.pool = &c.pool, &c.pool

@@ -29,36 +29,22 @@ func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost sch
 
 // runPacedListStep is listStep, and pays afterwards, when the number of records is known. A client that leaves before that
 // would list for free, so one later step pays for it in advance.
-func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.ListRequest, available bool) (result *step, err error) {
-	recordCount := min(request.Limit, maxStepLimit)
-	if recordCount <= maxInteractiveRecords {
+func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.ListRequest, available bool) (*step, error) {
+	if request.Limit <= maxInteractiveRecords {
 		return c.listStep(ctx, request, available)
 	}
-	pay := func(recordCount int) error {
-		if recordCount <= maxInteractiveRecords {
-			return nil
+	if c.unpaidListSteps.Load() > 0 {
+		if err := c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: min(request.Limit, maxStepLimit)}); err != nil {
+			return nil, err
 		}
-		return c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: recordCount})
+		c.unpaidListSteps.Add(-1)
 	}
-	select {
-	case unpaidCount := <-c.unpaidListSteps:
-		if err = pay(unpaidCount); err != nil {
-			recordCount = unpaidCount
-		}
-	default:
+	result, err := c.listStep(ctx, request, available)
+	if err == nil && len(result.records) > maxInteractiveRecords {
+		err = c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: len(result.records)})
 	}
-	if err == nil {
-		result, err = c.listStep(ctx, request, available)
-	}
-	if err == nil {
-		recordCount = len(result.records)
-		err = pay(recordCount)
-	}
-	if err != nil && ctx.Err() != nil {
-		select {
-		case c.unpaidListSteps <- recordCount:
-		default:
-		}
+	if err != nil && ctx.Err() != nil && c.unpaidListSteps.Load() < maxUnpaidListSteps {
+		c.unpaidListSteps.Add(1)
 	}
 	return result, err
 }

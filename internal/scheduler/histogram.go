@@ -12,15 +12,20 @@ func getBucket(latency time.Duration) int {
 	return min(int(bucketsPerDoubling*math.Log2(float64(latency.Microseconds()+1))), bucketCount-1)
 }
 
-// histogram has, for each bucket, the number of reads in it and in all higher ones.
-type histogram [bucketCount + 1]float64
+// histogram has the number of reads in each bucket.
+type histogram [bucketCount]float64
 
-func (h *histogram) countAbove(latency time.Duration) float64 { return h[getBucket(latency)+1] }
+func (h *histogram) countFrom(firstBucket int) (total float64) {
+	for _, count := range h[firstBucket:] {
+		total += count
+	}
+	return total
+}
 
 func (h *histogram) getP99() time.Duration {
 	bucket := 0
-	for h[bucket] > h[0]*slowShare {
-		bucket++
+	for remaining := (1 - slowShare) * h.countFrom(0); remaining > 0 && bucket < bucketCount; bucket++ {
+		remaining -= h[bucket]
 	}
 	return time.Duration(math.Exp2(float64(bucket)/bucketsPerDoubling) * float64(time.Microsecond))
 }

@@ -76,8 +76,7 @@ func (p *policy) getProbePeriod() time.Duration {
 func (p *policy) update(s *sample) {
 	p99, isQuiet := s.reads.getP99(), min(s.usedSpeed, p.getSpeed()) <= minSpeed && !p.isOverloaded
 	// The queues that the work has left must not enter the baseline.
-	isDraining := !p.wasQuiet || p99 > p.getBudget() && p99 < p.lastP99
-	if isQuiet && !isDraining {
+	if isQuiet && p.wasQuiet {
 		p.updateBaseline(s)
 		p.isProbing = false
 	} else if s.start.Before(s.end.Truncate(p.getProbePeriod())) && p99 > budgetMargin {
@@ -89,11 +88,8 @@ func (p *policy) update(s *sample) {
 
 func (p *policy) updateSpeed(s *sample, isQuiet bool) {
 	seconds, hadCredit := s.end.Sub(s.start).Seconds(), p.credit >= 0
-	creditRate := max(slowShare*s.reads[0]/seconds, minCreditRate)
-	change := creditRate*seconds - s.reads.countAbove(p.getBudget())
-	if s.usedSpeed <= minSpeed && p.speed > minSpeed {
-		change = max(change, creditRate*seconds) // No work has caused these reads.
-	}
+	creditRate := max(slowShare*s.reads.countFrom(0)/seconds, minCreditRate)
+	change := creditRate*seconds - s.reads.countFrom(getBucket(p.getBudget())+1)
 	p.credit = min(max(p.credit+change, -creditSeconds*creditRate), max(creditSeconds*creditRate, minCreditLimit))
 	switch {
 	case p.isOverloaded:

@@ -122,9 +122,8 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 }
 
 func (s *Scheduler) takeIfUnlimited(q *queue, owed float64) bool {
-	s.mutex.Lock()
+	s.lockInterval()
 	defer s.mutex.Unlock()
-	s.advanceInterval()
 	if !math.IsInf(s.policy.getSpeed(), 1) {
 		return false
 	}
@@ -134,9 +133,8 @@ func (s *Scheduler) takeIfUnlimited(q *queue, owed float64) bool {
 
 // takeTokens takes up to owed tokens. It returns the rest, and when to ask again.
 func (s *Scheduler) takeTokens(q *queue, owed, ceilingSpeed float64, hasWaited bool) (float64, time.Duration) {
-	s.mutex.Lock()
+	now := s.lockInterval()
 	defer s.mutex.Unlock()
-	now := s.advanceInterval()
 	speed := min(q.applyBacklog(s.policy.getSpeed()), ceilingSpeed, unlimitedRate)
 	burst := max(speed*burstDuration.Seconds(), min(speed, 1)*minBurstTokens)
 	available := q.tokens + speed*now.Sub(q.refilledAt).Seconds()

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"plenum/internal/timeslice"
@@ -27,13 +26,9 @@ type Options struct{ Limits [ClassCount]Limits }
 // at one common multiple of its floor, the speed. A nil Scheduler accepts Wait, Delay, GetBatchSize and all
 // observations, and delays nothing.
 type Scheduler struct {
-	// readCounts has the tile reads of the current interval, by bucket.
-	readCounts [bucketCount]atomic.Uint32
-	// intervalEnd changes under mutex.
-	intervalEnd atomic.Pointer[time.Time]
-
-	mutex         sync.Mutex
-	intervalStart time.Time
+	mutex sync.Mutex
+	// interval is the current one. The first call after its end replaces it.
+	interval sample
 	// floorsMetAt is the end of the last interval in which the speed kept no work below its floor.
 	floorsMetAt time.Time
 	policy      policy
@@ -43,27 +38,22 @@ type Scheduler struct {
 // New returns the Scheduler of one node.
 func New(options Options) *Scheduler {
 	now := time.Now()
-	s := &Scheduler{policy: policy{speed: math.Inf(1), credit: minCreditLimit}, intervalStart: now, floorsMetAt: now}
-	s.intervalEnd.Store(new(now.Add(minInterval)))
+	s := &Scheduler{policy: policy{speed: math.Inf(1), credit: minCreditLimit}, floorsMetAt: now}
+	s.interval = sample{start: now, end: now.Add(minInterval)}
 	for class := range s.queues {
 		s.queues[class].initialize(options.Limits[class].withDefaults(defaultLimits[class]))
 	}
 	return s
 }
 
-// ObserveRead records a tile read that began at started, and whose byteCount bytes are now ready to be sent. It takes
-// a lock only once in each interval.
+// ObserveRead records a tile read that began at started, and whose byteCount bytes are now ready to be sent.
 func (s *Scheduler) ObserveRead(started time.Time, byteCount int64) {
 	if s == nil {
 		return
 	}
-	now := time.Now()
-	if !now.Before(*s.intervalEnd.Load()) {
-		s.mutex.Lock()
-		s.advanceInterval()
-		s.mutex.Unlock()
-	}
-	s.readCounts[getBucket(now.Sub(started)+time.Duration(byteCount)*viewerTimePerByte)].Add(1)
+	now := s.lockInterval()
+	defer s.mutex.Unlock()
+	s.interval.reads[getBucket(now.Sub(started)+time.Duration(byteCount)*viewerTimePerByte)]++
 }
 
 // ObserveOverload reports that clients' requests queue or are refused. All other work drops to its minimal rate at
@@ -72,26 +62,24 @@ func (s *Scheduler) ObserveOverload() {
 	if s == nil {
 		return
 	}
-	s.mutex.Lock()
+	s.lockInterval()
 	defer s.mutex.Unlock()
-	s.advanceInterval()
 	s.policy.speed, s.policy.isOverloaded = minSpeed, true
 }
 
-// advanceInterval ends the current interval if its time has passed, and returns the time. The caller holds mutex.
-func (s *Scheduler) advanceInterval() time.Time {
+// lockInterval locks mutex, ends the current interval if its time has passed, and returns the time.
+func (s *Scheduler) lockInterval() time.Time {
+	s.mutex.Lock()
 	now := time.Now()
-	if !now.Before(*s.intervalEnd.Load()) {
+	if !now.Before(s.interval.end) {
 		s.endInterval(now)
 	}
 	return now
 }
 
 func (s *Scheduler) endInterval(now time.Time) {
-	measured := sample{start: s.intervalStart, end: now}
-	for bucket := bucketCount - 1; bucket >= 0; bucket-- {
-		measured.reads[bucket] = measured.reads[bucket+1] + float64(s.readCounts[bucket].Swap(0))
-	}
+	measured := &s.interval
+	measured.end = now
 	for class := range s.queues {
 		// The scrub runs for weeks, so it belongs to the baseline.
 		if Class(class) != ClassScrub {
@@ -102,12 +90,11 @@ func (s *Scheduler) endInterval(now time.Time) {
 	if s.policy.speed >= 1 || measured.usedSpeed == 0 {
 		s.floorsMetAt = now
 	}
-	s.policy.update(&measured)
-	if measured.reads[0] > 1 {
+	s.policy.update(measured)
+	if measured.reads.countFrom(0) > 1 {
 		timeslice.Enable(maxInterval)
 	}
-	s.intervalStart = now
-	s.intervalEnd.Store(new(now.Add(s.policy.getInterval())))
+	s.interval = sample{start: now, end: now.Add(s.policy.getInterval())}
 }
 
 // State is what a Scheduler has concluded from the tile reads.
@@ -122,10 +109,9 @@ type State struct {
 
 // GetState returns the current State.
 func (s *Scheduler) GetState() State {
-	s.mutex.Lock()
+	s.lockInterval()
 	defer s.mutex.Unlock()
-	s.advanceInterval()
-	return State{Speed: s.policy.speed, Budget: s.policy.getBudget(), BelowFloors: s.intervalStart.Sub(s.floorsMetAt)}
+	return State{Speed: s.policy.speed, Budget: s.policy.getBudget(), BelowFloors: s.interval.start.Sub(s.floorsMetAt)}
 }
 
 // GetLimits returns the limits of class, with the defaults filled in.
@@ -133,9 +119,8 @@ func (s *Scheduler) GetLimits(class Class) Limits { return s.queues[class].limit
 
 // GetRate returns the rate that class may use between probes. A field without a limit is very large, not zero.
 func (s *Scheduler) GetRate(class Class) Rate {
-	s.mutex.Lock()
+	s.lockInterval()
 	defer s.mutex.Unlock()
-	s.advanceInterval()
 	limits, speed := s.GetLimits(class), s.queues[class].applyBacklog(s.policy.speed)
 	scale := func(floor, ceiling int64) int64 {
 		return int64(min(speed*float64(cmp.Or(floor, unlimitedRate)), float64(cmp.Or(ceiling, unlimitedRate))))
