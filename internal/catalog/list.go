@@ -11,7 +11,6 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 // listPage lists one page and labels caller if it may be stale.
@@ -94,7 +93,6 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 	}
 	page.Truncated, page.Items = listed.Truncated, slices.Grow(page.Items, len(listed.Records))
 	for index := range listed.Records {
-		timeslice.YieldInLoop(index)
 		_, object, err := DecodeObject(&listed.Records[index])
 		if err != nil {
 			return nil, err

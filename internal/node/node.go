@@ -178,6 +178,7 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 		HistoryPath:     filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
 		MaxHandshakes:   n.descriptors.peerHandshakes,
 		StatusCheck:     repair.HandshakeCheck{Cluster: cluster, Logger: n.logger},
+		Scheduler:       n.scheduler,
 		Logger:          n.logger,
 	}
 	for _, name := range cluster.Names {

@@ -105,7 +105,6 @@ func (c *connection) writeFrame(f *frame) error {
 			if err := c.socket.writeSegment(*next.ciphertext); err != nil {
 				return err
 			}
-			yieldAfterSegment(len(*next.ciphertext))
 		}
 	}
 	return nil

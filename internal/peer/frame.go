@@ -142,7 +142,6 @@ func (r *frameReader) readPayload(data []byte) (payload sealedPayload, err error
 		if d.swapTag(data); err != nil {
 			return payload, err
 		}
-		yieldAfterSegment(d.end - d.start)
 	}
 	return payload, nil
 }
@@ -158,7 +157,6 @@ func (p sealedPayload) open() error {
 		if d.swapTag(p.data); err != nil {
 			return fmt.Errorf("segment at offset %d of a payload of %d bytes: %w", d.start, len(p.data), err)
 		}
-		yieldAfterSegment(len(ciphertext))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // maxLoggedRefusals bounds the set of refusal causes that have been logged.
@@ -47,6 +48,8 @@ type Options struct {
 	MaxHandshakes int
 	// StatusCheck, if set, takes part in each handshake.
 	StatusCheck StatusCheck
+	// Scheduler, if set, tells whether uploads share the links with tile reads.
+	Scheduler *scheduler.Scheduler
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 

@@ -10,7 +10,6 @@ import (
 
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 // A large buffer of a message bypasses TLS, which would encrypt it once for each peer and copy it four times. It is
@@ -47,13 +46,6 @@ type segment struct {
 	ciphertext *[]byte
 }
 
-// yieldAfterSegment splits the work on a large payload. That on most tiles is short enough.
-func yieldAfterSegment(size int) {
-	if size >= maxSegmentSize {
-		timeslice.Yield()
-	}
-}
-
 // bufferID identifies the memory of a buffer.
 type bufferID struct {
 	start *byte
@@ -78,7 +70,6 @@ func (b *sealedBuffer) encrypt(plaintext []byte) {
 		aead, nonce := next.secret.newCipher()
 		aead.Seal((*next.ciphertext)[:0], nonce, part, nil)
 		b.segments = append(b.segments, next)
-		yieldAfterSegment(len(part))
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 // session is one set of outbound lanes to a member.
@@ -99,7 +98,7 @@ func (s *session) exchangeHeartbeats() error {
 			silentTicks = min(silentTicks, c.silentTicks)
 			c.sendHeartbeat()
 			if lane.id == replica.LaneBlob {
-				c.socket.limitSendBuffer(timeslice.IsEnabled())
+				c.socket.limitSendBuffer(s.member.network.options.Scheduler.HasReads())
 			}
 		}
 	}

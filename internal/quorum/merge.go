@@ -8,7 +8,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -140,7 +139,6 @@ func (c *candidate) setWinner(winner record.Record) {
 func newMerger(request *replica.ListRequest, pages *pageSet, configuration cluster.Configuration) *merger {
 	m := &merger{pageSet: pages, request: request}
 	for key, entries := range pages.walkKeys() {
-		timeslice.YieldInLoop(len(m.candidates))
 		next := candidate{key: key}
 		for member := range m.voters.All() {
 			if entry := entries[member]; entry.IsLive() && (next.newestLive == nil || next.newestLive.Version.Less(entry.Version)) {

@@ -18,7 +18,6 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/s3/admission"
 	"plenum/internal/sigv4"
-	"plenum/internal/timeslice"
 )
 
 // content is a request body that verifies itself: its length, signatures, payload
@@ -186,11 +185,9 @@ func (v *verifier) Read(buffer []byte) (count int, err error) {
 	if c.remainingBytes > 0 {
 		count, err = c.source.Read(buffer[:min(int64(len(buffer)), c.remainingBytes)])
 		c.remainingBytes -= int64(count)
-		for piece := range timeslice.Split(buffer[:count]) {
-			for _, digest := range [...]hash.Hash{c.md5Hash, c.payloadHash, c.checksumHash} {
-				if digest != nil {
-					digest.Write(piece)
-				}
+		for _, digest := range [...]hash.Hash{c.md5Hash, c.payloadHash, c.checksumHash} {
+			if digest != nil {
+				digest.Write(buffer[:count])
 			}
 		}
 	}

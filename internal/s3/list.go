@@ -6,7 +6,6 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/sigv4"
-	"plenum/internal/timeslice"
 )
 
 // listing has what the listings of objects, versions and uploads have in common.
@@ -85,7 +84,6 @@ func (x *exchange) listObjects(format objectListFormat) error {
 	format.addMarkers(l, page)
 	l.buffer = slices.Grow(l.buffer, len(page.Items)*usualListedObjectBytes)
 	for index := range page.Items {
-		timeslice.YieldInLoop(index)
 		object := &page.Items[index]
 		l.openElement(format.element)
 		l.addKey("Key", object.Key)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"plenum/internal/catalog"
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -37,7 +36,7 @@ func (x *exchange) readXML(action catalog.Action, maxBytes int64, rootName strin
 // own, indexed by the remainder.
 func decodeXML(body []byte, rootName string, target any) error {
 	source := bytes.NewReader(bytes.TrimPrefix(body, []byte(byteOrderMark)))
-	d := &xmlDecoder{tokens: xml.NewDecoder(yieldingReader{source})}
+	d := &xmlDecoder{tokens: xml.NewDecoder(source)}
 	hasRoot := false
 	err := d.readChildren("the document", func(name xml.Name) error {
 		switch {
@@ -53,14 +52,6 @@ func decodeXML(body []byte, rootName string, target any) error {
 		return codeMalformedXML.newError("the document has no %s element", rootName)
 	}
 	return err
-}
-
-// yieldingReader yields before each read. The XML decoder reads 4 KiB at a time, and parses that in 0.2 ms.
-type yieldingReader struct{ source io.Reader }
-
-func (r yieldingReader) Read(buffer []byte) (int, error) {
-	timeslice.Yield()
-	return r.source.Read(buffer)
 }
 
 type xmlDecoder struct {

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -90,7 +88,6 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 	if s == nil || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	timeslice.Yield()
 	q, started := &s.queues[class], time.Now()
 	owed := q.limits.Floor.getSeconds(cost)
 	ceilingSpeed := owed / q.limits.Ceiling.getSeconds(cost)

@@ -6,8 +6,6 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"plenum/internal/timeslice"
 )
 
 const (
@@ -91,9 +89,6 @@ func (s *Scheduler) endInterval(now time.Time) {
 		s.floorsMetAt = now
 	}
 	s.policy.update(measured)
-	if measured.reads.countFrom(0) > 1 {
-		timeslice.Enable(maxInterval)
-	}
 	s.interval = sample{start: now, end: now.Add(s.policy.getInterval())}
 }
 
@@ -105,14 +100,18 @@ type State struct {
 	Budget time.Duration
 	// BelowFloors is how long work has been kept below its floor without interruption.
 	BelowFloors time.Duration
+	hasReads    bool
 }
 
 // GetState returns the current State.
 func (s *Scheduler) GetState() State {
 	s.lockInterval()
 	defer s.mutex.Unlock()
-	return State{Speed: s.policy.speed, Budget: s.policy.getBudget(), BelowFloors: s.interval.start.Sub(s.floorsMetAt)}
+	return State{s.policy.speed, s.policy.getBudget(), s.interval.start.Sub(s.floorsMetAt), s.policy.lastP99 > time.Microsecond}
 }
+
+// HasReads reports whether the last interval had tile reads.
+func (s *Scheduler) HasReads() bool { return s != nil && s.GetState().hasReads }
 
 // GetLimits returns the limits of class, with the defaults filled in.
 func (s *Scheduler) GetLimits(class Class) Limits { return s.queues[class].limits }

@@ -9,7 +9,6 @@ import (
 	"plenum/internal/store/extent"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // maxRelocationCost is the size of one relocation commit.
@@ -48,7 +47,6 @@ func (r *relocator) commit(ctx context.Context) error {
 	var damaged []schema.Entry
 	contents, checksums := make([][]byte, len(entries)), make([][]byte, len(entries))
 	for index := range entries {
-		timeslice.Yield()
 		if err := ctx.Err(); err != nil {
 			return err
 		}

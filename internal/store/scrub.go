@@ -11,7 +11,6 @@ import (
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // scrubRecordBytes is what the scrub counts for a record's index entries.
@@ -65,7 +64,6 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 		return err
 	}
 	for index := range entries {
-		timeslice.Yield()
 		e := &entries[index]
 		if e.Version != step.Version {
 			if step.Version, step.Offset = e.Version, 0; step.PassBytes >= step.limit {

@@ -14,7 +14,6 @@ import (
 	"plenum/internal/store/extent"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 )
 
 // Write stores one chunk, unless the blob has it. The last chunk makes the blob durable.
@@ -129,14 +128,10 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 	if end > state.writtenBytes {
 		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
 		err := s.writeInBlobDirectory(d, func() error {
-			offset := chunk.Offset
-			for piece := range timeslice.Split(request.Data) {
-				if _, err := file.WriteAt(piece, offset); err != nil {
-					return err
-				}
-				offset += int64(len(piece))
+			if _, err := file.WriteAt(request.Data, chunk.Offset); err != nil {
+				return err
 			}
-			_, err := file.WriteAt(extent.AppendChecksums(nil, chunk.Seed, request.Data), offset)
+			_, err := file.WriteAt(extent.AppendChecksums(nil, chunk.Seed, request.Data), chunk.Offset+int64(len(request.Data)))
 			return err
 		})
 		if err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -114,7 +113,6 @@ func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error)
 		return err
 	}
 	for offset < info.Size() {
-		timeslice.Yield()
 		f, err := l.readFrame(file, segment, offset, info.Size())
 		switch {
 		case err == nil:

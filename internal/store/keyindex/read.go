@@ -13,7 +13,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/schema"
-	"plenum/internal/timeslice"
 	"plenum/internal/wire"
 )
 
@@ -103,13 +102,7 @@ func (r Reader) iterateFor(d *deletionRanges, lower, upper []byte, use func(*peb
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	// Pebble calls SkipPoint for each key, also for the deletion markers that a single step can cross by the million.
-	keyCount := 0
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, SkipPoint: func([]byte) bool {
-		keyCount++
-		timeslice.YieldInLoop(keyCount)
-		return false
-	}})
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return r.index.handleReadError(err)
 	}

@@ -3,8 +3,6 @@ package keyindex
 import (
 	"encoding/binary"
 	"sync"
-
-	"plenum/internal/timeslice"
 )
 
 // slotsPerCopyStep bounds how long a copy delays the committer.
@@ -47,7 +45,6 @@ func (t *slotTable) copySums(image slotImage, afterStep func()) *Overview {
 		if c.copiedCount++; c.copiedCount%slotsPerCopyStep == 0 {
 			c.mutex.Unlock()
 			afterStep()
-			timeslice.Yield()
 			c.mutex.Lock()
 		}
 	}
