@@ -43,7 +43,7 @@ type upload struct {
 	unacknowledged [record.MaxMembers]int
 	failure        error
 	started        time.Time
-	// stragglerTime was spent waiting although a majority was ready.
+	// stragglerTime was spent waiting although a majority had no chunk in flight.
 	stragglerTime time.Duration
 }
 
@@ -169,10 +169,13 @@ func (u *upload) send(member int) {
 func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 	c := u.coordinator
 	for {
-		var ready cluster.Set
+		var ready, idle cluster.Set
 		for member := range u.active.All() {
 			if u.unacknowledged[member] <= limit {
 				ready.Add(member)
+			}
+			if u.unacknowledged[member] == 0 {
+				idle.Add(member)
 			}
 		}
 		if u.active == 0 || !c.configuration.IsMajority(u.active|u.getCandidates()) {
@@ -183,7 +186,7 @@ func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 		}
 		var deadline <-chan time.Time
 		waitStarted := time.Now()
-		if c.configuration.IsMajority(ready) {
+		if c.configuration.IsMajority(idle) {
 			deadline = time.After(stragglerDelay + waitStarted.Sub(u.started)/4 - u.stragglerTime)
 		}
 		select {

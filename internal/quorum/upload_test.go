@@ -1,9 +1,11 @@
 package quorum_test
 
 import (
+	"bytes"
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +75,24 @@ func TestUploadFailsIfNoMajorityCanHoldItsBlob(t *testing.T) {
 		_, err := uploadWithStragglers(t, cluster, generateContent(12*replica.BlobChunkSize), 3, 4, 5, 6)
 		require.ErrorIs(t, err, quorum.ErrNoQuorum)
 	})
+}
+
+// A dropped member pulls the whole blob later, which costs its disk and a donor's more than the wait would have.
+func TestUploadKeepsAMemberUnlessItDelaysTheMajorityByAQuarter(t *testing.T) {
+	const chunkCount, chunkTime = 32, 100 * time.Millisecond
+	for slowChunkTime, expectsCopy := range map[time.Duration]bool{chunkTime * 6 / 5: true, 2 * chunkTime: false} {
+		runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+			chunkTimes := []time.Duration{0, chunkTime, slowChunkTime}
+			lastChunks := cluster.Observe(testcluster.Requests("WriteBlob").And(func(message *testcluster.Message) bool {
+				time.Sleep(chunkTimes[message.To])
+				return message.To == 2 && message.Request.(*replica.WriteBlobRequest).Last
+			}))
+			content, started := bytes.NewReader(make([]byte, chunkCount*replica.BlobChunkSize-1)), time.Now()
+			_, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), content)
+			require.NoError(t, err)
+			require.Less(t, time.Since(started), chunkCount*chunkTime*4/3)
+			time.Sleep(chunkCount * slowChunkTime)
+			require.Equal(t, expectsCopy, len(lastChunks.GetMessages()) == 1, "slowChunkTime %v", slowChunkTime)
+		})
+	}
 }
