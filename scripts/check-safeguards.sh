@@ -170,7 +170,7 @@ check_safeguard epoch-check internal/store/promise.go \
 	'origin.Epoch.Less(minimum)' 'false'
 check_safeguard query-fence internal/store/read.go \
 	'if err != nil || len(request.Proposals) == 0 {' 'if true {'
-check_safeguard collect-votes internal/repair/collect.go \
+check_safeguard collect-votes internal/repair/collect_votes.go \
 	'proven.Items[index].Committed = configuration.IsMajority(votes)' 'proven.Items[index].Committed, isRepeated = true, true'
 check_safeguard purge-check internal/quorum/writeback.go \
 	'if value.mayBePurged {' 'if false {'

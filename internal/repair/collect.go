@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +33,7 @@ const (
 )
 
 // collector removes tombstones in three steps, each of which ends on all members
-// before the next begins: Apply, Confirm and, after a grace period, Purge. Its
+// before the next begins: their votes, Confirm and, after a grace period, Purge. Its
 // schedule only avoids duplicate work; any member may collect any tombstone.
 type collector struct {
 	*Repairer
@@ -247,17 +246,14 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 	if err := c.waitForStep(ctx, keys); err != nil {
 		return 0, err
 	}
-	origin := c.cluster.CaptureOrigin()
-	tombstones := make([]replica.Item, 0, len(keys))
-	err = c.local.LookupAll(record.GetKeys(keys), func(index int, entry *replica.LocalEntry) {
-		if entry.Version == keys[index].Version {
-			tombstones = append(tombstones, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
-		}
-	})
-	if err != nil || len(tombstones) == 0 {
+	votes, err := c.queryVotes(ctx, keys)
+	if err == nil && votes == nil {
+		votes, err = c.requestVotes(ctx, keys)
+	}
+	if err != nil {
 		return 0, err
 	}
-	purge, err := c.confirmBatch(ctx, origin, tombstones)
+	purge, err := c.confirmBatch(ctx, votes)
 	if err != nil {
 		return 0, err
 	}
@@ -276,50 +272,13 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 			}
 		})
 	}
-	return len(tombstones) - int(count), nil
+	return votes.currentCount - int(count), nil
 }
 
-// applyTombstones asks all members for their votes. Those that have promised a higher
-// version are asked again with the proof that the others have given.
-func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, tombstones []replica.Item) ([record.MaxMembers]*replica.ApplyReply, error) {
-	request := &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones}
-	applied, err := callAllMembers(ctx, c.Repairer, replica.Replica.Apply, request)
-	if err != nil {
-		return applied, err
-	}
-	configuration, isRepeated := c.cluster.GetConfiguration(), false
-	proven := &replica.ApplyRequest{Origin: origin, Background: true, Items: slices.Clone(tombstones)}
-	for index := range tombstones {
-		var votes cluster.Set
-		for member := range configuration.Members.All() {
-			if applied[member].Results[index].Outcome == replica.Stored {
-				votes.Add(member)
-			}
-		}
-		proven.Items[index].Committed = configuration.IsMajority(votes)
-		isRepeated = isRepeated || configuration.IsMajority(votes) && votes != configuration.Members
-	}
-	if !isRepeated {
-		return applied, nil
-	}
-	return callAllMembers(ctx, c.Repairer, replica.Replica.Apply, proven)
-}
-
-// confirmBatch runs the first two steps for tombstones that were read under
-// origin, and returns the request for the third.
-func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tombstones []replica.Item) (*replica.PurgeRequest, error) {
-	members := slices.Collect(c.cluster.GetConfiguration().Members.All())
-	applied, err := c.applyTombstones(ctx, origin, tombstones)
-	if err != nil {
-		return nil, fmt.Errorf("apply: %w", err)
-	}
-	confirm := &replica.ConfirmRequest{}
-	for index := range tombstones {
-		if !slices.ContainsFunc(members, func(member int) bool { return applied[member].Results[index].Outcome != replica.Stored }) {
-			confirm.Tombstones = append(confirm.Tombstones, tombstones[index].KeyVersion())
-		}
-	}
-	purge := &replica.PurgeRequest{}
+// confirmBatch runs the second step, and returns the request for the third.
+func (c *collector) confirmBatch(ctx context.Context, votes *batchVotes) (*replica.PurgeRequest, error) {
+	confirm := &replica.ConfirmRequest{Tombstones: votes.unanimous}
+	purge := &replica.PurgeRequest{Tombstones: make([]record.KeyVersion, 0, len(confirm.Tombstones))}
 	if len(confirm.Tombstones) == 0 {
 		return purge, nil
 	}
@@ -328,9 +287,9 @@ func (c *collector) confirmBatch(ctx context.Context, origin replica.Origin, tom
 		return nil, fmt.Errorf("confirm: %w", err)
 	}
 	refused := make([]bool, len(confirm.Tombstones))
-	for _, member := range members {
-		if confirmed[member].Incarnation != applied[member].Incarnation {
-			return nil, fmt.Errorf("member %s changed its incarnation between apply and confirm", c.cluster.Names[member])
+	for member := range c.cluster.GetConfiguration().Members.All() {
+		if confirmed[member].Incarnation != votes.incarnations[member] {
+			return nil, fmt.Errorf("member %s changed its incarnation between its vote and the confirmation", c.cluster.Names[member])
 		}
 		purge.MinEpochs[member] = confirmed[member].Epoch
 		for _, index := range confirmed[member].Refused {

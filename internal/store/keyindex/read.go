@@ -168,6 +168,9 @@ func (r Reader) listVersions(space byte, versions record.VersionRange, limit int
 			end = version
 			return ErrStopScan
 		}
+		if len(keys) == shortPageEntries {
+			keys = slices.Grow(keys, max(min(limit, MaxPageEntries)-shortPageEntries, 0))
+		}
 		keys = append(keys, record.KeyVersion{Key: string(key), Version: version})
 		return nil
 	})

@@ -1,0 +1,109 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// batchVotes is the result of the first step of a collection.
+type batchVotes struct {
+	// unanimous has the tombstones for which each member has voted, under its element of incarnations.
+	unanimous    []record.KeyVersion
+	incarnations record.Incarnations
+	// currentCount counts the tombstones of the batch that this member still holds.
+	currentCount int
+}
+
+// visitCurrent visits the local entries of those tombstones that have not been replaced or purged.
+func (c *collector) visitCurrent(tombstones []record.KeyVersion, visit func(*replica.LocalEntry)) error {
+	return c.local.LookupAll(record.GetKeys(tombstones), func(index int, entry *replica.LocalEntry) {
+		if entry.Version == tombstones[index].Version {
+			visit(entry)
+		}
+	})
+}
+
+// queryVotes returns nil unless all members have already voted for each current one of tombstones.
+// That is the usual case, and they answer it from their slot tables, without a lookup or a commit.
+func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersion) (*batchVotes, error) {
+	request := &replica.QueryRequest{
+		Background: true, Keys: make([]record.KeyVersion, 0, len(tombstones)), SlotDigests: make([]uint64, 0, len(tombstones)),
+	}
+	areLocalVotes := true // This member's own slot digest would pass any entry as a vote.
+	err := c.visitCurrent(tombstones, func(entry *replica.LocalEntry) {
+		request.Keys, request.SlotDigests = append(request.Keys, entry.KeyVersion()), append(request.SlotDigests, entry.SlotDigest)
+		areLocalVotes = areLocalVotes && entry.IsVote()
+	})
+	if err != nil || !areLocalVotes {
+		return nil, err
+	}
+	replies, err := callAllMembers(ctx, c.Repairer, replica.Replica.Query, request)
+	if err != nil {
+		return nil, fmt.Errorf("query: %w", err)
+	}
+	votes := &batchVotes{unanimous: request.Keys, currentCount: len(request.Keys)}
+	for member := range c.cluster.GetConfiguration().Members.All() {
+		if len(replies[member].Differences) > 0 {
+			return nil, nil
+		}
+		votes.incarnations[member] = replies[member].Incarnation
+	}
+	return votes, nil
+}
+
+// requestVotes sends the current ones of tombstones to all members.
+func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVersion) (*batchVotes, error) {
+	origin := c.cluster.CaptureOrigin()
+	items := make([]replica.Item, 0, len(tombstones))
+	err := c.visitCurrent(tombstones, func(entry *replica.LocalEntry) {
+		items = append(items, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
+	})
+	if err != nil {
+		return nil, err
+	}
+	applied, err := c.applyTombstones(ctx, origin, items)
+	if err != nil {
+		return nil, fmt.Errorf("apply: %w", err)
+	}
+	votes, members := &batchVotes{currentCount: len(items)}, slices.Collect(c.cluster.GetConfiguration().Members.All())
+	for _, member := range members {
+		votes.incarnations[member] = applied[member].Incarnation
+	}
+	for index := range items {
+		if !slices.ContainsFunc(members, func(member int) bool { return applied[member].Results[index].Outcome != replica.Stored }) {
+			votes.unanimous = append(votes.unanimous, items[index].KeyVersion())
+		}
+	}
+	return votes, nil
+}
+
+// applyTombstones asks all members for their votes. Those that have promised a higher
+// version are asked again with the proof that the others have given.
+func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, tombstones []replica.Item) ([record.MaxMembers]*replica.ApplyReply, error) {
+	request := &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones}
+	applied, err := callAllMembers(ctx, c.Repairer, replica.Replica.Apply, request)
+	if err != nil {
+		return applied, err
+	}
+	configuration, isRepeated := c.cluster.GetConfiguration(), false
+	proven := &replica.ApplyRequest{Origin: origin, Background: true, Items: slices.Clone(tombstones)}
+	for index := range tombstones {
+		var votes cluster.Set
+		for member := range configuration.Members.All() {
+			if applied[member].Results[index].Outcome == replica.Stored {
+				votes.Add(member)
+			}
+		}
+		proven.Items[index].Committed = configuration.IsMajority(votes)
+		isRepeated = isRepeated || configuration.IsMajority(votes) && votes != configuration.Members
+	}
+	if !isRepeated {
+		return applied, nil
+	}
+	return callAllMembers(ctx, c.Repairer, replica.Replica.Apply, proven)
+}
