@@ -10,12 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/register"
 	"plenum/internal/replica"
 )
 
 // errReplaced is the failed condition of one key of DeleteUnchanged.
 var errReplaced = errors.New("the record has been replaced")
+
+var operationPool recycle.SlicePool[operation]
 
 // batchDelete is a conditional write to each of several keys. They share their messages
 // until one is denied its votes.
@@ -39,10 +42,12 @@ func (c *Coordinator) DeleteUnchanged(
 	b.begin(c)
 	deadline := b.started.Add(operationTimeout)
 	b.IsAbandoned = func() bool { return time.Now().After(deadline) }
-	var operations []*operation
+	storage, operations := operationPool.Get(len(records)), make([]*operation, 0, len(records))
+	defer operationPool.Put(storage)
 	var lockError error
 	for index := range records {
-		o := &operation{pendingCommit: &b.pendingCommit, deadline: deadline}
+		o := &storage[index]
+		o.pendingCommit, o.deadline = &b.pendingCommit, deadline
 		o.Operation, o.own.Key, o.own.Tombstone = newUnchangedOperation(&records[index]), records[index].Key, true
 		if !c.keyLocks.tryLock(o.own.Key) {
 			lockError = fmt.Errorf("%w: key %q has a conditional write in progress", ErrConflict, o.own.Key)
@@ -82,8 +87,7 @@ func newUnchangedOperation(expected *record.Record) register.Operation {
 
 // run returns the results of the operations that it has sent.
 func (b *batchDelete) run(ctx context.Context, operations []*operation) ([]error, error) {
-	var ready []*operation
-	var bases []*record.Record
+	ready, bases := make([]*operation, 0, len(operations)), make([]*record.Record, 0, len(operations))
 	// As for a single key, a prepare that was too low is repeated with a higher version.
 	for pending := operations; len(pending) > 0; {
 		values, err := b.prepare(ctx, pending)
@@ -139,6 +143,9 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 	request := &replica.ApplyRequest{Origin: b.origin, Items: make([]replica.Item, len(operations))}
 	for index, o := range operations {
 		request.Items[index].Record = o.BeginSend(o.own.Record, bases[index])
+	}
+	if b.coordinator.GetMemberCount() > 3 {
+		request.EncodeOnce()
 	}
 	started := time.Now()
 	results := slices.Clone(b.coordinator.replicate(ctx, request))

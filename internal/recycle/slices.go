@@ -1,6 +1,9 @@
 package recycle
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
+)
 
 // minPooledLength leaves short slices to the allocator, and the long ones in a pool to those who need them.
 const minPooledLength = 64
@@ -14,6 +17,8 @@ func (p *SlicePool[T]) Get(length int) []T {
 		if pooled, _ := p.pool.Get().(*[]T); pooled != nil && cap(*pooled) >= length {
 			return (*pooled)[:length]
 		}
+		// Batches of varying length would otherwise keep discarding each other's slices.
+		return make([]T, length, 1<<bits.Len(uint(length-1)))
 	}
 	return make([]T, length)
 }

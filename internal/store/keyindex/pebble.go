@@ -60,7 +60,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: bloom.FilterPolicy(10),
+			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10)},
 			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 		// A filter is read and cached whole, so files stay small.

@@ -18,6 +18,9 @@ import (
 // memTableEntryOverhead is what Pebble's skiplist adds to each key.
 const memTableEntryOverhead = 56
 
+// maxReusedBatchBytes covers the largest commit group of deletes. Pebble reuses only 1 MiB by default.
+const maxReusedBatchBytes = 8 << 20
+
 // Overview is an immutable summary of the index.
 type Overview struct {
 	Position commitlog.Position
@@ -106,7 +109,8 @@ type update struct {
 
 func (x *Index) beginUpdate() *update {
 	return &update{
-		Overview: *x.overview.Load(), index: x, bodyChanges: map[bodies.FileID]*usageChange{}, batch: x.db.NewBatch(),
+		Overview: *x.overview.Load(), index: x, bodyChanges: map[bodies.FileID]*usageChange{},
+		batch:      x.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchBytes)),
 		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{}, lowestTombstone: record.MaxVersion,
 	}
 }
