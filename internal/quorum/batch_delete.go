@@ -140,7 +140,7 @@ func (b *batchDelete) prepare(ctx context.Context, operations []*operation) ([]V
 }
 
 func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases []*record.Record) []error {
-	request := &replica.ApplyRequest{Origin: b.origin, Items: make([]replica.Item, len(operations))}
+	request := &replica.ApplyRequest{Origin: b.origin, Background: true, Items: make([]replica.Item, len(operations))}
 	for index, o := range operations {
 		request.Items[index].Record = o.BeginSend(o.own.Record, bases[index])
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"plenum/internal/record"
 	"plenum/internal/recycle"
@@ -101,17 +100,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
 	unpin := s.PinBlobs(blobs)
-	var p keyindex.Prefetch
-	var err error
-	if request.Background && extraKey == "" && !slices.ContainsFunc(request.Items, func(item replica.Item) bool { return !item.Tombstone }) {
-		writes := make([]record.KeyVersion, len(items))
-		for index := range items {
-			writes[index] = items[index].KeyVersion()
-		}
-		p, err = s.index.PrefetchWrites(writes) // A collection's tombstones are usually here already.
-	} else {
-		p, err = s.index.PrefetchEntries(keys)
-	}
+	p, err := s.index.PrefetchEntries(keys)
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].blobDisks, items[index].missingBlobs, err = s.blobs.Locate(ctx, items[index].Blobs)
 	}
