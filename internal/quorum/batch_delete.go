@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +13,9 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 )
+
+// maxTrailingWait bounds how long a slow member delays each batch of deletes.
+const maxTrailingWait = 250 * time.Millisecond
 
 // errReplaced is the failed condition of one key of DeleteUnchanged.
 var errReplaced = errors.New("the record has been replaced")
@@ -26,6 +28,9 @@ type batchDelete struct {
 	pendingCommit
 	guard         record.KeyVersion
 	undecidedKeys []string
+	// applied receives an element for each member's reply to the tombstones, of which expectedReplyCount are due.
+	applied            chan struct{}
+	expectedReplyCount int
 }
 
 // DeleteUnchanged deletes each of records, whose keys are distinct and have promises, unless a
@@ -40,6 +45,7 @@ func (c *Coordinator) DeleteUnchanged(
 ) (deletedCount int, undecidedKeys []string, err error) {
 	b := &batchDelete{guard: guard}
 	b.begin(c)
+	defer b.waitForTrailingMembers(ctx)
 	deadline := b.started.Add(operationTimeout)
 	b.IsAbandoned = func() bool { return time.Now().After(deadline) }
 	storage, operations := operationPool.Get(len(records)), make([]*operation, 0, len(records))
@@ -147,8 +153,17 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 	if b.coordinator.GetMemberCount() > 3 {
 		request.EncodeOnce()
 	}
+	// A poll asks each member at most twice.
+	b.applied, b.expectedReplyCount = make(chan struct{}, 2*record.MaxMembers), b.coordinator.getVoters().Count()
 	started := time.Now()
-	results := slices.Clone(b.coordinator.replicate(ctx, request))
+	results := b.coordinator.applyToMajority(ctx, request, transferTimeout,
+		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			reply, err := target.Apply(ctx, request)
+			if err == nil && reply.Voting {
+				b.applied <- struct{}{}
+			}
+			return reply, err
+		})
 	attempt := time.Since(started)
 	var retries errgroup.Group
 	retries.SetLimit(maxParallelRetries)
@@ -162,6 +177,19 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 	}
 	_ = retries.Wait() // The errors are in results.
 	return results
+}
+
+// waitForTrailingMembers keeps a series of batches from outrunning the voters outside the fastest majority, which
+// would then need a catch-up.
+func (b *batchDelete) waitForTrailingMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxTrailingWait)
+	defer cancel()
+	for range b.expectedReplyCount {
+		select {
+		case <-b.applied:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // tryLock is lock without a wait.

@@ -42,3 +42,23 @@ func TestBatchDeleteRepeatsOnlyThePrepareThatWasTooLow(t *testing.T) {
 		require.Equal(t, map[int]bool{len(items): true, 1: true}, proposalCounts)
 	})
 }
+
+func TestBatchDeleteWaitsBrieflyForATrailingMember(t *testing.T) {
+	for delay, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 100 * time.Millisecond, time.Second: 250 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := testcluster.New(t, testcluster.Options{Size: 3, ManualRepair: true})
+			coordinator := cluster.Nodes[0].GetCoordinator()
+			require.NoError(t, writeItems(t, cluster.Nodes[0], generateItems("o", 1, true)...))
+			time.Sleep(30 * time.Second) // The clocks pass the marks of the start.
+			page, err := coordinator.List(t.Context(), quorum.ConsistencyQuorum, listEverything)
+			require.NoError(t, err)
+			time.AfterFunc(delay, cluster.Hold(testcluster.Requests("Apply").To(2)).Release)
+			started := time.Now()
+			deletedCount, _, err := coordinator.DeleteUnchanged(t.Context(), record.KeyVersion{Key: "oguard"}, page.Records)
+			require.NoError(t, err)
+			require.Equal(t, 1, deletedCount)
+			require.Equal(t, expected, time.Since(started))
+			time.Sleep(delay)
+		})
+	}
+}

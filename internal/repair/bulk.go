@@ -18,6 +18,8 @@ const (
 	// in it, and this member at most one for every bulkOverlap of them.
 	bulkThreshold = 1000
 	bulkOverlap   = 8
+	// maxRecordsInFlight exceeds what mass deletes send to a member within Options.SettleDelay.
+	maxRecordsInFlight = 1 << 17
 	// workersPerDonor lets a donor read one batch while the last one commits.
 	workersPerDonor = 2
 	// sampleSize keys of a chunk show whether it is missing or merely outdated.
@@ -26,6 +28,8 @@ const (
 	// A sample takes two round trips, which would otherwise bound the copy rate.
 	chunksPerSample = 16
 )
+
+var errWritesArrived = errors.New("the missing records were in flight")
 
 // copyRange fetches a range that this member nearly lacks, newest chunk first
 // and from all healthy voters at once. It keeps no state: after an interruption,
@@ -44,6 +48,11 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 	}
 	var planned uint64
 	err := p.splitChunks(workContext, missing, func(chunk comparison) error {
+		if planned == 0 {
+			if err := p.waitForWritesInFlight(workContext, missing); err != nil {
+				return err
+			}
+		}
 		planned += chunk.donor.Count
 		if err := p.expectRecords(ctx, missing.donor.Count-min(missing.donor.Count, planned)); err != nil {
 			return err
@@ -57,9 +66,29 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 			return workContext.Err()
 		}
 	})
-	close(chunks)
+	if close(chunks); errors.Is(err, errWritesArrived) {
+		err = nil
+	}
 	err = errors.Join(group.Wait(), err)
 	p.searchingSince = time.Now()
+	return err
+}
+
+// waitForWritesInFlight returns errWritesArrived if the missing records begin to arrive by themselves. A member that trails a
+// mass delete by a few batches would otherwise announce a catch-up, which stops tombstone collection on all members.
+func (p *pass) waitForWritesInFlight(ctx context.Context, missing comparison) error {
+	r := p.repairer
+	hasJustStarted := r.tracker.getState().counters.Passes == 0
+	if !p.deferrable || hasJustStarted || missing.donor.Count > maxRecordsInFlight || r.isCatchingUp() {
+		return nil
+	}
+	if err := sleep(ctx, r.options.SettleDelay); err != nil {
+		return err
+	}
+	local, err := r.local.Summarize(ctx, &replica.SummarizeRequest{Ranges: []record.VersionRange{missing.span}})
+	if err == nil && local.Summaries[0].Digest.Count > missing.donor.Count/bulkOverlap {
+		return errWritesArrived
+	}
 	return err
 }
 

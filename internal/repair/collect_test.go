@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -66,14 +67,20 @@ func TestTombstonesAreKeptWhileMemberIsDown(t *testing.T) {
 
 func TestCollectionEndsAfterEachLostStep(t *testing.T) {
 	t.Parallel()
-	for _, method := range []string{"Apply", "Confirm", "Purge"} {
+	for _, method := range []string{"Query", "Apply", "Confirm", "Purge"} {
 		t.Run(method, func(t *testing.T) {
 			runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
 				items := h.newItems(0, 3000, 1)
 				h.write(h.getMembers(), items...)
-				lost := h.Drop(testcluster.Requests(method).From(0).To(2))
+				lost := h.Drop(testcluster.Requests(method).From(0).To(2).And(func(message *testcluster.Message) bool {
+					query, isQuery := message.Request.(*replica.QueryRequest)
+					return !isQuery || len(query.Keys) > 0
+				}))
+				// Only a member that has not pulled the tombstones needs an Apply.
+				pulls := h.Drop(testcluster.Requests("Summarize").And(func(*testcluster.Message) bool { return method == "Apply" }))
 				h.write([]int{0, 1}, h.newTombstones(items...)...)
 				h.WaitForMessages(lost, 2)
+				pulls.Release()
 				lost.Release()
 				h.WaitUntilCollected()
 				require.Zero(t, h.Nodes[0].GetStatus().Digest)
@@ -202,5 +209,57 @@ func TestLateTombstoneOfAStalledWriterIsCollectedDuringOtherDeletes(t *testing.T
 		}
 		require.Zero(t, h.getEntry(0, late.Key).Version)
 		require.LessOrEqual(t, h.Nodes[0].GetStatus().TombstoneCount, uint64(17*10), "the grace period and three sweeps")
+	})
+}
+
+func TestCollectionSendsNoTombstoneThatAllMembersHold(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.write(h.getMembers(), h.newTombstones(h.newItems(0, 100, 1)...)...)
+		applies := h.Observe(testcluster.Requests("Apply"))
+		h.WaitUntilCollected()
+		require.Empty(t, applies.GetMessages())
+	})
+}
+
+func TestTentativeTombstoneIsNoVoteForItsCollection(t *testing.T) {
+	for member := range 2 { // Member 0 collects.
+		t.Run(strconv.Itoa(member), func(t *testing.T) {
+			runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {
+				tombstone := h.newTombstones(h.newItem("okey", nil))[0]
+				rival := replica.Proposal{Mode: replica.ModePrepare, Version: h.newItem("okey", nil).Version}
+				_, err := h.Nodes[member].GetStore().Propose(t.Context(), &replica.QueryRequest{
+					Keys: []record.KeyVersion{{Key: "okey"}}, Proposals: []replica.KeyProposal{{Proposal: rival}},
+				})
+				require.NoError(t, err)
+				h.Drop(testcluster.Requests("Apply").And(func(message *testcluster.Message) bool {
+					return message.Request.(*replica.ApplyRequest).WriteBack
+				}))
+				confirms := h.Observe(testcluster.Requests("Confirm"))
+				tombstone.Committed = false
+				for _, node := range h.Nodes {
+					_, err := node.GetStore().Apply(t.Context(), &replica.ApplyRequest{Items: []replica.Item{tombstone}})
+					require.NoError(t, err)
+				}
+				time.Sleep(8 * time.Second)
+				require.EqualValues(t, 1, h.Nodes[member].GetStatus().TentativeCount)
+				require.Empty(t, confirms.GetMessages())
+			})
+		})
+	}
+}
+
+func TestMemberThatTrailsAMassDeleteStartsNoCatchUp(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		h.WaitUntil("a pass has ended", func() bool { return h.getReport(2).Counters.Passes > 0 })
+		tombstones := h.newTombstones(h.newItems(0, 3000, 1)...)
+		comparisons := h.Hold(testcluster.Requests("Summarize").From(2))
+		h.WaitForMessages(comparisons, 1)
+		h.write([]int{0, 1}, tombstones...)
+		fetches := h.Observe(testcluster.Requests("Fetch").From(2))
+		comparisons.Release()
+		time.Sleep(300 * time.Millisecond)
+		h.write([]int{2}, tombstones...)
+		h.WaitUntilCollected()
+		require.Zero(t, len(fetches.GetMessages()))
 	})
 }

@@ -47,7 +47,7 @@ type commitRequest struct {
 	finish     func(error)
 	cost       int64
 	background bool
-	// keyCount is the number of keys in the cost of an apply.
+	// keyCount is the number of keys in the cost of an apply or of updateKeys.
 	keyCount int64
 	// seal makes the group start a new segment.
 	seal bool

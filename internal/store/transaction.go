@@ -125,7 +125,8 @@ func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begi
 		return err
 	}
 	release := func(error) { keyindex.ReleaseEntries(p.Entries) }
-	return s.commit(ctx, &commitRequest{cost: recordCost * int64(len(writes)), background: true, finish: release, decide: func(t *transaction) error {
+	keyCount := int64(len(writes))
+	return s.commit(ctx, &commitRequest{cost: recordCost * keyCount, keyCount: keyCount, background: true, finish: release, decide: func(t *transaction) error {
 		if begin != nil {
 			if err := begin(t); err != nil {
 				return err
