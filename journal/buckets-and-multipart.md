@@ -80,11 +80,10 @@ is wrong after PutObjectTagging. Conditional writes removed the reason for the s
 object's own key that keeps its time, so the count is free and exact, and a self-copy no longer shares a tag record. The price
 is that tagging rewrites a body of up to 8 MiB, and can get 503 when it races a PUT. Tag records of format 1 are still read and swept.
 
-Every cluster paid two quorum reads for those records in each GetTags and ordinary copy, although only data from 0.1.0 can
-have one. That release cannot join a newer cluster, so their number only falls. A node now skips both reads once its
-sweeper has listed none, at most five minutes after its start. The flag is read before the object: read afterwards, it
-would bring back the race with an overwrite and a sweep. A cluster that has such records pays until each object is
-replaced, deleted or tagged again.
+Every cluster pays two quorum reads for those records in each GetTags and ordinary copy, although only data from 0.1.0 can
+have one. In f0c0cff a node skipped both once its sweeper had listed none. A review found that wrong: a failed tag write of
+0.1.0 can lie on a minority that the listing missed. When that spreads, nodes answer differently until each has swept again.
+It was reverted.
 
 A migration would not have let the code go. A directory of format 1 must still open, and folding a record into its object
 is a conditional write, which needs a majority and may rewrite 8 MiB. So the reads would be needed until that had

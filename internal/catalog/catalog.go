@@ -57,8 +57,6 @@ type Catalog struct {
 	lifecycles    atomic.Pointer[map[string]*lifecycle]
 	lifecycleLock *semaphore.Weighted
 	expiredCount  atomic.Uint64
-	// hasNoTagRecords means that the last sweep listed none. No release that can join the cluster writes them.
-	hasNoTagRecords atomic.Bool
 	// These have the cause of a stall, or nil.
 	expiryFailure, deferredExpiryFailure atomic.Pointer[string]
 }

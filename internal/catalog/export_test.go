@@ -14,6 +14,3 @@ func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, 
 	}
 	return c.writeRecords(ctx, caller, record.Record{Key: getTagKey(&result.value.Record), Metadata: encodeMetadata((*tagMetadata)(&tags))})
 }
-
-// ResetTagSweep returns to the state of a node that has not yet listed the tag records.
-func (c *Catalog) ResetTagSweep() { c.hasNoTagRecords.Store(false) }

@@ -49,9 +49,6 @@ func newFixture(t *testing.T, configure ...func(*catalog.Options)) *fixture {
 		options.ConfigureCatalog = configure[0]
 	}
 	f := &fixture{Cluster: testcluster.New(t, options), t: t, ctx: t.Context()}
-	for _, node := range f.Nodes {
-		node.GetCatalog().ResetTagSweep() // The records of SetFormatOneTags stand for data from before the start.
-	}
 	require.NoError(t, f.getCatalog(0).CreateBucket(f.ctx, newRoot(), bucket))
 	f.waitForReplicas()
 	return f

@@ -203,38 +203,6 @@ func TestFormatOneTagsAffectOnlyTheVersionThatWasRead(t *testing.T) {
 	}, withUploadExpiry(time.Minute))
 }
 
-// selectTagQueries selects node 0's reads of tag records. A heartbeat is a query without keys.
-func selectTagQueries() testcluster.Filter {
-	return testcluster.Requests("Query").From(0).And(func(message *testcluster.Message) bool {
-		keys := message.Request.(*replica.QueryRequest).Keys
-		return len(keys) > 0 && keys[0].Key[0] == 't'
-	})
-}
-
-func TestTagRecordsAreReadOnlyWhileTheClusterHasOne(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		c := f.getCatalog(0)
-		readTags := func() (tags []catalog.Pair, hasReadTagRecord bool) {
-			time.Sleep(10 * time.Second) // Two sweeps.
-			queries := f.Observe(selectTagQueries())
-			tags, err := c.GetTags(f.ctx, newRoot(), bucket, "key")
-			require.NoError(t, err)
-			return tags, len(queries.GetMessages()) > 0
-		}
-		f.putObjects("key")
-		require.NoError(t, c.SetFormatOneTags(f.ctx, newRoot(), bucket, "key", testAttributes.Tags))
-		f.startSweeper(0)
-		tags, hasReadTagRecord := readTags()
-		require.Equal(t, testAttributes.Tags, tags)
-		require.True(t, hasReadTagRecord)
-
-		require.NoError(t, c.SetTags(f.ctx, newRoot(), catalog.Source{Bucket: bucket, Key: "key"}, tags))
-		tags, hasReadTagRecord = readTags()
-		require.Equal(t, testAttributes.Tags, tags)
-		require.False(t, hasReadTagRecord)
-	}, withUploadExpiry(time.Minute))
-}
-
 func TestTagsAreReadAgainAfterAnOverwriteAndSweep(t *testing.T) {
 	for _, key := range []string{"key", "copy"} {
 		runFixture(t, func(t *testing.T, f *fixture) {
@@ -242,7 +210,9 @@ func TestTagsAreReadAgainAfterAnOverwriteAndSweep(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, f.getCatalog(1).SetFormatOneTags(f.ctx, newRoot(), bucket, "key", nil))
 			f.waitForReplicas()
-			held := f.Hold(selectTagQueries())
+			held := f.Hold(testcluster.Requests("Query").From(0).And(func(message *testcluster.Message) bool {
+				return message.Request.(*replica.QueryRequest).Keys[0].Key[0] == 't'
+			}))
 			var tags []catalog.Pair
 			result := startCall(func() (err error) {
 				if key == "copy" {

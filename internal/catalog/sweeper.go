@@ -219,14 +219,9 @@ func (s *sweeper) sweepTags(ctx context.Context) (err error) {
 		objectKey, _ := splitChildKey(objectSpace, tagKey)
 		return objectKey
 	}
-	isEmpty := s.tagStart == ""
-	isGarbage := func(listed, object *record.Record) bool {
-		isEmpty = false
+	s.tagStart, err = s.sweepSpace(ctx, tagSpace, s.tagStart, maxTagBatches, getParentKey, func(listed, object *record.Record) bool {
 		return !object.IsLive() || listed.Key != getTagKey(object)
-	}
-	if s.tagStart, err = s.sweepSpace(ctx, tagSpace, s.tagStart, maxTagBatches, getParentKey, isGarbage); err == nil {
-		s.hasNoTagRecords.Store(isEmpty)
-	}
+	})
 	return err
 }
 

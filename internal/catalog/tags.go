@@ -37,17 +37,9 @@ func (c *Catalog) GetTags(ctx context.Context, caller *Caller, bucket, key strin
 // openTaggedObject is openObject with the current tags in the object.
 func (c *Catalog) openTaggedObject(ctx context.Context, caller *Caller, source Source, needed permission) (openedObject, error) {
 	for range maxReadAttempts {
-		// This precedes the read, after which the object could be replaced and the last tag record swept.
-		hasNoTagRecords := c.hasNoTagRecords.Load()
 		opened, err := c.openObject(ctx, caller, source, needed)
-		switch {
-		case err != nil:
+		if err != nil {
 			return opened, err
-		case opened.result.isPublic:
-			opened.object.Tags = nil // A bucket policy does not grant access to tags.
-			return opened, nil
-		case hasNoTagRecords:
-			return opened, nil
 		}
 		isLoaded, err := c.loadTags(ctx, caller, &opened)
 		if isLoaded && err == nil {
@@ -64,6 +56,10 @@ func (c *Catalog) openTaggedObject(ctx context.Context, caller *Caller, source S
 // loadTags updates the tags of opened. It reports false if they are unknown,
 // because the object has been replaced and its tag record may have been swept.
 func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedObject) (isLoaded bool, err error) {
+	if opened.result.isPublic {
+		opened.object.Tags = nil // A bucket policy does not grant access to tags.
+		return true, nil
+	}
 	value, consistency, values := opened.result.value, opened.result.consistency, make([]quorum.Value, 1)
 	tagKey := getTagKey(&value.Record)
 	if err := c.readValues(ctx, caller, consistency, []string{tagKey}, values); err != nil {
