@@ -89,11 +89,9 @@ type commitQueue struct {
 // committer is the state that only the committer's goroutine uses, and before it
 // starts, the replay.
 type committer struct {
-	// lastChange has, by key hash, the last commit that changed such a key. It
-	// validates the lookups that callers made outside the committer.
-	lastChange [][8]uint64
-	groupCount uint64
-	// pending maps keys to their last change in the current group.
+	recentChanges recentChanges
+	groupCount    uint64
+	// pending maps keys to their last change in the current group, for findChange.
 	pending map[string]int
 	buffer  []byte
 	changes []schema.Change

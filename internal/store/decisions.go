@@ -149,7 +149,7 @@ func (s *Store) logEntries(ctx context.Context, p keyindex.Prefetch, started tim
 		batch := keyindex.Prefetch{Entries: p.Entries[start:end], Commit: p.Commit}
 		err := s.commit(ctx, &commitRequest{cost: cost, background: true, decide: func(t *transaction) error {
 			for index := range batch.Entries {
-				if _, isLogged := s.committer.pending[batch.Entries[index].Key]; !isLogged {
+				if _, isLogged := t.findChange(batch.Entries[index].Key); !isLogged {
 					current := t.get(batch, index)
 					t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: *current, IsCopy: true})
 					s.copiedChangeCount.Add(1)

@@ -143,7 +143,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.running = s.lifecycle.Context()
 	s.votingState.Store(&votingState{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.committer.lastChange = recycle.MakeTable[[8]uint64](int(s.options.MemTableBytes / 1024))
+	s.committer.recentChanges = recycle.MakeTable[[4]recentChange](int(s.options.MemTableBytes / 1024))
 	s.committer.pending = map[string]int{}
 	s.offline = isOffline
 	s.tiles = tilecache.New(s.options.TileCacheBytes)

@@ -24,6 +24,8 @@ type transaction struct {
 	voting, diskFull bool
 	// buffer has room for the frame header, and then the bodies.
 	buffer []byte
+	// indexedCount is the number of Changes that committer.pending covers.
+	indexedCount int
 	// mustLog writes a frame with the state even if nothing changed.
 	mustLog      bool
 	afterPublish []func() error
@@ -50,29 +52,21 @@ func (t *transaction) finish() {
 	t.store.activeGroup.Store(nil)
 	close(t.group.finished)
 	c := &t.store.committer
-	for index := range t.Changes {
+	for index := range t.indexedCount {
 		delete(c.pending, t.Changes[index].Next.Key)
 	}
 	clear(t.Changes)
 	c.buffer, c.changes = t.buffer[:0], t.Changes[:0]
 }
 
-// getChangeSlots returns two elements of lastChange in one cache line. As in a
-// Bloom filter, the key can have changed only if both have.
-func (c *committer) getChangeSlots(hash uint64) (first, second *uint64) {
-	line := &c.lastChange[hash>>8%uint64(len(c.lastChange))]
-	return &line[hash&3], &line[4+hash>>2&3]
-}
-
 // prefetchTables loads into the CPU's cache what the decisions about up to PrefetchStride entries read.
 func (t *transaction) prefetchTables(entries []schema.Entry) {
-	hashes := make([]uint64, 0, recycle.PrefetchStride)
+	recent, hashes := t.store.committer.recentChanges, make([]uint64, 0, recycle.PrefetchStride)
 	for index := range min(len(entries), recycle.PrefetchStride) {
 		hashes = append(hashes, xxh3.HashString(entries[index].Key))
 	}
 	for _, hash := range hashes {
-		first, _ := t.store.committer.getChangeSlots(hash)
-		recycle.PrefetchElement(first)
+		recycle.PrefetchElement(&recent[recent.getIndex(hash)])
 		t.store.promises.PrefetchSlot(hash)
 	}
 }
@@ -84,11 +78,11 @@ func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
 		t.prefetchTables(p.Entries[index:])
 	}
 	c, e := &t.store.committer, &p.Entries[index]
-	if first, second := c.getChangeSlots(xxh3.HashString(e.Key)); min(*first, *second) <= p.Commit {
+	if !c.recentChanges.mayHaveChanged(xxh3.HashString(e.Key), p.Commit) {
 		t.store.index.UpdateLoss(e)
 		return e
 	}
-	if changeIndex, ok := c.pending[e.Key]; ok {
+	if changeIndex, ok := t.findChange(e.Key); ok {
 		*e = t.Changes[changeIndex].Next
 	} else {
 		t.err = cmp.Or(t.err, t.store.index.GetEntry(e.Key, e))
@@ -96,11 +90,21 @@ func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
 	return e
 }
 
+// findChange returns the index of the last change that put has made to key. Most groups never need that, and build no map.
+func (t *transaction) findChange(key string) (index int, ok bool) {
+	pending := t.store.committer.pending
+	for ; t.indexedCount < len(t.Changes); t.indexedCount++ {
+		if change := &t.Changes[t.indexedCount]; !change.IsCopy {
+			pending[change.Next.Key] = t.indexedCount
+		}
+	}
+	index, ok = pending[key]
+	return index, ok
+}
+
 // put replaces current, which must come from get, with next.
 func (t *transaction) put(current *schema.Entry, next schema.Entry) {
-	c := &t.store.committer
-	first, second := c.getChangeSlots(xxh3.HashString(next.Key))
-	*first, *second, c.pending[next.Key] = t.Commit, t.Commit, len(t.Changes)
+	t.store.committer.recentChanges.addChange(xxh3.HashString(next.Key), t.Commit)
 	t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: next})
 }
 
