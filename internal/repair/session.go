@@ -194,7 +194,7 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)
 	}
-	reply.Release() // After any other error, the store may still be reading the bodies.
+	defer reply.Release() // After any other error, the store may still be reading the bodies.
 	var refused []record.KeyVersion
 	for index := range request.Items {
 		switch {

@@ -4,7 +4,12 @@ import "plenum/internal/recycle"
 
 // ContentBuffers is the part of a reply that owns the memory of its content. It is not coded. A reply that is never
 // released leaves that memory to the garbage collector.
-type ContentBuffers struct{ buffers []*[]byte }
+type ContentBuffers struct {
+	buffers []*[]byte
+	items   []Item
+}
+
+var itemPool recycle.SlicePool[Item]
 
 // contentOwner is a reply with ContentBuffers.
 type contentOwner interface{ getContentBuffers() *ContentBuffers }
@@ -22,10 +27,17 @@ func (c *ContentBuffers) NewBuffer(contentSize, size int64) *[]byte {
 	return buffer
 }
 
-// Release recycles the memory of all byte slices in the reply.
+// NewItems returns count zero items, which last until Release.
+func (c *ContentBuffers) NewItems(count int) []Item {
+	c.items = itemPool.Get(count)
+	return c.items
+}
+
+// Release recycles the memory of all byte slices in the reply, and the result of NewItems.
 func (c *ContentBuffers) Release() {
 	for _, buffer := range c.buffers {
 		recycle.PutBuffer(buffer)
 	}
-	c.buffers = nil
+	itemPool.Put(c.items)
+	*c = ContentBuffers{}
 }

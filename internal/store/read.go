@@ -222,7 +222,7 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 			}
 			size += entries[index].GetRecordSize() + entries[index].BodySize()
 		}
-		reply.Items = make([]replica.Item, len(entries))
+		reply.Items = reply.NewItems(len(entries))
 		for _, index := range sortByLocation(entries) {
 			if err := cmp.Or(ctx.Err(), s.readItem(ctx, request, &entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
 				return err
@@ -263,6 +263,10 @@ func (s *Store) readItem(
 ) (err error) {
 	for {
 		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
+			return nil
+		}
+		if e.Location.File == 0 {
+			item.Body = e.Location.Inline
 			return nil
 		}
 		item.Body, err = s.readWholeBody(ctx, e, request.Background, newReadBuffer(buffers, e.Size))
