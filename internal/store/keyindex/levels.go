@@ -26,8 +26,11 @@ const (
 	Level0FileThreshold  = 5
 	levelMultiplier      = 16
 	// maxFlushFileBytes keeps Pebble from splitting a flush by its size or by its overlap with the level below.
-	maxFlushFileBytes  = 1 << 30
-	level0PollInterval = 20 * time.Millisecond
+	maxFlushFileBytes = 1 << 30
+	// In the next two levels, small files separate a writer's new keys from the scattered overwrites, and so overlap less
+	// of the level below. No file is large, because a filter is read and cached whole.
+	upperFileBytes, lowerFileBytes = 2 << 20, 16 << 20
+	level0PollInterval             = 20 * time.Millisecond
 	// flushWriteCategory is how Pebble labels the files of a flush.
 	flushWriteCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )

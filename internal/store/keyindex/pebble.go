@@ -63,10 +63,10 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10)},
 			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
-		// A filter is read and cached whole, so files stay small.
-		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 16<<20)
+		options.TargetFileSizes[level] = lowerFileBytes
 	}
-	options.TargetFileSizes[0] = maxFlushFileBytes
+	// The indexes are those of the levels in use.
+	copy(options.TargetFileSizes[:], []int64{maxFlushFileBytes, upperFileBytes, upperFileBytes})
 	return options
 }
 
