@@ -96,7 +96,7 @@ func (flags *runFlags) addFlags(set *pflag.FlagSet) {
 	set.BoolVar(&workload.isAnonymous, "anonymous", false, "send reads unsigned, and writes too if there are no credentials")
 	set.IntVar(&workload.generatorCount, "generator-count", 1, "number of generator processes that divide the rate, connections and written keys")
 	set.IntVar(&workload.generatorIndex, "generator-index", 0, "index of this generator process, from 0")
-	set.DurationVar(&flags.workload.failoverTimeout, "failover-timeout", 0, "send an endpoint's new requests to the others while it has answered none for this long (default never)")
+	set.StringVar(&flags.workload.healthPath, "health-path", "", "while a GET of this path fails or takes 1 s, an open loop sends the endpoint's share to the others")
 	set.Int64Var(&flags.startUnixSeconds, "start-at", 0, "Unix time at which the warm-up starts")
 	set.BoolVar(&flags.isLab, "lab", false, fmt.Sprintf("default to --rate %d --connections %d --sizes %s --mix %s", labRate, labConnectionCount, labSizes, labMix))
 	set.Float64Var(&flags.scale, "scale", 1, "factor on the rate and connections that --lab sets")

@@ -213,7 +213,14 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		return err
 	}
 	defer timer.Close()
-	silent := silenceDetector{run.queues, make([]queueProgress, len(run.queues)), run.workload.failoverTimeout}
+	failed := make(failedChecks, len(run.queues))
+	if run.workload.healthPath != "" {
+		checking, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for index, endpoint := range run.target.endpoints {
+			go run.runHealthChecks(checking, endpoint, &failed[index])
+		}
+	}
 	for requestIndex, scheduled := range run.workload.generateArrivals(rate) {
 		now := time.Since(run.start)
 		for ; now < scheduled && ctx.Err() == nil; now = time.Since(run.start) {
@@ -227,13 +234,9 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		if scheduled >= 0 {
 			delays.RecordDuration(now - scheduled)
 		}
-		endpointIndex := requestIndex % len(run.queues)
-		if silent.isSilent(endpointIndex, now) {
-			endpointIndex = silent.selectOther(endpointIndex, requestIndex/len(run.queues), now)
-		}
+		endpointIndex := failed.selectEndpoint(requestIndex)
 		select {
 		case run.queues[endpointIndex] <- scheduled:
-			silent.endpoints[endpointIndex].queuedCount++
 		default:
 			run.recordQueueTimeout(endpointIndex, scheduled)
 		}

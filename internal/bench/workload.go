@@ -45,9 +45,9 @@ type workload struct {
 	connectionCount  int
 	warmup, duration time.Duration
 	startTime        time.Time // of the warm-up; zero for as soon as possible
-	// failoverTimeout keeps the queue of a paused node from delaying the requests after its pause. It is off by default,
-	// because each endpoint then gets exactly its share; set it to measure a resumed node (journal/catch-up.md).
-	failoverTimeout time.Duration
+	// healthPath makes the generator a load balancer, so that its queue for a paused node does not delay the requests after the
+	// pause. It is off by default, so that each endpoint gets exactly its share; set it to measure a fault (journal/catch-up.md).
+	healthPath string
 
 	generatorIndex, generatorCount int
 }

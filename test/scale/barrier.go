@@ -127,7 +127,7 @@ func (m *machine) joinCluster(ctx context.Context) {
 func (m *machine) startOwnNode(ctx context.Context) {
 	if m.server != nil {
 		m.startNode()
-		m.waitForProbe(ctx, "/-/ready")
+		m.waitUntilServing(ctx)
 	}
 }
 

@@ -127,9 +127,7 @@ func (m *machine) startLoad(share float64, arguments ...string) (finish func(isI
 		"bench", "--lab", "--skip-prefill", "--scale", fmt.Sprint(share * m.loadScale), "--endpoints", strings.Join(m.getEndpoints(-1), ","),
 		"--bucket", tileBucket, "--prefix", tilePrefix, "--sizes", bodySize, "--keys", fmt.Sprint(m.history.cycleCount * tileCount),
 		"--generator-count", strconv.Itoa(m.generatorCount), "--generator-index", strconv.Itoa(m.index - len(m.addresses)),
-		"--warmup", "0s", "--duration", "24h", "--output", path + ".json", "--per-endpoint",
-		// A failover hides no stall, since the GETs that wait for the node by then exceed their limit.
-		"--failover-timeout", (maxGetMilliseconds * time.Millisecond).String(),
+		"--warmup", "0s", "--duration", "24h", "--output", path + ".json", "--per-endpoint", "--health-path", m.healthPath,
 	}, arguments...)...)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
@@ -193,10 +191,11 @@ func (m *machine) measureUnderLoad(
 }
 
 // waitForLoad passes the barrier after which the generators start, and waits until their requests arrive.
+// The victim gets none while it fails its health check.
 func (m *machine) waitForLoad(ctx context.Context) {
 	initial := m.waitForSample(ctx, func(sample) bool { return true })
 	m.waitForMachines(ctx)
-	m.waitForSample(ctx, func(current sample) bool { return current.HeadCount > initial.HeadCount })
+	m.waitForSample(ctx, func(current sample) bool { return current.HeadCount > initial.HeadCount || m.isVictim() })
 }
 
 // measureLabLoad is measureUnderLoad with the whole lab load.

@@ -126,6 +126,17 @@ func (m *machine) pollStatus(ctx context.Context, timeout time.Duration, check f
 	})
 }
 
+// waitUntilServing waits until requests through the node can succeed. /-/ready would also wait for its catch-up.
+func (m *machine) waitUntilServing(ctx context.Context) {
+	m.waitForProbe(ctx, "/-/live")
+	m.exitOnError(m.pollStatus(ctx, waitTimeout, func(status *admin.Status) error {
+		if !status.Ready {
+			return errors.New("the status of the node is not ready")
+		}
+		return nil
+	}))
+}
+
 // checkSettled returns nil if all members vote, and have equal digests and no tombstones.
 func checkSettled(status *admin.Status) error {
 	first := status.Nodes[0]
