@@ -94,6 +94,11 @@ func (c *Coordinator) getUnresponsive() (members cluster.Set) {
 	return members
 }
 
+// prefersPeerMajority reports whether this member often lacks the winner, and enough peers respond to do without its vote.
+func (c *Coordinator) prefersPeerMajority() bool {
+	return c.cluster.CatchingUp[c.cluster.Self].Load() && c.configuration.IsMajority(c.getPeers()&^c.getUnresponsive())
+}
+
 func (c *Coordinator) isVoting(member int) bool {
 	if member == c.cluster.Self {
 		return c.cluster.Local.GetHeader().Voting

@@ -63,7 +63,7 @@ func (c *Coordinator) runRound(queries []*query) {
 	r := c.newRound(queries, c.configuration.Members, queryTimeout, method)
 	r.timed, r.unasked = isShared, c.getPeers()
 	peerCount := c.configuration.GetMajoritySize()
-	if hasLocalVote {
+	if hasLocalVote && !c.prefersPeerMajority() {
 		peerCount--
 	}
 	timer := time.NewTimer(r.hedgeDelay)

@@ -10,6 +10,9 @@ import (
 // it copies in bulk.
 const catchUpDelay = 2 * time.Second
 
+// longCatchUpRecordCount records take about catchUpDelay beside clients.
+const longCatchUpRecordCount = 250_000
+
 // pullEstimate is what the current pass is expected to pull.
 type pullEstimate struct {
 	// startedAt and counters are from when the pass first found something to pull.
@@ -77,12 +80,12 @@ func (r *Repairer) isCatchingUp() bool {
 	return state.catchUp.isActive() && !r.tracker.watchdog.isStalled(catchUpJob)
 }
 
-// IsAloneBehind reports whether this member has been catching up for catchUpDelay, while every other member votes and is
+// IsAloneBehind reports whether this member is in a long catch-up, while every other member votes and is
 // current. Those then answer clients faster, and have carried the same load during the outage.
 func (r *Repairer) IsAloneBehind() bool {
 	state := r.tracker.getState()
-	return r.isCatchingUp() && time.Since(state.pull.startedAt) >= catchUpDelay &&
-		len(r.selectPeers(&state, (*peerState).isDonor)) == len(r.peers)
+	isLong := state.pull.recordCount >= longCatchUpRecordCount || time.Since(state.pull.startedAt) >= catchUpDelay
+	return isLong && r.isCatchingUp() && len(r.selectPeers(&state, (*peerState).isDonor)) == len(r.peers)
 }
 
 // getCatchUpProgress returns nil twice unless the member is catching up. Records

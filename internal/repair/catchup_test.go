@@ -119,11 +119,13 @@ func TestMemberThatAloneCatchesUpGetsNeitherQueriesNorClients(t *testing.T) {
 		h.WaitUntil("member 0 is alone behind", h.Nodes[0].GetRepairer().IsAloneBehind)
 		require.False(t, h.Nodes[1].GetRepairer().IsAloneBehind())
 
-		coordinator := h.Nodes[1].GetCoordinator()
-		widenedCount := coordinator.GetMetrics().WidenedRounds
-		_, err := coordinator.Read(t.Context(), quorum.ConsistencyQuorum, []string{items[0].Key}, make([]quorum.Value, 1))
-		require.NoError(t, err)
-		require.Equal(t, widenedCount, coordinator.GetMetrics().WidenedRounds)
+		for _, node := range h.Nodes {
+			coordinator := node.GetCoordinator()
+			widenedCount := coordinator.GetMetrics().WidenedRounds
+			_, err := coordinator.Read(t.Context(), quorum.ConsistencyQuorum, []string{items[0].Key}, make([]quorum.Value, 1))
+			require.NoError(t, err)
+			require.Equal(t, widenedCount, coordinator.GetMetrics().WidenedRounds, "member %d", node.Member)
+		}
 
 		h.Nodes[2].Pause()
 		h.WaitUntil("member 0 takes clients", func() bool { return !h.Nodes[0].GetRepairer().IsAloneBehind() })

@@ -20,6 +20,7 @@ import (
 func (r *Repairer) runGossip(ctx context.Context) {
 	var checkpointed *record.Digest
 	for sleep(ctx, r.options.StatusInterval) == nil {
+		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
 		var gossip replica.Gossip
 		view := r.getTrackedView()
 		for member := range view.SelectReachable().All() {

@@ -84,7 +84,7 @@ type Cluster struct {
 	Local    Local
 	// Scheduler paces this node's work other than tile reads and plain writes.
 	Scheduler *scheduler.Scheduler
-	// CatchingUp has StatusReply.CatchingUp of each peer, as repair last saw it. Queries avoid those peers.
+	// CatchingUp has StatusReply.CatchingUp of each member, as repair last saw it. Queries do not rely on those members.
 	CatchingUp [record.MaxMembers]atomic.Bool
 }
 
