@@ -219,8 +219,8 @@ func TestReadErrorAfterHeadersAbortsTheConnection(t *testing.T) {
 
 func TestHealthChecksAndDrain(t *testing.T) {
 	t.Parallel()
-	var isReady, isVoting atomic.Bool
-	e := startEndpoint(t, s3.Options{IsReady: isReady.Load, IsVoting: isVoting.Load})
+	var isReady, isVoting, isBehind atomic.Bool
+	e := startEndpoint(t, s3.Options{IsReady: isReady.Load, IsVoting: isVoting.Load, IsBehind: isBehind.Load})
 	getStatuses := func() (statuses []int) {
 		for _, name := range []string{"live", "ready", "voting"} {
 			statuses = append(statuses, e.send(e.newRequest("GET", "/-/"+name, "")).status)
@@ -231,6 +231,10 @@ func TestHealthChecksAndDrain(t *testing.T) {
 	isReady.Store(true)
 	require.Equal(t, []int{200, 200, 503}, getStatuses())
 	isVoting.Store(true)
+	isBehind.Store(true)
+	require.Equal(t, []int{200, 503, 200}, getStatuses())
+	require.Equal(t, "catching up\n", e.send(e.newRequest("GET", "/-/ready", "")).body)
+	isBehind.Store(false)
 	e.server.BeginDrain()
 	require.Equal(t, []int{200, 503, 200}, getStatuses())
 

@@ -45,6 +45,8 @@ type Options struct {
 	SpoolDirectory string
 	// IsReady and IsVoting answer /-/ready and /-/voting. nil means true.
 	IsReady, IsVoting func() bool
+	// IsBehind makes /-/ready answer 503 "catching up" in place of 200. nil means false.
+	IsBehind func() bool
 	// Observe is called once for each request, when its response is ready to send.
 	Observe func(operation Operation, status int, duration time.Duration)
 	// ObserveRefusal is called for each SlowDown, with one of GetLimitNames.
@@ -203,11 +205,15 @@ func (x *exchange) addConsistencyHeaders() {
 func (x *exchange) checkHealth() error {
 	options := &x.server.options
 	var isHealthy bool
+	failure := "not " + x.key
 	switch x.key {
 	case "live":
 		isHealthy = true
 	case "ready":
 		isHealthy = !x.server.draining.Load() && (options.IsReady == nil || options.IsReady())
+		if isHealthy && options.IsBehind != nil && options.IsBehind() {
+			isHealthy, failure = false, "catching up"
+		}
 	case "voting":
 		isHealthy = options.IsVoting == nil || options.IsVoting()
 	default:
@@ -218,7 +224,7 @@ func (x *exchange) checkHealth() error {
 		x.setBody("text/plain", []byte(x.key+"\n"))
 	} else {
 		x.status = http.StatusServiceUnavailable
-		x.setBody("text/plain", []byte("not "+x.key+"\n"))
+		x.setBody("text/plain", []byte(failure+"\n"))
 	}
 	return nil
 }

@@ -127,7 +127,7 @@ func (m *machine) joinCluster(ctx context.Context) {
 func (m *machine) startOwnNode(ctx context.Context) {
 	if m.server != nil {
 		m.startNode()
-		m.waitUntilServing(ctx)
+		m.waitForProbe(ctx, "/-/ready")
 	}
 }
 

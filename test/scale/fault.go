@@ -33,7 +33,7 @@ func (m *machine) injectFault(ctx context.Context, kind fault, duration time.Dur
 		time.Sleep(duration)
 		m.startNode()
 	}
-	m.waitUntilServing(ctx)
+	m.waitForProbe(ctx, "/-/ready")
 	m.server.downtimes = append(m.server.downtimes, interval{started, time.Now()})
 	m.waitForProbe(ctx, "/-/voting")
 	m.logger.Info("voting again", "seconds", (time.Since(started) - duration).Seconds())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -81,7 +82,7 @@ func (m *machine) stopNode(signal syscall.Signal) {
 	<-m.server.exited
 }
 
-// waitForProbe waits until the node answers a GET of path with 200.
+// waitForProbe waits until the node answers a GET of path with 200. The clients of a node that is catching up count too.
 func (m *machine) waitForProbe(ctx context.Context, path string) {
 	m.exitOnError(pollUntil(ctx, waitTimeout, func() error {
 		response, err := localClient.Get("http://" + m.addresses[m.index] + path)
@@ -89,7 +90,7 @@ func (m *machine) waitForProbe(ctx context.Context, path string) {
 			return err
 		}
 		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK && string(body) != "catching up\n" {
 			return fmt.Errorf("%s has status %d", path, response.StatusCode)
 		}
 		return nil
@@ -124,17 +125,6 @@ func (m *machine) pollStatus(ctx context.Context, timeout time.Duration, check f
 		}
 		return check(status)
 	})
-}
-
-// waitUntilServing waits until requests through the node can succeed. /-/ready would also wait for its catch-up.
-func (m *machine) waitUntilServing(ctx context.Context) {
-	m.waitForProbe(ctx, "/-/live")
-	m.exitOnError(m.pollStatus(ctx, waitTimeout, func(status *admin.Status) error {
-		if !status.Ready {
-			return errors.New("the status of the node is not ready")
-		}
-		return nil
-	}))
 }
 
 // checkSettled returns nil if all members vote, and have equal digests and no tombstones.
