@@ -5,20 +5,24 @@ import (
 	"time"
 )
 
-const maxBatchSize = 512
+const (
+	maxBatchSize = 512
+	// efficientBatchSize elements share the cost of a batch so well that waiting for more only lowers the rate.
+	efficientBatchSize = 16
+)
 
 // batcher runs one batch at a time. What arrives meanwhile forms the next one,
 // so batches grow with load, and a lone caller never waits for a timer.
 //
 // A batch costs several system calls and wake-ups on each peer. Back-to-back
 // batches would spend all idle CPU time on those, so one that had concurrent
-// callers takes at least busyPeriod, and so do the next extraPacedCount. See journal/batching.md.
+// callers takes at least busyPeriod, and so do the next extraPacedCount, unless
+// efficientBatchSize elements are waiting. See journal/batching.md.
 type batcher[T any] struct {
 	pool            *workerPool
 	run             func(batch []T)
 	busyPeriod      time.Duration
 	extraPacedCount int
-	sleep           func(time.Duration) bool
 	// remainingPacedCount belongs to the goroutine that runs the batches.
 	remainingPacedCount int
 
@@ -27,6 +31,8 @@ type batcher[T any] struct {
 	running bool
 	// lastSize is that of the latest batch.
 	lastSize int
+	// filled, unless nil, is closed when queue reaches efficientBatchSize.
+	filled chan struct{}
 }
 
 // add never refuses: each element has a caller, and admission bounds those.
@@ -37,6 +43,10 @@ func (b *batcher[T]) add(element T) {
 		b.queue = make([]T, 0, 2*b.lastSize)
 	}
 	b.queue = append(b.queue, element)
+	if b.filled != nil && len(b.queue) >= efficientBatchSize {
+		close(b.filled)
+		b.filled = nil
+	}
 	if !b.running {
 		b.running = true
 		b.pool.start(b.dispatch)
@@ -50,9 +60,28 @@ func (b *batcher[T]) dispatch() {
 		if b.remainingPacedCount--; len(batch) > 1 {
 			b.remainingPacedCount = 1 + b.extraPacedCount
 		}
-		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && b.remainingPacedCount > 0 && len(batch) < maxBatchSize {
-			b.sleep(remaining)
+		if remaining := b.busyPeriod - time.Since(started); remaining > 0 && b.remainingPacedCount > 0 {
+			b.waitForElements(remaining)
 		}
+	}
+}
+
+// waitForElements returns after timeout, or when the queue has efficientBatchSize elements.
+func (b *batcher[T]) waitForElements(timeout time.Duration) {
+	b.mutex.Lock()
+	if len(b.queue) >= efficientBatchSize {
+		b.mutex.Unlock()
+		return
+	}
+	if b.filled == nil {
+		b.filled = make(chan struct{})
+	}
+	filled := b.filled
+	b.mutex.Unlock()
+	select {
+	case <-filled:
+	case <-time.After(timeout):
+	case <-b.pool.closed:
 	}
 }
 

@@ -15,10 +15,6 @@ const batchDuration = 500 * time.Microsecond
 func newWriteBatcher(t *testing.T, batchCount *int) *batcher[chan struct{}] {
 	return &batcher[chan struct{}]{
 		pool: &workerPool{closed: t.Context().Done()}, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites,
-		sleep: func(duration time.Duration) bool {
-			time.Sleep(duration)
-			return true
-		},
 		run: func(batch []chan struct{}) {
 			*batchCount++
 			time.Sleep(batchDuration)
@@ -63,4 +59,25 @@ func TestLoneWriterIsNotPacedForLong(t *testing.T) {
 		timeWrites(extraPacedWrites + 2)
 		require.Equal(t, 100*batchDuration, timeWrites(100))
 	})
+}
+
+func TestEfficientBatchEndsThePeriod(t *testing.T) {
+	// The elements arrive during the first batch, or during its period.
+	for _, arrival := range []time.Duration{batchDuration / 2, 2 * batchDuration} {
+		for count, expectedStart := range map[int]time.Duration{efficientBatchSize - 1: writePeriod, efficientBatchSize: max(arrival, batchDuration)} {
+			synctest.Test(t, func(t *testing.T) {
+				b, started := newWriteBatcher(t, new(int)), time.Now()
+				b.remainingPacedCount = extraPacedWrites
+				b.add(make(chan struct{}))
+				time.Sleep(arrival)
+				var finished chan struct{}
+				for range count {
+					finished = make(chan struct{})
+					b.add(finished)
+				}
+				<-finished
+				require.Equal(t, expectedStart+batchDuration, time.Since(started), "%d elements at %v", count, arrival)
+			})
+		}
+	}
 }

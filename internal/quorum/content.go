@@ -74,7 +74,7 @@ func (r *contentReader) initialize(c *Coordinator) {
 	r.coordinator = c
 	// Batches overlap, so that an estimate takes only one round trip.
 	startBatch := func(calls []*estimateCall) { c.pool.start(func() { r.askForEstimates(calls) }) }
-	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch, busyPeriod: queryPeriod, sleep: c.sleep}
+	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch, busyPeriod: queryPeriod}
 }
 
 // readParts returns replies whose data, in order, is the range of read.

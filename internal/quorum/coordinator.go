@@ -168,9 +168,9 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		sendWindow:    semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
 		readRepairs:   make(chan readRepair, readRepairQueueSize),
 	}
-	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
-	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod, sleep: c.sleep}
-	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites, sleep: c.sleep}
+	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
+	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
+	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites}
 	c.replicas = slices.Clone(view.Replicas)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
