@@ -68,7 +68,12 @@ func (c *Coordinator) runRound(queries []*query) {
 	}
 	timer := time.NewTimer(r.hedgeDelay)
 	defer timer.Stop()
-	for r.askFastest(peerCount); r.isOpen(); r.askFastest(peerCount) {
+	// Many queries share the cost of one more peer, with which they need not wait for the slowest one.
+	isLarge := len(queries) >= efficientBatchSize
+	if isLarge && (r.unasked&^c.getUnresponsive()).Count() > peerCount {
+		r.askFastest(peerCount + 1)
+	}
+	for r.askFastest(peerCount); r.isOpen() && r.Voters.Count() < peerCount; r.askFastest(peerCount) {
 		if !r.receive(timer.C) {
 			break
 		}
@@ -76,13 +81,27 @@ func (c *Coordinator) runRound(queries []*query) {
 	if r.timed {
 		c.health.round.observe(time.Since(r.started), 16)
 	}
-	r.markStalled()
+	isLate := r.pending != 0 && r.Voters.Count() < peerCount
+	if isLate {
+		r.markStalled()
+	}
+	if isLarge {
+		// The next round's requests would otherwise wait in the run queue behind all callers of this one.
+		c.pool.start(func() { r.answerOrWiden(hasLocalVote, isLate) })
+	} else {
+		r.answerOrWiden(hasLocalVote, isLate)
+	}
+}
+
+// answerOrWiden answers the queries on which the first majority agrees, and asks all members about the others.
+func (r *round) answerOrWiden(hasLocalVote, isLate bool) {
+	c := r.coordinator
 	r.answer(register.Committed)
 	if len(r.queries) == 0 {
 		r.release()
 		return
 	}
-	if r.pending != 0 {
+	if isLate {
 		c.counters.hedgedRounds.Add(1)
 	} else {
 		c.counters.widenedRounds.Add(1)
