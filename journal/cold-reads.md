@@ -111,6 +111,19 @@ repeated. A second has 210 GETs, so three of them set its p99. Three attempts ga
 | Give no reads to a disk that is three times as slow as the median | 3 of 8 | 4.4 |
 | Repeat a late read without doubling its timeout | 2 of 3 | 4.8 |
 
+A rare failure of `TestRecoveredDiskReturnsToFullLoad` showed one cause of an estimate such as "93 ms + 0". One read of 20 KB that took a second
+made the slope negative. The slow disk then attracted the largest reads, whose low weights corrected nothing for over 7 s after its recovery.
+A sample that takes four times its prediction now scales the whole model (a186c51).
+
+| Case | Before | After |
+|---|---|---|
+| Virtual time, p99 while the disk is 30 times slower or has just recovered: median, 90th percentile and worst of 240 and 400 windows, ms | 98, 245, 401 | 86, 93, 165 |
+| Runs in which the disks' utilization was then below 0.96 | 3 of 120 | 0 of 200 |
+| Real processes, `DISK_MBPS=15 LOAD=70 FAULT=slow`: runs above 2, and the highest ratio | 1 of 10, 2.6 | 1 of 10, 2.2 |
+| `LOAD=90 PUT_PERCENT=10`, without a fault: p99, ms | 156, 135, 152 | 168, 121, 180 |
+
+So it repairs the recovery, but not the worst second.
+
 ## Writes beside readers
 
 All nodes write an 8 MB body at once, and each disk is then busy for 270 ms. No choice of a copy helps. A body now goes to the device in pieces
