@@ -268,10 +268,15 @@ type blobSource struct {
 func (b blobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	background := *request
 	background.Background = true
+	// The donor paces the read too. One wait after the other would halve the rate of a single blob.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	paced := make(chan error, 1)
+	go func() { paced <- b.repairer.waitForCatchUp(ctx, 1, background.Length) }()
 	reply, err := call(ctx, b.repairer, b.member, replica.Replica.ReadBlob, &background)
 	if err != nil {
 		return nil, err
 	}
 	b.repairer.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
-	return reply, b.repairer.waitForCatchUp(ctx, 1, int64(len(reply.Data)))
+	return reply, <-paced
 }
