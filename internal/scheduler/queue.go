@@ -82,8 +82,7 @@ func (s *Scheduler) Wait(ctx context.Context, class Class, cost Cost) error {
 	return s.Delay(ctx, class, cost, math.MaxInt64)
 }
 
-// Delay is Wait for at most timeout, after which the step may run all the same. It is for work whose caller would give
-// up. A step of a class that is not limited allocates nothing.
+// Delay is Wait for at most timeout, after which the step may run all the same. It is for work whose caller would give up.
 func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout time.Duration) error {
 	if s == nil || ctx.Err() != nil {
 		return ctx.Err()
@@ -91,7 +90,7 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 	q, started := &s.queues[class], time.Now()
 	owed := q.limits.Floor.getSeconds(cost)
 	ceilingSpeed := owed / q.limits.Ceiling.getSeconds(cost)
-	if owed == 0 || math.IsInf(ceilingSpeed, 1) && s.takeIfUnlimited(q, owed) {
+	if owed == 0 {
 		return nil
 	}
 	defer func() { q.delayNanoseconds.Add(int64(time.Since(started))) }()
@@ -116,16 +115,6 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 		}
 	}
 	return ctx.Err()
-}
-
-func (s *Scheduler) takeIfUnlimited(q *queue, owed float64) bool {
-	s.lockInterval()
-	defer s.mutex.Unlock()
-	if !math.IsInf(s.policy.getSpeed(), 1) {
-		return false
-	}
-	q.usedTokens += owed
-	return true
 }
 
 // takeTokens takes up to owed tokens. It returns the rest, and when to ask again.

@@ -269,11 +269,6 @@ func TestWaitEndsWithItsContextAndDelayAtItsTimeout(t *testing.T) {
 	})
 }
 
-func TestDelayAllocatesNothingUnlessItWaits(t *testing.T) {
-	s := New(Options{})
-	require.Zero(t, testing.AllocsPerRun(100, func() { _ = s.Delay(t.Context(), ClassScan, Cost{Bytes: 1 << 20}, time.Second) }))
-}
-
 func BenchmarkObserveRead(b *testing.B) {
 	s, started := New(Options{}), time.Now()
 	for b.Loop() {
