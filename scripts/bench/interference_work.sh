@@ -102,13 +102,14 @@ has_no_tombstones() { (($(get_metric 0 tombstones) + $(get_metric "$LAST_NODE" t
 measure_collection() {
   local first_count=0 count=1
   run_clients mass_delete "$window_start" >/dev/null
-  while ((count > 0 && EPOCHSECONDS < window_start + WINDOW_SECONDS)); do
+  # The count falls only in the last step of a collection, so the rate covers all of it, also beyond the window.
+  while ((count > 0 && EPOCHSECONDS < window_start + READY_TIMEOUT_SECONDS)); do
     sleep 0.5
     count=$(get_metric 0 tombstones)
     first_count=$((count > first_count ? count : first_count))
   done
   echo "$(calculate %.0f "($first_count - $count) / ($EPOCHREALTIME - $window_start)") 0" \
-    "$((count > 0 || EPOCHSECONDS >= window_start + WINDOW_SECONDS ? WINDOW_SECONDS : EPOCHSECONDS + 1 - window_start))"
+    "$((EPOCHSECONDS >= window_start + WINDOW_SECONDS ? WINDOW_SECONDS : EPOCHSECONDS + 1 - window_start))"
 }
 
 # Usage: measure_counter NAME. The metric counts bytes.
