@@ -18,7 +18,7 @@ func (s *Store) createLogIndexAndBlobs() {
 	s.index = keyindex.New(s.directory, s.lifecycle, keyindex.Options{
 		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,
 		RunLength: o.RunLength, SlotCount: o.SlotCount, Member: o.Member, MaxUnflushedLogBytes: maxTailSegments * o.SegmentBytes,
-		Start: s.log.GetStart(), Log: s.log, Bodies: s.bodies,
+		Start: s.log.GetStart(), Log: s.log, Bodies: s.bodies, WriteBack: s.readQueues.getQueue(0).WriteBack,
 		MinHiddenTombstones: o.MinHiddenTombstones, AbridgeMetadata: o.AbridgeMetadata,
 	})
 	s.blobs = blobs.New(s.directory, s.lifecycle, blobs.Options{

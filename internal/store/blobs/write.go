@@ -168,11 +168,8 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 // startWriteback waits for the writeback of file up to start, and starts it up to end, so that dirty pages do not
 // accumulate ahead of the log's syncs. Where tiles are read, it first writes the range from the queue of the disk.
 func (s *Set) startWriteback(d blobDirectory, file vfs.File, start, end int64) error {
-	if queue := s.options.GetReadQueue(d.getDiskNumber()); queue.IsShared() {
-		writePiece := func(start, end int64) error { return filesystem.WaitForWriteback(file, start, end) }
-		if err := queue.RunInPieces(context.Background(), start, end, writePiece); err != nil {
-			return err
-		}
+	if err := s.options.GetReadQueue(d.getDiskNumber()).WriteBack(file, start, end); err != nil {
+		return err
 	}
 	_, err := file.SyncTo(end)
 	return err

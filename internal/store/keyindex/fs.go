@@ -77,7 +77,7 @@ func (f *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	})
 	switch {
 	case err == nil && IsTable(name):
-		return newBufferedTable(&guardedFile{File: file, fs: f, category: category, table: true}), nil
+		return newBufferedTable(&queuedTable{guardedFile: &guardedFile{File: file, fs: f, category: category, table: true}}), nil
 	case err == nil:
 		return &guardedFile{File: file, fs: f, category: category}, nil
 	case !IsTable(name):

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -49,6 +50,8 @@ type Options struct {
 	// It reads frames only to bring the slot file up to date.
 	Log    *commitlog.Log
 	Bodies BodyFiles
+	// WriteBack sends a range of a table to the disk as background work.
+	WriteBack func(file vfs.File, start, end int64) error
 }
 
 // Index is the result of a prefix of the log, whose end it stores. It has no log of its own.
@@ -110,6 +113,8 @@ type jobMeters struct {
 	flush, compaction lifecycle.JobMeter
 	// level0WaiterCount counts the flushes and applies in waitForLevel0.
 	level0WaiterCount atomic.Int64
+	// isNextFlushNear means that half of the changes that start the next flush have arrived.
+	isNextFlushNear atomic.Bool
 }
 
 // New returns the index in directory without accessing it.

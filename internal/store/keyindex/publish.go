@@ -189,6 +189,8 @@ func (x *Index) Maintain() error {
 	}
 	isFlushDue := x.unflushedIndexBytes >= x.options.MemTableBytes ||
 		x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes
+	x.jobs.isNextFlushNear.Store(2*x.unflushedIndexBytes >= x.options.MemTableBytes ||
+		2*x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes)
 	if !isFlushDue || x.directory.IsReadOnly() {
 		return nil
 	}
@@ -196,6 +198,7 @@ func (x *Index) Maintain() error {
 	if err := x.waitForFlush(); err != nil {
 		return err
 	}
+	x.jobs.isNextFlushNear.Store(false)
 	_, err := x.StartFlush()
 	return err
 }

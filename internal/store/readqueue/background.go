@@ -5,6 +5,10 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"plenum/internal/store/filesystem"
 )
 
 // A device cannot be preempted. While it has had a read for a client within sharingTimeout, background transfers
@@ -131,6 +135,17 @@ func (q *Queue) RunInPieces(ctx context.Context, start, end int64, transfer func
 		start = pieceEnd
 	}
 	return err
+}
+
+// WriteBack sends the dirty pages from start to end of file to a shared disk, as background work. They are not durable
+// then. A later sync through file does not repeat an error.
+func (q *Queue) WriteBack(file vfs.File, start, end int64) error {
+	if !q.IsShared() {
+		return nil
+	}
+	return q.RunInPieces(context.Background(), start, end, func(start, end int64) error {
+		return filesystem.WaitForWriteback(file, start, end)
+	})
 }
 
 // Reader reads File from Queue, in pieces if that is background work.
