@@ -14,7 +14,6 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/scheduler"
 	"plenum/internal/wire"
 )
 
@@ -235,7 +234,7 @@ func (e *expirer) scanPage(
 ) (expired []record.Record, err error) {
 	options := quorum.ListOptions{
 		Prefix: getObjectKey(rules.getScope(), prefixes[progress.prefixIndex]), Start: progress.start,
-		Limit: e.coordinator.GetScheduler().GetBatchSize(scheduler.ClassListing, batchSize),
+		Limit: batchSize,
 	}
 	page, err := e.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 	if err != nil {

@@ -198,7 +198,6 @@ func (c *collector) sweep(ctx context.Context) error {
 			return errors.Join(err, group.Wait())
 		}
 		more = len(tombstones) == collectBatchSize
-		batchSize := c.cluster.Scheduler.GetBatchSize(scheduler.ClassCollection, collectBatchSize)
 		for _, tombstone := range tombstones {
 			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
 			if listsAll && last[writer].IsZero() {
@@ -206,7 +205,7 @@ func (c *collector) sweep(ctx context.Context) error {
 			}
 			last[writer], start = version, version.Next()
 			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {
-				if due = append(due, tombstone); len(due) >= batchSize {
+				if due = append(due, tombstone); len(due) >= collectBatchSize {
 					startBatch()
 				}
 			}

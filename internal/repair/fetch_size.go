@@ -1,7 +1,5 @@
 package repair
 
-import "plenum/internal/scheduler"
-
 // The sizes of fetches and of the work of one stream follow the size of the bodies (journal/copy-rate.md).
 const (
 	// One fetch is one commit on the puller, so these limits also bound how
@@ -34,8 +32,7 @@ func (s *session) getFetchLimits() (recordLimit int, byteLimit int64) {
 	if meanBytes >= largeBodyBytes {
 		byteLimit = min(max(s.repairer.getCatchUpRate().Bytes/fetchesPerSecond, byteLimit), largeFetchByteLimit)
 	}
-	recordLimit = int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit))
-	return s.repairer.cluster.Scheduler.GetBatchSize(scheduler.ClassCatchUp, recordLimit), byteLimit
+	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit)), byteLimit
 }
 
 // estimateRecordCount returns how many of the donor's objects have byteCount bytes, from low to high.

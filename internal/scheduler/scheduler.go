@@ -12,16 +12,13 @@ const (
 	unlimitedRate = 1 << 50
 	// A viewer also waits for its link, which the node cannot time. This is 1 Gbit/s.
 	viewerTimePerByte = 8 * time.Nanosecond
-	// A batch of records has 1/batchesPerSecond of the current rate, because it occupies a core and the committer on
-	// every member at once. Below minBatchSize its messages and syncs would cost more than its records.
-	batchesPerSecond, minBatchSize = 100, 256
 )
 
 // Options configure a Scheduler. Each zero field selects its default.
 type Options struct{ Limits [ClassCount]Limits }
 
 // Scheduler lets all work run up to its ceiling while tile reads are within their budget. Otherwise it paces each class
-// at one common multiple of its floor, the speed. A nil Scheduler accepts Wait, Delay, GetBatchSize and all
+// at one common multiple of its floor, the speed. A nil Scheduler accepts Wait, Delay, HasReads and all
 // observations, and delays nothing.
 type Scheduler struct {
 	mutex sync.Mutex
@@ -127,14 +124,6 @@ func (s *Scheduler) GetRate(class Class) Rate {
 	return Rate{
 		Records: scale(limits.Floor.Records, limits.Ceiling.Records), Bytes: scale(limits.Floor.Bytes, limits.Ceiling.Bytes),
 	}
-}
-
-// GetBatchSize returns how many records, up to limit, the next step of class should write to all members.
-func (s *Scheduler) GetBatchSize(class Class, limit int) int {
-	if s == nil || math.IsInf(s.GetState().Speed, 1) {
-		return limit
-	}
-	return int(min(max(s.GetRate(class).Records/batchesPerSecond, minBatchSize), int64(limit)))
 }
 
 // GetTotalDelay returns the sum of the waits of class.
