@@ -21,11 +21,12 @@ const (
 
 	// An interval lasts twice the last p99, within these bounds, so that its reads show the effect of its speed.
 	minInterval, maxInterval = 200 * time.Millisecond, 2 * time.Second
-	// Work that never ends is paused once in each probePeriod, to measure the baseline, and less often while it does
-	// no harm. The periods follow the wall clock, so that nodes do not measure each other's work.
+	// Work that never ends is paused once in each probePeriod, to measure the baseline, and less often while it is
+	// unlimited and an interval has too few reads for a p99. The periods follow the wall clock, so that nodes do not
+	// measure each other's work.
 	probePeriod, unlimitedProbePeriod = 15 * time.Second, time.Minute
-	// The baseline's reads lose half of their weight in baselineHalfLife.
-	baselineHalfLife = 15 * time.Second
+	// The baseline's reads lose half of their weight in baselineHalfLife, or in twice that time if they are few.
+	baselineHalfLife = probePeriod / 2
 )
 
 // sample describes one interval.
@@ -35,6 +36,8 @@ type sample struct {
 	// usedSpeed is the highest speed at which any class has worked.
 	usedSpeed float64
 }
+
+func (s *sample) hasFewReads() bool { return s.reads.countFrom(0) < 1/slowShare }
 
 // policy finds the highest speed at which tile reads stay within their budget (journal/scheduler.md). Latency with
 // another cause lowers the speed to minSpeed, where it enters the baseline, and the speed then rises again.
@@ -66,8 +69,8 @@ func (p *policy) getBudget() time.Duration {
 
 func (p *policy) getInterval() time.Duration { return min(max(2*p.lastP99, minInterval), maxInterval) }
 
-func (p *policy) getProbePeriod() time.Duration {
-	if math.IsInf(p.speed, 1) {
+func (p *policy) getProbePeriod(s *sample) time.Duration {
+	if math.IsInf(p.speed, 1) && s.hasFewReads() {
 		return unlimitedProbePeriod
 	}
 	return probePeriod
@@ -79,7 +82,7 @@ func (p *policy) update(s *sample) {
 	if isQuiet && p.wasQuiet {
 		p.updateBaseline(s)
 		p.isProbing = false
-	} else if s.start.Before(s.end.Truncate(p.getProbePeriod())) && p99 > budgetMargin {
+	} else if s.start.Before(s.end.Truncate(p.getProbePeriod(s))) && p99 > budgetMargin {
 		p.isProbing = true
 	}
 	p.updateSpeed(s, isQuiet)
@@ -113,6 +116,9 @@ func (p *policy) updateSpeed(s *sample, isQuiet bool) {
 
 func (p *policy) updateBaseline(s *sample) {
 	weight := math.Exp2(-s.end.Sub(p.baselineUpdatedAt).Seconds() / baselineHalfLife.Seconds())
+	if s.hasFewReads() {
+		weight = math.Sqrt(weight)
+	}
 	for bucket, count := range s.reads {
 		p.baseline[bucket] = weight*p.baseline[bucket] + count
 	}

@@ -285,3 +285,20 @@ func TestReadsBesideTheScrubAreTheBaseline(t *testing.T) {
 	require.Greater(t, result.state.Budget, 120*time.Millisecond)
 	require.True(t, math.IsInf(result.state.Speed, 1))
 }
+
+// A tenth of the first reads of a returning node are slow. Its catch-up then stays within the budget that they set.
+func TestUnlimitedWorkDoesNotPreserveTheBaselineOfAStart(t *testing.T) {
+	t.Parallel()
+	readCount := 0
+	result := workload{
+		class: ClassScan, idleSpeed: 10, readRate: 3000, idleDuration: 2 * time.Second, duration: 50 * time.Second,
+		getLatency: func(float64) time.Duration {
+			if readCount++; readCount < 6000 && readCount%10 == 0 {
+				return 200 * time.Millisecond
+			}
+			return 15 * time.Millisecond
+		},
+	}.run(t)
+	require.Less(t, result.state.Budget, 25*time.Millisecond)
+	require.Greater(t, result.meanSpeed, 0.95*10)
+}
