@@ -182,5 +182,7 @@ func judgeDay(result dayResult, load *measurement) *verdict {
 	addLevel("memory in GiB", getMemoryGiB, maxGrowthRatio, 0)
 	addLevel("index depth", getIndexDepth, 1, maxDepthGrowth)
 	addLevel("disk use in GB", getDiskGB, maxGrowthRatio, 0)
+	// The log grows until half of its changes are dead, which can take longer than the run.
+	addLevel("disk use without the log", func(s sample) float64 { return (s.DiskBytes - s.LogBytes) / 1e9 }, maxGrowthRatio, 0)
 	return v
 }
