@@ -67,6 +67,8 @@ func newDataset(prefix string) *dataset.Dataset {
 type history struct {
 	cycleCount  uint64
 	memberCount int
+	// isScattered spreads the overwrites over all base tiles, and shuffles them and the deletes.
+	isScattered bool
 	// recentStart is the version time of the first recent write. The base writes end a day earlier.
 	recentStart time.Time
 }
@@ -126,10 +128,27 @@ func (h history) getItem(position uint64) replica.Item {
 	case step < recentTileCount:
 		return newTileItem(h.cycleCount*baseTileCount+cycle*recentTileCount+step, 0)
 	case step < recentTileCount+overwriteCount:
-		return newTileItem(cycle*overwriteCount+step-recentTileCount, 1)
+		return newTileItem(h.shuffleCycle(cycle)*h.getOverwriteStride(), 1)
 	default:
-		return newTombstoneItem(tileBucket, deletedObjects, cycle*deletedCount+step-recentTileCount-overwriteCount, version)
+		return newTombstoneItem(tileBucket, deletedObjects, h.shuffleCycle(cycle), version)
 	}
+}
+
+// shuffleCycle is a permutation of the cycles, each of which has one overwrite and one delete.
+func (h history) shuffleCycle(cycle uint64) uint64 {
+	const prime = 2_654_435_761 // It exceeds any cycleCount.
+	if h.isScattered {
+		return cycle * prime % h.cycleCount
+	}
+	return cycle
+}
+
+// getOverwriteStride returns the distance between the ordinals of overwritten tiles.
+func (h history) getOverwriteStride() uint64 {
+	if h.isScattered {
+		return baseTileCount - 1 // An odd stride reaches every rig.
+	}
+	return 1
 }
 
 // getKeptItems returns the page of objects that both expiryBucket and controlBucket have.
@@ -146,7 +165,7 @@ func (h history) getKeptItems() (items []replica.Item) {
 func (h history) isOverwritten(index uint64) bool {
 	rigLength := h.cycleCount * tileCount / rigCount
 	ordinal := index%rigLength*rigCount + index/rigLength
-	return ordinal < h.cycleCount*overwriteCount
+	return ordinal%h.getOverwriteStride() == 0 && ordinal/h.getOverwriteStride() < h.cycleCount
 }
 
 // newObjectItem and newTombstoneItem return committed records. A node would otherwise store a

@@ -63,6 +63,7 @@ func newMachine(o options) (*machine, error) {
 	if m.history, err = newHistory(o.objectCount, len(paths)); err != nil {
 		return nil, err
 	}
+	m.history.isScattered = o.isScattered
 	for _, name := range m.settings.GetMemberNames() {
 		peer, err := config.ParseMember(name + "=" + m.settings.Members[name])
 		if err != nil {

@@ -22,6 +22,7 @@ type options struct {
 	loadScale                                     float64
 	phaseDuration, periodDuration, timeLimit      time.Duration
 	scanSize, healthPath                          string
+	isScattered                                   bool
 }
 
 // steps begin and end with all nodes running.
@@ -67,6 +68,7 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&o.index, "index", -1, "this machine: the members in the order of their names from 0, and then the generators")
 	flags.IntVar(&o.generatorCount, "generators", 1, "number of load generators")
 	flags.Uint64Var(&o.objectCount, "objects", 180_000_000, "objects on each node, rounded down to a multiple of 1,440")
+	flags.BoolVar(&o.isScattered, "scattered", false, "seed overwrites and deletes of random keys, not in key order")
 	flags.Float64Var(&o.loadScale, "load", 1, "factor on the lab's request rate and connection count")
 	flags.IntVar(&o.runCount, "runs", 3, "repetitions of a catch-up, a restart and a divergence")
 	flags.DurationVar(&o.phaseDuration, "phase", time.Minute, "length of a measurement of the healthy cluster")

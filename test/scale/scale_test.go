@@ -75,7 +75,7 @@ func TestAllCasesRunWithoutWrongAnswersAtSmallSize(t *testing.T) {
 	})
 	t.Run("complete", func(t *testing.T) {
 		t.Parallel()
-		rows := runMachines(t, program, "seed", "day", "expiry", "scan")
+		rows := runMachines(t, program, "--scattered", "seed", "day", "expiry", "scan")
 		require.Len(t, rows, 3, "%v", rows)
 		require.Regexp(t, "6 faults, [0-9]+ scan transfers, [1-9][0-9]+ recorded operations", rows["day"])
 		require.Contains(t, rows["expiry"], "3200 objects")
