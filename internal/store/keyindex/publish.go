@@ -64,19 +64,25 @@ func (x *Index) ReadMemberState() (state schema.MemberState, err error) {
 // loadOverview reads what is kept in memory.
 func (x *Index) loadOverview() error {
 	loaded := &Overview{Position: x.options.Start, AreScopesCounted: true}
-	loaded.runs = loaded.runs.put(record.Version{}, record.Digest{})
 	if err := x.get([]byte{positionSpace}, loaded); err != nil {
 		return err
 	}
+	var runs runBuilder
+	var firstDigest record.Digest // A new index has not stored its first run.
 	err := x.scanSpace(runSpace, func(key, value []byte) error {
 		var digest record.Digest
 		err := x.decode(value, &digest)
-		loaded.runs = loaded.runs.put(parseVersion(key), digest)
+		if start := parseVersion(key); start.IsZero() {
+			firstDigest = digest
+		} else {
+			runs.add(start, digest)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	loaded.runs = runs.finishTree().put(record.Version{}, firstDigest)
 	x.overview.Store(loaded)
 	if x.scopes.sums, err = x.readScopes(); err != nil {
 		return err

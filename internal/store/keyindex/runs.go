@@ -71,6 +71,27 @@ func (t *runTree) put(start record.Version, digest record.Digest) *runTree {
 	}
 }
 
+// runBuilder builds a runTree from runs in ascending order, in linear time. It holds the path to the last run.
+type runBuilder []*runTree
+
+func (b *runBuilder) add(start record.Version, digest record.Digest) {
+	added := (*runTree)(nil).put(start, digest)
+	added.left = b.popWhile(func(t *runTree) bool { return t.priority < added.priority })
+	*b = append(*b, added)
+}
+
+// popWhile completes and returns the subtree of the nodes that it removes from the path.
+func (b *runBuilder) popWhile(isComplete func(*runTree) bool) (subtree *runTree) {
+	for ; len(*b) > 0 && isComplete((*b)[len(*b)-1]); *b = (*b)[:len(*b)-1] {
+		t := (*b)[len(*b)-1]
+		t.right, t.sum = subtree, t.left.getSum().Add(t.digest).Add(subtree.getSum())
+		subtree = t
+	}
+	return subtree
+}
+
+func (b *runBuilder) finishTree() *runTree { return b.popWhile(func(*runTree) bool { return true }) }
+
 // remove returns the tree without the run at start, which must exist.
 func (t *runTree) remove(start record.Version) *runTree {
 	switch start.Compare(t.start) {
