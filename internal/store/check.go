@@ -31,7 +31,9 @@ func (s *Store) checkSegments(ctx context.Context) error {
 		changes := s.watcher.TakeChanges(path)
 		var segments []commitlog.Segment
 		if changes.IsUnknown {
-			segments = s.log.Segments.List()
+			segments = slices.DeleteFunc(s.log.Segments.List(), func(g commitlog.Segment) bool {
+				return changes.IsPostponed(s.fs.PathBase(s.log.GetSegmentPath(g.Number)))
+			})
 		}
 		for _, number := range commitlog.ParseSegmentNames(changes.Names) {
 			segments = append(segments, s.log.Segments.Get(number))

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -13,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 	"plenum/internal/store/keyindex"
 )
 
@@ -98,4 +103,78 @@ func TestFileThatOneReadMissedCountsAgainWithoutAChange(t *testing.T) {
 	isAway.Store(false)
 	require.NoError(t, h.checkBodyDisk(h.bodyDirectories[0]))
 	h.requireDamaged(nil, items)
+}
+
+func TestStartFindsMissingFilesAtOnceAndSpreadsTheChecksOfSizes(t *testing.T) {
+	t.Parallel()
+	const checkCount = 3
+	const fileCount = checkCount*filesystem.MaxStartChecks - 10
+	for kind, makeItem := range map[string]func(h *harness, key string, time uint64) replica.Item{
+		"/segments/": func(_ *harness, key string, time uint64) replica.Item { return makeObject(key, time, 1000) },
+		"/bodies/":   func(_ *harness, key string, time uint64) replica.Item { return makeObject(key, time, 2000) },
+		"/blobs/": func(h *harness, key string, time uint64) replica.Item {
+			blob := record.Blob{ID: record.BlobID{byte(time >> 8), byte(time)}, Size: 1000}
+			_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: blob.ID, Last: true, Data: make([]byte, blob.Size)})
+			require.NoError(h.t, err)
+			return makeBlobObject(key, time, blob)
+		},
+	} {
+		t.Run(strings.Trim(kind, "/"), func(t *testing.T) {
+			t.Parallel()
+			var statCount atomic.Int64
+			countStats := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpStat && strings.Contains(operation.Path, kind) {
+					statCount.Add(1)
+				}
+				return nil
+			})
+			options := Options{
+				FS: errorfs.Wrap(vfs.Default, countStats), Directory: t.TempDir(), MemberCount: 1, Witness: NewMemoryWitness(),
+				CheckInterval: time.Hour, CompactionInterval: time.Hour, SegmentBytes: 1000, BodyFileBytes: 1,
+			}.WithSmallSizes()
+			if kind != "/segments/" {
+				options.SegmentBytes = 1 << 20
+			}
+			s, err := Open(options)
+			require.NoError(t, err)
+			h := &harness{Store: s, t: t}
+			defer func() { require.NoError(t, h.Close()) }()
+			h.vote()
+			var keys, paths []string
+			for time := range uint64(fileCount) {
+				item := makeItem(h, fmt.Sprint("o", time), time+1)
+				h.apply(item)
+				if keys = append(keys, item.Key); len(item.Blobs) > 0 {
+					paths = append(paths, h.findBlobPath(item.Blobs[0].ID))
+				} else {
+					paths = append(paths, h.getBodyPath(h.lookup(item.Key).Location))
+				}
+			}
+			blobBytes := h.blobs.GetUsage().StoredBytes
+			restartAfter := func(damage func() error) {
+				require.NoError(t, h.Close())
+				require.NoError(t, damage())
+				statCount.Store(0)
+				h.Store, err = Open(options)
+				require.NoError(t, err)
+				require.Eventually(t, func() bool {
+					return !slices.ContainsFunc(h.GetJobStates(), func(job replica.JobState) bool {
+						return strings.Contains(job.Name, " check") && (job.HasWork || job.Progress == 0)
+					})
+				}, time.Minute, time.Millisecond, "the first checks end")
+			}
+
+			restartAfter(func() error { return os.Truncate(paths[1], 100) })
+			require.Less(t, statCount.Load(), int64(fileCount/2))
+			require.Equal(t, blobBytes, h.blobs.GetUsage().StoredBytes)
+			for range checkCount - 1 {
+				_, err := h.blobs.CheckFiles(background)
+				require.NoError(t, errors.Join(err, h.checkSegments(background), h.checkBodyDisk(h.bodyDirectories[0])))
+			}
+			require.True(t, h.lookup(keys[1]).Damaged)
+
+			restartAfter(func() error { return os.Remove(paths[5]) })
+			require.True(t, h.lookup(keys[5]).Damaged)
+		})
+	}
 }

@@ -22,12 +22,16 @@ import (
 func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
 	mountCount, directories := s.bodies.GetMountCount(), s.listBlobDirectories(record.BlobID{})
 	isUnknown, names := mountCount != s.checkedMountCount, []string(nil)
-	for _, d := range directories {
+	allChanges := make([]filesystem.Changes, len(directories))
+	for index, d := range directories {
 		changes := s.options.Watcher.TakeChanges(d.path)
+		if mountCount == s.checkedMountCount {
+			allChanges[index] = changes
+		}
 		isUnknown, names = isUnknown || changes.IsUnknown, append(names, changes.Names...)
 	}
 	if isUnknown {
-		err = s.checkAllBlobs(ctx, directories)
+		err = s.checkAllBlobs(ctx, directories, allChanges)
 	} else {
 		err = s.checkChangedBlobs(ctx, names)
 	}
@@ -72,11 +76,13 @@ func parseBlobName(name string) (id record.BlobID, hasSuffix, isBlob bool) {
 type blobFiles struct {
 	totalBytes    int64
 	completeSizes map[record.BlobID]int64
+	// postponedPaths has the complete files whose size is not known yet.
+	postponedPaths map[record.BlobID]string
 	// others have a partial or damaged file.
 	others []record.Blob
 }
 
-func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, found *blobFiles) error {
+func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesystem.Changes, found *blobFiles) error {
 	names, err := s.fs.List(d.path)
 	if err != nil {
 		if d.isOnBodyDisk() && errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +95,12 @@ func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, found *blobFil
 		if !isBlob {
 			continue
 		}
-		size, err := filesystem.GetFileSize(s.fs, s.fs.PathJoin(d.path, name))
+		path := s.fs.PathJoin(d.path, name)
+		if !hasSuffix && changes.IsPostponed(name) && found.postponedPaths[id] == "" {
+			found.postponedPaths[id] = path
+			continue
+		}
+		size, err := filesystem.GetFileSize(s.fs, path)
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
 		}
@@ -106,10 +117,10 @@ func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, found *blobFil
 
 // checkAllBlobs compares the blob files with the references. It marks the records
 // of missing and truncated blobs, and hands all other files to Collect.
-func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory) (err error) {
-	found := blobFiles{completeSizes: map[record.BlobID]int64{}}
-	for _, d := range directories {
-		if err := s.listBlobFiles(ctx, d, &found); err != nil {
+func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory, changes []filesystem.Changes) (err error) {
+	found := blobFiles{completeSizes: map[record.BlobID]int64{}, postponedPaths: map[record.BlobID]string{}}
+	for index, d := range directories {
+		if err := s.listBlobFiles(ctx, d, changes[index], &found); err != nil {
 			return err
 		}
 	}
@@ -117,13 +128,22 @@ func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory) (e
 	candidates, completeSizes := found.others, found.completeSizes
 	var suspects []record.Blob
 	err = s.options.Records.ScanBlobs(func(blob record.Blob) {
-		if size, found := completeSizes[blob.ID]; !found || size != schema.GetStoredSize(blob.Size) {
+		expectedSize := schema.GetStoredSize(blob.Size)
+		if found.postponedPaths[blob.ID] != "" {
+			s.storedBytes.Add(expectedSize)
+			delete(found.postponedPaths, blob.ID)
+		} else if size, found := completeSizes[blob.ID]; !found || size != expectedSize {
 			suspects = append(suspects, blob)
 		}
 		delete(completeSizes, blob.ID)
 	})
 	if err != nil {
 		return err
+	}
+	for id, path := range found.postponedPaths {
+		size, _ := filesystem.GetFileSize(s.fs, path) // Collect reports the error.
+		s.storedBytes.Add(max(size, 0))
+		candidates = append(candidates, record.Blob{ID: id})
 	}
 	for id := range completeSizes {
 		candidates = append(candidates, record.Blob{ID: id})

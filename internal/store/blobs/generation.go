@@ -84,9 +84,11 @@ func (s *Set) hasExpectedGeneration(d blobDirectory) bool {
 func (s *Set) CheckGenerations() error {
 	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), s.hasExpectedGeneration)
 	if len(outdated) == 0 {
-		s.bodies.AcceptBlobs(s.bodies.GetMountCount())
+		s.checkedMountCount = s.bodies.GetMountCount()
+		s.bodies.AcceptBlobs(s.checkedMountCount)
 		return nil
 	}
+	s.checkedMountCount = -1 // As after a mount, no check may be postponed.
 	s.options.Logger.Warn("checking all blobs, because a directory may be an old copy", "path", outdated[0].path)
 	if _, err := s.CheckFiles(s.lifecycle.Context()); err != nil {
 		return err

@@ -22,6 +22,8 @@ const (
 	// below 160,000 writes a second. A blocking reader would wake up for each write.
 	drainInterval = 100 * time.Millisecond
 	watchMask     = unix.IN_ONLYDIR | unix.IN_MODIFY | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE
+	// MaxStartChecks bounds the files of one directory that each check examines only because they predate the process.
+	MaxStartChecks = 256
 	// absentDirectory is the descriptor of a path that does not exist.
 	absentDirectory = -1
 )
@@ -31,17 +33,28 @@ type Changes struct {
 	// IsUnknown means that any may have changed. Otherwise those are among Names, which are sorted.
 	IsUnknown bool
 	Names     []string
+	// postponed is sorted.
+	postponed []string
+}
+
+// IsPostponed reports whether the file needs no check now, although the changes are unknown: the
+// directory lists it, and later changes will have it among their Names.
+func (c Changes) IsPostponed(name string) bool {
+	_, found := slices.BinarySearch(c.postponed, name)
+	return found
 }
 
 // Watcher notes through inotify which files are created, written, truncated, renamed or removed,
 // by any process. A nil Watcher knows nothing. All methods are safe for concurrent use.
 type Watcher struct {
+	files      vfs.FS
 	descriptor int
 	closing    chan struct{}
 	drainer    sync.WaitGroup
 
 	// mutex guards the rest, and is not held during an operation on a disk.
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// byPath has nil for an invalidated path.
 	byPath       map[string]*watch
 	byDescriptor map[int]*watch
 	buffer       []byte
@@ -52,6 +65,8 @@ type watch struct {
 	started    time.Time
 	// previousNames were taken once, and names not yet.
 	names, previousNames map[string]struct{}
+	// postponed is what remains of Changes.postponed.
+	postponed []string
 }
 
 // NewWatcher returns nil unless files is the operating system's and inotify is available.
@@ -66,7 +81,7 @@ func NewWatcher(files vfs.FS, logger *slog.Logger) *Watcher {
 		return nil
 	}
 	w := &Watcher{
-		descriptor: descriptor, closing: make(chan struct{}), buffer: make([]byte, 64<<10),
+		files: files, descriptor: descriptor, closing: make(chan struct{}), buffer: make([]byte, 64<<10),
 		byPath: map[string]*watch{}, byDescriptor: map[int]*watch{},
 	}
 	w.drainer.Go(w.runDrains)
@@ -126,10 +141,29 @@ func (w *Watcher) drainLocked() {
 // TakeChanges returns what has changed in the directory at path. They are unknown at the first
 // call, and if path has become another directory. Each name is returned twice, since its
 // first check may precede the commit of the write that changed the file.
+//
+// Unless Invalidate precedes it, the first call postpones all but the last MaxStartChecks names.
 func (w *Watcher) TakeChanges(path string) Changes {
 	if w == nil {
 		return Changes{IsUnknown: true}
 	}
+	changes, isFirst := w.takeEvents(path)
+	if !isFirst {
+		return changes
+	}
+	names, err := w.files.List(path)
+	slices.Sort(names)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if found := w.byPath[path]; found != nil && err == nil {
+		found.postponed = names[:max(0, len(names)-MaxStartChecks)]
+		changes.postponed = found.postponed
+	}
+	return changes
+}
+
+// takeEvents also reports whether it has begun the first watch of path.
+func (w *Watcher) takeEvents(path string) (_ Changes, isFirst bool) {
 	// The kernel returns the same descriptor for the same directory.
 	descriptor, err := unix.InotifyAddWatch(w.descriptor, path, watchMask)
 	if errors.Is(err, unix.ENOENT) {
@@ -138,25 +172,32 @@ func (w *Watcher) TakeChanges(path string) Changes {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.drainLocked()
-	found := w.byPath[path]
+	found, wasSeen := w.byPath[path]
 	switch {
 	case err != nil:
-		delete(w.byPath, path)
-		return Changes{IsUnknown: true}
+		w.byPath[path] = nil
+		return Changes{IsUnknown: true}, false
 	case found != nil && found.descriptor == absentDirectory && descriptor == absentDirectory:
-		return Changes{}
+		return Changes{}, false
 	case found == nil || w.byDescriptor[descriptor] != found || time.Since(found.started) >= fullCheckInterval:
 		found = &watch{descriptor: descriptor, started: time.Now(), names: map[string]struct{}{}}
 		w.byPath[path] = found
 		if descriptor != absentDirectory {
 			w.byDescriptor[descriptor] = found
 		}
-		return Changes{IsUnknown: true}
+		return Changes{IsUnknown: true}, !wasSeen
 	}
 	names := maps.Clone(found.names)
 	maps.Copy(names, found.previousNames)
 	found.names, found.previousNames = map[string]struct{}{}, found.names
-	return Changes{Names: slices.Sorted(maps.Keys(names))}
+	remainingCount := max(0, len(found.postponed)-MaxStartChecks)
+	for _, name := range found.postponed[remainingCount:] {
+		names[name] = struct{}{}
+	}
+	if found.postponed = found.postponed[:remainingCount]; remainingCount == 0 {
+		found.postponed = nil
+	}
+	return Changes{Names: slices.Sorted(maps.Keys(names))}, false
 }
 
 // Invalidate makes the next changes of path unknown. Call it if a check has failed.
@@ -164,7 +205,7 @@ func (w *Watcher) Invalidate(path string) {
 	if w != nil {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		delete(w.byPath, path)
+		w.byPath[path] = nil
 	}
 }
 
