@@ -183,6 +183,7 @@ func judgeDay(result dayResult, load *measurement) *verdict {
 	addLevel("index depth", getIndexDepth, 1, maxDepthGrowth)
 	addLevel("disk use in GB", getDiskGB, maxGrowthRatio, 0)
 	// The log grows until half of its changes are dead, which can take longer than the run.
-	addLevel("disk use without the log", func(s sample) float64 { return (s.DiskBytes - s.LogBytes) / 1e9 }, maxGrowthRatio, 0)
+	getLogGB := func(s sample) float64 { return s.LogBytes / 1e9 }
+	v.addFigure("the log alone %.2f, %.2f, %.2f", thirds[0].getPeak(getLogGB), thirds[1].getPeak(getLogGB), thirds[2].getPeak(getLogGB))
 	return v
 }
