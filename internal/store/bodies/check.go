@@ -91,7 +91,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	// A read may have missed a file while its disk was briefly away, which leaves no change.
 	if changes.IsUnknown || d.missing.RecordCount > 0 {
 		for _, f := range s.files {
-			if changes.IsUnknown || f.isMissing {
+			if f.isMissing || changes.IsUnknown && f.disk == d && !changes.IsPostponed(f.id.getName()) {
 				expect(f)
 			}
 		}
