@@ -70,6 +70,8 @@ type Index struct {
 	lifecycle *lifecycle.State
 
 	db *pebble.DB
+	// separateTombstonesFrom is the version from which tombstones are only in tombstoneSpace. It never changes.
+	separateTombstonesFrom record.Version
 	// overlay receives the writes if the directory is read-only.
 	overlay *pebble.Batch
 	// publishMutex makes a write and the change of overview one step for

@@ -21,7 +21,7 @@ const (
 	tentativeSpace  = 'n' // Version, key: nothing.
 	tombstoneSpace  = 't' // Version, key: the tombstone's lineage, if it has one.
 	scopeSpace      = 'u' // Scope: the count and size of its live objects.
-	versionSpace    = 'v' // Version, key: nothing.
+	versionSpace    = 'v' // Version, key: nothing. See isInVersionSpace.
 	runSpace        = 'w' // First version: the run's digest.
 	segmentSpace    = 'x' // Segment number: its usage.
 	positionSpace   = 'y' // The log position and the totals.

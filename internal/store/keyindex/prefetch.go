@@ -101,7 +101,7 @@ func (v Snapshot) readTombstones(writes []record.KeyVersion, entries []schema.En
 	if tentative, _, err := v.ListTentative(versions, 1); err != nil || len(tentative) > 0 {
 		return err
 	}
-	lower, upper := appendVersionKey(nil, tombstoneSpace, versions.Start, ""), appendVersionKey(nil, tombstoneSpace, versions.End, "")
+	lower, upper := getVersionBounds(tombstoneSpace, versions)
 	return v.iterate(lower, upper, func(iterator *pebble.Iterator) error {
 		var indexKey []byte
 		for _, index := range order {

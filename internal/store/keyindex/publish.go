@@ -28,6 +28,9 @@ type Overview struct {
 	// AreScopesCounted is false in an index of format 1, until CompleteScopes.
 	AreScopesCounted bool
 	runs             *runTree
+	// 0.2.0 cannot decode hasSeparateTombstones, and so rebuilds the index instead of misreading it.
+	hasSeparateTombstones  bool
+	separateTombstonesFrom record.Version
 }
 
 // Code covers everything but the runs, which have their own index keys.
@@ -37,7 +40,10 @@ func (n *Overview) Code(c *wire.Codec) {
 	c.Fixed64(&n.Position.History)
 	c.Fixed64(&n.Position.PreviousHistory)
 	hasTentative := n.Totals.Tentative != 0
-	c.Flags(&n.Position.HasGaps, &hasTentative, &n.AreScopesCounted)
+	c.Flags(&n.Position.HasGaps, &hasTentative, &n.AreScopesCounted, &n.hasSeparateTombstones)
+	if n.hasSeparateTombstones {
+		n.separateTombstonesFrom.Code(c)
+	}
 	if hasTentative {
 		wire.Int(c, &n.Totals.Tentative)
 	}
@@ -65,6 +71,9 @@ func (x *Index) ReadMemberState() (state schema.MemberState, err error) {
 func (x *Index) loadOverview() error {
 	loaded := &Overview{Position: x.options.Start, AreScopesCounted: true}
 	if err := x.get([]byte{positionSpace}, loaded); err != nil {
+		return err
+	}
+	if err := x.separateTombstones(loaded); err != nil {
 		return err
 	}
 	var runs runBuilder
@@ -288,7 +297,9 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 	if f.Version.IsZero() {
 		return record.Digest{}
 	}
-	u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
+	if u.index.isInVersionSpace(f.Version, f.Tombstone) {
+		u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
+	}
 	if f.Tombstone {
 		if sign > 0 {
 			u.lowestTombstone = u.lowestTombstone.Min(f.Version)

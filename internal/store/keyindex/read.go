@@ -111,6 +111,11 @@ func (r Reader) iterateFor(d *deletionRanges, lower, upper []byte, use func(*peb
 	if err := use(iterator); err != nil && !errors.Is(err, ErrStopScan) {
 		return err
 	}
+	return r.finishIteration(d, iterator, lower, upper)
+}
+
+// finishIteration counts the keys that iterator has skipped, and returns its error.
+func (r Reader) finishIteration(d *deletionRanges, iterator *pebble.Iterator, lower, upper []byte) error {
 	steps := iterator.Stats().ForwardStepCount
 	r.index.skippedKeyCount.Add(uint64(max(0, steps[pebble.InternalIterCall]-steps[pebble.InterfaceCall])))
 	if steps[pebble.InternalIterCall] > MinSkippedKeys+4*steps[pebble.InterfaceCall] {
@@ -156,9 +161,12 @@ func (r Reader) ScanEntries(prefix string, visit func(*schema.Entry) error) erro
 	})
 }
 
-// scanVersions visits a range of versionSpace or tombstoneSpace.
+// scanVersions visits a range of tentativeSpace or tombstoneSpace, or with versionSpace of all records.
 func (r Reader) scanVersions(space byte, versions record.VersionRange, visit func(record.Version, []byte) error) error {
-	lower, upper := appendVersionKey(nil, space, versions.Start, ""), appendVersionKey(nil, space, versions.End, "")
+	if space == versionSpace && r.index.separateTombstonesFrom.Less(versions.End) {
+		return r.mergeVersions(versions, visit)
+	}
+	lower, upper := getVersionBounds(space, versions)
 	return r.scan(lower, upper, func(key, _ []byte) error { return visit(parseVersion(key), key[versionSize:]) })
 }
 
@@ -185,17 +193,6 @@ func (r Reader) SumVersions(versions record.VersionRange) (sum record.Digest, er
 		return nil
 	})
 	return sum, err
-}
-
-// FindHighestVersion returns the zero Version for an empty index.
-func (r Reader) FindHighestVersion() (highest record.Version, err error) {
-	err = r.iterate([]byte{versionSpace}, []byte{versionSpace + 1}, func(iterator *pebble.Iterator) error {
-		if iterator.Last() {
-			highest = parseVersion(iterator.Key()[1:])
-		}
-		return nil
-	})
-	return highest, err
 }
 
 // ListTentative is ListVersions for the tentative records.

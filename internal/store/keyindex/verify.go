@@ -18,8 +18,8 @@ func (d derivedSums) add(indexKey []byte) {
 	d[indexKey[0]] = d[indexKey[0]].Add(hashRecord(indexKey[1:], record.Version{}))
 }
 
-func (d derivedSums) addEntry(e *schema.Entry) {
-	if !e.Version.IsZero() {
+func (d derivedSums) addEntry(x *Index, e *schema.Entry) {
+	if !e.Version.IsZero() && x.isInVersionSpace(e.Version, e.Tombstone) {
 		d.add(appendVersionKey(nil, versionSpace, e.Version, e.Key))
 	}
 	if e.Tombstone {
@@ -60,7 +60,7 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 			share.addTo(&usage, &f, -1)
 			usages[share.file] = usage
 		}
-		sums.addEntry(e)
+		sums.addEntry(x, e)
 		if _, isHidden := x.gaps.search(e.Key); isHidden && !isHideable(e) {
 			addProblem("listings skip key %q, which is not a committed tombstone", e.Key)
 		}
