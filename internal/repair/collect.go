@@ -245,12 +245,11 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 	if err := c.waitForStep(ctx, keys); err != nil {
 		return 0, err
 	}
-	votes, err := c.queryVotes(ctx, keys)
-	if err == nil && votes == nil {
-		votes, err = c.requestVotes(ctx, keys)
-	}
-	if err != nil {
-		return 0, err
+	votes := c.queryVotes(ctx, keys)
+	if votes == nil {
+		if votes, err = c.requestVotes(ctx, keys); err != nil {
+			return 0, err
+		}
 	}
 	purge, err := c.confirmBatch(ctx, votes)
 	if err != nil {

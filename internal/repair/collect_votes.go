@@ -28,9 +28,9 @@ func (c *collector) visitCurrent(tombstones []record.KeyVersion, visit func(*rep
 	})
 }
 
-// queryVotes returns nil unless all members have already voted for each current one of tombstones.
+// queryVotes returns nil unless all members report a vote for each current one of tombstones.
 // That is the usual case, and they answer it from their slot tables, without a lookup or a commit.
-func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersion) (*batchVotes, error) {
+func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersion) *batchVotes {
 	request := &replica.QueryRequest{
 		Background: true, Keys: make([]record.KeyVersion, 0, len(tombstones)), SlotDigests: make([]uint64, 0, len(tombstones)),
 	}
@@ -40,20 +40,20 @@ func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersi
 		areLocalVotes = areLocalVotes && entry.IsVote()
 	})
 	if err != nil || !areLocalVotes {
-		return nil, err
+		return nil
 	}
 	replies, err := callAllMembers(ctx, c.Repairer, replica.Replica.Query, request)
 	if err != nil {
-		return nil, fmt.Errorf("query: %w", err)
+		return nil
 	}
 	votes := &batchVotes{unanimous: request.Keys, currentCount: len(request.Keys)}
 	for member := range c.cluster.GetConfiguration().Members.All() {
 		if len(replies[member].Differences) > 0 {
-			return nil, nil
+			return nil
 		}
 		votes.incarnations[member] = replies[member].Incarnation
 	}
-	return votes, nil
+	return votes
 }
 
 // requestVotes sends the current ones of tombstones to all members.
