@@ -16,7 +16,8 @@ import (
 	"plenum/internal/store/keyindex"
 )
 
-// FormatVersion changes with the encoding or meaning of any stored byte. Each
+// FormatVersion changes with the encoding or meaning of any stored byte, unless older
+// programs detect the change and rebuild it from the log. Each
 // version so far only adds flag bits and key spaces, so all older data decodes.
 const FormatVersion = 2
 

@@ -50,12 +50,13 @@ func (r Reader) mergeVersions(versions record.VersionRange, visit func(record.Ve
 	})
 }
 
-// mergeIterators visits the keys of both iterators without their key space byte, until one fails. It moves tombstones,
+// mergeIterators visits the keys of both iterators without their key space byte, until either fails. It moves tombstones,
 // from start on, only as far as the next of records, since millions of deletion markers may follow.
 func mergeIterators(records, tombstones *pebble.Iterator, start []byte, visit func(key []byte) error) error {
+	hasFailed := func() bool { return records.Error() != nil || tombstones.Error() != nil }
 	var limit []byte
 	state, isPositioned := pebble.IterAtLimit, false
-	for records.First(); records.Error() == nil; records.Next() {
+	for records.First(); !hasFailed(); records.Next() {
 		if !records.Valid() {
 			limit = nil
 		} else if state != pebble.IterExhausted {
@@ -71,7 +72,7 @@ func mergeIterators(records, tombstones *pebble.Iterator, start []byte, visit fu
 				return err
 			}
 		}
-		if limit == nil || tombstones.Error() != nil {
+		if limit == nil || hasFailed() {
 			break
 		}
 		if err := visit(records.Key()[1:]); err != nil {
