@@ -1,45 +1,47 @@
 package bench
 
 import (
-	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestShareOfAFailedEndpointIsDividedUnlessAllHaveFailed(t *testing.T) {
-	failed := make(failedChecks, 3)
+	health := make([]endpointHealth, 3)
 	for failedCount, expected := range [][]int{{4, 4, 4}, {0, 6, 6}, {0, 0, 12}, {4, 4, 4}} {
-		counts := make([]int, len(failed))
+		counts := make([]int, len(health))
 		for requestIndex := range 12 {
-			counts[failed.selectEndpoint(requestIndex)]++
+			counts[selectEndpoint(health, requestIndex)]++
 		}
 		require.Equal(t, expected, counts)
-		failed[failedCount%len(failed)].Store(true)
+		health[failedCount%len(health)].changeCount.Add(1)
 	}
 }
 
-func TestHealthCheckFollowsTheStatusOfItsPath(t *testing.T) {
-	var isReady, hasFailed atomic.Bool
+func TestEndpointGetsNewConnectionsAfterAFailedHealthCheck(t *testing.T) {
+	var checkCount, lateRequestCount atomic.Int64
+	var earlyAddresses sync.Map
 	server := newTestServer()
 	run := createRun(t, "16", startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != "/-/ready" {
-			server.ServeHTTP(writer, request)
-		} else if !isReady.Load() {
-			writer.WriteHeader(http.StatusServiceUnavailable)
+		switch {
+		case request.URL.Path == "/-/ready":
+			if checkCount.Add(1) == 2 {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return
+		case checkCount.Load() < 2:
+			earlyAddresses.Store(request.RemoteAddr, true)
+		default:
+			if _, isEarly := earlyAddresses.Load(request.RemoteAddr); !isEarly {
+				lateRequestCount.Add(1)
+			}
 		}
+		server.ServeHTTP(writer, request)
 	})))
-	run.workload.healthPath = "/-/ready"
-	var checks sync.WaitGroup
-	defer checks.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	checks.Go(func() { run.runHealthChecks(ctx, run.target.endpoints[0], &hasFailed) })
-	require.Eventually(t, hasFailed.Load, time.Minute, time.Millisecond)
-	isReady.Store(true)
-	require.Eventually(t, func() bool { return !hasFailed.Load() }, time.Minute, time.Millisecond)
+	run.workload.healthPath, run.workload.rate, run.workload.connectionCount = "/-/ready", 500, 1
+	figures := measureUntil(t, run, func() bool { return lateRequestCount.Load() > 0 })
+	require.Empty(t, figures.GetTotal().Errors)
 }

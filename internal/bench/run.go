@@ -55,6 +55,7 @@ type run struct {
 	recorders []*report.Recorder
 	deferred  *deferredChecks      // nil before the measurement
 	queues    []chan time.Duration // of scheduled send times; nil in a closed loop
+	health    []endpointHealth
 }
 
 // newStandaloneRun returns a run with a model of its own.
@@ -143,7 +144,7 @@ func (run *run) measureLoad(ctx context.Context) (*report.Result, error) {
 			run.queues = append(run.queues, make(chan time.Duration, int(min(length+100, maxQueueLength))))
 		}
 	}
-	run.deferred = &deferredChecks{}
+	run.deferred, run.health = &deferredChecks{}, make([]endpointHealth, len(run.queues))
 	run.start = time.Now().Add(workload.warmup)
 	result.Start = run.start
 
@@ -213,12 +214,11 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		return err
 	}
 	defer timer.Close()
-	failed := make(failedChecks, len(run.queues))
 	if run.workload.healthPath != "" {
 		checking, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for index, endpoint := range run.target.endpoints {
-			go run.runHealthChecks(checking, endpoint, &failed[index])
+			go run.runHealthChecks(checking, endpoint, &run.health[index])
 		}
 	}
 	for requestIndex, scheduled := range run.workload.generateArrivals(rate) {
@@ -234,7 +234,7 @@ func (run *run) paceRequests(ctx context.Context, rate float64, delays *report.H
 		if scheduled >= 0 {
 			delays.RecordDuration(now - scheduled)
 		}
-		endpointIndex := failed.selectEndpoint(requestIndex)
+		endpointIndex := selectEndpoint(run.health, requestIndex)
 		select {
 		case run.queues[endpointIndex] <- scheduled:
 		default:

@@ -66,7 +66,13 @@ func (viewer *viewer) runLoop(ctx context.Context) {
 		}
 	}
 	if viewer.queues != nil {
+		var healthChangeCount uint64
 		for scheduled := range viewer.queues[viewer.endpointIndex] {
+			// The server may have closed a connection that was idle since a failed health check.
+			if count := viewer.health[viewer.endpointIndex].changeCount.Load(); count != healthChangeCount {
+				healthChangeCount = count
+				viewer.closeConnections()
+			}
 			if time.Since(viewer.start)-scheduled > viewer.target.options.Timeout {
 				viewer.recordQueueTimeout(viewer.endpointIndex, scheduled)
 			} else {
