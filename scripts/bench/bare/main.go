@@ -24,7 +24,7 @@ var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 10
 
 func main() {
 	root := &cobra.Command{Use: "bare", SilenceUsage: true}
-	root.AddCommand(newServeCommand(), newTransferCommand())
+	root.AddCommand(newServeCommand(), newTransferCommand(), newTilesCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
