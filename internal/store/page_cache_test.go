@@ -1,15 +1,20 @@
 package store
 
 import (
+	"bytes"
 	"os"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/extent"
+	"plenum/internal/store/schema"
 )
 
 // getCachedBytes returns how much of the first size bytes of a file is in the page cache.
@@ -76,4 +81,62 @@ func TestCopiesAndTheScrubLeaveThePageCacheAlone(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Zero(t, getCachedBytes(t, path, size))
+}
+
+func TestFewReadsOfAFastDiskAndAllOfASlowOneFillThePageCache(t *testing.T) {
+	const readCount, size = 512, 100_000
+	h := openOnRealDisk(t)
+	h.apply(makeObject("tile", 1, size))
+	found := h.lookup("tile")
+	path := h.getBodyPath(found.Location)
+	if evictBodyFile(t, h, found); getCachedBytes(t, path, size) > 0 {
+		t.Skip("TMPDIR is memory-backed")
+	}
+	countCachedReads := func(timePerMiB time.Duration) (count int) {
+		for range readCount {
+			h.readQueues.byDisk.Clear()
+			synctest.Test(t, func(t *testing.T) {
+				queue := h.readQueues.getBodyQueue(&found.Location)
+				require.NoError(t, queue.Run(t.Context(), 1<<20, false, func() { time.Sleep(timePerMiB) }))
+			})
+			evictBodyFile(t, h, found)
+			_, err := h.read("tile")
+			require.NoError(t, err)
+			if getCachedBytes(t, path, size) > 0 {
+				count++
+			}
+		}
+		return count
+	}
+	// Each bound fails by chance with a probability below 1e-14.
+	count := countCachedReads(time.Millisecond)
+	require.Positive(t, count)
+	require.Less(t, count, readCount/4)
+	require.Equal(t, readCount, countCachedReads(20*time.Millisecond))
+}
+
+func TestUncachedReadVerifiesEachRangeAndReportsDamage(t *testing.T) {
+	const size, damagedOffset = 5_000_001, 3_000_000
+	h := openOnRealDisk(t)
+	item := makeObject("tile", 1, size)
+	h.apply(item)
+	found := h.lookup(item.Key)
+	readRange := func(offset, length int64) ([]byte, error) {
+		return h.readBodyUncached((*schema.Entry)(found), offset, length, new([]byte))
+	}
+	for _, part := range [][2]int64{{0, size}, {1, 1}, {4095, 1 << 20}, {size - 1, 1}, {size - 70_000, 70_000}} {
+		data, err := readRange(part[0], part[1])
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(item.Body[part[0]:][:part[1]], data), "offset and length %v", part)
+	}
+	_, err := readRange(1, size)
+	require.ErrorIs(t, err, extent.ErrRange)
+
+	file, err := os.OpenFile(h.getBodyPath(found.Location), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{^item.Body[damagedOffset]}, found.Location.Offset+damagedOffset)
+	require.NoError(t, err)
+	_, err = readRange(0, size)
+	require.ErrorIs(t, err, replica.ErrDamaged)
 }

@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 // openOnRealDisk returns a store whose files have a page cache.
@@ -31,7 +32,7 @@ func evictBodyFile(t *testing.T, h *harness, found *replica.LocalEntry) {
 
 // skipWithoutCachedReads reads the body of found into the page cache.
 func skipWithoutCachedReads(t *testing.T, h *harness, found *replica.LocalEntry) {
-	_, err := h.readRange(found, 0, found.Size)
+	_, err := h.readBody((*schema.Entry)(found), 0, found.Size, new([]byte))
 	require.NoError(t, err)
 	if h.ReadCachedBody(found, 1, 1, new([]byte)) == nil {
 		require.Empty(t, os.Getenv("PLENUM_REQUIRE_TOOLS"), "a body in the page cache is not read with RWF_NOWAIT")

@@ -117,5 +117,9 @@ func (s *Store) readBodyInTurn(
 	} else if data := s.readPageCache(e, offset, length, buffer); data != nil {
 		return data, nil
 	}
-	return readqueue.Read(ctx, s.readQueues.getBodyQueue(&e.Location), length, false, read)
+	queue := s.readQueues.getBodyQueue(&e.Location)
+	if bodies.IsFileID(e.Location.File) && shouldBypassPageCache(queue.GetEstimate()) {
+		read = func() ([]byte, error) { return s.readBodyUncached(e, offset, length, buffer) }
+	}
+	return readqueue.Read(ctx, queue, length, false, read)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"unsafe"
 
@@ -16,26 +15,45 @@ const (
 	hugePageSize = 2 << 20
 	// directAlignment is a multiple of the block size of the usual devices.
 	directAlignment = 4 << 10
+	// maxIdlePages suffices for the reads of one saturated disk.
+	maxIdlePages = 32
 )
 
 // hugePage is contiguous memory, if the kernel grants it. A virtual disk fills that twice as fast as
 // separate pages, which more than pays for a copy (journal/real-disks.md).
-type hugePage struct{ data []byte }
+type hugePage struct{ data, mapping []byte }
 
-var hugePages sync.Pool
+// idlePages is not a sync.Pool, since the kernel would clear new pages after each garbage collection.
+var idlePages struct {
+	sync.Mutex
+	stack []*hugePage
+}
 
 func getHugePage() (*hugePage, error) {
-	if page, isPooled := hugePages.Get().(*hugePage); isPooled {
+	idlePages.Lock()
+	defer idlePages.Unlock()
+	if last := len(idlePages.stack) - 1; last >= 0 {
+		page := idlePages.stack[last]
+		idlePages.stack = idlePages.stack[:last]
 		return page, nil
 	}
 	mapping, err := unix.Mmap(-1, 0, 2*hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, err
 	}
-	page := &hugePage{mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:][:hugePageSize]}
+	page := &hugePage{mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:][:hugePageSize], mapping}
 	_ = unix.Madvise(page.data, unix.MADV_HUGEPAGE) // It is only advice.
-	runtime.AddCleanup(page, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	return page, nil
+}
+
+func (p *hugePage) release() {
+	idlePages.Lock()
+	defer idlePages.Unlock()
+	if len(idlePages.stack) < maxIdlePages {
+		idlePages.stack = append(idlePages.stack, p)
+	} else {
+		_ = unix.Munmap(p.mapping) // It fails only for an invalid range.
+	}
 }
 
 // DirectReader reads with O_DIRECT, so it sees what the device holds and displaces nothing from the page cache.
@@ -66,12 +84,12 @@ func readDirectly(path string, data []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	defer hugePages.Put(page)
+	defer page.release()
 	for len(data) > 0 {
 		start := int(offset % directAlignment)
 		end := min(start+len(data), hugePageSize)
 		blocks := page.data[:(end+directAlignment-1)&^(directAlignment-1)]
-		switch count, err := unix.Pread(descriptor, blocks, offset-int64(start)); {
+		switch count, err := getAIOQueue().readBlocks(descriptor, blocks, offset-int64(start)); {
 		case err != nil:
 			return err
 		case count < end:

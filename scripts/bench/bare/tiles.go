@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -109,7 +110,8 @@ func (t *tileFile) handleRequest(request *fasthttp.RequestCtx) {
 	}
 	size, body := t.tiles.GetSize(index), &tileBody{buffer: <-t.buffers, pool: t.buffers}
 	if count, err := t.file.ReadAt(body.buffer[:alignSize(size)], t.offsets[index]); int64(count) < size {
-		request.Error(errors.Join(err, body.Close()).Error(), fasthttp.StatusInternalServerError)
+		t.buffers <- body.buffer
+		request.Error(err.Error(), fasthttp.StatusInternalServerError)
 		return
 	}
 	body.Reset(body.buffer[:size])
@@ -122,6 +124,8 @@ type tileBody struct {
 	buffer []byte
 	pool   chan<- []byte
 }
+
+var _ io.Closer = (*tileBody)(nil)
 
 func (b *tileBody) Close() error {
 	b.pool <- b.buffer
