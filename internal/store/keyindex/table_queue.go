@@ -17,7 +17,8 @@ func (f *queuedTable) Write(data []byte) (int, error) {
 	if err != nil || f.end-f.start < tableWritebackBytes {
 		return count, err
 	}
-	if x := f.fs.index; !x.jobs.isNextFlushNear.Load() && x.jobs.level0WaiterCount.Load() == 0 {
+	x := f.fs.index
+	if x.jobs.level0WaiterCount.Load() == 0 && (f.category != flushWriteCategory || !x.jobs.isNextFlushNear.Load()) {
 		err = f.runSync(func() error { return x.options.WriteBack(f.File, f.start, f.end) })
 	}
 	f.start = f.end
