@@ -14,13 +14,24 @@ type queuedTable struct {
 func (f *queuedTable) Write(data []byte) (int, error) {
 	count, err := f.guardedFile.Write(data)
 	f.end += int64(count)
-	if err != nil || f.end-f.start < tableWritebackBytes {
-		return count, err
+	if err == nil && f.end-f.start >= tableWritebackBytes {
+		err = f.writeBack()
 	}
+	return count, err
+}
+
+func (f *queuedTable) SyncData() error {
+	if err := f.writeBack(); err != nil {
+		return err
+	}
+	return f.guardedFile.SyncData()
+}
+
+func (f *queuedTable) writeBack() (err error) {
 	x := f.fs.index
 	if x.jobs.level0WaiterCount.Load() == 0 && (f.category != flushWriteCategory || !x.jobs.isNextFlushNear.Load()) {
 		err = f.runSync(func() error { return x.options.WriteBack(f.File, f.start, f.end) })
 	}
 	f.start = f.end
-	return count, err
+	return err
 }
