@@ -87,6 +87,10 @@ func (q *Queue) finishPiece(r *request, started time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.pieces.runningCount--
+	if r.isAlone && q.model.sample.count == 0 {
+		// The running reads have waited for this piece. As time per operation, that would keep tiles from being divided.
+		q.model.sampleStart = time.Now()
+	}
 	q.pieces.recordPiece(float64(r.bytes), time.Since(started).Seconds(), r.isAlone)
 	q.admitWaiting(time.Now())
 }

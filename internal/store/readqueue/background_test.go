@@ -115,3 +115,26 @@ func TestPiecesThatHangDoNotBlockTiles(t *testing.T) {
 		require.NoError(t, q.Run(t.Context(), 1, false, func() {}))
 	})
 }
+
+// A disk with a long time per read gets large tiles undivided.
+func TestWaitBehindAPieceIsNotTimePerRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q Queue
+		d, channel := device{1, 0, 35 * time.Millisecond}, make(chan struct{}, 1)
+		transfer := func(bytes int64) {
+			channel <- struct{}{}
+			time.Sleep(d.getTime(bytes))
+			<-channel
+		}
+		q.MarkShared()
+		for index := range 60 {
+			go func() {
+				_ = q.RunInPieces(t.Context(), 0, minPieceBytes, func(_, end int64) error { transfer(end); return nil })
+			}()
+			time.Sleep(time.Millisecond)
+			bytes := int64(16<<10) << (index % 6)
+			require.NoError(t, q.Run(t.Context(), bytes, false, func() { transfer(bytes) }))
+		}
+		require.Less(t, q.GetEstimate().TimePerRead, time.Millisecond)
+	})
+}
