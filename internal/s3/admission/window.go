@@ -13,9 +13,9 @@ const (
 	// overloadDelay is longer than a burst waits for a window to grow.
 	overloadDelay = maxQueueDelay / 10
 
-	// A window admits minWindowBytes of work, plus what it has completed in about the last windowDuration.
-	minWindowBytes = 8 << 20
-	windowDuration = maxQueueDelay / 2
+	// A window admits minWindowBytes of work, plus what it has completed in about the last windowDuration. Reads need no
+	// sync and get 1/readWindowDivisor of the latter, because new requests and refusals wait behind them for the CPU.
+	minWindowBytes, windowDuration, readWindowDivisor = 8 << 20, maxQueueDelay / 2, 8
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
 	// writeWindowDivisor reduces the window of writes while the mean read takes over windowDuration/slowReadDivisor.
@@ -28,8 +28,8 @@ const (
 )
 
 // window bounds the reads or the writes in progress, so that the excess waits where it costs nothing and can still be
-// refused. Whichever resource is the bottleneck, the work in progress takes it about windowDuration. While requests
-// are much faster than that, a full window doubles with each round trip.
+// refused. Whichever resource is the bottleneck, the work in progress takes it up to windowDuration. While requests
+// are much faster than that, a full window grows with each round trip.
 type window struct {
 	activeBytes int64
 	// completedBytes decays exponentially with the time constant windowDuration, and was last updated at updateTime.
@@ -55,10 +55,12 @@ func (w *window) isWithin(divisor, baseBytes int64) bool {
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewWrite && !b.reads.isWithin(slowReadDivisor, 0) {
+	if class == classNewRead {
+		return b.reads.isWithin(readWindowDivisor, readWindowDivisor*minWindowBytes)
+	} else if !b.reads.isWithin(slowReadDivisor, 0) {
 		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
 	}
-	return b.getWindow(class).isWithin(1, minWindowBytes)
+	return b.writes.isWithin(1, minWindowBytes)
 }
 
 // getWindow returns nil for a class that memory limits.
