@@ -13,12 +13,12 @@ const (
 	// overloadDelay is longer than a burst waits for a window to grow.
 	overloadDelay = maxQueueDelay / 10
 
-	// A window admits minWindowBytes of work, plus what it has completed in about the last windowDuration. Reads need no
-	// sync and get 1/readWindowDivisor of the latter, because new requests and refusals wait behind them for the CPU.
-	minWindowBytes, windowDuration, readWindowDivisor = 8 << 20, maxQueueDelay / 2, 8
+	// A window admits minWindowBytes of work, plus what it has completed in about the last windowDuration.
+	minWindowBytes = 8 << 20
+	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
-	// writeWindowDivisor reduces the window of writes while the mean read takes over windowDuration/slowReadDivisor.
+	// Reads get only windowDuration/slowReadDivisor. While their mean takes longer, writeWindowDivisor reduces the window of writes.
 	writeWindowDivisor, slowReadDivisor = 8, 4
 
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
@@ -55,12 +55,10 @@ func (w *window) isWithin(divisor, baseBytes int64) bool {
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewRead {
-		return b.reads.isWithin(readWindowDivisor, readWindowDivisor*minWindowBytes)
-	} else if !b.reads.isWithin(slowReadDivisor, 0) {
-		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
+	if class == classNewRead { // New requests and refusals wait for the CPU behind the admitted reads.
+		return b.reads.isWithin(slowReadDivisor, slowReadDivisor*minWindowBytes)
 	}
-	return b.writes.isWithin(1, minWindowBytes)
+	return b.writes.isWithin(writeWindowDivisor, minWindowBytes) || b.reads.isWithin(slowReadDivisor, 0) && b.writes.isWithin(1, minWindowBytes)
 }
 
 // getWindow returns nil for a class that memory limits.
