@@ -18,7 +18,7 @@ const (
 	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
-	// Reads get only windowDuration/slowReadDivisor. While their mean takes longer, writeWindowDivisor reduces the window of writes.
+	// writeWindowDivisor reduces the window of writes while the mean read takes over windowDuration/slowReadDivisor.
 	writeWindowDivisor, slowReadDivisor = 8, 4
 
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
@@ -55,8 +55,8 @@ func (w *window) isWithin(divisor, baseBytes int64) bool {
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewRead { // New requests and refusals wait for the CPU behind the admitted reads.
-		return b.reads.isWithin(slowReadDivisor, slowReadDivisor*minWindowBytes)
+	if class == classNewRead { // New requests wait for the CPU behind admitted reads, so more of those only serve to displace writes.
+		return b.reads.isWithin(slowReadDivisor, slowReadDivisor*minWindowBytes) || b.queues[classNewWrite].Len() > 0 && b.reads.isWithin(1, minWindowBytes)
 	}
 	return b.writes.isWithin(writeWindowDivisor, minWindowBytes) || b.reads.isWithin(slowReadDivisor, 0) && b.writes.isWithin(1, minWindowBytes)
 }
