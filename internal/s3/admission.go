@@ -83,14 +83,13 @@ func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 	return x.reservation.Reserve(x.ctx, class, x.bufferBytes)
 }
 
-// reduceReservation runs when the response is ready. YieldBuffer does the same for a larger body, which stays in its
-// window until then because sending it is most of the work.
+// reduceReservation runs when the response is ready. YieldBuffer does the same for a larger body.
 func (x *exchange) reduceReservation() {
+	x.reservation.FinishWork()
 	switch {
 	case len(x.body) == 0 || x.contentLength <= unchargedBodyBytes:
 		x.reservation.Release()
 	case x.contentLength <= transport.SmallChunkBytes:
-		x.reservation.FinishWork()
 		x.reservation.KeepSmallBuffer()
 	}
 }
@@ -98,7 +97,6 @@ func (x *exchange) reduceReservation() {
 // YieldBuffer implements transport.Handler. Without room for its buffer, an object is read again in small chunks, and
 // a generated document is spooled.
 func (x *exchange) YieldBuffer(unsent []byte) (isFreed bool) {
-	x.reservation.FinishWork()
 	if x.stream != nil {
 		x.hasYielded, x.bufferBytes = true, max(x.bufferBytes, int64(len(x.body)), x.stream.GetLoadedBytes())
 		x.hasSmallChunks = !x.reservation.YieldDownload(x.bufferBytes)

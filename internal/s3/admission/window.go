@@ -28,8 +28,8 @@ const (
 )
 
 // window bounds the reads or the writes in progress, so that the excess waits where it costs nothing and can still be
-// refused. Whichever resource is the bottleneck, the work in progress takes it up to windowDuration. While requests
-// are much faster than that, a full window grows with each round trip.
+// refused. Whichever resource is the bottleneck, the work in progress takes it about windowDuration. While requests
+// are much faster than that, a full window doubles with each round trip.
 type window struct {
 	activeBytes int64
 	// completedBytes decays exponentially with the time constant windowDuration, and was last updated at updateTime.
@@ -55,10 +55,10 @@ func (w *window) isWithin(divisor, baseBytes int64) bool {
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewRead { // New requests wait for the CPU behind admitted reads, so more of those only serve to displace writes.
-		return b.reads.isWithin(slowReadDivisor, slowReadDivisor*minWindowBytes) || b.queues[classNewWrite].Len() > 0 && b.reads.isWithin(1, minWindowBytes)
+	if class == classNewWrite && !b.reads.isWithin(slowReadDivisor, 0) {
+		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
 	}
-	return b.writes.isWithin(writeWindowDivisor, minWindowBytes) || b.reads.isWithin(slowReadDivisor, 0) && b.writes.isWithin(1, minWindowBytes)
+	return b.getWindow(class).isWithin(1, minWindowBytes)
 }
 
 // getWindow returns nil for a class that memory limits.

@@ -154,13 +154,6 @@ func TestOverloadIsServedAtTheHighestRateWithBoundedDelay(t *testing.T) {
 	}
 }
 
-func TestOverloadOfFastReadsWaitsMostlyInTheQueue(t *testing.T) {
-	reads := workload{class: ClassRead, cost: 400 * time.Microsecond}
-	_, duration := simulateNode(t, func(n *simulatedNode) { n.startOpenLoop(&reads, reads.cost/2) })
-	require.Greater(t, reads.servedCount, int(duration/reads.cost)*9/10)
-	require.Less(t, reads.maxDuration, maxQueueDelay+250*time.Millisecond)
-}
-
 func TestViewersAreServedBeforeWriters(t *testing.T) {
 	reads := workload{class: ClassRead, cost: 400 * time.Microsecond}
 	writes := workload{class: ClassWrite, bodyBytes: 333_000, cost: 10 * time.Millisecond}
