@@ -275,3 +275,23 @@ a refusal. In its third, the host withheld over a third of the CPU time: 142 wri
 The pause depends on the proxy's balancing. Round robin gives a frozen node a seventh of the requests until its checks fail, and their
 retries queue in the proxy. Slowest GET in three alternating runs: round robin 1,184, 1,028 and 1,043 ms; `leastconn` 640, 609 and 622;
 the shipped hashing with bounded loads 667, 612 and 609.
+
+## A shorter wait under an overload of tile GETs
+
+A read leaves its window before its body is sent, and sending is most of a cached tile's work. So new requests and refusals wait
+for the CPU behind that work. None of these attempts was kept.
+
+With three nodes on one vCPU of a busy machine, a viewer's p99 was 2.3 to 3.4 s in five runs. Keeping a read in its window until it is sent or yields
+gave 3.2 s, and a window of 62 ms gave 2.4 s, each in one run that served half of the highest rate. Together they gave 1.8 to 2.2 s, so the rows below have both.
+They are from `overload.sh` with `WARMUP_SECONDS=4 RUN_SECONDS=6`, four clusters at once on 32 otherwise idle vCPUs, three for the nodes of each.
+
+| Window of reads | Tile GETs at 2 x: viewer's p99, s | 4 KiB GETs: served | 10:1 at 2 x: viewer's p99, s | Its refusals, of about 320 |
+|---|---|---|---|---|
+| Unchanged | 1.6, 1.6, 2.2; 1.7, 1.7, 1.8 | 0.94 to 1.08 | 1.9 to 2.7 | None in six runs |
+| 62 ms (d523f7b) | 1.3, 1.2, 1.1 | 0.94, 0.82, 0.85 | 2.2, 1.8, 1.8 | 23, 5, 3 |
+| 125 ms (1da6f55) | 1.3, 1.1, 1.3 | 1.04, 1.14, 1.02 | 1.9, 2.2, 1.7 | 15, 24, 1 |
+| Unchanged, on a busier host | | | 2.8, 2.3, 2.9, 2.6 | 3, 0, 3, 3 |
+| Beside it: 125 ms, but 500 while writes are queued (29dbe6c) | | | 2.7, 3.0, 3.4, 3.3 | 1, 0, 4, 9 |
+
+The long window is what lets reads displace writes. A short one gains half a second if nobody writes, and otherwise refuses viewers
+while it serves writers. The median wait of 0.7 s is the same in all variants: 9,000 connections divided by 12,500 GET/s.

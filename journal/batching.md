@@ -245,3 +245,34 @@ None of those runs had the main job: seven nodes at the full lab rate. On 24 of 
 
 The GET p99 is the figure that matters, so the periods are back. Their price is 2 ms for a small PUT, and a quarter of the rate of a
 dozen callers in a closed loop. These runs do not say which of the three periods gives the gain.
+
+## Large batches
+
+With the periods, 4 KiB PUTs were 8% slower than in 342780c and GETs 3%. Profiles of both clusters, running at once, showed no
+additional CPU time for a GET. A PUT had 3% more, as much as its index flushes: `plenum dev` has an index cache of 256 MiB, and since 9dec391
+a memtable of 32 MiB. The default cache keeps 64 MiB. But 2 to 3 of the 16 vCPUs were idle. A node runs one round and one combined
+write at a time, so their duration limits a closed loop.
+
+Each variant applies from 16 elements, four or more times the usual batch at the lab load. They were switched in one running cluster, in random order
+with a second cluster of 342780c, on an otherwise idle 32-vCPU machine with the load of `small_objects.sh`. Each figure is thousands
+per second, the median of three or four runs of 1 s on a new cluster. The last four rows include the early end.
+
+| Variant | GET, first series | GET, second series | PUT | Kept |
+|---|---|---|---|---|
+| 342780c | 134.8, 137.8, 153.0 | 135.9, 143.3, 153.9 | 45.8, 46.4, 47.6 | |
+| Before | 142.9, 143.8, 154.2 | | 43.9, 46.6, 47.2 | |
+| The period ends early (43e3cb9) | 139.7, 138.2, 151.4 | | 48.2, 48.5, 51.2 | Yes |
+| A further round may start during a large one | 138.0, 139.9, 159.2 | | | No |
+| The next round is sent before the callers are woken | 149.4, 149.3, 156.7 | | | Yes |
+| Ask four peers, and take the first three | 140.8, 151.7, 170.9 | 145.4, 162.2, 170.6 | 48.1, 45.8, 53.9 | Yes |
+| Both (3d22e4b) | | 146.8, 165.6, 176.2 | 49.4, 52.8, 55.6 | |
+
+Ending the write period at 8 elements, and overlapping large combined writes, gained nothing over 16 in six runs each. One PUT run in five
+was 15 to 25% slower, across the variants. That cluster received four times the keys of the other, so index compactions are the likely cause.
+
+The opposite cases, before and with all three: six saturated vCPUs served 65.0, 55.5, 69.5 and 64.6, 60.4, 71.5 thousand GET/s, at a p99 about 2 ms higher.
+At the lab load the GET p99 was 4.2, 3.8, 4.2 and 4.3, 4.0, 3.7 ms.
+
+A first series of whole runs was void: the host withheld about half of the CPU time, and equal runs differed threefold.
+The three probes of the entry cache on a miss were left, since all probes together are 1.3 to 1.7% of a GET. The rest of its profile is flat:
+system calls 32%, Go's scheduler 8%, allocation 6%, the signature 4% and socket deadlines 2%.
