@@ -158,7 +158,9 @@ func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bo
 		return mostlyMissing, err
 	}
 	reply, err := p.queryEntries(ctx, missing[0].Key)
-	return err == nil && !slices.ContainsFunc(reply.Differences, func(key replica.Difference) bool { return key.Entry.Confirmed }), err
+	return err == nil && !slices.ContainsFunc(reply.Differences, func(key replica.Difference) bool {
+		return key.Entry.Confirmed || key.Entry.Version.IsZero() // The donor may have purged it since the scan.
+	}), err
 }
 
 // copyChunks copies chunks from member until there are no more. When a donor

@@ -263,3 +263,20 @@ func TestMemberThatTrailsAMassDeleteStartsNoCatchUp(t *testing.T) {
 		require.Zero(t, len(fetches.GetMessages()))
 	})
 }
+
+func TestDonorThatPurgesDuringASampleStartsNoCatchUp(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 2}, func(t *testing.T, h *harness) {
+		purges := h.Hold(testcluster.Requests("Purge").To(0))
+		samples := h.Hold(testcluster.Requests("Query").From(1).And(func(message *testcluster.Message) bool {
+			return message.Request.(*replica.QueryRequest).Background
+		}))
+		h.write(h.getMembers(), h.newTombstones(h.newItems(0, 2000, 1)...)...)
+		h.WaitForMessages(samples, 1)
+		purges.Release()
+		h.WaitUntilCollected()
+		fetches := h.Observe(testcluster.Requests("Fetch"))
+		samples.Release()
+		time.Sleep(5 * time.Second)
+		require.Zero(t, len(fetches.GetMessages()))
+	})
+}
