@@ -70,7 +70,7 @@ func TestExpiryReportsAndRetriesAnUndecidedKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
 				f.putUndecidedObject("run/")
-				f.plantObjects("run/", 5500) // More batches than a turn has in flight.
+				f.plantObjects("run/", 11_000) // More batches than a turn has in flight.
 				time.Sleep(time.Until(time.Now().Truncate(testDay).Add(testDay)))
 				f.setRules(catalog.LifecycleRule{Date: pastDate})
 				f.StartRepair()

@@ -23,6 +23,8 @@ const (
 	// Each further member waits expiryTakeoverDelay longer before it continues a pass.
 	expiryTurnDuration  = 10 * time.Second
 	expiryTakeoverDelay = 3 * expiryTurnDuration
+	// Each page of expiryPageSize keys takes a round trip, and the next one starts after its last key.
+	expiryPageSize = 2000
 	// maxExpiryBatches bounds the batches of deletes in flight.
 	maxExpiryBatches = 4
 	// maxExpiryBatchBytes of content bound the lists of parts that one batch reads.
@@ -234,7 +236,7 @@ func (e *expirer) scanPage(
 ) (expired []record.Record, err error) {
 	options := quorum.ListOptions{
 		Prefix: getObjectKey(rules.getScope(), prefixes[progress.prefixIndex]), Start: progress.start,
-		Limit: batchSize,
+		Limit: expiryPageSize,
 	}
 	page, err := e.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 	if err != nil {

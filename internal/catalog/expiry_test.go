@@ -229,7 +229,7 @@ func TestExpiryThatIsPausedAfterItsPrepareSendsNothing(t *testing.T) {
 }
 
 func TestNodesTakeTurnsAtExpiryAndReplaceOneThatFails(t *testing.T) {
-	const objectCount = 20_000
+	const objectCount = 40_000
 	runExpiryFixture(t, 5, func(t *testing.T, f *fixture) {
 		f.plantObjects("acquisition/", objectCount)
 		f.putObjects("kept")
@@ -251,13 +251,13 @@ func TestNodesTakeTurnsAtExpiryAndReplaceOneThatFails(t *testing.T) {
 		for _, member := range []int{0, 1, 4} {
 			require.Positive(t, f.getCatalog(member).GetExpiredCount(), "node %d", member)
 		}
-		require.Less(t, len(applies.GetMessages()), objectCount/200)
+		require.Less(t, len(applies.GetMessages()), objectCount/400)
 	})
 }
 
 func TestExpiryScansOnceADayAlsoAcrossRestarts(t *testing.T) {
 	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
-		f.plantObjects("tile/", 2500)
+		f.plantObjects("tile/", 5000)
 		f.setRules(catalog.LifecycleRule{Days: 30}, catalog.LifecycleRule{Prefix: "tile/", Days: 20})
 		pages := f.Observe(selectObjectListings())
 		f.StartRepair()
@@ -369,12 +369,12 @@ func TestSweeperLogsNoWarningWhileItWaitsForAMajority(t *testing.T) {
 func TestExpiryPassIsNotContinuedWithTheTimeOfThePreviousDay(t *testing.T) {
 	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
 		midnight := time.Now().Truncate(testDay).Add(testDay).UTC()
-		f.plantObjects("raw/", 8000)
+		f.plantObjects("raw/", 16_000)
 		f.setRules(catalog.LifecycleRule{Prefix: "raw/", Date: midnight})
 		otherBuckets := []string{"archive-1", "archive-2"}
 		for _, other := range otherBuckets {
 			require.NoError(t, f.getCatalog(0).CreateBucket(f.ctx, newRoot(), other))
-			f.plantBucketObjects(other, "", 5000)
+			f.plantBucketObjects(other, "", 10_000)
 		}
 		// Each page takes 2 s, so a turn covers only a part of a bucket.
 		f.Observe(selectObjectListings().And(func(*testcluster.Message) bool {
@@ -413,5 +413,23 @@ func TestFinishedExpiryPassesCostNoReadForEachBucket(t *testing.T) {
 			require.Less(t, f.Nodes[0].GetCoordinator().GetMetrics().Queries-before, uint64(bucketCount))
 			time.Sleep(testDay)
 		}
+	})
+}
+
+func TestExpiryReaches50000ObjectsASecondWithRoundTripsOf30Milliseconds(t *testing.T) {
+	const objectCount = 20_000
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		f.plantObjects("acquisition/", objectCount)
+		f.setRules(catalog.LifecycleRule{Date: pastDate})
+		time.Sleep(30 * time.Second) // The clocks pass the marks of the start.
+		f.SetAllLinks(testcluster.Link{Delay: 15 * time.Millisecond})
+		f.startSweeper(1)
+		var duration time.Duration
+		for count := uint64(objectCount); count > 0 && duration < time.Minute; count = f.Nodes[1].GetStatus().ObjectCount {
+			if time.Sleep(time.Millisecond); count < objectCount {
+				duration += time.Millisecond
+			}
+		}
+		require.Less(t, duration, objectCount*time.Second/50_000)
 	})
 }
