@@ -50,4 +50,11 @@ func TestManualDeletesAnAcquisitionAndSetsAnAgeRule(t *testing.T) {
 	s.runScript(`mc ilm rule remove --id "$1" plenum/tiles`, rule[0])
 	_, err := s.tryScript(listRules)
 	require.ErrorContains(t, err, "NoSuchLifecycleConfiguration")
+
+	// mc adds a rule by writing all of them back.
+	s.runScript(`aws s3api put-bucket-lifecycle-configuration --bucket tiles --lifecycle-configuration '{"Rules": [{
+		"ID": "uploads", "Status": "Enabled", "Filter": {"Prefix": ""}, "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 3}}]}'
+		mc ilm rule add --prefix raw/ --expire-days 30 plenum/tiles`)
+	require.Equal(t, []string{"3", "None", "None", "30"}, strings.Fields(s.runScript(`aws s3api get-bucket-lifecycle-configuration \
+		--bucket tiles --output text --query 'Rules[].[AbortIncompleteMultipartUpload.DaysAfterInitiation, Expiration.Days]'`)))
 }
