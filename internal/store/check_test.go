@@ -20,6 +20,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/keyindex"
+	"plenum/internal/store/schema"
 )
 
 // This test runs in real time on the real file system, where the kernel reports changes.
@@ -141,16 +142,17 @@ func TestStartFindsMissingFilesAtOnceAndSpreadsTheChecksOfSizes(t *testing.T) {
 			defer func() { require.NoError(t, h.Close()) }()
 			h.vote()
 			var keys, paths []string
+			var blobBytes int64
 			for time := range uint64(fileCount) {
 				item := makeItem(h, fmt.Sprint("o", time), time+1)
 				h.apply(item)
 				if keys = append(keys, item.Key); len(item.Blobs) > 0 {
 					paths = append(paths, h.findBlobPath(item.Blobs[0].ID))
+					blobBytes += schema.GetStoredSize(item.Size)
 				} else {
 					paths = append(paths, h.getBodyPath(h.lookup(item.Key).Location))
 				}
 			}
-			blobBytes := h.blobs.GetUsage().StoredBytes
 			restartAfter := func(damage func() error) {
 				require.NoError(t, h.Close())
 				require.NoError(t, damage())
@@ -158,7 +160,8 @@ func TestStartFindsMissingFilesAtOnceAndSpreadsTheChecksOfSizes(t *testing.T) {
 				h.Store, err = Open(options)
 				require.NoError(t, err)
 				require.Eventually(t, func() bool {
-					return !slices.ContainsFunc(h.GetJobStates(), func(job replica.JobState) bool {
+					hasBegun := statCount.Load() > filesystem.MaxStartChecks/2 // Other work also counts as progress of the file check.
+					return hasBegun && !slices.ContainsFunc(h.GetJobStates(), func(job replica.JobState) bool {
 						return strings.Contains(job.Name, " check") && (job.HasWork || job.Progress == 0)
 					})
 				}, time.Minute, time.Millisecond, "the first checks end")
