@@ -222,21 +222,20 @@ func TestHealthChecksAndDrain(t *testing.T) {
 	var isReady, isVoting, isBehind atomic.Bool
 	e := startEndpoint(t, s3.Options{IsReady: isReady.Load, IsVoting: isVoting.Load, IsBehind: isBehind.Load})
 	getStatuses := func() (statuses []int) {
-		for _, name := range []string{"live", "ready", "voting"} {
+		for _, name := range []string{"live", "ready", "voting", "current"} {
 			statuses = append(statuses, e.send(e.newRequest("GET", "/-/"+name, "")).status)
 		}
 		return statuses
 	}
-	require.Equal(t, []int{200, 503, 503}, getStatuses())
+	require.Equal(t, []int{200, 503, 503, 503}, getStatuses())
 	isReady.Store(true)
-	require.Equal(t, []int{200, 200, 503}, getStatuses())
+	require.Equal(t, []int{200, 200, 503, 200}, getStatuses())
 	isVoting.Store(true)
 	isBehind.Store(true)
-	require.Equal(t, []int{200, 503, 200}, getStatuses())
-	require.Equal(t, "catching up\n", e.send(e.newRequest("GET", "/-/ready", "")).body)
+	require.Equal(t, []int{200, 200, 200, 503}, getStatuses())
 	isBehind.Store(false)
 	e.server.BeginDrain()
-	require.Equal(t, []int{200, 503, 200}, getStatuses())
+	require.Equal(t, []int{200, 503, 200, 503}, getStatuses())
 
 	raw := e.connect()
 	raw.sendHeaders(rootCredentials, "PUT", "/tiles/key", "Content-Length", "7", "Expect", "100-continue")

@@ -45,7 +45,7 @@ type Options struct {
 	SpoolDirectory string
 	// IsReady and IsVoting answer /-/ready and /-/voting. nil means true.
 	IsReady, IsVoting func() bool
-	// IsBehind makes /-/ready answer 503 "catching up" in place of 200. nil means false.
+	// IsBehind makes /-/current answer 503 on a node that is ready. nil means false.
 	IsBehind func() bool
 	// Observe is called once for each request, when its response is ready to send.
 	Observe func(operation Operation, status int, duration time.Duration)
@@ -205,14 +205,13 @@ func (x *exchange) addConsistencyHeaders() {
 func (x *exchange) checkHealth() error {
 	options := &x.server.options
 	var isHealthy bool
-	failure := "not " + x.key
 	switch x.key {
 	case "live":
 		isHealthy = true
-	case "ready":
+	case "ready", "current":
 		isHealthy = !x.server.draining.Load() && (options.IsReady == nil || options.IsReady())
-		if isHealthy && options.IsBehind != nil && options.IsBehind() {
-			isHealthy, failure = false, "catching up"
+		if isHealthy && x.key == "current" && options.IsBehind != nil {
+			isHealthy = !options.IsBehind()
 		}
 	case "voting":
 		isHealthy = options.IsVoting == nil || options.IsVoting()
@@ -224,7 +223,7 @@ func (x *exchange) checkHealth() error {
 		x.setBody("text/plain", []byte(x.key+"\n"))
 	} else {
 		x.status = http.StatusServiceUnavailable
-		x.setBody("text/plain", []byte(failure+"\n"))
+		x.setBody("text/plain", []byte("not "+x.key+"\n"))
 	}
 	return nil
 }

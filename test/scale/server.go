@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -82,7 +81,7 @@ func (m *machine) stopNode(signal syscall.Signal) {
 	<-m.server.exited
 }
 
-// waitForProbe waits until the node answers a GET of path with 200. The clients of a node that is catching up count too.
+// waitForProbe waits until the node answers a GET of path with 200.
 func (m *machine) waitForProbe(ctx context.Context, path string) {
 	m.exitOnError(pollUntil(ctx, waitTimeout, func() error {
 		response, err := localClient.Get("http://" + m.addresses[m.index] + path)
@@ -90,7 +89,7 @@ func (m *machine) waitForProbe(ctx context.Context, path string) {
 			return err
 		}
 		defer response.Body.Close()
-		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK && string(body) != "catching up\n" {
+		if response.StatusCode != http.StatusOK {
 			return fmt.Errorf("%s has status %d", path, response.StatusCode)
 		}
 		return nil
