@@ -105,6 +105,64 @@ The goal of 50,000 at 1.25 times the latency is missed here, also in proportion 
 garbage collections, whose marking took 50 to 115 ms. Expiry roughly triples the allocation rate at this load. One VM also lost 8% of its
 busy time to the host.
 
+## Toward 50,000 a second
+
+### What one object costs each node
+
+| Step | Index reads | Index writes, before and after | Log bytes |
+|---|---|---|--:|
+| Listing and prepare | One step of a scan on a majority; the slot table | | |
+| Delete | One lookup | 4, 3 | 117 |
+| Hiding it from listings | One step, and one on a majority for each member | | |
+| Votes for the collection | One lookup before, the slot table now | | |
+| Confirm | One lookup | 1, 1 | 117 |
+| Purge | One lookup, and one step of a sweep | 3, 2 | 82 |
+
+The log bytes are computed for 40-byte keys. At the costs above, six writes and three lookups take at least 15 µs. Compactions took 15 µs of the first profile's 40,
+and the committer 8. A rig's keys are spread over all versions, so deleting one old version key rewrites about twenty.
+
+Three nodes shared 8 vCPUs of a busy EPYC VM, on tmpfs, with the history of `scale --objects 9000000`, of which 2 million expired. The same binary took
+50 to 61 µs at different times. So store variants ran side by side on the nodes of one cluster, and their CPU time excludes 10 µs for each coordinated delete.
+
+| Attempt | Its own gain | |
+|---|---|---|
+| No compactions by tombstone density | 886 index bytes against 994 and 1,016; no CPU | Dropped |
+| Votes by a query (8f878d4); reused buffers and no Bloom filter for version keys (fe808fd) | Measured only together: 6.1 to 4.8 KB allocated. In the profiles, decoded items fell by 0.2 KB, lists of versions by 0.4 and Pebble's batches by 0.2. No CPU beyond the noise. | Kept |
+| Tombstones only in their own key space (b52f05c) | 15% of the CPU time and 27% of the index bytes, in one run | Kept |
+| No stored confirmation, as an unsafe bound | 5% of the CPU time alone, 13% more with the previous row; 45% of the log bytes | Not built |
+
+The last row needs confirmations stored as ranges of versions, which is a new log format. Without any stored flag, a member that restarts before
+its purge would spread its tombstones again.
+
+| Three alternating runs | 64977c9 | 853e423, with that day's other changes to the store |
+|---|---|---|
+| Objects/s until the last purge | 35,700, 39,900, 37,000 | 45,900, 47,700, 47,500 |
+| CPU µs | 61, 57, 56 | 44, 40, 40 |
+| Index bytes written | 967, 1,058, 986 | 667, 682, 661 |
+| Log bytes, with the start of a rewrite | 371, 371, 353 | 393, 436, 445 |
+| KB allocated | 6.2, 6.2, 6.5 | 4.8, 5.1, 5.0 |
+
+### What limits it on separate machines
+
+The guess was CPU time. But three VMs with 8 vCPUs, at 0.43 of the lab load, deleted up to 120,000 a second with half of their cores idle. Still,
+3 million objects took 100 s until their last purge.
+
+1. **A false catch-up.** Batches waited only for a majority, and one node trailed by 50,000 deletes. Anti-entropy copied those in bulk, and collection
+   stopped on all nodes for 35 s. A pass now first waits for records in flight, and a batch waits up to 250 ms for all voters (93baa85). In the next run, collection was never blocked.
+2. **One page for each round trip.** In virtual time with 30 ms round trips, pages of 1,000 keys gave 33,000 a second, and 2,000 give 67,000 (853e423).
+3. **Priority.** Expiry's deletes were foreground commits, which go before those of their own collection (deb6cbf). Its gain was not measured alone.
+4. **The scheduler**, which remains. Seven such VMs ran `scale --objects 18000000 --phase 20s seed expiry` at lab load, with all changes but the second. They deleted 24,000 a second, and
+   collection kept up. A turn usually began at 40,000 to 70,000. Within 4 s a burst of slow reads cut the speed to about the floor, from where it rose by 7% a second.
+   The nodes used 3 of 8 cores. Their hosts took 3 to 18% of the time, and the GET p99 was 156 ms without expiry and 88 ms with it, so this run says nothing about harm.
+
+Only the coordinator's scheduler paces a turn, so a harmed peer cannot slow it. Pacing by the median of the members' speeds was not built.
+
+### Two flaky tests
+
+The test of turns once counted 4,035 applies instead of 35. The guess was a denied batch. In fact the set-up's first batch can be below the marks of two nodes that have just
+started. They hold it as tentative, the test kills a third, and the listing reproposes each key. Forcing that gave exactly 4,035. The set-up now waits for convergence.
+The test of upload expiry looked at the very instant of a sweep, and now looks a nanosecond earlier.
+
 ## Keys that a pass missed
 
 The batch skipped a key that damage left undecided, and the pass then counted as finished.

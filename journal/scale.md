@@ -120,7 +120,13 @@ log, so it needs `compress-force`. It costs sync time: 2.2 ms idle against 0.3 o
 
 **The missed writes are now in the rigs' order.** A tenth of them used to be overwrites and deletes of random keys, which no rig sends.
 With those, a store took 105,000 to 120,000 writes a second, against 185,000 without. One million of each remain, in key order, and the live load still overwrites
-random keys. So the new catch-up times are not strictly comparable with the old.
+random keys. So the new catch-up times are not strictly comparable with the old. `--scattered` sends those two million to random keys. Side by side at 9 million objects,
+`seed scan` then took 342 s of CPU against 300.
+
+**Disk use did not level off** in `day` with 10 million objects and periods of 3 minutes. That is no leak. A rewrite begins when the log has as many dead changes as there are objects, and the lab
+load causes 13,000 a second. One cycle thus takes 13 minutes there, and four hours at full size. With `--objects 150000 --load 0.5 --period 50s` on three nodes, the log peaked at 111, 97, 104, 109 and
+100 MB, and disk use met its limit. At full size the log should grow by about 1.9 GB in each third of the hour, which is 5 to 6% of the disk use, and so at the limit. Starting a rewrite at a tenth would cost nine
+copies for each dead change instead of one. The limit is unchanged, and the verdict now shows the log's share.
 
 **A start waited for index compactions.** At 180 million objects a node voted 2.0 to 3.4 s after its start, against 1.1 s before. The first guess was
 the scan of its 4 million tombstones. Four stack dumps of four were in `pebble.Open`: Pebble creates a write-ahead log even when that is disabled, its replay forces a

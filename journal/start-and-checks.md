@@ -38,10 +38,24 @@ proportional to the file count. inotify reports both kinds of loss, so the check
 - A name is checked twice, since the first check may come between a write and its commit.
 - A wrong guess was that no change means nothing to check. A read can find a file missing while its disk is briefly away, and its
   return is no event. Missing files are therefore always checked.
-- What happened while the node was stopped can only be found by looking at each file, so a start still does that once, in the
+- What happened while the node was stopped can only be found by looking at each file, so a start at first did that once, in the
   background. 220,000 cached files take 0.7 s. A directory's change time could prove that no file is missing, but only after a clean
-  stop, and not that none is truncated. A slower check would miss the five minutes in which a loss must be noticed.
+  stop, and not that none is truncated.
+- A start now lists the directories, and checks 256 sizes for each directory and minute (ea0f67a). A missing file is still found at once, as P5 requires.
+  The price is that an old file which was truncated while the node was stopped can take hours to find, unless a read comes first. A disk that may be an old copy is still checked whole.
 - The simulation's file system has no events, and checks all files each time. Tests on the real file system cover the rest.
+
+## What still grows
+
+For 180 million keys and 60 TB:
+
+| When | Work |
+|---|---|
+| Start | 180,000 run digests. Inserting each into the tree took 390 to 450 ms and allocated 220 MB; building it in order takes 29 to 37 ms and 17 MB (`BenchmarkLoadRuns`). |
+| Start | The names of 220,000 files, and their usage or references in the index |
+| Every 5 s | A few passes over the table of segments in memory, which has about 200 unless the bodies are in the log |
+| Every 5 minutes | The open uploads and their parts, and at most 10,000 tags |
+| Daily | The size of each file, and the keys under lifecycle rules |
 
 ## Objects and bytes per bucket
 
