@@ -115,9 +115,115 @@ most had 9 to 44 ms, probably from tombstone collection on the unpaced donors. S
 bound of 1.25. The scheduler did not fall to its floor. A likely reason is that a returning node has never seen a healthy baseline,
 and that index compactions and the donors' work go on during its probes.
 
-## What remains
+## What remained after the first round
 
 The cost fell by 30%, not severalfold, and the large case misses the rate even without clients. A tenth of random keys costs more than the other nine tenths: its lookups take 4.7 µs
 for each record of the batch, on the receiver and again on a donor, and it makes compactions rewrite the lower levels. The
 committer has no large item left. Its time is spread over skip list inserts (1.8 µs), the log (0.8), decisions (0.8), derived
 keys (0.8), and splitting and updating runs (1.1). Going beyond it needs memtable inserts in parallel.
+
+## The second round
+
+The case is now `test/scale`'s history in the rigs' order: three processes on 8 vCPUs of a shared 32-vCPU VM at a load of 20 to 50, 28.8 million
+objects, of which one node lacks 12.8 million writes. The receiver is on ext4 and the donors on tmpfs. There are no clients, and times
+include the start. Each cell has thousand records/s, and CPU µs for each record on the receiver and on both donors.
+
+| Case | Before (64977c9) | After |
+|---|---|---|
+| After a kill, three alternating runs | 186, 17.2, 6.8; 215, 16.4, 6.4; 218, 16.7, 6.4 | 278, 12.3, 5.4; 278, 12.4, 5.4; 281, 12.4, 5.5 |
+| After a reboot | | 297, 11.9, 5.7 |
+| Empty disk, an hour apart | 241, 13.0, 6.4 | 345, 10.1, 5.3 |
+
+The later build also has other work, such as Bloom filters without the version keys. Two builds in between reached 320 when the machine was quieter.
+
+| µs for each record, by profile | Least | Before | After |
+|---|--:|--:|--:|
+| Receive, decode, check the promises | 0.2 | 0.8 | 2.1 with the next row |
+| Look up the current entries: about 40 seeks for 1,024 keys | 0.3 | 1.6 | |
+| Encode the index batch, beside the log's sync | 0.3 | 0.7 | 0.7 |
+| The committer | 0.8 | 3.3 | 2.0 |
+| Flush and compact. Three levels take four passes of 0.9 µs. | 3.6 | 5.6 | 4.2 |
+
+The least, about 5 µs, is an estimate for this index. The committer and its syncs now allow about 350,000 records/s.
+
+### Each change by itself
+
+Three alternating rounds of 17 s, with one change switched off. The complete build made 314, 300 and 261 thousand records/s, so the rates
+do not resolve the small changes. Their gain is the CPU time of the affected function in 10 s of each run.
+
+| Change | Thousand records/s without it | Its own gain |
+|---|---|---|
+| With slow syncs, more keys share a commit. Here each sync was delayed by 10 ms. | 113, 120, 107 | 176, 203, 187 with it |
+| Ten streams also with two donors. Four left the commits half empty. | 234, 289, 259 | Twice the records in a commit; nothing with six donors |
+| The derived keys are encoded during the sync too | 288, 293, 273 | The committer: 6.8, 7.1, 6.6 s to 6.4, 6.3, 5.4 |
+| Prefetches overlap the cache misses in the slot, change and promise tables | 274, 289, 284 | The committer: 6.9, 7.2, 7.4 s to the same; slot lookups: 0.6, 1.1, 0.5 s to 0.3 |
+| Radix sort of a batch's keys | 285, 291, 281 | Sorting: 1.9, 1.5, 2.0 s to 0.6, 0.6, 0.8 |
+| The table of recent changes keeps hashes, and a group's map is built on demand. The table's false positives were lookups in the committer. | 293, 286, 256 in an earlier build | 327, 301, 278 with it; the committer: 7.9, 7.4, 6.6 s to 7.0, 5.8, 5.8 |
+| Tables of 2 MiB in the two upper levels | | Write amplification, below |
+| A donor recycles its reply's items | | They were a quarter of a fetch's allocations; not timed |
+
+The first row probably explains the 19 minutes at full size. Beside client writes a commit took one fetch of 1,024 records, and a sync on Btrfs
+took 11 ms, which gives 70,000 records/s. Only the cost of keys shrinks with the sync time. The limit on bytes stays, or else a disk that is
+limited by bandwidth would get ever longer syncs.
+
+Compaction was varied with 8 million such writes, newest first at 200,000 a second, and 0.5% random overwrites. Three variants ran at a time.
+
+| Variant | Write amplification | User CPU against the old layout |
+|---|---|---|
+| Tables of 8 and 16 MiB in the two upper levels, as before | 5.5, 5.5, 5.8, 5.9 | |
+| 2 and 2 MiB (**kept**); 2 and 4; 4 and 4 | 4.6; 4.9; 4.7, 4.9 | About 12% less |
+| 2 and 16; 4 and 8; 8 and 4; 16 and 8 | 5.2; 5.5; 5.8; 5.4 | |
+| A base level of 16 MB, and levels 32 times apart | 7.1 | 9% more |
+| No compactions of several levels | 5.8 | |
+| MinLZ | 5.9 | 4% more |
+| No compression above the last level | | 4% less, for more bytes on the disk |
+| Row blocks; also without compression in two levels | | 6% less; 15% less. Not kept, because they need an older table format. |
+
+Ingesting sorted tables was not built. It would save at most the committer's inserts and two passes, under 3 µs, for a second way into the index.
+
+### On separate machines
+
+`scale --objects 14400000 catch-up`, 6.4 million missed writes, seven servers on ext4, one run each. Every run had a read amplification of at most 8.
+The load starts with the catch-up, on nodes with cold caches, which weighs far more in these runs than in one of several minutes.
+
+| Servers and load | The returning node's clients | Seconds | GET p99, healthy and during, ms | The same through the returning node |
+|---|---|--:|---|---|
+| 4 vCPUs, half the lab load, an earlier build | Stay | 68 | 20, 125 | 15, 188 |
+| 8 vCPUs, lab load | Stay | About 45 | 56, 90 | 18, 122 |
+| 8 vCPUs, lab load | Follow the health check | 32 | 58, 90 | 17, 213: its clients left within its first second |
+
+So the rate is 200,000 records/s behind a load balancer, and 140,000 without one. **The latency bound is missed.** The second run was ended before its own
+healthy phase and verdict, and the empty disk was not run. One of the larger VMs was slow even when healthy (p99 100 ms). In the last row, three donors
+went from 16 to 19 ms to 26 to 31 ms after the first two seconds, and two more to 52 and 94 ms. That run also had 397 connection errors, all on
+connections that the generator had left unused for 30 s; it now reconnects. The remaining causes:
+
+- **Garbage collection on the donors.** Without cgo, Pebble's block cache is in the Go heap, and Pebble cannot read a block without caching it. A
+  collection marked for 90 to 130 ms every 7.5 s, against every 12.5 s afterwards. That is 1.6% of the time against 0.9%, so it sets the p99.
+- **The baselines.** The returning node took its first seconds for its baseline, and its budget stayed above 150 ms. Its copy was therefore hardly slowed.
+- **Round trips.** A key that the node lacks needs its body from a peer. Asking a majority of peers at once removed another round trip: 15% of its
+  rounds were widened, against 79% in the first row.
+
+A node that is behind cannot serve as fast as the others, so it now fails a health check. In these runs that was `/-/ready`. Its released meaning had to stay, since an
+orchestrator would wait for a whole catch-up, so the answer moved to `/-/current`. A node fails it only while all others are current, which
+bounds the extra load at what they carried during the outage. Its peers also ask it last; that gain was not measured by itself.
+
+`scripts/bench/catch_up.sh results 8`, with three nodes on six shared vCPUs and tmpfs, took 114 s after a kill and 282 s after a reboot, with equal digests
+and a read amplification of at most 8. The GET p99 was 11 to 18 ms during the copies, and 2.5 to 4.6 ms afterwards. That exceeds the scheduler's budget, which
+probably set these rates, since both cases are equally fast without clients.
+
+### Slow GETs after a pause
+
+In the `day` step, GETs through a node that had resumed took up to 4.6 s. The guess was its catch-up. On three local nodes with the lab load of
+three, and a pause of 20 s, GETs that were scheduled 2 s after the pause took 3.6 s, while a health check on a new connection took 6 to 23 ms. They waited
+in the generator, which had queued 20 s of requests for that node, and the node served those at its CPU limit of four times their arrival rate.
+
+No server can shorten a client's queue. `plenum bench --health-path` now moves a failed endpoint's share to the others, and `test/scale` checks `/-/live`, so a
+resumed node gets its whole share at once, however far behind it is. The slowest GET then took 0.4 s around the end of the pause, and 58 ms from the
+second second on. The first version (9f4375a) inferred silence from the queue, and could not follow a health check.
+The figures of `day` are therefore not comparable with earlier ones, and no report counts the diverted requests. A live node that stalls for 1 s still
+misses the limit, by the GETs that already wait for it. The latency through a returning node can be judged only with `/-/live`.
+
+### A single blob was paced twice
+
+A test of the time left failed at random, because a blob of 60 MiB took 115 s at 1 MiB/s. Each chunk waited for the donor's scheduler and then for the puller's.
+The two waits now overlap, and it takes 67 s with the other records. A single stream of tiles still has both waits, which matters only with a ceiling below 128 MiB/s.
