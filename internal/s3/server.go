@@ -216,7 +216,7 @@ func (x *exchange) checkHealth() error {
 	case "voting":
 		isHealthy = options.IsVoting == nil || options.IsVoting()
 	default:
-		return codeNoSuchKey.newError("the health checks are /-/live, /-/ready and /-/voting")
+		return codeNoSuchKey.newError("the health checks are /-/live, /-/ready, /-/current and /-/voting")
 	}
 	x.addHeader("Cache-Control", "no-store")
 	if isHealthy {
