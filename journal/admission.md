@@ -202,7 +202,8 @@ Little's law, exceeds 125 ms. A threshold of 62 ms, and a 32nd of the window und
 
 The opposite case is reads that are slow without overload: `LOAD=90 PUT_PERCENT=10 JOB_COUNT=2 scripts/bench/cold.sh`, three runs with about
 950 PUTs each. The GET p99 went from 1,475, 705 and 590 ms to 1,409, 442 and 393 ms, and refused PUTs from 1, 0 and 0 to 22, 0 and 1. That
-price is accepted, since viewers come first. In the first run, which both versions made at once after the prefill, each failed over 200 GETs.
+price is accepted, since viewers come first. In the first run, which both versions made at once after the prefill, each failed over 200 GETs
+([for lack of CPU](cold-benchmark.md#the-failed-gets-at-90-with-puts)).
 
 A window of 100 ms for reads lowered a viewer's p99 under read overload from 1.1–2.5 s to 0.9–1.6 s. It was not kept: it would limit the
 rate of cold reads, and refuse sooner after a stall. With 9,000 busy connections the mean wait is about a second under any policy.

@@ -56,6 +56,25 @@ it wakes late, which is the likely cause of the loss at depth 1. It has no inter
 Ten concurrent runs kept 32 cores 80 to 100% busy. On one schedule at 75%, the p99 of 0.1.0 rose from 590 to 1,212 ms,
 and Garage's from 655 ms to 10 s. Every run now reports `cpu_percent`.
 
+### The failed GETs at 90% with PUTs
+
+One run with `JOB_COUNT=2` [failed over 200 GETs](admission.md) on two builds. That recurred with 64977c9 and f5f6095, again in the first run
+after the prefill: they refused 81 and 252 GETs for their disk queues, this time during the warm-up. In those seconds 87 to 92% of the eight CPUs were
+busy, and the 14 emulated disks moved 240 to 340 MB/s instead of 420. The next three pairs refused none. The same load, measured from empty caches
+with `LOAD=90 PUT_PERCENT=10 WARMUP_SECONDS=0 RUN_SECONDS=16`, three clusters of 64977c9 each:
+
+| `JOB_COUNT` | CPUs busy | MB/s of a cluster's disks, of 210 | Failed GETs |
+|---|---|---|---|
+| 1 | 38 to 51% | 194, 193, 193 | 0, 0, 0 |
+| 3 | 90% | 100, 105, 119 | 2,420, 2,353, 2,044 |
+| 3, with a higher priority for the emulators | 96% | 94, 91, 72 | 3,083, 2,842, 2,883 |
+
+So the cause is a lack of CPU, and not the product. Until the caches have filled, this load needs 92% of the disks, which they deliver only
+with idle CPUs. Why the kernel takes more CPU just after the prefill was not examined.
+
+The PUTs that get `SlowDown` at this load have really waited. All 23 in 13 runs with `JOB_COUNT` 1 or 2 were refused by the limit `queue_delay`,
+after 1.00 to 1.02 s on the client's clock.
+
 ## First results
 
 Uniform GETs at 75% of 30 MB/s (453/s); single runs, three clusters at a time. The shared queue has a p99 of 201 ms.

@@ -205,7 +205,7 @@ Plenum 13,000 to 17,000 from its cache, so the machine would allow it.
 The first two cut the bytes read to a half and a third, but the hop costs about as much CPU as the miss. In a profile at 3,000 GET/s on
 memory-backed disks, 58% of the nodes' time is in the kernel: spin locks and task switches, copies, and allocating, charging and reclaiming
 pages of 4 KiB. That part equals 0.2.0's. The time in Go is a fifth higher than in 0.2.0, with no function above 3% of the nodes' time.
-Direct reads beside a cache of verified tiles are the next thing to try.
+[Direct reads beside the page cache](cold-fast-disks.md) came next.
 
 ## Beside other stores
 
@@ -227,3 +227,22 @@ per byte, and had a p99 of 35 to 156 ms.
 
 Cached tiles are no slower at that commit: with `DISK=memory LOAD=max WORKING_SET=0.3`, 18,616, 18,125, 18,176 GET/s against 16,391, 17,435,
 17,309 for 0.2.0.
+
+On disks of 200 operations/s, with `LOAD=max MEMORY_MIB=768 DATA_RATIO=4 WARMUP_SECONDS=30 RUN_SECONDS=12`, in GET/s:
+
+| 09c2e1c | 0.1.0 | SeaweedFS | Garage | MinIO |
+|---|---|---|---|---|
+| 3,140, 3,460, 3,559 | 788, 771, 792 | 606, 598, 614 | 147, 142, 150 | 92, 94, 92 |
+
+## Seven machines at 90%
+
+09c2e1c with 2 vCPUs for each node, and `MEMORY_MIB=384 RUN_SECONDS=12 CONNECTION_COUNT=560`. No GET failed, and the disks read at most 0.84 bytes
+per byte served. The uniform runs of schedule 1 failed 4 and 6 of about 190 PUTs. GET p99 in ms, and in brackets that of one computed queue:
+
+| Disks | Uniform | With PUTs | Zipf with PUTs |
+|---|---|---|---|
+| 15 MB/s | 262, 500, 225 (442, 721, 442) | 270, 246, 287 (950, 688, 639) | 270, 258, 303 (1,376, 688, 639) |
+| 100 operations/s | 233, 279, 377 (254, 233, 418) | 385, 352, 459 (524, 369, 328) | 319, 311, 319 (655, 467, 459) |
+
+A first series with 2,100 connections and a short warm-up had up to 700 errors. A node closes a connection that sends no request in its first
+10 s, and the generator counts that when it uses the connection.

@@ -9,7 +9,7 @@
 #   READ_AHEAD_KIB   read-ahead of the disks (default 128)
 #   WARMUP_SECONDS   (default 15)
 #   RUN_SECONDS      (default 30)
-#   CONNECTION_COUNT (default 2100, and 224 with LOAD=max)
+#   CONNECTION_COUNT (default 2100, and 224 with LOAD=max). The warm-up must use each, since a node closes unused ones.
 #   SIZES            lab-sparse (default), whose images are small, or lab for a store that compresses
 #   PREFILL_PROGRAM  binary whose images all programs start from (default: each program's own)
 #   PROBE_COMMAND    shell command that starts with the measurement, such as a profiler, in the run's output directory
