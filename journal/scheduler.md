@@ -1,6 +1,7 @@
 # One scheduler for everything but tile reads
 
-The last two sections have the [current controller](#the-second-controller-a-budget) and the [priority at disks and links](#priority-where-the-work-queues).
+The last three sections have the [current controller](#the-second-controller-a-budget), the [priority at disks and links](#priority-where-the-work-queues)
+and the [latest figures](#threads-instead-of-yields-and-the-index-in-the-queue).
 The earlier ones describe 0.2.0 (342780c).
 
 ## The problem
@@ -364,3 +365,125 @@ Three nodes on one 8-vCPU virtual machine, in alternating runs.
 
 `scheduler`, `timeslice`, `repair/paced.go`, `repair/fetch_size.go` and `quorum/schedule.go` went from 836 to 816 lines; with the index's pacing, 0.2.0 had 803.
 The pieces add 155 lines, so load control as a whole has grown.
+
+## Threads instead of yields, and the index in the queue
+
+All runs used seven nodes, a host for the work and a generator, with 2 vCPUs each. Other tenants took up to half of some hosts' CPU time for minutes. A window at 5%
+has 250 to 300 GETs, so its p99 is the third slowest. A ratio here is against the first window without work; the last one had 0.7 to 1.5 times its p99.
+
+### The size of load control
+
+A file counts, whole and with its comments, if its main job is to pace, shed, yield, hedge, or guard or order a disk. Tests and callers count at neither commit.
+
+| Files under `internal/` | 342780c | 64977c9 | 0d47ab4 |
+|---|--:|--:|--:|
+| `scheduler/`, `node/scheduler.go`, `quorum/schedule.go`, `repair/{paced,fetch_size}.go`, `store/keyindex/pacing.go` | 742 | 752 | 706 |
+| `timeslice/`, `node/runtime.go` | 167 | 149 | 78 |
+| `s3/admission/`, `s3/admission.go` | 934 | 836 | 836 |
+| `quorum/{disk,disk_status,body_guard,body_local,content_hedge}.go` | 378 | 409 | 409 |
+| `store/readqueue/background.go`, `store/keyindex/table_queue.go` | | 155 | 211 |
+| `store/readqueue/queue.go` | | 235 | 235 |
+| **Sum** | **2,221** | **2,536** | **2,475** |
+
+**It is not smaller.** The kinds that 0.2.0 had take 192 lines fewer, and the queue of each disk, which it lacked, takes 446. The choice among the copies (`readplan/`,
+`quorum/content{,_estimate}.go`, `store/readqueue/model.go`, `store/read_queue.go`, `replica/message_estimate.go`) is another 796 new lines.
+
+Lists are three alternating runs beside small cached objects, with the GET p99 in ms.
+
+| Mechanism | With it | Without it | Decision |
+|---|---|---|---|
+| `timeslice`, beside listings | 18, 14, 23 at 79,000 to 85,000 keys/s | 12, 12, 27 at 83,000 to 92,000 | Deleted (14a716d) |
+| The same, beside uploads | 39, 39, 52 at 36, 46, 53 MB/s | 39, 41, 46 at 37, 37, 44 MB/s | It had gained 1 to 4 ms on one machine, above |
+| The same, beside mass deletes | 123, 35, 74 | 29, 47, 29 | |
+| Smaller batches at low speed, beside collection; compared together with `timeslice` | 40, 49, 39 at 5,200 to 8,200 keys/s | 43, 30, 30 at 5,700 to 9,400 | Deleted with its test (ba05d77) |
+| A path without locks for reads, one for unlimited work, two rules of the policy, the sizes of abandoned listings | | Only the allocation test of the second fails | Deleted (2133171, 605d572) |
+| The controller, beside uploads; two runs | 44 at 46 MB/s; 44 at 54 | 50 at 114; 60 at 101 | Kept. It halves the p50, and nothing else protects a donor's viewers. |
+| The controller, beside mass deletes; two runs | 54 at 22,000 keys/s; 36 at 21,000 | 44 at 50,000; 43 at 47,000 | No gain here |
+| Slow growth, probes, intervals that follow the p99 | | In virtual time: a budget of 77 ms instead of under 72; of 126 instead of under 12; a p99 of 400 instead of 255 | Kept |
+| Floors that follow the backlog; streams that follow the ceiling | | A catch-up outlasts its outage; its time left is wrong | Kept |
+| The disk guard's slow start; hedges of late reads | | 114 ms instead of at most 80; 346 instead of under 15 | Kept |
+| Pacing by donors, the bound on local reads, the guard's `remoteLatency`, the doubling idle time of a slow disk | | No test of their package fails | Kept unmeasured, since each bounds a failure case |
+
+### Cold mass deletes and collection
+
+Single runs at 5%, before collection became cheaper (8f878d4). Cells have the p99 and the p50 in ms. Controls had 113 to 152, and 10.
+
+| Attempt | Mass delete | Collection |
+|---|---|---|
+| None | 262; 31 | 328; 27 |
+| Index tables in pieces, behind reads | 225; 30 | 184; 20 |
+| Also log frames above 32 KiB; two runs | 205, 246; 26, 30 | 156, 172; 23, 25 |
+| Both, and collection in batches of 256 | | 160; 26 |
+| Both, and `GOGC=400` | 176; 36 | 188; 25 |
+| Both, and `nice -n 10` | 152; 26 | 205; 23 |
+| Both, and `GOMAXPROCS=8`; two runs | 115, 127; 12, 14 | 123, 131; 13, 14 |
+| Only `GOMAXPROCS=8` | 188; 16 | 410; 15 |
+| **Tables and `GOMAXPROCS=8`** | 147; 15 | 135; 12 |
+
+So there were two queues. The median was Go's run queue: the committer and a compaction held both processors while half of the CPU time was idle. In traces
+of 4 s, goroutines waited 11.3 s for a processor, and 1.5 s in the final code. That is what `timeslice` was for, but it could not reach Pebble. The tail was the disk.
+
+- **Eight processors have a price** on 2 vCPUs. A closed loop of small objects served 14,603, 14,884 and 14,711 requests/s, against 14,844, 15,636 and 14,931. At half of that, the GET p99 was
+  40, 40, 32 ms against 46, 58, 43. Four processors had 15,100 to 15,347 and 41, 47, 32 ms, but were not run cold. Machines with 4 vCPUs were not measured.
+- **The log stays outside the queue,** because every PUT would wait behind the reads with it.
+- **A table skips the queue** once level 0 is full, and a flush once the next memtable is half full. The first version (e139bd5) let compactions skip it then too, which is half of the time.
+
+### Cold uploads
+
+- **Uploads dropped healthy members.** One that was slightly slower stayed at the end of the window, and all of that time counted as a delay. Each node then pulled 80 to 226 MB
+  again, beside the next windows. Only time in which a majority is idle counts now (1ef5e9f). No node pulled anything, and the idle rate rose from 25.3 to 28.8 of the disk's 30 MB/s.
+- **The wait behind a piece entered the disk's model** as time per read, which keeps large tiles from being divided. Without it (0d47ab4), the p99 was 139, 129, 152 ms against 233, 156, 279.
+- Two pieces in flight gave 24 MB/s instead of 21 to 23, but a p50 of 40 to 47 ms instead of 22 to 26. Pieces of twice the time gave 21 to 22 MB/s. Without the controller, on one machine,
+  it was 18 to 23 against 22 to 24. None was kept.
+
+### Results
+
+```sh
+export WARMUP_SECONDS=1 DISK=bandwidth   # and RUN=1, 2, 3
+WORK="scan_upload mass_delete collection control" WINDOW_SECONDS=8 MAX_RATE=630 scripts/bench/interference.sh results
+WORK="catch_up control" LOAD=33 MAX_RATE=408 WINDOW_SECONDS=15 OUTAGE_SECONDS=36 scripts/bench/interference.sh results --mix get=10,put=1
+```
+
+Three runs of 40cf8cb with 4dd971f to 0d47ab4, and one of 64977c9 on other machines. 0.2.0 was not repeated. No GET failed. Idle: 28.8 MB/s, 41,000 deletes/s, and 21,000 collected/s,
+which now covers the whole collection.
+
+| Work | Load | p99 before, ms | p99, ms | Ratio | % of idle rate |
+|---|--:|--:|---|---|---|
+| None | 5% | 147 | 127, 92, 125 | | |
+| Scan upload | 5% | 242 | 205, 156, 117 | **1.61** (0.93 to 1.69) | **76** (75 to 80) |
+| Mass delete | 5% | 270 | 176, 160, 172 | **1.39** (1.38 to 1.73) | 102 (99 to 105) |
+| Collection | 5% | 377 | 201, 311, 225 | **1.90** (1.58 to 3.38) | 129 (75 to 159) |
+| None | 50% | 147 | 147, 111, 115 | | |
+| Scan upload | 50% | 172 | 197, 143, 119 | **1.30** (1.04 to 1.33) | 38 (38 to 45) |
+| Mass delete | 50% | 246 | 225, 180, 168 | **1.53** (1.46 to 1.63) | 63 (58 to 65) |
+| Collection | 50% | 238 | 262, 176, 156 | **1.59** (1.36 to 1.78) | 40 (20 to 69) |
+
+**All three still miss T5.** Where the upload was a cluster's first work, four runs had ratios of 0.77 to 1.03, against controls of 147 to 168 ms. Traces of 4 s of the final code, at 5%:
+
+| Work | Remaining cost |
+|---|---|
+| Upload | Pieces run one at a time for 3.42 s, and tile reads for 0.43 s. The disk moves only 25 to 27 MB/s, since it idles between two pieces. The syncs of each upload take the rest. |
+| Mass delete | The log's syncs take 1.70 s, outside the queue, and tables 0.63 s within it. The CPUs are 37 to 81% busy. |
+| Collection | The log's syncs take 0.64 s, and tables 0.63 s. In each run, a node writes 40 to 54 frames above 512 KiB, of up to 3 MB, which is 100 ms of its disk. |
+
+Further runs of that collection had 213 and 209 ms as it is, 193 and 139 if no table skips the queue, and 246 and 119 with the log in the queue too. One node also read
+17 MB in the first second of a window, where tiles need 2; the traces began later. That read and a limit on the bytes of a background frame are the next things to examine.
+
+**The cold catch-up meets T6.** `MAX_RATE` is the disks' limit for that mix. Three alternating runs; no GET failed.
+
+| Version | Share of the outage | GET p99, ms | Without the catch-up | Ratio |
+|---|---|---|---|---|
+| 0.2.0 | 0.84, 0.34, 0.45 | 508, 385, 377 | 418, 999, 442 | 1.22, 0.39, 0.85 |
+| 40cf8cb | 0.40, 0.28, 0.29 | 168, 129, 127 | 152, 156, 119 | 1.11, 0.83, 1.07 |
+
+### Small objects
+
+With eight processors, three runs at 5% had ratios of 1.41, 1.90 and 1.87 beside uploads, and 1.74, 1.68 and 1.52 beside mass deletes. Their controls had 19 to 31 ms, twice
+the earlier ones, so the ratios do not compare with those. The p99 was 37 to 44 ms beside uploads, against 39 to 52 for 64977c9, and 33 to 54 beside deletes, against 35 to 123.
+A series beside 0.2.0 was lost with its generator's machine.
+
+A slow start, which doubled the speed from the floor in each interval, had 26, 54, 26 ms beside uploads against 39, 41, 46, and 21, 36, 25 beside mass deletes against 29, 47, 29.
+It cost the deletes a third of their rate, and would make all harmless work start at its floor. It was not kept.
+
+A returning node kept the p99 of its cold start as its baseline for a whole catch-up, since unlimited work was probed once a minute. With 100 reads in an interval, it is now probed
+every 15 s, and the baseline decays twice as fast (40cf8cb). This was tested only in virtual time. With fewer reads, the faster decay cost harmless work a quarter of its rate.
