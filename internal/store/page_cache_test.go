@@ -35,28 +35,33 @@ func getCachedBytes(t *testing.T, path string, size int) (total int) {
 }
 
 func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
-	h := openOnRealDisk(t)
 	var fileSystem unix.Statfs_t
 	require.NoError(t, unix.Statfs(t.TempDir(), &fileSystem))
 	if fileSystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("tmpfs keeps every page")
 	}
-	const tileSize, tileCount, blobSize = 1 << 20, 32, 20 << 20
-	writeTiles := func(prefix string) {
-		for index := range tileCount {
-			h.apply(makeObject(prefix+strconv.Itoa(index), 1, tileSize))
+	const tileSize, tileCount, blobSize, attemptCount = 1 << 20, 32, 20 << 20, 3
+	// The kernel may reclaim a page at any time. An eviction by the store would recur in each attempt.
+	var retainedBytes int
+	for attempt := 0; attempt < attemptCount && retainedBytes < tileSize; attempt++ {
+		h := openOnRealDisk(t)
+		writeTiles := func(prefix string) {
+			for index := range tileCount {
+				h.apply(makeObject(prefix+strconv.Itoa(index), 1, tileSize))
+			}
 		}
-	}
-	writeTiles("a")
-	path := h.getBodyPath(h.lookup("a0").Location)
-	require.Less(t, getCachedBytes(t, path, tileCount*tileSize), tileCount*tileSize/2)
-	_, err := h.read("a0")
-	require.NoError(t, err)
-	writeTiles("b")
-	require.Equal(t, tileSize, getCachedBytes(t, path, tileSize))
+		writeTiles("a")
+		path := h.getBodyPath(h.lookup("a0").Location)
+		require.Less(t, getCachedBytes(t, path, tileCount*tileSize), tileCount*tileSize/2)
+		_, err := h.read("a0")
+		require.NoError(t, err)
+		writeTiles("b")
+		retainedBytes = getCachedBytes(t, path, tileSize)
 
-	blob := h.writeBlob(1, blobSize)
-	require.Less(t, getCachedBytes(t, h.findBlobPath(blob.ID), blobSize), blobSize/4)
+		blob := h.writeBlob(1, blobSize)
+		require.Less(t, getCachedBytes(t, h.findBlobPath(blob.ID), blobSize), blobSize/4)
+	}
+	require.Equal(t, tileSize, retainedBytes)
 }
 
 func TestCopiesAndTheScrubLeaveThePageCacheAlone(t *testing.T) {
