@@ -425,6 +425,7 @@ of 4 s, goroutines waited 11.3 s for a processor, and 1.5 s in the final code. T
 
 - **Eight processors have a price** on 2 vCPUs. A closed loop of small objects served 14,603, 14,884 and 14,711 requests/s, against 14,844, 15,636 and 14,931. At half of that, the GET p99 was
   40, 40, 32 ms against 46, 58, 43. Four processors had 15,100 to 15,347 and 41, 47, 32 ms, but were not run cold. Machines with 4 vCPUs were not measured.
+  Because of that price, the node no longer sets it by itself (it did from 639dd83 on). The results below are with eight.
 - **The log stays outside the queue,** because every PUT would wait behind the reads with it.
 - **A table skips the queue** once level 0 is full, and a flush once the next memtable is half full. The first version (e139bd5) let compactions skip it then too, which is half of the time.
 

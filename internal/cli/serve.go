@@ -35,7 +35,6 @@ SIGHUP is ignored.`,
 		ctx, stop := watchSignals(command)
 		defer stop()
 		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel}))
-		node.RaiseProcessorCount()
 		go node.TuneGarbageCollector(ctx, settings)
 		return node.Run(ctx, settings, logger.With("node", settings.Name))
 	})

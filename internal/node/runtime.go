@@ -21,20 +21,10 @@ const (
 	idleGoroutineCount  = 384
 	garbagePerGoroutine = 768 << 10
 	garbageLimitDivisor = 4
-	// Go preempts a goroutine only after 10 ms, so the committer, a flush and a compaction could keep tile reads from
-	// all processors of a small machine. The kernel prefers a thread that has just woken. See journal/scheduler.md.
-	minProcessorCount = 8
 )
 
 // version is set by the linker in a release build.
 var version string
-
-// RaiseProcessorCount raises GOMAXPROCS to minProcessorCount, unless the environment or a CPU quota has set it.
-func RaiseProcessorCount() {
-	if count := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" && count == runtime.NumCPU() && count < minProcessorCount {
-		runtime.GOMAXPROCS(minProcessorCount)
-	}
-}
 
 // computeGCPercent returns GOGC for a process with goroutineCount and liveBytes.
 func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) int {

@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"runtime/debug"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,20 +28,4 @@ func TestEnvironmentTakesPrecedenceOverTheCollectorSettings(t *testing.T) {
 	TuneGarbageCollector(ctx, &config.Config{MemoryLimit: config.Size{Bytes: 3 << 30}})
 	require.Equal(t, 200, debug.SetGCPercent(200))
 	require.EqualValues(t, 8<<30, debug.SetMemoryLimit(-1))
-}
-
-func TestProcessorCountIsRaisedUnlessTheEnvironmentOrAQuotaSetsIt(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	raiseFrom := func(count int, variable string) int {
-		t.Setenv("GOMAXPROCS", variable)
-		runtime.GOMAXPROCS(count)
-		RaiseProcessorCount()
-		return runtime.GOMAXPROCS(0)
-	}
-	cpuCount := runtime.NumCPU()
-	require.Equal(t, max(cpuCount, minProcessorCount), raiseFrom(cpuCount, ""))
-	require.Equal(t, cpuCount, raiseFrom(cpuCount, strconv.Itoa(cpuCount)))
-	if cpuCount > 1 {
-		require.Equal(t, 1, raiseFrom(1, ""))
-	}
 }
