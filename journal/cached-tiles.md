@@ -56,7 +56,27 @@ the nodes that are measured.
 | Onto an empty disk | 3.29; 3.02; 3.24 | 3.17; 3.31; 3.38 |
 
 So the loss after a pause came with the removal of the periods. With them, saturated small PUTs are 8% slower than in 0.2.0 by the
-medians. The write period limits a closed loop, so ending it early for a large batch is the next thing to try.
+medians. The write period limits a closed loop, so it now
+[ends early for a large batch](batching.md#large-batches). f7c9019 has that, and other changes to the committer. Here `faults.sh` ran only
+its first five phases, without the bare handler. Both binaries were built with `CGO_ENABLED=0`.
+
+| | 342780c | f7c9019 |
+|---|---|---|
+| 4 KiB GETs, thousands per second | 158; 167; 165; 153; 162 | 174; 193; 189; 178; 181 |
+| Their CPU time, µs | 87; 81; 82; 88; 83 | 80; 74; 76; 79; 79 |
+| 4 KiB PUTs, thousands per second | 49.1; 51.7; 52.1; 48.6; 50.8 | 57.3; 61.1; 61.2; 56.0; 59.7 |
+| Their CPU time, µs | 287; 268; 269; 286; 272 | 255; 243; 244; 262; 248 |
+| Their p99, ms | 19; 17; 18; 20; 18 | 21; 19; 19; 22; 20 |
+| Tiles, thousand GET/s | 14.7; 16.1; 17.2; 16.3; 15.5 | 16.6; 17.4; 17.4; 16.6; 17.3 |
+| Lab load, healthy GET p99, ms | 3.6; 5.1; 5.0 | **5.8; 7.8**; 3.2 |
+| Its worst second | 7.0; 5.5; 5.4 | **14.6; 24.6**; 6.3 |
+| One node killed | 3.1; 2.6; 3.0 | 3.3; 2.8; 2.8 |
+| Restarted | 4.4; 3.3; 4.9 | 5.1; 3.5; 4.2 |
+| One node paused | 5.3; 5.8; 4.2 | 5.6; 4.6; 4.7 |
+| Resumed | 4.4; 3.6; 2.9 | 3.1; 4.1; 4.0 |
+
+Two healthy phases of 4 s had a slow second, which was not profiled. When the rules for large batches were switched in one cluster, one second
+in twelve reached 12 ms with them and one without. Longer runs must show whether the healthy p99 has risen.
 
 ## Both at once
 
