@@ -23,10 +23,12 @@ start_proxies() {
   [[ ${NODE_TLS:-0} == 0 ]] || export PLENUM_NODE_CA=$AWS_CA_BUNDLE
   for ((index = 0; index < CLUSTER_SIZE; index++)); do export "PLENUM_NODE_$index=127.0.0.1:$((BASE_PORT + index))"; done
   printf 'global\n  nbthread %d\n' $((($(taskset -c "$cpus" nproc) - 1) / PROXY_COUNT + 1)) >"$work_directory/threads.cfg"
+  # 0.2.0 lacks /-/current, so its proxies keep their probe until the last node is upgraded.
+  sed "${OLD_PLENUM:+s#/-/current#/-/ready#}" "$(dirname "$0")/../deploy/haproxy.cfg" >"$work_directory/haproxy.cfg"
   for ((index = 0; index < PROXY_COUNT; index++)); do
     address=127.0.0.1:$((BASE_PORT + 50 + index))
     PLENUM_BIND=$address PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) taskset -c "$cpus" haproxy -db \
-      -f "$work_directory/threads.cfg" -f "$(dirname "$0")/../deploy/haproxy.cfg" 2>"$output_directory/haproxy-$index.log" &
+      -f "$work_directory/threads.cfg" -f "$work_directory/haproxy.cfg" 2>"$output_directory/haproxy-$index.log" &
     generator+=(--endpoints "http://$address" --server-pids $!)
     wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$address/-/ready"
   done

@@ -75,7 +75,7 @@ func newRootCommand() *cobra.Command {
 	flags.DurationVar(&o.periodDuration, "period", 10*time.Minute, "time between two of the day's six faults")
 	flags.DurationVar(&o.timeLimit, "time-limit", 30*time.Minute, "time after which a catch-up or an expiry is reported as unfinished")
 	flags.StringVar(&o.scanSize, "scan-size", "256MiB", "size of the scan that the day uploads and downloads")
-	flags.StringVar(&o.healthPath, "health-path", "/-/live", "a node gets no load while it fails this health check")
+	flags.StringVar(&o.healthPath, "health-path", "", "a node gets no load while it fails this health check")
 	return command
 }
 
