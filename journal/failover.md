@@ -20,6 +20,10 @@ node: one retry fits in the second, and two do not.
 The cost: in HAProxy 2.6 the same timeout also covers a stall in the middle of a body. It does not run while the client
 is the slow side; a 50 MB download whose reader slept for 3 s arrived intact.
 
+**A response that has begun cannot be retried.** The proxy test failed once over TLS with a truncated body when its node was paused. With TLS a tile
+takes several writes, and HAProxy forwards the headers after the first. Buffering whole tiles would take 8 MB for each connection. The test now
+accepts a truncation only in a request that was open at the instant of the pause.
+
 **Writes are never retried by the proxy.** A PUT that timed out may have been stored. Sent again, it gets a second
 version, which could undo a DELETE that came between (I4). So a kill fails the writes in flight (10 to 16 at 400
 writes/s), and a pause holds them. The client decides what to do.
