@@ -1,0 +1,34 @@
+package xfail
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+type mockTest struct {
+	testing.TB
+	errorCount int
+}
+
+func (m *mockTest) Errorf(string, ...any) { m.errorCount++ }
+
+func TestOnlyAnUnexpectedPassFailsTheTest(t *testing.T) {
+	countErrors := func(mark func(testing.TB, func(require.TestingT)), assertions func(require.TestingT)) int {
+		mock := &mockTest{TB: t}
+		mark(mock, assertions)
+		return mock.errorCount
+	}
+	require.Equal(t, 1, countErrors(ExpectFailure, func(require.TestingT) {}))
+	require.Zero(t, countErrors(AllowFailure, func(require.TestingT) {}))
+	require.Zero(t, countErrors(ExpectFailure, func(t require.TestingT) { assert.Fail(t, "bug") }))
+	require.Zero(t, countErrors(ExpectFailure, func(marked require.TestingT) {
+		require.Fail(marked, "bug")
+		t.Error("FailNow returned")
+	}))
+}
+
+func TestPanicIsNoExpectedFailure(t *testing.T) {
+	require.PanicsWithValue(t, "set-up", func() { ExpectFailure(t, func(require.TestingT) { panic("set-up") }) })
+}
