@@ -11,6 +11,9 @@ import (
 	"plenum/internal/sigv4"
 )
 
+// operationParameter is the query parameter in which the AWS SDKs name their operation.
+const operationParameter = "x-id"
+
 // validateRequest refuses every request that has a meaning which Plenum does not
 // honor. Without it, PUT /key?acl would overwrite the object.
 func (x *exchange) validateRequest() error {
@@ -40,6 +43,9 @@ func (x *exchange) validateRequest() error {
 			return codeInvalidArgument.newError("the header %s occurs more than once", header.Name)
 		}
 	}
+	if err := x.validateOperationName(); err != nil {
+		return err
+	}
 	if err := x.validateSignatureCoverage(); err != nil {
 		return err
 	}
@@ -52,6 +58,28 @@ func (x *exchange) validateRequest() error {
 		return validateKey(x.key)
 	}
 	return nil
+}
+
+// validateOperationName refuses a request that is not the operation in its x-id parameter. The JavaScript SDK
+// omits required members that are undefined, so its AbortMultipartUpload would otherwise run as DeleteObject.
+func (x *exchange) validateOperationName() error {
+	name, selected := x.Query.Get(operationParameter), routes[x.operation].name
+	if name == "" || name == selected {
+		return nil
+	}
+	for index := range routes {
+		switch named := &routes[index]; {
+		case named.name != name:
+		case named.subresource != "" && !x.Query.Has(named.subresource):
+			return codeInvalidRequest.newError("%s requires the parameter %s", name, named.subresource)
+		case named.isCopy && !x.Headers.Has(copySourceHeader):
+			return codeInvalidRequest.newError("%s requires the header %s", name, copySourceHeader)
+		}
+	}
+	if x.isRead() {
+		return nil // Clients send HEAD to the URL of a GetObject.
+	}
+	return codeInvalidRequest.newError("%s is %.100q, but the request selects %s", operationParameter, name, selected)
 }
 
 // validateSignatureCoverage refuses a presigned URL whose holder could change what it grants.
@@ -79,7 +107,7 @@ func (x *exchange) validateSignatureCoverage() error {
 func (x *exchange) isParameterAccepted(name string) bool {
 	r := &routes[x.operation]
 	switch name {
-	case r.subresource, consistencyHeader, "x-id":
+	case r.subresource, consistencyHeader, operationParameter:
 		return true
 	case "content-type", "content-md5":
 		// A Version 2 presigned URL repeats these headers.
