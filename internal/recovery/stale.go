@@ -28,7 +28,7 @@ func (v *View) selectReferences() cluster.Set {
 // If there are none, isUnneeded says whether the disk may be used as it is.
 func (v *View) PlanDropPass() (donors []int, isUnneeded bool) {
 	// A rebuild may have lost every record, which must not pass for an empty store.
-	if local := v.States[v.Self].Status; local.Digest.Count == 0 && !local.IndexRebuilt {
+	if local := v.States[v.Self].Status; local.Digest.Count+local.DamagedCount == 0 && !local.IndexRebuilt {
 		return nil, true
 	}
 	if references := v.selectReferences(); references != 0 {
@@ -72,7 +72,8 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 			return VerdictKeep
 		case local.Version.Less(entry.Version):
 			hasNewer, hasIntactNewer = true, hasIntactNewer || !entry.Damaged
-		case !entry.Version.IsZero() && references.Contains(member):
+		// An older tombstone proves nothing: the reference may have pulled it from a cleared disk after its purge.
+		case entry.IsLive() && references.Contains(member):
 			hasOlder = true
 		}
 		clockFloor = max(clockFloor, v.States[member].Status.ClockFloor)

@@ -16,13 +16,15 @@ func newEntry(time uint64) *replica.Entry {
 }
 
 // newEntries takes one letter for each member: the entry is absent (.), older (<), equal
-// (=), newer (>), equal and damaged (d), newer and damaged (D), or suspect of localTime (?).
+// (=), newer (>), equal and damaged (d), newer and damaged (D), an older tombstone (t), or
+// suspect of localTime (?).
 func newEntries(letters string) *Entries {
 	var entries Entries
-	times := map[rune]uint64{'<': localTime - 1, '=': localTime, 'd': localTime, '>': localTime + 1, 'D': localTime + 1}
+	times := map[rune]uint64{'<': localTime - 1, 't': localTime - 1, '=': localTime, 'd': localTime, '>': localTime + 1, 'D': localTime + 1}
 	for member, letter := range letters {
 		entries[member] = newEntry(times[letter])
 		entries[member].Damaged = letter == 'd' || letter == 'D'
+		entries[member].Tombstone = letter == 't'
 		if letter == '?' {
 			entries[member].Suspect.Time = localTime
 		}
@@ -51,6 +53,7 @@ func TestJudgeRecord(t *testing.T) {
 		"lost majority: overwritten":            {disks: "SSI", entries: "==>", expected: VerdictDrop},
 		"lost majority: overwrite is damaged":   {disks: "SSV", entries: "==D", expected: VerdictWait},
 		"lost majority: older record was kept":  {disks: "SSV", entries: "==<", isVouched: true, expected: VerdictKeep},
+		"lost majority: older tombstone":        {disks: "SSI", entries: "==t", expected: VerdictWait},
 		"lost majority: tombstone":              {disks: "SSV", entries: "==.", isTombstone: true, expected: VerdictKeep},
 		"lost majority: held by a cleared disk": {disks: "SRV", entries: "==.", expected: VerdictKeep},
 	} {

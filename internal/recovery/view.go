@@ -72,6 +72,17 @@ func (v *View) Select(states ...DiskState) (members cluster.Set) {
 	return members
 }
 
+// MarkStalePeers applies the status of Self to the recovering peers, which may have been
+// classified before Self merged the fences of another peer. The order of the reads does not
+// matter for them, because only a voter confirms tombstones.
+func (v *View) MarkStalePeers() {
+	for member := range (v.Select(DiskIntact, DiskNew, DiskRolledBack) & v.GetPeers()).All() {
+		if ClassifyDisk(member, v.States[member].Status, v.States[v.Self].Status) == DiskStale {
+			v.States[member].Disk = DiskStale
+		}
+	}
+}
+
 // GetPeers returns all members but Self.
 func (v *View) GetPeers() cluster.Set { return v.Members &^ cluster.NewSet(v.Self) }
 

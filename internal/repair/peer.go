@@ -76,6 +76,7 @@ func (r *Repairer) refreshView(ctx context.Context, view *recovery.View) error {
 	}
 	view.States[view.Self] = recovery.Member{Status: local, Disk: recovery.ClassifyDisk(view.Self, local, local)}
 	view.Known, view.Vouched = local.Incarnations, r.local.GetVouched()
+	view.MarkStalePeers()
 	return nil
 }
 

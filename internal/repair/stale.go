@@ -48,6 +48,9 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 	if err != nil {
 		return err
 	}
+	if donor.isStale() {
+		return errDonorChanged
+	}
 	// The advice must stay while this pass only finds the same undecided record again.
 	if c.dropAttempts == 0 || view.CanDropRecords() {
 		c.setPhase(PhaseDropping)
@@ -60,7 +63,11 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 	if err := drop.walk(ctx, record.AllVersions, unknownCount); err != nil {
 		return err
 	}
-	return drop.flush(ctx)
+	if err := drop.flush(ctx); err != nil {
+		return err
+	}
+	// A suspect mark is in no digest. One that outlived its purge would save that record on the next stale disk.
+	return forEachDamagePage(ctx, c.local.ListDamage, func(marked []record.KeyVersion) error { return c.dropRecords(ctx, marked) })
 }
 
 // dropPass applies recovery.View.JudgeRecord to each local record that the donor lacks.
@@ -125,7 +132,9 @@ func (r *Repairer) dropRecords(ctx context.Context, candidates []record.KeyVersi
 		if err := r.local.Lookup(candidate.Key, &local); err != nil {
 			return err
 		}
-		if local.Version != candidate.Version {
+		if local.Suspect == candidate.Version {
+			local.Entry = replica.Entry{Record: record.Record{Version: local.Suspect}}
+		} else if local.Version != candidate.Version {
 			continue
 		}
 		switch peers.JudgeRecord(&local.Entry, &peers.entries[index]) {

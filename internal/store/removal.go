@@ -60,7 +60,7 @@ func (s *Store) Purge(ctx context.Context, request *replica.PurgeRequest) (*repl
 	})
 }
 
-// Drop implements replica.LocalRecovery.
+// Drop implements replica.LocalRecovery. It also removes a suspect mark with that version.
 func (s *Store) Drop(records []record.KeyVersion) error {
 	return s.updateKeys(context.Background(), records, func(t *transaction) error {
 		if t.voting {
@@ -68,8 +68,14 @@ func (s *Store) Drop(records []record.KeyVersion) error {
 		}
 		return nil
 	}, func(t *transaction, index int, current *schema.Entry) {
-		if !current.Version.IsZero() && current.Version == records[index].Version {
+		switch records[index].Version {
+		case record.Version{}:
+		case current.Version:
 			t.put(current, current.WithoutRecord())
+		case current.Suspect:
+			next := *current
+			next.Suspect, next.SuspectAfterLoss = record.Version{}, false
+			t.put(current, next)
 		}
 	})
 }
