@@ -100,7 +100,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
 	unpin := s.PinBlobs(blobs)
-	p, err := s.index.PrefetchEntries(keys)
+	p, err := s.index.PrefetchAbridged(keys)
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].blobDisks, items[index].missingBlobs, err = s.blobs.Locate(ctx, items[index].Blobs)
 	}
@@ -121,7 +121,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	cost, keyCount := int64(0), int64(len(items))
 	for index := range items {
 		item := &items[index]
-		cost += recordCost + int64(len(item.Key)+len(item.Metadata))
+		cost += recordCost + int64(len(item.Key)+len(item.Metadata)) + keyindex.GetReferenceBytes(item.Key, item.Blobs)
 		if !item.isInBodyFile() && (item.checksums != nil || item.BodySize() <= s.options.MaxInlineBytes) {
 			cost += int64(len(item.Body))
 		}
@@ -147,11 +147,11 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 			guard = *request.Guard
 		}
 		reply.Results = make([]replica.ApplyResult, len(request.Items))
+		nextIndex := 0
 		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p keyindex.Prefetch, items []preparedItem) error {
-			reply.IsGuardOutdated = guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
-			for index := range items {
-				item, current := &items[index], t.get(p, index)
-				switch {
+			reply.IsGuardOutdated = reply.IsGuardOutdated || guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
+			return t.decideEach(p, &nextIndex, len(items), func(index int, current *schema.Entry) {
+				switch item := &items[index]; {
 				case item.Tombstone && item.Confirmed && t.voting && current.IsEmpty():
 					reply.Results[index].Outcome = replica.Stored
 				case supersedes(item.Item, current) && !t.hasSpaceFor(request, item, current):
@@ -162,8 +162,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 						s.blobs.MarkWriteBack(reply.Results[index].MissingBlobs)
 					}
 				}
-			}
-			return nil
+			})
 		})
 	})
 }

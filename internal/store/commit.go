@@ -37,7 +37,7 @@ const (
 	maxTailSegments = 4
 )
 
-// commitRequest is one atomic step of the committer.
+// commitRequest is one atomic step of the committer, or several if decide returns errUnfinished.
 type commitRequest struct {
 	// The changes that decide makes are committed even if it returns an error.
 	decide func(*transaction) error
@@ -173,9 +173,7 @@ func (s *Store) runCommitter() {
 				err = s.commitGroup(group)
 				s.counters.jobs.commit.EndStep(nil) // The callers receive the error.
 			}
-			for _, request := range group {
-				request.complete(err)
-			}
+			s.completeGroup(group, err)
 		}
 	}
 }

@@ -127,6 +127,9 @@ func (s *Store) replayFrame(f *commitlog.Frame) error {
 			return err
 		}
 	}
+	if err := s.index.PrepareReplay(f); err != nil {
+		return err
+	}
 	s.counters.replayedCommits.Add(1)
 	return s.publish(f, position)
 }

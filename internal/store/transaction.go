@@ -26,6 +26,8 @@ type transaction struct {
 	buffer []byte
 	// indexedCount is the number of Changes that committer.pending covers.
 	indexedCount int
+	// referenceBytes sums keyindex.GetReferenceBytes for both entries of each change.
+	referenceBytes int64
 	// mustLog writes a frame with the state even if nothing changed.
 	mustLog      bool
 	afterPublish []func() error
@@ -78,7 +80,7 @@ func (t *transaction) get(p keyindex.Prefetch, index int) *schema.Entry {
 		t.prefetchTables(p.Entries[index:])
 	}
 	c, e := &t.store.committer, &p.Entries[index]
-	if !c.recentChanges.mayHaveChanged(xxh3.HashString(e.Key), p.Commit) {
+	if !c.recentChanges.mayHaveChanged(xxh3.HashString(e.Key), p.Commit) && !p.IsAbridged(index) {
 		t.store.index.UpdateLoss(e)
 		return e
 	}
@@ -105,6 +107,7 @@ func (t *transaction) findChange(key string) (index int, ok bool) {
 // put replaces current, which must come from get, with next.
 func (t *transaction) put(current *schema.Entry, next schema.Entry) {
 	t.store.committer.recentChanges.addChange(xxh3.HashString(next.Key), t.Commit)
+	t.referenceBytes += keyindex.GetReferenceBytes(next.Key, current.Blobs) + keyindex.GetReferenceBytes(next.Key, next.Blobs)
 	t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: next})
 }
 
@@ -116,7 +119,7 @@ func (t *transaction) appendBody(body, checksums []byte) replica.Location {
 }
 
 // updateKeys commits one decision for each of writes. If begin is set, it runs
-// first and may refuse them all.
+// first and may refuse them all. Keys with many blobs can take several commits, and begin then runs in each.
 func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begin func(*transaction) error,
 	decide func(t *transaction, index int, current *schema.Entry),
 ) error {
@@ -129,16 +132,13 @@ func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begi
 		return err
 	}
 	release := func(error) { keyindex.ReleaseEntries(p.Entries) }
-	keyCount := int64(len(writes))
+	keyCount, nextIndex := int64(len(writes)), 0
 	return s.commit(ctx, &commitRequest{cost: recordCost * keyCount, keyCount: keyCount, background: true, finish: release, decide: func(t *transaction) error {
 		if begin != nil {
 			if err := begin(t); err != nil {
 				return err
 			}
 		}
-		for index := range writes {
-			decide(t, index, t.get(p, index))
-		}
-		return nil
+		return t.decideEach(p, &nextIndex, len(writes), func(index int, current *schema.Entry) { decide(t, index, current) })
 	}})
 }

@@ -28,6 +28,9 @@ func isLarge(blobs []record.Blob) bool { return len(blobs) > maxInlineBlobs }
 
 func isAbridged(e *schema.Entry) bool { return len(e.Blobs) == 1 && e.Blobs[0] == abridgedBlobs[0] }
 
+// HasManyBlobs reports whether e, which must be whole, is large.
+func HasManyBlobs(e *schema.Entry) bool { return isLarge(e.Blobs) }
+
 func (x *Index) abridge(e *schema.Entry) {
 	e.Blobs = abridgedBlobs
 	if x.options.AbridgeMetadata != nil {

@@ -32,6 +32,25 @@ func (x *Index) PrefetchEntries(keys []string) (Prefetch, error) {
 	return p, x.LookUpAll(keys, func(index int, e *schema.Entry) { p.Entries[index] = *e })
 }
 
+// maxPrefetchedLargeBytes bounds the large entries of PrefetchAbridged, by schema.Entry.GetRecordSize.
+const maxPrefetchedLargeBytes = 1 << 20
+
+// PrefetchAbridged is PrefetchEntries, but abridges the large entries beyond maxPrefetchedLargeBytes.
+func (x *Index) PrefetchAbridged(keys []string) (Prefetch, error) {
+	p := Prefetch{Entries: entryPool.Get(len(keys)), Commit: x.overview.Load().Position.Commit}
+	var largeBytes int64
+	return p, x.LookUpAll(keys, func(index int, e *schema.Entry) {
+		if p.Entries[index] = *e; isLarge(e.Blobs) {
+			if largeBytes += e.GetRecordSize(); largeBytes > maxPrefetchedLargeBytes {
+				p.Entries[index].Blobs, p.Entries[index].Metadata = abridgedBlobs, nil
+			}
+		}
+	})
+}
+
+// IsAbridged reports whether the entry at index lacks its blobs and metadata.
+func (p Prefetch) IsAbridged(index int) bool { return isAbridged(&p.Entries[index]) }
+
 // LookUpAll visits the result of LookUp for each of keys, in any order. Each visit overwrites *e.
 // Many keys share an iterator, and do not replace the cached entries.
 func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry)) error {

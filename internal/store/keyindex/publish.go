@@ -235,9 +235,18 @@ func (x *Index) RemoveSegments(numbers []uint64) error {
 	return x.writeBatch(u.batch, &u.Overview)
 }
 
-// prepareUpdate is the part of Publish that has no effect on readers. It writes the entries in key order,
-// and apart from the version keys, so that each memtable insertion continues the search of the one before.
+// prepareUpdate is the part of Publish that has no effect on readers.
 func (x *Index) prepareUpdate(f *commitlog.Frame) *update {
+	u := x.prepareEntries(f)
+	for index := range f.Changes {
+		u.writeReferences(&f.Changes[index])
+	}
+	return u
+}
+
+// prepareEntries is prepareUpdate without the blob references. It writes the entries in key order,
+// and apart from the version keys, so that each memtable insertion continues the search of the one before.
+func (x *Index) prepareEntries(f *commitlog.Frame) *update {
 	u, changes := x.beginUpdate(), f.Changes
 	u.segmentChanges[f.Segment] = 0
 	for _, index := range sortIndexesByKey(len(changes), func(index int) string { return changes[index].Next.Key }) {
@@ -308,9 +317,6 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 			u.value = wire.Append(u.value, lineage)
 		}
 		u.write(sign, appendVersionKey(u.key, tombstoneSpace, f.Version, key), u.value)
-	}
-	for _, blob := range f.Blobs {
-		u.write(sign, appendBlobKey(u.key, blob.ID, key), binary.BigEndian.AppendUint64(u.value[:0], uint64(blob.Size)))
 	}
 	if f.Version.Less(u.lastRun.Start) || !f.Version.Less(u.lastRun.End) {
 		u.lastRun, _ = u.runs.findRange(f.Version)
