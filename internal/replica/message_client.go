@@ -296,7 +296,8 @@ func (r *ListReply) Code(c *wire.Codec) {
 // which a record enters a replica, voting or not.
 //
 // The check of Origin (ErrFenced) is atomic with the commit, and refuses the whole
-// request. A voting replica skips a Confirmed tombstone for an absent key, and
+// request. One that takes several commits is checked in each, so after any error
+// some items may be stored. A voting replica skips a Confirmed tombstone for an absent key, and
 // answers Stored. Apart from Committed, the rest of an item's state describes its
 // sender, and is ignored.
 type ApplyRequest struct {
