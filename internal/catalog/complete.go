@@ -35,8 +35,9 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, err
 	}
-	plan := newObjectPlan(key, completion.convertCondition(uploadID))
-	plan.readKeys = []string{uploadKey}
+	condition := &completionCondition{catalog: c, uploadKey: uploadKey, uploadID: uploadID, clientCondition: completion.Condition}
+	plan := newObjectPlan(key, &quorum.Condition{Check: condition.check, Observe: condition.observe})
+	plan.readKeys, plan.isChecked = []string{uploadKey}, completion.Condition.isZero()
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
 		return nil, err
@@ -46,10 +47,11 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 		return nil, err
 	}
 	if upload.result == nil {
-		if upload.result, err = c.storeCompletion(ctx, write, upload, parts, &completion); err != nil {
+		object, blobs, err := assembleObject(upload, uploadKey, parts, &completion)
+		if err != nil {
 			return nil, err
 		}
-		if err := c.closeUpload(ctx, uploadKey, upload); err != nil {
+		if err := c.storeCompletion(ctx, write, condition, upload, object, blobs); err != nil {
 			return nil, err
 		}
 	}
@@ -59,44 +61,19 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 	return upload.result, nil
 }
 
-// alreadyStoredError means that another request has written the upload's object, and has
-// not closed the upload yet.
-type alreadyStoredError struct{ object *Object }
-
-func (e *alreadyStoredError) Error() string { return "the object of the upload is already stored" }
-
-// convertCondition returns the condition of the write, or nil. It keeps a retry from
-// failing its condition on its own object.
-func (c *Completion) convertCondition(uploadID string) *quorum.Condition {
-	if c.Condition.isZero() {
-		return nil
-	}
-	return &quorum.Condition{Check: func(current *record.Record) error {
-		if current.IsLive() {
-			if _, object, err := DecodeObject(current); err == nil && object.uploadID == uploadID {
-				return &alreadyStoredError{object}
-			}
-		}
-		return c.Condition.check(current)
-	}}
-}
-
-// storeCompletion returns the stored object of an open upload.
+// storeCompletion writes object unless another request has ended the upload, and sets upload.result.
 func (c *Catalog) storeCompletion(
-	ctx context.Context, write *authorizedWrite, upload *uploadState, parts []record.Record, completion *Completion,
-) (*Object, error) {
-	object, blobs, err := assembleObject(upload, write.readKeys[0], parts, completion)
-	if err != nil {
-		return nil, err
+	ctx context.Context, write *authorizedWrite, condition *completionCondition, upload *uploadState, object *Object, blobs []record.Blob,
+) (err error) {
+	object.uploadID, condition.bucket = upload.ID, write.bucket
+	upload.result, err = c.storeObject(ctx, write, object, heldContent{blobs: blobs})
+	if condition.stored != nil && (err == nil || errors.Is(err, errAlreadyStored)) {
+		upload.result, err = condition.stored, write.protectObject(ctx)
 	}
-	if write.condition != nil {
-		object.uploadID = upload.ID
+	if err != nil || condition.stored != nil && condition.isClosed {
+		return err
 	}
-	object, err = c.storeObject(ctx, write, object, heldContent{blobs: blobs})
-	if stored, isStored := errors.AsType[*alreadyStoredError](err); isStored {
-		return stored.object, write.protectObject(ctx)
-	}
-	return object, err
+	return c.closeUpload(ctx, condition.uploadKey, upload)
 }
 
 // closeUpload stores upload with its result. A retry would otherwise write the object

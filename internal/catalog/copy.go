@@ -117,7 +117,9 @@ func (c *Catalog) readCopy(
 
 	copied := &objectCopy{source: &opened.result.value.Record, object: *opened.object}
 	object := &copied.object
-	object.uploadID = ""
+	if !options.isTagChange {
+		object.uploadID = ""
+	}
 	if options.Headers != nil {
 		object.Headers = *options.Headers
 	}

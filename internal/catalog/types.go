@@ -142,7 +142,7 @@ type Object struct {
 	// Expiration is not stored. GetObject and writes set it, from rules that may be a second old.
 	Expiration Expiration
 
-	// uploadID names the upload of an object that a conditional completion wrote.
+	// uploadID names the upload whose completion wrote the object. It is empty in a copy.
 	uploadID string
 }
 

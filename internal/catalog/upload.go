@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -202,7 +204,8 @@ func (c *Catalog) storePart(ctx context.Context, write *authorizedWrite, part *P
 	return part, nil
 }
 
-// AbortUpload deletes an open upload and its parts.
+// AbortUpload deletes an open upload and its parts. If a failed completion has stored the upload's
+// object, it closes the upload instead, and returns ErrNoSuchUpload.
 func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, uploadID string) error {
 	uploadKey, err := parseUploadKey(bucket, key, uploadID)
 	if err != nil {
@@ -212,8 +215,18 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 	if err != nil {
 		return err
 	}
-	if _, err := decodeOpenUpload(&result.value.Record, result.bucket); err != nil {
+	upload, err := decodeOpenUpload(&result.value.Record, result.bucket)
+	if err != nil {
 		return err
+	}
+	switch current, err := c.coordinator.ReadWithBarrier(ctx, getObjectKey(result.scope, key), caller.IsDisconnected); {
+	case errors.Is(err, quorum.ErrDamaged): // No read returns the object.
+	case err != nil:
+		return err
+	default:
+		if upload.result = findUploadedObject(current, uploadID); upload.result != nil {
+			return cmp.Or(c.closeUpload(ctx, uploadKey, upload), ErrNoSuchUpload)
+		}
 	}
 	if err := c.deleteVersions(ctx, caller, result.value.Record); err != nil {
 		return err

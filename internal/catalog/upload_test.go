@@ -188,14 +188,6 @@ func TestCompletionRacesLeaveAWholeObject(t *testing.T) {
 		abort, complete func() error
 	}
 	for name, interleave := range map[string]func(r race) error{
-		"abort before the object is stored": func(r race) error {
-			resume := r.holdCall(selectWrites("o"), r.complete)
-			return errors.Join(r.abort(), resume())
-		},
-		"abort before the upload is closed": func(r race) error {
-			resume := r.holdCall(selectWrites("u"), r.complete)
-			return errors.Join(r.abort(), resume())
-		},
 		"abort from a fast clock arrives last": func(r race) error {
 			resume := r.holdCall(selectWrites("u"), r.abort)
 			return errors.Join(r.complete(), resume())

@@ -19,6 +19,8 @@ type writePlan struct {
 	readKeys     []string
 	// condition, unless nil, applies to the only write key.
 	condition *quorum.Condition
+	// isChecked makes a write with a condition a quorum.CheckedWrite.
+	isChecked bool
 	// ignoresMark is for a write that can only make the bucket emptier. Any other cancels
 	// a mark, so that the last write of a failed DeleteBucket cannot undo it.
 	ignoresMark bool
@@ -97,8 +99,9 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 
 func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error {
 	coordinator := w.catalog.coordinator
-	if w.condition != nil {
-		condition := quorum.Condition{Check: w.condition.Check, IsSlow: w.awaitsContent}
+	if w.condition != nil && !w.isChecked {
+		condition := *w.condition
+		condition.IsSlow = w.awaitsContent
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
 		if err == nil {
 			write.IsAbandoned = w.caller.IsDisconnected
@@ -114,6 +117,9 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 	if err == nil {
 		write.IsAbandoned = w.caller.IsDisconnected
 		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
+		if w.isChecked {
+			w.quorumWrite = quorum.CheckedWrite{Write: write, Condition: *w.condition}
+		}
 	}
 	return err
 }

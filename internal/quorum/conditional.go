@@ -22,6 +22,9 @@ type Condition struct {
 	// Check returns nil if the write may replace current, which is not live if the
 	// key is absent or deleted. It runs more than once, and must not block.
 	Check func(current *record.Record) error
+	// Observe, unless nil, runs in Commit after each query, and before Check gets its result. It may
+	// block, to read other keys on which Check depends. Its error leaves the outcome of the write unknown.
+	Observe func(ctx context.Context, current *record.Record) error
 	// IsSlow means that the content has yet to be received. The first query then makes no promise.
 	IsSlow bool
 }
@@ -32,6 +35,7 @@ type ConditionalWrite struct {
 	operation register.Operation
 	// current is the result of the first query.
 	current Value
+	observe func(ctx context.Context, current *record.Record) error
 }
 
 // BeginConditionalWrite prepares a write to key, for which record.HasPromises must
@@ -44,7 +48,7 @@ func (c *Coordinator) BeginConditionalWrite(ctx context.Context, key string, rea
 }
 
 func (c *Coordinator) beginConditionalWrite(ctx context.Context, key string, readKeys []string, condition Condition) (*ConditionalWrite, error) {
-	w := &ConditionalWrite{operation: register.Operation{Kind: register.Conditional, Check: condition.Check}}
+	w := &ConditionalWrite{operation: register.Operation{Kind: register.Conditional, Check: condition.Check}, observe: condition.Observe}
 	w.begin(c)
 	// A prepare denies the votes of concurrent writes, so one that is likely to
 	// fail its condition starts with a read.
@@ -83,6 +87,7 @@ func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion,
 	locks := &w.coordinator.keyLocks
 	o := &operation{
 		Operation: w.operation, pendingCommit: &w.pendingCommit, own: item, guard: guard, deadline: time.Now().Add(operationTimeout),
+		observe: w.observe,
 	}
 	hasWaited, err := locks.lock(ctx, item.Key, o.deadline)
 	if err != nil {

@@ -22,6 +22,15 @@ type operation struct {
 	own      replica.Item
 	guard    *record.KeyVersion
 	deadline time.Time
+	// observe, unless nil, is Condition.Observe.
+	observe func(ctx context.Context, current *record.Record) error
+}
+
+func (o *operation) observeRecord(ctx context.Context, current *record.Record) error {
+	if o.observe == nil {
+		return nil
+	}
+	return o.observe(ctx, current)
 }
 
 // retry is run after an attempt of that duration has been denied its votes.
@@ -67,6 +76,9 @@ func (o *operation) run(ctx context.Context, first *Value) (*Value, error) {
 // error is its answer. Otherwise a nil error asks for the next query at once.
 func (o *operation) advance(ctx context.Context, current *Value) (isFinished bool, err error) {
 	if err := current.checkDecided(false); err != nil {
+		return false, err
+	}
+	if err := o.observeRecord(ctx, &current.Record); err != nil {
 		return false, err
 	}
 	// A first prepare can be too low without any rival, as after a restart of a member.

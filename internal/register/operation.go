@@ -43,13 +43,17 @@ const (
 	// Conditional replaces a record that passes Operation.Check. A member must not
 	// run two on one key at once, nor send one below a version that another has sent.
 	Conditional
+	// Checked is Plain, but always prepares, and replaces only a record that passes Operation.Check.
+	Checked
+	// Barrier is a Read that always reproposes, so that no earlier write can take effect after it.
+	Barrier
 )
 
 // Operation is the state of one request on one key. Its driver queries a majority
 // with Proposal, passes the result to Decide, and carries out the decision.
 type Operation struct {
 	Kind Kind
-	// Check is the condition of a Conditional operation.
+	// Check is the condition of a Conditional or Checked operation.
 	Check func(current *record.Record) error
 	// Proposal is the next query. The driver stamps its version.
 	Proposal replica.Proposal
@@ -114,7 +118,7 @@ func (o *Operation) Decide(observed *Observation) Decision {
 
 	needsWrite, result := o.evaluate(observed.Current)
 	// Until a record at or above lastSent is committed, the own write can still win.
-	canAnswer := !needsWrite && !observed.Current.Version.Less(o.lastSent)
+	canAnswer := !needsWrite && o.Kind != Barrier && !observed.Current.Version.Less(o.lastSent)
 	switch {
 	case errors.Is(result, ErrOutcomeUnknown), canAnswer && observed.IsCommitted:
 		return Decision{Answer, result}
@@ -140,11 +144,15 @@ func (o *Operation) Decide(observed *Observation) Decision {
 func (o *Operation) evaluate(current *record.Record) (needsWrite bool, result error) {
 	lineage := current.GetLineage()
 	switch {
-	case o.Kind == Read:
+	case o.Kind == Read || o.Kind == Barrier:
 		return false, nil
 	case o.Kind == Plain:
 		// A later plain write hides this one. A conditional write may have skipped it.
 		return !o.WasSent() || lineage.Root.Less(o.firstSent), nil
+	case o.Kind == Checked:
+		if o.WasSent() && !lineage.Root.Less(o.firstSent) {
+			return false, nil
+		}
 	case o.WasSent() && !lineage.GetApplied(o.firstSent.Member()).Less(o.firstSent):
 		return false, nil
 	case o.WasSent() && o.firstSent.Less(lineage.Root):
