@@ -38,9 +38,13 @@ func (s *Store) createFileSets() {
 	} else {
 		s.watcher = filesystem.NewWatcher(o.FS, o.Logger)
 	}
+	var reservedDirectories []string
+	for _, name := range directoryNames {
+		reservedDirectories = append(reservedDirectories, s.directory.GetPath(name))
+	}
 	s.bodies = bodies.New(bodies.Options{
 		FS: files, Watcher: s.watcher, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
-		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories,
+		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories, ReservedDirectories: reservedDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
 		SaveSequenceLimit: s.saveSequenceLimit, GetPieceBytes: s.readQueues.getWritePieceBytes,
 	})

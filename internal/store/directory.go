@@ -31,6 +31,11 @@ const (
 	bodyDisksName = "BODY-DISKS"
 )
 
+// directoryNames has the subdirectories of a data directory, and then the directory itself.
+var directoryNames = []string{
+	commitlog.DirectoryName, blobs.DirectoryName, bodiesName, keyindex.DirectoryName, datadir.SparesName, "",
+}
+
 // identity binds a data directory to one member of one cluster.
 type identity struct {
 	Format      int    `json:"format"`
@@ -77,9 +82,7 @@ func (s *Store) prepareDirectory() error {
 		}
 	}
 	// A killed process may have left directory entries that are not durable.
-	for _, name := range []string{
-		commitlog.DirectoryName, blobs.DirectoryName, bodiesName, keyindex.DirectoryName, datadir.SparesName, "",
-	} {
+	for _, name := range directoryNames {
 		path := s.directory.GetPath(name)
 		if err := errors.Join(s.directory.MakeDirectory(path), filesystem.SyncDirectory(s.fs, path)); err != nil {
 			return err

@@ -42,9 +42,13 @@ func (i identity) computeChecksum() uint32 {
 
 // readDiskNumber returns the number of the disk at path, if that is one of the owner's.
 func (s *Set) readDiskNumber(path string) (uint32, error) {
-	if path == s.options.DefaultDirectory {
+	if path == s.options.DefaultDirectory && !s.hasDefaultIdentity.Load() {
 		return DefaultDiskNumber, nil
 	}
+	return s.readIdentity(path)
+}
+
+func (s *Set) readIdentity(path string) (diskNumber uint32, err error) {
 	file, err := s.options.FS.Open(s.options.FS.PathJoin(path, identityName))
 	if err != nil {
 		return 0, err

@@ -86,19 +86,22 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 			paths = append(paths, mount.Path)
 		}
 	}
+	directories := []*directory{{path: s.options.DefaultDirectory, isWritable: len(paths) == 0}}
+	for _, path := range paths {
+		if filesystem.IsSameFile(s.options.FS, path, s.options.DefaultDirectory) {
+			path = s.options.DefaultDirectory
+		}
+		path = filepath.Clean(path)
+		index := slices.IndexFunc(directories, func(r *directory) bool { return r.path == path })
+		if index < 0 {
+			index, directories = len(directories), append(directories, &directory{path: path})
+		}
+		directories[index].isWritable = true
+	}
 	s.mutex.Lock()
-	s.owner, s.mounts = owner, slices.Clone(mounts)
+	s.owner, s.mounts, s.directories = owner, slices.Clone(mounts), directories
 	for _, mount := range mounts {
 		s.getDiskLocked(mount.DiskNumber)
-	}
-	s.directories = []*directory{{path: s.options.DefaultDirectory, isWritable: len(paths) == 0}}
-	for _, path := range paths {
-		path = filepath.Clean(path)
-		index := slices.IndexFunc(s.directories, func(r *directory) bool { return r.path == path })
-		if index < 0 {
-			index, s.directories = len(s.directories), append(s.directories, &directory{path: path})
-		}
-		s.directories[index].isWritable = true
 	}
 	s.mutex.Unlock()
 	// A new disk gets its number once all others are known.
@@ -250,14 +253,8 @@ func (s *Set) tryMount(r *directory, options mountOptions) error {
 	if s.getMountedDisk(r) != nil {
 		return nil
 	}
-	number, err := s.readDiskNumber(r.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if !options.mayFormat && !s.options.IsReadOnly {
-			return nil
-		}
-		number, err = s.formatDirectory(r)
-	}
-	if err == nil {
+	number, err := s.findOrFormatDisk(r, options.mayFormat)
+	if err == nil && number != 0 {
 		err = s.mountDisk(r, number, options)
 	}
 	if err == nil || filesystem.IsTransient(err) {
@@ -283,7 +280,7 @@ func (s *Set) formatDirectory(r *directory) (uint32, error) {
 	names, err := s.options.FS.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("%w: the directory does not exist", errAbsent)
-	} else if err != nil {
+	} else if err := cmp.Or(err, s.checkNotReserved(path)); err != nil {
 		return 0, err
 	}
 	s.mutex.RLock()
@@ -291,8 +288,7 @@ func (s *Set) formatDirectory(r *directory) (uint32, error) {
 	s.mutex.RUnlock()
 	switch {
 	case len(parseSequences(names)) > 0 || slices.Contains(names, BlobsName):
-		return 0, fmt.Errorf("the directory has bodies but no %s; restore that file or empty the directory",
-			identityName)
+		return 0, errNoIdentity
 	case s.options.IsReadOnly, wasUsed && !slices.Contains(names, NewDiskName):
 		return 0, fmt.Errorf(
 			"%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
@@ -352,6 +348,9 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	defer s.mutex.Unlock()
 	r.disk, r.state, r.problem, r.newNumber, d.directory, d.lock = d, "", nil, 0, r, lock
 	for _, sequence := range sequences {
+		if r == s.directories[0] && !s.isReferencedLocked(number, sequence) && s.isReferencedLocked(DefaultDiskNumber, sequence) {
+			continue // The file is from a time when the directory had no identity.
+		}
 		if f := s.getFileLocked(makeFileID(number, sequence)); !f.usage.IsReclaimed {
 			f.isInherited = true
 			s.markDirtyLocked(f, wholeFile)

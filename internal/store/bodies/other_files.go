@@ -29,12 +29,12 @@ func (d Disk) GetNumber() replica.DiskNumber { return replica.DiskNumber(d.disk.
 // no bytes. It is lost while the disk is, and from each mount until AcceptBlobs.
 func GetBlobsID(number replica.DiskNumber) FileID { return makeFileID(uint32(number), blobsSequence) }
 
-// ListDisks returns the mounted disks except the default directory, in an order that
+// ListDisks returns the mounted disks except DefaultDiskNumber, in an order that
 // key selects. Adding or removing a disk does not change the order of the others.
 func (s *Set) ListDisks(key []byte) (disks []Disk) {
 	s.mutex.RLock()
-	for _, r := range s.directories[1:] {
-		if r.disk != nil {
+	for _, r := range s.directories {
+		if r.disk != nil && r.disk.number != DefaultDiskNumber {
 			disks = append(disks, Disk{r.path, r.disk})
 		}
 	}
@@ -62,7 +62,7 @@ func (s *Set) MeasureAvailableBytes(d Disk) int64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	switch space := d.disk.space; {
-	case d.disk.directory == nil || s.isFullLocked(d.disk):
+	case d.disk.directory == nil || !d.disk.directory.isWritable || s.isFullLocked(d.disk):
 		return 0
 	case d.disk.isUnresponsive():
 		return 1

@@ -106,6 +106,8 @@ type Options struct {
 	// DefaultDirectory is always read. It takes new bodies if Directories is empty or has it.
 	DefaultDirectory string
 	Directories      []string
+	// ReservedDirectories belong to the caller or are DefaultDirectory, and are formatted under no name.
+	ReservedDirectories []string
 	// FileBytes is the size at which a file is closed, unless its disk is small.
 	FileBytes int64
 	// WritersPerDisk is the most files that are open for writing on one disk.
@@ -135,6 +137,8 @@ type Set struct {
 	// owner is set by Mount.
 	owner         Owner
 	sequenceLimit sequenceLimit
+	// hasDefaultIdentity means that the default directory is the disk that its identity file names.
+	hasDefaultIdentity atomic.Bool
 
 	// mutex guards everything that follows and all that it refers to. It is never held
 	// during I/O, and only that of Options.Readers is taken under it.

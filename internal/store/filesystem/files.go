@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -69,6 +70,24 @@ func GetFileSize(files vfs.FS, path string) (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// IsSameFile reports whether two paths are known to name one file or directory.
+func IsSameFile(files vfs.FS, firstPath, secondPath string) bool {
+	var identities [2][2]uint64
+	for index, path := range []string{firstPath, secondPath} {
+		info, err := files.Stat(path)
+		if err != nil {
+			return false
+		}
+		// os.SameFile does not accept the FileInfo of package vfs.
+		status, ok := info.Sys().(*syscall.Stat_t)
+		if !ok {
+			return false
+		}
+		identities[index] = [2]uint64{status.Dev, status.Ino}
+	}
+	return identities[0] == identities[1]
 }
 
 // SharedLockFS takes locks without write access. They still exclude a running node.
