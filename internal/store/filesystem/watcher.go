@@ -22,8 +22,10 @@ const (
 	// below 160,000 writes a second. A blocking reader would wake up for each write.
 	drainInterval = 100 * time.Millisecond
 	watchMask     = unix.IN_ONLYDIR | unix.IN_MODIFY | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE
-	// MaxStartChecks bounds the files of one directory that each check examines only because they predate the process.
+	// MaxStartChecks bounds the files of one directory that the first check examines only because they predate the process.
 	MaxStartChecks = 256
+	// postponedCheckCount later checks share the other files. At one a minute, they end within the promised five.
+	postponedCheckCount = 3
 	// absentDirectory is the descriptor of a path that does not exist.
 	absentDirectory = -1
 )
@@ -65,8 +67,9 @@ type watch struct {
 	started    time.Time
 	// previousNames were taken once, and names not yet.
 	names, previousNames map[string]struct{}
-	// postponed is what remains of Changes.postponed.
-	postponed []string
+	// postponed is what remains of Changes.postponed. Each check takes postponedBatchSize names.
+	postponed          []string
+	postponedBatchSize int
 }
 
 // NewWatcher returns nil unless files is the operating system's and inotify is available.
@@ -157,6 +160,7 @@ func (w *Watcher) TakeChanges(path string) Changes {
 	defer w.mutex.Unlock()
 	if found := w.byPath[path]; found != nil && err == nil {
 		found.postponed = names[:max(0, len(names)-MaxStartChecks)]
+		found.postponedBatchSize = max(MaxStartChecks, len(found.postponed)/postponedCheckCount+1)
 		changes.postponed = found.postponed
 	}
 	return changes
@@ -190,7 +194,7 @@ func (w *Watcher) takeEvents(path string) (_ Changes, isFirst bool) {
 	names := maps.Clone(found.names)
 	maps.Copy(names, found.previousNames)
 	found.names, found.previousNames = map[string]struct{}{}, found.names
-	remainingCount := max(0, len(found.postponed)-MaxStartChecks)
+	remainingCount := max(0, len(found.postponed)-found.postponedBatchSize)
 	for _, name := range found.postponed[remainingCount:] {
 		names[name] = struct{}{}
 	}

@@ -69,3 +69,17 @@ func TestChangesAreUnknownOnceIfEventsMayBeMissing(t *testing.T) {
 		})
 	}
 }
+
+func TestFilesThatPredateTheProcessAreAllReturnedWithinFourChecks(t *testing.T) {
+	const fileCount = 10 * MaxStartChecks
+	w, path := NewWatcher(vfs.Default, slog.Default()), t.TempDir()
+	t.Cleanup(w.Close)
+	for index := range fileCount {
+		require.NoError(t, os.WriteFile(filepath.Join(path, strconv.Itoa(index)), nil, 0o600))
+	}
+	checkedCount := fileCount - len(w.TakeChanges(path).postponed)
+	for range 3 {
+		checkedCount += len(w.TakeChanges(path).Names)
+	}
+	require.Equal(t, fileCount, checkedCount)
+}
