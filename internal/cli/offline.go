@@ -75,7 +75,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a stopped node's data directory",
 		Long: `Check every checksum and digest in a stopped node's data and body directories, and
 that its index, log, body files and blobs belong together. Nothing is modified. The
-exit status is 1 if anything is damaged or missing.`,
+exit status is 1 if anything is damaged or missing, or if the node had not finished
+recovering.`,
 	}
 	return bindDataDirectory(command, func(_ []string, options store.Options) error {
 		report, err := store.Verify(command.Context(), options)
@@ -86,8 +87,13 @@ exit status is 1 if anything is damaged or missing.`,
 		printDirectoryReport(output, &report.DirectoryReport)
 		fmt.Fprintf(output, "Objects:     %d\nTombstones:  %d\nVerified:    %s\nDigest:      %s\n",
 			report.ObjectCount, report.TombstoneCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.Digest)
-		if report.ProblemCount > 0 {
+		switch {
+		case report.ProblemCount > 0:
 			return fmt.Errorf("problems found: %d; start the node to repair them from its peers", report.ProblemCount)
+		case report.Stale || report.Incomplete:
+			return errors.New("the data directory is stale or incomplete; run the node until it votes")
+		case report.IsLogIncomplete:
+			return errors.New(`the log cannot rebuild the index; run the node until it logs "the log has a copy of every record"`)
 		}
 		fmt.Fprintln(output, "No damage found.")
 		return nil

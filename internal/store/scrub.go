@@ -13,8 +13,12 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// scrubRecordBytes is what the scrub counts for a record's index entries.
-const scrubRecordBytes = 128
+const (
+	// scrubRecordBytes is what the scrub counts for a record's index entries.
+	scrubRecordBytes = 128
+	// scrubEndName is the counter file with the result of getScrubEnd.
+	scrubEndName = "SCRUB-END"
+)
 
 type scrubStep struct {
 	store *Store
@@ -34,15 +38,25 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 	defer s.releaseReference()
 	start := s.votingState.Load().Scrub
 	step := scrubStep{store: s, ScrubPosition: start, limit: start.PassBytes + min(max(maxBytes, 1), 1<<60)}
-	for step.PassBytes < step.limit && step.Version != record.MaxVersion {
-		if err := step.verifyRun(ctx); err != nil {
-			return progress, err
+	endTime, err := s.getScrubEnd(start == schema.ScrubPosition{})
+	for err == nil && step.PassBytes < step.limit && !step.IsComplete() {
+		switch {
+		case step.Version == record.MaxVersion:
+			err = step.verifyFrames(ctx)
+		case step.Version.Time >= endTime:
+			step.beginLogScrub()
+		default:
+			err = step.verifyRun(ctx)
 		}
+	}
+	if err != nil {
+		return progress, err
 	}
 	contents := s.index.GetOverview()
 	progress = replica.ScrubProgress{
-		StepBytes: step.PassBytes - start.PassBytes, PassBytes: step.PassBytes, PassComplete: step.Version == record.MaxVersion,
-		TotalBytes: max(step.PassBytes, contents.Totals.LiveBytes+scrubRecordBytes*int64(contents.GetDigest().Count)),
+		StepBytes: step.PassBytes - start.PassBytes, PassBytes: step.PassBytes, PassComplete: step.IsComplete(),
+		TotalBytes: max(step.PassBytes,
+			contents.Totals.LiveBytes+scrubRecordBytes*int64(contents.GetDigest().Count)+s.log.Segments.GetTotalBytes()),
 	}
 	if progress.PassComplete {
 		step.ScrubPosition = schema.ScrubPosition{}
@@ -53,6 +67,29 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 		return nil
 	}})
 	return progress, cmp.Or(err, step.readError)
+}
+
+// getScrubEnd returns a time above the versions that existed when the pass began. A pass that followed later
+// writes would never end while they are faster than the scrub.
+func (s *Store) getScrubEnd(isNewPass bool) (uint64, error) {
+	file := s.getCounterFile(s.directory.GetPath(scrubEndName))
+	if !isNewPass && s.scrubEnd.Load() == 0 {
+		saved, err := file.Read()
+		if filesystem.IsTransient(err) {
+			return 0, err
+		}
+		s.scrubEnd.Store(saved)
+	}
+	if isNewPass || s.scrubEnd.Load() == 0 {
+		highest, err := s.index.FindHighestVersion()
+		if err != nil {
+			return 0, err
+		}
+		s.scrubEnd.Store(highest.Time + 1)
+		// Without the file, a restart only changes the length of this pass.
+		s.lifecycle.LogFailure("saving "+scrubEndName, file.Write(highest.Time+1))
+	}
+	return s.scrubEnd.Load(), nil
 }
 
 // verifyRun checks the digest of the current run, and then its records until the
@@ -87,7 +124,9 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 		}
 		step.PassBytes += scrubRecordBytes
 	}
-	step.Version, step.Offset = end, 0
+	if step.Version, step.Offset = end, 0; end == record.MaxVersion {
+		step.beginLogScrub()
+	}
 	return nil
 }
 

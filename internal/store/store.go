@@ -122,6 +122,9 @@ type Store struct {
 	// compactionBacklog is the dead space that the current compaction pass frees.
 	compactionBacklog atomic.Int64
 
+	// scrubEnd is the result of getScrubEnd, or 0.
+	scrubEnd atomic.Uint64
+
 	counters   counters
 	indexBytes atomic.Int64
 

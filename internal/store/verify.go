@@ -21,6 +21,8 @@ type VerifyReport struct {
 	Digest                                   record.Digest
 	// VerifiedBytes is the content that passed its checksums.
 	VerifiedBytes int64
+	// IsLogIncomplete means that the log cannot replace the index until the node has rewritten it.
+	IsLogIncomplete bool
 	DirectoryReport
 }
 
@@ -44,13 +46,21 @@ func (r *DirectoryReport) addProblem(format string, arguments ...any) {
 	}
 }
 
-// Verify checks the index, the digests and all content of a stopped node. The
+// Verify checks the log, the index, the digests and all content of a stopped node. The
 // error is for a directory that cannot be checked; damage is in the report.
 // Verify modifies no data, and needs only the FS and Directory of options.
 func Verify(ctx context.Context, options Options) (report VerifyReport, err error) {
 	err = ReadDirectory(options, func(r *Reader) (err error) {
 		if report.DirectoryReport, err = r.CheckDirectory(); err != nil {
 			return err
+		}
+		// Format 1 does not keep all decisions. A problem so far may be the same loss of frames.
+		if s := r.store; s.identity.Format > 1 && report.ProblemCount == 0 {
+			isComplete, err := s.log.VerifyListing(s.index.GetOverview().Position, report.addProblem)
+			if err != nil {
+				return err
+			}
+			report.IsLogIncomplete = !isComplete
 		}
 		return r.store.index.Verify(ctx, func(e *schema.Entry) { r.verifyEntry(e, &report) }, report.addProblem)
 	})
