@@ -40,11 +40,12 @@ func (s *trackedState) measureCopyBack(local *replica.StatusReply) {
 // overlaps the pulls of the pages before it.
 type repairGroup struct {
 	repairer *Repairer
+	salvager *salvager
 	pulls    errgroup.Group
 }
 
-func (r *Repairer) newRepairGroup() *repairGroup {
-	g := &repairGroup{repairer: r}
+func (r *Repairer) newRepairGroup(salvager *salvager) *repairGroup {
+	g := &repairGroup{repairer: r, salvager: salvager}
 	g.pulls.SetLimit(max(r.getStreamCount(), workersPerDonor*len(r.peers)))
 	return g
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,6 +22,7 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 	var unresolvedCount uint64
 	var retryAt time.Time
 	var fullDiskPause time.Duration
+	salvager := &salvager{repairer: r}
 	for sleep(ctx, r.options.DamageInterval) == nil {
 		status, err := r.getLocalStatus(ctx)
 		if err != nil || !status.Voting || status.DamagedCount == 0 {
@@ -35,7 +37,8 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 			continue
 		}
 		var failure error
-		group := r.newRepairGroup()
+		group := r.newRepairGroup(salvager)
+		salvager.beginRound()
 		err = forEachDamagePage(ctx, r.local.ListDamage, func(lost []record.KeyVersion) error {
 			// A page that fails must not keep later pages from being repaired.
 			if err := r.resolveDamage(ctx, group, lost, false); err != nil {
@@ -107,6 +110,8 @@ func (r *Repairer) resolveDamage(
 			if err := r.revertWrite(ctx, write, found, before.Incarnation); err != nil {
 				failures = err
 			}
+		case entry.Damaged:
+			failures = cmp.Or(failures, group.salvager.salvageRecord(ctx, write.Key))
 		}
 	}
 	for _, member := range r.peers {

@@ -132,6 +132,9 @@ type LocalMaintenance interface {
 	// checks origin, clears a suspect mark, removes a damaged record with that
 	// version, and applies replacement unless that is nil.
 	Revert(origin Origin, lost record.KeyVersion, replacement *Item) (ApplyResult, error)
+	// RecheckDamage reads the damaged content of key from its device again, and clears the
+	// mark if all of it is intact. Otherwise it returns the blobs that are not.
+	RecheckDamage(ctx context.Context, key string) (missing []record.Blob, err error)
 	// ListTombstones returns up to limit tombstones from version start on, in
 	// version order.
 	ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error)

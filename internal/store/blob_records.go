@@ -93,7 +93,7 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 			if !e.HasDamageMark() || len(e.Blobs) == 0 {
 				continue
 			}
-			if err := s.unmarkIfComplete(ctx, &e); err != nil {
+			if _, err := s.unmarkIfComplete(ctx, &e); err != nil {
 				return err
 			}
 		}
@@ -102,17 +102,16 @@ func (s *Store) unmarkRestoredBlobs(ctx context.Context) error {
 	}
 }
 
-func (s *Store) unmarkIfComplete(ctx context.Context, e *schema.Entry) error {
+// unmarkIfComplete returns the blobs that keep e damaged.
+func (s *Store) unmarkIfComplete(ctx context.Context, e *schema.Entry) ([]record.Blob, error) {
 	disks, missing, err := s.blobs.Locate(ctx, e.Blobs)
 	if err != nil || len(missing) > 0 {
-		return err
+		return missing, err
 	}
 	writes := []record.KeyVersion{e.KeyVersion()}
-	return s.updateKeys(ctx, writes, nil, func(t *transaction, _ int, current *schema.Entry) {
-		if current.Version == e.Version && current.HasDamageMark() {
-			next := *current
-			next.Damaged, next.Location.BlobDisks = false, disks
-			t.put(current, next)
+	return nil, s.updateKeys(ctx, writes, nil, func(t *transaction, _ int, current *schema.Entry) {
+		if current.Version == e.Version && current.Damaged {
+			t.putUnmarked(current, replica.Location{BlobDisks: disks})
 		}
 	})
 }

@@ -31,6 +31,14 @@ func (s *Store) markDamaged(ctx context.Context, entries []schema.Entry) error {
 	})
 }
 
+// putUnmarked records that location has the intact content of current.
+func (t *transaction) putUnmarked(current *schema.Entry, location replica.Location) {
+	next := *current
+	next.Damaged, next.Location = false, location
+	t.store.index.UpdateLoss(&next)
+	t.put(current, next)
+}
+
 func (s *Store) logDamage(e *schema.Entry, cause error) {
 	s.options.Logger.Warn("content is damaged", "key", e.Key, "version", e.Version, "error", cause)
 }
