@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,7 +47,7 @@ func (s *Store) createFileSets() {
 		FS: files, Watcher: s.watcher, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories, ReservedDirectories: reservedDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
-		SaveSequenceLimit: s.saveSequenceLimit, GetPieceBytes: s.readQueues.getWritePieceBytes,
+		GenerationDirectory: o.Directory, SaveSequenceLimit: s.saveSequenceLimit, GetPieceBytes: s.readQueues.getWritePieceBytes,
 	})
 }
 
@@ -159,35 +160,20 @@ func (s *Store) checkBodyDisk(d *bodyDirectory) error {
 	return errors.Join(err, s.saveMounts(), s.markTruncatedBodies(truncations))
 }
 
-// markTruncatedBodies marks the records whose bodies reach beyond the end of their file.
-func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) error {
+// markTruncatedBodies marks the records whose bodies their file lacks. A file that fails stays lost, and delays no other.
+func (s *Store) markTruncatedBodies(truncations []bodies.Truncation) (failure error) {
 	for _, truncation := range truncations {
-		var keys []string
-		err := s.index.ScanExtents(truncation.File, func(stored bodies.Range, key []byte) error {
-			if stored.End > truncation.Size {
-				keys = append(keys, string(key))
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		entries, err := s.index.GetEntries(keys)
-		if err != nil {
-			return err
-		}
-		entries = slices.DeleteFunc(entries, func(e schema.Entry) bool {
-			return e.HasDamageMark() || e.Location.File != uint64(truncation.File) ||
-				e.Location.Offset+schema.GetStoredSize(e.Size) <= truncation.Size
-		})
-		if len(entries) > 0 {
-			s.options.Logger.Error("a body file is truncated",
+		entries, err := s.findAbsentBodies(truncation)
+		if err == nil && len(entries) > 0 {
+			s.options.Logger.Error("a body file is truncated or lacks bodies",
 				"file", truncation.File.String(), "size", truncation.Size, "damaged_record_count", len(entries))
-			if err := s.markDamaged(s.running, entries); err != nil {
-				return err
-			}
+			err = s.markDamaged(s.running, entries)
 		}
-		s.bodies.AcceptTruncation(truncation)
+		if failure = cmp.Or(failure, err); err == nil {
+			s.bodies.AcceptTruncation(truncation)
+		} else if s.Err() != nil {
+			break
+		}
 	}
-	return nil
+	return failure
 }

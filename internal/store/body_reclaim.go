@@ -118,6 +118,9 @@ func (s *Store) findReclaimCandidates(ctx context.Context, d *bodyDirectory, que
 
 // reclaimFiles goes on after a file that fails, and returns the first error.
 func (s *Store) reclaimFiles(ctx context.Context, d *bodyDirectory, candidates []*bodies.Candidate) (failure error) {
+	if err := s.directory.RetryTransient(func() error { return s.bodies.BeginReclaims(d.path) }); err != nil {
+		return err
+	}
 	for _, c := range candidates {
 		// A body may have been released because its commit stopped the store.
 		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {

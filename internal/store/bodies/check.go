@@ -45,13 +45,15 @@ type expectation struct {
 	end  int64
 }
 
-// Truncation is a file that is shorter than its Usage.End.
+// Truncation is a file that is shorter than its Usage.End, or that may lack other ranges.
 type Truncation struct {
 	File FileID
 	Size int64
+	// UnverifiedPath is the path of a file that may have holes or other content where the index expects bodies.
+	UnverifiedPath string
 }
 
-// AcceptTruncation reports that the records beyond the end of a file have damage marks,
+// AcceptTruncation reports that the records whose bodies a file lacks have damage marks,
 // so that its other records are not lost.
 func (s *Set) AcceptTruncation(truncation Truncation) {
 	s.setMissingByID(truncation.File, false)
@@ -109,13 +111,20 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 			s.options.Watcher.Invalidate(path)
 			return nil, err
 		}
-		if err != nil || info.Size() >= expected.end {
+		truncation := Truncation{File: expected.file.id}
+		s.mutex.Lock()
+		if expected.file.isUnverified = expected.file.isUnverified && err == nil; expected.file.isUnverified {
+			truncation.UnverifiedPath = s.getPath(path, truncation.File)
+		}
+		s.mutex.Unlock()
+		if err != nil || info.Size() >= expected.end && truncation.UnverifiedPath == "" {
 			s.setMissing(expected.file, err != nil)
 		} else {
 			s.options.Readers.Forget(uint64(expected.file.id))
 			s.sealFile(expected.file)
 			s.options.Watcher.Retain(path, expected.file.id.getName()) // The caller may fail to mark its records.
-			truncations = append(truncations, Truncation{expected.file.id, info.Size()})
+			truncation.Size = info.Size()
+			truncations = append(truncations, truncation)
 		}
 		recordProgress()
 	}

@@ -138,7 +138,7 @@ func (s *Set) setMissing(f *file, isMissing bool) {
 		if isMissing {
 			s.lossGeneration.Add(1)
 		}
-		s.updateFileLocked(f, func() { f.isMissing = isMissing })
+		s.updateFileLocked(f, func() { f.isMissing, f.isUnverified = isMissing, f.isUnverified && isMissing })
 		s.sumLossLocked()
 	}
 	s.mutex.Unlock()

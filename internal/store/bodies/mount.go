@@ -54,6 +54,7 @@ type disk struct {
 	lastSequence   uint32
 	// mountNumber is the value of Set.mountCount after the disk's last mount.
 	mountNumber int
+	generation  diskGeneration
 
 	// writerSlots has an element for each writer in use.
 	writerSlots chan struct{}
@@ -159,6 +160,11 @@ func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
 	}
 	if err := s.tryMount(r, mountOptions{mayFormat: true, recordProgress: recordProgress}); err != nil {
 		return nil, err
+	}
+	if d := s.getMountedDisk(r); d != nil {
+		if err := s.advanceGeneration(d, path, false); err != nil {
+			s.handleWriteError(d, err)
+		}
 	}
 	truncations, err := s.checkMountedFiles(r, recordProgress)
 	return truncations, cmp.Or(err, s.checkUsable())
@@ -337,7 +343,11 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		err = filesystem.SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
 	}
 	sequences := parseSequences(names)
-	if err == nil && !s.options.IsReadOnly && (!options.isStart || s.mayBeOldCopy(d, r.path, sequences)) {
+	isMatch := true
+	if err == nil {
+		isMatch, err = s.checkGeneration(d, r.path)
+	}
+	if err == nil && !s.options.IsReadOnly && (!isMatch || !options.isStart || s.mayBeOldCopy(d, r.path, sequences)) {
 		err = s.checkFilesBeforeMount(d, r.path, options.recordProgress)
 	}
 	if err != nil {

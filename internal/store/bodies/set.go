@@ -108,6 +108,8 @@ type Options struct {
 	Directories      []string
 	// ReservedDirectories belong to the caller or are DefaultDirectory, and are formatted under no name.
 	ReservedDirectories []string
+	// GenerationDirectory is on the disk of the index, and has the expected generation of each body disk.
+	GenerationDirectory string
 	// FileBytes is the size at which a file is closed, unless its disk is small.
 	FileBytes int64
 	// WritersPerDisk is the most files that are open for writing on one disk.
@@ -177,6 +179,8 @@ type file struct {
 	// writer is nil once the file is closed.
 	writer    *writer
 	isMissing bool
+	// isUnverified means that the index may refer to ranges which have been freed.
+	isUnverified bool
 	// isInherited means that the file may hold bodies of an earlier process that the
 	// index does not know.
 	isInherited bool
@@ -215,6 +219,7 @@ func (s *Set) getDiskLocked(number uint32) *disk {
 	d := s.disks[number]
 	if d == nil {
 		d = &disk{number: number, writerSlots: make(chan struct{}, s.options.WritersPerDisk)}
+		d.generation.lock = make(chan struct{}, 1)
 		s.disks[number] = d
 	}
 	return d
