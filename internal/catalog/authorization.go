@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"plenum/internal/quorum"
@@ -162,37 +161,19 @@ func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStal
 // checkPolicy returns nil if the policy record allows the operation.
 func (c *Catalog) checkPolicy(a *authorization, policy *record.Record, bucket bucketState) error {
 	payload := getSetting(policy, bucket)
-	grants := a.needed.getPolicyGrants(payload) & a.needed.grants
+	if payload == nil {
+		return a.denial
+	}
+	effective := c.getEffectivePolicy(a.bucket, policy, payload)
+	grants := a.needed.getPolicyGrants(effective.payload) & a.needed.grants
 	switch {
 	case grants == 0:
 		return a.denial
-	case a.needsAvailableGrant && grants&a.needed.getPolicyGrants(c.getAvailableGrants(a.bucket, policy, payload)) == 0:
+	case a.needsAvailableGrant && grants&a.needed.getPolicyGrants(effective.availablePayload) == 0:
 		return errAvailableDenied
 	default:
 		return nil
 	}
-}
-
-// availableGrants has the reads and listings that one version of a policy allows in available mode.
-type availableGrants struct {
-	version record.Version
-	// payload has the encoding of a policy.
-	payload []byte
-}
-
-// getAvailableGrants parses the document once for each version of policy. The stored grantAvailable does not say
-// whether it is for reads or for listings.
-func (c *Catalog) getAvailableGrants(bucket string, policy *record.Record, payload []byte) []byte {
-	cached, found := c.availableGrants.Load(policy.Key)
-	if found && cached.(*availableGrants).version == policy.Version {
-		return cached.(*availableGrants).payload
-	}
-	grants := &availableGrants{version: policy.Version}
-	if parsed, err := parsePolicyDocument(decodePolicy(payload).Document, bucket); err == nil {
-		grants.payload = encodePolicy(&parsed.available)
-	}
-	c.availableGrants.Store(strings.Clone(policy.Key), grants)
-	return grants.payload
 }
 
 // usualReadKeyCount covers the operation's key, the bucket, and the access key or the

@@ -44,11 +44,11 @@ type Options struct {
 // on the strength of having read it: a deletion that must lose to any concurrent write
 // takes a version derived from the one that it read.
 type Catalog struct {
-	coordinator     *quorum.Coordinator
-	options         Options
-	accessKeys      sync.Map // From ID to *cachedAccessKey.
-	corsRules       sync.Map // From bucket name to *cachedCORS.
-	availableGrants sync.Map // From the key of a policy record to *availableGrants.
+	coordinator       *quorum.Coordinator
+	options           Options
+	accessKeys        sync.Map // From ID to *cachedAccessKey.
+	corsRules         sync.Map // From bucket name to *cachedCORS.
+	effectivePolicies sync.Map // From the key of a policy record to *effectivePolicy.
 	// knownRecords maps a key to a *record.Record; see getKnown. Writers hold knownMutex.
 	knownRecords sync.Map
 	knownMutex   sync.Mutex

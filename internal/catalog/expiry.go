@@ -86,10 +86,10 @@ type expirer struct {
 }
 
 // GetJobStates implements replica.JobReporter. Expiry has work while a turn of this node has failed, and no
-// node has advanced that pass since; and while a deferred key remains.
+// node has advanced that pass since; and while a deferred key or a suspended rule remains.
 func (c *Catalog) GetJobStates() []replica.JobState {
 	state := replica.JobState{Name: "lifecycle expiration"}
-	if cause := cmp.Or(c.expiryFailure.Load(), c.deferredExpiryFailure.Load()); cause != nil {
+	if cause := cmp.Or(c.expiryFailure.Load(), c.deferredExpiryFailure.Load(), c.describeSuspendedRules()); cause != nil {
 		state.HasWork, state.Cause = true, *cause
 	}
 	return []replica.JobState{state}

@@ -4,7 +4,13 @@ import (
 	"context"
 
 	"plenum/internal/record"
+	"plenum/internal/wire"
 )
+
+// SetUnverifiedLifecycle stores rules as release 0.2.0 did.
+func (c *Catalog) SetUnverifiedLifecycle(ctx context.Context, caller *Caller, bucket string, rules []LifecycleRule) error {
+	return c.writeSetting(ctx, caller, bucket, lifecycleSpace, wire.Append(nil, (*lifecyclePayload)(&rules)))
+}
 
 // SetFormatOneTags changes the tags of an object as release 0.1.0 did, in a record of their own.
 func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, key string, tags []Pair) error {

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +50,16 @@ func (p *lifecyclePayload) Code(c *wire.Codec) {
 	})
 }
 
+// verifiedRulesMarker is the body of a record whose rules have passed the strict XML parser. It is not in the
+// metadata, where earlier releases would fail to decode it.
+const verifiedRulesMarker = 1
+
+// isSuspended reports whether r, a rule in source, would expire a whole bucket and is not known to mean that.
+// Release 0.2.0 ignored XML attributes, and stored <Filter Prefix="a/"/> as the empty prefix.
+func (r *LifecycleRule) isSuspended(source *record.Record) bool {
+	return source.Size == 0 && r.IsEnabled && r.Prefix == "" && (r.Days > 0 || !r.Date.IsZero())
+}
+
 func decodeLifecycle(payload []byte) (rules []LifecycleRule, err error) {
 	if payload != nil {
 		err = wire.Decode(payload, (*lifecyclePayload)(&rules))
@@ -55,13 +67,25 @@ func decodeLifecycle(payload []byte) (rules []LifecycleRule, err error) {
 	return rules, err
 }
 
+// describeLifecycle returns the rules in source. A suspended one is disabled, so that a client which adds a rule
+// to those that it has read does not put it into effect.
+func describeLifecycle(source *record.Record, bucket bucketState) ([]LifecycleRule, error) {
+	rules, err := decodeLifecycle(getSetting(source, bucket))
+	for index := range rules {
+		if rules[index].isSuspended(source) {
+			rules[index].IsEnabled = false
+		}
+	}
+	return rules, err
+}
+
 // GetLifecycle returns the bucket's lifecycle rules.
 func (c *Catalog) GetLifecycle(ctx context.Context, caller *Caller, bucket string) ([]LifecycleRule, error) {
-	payload, err := c.readSetting(ctx, caller, bucket, lifecycleSpace)
+	result, err := c.readAuthorized(ctx, caller, bucket, permissionConfigure, selectSettingKey(lifecycleSpace))
 	if err != nil {
 		return nil, err
 	}
-	return decodeLifecycle(payload)
+	return describeLifecycle(&result.value.Record, result.bucket)
 }
 
 // SetLifecycle replaces the bucket's lifecycle rules.
@@ -70,7 +94,7 @@ func (c *Catalog) SetLifecycle(ctx context.Context, caller *Caller, bucket strin
 	if len(rules) > 0 {
 		payload = wire.Append(nil, (*lifecyclePayload)(&rules))
 	}
-	err := c.writeSetting(ctx, caller, bucket, lifecycleSpace, payload)
+	err := c.writeSetting(ctx, caller, bucket, lifecycleSpace, payload, verifiedRulesMarker)
 	if err == nil {
 		_ = c.refreshLifecycles(ctx) // RunSweeper repeats it.
 	}
@@ -83,6 +107,8 @@ type lifecycle struct {
 	// rules are the enabled ones.
 	rules     []LifecycleRule
 	dayLength time.Duration
+	// suspendedIDs are those of the rules whose expiration of objects is suspended.
+	suspendedIDs []string
 }
 
 func (l *lifecycle) getScope() string { return l.source.Key[len(lifecycleSpace):] }
@@ -137,6 +163,18 @@ func (c *Catalog) getLifecycles() map[string]*lifecycle {
 	return nil
 }
 
+// describeSuspendedRules returns the cause of a stall for the first bucket with a suspended rule, or nil.
+func (c *Catalog) describeSuspendedRules() *string {
+	lifecycles := c.getLifecycles()
+	for _, scope := range slices.Sorted(maps.Keys(lifecycles)) {
+		if ids := lifecycles[scope].suspendedIDs; len(ids) > 0 {
+			return new(fmt.Sprintf("Rule %q is suspended: it expires all of bucket %q, and an earlier release may have misread its prefix. "+
+				"Check the bucket's rules, and put them again.", ids[0], GetBucketName(scope)))
+		}
+	}
+	return nil
+}
+
 // refreshLifecycles reads the rules of all buckets. Calls run one at a time, so the rules in
 // memory never go back.
 func (c *Catalog) refreshLifecycles(ctx context.Context) error {
@@ -169,6 +207,9 @@ func (c *Catalog) decodeEnabledRules(source *record.Record) (*lifecycle, error) 
 	}
 	decoded := &lifecycle{source: source.KeyVersion(), dayLength: c.options.LifecycleDay}
 	for _, rule := range rules {
+		if rule.isSuspended(source) {
+			rule.Days, rule.Date, decoded.suspendedIDs = 0, time.Time{}, append(decoded.suspendedIDs, rule.ID)
+		}
 		if rule.IsEnabled {
 			decoded.rules = append(decoded.rules, rule)
 		}

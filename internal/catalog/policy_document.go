@@ -33,6 +33,8 @@ type parsedPolicy struct {
 	Policy
 	// available has the reads and the listings for which the document allows available mode.
 	available Policy
+	// hasAmbiguousStatement means that a statement was left out; see isAmbiguousStatement.
+	hasAmbiguousStatement bool
 }
 
 // ParsePolicy accepts only a policy whose whole meaning is that everyone may read or list bucket, or prefixes in it,
@@ -57,12 +59,15 @@ func parsePolicyDocument(document []byte, bucket string) (*parsedPolicy, error) 
 		}
 	}
 	var statements oneOrMany[policyStatement]
-	if json.Unmarshal(elements["Statement"], &statements) != nil || len(statements) == 0 {
+	var statementTexts oneOrMany[json.RawMessage]
+	if errors.Join(json.Unmarshal(elements["Statement"], &statements), json.Unmarshal(elements["Statement"], &statementTexts)) != nil || len(statements) == 0 {
 		return nil, fmt.Errorf("%w: it must have a Statement that is an object or a list of objects", ErrMalformedPolicy)
 	}
 	policy := &parsedPolicy{Policy: Policy{Document: document}}
-	for _, statement := range statements {
-		if err := applyStatement(policy, statement, "arn:aws:s3:::"+bucket); err != nil {
+	for index, statement := range statements {
+		if isAmbiguousStatement(statementTexts[index]) {
+			policy.hasAmbiguousStatement = true
+		} else if err := applyStatement(policy, statement, "arn:aws:s3:::"+bucket); err != nil {
 			return nil, err
 		}
 	}

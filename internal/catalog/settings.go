@@ -38,9 +38,9 @@ func (c *Catalog) readSetting(ctx context.Context, caller *Caller, bucket, space
 	return getSetting(&result.value.Record, result.bucket), nil
 }
 
-// writeSetting stores payload, or deletes the setting if payload is nil.
-func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, space string, payload []byte) error {
-	setting := record.Record{Tombstone: payload == nil}
+// writeSetting stores payload, or deletes the setting if payload is nil. body is that of the record.
+func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, space string, payload []byte, body ...byte) error {
+	setting := newItem(record.Record{Tombstone: payload == nil})
 	plan := writePlan{needed: permissionConfigure, keySelectors: []keySelector{selectSettingKey(space)}}
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
@@ -48,9 +48,9 @@ func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, spac
 	}
 	if payload != nil {
 		header := binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.bucket.generation)
-		setting.Metadata = slices.Concat(header, payload)
+		setting.Metadata, setting.Body, setting.Size = slices.Concat(header, payload), body, int64(len(body))
 	}
-	return write.commit(ctx, nil, newItem(setting))
+	return write.commit(ctx, nil, setting)
 }
 
 // GetPolicy returns the bucket's policy, or nil if it has none.

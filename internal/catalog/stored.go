@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -43,20 +44,19 @@ func ListStoredBuckets(source RecordSource) (buckets []StoredBucket, err error) 
 
 // loadDetails sets the fields other than Bucket.
 func (b *StoredBucket) loadDetails(source RecordSource, state bucketState) (err error) {
-	payloads := map[string][]byte{}
+	settings := map[string]*record.Record{}
 	for _, space := range settingSpaces {
 		setting, err := source.GetRecord(space + state.getScope(b.Name))
 		if err != nil {
 			return err
-		} else if setting != nil {
-			payloads[space] = getSetting(setting, state)
 		}
+		settings[space] = cmp.Or(setting, new(record.Record))
 	}
-	b.Policy = decodePolicy(payloads[policySpace])
-	if b.CORS, err = decodeCORS(payloads[corsSpace]); err != nil {
+	b.Policy = decodePolicy(getSetting(settings[policySpace], state))
+	if b.CORS, err = decodeCORS(getSetting(settings[corsSpace], state)); err != nil {
 		return err
 	}
-	if b.Lifecycle, err = decodeLifecycle(payloads[lifecycleSpace]); err != nil {
+	if b.Lifecycle, err = describeLifecycle(settings[lifecycleSpace], state); err != nil {
 		return err
 	}
 	return source.ScanRecords(uploadSpace+b.Name+"/", func(stored *record.Record) error {

@@ -39,7 +39,7 @@ func (x *exchange) deletePolicy() error {
 }
 
 // parsePolicy refuses duplicate names, invalid UTF-8 and null, which catalog.ParsePolicy tolerates for the sake of
-// stored policies. It would take a null prefix for the empty one.
+// stored policies. It would ignore such a statement.
 func parsePolicy(document []byte, bucket string) (*catalog.Policy, error) {
 	for decoder := jsontext.NewDecoder(bytes.NewReader(document)); ; {
 		switch token, err := decoder.ReadToken(); {
