@@ -90,6 +90,11 @@ func (e *evaluation) checkAvailability() {
 		e.addCondition("no_majority", SeverityCritical, nil, "No majority votes, so writes and quorum reads are refused.",
 			"Bring back the nodes below. Meanwhile, reads with x-plenum-consistency: available are served by any voting node.")
 		return
+	case v.needsHungVoter():
+		e.addCondition("no_majority", SeverityCritical, nil, "No majority has a working disk, so writes fail.",
+			"Bring back the nodes below, or repair the disk that hangs on "+
+				strings.Join(selectNames(e.Nodes, (*NodeStatus).isHungVoter), ", ")+".")
+		return
 	case v.FailureTolerance < 0:
 		e.addCondition("no_space", SeverityCritical, nil, "No majority has free space, so uploads are refused.",
 			"Delete objects or enlarge the disks.")
@@ -199,7 +204,9 @@ func (e *evaluation) mayHaveMissedWrites(node *NodeStatus) bool {
 		return report != nil && peer.isDonor() && peer.Digest != node.Digest &&
 			(report.VerifiedAgeSeconds == nil || report.BehindSeconds > 0) && !e.areSettled(node, peer)
 	})
-	return uncomparedCount >= e.verdict.Majority
+	hasPass := slices.ContainsFunc(node.Repair.Peers, func(report repair.PeerReport) bool { return report.VerifiedAgeSeconds != nil })
+	return uncomparedCount >= e.verdict.Majority ||
+		!hasPass && uncomparedCount > 0 && uncomparedCount == countNodes(e.Nodes, (*NodeStatus).isDonor)-1
 }
 
 func (e *evaluation) checkConfiguration(node *NodeStatus) {

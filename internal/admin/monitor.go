@@ -72,6 +72,7 @@ func (m *monitor) poll() *Status {
 	status.Ready = m.isReady()
 	m.history.advance(started)
 	status.Verdict = evaluateStatus(status, &m.history)
+	status.Ready = status.Ready && !status.needsHungVoter()
 	m.latest.Store(status)
 	return status
 }

@@ -100,8 +100,12 @@ func NewServer(options Options) *Server {
 	return newServer(options, monitor, newRegistry(&options, monitor))
 }
 
-// IsReady reports whether quorum reads and writes through this node can succeed.
-func (s *Server) IsReady() bool { return s.monitor.isReady() }
+// IsReady reports whether quorum reads and writes through this node can succeed. A member
+// whose disk hangs on writes still answers heartbeats, so only the last poll knows of it.
+func (s *Server) IsReady() bool {
+	status := s.monitor.latest.Load()
+	return s.monitor.isReady() && (status == nil || !status.needsHungVoter())
+}
 
 func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) *Server {
 	s := &Server{options: options, monitor: monitor, limiter: newAnonymousLimiter()}

@@ -3,9 +3,11 @@ package admin
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"plenum/internal/repair"
+	"plenum/internal/replica"
 )
 
 // State is whether a member counts toward quorums.
@@ -78,6 +80,31 @@ func (s *Status) getSelf() *NodeStatus {
 }
 
 func (n *NodeStatus) isVoting() bool { return n.State == StateVoting }
+
+// isIntactVoter reports whether the member is known to hold every write that it has acknowledged.
+func (n *NodeStatus) isIntactVoter() bool {
+	return n.isVoting() && n.DamagedCount == 0 && n.getLostRecordCount() == 0
+}
+
+func (n *NodeStatus) hasStall(job string) bool {
+	return slices.ContainsFunc(n.Repair.Stalls, func(stall repair.Stall) bool { return stall.Job == job })
+}
+
+// hasStalledDisk reports whether some requests would fail if they needed this member.
+func (n *NodeStatus) hasStalledDisk() bool {
+	return n.hasStall(replica.JobLogCommit) || n.hasStall(replica.JobIndexLookups) || n.hasStall(replica.JobBodyReads) ||
+		slices.ContainsFunc(n.Repair.Stalls, func(stall repair.Stall) bool {
+			return strings.HasPrefix(stall.Job, replica.JobBodyWritesPrefix)
+		})
+}
+
+// isHungVoter reports whether the member votes, but writes hang on its data disk, or on each body disk with free space.
+func (n *NodeStatus) isHungVoter() bool {
+	isHung := func(disk BodyDisk) bool { return n.hasStall(replica.JobBodyWritesPrefix + disk.Path) }
+	isWritable := func(disk BodyDisk) bool { return disk.isInUse() && disk.State != replica.DiskFull && !isHung(disk) }
+	return n.isVoting() && (n.hasStall(replica.JobLogCommit) ||
+		slices.ContainsFunc(n.BodyDisks, isHung) && !slices.ContainsFunc(n.BodyDisks, isWritable))
+}
 
 // isDonor reports whether the other members make anti-entropy passes over this one.
 func (n *NodeStatus) isDonor() bool { return n.isVoting() && n.Repair.CatchUp == nil }

@@ -178,7 +178,7 @@ func TestVerdict(t *testing.T) {
 			"copying_back:n0 copying_back:n1 copying_back:n2", "one more failure makes some objects unreadable", "can fail"},
 		{"a majority copies back", func(n []NodeStatus) { setBodiesLost(n[:4]) }, SeverityWarning, 0,
 			"copying_back:n0 copying_back:n1 copying_back:n2 copying_back:n3", "only on their absent disks", "Read-only"},
-		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 3, "damaged:n4",
+		{"damage", func(n []NodeStatus) { n[4].DamagedCount = 2 }, SeverityWarning, 2, "damaged:n4",
 			"damaged copies on 1 node", "Safe"},
 		{"catch-up", func(n []NodeStatus) { setCatchUp(&n[4]) }, SeverityWarning, 3,
 			"catching_up:n4", "25%  3,000,000 records left at 10,000 records/s, about 5 min", ""},

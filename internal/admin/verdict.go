@@ -30,14 +30,16 @@ type Verdict struct {
 	VotingCount int    `json:"voting_count"`
 	Majority    int    `json:"majority"`
 	// FailureTolerance is the number of nodes that may fail without stopping any
-	// kind of request. It is negative when no majority both votes and has free space.
+	// kind of request. It is negative when no majority both votes and can store new objects.
 	FailureTolerance int `json:"failure_tolerance"`
 	// Conditions has the critical ones first.
 	Conditions []Condition `json:"conditions"`
 
 	// intactTolerance is the number of nodes that may fail without making an object unreadable. A voter
-	// does not count for the records whose bodies it has lost.
+	// does not count while it has lost or damaged records, or a stalled disk.
 	intactTolerance int
+	// hungCount counts the voters that acknowledge no write.
+	hungCount int
 }
 
 // Condition is one thing that is wrong, and what to do about it.
@@ -69,9 +71,10 @@ func countNodes(nodes []NodeStatus, condition func(*NodeStatus) bool) int {
 func evaluateStatus(status *Status, past *history) Verdict {
 	nodes := status.Nodes
 	v := Verdict{Majority: len(nodes)/2 + 1, VotingCount: countNodes(nodes, (*NodeStatus).isVoting)}
-	v.FailureTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isVoting() && !n.DiskFull }) - v.Majority
-	isIntactVoter := func(n *NodeStatus) bool { return n.isVoting() && n.getLostRecordCount() == 0 }
-	v.intactTolerance = countNodes(nodes, isIntactVoter) - v.Majority
+	v.hungCount = countNodes(nodes, (*NodeStatus).isHungVoter)
+	acceptsUploads := func(n *NodeStatus) bool { return n.isVoting() && !n.DiskFull && !n.isHungVoter() }
+	v.FailureTolerance = countNodes(nodes, acceptsUploads) - v.Majority
+	v.intactTolerance = countNodes(nodes, func(n *NodeStatus) bool { return n.isIntactVoter() && !n.hasStalledDisk() }) - v.Majority
 	v.FailureTolerance = min(v.FailureTolerance, max(v.intactTolerance, 0))
 	v.Conditions = listConditions(status, &v, past)
 	slices.SortStableFunc(v.Conditions, func(a, b Condition) int { return cmp.Compare(a.Severity, b.Severity) })
@@ -87,11 +90,18 @@ func (v *Verdict) hasCondition(code string) bool {
 	return slices.ContainsFunc(v.Conditions, func(condition Condition) bool { return condition.Code == code })
 }
 
+// needsHungVoter reports whether a majority votes only if hung voters are counted.
+func (v *Verdict) needsHungVoter() bool {
+	return v.VotingCount >= v.Majority && v.VotingCount-v.hungCount < v.Majority
+}
+
 func (v *Verdict) describeState(nodes []NodeStatus) string {
 	votes := fmt.Sprintf("%d of %d nodes vote", v.VotingCount, len(nodes))
 	switch {
 	case v.VotingCount < v.Majority:
 		return "Unavailable: " + votes
+	case v.needsHungVoter():
+		return fmt.Sprintf("Unavailable: %s, but a disk hangs on %d of them", votes, v.hungCount)
 	case v.FailureTolerance < 0:
 		return "Read-only: too many disks are full"
 	case v.hasCondition(codePossibleDataLoss):
@@ -104,25 +114,24 @@ func (v *Verdict) describeState(nodes []NodeStatus) string {
 }
 
 func (v *Verdict) describeSafety(nodes []NodeStatus) string {
-	damagedCount := countNodes(nodes, func(n *NodeStatus) bool { return n.DamagedCount > n.getLostRecordCount() })
-	lostCount := countNodes(nodes, func(n *NodeStatus) bool {
-		return n.DiskFailed || n.DiskIncomplete || n.getLostRecordCount() > 0
-	})
+	// The disk of a node that does not vote may be empty or old, whatever that node last reported.
+	doubtfulCount := len(nodes) - countNodes(nodes, (*NodeStatus).isIntactVoter)
+	lostCount := countNodes(nodes, func(n *NodeStatus) bool { return !n.isVoting() || n.getLostRecordCount() > 0 })
 	switch {
 	case v.hasCondition(codePossibleDataLoss):
 		return "At risk: some acknowledged writes may have been lost. Do not erase any disk or backup."
 	case v.VotingCount < v.Majority:
 		return fmt.Sprintf("Unconfirmed: some acknowledged writes may exist only on the %s that do not vote. "+
 			"Do not erase their disks.", formatNodeCount(len(nodes)-v.VotingCount))
-	case lostCount >= v.Majority:
-		return fmt.Sprintf("Unconfirmed: %s lost data, so some acknowledged writes may exist only on their absent disks. "+
-			"Do not erase any disk.", formatNodeCount(lostCount))
-	case damagedCount > 0:
-		return fmt.Sprintf("Check: damaged copies on %s. They are never served, and intact copies replace them.",
-			formatNodeCount(damagedCount))
+	case lostCount > 0 && doubtfulCount >= v.Majority:
+		return fmt.Sprintf("Unconfirmed: %s may lack data, so some acknowledged writes may exist only on their absent disks. "+
+			"Do not erase any disk.", formatNodeCount(doubtfulCount))
 	case lostCount > 0:
-		return fmt.Sprintf("Fewer copies: %s lost data, so some acknowledged writes may be on only %d of %d disks. "+
-			"Do not erase another disk.", formatNodeCount(lostCount), v.Majority-lostCount, len(nodes))
+		return fmt.Sprintf("Fewer copies: %s may lack data, so some acknowledged writes may be on only %d of %d disks. "+
+			"Do not erase another disk.", formatNodeCount(doubtfulCount), v.Majority-doubtfulCount, len(nodes))
+	case doubtfulCount > 0:
+		return fmt.Sprintf("Check: damaged copies on %s. They are never served, and intact copies replace them. "+
+			"Do not erase another disk.", formatNodeCount(doubtfulCount))
 	default:
 		return fmt.Sprintf("Safe: every acknowledged write was stored on at least %d of %d disks.", v.Majority, len(nodes))
 	}
@@ -133,16 +142,18 @@ func (v *Verdict) describeTolerance() string {
 	switch readTolerance := v.VotingCount - v.Majority; {
 	case readTolerance < 0:
 		return fmt.Sprintf("None: %s must vote before requests succeed.", formatMore(-readTolerance))
+	case v.needsHungVoter():
+		return fmt.Sprintf("None: %s must vote and have a working disk before writes succeed.", formatMore(v.hungCount-readTolerance))
 	case v.FailureTolerance < 0:
 		return fmt.Sprintf("None: %s must vote and have free space before uploads succeed.", formatMore(-v.FailureTolerance))
-	case readTolerance == 0:
+	case readTolerance == v.hungCount:
 		return "None: one more failure stops requests. Do not restart a voting node."
 	case v.intactTolerance < 0:
-		return "None: some objects may be unreadable until the lost bodies have been copied back."
+		return "None: some objects may be unreadable until the lost, damaged or stalled copies are back."
 	case v.intactTolerance == 0:
 		return "None: one more failure makes some objects unreadable. Do not restart a voting node."
 	case v.intactTolerance == v.FailureTolerance && v.intactTolerance < readTolerance:
-		return formatMore(v.FailureTolerance) + " can fail without stopping requests, until the lost bodies are copied back."
+		return formatMore(v.FailureTolerance) + " can fail without stopping requests, until the lost, damaged or stalled copies are back."
 	case v.FailureTolerance == 0:
 		return "None: one more failure or full disk stops uploads. Do not restart a node that has free space."
 	case v.FailureTolerance < readTolerance:

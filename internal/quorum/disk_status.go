@@ -57,5 +57,5 @@ func (c *Coordinator) sampleDisks() {
 
 // GetJobStates implements replica.JobReporter.
 func (c *Coordinator) GetJobStates() []replica.JobState {
-	return []replica.JobState{c.indexGuard.getJobState("index lookups"), c.content.stalls.getJobState("body reads")}
+	return []replica.JobState{c.indexGuard.getJobState(replica.JobIndexLookups), c.content.stalls.getJobState(replica.JobBodyReads)}
 }

@@ -2,6 +2,14 @@ package replica
 
 import "time"
 
+// The names of the jobs for which client requests wait. A body directory's path follows JobBodyWritesPrefix.
+const (
+	JobLogCommit        = "log commit"
+	JobBodyWritesPrefix = "body writes in "
+	JobIndexLookups     = "index lookups"
+	JobBodyReads        = "body reads"
+)
+
 // JobState is one sample of a background job. A watchdog compares samples, so
 // the job itself need not notice that it is stuck.
 type JobState struct {

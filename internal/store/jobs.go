@@ -30,7 +30,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 		diskCause = "The file system of " + s.options.Directory + " has no free space."
 	}
 	indexFlush, indexCompaction, flushCause := s.index.GetJobStates(diskCause)
-	commit := jobs.commit.GetState("log commit", flushCause)
+	commit := jobs.commit.GetState(replica.JobLogCommit, flushCause)
 	commit.Timeout = commitStallTimeout
 	segmentCompaction := jobs.segmentCompaction.GetState("segment compaction", diskCause)
 	segmentCompaction.Progress += s.counters.relocatedBytes.Load() + s.counters.deletedSegments.Load()
@@ -56,7 +56,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 	}
 	for _, disk := range s.bodies.ListActivity() {
 		states = append(states, replica.JobState{
-			Name: "body writes in " + disk.Path, HasWork: disk.IsWriting, Progress: disk.SyncCount,
+			Name: replica.JobBodyWritesPrefix + disk.Path, HasWork: disk.IsWriting, Progress: disk.SyncCount,
 			Cause: "A write or sync in " + disk.Path + " has not returned.", Timeout: commitStallTimeout,
 		})
 	}

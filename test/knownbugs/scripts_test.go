@@ -40,7 +40,6 @@ var loopTools = []string{"losetup", "mkfs.ext4", "fsfreeze"}
 var scripts = []script{
 	{name: "http2-unread-responses-exhaust-memory", dependsOnTiming: true},
 	{name: "listing-hangs-on-tentative-tombstones", dependsOnTiming: true},
-	{name: "tolerance-ignores-damage-marks", dependsOnTiming: true},
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
 	{name: "revoked-key-erases-audit-log", dependsOnTiming: true},
