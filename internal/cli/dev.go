@@ -36,7 +36,8 @@ func newDevCommand() *cobra.Command {
 		Long: `Create or reopen a cluster on loopback addresses, one process per node.
 
 Node I serves S3 on the base port + I, peers on + 100 + I and admin on + 200 + I.
-SIGINT or SIGTERM stops the nodes. A node that dies is reported and not restarted.`,
+SIGINT or SIGTERM stops the nodes. A node that dies is reported and not restarted.
+If one exits before the cluster is ready, the command stops the others and fails.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()

@@ -60,21 +60,24 @@ func (n *devNode) runProcess(ctx context.Context) error {
 }
 
 // superviseNodes runs nodes until ctx ends. It calls onReady once all of them
-// vote and are ready, and reports each that exits.
+// vote and are ready. A node's exit is an error before that, and is only reported afterwards.
 func superviseNodes(ctx context.Context, nodes []*devNode, output io.Writer, onReady func() error) error {
 	var processes sync.WaitGroup
 	defer processes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	exitNotices := make(chan string, len(nodes))
+	type nodeExit struct {
+		*devNode
+		outcome string
+	}
+	exits := make(chan nodeExit, len(nodes))
 	for _, member := range nodes {
 		processes.Go(func() {
 			outcome := "exit status 0"
 			if err := member.runProcess(ctx); err != nil {
 				outcome = err.Error()
 			}
-			exitNotices <- fmt.Sprintf("%s exited (%s); see %s. Restart it with: plenum serve --config %s",
-				member.settings.Name, outcome, member.logPath, quoteShell(member.configPath))
+			exits <- nodeExit{member, outcome}
 		})
 	}
 	pending := slices.Clone(nodes)
@@ -85,10 +88,16 @@ func superviseNodes(ctx context.Context, nodes []*devNode, output io.Writer, onR
 		select {
 		case <-ctx.Done():
 			return nil
-		case text := <-exitNotices:
-			if ctx.Err() == nil {
-				fmt.Fprintln(output, text)
+		case exit := <-exits:
+			if ctx.Err() != nil {
+				return nil
 			}
+			if len(pending) > 0 {
+				return fmt.Errorf("%s exited (%s) before the cluster was ready; %s ends with: %s",
+					exit.settings.Name, exit.outcome, exit.logPath, readLastLine(exit.logPath))
+			}
+			fmt.Fprintf(output, "%s exited (%s); see %s. Restart it with: plenum serve --config %s\n",
+				exit.settings.Name, exit.outcome, exit.logPath, quoteShell(exit.configPath))
 		case <-notice.C:
 			var names []string
 			for _, member := range pending {
@@ -107,6 +116,16 @@ func superviseNodes(ctx context.Context, nodes []*devNode, output io.Writer, onR
 			}
 		}
 	}
+}
+
+// readLastLine returns the last line of a file, or the error of reading it.
+func readLastLine(path string) string {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	text := strings.TrimSpace(string(content))
+	return text[strings.LastIndexByte(text, '\n')+1:]
 }
 
 // isReady reports whether the node serves quorum requests and sees every member vote.

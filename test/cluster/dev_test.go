@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +66,24 @@ func TestDevRunsSevenProcessesAndOutlivesOne(t *testing.T) {
 		_, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", basePort+index))
 		require.ErrorIs(t, err, syscall.ECONNREFUSED)
 	}
+}
+
+func TestDevFailsIfANodeExitsAtStart(t *testing.T) {
+	t.Parallel()
+	directory, basePort := t.TempDir(), harness.ReservePorts(t)
+	output, err := harness.NewCommand("init", "--dir", directory,
+		fmt.Sprint("--node=node-0=127.0.0.1:", basePort), fmt.Sprint("--node=node-1=127.0.0.1:", basePort+1)).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	// A file takes the place of the data directory.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "node-1", "data"), nil, 0o600))
+	var text strings.Builder
+	command := harness.NewCommand("dev", "--dir", directory)
+	command.Stdout, command.Stderr = &text, &text
+	require.NoError(t, command.Start())
+	defer time.AfterFunc(time.Minute, func() { _ = command.Process.Kill() }).Stop()
+	require.EqualError(t, command.Wait(), "exit status 1", text.String())
+	require.Contains(t, text.String(), "node-1 exited")
+	require.Contains(t, text.String(), "not a directory")
+	_, err = net.Dial("tcp", fmt.Sprint("127.0.0.1:", basePort))
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 }
