@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/replica"
+	"plenum/test/prerequisite"
 )
 
 // loopDevice is an ext4 file system in an image file, which a test can change below the page cache.
@@ -29,7 +30,7 @@ func runProgram(t *testing.T, name string, arguments ...string) {
 func createLoopDevice(t *testing.T) *loopDevice {
 	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip("loop devices are unavailable:", err)
+		prerequisite.ReportMissing(t, "loop devices are unavailable: %v", err)
 	}
 	require.NoError(t, control.Close())
 	d := &loopDevice{t: t, imagePath: filepath.Join(t.TempDir(), "image"), mountPath: t.TempDir()}

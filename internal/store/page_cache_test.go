@@ -15,6 +15,7 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/extent"
 	"plenum/internal/store/schema"
+	"plenum/test/prerequisite"
 )
 
 // getCachedBytes returns how much of the first size bytes of a file is in the page cache.
@@ -38,7 +39,7 @@ func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
 	var fileSystem unix.Statfs_t
 	require.NoError(t, unix.Statfs(t.TempDir(), &fileSystem))
 	if fileSystem.Type == unix.TMPFS_MAGIC {
-		t.Skip("tmpfs keeps every page")
+		prerequisite.ReportMissing(t, "tmpfs keeps every page")
 	}
 	const tileSize, tileCount, blobSize, attemptCount = 1 << 20, 32, 20 << 20, 3
 	// The kernel may reclaim a page at any time. An eviction by the store would recur in each attempt.
@@ -74,7 +75,7 @@ func TestCopiesAndTheScrubLeaveThePageCacheAlone(t *testing.T) {
 	path, size := h.getBodyPath(found.Location), 5_020_001
 	evictBodyFile(t, h, found)
 	if getCachedBytes(t, path, size) > 0 {
-		t.Skip("TMPDIR is memory-backed")
+		prerequisite.ReportMissing(t, "TMPDIR is memory-backed")
 	}
 	reply, err := h.Fetch(t.Context(), &replica.FetchRequest{Keys: []string{"small", "large"}})
 	require.NoError(t, err)
@@ -95,7 +96,7 @@ func TestFewReadsOfAFastDiskAndAllOfASlowOneFillThePageCache(t *testing.T) {
 	found := h.lookup("tile")
 	path := h.getBodyPath(found.Location)
 	if evictBodyFile(t, h, found); getCachedBytes(t, path, size) > 0 {
-		t.Skip("TMPDIR is memory-backed")
+		prerequisite.ReportMissing(t, "TMPDIR is memory-backed")
 	}
 	countCachedReads := func(timePerMiB time.Duration) (count int) {
 		for range readCount {

@@ -10,6 +10,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/schema"
+	"plenum/test/prerequisite"
 )
 
 // openOnRealDisk returns a store whose files have a page cache.
@@ -35,8 +36,7 @@ func skipWithoutCachedReads(t *testing.T, h *harness, found *replica.LocalEntry)
 	_, err := h.readBody((*schema.Entry)(found), 0, found.Size, new([]byte))
 	require.NoError(t, err)
 	if h.ReadCachedBody(found, 1, 1, new([]byte)) == nil {
-		require.Empty(t, os.Getenv("PLENUM_REQUIRE_TOOLS"), "a body in the page cache is not read with RWF_NOWAIT")
-		t.Skip("the file system of TMPDIR does not support RWF_NOWAIT")
+		prerequisite.ReportMissing(t, "the file system of TMPDIR does not support RWF_NOWAIT")
 	}
 }
 

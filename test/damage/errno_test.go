@@ -149,15 +149,25 @@ func (h *history) listFaultCases(site callSite, callCount int, mode startMode) (
 				class: fmt.Sprint(site.fileKind, " ", site.operation),
 				name:  fmt.Sprintf("%s,%s,%s,%s,%s", site, unix.ErrnoName(errno), duration, h.name, mode),
 				run: func(t *testing.T, seed uint64) {
-					f := fault{site, int(seed % uint64(callCount)), errno, duration == "lasting"}
-					if h.checkFault(t, seed, f, mode).failedPath == "" {
-						t.Skipf("this run had no call with the index %d", f.callIndex)
-					}
+					h.checkUntilInjected(t, seed, fault{site, int(seed % uint64(callCount)), errno, duration == "lasting"}, mode)
 				},
 			})
 		}
 	}
 	return cases
+}
+
+// checkUntilInjected repeats a run that had too few calls for f, with the seed of the run that counted
+// them and a lower index. Each run is checked in full.
+func (h *history) checkUntilInjected(t *testing.T, runSeed uint64, f fault, mode startMode) {
+	const maxRunCount = 10
+	for range maxRunCount {
+		if h.checkFault(t, runSeed, f, mode).failedPath != "" {
+			return
+		}
+		runSeed, f.callIndex = *seed, f.callIndex/2
+	}
+	t.Logf("no fault was injected: whether this call occurs depends on goroutine scheduling, and %d runs lacked it", maxRunCount)
 }
 
 // checkFault lets the subject stop or refuse requests while f lasts, and requires that it recovers afterwards.

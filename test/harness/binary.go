@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/test/prerequisite"
 )
 
 // waitTimeout is generous because tests must pass on a loaded machine.
@@ -78,10 +80,7 @@ func RequireTool(t testing.TB, name string) string {
 // ReportMissingTool skips the test, or fails it if PLENUM_REQUIRE_TOOLS is set.
 func ReportMissingTool(t testing.TB, format string, arguments ...any) {
 	t.Helper()
-	if os.Getenv("PLENUM_REQUIRE_TOOLS") == "" {
-		t.Skipf(format, arguments...)
-	}
-	t.Fatalf(format, arguments...)
+	prerequisite.ReportMissing(t, format, arguments...)
 }
 
 // ReservePorts returns a base port such that base+I, base+100+I and base+200+I

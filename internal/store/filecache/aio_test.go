@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"plenum/test/prerequisite"
 )
 
 func TestConcurrentReadsEqualPreadWithAndWithoutAIO(t *testing.T) {
@@ -20,7 +22,7 @@ func TestConcurrentReadsEqualPreadWithAndWithoutAIO(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_DIRECT, 0)
 	if err != nil {
-		t.Skipf("the file system of TMPDIR does not support O_DIRECT: %v", err)
+		prerequisite.ReportMissing(t, "the file system of TMPDIR does not support O_DIRECT: %v", err)
 	}
 	defer unix.Close(descriptor)
 	page, err := getHugePage()

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"plenum/test/prerequisite"
 )
 
 func TestCachedReaderReadsOnlyThePageCache(t *testing.T) {
@@ -33,7 +35,7 @@ func TestCachedReaderReadsOnlyThePageCache(t *testing.T) {
 		require.NoError(t, err)
 	}
 	if _, err := unix.Preadv2(int(file.Fd()), [][]byte{data}, 4095, unix.RWF_NOWAIT); err != nil && !file.isMemoryBacked {
-		t.Skipf("the file system of TMPDIR does not support RWF_NOWAIT: %v", err)
+		prerequisite.ReportMissing(t, "the file system of TMPDIR does not support RWF_NOWAIT: %v", err)
 	}
 	clear(data)
 	_, err = reader.ReadAt(data, 4095)
