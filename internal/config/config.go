@@ -3,6 +3,7 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -161,5 +162,7 @@ func (c *Config) GetClusterSettings() map[string]string {
 		"s3.region":                     c.S3.Region,
 		"s3.domain":                     c.S3.Domain,
 		"s3.upload_expiry":              c.S3.UploadExpiry.String(),
+		// The paths may differ, but clients and the proxy use one scheme for all nodes.
+		"s3.tls_certificate_file": fmt.Sprint(c.S3.TLSCertificateFile != ""),
 	}
 }

@@ -28,7 +28,7 @@ import (
 
 // Errors of quorum operations. A write that fails may still take effect.
 var (
-	ErrNoQuorum    = errors.New("no majority of nodes is available")
+	ErrNoQuorum    = errors.New("no majority completed the request")
 	ErrOverloaded  = replica.ErrOverloaded
 	ErrDiskFull    = replica.ErrDiskFull
 	ErrDamaged     = replica.ErrDamaged

@@ -21,6 +21,8 @@ type pullEstimate struct {
 	// recordCount is the expected total. newObjectCount and newBytes are the
 	// donor's excess of live objects and of their content.
 	recordCount, newObjectCount, newBytes int64
+	// donorBytes is the donor's live content at the start, and maxMissingBytes its largest excess since.
+	donorBytes, maxMissingBytes int64
 	// isFetching is false while the pass compares ranges or lists keys.
 	isFetching bool
 }
@@ -28,7 +30,7 @@ type pullEstimate struct {
 // beginEstimate starts the estimate of a pass from the donor's and this member's status.
 func (s *trackedState) beginEstimate(donor, local *replica.StatusReply) {
 	s.pull = pullEstimate{
-		startedAt: time.Now(), counters: s.counters,
+		startedAt: time.Now(), counters: s.counters, donorBytes: donor.LiveBytes,
 		newObjectCount: max(0, int64(donor.ObjectCount)-int64(local.ObjectCount)),
 		newBytes:       max(0, donor.LiveBytes-local.LiveBytes),
 	}
@@ -36,6 +38,11 @@ func (s *trackedState) beginEstimate(donor, local *replica.StatusReply) {
 		s.catchUp, s.catchUpBytes = meter{}, meter{}
 		s.measureCatchUp()
 	}
+}
+
+// measureMissingBytes finds the new content that missed deletes have hidden from beginEstimate.
+func (s *trackedState) measureMissingBytes(local *replica.StatusReply) {
+	s.pull.maxMissingBytes = max(s.pull.maxMissingBytes, s.pull.donorBytes-local.LiveBytes)
 }
 
 func (s *trackedState) getPulledRecordCount() int64 {
@@ -56,7 +63,7 @@ func (s *trackedState) measureCatchUp() {
 	fetchedBytes := s.counters.ContentBytesFetched - pull.counters.ContentBytesFetched
 	overwriteCount := max(0, pull.recordCount-pull.newObjectCount)
 	overwriteBytes := int64(float64(fetchedBytes) * float64(overwriteCount) / float64(max(1, fetchedCount)))
-	s.catchUpBytes.set(now, s.getPulledBytes(), max(fetchedBytes, pull.newBytes+overwriteBytes))
+	s.catchUpBytes.set(now, s.getPulledBytes(), max(fetchedBytes, pull.newBytes+overwriteBytes, pull.maxMissingBytes))
 }
 
 // refreshCatchUp keeps the meters current, and starts them for a pull that is long

@@ -10,6 +10,7 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
+	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 )
@@ -67,6 +68,30 @@ func TestTimeLeftIncludesLargeObjectsThatAreCopiedLast(t *testing.T) {
 		report, reportedAt := h.getReport(0), time.Now()
 		h.WaitUntilConverged()
 		require.InEpsilon(t, time.Since(reportedAt).Seconds(), report.CatchUp.SecondsLeft, 0.35)
+	})
+}
+
+// The deletes free as many bytes as the uploads take, so both members have equal totals at first.
+func TestTimeLeftIncludesLargeObjectsThatDeletesOffset(t *testing.T) {
+	limitRates := limitCatchUp(scheduler.Rate{Records: 2000, Bytes: 1 << 20})
+	options := testcluster.Options{Size: 2, ManualRepair: true, ConfigureScheduler: limitRates}
+	runCluster(t, options, func(t *testing.T, h *harness) {
+		const totalMiB, deletedCount = 40, 4096
+		var deleted []replica.Item
+		for index := range deletedCount {
+			deleted = append(deleted, h.newItem(formatKey(index), make([]byte, totalMiB<<20/deletedCount)))
+		}
+		h.write(h.getMembers(), deleted...)
+		for index := range totalMiB {
+			h.write([]int{1}, h.newItem(fmt.Sprint("olarge", index), make([]byte, 1<<20)))
+		}
+		h.write([]int{1}, h.newTombstones(deleted...)...)
+		h.Nodes[0].StartRepair()
+		h.WaitUntil("a third is copied", func() bool { return h.getReport(0).Counters.BytesPulled > totalMiB<<20/3 })
+		report, reportedAt := h.getReport(0), time.Now()
+		h.WaitUntil("the catch-up ends", func() bool { return h.getReport(0).CatchUp == nil })
+		require.InEpsilon(t, time.Since(reportedAt).Seconds(), report.CatchUp.SecondsLeft, 0.35)
+		require.InEpsilon(t, totalMiB<<20, report.CatchUpBytes.Done+report.CatchUpBytes.Remaining, 0.25)
 	})
 }
 

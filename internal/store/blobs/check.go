@@ -74,10 +74,10 @@ func parseBlobName(name string) (id record.BlobID, hasSuffix, isBlob bool) {
 
 // blobFiles is what the blob directories hold.
 type blobFiles struct {
-	totalBytes    int64
-	completeSizes map[record.BlobID]int64
-	// postponedPaths has the complete files whose size is not known yet.
-	postponedPaths map[record.BlobID]string
+	bytesByDirectory map[string]int64
+	completeSizes    map[record.BlobID]int64
+	// postponedDirectories locates the complete files whose size is not known yet.
+	postponedDirectories map[record.BlobID]blobDirectory
 	// others have a partial or damaged file.
 	others []record.Blob
 }
@@ -96,8 +96,8 @@ func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesy
 			continue
 		}
 		path := s.fs.PathJoin(d.path, name)
-		if !hasSuffix && changes.IsPostponed(name) && found.postponedPaths[id] == "" {
-			found.postponedPaths[id] = path
+		if !hasSuffix && changes.IsPostponed(name) && found.postponedDirectories[id].path == "" {
+			found.postponedDirectories[id] = d
 			continue
 		}
 		size, err := filesystem.GetFileSize(s.fs, path)
@@ -105,7 +105,7 @@ func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesy
 			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
 		}
 		s.options.RecordCheckProgress()
-		found.totalBytes += max(size, 0)
+		found.bytesByDirectory[d.disk.Path] += max(size, 0)
 		if hasSuffix {
 			found.others = append(found.others, record.Blob{ID: id})
 		} else {
@@ -118,20 +118,25 @@ func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesy
 // checkAllBlobs compares the blob files with the references. It marks the records
 // of missing and truncated blobs, and hands all other files to Collect.
 func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory, changes []filesystem.Changes) (err error) {
-	found := blobFiles{completeSizes: map[record.BlobID]int64{}, postponedPaths: map[record.BlobID]string{}}
+	found := blobFiles{
+		completeSizes: map[record.BlobID]int64{}, postponedDirectories: map[record.BlobID]blobDirectory{},
+		bytesByDirectory: map[string]int64{},
+	}
 	for index, d := range directories {
 		if err := s.listBlobFiles(ctx, d, changes[index], &found); err != nil {
 			return err
 		}
 	}
-	s.storedBytes.Store(found.totalBytes)
+	s.mutex.Lock()
+	s.storedBytes = found.bytesByDirectory
+	s.mutex.Unlock()
 	candidates, completeSizes := found.others, found.completeSizes
 	var suspects []record.Blob
 	err = s.options.Records.ScanBlobs(func(blob record.Blob) {
 		expectedSize := schema.GetStoredSize(blob.Size)
-		if found.postponedPaths[blob.ID] != "" {
-			s.storedBytes.Add(expectedSize)
-			delete(found.postponedPaths, blob.ID)
+		if d, isPostponed := found.postponedDirectories[blob.ID]; isPostponed {
+			s.addStoredBytes(d, expectedSize)
+			delete(found.postponedDirectories, blob.ID)
 		} else if size, found := completeSizes[blob.ID]; !found || size != expectedSize {
 			suspects = append(suspects, blob)
 		}
@@ -140,9 +145,9 @@ func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory, ch
 	if err != nil {
 		return err
 	}
-	for id, path := range found.postponedPaths {
-		size, _ := filesystem.GetFileSize(s.fs, path) // Collect reports the error.
-		s.storedBytes.Add(max(size, 0))
+	for id, d := range found.postponedDirectories {
+		size, _ := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, completeSuffix)) // Collect reports the error.
+		s.addStoredBytes(d, max(size, 0))
 		candidates = append(candidates, record.Blob{ID: id})
 	}
 	for id := range completeSizes {

@@ -118,7 +118,7 @@ func (s *Set) removeBlobFilesIn(directories []blobDirectory, id record.BlobID, s
 		path := s.getBlobPath(d, id, suffix)
 		size, err := filesystem.GetFileSize(s.fs, path)
 		if err == nil && size >= 0 {
-			s.storedBytes.Add(-size)
+			s.addStoredBytes(d, -size)
 			err = filesystem.RemoveFile(s.fs, path)
 		}
 		if err := s.skipFailedDisk(d, err); err != nil {

@@ -5,6 +5,7 @@ package blobs
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,15 +98,17 @@ type Set struct {
 	// searches has the searches for a blob's file, whose disk is known only afterwards.
 	searches readqueue.Queue
 	// checkedMountCount is the result of the last CheckFiles.
-	checkedMountCount         int
-	storedBytes, writtenBytes atomic.Int64
+	checkedMountCount int
+	writtenBytes      atomic.Int64
+	// storedBytes is Usage.BytesByDirectory. mutex guards it.
+	storedBytes map[string]int64
 }
 
 // New accesses no file.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Set {
 	return &Set{
 		options: options, directory: directory, lifecycle: state, fs: directory.FS, bodies: options.Bodies,
-		entries: map[record.BlobID]*blobState{},
+		entries: map[record.BlobID]*blobState{}, storedBytes: map[string]int64{},
 	}
 }
 
@@ -122,6 +125,8 @@ func (s *Set) Close() {
 type Usage struct {
 	// StoredBytes is the size of all blob files, and WrittenBytes the content that has been written since New.
 	StoredBytes, WrittenBytes int64
+	// BytesByDirectory divides StoredBytes by the path of the body directory, which is "" for the data directory.
+	BytesByDirectory map[string]int64
 	// TrackedCount counts the blobs that take memory.
 	TrackedCount int
 }
@@ -130,5 +135,15 @@ type Usage struct {
 func (s *Set) GetUsage() Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Usage{StoredBytes: s.storedBytes.Load(), WrittenBytes: s.writtenBytes.Load(), TrackedCount: len(s.entries)}
+	usage := Usage{BytesByDirectory: maps.Clone(s.storedBytes), WrittenBytes: s.writtenBytes.Load(), TrackedCount: len(s.entries)}
+	for _, size := range s.storedBytes {
+		usage.StoredBytes += size
+	}
+	return usage
+}
+
+func (s *Set) addStoredBytes(d blobDirectory, size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.storedBytes[d.disk.Path] += size
 }

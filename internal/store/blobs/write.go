@@ -138,7 +138,7 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 			return err
 		}
 		state.writtenBytes = end
-		s.storedBytes.Add(schema.GetStoredSize(chunk.Size))
+		s.addStoredBytes(d, schema.GetStoredSize(chunk.Size))
 		s.writtenBytes.Add(chunk.Size)
 	}
 	err = s.startWriteback(d, file, schema.GetStoredSize(request.Offset), schema.GetStoredSize(end))
