@@ -1,10 +1,15 @@
 package clients_test
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,27 +41,109 @@ func TestLinksOfTheInstalledManualResolve(t *testing.T) {
 	}
 }
 
-// runProcedure runs a snippet of docs/operations.md line by line on node, with its paths in place of a host's.
-func (d *deployment) runProcedure(t *testing.T, node *harness.Node, backupDirectory string, procedure snippet) {
+// runProcedure runs a snippet of docs/operations.md on node, with its paths in place of a host's.
+// It returns the output of the commands after the last systemctl.
+func (d *deployment) runProcedure(t *testing.T, node *harness.Node, backupDirectory string, procedure snippet) string {
 	paths := strings.NewReplacer("/var/lib/plenum", node.Directory, "/etc/plenum", node.Directory,
-		"/srv/plenum", filepath.Join(node.Directory, "srv"), "/mnt/backup", backupDirectory)
+		"/srv/plenum", filepath.Join(node.Directory, "srv"), "/mnt/backup", backupDirectory,
+		"/mnt/export", filepath.Join(backupDirectory, "export"))
 	s := d.newShell(t)
-	s.prelude = `plenum() { "` + harness.NewCommand().Path + `" "$@"; }`
+	s.prelude = fmt.Sprintf(`plenum() { if [[ $* == *--data-dir* ]]; then %[1]q "$@"; else %[1]q "$@" --config %[2]q; fi; }`,
+		harness.Binary, node.GetConfigPath())
+	var script string
 	for line := range strings.Lines(procedure.code) {
-		switch line = strings.TrimSpace(line); line {
-		case "systemctl stop plenum":
-			if node.IsRunning() {
+		switch words := strings.Fields(line); words[0] {
+		case "apt": // The binary stays the same.
+		case "systemctl":
+			s.runScript(script)
+			script = ""
+			if words[1] != "start" && node.IsRunning() {
 				require.NoError(t, node.Stop(syscall.SIGTERM))
 			}
-		case "systemctl start plenum":
-			node.Start()
+			if words[1] != "stop" {
+				node.Start()
+			}
 		default:
+			require.NotContains(t, line, "localhost", "the procedure would use a port of this host")
 			for _, path := range regexp.MustCompile(`\s/\S*`).FindAllString(line, -1) {
 				require.NotEqual(t, path, paths.Replace(path), "the procedure would use a path of this host")
 			}
-			s.runScript(paths.Replace(line))
+			script += paths.Replace(line)
 		}
 	}
+	return s.runScript(script)
+}
+
+func TestRollingRestartWaitsForTheCatchUp(t *testing.T) {
+	t.Parallel()
+	const tileCount = 12
+	d := &deployment{Cluster: harness.NewCluster(t, harness.Options{Size: 5, Configure: func(node *harness.Node) {
+		node.Config.Repair.MinBytesPerSecond.Bytes, node.Config.Repair.MaxBytesPerSecond.Bytes = 1<<20, 1<<20
+	}})}
+	bucket, restarted := d.createBucket(t, "tiles"), d.Nodes[3]
+	restarted.Kill()
+	d.Nodes[4].Kill()
+	for index := range tileCount {
+		require.NoError(t, bucket.Put(t.Context(), fmt.Sprint(index), generateContent(index, 1<<20)))
+	}
+	d.runProcedure(t, restarted, t.TempDir(), readSnippets(t, "operations.md", "Rolling restart and upgrade")[0])
+	require.EqualValues(t, tileCount, restarted.GetStatus()[restarted.Index].ObjectCount)
+}
+
+func TestRigKeyOfTheManualWritesZarr(t *testing.T) {
+	t.Parallel()
+	requireClient(t, "zarr")
+	d := newDeploymentOfSize(t, "http", 3)
+	bucket := d.createBucket(t, "tiles")
+	command := regexp.MustCompile(`plenum key create rig-3 .*`).FindString(readSnippets(t, "operations.md", "Access keys")[0].code)
+	s := d.newShell(t)
+	require.NoError(t, json.Unmarshal([]byte(d.runProcedure(t, d.Nodes[0], t.TempDir(), snippet{code: command + " --json"})), &s.key))
+	program := strings.ReplaceAll(readSnippets(t, "clients.md", "Zarr")[0].code, "s3://tiles/", "s3://tiles/rig-3/")
+	s.runScript(`python -c "$1"`, program+"array[1024:2048, :1024] = 0\n")
+	require.Equal(t, []string{"rig-3/run-1.zarr/c/0/0", "rig-3/run-1.zarr/zarr.json"}, listKeys(t, bucket, ""))
+}
+
+func TestPolicyOfTheManualPublishesOnePrefix(t *testing.T) {
+	t.Parallel()
+	requireClient(t, "aws")
+	d := newDeploymentOfSize(t, "http", 3)
+	bucket := d.createBucket(t, "tiles")
+	page, err := os.ReadFile("../../docs/s3-api.md")
+	require.NoError(t, err)
+	resource := regexp.MustCompile("For one prefix, use the resource `(.*?)`").FindSubmatch(page)
+	require.NotNil(t, resource)
+	commands := readSnippets(t, "s3-api.md", "Anonymous access and CORS")[0].code
+	d.newShell(t).runScript(strings.Replace(commands, "arn:aws:s3:::tiles/*", string(resource[1]), 1))
+	for key, expectedStatus := range map[string]int{"public/tile": http.StatusOK, "private/tile": http.StatusForbidden} {
+		require.NoError(t, bucket.Put(t.Context(), key, []byte("tile")))
+		response, err := d.HTTPClient.Get(d.Nodes[0].GetEndpoint() + "/tiles/" + key)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode, key)
+	}
+}
+
+func TestTensorStoreTrustsAPrivateCAAsTheManualSays(t *testing.T) {
+	t.Parallel()
+	python := cmp.Or(os.Getenv("PLENUM_TENSORSTORE_PYTHON"), "python")
+	requireOutput(t, "", python, "-c", "import tensorstore")
+	d := newDeploymentOfSize(t, "https", 3)
+	bucket, s := d.createBucket(t, "arrays"), d.newShell(t)
+	snippets := readSnippets(t, "clients.md", "Concurrent array writers")
+	s.prelude = snippets[slices.IndexFunc(snippets, func(s snippet) bool { return s.language == "sh" })].code
+	s.runScript(`"$2" "$TESTDATA/tensorstore_client.py" "$1"`, bucket.Name, python)
+	require.Contains(t, listKeys(t, bucket, ""), "array/c/0/0")
+}
+
+func TestStatusNamesAReplacedHostWithoutTLS(t *testing.T) {
+	t.Parallel()
+	d := newDeploymentOfSize(t, "https", 3)
+	replaced := d.Nodes[2]
+	replaced.Kill()
+	replaced.Config.S3.TLSCertificateFile, replaced.Config.S3.TLSKeyFile = "", ""
+	require.NoError(t, replaced.Config.Write(replaced.GetConfigPath()))
+	replaced.Start()
+	require.Equal(t, []string{"s3.tls_certificate_file"}, d.WaitUntilConverged()[replaced.Index].ConfigurationDifferences)
 }
 
 func TestBackupOfOneNodeRestoresThatNodeAndTheWholeCluster(t *testing.T) {
@@ -81,6 +168,15 @@ func TestBackupOfOneNodeRestoresThatNodeAndTheWholeCluster(t *testing.T) {
 	d.WaitUntilVoting()
 	require.NoError(t, bucket.Delete(t.Context(), "deleted"))
 	require.NoError(t, bucket.Put(t.Context(), "later", saved["tile"]))
+
+	// A deleted object is exported from the backup alone.
+	source.Kill()
+	require.NoError(t, os.Rename(filepath.Join(source.Directory, "srv"), filepath.Join(source.Directory, "unmounted")))
+	d.runProcedure(t, source, backupDirectory, restore[2])
+	exported, err := os.ReadFile(filepath.Join(backupDirectory, "export", "tiles", "deleted"))
+	require.NoError(t, err)
+	requireContent(t, "deleted", saved["deleted"], exported)
+	require.NoError(t, os.Rename(filepath.Join(source.Directory, "unmounted"), filepath.Join(source.Directory, "srv")))
 
 	// One node rejoins with the changes since the backup.
 	d.runProcedure(t, source, backupDirectory, restore[0])
