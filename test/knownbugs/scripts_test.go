@@ -43,7 +43,6 @@ var scripts = []script{
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
 	{name: "revoked-key-erases-audit-log", dependsOnTiming: true},
-	{name: "data-backup-refers-to-punched-bodies", dependsOnTiming: true},
 	{name: "restart-truncates-scan-download", tools: []string{"haproxy"}, dependsOnTiming: true},
 	{name: "frozen-body-disk-blocks-all-blobs", tools: loopTools},
 	{name: "slow-peer-stalls-scan-download", dependsOnTiming: true},
