@@ -32,9 +32,21 @@ const startMissingMembers = "start the unreachable members, with empty disks if 
 // Advice explains a recovery that cannot advance.
 type Advice struct{ Blocker, NextAction string }
 
+var abandonedDiskAdvice = Advice{
+	"This disk is from a history that the cluster discarded when it was restored, emptied or lost a majority of its disks. " +
+		"It has objects or deletes that the current disks lack, and they are not served.",
+	"Run `plenum vouch --config FILE` on any node to discard those objects and deletes, so that this node copies the current ones. " +
+		"To keep a copy of them, save this node's objects with `plenum export` first. To return the whole cluster " +
+		"to this disk instead, do not vouch, and follow \"Restore a backup\" in docs/operations.md.",
+}
+
 // Advise returns what the recovering member Self waits for. It names `plenum vouch`
 // only if CheckVouch accepts that.
 func (v *View) Advise() Advice {
+	if v.SelectAbandoned().Contains(v.Self) && v.CheckVouch() == nil &&
+		(v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectReferences() != 0) {
+		return abandonedDiskAdvice
+	}
 	advice := v.adviseOnPeers()
 	if local := v.States[v.Self]; local.Disk == DiskStale && local.Status.IndexRebuilt {
 		advice.Blocker = "This disk is stale: its index was rebuilt from an incomplete log, " +

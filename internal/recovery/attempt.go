@@ -14,6 +14,8 @@ type Attempt struct {
 	surveyed    cluster.Set
 	// Syncs were all completed under Incarnation, after the last drop pass.
 	Syncs [record.MaxMembers]CompletedSync
+	// InitialForks are those that this member knew when the recovery began.
+	InitialForks replica.Forks
 }
 
 // CompletedSync says that this member holds each record that a donor had when it
@@ -42,15 +44,16 @@ func (a *Attempt) HasValidIncarnation(v *View) bool {
 }
 
 // ChooseIncarnation returns one above all that this member has used, provided that it
-// has merged the gossip of a cover of its peers.
-func ChooseIncarnation(v *View) uint64 {
+// has merged the gossip of a cover of its peers. After a restore of all disks no peer
+// remembers the latest ones, so it is also at least now, converted from microseconds to milliseconds.
+func ChooseIncarnation(v *View, now uint64) uint64 {
 	self, local := v.Self, v.States[v.Self].Status
-	return 2 + max(local.Incarnation, v.Known[self], local.MinEpochs[self].Incarnation, local.Checkpoints[self].Incarnation)
+	return max(now/1000, 2+max(local.Incarnation, v.Known[self], local.MinEpochs[self].Incarnation, local.Checkpoints[self].Incarnation))
 }
 
 // BeginIncarnation starts over under incarnation, which was chosen for v.
 func (a *Attempt) BeginIncarnation(v *View, incarnation uint64) {
-	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable()}
+	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable(), InitialForks: a.InitialForks}
 }
 
 // selectSynced returns the donors that had one of states, and have kept their incarnation.
@@ -128,7 +131,7 @@ func (a *Attempt) selectLostMajority(v *View) cluster.Set {
 
 // Completion is what a member must do between its last sync and its first vote.
 type Completion struct {
-	// Mark is the highest of its donors.
+	// Mark is the highest of the member and its donors.
 	Mark uint64
 	// NeedsProof means that the disk may have votes from before a promise that the member
 	// has forgotten. Each stays a vote only if a cover of the voters holds it as one.
@@ -136,20 +139,22 @@ type Completion struct {
 	// DataLoss is to be merged into the gossip. It is zero unless a majority has lost
 	// data, in which case no cover is left to prove anything.
 	DataLoss replica.DataLoss
+	// Fork, unless zero, is to be merged into the gossip too.
+	Fork replica.Fork
 }
 
 // PlanCompletion returns the steps that follow IsComplete. now is in microseconds.
 func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
+	local := v.States[v.Self]
+	completion.Mark = local.Status.Mark
 	for _, sync := range a.Syncs {
 		completion.Mark = max(completion.Mark, sync.Mark)
 	}
-	local := v.States[v.Self]
 	if lost := a.selectLostMajority(v); lost != 0 {
-		// No clock may make a new loss look acknowledged.
-		detectedAt := max(now, local.Status.DataLoss.AcknowledgedAt+1)
-		completion.DataLoss = replica.DataLoss{DetectedAt: detectedAt, Members: lost}
+		completion.DataLoss = newDataLoss(lost, local.Status.DataLoss, now)
 	} else {
 		completion.NeedsProof = local.Disk == DiskRolledBack
 	}
+	completion.Fork = a.planFork(v, &completion)
 	return completion
 }

@@ -150,7 +150,8 @@ func TestIncarnationExceedsEveryTraceByTwo(t *testing.T) {
 	} {
 		v := newView("IVV")
 		leaveTrace(v, v.States[0].Status)
-		require.EqualValues(t, 11, ChooseIncarnation(v), name)
+		require.EqualValues(t, 11, ChooseIncarnation(v, 10_000), name)
+		require.EqualValues(t, 12, ChooseIncarnation(v, 12_000), name)
 	}
 }
 
@@ -159,5 +160,6 @@ func TestCompletionHasTheHighestMarkAndALossAfterTheAcknowledgedOne(t *testing.T
 	v.States[0].Status.DataLoss.AcknowledgedAt = 100
 	attempt, _ := runAttempt(v)
 	expected := Completion{Mark: 2, DataLoss: replica.DataLoss{DetectedAt: 101, Members: cluster.NewSet(0, 1)}}
+	expected.Fork = replica.Fork{DiskEpoch: record.Epoch{Incarnation: 2}, Incarnation: testIncarnation, Mark: 2}
 	require.Equal(t, expected, attempt.PlanCompletion(v, 50))
 }

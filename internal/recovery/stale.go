@@ -39,6 +39,9 @@ func (v *View) PlanDropPass() (donors []int, isUnneeded bool) {
 
 // CanDropRecords reports whether a drop pass can decide about every record.
 func (v *View) CanDropRecords() bool {
+	if v.SelectAbandoned().Contains(v.Self) && v.selectVouched() == 0 {
+		return false
+	}
 	return v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectVouched() == v.Members
 }
 
@@ -78,9 +81,17 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		}
 		clockFloor = max(clockFloor, v.States[member].Status.ClockFloor)
 	}
+	self := v.States[v.Self].Status
+	// A purge that a fork has undone says nothing about the writes after that fork.
+	if mark, found := FindUndonePurge(self.GetGossip(), &self.MinEpochs); found && self.DiskEpoch == (record.Epoch{}) {
+		clockFloor = min(clockFloor, mark-1)
+	}
+	isAbandoned := isAbandoned(v.Self, self, &self.Forks)
 	switch {
-	case references == 0:
+	case references == 0, isAbandoned && !v.CanDropRecords():
 		return VerdictWait
+	case isAbandoned:
+		return VerdictDrop
 	case !hasNewer && local.Version.Time > clockFloor:
 		return VerdictKeep // It is newer than every purged tombstone.
 	case isMajorityLost && !hasNewer && (hasOlder || local.Tombstone):

@@ -11,6 +11,8 @@
 //     more than the highest known incarnation therefore exceeds all that were used.
 //   - A record is removed without a tombstone only if a peer has a newer one, a
 //     cover of the voters lacks it, or an operator has vouched for that.
+//   - No one copies from a disk whose state a replica.Fork has discarded, and only an
+//     operator's assertion removes its records.
 package recovery
 
 import (
@@ -36,14 +38,19 @@ type State struct {
 	RolledBack, Cleared bool
 }
 
-// IsStale reports whether the disk may hold records whose tombstones are purged.
-func (s *State) IsStale(minimum record.Epoch) bool {
-	return s.IndexRebuilt || s.DiskEpoch.Less(minimum)
+// IsStale reports whether the disk may hold records whose tombstones are purged, or
+// that a fork of member self has discarded.
+func (s *State) IsStale(self int, minimum record.Epoch) bool {
+	return s.IndexRebuilt || s.DiskEpoch.Less(minimum) || s.isAbandoned(self)
+}
+
+func (s *State) isAbandoned(self int) bool {
+	return !s.Cleared && s.Gossip.Forks.IsAbandoned(self, s.Checkpoint)
 }
 
 // IsRolledBack reports whether the disk is known to lack commits of member self.
 func (s *State) IsRolledBack(self int, minimum record.Epoch) bool {
-	return s.RolledBack || s.IsStale(minimum) || s.Checkpoint.Less(s.Gossip.Checkpoints[self])
+	return s.RolledBack || s.IsStale(self, minimum) || s.Checkpoint.Less(s.Gossip.Checkpoints[self])
 }
 
 // HasLostData is replica.StatusReply.DataLost. A disk without an epoch has never voted.
@@ -57,7 +64,9 @@ func (s *State) FindVotingBlocker(self int, minimum record.Epoch, observed uint6
 	switch {
 	case s.IndexRebuilt:
 		return "the index was rebuilt"
-	case s.IsStale(minimum):
+	case s.isAbandoned(self):
+		return "the disk is from a history that the cluster has discarded"
+	case s.IsStale(self, minimum):
 		return fmt.Sprintf("disk epoch %s is below the minimum %s", s.DiskEpoch, minimum)
 	case observed > s.Incarnation:
 		return fmt.Sprintf("incarnation %d is superseded by %d", s.Incarnation, observed)

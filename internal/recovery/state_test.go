@@ -47,7 +47,7 @@ func TestEachChangeOfAVoterMakesEarlierCopiesOld(t *testing.T) {
 		require.Empty(t, state.FindVotingBlocker(0, noMinimum, 0))
 		copied.Gossip.Merge(&state.Gossip)
 		require.True(t, copied.IsRolledBack(0, noMinimum))
-		require.False(t, copied.IsStale(noMinimum))
+		require.False(t, copied.IsStale(0, noMinimum))
 		require.Contains(t, copied.FindVotingBlocker(0, noMinimum, 0), "old copy")
 	}
 }

@@ -19,7 +19,7 @@ const (
 	DiskIntact                // No loss is known, as after a reboot.
 	DiskNew                   // It is empty, and no one knows the member to have voted.
 	DiskRolledBack            // It is known to be old or emptied.
-	DiskStale                 // It is old, and may hold records whose tombstones are purged.
+	DiskStale                 // It may hold records whose tombstones are purged, or that a fork has discarded.
 )
 
 // ClassifyDisk returns the state of the disk of member. known is the caller's own
@@ -32,6 +32,8 @@ func ClassifyDisk(member int, status, known *replica.StatusReply) DiskState {
 	switch {
 	// A voter with an old disk was restored with its memory, and has yet to notice.
 	case status.Stale, status.DiskEpoch.Less(known.MinEpochs[member]), status.Voting && isOld:
+		return DiskStale
+	case isAbandoned(member, status, &known.Forks), RevealsUndonePurge(status.GetGossip(), &status.MinEpochs, &known.MinEpochs):
 		return DiskStale
 	case status.Voting:
 		return DiskVoting

@@ -23,11 +23,11 @@ const (
 // Vouch asserts that the current disks among the reachable members hold every
 // acknowledged write. Each recovering member then votes once it has synced with the
 // others, as if there were no further members. If all members are reachable, stale
-// disks drop the records that no current one holds.
+// disks drop the records that no current one holds. Disks from a discarded history do so too.
 //
 // Vouch fails as recovery.View.CheckVouch does. The assertion lapses when one of the
-// members restarts. Vouch returns when a majority votes, or after a few seconds if the
-// members have accepted the assertion and are still copying records.
+// members restarts. Vouch returns when a majority votes and no such disk is left, or after a few
+// seconds if the members have accepted the assertion and are still copying records.
 func (r *Repairer) Vouch(ctx context.Context) error {
 	var previous replica.VouchRequest
 	// The first round merges what the members know about each other's disks.
@@ -39,7 +39,7 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 		if err == nil {
 			err = view.CheckVouch()
 		}
-		if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) {
+		if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) && view.SelectAbandoned() == 0 {
 			return err
 		}
 		reachable := slices.Collect(view.SelectReachable().All())

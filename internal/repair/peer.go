@@ -32,7 +32,9 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 	defer cancel()
 	var status *replica.StatusReply
 	if recordIncarnation {
+		// A checkpoint without its fork would replace the member's evidence against that fork.
 		gossip := &replica.Gossip{Incarnations: local.Incarnations}
+		gossip.Forks[r.cluster.Self] = local.Forks[r.cluster.Self]
 		gossip.Checkpoints[r.cluster.Self].Incarnation = local.Checkpoint.Incarnation
 		status, err = r.cluster.Replicas[member].MergeGossip(ctx, gossip)
 	} else {

@@ -27,6 +27,9 @@ func (r *Repairer) runRecovery(ctx context.Context) {
 		return
 	}
 	run := &recoveryRun{Repairer: r, generation: r.restartRecovery()}
+	if local, err := r.getLocalStatus(ctx); err == nil {
+		run.InitialForks = local.Forks
+	}
 	for lastFailure := ""; ctx.Err() == nil && !run.isAbandoned(); {
 		voted, err := run.advance(ctx)
 		if voted {
@@ -63,6 +66,8 @@ func (r *Repairer) restartRecovery() (generation uint64) {
 }
 
 func (c *recoveryRun) isAbandoned() bool { return c.tracker.getState().generation != c.generation }
+
+func (c *recoveryRun) getMicroseconds() uint64 { return uint64(max(0, c.options.Now().UnixMicro())) }
 
 // advance does all that the reachable peers allow, and reports whether the
 // member now votes.
@@ -105,7 +110,7 @@ func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
 	if err != nil || !c.NeedsIncarnation(view) {
 		return view, err
 	}
-	incarnation := recovery.ChooseIncarnation(view)
+	incarnation := recovery.ChooseIncarnation(view, c.getMicroseconds())
 	if err := c.reserveIncarnation(ctx, view, incarnation); err != nil {
 		return nil, fmt.Errorf("reserve a new incarnation: %w", err)
 	}
@@ -209,7 +214,7 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *session) error
 
 // completeRecovery takes the steps from the last sync to the first vote.
 func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View) error {
-	completion := c.PlanCompletion(view, uint64(max(0, c.options.Now().UnixMicro())))
+	completion := c.PlanCompletion(view, c.getMicroseconds())
 	if completion.NeedsProof {
 		if err := c.proveVotes(ctx, record.AllVersions, unknownCount); err != nil {
 			return fmt.Errorf("check the votes on an old disk: %w", err)
@@ -221,6 +226,7 @@ func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View)
 	}
 	// The donors' vectors may name incarnations that only they had recorded.
 	gossip := &replica.Gossip{Incarnations: c.local.GetHeader().Incarnations, DataLoss: completion.DataLoss}
+	gossip.Forks.Add(view.Self, completion.Fork)
 	if _, err := c.mergeGossip(ctx, gossip); err != nil {
 		return err
 	}

@@ -55,7 +55,9 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 	if c.dropAttempts == 0 || view.CanDropRecords() {
 		c.setPhase(PhaseDropping)
 	}
-	if view.States[view.Self].Status.Digest.Count > pullFirstThreshold {
+	// Until the operator vouches, a pull must not replace the records that an export of a discarded history needs.
+	mayPull := view.CanDropRecords() || !view.SelectAbandoned().Contains(view.Self)
+	if mayPull && view.States[view.Self].Status.Digest.Count > pullFirstThreshold {
 		// The pull only saves queries, and on a full disk only the drop makes room for it.
 		c.logFailure(ctx, "the pull before a drop pass failed", c.pullOnce(ctx, donor))
 	}

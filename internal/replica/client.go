@@ -15,8 +15,16 @@ func selectLane(lane Lane, background bool) Lane {
 	return lane
 }
 
+// GetStatus repeats a call that was encoded before the connection had its version. That reply
+// has the member's checkpoints without the forks that qualify them.
 func (c client) GetStatus(ctx context.Context, request *StatusRequest) (*StatusReply, error) {
-	return call[StatusReply](ctx, c, LaneQuery, methodGetStatus, request)
+	for {
+		version := c.GetProtocolVersion()
+		reply, err := call[StatusReply](ctx, c, LaneQuery, methodGetStatus, request)
+		if err != nil || c.GetProtocolVersion() <= version {
+			return reply, err
+		}
+	}
 }
 
 func (c client) Query(ctx context.Context, request *QueryRequest) (*QueryReply, error) {

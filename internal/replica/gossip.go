@@ -13,6 +13,7 @@ type Gossip struct {
 	// Checkpoints has the highest known StatusReply.Checkpoint of each member.
 	Checkpoints record.Epochs
 	DataLoss    DataLoss
+	Forks       Forks
 }
 
 // Merge raises each field of g to that of other.
@@ -20,6 +21,7 @@ func (g *Gossip) Merge(other *Gossip) {
 	g.Incarnations.Merge(&other.Incarnations)
 	g.Checkpoints.Merge(&other.Checkpoints)
 	g.DataLoss.Merge(other.DataLoss)
+	g.Forks.Merge(&other.Forks)
 }
 
 // Includes reports whether merging other would leave g unchanged.
@@ -34,6 +36,9 @@ func (g *Gossip) Code(c *wire.Codec) {
 	g.Incarnations.Code(c)
 	g.Checkpoints.Code(c)
 	g.DataLoss.Code(c)
+	if c.GetVersion() >= forkVersion {
+		g.Forks.Code(c)
+	}
 }
 
 // DataLoss is the last recovery in which a majority of the disks had lost data.
@@ -62,10 +67,14 @@ func (l *DataLoss) Merge(other DataLoss) {
 func (l *DataLoss) Code(c *wire.Codec) {
 	wire.Int(c, &l.DetectedAt)
 	wire.Int(c, &l.AcknowledgedAt)
-	members := uint64(l.Members)
-	wire.Int(c, &members)
+	codeMembers(c, &l.Members)
+}
+
+func codeMembers(c *wire.Codec, members *cluster.Set) {
+	bits := uint64(*members)
+	wire.Int(c, &bits)
 	if c.IsDecoding() {
-		l.Members = cluster.Set(members)
+		*members = cluster.Set(bits)
 	}
 }
 

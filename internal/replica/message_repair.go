@@ -22,10 +22,11 @@ type StatusReply struct {
 	// MinEpochs has, for each member, the lowest epoch that this one accepts.
 	MinEpochs record.Epochs
 	// Checkpoint rises after each change that the member makes as a voter.
-	// Checkpoints and DataLoss are those of its Gossip.
+	// Checkpoints, DataLoss and Forks are those of its Gossip.
 	Checkpoint  record.Epoch
 	Checkpoints record.Epochs
 	DataLoss    DataLoss
+	Forks       Forks
 	// Mark is above the Time of every proposal that the member has answered.
 	Mark uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
@@ -67,7 +68,7 @@ type StatusReply struct {
 
 // GetGossip returns what the member knows about all members.
 func (r *StatusReply) GetGossip() *Gossip {
-	return &Gossip{Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss}
+	return &Gossip{Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss, Forks: r.Forks}
 }
 
 // HasSpaceFor reports whether the member accepts a new object whose body has size bytes.
@@ -82,6 +83,9 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	r.Checkpoint.Code(c)
 	r.Checkpoints.Code(c)
 	r.DataLoss.Code(c)
+	if c.GetVersion() >= forkVersion {
+		r.Forks.Code(c)
+	}
 	wire.Int(c, &r.Mark)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)
 	c.String(&r.Reason)

@@ -6,7 +6,7 @@ import "fmt"
 // wire.Codec.GetVersion or Transport.GetProtocolVersion is at least the new version. Raising MinProtocolVersion
 // ends rolling upgrades from the releases that have no higher version.
 const (
-	ProtocolVersion    = 3
+	ProtocolVersion    = 4
 	MinProtocolVersion = 2
 )
 

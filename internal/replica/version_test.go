@@ -41,3 +41,23 @@ func TestRequestInUnsupportedVersionNeverReachesTarget(t *testing.T) {
 		require.Nil(t, target.request)
 	}
 }
+
+// negotiatingTransport has the lowest version until its first call has connected.
+type negotiatingTransport struct {
+	transportFunc
+	version int
+}
+
+func (n *negotiatingTransport) GetProtocolVersion() int { return n.version }
+
+func TestFirstStatusOfAConnectionHasAllFields(t *testing.T) {
+	target, _ := newRecorder()
+	transport := &negotiatingTransport{version: MinProtocolVersion}
+	transport.transportFunc = func(_ Lane, request []byte) ([]byte, error) {
+		transport.version = ProtocolVersion
+		return slices.Concat(Serve(t.Context(), target, request)...), nil
+	}
+	status, err := NewClient(transport).GetStatus(t.Context(), &StatusRequest{})
+	require.NoError(t, err)
+	require.Equal(t, target.reply, status)
+}

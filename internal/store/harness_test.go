@@ -91,7 +91,7 @@ func (h *harness) open(disk *vfs.MemFS) {
 }
 
 func (h *harness) vote() {
-	incarnation := h.GetHeader().Incarnations[0] + 1
+	incarnation := max(h.GetHeader().Incarnations[0], h.votingState.Load().Gossip.Checkpoints[0].Incarnation) + 1
 	require.NoError(h.t, h.BeginIncarnation(incarnation))
 	require.NoError(h.t, h.StartVoting(incarnation))
 }

@@ -47,7 +47,7 @@ func (s *Store) updateVotingState(update func(*votingState)) {
 	next := *previous
 	update(&next)
 	next.observed.Merge(&next.Gossip.Incarnations)
-	next.stale = next.IsStale(next.MinEpochs[s.options.Member])
+	next.stale = next.IsStale(s.options.Member, next.MinEpochs[s.options.Member])
 	if blocker := next.findVotingBlocker(s.options.Member); next.voting && blocker != "" {
 		next.stopVoting(blocker)
 	}
@@ -56,6 +56,7 @@ func (s *Store) updateVotingState(update func(*votingState)) {
 	} else if previous.voting {
 		s.lifecycle.SetWitness(0)
 	}
+	s.options.Witness.MergeCheckpoints(&next.Gossip.Checkpoints)
 	s.votingState.Store(&next)
 }
 
@@ -93,8 +94,11 @@ func (s *Store) restoreVotingState() error {
 	if s.votingState.Load().voting {
 		return nil
 	}
-	if isRolledBack {
+	// If all disks were restored, only a witness knows that those of the rebooted members are old too.
+	witnessed := &replica.Gossip{Checkpoints: s.options.Witness.GetCheckpoints()}
+	if isRolledBack || s.votingState.Load().Checkpoint.Less(witnessed.Checkpoints[s.options.Member]) {
 		err := s.update(func(t *transaction) error {
+			t.state.Gossip.Merge(witnessed)
 			t.state.IndexRebuilt = t.state.IndexRebuilt || position.HasGaps
 			t.state.RolledBack, t.mustLog = true, true
 			return nil
@@ -219,7 +223,7 @@ func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*repl
 		gossip := *request // The commit may outlast the call.
 		s.ObserveIncarnations(&gossip.Incarnations)
 		err := s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
-			t.state.Gossip.Merge(&gossip)
+			t.state.MergeGossip(s.options.Member, &gossip, uint64(max(0, s.options.Now().UnixMicro())))
 			return nil
 		}})
 		if err != nil {
@@ -238,7 +242,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 	contents, m, self := s.index.GetOverview(), s.votingState.Load(), s.options.Member
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
-		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss,
+		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
 		IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),

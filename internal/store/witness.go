@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"plenum/internal/record"
 )
 
 // Witness remembers, outside the data directory, the hash of the log up to the
@@ -18,24 +20,56 @@ import (
 type Witness interface {
 	Load() uint64
 	Store(history uint64)
+	// MergeCheckpoints raises the highest known checkpoint of each member, which is kept
+	// also while the member does not vote. Its calls must not overlap.
+	MergeCheckpoints(checkpoints *record.Epochs)
+	GetCheckpoints() record.Epochs
+}
+
+// checkpointWords implements the methods of Witness for checkpoints.
+type checkpointWords [record.MaxMembers]struct{ incarnation, counter atomic.Uint64 }
+
+func (w *checkpointWords) GetCheckpoints() (checkpoints record.Epochs) {
+	for member := range w {
+		checkpoints[member] = record.Epoch{Incarnation: w[member].incarnation.Load(), Counter: w[member].counter.Load()}
+	}
+	return checkpoints
+}
+
+func (w *checkpointWords) MergeCheckpoints(checkpoints *record.Epochs) {
+	for member, stored := range w.GetCheckpoints() {
+		if next := checkpoints[member]; stored.Less(next) {
+			// In this order, a killed process leaves no value above next.
+			w[member].counter.Store(0)
+			w[member].incarnation.Store(next.Incarnation)
+			w[member].counter.Store(next.Counter)
+		}
+	}
 }
 
 // MemoryWitness is a Witness for stores that are reopened within one process.
 // A new one stands for a reboot.
-type MemoryWitness struct{ atomic.Uint64 }
+type MemoryWitness struct {
+	atomic.Uint64
+	checkpointWords
+}
 
 // NewMemoryWitness returns an empty witness.
 func NewMemoryWitness() *MemoryWitness { return new(MemoryWitness) }
 
 const (
-	bootIDPath      = "/proc/sys/kernel/random/boot_id"
-	witnessMagic    = "plenum witness 1\n"
-	witnessFileSize = 128
+	bootIDPath        = "/proc/sys/kernel/random/boot_id"
+	witnessMagic      = "plenum witness 1\n"
+	checkpointsOffset = 128
+	witnessFileSize   = checkpointsOffset + 16*record.MaxMembers
 )
 
 // fileWitness is a shared mapping of the history word, then witnessMagic and
-// the boot ID. An update is one store instruction, so it cannot be torn.
-type fileWitness struct{ history *atomic.Uint64 }
+// the boot ID, and the checkpoints. An update of a word is one store instruction, so it cannot be torn.
+type fileWitness struct {
+	history     *atomic.Uint64
+	checkpoints *checkpointWords
+}
 
 // NewFileWitness opens or creates the witness file name in directory, which
 // should be memory-backed. A file from another boot counts as empty.
@@ -48,10 +82,13 @@ func NewFileWitness(directory, name string) (Witness, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open witness %q in %s: %w", name, directory, err)
 	}
-	witness := &fileWitness{history: (*atomic.Uint64)(unsafe.Pointer(&mapping[0]))}
+	witness := &fileWitness{
+		history:     (*atomic.Uint64)(unsafe.Pointer(&mapping[0])),
+		checkpoints: (*checkpointWords)(unsafe.Pointer(&mapping[checkpointsOffset])),
+	}
 	runtime.AddCleanup(witness, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	if label := append([]byte(witnessMagic), bootID...); !bytes.HasPrefix(mapping[8:], label) {
-		witness.Store(0)
+		clear(mapping)
 		copy(mapping[8:], label)
 	}
 	return witness, nil
@@ -81,5 +118,15 @@ func (w *fileWitness) Load() uint64 {
 
 func (w *fileWitness) Store(history uint64) {
 	w.history.Store(history)
+	runtime.KeepAlive(w)
+}
+
+func (w *fileWitness) GetCheckpoints() record.Epochs {
+	defer runtime.KeepAlive(w)
+	return w.checkpoints.GetCheckpoints()
+}
+
+func (w *fileWitness) MergeCheckpoints(checkpoints *record.Epochs) {
+	w.checkpoints.MergeCheckpoints(checkpoints)
 	runtime.KeepAlive(w)
 }

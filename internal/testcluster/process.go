@@ -17,6 +17,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
@@ -141,6 +142,14 @@ func (w processWitness) Store(history uint64) {
 	defer w.process.crashMutex.RUnlock()
 	if w.process.ctx.Err() == nil {
 		w.Witness.Store(history)
+	}
+}
+
+func (w processWitness) MergeCheckpoints(checkpoints *record.Epochs) {
+	w.process.crashMutex.RLock()
+	defer w.process.crashMutex.RUnlock()
+	if w.process.ctx.Err() == nil {
+		w.Witness.MergeCheckpoints(checkpoints)
 	}
 }
 

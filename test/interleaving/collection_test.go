@@ -238,7 +238,7 @@ func TestWriteAfterPartialPurgeExceedsTombstone(t *testing.T) {
 
 		// This is the step of recovery that client writes need. B has not yet
 		// learned its peers' clock floors.
-		require.NoError(s.t, s.Nodes[nodeB].GetStore().BeginIncarnation(100))
+		require.NoError(s.t, s.Nodes[nodeB].GetStore().BeginIncarnation(s.Nodes[nodeB].GetStatus().Incarnation+100))
 		s.write(nodeB, key, "new")
 		tombstone := s.getLocalEntry(nodeC, key)
 		require.True(s.t, tombstone.Tombstone)

@@ -1,12 +1,14 @@
 package interleaving
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
+	"plenum/internal/testcluster"
 )
 
 // A and B see each other as merely old until the current disk of C reveals the purge.
@@ -75,4 +77,142 @@ func TestDropPassRemovesSuspectMarksOfDeletedObjects(t *testing.T) {
 		}
 		s.requireFinalValue(key, absent)
 	})
+}
+
+// returnClusterTo restores the first len(disks) members, wipes the others, and reboots all.
+func (s *script) returnClusterTo(disks []testcluster.Disk) {
+	for member, node := range s.Nodes {
+		if node.WipeDisk(); member < len(disks) {
+			node.RestoreDisk(disks[member])
+		}
+	}
+	s.rebootAll()
+	s.StartRepair()
+	s.WaitUntilVoting()
+	require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
+}
+
+// The whole cluster returns to an earlier state. A alone is then restored from a backup of the
+// discarded history, which has seen more reboots than the current one.
+func TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster(t *testing.T) {
+	t.Parallel()
+	for _, restored := range [][]int{{}, {nodeA}, {nodeA, nodeB, nodeC}} {
+		t.Run(fmt.Sprint(len(restored), " restored disks"), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, 3, func(s *script) {
+				s.write(nodeA, key, "deleted")
+				first := s.copyDisks(restored)
+				for range 3 {
+					s.rebootAll()
+					s.requireFinalValue(key, "deleted")
+				}
+				s.write(nodeA, "o/purged", absent)
+				s.write(nodeA, "o/discarded", "discarded")
+				s.requireFinalValue("o/purged", absent)
+				second := s.Nodes[nodeA].CopyDisk()
+
+				s.returnClusterTo(first)
+				s.write(nodeB, "o/new", "new")
+				s.write(nodeB, key, absent)
+				s.requireFinalValue(key, absent)
+
+				s.rebootFromCopies([]testcluster.Disk{second})
+				time.Sleep(settleTime)
+				for via := range s.Nodes {
+					require.Equal(s.t, []string{"o/new"}, s.listKeys(via, 10))
+					s.requireRead(via, "o/discarded", absent)
+				}
+				require.Positive(s.t, s.getLocalEntry(nodeA, "o/discarded").Size, "a possible last copy was dropped")
+				require.True(s.t, s.followAdvice())
+				s.requireFinalValue("o/new", "new")
+				require.Equal(s.t, []string{"o/new"}, s.listKeys(nodeA, 10))
+				s.requireDataLossReport(false)
+			})
+		})
+	}
+}
+
+// Every disk is restored or emptied, and only the last host has not rebooted.
+func TestOneWitnessRevealsTheLossOfAllDisks(t *testing.T) {
+	t.Parallel()
+	for _, isEmptied := range []bool{false, true} {
+		runScript(t, 3, func(s *script) {
+			disks := s.copyDisks([]int{nodeA, nodeB, nodeC})
+			s.StartRepair()
+			s.write(nodeA, key, "lost")
+			time.Sleep(checkpointTime)
+			for member, node := range s.Nodes {
+				if node.RestoreDisk(disks[member]); isEmptied {
+					node.WipeDisk()
+				}
+				if member != nodeC {
+					node.LosePower()
+				}
+			}
+			for _, node := range s.Nodes {
+				node.Start()
+			}
+			s.requireFinalValue(key, absent)
+			s.requireDataLossReport(true)
+		})
+	}
+}
+
+// vouchForCopies restores A and B after a power loss, and vouches for them while C is off.
+func (s *script) vouchForCopies(disks []testcluster.Disk) {
+	for _, node := range s.Nodes {
+		node.LosePower()
+	}
+	s.rebootFromCopies(disks)
+	time.Sleep(checkpointTime)
+	require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
+	s.WaitUntilVoting()
+	s.write(nodeA, "o/after-vouch", "after")
+}
+
+// The clocks are fast during the delete, so that its tombstone is above the write after the vouch.
+func TestCurrentDiskOverrulesVouchForStaleDisks(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "deleted")
+		disks := s.copyDisks([]int{nodeA, nodeB})
+		s.Nodes[nodeA].SetClockOffset(time.Hour)
+		s.write(nodeA, key, absent)
+		s.Nodes[nodeA].SetClockOffset(0)
+		s.write(nodeA, "o/before-vouch", "before")
+		s.requireFinalValue(key, absent)
+		time.Sleep(checkpointTime)
+		s.vouchForCopies(disks)
+
+		s.Nodes[nodeC].Start()
+		s.StartRepair()
+		time.Sleep(settleTime)
+		s.requireDataLossReport(true)
+		s.requireReadOrRefusal(key, absent, nodeA, nodeB, nodeC)
+		require.Positive(s.t, s.getLocalEntry(nodeA, key).Size, "a possible last copy was dropped")
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/before-vouch", "before")
+		s.requireFinalValue("o/after-vouch", "after")
+	})
+}
+
+func TestReturningMemberReportsLossOnlyAfterVouchForOldDisks(t *testing.T) {
+	t.Parallel()
+	for _, isOld := range []bool{false, true} {
+		runScript(t, 3, func(s *script) {
+			s.write(nodeA, "o/purged", absent)
+			s.requireFinalValue("o/purged", absent)
+			disks := s.copyDisks([]int{nodeA, nodeB})
+			s.write(nodeA, key, "value")
+			time.Sleep(checkpointTime)
+			if !isOld {
+				disks = s.copyDisks([]int{nodeA, nodeB})
+			}
+			s.vouchForCopies(disks)
+			s.Nodes[nodeC].Start()
+			s.requireFinalValue(key, "value")
+			s.requireDataLossReport(isOld)
+		})
+	}
 }

@@ -203,6 +203,10 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	t.Cleanup(r.recorder.Close) // It runs after the cluster has stopped, which ends every handler.
 	r.cluster = testcluster.New(t, options)
 	b.cluster = r.cluster
+	if seed >= firstRestoreSeed {
+		r.simulateRestores(seed)
+		return
+	}
 	creation := r.recorder.CreateBucket(t.Context(), history.Target{})
 	require.True(t, creation.IsSuccess(), "%s", creation)
 	faults := newInjector(r, rand.New(rand.NewPCG(seed, 1<<32)))

@@ -24,8 +24,8 @@ func (m *MemberState) Code(c *wire.Codec) {
 	m.MinEpochs.Code(c)
 	wire.Int(c, &m.ClockFloor)
 	hasMark, hasCheckpoints := m.Mark != 0, m.Gossip.Checkpoints != record.Epochs{}
-	hasDataLoss := m.Gossip.DataLoss != replica.DataLoss{}
-	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss)
+	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks)
 	if hasMark {
 		wire.Int(c, &m.Mark)
 	}
@@ -36,11 +36,18 @@ func (m *MemberState) Code(c *wire.Codec) {
 	if hasDataLoss {
 		m.Gossip.DataLoss.Code(c)
 	}
+	if hasForks {
+		m.Gossip.Forks.Code(c)
+	}
 	m.Scrub.Code(c)
 }
 
-// MergeFences raises the minimum epochs and the clock floor.
+// MergeFences raises the minimum epochs and the clock floor. If they show that an operator
+// has vouched for a stale disk, this disk becomes stale too.
 func (m *MemberState) MergeFences(minEpochs *record.Epochs, clockFloor uint64) {
+	if recovery.RevealsUndonePurge(&m.Gossip, &m.MinEpochs, minEpochs) {
+		m.DiskEpoch = record.Epoch{}
+	}
 	m.MinEpochs.Merge(minEpochs)
 	m.ClockFloor = max(m.ClockFloor, clockFloor)
 }

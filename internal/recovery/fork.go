@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"slices"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+// isAbandoned reports whether the disk of member, which has status, is from a history that
+// one of forks has discarded, and has had no drop pass since.
+func isAbandoned(member int, status *replica.StatusReply, forks *replica.Forks) bool {
+	return !status.Cleared && forks.IsAbandoned(member, status.Checkpoint)
+}
+
+// SelectAbandoned returns the members whose disks are from a discarded history.
+func (v *View) SelectAbandoned() (members cluster.Set) {
+	for member := range v.Select(DiskStale).All() {
+		if isAbandoned(member, v.States[member].Status, &v.States[v.Self].Status.Forks) {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// FindUndonePurge returns the lowest Fork.Mark of the disks in gossip for which an operator has vouched
+// although they predate a purge in minEpochs. A fork is final once all its absent members have recovered.
+func FindUndonePurge(gossip *replica.Gossip, minEpochs *record.Epochs) (mark uint64, found bool) {
+	for member := range gossip.Forks {
+		for _, fork := range gossip.Forks.Get(member) {
+			if !fork.SkipsPurge(minEpochs[member]) || found && mark <= fork.Mark {
+				continue
+			}
+			for absent := range fork.Absent.All() {
+				if gossip.Checkpoints[absent].Incarnation < fork.Incarnation {
+					mark, found = fork.Mark, true
+				}
+			}
+		}
+	}
+	return mark, found
+}
+
+// RevealsUndonePurge reports whether FindUndonePurge succeeds with the minimum epochs revealed, but not with
+// held. A disk with gossip and held may then have copied deleted objects, whatever its own epoch is.
+func RevealsUndonePurge(gossip *replica.Gossip, held, revealed *record.Epochs) bool {
+	merged := *held
+	merged.Merge(revealed)
+	_, wasKnown := FindUndonePurge(gossip, held)
+	_, isKnown := FindUndonePurge(gossip, &merged)
+	return isKnown && !wasKnown
+}
+
+// MergeGossip merges other into the gossip of member self. It reports a data loss if an operator has vouched
+// for a disk of which self has seen a later state. now is in microseconds.
+func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) {
+	var old cluster.Set
+	for member := range other.Forks {
+		for _, fork := range other.Forks.Get(member) {
+			if fork.Absent.Contains(self) && fork.SkipsCheckpoint(s.Gossip.Checkpoints[member]) &&
+				!slices.Contains(s.Gossip.Forks.Get(member), fork) {
+				old.Add(member)
+			}
+		}
+	}
+	s.Gossip.Merge(other)
+	if old != 0 && !s.Checkpoint.Less(s.Gossip.Checkpoints[self]) {
+		s.Gossip.DataLoss.Merge(newDataLoss(old, s.Gossip.DataLoss, now))
+	}
+}
+
+// newDataLoss returns a loss of members that is pending after previous, whatever now is.
+func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) replica.DataLoss {
+	return replica.DataLoss{DetectedAt: max(now, previous.AcknowledgedAt+1), Members: members}
+}
+
+// planFork returns the fork that completion makes, or the zero Fork if the cluster has kept
+// every write that Self can have acknowledged.
+func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
+	local := v.States[v.Self].Status
+	fork := replica.Fork{Checkpoint: local.Checkpoint, DiskEpoch: local.DiskEpoch, Incarnation: a.Incarnation, Mark: completion.Mark}
+	if !v.IsCover(a.selectSynced(v, DiskVoting)) {
+		fork.Absent = v.GetPeers() &^ v.selectRequiredPeers()
+		return fork
+	}
+	// The voters may themselves have forked while Self was recovering.
+	isFork := true
+	switch v.States[v.Self].Disk {
+	case DiskIntact:
+		isFork = local.Forks != a.InitialForks
+	case DiskRolledBack:
+		isFork = completion.DataLoss.IsPending() || local.DataLoss.IsPending() || local.DataLoss.DetectedAt > local.Forks[v.Self][0].Mark
+	}
+	if !isFork {
+		return replica.Fork{}
+	}
+	return fork
+}

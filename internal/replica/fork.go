@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+const (
+	// forkVersion is the first protocol version whose gossip has forks.
+	forkVersion = 4
+	// maxForkCount is the number of forks that the gossip keeps for each member.
+	maxForkCount = 8
+)
+
+// Fork is a recovery that may have discarded a later state of the member's disk. No state between
+// Checkpoint and Incarnation is part of the cluster's history.
+type Fork struct {
+	// Checkpoint and DiskEpoch are those of the disk from which the member recovered.
+	Checkpoint, DiskEpoch record.Epoch
+	// Incarnation is the one under which it then voted. It is 0 in an unused element of Forks.
+	Incarnation uint64
+	// Mark is above the Time of each write from before the fork, and not above that of a later one.
+	Mark uint64
+	// Absent has the members that an operator's assertion left out of the recovery.
+	Absent cluster.Set
+}
+
+// SkipsCheckpoint reports whether checkpoint is one of the discarded states.
+func (f *Fork) SkipsCheckpoint(checkpoint record.Epoch) bool {
+	return f.Checkpoint.Less(checkpoint) && checkpoint.Incarnation < f.Incarnation
+}
+
+// SkipsPurge reports whether one of the discarded states confirmed a purge with the epoch minimum.
+func (f *Fork) SkipsPurge(minimum record.Epoch) bool {
+	return f.DiskEpoch.Less(minimum) && minimum.Incarnation < f.Incarnation
+}
+
+// Code implements wire.Message.
+func (f *Fork) Code(c *wire.Codec) {
+	f.Checkpoint.Code(c)
+	f.DiskEpoch.Code(c)
+	wire.Int(c, &f.Incarnation)
+	wire.Int(c, &f.Mark)
+	codeMembers(c, &f.Absent)
+}
+
+// Forks has the latest forks of each member, by descending Incarnation.
+type Forks [record.MaxMembers][maxForkCount]Fork
+
+// Get returns the forks of member. The result aliases f.
+func (f *Forks) Get(member int) []Fork {
+	if count := slices.Index(f[member][:], Fork{}); count >= 0 {
+		return f[member][:count]
+	}
+	return f[member][:]
+}
+
+// Add inserts fork, unless member has one with that Incarnation.
+func (f *Forks) Add(member int, fork Fork) {
+	forks := f[member][:]
+	index := slices.IndexFunc(forks, func(other Fork) bool { return other.Incarnation <= fork.Incarnation })
+	if index >= 0 && forks[index].Incarnation != fork.Incarnation {
+		copy(forks[index+1:], forks[index:])
+		forks[index] = fork
+	}
+}
+
+// Merge adds each fork of other.
+func (f *Forks) Merge(other *Forks) {
+	for member := range other {
+		for _, fork := range other.Get(member) {
+			f.Add(member, fork)
+		}
+	}
+}
+
+// IsAbandoned reports whether a fork of member has discarded its disk with checkpoint.
+func (f *Forks) IsAbandoned(member int, checkpoint record.Epoch) bool {
+	return slices.ContainsFunc(f.Get(member), func(fork Fork) bool { return fork.SkipsCheckpoint(checkpoint) })
+}
+
+// Code implements wire.Message.
+func (f *Forks) Code(c *wire.Codec) {
+	for member := range f {
+		forks := f.Get(member)
+		wire.Slice(c, &forks)
+		if c.IsDecoding() {
+			clear(f[member][copy(f[member][:], forks):])
+		}
+	}
+}
