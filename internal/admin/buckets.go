@@ -37,7 +37,7 @@ func sumBuckets(metrics store.Metrics) (buckets []BucketUsage) {
 	return buckets
 }
 
-// getBuckets returns nil unless request has the admin token, since bucket names are not public.
+// getBuckets returns nil if and only if request lacks the admin token, since bucket names are not public.
 // It also returns nil if the store does not answer, so that the remaining status is still served.
 func (s *Server) getBuckets(request *http.Request) []BucketUsage {
 	if s.checkToken(request) != nil {
@@ -46,7 +46,7 @@ func (s *Server) getBuckets(request *http.Request) []BucketUsage {
 	ctx, cancel := context.WithTimeout(request.Context(), pollTimeout)
 	defer cancel()
 	buckets, _ := s.buckets.get(ctx, minRefreshInterval)
-	return buckets
+	return append([]BucketUsage{}, buckets...)
 }
 
 func buildBucketTable(buckets []BucketUsage) table {

@@ -149,12 +149,12 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 	// A browser that has cached the token must not send actions for another site.
 	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxRequestSize))
 	s.http = &http.Server{
-		Handler:           s.limitRequests(guarded),
-		ReadHeaderTimeout: readTimeout,
-		IdleTimeout:       time.Minute,
-		MaxHeaderBytes:    maxRequestSize,
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
-		ConnContext:       addConnectionToContext,
+		Handler:        s.limitRequests(guarded),
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: maxRequestSize,
+		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+		ConnContext:    addConnectionToContext,
 	}
 	return s
 }
@@ -186,7 +186,7 @@ func (s *Server) RunSampler(ctx context.Context) {
 func (s *Server) pollStatus() *renderedStatus {
 	status := s.monitor.poll()
 	renderOnce := func(write func(io.Writer, *Status) error) func() document {
-		return sync.OnceValue(func() document { return renderStatus(write, status) })
+		return sync.OnceValue(func() document { return renderStatus(write, status.redactNames()) })
 	}
 	return &renderedStatus{Status: status, getJSON: renderOnce(writeStatusJSON), getPage: renderOnce(s.writePage)}
 }
@@ -203,12 +203,12 @@ func renderStatus(write func(io.Writer, *Status) error, status *Status) document
 	return renderDocument(func(output io.Writer) error { return write(output, status) })
 }
 
-// newStatusRenderer returns a function that uses the shared document unless there are buckets to add.
+// newStatusRenderer returns a function that uses the shared document unless the request has the token.
 func newStatusRenderer(
 	write func(io.Writer, *Status) error, getShared func(*renderedStatus) document,
 ) func(*renderedStatus, []BucketUsage) document {
 	return func(shared *renderedStatus, buckets []BucketUsage) document {
-		if len(buckets) == 0 {
+		if buckets == nil {
 			return getShared(shared)
 		}
 		status := *shared.Status

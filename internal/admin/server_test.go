@@ -77,6 +77,10 @@ func (s *testServer) Accept() (net.Conn, error) {
 }
 
 func startServer(t *testing.T, options Options) *testServer {
+	return startServerWithMonitor(t, options, func(s *testServer) *monitor { return newTestMonitor(func() { s.pollCount.Add(1) }) })
+}
+
+func startServerWithMonitor(t *testing.T, options Options, createMonitor func(*testServer) *monitor) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{Listener: listener}
@@ -87,7 +91,7 @@ func startServer(t *testing.T, options Options) *testServer {
 		s.gatherCount.Add(1)
 		return nil, nil
 	}
-	server := newServer(options, newTestMonitor(func() { s.pollCount.Add(1) }), prometheus.GathererFunc(gather))
+	server := newServer(options, createMonitor(s), prometheus.GathererFunc(gather))
 	served := make(chan error)
 	go func() { served <- server.Serve(s) }()
 	t.Cleanup(func() {
@@ -247,4 +251,16 @@ func TestMetricsShowStallsLossBacklogAndConfiguration(t *testing.T) {
 	} {
 		require.Contains(t, text.String(), "\nplenum_"+line+"\n")
 	}
+}
+
+func TestRequestWithATruncatedBodyEnds(t *testing.T) {
+	t.Parallel()
+	connection, err := net.Dial("tcp", startServer(t, Options{}).Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(6*readTimeout)))
+	_, err = io.WriteString(connection, "POST /v1/keys HTTP/1.1\r\nHost: node\r\nContent-Length: 2\r\n\r\n{")
+	require.NoError(t, err)
+	_, err = io.ReadAll(connection)
+	require.NoError(t, err)
 }
