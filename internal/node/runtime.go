@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/config"
+	"plenum/internal/store/filecache"
 )
 
 const (
@@ -36,7 +37,8 @@ func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) i
 // environment take precedence.
 func TuneGarbageCollector(ctx context.Context, settings *config.Config) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(settings.MemoryLimit.Bytes)
+		limit := settings.MemoryLimit.Bytes
+		debug.SetMemoryLimit(limit - min(filecache.HugePageBytes, limit/garbageLimitDivisor))
 	}
 	if os.Getenv("GOGC") != "" {
 		return

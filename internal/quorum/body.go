@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
 	"plenum/internal/recycle"
@@ -49,7 +52,7 @@ type Body struct {
 }
 
 // IsUnchunked reports whether a Body of v is expected to hold its whole range in memory instead of one chunk.
-// It does unless v has blobs, or this node's page cache has the body.
+// It does unless v has blobs, or this node's page cache has the body. Of blobs, it holds a range of up to MaxTileRangeBytes.
 func (c *Coordinator) IsUnchunked(v *Value) bool {
 	switch {
 	case len(v.Blobs) > 0 || v.isLocal && v.Size <= chunkSize:
@@ -78,7 +81,17 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		_ = b.Close()
 		return nil, err
 	}
+	if b.offset < b.end {
+		b.pinBody()
+	}
 	return b, nil
+}
+
+// pinBody keeps an overwrite from freeing the local copy before the client has read the remainder.
+func (b *Body) pinBody() {
+	if b.unpin == nil && b.value.isLocal {
+		b.unpin = b.coordinator.cluster.Local.PinBody(&b.value.LocalEntry)
+	}
 }
 
 // selectBlobs moves to the first blob of the range, and returns those that the range overlaps.
@@ -97,6 +110,9 @@ func (b *Body) selectBlobs() []record.Blob {
 // advanceToBlob moves to the blob that contains b.offset.
 func (b *Body) advanceToBlob() {
 	blobs, index, start := b.value.Blobs, b.blobIndex, b.blobStart
+	for ; b.offset < start; index-- {
+		start -= blobs[index-1].Size
+	}
 	for ; b.offset >= start+blobs[index].Size; index++ {
 		start += blobs[index].Size
 	}
@@ -136,6 +152,7 @@ func (b *Body) LimitChunks(limit, unreadBytes int) {
 		b.value.Location, b.value.isLocal = replica.Location{}, false
 		b.retryLocalLookup()
 	}
+	b.pinBody()
 }
 
 func (b *Body) releaseBuffer() {
@@ -233,6 +250,10 @@ func (b *Body) readCachedChunk(length int64) []byte {
 	} else if location := &b.value.Location; location.File == 0 {
 		return location.Inline[b.offset:][:length]
 	}
+	// A wait for a disk must come before the first byte, while a proxy can still repeat the request.
+	if !b.hasLoaded && length > chunkSize && !b.coordinator.cluster.Local.EstimateRead(&b.value.LocalEntry, b.offset, length).IsCached {
+		return nil
+	}
 	if b.buffer == nil {
 		alignedEnd := min((b.end+readAlignment-1)/readAlignment*readAlignment, b.value.Size)
 		alignedLength := alignedEnd - b.offset/readAlignment*readAlignment
@@ -252,24 +273,45 @@ func (b *Body) loadBody() error {
 	b.releaseBuffer()
 	read := b.newContentRead(length)
 	read.canRestart = !b.hasLoaded
-	return b.loadReplies(read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
+	return b.loadReplies(c.content.readParts(b.ctx, read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
 		if member == c.cluster.Self && read.entry != nil {
 			return c.cluster.Local.ReadEntryBody(ctx, read.entry, offset, length)
 		}
 		request := &replica.ReadBodyRequest{KeyVersion: read.KeyVersion, Offset: offset, Length: length}
 		return c.replicas[member].ReadBody(ctx, request)
-	})
+	}))
 }
 
+// loadBlobChunk loads one chunk, or at first all chunks of a tile's range, so that no wait follows its first byte.
 func (b *Body) loadBlobChunk() error {
-	b.advanceToBlob()
-	c, blob, blobStart := b.coordinator, b.value.Blobs[b.blobIndex], b.blobStart
-	offset := b.offset - blobStart
-	read := b.newContentRead(min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize))
-	return b.loadReplies(read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
-		request := &replica.ReadBlobRequest{ID: blob.ID, Offset: offset - blobStart, Length: length, IsScan: read.isScan}
-		return c.replicas[member].ReadBlob(ctx, request)
-	})
+	c, start := b.coordinator, b.offset
+	isWhole := !b.hasLoaded && b.end-start <= MaxTileRangeBytes
+	var reads []func() ([]*replica.DataReply, error)
+	for len(reads) == 0 || isWhole && b.offset < b.end {
+		b.advanceToBlob()
+		blob, blobStart := b.value.Blobs[b.blobIndex], b.blobStart
+		offset := b.offset - blobStart
+		read := b.newContentRead(min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize))
+		b.offset += read.Length
+		reads = append(reads, func() ([]*replica.DataReply, error) {
+			return c.content.readParts(b.ctx, read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
+				request := &replica.ReadBlobRequest{ID: blob.ID, Offset: offset - blobStart, Length: length, IsScan: read.isScan}
+				return c.replicas[member].ReadBlob(ctx, request)
+			})
+		})
+	}
+	b.offset = start
+	var group errgroup.Group
+	group.SetLimit(MaxTileRangeBytes/chunkSize + 1)
+	replies := make([][]*replica.DataReply, len(reads))
+	for index, read := range reads {
+		group.Go(func() (err error) {
+			replies[index], err = read()
+			return err
+		})
+	}
+	err := group.Wait()
+	return b.loadReplies(slices.Concat(replies...), err)
 }
 
 // newContentRead describes the next length bytes. The result shares no memory with b, which its calls may outlive.
@@ -291,8 +333,7 @@ func (b *Body) newContentRead(length int64) *contentRead {
 	return read
 }
 
-func (b *Body) loadReplies(read *contentRead, readRange rangeReader) error {
-	replies, err := b.coordinator.content.readParts(b.ctx, read, readRange)
+func (b *Body) loadReplies(replies []*replica.DataReply, err error) error {
 	if err != nil {
 		// A new read tells an overwrite from damage, which replicas have now recorded.
 		if !errors.Is(err, ErrOverloaded) {
@@ -301,6 +342,6 @@ func (b *Body) loadReplies(read *contentRead, readRange rangeReader) error {
 		return fmt.Errorf("read version %s at offset %d: %w", b.value.Version, b.offset, err)
 	}
 	b.loaded, b.replies, b.nextReply = replies[0].Data, replies, 1
-	b.offset += read.Length
+	b.offset += b.GetLoadedBytes()
 	return nil
 }

@@ -19,6 +19,10 @@ import (
 const (
 	// maxDiskWait is the wait at the least busy disk from which a new GET is refused.
 	maxDiskWait = time.Second
+	// A disk's estimate is far too high just after a stall, so a refusal needs a second one after refusalConfirmationDelay.
+	refusalConfirmationDelay = maxDiskWait / 5
+	// A scan stays on the local disk while a chunk is expected within maxLocalScanTime.
+	maxLocalScanTime = maxDiskWait / 4
 	// The status reports a local disk that takes slowDiskFactor times as long for a read as a peer's.
 	slowDiskFactor = 8
 	// A fast local disk may be fastDiskRoundCount rounds later than a slow one before the peers are asked.
@@ -58,6 +62,7 @@ type contentReader struct {
 	estimates   batcher[*estimateCall]
 	fastPeers   atomic.Pointer[fastPeers]
 	hedgeBudget hedgeBudget
+	writeBacks  writeBackWindows
 	// linkTimesPerMiB is what content from each peer has lately spent in the network.
 	linkTimesPerMiB [record.MaxMembers]estimate
 	// assignedTimes sums the disk time of all parts that each member has been given. planMutex orders the changes.
@@ -71,7 +76,7 @@ type contentReader struct {
 }
 
 func (r *contentReader) initialize(c *Coordinator) {
-	r.coordinator = c
+	r.coordinator, r.writeBacks = c, newWriteBackWindows()
 	// Batches overlap, so that an estimate takes only one round trip.
 	startBatch := func(calls []*estimateCall) { c.pool.start(func() { r.askForEstimates(calls) }) }
 	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch, busyPeriod: queryPeriod}
@@ -82,8 +87,12 @@ func (r *contentReader) readParts(
 	ctx context.Context, read *contentRead, readRange rangeReader,
 ) ([]*replica.DataReply, error) {
 	parts := r.planParts(read)
-	if read.canRefuse && !slices.ContainsFunc(parts, func(part readplan.Part) bool { return part.Wait < maxDiskWait }) {
-		return nil, ErrDisksBusy
+	isAdmitted := func(part readplan.Part) bool { return part.Wait < maxDiskWait }
+	if read.canRefuse && !slices.ContainsFunc(parts, isAdmitted) {
+		r.coordinator.sleep(refusalConfirmationDelay)
+		if parts = r.planParts(read); !slices.ContainsFunc(parts, isAdmitted) {
+			return nil, ErrDisksBusy
+		}
 	}
 	if slices.ContainsFunc(parts, func(part readplan.Part) bool { return !part.IsLocal }) {
 		r.remoteCount.Add(1)
@@ -117,12 +126,16 @@ func (r *contentReader) getMaxLocalTime(local readplan.Source) time.Duration {
 	return limit
 }
 
-// planParts asks the peers only if one of them could be clearly faster than the local disk. A scan stays
-// there, because the estimates leave out background work, so that all scans would choose one disk.
+// planParts asks the peers only if one of them could be clearly faster than the local disk. A scan stays there unless
+// that is slow, because the estimates leave out background work, so that all scans would choose one disk.
 func (r *contentReader) planParts(read *contentRead) []readplan.Part {
 	c := r.coordinator
 	local := r.estimateLocally(read)
-	if isUsable(local) && (read.isScan || local.GetOptimisticTime(read.Length) <= r.getMaxLocalTime(local)) {
+	limit := r.getMaxLocalTime(local)
+	if read.isScan {
+		limit = max(limit, maxLocalScanTime)
+	}
+	if isUsable(local) && local.GetOptimisticTime(read.Length) <= limit {
 		return readplan.SplitRange(local, read.Offset, read.Length, chunkSize)
 	}
 	r.planMutex.Lock()
@@ -175,8 +188,13 @@ func (r *contentReader) readPart(
 	return readFromSource(ctx, r, &read, part.Source, func(ctx context.Context, member int) (*replica.DataReply, error) {
 		started := time.Now()
 		reply, err := readRange(ctx, member, part.Offset, part.Length)
-		if err == nil && member != r.coordinator.cluster.Self {
+		switch {
+		case member == r.coordinator.cluster.Self:
+		case err == nil:
 			r.observeLink(member, part.Length, time.Since(started)-reply.ServiceTime)
+		case ctx.Err() != nil && member == part.Member:
+			// A link whose reads are all overtaken by their repetitions would otherwise seem fast forever.
+			r.observeLink(member, part.Length, time.Since(started)-part.Wait-part.GetDiskTime(part.Length))
 		}
 		return reply, err
 	})

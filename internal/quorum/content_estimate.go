@@ -20,6 +20,8 @@ const (
 	linkDecayDivisor = 16
 	// For fastPeersLifetime after all peers had fast and idle disks, reads do not ask them for estimates.
 	fastPeersLifetime = 100 * time.Millisecond
+	// A peer whose link takes slowLinkFactor times as long as another's gets no turn.
+	slowLinkFactor = 2
 	// unknownTimePerMiB, about 100 MB/s, is assumed for a member that has given no estimate.
 	unknownTimePerMiB = 10 * time.Millisecond
 )
@@ -87,7 +89,12 @@ func (r *contentReader) recallSources(read *contentRead) (sources []readplan.Sou
 	if read.entry != nil {
 		members = read.candidates
 	}
-	if sources = selectUsable(fast.sources, members&^r.coordinator.getUnresponsive()); len(sources) == 0 {
+	sources = selectUsable(fast.sources, members&^r.coordinator.getUnresponsive())
+	fastest := slices.MinFunc(fast.sources, func(a, b readplan.Source) int { return cmp.Compare(a.LinkTimePerMiB, b.LinkTimePerMiB) })
+	sources = slices.DeleteFunc(sources, func(source readplan.Source) bool {
+		return source.LinkTimePerMiB > slowLinkFactor*(fastest.LinkTimePerMiB+readplan.MinGain)
+	})
+	if len(sources) == 0 {
 		return nil
 	}
 	return []readplan.Source{sources[r.remoteCount.Load()%uint64(len(sources))], r.estimateLocally(read)}

@@ -19,6 +19,8 @@ const (
 	minReadCostBytes  = 64 << 10
 	// A read that is late by hangTimeout is repeated without regard to the budget.
 	hangTimeout = time.Second
+	// So is one that has taken maxAttemptTime, which leaves another member enough of transferTimeout.
+	maxAttemptTime = transferTimeout * 2 / 5
 	// overwriteDelayFactor is how many hedge delays other members get once one has lost a version to an overwrite.
 	overwriteDelayFactor = 8
 )
@@ -140,7 +142,7 @@ func (a *attempt[R]) getCheckDelay() time.Duration {
 	if !a.isGuess {
 		firstDelay += readplan.MinGain // A guess has not been compared with any other source yet.
 	}
-	return max(firstDelay-elapsed, elapsed/4)
+	return max(min(firstDelay, maxAttemptTime)-elapsed, elapsed/4)
 }
 
 // isWorthRepeating reports whether the latest call is late by more than another member would take, which is
@@ -169,7 +171,7 @@ func (a *attempt[R]) askAnotherIfNeeded(hasFailed bool) {
 		next = readplan.SelectBest(usable, length)
 	}
 	nextTime := next.GetTotalTime(length)
-	isHung := a.pending&^stopped == 0 || time.Since(a.askedAt) > hangTimeout+2*(a.expectedTime+nextTime)
+	isHung := a.pending&^stopped == 0 || time.Since(a.askedAt) >= min(hangTimeout+2*(a.expectedTime+nextTime), maxAttemptTime)
 	switch {
 	case a.pending == 0:
 	case stopped.Contains(next.Member):

@@ -152,14 +152,16 @@ func (o *operation) send(ctx context.Context, base *Value) error {
 // commitBase commits the content of base as committed, and updates base to that.
 func (o *operation) commitBase(ctx context.Context, base *Value, committed record.Record) error {
 	c := o.coordinator
-	body, err := c.readWholeBody(ctx, base)
-	if err != nil {
+	return c.content.writeBacks.runInWindow(ctx, &committed, func() error {
+		body, err := c.readWholeBody(ctx, base)
+		if err != nil {
+			return err
+		}
+		item := replica.Item{Entry: replica.Entry{Record: committed}, Body: body}
+		err = c.commitItem(ctx, &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{item}})
+		if err == nil {
+			base.setCommitted(&item, true)
+		}
 		return err
-	}
-	item := replica.Item{Entry: replica.Entry{Record: committed}, Body: body}
-	err = c.commitItem(ctx, &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{item}})
-	if err == nil {
-		base.setCommitted(&item, true)
-	}
-	return err
+	})
 }

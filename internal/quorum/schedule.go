@@ -55,10 +55,10 @@ func (c *Coordinator) GetScheduler() *scheduler.Scheduler { return c.cluster.Sch
 // GetMemberCount returns the size of the cluster.
 func (c *Coordinator) GetMemberCount() int { return c.cluster.Size() }
 
-// maxTileRangeBytes separates a viewer's read of one tile in a large file from a download of that file in parts.
-const maxTileRangeBytes = 4 << 20
+// MaxTileRangeBytes separates a viewer's read of one tile in a large file from a download of that file in parts.
+const MaxTileRangeBytes = 4 << 20
 
 // IsScanRange reports whether a read of length bytes of v belongs to scheduler.ClassScan, and is not a tile read.
 func (v *Value) IsScanRange(length int64) bool {
-	return v.Size > record.MaxBodySize && length > maxTileRangeBytes
+	return v.Size > record.MaxBodySize && length > MaxTileRangeBytes
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,11 @@ const maxParallelWriteBacks = 16
 
 // writeBackAll replaces each value with a committed one: itself if possible.
 func (c *Coordinator) writeBackAll(ctx context.Context, values []*Value) error {
+	if slices.ContainsFunc(values, func(value *Value) bool { return isLargeWriteBack(&value.Record) }) {
+		var cancel context.CancelFunc
+		ctx, cancel = suspendRequest(ctx)
+		defer cancel()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelWriteBacks)
 	for _, value := range values {
@@ -45,7 +51,7 @@ func (c *Coordinator) ReadNewer(ctx context.Context, value *Value) error {
 
 // shareWriteBack is writeBack, which concurrent readers of one version run only once.
 func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replica.Item, error) {
-	write, size, holders := value.KeyVersion(), value.BodySize(), value.holders
+	write, winner, holders := value.KeyVersion(), value.Record, value.holders
 	if value.mayBePurged {
 		if err := c.checkStillHeld(ctx, write, holders); err != nil {
 			return nil, err
@@ -55,7 +61,7 @@ func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replic
 		isInitiator := false
 		results := c.writeBacks.DoChan(write.Version.String()+write.Key, func() (any, error) {
 			isInitiator = true
-			return c.writeBack(write, size, holders)
+			return c.writeBack(&winner, holders)
 		})
 		select {
 		case result := <-results:
@@ -91,18 +97,22 @@ func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersio
 }
 
 // writeBack returns a record that is committed, and at least as new as any that was
-// committed when a query found write to be the highest. It returns ErrBodyGone if the
+// committed when a query found winner to be the highest. It returns ErrBodyGone if the
 // read must start again.
-func (c *Coordinator) writeBack(write record.KeyVersion, size int64, holders cluster.Set) (*replica.Item, error) {
+func (c *Coordinator) writeBack(winner *record.Record, holders cluster.Set) (*replica.Item, error) {
 	c.counters.writeBacks.Add(1)
 	started := time.Now()
-	request, err := c.fetchForApply(write, size, holders)
-	if err != nil {
-		return nil, err
-	}
-	request.WriteBack = true
-	err = c.commitItem(c.lifetime, request)
+	var request *replica.ApplyRequest
+	err := c.content.writeBacks.runInWindow(c.lifetime, winner, func() (err error) {
+		if request, err = c.fetchForApply(winner.KeyVersion(), winner.BodySize(), holders); err != nil {
+			return err
+		}
+		request.WriteBack = true
+		return c.commitItem(c.lifetime, request)
+	})
 	switch {
+	case request == nil:
+		return nil, err
 	case errors.Is(err, errDenied):
 		return c.readUnderContention(request.Items[0].KeyVersion(), time.Since(started))
 	case errors.Is(err, replica.ErrFenced):

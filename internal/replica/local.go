@@ -82,6 +82,8 @@ type LocalReader interface {
 	HasStalledDisk() bool
 	// PinBlobs keeps those of blobs that are on this disk until release.
 	PinBlobs(blobs []record.Blob) (release func())
+	// PinBody does the same for a body in a body file, if entry was current within the last seconds.
+	PinBody(entry *LocalEntry) (release func())
 }
 
 // LocalRecovery changes whether and under which incarnation the member votes.

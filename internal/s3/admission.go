@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"context"
 	"io"
 	"strconv"
 
+	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/s3/admission"
@@ -38,8 +40,20 @@ func (x *exchange) admitRequest() error {
 	// A read of an object has its own timeouts, and ends when its response cannot be written.
 	if err == nil && class != classRead {
 		x.ctx = x.request.WatchClient()
+	} else if err == nil {
+		x.ctx = quorum.WithSuspender(x.ctx, x)
 	}
 	return err
+}
+
+// SuspendRequest implements quorum.Suspender. Other reads must not queue behind one that waits for a write-back.
+func (x *exchange) SuspendRequest() context.Context {
+	x.reservation.FinishWork()
+	x.reservation.KeepSmallBuffer()
+	if x.ctx.Done() == nil {
+		x.ctx = x.request.WatchClient()
+	}
+	return x.ctx
 }
 
 // isBlobUpload reports whether the catalog streams content of size bytes, instead of holding it in memory.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quorum"
 	"plenum/internal/s3/transport"
 )
 
@@ -26,7 +27,8 @@ func (x *exchange) getObject() error {
 		if selected, err = x.selectBytes(object, partNumber); err != nil || x.Method == http.MethodHead {
 			return catalog.Range{}, err
 		}
-		return selected, x.admitResponseBody(selected.Length, isUnchunked)
+		hasBlobs := object.Size > maxTileBytes || object.PartCount > 0
+		return selected, x.admitResponseBody(selected.Length, isUnchunked || hasBlobs && selected.Length <= quorum.MaxTileRangeBytes)
 	})
 	if err != nil {
 		return err

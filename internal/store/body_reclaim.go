@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/lifecycle"
+	"plenum/internal/store/schema"
 )
 
 const (
@@ -42,6 +44,12 @@ func (s *Store) runBodyReclaims(d *bodyDirectory) {
 			_ = s.lifecycle.Sleep(s.running, s.options.CompactionInterval)
 		}
 	}
+}
+
+// PinBody implements replica.LocalReader.
+func (s *Store) PinBody(e *replica.LocalEntry) (release func()) {
+	pinned := bodies.Range{Start: e.Location.Offset, End: e.Location.Offset + schema.GetStoredSize(e.Size)}
+	return s.bodies.Pin(bodies.FileID(e.Location.File), pinned)
 }
 
 // isSpaceShort reports whether the reclaims in d wait neither for readers nor for the scheduler.

@@ -32,6 +32,8 @@ type Candidate struct {
 	holes   []Range
 	liveEnd int64
 	isDone  bool
+	// isPinned means that a reader has kept a dead range, so the file stays a candidate.
+	isPinned bool
 }
 
 func (c *Candidate) isClosed() bool { return c.limit == math.MaxInt64 }
@@ -116,9 +118,11 @@ func (s *Set) Reclaim(c *Candidate) error {
 	if err == nil {
 		path = s.getPath(path, c.File)
 		// The index changes before the usage does. A pending SetUsage makes the file a candidate again.
-		if c.isClosed() && c.liveEnd == 0 && s.GetUsage(c.File).RecordCount == 0 {
+		_, isUnpinned := s.pins.excludePinned(c.File, []Range{wholeFile})
+		if isUnpinned && c.isClosed() && c.liveEnd == 0 && s.GetUsage(c.File).RecordCount == 0 {
 			err = s.removeFile(c.file, path)
 		} else {
+			c.isPinned = !isUnpinned && c.liveEnd == 0
 			err = s.punchHoles(c, path)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
@@ -129,7 +133,7 @@ func (s *Set) Reclaim(c *Candidate) error {
 	if err != nil {
 		s.handleWriteError(c.file.disk, fmt.Errorf("reclaim %s: %w", c.File, err))
 	}
-	c.isDone = err == nil
+	c.isDone = err == nil && !c.isPinned
 	return err
 }
 
@@ -154,7 +158,8 @@ func (s *Set) punchHoles(c *Candidate, path string) error {
 	}
 	end := min(c.limit, AlignUp(info.Size()))
 	c.AddLiveRange(Range{end, end})
-	if len(c.holes) == 0 {
+	holes, isAll := s.pins.excludePinned(c.File, c.holes)
+	if c.isPinned = c.isPinned || !isAll; len(holes) == 0 {
 		return nil
 	}
 	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -162,7 +167,7 @@ func (s *Set) punchHoles(c *Candidate, path string) error {
 		return err
 	}
 	defer file.Close()
-	for _, hole := range c.holes {
+	for _, hole := range holes {
 		if err := punchHole(files, path, file, hole); err != nil {
 			return err
 		}

@@ -139,6 +139,7 @@ type Set struct {
 	// owner is set by Mount.
 	owner         Owner
 	sequenceLimit sequenceLimit
+	pins          pins
 	// hasDefaultIdentity means that the default directory is the disk that its identity file names.
 	hasDefaultIdentity atomic.Bool
 
@@ -199,7 +200,7 @@ func (f *file) isLost() bool { return f.isMissing || f.disk.directory == nil }
 // New returns a set without disks. The caller reports the usage of each file, and then calls Mount.
 func New(options Options) *Set {
 	s := &Set{options: options, disks: map[uint32]*disk{}, files: map[FileID]*file{}, dirty: map[FileID]*file{}}
-	s.sequenceLimit.lock = make(chan struct{}, 1)
+	s.sequenceLimit.lock, s.pins.ranges = make(chan struct{}, 1), map[FileID][]Range{}
 	s.options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return s
 }

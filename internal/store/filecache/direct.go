@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"plenum/internal/recycle"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	directAlignment = 4 << 10
 	// maxIdlePages suffices for the reads of one saturated disk.
 	maxIdlePages = 32
+	// HugePageBytes is the memory that direct reads take outside the Go heap.
+	HugePageBytes = maxIdlePages * hugePageSize
 )
 
 // hugePage is contiguous memory, if the kernel grants it. A virtual disk fills that twice as fast as
@@ -29,7 +34,25 @@ var idlePages struct {
 	stack []*hugePage
 }
 
+// busyPageCount counts the results of getHugePage that have not been released.
+var busyPageCount atomic.Int32
+
+// getAlignedBuffer returns memory for a direct read of up to size bytes. Huge pages are outside the limit of the Go heap,
+// so about maxIdlePages are in use at most, and further reads use the heap.
+func getAlignedBuffer(size int) (data []byte, release func(), err error) {
+	if busyPageCount.Load() >= maxIdlePages {
+		buffer := recycle.GetBuffer(size + 3*directAlignment)
+		return (*buffer)[-uintptr(unsafe.Pointer(&(*buffer)[0]))%directAlignment:], func() { recycle.PutBuffer(buffer) }, nil
+	}
+	page, err := getHugePage()
+	if err != nil {
+		return nil, nil, err
+	}
+	return page.data, page.release, nil
+}
+
 func getHugePage() (*hugePage, error) {
+	busyPageCount.Add(1)
 	idlePages.Lock()
 	defer idlePages.Unlock()
 	if last := len(idlePages.stack) - 1; last >= 0 {
@@ -39,6 +62,7 @@ func getHugePage() (*hugePage, error) {
 	}
 	mapping, err := unix.Mmap(-1, 0, 2*hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
+		busyPageCount.Add(-1)
 		return nil, err
 	}
 	page := &hugePage{mapping[-uintptr(unsafe.Pointer(&mapping[0]))%hugePageSize:][:hugePageSize], mapping}
@@ -47,6 +71,7 @@ func getHugePage() (*hugePage, error) {
 }
 
 func (p *hugePage) release() {
+	defer busyPageCount.Add(-1)
 	idlePages.Lock()
 	defer idlePages.Unlock()
 	if len(idlePages.stack) < maxIdlePages {
@@ -80,15 +105,15 @@ func readDirectly(path string, data []byte, offset int64) error {
 		return err
 	}
 	defer unix.Close(descriptor)
-	page, err := getHugePage()
+	buffer, release, err := getAlignedBuffer(min(len(data), hugePageSize))
 	if err != nil {
 		return err
 	}
-	defer page.release()
+	defer release()
 	for len(data) > 0 {
 		start := int(offset % directAlignment)
 		end := min(start+len(data), hugePageSize)
-		blocks := page.data[:(end+directAlignment-1)&^(directAlignment-1)]
+		blocks := buffer[:(end+directAlignment-1)&^(directAlignment-1)]
 		switch count, err := getAIOQueue().readBlocks(descriptor, blocks, offset-int64(start)); {
 		case err != nil:
 			return err

@@ -62,6 +62,8 @@ type Queue struct {
 	wasIdle           bool
 	idleDoublingCount int
 	pieces            pieceState
+	// lastStall is nil unless the reads after a stall have yet to show whether the disk is still slow.
+	lastStall *stall
 }
 
 // Run calls read, which reads the given number of bytes, when it is its turn. Reads for clients pass a background
@@ -151,8 +153,14 @@ func (q *Queue) finish(bytes int64) {
 	if q.wasIdle {
 		q.model, q.wasIdle = serviceModel{timePerMiB: q.model.timePerMiB, sampleStart: q.model.sampleStart}, false
 	}
+	if q.lastStall == nil && q.hasStalled(now) {
+		q.lastStall = &stall{earlierModel: q.model, end: now, runningCount: q.running.count}
+	}
 	q.running.add(-1, bytes)
 	q.model.recordRead(bytes, now, q.running)
+	if q.lastStall != nil && q.lastStall.recordRead(&q.model, bytes, now) {
+		q.lastStall = nil
+	}
 	q.progressTime = now
 	q.admitWaiting(now)
 }
