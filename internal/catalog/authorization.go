@@ -183,11 +183,11 @@ const usualReadKeyCount = 3
 // readResult is the result of an authorized read.
 type readResult struct {
 	// value is that of the key that was selected, if there was a selector.
-	value        *quorum.Value
-	bucketRecord *record.Record
-	bucket       bucketState
-	scope        string
-	consistency  quorum.Consistency
+	value       *quorum.Value
+	bucketValue *quorum.Value
+	bucket      bucketState
+	scope       string
+	consistency quorum.Consistency
 	// isPublic means that only the bucket's policy allowed the read.
 	isPublic bool
 
@@ -223,7 +223,7 @@ func (c *Catalog) readAndDecide(
 			c.refreshKnown(pending.bucketKey) // The cause may be a damaged record in a wrong scope.
 			return err
 		}
-		result.value, result.bucketRecord = &values[0], &values[bucketIndex].Record
+		result.value, result.bucketValue = &values[0], &values[bucketIndex]
 		result.bucket, err = c.decide(pending, values[bucketIndex:], caller.PossiblyStale)
 		return err
 	})

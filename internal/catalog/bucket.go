@@ -74,8 +74,10 @@ func (c *Catalog) keepBucket(ctx context.Context, caller *Caller, bucket string,
 
 // confirmObjects must pass before a read reports an object. A DeleteBucket may have missed
 // an object that was stored after its mark, and must not succeed once a client has seen it.
+// The bucket is read again unless a majority reported read.value, an object, beside the active bucket.
 func (c *Catalog) confirmObjects(ctx context.Context, caller *Caller, bucket string, read *readResult) error {
-	if read.bucket.phase != phaseMarked || caller.PossiblyStale {
+	isConfirmed := read.bucket.phase == phaseActive && read.value != read.bucketValue && c.coordinator.AreHeldTogether(read.value, read.bucketValue)
+	if isConfirmed || caller.PossiblyStale {
 		return nil
 	}
 	err := c.keepBucket(ctx, new(Caller), bucket, read.bucket.generation)
@@ -90,20 +92,27 @@ func (c *Catalog) confirmObjects(ctx context.Context, caller *Caller, bucket str
 	}
 }
 
-// CreateBucket creates a bucket, or succeeds if it is live. Only the root key creates;
+// CreateBucket is CreateBucketIfAbsent for a caller that need not know whether the bucket existed.
+func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket string) error {
+	_, err := c.CreateBucketIfAbsent(ctx, caller, bucket)
+	return err
+}
+
+// CreateBucketIfAbsent creates a bucket, or succeeds if it is live. Only the root key creates;
 // a key that may write in a live bucket succeeds too, because some clients send
 // CreateBucket before each upload.
-func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket string) error {
+func (c *Catalog) CreateBucketIfAbsent(ctx context.Context, caller *Caller, bucket string) (isCreated bool, err error) {
 	if err := ValidateBucketName(bucket); err != nil {
-		return err
+		return false, err
 	}
-	return retryWhileBucketChanges(func() error {
+	err = retryWhileBucketChanges(func() error {
 		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite.anywhere(), nil)
+		isCreated = errors.Is(err, ErrNoSuchBucket)
 		switch {
 		case err == nil && result.bucket.phase == phaseMarked:
 			// The last write of a failed DeleteBucket must not take effect afterwards.
 			return c.changeBucket(ctx, caller, bucket, result.bucket, result.bucket.withPhase(phaseActive))
-		case !errors.Is(err, ErrNoSuchBucket):
+		case !isCreated:
 			return err
 		case !c.IsRoot(caller):
 			return ErrAccessDenied
@@ -114,6 +123,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket strin
 			created: uint64(c.options.Now().Unix()),
 		})
 	})
+	return isCreated && err == nil, err
 }
 
 // HeadBucket returns nil if the bucket is live and caller may read or list it.
@@ -185,7 +195,7 @@ func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket st
 	options := quorum.ListOptions{Prefix: getObjectKey(read.scope, ""), Limit: 1}
 	next := phaseMarked
 	if read.bucket.phase == phaseMarked {
-		options.Guard, next = new(read.bucketRecord.KeyVersion()), phaseDeleted
+		options.Guard, next = new(read.bucketValue.KeyVersion()), phaseDeleted
 	}
 	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 	if err != nil {

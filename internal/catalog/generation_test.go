@@ -167,14 +167,12 @@ func TestDeleteBucketFailsOnceAClientHasSeenAnObject(t *testing.T) {
 	}
 }
 
-func TestPutThatAListingHasShownIsNotReportedAsRefused(t *testing.T) {
+func TestListingShowsNoPutThatLostToADeleteBucket(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		// The listing has read the bucket before the mark, and so does not cancel that.
+		// The listing has read the bucket before the mark.
 		listings := f.Hold(testcluster.Requests("List").From(2))
-		var page *catalog.Page[catalog.Object]
-		listed := startCall(func() (err error) {
-			page, err = f.getCatalog(2).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1})
-			return err
+		listed := startCall(func() error {
+			return getError(f.getCatalog(2).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 1}))
 		})
 		f.WaitForMessages(listings, 1)
 		resumePut := f.holdPut(0)
@@ -182,8 +180,7 @@ func TestPutThatAListingHasShownIsNotReportedAsRefused(t *testing.T) {
 		putError := resumePut()
 		f.waitForReplicas() // The listing may ask either peer.
 		listings.Release()
-		require.NoError(t, <-listed)
-		require.Len(t, page.Items, 1)
+		require.ErrorIs(t, <-listed, catalog.ErrNoSuchBucket)
 		requireDeletedDuringWrite(t, putError)
 	})
 }

@@ -61,6 +61,10 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 			if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, needed); err != nil {
 				return opened, err
 			}
+		} else if opened.result.value.IsLive() {
+			if err := c.confirmObjects(ctx, caller, source.Bucket, opened.result); err != nil {
+				return opened, err
+			}
 		}
 		value := opened.result.value
 		if !value.IsLive() {
@@ -144,7 +148,7 @@ func (c *Catalog) beginObjectWrite(
 	if err != nil || plan.defersQuery {
 		return write, err
 	}
-	return write, write.GetRefusal()
+	return write, write.confirmRefusal(ctx, write.GetRefusal())
 }
 
 func newObjectPlan(key string, condition *quorum.Condition) writePlan {

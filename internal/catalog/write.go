@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,7 +139,7 @@ func (w *authorizedWrite) renew(ctx context.Context) error {
 	}
 	if w.defersQuery {
 		w.defersQuery = false
-		return w.GetRefusal()
+		return w.confirmRefusal(ctx, w.GetRefusal())
 	}
 	if w.bucket.generation != generation {
 		return ErrNoSuchBucket
@@ -151,7 +152,15 @@ func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, 
 	for index := range items {
 		items[index].Key = w.writeKeys[index]
 	}
-	return w.Commit(ctx, guard, items)
+	return w.confirmRefusal(ctx, w.Commit(ctx, guard, items))
+}
+
+// confirmRefusal returns result, but a failed condition only once no DeleteBucket can miss the object that it reports.
+func (w *authorizedWrite) confirmRefusal(ctx context.Context, result error) error {
+	if !errors.Is(result, ErrPreconditionFailed) {
+		return result
+	}
+	return cmp.Or(w.catalog.keepBucket(ctx, new(Caller), w.pending.bucket, w.bucket.generation), result)
 }
 
 // commitObject returns nil only if no DeleteBucket can miss the object.

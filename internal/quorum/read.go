@@ -40,6 +40,10 @@ type Value struct {
 	wallTime int64
 	// isWinnerLive is set for a key with a proposal, whose entry may be only the local one.
 	isWinnerLive bool
+	// isWrittenBack means that the record was committed after the query that set holders.
+	isWrittenBack bool
+	// guard, unless nil, is the object's bucket. After a write-back, a majority held the object before any newer version of that.
+	guard *record.KeyVersion
 }
 
 // setFromTally replaces the local entry with the winner of t, unless isLocal says
@@ -63,7 +67,7 @@ func (v *Value) setCommitted(item *replica.Item, keepsBody bool) {
 	} else if item.Version != v.Version {
 		v.Location, v.isLocal = replica.Location{}, false
 	}
-	v.Entry, v.certainty = replica.Entry{Record: item.Record}, register.Committed
+	v.Entry, v.certainty, v.isWrittenBack = replica.Entry{Record: item.Record}, register.Committed, true
 }
 
 func (v *Value) getObservation() *register.Observation {
@@ -140,6 +144,9 @@ func (c *Coordinator) commitValues(ctx context.Context, values []Value, options 
 	}
 	if len(uncommitted) == 0 {
 		return nil
+	}
+	if len(values) > 1 && values[0].Key[0] == record.ObjectKeySpace && values[1].Key[0] == record.BucketKeySpace {
+		values[0].guard = new(values[1].KeyVersion())
 	}
 	if options.available {
 		var cancel context.CancelFunc

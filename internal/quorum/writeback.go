@@ -49,9 +49,15 @@ func (c *Coordinator) ReadNewer(ctx context.Context, value *Value) error {
 	return c.writeBackAll(ctx, []*Value{value})
 }
 
+// guardedItem is the result of a write-back. guard is as in Value.
+type guardedItem struct {
+	item  *replica.Item
+	guard *record.KeyVersion
+}
+
 // shareWriteBack is writeBack, which concurrent readers of one version run only once.
 func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replica.Item, error) {
-	write, winner, holders := value.KeyVersion(), value.Record, value.holders
+	write, winner, holders, guard := value.KeyVersion(), value.Record, value.holders, value.guard
 	if value.mayBePurged {
 		if err := c.checkStillHeld(ctx, write, holders); err != nil {
 			return nil, err
@@ -61,11 +67,16 @@ func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replic
 		isInitiator := false
 		results := c.writeBacks.DoChan(write.Version.String()+write.Key, func() (any, error) {
 			isInitiator = true
-			return c.writeBack(&winner, holders)
+			item, isGuarded, err := c.writeBack(&winner, holders, guard)
+			if !isGuarded {
+				guard = nil
+			}
+			return guardedItem{item, guard}, err
 		})
 		select {
 		case result := <-results:
-			item := result.Val.(*replica.Item)
+			item := result.Val.(guardedItem).item
+			value.guard = result.Val.(guardedItem).guard
 			// An older record was current at some time after the initiator's query, which
 			// may be before this reader began.
 			if result.Err == nil && !isInitiator && item.Version.Less(write.Version) {
@@ -98,27 +109,32 @@ func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersio
 
 // writeBack returns a record that is committed, and at least as new as any that was
 // committed when a query found winner to be the highest. It returns ErrBodyGone if the
-// read must start again.
-func (c *Coordinator) writeBack(winner *record.Record, holders cluster.Set) (*replica.Item, error) {
+// read must start again. isGuarded means that a majority held the record before any newer version of guard, which may be nil.
+func (c *Coordinator) writeBack(
+	winner *record.Record, holders cluster.Set, guard *record.KeyVersion,
+) (item *replica.Item, isGuarded bool, err error) {
 	c.counters.writeBacks.Add(1)
 	started := time.Now()
 	var request *replica.ApplyRequest
-	err := c.content.writeBacks.runInWindow(c.lifetime, winner, func() (err error) {
+	err = c.content.writeBacks.runInWindow(c.lifetime, winner, func() (err error) {
 		if request, err = c.fetchForApply(winner.KeyVersion(), winner.BodySize(), holders); err != nil {
 			return err
 		}
-		request.WriteBack = true
+		request.WriteBack, request.Guard = true, guard
 		return c.commitItem(c.lifetime, request)
 	})
 	switch {
 	case request == nil:
-		return nil, err
+		return nil, false, err
 	case errors.Is(err, errDenied):
-		return c.readUnderContention(request.Items[0].KeyVersion(), time.Since(started))
+		item, err = c.readUnderContention(request.Items[0].KeyVersion(), time.Since(started))
+		return item, false, err
 	case errors.Is(err, replica.ErrFenced):
-		return nil, ErrBodyGone
+		return nil, false, ErrBodyGone
+	case errors.Is(err, ErrGuardOutdated):
+		return &request.Items[0], false, nil
 	}
-	return &request.Items[0], err
+	return &request.Items[0], true, err
 }
 
 // readUnderContention returns a committed record after promises have denied the

@@ -89,3 +89,24 @@ func TestAuditLogHasDeletesOverwritesAndSettings(t *testing.T) {
 	_, summaries = readAuditEvents(t, filepath.Join(directory, "admin.log"))
 	require.Equal(t, []string{"root PutBucketPolicy 204 tiles[]", "root CreateBucket 200 other[]", "root DeleteBucket 204 other[]"}, summaries)
 }
+
+func TestRefusedRequestsDoNotDisplaceADeleteFromTheAuditLog(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	log := audit.Open(directory, audit.MinSize, slog.New(slog.DiscardHandler))
+	e := startEndpoint(t, s3.Options{Audit: log})
+	key := e.createAccessKey(map[string]catalog.Right{"tiles": catalog.RightWrite})
+	require.Equal(t, 204, e.send(e.signRequest(e.newRequest("DELETE", "/tiles/a%26b", ""), key)).status)
+	require.NoError(t, e.cluster.Nodes[0].GetCatalog().RevokeAccessKey(e.ctx, key.AccessKeyID))
+	name := strings.Repeat("x", 5000)
+	e.send(e.signRequest(e.newRequest("DELETE", "/"+name+"/"+name, ""), key))
+	e.send(e.signRequest(e.newRequest("PUT", "/tiles/key", ""), key))
+	log.Close()
+
+	text, err := os.ReadFile(filepath.Join(directory, "objects.log"))
+	require.NoError(t, err)
+	require.Equal(t, 1, bytes.Count(text, []byte("\n")))
+	require.Contains(t, string(text), `"a&b"`)
+	_, summaries := readAuditEvents(t, filepath.Join(directory, "objects.refused.log"))
+	require.Equal(t, []string{"test DeleteObject 400 " + name[:63] + "[" + name[:1024] + "]", "test PutObject 403 tiles[key]"}, summaries)
+}

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"plenum/internal/catalog"
-	"plenum/internal/quorum"
 )
 
 func (x *exchange) createBucket() error {
@@ -21,9 +20,7 @@ func (x *exchange) createBucket() error {
 	}
 	x.addHeader("Location", "/"+x.bucket)
 	// S3 reports a bucket that exists in every region but us-east-1.
-	x.caller.Consistency = quorum.ConsistencyQuorum
-	isConflict := x.server.options.Region != defaultRegion && x.catalog.HeadBucket(x.ctx, &x.caller, x.bucket) == nil
-	if err := x.catalog.CreateBucket(x.ctx, &x.caller, x.bucket); err != nil || !isConflict {
+	if isCreated, err := x.catalog.CreateBucketIfAbsent(x.ctx, &x.caller, x.bucket); err != nil || isCreated || x.server.options.Region == defaultRegion {
 		return err
 	}
 	return codeBucketExists.newError("the bucket already exists")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -93,16 +94,32 @@ func (s *Store) answerQuery(ctx context.Context, request *replica.QueryRequest, 
 	})
 }
 
-func (s *Store) findDifferences(request *replica.QueryRequest) (differences []replica.Difference, err error) {
+// findDifferences looks up buckets last, so that none is older than an object in the same reply.
+func (s *Store) findDifferences(request *replica.QueryRequest) ([]replica.Difference, error) {
+	differences, err := s.appendDifferences(nil, request, false)
+	if err == nil {
+		differences, err = s.appendDifferences(differences, request, true)
+	}
+	slices.SortFunc(differences, func(a, b replica.Difference) int { return a.Index - b.Index })
+	return differences, err
+}
+
+// appendDifferences compares the keys of buckets if selectsBuckets is true, and otherwise all other keys.
+func (s *Store) appendDifferences(
+	differences []replica.Difference, request *replica.QueryRequest, selectsBuckets bool,
+) (_ []replica.Difference, err error) {
 	var keys []string
 	var indexes []int
 	for index, known := range request.Keys {
+		if strings.HasPrefix(known.Key, string(record.BucketKeySpace)) != selectsBuckets {
+			continue
+		}
 		if index >= len(request.SlotDigests) || !s.index.MatchesSlot(known.Key, request.SlotDigests[index]) {
 			keys, indexes = append(keys, known.Key), append(indexes, index)
 		}
 	}
 	if len(keys) == 0 {
-		return nil, nil
+		return differences, nil
 	}
 	err = s.index.LookUpAll(keys, func(position int, e *schema.Entry) {
 		known := request.Keys[indexes[position]].Version
@@ -115,7 +132,6 @@ func (s *Store) findDifferences(request *replica.QueryRequest) (differences []re
 		}
 		differences = append(differences, replica.Difference{Index: indexes[position], Entry: e.Entry})
 	})
-	slices.SortFunc(differences, func(a, b replica.Difference) int { return a.Index - b.Index })
 	return differences, err
 }
 
