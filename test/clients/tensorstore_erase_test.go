@@ -1,0 +1,75 @@
+package clients_test
+
+import (
+	"cmp"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/test/xfail"
+)
+
+// runErasingWriters returns the output of tensorstore_erase.py. A reverse proxy holds the second write
+// of the shard, which is the erasure, until the other writer has finished.
+func runErasingWriters(t *testing.T, mode string) string {
+	python := cmp.Or(os.Getenv("PLENUM_TENSORSTORE_PYTHON"), "python")
+	requireOutput(t, "", python, "-c", "import tensorstore")
+	d := newDeployment(t, "http")
+	d.createBucket(t, "tiles")
+	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.StartProxy(d.Nodes).Address})
+	var writeCount atomic.Int64
+	held, released := make(chan struct{}), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		waitForEvent := func(event chan struct{}) {
+			select {
+			case <-event:
+			case <-request.Context().Done():
+			}
+		}
+		isWrite := request.Method == http.MethodPut || request.Method == http.MethodDelete
+		switch path := request.URL.Path; {
+		case path == "/wait-until-held":
+			waitForEvent(held)
+		case path == "/release":
+			close(released)
+		case isWrite && strings.HasSuffix(path, "/c/0/0") && writeCount.Add(1) == 2:
+			close(held)
+			waitForEvent(released)
+			fallthrough
+		default:
+			next.ServeHTTP(writer, request)
+		}
+	}))
+	defer server.Close()
+
+	program, err := os.ReadFile("testdata/tensorstore_erase.py")
+	require.NoError(t, err)
+	s := d.newShell(t)
+	s.prelude = "AWS_ENDPOINT_URL=" + server.URL
+	snippets := readSnippets(t, "clients.md", "Concurrent array writers")
+	recipe := snippets[slices.IndexFunc(snippets, func(candidate snippet) bool { return candidate.language == "python" })]
+	s.writeFile("writers.py", []byte(recipe.code+string(program)+"run_writers(spec)\n"))
+	output := s.runScript(`"$1" writers.py "$2"`, python, mode)
+	require.Contains(t, output, "chunk: ")
+	return output
+}
+
+func TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, runErasingWriters(t, "manual"), "chunk: 7")
+}
+
+// TensorStore deletes a shard that it has found empty without a condition.
+func TestTensorStoreWithDefaultsKeepsAChunkBesideAnErasure(t *testing.T) {
+	t.Parallel()
+	output := runErasingWriters(t, "default")
+	xfail.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, "chunk: 7") })
+}
