@@ -5,6 +5,7 @@ package audit
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -20,7 +21,7 @@ import (
 const (
 	// fileCount is the number of files of each stream, the current one included.
 	fileCount = 8
-	// adminShare is the fraction of the size limit that StreamAdmin gets.
+	// adminShare is the fraction of the size limit that StreamAdmin gets, and StreamRefused too.
 	adminShare = 8
 	// MinSize gives each file at least maxWriteBytes.
 	MinSize = adminShare * fileCount * maxWriteBytes
@@ -37,16 +38,18 @@ const (
 )
 
 // Stream selects a set of files. They are separate so that a mass delete does not
-// displace the record of the action that allowed it.
+// displace the record of the action that allowed it, and a key without rights displaces no change.
 type Stream int
 
 // The streams.
 const (
 	StreamObjects Stream = iota
 	StreamAdmin
+	// StreamRefused has the requests of StreamObjects that had no effect.
+	StreamRefused
 )
 
-var fileNames = [...]string{StreamObjects: "objects.log", StreamAdmin: "admin.log"}
+var fileNames = [...]string{StreamObjects: "objects.log", StreamAdmin: "admin.log", StreamRefused: "objects.refused.log"}
 
 // Event is one line.
 type Event struct {
@@ -95,13 +98,21 @@ type stream struct {
 // in total. It creates them at the first event.
 func Open(directory string, maxBytes int64, logger *slog.Logger) *Log {
 	adminBytes := maxBytes / adminShare
-	sizes := [...]int64{StreamObjects: maxBytes - adminBytes, StreamAdmin: adminBytes}
+	sizes := [...]int64{StreamObjects: maxBytes - 2*adminBytes, StreamAdmin: adminBytes, StreamRefused: adminBytes}
 	return start(logger, func(selected Stream) io.WriteCloser {
-		return &lumberjack.Logger{
+		return reopeningFile{&lumberjack.Logger{
 			Filename: filepath.Join(directory, fileNames[selected]),
 			MaxSize:  int(sizes[selected] / fileCount >> 20), MaxBackups: fileCount - 1,
-		}
+		}}
 	})
+}
+
+// reopeningFile opens its path for each write, so that no line goes to a file that has been removed or moved.
+type reopeningFile struct{ *lumberjack.Logger }
+
+func (f reopeningFile) Write(lines []byte) (int, error) {
+	count, err := f.Logger.Write(lines)
+	return count, errors.Join(err, f.Close())
 }
 
 func start(logger *slog.Logger, openFile func(Stream) io.WriteCloser) *Log {
@@ -129,7 +140,11 @@ func (l *Log) Record(selected Stream, event Event) {
 }
 
 func (l *Log) appendLine(s *stream, event *Event) {
-	line, err := json.Marshal(event)
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false) // Operators search for keys as fixed strings.
+	err := encoder.Encode(event)
+	line := bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil || len(line) >= maxWriteBytes || len(s.pending)+len(line) >= maxPendingBytes {

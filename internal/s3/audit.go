@@ -12,10 +12,18 @@ import (
 // maxForwardedForBytes keeps the end of X-Forwarded-For, which the nearest proxies have written.
 const maxForwardedForBytes = 200
 
+// maxBucketNameBytes truncates the invalid name in a refused request.
+const maxBucketNameBytes = 63
+
+// refusedWriteStatuses are those with which a write of an object is logged whatever its key holds.
+var refusedWriteStatuses = []int{http.StatusForbidden, http.StatusConflict, http.StatusPreconditionFailed}
+
 // auditState is what the audit log needs to know of a request.
 type auditState struct {
 	// isSigned means that the signature is valid. Anyone could fill the log with other requests.
 	isSigned, isOverwrite bool
+	// isAdmitted means that the operation has run, and so may have had an effect.
+	isAdmitted bool
 	// hasKeyEvents means that the operation has logged each key's own result.
 	hasKeyEvents bool
 }
@@ -29,8 +37,10 @@ func (x *exchange) auditRequest() {
 	switch {
 	case x.operation == operationUnknown || x.status == http.StatusNotImplemented:
 	case x.scope == scopeObject:
-		if x.audit.isOverwrite || x.Method == http.MethodDelete || subresource == "tagging" {
-			x.recordEvent(audit.StreamObjects, x.status, x.key)
+		// A denied write is not told whether its key has an object.
+		isRefusedWrite := routes[x.operation].conditions != nil && slices.Contains(refusedWriteStatuses, x.status)
+		if x.audit.isOverwrite || isRefusedWrite || x.Method == http.MethodDelete || subresource == "tagging" {
+			x.recordEvent(audit.StreamObjects, x.status, x.key[:min(len(x.key), maxKeyBytes)])
 		}
 	case subresource != "delete" && x.catalog.IsRoot(&x.caller):
 		x.recordEvent(audit.StreamAdmin, x.status)
@@ -41,6 +51,10 @@ func (x *exchange) auditRequest() {
 }
 
 func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) {
+	isClientError := status >= http.StatusBadRequest && status < http.StatusInternalServerError
+	if stream == audit.StreamObjects && (isClientError || !x.audit.isAdmitted) {
+		stream = audit.StreamRefused
+	}
 	var addresses []string
 	for _, header := range x.Headers {
 		if header.Name == "x-forwarded-for" {
@@ -49,7 +63,8 @@ func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) 
 	}
 	forwardedFor := strings.Join(addresses, ", ")
 	x.server.options.Audit.Record(stream, audit.Event{
-		Operation: x.operation.String(), Status: status, RequestID: x.requestID, Bucket: x.bucket, Keys: keys,
+		Operation: x.operation.String(), Status: status, RequestID: x.requestID, Keys: keys,
+		Bucket:      x.bucket[:min(len(x.bucket), maxBucketNameBytes)],
 		AccessKeyID: x.caller.AccessKeyID, KeyName: x.catalog.GetAccessKeyName(&x.caller),
 		Client: x.request.GetClientAddress(), ForwardedFor: forwardedFor[max(0, len(forwardedFor)-maxForwardedForBytes):],
 	})

@@ -78,9 +78,11 @@ func TestAuditLogHasDeletesOverwritesAndSettings(t *testing.T) {
 	require.Equal(t, []string{
 		"test PutObject 200 tiles[a/key]", "test PutObject 200 tiles[a/key]", "test CopyObject 200 tiles[a/copy]",
 		"test CompleteMultipartUpload 200 tiles[a/scan]", "test PutObjectTagging 200 tiles[a/key]",
-		"test DeleteObject 204 tiles[a/key]", "test DeleteObject 403 tiles[b/key]",
-		"test DeleteObjects 204 tiles[a/copy a/scan]", "test DeleteObjects 403 tiles[b/key]", "test DeleteBucket 403 tiles[]",
-		"test PutObject 200 tiles[a/missed]",
+		"test DeleteObject 204 tiles[a/key]", "test DeleteObjects 204 tiles[a/copy a/scan]", "test PutObject 200 tiles[a/missed]",
+	}, summaries)
+	_, summaries = readAuditEvents(t, filepath.Join(directory, "objects.refused.log"))
+	require.Equal(t, []string{
+		"test PutObject 412 tiles[a/key]", "test DeleteObject 403 tiles[b/key]", "test DeleteObjects 403 tiles[b/key]", "test DeleteBucket 403 tiles[]",
 	}, summaries)
 	require.Equal(t, key.AccessKeyID, events[0].AccessKeyID)
 	require.Equal(t, overwrite.header.Get("x-amz-request-id"), events[0].RequestID)

@@ -163,6 +163,7 @@ func (s *Server) runRequest(x *exchange) (err error) {
 	if err := x.admitRequest(); err != nil {
 		return err
 	}
+	x.audit.isAdmitted = true
 	return routes[x.operation].run(x)
 }
 

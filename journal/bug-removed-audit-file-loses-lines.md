@@ -1,0 +1,13 @@
+# Audit lines were lost after the file was removed
+
+**Found by** an independent model tester.
+
+**Symptom.** After `rm objects.log`, further lines were in no file and were not counted as dropped.
+
+**Cause.** The writer kept the removed file open until its next rotation.
+
+**Fix.** It opens the path for each write.
+
+**Tests.** `TestRemovedFileIsCreatedAgain` in `internal/audit`.
+
+**Cost.** About ten opens a second for each busy file, in the background.
