@@ -16,13 +16,36 @@ const (
 	maxDeferredFailures = 100
 )
 
-var errUndecided = errors.New("damage hides its newest version")
+var errUndecided = errors.New("damage hides its newest version, or writes keep replacing it")
 
-// deleteExpired deletes objects that rules have expired, and returns the keys that damage leaves undecided.
+// deleteExpired deletes objects that rules have expired, and returns the keys that must be judged again.
 func (c *Catalog) deleteExpired(ctx context.Context, rules *lifecycle, expired []record.Record) ([]string, error) {
 	deletedCount, undecidedKeys, err := c.coordinator.DeleteUnchanged(ctx, rules.source, expired)
 	c.expiredCount.Add(uint64(deletedCount))
-	return undecidedKeys, err
+	if err != nil || deletedCount+len(undecidedKeys) == len(expired) {
+		return undecidedKeys, err
+	}
+	// Some objects have been replaced. After a change of tags, or under a rule with a date, they have expired all the same.
+	isSelected := map[string]bool{}
+	for index := range expired {
+		isSelected[expired[index].Key] = true
+	}
+	for _, key := range undecidedKeys {
+		delete(isSelected, key)
+	}
+	for records, err := range c.scanPages(ctx, new(Caller), quorum.ConsistencyQuorum, getObjectKey(rules.getScope(), ""), expired[0].Key) {
+		if err != nil {
+			return nil, err
+		}
+		for _, remaining := range records {
+			if remaining.Key > expired[len(expired)-1].Key {
+				return undecidedKeys, nil
+			} else if isSelected[remaining.Key] {
+				undecidedKeys = append(undecidedKeys, remaining.Key)
+			}
+		}
+	}
+	return undecidedKeys, nil
 }
 
 // deferExpiry stores a record in deferredSpace for each of objectKeys, so that a pass can continue past them.

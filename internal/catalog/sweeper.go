@@ -20,6 +20,8 @@ const (
 	// maxClockSpeedup bounds the effect of several wrong wall clocks: a record expires
 	// only after this node has watched it for its lifetime divided by this.
 	maxClockSpeedup = 7
+	// maxWatchDuration bounds that time, so that nodes which restart often expire records too.
+	maxWatchDuration = 30 * time.Minute
 	// maxTagBatches bounds the work of one sweep when many objects have tags.
 	maxTagBatches = 10
 )
@@ -199,7 +201,7 @@ func (s *sweeper) isExpired(upload *uploadState, watched time.Duration, now time
 	if upload.result != nil {
 		lifetime = min(lifetime, completedUploadLifetime)
 	}
-	return watched >= lifetime || watched >= lifetime/maxClockSpeedup && now.Sub(upload.getChangeTime()) >= lifetime
+	return watched >= lifetime || watched >= min(lifetime/maxClockSpeedup, maxWatchDuration) && now.Sub(upload.getChangeTime()) >= lifetime
 }
 
 func (s *sweeper) sweepParts(ctx context.Context) error {
