@@ -26,6 +26,9 @@ const (
 	allBuckets                = "*"
 )
 
+// maxExpiryTime is the last instant that RFC 3339 can express in UTC.
+var maxExpiryTime = time.Date(10000, 1, 1, 0, 0, 0, -1, time.UTC)
+
 // cachedAccessKey is never out of date, because a key's record changes only by
 // becoming a tombstone, and each operation reads whether it has.
 type cachedAccessKey struct {
@@ -49,6 +52,13 @@ func (k *cachedAccessKey) getRight(bucket string, needed *permission) (right Rig
 		}
 	}
 	return right
+}
+
+// hasRightUnder reports whether k has a right on a prefix that starts with parent.
+func (k *cachedAccessKey) hasRightUnder(bucket, parent string) bool {
+	return slices.ContainsFunc(slices.Concat(k.prefixRights[bucket], k.prefixRights[allBuckets]), func(granted prefixRight) bool {
+		return granted.right != RightNone && strings.HasPrefix(granted.prefix, parent)
+	})
 }
 
 // accessKeyMetadata codes an AccessKey.
@@ -208,6 +218,8 @@ func (c *Catalog) validateAccessKey(key *AccessKey) error {
 			ErrInvalidRequest, len(resources), maxAccessKeyRights, maxAccessKeyResourceBytes)
 	case key.Consistency > quorum.ConsistencyAvailable:
 		return fmt.Errorf("%w: unknown consistency %d", ErrInvalidRequest, key.Consistency)
+	case key.Expires.After(maxExpiryTime):
+		return fmt.Errorf("%w: the expiry time is after %s", ErrInvalidRequest, maxExpiryTime.Format(time.RFC3339))
 	case !key.Expires.IsZero() && !key.Expires.After(c.options.Now()):
 		return fmt.Errorf("%w: the expiry time %s has passed", ErrInvalidRequest, key.Expires.Format(time.RFC3339))
 	}
@@ -264,6 +276,9 @@ func (c *Catalog) ListAccessKeys(ctx context.Context) ([]AccessKey, error) {
 			return nil, err
 		}
 		keys[index].Secret = ""
+		if keys[index].Expires.After(maxExpiryTime) { // Earlier releases accepted any time.
+			keys[index].Expires = maxExpiryTime
+		}
 	}
 	return keys, nil
 }

@@ -59,10 +59,29 @@ func (c *Catalog) getRight(
 	if key, err = c.loadAccessKey(ctx, caller); err != nil {
 		return RightNone, nil, err
 	}
-	if !key.Expires.IsZero() && !c.options.Now().Before(key.Expires) {
-		return RightNone, nil, fmt.Errorf("%w: the access key expired at %s", ErrAccessDenied, key.Expires.Format(time.RFC3339))
+	if err := c.checkKeyExpiry(key); err != nil {
+		return RightNone, nil, err
 	}
 	return key.getRight(bucket, needed), key, nil
+}
+
+// checkKeyExpiry accepts a nil key, which stands for a root key.
+func (c *Catalog) checkKeyExpiry(key *cachedAccessKey) error {
+	if key != nil && !key.Expires.IsZero() && !c.options.Now().Before(key.Expires) {
+		return fmt.Errorf("%w: the access key expired at %s", ErrAccessDenied, key.Expires.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// CheckGrantParent returns the result of a denied HEAD of key. That is ErrNoSuchKey if caller has a right under
+// key + "/", because clients probe a directory's name before they use it. It does not read key, and so reveals nothing.
+func (c *Catalog) CheckGrantParent(ctx context.Context, caller *Caller, bucket, key string) error {
+	needed := permissionRead.on(key)
+	right, accessKey, err := c.getRight(ctx, caller, bucket, &needed)
+	if err != nil || accessKey == nil || right != RightNone || !accessKey.hasRightUnder(bucket, key+"/") {
+		return cmp.Or(err, ErrAccessDenied)
+	}
+	return cmp.Or(c.HeadBucket(ctx, caller, bucket), ErrNoSuchKey)
 }
 
 var errAvailableDenied = fmt.Errorf("%w: available mode needs the root key, a key created with --allow-available, "+

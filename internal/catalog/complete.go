@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,8 +56,8 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 			return nil, err
 		}
 	}
-	if upload.result.MD5 != completion.computeMD5() {
-		return nil, fmt.Errorf("%w: it was completed with other parts", ErrNoSuchUpload)
+	if !completion.matchesResult(upload) {
+		return nil, fmt.Errorf("%w: it was completed with other parts, or has another size or checksum", ErrNoSuchUpload)
 	}
 	return upload.result, nil
 }
@@ -71,6 +72,7 @@ func (c *Catalog) storeCompletion(
 		upload.result, err = condition.stored, write.protectObject(ctx)
 	}
 	if err != nil || condition.stored != nil && condition.isClosed {
+		upload.partNumbersDigest = condition.partNumbersDigest
 		return err
 	}
 	return c.closeUpload(ctx, condition.uploadKey, upload)
@@ -83,12 +85,32 @@ func (c *Catalog) storeCompletion(
 // without the object, and a retry would then report success.
 func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, upload *uploadState) error {
 	ctx = context.WithoutCancel(ctx)
+	parts, err := upload.result.Parts.Decode()
+	if err != nil {
+		return err
+	}
+	upload.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
 	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
-	err := c.writeRecords(ctx, new(Caller), record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
+	err = c.writeRecords(ctx, new(Caller), record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
 	if err == nil {
 		c.deleteParts(ctx, uploadKey)
 	}
 	return err
+}
+
+func digestPartNumbers[P any](parts []P, getNumber func(P) int) string {
+	digest := md5.New()
+	for _, part := range parts {
+		digest.Write(binary.AppendUvarint(nil, uint64(getNumber(part))))
+	}
+	return string(digest.Sum(nil))
+}
+
+// matchesResult reports whether c describes the object of a completed upload. Parts with equal content differ only in their numbers.
+func (c *Completion) matchesResult(upload *uploadState) bool {
+	result, numbersDigest := upload.result, digestPartNumbers(c.Parts, func(part CompletedPart) int { return part.Number })
+	return result.MD5 == c.computeMD5() && (upload.partNumbersDigest == "" || upload.partNumbersDigest == numbersDigest) &&
+		(c.Size < 0 || c.Size == result.Size) && c.Checksum.accepts(result.Checksum)
 }
 
 // computeMD5 returns the digest in the ETag of a multipart object.

@@ -19,8 +19,9 @@ type completionCondition struct {
 	bucket              bucketState
 
 	// observe sets these. stored is the upload's object if that has been written.
-	stored   *Object
-	isClosed bool
+	stored            *Object
+	isClosed          bool
+	partNumbersDigest string
 }
 
 // observe implements quorum.Condition.Observe. If it finds the upload open, a write that starts after the
@@ -37,7 +38,7 @@ func (c *completionCondition) observe(ctx context.Context, current *record.Recor
 	case err != nil:
 		return err
 	case upload.result != nil:
-		c.stored, c.isClosed = upload.result, true
+		c.stored, c.isClosed, c.partNumbersDigest = upload.result, true, upload.partNumbersDigest
 	}
 	return nil
 }

@@ -180,6 +180,14 @@ func (c *Catalog) ListParts(ctx context.Context, caller *Caller, bucket, key, up
 	if err != nil {
 		return nil, nil, err
 	}
+	// Parts are deleted only after their upload has closed, so if it is still open, none is missing.
+	values := make([]quorum.Value, 1)
+	if err := c.readValues(ctx, caller, result.consistency, []string{uploadKey}, values); err != nil {
+		return nil, nil, err
+	}
+	if _, err := decodeOpenUpload(&values[0].Record, result.bucket); err != nil {
+		return nil, nil, err
+	}
 	page.Truncated, page.Items = listed.Truncated, make([]Part, len(listed.Records))
 	for index := range listed.Records {
 		if err := decodeMetadata(&listed.Records[index], (*partMetadata)(&page.Items[index])); err != nil {

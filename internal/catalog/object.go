@@ -26,6 +26,9 @@ func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key str
 	}
 	if err == nil {
 		opened.object.Expiration = c.getLifecycles()[opened.result.scope].getObjectExpiration(opened.object)
+		if opened.result.isPublic {
+			opened.object.Tags = nil // A bucket policy does not grant access to tags.
+		}
 	}
 	return opened.object, opened.body, err
 }

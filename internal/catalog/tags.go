@@ -36,21 +36,20 @@ func (c *Catalog) GetTags(ctx context.Context, caller *Caller, bucket, key strin
 
 // openTaggedObject is openObject with the current tags in the object.
 func (c *Catalog) openTaggedObject(ctx context.Context, caller *Caller, source Source, needed permission) (openedObject, error) {
-	for range maxReadAttempts {
-		opened, err := c.openObject(ctx, caller, source, needed)
-		if err != nil {
-			return opened, err
-		}
-		isLoaded, err := c.loadTags(ctx, caller, &opened)
-		if isLoaded && err == nil {
-			return opened, nil
-		}
-		opened.close()
-		if err != nil {
-			return openedObject{}, err
-		}
+	opened, err := c.openObject(ctx, caller, source, needed)
+	if err != nil {
+		return opened, err
 	}
-	return openedObject{}, errObjectContended
+	isLoaded, err := c.loadTags(ctx, caller, &opened)
+	if isLoaded && err == nil {
+		return opened, nil
+	}
+	opened.close()
+	if err != nil {
+		return openedObject{}, err
+	}
+	// The object has become current during this call, so it has no tag record.
+	return c.openObject(ctx, caller, source, needed)
 }
 
 // loadTags updates the tags of opened. It reports false if they are unknown,

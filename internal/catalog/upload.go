@@ -34,6 +34,8 @@ type uploadState struct {
 	attributes Attributes
 	// result is nil while the upload is open. It has no Parts or Attributes.
 	result *Object
+	// partNumbersDigest identifies the parts of result. It is empty if an earlier release has closed the upload.
+	partNumbersDigest string
 }
 
 func (u *uploadState) Code(c *wire.Codec) {
@@ -51,7 +53,17 @@ func (u *uploadState) Code(c *wire.Codec) {
 		u.result = &Object{Key: u.Key}
 	}
 	wire.Int(c, &u.result.Size)
-	(*objectMetadata)(u.result).Code(c)
+	// The digest is coded as the result's only header, which earlier releases decode and ignore.
+	coded := *u.result
+	if u.partNumbersDigest != "" {
+		coded.Headers = []Pair{{Value: u.partNumbersDigest}}
+	}
+	if (*objectMetadata)(&coded).Code(c); c.IsDecoding() {
+		if len(coded.Headers) > 0 {
+			u.partNumbersDigest, coded.Headers = coded.Headers[0].Value, nil
+		}
+		*u.result = coded
+	}
 }
 
 // getChangeTime returns when the upload was initiated or completed.

@@ -132,6 +132,9 @@ func (w *authorizedWrite) renew(ctx context.Context) error {
 	if !w.awaitsContent && !w.IsExpired() {
 		return nil
 	}
+	if err := w.catalog.checkKeyExpiry(w.pending.accessKey); err != nil {
+		return err
+	}
 	w.awaitsContent = false
 	generation := w.bucket.generation
 	if err := w.begin(ctx); err != nil {
@@ -157,7 +160,9 @@ func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, 
 
 // confirmRefusal returns result, but a failed condition only once no DeleteBucket can miss the object that it reports.
 func (w *authorizedWrite) confirmRefusal(ctx context.Context, result error) error {
-	if !errors.Is(result, ErrPreconditionFailed) {
+	write, isConditional := w.quorumWrite.(*quorum.ConditionalWrite)
+	// begin has canceled any mark that the first query found.
+	if !errors.Is(result, ErrPreconditionFailed) || isConditional && write.IsRefusedBeside(&w.values[len(w.readKeys)]) {
 		return result
 	}
 	return cmp.Or(w.catalog.keepBucket(ctx, new(Caller), w.pending.bucket, w.bucket.generation), result)

@@ -13,6 +13,7 @@ import (
 const (
 	userMetadataPrefix = "x-amz-meta-"
 	defaultContentType = "binary/octet-stream"
+	singleByteCharset  = "ISO-8859-1"
 )
 
 // contentHeaders maps each stored header's lower-case name to its canonical name.
@@ -39,7 +40,7 @@ func (x *exchange) parseStoredHeaders() (stored []catalog.Pair, err error) {
 	for _, header := range x.Headers {
 		name, value := header.Name, header.Value
 		if metadataName, isMetadata := strings.CutPrefix(name, userMetadataPrefix); isMetadata {
-			metadataBytes += len(metadataName) + len(value)
+			metadataBytes += len(metadataName) + countMetadataBytes(value)
 		} else {
 			if name = contentHeaders[name]; name == "Content-Encoding" {
 				value = removeChunkedEncoding(value)
@@ -69,17 +70,30 @@ func (x *exchange) parseStoredHeaders() (stored []catalog.Pair, err error) {
 
 // removeChunkedEncoding drops aws-chunked, which describes only the request.
 func removeChunkedEncoding(encodings string) string {
-	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
-		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
-	})
-	return strings.TrimSpace(strings.Join(kept, ","))
+	return strings.TrimSpace(strings.Join(slices.DeleteFunc(strings.Split(encodings, ","), isChunkedEncoding), ","))
+}
+
+func isChunkedEncoding(encoding string) bool {
+	return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+}
+
+// countMetadataBytes returns the length that value had before encodeMetadataValue, so that a client can store what it has read.
+func countMetadataBytes(value string) int {
+	switch decoded, err := new(mime.WordDecoder).DecodeHeader(value); {
+	case err != nil:
+		return len(value)
+	case strings.HasPrefix(value, "=?"+singleByteCharset+"?"):
+		return utf8.RuneCountInString(decoded)
+	default:
+		return min(len(decoded), len(value))
+	}
 }
 
 // encodeMetadataValue applies RFC 2047 to a value that is not ASCII, which many clients could not read.
 func encodeMetadataValue(value string) string {
 	charset := "UTF-8"
 	if !utf8.ValidString(value) {
-		charset = "ISO-8859-1"
+		charset = singleByteCharset
 	}
 	encoded := mime.BEncoding.Encode(charset, value)
 	if encoded == value {
@@ -96,8 +110,7 @@ func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 		}
 		x.addHeader(header.Name, header.Value)
 	}
-	// A bucket policy does not grant access to tags.
-	if len(object.Tags) > 0 && x.caller.AccessKeyID != "" {
+	if len(object.Tags) > 0 {
 		x.addHeader("x-amz-tagging-count", strconv.Itoa(len(object.Tags)))
 	}
 	if !x.responseHeaders.Has("Content-Type") {

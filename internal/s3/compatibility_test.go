@@ -102,7 +102,7 @@ func TestGetObjectAttributes(t *testing.T) {
 	})
 	require.NoError(t, err)
 	actual, err := e.GetObjectAttributes(e.ctx, &sdk.GetObjectAttributesInput{
-		Bucket: bucket, Key: new("scan"), ObjectAttributes: types.ObjectAttributes("").Values(), MaxParts: new(int32(1)), PartNumberMarker: new("2"),
+		Bucket: bucket, Key: new("scan"), ObjectAttributes: types.ObjectAttributes("").Values(), MaxParts: new(int32(1)), PartNumberMarker: new("1"),
 	})
 	require.NoError(t, err)
 	require.Equal(t, *completed.ETag, `"`+*actual.ETag+`"`)
@@ -110,8 +110,8 @@ func TestGetObjectAttributes(t *testing.T) {
 	require.EqualValues(t, 15<<20+16, *actual.ObjectSize)
 	require.Equal(t, types.StorageClassStandard, actual.StorageClass)
 	require.Equal(t, &types.GetObjectAttributesParts{
-		Parts:           []types.ObjectPart{{PartNumber: new(int32(5)), Size: new(int64(5<<20 + 5)), ChecksumCRC32: completion.Parts[1].ChecksumCRC32}},
-		TotalPartsCount: new(int32(3)), PartNumberMarker: new("2"), NextPartNumberMarker: new("5"), MaxParts: new(int32(1)), IsTruncated: new(true),
+		Parts:           []types.ObjectPart{{PartNumber: new(int32(2)), Size: new(int64(5<<20 + 5)), ChecksumCRC32: completion.Parts[1].ChecksumCRC32}},
+		TotalPartsCount: new(int32(3)), PartNumberMarker: new("1"), NextPartNumberMarker: new("2"), MaxParts: new(int32(1)), IsTruncated: new(true),
 	}, actual.ObjectParts)
 
 	require.NotContains(t, e.sendSigned("GET", "/tiles/scan?attributes", "", "x-amz-object-attributes", "ObjectSize, StorageClass").body, "ETag")

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -74,12 +73,21 @@ func newMatchCondition(etags string) catalog.Condition {
 	return catalog.Condition{IfMatch: func(current *catalog.Object) bool { return containsETag(etags, current, false) }}
 }
 
+// dateLayouts has the three formats of HTTP, and what date libraries write for RFC 1123: a day of one digit, UTC or an offset.
+var dateLayouts = [...]string{
+	"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700", time.RFC850, time.ANSIC,
+}
+
 func parseHTTPDate(text string) (date time.Time, isValid bool) {
 	if text == "" {
 		return date, false
 	}
-	date, err := http.ParseTime(text)
-	return date, err == nil
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, true
+		}
+	}
+	return date, false
 }
 
 // containsETag accepts ETags without quotes too, as S3 does.

@@ -11,6 +11,7 @@ import (
 	"hash"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -59,6 +60,16 @@ func (x *exchange) getContentSize() (int64, error) {
 	return int64(size), nil
 }
 
+// declaresChunkFraming reports whether the headers say that a body of size bytes is not the content itself.
+func (x *exchange) declaresChunkFraming(size int64) bool {
+	if decodedLength, found := x.Headers.Lookup("x-amz-decoded-content-length"); found {
+		return decodedLength != strconv.FormatInt(size, 10)
+	}
+	return size > 0 && slices.ContainsFunc(x.Headers, func(header sigv4.Field) bool {
+		return header.Name == "content-encoding" && slices.ContainsFunc(strings.Split(header.Value, ","), isChunkedEncoding)
+	})
+}
+
 // openContent reads no byte of the body yet, so it sends no 100 Continue.
 func (x *exchange) openContent(maxBytes int64, tooLarge errorCode) (*content, error) {
 	size, err := x.getContentSize()
@@ -78,6 +89,8 @@ func (x *exchange) openContent(maxBytes int64, tooLarge errorCode) (*content, er
 		c.source = c.chunks
 	case x.Headers.Has("x-amz-trailer"):
 		return nil, codeInvalidRequest.newError("x-amz-trailer requires a streaming value of x-amz-content-sha256")
+	case x.declaresChunkFraming(size):
+		return nil, codeInvalidRequest.newError("an aws-chunked body requires a streaming value of x-amz-content-sha256")
 	case mode != sigv4.UnsignedPayload:
 		if c.expectedPayloadHash, err = hex.DecodeString(mode); err != nil || len(c.expectedPayloadHash) != sha256.Size {
 			return nil, codeInvalidArgument.newError("x-amz-content-sha256 is %q, expected a SHA-256 or a payload mode", mode)

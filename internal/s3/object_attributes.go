@@ -78,18 +78,18 @@ func (x *exchange) parseAttributeNames() (map[string]bool, error) {
 	return selected, nil
 }
 
-// addObjectParts writes up to limit of the parts whose numbers exceed marker.
+// addObjectParts writes up to limit of the parts after marker. Like resolvePart, it numbers them by position.
 func (d *xmlDocument) addObjectParts(parts []catalog.Part, marker, limit int) {
-	start, _ := slices.BinarySearchFunc(parts, marker+1, func(part catalog.Part, number int) int { return part.Number - number })
+	start := min(marker, len(parts))
 	end, nextMarker := min(start+limit, len(parts)), marker
 	d.openElement("ObjectParts")
 	for _, part := range parts[start:end] {
+		nextMarker++
 		d.openElement("Part")
-		d.addInteger("PartNumber", int64(part.Number))
+		d.addInteger("PartNumber", int64(nextMarker))
 		d.addInteger("Size", part.Size)
 		d.addChecksum(part.Checksum, 0)
 		d.closeElement("Part")
-		nextMarker = part.Number
 	}
 	d.addInteger("PartsCount", int64(len(parts)))
 	d.addInteger("PartNumberMarker", int64(marker))

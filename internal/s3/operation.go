@@ -91,7 +91,7 @@ func init() {
 		{name: "GetObjectAcl", method: get, scope: object, subresource: "acl", parameters: versionParameters, run: (*exchange).getObjectACL},
 		{name: "GetObjectAttributes", method: get, scope: object, subresource: "attributes", parameters: versionParameters,
 			run: (*exchange).getObjectAttributes},
-		{name: "HeadObject", method: head, scope: object, parameters: readParameters, class: classRead, run: (*exchange).getObject},
+		{name: "HeadObject", method: head, scope: object, parameters: readParameters, class: classRead, run: (*exchange).headObject},
 		{name: "UploadPartCopy", method: put, scope: object, subresource: "uploadId", isCopy: true, parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).copyPart},
 		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,

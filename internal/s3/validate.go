@@ -39,7 +39,8 @@ func (x *exchange) validateRequest() error {
 			return err
 		}
 		// Two values have the signature of one with a comma, which may be part of a key.
-		if header.Name == copySourceHeader && x.Headers[:index].Has(header.Name) {
+		// Of two digests, only one would be verified.
+		if (header.Name == copySourceHeader || header.Name == "content-md5") && x.Headers[:index].Has(header.Name) {
 			return codeInvalidArgument.newError("the header %s occurs more than once", header.Name)
 		}
 	}
@@ -93,6 +94,9 @@ func (x *exchange) validateSignatureCoverage() error {
 	if isUnsigned(r.subresource) || slices.ContainsFunc(r.parameters, isUnsigned) {
 		return codeAccessDenied.newError(
 			`Signature Version 2 does not sign the parameters of %s; presign with signature_version="s3v4"`, r.name)
+	}
+	if signature.IsHeaderListed("range") && x.Headers.Has("if-range") && !signature.IsHeaderListed("if-range") {
+		return codeAccessDenied.newError("a presigned URL that signs Range must sign If-Range too")
 	}
 	isConsistencySigned := signature.IsParameterSigned(consistencyHeader)
 	if x.Headers.Get(consistencyHeader) != "" {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 )
 
 // Constants of the protocol.
@@ -162,10 +163,19 @@ func appendLines(buffer []byte, lines ...string) []byte {
 	return buffer
 }
 
+// getSpacePredicate selects the characters that a signature of the header name ignores. SDKs ignore Unicode spaces
+// too, which is harmless only in user metadata: one before a Range would make it invalid, and select the whole object.
+func getSpacePredicate(name string) func(rune) bool {
+	if strings.HasPrefix(name, "x-amz-meta-") {
+		return unicode.IsSpace
+	}
+	return func(character rune) bool { return character == ' ' || character == '\t' }
+}
+
 // appendCanonicalHeader appends a line with every value of the header name.
 func appendCanonicalHeader(buffer []byte, name string, headers Fields) []byte {
 	buffer = append(append(buffer, name...), ':')
-	valueCount := 0
+	valueCount, isSpace := 0, getSpacePredicate(name)
 	for _, header := range headers {
 		if header.Name != name {
 			continue
@@ -173,9 +183,9 @@ func appendCanonicalHeader(buffer []byte, name string, headers Fields) []byte {
 		if valueCount++; valueCount > 1 {
 			buffer = append(buffer, ',')
 		}
-		value := strings.TrimSpace(header.Value)
+		value := strings.TrimFunc(header.Value, isSpace)
 		if strings.Contains(value, "  ") || strings.Contains(value, "\t") {
-			value = strings.Join(strings.Fields(value), " ")
+			value = strings.Join(strings.FieldsFunc(value, isSpace), " ")
 		}
 		buffer = append(buffer, value...)
 	}

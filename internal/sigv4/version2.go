@@ -48,6 +48,11 @@ func checkVersion2Fields(request *Request) error {
 				ErrMalformedQuery, header.Name)
 		}
 	}
+	for index, header := range request.Headers {
+		if header.Name == "content-type" && request.Headers[:index].Has(header.Name) {
+			return fmt.Errorf("%w: with Version 2, %q must have one value", ErrMalformedQuery, header.Name)
+		}
+	}
 	for _, name := range version2Parameters {
 		for _, element := range strings.Split(request.Query.Get(name), "&")[1:] {
 			if other, _, _ := strings.Cut(element, "="); slices.Contains(version2Parameters, other) {
@@ -88,7 +93,7 @@ func (a *Authorization) verifyVersion2(request *Request, secret, virtualBucket s
 func (a *Authorization) matchesVersion2(request *Request, secret, resource string) bool {
 	message := appendLines(nil, request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), a.timestamp)
 	for _, header := range getVersion2Headers(request) {
-		message = appendLines(message, header.Name+":"+strings.TrimSpace(header.Value))
+		message = appendLines(message, header.Name+":"+strings.TrimFunc(header.Value, getSpacePredicate(header.Name)))
 	}
 
 	message = append(message, resource...)

@@ -10,7 +10,6 @@ import (
 
 	"plenum/internal/admin"
 	"plenum/test/harness"
-	"plenum/test/xfail"
 )
 
 // createBucketAndKey starts a node, and returns a bucket and the request option of an access key with one right.
@@ -30,7 +29,7 @@ func TestHeadOfTheGrantedPrefixGets404(t *testing.T) {
 	t.Parallel()
 	bucket, withKey := createBucketAndKey(t, "get,list,put,delete:tiles/rig-3/")
 	_, err := bucket.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("rig-3")}, withKey)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusNotFound, harness.DescribeError(err).Status) })
+	require.Equal(t, http.StatusNotFound, harness.DescribeError(err).Status)
 }
 
 func TestKeyWithoutRightsSeesNoTagCount(t *testing.T) {
@@ -43,5 +42,5 @@ func TestKeyWithoutRightsSeesNoTagCount(t *testing.T) {
 	require.NoError(t, err)
 	output, err := bucket.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("tile")}, withKey)
 	require.NoError(t, err)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Nil(t, output.TagCount) })
+	require.Nil(t, output.TagCount)
 }
