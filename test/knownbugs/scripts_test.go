@@ -36,29 +36,19 @@ type script struct {
 
 var loopTools = []string{"losetup", "mkfs.ext4", "fsfreeze"}
 
-// scripts has the slowest ones first.
 var scripts = []script{
+	{name: "curl-loses-refusal-of-http2-put", tools: []string{"curl"}, dependsOnTiming: true},
+	{name: "proxy-truncates-slow-downloads", tools: []string{"haproxy"}, dependsOnTiming: true},
 	{name: "http2-unread-responses-exhaust-memory", dependsOnTiming: true},
 	{name: "listing-hangs-on-tentative-tombstones", dependsOnTiming: true},
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
-	{name: "revoked-key-erases-audit-log", dependsOnTiming: true},
 	{name: "restart-truncates-scan-download", tools: []string{"haproxy"}, dependsOnTiming: true},
 	{name: "frozen-body-disk-blocks-all-blobs", tools: loopTools},
-	{name: "slow-peer-stalls-scan-download", dependsOnTiming: true},
 	{name: "majority-loss-not-reported"},
-	{name: "overwrite-truncates-slow-download", dependsOnTiming: true},
-	{name: "direct-reads-exceed-memory-limit", dependsOnTiming: true},
-	{name: "write-backs-bypass-memory-budget", dependsOnTiming: true},
 	{name: "pipelined-puts-block-writes", dependsOnTiming: true},
 	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
-	{name: "tensorstore-writers-lose-chunks", tools: []string{os.Getenv("PLENUM_TENSORSTORE_PYTHON")}, dependsOnTiming: true},
-	{name: "refused-create-bucket-revives-bucket", dependsOnTiming: true},
 	{name: "blob-that-does-not-fit-gets-503", tools: loopTools, dependsOnTiming: true},
-	{name: "audit-omits-refused-overwrites"},
-	{name: "part-number-selects-another-part"},
-	{name: "presigned-range-bypass"},
-	{name: "returned-metadata-exceeds-limit"},
 }
 
 func TestScripts(t *testing.T) {
