@@ -92,9 +92,9 @@ func (c *Coordinator) newApplyPoll(
 // closed. So a short queue fails no write, and no body waits for a member that the majority did not need.
 func retryOnFullQueue(apply applyFunc, decided <-chan struct{}) applyFunc {
 	return func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-		for waited := time.Duration(0); ; waited += fullQueueRetryDelay {
+		for started := time.Now(); ; {
 			reply, err := apply(ctx, target)
-			if !errors.Is(err, ErrOverloaded) || waited >= refusalDelay {
+			if !errors.Is(err, ErrOverloaded) || time.Since(started) >= refusalDelay {
 				return reply, err
 			}
 			select {

@@ -51,6 +51,8 @@ type commitRequest struct {
 	keyCount int64
 	// seal makes the group start a new segment.
 	seal bool
+	// spaceDeadline is set once decide has returned errAwaitsSpace.
+	spaceDeadline time.Time
 
 	err  error
 	done chan struct{}
@@ -97,6 +99,7 @@ type committer struct {
 	changes []schema.Change
 	// syncTime is the moving average of the time that the log takes to write and sync a frame.
 	syncTime time.Duration
+	deletes  deleteSpace
 }
 
 func (c *committer) getKeyDiscount() int64 {
@@ -192,6 +195,7 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 	if t.err != nil {
 		return t.err
 	}
+	t.keepScrubPositionInMemory()
 	if stateChanged := t.state != s.votingState.Load().MemberState; stateChanged || t.mustLog || len(t.Changes) > 0 {
 		if stateChanged || t.mustLog || t.Offset == 0 {
 			t.State = &t.state

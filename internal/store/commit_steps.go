@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
@@ -18,7 +21,7 @@ const maxGroupReferenceBytes = 4 << 20
 var errUnfinished = errors.New("the request continues in a later commit")
 
 // decideEach calls decide for the entries of p from *nextIndex to count, and advances *nextIndex. It returns
-// errUnfinished if the next entry must wait for a later group. current is valid only during the call.
+// errUnfinished or errAwaitsSpace if the next entry must wait for a later group. current is valid only during the call.
 func (t *transaction) decideEach(p keyindex.Prefetch, nextIndex *int, count int, decide func(index int, current *schema.Entry)) error {
 	for initialBytes := t.referenceBytes; *nextIndex < count; *nextIndex++ {
 		current := t.get(p, *nextIndex)
@@ -26,7 +29,10 @@ func (t *transaction) decideEach(p keyindex.Prefetch, nextIndex *int, count int,
 		if t.referenceBytes >= maxGroupReferenceBytes && (isLarge || t.referenceBytes > initialBytes) {
 			return errUnfinished
 		}
-		if decide(*nextIndex, current); isLarge {
+		if decide(*nextIndex, current); t.awaitsSpace {
+			t.awaitsSpace = false
+			return errAwaitsSpace
+		} else if isLarge {
 			current.Blobs, current.Metadata = nil, nil
 		}
 	}
@@ -35,27 +41,36 @@ func (t *transaction) decideEach(p keyindex.Prefetch, nextIndex *int, count int,
 
 // completeGroup ends the requests of a group whose commit returned err, and queues the unfinished ones again.
 func (s *Store) completeGroup(group []*commitRequest, err error) {
-	var unfinished []*commitRequest
+	var unfinished, awaitingSpace []*commitRequest
 	for _, request := range group {
-		if err == nil && errors.Is(request.err, errUnfinished) {
+		switch {
+		case err == nil && errors.Is(request.err, errUnfinished):
 			unfinished = append(unfinished, request)
-		} else {
+		case err != nil || !errors.Is(request.err, errAwaitsSpace):
 			request.complete(err)
+		case request.spaceDeadline.IsZero() || time.Now().Before(request.spaceDeadline):
+			request.spaceDeadline = cmp.Or(request.spaceDeadline, time.Now().Add(spaceTimeout))
+			awaitingSpace = append(awaitingSpace, request)
+		default:
+			request.complete(nil)
 		}
 	}
-	if len(unfinished) > 0 {
-		// The first request of a group makes the progress, so the order rotates.
-		rotated := slices.Concat(unfinished[1:], unfinished[:1])
-		s.goroutines.Go(func() { s.resumeRequests(rotated) })
-	}
+	// The wait of a bulk apply leaves the next memtable to client writes.
+	s.resumeRequests(unfinished, s.index.WaitForCompactions)
+	s.resumeRequests(awaitingSpace, func(ctx context.Context) error { return s.lifecycle.Sleep(ctx, spaceRetryInterval) })
 }
 
-// resumeRequests waits for the index as a bulk apply does, which leaves the next memtable to client writes.
-func (s *Store) resumeRequests(requests []*commitRequest) {
-	_ = s.index.WaitForCompactions(s.running) // enqueue reports a stopped store.
-	for _, request := range requests {
-		if err := s.enqueue(request); err != nil {
-			request.complete(err)
-		}
+// resumeRequests queues requests again after wait. The first one of a group makes the progress, so their order rotates.
+func (s *Store) resumeRequests(requests []*commitRequest, wait func(context.Context) error) {
+	if len(requests) == 0 {
+		return
 	}
+	s.goroutines.Go(func() {
+		_ = wait(s.running) // enqueue reports a stopped store.
+		for _, request := range slices.Concat(requests[1:], requests[:1]) {
+			if err := s.enqueue(request); err != nil {
+				request.complete(err)
+			}
+		}
+	})
 }

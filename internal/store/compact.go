@@ -13,6 +13,8 @@ import (
 	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
+	"plenum/internal/store/schema"
+	"plenum/internal/wire"
 )
 
 const (
@@ -87,21 +89,21 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 		s.advanceSlotFile(ctx, current-maxTailSegments)
 	}
 	for _, g := range s.log.Segments.List() {
-		stuck := g.LiveBytes > 0 && g.LiveBytes == g.StuckBytes
-		if g.Number > current || stuck || float64(g.Size-g.GetRetainedBytes()) < threshold*float64(g.Size) {
+		if g.Number > current || g.Number == current && g.Size < minCurrentBytes || isStuck(g) ||
+			float64(g.Size-g.GetRetainedBytes()) < threshold*float64(g.Size) {
 			continue
-		}
-		if g.Number == current {
-			if g.Size < minCurrentBytes {
-				continue
-			}
-			if err := s.sealSegment(ctx); err != nil {
-				s.lifecycle.LogFailure("sealing a segment", err)
-				continue
-			}
 		}
 		victims = append(victims, g)
 		deadBytes += g.Size - g.GetRetainedBytes()
+	}
+	if len(victims) == 0 || !s.isWorthSpareFile(deadBytes) {
+		return s.compactLevel0(ctx)
+	}
+	if last := len(victims) - 1; victims[last].Number == current {
+		if err := s.sealSegment(ctx); err != nil {
+			s.lifecycle.LogFailure("sealing a segment", err)
+			victims = victims[:last]
+		}
 	}
 	s.compactionBacklog.Store(deadBytes)
 	defer s.compactionBacklog.Store(0)
@@ -111,6 +113,9 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	})
 	return s.compactInBatches(ctx, victims)
 }
+
+// isStuck reports whether all bodies that g still has are damaged.
+func isStuck(g commitlog.Segment) bool { return g.LiveBytes > 0 && g.LiveBytes == g.StuckBytes }
 
 // advanceSlotFile only logs a failure, which costs the next start a scan.
 func (s *Store) advanceSlotFile(ctx context.Context, lastUnneeded uint64) {
@@ -146,7 +151,7 @@ func (s *Store) sealSegment(ctx context.Context) error {
 // compactSegments moves the bodies and decisions out of sealed segments and deletes them.
 func (s *Store) compactSegments(ctx context.Context, victims []commitlog.Segment) error {
 	var drained []uint64
-	var failure error
+	failure := s.reclaimIndexSpace(ctx)
 	for _, victim := range victims {
 		empty, err := s.drainSegment(ctx, victim.Number)
 		if failure = errors.Join(failure, err); empty {
@@ -169,6 +174,9 @@ func (s *Store) compactSegments(ctx context.Context, victims []commitlog.Segment
 			return err
 		}
 		s.counters.deletedSegments.Add(1)
+		if s.directory.HasWriteLackedSpace() {
+			s.restoreSpareSpace() // Another program may take the space.
+		}
 		if err := s.pace(ctx, started, scheduler.Cost{Records: 1}); err != nil {
 			return err
 		}
@@ -195,7 +203,7 @@ func (s *Store) pace(ctx context.Context, started time.Time, cost scheduler.Cost
 // drainSegment retires a sealed segment, relocates its intact bodies, and reports
 // whether it is then empty.
 func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, err error) {
-	if err := s.checkSpaceToDrain(ctx, number); err != nil {
+	if freesSpace, err := s.checkSpaceToDrain(ctx, number); !freesSpace {
 		return false, err
 	}
 	mover := relocator{store: s, started: time.Now()}
@@ -216,30 +224,47 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 	return s.log.Segments.Update(number, func(g *commitlog.Segment) { g.StuckBytes = g.LiveBytes }).LiveBytes == 0, nil
 }
 
-// checkSpaceToDrain returns ErrDiskFull unless all that is current in a segment can be copied.
-func (s *Store) checkSpaceToDrain(ctx context.Context, number uint64) error {
+// checkSpaceToDrain returns ErrDiskFull unless all that is current in a segment can be copied. A copied
+// decision can be larger than the original, so on a full disk it also reports whether that would free any space.
+func (s *Store) checkSpaceToDrain(ctx context.Context, number uint64) (freesSpace bool, err error) {
 	g := s.log.Segments.Get(number)
-	if s.hasSpaceToRelocate(g.GetRetainedBytes()) {
-		return nil
+	if maxBytes := 2 * g.GetRetainedBytes(); s.hasSpaceToRelocate(maxBytes) && (maxBytes <= g.Size || !s.directory.IsFull()) {
+		return true, nil
 	}
-	size := g.LiveBytes
-	if g.IsListed() && s.hasSpaceToRelocate(size) {
-		_, err := s.findCurrentDecisions(ctx, g, func(p keyindex.Prefetch) error {
-			for index := range p.Entries {
-				if e := &p.Entries[index]; e.Location.File != number {
-					size += e.GetRecordSize() + int64(len(e.Location.Inline))
-				}
+	cost, err := s.measureDrain(ctx, g)
+	if err != nil || cost.logBytes > g.Size {
+		return false, err
+	}
+	if !s.hasSpaceToRelocate(cost.logBytes + cost.indexBytes) {
+		return false, fmt.Errorf("%w: no space to copy %d live bytes of segment %d", replica.ErrDiskFull, cost.logBytes, number)
+	}
+	return true, nil
+}
+
+// drainCost is what drainSegment writes.
+type drainCost struct{ logBytes, indexBytes int64 }
+
+// measureDrain looks up each decision of the sealed segment g.
+func (s *Store) measureDrain(ctx context.Context, g commitlog.Segment) (drainCost, error) {
+	cost := drainCost{logBytes: g.LiveBytes}
+	if g.GetRetainedBytes() == 0 {
+		return cost, nil
+	}
+	_, err := s.findCurrentDecisions(ctx, g, func(p keyindex.Prefetch) error {
+		for index := range p.Entries {
+			e := &p.Entries[index]
+			size := int64(wire.MeasureEncoding(&schema.Change{Previous: e.GetSummary(), Next: *e}))
+			if e.Location.File == g.Number {
+				cost.logBytes += size - e.GetRecordSize()
+				cost.indexBytes += e.GetRecordSize()
+			} else if g.IsListed() {
+				cost.logBytes += size
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
-	}
-	if !s.hasSpaceToRelocate(size) {
-		return fmt.Errorf("%w: no space to copy %d live bytes of segment %d", replica.ErrDiskFull, size, number)
-	}
-	return nil
+		s.recordMaintenanceProgress()
+		return nil
+	})
+	return cost, err
 }
 
 func (s *Store) relocateBodies(ctx context.Context, number uint64, mover *relocator) error {

@@ -47,7 +47,7 @@ func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) error {
 	s.keptChangeCount.Store(keptCount)
 	isDue := usage.size >= minBytes && float64(usage.deadChangeCount-keptCount) >= threshold*float64(usage.changeCount)
 	var failure error
-	if isDue && isFull {
+	if isDue && isFull && s.isWorthSpareFile(usage.size/max(usage.changeCount, 1)*usage.deadChangeCount) {
 		failure = s.compactDecisionSegments(ctx, usage.segments, threshold)
 	}
 	for isPending := true; isPending; isDue = false {

@@ -67,10 +67,11 @@ func (s *Store) ReserveTimes(count int) uint64 { return s.clock.Reserve(count) }
 func (s *Store) needsHigherMark(mark uint64) bool { return mark <= s.clock.Get()+markLead }
 
 // runMarkUpdates keeps the mark ahead of the clock until the store stops. After a
-// failure, the next observation of the clock starts another attempt.
+// failure, the next observation of the clock starts another attempt. Without free space the mark
+// advances only for a proposal, so that an idle member uses no spare file.
 func (s *Store) runMarkUpdates() {
 	for lifecycle.WaitFor(s.running, s.lifecycle, s.markDue) == nil {
-		if s.needsHigherMark(s.votingState.Load().Mark) && s.advanceMark(s.running) != nil {
+		if s.needsHigherMark(s.votingState.Load().Mark) && !s.directory.MeasureSpace().NeedsSpare && s.advanceMark(s.running) != nil {
 			_ = s.lifecycle.Sleep(s.running, time.Second)
 		}
 	}

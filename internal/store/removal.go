@@ -34,7 +34,7 @@ func (s *Store) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*
 			switch version := request.Tombstones[index].Version; {
 			case !current.IsCountable(), !current.Version.IsZero() && current.Version.Less(version):
 				reply.Refused = append(reply.Refused, index)
-			case current.Version == version && current.Tombstone && !current.Confirmed:
+			case current.Version == version && current.Tombstone && !current.Confirmed && t.admitCollection(current):
 				next := *current
 				next.Confirmed = true
 				t.put(current, next)
@@ -53,7 +53,7 @@ func (s *Store) Purge(ctx context.Context, request *replica.PurgeRequest) (*repl
 			t.state.MinEpochs.Merge(&request.MinEpochs)
 			return nil
 		}, func(t *transaction, index int, current *schema.Entry) {
-			if current.Tombstone && current.Version == request.Tombstones[index].Version {
+			if current.Tombstone && current.Version == request.Tombstones[index].Version && t.admitCollection(current) {
 				t.put(current, current.WithoutRecord())
 			}
 		})

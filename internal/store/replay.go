@@ -19,7 +19,7 @@ func (s *Store) createLogIndexAndBlobs() {
 		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,
 		RunLength: o.RunLength, SlotCount: o.SlotCount, Member: o.Member, MaxUnflushedLogBytes: maxTailSegments * o.SegmentBytes,
 		Start: s.log.GetStart(), Log: s.log, Bodies: s.bodies, WriteBack: s.readQueues.getQueue(0).WriteBack,
-		MinHiddenTombstones: o.MinHiddenTombstones, AbridgeMetadata: o.AbridgeMetadata,
+		MinHiddenTombstones: o.MinHiddenTombstones, AbridgeMetadata: o.AbridgeMetadata, DiskBytes: s.directory.MeasureSpace().TotalBytes,
 	})
 	s.blobs = blobs.New(s.directory, s.lifecycle, blobs.Options{
 		FS: o.FS, Logger: o.Logger, Records: blobRecords{s.index, s}, Bodies: s.bodies, Watcher: s.watcher,

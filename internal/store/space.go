@@ -8,34 +8,63 @@ import (
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/datadir"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
 const (
 	// changeBytes estimates what a change without a body takes in the log and the index.
 	changeBytes = 256
+	// keysPerChange is how often the log and the index store the key of one change, at most.
+	keysPerChange = 5
 	// maxMarksBelowFloor suspect marks may use the space below the floor, so that a
 	// member can recover there unless it has missed many writes.
 	maxMarksBelowFloor = 4096
 )
 
-// restoreSpareSpace keeps enough spare space to compact the fullest segment.
 func (s *Store) restoreSpareSpace() {
-	var compactionBytes int64
+	s.updateWorkingBytes()
+	s.directory.RestoreSpareSpace()
+}
+
+// updateWorkingBytes reserves the space to compact the fullest segment, and then the index. The new
+// entries of relocated bodies can take as much as the segment, and only that second compaction frees the old ones.
+func (s *Store) updateWorkingBytes() {
+	var segmentBytes int64
 	for _, g := range s.log.Segments.List() {
-		compactionBytes = max(compactionBytes, g.GetRetainedBytes())
+		segmentBytes = max(segmentBytes, g.GetRetainedBytes())
 	}
-	s.directory.RestoreSpareSpace(compactionBytes)
+	s.directory.SetWorkingBytes(segmentBytes+max(segmentBytes, s.index.GetCompactionBytes()),
+		2*s.index.GetManifestBytes()) // A crash can leave an incomplete one.
+}
+
+// estimateChangeBytes returns what a change from or to e takes in the log and the index, without a body.
+func estimateChangeBytes(e *schema.Entry) int64 {
+	return changeBytes + keysPerChange*int64(len(e.Key)) + keyindex.GetReferenceBytes(e.Key, e.Blobs)
+}
+
+// isWorthSpareFile reports whether a compaction that frees deadBytes may run. Without free space
+// it releases a spare file, of which another program can take the rest.
+func (s *Store) isWorthSpareFile(deadBytes int64) bool {
+	return !s.directory.MeasureSpace().NeedsSpare || deadBytes > s.directory.GetSpareFileBytes()
+}
+
+// keepScrubPositionInMemory saves the frame of a group that changes nothing else, while spare files are in use.
+func (t *transaction) keepScrubPositionInMemory() {
+	if t.space.NeedsSpare {
+		t.store.updateVotingState(func(m *votingState) { m.Scrub = t.state.Scrub })
+	}
 }
 
 // getRemainingSpace returns the space that is left once t is committed.
 func (t *transaction) getRemainingSpace() datadir.Space {
-	space := t.store.directory.MeasureSpace()
-	space.AvailableBytes -= int64(len(t.buffer) + changeBytes*len(t.Changes))
+	space := t.space
+	space.AvailableBytes -= int64(len(t.buffer)) + t.changeBytes
 	return space
 }
 
-// hasSpaceFor reports whether item, of request, may replace current.
+// hasSpaceFor reports whether item, of request, may replace current. If a delete
+// may do so after a compaction, it also sets awaitsSpace.
 func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedItem, current *schema.Entry) bool {
 	size := item.BodySize()
 	for _, blob := range item.missingBlobs {
@@ -49,15 +78,17 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size) // It goes to the log.
 	case request.WriteBack && len(item.missingBlobs) > 0:
 		return t.getRemainingSpace().StaysAboveFloor(size)
-	case !t.diskFull, item.Tombstone && (current.Location.File != 0 || len(current.Blobs) > 0):
+	case !t.space.IsFull:
 		return true
-	case item.Tombstone && (current.IsLive() || !request.Background), isReproposalOf(item.Item, current):
+	case item.Tombstone && (current.IsLive() || !request.Background):
+		return request.WriteBack && t.admitAtFloor(0) || t.admitTombstone(current)
+	case isReproposalOf(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)
 	case item.isInBodyFile():
 		// There was space when the body was written, and it may be what has filled the file system.
 		return t.getRemainingSpace().StaysAboveFloor(0)
 	case item.Tombstone, request.WriteBack, !isNewContent:
-		return t.getRemainingSpace().StaysAboveFloor(size)
+		return t.admitAtFloor(size)
 	}
 	return false
 }
@@ -66,7 +97,7 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 func (t *transaction) checkSpaceForMarks(markCount int) error {
 	damagedCount, size := t.store.index.GetOverview().Totals.Damaged, changeBytes*int64(markCount)
 	space, isFew := t.getRemainingSpace(), damagedCount+int64(markCount) <= maxMarksBelowFloor
-	hasSpace := !t.diskFull || space.StaysAboveFloor(size) || isFew && space.StaysAboveMinimum(size)
+	hasSpace := !t.space.IsFull || space.StaysAboveFloor(size) || isFew && space.StaysAboveMinimum(size)
 	if !hasSpace {
 		return fmt.Errorf("%w: no space to note more than %d missing records; delete objects or free other files",
 			replica.ErrDiskFull, damagedCount)

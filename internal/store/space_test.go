@@ -39,7 +39,8 @@ func (h *harness) applyRequest(request replica.ApplyRequest, item replica.Item) 
 }
 
 func TestWritesAreRefusedInOrderAsSpaceRunsOut(t *testing.T) {
-	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+	runStoreTest(t, Options{MaxLogBodyBytes: 16 << 10}, func(t *testing.T, h *harness) {
+		h.apply(makeObject("otile0", 1, 20_000), makeObject("otile1", 1, 20_000), makeObject("otile2", 1, 20_000))
 		h.setAvailableBytes(0)
 		limits, client, writeBack := h.directory.MeasureSpace(), replica.ApplyRequest{}, replica.ApplyRequest{WriteBack: true}
 		for level, freeBytes := range []int64{1 << 30, limits.FloorBytes, limits.MinimumBytes - 1} {
@@ -57,7 +58,8 @@ func TestWritesAreRefusedInOrderAsSpaceRunsOut(t *testing.T) {
 				{writeBack, makeObject(getKey("oread"), 3, 1000), 1},
 				{client, makeObject(getKey("bucket"), 4, 10), 1},
 				{client, makeTombstone(getKey("oabsent"), 5), 2},
-				{client, makeTombstone(getKey("ostored"), 6), 3},
+				{client, makeTombstone(getKey("ostored"), 6), 2},
+				{client, makeTombstone(getKey("otile"), 7), 3},
 			} {
 				expected := replica.Stored
 				if level >= write.refusedAt {

@@ -34,6 +34,9 @@ var ErrReopen = keyindex.ErrCorrupt
 
 var errClosed = errors.New("closed")
 
+const noSpaceAdvice = "free 1 GiB on that file system, enlarge it, or move the data directory to a larger one, " +
+	"and start the node again; delete nothing in the data directory but audit logs"
+
 // openRetryTimeout is how long Open starts again after transient errors.
 const openRetryTimeout = 10 * time.Second
 
@@ -163,6 +166,9 @@ func Open(options Options) (*Store, error) {
 	s, err := openWithRetries(options)
 	if errors.Is(err, ErrReopen) {
 		s, err = openWithRetries(options)
+	}
+	if errors.Is(err, replica.ErrDiskFull) || filesystem.IsNoSpace(err) {
+		err = fmt.Errorf("%w; %s", err, noSpaceAdvice)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, err)

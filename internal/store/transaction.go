@@ -10,6 +10,7 @@ import (
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/datadir"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
@@ -18,10 +19,15 @@ import (
 // the requests before it.
 type transaction struct {
 	commitlog.Frame
-	store            *Store
-	group            *commitGroupState
-	state            schema.MemberState
-	voting, diskFull bool
+	store  *Store
+	group  *commitGroupState
+	state  schema.MemberState
+	voting bool
+	// space is the state before the group, and changeBytes sums estimateChangeBytes for its changes.
+	space       datadir.Space
+	changeBytes int64
+	// awaitsSpace makes decideEach stop at its current entry, which has not been changed.
+	awaitsSpace bool
 	// buffer has room for the frame header, and then the bodies.
 	buffer []byte
 	// indexedCount is the number of Changes that committer.pending covers.
@@ -43,7 +49,7 @@ func (s *Store) beginTransaction(frame commitlog.Frame) *transaction {
 	s.activeGroup.Store(group)
 	return &transaction{
 		Frame: frame,
-		store: s, group: group, state: m.MemberState, voting: m.voting, diskFull: s.directory.IsFull(),
+		store: s, group: group, state: m.MemberState, voting: m.voting, space: s.measureSpaceForGroup(),
 		buffer: append(c.buffer, make([]byte, commitlog.FrameHeaderSize)...),
 	}
 }
@@ -107,6 +113,7 @@ func (t *transaction) findChange(key string) (index int, ok bool) {
 // put replaces current, which must come from get, with next.
 func (t *transaction) put(current *schema.Entry, next schema.Entry) {
 	t.store.committer.recentChanges.addChange(xxh3.HashString(next.Key), t.Commit)
+	t.changeBytes += max(estimateChangeBytes(current), estimateChangeBytes(&next))
 	t.referenceBytes += keyindex.GetReferenceBytes(next.Key, current.Blobs) + keyindex.GetReferenceBytes(next.Key, next.Blobs)
 	t.Changes = append(t.Changes, schema.Change{Previous: current.GetSummary(), Next: next})
 }
@@ -119,7 +126,7 @@ func (t *transaction) appendBody(body, checksums []byte) replica.Location {
 }
 
 // updateKeys commits one decision for each of writes. If begin is set, it runs
-// first and may refuse them all. Keys with many blobs can take several commits, and begin then runs in each.
+// first and may refuse them all. Many blobs or a full disk can take several commits, and begin then runs in each.
 func (s *Store) updateKeys(ctx context.Context, writes []record.KeyVersion, begin func(*transaction) error,
 	decide func(t *transaction, index int, current *schema.Entry),
 ) error {

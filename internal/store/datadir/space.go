@@ -25,14 +25,20 @@ const (
 //
 //  1. New content, once IsFull.
 //  2. Write-backs and other records that free nothing, at FloorBytes.
-//  3. Deletes that free no body, at MinimumBytes.
+//  3. Deletes, at DeleteBytes, and the collection of tombstones, at CollectionBytes. Both wait for compaction.
+//  4. Compaction, at MinimumBytes, which remain for a start.
 //
-// It never refuses other deletes, the member state or a change of flags.
+// It never refuses the member state, a change of flags, or a delete that frees a body file's range or a blob here.
 type Space struct {
 	FreeBytes, TotalBytes int64
 	IsFull                bool
-	// AvailableBytes includes the spare files.
-	AvailableBytes, FloorBytes, MinimumBytes int64
+	// NeedsSpare means that so little is free that even a small write may release a spare file.
+	NeedsSpare bool
+	// AvailableBytes includes the spare files, and excludes the index changes that await their flush.
+	AvailableBytes                                         int64
+	FloorBytes, DeleteBytes, CollectionBytes, MinimumBytes int64
+	// TargetBytes is available when no spare file is missing.
+	TargetBytes int64
 }
 
 // MeasureSpace returns the current state of the file system.
@@ -45,10 +51,17 @@ func (d *Directory) MeasureSpace() Space {
 	state.FreeBytes, state.TotalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
 	spareBytes := d.GetSpareFileCount() * d.GetSpareFileBytes()
 	state.IsFull = state.IsFull || state.FreeBytes < d.GetReserveBytes(state.TotalBytes)
-	state.AvailableBytes = state.FreeBytes + spareBytes
-	state.FloorBytes, state.MinimumBytes = d.headroomBytes/2+d.spare.compactionBytes.Load(), d.headroomBytes/8
+	state.NeedsSpare = state.FreeBytes < d.GetSpareFileBytes()/4
+	state.AvailableBytes = state.FreeBytes + spareBytes - d.spare.unflushedBytes.Load()
+	compactionBytes, eighth := d.spare.compactionBytes.Load(), d.headroomBytes/8
+	state.TargetBytes, state.FloorBytes = compactionBytes+8*eighth, compactionBytes+4*eighth
+	state.DeleteBytes, state.CollectionBytes = compactionBytes+3*eighth, compactionBytes+2*eighth
+	state.MinimumBytes = d.spare.startBytes.Load() + eighth
 	return state
 }
+
+// AddUnflushedBytes reserves the space of index changes, or with a negative size releases it after their flush.
+func (d *Directory) AddUnflushedBytes(size int64) { d.spare.unflushedBytes.Add(size) }
 
 // GetReserveBytes returns the free space below which a file system takes no new content.
 func (d *Directory) GetReserveBytes(totalBytes int64) int64 {
@@ -73,7 +86,7 @@ func (space Space) StaysAboveFloor(size int64) bool {
 	return space.AvailableBytes-size >= space.FloorBytes
 }
 
-// StaysAboveMinimum reports whether size more bytes leave space to flush the index.
+// StaysAboveMinimum reports whether size more bytes leave space to flush the index and to start.
 func (space Space) StaysAboveMinimum(size int64) bool {
 	return space.AvailableBytes-size >= space.MinimumBytes
 }

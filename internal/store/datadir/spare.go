@@ -23,7 +23,7 @@ const (
 )
 
 // spareSpace is allocated space that no other program can take. It has the headroom,
-// and room to compact the fullest segment. A write that lacks space releases one file
+// and room to flush and to compact. A write that lacks space releases one file
 // at a time, so a program that keeps filling the file system gets little of it.
 type spareSpace struct {
 	// mutex guards the files, which are numbered from 0, and checkedCount. Its holder
@@ -35,8 +35,10 @@ type spareSpace struct {
 	checkedCount int64
 	// isDepleted means that files are missing for lack of space.
 	isDepleted atomic.Bool
-	// compactionBytes is the most that the compaction of one segment writes.
-	compactionBytes atomic.Int64
+	// compactionBytes is the most that compactions write before they free anything, plus startBytes.
+	compactionBytes, startBytes atomic.Int64
+	// unflushedBytes bounds what the pending flushes of the index write.
+	unflushedBytes atomic.Int64
 }
 
 // GetSpareFileBytes returns the space that one release frees.
@@ -97,16 +99,21 @@ func (d *Directory) removeSpareFile(path string) bool {
 func (d *Directory) RunSpareUpdates() {
 	for d.lifecycle.Sleep(d.lifecycle.Context(), NoSpaceBackoff) == nil {
 		if d.spare.isDepleted.Load() {
-			d.RestoreSpareSpace(d.spare.compactionBytes.Load())
+			d.RestoreSpareSpace()
 		}
 	}
 }
 
-// RestoreSpareSpace allocates as many of the missing spare files as fit. compactionBytes is
-// the most that the compaction of one segment writes.
-func (d *Directory) RestoreSpareSpace(compactionBytes int64) {
-	d.spare.compactionBytes.Store(compactionBytes)
-	targetCount := spareFilesPerHeadroom + (compactionBytes+d.GetSpareFileBytes()/2)/d.GetSpareFileBytes()
+// SetWorkingBytes sets the most that compactions, and a start, write before they free anything.
+func (d *Directory) SetWorkingBytes(compactionBytes, startBytes int64) {
+	d.spare.compactionBytes.Store(compactionBytes + startBytes)
+	d.spare.startBytes.Store(startBytes)
+}
+
+// RestoreSpareSpace allocates as many of the missing spare files as fit.
+func (d *Directory) RestoreSpareSpace() {
+	size := d.spare.compactionBytes.Load() + d.spare.unflushedBytes.Load()
+	targetCount := spareFilesPerHeadroom + (size+d.GetSpareFileBytes()/2)/d.GetSpareFileBytes()
 	previousCount := d.spare.fileCount.Load()
 	for isDone := false; !isDone && d.lifecycle.Err() == nil; {
 		isDone = d.addSpareFile(targetCount)

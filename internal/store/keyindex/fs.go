@@ -34,19 +34,19 @@ type guardedFS struct {
 // IsTable reports whether name is that of a Pebble table.
 func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// retryWrite returns nil, or the lifecycle's Err if write has not succeeded. No request waits
-// for a compaction, so one uses neither the spare space nor what was released of it.
-// A start or a close can wait for it, so it then fails with ErrDiskFull.
+// retryWrite returns nil, or the lifecycle's Err if write has not succeeded. A write of a
+// compaction can also fail for lack of space.
 func (f *guardedFS) retryWrite(category vfs.DiskWriteCategory, write func() error) error {
 	x := f.index
 	for x.lifecycle.Err() == nil {
-		err := replica.ErrDiskFull
-		if category != compactionWriteCategory {
+		var err error
+		mayRetry := true
+		if category == compactionWriteCategory {
+			mayRetry, err = x.tryCompactionWrite(write)
+		} else {
 			err = x.directory.HandleWriteError(x.directory.WriteWithSpare(write))
-		} else if !x.directory.HasWriteLackedSpace() {
-			err = x.directory.HandleWriteError(write())
 		}
-		if !errors.Is(err, replica.ErrDiskFull) || category == compactionWriteCategory && !x.lifecycle.IsServing() {
+		if !errors.Is(err, replica.ErrDiskFull) || !mayRetry {
 			return err
 		}
 		if !x.lifecycle.AbortOpenOrClose(err) {

@@ -44,6 +44,8 @@ type Options struct {
 	MaxOpenFiles int
 	// MaxUnflushedLogBytes bounds the log that a replay has to read.
 	MaxUnflushedLogBytes int64
+	// DiskBytes is the size of the file system, or 0 if that is unknown.
+	DiskBytes int64
 	// Start is the position of an empty index.
 	Start commitlog.Position
 	// The index stores the usage of the segments of Log and of Bodies, and reports each change to them.
@@ -103,6 +105,10 @@ type Index struct {
 	flushed                                <-chan struct{}
 	unflushedIndexBytes, unflushedLogBytes int64
 
+	// flushingBytes is the unflushedIndexBytes of the flushes in progress.
+	flushingBytes atomic.Int64
+	spare         spareAccess
+
 	listingDeletions, backgroundDeletions deletionRanges
 	compactionCount, skippedKeyCount      atomic.Uint64
 	jobs                                  jobMeters
@@ -121,6 +127,7 @@ type jobMeters struct {
 
 // New returns the index in directory without accessing it.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Index {
+	options.MemTableBytes = options.scaleToDisk(options.MemTableBytes, minMemTablesPerDisk)
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
 	x.slotFileLock, x.slots.flagSeed = make(chan struct{}, 1), uint64(options.Member)+1
 	x.lostKeysDue, x.scopes.changes = make(chan struct{}, 1), ScopeSums{}
@@ -200,6 +207,7 @@ func (x *Index) Close() (err error) {
 // index files hold every earlier write or the store has stopped.
 func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 	if x.unflushedIndexBytes > 0 {
+		x.flushingBytes.Add(x.unflushedIndexBytes)
 		x.unflushedIndexBytes, x.unflushedLogBytes = 0, 0
 		x.flushed, err = x.db.AsyncFlush()
 	}

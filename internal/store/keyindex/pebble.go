@@ -24,6 +24,8 @@ const (
 	maxBlockReads = 256
 	// maxEditBytes exceeds what a flush or compaction appends to the MANIFEST. Losing a larger edit costs a rebuild.
 	maxEditBytes = 1 << 20
+	// maxManifestBytes is Pebble's default size from which it replaces its MANIFEST.
+	maxManifestBytes = 128 << 20
 )
 
 func (x *Index) makePebbleOptions() *pebble.Options {
@@ -45,7 +47,8 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       2 * Level0FileThreshold, // Pebble halves this one.
 		FlushSplitBytes:             math.MaxInt64 >> 8,      // Pebble multiplies it by the sublevel count.
 		LBaseMaxBytes:               memTableBytes,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
+		CompactionConcurrencyRange:  x.getCompactionConcurrency,
+		MaxManifestFileSize:         x.options.scaleToDisk(maxManifestBytes, minTablesPerDisk),
 		EventListener:               x.makeListener(),
 	}
 	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = levelMultiplier, findTableSpan
@@ -63,11 +66,19 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10)},
 			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
-		options.TargetFileSizes[level] = lowerFileBytes
+		options.TargetFileSizes[level] = x.options.scaleToDisk(lowerFileBytes, minTablesPerDisk)
 	}
+	upperBytes := x.options.scaleToDisk(upperFileBytes, minTablesPerDisk)
 	// The indexes are those of the levels in use.
-	copy(options.TargetFileSizes[:], []int64{maxFlushFileBytes, upperFileBytes, upperFileBytes})
+	copy(options.TargetFileSizes[:], []int64{maxFlushFileBytes, upperBytes, upperBytes})
 	return options
+}
+
+func (x *Index) getCompactionConcurrency() (lower, upper int) {
+	if x.spare.isGranted() || x.directory.HasWriteLackedSpace() {
+		return 1, 1 // The spare space suffices for one.
+	}
+	return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2))
 }
 
 // makeListener returns callbacks that, except DataCorruption, may run under Pebble's locks.
@@ -78,12 +89,17 @@ func (x *Index) makeListener() *pebble.EventListener {
 			_ = x.FailCorrupt(info.Details)
 			x.pauseRetry()
 		},
-		FlushBegin:      func(pebble.FlushInfo) { flush.BeginStep() },
-		FlushEnd:        func(pebble.FlushInfo) { flush.EndStep(nil) }, // Only a stopped store fails a flush.
+		FlushBegin: func(pebble.FlushInfo) { flush.BeginStep() },
+		FlushEnd: func(pebble.FlushInfo) {
+			x.directory.AddUnflushedBytes(-x.flushingBytes.Swap(0))
+			flush.EndStep(nil) // Only a stopped store fails a flush.
+		},
 		CompactionBegin: func(pebble.CompactionInfo) { compaction.BeginStep() },
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 				info.Err = nil
+			} else if info.Err != nil {
+				x.spare.revoke(info.Err)
 			}
 			compaction.EndStep(info.Err)
 		},

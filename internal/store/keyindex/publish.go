@@ -384,7 +384,9 @@ func (x *Index) writeBatch(batch *pebble.Batch, next *Overview) (err error) {
 	defer batch.Close()
 	x.gaps.save(batch)
 	_ = batch.Set([]byte{positionSpace}, wire.Append(make([]byte, 0, 64), next), nil)
-	x.unflushedIndexBytes += int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count())
+	size := int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count())
+	x.unflushedIndexBytes += size
+	x.directory.AddUnflushedBytes(size)
 	x.publishMutex.Lock()
 	defer x.publishMutex.Unlock()
 	if x.directory.IsReadOnly() {
