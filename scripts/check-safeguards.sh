@@ -213,7 +213,7 @@ check_safeguard old-votes internal/repair/recovery.go \
 check_safeguard announce-checkpoint internal/repair/recovery.go \
 	'c.announceCheckpoint(ctx, view); err' 'error(nil); err'
 check_safeguard revert-checkpoint internal/repair/peer.go \
-	'.Incarnation = local.Checkpoint.Incarnation' '.Incarnation = 0'
+	'Self].Counter = 0' 'Self].Incarnation = 0'
 check_safeguard revert-fences internal/repair/survey.go \
 	'return donor.mergeFences(ctx)' 'return donor.peerState, nil'
 check_safeguard reserve-incarnation internal/repair/recovery.go \
@@ -224,6 +224,14 @@ check_safeguard keep-above-floor internal/recovery/stale.go \
 	'!hasNewer && local.Version.Time > clockFloor' 'false'
 check_safeguard checkpoint internal/repair/gossip.go \
 	'err == nil && local.Voting &&' 'false && local.Voting &&'
+check_safeguard stale-peers internal/repair/peer.go \
+	'view.MarkStalePeers()' '' internal/repair/stale.go 'if donor.isStale() {' 'if false {'
+check_safeguard older-tombstone internal/recovery/stale.go \
+	'entry.IsLive() && references' '!entry.Version.IsZero() && references'
+check_safeguard forks internal/repair/recovery.go \
+	'gossip.Forks.Add(view.Self, completion.Fork)' ''
+check_safeguard incarnation-clock internal/recovery/attempt.go \
+	'now/1000' 'now*0'
 check_safeguard recovering-vote internal/store/promise.go \
 	't.group.number) && t.voting' 't.group.number)'
 

@@ -62,13 +62,26 @@ func (v *View) ResolveDamage(local *replica.Entry, entries *Entries, rotation in
 // intact is the highest version that they can supply.
 func (v *View) isFailedWrite(local *replica.Entry, entries *Entries, intact record.Version) bool {
 	evidence := replica.LossEvidence{Intact: intact}
+	if v.mayHaveUnavailableCopy(v.Self, local, intact) {
+		return false
+	}
 	evidence.Add(local, false)
 	for member := range v.GetPeers().All() {
 		entry, disk := entries[member], v.States[member].Disk
 		if disk == DiskStale && !entry.Damaged && entry.Version == local.Suspect {
 			return false // Its drop pass keeps that copy.
 		}
+		if v.mayHaveUnavailableCopy(member, entry, intact) {
+			return false
+		}
 		evidence.Add(entry, disk != DiskVoting && disk != DiskIntact)
 	}
 	return !evidence.MayBeAcknowledged(v.GetMajoritySize())
+}
+
+// mayHaveUnavailableCopy reports whether entry, which is that of member, is above intact and may be
+// on a body disk that can return. The marks are then all that protects it from an unseen rollback.
+func (v *View) mayHaveUnavailableCopy(member int, entry *replica.Entry, intact record.Version) bool {
+	return entry.Damaged && intact.Less(entry.Version) &&
+		slices.ContainsFunc(v.States[member].Status.Disks, replica.DiskStatus.HasUnavailableBodies)
 }

@@ -50,7 +50,7 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	VerdictKeep Verdict = iota // No purged tombstone has replaced it.
+	VerdictKeep Verdict = iota // No purged tombstone has replaced it, or no read can return it.
 	VerdictDrop                // It is not the last copy of an acknowledged write.
 	VerdictWait                // It may be either.
 )
@@ -68,6 +68,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 	}
 	var hasNewer, hasIntactNewer, hasOlder bool
 	var clockFloor uint64
+	uncountable := cluster.NewSet(v.Self)
 	for member := range holders.All() {
 		entry := entries[member]
 		switch {
@@ -75,6 +76,9 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 			return VerdictKeep
 		case local.Version.Less(entry.Version):
 			hasNewer, hasIntactNewer = true, hasIntactNewer || !entry.Damaged
+			if entry.Damaged {
+				uncountable.Add(member)
+			}
 		// An older tombstone proves nothing: the reference may have pulled it from a cleared disk after its purge.
 		case entry.IsLive() && references.Contains(member):
 			hasOlder = true
@@ -96,8 +100,20 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		return VerdictKeep // It is newer than every purged tombstone.
 	case isMajorityLost && !hasNewer && (hasOlder || local.Tombstone):
 		return VerdictKeep // A purge would have removed the older record, and a tombstone revives nothing.
+	case !isMajorityLost && hasNewer && !hasIntactNewer && v.IsMajority(uncountable):
+		return VerdictKeep // The overwrite may have failed. Its suspect mark, which is never cleared, hides the record.
 	case isMajorityLost && hasIntactNewer, v.CanDropRecords():
 		return VerdictDrop
 	}
 	return VerdictWait
+}
+
+// FindOverwrite returns a peer that can supply a live record above version, as far as entries show.
+func (v *View) FindOverwrite(version record.Version, entries *Entries) (member int, found bool) {
+	for _, member := range v.orderPeers(v.selectReferences()) {
+		if entry := entries[member]; entry.IsLive() && !entry.Damaged && version.Less(entry.Version) {
+			return member, true
+		}
+	}
+	return 0, false
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -19,6 +20,8 @@ import (
 // from the last interval before a power loss can pass as torn when it is corrupt.
 func (r *Repairer) runGossip(ctx context.Context) {
 	var checkpointed *record.Digest
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
 	for sleep(ctx, r.options.StatusInterval) == nil {
 		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
 		var gossip replica.Gossip
@@ -36,7 +39,34 @@ func (r *Repairer) runGossip(ctx context.Context) {
 			// The status reports the causes: a full, hung or failed disk.
 			r.options.Logger.Debug("cannot store the checkpoints", "error", err)
 		}
+		pushes.Go(func() { r.pushCheckpoint(ctx, view) })
 	}
+}
+
+// pushCheckpoint sends this member's checkpoint to the peers in view that lack it, because they may be unable to poll it.
+func (r *Repairer) pushCheckpoint(ctx context.Context, view *recovery.View) {
+	local, err := r.getLocalStatus(ctx)
+	if err != nil || !local.Voting {
+		return
+	}
+	var uninformed cluster.Set
+	for member := range view.SelectReachable().All() {
+		if view.States[member].Status.Checkpoints[view.Self].Less(local.Checkpoint) {
+			uninformed.Add(member)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	// The next interval repeats a call that fails.
+	_, _ = r.sendGossip(ctx, uninformed, r.newCheckpointGossip(local), func(cluster.Set) bool { return false })
+}
+
+// newCheckpointGossip returns the checkpoint in local, this member's status. Without the
+// forks, it would replace a peer's evidence against them.
+func (r *Repairer) newCheckpointGossip(local *replica.StatusReply) *replica.Gossip {
+	gossip, self := &replica.Gossip{}, r.cluster.Self
+	gossip.Checkpoints[self], gossip.Forks[self] = local.Checkpoint, local.Forks[self]
+	return gossip
 }
 
 // mergeGossip makes gossip durable on this member, and returns its status.

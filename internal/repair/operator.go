@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,11 +26,12 @@ const (
 // others, as if there were no further members. If all members are reachable, stale
 // disks drop the records that no current one holds. Disks from a discarded history do so too.
 //
-// Vouch fails as recovery.View.CheckVouch does. The assertion lapses when one of the
-// members restarts. Vouch returns when a majority votes and no such disk is left, or after a few
+// Vouch fails as recovery.View.CheckVouch does, or if a member keeps refusing the assertion. That lapses when
+// one of the members restarts. Vouch returns when a majority votes and no such disk is left, or after a few
 // seconds if the members have accepted the assertion and are still copying records.
 func (r *Repairer) Vouch(ctx context.Context) error {
 	var previous replica.VouchRequest
+	failedRounds := 0
 	// The first round merges what the members know about each other's disks.
 	if _, err := r.pollMembers(ctx); err != nil {
 		return err
@@ -53,7 +55,11 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 			_, errs := callEach(reachable, func(member int) (*replica.Header, error) {
 				return call(ctx, r, member, replica.Replica.Vouch, &request)
 			})
-			isAccepted = !slices.ContainsFunc(errs, func(err error) bool { return err != nil })
+			if failure := errors.Join(errs...); failure != nil {
+				if isAccepted, failedRounds = false, failedRounds+1; failedRounds == vouchSettleRounds {
+					return fmt.Errorf("vouch for %s: %w", r.joinNames(view.SelectReachable()), failure)
+				}
+			}
 		}
 		if !isAccepted || request != previous {
 			settledRounds, previous = 0, request
@@ -63,6 +69,18 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Vouch refuses an assertion that this member needs but cannot use, because it names an unreachable peer.
+func (p reportingReplica) Vouch(ctx context.Context, request *replica.VouchRequest) (*replica.Header, error) {
+	view := p.repairer.getTrackedView()
+	for member := range (view.GetPeers() &^ view.SelectReachable()).All() {
+		if request.Incarnations[member] != 0 && !p.repairer.isVoting() {
+			return nil, fmt.Errorf("%[1]s cannot reach %[2]s: reconnect them, or run `plenum vouch` on %[1]s",
+				view.Names[view.Self], view.Names[member])
+		}
+	}
+	return p.Replica.Vouch(ctx, request)
 }
 
 // pollMembers reads and merges the state of all members now.

@@ -69,3 +69,17 @@ func TestRebuiltIndexWithoutVotingPeerWaitsForOperator(t *testing.T) {
 		require.Contains(t, h.getReport(0).Blocker, "index was rebuilt")
 	})
 }
+
+func TestVouchFailsIfACutLinkPreventsRecovery(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 7}, func(t *testing.T, h *harness) {
+		for _, node := range h.Nodes {
+			node.LosePower()
+		}
+		h.SetLink(3, 4, testcluster.Link{Cut: true})
+		h.reboot(0, 1, 2, 3, 4)
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, h.Nodes[0].GetRepairer().Vouch(t.Context()), "node03 cannot reach node04")
+		require.NoError(t, h.Nodes[3].GetRepairer().Vouch(t.Context()))
+		require.True(t, h.Nodes[3].IsVoting())
+	})
+}

@@ -32,10 +32,9 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 	defer cancel()
 	var status *replica.StatusReply
 	if recordIncarnation {
-		// A checkpoint without its fork would replace the member's evidence against that fork.
-		gossip := &replica.Gossip{Incarnations: local.Incarnations}
-		gossip.Forks[r.cluster.Self] = local.Forks[r.cluster.Self]
-		gossip.Checkpoints[r.cluster.Self].Incarnation = local.Checkpoint.Incarnation
+		gossip := r.newCheckpointGossip(local)
+		gossip.Incarnations = local.Incarnations
+		gossip.Checkpoints[r.cluster.Self].Counter = 0 // Most sessions then need no commit.
 		status, err = r.cluster.Replicas[member].MergeGossip(ctx, gossip)
 	} else {
 		status, err = r.cluster.Replicas[member].GetStatus(ctx, &replica.StatusRequest{OmitReport: true})

@@ -120,38 +120,89 @@ func (d *dropPass) flush(ctx context.Context) error {
 	return nil
 }
 
+// dropRecords replaces the overwritten candidates and drops the deleted ones. Only a pull
+// shows whether an overwrite is intact, and each round can find one more copy damaged.
 func (r *Repairer) dropRecords(ctx context.Context, candidates []record.KeyVersion) error {
+	for round := 0; len(candidates) > 0; round++ {
+		// On a full disk, only the drop makes room for the overwrite.
+		overwritten, err := r.judgeRecords(ctx, candidates, round < r.cluster.Size() && !r.isDiskFull(ctx))
+		if err != nil {
+			return err
+		}
+		candidates = nil
+		for member, records := range overwritten {
+			remaining, err := r.pullOverwrites(ctx, member, records)
+			if err != nil {
+				return err
+			}
+			candidates = append(candidates, remaining...)
+		}
+	}
+	return nil
+}
+
+// pullOverwrites pulls the keys of records from member, and returns the records that are still current.
+func (r *Repairer) pullOverwrites(ctx context.Context, member int, records []record.KeyVersion) (remaining []record.KeyVersion, err error) {
+	if len(records) == 0 {
+		return nil, nil
+	}
+	donor, err := r.openSession(ctx, member)
+	if err != nil {
+		return nil, err
+	}
+	keys := record.GetKeys(records)
+	if _, err := donor.pullKeys(ctx, keys); err != nil && !errors.Is(err, replica.ErrDiskFull) {
+		return nil, err
+	}
+	err = r.local.LookupAll(keys, func(index int, entry *replica.LocalEntry) {
+		if entry.Version == records[index].Version {
+			remaining = append(remaining, records[index])
+		}
+	})
+	return remaining, err
+}
+
+// judgeRecords drops the candidates whose verdict says so. If mayPull is set, it instead returns
+// those with an overwrite, under the index of a peer that has it.
+func (r *Repairer) judgeRecords(
+	ctx context.Context, candidates []record.KeyVersion, mayPull bool,
+) (overwritten [record.MaxMembers][]record.KeyVersion, err error) {
 	if err := r.waitForCatchUp(ctx, len(candidates), 0); err != nil {
-		return err
+		return overwritten, err
 	}
 	peers, err := r.queryPeerEntries(ctx, candidates)
 	if err != nil {
-		return err
+		return overwritten, err
 	}
 	var unheld []record.KeyVersion
 	for index, candidate := range candidates {
 		var local replica.LocalEntry
 		if err := r.local.Lookup(candidate.Key, &local); err != nil {
-			return err
+			return overwritten, err
 		}
-		if local.Suspect == candidate.Version {
+		isMark := local.Suspect == candidate.Version
+		if isMark {
 			local.Entry = replica.Entry{Record: record.Record{Version: local.Suspect}}
 		} else if local.Version != candidate.Version {
 			continue
 		}
 		switch peers.JudgeRecord(&local.Entry, &peers.entries[index]) {
 		case recovery.VerdictDrop:
-			unheld = append(unheld, candidate)
+			if member, found := peers.FindOverwrite(candidate.Version, &peers.entries[index]); found && mayPull && !isMark {
+				overwritten[member] = append(overwritten[member], candidate)
+			} else {
+				unheld = append(unheld, candidate)
+			}
 		case recovery.VerdictWait:
-			return undecidedError{peers.Advise()}
+			return overwritten, undecidedError{peers.Advise()}
 		}
 	}
 	if len(unheld) == 0 {
-		return nil
+		return overwritten, nil
 	}
 	if err := r.local.Drop(unheld); err != nil {
-		return err
+		return overwritten, err
 	}
 	r.tracker.update(func(state *trackedState) { state.counters.RecordsDropped += int64(len(unheld)) })
-	return nil
+	return overwritten, nil
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "plenum/internal/wire"
+import (
+	"strings"
+
+	"plenum/internal/wire"
+)
 
 // DiskState is the condition of a body directory.
 type DiskState string
@@ -19,6 +23,9 @@ const (
 	DiskRefilling DiskState = "refilling"
 )
 
+// RetiredDiskProblem ends the DiskStatus.Problem of a disk that the operator has removed from the configuration.
+const RetiredDiskProblem = "it is in none of the configured body directories"
+
 // DiskStatus describes one body directory.
 type DiskStatus struct {
 	Path  string
@@ -31,6 +38,12 @@ type DiskStatus struct {
 	// LostRecordCount is this directory's share of StatusReply.DamagedCount, without
 	// the records that have a damage mark of their own.
 	LostRecordCount uint64
+}
+
+// HasUnavailableBodies reports whether the disk may return with bodies that count as lost: it is
+// not in use, and the operator has neither replaced nor retired it.
+func (d DiskStatus) HasUnavailableBodies() bool {
+	return d.LostRecordCount > 0 && (d.State == DiskMissing || d.State == DiskFailed) && !strings.HasSuffix(d.Problem, RetiredDiskProblem)
 }
 
 // Code implements wire.Message.

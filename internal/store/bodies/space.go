@@ -131,7 +131,7 @@ func (s *Set) GetStatus() Status {
 	return status
 }
 
-var errNotConfigured = fmt.Errorf("%w: it is in none of the configured body directories", errAbsent)
+var errNotConfigured = fmt.Errorf("%w: %s", errAbsent, replica.RetiredDiskProblem)
 
 func (s *Set) describeDirectoryLocked(r *directory) replica.DiskStatus {
 	if r.disk == nil {
