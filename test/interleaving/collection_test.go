@@ -340,6 +340,8 @@ func TestWriteFromUnrecordedIncarnationIsFenced(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		inbound := s.Drop(testcluster.Requests().From(nodeB, nodeC).To(nodeA))
+		// With a slow clock, A derives its incarnations only from the recorded ones.
+		s.Nodes[nodeA].SetClockOffset(-time.Hour)
 		// A chooses one incarnation for each peer that it reaches.
 		for _, member := range []int{nodeB, nodeC} {
 			s.SetLink(nodeA, member, testcluster.Link{Delay: time.Duration(member) * 30 * time.Millisecond})
