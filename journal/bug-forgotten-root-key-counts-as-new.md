@@ -16,6 +16,6 @@ token at all. That was not tried.
 Two related limits were not run, and stay in the manual. A restore of the whole cluster brings back revoked keys, because no disk has
 the revocation. A node that is cut off serves a revoked key in available mode, because no message reaches it.
 
-**Tests.** None.
+**Test.** `TestValueThatHasLeftEveryHistoryStaysRetired` in `internal/peer` is the expected failure.
 
 **Cost.** None.
