@@ -110,14 +110,18 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 
 func (g *diskGuard) hasOverdueCalls() bool { return g.overdueCount.Load() > 0 }
 
+var errLocalWritesPending = fmt.Errorf("%w: this node's disk has not finished earlier writes", ErrOverloaded)
+
 // boundedReplica is the local replica in a poll. It limits the calls in progress, as the transport does for a peer.
 type boundedReplica struct {
 	replica.Replica
-	reads, applyBytes *semaphore.Weighted
+	reads, applyBytes, chunks *semaphore.Weighted
 }
 
 func newBoundedReplica(local replica.Replica) boundedReplica {
-	return boundedReplica{local, semaphore.NewWeighted(maxDiskCalls), semaphore.NewWeighted(maxLocalApplyBytes)}
+	return boundedReplica{
+		local, semaphore.NewWeighted(maxDiskCalls), semaphore.NewWeighted(maxLocalApplyBytes), semaphore.NewWeighted(maxDiskCalls),
+	}
 }
 
 func callBounded[Q, R any](
@@ -158,8 +162,17 @@ func (r boundedReplica) Apply(ctx context.Context, request *replica.ApplyRequest
 	}
 	cost := min(max(size, maxLocalApplyBytes/maxLocalApplyCount), maxLocalApplyBytes)
 	if !r.applyBytes.TryAcquire(cost) {
-		return nil, fmt.Errorf("%w: this node's disk has not finished earlier writes", ErrOverloaded)
+		return nil, errLocalWritesPending
 	}
 	defer r.applyBytes.Release(cost)
 	return r.Replica.Apply(ctx, request)
+}
+
+// WriteBlob does not wait either.
+func (r boundedReplica) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
+	if !r.chunks.TryAcquire(1) {
+		return nil, errLocalWritesPending
+	}
+	defer r.chunks.Release(1)
+	return r.Replica.WriteBlob(ctx, request)
 }

@@ -62,7 +62,7 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 	for member := range u.active.All() {
 		u.queues[member] = make(chan blobChunk, uploadWindow)
 		go u.send(member)
-		defer close(u.queues[member])
+		defer closeQueue(u.queues[member])
 	}
 	for last := false; !last; {
 		if err := u.waitForMembers(ctx, uploadWindow-1); err != nil {
@@ -90,6 +90,17 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 	return blob, u.completeMajority(ctx, blob)
 }
 
+// closeQueue gives a straggler refusalDelay for its remaining chunks. A call to a hung disk would keep them forever.
+func closeQueue(queue chan blobChunk) {
+	if close(queue); len(queue) > 0 {
+		time.AfterFunc(refusalDelay, func() {
+			for chunk := range queue {
+				chunk.buffer.Release()
+			}
+		})
+	}
+}
+
 // getCandidates returns the members that have left the stream, and could still take a copy of the blob.
 func (u *upload) getCandidates() cluster.Set {
 	return u.coordinator.getVoters() &^ (u.active | u.refusing)
@@ -111,7 +122,7 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 	results := make(chan result[struct{}], candidates.Count())
 	for member := range candidates.All() {
 		go func() {
-			results <- result[struct{}]{member: member, err: reader.CopyBlob(ctx, c.cluster.Replicas[member], blob)}
+			results <- result[struct{}]{member: member, err: reader.CopyBlob(ctx, c.replicas[member], blob)}
 		}()
 	}
 	for range candidates.Count() {
@@ -153,7 +164,7 @@ func readChunk(content io.Reader) (buffer *recycle.Shared, data []byte, err erro
 func (u *upload) send(member int) {
 	c := u.coordinator
 	for chunk := range u.queues[member] {
-		err := replica.WriteChunk(c.lifetime, c.cluster.Replicas[member], chunk.request)
+		err := replica.WriteChunk(c.lifetime, c.replicas[member], chunk.request)
 		if err == nil {
 			// A call that failed may still be reading the data.
 			chunk.buffer.Release()

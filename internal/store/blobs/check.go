@@ -20,6 +20,9 @@ import (
 // its mount the records with blobs on it are lost until this has succeeded. It returns the result of
 // bodies.Set.GetMountCount that it has acted on. Only one call may run at a time.
 func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
+	if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
+		return 0, err
+	}
 	mountCount, directories := s.bodies.GetMountCount(), s.listBlobDirectories(record.BlobID{})
 	isUnknown, names := mountCount != s.checkedMountCount, []string(nil)
 	allChanges := make([]filesystem.Changes, len(directories))

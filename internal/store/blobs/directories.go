@@ -160,6 +160,7 @@ func (s *Set) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirec
 }
 
 func (s *Set) prepareBlobDirectory(d blobDirectory) error {
+	defer s.bodies.BeginWrite(d.disk)()
 	if err := s.bodies.Confirm(d.disk); err != nil {
 		return err
 	}

@@ -158,6 +158,9 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 	idle = slices.DeleteFunc(idle, func(id record.BlobID) bool { return s.findBlobCollector(id) != path })
 	slices.SortFunc(idle, func(a, b record.BlobID) int { return bytes.Compare(a[:], b[:]) })
 	for _, id := range idle {
+		if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
+			return err
+		}
 		var useCount uint64
 		var finished bool
 		var collected *blobState

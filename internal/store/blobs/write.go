@@ -121,6 +121,9 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 		return err
 	}
 	d, end := state.directory, request.Offset+int64(len(request.Data))
+	if d.isOnBodyDisk() {
+		defer s.bodies.BeginWrite(d.disk)()
+	}
 	file, err := s.openPartialFile(request.ID, state)
 	if err != nil {
 		return err

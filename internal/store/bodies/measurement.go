@@ -46,12 +46,14 @@ func (s *Set) measureSpace(isDue func(*disk) bool) {
 }
 
 func (s *Set) runMeasurement(d *disk, path string) {
+	defer time.AfterFunc(hangTimeout, func() { s.unmountHungDisk(d) }).Stop()
 	found := space{measured: time.Now()}
 	if usage, err := s.options.FS.GetDiskUsage(path); err == nil {
 		found.freeBytes, found.totalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	d.sampleWrites()
 	close(d.measurement.done)
 	d.space, d.measurement = found, nil
 }

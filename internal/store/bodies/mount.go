@@ -9,7 +9,10 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
@@ -35,6 +38,8 @@ type directory struct {
 	problem error
 	// newNumber is reserved for the disk that the directory is about to become.
 	newNumber uint32
+	// isMounting means that the mount at the start has not returned.
+	isMounting atomic.Bool
 }
 
 func (r *directory) isUsable() bool { return r.isWritable && r.disk != nil }
@@ -62,6 +67,7 @@ type disk struct {
 	// pendingBytes are assigned to the disk and not yet synced.
 	pendingBytes int64
 	syncCount    uint64
+	writes       writeSample
 	space        space
 	// measurement is nil unless one is in progress.
 	measurement *measurement
@@ -108,7 +114,7 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 	// A new disk gets its number once all others are known.
 	for _, mayFormat := range []bool{false, !s.options.IsReadOnly} {
 		for _, r := range s.directories {
-			if err := s.tryMount(r, mountOptions{mayFormat: mayFormat, isStart: true, recordProgress: func() {}}); err != nil {
+			if err := s.mountAtStart(r, mayFormat); err != nil {
 				return nil, err
 			}
 		}
@@ -127,7 +133,7 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 		}
 		truncations = append(truncations, found...)
 	}
-	return truncations, s.checkUsable()
+	return truncations, s.waitForUsableDisk()
 }
 
 // ListDirectories returns the path of each directory that may have a disk. It must follow Mount.
@@ -155,6 +161,9 @@ func (s *Set) getMountedDisk(r *directory) *disk {
 // or ErrNoDisk.
 func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
 	r := s.findDirectory(path)
+	if r.isMounting.Load() {
+		return nil, nil
+	}
 	if d := s.getMountedDisk(r); d != nil {
 		s.checkIdentity(d)
 	}
@@ -315,11 +324,15 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	s.mutex.Lock()
 	d := s.getDiskLocked(number)
 	err = d.failure
-	if other := cmp.Or(d.directory, d.mountingDirectory); other != nil {
+	switch other := cmp.Or(d.directory, d.mountingDirectory); {
+	case other != nil:
 		err = fmt.Errorf("the directory is a copy or another name of %s", other.path)
-	} else if err == nil && len(d.writers) > 0 {
+	case err != nil:
+	case d.isUnresponsive():
+		err = errHung
+	case len(d.writers) > 0:
 		err = fmt.Errorf("%w: writes from before it left have not returned", errAbsent)
-	} else if err == nil {
+	default:
 		d.mountingDirectory = r
 	}
 	s.mutex.Unlock()
@@ -333,7 +346,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	}()
 	var lock io.Closer
 	if number != DefaultDiskNumber {
-		if lock, err = s.options.FS.Lock(s.options.FS.PathJoin(r.path, lockName)); err != nil {
+		if lock, err = s.lockDirectory(r.path); err != nil {
 			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 		}
 	}
@@ -389,6 +402,19 @@ func (s *Set) findLastPathLocked(number uint32) string {
 		}
 	}
 	return ""
+}
+
+func (s *Set) lockDirectory(path string) (io.Closer, error) {
+	path = s.options.FS.PathJoin(path, lockName)
+	if !s.options.IsReadOnly {
+		// Lock opens the file under a mutex of the whole process, so a hung disk must block before that.
+		file, err := s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		closeLock(file)
+	}
+	return s.options.FS.Lock(path)
 }
 
 func closeLock(lock io.Closer) {

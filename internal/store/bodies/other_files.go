@@ -64,7 +64,7 @@ func (s *Set) MeasureAvailableBytes(d Disk) int64 {
 	switch space := d.disk.space; {
 	case d.disk.directory == nil || !d.disk.directory.isWritable || s.isFullLocked(d.disk):
 		return 0
-	case d.disk.isUnresponsive():
+	case d.disk.isUnresponsive(), d.disk.hasStalledWrites():
 		return 1
 	case space.totalBytes == 0:
 		return math.MaxInt64

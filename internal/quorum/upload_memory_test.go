@@ -1,0 +1,32 @@
+package quorum_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/testcluster"
+)
+
+func TestUploadsLeaveBoundedChunksInAHungDisk(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		node, resumed := cluster.Nodes[0], make(chan struct{})
+		defer close(resumed)
+		var hungCount atomic.Int32
+		node.SetDiskHook(func(operation errorfs.Op) error {
+			if strings.HasSuffix(operation.Path, ".partial") {
+				hungCount.Add(1)
+				<-resumed
+			}
+			return nil
+		})
+		for range 270 {
+			_, err := node.GetCoordinator().UploadBlob(t.Context(), strings.NewReader("part"))
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, 256, hungCount.Load())
+	})
+}

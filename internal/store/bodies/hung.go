@@ -1,0 +1,115 @@
+package bodies
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"plenum/internal/replica"
+)
+
+const (
+	// A disk on which no pending write has ended for writeStallTimeout gets blobs last.
+	writeStallTimeout = 2 * time.Second
+	// A disk counts as missing once a mount at the start, or a measurement, has hung for hangTimeout.
+	hangTimeout = 20 * time.Second
+)
+
+var errHung = fmt.Errorf("%w: it has not responded for %s", errAbsent, hangTimeout)
+
+// writeSample says since when a disk has had pending writes, and the same syncCount. Measurements take it.
+type writeSample struct {
+	since     time.Time
+	syncCount uint64
+}
+
+// sampleWrites requires the mutex. Most file systems answer statfs from memory, so only their writes show a hang.
+func (d *disk) sampleWrites() {
+	if d.pendingBytes == 0 {
+		d.writes = writeSample{}
+	} else if d.writes.since.IsZero() || d.writes.syncCount != d.syncCount {
+		d.writes = writeSample{time.Now(), d.syncCount}
+	}
+}
+
+// hasStalledWrites requires the mutex.
+func (d *disk) hasStalledWrites() bool {
+	return !d.writes.since.IsZero() && time.Since(d.writes.since) >= writeStallTimeout
+}
+
+// BeginWrite counts a write of the caller to d as one pending byte, until end.
+func (s *Set) BeginWrite(d Disk) (end func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d.disk.pendingBytes++
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		d.disk.pendingBytes--
+		d.disk.syncCount++
+	}
+}
+
+// unmountHungDisk spares the last usable disk.
+func (s *Set) unmountHungDisk(d *disk) {
+	s.mutex.RLock()
+	hasOther := slices.ContainsFunc(s.directories, func(r *directory) bool { return r.isUsable() && !r.disk.isUnresponsive() })
+	s.mutex.RUnlock()
+	if hasOther {
+		s.unmount(d, replica.DiskMissing, errHung)
+	}
+}
+
+// WaitUntilResponsive returns once no mounted disk hangs. Work that searches all disks calls it first, because it could
+// not leave a system call when the disk is unmounted.
+func (s *Set) WaitUntilResponsive(ctx context.Context) error {
+	for {
+		s.measureSpace(func(d *disk) bool { return time.Since(d.space.measured) > maxSpaceAge })
+		if !slices.ContainsFunc(s.ListDisks(nil), func(d Disk) bool { return !s.IsResponsive(d) }) {
+			return nil
+		}
+		select {
+		case <-time.After(measurementTimeout):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// mountAtStart is tryMount, except that it leaves a directory which hangs to a goroutine.
+func (s *Set) mountAtStart(r *directory, mayFormat bool) error {
+	if r.isMounting.Swap(true) {
+		return nil
+	}
+	timer, result := time.NewTimer(hangTimeout), make(chan error, 1)
+	defer timer.Stop()
+	s.goroutines.Go(func() {
+		err := s.tryMount(r, mountOptions{mayFormat: mayFormat, isStart: true, recordProgress: func() { timer.Reset(hangTimeout) }})
+		r.isMounting.Store(false)
+		result <- err
+	})
+	if r == s.directories[0] || s.options.IsReadOnly {
+		return <-result
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-timer.C:
+	}
+	s.options.Logger.Error("a body directory is not usable", "path", r.path, "error", errHung)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r.disk == nil {
+		r.state, r.problem = replica.DiskMissing, errHung
+	}
+	return nil
+}
+
+// waitForUsableDisk is checkUsable, once no pending mount can change its result.
+func (s *Set) waitForUsableDisk() error {
+	for s.checkUsable() != nil && slices.ContainsFunc(s.directories, func(r *directory) bool { return r.isMounting.Load() }) {
+		time.Sleep(measurementTimeout)
+	}
+	return s.checkUsable()
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/test/xfail"
+)
+
+// hangFirstDisk blocks the operations on /disk0 for an hour. A frozen file system blocks only those that write.
+func (h *harness) hangFirstDisk(isFrozen bool) (resume func()) {
+	resume = h.blockOperations(func(operation errorfs.Op) bool {
+		return strings.HasPrefix(operation.Path, "/disk0") && (!isFrozen || operation.Kind.ReadOrWrite() == errorfs.OpIsWrite)
+	})
+	time.AfterFunc(time.Hour, resume)
+	return resume
+}
+
+func TestBlobsAvoidADiskThatHangsOnWrites(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		defer h.hangFirstDisk(true)()
+		id := record.BlobID{100}
+		for h.getPreferredDisk(id) != "/disk0" {
+			id[0]++
+		}
+		go func() { _, _ = h.WriteBlob(background, &replica.WriteBlobRequest{ID: id, Last: true}) }()
+		for range 5 {
+			time.Sleep(time.Second)
+			h.getStatus()
+		}
+		require.Empty(t, h.applyScans(20)["disk0"])
+	})
+}
+
+func TestDiskThatHangsOnLookupsStopsNoBlobWorkOfOtherDisks(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		scans := h.applyScans(20)
+		deleted, lost := scans["disk1"][0], scans["disk2"][0]
+		deletedPath, lostPath := h.findBlobPath(deleted.Blobs[0].ID), h.findBlobPath(lost.Blobs[0].ID)
+		resume := h.hangFirstDisk(false)
+		defer resume()
+		h.apply(makeTombstone(deleted.Key, 100))
+		require.NoError(t, h.disk.Remove(lostPath))
+		time.Sleep(2 * time.Minute)
+		_, err := h.disk.Stat(deletedPath)
+		require.Error(t, err)
+		require.True(t, h.lookup(lost.Key).Damaged)
+		require.False(t, h.lookup(scans["disk0"][0].Key).IsVote())
+		h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskOK)
+
+		resume()
+		time.Sleep(3 * time.Minute)
+		h.requireContent(scans["disk0"][0], getBlobContent(scans["disk0"][0].Blobs[0]))
+	})
+}
+
+func TestStartDoesNotWaitForOneHungDisk(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items := h.applyObjects(30, tileSize)
+		h.kill()
+		resume, started := h.hangFirstDisk(true), time.Now()
+		defer resume()
+		h.open(h.disk)
+		require.Less(t, time.Since(started), time.Minute)
+		time.Sleep(5 * time.Minute)
+		h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskOK)
+		resume()
+		time.Sleep(2 * time.Minute)
+		h.requireStored(items...)
+	})
+}
+
+func TestStartDoesNotWaitForADiskThatHangsOnLookups(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		h.kill()
+		started := time.Now()
+		defer h.hangFirstDisk(false)()
+		h.open(h.disk)
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.Less(t, time.Since(started), time.Minute) })
+	})
+}

@@ -1,0 +1,21 @@
+# One hung body disk leaked memory, stopped blob work on the others, and blocked a start
+
+**Found by** independent model testers, in four forms.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Each upload through the node left 4 MiB and a thread: 1,317 MiB after 320 parts. | Local chunks bypassed the limits of the local replica, and stayed in their queue. | At most 256 local chunk writes run. A straggler's queue is emptied 1 s after its upload. |
+| 24 of 24 blobs went to a frozen disk, beside a working one. | Only a hung `statfs` counted, and ext4 answers that from memory. | A disk whose pending writes have not advanced for 2 s gets blobs last. |
+| With a disk that hung on lookups, the others neither freed nor checked blobs, and the status called it `ok`. | That work searches every disk. | It waits while a disk is unresponsive. After 20 s that disk counts as `missing`, and is mounted again when it responds. |
+| A restart with a frozen disk never ended, and logged nothing. | The mounts ran in sequence, without a timeout. | A mount that makes no progress for 20 s goes on in the background. |
+
+The last fix did not work at first on real processes: Pebble's `Lock` opens its file under a mutex of the whole process, so the hung disk blocked the
+lock of the next one. The file is now opened once before that.
+
+**Remainder.** A check or collection of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
+upload that meets the hang first. A start still waits for a disk on which even `stat` hangs.
+
+**Tests.** `internal/store/hung_disk_test.go`, and `TestUploadsLeaveBoundedChunksInAHungDisk` in `internal/quorum`.
+
+**Cost.** A hung disk can hold 256 MiB and 256 threads of uploads. One that hangs on lookups for 20 s starts a copy-back, as an absent one does.
+Each chunk takes one more lock; see [the measurement](fix-costs.md).
