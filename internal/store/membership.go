@@ -240,6 +240,7 @@ func (s *Store) GetStatus(context.Context, *replica.StatusRequest) (*replica.Sta
 
 func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 	contents, m, self := s.index.GetOverview(), s.votingState.Load(), s.options.Member
+	blobUsage := s.blobs.GetUsage()
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
@@ -249,7 +250,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),
 		DamagedCount:   uint64(contents.Totals.Damaged + s.bodies.GetLostCount()),
 		TentativeCount: uint64(contents.Totals.Tentative), LiveBytes: contents.Totals.LiveBytes,
-		UsedBytes: s.log.Segments.GetTotalBytes() + s.blobs.GetUsage().StoredBytes + s.indexBytes.Load(),
+		UsedBytes: s.log.Segments.GetTotalBytes() + blobUsage.StoredBytes + s.indexBytes.Load(),
 	}
 	if failure := s.lifecycle.GetFailure(); failure != nil {
 		reply.Reason = "the store has stopped: " + failure.Error()
@@ -258,5 +259,8 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		reply.Voting, reply.Reason = false, cmp.Or(reply.Reason, s.Err().Error())
 	}
 	s.describeSpace(reply)
+	for index := range reply.Disks {
+		reply.Disks[index].UsedBytes += blobUsage.BytesByDirectory[reply.Disks[index].Path]
+	}
 	return reply
 }

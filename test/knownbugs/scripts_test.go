@@ -44,8 +44,6 @@ var scripts = []script{
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
 	{name: "restart-truncates-scan-download", tools: []string{"haproxy"}, dependsOnTiming: true},
-	{name: "frozen-body-disk-blocks-all-blobs", tools: loopTools},
-	{name: "majority-loss-not-reported"},
 	{name: "pipelined-puts-block-writes", dependsOnTiming: true},
 	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
 	{name: "blob-that-does-not-fit-gets-503", tools: loopTools, dependsOnTiming: true},
