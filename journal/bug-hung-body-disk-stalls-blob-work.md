@@ -9,8 +9,8 @@
 | With a disk that hung on lookups, the others neither freed nor checked blobs, and the status called it `ok`. | That work searches every disk. | It waits while a disk is unresponsive. After 20 s that disk counts as `missing`, and is mounted again when it responds. |
 | A restart with a frozen disk never ended, and logged nothing. | The mounts ran in sequence, without a timeout. | A mount that makes no progress for 20 s goes on in the background. |
 
-The last fix did not work at first on real processes: Pebble's `Lock` opens its file under a mutex of the whole process, so the hung disk blocked the
-lock of the next one. The file is now opened once before that.
+The last fix did not work at first on real processes: Pebble's `Lock` truncates its file under a mutex of the whole process, so the hung disk blocked the
+lock of the next one. Opening the file beforehand did not help, because that does not block. Body disks now take an open file description lock.
 
 **Remainder.** A check or collection of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
 upload that meets the hang first. A start still waits for a disk on which even `stat` hangs.

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
 )
@@ -405,16 +403,10 @@ func (s *Set) findLastPathLocked(number uint32) string {
 }
 
 func (s *Set) lockDirectory(path string) (io.Closer, error) {
-	path = s.options.FS.PathJoin(path, lockName)
-	if !s.options.IsReadOnly {
-		// Lock opens the file under a mutex of the whole process, so a hung disk must block before that.
-		file, err := s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return nil, err
-		}
-		closeLock(file)
+	if path = s.options.FS.PathJoin(path, lockName); s.options.IsReadOnly {
+		return s.options.FS.Lock(path)
 	}
-	return s.options.FS.Lock(path)
+	return filesystem.LockExclusively(s.options.FS, path)
 }
 
 func closeLock(lock io.Closer) {

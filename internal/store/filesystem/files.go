@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // SyncDirectory makes the entries of a directory durable.
@@ -88,27 +87,6 @@ func IsSameFile(files vfs.FS, firstPath, secondPath string) bool {
 		identities[index] = [2]uint64{status.Dev, status.Ino}
 	}
 	return identities[0] == identities[1]
-}
-
-// SharedLockFS takes locks without write access. They still exclude a running node.
-type SharedLockFS struct{ vfs.FS }
-
-// Lock implements vfs.FS.
-func (f SharedLockFS) Lock(name string) (io.Closer, error) {
-	file, err := f.Open(name)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return io.NopCloser(nil), nil // A running node would have created the file.
-	case err != nil:
-		return nil, err
-	case file.Fd() == vfs.InvalidFd:
-		_ = file.Close() // It was only opened.
-		return f.FS.Lock(name)
-	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // EncodeJSON returns the content of a file for value, whose type must be encodable.
