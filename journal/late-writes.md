@@ -74,6 +74,8 @@ that was re-created during the body from one whose re-creation it had missed. [S
 
 ## A close that is still in the network
 
+The node [later got a proof](bug-lost-close-revives-deleted-object.md) that covers this case, and the change to the recorder was undone.
+
 The scale test's `day` ended on 0.2.0 with 28 violations in 177,838 operations, such as an abandoned PUT that beat the
 DELETE after it. Either a node had missed a close, or the close had not arrived. That run had no trace, so it was repeated
 with one. A temporary build logged each check of the socket with the kernel's TCP state, and then polled that socket for

@@ -117,7 +117,7 @@ check_safeguard durable-mark internal/store/promise.go \
 check_safeguard clock-floor internal/quorum/round.go \
 	'q.proposals[position].Version.Time <= clockFloor' 'false'
 check_safeguard client-check internal/quorum/write.go \
-	'p.IsAbandoned != nil && p.IsAbandoned()' 'false'
+	'p.IsAbandoned != nil && p.clientCheck.RunShared(p.IsAbandoned)' 'false'
 
 # Promises and votes
 check_safeguard promise internal/register/promises.go \

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -163,12 +162,8 @@ func isRefusal(result error) bool {
 func newConcurrentCaller(caller *Caller) *Caller {
 	copied := *caller
 	if caller.IsDisconnected != nil {
-		var mutex sync.Mutex
-		copied.IsDisconnected = func() bool {
-			mutex.Lock()
-			defer mutex.Unlock()
-			return caller.IsDisconnected()
-		}
+		var check quorum.ClientCheck
+		copied.IsDisconnected = func() bool { return check.RunShared(caller.IsDisconnected) }
 	}
 	return &copied
 }

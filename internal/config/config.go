@@ -59,7 +59,7 @@ type S3 struct {
 	TLSKeyFile         string   `toml:"tls_key_file"`
 	UploadExpiry       Duration `toml:"upload_expiry" comment:"Age at which an unfinished multipart upload is aborted."`
 	DrainDelay         Duration `toml:"drain_delay" comment:"After SIGTERM, how long the node keeps accepting requests while /-/ready answers 503."`
-	DrainTimeout       Duration `toml:"drain_timeout" comment:"How long it then waits for requests in flight."`
+	DrainTimeout       Duration `toml:"drain_timeout" comment:"How long it then waits for requests in flight; up to 30 times that while a transfer advances."`
 }
 
 // Peer configures the port that other members use.

@@ -308,9 +308,18 @@ func (n *node) drain() {
 	n.logger.Info("draining")
 	n.s3.BeginDrain()
 	time.Sleep(n.settings.S3.DrainDelay.Duration)
-	ctx, cancel := context.WithTimeout(context.Background(), n.settings.S3.DrainTimeout.Duration)
-	defer cancel()
-	if err := n.s3.Shutdown(ctx); err != nil {
+	if err := n.shutDownS3(); err != nil {
 		n.logger.Warn("requests were still in flight at s3.drain_timeout", "error", err)
 	}
+}
+
+// shutDownS3 does not let transfers delay the reopening of a store that has stopped.
+func (n *node) shutDownS3() error {
+	timeout := n.settings.S3.DrainTimeout.Duration
+	if !errors.Is(n.store.Err(), store.ErrReopen) {
+		return n.s3.ShutdownAfterTransfers(timeout)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return n.s3.Shutdown(ctx)
 }

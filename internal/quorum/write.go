@@ -8,7 +8,6 @@ import (
 	"plenum/internal/register"
 	"plenum/internal/replica"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,10 +42,10 @@ type pendingCommit struct {
 	// HasFoundLiveRecord means that the first write key had a live record in the first query.
 	HasFoundLiveRecord bool
 
-	coordinator  *Coordinator
-	origin       replica.Origin
-	started      time.Time
-	abandonMutex sync.Mutex
+	coordinator *Coordinator
+	origin      replica.Origin
+	started     time.Time
+	clientCheck ClientCheck
 	// wallTime is that of the first query, which ended at queried.
 	wallTime int64
 	queried  time.Time
@@ -84,9 +83,7 @@ func beginUnfenced[W any](begin func() (*W, error)) (*W, error) {
 // before that version is sent. A client that gives up later starts its next write
 // later too, and so gets a higher version for it.
 func (p *pendingCommit) checkClient(ctx context.Context) error {
-	p.abandonMutex.Lock()
-	defer p.abandonMutex.Unlock()
-	if ctx.Err() != nil || p.IsAbandoned != nil && p.IsAbandoned() {
+	if ctx.Err() != nil || p.IsAbandoned != nil && p.clientCheck.RunShared(p.IsAbandoned) {
 		return abandonedError{}
 	}
 	return nil

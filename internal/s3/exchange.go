@@ -61,12 +61,15 @@ type exchange struct {
 func (x *exchange) reset(request *transport.Request) {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
-	s := x.server
+	s, isDisconnected := x.server, x.caller.IsDisconnected
+	if isDisconnected == nil {
+		isDisconnected = func() bool { return x.reservation.CheckClient(x.request.IsDisconnected) }
+	}
 	*x = exchange{
 		server: s, catalog: s.catalog, ctx: context.Background(), request: request,
 		Request:   sigv4.Request{Method: request.Method, Headers: request.Headers, Query: x.Query[:0]},
 		startTime: time.Now(), requestID: hex.EncodeToString(id[:]),
-		caller: catalog.Caller{IsDisconnected: request.IsDisconnected}, reservation: s.budget.NewReservation(request.QueuedBytes),
+		caller: catalog.Caller{IsDisconnected: isDisconnected}, reservation: s.budget.NewReservation(request.QueuedBytes),
 		status: http.StatusOK, responseHeaders: x.responseHeaders[:0],
 	}
 }

@@ -45,7 +45,6 @@ func newHTTPBackend(options Options) *httpBackend {
 	options.Region = cmp.Or(options.Region, "us-east-1")
 	client := &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 64, DisableCompression: true, TLSClientConfig: options.TLS.Clone(), ForceAttemptHTTP2: true,
-		DialContext: dialServer,
 	}}
 	return &httpBackend{options, client, v4.NewSigner()}
 }
@@ -53,10 +52,8 @@ func newHTTPBackend(options Options) *httpBackend {
 func (b *httpBackend) Close() { b.client.CloseIdleConnections() }
 
 func (b *httpBackend) Send(ctx context.Context, operation *Operation, body []byte) []byte {
-	ctx, closeRemoteConnection := traceConnection(ctx)
 	status, header, responseBody, err := b.exchange(ctx, operation, encodeRequest(operation, body))
 	if err != nil {
-		closeRemoteConnection()
 		failure, isNetworkError := errors.AsType[*net.OpError](err)
 		operation.Error, operation.NotSent = err.Error(), isNetworkError && failure.Op == "dial"
 		return nil

@@ -86,7 +86,8 @@ type Budget struct {
 	// before a viewer is refused. It must be set before the first request.
 	ObserveOverload func()
 
-	spool spool
+	spool         spool
+	capacityBytes int64
 
 	mutex         sync.Mutex
 	freeBytes     int64
@@ -107,7 +108,7 @@ type waiter struct {
 // NewBudget returns a budget of capacityBytes. Slow transfers use an unnamed file in spoolDirectory, which is
 // os.TempDir if empty.
 func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
-	return &Budget{ObserveOverload: func() {}, freeBytes: capacityBytes, spool: spool{
+	return &Budget{ObserveOverload: func() {}, capacityBytes: capacityBytes, freeBytes: capacityBytes, spool: spool{
 		directory: cmp.Or(spoolDirectory, os.TempDir()), operations: make(chan struct{}, maxOperationCount), statFS: unix.Statfs,
 	}}
 }
@@ -115,9 +116,15 @@ func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
 // Close frees the spool file. No reservation may be in use.
 func (b *Budget) Close() { b.spool.close() }
 
+// getFreeBytes requires the mutex. It charges classSmallBuffer with at most half of the capacity: clients decide
+// how large that class is, and must not be able to stop the others.
+func (b *Budget) getFreeBytes() int64 {
+	return b.freeBytes + max(b.usedBytes[classSmallBuffer]-b.capacityBytes/2, 0)
+}
+
 // hasRoom requires the mutex.
 func (b *Budget) hasRoom(class Class, size int64) bool {
-	return (b.usedBytes[class]+size)*classes[class].divisor <= b.freeBytes-size
+	return (b.usedBytes[class]+size)*classes[class].divisor <= b.getFreeBytes()-size
 }
 
 // canAdmit requires the mutex. It lets each class run one request, however small the budget is.
@@ -166,6 +173,8 @@ type Reservation struct {
 	queuedBytes int64
 	class       Class
 	size        int64
+	// requestedBytes is what the last Reserve or move has asked for, before the minBytes of its class.
+	requestedBytes int64
 	// work is nil unless the request is in a window.
 	work *work
 	// spooled is nil until the request has used the spool.
@@ -184,7 +193,7 @@ func (r *Reservation) Reserve(ctx context.Context, class Class, size int64) erro
 
 func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64, timeout time.Duration) error {
 	b := r.budget
-	size = max(size, classes[class].minBytes)
+	r.requestedBytes, size = size, max(size, classes[class].minBytes)
 	if class == r.class && size == r.size {
 		return nil
 	}
@@ -230,6 +239,7 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 func (r *Reservation) move(class Class, size int64) {
 	r.budget.mutex.Lock()
 	defer r.budget.unlock()
+	r.requestedBytes = size
 	r.budget.assign(r, class, max(size, classes[class].minBytes))
 }
 

@@ -65,7 +65,7 @@ func (u *Upload) beginSegment() error {
 	length := min(u.SegmentBytes, u.Size-u.readBytes)
 	u.segment, u.segmentEnd = u.Source, u.readBytes+length
 	if u.Size <= transport.SmallChunkBytes {
-		r.KeepSmallBuffer()
+		r.move(classSmallBuffer, u.Size)
 		return nil
 	}
 	if r.moveToPaced(classPacedUpload, u.ReservedBytes) {

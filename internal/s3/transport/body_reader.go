@@ -27,6 +27,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	r.waited += time.Since(start)
 	if r.totalBytes%uploadProgressBytes+int64(count) >= uploadProgressBytes {
 		r.waited = 0
+		r.call.server.recordProgress()
 	}
 	r.totalBytes += int64(count)
 	if !r.isAtEnd && errors.Is(err, io.EOF) {

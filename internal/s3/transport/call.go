@@ -15,7 +15,7 @@ type protocol interface {
 	// readBody fails with os.ErrDeadlineExceeded after timeout.
 	readBody(buffer []byte, timeout time.Duration) (int, error)
 	// isClientDisconnected implements Request.IsDisconnected.
-	isClientDisconnected() bool
+	isClientDisconnected(mayWait WaitPolicy) bool
 	// isClientGone is a weaker test that never blocks, and that any goroutine may call.
 	isClientGone() bool
 	// abortResponse ends a blocked write of the body, unless the socket itself is blocked.
@@ -36,6 +36,8 @@ type call struct {
 	sender    sender
 	// isBusy means that the request exempts its connection from eviction.
 	isBusy bool
+	// isDelayedByProxy means that the request has delayedHeader.
+	isDelayedByProxy bool
 	// expectsBody means that the request has a body that has not been read to its end.
 	expectsBody atomic.Bool
 

@@ -18,81 +18,18 @@ const (
 	minPauseDuration = 200 * time.Millisecond
 	// closeWaitDuration is how long a FIN may take to follow the last byte of a body.
 	closeWaitDuration = 50 * time.Millisecond
+	// delayedHeader marks a write that may have waited in a paused proxy. The reset of an abandoned one follows its last
+	// byte within proxyCloseWaitDuration, while that proxy works off its backlog.
+	delayedHeader          = "x-proxy-delayed"
+	proxyCloseWaitDuration = 500 * time.Millisecond
 	// backlogDuration bounds the time to start the requests that arrived during a pause.
 	backlogDuration = 5 * time.Second
-	// probeTimeout bounds the wait for a client to acknowledge a probe, or the PINGs after a backlog.
-	probeTimeout = 2 * time.Second
-	// responseProtocol begins every response, whatever its status.
-	responseProtocol = "HTTP/1.1"
 )
-
-// isClientDisconnected distrusts the socket's state if the request is delayed and a FIN could be queued behind unread
-// input. It then probes a client that pipelines. An ignored body counts as a close, because it may come from a proxy,
-// which would acknowledge the probe in place of its client.
-func (c *http1Call) isClientDisconnected() bool {
-	unreadBytes, isConnected := c.socket.poll()
-	if !isConnected || unreadBytes == 0 || !c.isDelayed() {
-		return !isConnected
-	}
-	if c.expectsBody.Load() {
-		return unreadBytes >= minReceiveWindowBytes
-	}
-	return !c.probeClient()
-}
-
-// probeClient sends the next byte of responseProtocol ahead of the response, and reports whether the client's kernel
-// acknowledges it within probeTimeout. A closed socket answers with a reset, which flow control does not delay.
-func (c *http1Call) probeClient() (isAcknowledged bool) {
-	// fasthttp would replace an empty remainder with the whole of responseProtocol.
-	if c.probeCount == len(responseProtocol)-1 {
-		return false
-	}
-	deadline := time.Now().Add(probeTimeout)
-	_ = c.connection.SetWriteDeadline(deadline) // Write fails too on a closed connection.
-	if _, err := c.connection.Write([]byte{responseProtocol[c.probeCount]}); err != nil {
-		return false
-	}
-	c.probeCount++
-	for isConnected := true; isConnected && time.Now().Before(deadline); {
-		time.Sleep(closeWaitDuration)
-		// The reverse order would miss a reset between the two calls.
-		isAcknowledged = c.socket.isOutputAcknowledged()
-		if _, isConnected = c.socket.poll(); isConnected && isAcknowledged {
-			return true
-		}
-	}
-	return false
-}
 
 // isClientGone leaves a close within the body to the reader of the body, which reports how much is missing.
 func (c *http1Call) isClientGone() bool {
 	_, isConnected := c.socket.poll()
 	return !isConnected && !c.expectsBody.Load()
-}
-
-// isClientDisconnected waits until net/http has processed all frames that the kernel has received, because a reset
-// can be queued behind the frames of other streams. After a backlog it can still be in the client, so the stream
-// counts as reset unless that backlog ends within probeTimeout.
-func (c *http2Call) isClientDisconnected() bool {
-	for connection := c.socket.http2; ; {
-		receivedBytes, _ := c.socket.getTraffic()
-		// A FIN counts as a received byte that is never parsed, so this test follows getTraffic.
-		if _, isConnected := c.socket.poll(); !isConnected {
-			return true
-		}
-		connection.parsed.waitUntil(receivedBytes)
-		backlogEnd := connection.backlogEnd.Load()
-		if backlogEnd == nil {
-			return c.isClientGone()
-		}
-		select {
-		case <-*backlogEnd:
-		case <-c.httpRequest.Context().Done():
-			return true
-		case <-time.After(probeTimeout):
-			return true
-		}
-	}
 }
 
 // observeRead runs after each read of the socket, which returned byteCount bytes. It detects a backlog: a pause during
@@ -134,7 +71,11 @@ func (c *call) isDelayed() bool {
 // timed out while flow control held back its body has its FIN queued behind that
 // body, so the FIN arrives only now, and through a proxy slightly later.
 func (c *call) waitForQueuedClose(bodyBytes int64) {
-	if bodyBytes >= minReceiveWindowBytes && c.isDelayed() {
+	switch {
+	case bodyBytes < minReceiveWindowBytes:
+	case c.isDelayedByProxy:
+		time.Sleep(proxyCloseWaitDuration)
+	case c.isDelayed():
 		time.Sleep(closeWaitDuration)
 	}
 }

@@ -5,13 +5,17 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/connections"
+	"plenum/test/packetloss"
 )
 
 func connectSockets(t *testing.T) (client *net.TCPConn, server *socket) {
@@ -49,34 +53,36 @@ func TestDisconnectIsDetectedWithoutReading(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, server := connectSockets(t)
-			plain := &http1Call{call: call{socket: server}, connection: server}
-			encrypted := &http1Call{call: call{socket: getSocket(tls.Server(server, nil))}, connection: server}
-			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected())
+			c := newHTTP1Call(server)
+			require.False(t, c.isClientDisconnected(allowWait))
 			_, err := client.Write([]byte("GET / HTTP/1.1\r\n"))
 			require.NoError(t, err)
-			require.False(t, plain.isClientDisconnected() || encrypted.isClientDisconnected(), "a pipelined request")
+			require.False(t, c.isClientDisconnected(allowWait), "a pipelined request")
 			// Unread probes would turn a close into a reset.
-			_, err = io.ReadFull(client, make([]byte, plain.probeCount+encrypted.probeCount))
+			_, err = io.ReadFull(client, make([]byte, c.probeBytes))
 			require.NoError(t, err)
 			disconnect(client, server)
-			require.Eventually(t, plain.isClientDisconnected, time.Minute, time.Millisecond)
-			require.True(t, encrypted.isClientDisconnected())
+			require.Eventually(t, func() bool { return c.isClientDisconnected(allowWait) }, time.Minute, time.Millisecond)
+			require.True(t, newHTTP1Call(getSocket(tls.Server(server, nil))).isClientDisconnected(allowWait))
 		})
 	}
 }
 
-// Flow control can hold back a FIN behind any unread input, so its size must not decide.
-func TestDelayedWriteProbesItsClientBehindOneUnreadByte(t *testing.T) {
+// newHTTP1Call returns a request that is old enough to be delayed.
+func newHTTP1Call(server *socket) *http1Call {
+	return &http1Call{call: call{socket: server, server: &Server{options: Options{TransferTimeout: time.Minute}}}, connection: server}
+}
+
+func allowWait(time.Duration) bool { return true }
+
+func TestLostCloseIsDetected(t *testing.T) {
 	t.Parallel()
 	client, server := connectSockets(t)
-	c := &http1Call{call: call{socket: server}, connection: server}
-	require.False(t, c.isClientDisconnected())
-	require.Zero(t, c.probeCount)
-	_, err := client.Write([]byte("G"))
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { unreadBytes, _ := server.poll(); return unreadBytes == 1 }, time.Minute, time.Millisecond)
-	require.False(t, c.isClientDisconnected())
-	require.Equal(t, 1, c.probeCount)
+	c := newHTTP1Call(server)
+	c.startTime = time.Now()
+	require.NoError(t, packetloss.DropIncomingPackets(server.tcp))
+	client.Close()
+	require.True(t, c.isClientDisconnected(allowWait))
 }
 
 func TestIgnoredBodyAbandonsOnlyDelayedWrites(t *testing.T) {
@@ -84,24 +90,66 @@ func TestIgnoredBodyAbandonsOnlyDelayedWrites(t *testing.T) {
 	client, server := connectSockets(t)
 	_, err := client.Write(make([]byte, minReceiveWindowBytes))
 	require.NoError(t, err)
-	c := &http1Call{call: call{socket: server, server: new(Server)}}
+	c := newHTTP1Call(server)
 	c.expectsBody.Store(true)
-	require.Eventually(t, c.isClientDisconnected, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { unreadBytes, _ := server.poll(); return unreadBytes == minReceiveWindowBytes }, time.Minute, time.Millisecond)
+	require.True(t, c.isClientDisconnected(allowWait))
 	c.startTime = time.Now().Add(time.Hour)
-	require.False(t, c.isClientDisconnected())
+	require.False(t, c.isClientDisconnected(allowWait))
 }
 
 func TestProbeFailsWithoutAcknowledgement(t *testing.T) {
 	t.Parallel()
 	_, server := connectSockets(t)
-	c := &http1Call{call: call{socket: server}, connection: server}
-	require.True(t, c.probeClient())
+	c := newHTTP1Call(server)
+	require.False(t, c.isClientDisconnected(allowWait))
 	// This exceeds the receive window of the client, which does not read, and fits in the send buffer.
 	require.NoError(t, server.tcp.SetWriteBuffer(maxUnsentBytes))
 	require.NoError(t, server.SetWriteDeadline(time.Now().Add(time.Minute)))
 	_, err := server.Write(make([]byte, 256<<10))
 	require.NoError(t, err)
-	require.False(t, c.probeClient())
+	require.True(t, c.isClientDisconnected(allowWait))
+}
+
+// handlerFunc is a Handler whose responses have one chunk.
+type handlerFunc func(*Request) Response
+
+func (f handlerFunc) HandleRequest(request *Request) Response { return f(request) }
+func (handlerFunc) GetNextChunk() ([]byte, error)             { return nil, io.ErrUnexpectedEOF }
+func (handlerFunc) YieldBuffer([]byte) bool                   { return false }
+func (handlerFunc) Release()                                  {}
+
+func TestResponseIsValidAfterAnyNumberOfProbes(t *testing.T) {
+	t.Parallel()
+	s := startTLSServerWithHandler(t, handlerFunc(func(request *Request) Response {
+		var body []byte
+		for _, step := range request.Target[1:] {
+			if step == 'p' {
+				assert.False(t, request.IsDisconnected(allowWait))
+			} else {
+				body, _ = io.ReadAll(request.Body)
+			}
+		}
+		return Response{Status: http.StatusOK, ContentLength: int64(len(body)), Chunk: body}
+	}))
+	for _, isHTTP2 := range []bool{false, true} {
+		client := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: isHTTP2, ExpectContinueTimeout: time.Minute}
+		for _, header := range []http.Header{{}, {"Expect": {"100-continue"}}} {
+			// Each p is a probe, and b reads the body.
+			for _, steps := range []string{"bp", "bppp", "bpppp", "pbp", "ppppbpppp", "b" + strings.Repeat("p", 30)} {
+				request, err := http.NewRequest(http.MethodPut, "https://"+s.address+"/"+steps, strings.NewReader("content"))
+				require.NoError(t, err)
+				request.Header = header
+				response, err := client.RoundTrip(request)
+				require.NoError(t, err, steps)
+				body, err := io.ReadAll(response.Body)
+				response.Body.Close()
+				require.NoError(t, err, steps)
+				require.Equal(t, "content", string(body), steps)
+			}
+		}
+		client.CloseIdleConnections()
+	}
 }
 
 func TestOnlyDelayedLargeBodiesWaitForQueuedClose(t *testing.T) {

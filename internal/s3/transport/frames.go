@@ -40,6 +40,8 @@ type frameScanner struct {
 	headerBytes, skipBytes int
 	// kind and flags are from the last complete header.
 	kind, flags byte
+	// endedStreamCount counts the frames with END_STREAM.
+	endedStreamCount int64
 }
 
 // scanFrames returns the number of PING acknowledgements whose header ends in data.
@@ -51,6 +53,9 @@ func (s *frameScanner) scanFrames(data []byte) (acknowledgementCount int) {
 			s.headerBytes, s.skipBytes, s.kind, s.flags = 0, getPayloadLength(h[:]), h[3], h[4]
 			if s.kind == framePing && s.flags&flagAcknowledgement != 0 {
 				acknowledgementCount++
+			}
+			if (s.kind == frameData || s.kind == frameHeaders) && s.flags&flagEndStream != 0 {
+				s.endedStreamCount++
 			}
 		}
 	}
@@ -77,7 +82,8 @@ type frameConnection struct {
 	preface []byte
 	input   frameScanner
 	// pongs counts the acknowledged PINGs.
-	pongs *progress
+	pongs  *progress
+	ending endingStreams
 
 	// mutex guards the output, also while a write is blocked.
 	mutex    sync.Mutex
@@ -180,7 +186,10 @@ func (c *frameConnection) flushOutput() error {
 	_, err := c.Conn.Write(*c.held)
 	recycle.PutBuffer(c.held)
 	c.held = nil
-	return cmp.Or(err, c.records.sendBatch())
+	err = cmp.Or(err, c.records.sendBatch())
+	c.ending.add(-c.output.endedStreamCount)
+	c.output.endedStreamCount = 0
+	return err
 }
 
 // Close does not wait for a blocked write, behind which TLS would queue its closing alert.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"plenum/internal/sigv4"
 )
@@ -42,12 +43,16 @@ type Request struct {
 	QueuedBytes int64
 	// Err, unless nil, is why the request must be refused. Only with ErrLimit are the other fields set.
 	Err error
-	// IsDisconnected reports whether the client has closed the connection or reset the stream, as far as all bytes
-	// that have reached this host show. One goroutine at a time may call it.
-	IsDisconnected func() bool
+	// IsDisconnected is false only if the client's host has shown, during the call, that the connection or the stream is
+	// open. That takes a round trip. One goroutine at a time may call it, and not during a Read of Body.
+	IsDisconnected func(mayWait WaitPolicy) bool
 
 	call *call
 }
+
+// WaitPolicy is called about every 50 ms, or more often, while Request.IsDisconnected waits for the client. If it
+// returns false, the client counts as disconnected.
+type WaitPolicy func(waited time.Duration) (mayWait bool)
 
 // WatchClient returns a context that ends shortly after the client disconnects, but not with the response. It may be
 // called once. A request that does not call it pays nothing for it.

@@ -39,8 +39,10 @@ type http1Call struct {
 	source io.Reader
 	// hasUnreadInput means that the client may be sending when the connection closes.
 	hasUnreadInput bool
-	// probeCount is the number of bytes of responseProtocol that probeClient has sent.
-	probeCount int
+	isFlushWatched bool
+	// probeBytes is what sendProbe has sent of the next response. With isHTTP10, that must be the final one.
+	probeBytes int
+	isHTTP10   bool
 
 	// The channels are set for Expect: 100-continue. See handleExpect.
 	bodyRequested, finished chan struct{}
@@ -105,7 +107,7 @@ func hasBody(header *fasthttp.RequestHeader) bool {
 func (s *Server) beginCall(ctx *fasthttp.RequestCtx) *http1Call {
 	c := s.http1Calls.Get().(*http1Call)
 	c.connection, c.source, c.hasUnreadInput, c.bodyRequested, c.finished = ctx.Conn(), nil, false, nil, nil
-	c.probeCount = 0
+	c.probeBytes, c.isHTTP10 = 0, !ctx.Request.Header.IsHTTP11()
 	c.begin(getSocket(c.connection))
 	ctx.SetUserValue(callKey{}, c)
 	return c
@@ -155,6 +157,7 @@ func (s *Server) handleExpect(ctx *fasthttp.RequestCtx) int {
 
 func (c *http1Call) readBody(buffer []byte, timeout time.Duration) (int, error) {
 	if c.bodyRequested != nil {
+		c.finishInterimResponse()
 		close(c.bodyRequested)
 		c.source, c.bodyRequested = <-c.bodyStreams, nil
 	}
@@ -217,6 +220,9 @@ func (c *http1Call) readRequest(ctx *fasthttp.RequestCtx) {
 	}
 	c.expectsBody.Store(hasBody(header))
 	r.Err = c.server.admitConnection(c.socket)
+	if c.isDelayedByProxy = !header.IsGet() && r.Headers.Has(delayedHeader); c.isDelayedByProxy {
+		time.Sleep(proxyCloseWaitDuration)
+	}
 }
 
 // hasContentLength reports whether the client framed the body with that header.
@@ -234,8 +240,11 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	// Clients expose the case of x-amz-meta- names.
 	response.Header.DisableNormalizing()
 	response.SetStatusCode(c.response.Status)
-	if c.probeCount > 0 {
-		response.Header.SetProtocol([]byte(responseProtocol[c.probeCount:]))
+	// fasthttp would replace an empty remainder with the whole of responseProtocol.
+	if c.probeBytes >= len(responseProtocol) {
+		c.finishInterimResponse()
+	} else if c.probeBytes > 0 {
+		response.Header.SetProtocol([]byte(responseProtocol[c.probeBytes:]))
 	}
 	headers := c.response.Headers
 	switch {
@@ -278,6 +287,10 @@ func (c *http1Call) Close() error {
 		// A handler that still waits for its body sees it end.
 		close(c.bodyStreams)
 		<-c.finished
+	}
+	if c.isFlushWatched {
+		c.isFlushWatched = false
+		c.sender.stopWatching()
 	}
 	// A shutdown may be writing a TLS alert by now, so this must not assign needlessly.
 	if c.socket.heldOutput != nil {
@@ -324,8 +337,9 @@ func (b streamedBody) WriteTo(writer io.Writer) (_ int64, err error) {
 	default:
 		_ = c.socket.SetWriteDeadline(time.Time{})
 		err = c.sender.sendEncrypted(writer, maxPieceBytes)
-		// fasthttp has yet to flush its buffer.
-		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.options.TransferTimeout))
+		// fasthttp has yet to flush its buffer. Close ends this watch.
+		c.isFlushWatched = true
+		defer c.sender.startWatching(nil, false)
 	}
 	// fasthttp may go on to wait for an unread request body.
 	c.end()

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -32,6 +33,8 @@ const (
 	maxStreamsPerConnection = 128
 	// maxStreamCount bounds the streams of all connections, apart from the first of each.
 	maxStreamCount = 8192
+	// maxRefusedStreamCount bounds the further streams whose refusal waits for its client. The rest are reset.
+	maxRefusedStreamCount = 8192
 	// streamHeadroom makes a connection with many streams leave the last free ones to connections with few.
 	streamHeadroom = 8
 	// goAwayInterval is the least time before the final GOAWAY of a shutdown. It exceeds drainSilence and a round trip.
@@ -47,12 +50,13 @@ type http2Server struct {
 	listening     context.Context
 	stopListening context.CancelFunc
 	// draining ends when the shutdown begins.
-	draining        context.Context
-	beginDrain      context.CancelFunc
-	connectionCount atomic.Int64
-	calls           sync.Pool
-	streamCount     atomic.Int64
-	largePieces     *semaphore.Weighted
+	draining          context.Context
+	beginDrain        context.CancelFunc
+	connectionCount   atomic.Int64
+	calls             sync.Pool
+	streamCount       atomic.Int64
+	endingStreamCount atomic.Int64
+	largePieces       *semaphore.Weighted
 
 	// Each handler holds running for reading. net/http may start one after its connection has closed.
 	running   sync.RWMutex
@@ -65,10 +69,11 @@ type http2Connection struct {
 	socket      *socket
 	streamCount atomic.Int64
 	closed      chan struct{}
-	// parsed counts the bytes of socket whose frames have taken effect. net/http reads a frame only after it has
-	// processed the previous one, and crypto/tls reads the socket only when it has no complete record. So when
-	// socket.Read is called, every complete frame in the bytes read so far has been processed.
-	parsed *progress
+
+	// nextPing, unless nil, is for a PING that has not been sent. With isPinging, a goroutine will send it.
+	pingMutex sync.Mutex
+	nextPing  chan struct{}
+	isPinging bool
 
 	pauses       *pauseDetector
 	lastReadTime time.Time
@@ -99,8 +104,11 @@ func newHTTP2Server(s *Server) *http2Server {
 			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if c := connection.(*http2Connection); state == http.StateClosed {
-				c.parsed.end()
+			c := connection.(*http2Connection)
+			if state != http.StateActive {
+				c.ending.reset(state == http.StateClosed)
+			}
+			if state == http.StateClosed {
 				c.pongs.end()
 				close(c.closed)
 			}
@@ -133,9 +141,11 @@ func (h *http2Server) drain(ctx context.Context) error {
 func (h *http2Server) serveConnection(connection net.Conn) error {
 	socket := getSocket(connection)
 	c := &http2Connection{
-		frameConnection: newFrameConnection(connection, &recordWriter{tcp: socket.tcp}), socket: socket,
-		closed: make(chan struct{}), parsed: newProgress(), pauses: &h.server.pauses, lastReadTime: time.Now(),
+		frameConnection: newFrameConnection(connection, new(recordWriter)), socket: socket,
+		closed: make(chan struct{}), pauses: &h.server.pauses, lastReadTime: time.Now(),
 	}
+	c.ending.total = &h.endingStreamCount
+	c.records.tcp = watchedSocket{socket, h.server.options.TransferTimeout, &c.ending}
 	c.socket.http2 = c
 	h.connectionCount.Add(1)
 	defer h.connectionCount.Add(-1)
@@ -191,6 +201,9 @@ func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Req
 	freeCount, otherCount := maxStreamCount-h.streamCount.Add(1), connection.streamCount.Add(1)-1
 	defer h.streamCount.Add(-1)
 	defer connection.streamCount.Add(-1)
+	if otherCount > 0 && freeCount < -maxRefusedStreamCount {
+		panic(http.ErrAbortHandler)
+	}
 
 	c := h.calls.Get().(*http2Call)
 	c.httpRequest, c.writer = request, writer
@@ -203,13 +216,15 @@ func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Req
 		c.request.Err = fmt.Errorf("%w of %d HTTP/2 streams", ErrLimit, maxStreamCount)
 	}
 	c.runHandler()
-	err := c.writeResponse()
-	c.end()
+	err := c.finishStream()
 	c.httpRequest, c.writer = nil, nil
 	h.calls.Put(c)
 	if err != nil {
 		// This resets the stream, so that a short body does not look complete.
 		panic(http.ErrAbortHandler)
+	}
+	if request.Context().Err() == nil {
+		connection.ending.add(1)
 	}
 }
 
@@ -252,9 +267,27 @@ func (c *http2Call) readBody(buffer []byte, timeout time.Duration) (int, error) 
 	return count, err
 }
 
+// finishStream writes the response. net/http resets a stream whose upload outlasts the handler, and curl 7.88 then drops
+// the response. So the client of a refused upload gets refusalLingerDuration to stop sending.
+func (c *http2Call) finishStream() error {
+	// Closing the body frees what net/http has buffered of it.
+	body := c.httpRequest.Body
+	if c.reader.isAtEnd || c.reader.totalBytes == c.httpRequest.ContentLength || len(c.response.Chunk) == 0 {
+		body.Close()
+		defer c.end()
+		return c.writeResponse()
+	}
+	defer time.AfterFunc(refusalLingerDuration, func() { body.Close() }).Stop()
+	err := c.writeResponse()
+	c.end()
+	if err == nil {
+		// After the response headers, a Read sends no 100 Continue.
+		_, _ = io.Copy(io.Discard, body)
+	}
+	return err
+}
+
 func (c *http2Call) writeResponse() error {
-	// This frees what net/http has buffered of an unread body.
-	c.httpRequest.Body.Close()
 	response, header := &c.response, c.writer.Header()
 	// A nil Content-Type keeps net/http from guessing one.
 	header["Server"], header["Content-Type"] = []string{serverName}, nil

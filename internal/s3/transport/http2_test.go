@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/test/packetloss"
 )
 
 const (
@@ -59,6 +61,10 @@ func startTLSServer(t *testing.T) *testServer {
 }
 
 func startTLSServerWithHandler(t *testing.T, handler Handler) *testServer {
+	return startTLSServerWithTimeout(t, handler, time.Minute)
+}
+
+func startTLSServerWithTimeout(t *testing.T, handler Handler, transferTimeout time.Duration) *testServer {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -76,7 +82,7 @@ func startTLSServerWithHandler(t *testing.T, handler Handler) *testServer {
 	s.Server, err = NewServer(Options{
 		NewHandler:         func() Handler { return handler },
 		TLSCertificateFile: path, TLSKeyFile: path, MaxConnections: 10, Logger: slog.New(slog.DiscardHandler),
-		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, TransferTimeout: time.Minute,
+		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, TransferTimeout: transferTimeout,
 	})
 	require.NoError(t, err)
 	served := make(chan error)
@@ -127,25 +133,38 @@ func (c *frameClient) beginRequest() *Request {
 	return <-c.server.requests
 }
 
+// checkClient returns the result of request.IsDisconnected. It sends frames between its answers to the two PINGs.
+func (c *frameClient) checkClient(request *Request, frames ...byte) (isDisconnected bool) {
+	result := make(chan bool)
+	go func() { result <- request.IsDisconnected(allowWait) }()
+	c.answerPing()
+	c.receiveFrame(framePing)
+	c.send(append(frames, formatFrame(framePing, flagAcknowledgement, 0, make([]byte, 8)...)...))
+	return <-result
+}
+
 func TestResetBehindOtherFramesIsSeen(t *testing.T) {
 	t.Parallel()
 	c := startTLSServer(t).connect(t)
 	other := c.beginRequest()
 	for range 10 {
 		request := c.beginRequest()
-		require.False(t, request.IsDisconnected())
-		receivedBytes, _ := request.call.socket.getTraffic()
+		require.False(t, c.checkClient(request))
 		frames := append(bytes.Repeat(formatFrame(frameUnknown, 0, 0), 1000), formatFrame(frameReset, 0, c.streamID, 0, 0, 0, 8)...)
-		c.send(frames)
-		// The frames are one TLS record, which the kernel receives at once.
-		for current := receivedBytes; current < receivedBytes+uint64(len(frames)); {
-			current, _ = request.call.socket.getTraffic()
-		}
-		require.True(t, request.IsDisconnected())
-		require.False(t, other.IsDisconnected())
+		require.True(t, c.checkClient(request, frames...))
+		require.False(t, c.checkClient(other))
 	}
 	c.Close()
-	require.Eventually(t, other.IsDisconnected, time.Minute, time.Millisecond)
+	require.True(t, other.IsDisconnected(allowWait))
+}
+
+func TestLostResetIsDetected(t *testing.T) {
+	t.Parallel()
+	c := startTLSServer(t).connect(t)
+	request := c.beginRequest()
+	require.NoError(t, packetloss.DropIncomingPackets(request.call.socket.tcp))
+	c.send(formatFrame(frameReset, 0, c.streamID, 0, 0, 0, 8))
+	require.True(t, request.IsDisconnected(allowWait))
 }
 
 // receiveFrame skips frames of other kinds.
@@ -184,17 +203,21 @@ func TestBacklogAbandonsOnlyStreamsThatAreReset(t *testing.T) {
 	connection := connected.call.socket.http2
 	connection.beginBacklog()
 	end := *connection.backlogEnd.Load()
-	require.True(t, connected.IsDisconnected(), "the client does not answer")
-
 	result := make(chan bool)
-	go func() { result <- abandoned.IsDisconnected() }()
-	c.answerPing()
-	time.Sleep(closeWaitDuration / 2)
+	go func() { result <- abandoned.IsDisconnected(allowWait) }()
+	// The check and the backlog have two PINGs each.
+	for range 3 {
+		c.answerPing()
+	}
+	c.receiveFrame(framePing)
 	c.send(formatFrame(frameReset, 0, c.streamID, 0, 0, 0, 8))
-	c.answerPing()
+	c.send(formatFrame(framePing, flagAcknowledgement, 0, make([]byte, 8)...))
 	require.True(t, <-result)
 	<-end
-	require.False(t, connected.IsDisconnected())
+	require.False(t, c.checkClient(connected))
+
+	connection.backlogEnd.Store(new(make(chan struct{})))
+	require.True(t, c.checkClient(connected), "the backlog does not end")
 }
 
 func TestUnreadUploadsLeaveWindowForAnother(t *testing.T) {
@@ -232,4 +255,16 @@ func TestLastStreamsAreLeftToConnectionsWithFew(t *testing.T) {
 
 	s.http2.streamCount.Store(maxStreamCount)
 	require.NoError(t, s.connect(t).beginRequest().Err, "the connection limit bounds the first streams")
+}
+
+func TestRefusedUploadIsNotResetAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startTLSServerWithHandler(t, handlerFunc(func(*Request) Response {
+		return Response{Status: http.StatusForbidden, ContentLength: 1, Chunk: []byte("x")}
+	})).connect(t)
+	start := time.Now()
+	c.send(formatFrame(frameHeaders, flagEndHeaders, 1, 0x83, 0x87, 0x84, 0x01, 1, 'a'))
+	require.Equal(t, "x", string(c.receiveFrame(frameData)))
+	c.receiveFrame(frameReset)
+	require.GreaterOrEqual(t, time.Since(start), refusalLingerDuration)
 }

@@ -20,6 +20,9 @@ const (
 	downloadProgressBytes = 16 << 10
 	// progressCheckCount is the number of checks in one Options.TransferTimeout.
 	progressCheckCount = 10
+	// proxyTimeoutFactor extends Options.TransferTimeout for a proxy. It reads nothing until its own client has taken
+	// about 1.4 MB, a third of its send buffer, which lasts 85 timeouts at the slowest rate.
+	proxyTimeoutFactor = 180
 )
 
 // sender writes a response body. It calls Handler.YieldBuffer, and aborts a response whose client makes no progress.
@@ -36,9 +39,7 @@ type sender struct {
 	isWatching, mustYield bool
 	// unsent is the end of the handler's current chunk.
 	unsent []byte
-	// The connection had carried trafficBytes at the last progress, and stalledCheckCount checks have seen none since.
-	trafficBytes      uint64
-	stalledCheckCount int
+	stall  stallDetector
 }
 
 // sendDirectly writes headers and the body to a socket without TLS. If the kernel takes a body of one chunk at once,
@@ -71,6 +72,7 @@ func (s *sender) sendDirectly(headers []byte) error {
 		if err != nil || remainingBytes == 0 {
 			return err
 		}
+		c.server.recordProgress()
 		if unsent, err = c.handler.GetNextChunk(); err != nil {
 			return err
 		}
@@ -124,7 +126,8 @@ func (s *sender) takePiece(copied []byte) (piece []byte, err error) {
 	if piece = s.unsent; copied != nil {
 		piece = copied[:copy(copied, piece)]
 	}
-	s.unsent, s.stalledCheckCount = s.unsent[len(piece):], 0
+	s.call.server.recordProgress()
+	s.unsent, s.stall.checkCount = s.unsent[len(piece):], 0
 	return piece, nil
 }
 
@@ -143,7 +146,7 @@ func (s *sender) getCheckInterval() time.Duration {
 func (s *sender) startWatching(unsent []byte, mustYield bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isWatching, s.mustYield, s.unsent, s.trafficBytes, s.stalledCheckCount = true, mustYield, unsent, 0, 0
+	s.isWatching, s.mustYield, s.unsent, s.stall = true, mustYield, unsent, stallDetector{}
 	delay := s.getCheckInterval()
 	if mustYield {
 		delay = yieldDelay
@@ -172,13 +175,18 @@ func (s *sender) checkProgress() {
 		s.unsent = s.yieldBuffer(s.unsent)
 	}
 	receivedBytes, acknowledgedBytes := s.call.socket.getTraffic()
-	s.stalledCheckCount++
+	stalledCount, limit := s.stall.countStalledChecks(receivedBytes+acknowledgedBytes), progressCheckCount
+	if stalledCount >= limit && s.call.socket.http2 == nil && s.call.request.Headers.Has("x-forwarded-for") {
+		// Any client can send that header, so the connection no longer keeps another one out.
+		s.call.markIdle()
+		limit *= proxyTimeoutFactor
+	}
 	switch {
-	case receivedBytes+acknowledgedBytes >= s.trafficBytes+downloadProgressBytes:
-		s.trafficBytes, s.stalledCheckCount = receivedBytes+acknowledgedBytes, 0
-	case s.stalledCheckCount == progressCheckCount:
+	case stalledCount == 0:
+		s.call.server.recordProgress()
+	case stalledCount == limit:
 		s.call.protocol.abortResponse()
-	case s.stalledCheckCount > progressCheckCount:
+	case stalledCount > limit:
 		s.call.socket.Close()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -45,6 +46,8 @@ type Server struct {
 	http1       fasthttp.Server
 	http1Calls  sync.Pool
 	http2       *http2Server
+	// hasProgressed is the result of the next TakeProgress.
+	hasProgressed atomic.Bool
 	// serving counts the running calls of Serve and the goroutines of their connections.
 	serving sync.WaitGroup
 	// mutex orders Serve and Shutdown. ctx ends when Shutdown stops waiting for requests.
@@ -106,6 +109,16 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.serving.Wait()
 	s.http2.waitForHandlers()
 	return err
+}
+
+// TakeProgress reports whether an upload or a download has advanced since the last call.
+func (s *Server) TakeProgress() bool { return s.hasProgressed.Swap(false) }
+
+func (s *Server) recordProgress() {
+	// Transfers share the cache line for as long as they only read it.
+	if !s.hasProgressed.Load() {
+		s.hasProgressed.Store(true)
+	}
 }
 
 // admitConnection returns the value of Request.Err.

@@ -27,8 +27,6 @@ type socket struct {
 	raw syscall.RawConn
 	// heldOutput, unless nil, receives what is written instead of the network.
 	heldOutput *[]byte
-	// unparsedBytes is what Read has returned and has not yet added to http2.parsed.
-	unparsedBytes uint64
 	// http2 is nil for HTTP/1.1.
 	http2 *http2Connection
 	// unread is the part of readAhead that Read has yet to return.
@@ -64,10 +62,6 @@ func getSocket(connection net.Conn) *socket {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.http2 != nil {
-		s.http2.parsed.add(s.unparsedBytes)
-		s.unparsedBytes = 0
-	}
 	var count int
 	var err error
 	if len(s.unread) == 0 && len(buffer) == 1 && s.http2 == nil {
@@ -83,7 +77,6 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.http2 != nil {
 		s.http2.observeRead(count)
 	}
-	s.unparsedBytes += uint64(count)
 	return count, err
 }
 
@@ -117,11 +110,11 @@ func (s *socket) poll() (unreadBytes int, isConnected bool) {
 	return unreadBytes, isConnected
 }
 
-// isOutputAcknowledged reports whether the client's kernel has acknowledged every byte written.
-func (s *socket) isOutputAcknowledged() (isAcknowledged bool) {
+// isOutputAcknowledged reports whether the client's kernel has acknowledged all but the last remainingBytes written.
+func (s *socket) isOutputAcknowledged(remainingBytes int) (isAcknowledged bool) {
 	_ = s.raw.Control(func(descriptor uintptr) {
 		queuedBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-		isAcknowledged = err == nil && queuedBytes == 0
+		isAcknowledged = err == nil && queuedBytes <= remainingBytes
 	})
 	return isAcknowledged
 }

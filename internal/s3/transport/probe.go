@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"time"
+)
+
+// The absence of a FIN or a reset proves nothing, because either can be lost or late. So a write needs an answer from
+// its client's host to something that the node has sent after the proposal. See journal/late-writes.md.
+const (
+	// probeTimeout bounds the wait for that answer.
+	probeTimeout = 2 * time.Second
+	// The interval between two polls for a TCP acknowledgement grows from minPollInterval to closeWaitDuration.
+	minPollInterval = 50 * time.Microsecond
+	// A socket that has at most maxQueuedBytes unacknowledged takes a probe without blocking.
+	maxQueuedBytes = 4 << 10
+	// responseProtocol begins every response, whatever its status.
+	responseProtocol = "HTTP/1.1"
+	// Probes send continueLine, and then spaces up to maxProbeBytes.
+	continueLine  = responseProtocol + " 100 Continue"
+	maxProbeBytes = 2 << 10
+	// probeSegmentCount segments make a client acknowledge at once. One would wait for its delayed ACK.
+	probeSegmentCount = 2
+	// HTTP/2 clients send the acknowledgement of a PING ahead of their queued resets. The second one follows them.
+	pingRoundCount = 2
+)
+
+// isClientDisconnected sends bytes ahead of the response, and requires the client's kernel to acknowledge them. A closed
+// socket answers with a reset instead.
+func (c *http1Call) isClientDisconnected(mayWait WaitPolicy) bool {
+	unreadBytes, isConnected := c.socket.poll()
+	// A proxy acknowledges in place of its client, and cannot deliver a FIN behind unread input.
+	mayHideClose := unreadBytes > 0 && c.isDelayed()
+	if !isConnected || mayHideClose && c.expectsBody.Load() && unreadBytes >= minReceiveWindowBytes {
+		return true
+	}
+	start := time.Now()
+	if !c.waitForAcknowledgement(maxQueuedBytes, start, mayWait) || !c.sendProbe() {
+		return true
+	}
+	if mayHideClose {
+		time.Sleep(closeWaitDuration) // A TCP proxy passes the reset on meanwhile.
+	}
+	return !c.waitForAcknowledgement(0, start, mayWait)
+}
+
+// waitForAcknowledgement reports whether the client has acknowledged all but remainingBytes, and is still connected.
+func (c *http1Call) waitForAcknowledgement(remainingBytes int, start time.Time, mayWait WaitPolicy) bool {
+	for {
+		// Any other order would miss a reset, or blame the client for a pause of this process.
+		waited := time.Since(start)
+		isAcknowledged := c.socket.isOutputAcknowledged(remainingBytes)
+		if _, isConnected := c.socket.poll(); isAcknowledged || !isConnected {
+			return isConnected
+		}
+		if waited >= probeTimeout || !mayWait(waited) {
+			return false
+		}
+		time.Sleep(min(minPollInterval+waited/4, closeWaitDuration))
+	}
+}
+
+func (c *http1Call) sendProbe() (isSent bool) {
+	if total := c.probeBytes + probeSegmentCount; total > maxProbeBytes || c.isHTTP10 && total >= len(responseProtocol) {
+		return false
+	}
+	for range probeSegmentCount {
+		next := " "
+		if c.probeBytes < len(continueLine) {
+			next = continueLine[c.probeBytes:][:1]
+		}
+		if !c.sendAhead(next) {
+			return false
+		}
+		c.probeBytes++
+	}
+	return true
+}
+
+// finishInterimResponse makes a 100 Continue of the probes, so that a whole response can follow. An HTTP/1.1 client
+// must ignore one that it does not expect (RFC 9110, section 15.2).
+func (c *http1Call) finishInterimResponse() {
+	if c.probeBytes > 0 {
+		c.sendAhead(continueLine[min(c.probeBytes, len(continueLine)):] + "\r\n\r\n")
+		c.probeBytes = 0
+	}
+}
+
+// sendAhead writes text past fasthttp. A failure closes the socket, since no valid response could follow.
+func (c *http1Call) sendAhead(text string) (isSent bool) {
+	_ = c.connection.SetWriteDeadline(time.Now().Add(c.server.options.TransferTimeout)) // Write fails too on a closed connection.
+	_, err := c.connection.Write([]byte(text))
+	if err != nil {
+		c.socket.Close()
+	}
+	return err == nil
+}
+
+// isClientDisconnected waits for the end of a backlog and for PING round trips. net/http has then processed every reset
+// that the client sent before the call.
+func (c *http2Call) isClientDisconnected(mayWait WaitPolicy) bool {
+	connection, start := c.socket.http2, time.Now()
+	for range pingRoundCount {
+		if !c.waitForClient(connection.requestPing(), start, mayWait) {
+			return true
+		}
+	}
+	for end := connection.backlogEnd.Load(); end != nil; end = connection.backlogEnd.Load() {
+		if !c.waitForClient(*end, start, mayWait) {
+			return true
+		}
+	}
+	_, isConnected := c.socket.poll()
+	return !isConnected || c.isClientGone()
+}
+
+// waitForClient reports whether answered has closed in time. On a slow link an answer queues behind the data of other
+// streams, so traffic extends probeTimeout up to Options.TransferTimeout.
+func (c *http2Call) waitForClient(answered <-chan struct{}, start time.Time, mayWait WaitPolicy) bool {
+	ticker := time.NewTicker(closeWaitDuration)
+	defer ticker.Stop()
+	for stall := (stallDetector{}); ; {
+		select {
+		case <-answered:
+			return true
+		case <-c.httpRequest.Context().Done():
+			return false
+		case <-ticker.C:
+		}
+		receivedBytes, acknowledgedBytes := c.socket.getTraffic()
+		isStalled := stall.countStalledChecks(receivedBytes+acknowledgedBytes) >= int(probeTimeout/closeWaitDuration)
+		if waited := time.Since(start); isStalled || waited >= max(c.server.options.TransferTimeout, probeTimeout) || !mayWait(waited) {
+			return false
+		}
+	}
+}
+
+// requestPing returns a channel that closes when the client has acknowledged a PING that follows this call, or the
+// connection has closed. It never blocks, and the streams that wait share one PING.
+func (c *http2Connection) requestPing() <-chan struct{} {
+	c.pingMutex.Lock()
+	defer c.pingMutex.Unlock()
+	if c.nextPing == nil {
+		c.nextPing = make(chan struct{})
+	}
+	if !c.isPinging {
+		c.isPinging = true
+		go func() {
+			for answered := c.takeNextPing(); answered != nil; answered = c.takeNextPing() {
+				c.pingClient()
+				close(answered)
+			}
+		}()
+	}
+	return c.nextPing
+}
+
+func (c *http2Connection) takeNextPing() (answered chan struct{}) {
+	c.pingMutex.Lock()
+	defer c.pingMutex.Unlock()
+	answered, c.nextPing, c.isPinging = c.nextPing, nil, c.nextPing != nil
+	return answered
+}
