@@ -17,7 +17,7 @@ node: one retry fits in the second, and two do not.
 | Health checks only (one run; the script reports a failure) | 5,092 ms |
 | With the 600 ms timeout (three runs) | 645, 632, 680 ms |
 
-The cost: in HAProxy 2.6 the same timeout also covers a stall in the middle of a body. It does not run while the client
+The cost, [until the two were separated](bug-pause-truncates-proxied-get.md): the same timeout also covers a stall in the middle of a body. It does not run while the client
 is the slow side; a 50 MB download whose reader slept for 3 s arrived intact.
 
 **A response that has begun cannot be retried.** The proxy test failed once over TLS with a truncated body when its node was paused. With TLS a tile

@@ -201,8 +201,9 @@ func TestBrowserDrawsTiledImageOverHTTP2WhileANodeIsKilled(t *testing.T) {
 			require.Equal(t, expectedDigests, result.Digests)
 			networkLog, err := os.ReadFile(logPath)
 			require.NoError(t, err)
-			// The log has this pseudo-header only for requests over HTTP/2.
-			require.GreaterOrEqual(t, strings.Count(string(networkLog), ":path: /tiles/screen-"), screenCount*48)
+			// The log has this pseudo-header only for requests over HTTP/2, which the proxy must not offer.
+			expectedLine := map[string]string{"direct": ":path: /tiles/screen-", "proxy": "GET /tiles/screen-"}[path]
+			require.GreaterOrEqual(t, strings.Count(string(networkLog), expectedLine), screenCount*48)
 		})
 	}
 }

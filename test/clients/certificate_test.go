@@ -75,6 +75,7 @@ func (a *authority) writeServerKey(t *testing.T) *ecdsa.PrivateKey {
 func (a *authority) writeServerCertificate(t *testing.T, key *ecdsa.PrivateKey) {
 	a.serverCertificate = a.writeCertificate(t, a.serverCertificatePath, &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "Plenum test server"},
+		DNSNames:    []string{"plenum"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},

@@ -314,3 +314,35 @@ func TestHTTP2WriteOfConnectedClientSucceedsAfterPause(t *testing.T) {
 		requireContent(t, "key", content, bucket.Get(t.Context(), "key").Body)
 	}
 }
+
+func TestWritesAbandonedAtAPausedProxyAreDropped(t *testing.T) {
+	t.Parallel()
+	d := newDeploymentOfSize(t, "https", 1)
+	proxy := d.startProxy(t, d.Nodes, "timeout http-request 10s", "timeout http-request 5m")
+	bucket, content := d.Nodes[0].OpenBucket("tiles"), []byte("acknowledged")
+	require.NoError(t, bucket.Create(t.Context()))
+	writes := d.beginWrites(t, proxy.Address, proxy.OpenBucket(bucket.Name), rawWrite.abandonAtClient)
+	// Concurrent writes fill the proxy's pool. It would see the close during a new handshake.
+	var group errgroup.Group
+	for _, write := range writes {
+		group.Go(func() error {
+			harness.WaitUntil(t, "the proxy passes a write", func() bool { return proxy.OpenBucket(bucket.Name).Put(t.Context(), write.key, nil) == nil })
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	time.Sleep(time.Second)
+	require.True(t, abandonWrites(writes))
+	for _, write := range writes {
+		group.Go(func() error { return bucket.Put(t.Context(), write.key, content) })
+	}
+	require.NoError(t, group.Wait())
+
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+	time.Sleep(2 * time.Second)
+	require.NoError(t, proxy.OpenBucket(bucket.Name).Put(t.Context(), "connected", content))
+	for _, write := range writes {
+		requireObject(t, bucket, write.key, content)
+	}
+}

@@ -3,6 +3,7 @@ package clients_test
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -73,16 +74,37 @@ func checkProxy(t *testing.T, d *deployment) {
 	})
 
 	if d.authority != nil {
-		t.Run("serves only reads over HTTP/2", func(t *testing.T) {
+		t.Run("serves its second port", func(t *testing.T) {
 			viewer := harness.Bucket{Name: bucket.Name, Client: s3.New(bucket.Options(), func(options *s3.Options) {
-				options.BaseEndpoint, options.HTTPClient = new("https://"+proxy.HTTP2Address), d.newHTTP2Client(t)
+				options.BaseEndpoint = new("https://" + proxy.HTTP2Address)
 			})}
-			require.NoError(t, bucket.Put(t.Context(), "viewed", generateContent(2, 5<<20)))
-			require.ErrorContains(t, viewer.Put(t.Context(), "viewed", []byte("other")), "MethodNotAllowed")
-			require.ErrorContains(t, viewer.Delete(t.Context(), "viewed"), "only reads over HTTP/2")
+			require.NoError(t, viewer.Put(t.Context(), "viewed", generateContent(2, 5<<20)))
 			requireObject(t, viewer, "viewed", generateContent(2, 5<<20))
 		})
+
+		// Over HTTP/2, HAProxy 2.6 ends an aborted body like a complete one.
+		t.Run("does not negotiate HTTP/2", func(t *testing.T) {
+			settings := d.HTTPClient.Transport.(*http.Transport).TLSClientConfig.Clone()
+			settings.NextProtos = []string{"h2", "http/1.1"}
+			for _, address := range []string{proxy.Address, proxy.HTTP2Address} {
+				socket, err := tls.Dial("tcp", address, settings)
+				require.NoError(t, err)
+				socket.Close()
+				require.Equal(t, "http/1.1", socket.ConnectionState().NegotiatedProtocol)
+			}
+		})
 	}
+
+	t.Run("closes the connection after a refusal that precedes 100 Continue", func(t *testing.T) {
+		socket := d.dialAddress(t, proxy.Address)
+		c := &connection{socket, t, bufio.NewReader(socket)}
+		c.send(c.formatRequest("PUT", "/tiles/unsigned", formatContentLength(1000), "Expect: 100-continue"))
+		response, err := http.ReadResponse(c.reader, nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+		require.True(t, response.Close, "the proxy would take the next request for the body")
+	})
 
 	t.Run("passes many metadata headers", func(t *testing.T) {
 		metadata := map[string]string{}
@@ -189,9 +211,15 @@ func TestNoReadFailsBehindTheProxyDuringRestartsAndAPause(t *testing.T) {
 		for _, node := range d.Nodes[:3] {
 			require.NoError(t, node.Stop(syscall.SIGTERM))
 			node.Start()
-			d.newShell(t).runScript(strings.ReplaceAll(loop, "localhost:9000", node.Config.S3.Listen))
+			d.runProcedure(t, node, t.TempDir(), snippet{code: loop})
 			require.True(t, node.Probe("/-/voting"))
 		}
+		for _, node := range d.Nodes {
+			node.Pause()
+			time.Sleep(700 * time.Millisecond)
+			node.Signal(syscall.SIGCONT)
+		}
+		d.WaitUntilVoting()
 		// The node never resumes, so a read that waits for it does not end.
 		hasPauseBegun.Store(true)
 		d.Nodes[3].Pause()
