@@ -12,6 +12,9 @@ The concurrent writes of one request share their checks. The recorder again ends
 **Alternatives.** Probing only delayed writes would miss a request that the network itself delayed. One segment waits 40 ms for a delayed
 ACK. A TCP keepalive, which would need no bytes, was not tried: a closing socket acknowledges it.
 
+The `100 Continue` at first went to proxies too. HAProxy 2.6 then stalled within every response above 32 KB, such as that of 1,000
+conditional deletes, if it read both at once. A proxy gets spaces before the status code instead, which `TestProxy` checks.
+
 **Test.** `TestLostCloseIsDetected`, `TestLostResetIsDetected` and `TestResponseIsValidAfterAnyNumberOfProbes` in `internal/s3/transport`.
 Every real client in `test/clients` gets the probes, with and without TLS. Only Linux clients were tried.
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -104,6 +106,21 @@ func checkProxy(t *testing.T, d *deployment) {
 		defer response.Body.Close()
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 		require.True(t, response.Close, "the proxy would take the next request for the body")
+	})
+
+	t.Run("passes the large response of a request that probes its client often", func(t *testing.T) {
+		var objects []types.ObjectIdentifier
+		for index := range 400 {
+			key := fmt.Sprintf("%0500d", index)
+			stored, err := bucket.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket.Name, Key: &key})
+			require.NoError(t, err)
+			objects = append(objects, types.ObjectIdentifier{Key: &key, ETag: stored.ETag})
+		}
+		trace := &httptrace.ClientTrace{Got100Continue: func() { t.Error("an interim response can make the proxy stall") }}
+		result, err := bucket.DeleteObjects(httptrace.WithClientTrace(t.Context(), trace),
+			&s3.DeleteObjectsInput{Bucket: &bucket.Name, Delete: &types.Delete{Objects: objects}})
+		require.NoError(t, err)
+		require.Equal(t, len(objects), len(result.Deleted))
 	})
 
 	t.Run("passes many metadata headers", func(t *testing.T) {

@@ -70,6 +70,8 @@ func (c *call) runHandler() {
 	}
 }
 
+func (c *call) isProxied() bool { return c.request.Headers.Has("x-forwarded-for") }
+
 func (c *call) markIdle() {
 	if c.isBusy {
 		c.isBusy = false

@@ -240,11 +240,8 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	// Clients expose the case of x-amz-meta- names.
 	response.Header.DisableNormalizing()
 	response.SetStatusCode(c.response.Status)
-	// fasthttp would replace an empty remainder with the whole of responseProtocol.
-	if c.probeBytes >= len(responseProtocol) {
-		c.finishInterimResponse()
-	} else if c.probeBytes > 0 {
-		response.Header.SetProtocol([]byte(responseProtocol[c.probeBytes:]))
+	if c.probeBytes > 0 {
+		response.Header.SetProtocol([]byte(c.finishProbes()))
 	}
 	headers := c.response.Headers
 	switch {

@@ -15,7 +15,7 @@ const (
 	maxQueuedBytes = 4 << 10
 	// responseProtocol begins every response, whatever its status.
 	responseProtocol = "HTTP/1.1"
-	// Probes send continueLine, and then spaces up to maxProbeBytes.
+	// Probes send getProbeText, and then spaces up to maxProbeBytes.
 	continueLine  = responseProtocol + " 100 Continue"
 	maxProbeBytes = 2 << 10
 	// probeSegmentCount segments make a client acknowledge at once. One would wait for its delayed ACK.
@@ -60,13 +60,13 @@ func (c *http1Call) waitForAcknowledgement(remainingBytes int, start time.Time, 
 }
 
 func (c *http1Call) sendProbe() (isSent bool) {
-	if total := c.probeBytes + probeSegmentCount; total > maxProbeBytes || c.isHTTP10 && total >= len(responseProtocol) {
+	if total := c.probeBytes + probeSegmentCount; total > maxProbeBytes || c.isHTTP10 && !c.isProxied() && total >= len(responseProtocol) {
 		return false
 	}
 	for range probeSegmentCount {
 		next := " "
-		if c.probeBytes < len(continueLine) {
-			next = continueLine[c.probeBytes:][:1]
+		if text := c.getProbeText(); c.probeBytes < len(text) {
+			next = text[c.probeBytes:][:1]
 		}
 		if !c.sendAhead(next) {
 			return false
@@ -76,11 +76,31 @@ func (c *http1Call) sendProbe() (isSent bool) {
 	return true
 }
 
+// getProbeText spares a proxy the interim response: HAProxy 2.6 stalls if it reads one together with 32 KiB of the final
+// response. It accepts any number of spaces before the status, and forwards one.
+func (c *http1Call) getProbeText() string {
+	if c.isProxied() {
+		return responseProtocol
+	}
+	return continueLine
+}
+
+// finishProbes returns what the status line of the final response must begin with, which is never empty.
+func (c *http1Call) finishProbes() string {
+	if c.probeBytes >= len(responseProtocol) {
+		if c.isProxied() {
+			return " "
+		}
+		c.finishInterimResponse()
+	}
+	return responseProtocol[c.probeBytes:]
+}
+
 // finishInterimResponse makes a 100 Continue of the probes, so that a whole response can follow. An HTTP/1.1 client
 // must ignore one that it does not expect (RFC 9110, section 15.2).
 func (c *http1Call) finishInterimResponse() {
 	if c.probeBytes > 0 {
-		c.sendAhead(continueLine[min(c.probeBytes, len(continueLine)):] + "\r\n\r\n")
+		c.sendAhead(continueLine[min(c.probeBytes, len(c.getProbeText())):] + "\r\n\r\n")
 		c.probeBytes = 0
 	}
 }

@@ -176,7 +176,7 @@ func (s *sender) checkProgress() {
 	}
 	receivedBytes, acknowledgedBytes := s.call.socket.getTraffic()
 	stalledCount, limit := s.stall.countStalledChecks(receivedBytes+acknowledgedBytes), progressCheckCount
-	if stalledCount >= limit && s.call.socket.http2 == nil && s.call.request.Headers.Has("x-forwarded-for") {
+	if stalledCount >= limit && s.call.socket.http2 == nil && s.call.isProxied() {
 		// Any client can send that header, so the connection no longer keeps another one out.
 		s.call.markIdle()
 		limit *= proxyTimeoutFactor
