@@ -34,7 +34,14 @@ So does one of a history that was discarded by a release without forks, and its 
 has recovered under this release.
 
 **Tests.** `TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster` in `test/interleaving`, and `TestRestoreSeeds` in
-`test/simulation`.
+`test/simulation`. That simulation finds this bug and two causes in the drop pass. Its backups have no suspect marks.
+
+| Removed | Failed seeds |
+|---|--:|
+| Both parts of this fix | 10 of 60 |
+| [The rule on older tombstones](bug-purged-tombstone-revives-deleted-object.md) | 1 of 60 |
+| [The checks for stale references](bug-drop-pass-compares-with-stale-disk.md) | 2 of 200 |
+| Nothing | 0 of 300 |
 
 **Cost.** Peer protocol 4 and format 3, so a node cannot return to an earlier release. An incarnation takes six bytes
 instead of one, which adds 45 bytes to each reply among seven members; see [fix-costs.md](fix-costs.md).
