@@ -105,6 +105,9 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 	if err == nil {
 		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
 	}
+	if err == nil && w.separatesExtents {
+		err = allocateExtent(w.handle, Range{offset, AlignUp(offset + b.getSize())})
+	}
 	if err != nil {
 		s.handleWriteError(d, fmt.Errorf("write %s: %w", w.file.id, err))
 	}

@@ -24,8 +24,9 @@ const (
 type writer struct {
 	file *file
 	path string
-	// handle is set by the first body's goroutine, while isBusy.
-	handle vfs.File
+	// These are set by the first body's goroutine, while isBusy.
+	handle           vfs.File
+	separatesExtents bool
 	// end is the offset of the next body. pendingOffsets are ascending.
 	end            int64
 	pendingOffsets []int64
@@ -94,7 +95,7 @@ func (s *Set) createFile(w *writer) error {
 	if err != nil {
 		return err
 	}
-	w.handle = handle
+	w.handle, w.separatesExtents = handle, freesOnlyWholeExtents(handle)
 	if handle.Fd() != vfs.InvalidFd {
 		if err := punchHole(files, w.path, handle, Range{0, Alignment}); err != nil {
 			return err

@@ -1,4 +1,4 @@
-package knownbugs_test
+package cluster_test
 
 import (
 	"crypto/rand"
@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"plenum/test/harness"
-	"plenum/test/xfail"
 )
 
 func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
@@ -38,6 +37,8 @@ func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 	}
 	require.NoError(t, writers.Wait())
 	getFreeBytes := func() int64 {
+		// Btrfs counts new extents only when it commits.
+		require.NoError(t, exec.Command("sync", "--file-system", mountPath).Run())
 		var usage syscall.Statfs_t
 		require.NoError(t, syscall.Statfs(mountPath, &usage))
 		return int64(usage.Bfree) * usage.Bsize
@@ -50,6 +51,6 @@ func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 	for deadline := time.Now().Add(reclaimTimeout); getFreeBytes()-initialBytes < expectedBytes && time.Now().Before(deadline); {
 		time.Sleep(time.Second)
 	}
-	// The extents depend on which PUTs share a write.
-	xfail.AllowFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, getFreeBytes()-initialBytes, expectedBytes) })
+	t.Logf("deleting %d bytes freed %d", tileCount/2*tileBytes, getFreeBytes()-initialBytes)
+	require.GreaterOrEqual(t, getFreeBytes()-initialBytes, expectedBytes)
 }
