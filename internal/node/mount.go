@@ -79,7 +79,8 @@ func checkBodyMounts(settings *config.Config, logger *slog.Logger) error {
 
 // checkMount fails if the file system that last held d is not mounted, and otherwise records it in stateDirectory.
 func (d guardedDirectory) checkMount(stateDirectory string, logger *slog.Logger) error {
-	if stateDirectory == "" {
+	// A disk that fails its lookups is mounted, and the store reports that error.
+	if _, err := os.Stat(d.path); stateDirectory == "" || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	path := filepath.Join(stateDirectory, d.recordName)

@@ -38,6 +38,8 @@ type node struct {
 	descriptors descriptorBudget
 	traffic     *admin.Traffic
 	audit       *audit.Log
+	// stoppedStore is that of the previous opening, or nil.
+	stoppedStore *store.Store
 
 	scheduler   *scheduler.Scheduler
 	store       *store.Store
@@ -64,15 +66,17 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 	traffic, auditLog := admin.NewTraffic(), audit.Open(settings.GetAuditDirectory(), settings.Audit.MaxSize.Bytes, logger)
 	defer auditLog.Close()
+	var stoppedStore *store.Store
 	for {
 		n := &node{
 			settings: settings, logger: logger, descriptors: descriptors, traffic: traffic, audit: auditLog,
-			scheduler: newScheduler(settings.Repair),
+			scheduler: newScheduler(settings.Repair), stoppedStore: stoppedStore,
 		}
 		err := n.run(ctx)
 		if !errors.Is(err, store.ErrReopen) {
 			return err
 		}
+		stoppedStore = n.store
 		logger.Error("reopening the store", "error", err)
 		select {
 		case <-ctx.Done():
@@ -88,10 +92,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := checkDataMount(n.settings, n.logger); err != nil {
-		return err
-	}
-	if n.store, err = openStore(n.settings, n.logger, n.scheduler); err != nil {
+	if err := n.openOrKeepStore(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
@@ -129,6 +130,24 @@ func (n *node) run(ctx context.Context) (err error) {
 	}
 	defer n.admin.Close()
 	return n.serve(ctx, ports)
+}
+
+// openOrKeepStore falls back to stoppedStore, with which the node serves through its peers.
+func (n *node) openOrKeepStore() error {
+	err := checkDataMount(n.settings, n.logger)
+	if err == nil {
+		n.store, err = openStore(n.settings, n.logger, n.scheduler)
+	}
+	if err == nil || n.stoppedStore == nil {
+		return err
+	}
+	n.logger.Error("cannot reopen the store", "error", err)
+	n.store = n.stoppedStore
+	return nil
+}
+
+func (n *node) mustReopenStore() bool {
+	return n.store != n.stoppedStore && errors.Is(n.store.Err(), store.ErrReopen)
 }
 
 // OpenStore opens a node's store with its witness. It fails while the node runs.
@@ -294,7 +313,7 @@ func (n *node) serve(ctx context.Context, ports *listeners) error {
 		case err := <-serverErrors:
 			return err
 		case <-storeStopped:
-			if errors.Is(n.store.Err(), store.ErrReopen) {
+			if n.mustReopenStore() {
 				return n.store.Err()
 			}
 			n.logger.Error("the store has stopped; serving through peers until the disk is repaired and the node restarted", "error", n.store.Err())
@@ -316,7 +335,7 @@ func (n *node) drain() {
 // shutDownS3 does not let transfers delay the reopening of a store that has stopped.
 func (n *node) shutDownS3() error {
 	timeout := n.settings.S3.DrainTimeout.Duration
-	if !errors.Is(n.store.Err(), store.ErrReopen) {
+	if !n.mustReopenStore() {
 		return n.s3.ShutdownAfterTransfers(timeout)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)

@@ -344,16 +344,20 @@ func TestStartFailsWithCause(t *testing.T) {
 	require.ErrorContains(t, Run(t.Context(), &settings, logger), "storage.witness_directory")
 }
 
-func TestCorruptIndexHealsWithoutRestart(t *testing.T) {
+// startWithUncachedTile returns one of three nodes, on which every lookup reads an index file.
+func startWithUncachedTile(t *testing.T) *testNode {
 	nodes := newCluster(t, 3)
 	startNodes(nodes)
 	node := nodes[0]
 	node.putTile()
 	require.NoError(t, node.stop())
-	node.settings.Storage.IndexCacheSize.Bytes = 1 // Every lookup reads the file.
+	node.settings.Storage.IndexCacheSize.Bytes = 1
 	node.start()
 	waitUntilVoting(nodes)
+	return node
+}
 
+func corruptIndex(t *testing.T, node *testNode) {
 	paths, err := filepath.Glob(filepath.Join(node.settings.Storage.DataDirectory, "index", "*.sst"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
@@ -363,7 +367,22 @@ func TestCorruptIndexHealsWithoutRestart(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{0xAA}, len(content)), 0o600))
 	}
 	_ = checkTile(node.newRootClient()) // It finds the corruption, and may meet the closed port.
+}
 
+func TestNodeServesThroughPeersIfItsStoreCannotBeReopened(t *testing.T) {
+	node := startWithUncachedTile(t)
+	require.NoError(t, os.Remove(filepath.Join(node.settings.Storage.DataDirectory, "IDENTITY")))
+	corruptIndex(t, node)
+	node.waitForStatus(func(status *admin.Status) bool {
+		return strings.Contains(node.readLog(), "cannot reopen the store") && hasCondition(status, "disk_failed") && status.VotingCount == 2
+	})
+	require.NoError(t, checkTile(node.newRootClient()))
+	require.NoError(t, putTile(node.newRootClient()))
+}
+
+func TestCorruptIndexHealsWithoutRestart(t *testing.T) {
+	node := startWithUncachedTile(t)
+	corruptIndex(t, node)
 	node.waitForStatus(func(status *admin.Status) bool {
 		return strings.Contains(node.readLog(), "reopening the store") && status.VotingCount == 3 && status.Nodes[0].ObjectCount == 1
 	})

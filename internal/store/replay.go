@@ -32,6 +32,12 @@ func (s *Store) createLogIndexAndBlobs() {
 // restoreIndex opens the index, rebuilds it if that has been requested, and brings it to the end
 // of the log. It returns the position of the index files before that replay.
 func (s *Store) restoreIndex() (indexed commitlog.Position, err error) {
+	// An interrupted rebuild may have left no space to open the index.
+	if !s.offline && s.directory.IsFull() {
+		if err := s.removeNeedlessIndexCopy(); err != nil {
+			return indexed, err
+		}
+	}
 	isRebuild, err := s.index.Open()
 	if err != nil {
 		return indexed, err
@@ -76,15 +82,28 @@ func (s *Store) replayListedSegments() error {
 		return err
 	}
 	if listing.End.Commit > 0 {
-		// A complete rebuild has no use for the corrupt index, and may need its space.
-		if err := s.index.RemoveCorruptCopy(); err != nil {
-			return err
-		}
+		err = s.index.RemoveCorruptCopy()
+	} else {
+		err = s.removeNeedlessIndexCopy() // The manifest stays empty until a segment is deleted.
+	}
+	if err != nil {
+		return err
 	}
 	if err := listing.Replay(s.replayFrame); err != nil {
 		return err
 	}
 	return s.index.SetPosition(listing.End)
+}
+
+// removeNeedlessIndexCopy deletes the corrupt index if the log is complete. Its rebuild may need that space.
+func (s *Store) removeNeedlessIndexCopy() error {
+	if !s.index.HasCorruptCopy() {
+		return nil
+	}
+	if end, err := s.log.FindRebuildEnd(); err != nil || end.HasGaps || end.Commit == 0 {
+		return err
+	}
+	return s.index.RemoveCorruptCopy()
 }
 
 func (s *Store) restoreManifest() (err error) {

@@ -35,7 +35,7 @@ var ErrReopen = keyindex.ErrCorrupt
 var errClosed = errors.New("closed")
 
 const noSpaceAdvice = "free 1 GiB on that file system, enlarge it, or move the data directory to a larger one, " +
-	"and start the node again; delete nothing in the data directory but audit logs"
+	"and start the node again; delete nothing in the data directory but audit logs and index.corrupt"
 
 // openRetryTimeout is how long Open starts again after transient errors.
 const openRetryTimeout = 10 * time.Second

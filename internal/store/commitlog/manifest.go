@@ -184,9 +184,15 @@ func (l *Log) CheckListedSegments() (*Listing, error) {
 	return &Listing{End: m.position, log: l, segments: m.segments}, nil
 }
 
-// FindRebuildEnd returns the position that a rebuild would reach. It reads all that a rebuild does,
-// and must follow Log.Replay.
+// FindRebuildEnd returns the position that a rebuild would reach. It reads all that a rebuild does.
 func (l *Log) FindRebuildEnd() (Position, error) {
+	numbers, err := l.listSegmentFiles()
+	if err != nil {
+		return Position{HasGaps: true}, err
+	}
+	for _, number := range numbers {
+		l.Segments.Update(number, func(*Segment) {})
+	}
 	listing, err := l.CheckListedSegments()
 	if listing == nil {
 		return Position{HasGaps: true}, err

@@ -72,6 +72,8 @@ func getTableBytes(metrics *pebble.Metrics) int64 { return metrics.Total().Table
 func (x *Index) tryCompactionWrite(write func() error) (mayRetry bool, err error) {
 	d := x.directory
 	switch isGranted, revokedAt := x.spare.isGranted(), x.spare.revokedAt.Load(); {
+	case x.areCompactionsHeld.Load():
+		return false, pebble.ErrCancelledCompaction
 	case isGranted && d.MeasureSpace().StaysAboveMinimum(0):
 		return false, d.HandleWriteError(d.WriteWithSpare(write))
 	case isGranted:
@@ -107,10 +109,9 @@ func (x *Index) ReclaimSpace(ctx context.Context, neededBytes int64, afterStep f
 		if key == nil {
 			return err
 		}
-		// One key selects one table in each level. A wider range would select many times more in each lower one.
-		err = x.db.Compact(ctx, key, append(slices.Clone(key), 0), false)
-		if afterStep(); err != nil || ctx.Err() != nil || x.lifecycle.Err() != nil {
-			return cmp.Or(x.lifecycle.Err(), context.Cause(ctx), err)
+		err = x.compactAtKey(ctx, key)
+		if afterStep(); err != nil {
+			return err
 		}
 	}
 	return nil

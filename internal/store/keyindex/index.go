@@ -109,10 +109,14 @@ type Index struct {
 	flushingBytes atomic.Int64
 	spare         spareAccess
 
+	mayHaveSingleDeletes, areCompactionsHeld atomic.Bool
+
 	listingDeletions, backgroundDeletions deletionRanges
 	compactionCount, skippedKeyCount      atomic.Uint64
 	jobs                                  jobMeters
 	goroutines                            sync.WaitGroup
+	// failureLock admits one FailCorrupt.
+	failureLock chan struct{}
 	// closing ends the pauses of guardedFS, so that Pebble can be closed.
 	closing chan struct{}
 }
@@ -131,7 +135,7 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
 	x.slotFileLock, x.slots.flagSeed = make(chan struct{}, 1), uint64(options.Member)+1
 	x.lostKeysDue, x.scopes.changes = make(chan struct{}, 1), ScopeSums{}
-	x.gaps.minLength = options.MinHiddenTombstones
+	x.gaps.minLength, x.failureLock = options.MinHiddenTombstones, make(chan struct{}, 1)
 	x.listingDeletions.ready, x.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
 }
@@ -157,6 +161,12 @@ func (x *Index) Open() (isRebuild bool, err error) {
 	position := x.options.Start
 	position.HasGaps = true
 	return true, x.SetPosition(position)
+}
+
+// HasCorruptCopy reports whether this or an earlier Open has set an index aside.
+func (x *Index) HasCorruptCopy() bool {
+	_, err := x.directory.FS.Stat(x.directory.GetPath(corruptName))
+	return err == nil
 }
 
 // RemoveCorruptCopy deletes the index that Open has set aside.

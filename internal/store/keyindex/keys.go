@@ -6,26 +6,27 @@ import (
 	"plenum/internal/record"
 )
 
-// The first byte of an index key. Except for the gaps and the origin, everything is derived from
+// The first byte of an index key. Except for the gaps, the origin and noSingleDeletesSpace, everything is derived from
 // recordSpace and stateSpace by Publish.
 const (
-	blobSpace       = 'b' // Blob ID, key: the blob's size.
-	damageSpace     = 'd' // Key: the highest version of a damaged or suspect key.
-	extentSpace     = 'e' // Body file, offset, key: the body's stored size.
-	bodyFileSpace   = 'f' // Body file: its usage.
-	gapSpace        = 'g' // First key: the rest of a gap.
-	gapSearchSpace  = 'h' // The versions of the tombstones that may lack a gap.
-	originSpace     = 'i' // The data directory to which the index belongs.
-	recordSpace     = 'k' // Key: entry.
-	largeEntrySpace = 'l' // Key: entry, if that in recordSpace is abridged.
-	tentativeSpace  = 'n' // Version, key: nothing.
-	tombstoneSpace  = 't' // Version, key: the tombstone's lineage, if it has one.
-	scopeSpace      = 'u' // Scope: the count and size of its live objects.
-	versionSpace    = 'v' // Version, key: nothing. See isInVersionSpace.
-	runSpace        = 'w' // First version: the run's digest.
-	segmentSpace    = 'x' // Segment number: its usage.
-	positionSpace   = 'y' // The log position and the totals.
-	stateSpace      = 'z' // The member state.
+	blobSpace            = 'b' // Blob ID, key: the blob's size.
+	damageSpace          = 'd' // Key: the highest version of a damaged or suspect key.
+	extentSpace          = 'e' // Body file, offset, key: the body's stored size.
+	bodyFileSpace        = 'f' // Body file: its usage.
+	gapSpace             = 'g' // First key: the rest of a gap.
+	gapSearchSpace       = 'h' // The versions of the tombstones that may lack a gap.
+	originSpace          = 'i' // The data directory to which the index belongs.
+	noSingleDeletesSpace = 'j' // Nothing. It is present once no table has single deletes.
+	recordSpace          = 'k' // Key: entry.
+	largeEntrySpace      = 'l' // Key: entry, if that in recordSpace is abridged.
+	tentativeSpace       = 'n' // Version, key: nothing.
+	tombstoneSpace       = 't' // Version, key: the tombstone's lineage, if it has one.
+	scopeSpace           = 'u' // Scope: the count and size of its live objects.
+	versionSpace         = 'v' // Version, key: nothing. See isInVersionSpace.
+	runSpace             = 'w' // First version: the run's digest.
+	segmentSpace         = 'x' // Segment number: its usage.
+	positionSpace        = 'y' // The log position and the totals.
+	stateSpace           = 'z' // The member state.
 )
 
 const versionSize = 16

@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -180,7 +181,7 @@ func (x *Index) openPebble() (err error) {
 		x.overlay = x.db.NewIndexedBatch()
 		x.source = x.overlay
 	}
-	for _, step := range []func() error{x.checkTablesAreVisible, x.loadOverview, x.checkOrigin} {
+	for _, step := range []func() error{x.checkTablesAreVisible, x.loadOverview, x.checkOrigin, x.checkSingleDeletes} {
 		if err := cmp.Or(x.lifecycle.Err(), step()); err != nil {
 			return err
 		}
@@ -190,9 +191,17 @@ func (x *Index) openPebble() (err error) {
 
 // FailCorrupt requests a rebuild and stops the store.
 func (x *Index) FailCorrupt(cause error) error {
+	// Concurrent writers of the request would fail each other.
+	if err := x.lifecycle.Acquire(context.Background(), x.failureLock); err != nil {
+		return err
+	}
+	defer func() { <-x.failureLock }()
 	if x.lifecycle.Err() == nil && !x.directory.IsReadOnly() {
 		if err := x.directory.WriteFile(RebuildName, nil); err != nil {
 			x.options.Logger.Error("cannot request an index rebuild", "error", err)
+			if x.lifecycle.IsServing() { // The disk has failed, and reopening the store would fail too.
+				return x.lifecycle.Fail(fmt.Errorf("read index: %w", cause))
+			}
 		}
 	}
 	return x.lifecycle.Fail(fmt.Errorf("%w: %w", ErrCorrupt, cause))

@@ -1,0 +1,21 @@
+# A flipped bit in a table of 0.2.0 crashed the upgraded node
+
+Found by an independent model tester.
+
+**How it showed.** A compaction read a damaged table that 0.2.0 had written, and the process ended with a panic. The next start rebuilt the index.
+
+**Cause.** Pebble 2.1.7, the newest release, panics on any read error in `skipDueToSingleDeleteElision`. Later releases of Plenum write no
+single deletes, but the old ones stay until a compaction reaches them.
+
+**Fix.** An index without the key `j` fails its compactions until it has read the key spaces that can have single deletes. Damage
+found by that read leads to an ordinary rebuild. It then merges those tables into the last level, one at a time, and sets `j`. An index of
+4560ac0 may stem from 0.2.0, and gets the same treatment.
+
+**What else was considered.** The panic is on Pebble's own goroutine, and cannot be recovered. A patched Pebble would have to be kept
+up forever. A rebuild at the upgrade takes each node out of service for its duration.
+
+**What remains.** A read that first fails between that check and the end of the compaction still causes the panic. No data is lost then.
+
+**Test.** `TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics` in `internal/store`.
+
+**Cost.** One read and at most one rewrite of the version index after the upgrade, in the background.
