@@ -193,6 +193,10 @@ func (s *session) copyBatch(ctx context.Context, span record.VersionRange) (reco
 		return record.Version{}, err
 	}
 	_, retry, err := s.apply(ctx, s.repairer.local, reply)
+	// Only some large records do not fit, and pullKeys accounts for those.
+	if refusal, ok := errors.AsType[noSpaceError](err); ok && !s.repairer.isDiskFull(ctx) {
+		retry, err = append(retry, record.GetKeys(refusal)...), nil
+	}
 	if err == nil {
 		_, err = s.pullKeys(ctx, retry)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -13,6 +14,29 @@ import (
 
 // errOnlyDeletesCopied is the result of a voting member's pass while its disk is full.
 var errOnlyDeletesCopied = fmt.Errorf("%w, so this node copies only deletes until it has space", replica.ErrDiskFull)
+
+// noSpaceError has the pulled records that the store has refused. It has stored or reported all others.
+type noSpaceError []record.KeyVersion
+
+func (e noSpaceError) Error() string {
+	return fmt.Sprintf("%v: no space for %d records, such as that of %q", replica.ErrDiskFull, len(e), e[0].Key)
+}
+
+func (noSpaceError) Unwrap() error { return replica.ErrDiskFull }
+
+func (e unpulledKeysError) Unwrap() error { return e.error }
+
+// handleRefusals is repairFromReserve. If the disk is not full, what remains does not keep a pass from copying smaller records.
+func (s *session) handleRefusals(ctx context.Context, refused []record.KeyVersion) (changedCount int, err error) {
+	if len(refused) == 0 {
+		return 0, nil
+	}
+	changedCount, err = s.repairFromReserve(ctx, refused)
+	if errors.Is(err, replica.ErrDiskFull) && !s.repairer.isDiskFull(ctx) {
+		err = unpulledKeysError{err}
+	}
+	return changedCount, err
+}
 
 // isDiskFull reports whether the local store refuses new content.
 func (r *Repairer) isDiskFull(ctx context.Context) bool {
@@ -28,6 +52,9 @@ func (p *pass) pullRange(ctx context.Context, span record.VersionRange) error {
 		err := p.walk(ctx, span, unknownCount, !isFull)
 		if err == nil {
 			_, err = p.flush(ctx)
+		}
+		if failure := p.keyFailure.Load(); failure != nil && errors.Is(*failure, replica.ErrDiskFull) && !p.certifying && !p.deferrable {
+			p.keyFailure.Store(nil) // The certifying pass that follows takes marks for those records.
 		}
 		if p.certifying || !errors.Is(err, replica.ErrDiskFull) {
 			return err
@@ -175,8 +202,9 @@ func (s *session) repairFromReserve(ctx context.Context, writes []record.KeyVers
 	}
 	changedCount, err = s.fetchKeys(ctx, keys, true)
 	if err == nil && len(keys) < len(writes) {
-		err = fmt.Errorf("%w: no space for %d records, such as that of %q",
-			replica.ErrDiskFull, len(writes)-len(keys), writes[0].Key)
+		err = noSpaceError(slices.DeleteFunc(slices.Clone(writes), func(write record.KeyVersion) bool {
+			return slices.Contains(keys, write.Key)
+		}))
 	}
 	return changedCount, err
 }

@@ -146,6 +146,7 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 	if isWriteBack {
 		target = writeBackTarget{target}
 	}
+	var refused []record.KeyVersion
 	for attempt := 0; len(keys) > 0; attempt++ {
 		if attempt == fetchAttempts {
 			return changedCount, unpulledKeysError{fmt.Errorf(
@@ -159,14 +160,17 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 				return changedCount, err
 			}
 			count, retry, err := s.apply(ctx, target, reply)
-			if err != nil {
+			if refusal, ok := errors.AsType[noSpaceError](err); ok && !isWriteBack {
+				refused = append(refused, refusal...)
+			} else if err != nil {
 				return changedCount, err
 			}
 			changedCount, failed, keys = changedCount+count, append(failed, retry...), keys[len(reply.Items):]
 		}
 		keys = failed
 	}
-	return changedCount, nil
+	repairedCount, err := s.handleRefusals(ctx, refused)
+	return changedCount + repairedCount, err
 }
 
 // apply applies the intact items of reply to target, with their blobs. It
@@ -214,7 +218,7 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	case s.marksDamage && reply.End.IsZero():
 		return changedCount, retry, r.markMissing(ctx, refused)
 	}
-	return changedCount, nil, fmt.Errorf("apply %d pulled records: %w", len(refused), replica.ErrDiskFull)
+	return changedCount, retry, noSpaceError(refused)
 }
 
 // timeoutTarget bounds each Apply, and not the blob copies between them.

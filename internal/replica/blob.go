@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,15 +71,51 @@ func WriteChunk(ctx context.Context, target Applier, request *WriteBlobRequest) 
 
 // ApplyWithBlobs applies request to target. It copies any blobs that target
 // lacks from reader and applies again, so a result is BlobsMissing only if a
-// copy failed.
+// copy failed, and NoSpace if target had no space for it.
 func ApplyWithBlobs(ctx context.Context, target Applier, request *ApplyRequest, reader *BlobReader) (*ApplyReply, error) {
-	attempted := map[record.BlobID]bool{}
+	attempted, observed := map[record.BlobID]bool{}, &spaceObserver{Applier: target}
 	for {
 		reply, err := target.Apply(ctx, request)
-		if err != nil || !reader.copyMissingBlobs(ctx, target, reply.Results, attempted) {
+		if err != nil {
 			return reply, err
+		} else if !reader.copyMissingBlobs(ctx, observed, reply.Results, attempted) {
+			return observed.explainMissingBlobs(reply), nil
 		}
 	}
+}
+
+// spaceObserver remembers the blobs for which its target had no space.
+type spaceObserver struct {
+	Applier
+	refusedIDs sync.Map
+}
+
+func (o *spaceObserver) WriteBlob(ctx context.Context, request *WriteBlobRequest) (*Header, error) {
+	header, err := o.Applier.WriteBlob(ctx, request)
+	if errors.Is(err, ErrDiskFull) {
+		o.refusedIDs.Store(request.ID, nil)
+	}
+	return header, err
+}
+
+// explainMissingBlobs returns a copy of reply with NoSpace for each item that lacks a refused blob.
+func (o *spaceObserver) explainMissingBlobs(reply *ApplyReply) *ApplyReply {
+	isRefused := func(blob record.Blob) bool {
+		_, isFound := o.refusedIDs.Load(blob.ID)
+		return isFound
+	}
+	explained := reply
+	for index := range reply.Results {
+		if !slices.ContainsFunc(reply.Results[index].MissingBlobs, isRefused) {
+			continue
+		}
+		if explained == reply {
+			explained = new(*reply)
+			explained.Results = slices.Clone(reply.Results)
+		}
+		explained.Results[index] = ApplyResult{Outcome: NoSpace}
+	}
+	return explained
 }
 
 // copyMissingBlobs reports whether it has copied any. It skips the rest of a result's blobs after a

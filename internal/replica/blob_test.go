@@ -116,7 +116,7 @@ func TestApplyWithBlobsReportsFailedCopyAsMissing(t *testing.T) {
 	item := source.addItem(10)
 	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, nil, item))
 	target.writeErr = ErrDiskFull
-	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, []BlobSource{source}, item))
+	require.Equal(t, []ApplyOutcome{NoSpace}, applyItems(t, target, []BlobSource{source}, item))
 }
 
 func TestApplyWithBlobsReturnsApplyError(t *testing.T) {

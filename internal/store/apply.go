@@ -20,9 +20,10 @@ const minBulkItems = 64
 // preparedItem is an item with the work that need not be done in the committer.
 type preparedItem struct {
 	*replica.Item
-	checksums    []byte
-	missingBlobs []record.Blob
-	blobDisks    []replica.DiskNumber
+	checksums      []byte
+	missingBlobs   []record.Blob
+	lacksBlobSpace bool
+	blobDisks      []replica.DiskNumber
 	// written is the outcome of writing the body to a body file, if that was tried.
 	written *bodies.Body
 }
@@ -103,6 +104,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	p, err := s.index.PrefetchAbridged(keys)
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].blobDisks, items[index].missingBlobs, err = s.blobs.Locate(ctx, items[index].Blobs)
+		items[index].lacksBlobSpace = !s.blobs.HasSpaceFor(ctx, items[index].missingBlobs)
 	}
 	var batch bodies.Batch
 	if err == nil {
@@ -159,7 +161,7 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 				default:
 					reply.Results[index] = t.applyItem(item, current, current)
 					if request.WriteBack {
-						s.blobs.MarkWriteBack(reply.Results[index].MissingBlobs)
+						s.blobs.MarkWriteBack(reply.Results[index].MissingBlobs, item.lacksBlobSpace)
 					}
 				}
 			})

@@ -101,8 +101,14 @@ func TestBlobLivesWhileReferencedOrPinned(t *testing.T) {
 
 func TestUnreferencedBlobsExpire(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		h.writeBlob(1, 100)
+		h.writeBlob(3, 100)
 		h.crash()
+		time.Sleep(59 * time.Minute)
+		require.Equal(t, 1, h.countBlobFiles())
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, h.countBlobFiles())
+
+		h.writeBlob(1, 100)
 		_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: record.BlobID{2}, Data: make([]byte, chunkSize)})
 		require.NoError(t, err)
 		time.Sleep(10 * time.Minute)

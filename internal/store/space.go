@@ -71,13 +71,12 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		size += blob.Size
 	}
 	// Catalog records are small, and deleting a bucket or an upload takes them.
-	isNewContent := len(item.missingBlobs) > 0 ||
-		len(item.Blobs) == 0 && (item.Key[0] == record.ObjectKeySpace || size > t.store.options.MaxInlineBytes)
+	isNewContent := len(item.Blobs) == 0 && (item.Key[0] == record.ObjectKeySpace || size > t.store.options.MaxInlineBytes)
 	switch {
 	case item.written != nil && errors.Is(item.written.Err, bodies.ErrFull) && !isReproposalOf(item.Item, current):
 		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size) // It goes to the log.
-	case request.WriteBack && len(item.missingBlobs) > 0:
-		return t.getRemainingSpace().StaysAboveFloor(size)
+	case item.lacksBlobSpace, t.space.IsFull && len(item.missingBlobs) > 0:
+		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size)
 	case !t.space.IsFull:
 		return true
 	case item.Tombstone && (current.IsLive() || !request.Background):

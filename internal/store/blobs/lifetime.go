@@ -36,6 +36,10 @@ type blobState struct {
 	released bool
 	// isWriteBack means that a write-back waits for the blob, so a full disk accepts it.
 	isWriteBack bool
+	// needsReserve means that it does not fit above any reserve, and so goes to the data directory.
+	needsReserve bool
+	// wasNeeded is false for a file that this process has only found. Its last reference may have ended before the start.
+	wasNeeded bool
 }
 
 func (state *blobState) closePartialFile() {
@@ -87,14 +91,14 @@ func (s *Set) MarkReleased(blobs []record.Blob) {
 // MarkNeeded starts the grace period of blobs that are about to be referenced.
 func (s *Set) MarkNeeded(blobs []record.Blob) {
 	s.update(blobs, func(state *blobState) {
-		state.released = false
+		state.released, state.wasNeeded = false, true
 		state.touch()
 	})
 }
 
 // MarkWriteBack lets a full disk accept blobs, because a write-back waits for them.
-func (s *Set) MarkWriteBack(blobs []record.Blob) {
-	s.update(blobs, func(state *blobState) { state.isWriteBack = true })
+func (s *Set) MarkWriteBack(blobs []record.Blob, needsReserve bool) {
+	s.update(blobs, func(state *blobState) { state.isWriteBack, state.needsReserve = true, needsReserve })
 }
 
 // copyState returns the fields of a blob's state. The caller holds its lock.
@@ -157,6 +161,7 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 	s.mutex.Unlock()
 	idle = slices.DeleteFunc(idle, func(id record.BlobID) bool { return s.findBlobCollector(id) != path })
 	slices.SortFunc(idle, func(a, b record.BlobID) int { return bytes.Compare(a[:], b[:]) })
+	isSpaceShort := len(idle) > 0 && s.isSpaceShort(path)
 	for _, id := range idle {
 		if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
 			return err
@@ -166,7 +171,7 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 		var collected *blobState
 		err := s.withBlobLock(ctx, id, func(state *blobState) (err error) {
 			collected = state
-			useCount, finished, err = s.collectBlob(id, state)
+			useCount, finished, err = s.collectBlob(id, state, isSpaceShort)
 			return err
 		})
 		if err != nil {
@@ -186,7 +191,7 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 
 // collectBlob deletes what is no longer needed of a locked blob. It reports
 // whether the set can forget the blob, if useCount is still current.
-func (s *Set) collectBlob(id record.BlobID, state *blobState) (useCount uint64, finished bool, err error) {
+func (s *Set) collectBlob(id record.BlobID, state *blobState, isSpaceShort bool) (useCount uint64, finished bool, err error) {
 	before := s.copyState(id)
 	keys, _, err := s.options.Records.FindBlobReferences(id)
 	// A new reference is made under a pin, so an unused blob has none but these.
@@ -194,8 +199,9 @@ func (s *Set) collectBlob(id record.BlobID, state *blobState) (useCount uint64, 
 		return 0, false, err
 	}
 	idleTime := time.Since(before.lastUse)
-	expired := idleTime >= s.options.NewGrace || before.released && idleTime >= s.options.ReleasedGrace
-	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && s.directory.IsFull() {
+	isReleased := before.released || isSpaceShort && !before.wasNeeded
+	expired := idleTime >= s.options.NewGrace || isReleased && idleTime >= s.options.ReleasedGrace
+	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && isSpaceShort {
 		state.resetPartialFile()
 		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
 			return 0, false, err

@@ -93,6 +93,8 @@ type Set struct {
 	mutex   sync.Mutex
 	entries map[record.BlobID]*blobState
 
+	// lastRefusal is when a blob last lacked space.
+	lastRefusal atomic.Pointer[time.Time]
 	// generationWriters maps the path of a blob directory to its *generationWriter.
 	generationWriters sync.Map
 	// searches has the searches for a blob's file, whose disk is known only afterwards.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +46,8 @@ func (s *Set) Write(ctx context.Context, request *replica.WriteBlobRequest) erro
 			err := s.writeChunk(state, request)
 			if errors.Is(err, replica.ErrGone) {
 				state.resetPartialFile() // The sender starts again, perhaps on another disk.
+			} else if errors.Is(err, replica.ErrDiskFull) {
+				s.lastRefusal.Store(new(time.Now()))
 			}
 			return err
 		default:
@@ -61,6 +64,10 @@ func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack
 		if err := s.removeBlobFilesIn(responsive, id, partialSuffix); err != nil {
 			return err
 		}
+		if s.copyState(id).needsReserve {
+			state.directory = blobDirectory{path: s.directory.GetPath(DirectoryName)}
+			return nil
+		}
 		state.directory, err = s.selectBlobDirectory(id, isWriteBack)
 		if err != nil || slices.Contains(responsive, state.directory) {
 			return err
@@ -75,7 +82,7 @@ func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack
 	case err != nil || size < schema.GetStoredSize(state.writtenBytes):
 		return fmt.Errorf("the partial file of blob %s is missing or truncated: %w", id, replica.ErrGone)
 	case d.isOnBodyDisk() && s.bodies.MeasureAvailableBytes(d.disk) == 0:
-		return fmt.Errorf("%s no longer takes blob %s: %w", d.disk.Path, id, replica.ErrGone)
+		return s.abandonPartialFile(id, state)
 	}
 	return nil
 }
