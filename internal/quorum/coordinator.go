@@ -137,8 +137,8 @@ type Coordinator struct {
 	space       spaceState
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair
-	// unpaidListSteps counts the abandoned steps of listings.
-	unpaidListSteps atomic.Int32
+	// unpaidListSteps has an element for each abandoned step of a listing.
+	unpaidListSteps chan struct{}
 
 	randomMutex sync.Mutex
 	random      io.Reader
@@ -171,6 +171,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
 	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
 	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites}
+	c.unpaidListSteps = make(chan struct{}, maxUnpaidListSteps)
 	c.replicas = slices.Clone(view.Replicas)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()

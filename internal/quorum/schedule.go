@@ -33,20 +33,29 @@ func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.List
 	if request.Limit <= maxInteractiveRecords {
 		return c.listStep(ctx, request, available)
 	}
-	if c.unpaidListSteps.Load() > 0 {
+	select {
+	case <-c.unpaidListSteps:
 		if err := c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: min(request.Limit, maxStepLimit)}); err != nil {
+			c.addUnpaidListStep()
 			return nil, err
 		}
-		c.unpaidListSteps.Add(-1)
+	default:
 	}
 	result, err := c.listStep(ctx, request, available)
 	if err == nil && len(result.records) > maxInteractiveRecords {
 		err = c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: len(result.records)})
 	}
-	if err != nil && ctx.Err() != nil && c.unpaidListSteps.Load() < maxUnpaidListSteps {
-		c.unpaidListSteps.Add(1)
+	if err != nil && ctx.Err() != nil {
+		c.addUnpaidListStep()
 	}
 	return result, err
+}
+
+func (c *Coordinator) addUnpaidListStep() {
+	select {
+	case c.unpaidListSteps <- struct{}{}:
+	default:
+	}
 }
 
 // GetScheduler returns this node's scheduler.
