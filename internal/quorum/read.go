@@ -121,6 +121,9 @@ func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, o
 			continue
 		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.holders == 0 && (!options.allowDamage || !v.Damaged) }):
 			return true, nil
+		case errors.Is(err, ErrDiskFull) && len(options.proposals) == 0:
+			// A read stores nothing new, and succeeds once a missing holder returns or any space is freed.
+			return false, fmt.Errorf("%w: too few nodes hold the newest version, and the others have no space for it", ErrNoQuorum)
 		default:
 			return false, err
 		}
