@@ -123,10 +123,6 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 // collectPages returns the merged pages of a majority, or with available of any voters. One member, which
 // is this one unless it is behind, sends its entries. The others send theirs only if they differ.
 func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListRequest, available bool) (*merger, error) {
-	timeout := transferTimeout
-	if available {
-		timeout = availableTimeout
-	}
 	self, started, behind := c.cluster.Self, time.Now(), c.health.getMembersBehind()
 	var firstPage *replica.ListReply
 	localError := errDiskSlow
@@ -134,10 +130,13 @@ func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListReq
 		firstPage, localError = c.listLocally(ctx, request)
 	}
 	var known knownPage
-	p := newPoll(ctx, c, c.configuration.Members, timeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
+	p := newPoll(ctx, c, c.configuration.Members, transferTimeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
 		return known.list(ctx, target, *request)
 	})
 	defer p.cancel()
+	if available {
+		p.partialDeadline = time.Now().Add(availableTimeout)
+	}
 	if behind != 0 {
 		p.askedLast = behind | c.getUnresponsive()
 	}
@@ -163,7 +162,11 @@ func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListReq
 	}
 	// A member that is far behind would cut every step short. A majority without it costs one more round trip.
 	known.Store(p.replies[findLargestGroup(p).First()])
-	timer := time.After(maxHedgeDelay + 4*time.Since(started))
+	wideningTimeout := maxHedgeDelay + 4*time.Since(started)
+	if available {
+		wideningTimeout = min(wideningTimeout, time.Until(p.partialDeadline))
+	}
+	timer := time.After(wideningTimeout)
 	for p.askAll(); p.isOpen() && c.findEqualMajority(p) == 0; {
 		if !p.receive(timer) {
 			break

@@ -32,6 +32,9 @@ type poll[R replica.Reply] struct {
 	// timed makes the calls update the latency estimates.
 	timed bool
 
+	// partialDeadline, unless zero, is when collect asks all members, and from then on waits for only one voter.
+	partialDeadline time.Time
+
 	// askedLast are the members to ask only after all others.
 	askedLast cluster.Set
 	// unasked holds the members that the poll may still ask.
@@ -171,11 +174,22 @@ func (p *poll[R]) accept(member int, reply R, err error) {
 // hedgeDelay passes without a reply. It reports whether it got them.
 func (p *poll[R]) collect(voterCount int, hedgeDelay time.Duration) bool {
 	for askedCount := voterCount; p.Voters.Count() < voterCount; {
+		delay := hedgeDelay
+		if !p.partialDeadline.IsZero() {
+			switch remaining := time.Until(p.partialDeadline); {
+			case remaining > 0:
+				delay = min(delay, remaining)
+			case p.Voters != 0:
+				return false
+			default:
+				askedCount = record.MaxMembers
+			}
+		}
 		p.askFastest(askedCount)
 		if !p.isOpen() {
 			return false
 		}
-		if !p.receive(time.After(hedgeDelay)) {
+		if !p.receive(time.After(delay)) {
 			askedCount++
 		}
 	}

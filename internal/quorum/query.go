@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ type query struct {
 	proposals []replica.Proposal
 	origin    replica.Origin
 	available bool
+	// hasLargeRecords means that a reply with these keys has exceeded replica.MaxMessageSize.
+	hasLargeRecords bool
 
 	// localIncarnation is that of the local vote, or 0 if there is none.
 	localIncarnation uint64
@@ -39,6 +42,34 @@ type query struct {
 // runQuery looks up keys locally and on enough peers. It takes no context,
 // because the round writes to q.values until it ends, within its timeout.
 func (c *Coordinator) runQuery(q *query, keys []string) error {
+	err := c.runQueryOnce(q, keys)
+	switch {
+	case !errors.Is(err, replica.ErrTooLarge):
+		return err
+	case q.isShared(): // The records of other queries may be the cause.
+		return c.runQuery(q.selectKeys(0, len(keys)), keys)
+	case len(keys) == 1:
+		return fmt.Errorf("%w: the record of key %q exceeds the size of a message", ErrNoQuorum, keys[0])
+	}
+	middle := len(keys) / 2
+	if err := c.runQuery(q.selectKeys(0, middle), keys[:middle]); err != nil {
+		return err
+	}
+	return c.runQuery(q.selectKeys(middle, len(keys)), keys[middle:])
+}
+
+// selectKeys returns a query with a round of its own for the keys of q with an index in [start, end).
+func (q *query) selectKeys(start, end int) *query {
+	return &query{
+		values: q.values[start:end], proposals: q.proposals[min(start, len(q.proposals)):min(end, len(q.proposals))],
+		origin: q.origin, available: q.available, hasLargeRecords: true,
+	}
+}
+
+// isShared reports whether q shares its round with other queries.
+func (q *query) isShared() bool { return len(q.values) <= maxSharedKeys && !q.hasLargeRecords }
+
+func (c *Coordinator) runQueryOnce(q *query, keys []string) error {
 	if len(q.proposals) > maxSharedKeys && q.proposals[0].Mode == replica.ModePrepare {
 		// One of so many prepares usually has to wait, and they would delay tile reads on the lane of queries.
 		if c.lookUpKeys(keys, q.values) != nil {
@@ -59,10 +90,10 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 		}
 	}
 	q.done.Add(1)
-	if len(keys) > maxSharedKeys {
-		c.runRound([]*query{q})
-	} else {
+	if q.isShared() {
 		rounds.add(q)
+	} else {
+		c.runRound([]*query{q})
 	}
 	q.done.Wait()
 	if errors.Is(q.err, errDeferred) {
@@ -145,6 +176,9 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 		q.indexes, indexes = indexes[:len(q.values)], indexes[len(q.values):]
 		for position := range q.values {
 			key := q.values[position].KeyVersion()
+			if !q.isShared() && !q.needsRecord(position) {
+				key.Version = record.MaxVersion
+			}
 			index, found := indexByKey[key]
 			if !found {
 				index = len(request.Keys)

@@ -55,12 +55,16 @@ func (c *Coordinator) runWaitingRound(q *query) {
 // continues in the background with all members, and frees its dispatcher.
 // Either all of queries have a local vote, or none has.
 func (c *Coordinator) runRound(queries []*query) {
-	isShared, hasLocalVote := len(queries[0].values) <= maxSharedKeys, queries[0].localIncarnation != 0
-	method := replica.Replica.Query
+	isShared, hasLocalVote := queries[0].isShared(), queries[0].localIncarnation != 0
+	method, timeout := replica.Replica.Query, queryTimeout
 	if !isShared {
-		method = replica.Replica.Propose // Tile queries would wait behind it on their lane.
+		// Tile queries would wait behind it on their lane. On the others, it may wait behind bodies.
+		method, timeout = replica.Replica.Propose, transferTimeout
 	}
-	r := c.newRound(queries, c.configuration.Members, queryTimeout, method)
+	r := c.newRound(queries, c.configuration.Members, timeout, method)
+	if !isShared {
+		c.pool.start(r.cancelWithoutMajority)
+	}
 	r.timed, r.unasked = isShared, c.getPeers()
 	peerCount := c.configuration.GetMajoritySize()
 	if hasLocalVote && !c.prefersPeerMajority() {
@@ -90,6 +94,20 @@ func (c *Coordinator) runRound(queries []*query) {
 		c.pool.start(func() { r.answerOrWiden(hasLocalVote, isLate) })
 	} else {
 		r.answerOrWiden(hasLocalVote, isLate)
+	}
+}
+
+// cancelWithoutMajority ends a round that has lasted queryTimeout as soon as too few members answer heartbeats.
+func (r *round) cancelWithoutMajority() {
+	for delay := queryTimeout; ; delay = maxHedgeDelay {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-time.After(delay):
+			if !r.coordinator.IsReady() {
+				r.cancel()
+			}
+		}
 	}
 }
 
@@ -125,9 +143,17 @@ func (r *round) queryAllMembers() {
 		}
 	}
 	r.waitForAnswers(register.NeedsWriteBack, time.After(availableTimeout-time.Since(r.started)))
-	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return q.available && r.finish(q, register.Undecided) })
-	r.waitForAnswers(register.NeedsWriteBack, nil)
+	for r.answerAvailable(); len(r.queries) > 0 && r.isOpen() && r.receive(nil); r.answerAvailable() {
+		r.answer(register.NeedsWriteBack)
+	}
 	r.answer(register.Undecided)
+}
+
+// answerAvailable answers each query in available mode that has the entries of any voter.
+func (r *round) answerAvailable() {
+	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool {
+		return q.available && (r.Voters != 0 || q.localIncarnation != 0) && r.finish(q, register.Undecided)
+	})
 }
 
 // markStalled marks the members that have missed the hedge delay.
@@ -192,7 +218,7 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 		}
 	}
 	if !isMajority(voters) {
-		q.err = r.explainFailure(voters, replica.ErrFenced, ErrDiskFull, ErrOverloaded)
+		q.err = r.explainFailure(voters, replica.ErrFenced, replica.ErrTooLarge, ErrDiskFull, ErrOverloaded)
 	} else if len(q.proposals) > 0 {
 		_, q.values[0].wallTime = c.computeMedianTimes(voters, &r.replies)
 	}
