@@ -1,9 +1,14 @@
 package store
 
 import (
+	"fmt"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/store/schema"
@@ -31,4 +36,15 @@ func TestBlobsCountTowardTheUsageOfTheirDisk(t *testing.T) {
 		time.Sleep(time.Minute)
 		requireUsage(0)
 	})
+}
+
+func TestDirectoryOfAnotherUserIsNamedAsTheCause(t *testing.T) {
+	denyLocks := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpLock {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	_, err := Open(Options{FS: errorfs.Wrap(vfs.NewMem(), denyLocks), Directory: "/data", MemberCount: 1})
+	require.ErrorContains(t, err, fmt.Sprint("must belong to user ", os.Getuid()))
 }

@@ -46,7 +46,7 @@ func TestLinksOfTheInstalledManualResolve(t *testing.T) {
 func (d *deployment) runProcedure(t *testing.T, node *harness.Node, backupDirectory string, procedure snippet) string {
 	paths := strings.NewReplacer("/var/lib/plenum", node.Directory, "/etc/plenum", node.Directory,
 		"/srv/plenum", filepath.Join(node.Directory, "srv"), "/mnt/backup", backupDirectory,
-		"/mnt/export", filepath.Join(backupDirectory, "export"))
+		"/mnt/export", filepath.Join(backupDirectory, "export"), " plenum: ", fmt.Sprintf(" %d ", os.Getuid()))
 	s := d.newShell(t)
 	s.prelude = fmt.Sprintf(`plenum() { if [[ $* == *--data-dir* ]]; then %[1]q "$@"; else %[1]q "$@" --config %[2]q; fi; }`,
 		harness.Binary, node.GetConfigPath())
@@ -179,7 +179,11 @@ func TestBackupOfOneNodeRestoresThatNodeAndTheWholeCluster(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(source.Directory, "unmounted"), filepath.Join(source.Directory, "srv")))
 
 	// One node rejoins with the changes since the backup.
+	if os.Getuid() == 0 { // The backup's owner has another ID, as on a reinstalled host.
+		d.newShell(t).runScript(`chown -R 998 "$1"`, backupDirectory)
+	}
 	d.runProcedure(t, source, backupDirectory, restore[0])
+	require.Empty(t, d.newShell(t).runScript(`find "$1"/data "$1"/srv/* -maxdepth 0 ! -uid "$UID"`, source.Directory))
 	d.WaitUntilConverged()
 	require.Equal(t, []string{"later", "metadata", "scan", "tile"}, listKeys(t, source.OpenBucket("tiles"), ""))
 

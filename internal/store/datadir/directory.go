@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +71,9 @@ func (d *Directory) Open() (err error) {
 			return err
 		}
 	}
-	if d.lock, err = d.FS.Lock(d.GetPath(lockName)); err != nil {
+	if d.lock, err = d.FS.Lock(d.GetPath(lockName)); errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("lock the data directory, which must belong to user %d: %w", os.Getuid(), err)
+	} else if err != nil {
 		return fmt.Errorf("lock the data directory, which another process may be using: %w", err)
 	}
 	if d.options.IsReadOnly {

@@ -1,0 +1,28 @@
+package knownbugs_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"plenum/test/harness"
+	"plenum/test/xfail"
+)
+
+func TestCorruptPutGets503WithoutAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 2})
+	bucket := cluster.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	cluster.Nodes[1].Kill()
+	_, err := bucket.PutObject(t.Context(), &s3.PutObjectInput{
+		Bucket: &bucket.Name, Key: new("tile"), Body: strings.NewReader("tile"), ContentMD5: new("AAAAAAAAAAAAAAAAAAAAAA=="),
+	})
+	require.Error(t, err)
+	xfail.ExpectFailure(t, func(t require.TestingT) {
+		require.Equal(t, http.StatusServiceUnavailable, harness.DescribeError(err).Status)
+	})
+}
