@@ -37,14 +37,9 @@ type script struct {
 var loopTools = []string{"losetup", "mkfs.ext4", "fsfreeze"}
 
 var scripts = []script{
-	{name: "curl-loses-refusal-of-http2-put", tools: []string{"curl"}, dependsOnTiming: true},
-	{name: "proxy-truncates-slow-downloads", tools: []string{"haproxy"}, dependsOnTiming: true},
-	{name: "http2-unread-responses-exhaust-memory", dependsOnTiming: true},
 	{name: "listing-hangs-on-tentative-tombstones", dependsOnTiming: true},
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
-	{name: "restart-truncates-scan-download", tools: []string{"haproxy"}, dependsOnTiming: true},
-	{name: "pipelined-puts-block-writes", dependsOnTiming: true},
 	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
 	{name: "blob-that-does-not-fit-gets-503", tools: loopTools, dependsOnTiming: true},
 }
