@@ -13,6 +13,9 @@ overtakes is cancelled, and only finished reads were measured, so the link never
 dropped if only slow peers are known to hold the version. The GETs then took 0.03 to 2.5 s. The second estimate alone left 31 refusals of 34,111 on busy
 CPUs; with the restored model, none of 34,301.
 
+A cancelled read counts against the link only if the peer's disk was fast. Without that condition, `TestRecoveredDiskReturnsToFullLoad` fell to a
+utilization of 0.93 in 2 of 210 runs; with it, all of 200 reached 0.96.
+
 **Tests.** `TestScanDownloadsLeaveASlowLocalDisk`, `TestDownloadAvoidsAPeerWithASlowLink` and `TestShortStallOfAllDisksRefusesNoRead` in `internal/quorum`;
 `TestEstimateForgetsAStallOnceReadsAreFastAgain` in `internal/store/readqueue`.
 

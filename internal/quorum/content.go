@@ -192,8 +192,9 @@ func (r *contentReader) readPart(
 		case member == r.coordinator.cluster.Self:
 		case err == nil:
 			r.observeLink(member, part.Length, time.Since(started)-reply.ServiceTime)
-		case ctx.Err() != nil && member == part.Member:
+		case ctx.Err() != nil && member == part.Member && part.Wait+part.GetDiskTime(chunkSize) <= readplan.MinGain:
 			// A link whose reads are all overtaken by their repetitions would otherwise seem fast forever.
+			// A peer whose disk is not known to be fast may be late because of that.
 			r.observeLink(member, part.Length, time.Since(started)-part.Wait-part.GetDiskTime(part.Length))
 		}
 		return reply, err

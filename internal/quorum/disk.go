@@ -173,6 +173,28 @@ func (r boundedReplica) WriteBlob(ctx context.Context, request *replica.WriteBlo
 	if !r.chunks.TryAcquire(1) {
 		return nil, errLocalWritesPending
 	}
-	defer r.chunks.Release(1)
-	return r.Replica.WriteBlob(ctx, request)
+	return callUntilCanceled(ctx, func() (*replica.Header, error) {
+		defer r.chunks.Release(1)
+		return r.Replica.WriteBlob(ctx, request)
+	})
+}
+
+// ReadBlob is bounded by the queues of the disks.
+func (r boundedReplica) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	return callUntilCanceled(ctx, func() (*replica.DataReply, error) { return r.Replica.ReadBlob(ctx, request) })
+}
+
+// callUntilCanceled returns when ctx ends, as a call to a peer does, although call may still be in a system call.
+func callUntilCanceled[R any](ctx context.Context, call func() (R, error)) (reply R, err error) {
+	results := make(chan result[R], 1)
+	go func() {
+		reply, err := call()
+		results <- result[R]{reply: reply, err: err}
+	}()
+	select {
+	case received := <-results:
+		return received.reply, received.err
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	}
 }

@@ -117,7 +117,7 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 	defer cancel()
 	reader, candidates := new(replica.BlobReader), u.getCandidates()
 	for member := range u.active.All() {
-		reader.Sources = append(reader.Sources, c.cluster.Replicas[member])
+		reader.Sources = append(reader.Sources, c.replicas[member])
 	}
 	results := make(chan result[struct{}], candidates.Count())
 	for member := range candidates.All() {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -28,5 +29,24 @@ func TestUploadsLeaveBoundedChunksInAHungDisk(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.EqualValues(t, 256, hungCount.Load())
+	})
+}
+
+func TestUploadEndsIfTheLocalDiskHangsAfterAPeerWasDropped(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		node, started := cluster.Nodes[0], time.Now()
+		node.SetDiskHook(func(operation errorfs.Op) error {
+			if strings.HasSuffix(operation.Path, ".partial") {
+				time.Sleep(time.Until(started.Add(time.Minute)))
+			}
+			return nil
+		})
+		cluster.Partition(2)
+		time.AfterFunc(time.Second, cluster.Heal)
+		_, err := node.GetCoordinator().UploadBlob(t.Context(), strings.NewReader("part"))
+		duration := time.Since(started)
+		time.Sleep(time.Minute)
+		require.NoError(t, err)
+		require.Less(t, duration, 15*time.Second)
 	})
 }
