@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -116,7 +117,9 @@ func checkProxy(t *testing.T, d *deployment) {
 			require.NoError(t, err)
 			objects = append(objects, types.ObjectIdentifier{Key: &key, ETag: stored.ETag})
 		}
-		trace := &httptrace.ClientTrace{Got100Continue: func() { t.Error("an interim response can make the proxy stall") }}
+		trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			return fmt.Errorf("the interim response %d can make the proxy stall", status)
+		}}
 		result, err := bucket.DeleteObjects(httptrace.WithClientTrace(t.Context(), trace),
 			&s3.DeleteObjectsInput{Bucket: &bucket.Name, Delete: &types.Delete{Objects: objects}})
 		require.NoError(t, err)
