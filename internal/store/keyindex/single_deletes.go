@@ -12,8 +12,9 @@ import (
 // 0.2.0 wrote single deletes to versionSpace and tombstoneSpace. Pebble panics if a read fails while a compaction
 // drops one, so an upgraded index verifies those key spaces and then compacts them (journal/bug-index-panic-after-upgrade.md).
 
-// checkSingleDeletes stops compactions until RemoveSingleDeletes, unless the index is new or has been through that.
+// checkSingleDeletes allows compactions if the index is new or has been through RemoveSingleDeletes.
 func (x *Index) checkSingleDeletes() error {
+	defer func() { x.areCompactionsHeld.Store(x.MayHaveSingleDeletes()) }()
 	_, closer, err := x.db.Get([]byte{noSingleDeletesSpace})
 	switch {
 	case err == nil:
@@ -24,7 +25,6 @@ func (x *Index) checkSingleDeletes() error {
 		return x.SaveSingleDeleteRemoval()
 	}
 	x.mayHaveSingleDeletes.Store(true)
-	x.areCompactionsHeld.Store(true)
 	return nil
 }
 
