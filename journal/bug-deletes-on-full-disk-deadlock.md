@@ -31,7 +31,7 @@ log of 840 KiB. Both nodes then started and deleted all remaining objects.
 **What went wrong on the way.**
 
 - With three nodes a listing got 507. It had to write back a refused PUT, while the deletes kept the disk below the floor. Write-backs may
-  borrow one spare file's worth during deletes.
+  borrow one spare file's worth during deletes. With a member down that was not enough, so further ones wait as deletes do.
 - Pebble retries a failed automatic compaction ahead of a manual one, so waiting for the manual one never ended. The first failure ends it.
 - The test first cut the power, and 3% of its runs did not start. The simulated disk had brought back deleted files whose space was
   in use again, and so held more than its capacity. No real file system can, so the test kills the process instead.

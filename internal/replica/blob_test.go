@@ -115,6 +115,8 @@ func TestApplyWithBlobsReportsFailedCopyAsMissing(t *testing.T) {
 	source, target := newBlobReplica(), newBlobReplica()
 	item := source.addItem(10)
 	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, nil, item))
+	target.writeErr = ErrGone
+	require.Equal(t, []ApplyOutcome{BlobsMissing}, applyItems(t, target, []BlobSource{source}, item))
 	target.writeErr = ErrDiskFull
 	require.Equal(t, []ApplyOutcome{NoSpace}, applyItems(t, target, []BlobSource{source}, item))
 }

@@ -61,7 +61,8 @@ func (s *Store) measureSpaceForGroup() datadir.Space {
 
 // admitAtFloor reports whether size bytes that free nothing fit. While deletes or a compaction keep the disk below
 // the floor, one spare file's worth of them passes, so that the listings of a mass delete get their write-backs.
-func (t *transaction) admitAtFloor(size int64) bool {
+// Further ones wait like a delete of current.
+func (t *transaction) admitAtFloor(current *schema.Entry, size int64) bool {
 	s, space := t.store, t.getRemainingSpace()
 	d := &s.committer.deletes
 	if space.StaysAboveFloor(size) {
@@ -69,8 +70,11 @@ func (t *transaction) admitAtFloor(size int64) bool {
 		return true
 	}
 	isTemporary := s.isCompacting() || time.Since(d.reclaimedAt) < reclaimTimeout
-	if size += changeBytes; !isTemporary || d.borrowedBytes+size > s.directory.GetSpareFileBytes() || !space.StaysAboveMinimum(size) {
+	size += changeBytes
+	if maxBytes := s.directory.GetSpareFileBytes(); !isTemporary || size > maxBytes {
 		return false
+	} else if d.borrowedBytes+size > maxBytes || !space.StaysAboveMinimum(size) {
+		return t.admitRemoval(current, space.DeleteBytes, false)
 	}
 	d.borrowedBytes += size
 	return true
@@ -78,8 +82,7 @@ func (t *transaction) admitAtFloor(size int64) bool {
 
 // admitTombstone is admitRemoval for a tombstone that replaces current.
 func (t *transaction) admitTombstone(current *schema.Entry) bool {
-	return t.store.freesDataDiskSpace(current) ||
-		t.admitRemoval(current, t.space.DeleteBytes, current.Location.File != 0 || len(current.Blobs) > 0)
+	return t.admitRemoval(current, t.space.DeleteBytes, current.Location.File != 0 || len(current.Blobs) > 0)
 }
 
 // admitCollection is admitRemoval for the confirmation or purge of current, which is never skipped.

@@ -77,17 +77,17 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size) // It goes to the log.
 	case item.lacksBlobSpace, t.space.IsFull && len(item.missingBlobs) > 0:
 		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size)
-	case !t.space.IsFull:
+	case !t.space.IsFull, item.Tombstone && t.store.freesDataDiskSpace(current):
 		return true
 	case item.Tombstone && (current.IsLive() || !request.Background):
-		return request.WriteBack && t.admitAtFloor(0) || t.admitTombstone(current)
+		return request.WriteBack && t.admitAtFloor(current, 0) || !t.awaitsSpace && t.admitTombstone(current)
 	case isReproposalOf(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)
 	case item.isInBodyFile():
 		// There was space when the body was written, and it may be what has filled the file system.
 		return t.getRemainingSpace().StaysAboveFloor(0)
 	case item.Tombstone, request.WriteBack, !isNewContent:
-		return t.admitAtFloor(size)
+		return t.admitAtFloor(current, size)
 	}
 	return false
 }
