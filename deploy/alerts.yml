@@ -89,6 +89,13 @@ groups:
           summary: "{{ $labels.instance }} replaced corrupt or lost records from its peers."
           action: No data was lost. Check the disk's health.
 
+      - alert: PlenumIndexRebuilt
+        expr: time() - (plenum_store_index_rebuild_timestamp_seconds > 0) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rebuilt a corrupt index."
+          action: Check the health of its data disk.
+
       - alert: PlenumAuditLogIncomplete
         expr: increase(plenum_audit_dropped_events_total[1h]) > 0
         labels: {severity: warning}

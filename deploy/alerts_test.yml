@@ -76,3 +76,16 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: 'ALERTS{alertname="PlenumBodyDiskLost", alertstate="firing", severity="critical", instance="a", path="/c", state="failed"}', value: 1}
+
+  - name: an index rebuild at a start raises an alert for an hour
+    interval: 1m
+    input_series:
+      - {series: 'plenum_ready{job="plenum", instance="a"}', values: 1x90}
+      - {series: 'plenum_store_index_rebuild_timestamp_seconds{instance="a"}', values: 0x90}
+      - {series: 'plenum_store_index_rebuild_timestamp_seconds{instance="b"}', values: _x10 600x80}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 11m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumIndexRebuilt", alertstate="firing", severity="warning", instance="b"}', value: 1}
+      - {expr: ALERTS, eval_time: 80m, exp_samples: []}

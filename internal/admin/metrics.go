@@ -232,6 +232,8 @@ func (w metricWriter) addStore(options *Options) {
 	w.addGauge("store_body_files", "Body files on all disks.", float64(metrics.BodyFileCount))
 	w.addCounter("store_relocated_bytes", "Bytes copied by segment compaction.", float64(metrics.RelocatedBytes))
 	w.addCounter("store_damaged_records", "Records found damaged.", float64(metrics.DamagedRecords))
+	w.addGauge("store_index_rebuild_timestamp_seconds", "When the index was rebuilt, or 0 if that was before the last start.",
+		float64(metrics.RebuildUnixTime))
 	w.addCounter("store_tile_cache_hits", "Body reads served by the cache of popular tiles.", float64(metrics.TileCacheHits))
 	w.addCounter("store_tile_cache_misses", "Other body reads for this node's clients.", float64(metrics.TileCacheMisses))
 	w.addCounter("store_cache_hits", "Index block reads served by the cache.", float64(metrics.CacheHits))

@@ -11,6 +11,8 @@ type counters struct {
 	changes, replayedCommits                        atomic.Uint64
 	relocatedBytes, deletedSegments                 atomic.Uint64
 	damagedRecords, scrubbedBytes, correctedDigests atomic.Uint64
+	// rebuildUnixTime is Metrics.RebuildUnixTime.
+	rebuildUnixTime atomic.Int64
 
 	jobs jobMeters
 }
@@ -34,6 +36,8 @@ type Metrics struct {
 	CacheHits, CacheMisses                          uint64
 
 	QueuedRequests, SegmentCount, BodyFileCount int
+	// RebuildUnixTime is when Open rebuilt the index, in seconds, or 0 if it did not.
+	RebuildUnixTime int64
 	// LiveBodyBytes is the space of the current bodies in body files.
 	LiveBodyBytes int64
 	// SegmentBytes less LiveSegmentBytes is what compaction could free.
@@ -54,8 +58,8 @@ func (s *Store) GetMetrics() Metrics {
 		Commits: log.FrameCount, Changes: c.changes.Load(), LogBytes: log.WrittenBytes,
 		SyncTime: log.SyncTime, BlobBytesWritten: uint64(s.blobs.GetUsage().WrittenBytes),
 		ReplayedCommits: c.replayedCommits.Load(), RelocatedBytes: c.relocatedBytes.Load(),
-		DeletedSegments: c.deletedSegments.Load(),
-		DamagedRecords:  c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
+		DeletedSegments: c.deletedSegments.Load(), RebuildUnixTime: c.rebuildUnixTime.Load(),
+		DamagedRecords: c.damagedRecords.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		CorrectedDigests: c.correctedDigests.Load(), BlobBytes: s.blobs.GetUsage().StoredBytes,
 	}
 	metrics.Scopes, metrics.AreScopesCounted = s.index.ListScopes()

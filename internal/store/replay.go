@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"plenum/internal/store/blobs"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
@@ -62,6 +64,7 @@ func (s *Store) completeRebuild() error {
 	if err := s.replayListedSegments(); err != nil {
 		return err
 	}
+	s.counters.rebuildUnixTime.Store(time.Now().Unix())
 	return s.index.FinishRebuild()
 }
 

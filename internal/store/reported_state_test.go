@@ -48,3 +48,12 @@ func TestDirectoryOfAnotherUserIsNamedAsTheCause(t *testing.T) {
 	_, err := Open(Options{FS: errorfs.Wrap(vfs.NewMem(), denyLocks), Directory: "/data", MemberCount: 1})
 	require.ErrorContains(t, err, fmt.Sprint("must belong to user ", os.Getuid()))
 }
+
+func TestMetricsHaveTheTimeOfARebuild(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		h.applyObjects(1, 100)
+		require.Zero(t, h.GetMetrics().RebuildUnixTime)
+		h.rebuildIndex()
+		require.InDelta(t, time.Now().Unix(), h.GetMetrics().RebuildUnixTime, 60)
+	})
+}

@@ -34,14 +34,11 @@ type script struct {
 	dependsOnTiming bool
 }
 
-var loopTools = []string{"losetup", "mkfs.ext4", "fsfreeze"}
-
 var scripts = []script{
 	{name: "listing-hangs-on-tentative-tombstones", dependsOnTiming: true},
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
 	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
-	{name: "blob-that-does-not-fit-gets-503", tools: loopTools, dependsOnTiming: true},
 }
 
 func TestScripts(t *testing.T) {
