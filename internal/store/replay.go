@@ -16,6 +16,7 @@ func (s *Store) createLogIndexAndBlobs() {
 	o := &s.options
 	s.log = commitlog.New(s.directory, s.lifecycle, commitlog.Options{
 		Logger: o.Logger, Salt: s.identity.Salt, SegmentBytes: o.SegmentBytes, Readers: s.files,
+		IsOnlyCopy: o.MemberCount == 1 && !s.offline,
 	})
 	s.index = keyindex.New(s.directory, s.lifecycle, keyindex.Options{
 		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,
@@ -133,7 +134,7 @@ func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 		return s.replayFrame(f)
 	case bodies.IsDamage(err) && s.Err() == nil:
 		s.options.Logger.Warn("discarding a torn commit", "commit", f.Commit, "error", err)
-		return s.log.Discard(f)
+		return s.log.Discard(f, err)
 	}
 	return err
 }

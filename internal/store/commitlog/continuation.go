@@ -50,6 +50,9 @@ func (l *Log) markContinuation(end Position, next *Frame) {
 // FindEndProblem returns, given the end of the replay, the evidence that the directory
 // is not the whole of one store, or "".
 func (l *Log) FindEndProblem(end Position) (string, error) {
+	if problem := l.findUnreadableEnd(end); problem != "" {
+		return problem, nil
+	}
 	if problem, err := l.FindPositionProblem(end); problem != "" || err != nil || end.Commit == 0 {
 		return problem, err
 	}

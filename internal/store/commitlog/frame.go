@@ -112,13 +112,14 @@ func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error)
 	if err != nil {
 		return err
 	}
-	for offset < info.Size() {
-		f, err := l.readFrame(file, segment, offset, info.Size())
+	reader := &scannedSegment{ReaderAt: file, log: l, number: segment}
+	for offset < info.Size() && reader.failure == nil {
+		f, err := l.readFrame(reader, segment, offset, info.Size())
 		switch {
 		case err == nil:
 			offset, err = f.End, visit(f)
 		case filesystem.IsDamage(err):
-			offset, err = findFrameMagic(file, offset+1, info.Size())
+			offset, err = findFrameMagic(reader, offset+1, info.Size())
 		}
 		if errors.Is(err, ErrStopScan) {
 			break
@@ -126,7 +127,7 @@ func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error)
 			return fmt.Errorf("segment %d: %w", segment, err)
 		}
 	}
-	return nil
+	return reader.failure
 }
 
 // findFrame returns the intact frame with that commit number which ends at end, or nil.

@@ -31,6 +31,8 @@ type Options struct {
 	SegmentBytes int64
 	// Readers has the open segments, by their numbers.
 	Readers *filecache.Cache
+	// IsOnlyCopy means that no peer can replace lost commits, so a start fails on a read error.
+	IsOnlyCopy bool
 }
 
 // Log is the segments of one store. One goroutine at a time may call Replay, BeginFrame,
@@ -50,6 +52,9 @@ type Log struct {
 	file    vfs.File
 	segment uint64
 	offset  int64
+
+	// unreadableEnd is the end of the last range that the device has not returned during the start, or nil.
+	unreadableEnd atomic.Pointer[Position]
 
 	frameCount, writtenBytes, syncNanoseconds atomic.Uint64
 }

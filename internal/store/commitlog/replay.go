@@ -58,8 +58,11 @@ func (l *Log) Rewrite(last *Frame) error {
 	return filesystem.ErrChecksum
 }
 
-// Discard makes the last frame unreadable.
-func (l *Log) Discard(last *Frame) error {
+// Discard makes the last frame unreadable, because its check has failed with cause.
+func (l *Log) Discard(last *Frame, cause error) error {
+	if err := l.noteReadError(last.Segment, last.End, cause); err != nil {
+		return err
+	}
 	return l.modifySegment(last.Segment, func(file vfs.File) error {
 		_, err := file.WriteAt(make([]byte, FrameHeaderSize), last.Offset)
 		return err

@@ -28,13 +28,16 @@ func isCorruptMetadata(err error) bool {
 	return errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
 
-// damageCauses has ENODATA and EILSEQ because a direct read returns those for a device's medium and integrity errors.
-var damageCauses = []error{
-	ErrChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EIO, syscall.ENODATA, syscall.EILSEQ,
+// IsDeviceError reports whether stored bytes could not be read, and so may be intact. A direct read returns
+// ENODATA and EILSEQ for a device's medium and integrity errors.
+func IsDeviceError(err error) bool {
+	return isCorruptMetadata(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
 }
+
+var damageCauses = []error{ErrChecksum, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist}
 
 // IsDamage tells lost content from other read errors, such as a lack of file descriptors.
 func IsDamage(err error) bool {
-	return isCorruptMetadata(err) ||
+	return IsDeviceError(err) ||
 		slices.ContainsFunc(damageCauses, func(cause error) bool { return errors.Is(err, cause) })
 }
