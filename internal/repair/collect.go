@@ -43,7 +43,8 @@ type collector struct {
 	purges           sync.WaitGroup
 	// first is the first tombstone at the last sweep, below which the index has only deletion markers.
 	// firstUnseen is at most each tombstone that no complete sweep has listed.
-	first, firstUnseen record.Version
+	first       record.KeyVersion
+	firstUnseen record.Version
 	// lastStarted is the last tombstone of the previous batch.
 	lastStarted record.Version
 	// listingTime is how long the last sweep has read the index.
@@ -56,8 +57,8 @@ type writerSchedule struct {
 	// highest is the last tombstone of the previous sweep, and previousHighest
 	// that of the sweep before it.
 	highest, previousHighest record.Version
-	// lowest has been the first tombstone since lowestSince.
-	lowest      record.Version
+	// lowest is the first tombstone. No purge has advanced it since lowestSince.
+	lowest      record.KeyVersion
 	lowestSince time.Time
 	// recentSweeps are too young for their last tombstones to be overdue, and overdueEnd
 	// is the last tombstone of the sweep before them.
@@ -70,14 +71,17 @@ type sweepEnd struct {
 	endedAt time.Time
 }
 
-// beginSweep takes the writer's first tombstone. If that has not changed for delay, it
-// returns the last overdue version, and otherwise zero.
-func (w *writerSchedule) beginSweep(first record.Version, delay time.Duration) (overdueEnd record.Version) {
+// beginSweep takes the writer's first tombstone. If no purge has advanced that for delay, it
+// returns the last overdue version, and otherwise zero. isLowestOverwritten describes w.lowest.
+func (w *writerSchedule) beginSweep(first record.KeyVersion, isLowestOverwritten bool, delay time.Duration) (overdueEnd record.Version) {
+	if isLowestOverwritten && !w.overdueEnd.Less(first.Version) {
+		w.lowest = first
+	}
 	if first == w.lowest {
 		if time.Since(w.lowestSince) < delay {
 			return record.Version{}
 		}
-		overdueEnd = w.overdueEnd.Max(first)
+		overdueEnd = w.overdueEnd.Max(first.Version)
 	}
 	w.lowest, w.lowestSince = first, time.Now()
 	return overdueEnd
@@ -142,25 +146,31 @@ func (c *collector) getTakeoverDelay(writer int) time.Duration {
 	return c.options.getCollectionTime() * time.Duration(1+rank)
 }
 
-// findSweepStart updates c.first. While that advances, no takeover is urgent, and a sweep lists only the new tombstones.
+// isOverwritten reports whether a newer record has replaced tombstone, which is no progress of its collection.
+func (c *collector) isOverwritten(tombstone record.KeyVersion) bool {
+	var entry replica.LocalEntry
+	return tombstone.Key != "" && c.local.Lookup(tombstone.Key, &entry) == nil && tombstone.Version.Less(entry.Version)
+}
+
+// findSweepStart updates c.first. While purges advance that, no takeover is urgent, and a sweep lists only the new tombstones.
 func (c *collector) findSweepStart() (record.Version, error) {
 	c.firstUnseen = c.firstUnseen.Min(c.local.TakeLowestNewTombstone())
-	tombstones, err := c.local.ListTombstones(c.first.Min(c.firstUnseen), 1)
+	tombstones, err := c.local.ListTombstones(c.first.Version.Min(c.firstUnseen), 1)
 	if err != nil {
 		return record.Version{}, err
 	}
 	previousFirst := c.first
-	if c.first = record.MaxVersion; len(tombstones) > 0 {
-		c.first = tombstones[0].Version
+	if c.first = (record.KeyVersion{Version: record.MaxVersion}); len(tombstones) > 0 {
+		c.first = tombstones[0]
 	}
-	if !previousFirst.Less(c.first) {
-		return c.first, nil
+	if !previousFirst.Version.Less(c.first.Version) || c.isOverwritten(previousFirst) {
+		return c.first.Version, nil
 	}
 	start := c.firstUnseen
 	if own := &c.writers[c.cluster.Self]; own.previousHighest.Less(own.highest) {
 		start = start.Min(own.previousHighest.Next())
 	}
-	return start.Max(c.first), nil
+	return start.Max(c.first.Version), nil
 }
 
 // sweep starts the collection of each tombstone that is due. It reads only keys
@@ -185,7 +195,7 @@ func (c *collector) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listsAll := start == c.first
+	listsAll := start == c.first.Version
 	for more := true; more; {
 		// After an incomplete sweep, the next one finds the same tombstones new.
 		if ctx.Err() != nil || c.findBlocker() != "" {
@@ -201,7 +211,8 @@ func (c *collector) sweep(ctx context.Context) error {
 		for _, tombstone := range tombstones {
 			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
 			if listsAll && last[writer].IsZero() {
-				overdueEnd[writer] = c.writers[writer].beginSweep(version, c.getTakeoverDelay(writer))
+				schedule := &c.writers[writer]
+				overdueEnd[writer] = schedule.beginSweep(tombstone, c.isOverwritten(schedule.lowest), c.getTakeoverDelay(writer))
 			}
 			last[writer], start = version, version.Next()
 			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 func TestMissedPurgeConvergesWhileDeletedKeysAreWrittenAgain(t *testing.T) {
@@ -26,7 +25,6 @@ func TestMissedPurgeConvergesWhileDeletedKeysAreWrittenAgain(t *testing.T) {
 			time.Sleep(time.Second)
 			h.write(h.getMembers(), h.newItem(item.Key, nil))
 		}
-		tombstoneCount := h.Nodes[2].GetStatus().TombstoneCount
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, tombstoneCount) })
+		require.Zero(t, h.Nodes[2].GetStatus().TombstoneCount)
 	})
 }
