@@ -27,6 +27,16 @@ const (
 	probePeriod, unlimitedProbePeriod = 15 * time.Second, time.Minute
 	// The baseline's reads lose half of their weight in baselineHalfLife, or in twice that time if they are few.
 	baselineHalfLife = probePeriod / 2
+
+	// A catch-up can last hours, so it exceeds its floor only while the reads meet this tighter budget.
+	catchUpBudgetFactor, catchUpBudgetMargin = 1.05, 250 * time.Microsecond
+	// Beside reads, a catch-up may use catchUpHeadroom times the speed of its last interval, so it starts at its floor.
+	catchUpHeadroom = 2
+	// Replies in flight and index compactions delay reads for up to catchUpDrainTime after a catch-up has paused.
+	catchUpDrainTime = 5 * time.Second
+	// A catch-up repays the slow reads of an overshoot before its speed rises again: at its floor for up to
+	// floorDebtSeconds, and below it for up to belowFloorDebtSeconds.
+	floorDebtSeconds, belowFloorDebtSeconds = 300, 20
 )
 
 // sample describes one interval.
@@ -35,18 +45,31 @@ type sample struct {
 	reads      histogram
 	// usedSpeed is the highest speed at which any class has worked.
 	usedSpeed float64
+	// catchUpSpeed is the speed at which ClassCatchUp has worked.
+	catchUpSpeed float64
 }
 
 func (s *sample) hasFewReads() bool { return s.reads.countFrom(0) < 1/slowShare }
 
-// policy finds the highest speed at which tile reads stay within their budget (journal/scheduler.md). Latency with
-// another cause lowers the speed to minSpeed, where it enters the baseline, and the speed then rises again.
-type policy struct {
+// controller holds the speed for one budget.
+type controller struct {
 	speed float64
 	// harmfulSpeed was in use when credit last became negative.
 	harmfulSpeed float64
 	// credit is the number of further reads that may exceed the budget. The speed does not rise while it is negative.
 	credit float64
+}
+
+// policy finds the highest speed at which tile reads stay within their budget (journal/scheduler.md). Latency with
+// another cause lowers the speed to minSpeed, where it enters the baseline, and the speed then rises again.
+type policy struct {
+	// The embedded controller limits all classes, and catchUp also limits ClassCatchUp.
+	controller
+	catchUp controller
+	// catchUpActiveAt is the end of the last interval in which ClassCatchUp exceeded minSpeed.
+	catchUpActiveAt time.Time
+	// isCatchUpInDebt means that catchUp.credit has been negative since a catch-up was active.
+	isCatchUpInDebt bool
 	// baseline has the reads of quiet intervals, which have neither work nor overload.
 	baseline          histogram
 	baselineUpdatedAt time.Time
@@ -60,6 +83,18 @@ func (p *policy) getSpeed() float64 {
 		return minSpeed
 	}
 	return p.speed
+}
+
+func (p *policy) limitSpeed(class Class, speed float64) float64 {
+	if class == ClassCatchUp {
+		return min(speed, p.catchUp.speed)
+	}
+	return speed
+}
+
+func (p *policy) getCatchUpBudget() time.Duration {
+	baseline := p.baseline.getP99()
+	return max(time.Duration(catchUpBudgetFactor*float64(baseline)), baseline+catchUpBudgetMargin)
 }
 
 func (p *policy) getBudget() time.Duration {
@@ -78,39 +113,62 @@ func (p *policy) getProbePeriod(s *sample) time.Duration {
 
 func (p *policy) update(s *sample) {
 	p99, isQuiet := s.reads.getP99(), min(s.usedSpeed, p.getSpeed()) <= minSpeed && !p.isOverloaded
+	if min(s.catchUpSpeed, p.getSpeed()) > minSpeed {
+		p.catchUpActiveAt = s.end
+	}
+	followsCatchUp, wasProbing := s.end.Sub(p.catchUpActiveAt) < catchUpDrainTime, p.isProbing
 	// The queues that the work has left must not enter the baseline.
-	if isQuiet && p.wasQuiet {
+	previousBudget := p.getCatchUpBudget()
+	isDraining := followsCatchUp && p99 > previousBudget
+	if isQuiet && p.wasQuiet && !isDraining {
 		p.updateBaseline(s)
 		p.isProbing = false
-	} else if s.start.Before(s.end.Truncate(p.getProbePeriod(s))) && p99 > budgetMargin {
+	} else if s.start.Before(s.end.Truncate(p.getProbePeriod(s))) && (p99 > budgetMargin || isDraining) {
 		p.isProbing = true
 	}
-	p.updateSpeed(s, isQuiet)
+	debtSeconds := float64(creditSeconds)
+	if followsCatchUp {
+		debtSeconds = belowFloorDebtSeconds
+	}
+	p.updateSpeed(&p.controller, s, getBucket(p.getBudget())+1, debtSeconds, isQuiet)
+
+	// The debt of a catch-up outlasts its pause, unless the reads end or their latency proves to have another cause.
+	hasReads, hasOtherCause := s.reads.countFrom(0) > 0, float64(p.getCatchUpBudget()) > budgetFactor*float64(previousBudget)
+	p.isCatchUpInDebt = hasReads && !hasOtherCause && p.catchUp.credit < 0 && (followsCatchUp || p.isCatchUpInDebt)
+	if debtSeconds = creditSeconds; p.isCatchUpInDebt {
+		debtSeconds = floorDebtSeconds
+	}
+	p.updateSpeed(&p.catchUp, s, getBucket(p.getCatchUpBudget()), debtSeconds, isQuiet)
+	if hasReads && !wasProbing {
+		p.catchUp.speed = min(p.catchUp.speed, catchUpHeadroom*s.catchUpSpeed)
+	}
+	p.catchUp.speed = max(p.catchUp.speed, 1)
 	p.lastP99, p.wasQuiet, p.isOverloaded = p99, isQuiet, false
 }
 
-func (p *policy) updateSpeed(s *sample, isQuiet bool) {
-	seconds, hadCredit := s.end.Sub(s.start).Seconds(), p.credit >= 0
+// updateSpeed adjusts c to the reads of s from firstSlowBucket on. Its credit falls to at most what debtSeconds repay.
+func (p *policy) updateSpeed(c *controller, s *sample, firstSlowBucket int, debtSeconds float64, isQuiet bool) {
+	seconds, hadCredit := s.end.Sub(s.start).Seconds(), c.credit >= 0
 	creditRate := max(slowShare*s.reads.countFrom(0)/seconds, minCreditRate)
-	change := creditRate*seconds - s.reads.countFrom(getBucket(p.getBudget())+1)
-	p.credit = min(max(p.credit+change, -creditSeconds*creditRate), max(creditSeconds*creditRate, minCreditLimit))
+	change := creditRate*seconds - s.reads.countFrom(firstSlowBucket)
+	c.credit = min(max(c.credit+change, -debtSeconds*creditRate), max(creditSeconds*creditRate, minCreditLimit))
 	switch {
 	case p.isOverloaded:
-	case p.credit >= 0:
+	case c.credit >= 0:
 		increase := speedIncrease
-		if p.speed > max(p.harmfulSpeed/nearFactor, 1) && p.speed < p.harmfulSpeed*nearFactor {
+		if c.speed > max(c.harmfulSpeed/nearFactor, 1) && c.speed < c.harmfulSpeed*nearFactor {
 			increase = nearSpeedIncrease
 		}
-		p.speed *= math.Pow(increase, seconds/p.getInterval().Seconds())
+		c.speed *= math.Pow(increase, seconds/p.getInterval().Seconds())
 	case change < 0 && !isQuiet:
-		usedSpeed := min(p.speed, s.usedSpeed, maxSpeed)
+		usedSpeed := min(c.speed, s.usedSpeed, maxSpeed)
 		if hadCredit {
-			p.harmfulSpeed = usedSpeed
+			c.harmfulSpeed = usedSpeed
 		}
-		p.speed = max(speedDecrease*usedSpeed, minSpeed)
+		c.speed = max(speedDecrease*usedSpeed, minSpeed)
 	}
-	if p.speed > maxSpeed {
-		p.speed = math.Inf(1)
+	if c.speed > maxSpeed {
+		c.speed = math.Inf(1)
 	}
 }
 

@@ -105,7 +105,7 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 	}
 	for hasWaited := false; bounded.Err() == nil; hasWaited = true {
 		var delay time.Duration
-		owed, delay = s.takeTokens(q, owed, ceilingSpeed, hasWaited)
+		owed, delay = s.takeTokens(class, owed, ceilingSpeed, hasWaited)
 		if owed == 0 {
 			return nil
 		}
@@ -118,10 +118,11 @@ func (s *Scheduler) Delay(ctx context.Context, class Class, cost Cost, timeout t
 }
 
 // takeTokens takes up to owed tokens. It returns the rest, and when to ask again.
-func (s *Scheduler) takeTokens(q *queue, owed, ceilingSpeed float64, hasWaited bool) (float64, time.Duration) {
+func (s *Scheduler) takeTokens(class Class, owed, ceilingSpeed float64, hasWaited bool) (float64, time.Duration) {
 	now := s.lockInterval()
 	defer s.mutex.Unlock()
-	speed := min(q.applyBacklog(s.policy.getSpeed()), ceilingSpeed, unlimitedRate)
+	q := &s.queues[class]
+	speed := min(q.applyBacklog(s.policy.limitSpeed(class, s.policy.getSpeed())), ceilingSpeed, unlimitedRate)
 	burst := max(speed*burstDuration.Seconds(), min(speed, 1)*minBurstTokens)
 	available := q.tokens + speed*now.Sub(q.refilledAt).Seconds()
 	if !hasWaited {

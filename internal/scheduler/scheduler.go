@@ -33,7 +33,8 @@ type Scheduler struct {
 // New returns the Scheduler of one node.
 func New(options Options) *Scheduler {
 	now := time.Now()
-	s := &Scheduler{policy: policy{speed: math.Inf(1), credit: minCreditLimit}, floorsMetAt: now}
+	unlimited := controller{speed: math.Inf(1), credit: minCreditLimit}
+	s := &Scheduler{policy: policy{controller: unlimited, catchUp: unlimited}, floorsMetAt: now}
 	s.interval = sample{start: now, end: now.Add(minInterval)}
 	for class := range s.queues {
 		s.queues[class].initialize(options.Limits[class].withDefaults(defaultLimits[class]))
@@ -75,6 +76,7 @@ func (s *Scheduler) lockInterval() time.Time {
 func (s *Scheduler) endInterval(now time.Time) {
 	measured := &s.interval
 	measured.end = now
+	measured.catchUpSpeed = s.queues[ClassCatchUp].usedTokens / now.Sub(measured.start).Seconds()
 	for class := range s.queues {
 		// The scrub runs for weeks, so it belongs to the baseline.
 		if Class(class) != ClassScrub {
@@ -117,7 +119,7 @@ func (s *Scheduler) GetLimits(class Class) Limits { return s.queues[class].limit
 func (s *Scheduler) GetRate(class Class) Rate {
 	s.lockInterval()
 	defer s.mutex.Unlock()
-	limits, speed := s.GetLimits(class), s.queues[class].applyBacklog(s.policy.speed)
+	limits, speed := s.GetLimits(class), s.queues[class].applyBacklog(s.policy.limitSpeed(class, s.policy.speed))
 	scale := func(floor, ceiling int64) int64 {
 		return int64(min(speed*float64(cmp.Or(floor, unlimitedRate)), float64(cmp.Or(ceiling, unlimitedRate))))
 	}
