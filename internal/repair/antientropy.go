@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/record"
@@ -46,9 +47,13 @@ func (r *Repairer) waitWhileVoting(ctx context.Context, deadline time.Time, poll
 // pullFromPeer makes one pass over the versions below end, or over all if end is
 // zero. It returns the end for the next pass.
 func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Version) record.Version {
-	donor, err := r.openSession(ctx, member)
-	if err == nil && !donor.isDonor() {
+	var donorClock atomic.Uint64
+	defer r.startSidePasses(ctx, &donorClock)()
+	donor, err := r.openPassSession(ctx, member)
+	if err == nil && !donor.isDonor() || errors.Is(err, errDonorSlow) {
 		return end
+	} else if err == nil {
+		donorClock.Store(donor.status.Clock)
 	}
 	pull := &pass{session: donor, deferrable: true}
 	if err == nil && !end.IsZero() {

@@ -44,7 +44,7 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 		workerCount = max(workerCount, p.repairer.getStreamCount())
 	}
 	for index := range workerCount {
-		group.Go(func() error { return p.copyChunks(workContext, donors[index%len(donors)], chunks) })
+		group.Go(func() error { return p.copyChunks(workContext, donors[index%len(donors)], index, chunks) })
 	}
 	var planned uint64
 	err := p.splitChunks(workContext, missing, func(chunk comparison) error {
@@ -163,23 +163,29 @@ func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bo
 	}), err
 }
 
-// copyChunks copies chunks from member until there are no more. When a donor
-// other than that of the pass fails, the donor of the pass replaces it.
-func (p *pass) copyChunks(ctx context.Context, member int, chunks <-chan record.VersionRange) error {
-	donor := p.session
+// copyChunks copies chunks from member until there are no more. While a donor is slow, the fast one
+// that rotation selects replaces it. When a donor other than that of the pass fails, the donor of the pass replaces it.
+func (p *pass) copyChunks(ctx context.Context, member, rotation int, chunks <-chan record.VersionRange) error {
+	preferred, replaceable := p.session, withReplaceableDonor(ctx)
 	if member != p.member {
-		donor = cmp.Or(p.openOtherVoter(ctx, member), donor)
+		preferred = cmp.Or(p.openOtherVoter(replaceable, member), preferred)
 	}
 	for chunk := range chunks {
-		for chunk.Start != chunk.End {
-			end, err := donor.copyBatch(ctx, chunk)
+		donor, batchContext := preferred, replaceable
+		for replacementCount := 0; chunk.Start != chunk.End; {
+			end, err := donor.copyBatch(batchContext, chunk)
 			switch {
+			case errors.Is(err, errDonorSlow):
+				replacementCount++
+				if donor = p.openFastDonor(ctx, rotation+replacementCount); donor == nil || replacementCount > len(p.repairer.peers) {
+					donor, batchContext = p.session, ctx
+				}
 			case err == nil, donor == p.session && p.deferFailure(err):
 				chunk.Start = end
 			case donor == p.session:
 				return err
 			default:
-				donor = p.session
+				donor, preferred = p.session, p.session
 			}
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
+	"time"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -13,11 +13,16 @@ import (
 	"plenum/internal/wire"
 )
 
+// Once enough members have answered, the others get stragglerTimeout. Those whose last call has timed out get hungPeerTimeout in any case.
+const stragglerTimeout, hungPeerTimeout = time.Second, 100 * time.Millisecond
+
 // call sends one request to member under Options.CallTimeout, counts its bytes
 // and observes the incarnations in the reply.
 func call[Q wire.Message, R replica.Reply](
 	ctx context.Context, r *Repairer, member int, method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) (R, error) {
+	started, byteCount := time.Now(), 0
+	defer func() { r.observeCall(member, started, byteCount) }()
 	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
 	defer cancel()
 	reply, err := method(r.cluster.Replicas[member], ctx, request)
@@ -26,8 +31,7 @@ func call[Q wire.Message, R replica.Reply](
 	}
 	if member != r.cluster.Self {
 		r.local.ObserveIncarnations(&reply.GetReplyHeader().Incarnations)
-		size := wire.MeasureEncoding(request) + wire.MeasureEncoding(reply)
-		r.tracker.update(func(state *trackedState) { state.peers[member].bytesExchanged += int64(size) })
+		byteCount = wire.MeasureEncoding(request) + wire.MeasureEncoding(reply)
 	}
 	return reply, nil
 }
@@ -43,13 +47,56 @@ func callEach[R any](members []int, action func(member int) (R, error)) (results
 	return results, errs
 }
 
-// callVoters sends request to members. voters have answered as voters, under
+// callUntilEnough is callEach, but cancels the calls that are not worth their wait. Once the members that have
+// succeeded satisfy isEnough, it does not wait for slow peers. abandoned has the members whose calls it has canceled.
+// If isEnough is nil, it waits for all.
+func callUntilEnough[R any](
+	ctx context.Context, r *Repairer, members cluster.Set, isEnough func(succeeded cluster.Set) bool,
+	action func(ctx context.Context, member int) (R, error),
+) (results [record.MaxMembers]R, errs [record.MaxMembers]error, abandoned cluster.Set) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finished := make(chan int)
+	for member := range members.All() {
+		go func() {
+			results[member], errs[member] = action(ctx, member)
+			finished <- member
+		}()
+	}
+	slow, hung := r.selectSlowPeers(), r.selectHungPeers()
+	var succeeded cluster.Set
+	for pending := members; pending != 0; {
+		var timeout <-chan time.Time
+		switch hasEnough := isEnough != nil && isEnough(succeeded); {
+		case abandoned != 0 || isEnough == nil:
+		case hasEnough && pending&^(slow|hung) == 0:
+			timeout = time.After(0)
+		case pending&^hung == 0:
+			timeout = time.After(hungPeerTimeout)
+		case hasEnough:
+			timeout = time.After(stragglerTimeout)
+		}
+		select {
+		case member := <-finished:
+			if pending.Remove(member); errs[member] == nil {
+				succeeded.Add(member)
+			}
+		case <-timeout:
+			abandoned = pending
+			cancel()
+		}
+	}
+	return results, errs, abandoned &^ succeeded
+}
+
+// callVoters sends request to members, as callUntilEnough does.
+// voters have answered as voters, under
 // incarnations that no reply supersedes, and err explains the first of the others.
 func callVoters[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, members cluster.Set,
+	ctx context.Context, r *Repairer, members cluster.Set, isEnough func(cluster.Set) bool,
 	method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) (replies [record.MaxMembers]R, voters cluster.Set, err error) {
-	replies, errs := callEach(slices.Collect(members.All()), func(member int) (R, error) {
+	replies, errs, _ := callUntilEnough(ctx, r, members, isEnough, func(ctx context.Context, member int) (R, error) {
 		return call(ctx, r, member, method, request)
 	})
 	var valid cluster.Replies
@@ -70,6 +117,6 @@ func callVoters[Q wire.Message, R replica.Reply](
 func callAllMembers[Q wire.Message, R replica.Reply](
 	ctx context.Context, r *Repairer, method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) ([record.MaxMembers]R, error) {
-	replies, _, err := callVoters(ctx, r, r.cluster.GetConfiguration().Members, method, request)
+	replies, _, err := callVoters(ctx, r, r.cluster.GetConfiguration().Members, nil, method, request)
 	return replies, err
 }

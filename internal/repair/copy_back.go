@@ -2,8 +2,10 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +44,8 @@ type repairGroup struct {
 	repairer *Repairer
 	salvager *salvager
 	pulls    errgroup.Group
+	// hasSlowDonor means that a pull has ended with errDonorSlow.
+	hasSlowDonor atomic.Bool
 }
 
 func (r *Repairer) newRepairGroup(salvager *salvager) *repairGroup {
@@ -52,9 +56,17 @@ func (r *Repairer) newRepairGroup(salvager *salvager) *repairGroup {
 
 // startPull waits while the group is at its limit. A pull that fails does not end the others.
 func (g *repairGroup) startPull(ctx context.Context, member int, keys []string) {
-	if len(keys) > 0 {
-		g.pulls.Go(func() error { return g.repairer.repairKeys(ctx, member, keys) })
+	if len(keys) == 0 {
+		return
 	}
+	g.pulls.Go(func() error {
+		err := g.repairer.repairKeys(ctx, member, keys)
+		if errors.Is(err, errDonorSlow) {
+			g.hasSlowDonor.Store(true)
+			return nil
+		}
+		return err
+	})
 }
 
 // markUnobtainable takes a suspect mark for each of damaged, which donor cannot supply, unless
@@ -66,12 +78,12 @@ func (s *session) markUnobtainable(ctx context.Context, damaged []record.KeyVers
 		return member == s.member
 	})
 	missing, err := r.selectMissing(damaged)
-	// Each key is offered to the next voter in each round.
+	// Each key is offered to the next voter in each round, and to the slow ones after all others.
 	shares := map[string]int{}
 	for index, write := range missing {
 		shares[write.Key] = index
 	}
-	for round := 0; round < len(others) && len(missing) > 0 && err == nil && !r.isDiskFull(ctx); round++ {
+	for round := 0; round < 2*len(others) && len(missing) > 0 && err == nil && !r.isDiskFull(ctx); round++ {
 		keys := map[int][]string{}
 		for _, write := range missing {
 			member := others[(shares[write.Key]+round)%len(others)]
@@ -79,7 +91,13 @@ func (s *session) markUnobtainable(ctx context.Context, damaged []record.KeyVers
 		}
 		var pulls sync.WaitGroup
 		for _, member := range others {
-			pulls.Go(func() { s.pullFromOtherVoter(ctx, member, keys[member]) })
+			pulls.Go(func() {
+				if round < len(others) {
+					s.pullFromOtherVoter(withReplaceableDonor(ctx), member, keys[member])
+				} else if r.selectSlowPeers().Contains(member) && !r.selectHungPeers().Contains(member) {
+					s.pullFromOtherVoter(ctx, member, keys[member])
+				}
+			})
 		}
 		pulls.Wait()
 		missing, err = r.selectMissing(missing)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -41,12 +42,16 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 		salvager.beginRound()
 		err = forEachDamagePage(ctx, r.local.ListDamage, func(lost []record.KeyVersion) error {
 			// A page that fails must not keep later pages from being repaired.
-			if err := r.resolveDamage(ctx, group, lost, false); err != nil {
+			if err := r.resolveDamage(ctx, group, lost, false, r.queryPeerEntries); err != nil {
 				failure = err
 			}
 			return ctx.Err()
 		})
 		failure = errors.Join(failure, err, group.pulls.Wait())
+		if group.hasSlowDonor.Load() && failure == nil {
+			unresolvedCount, retryAt = 0, time.Time{} // The next round selects other donors.
+			continue
+		}
 		r.logFailure(ctx, "damage repair failed", failure)
 		r.tracker.update(func(state *trackedState) { state.damageFailure = failure })
 		fullDiskPause = min(max(2*fullDiskPause, r.options.PassInterval), maxFullDiskPause)
@@ -80,17 +85,19 @@ func forEachDamagePage(
 // the incarnation began after the damage was found. The pulls continue in group.
 func (r *Repairer) resolveDamage(
 	ctx context.Context, group *repairGroup, lost []record.KeyVersion, renewed bool,
+	query func(context.Context, []record.KeyVersion) (*survey, error),
 ) error {
 	if err := r.waitForCatchUp(ctx, len(lost), 0); err != nil {
 		return err
 	}
 	before := r.local.GetHeader()
-	peers, err := r.queryPeerEntries(ctx, lost)
+	peers, err := query(ctx, lost)
 	if err != nil {
 		return err
 	}
 	var pulls [record.MaxMembers][]string
-	var afterRenewal []record.KeyVersion
+	var afterRenewal, undecided []record.KeyVersion
+	slow, mayLearnMore := r.selectSlowPeers(), r.mayLearnMore(peers)
 	var failures error
 	for index, write := range lost {
 		var entry replica.LocalEntry
@@ -101,7 +108,7 @@ func (r *Repairer) resolveDamage(
 			continue
 		}
 		suspect := !entry.Suspect.IsZero()
-		switch found := peers.ResolveDamage(&entry.Entry, &peers.entries[index], index); {
+		switch found := peers.resolveKey(&entry.Entry, index, slow); {
 		case found.Resolution == recovery.ResolutionPull:
 			pulls[found.Member] = append(pulls[found.Member], write.Key)
 		case found.Resolution == recovery.ResolutionRevert && !suspect && !renewed:
@@ -110,12 +117,21 @@ func (r *Repairer) resolveDamage(
 			if err := r.revertWrite(ctx, write, found, before.Incarnation); err != nil {
 				failures = err
 			}
+		case mayLearnMore:
+			undecided = append(undecided, write)
 		case entry.Damaged:
 			failures = cmp.Or(failures, group.salvager.salvageRecord(ctx, write.Key))
 		}
 	}
 	for _, member := range r.peers {
-		group.startPull(ctx, member, pulls[member])
+		pullContext := ctx
+		if !slow.Contains(member) { // Otherwise no other peer has these keys.
+			pullContext = withReplaceableDonor(ctx)
+		}
+		group.startPull(pullContext, member, pulls[member])
+	}
+	if len(undecided) > 0 {
+		failures = errors.Join(failures, r.resolveDamage(ctx, group, undecided, renewed, r.queryAllPeerEntries))
 	}
 	if len(afterRenewal) == 0 {
 		return failures
@@ -124,9 +140,19 @@ func (r *Repairer) resolveDamage(
 		return before.Voting && header.Voting && header.Incarnation == before.Incarnation
 	})
 	if err == nil {
-		err = r.resolveDamage(ctx, group, afterRenewal, true)
+		err = r.resolveDamage(ctx, group, afterRenewal, true, r.queryPeerEntries)
 	}
 	return errors.Join(failures, err)
+}
+
+// resolveKey decides about local, the entry of the key at index. Among equal copies it prefers one outside slow.
+func (s *survey) resolveKey(local *replica.Entry, index int, slow cluster.Set) (found recovery.DamageDecision) {
+	for offset := range s.Members.Count() {
+		if found = s.ResolveDamage(local, &s.entries[index], index+offset); !slow.Contains(found.Member) {
+			break
+		}
+	}
+	return found
 }
 
 func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) error {

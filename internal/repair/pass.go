@@ -223,17 +223,19 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 			return 0, err
 		}
 	}
-	if err := p.expectRecords(ctx, uint64(len(p.pending))); err != nil {
-		return 0, err
+	if !p.isSidePass {
+		if err := p.expectRecords(ctx, uint64(len(p.pending))); err != nil {
+			return 0, err
+		}
+		p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = true })
+		defer p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = false })
 	}
-	p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = true })
-	defer p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = false })
 	for batch := range slices.Chunk(p.pending, fetchRecordLimit) {
 		missing, err := p.repairer.selectMissing(batch)
 		if err != nil {
 			return changedCount, err
 		}
-		count, err := p.pullInGroups(ctx, record.GetKeys(missing))
+		count, err := p.pullInGroups(ctx, missing)
 		changedCount += count
 		if err != nil {
 			return changedCount, err
@@ -243,14 +245,15 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 	return changedCount, nil
 }
 
-// pullInGroups is pullKeys in several streams, if the donor's bodies are large.
-func (p *pass) pullInGroups(ctx context.Context, keys []string) (int, error) {
+// pullInGroups is pullWrites in several streams, if the donor's bodies are large.
+func (p *pass) pullInGroups(ctx context.Context, writes []record.KeyVersion) (int, error) {
 	var changedCount atomic.Int64
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.SetLimit(p.repairer.getStreamCount())
-	for group := range slices.Chunk(keys, p.estimateRecordCount(groupBytes, minFetchRecordLimit, fetchRecordLimit)) {
+	groups := slices.Chunk(writes, p.estimateRecordCount(groupBytes, minFetchRecordLimit, fetchRecordLimit))
+	for index, group := range slices.Collect(groups) {
 		streams.Go(func() error {
-			count, err := p.pullKeys(ctx, group)
+			count, err := p.pullWrites(ctx, group, index)
 			changedCount.Add(int64(count))
 			if p.deferFailure(err) {
 				return nil

@@ -96,6 +96,9 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 		r.tracker.update(func(state *trackedState) {
 			tracked := &state.peers[member]
 			if state.generation == generation {
+				if !tracked.isReachable() {
+					tracked.latency = peerLatency{} // The calls that an outage has ended say nothing about the peer after it.
+				}
 				tracked.setStatus(peer)
 			}
 			if !peer.isVoter() || peer.status.CatchingUp {

@@ -40,10 +40,13 @@ func (s *session) proveItems(ctx context.Context, items []replica.Item, source *
 	state := r.tracker.getState()
 	candidates := r.selectPeers(&state, (*peerState).isVoter)
 	position := slices.Index(candidates, s.member)
-	candidates = slices.Concat(candidates[position+1:], candidates[:max(position, 0)])
+	candidates = r.sortSlowLast(slices.Concat(candidates[position+1:], candidates[:max(position, 0)]))
 	firstCount := min(r.cluster.Majority()-1, len(candidates))
-	p.askVoters(ctx, candidates[:firstCount])
-	p.askVoters(ctx, candidates[firstCount:])
+	others := cluster.NewSet(candidates[firstCount:]...)
+	abandoned := p.askVoters(ctx, cluster.NewSet(candidates[:firstCount]...), func(voters cluster.Set) bool {
+		return p.isQuorum(voters | others)
+	})
+	p.askVoters(ctx, others|abandoned, p.isQuorum)
 	for index, item := range unproven {
 		item.Committed = p.isProven(index)
 	}
@@ -81,15 +84,18 @@ func (p *proof) countReply(member int, header *replica.Header) {
 	p.replies.Observe(new(p.local.GetHeader().Incarnations))
 }
 
-// isProven needs a majority, or on a recovering member a cover. With an even member count,
+func (p *proof) isProven(index int) bool { return p.isQuorum(p.votes[index] & p.replies.Voters) }
+
+// isQuorum needs a majority, or on a recovering member a cover. With an even member count,
 // a voter could itself complete the cover that lets the provers forget the write.
-func (p *proof) isProven(index int) bool {
-	configuration, votes := p.cluster.GetConfiguration(), p.votes[index]&p.replies.Voters
+func (p *proof) isQuorum(votes cluster.Set) bool {
+	configuration := p.cluster.GetConfiguration()
 	return configuration.IsMajority(votes) || p.isRecovering && configuration.IsCover(votes)
 }
 
-// askVoters asks members about the writes that are not proven yet.
-func (p *proof) askVoters(ctx context.Context, members []int) {
+// askVoters asks members about the writes that are not proven yet, as callUntilEnough does.
+// isEnough also gets the voters that have answered before.
+func (p *proof) askVoters(ctx context.Context, members cluster.Set, isEnough func(cluster.Set) bool) (abandoned cluster.Set) {
 	var indexes []int
 	for index := range p.votes {
 		if !p.isProven(index) {
@@ -97,10 +103,14 @@ func (p *proof) askVoters(ctx context.Context, members []int) {
 		}
 	}
 	if len(indexes) == 0 {
-		return
+		return 0
 	}
-	replies, errs := callEach(members, func(member int) (*replica.QueryReply, error) { return p.askVoter(ctx, member, indexes) })
-	for _, member := range members {
+	replies, errs, abandoned := callUntilEnough(ctx, p.Repairer, members,
+		func(succeeded cluster.Set) bool { return isEnough(succeeded | p.replies.Voters) },
+		func(ctx context.Context, member int) (*replica.QueryReply, error) {
+			return p.askVoter(ctx, member, indexes)
+		})
+	for member := range members.All() {
 		if errs[member] != nil {
 			continue
 		}
@@ -112,6 +122,7 @@ func (p *proof) askVoters(ctx context.Context, members []int) {
 			p.votes[indexes[difference.Index]].Remove(member)
 		}
 	}
+	return abandoned
 }
 
 // askVoter returns member's reply to a query for the writes at indexes. An equal digest stands for one with no

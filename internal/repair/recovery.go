@@ -38,7 +38,7 @@ func (r *Repairer) runRecovery(ctx context.Context) {
 			r.options.Logger.Info("voting", "incarnation", run.Incarnation)
 			return
 		}
-		if err != nil && !errors.Is(err, errLocalChanged) && !errors.Is(err, errDonorChanged) {
+		if err != nil && !errors.Is(err, errLocalChanged) && !errors.Is(err, errDonorChanged) && !errors.Is(err, errDonorSlow) {
 			if err.Error() != lastFailure {
 				lastFailure = err.Error()
 				r.logFailure(ctx, "recovery step failed", err)
@@ -83,7 +83,7 @@ func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
 		return false, c.clearStale(ctx, view)
 	}
 	var failures error
-	for _, member := range c.PlanSyncs(view) {
+	for _, member := range c.planSyncs(view) {
 		if c.IsComplete(view, view.Members) {
 			break
 		}
@@ -100,6 +100,13 @@ func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
 	}
 	err = c.completeRecovery(ctx, view)
 	return err == nil, err
+}
+
+// planSyncs is PlanSyncs with the slow voters after the other voters.
+func (c *recoveryRun) planSyncs(view *recovery.View) []int {
+	members := c.PlanSyncs(view)
+	c.sortSlowLast(members[:(cluster.NewSet(members...) & view.SelectVoters()).Count()])
+	return members
 }
 
 // prepareView merges what the reachable peers know, begins an incarnation if that
@@ -136,7 +143,7 @@ func (c *recoveryRun) reserveIncarnation(ctx context.Context, view *recovery.Vie
 // openDonor opens a session that ends when the member needs a new incarnation.
 // The donor must still have the incarnation and the vote for which it was selected.
 func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recovery.Member) (*session, error) {
-	donor, err := c.openSession(ctx, member)
+	donor, err := c.openPassSession(ctx, member)
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +169,9 @@ func (c *recoveryRun) pullOnce(ctx context.Context, donor *session) error {
 		return nil
 	}
 	err := (&pass{session: donor}).run(ctx, record.AllVersions)
+	if errors.As(err, new(unpulledKeysError)) {
+		err = nil // A certifying pass pulls or marks those keys.
+	}
 	c.pulled = err == nil
 	return err
 }

@@ -73,6 +73,10 @@ func (r *Repairer) waitForCatchUp(ctx context.Context, recordCount int, byteCoun
 	return r.cluster.Scheduler.Wait(ctx, scheduler.ClassCatchUp, scheduler.Cost{Records: recordCount, Bytes: byteCount})
 }
 
+func (r *Repairer) waitForChunk(ctx context.Context, length int64) error {
+	return r.waitForCatchUp(ctx, 1, length)
+}
+
 func (r *Repairer) getCatchUpLimits() scheduler.Limits {
 	return r.cluster.Scheduler.GetLimits(scheduler.ClassCatchUp)
 }

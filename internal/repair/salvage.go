@@ -41,7 +41,7 @@ func (s *salvager) salvageRecord(ctx context.Context, key string) error {
 	if err != nil || len(missing) == 0 {
 		return err
 	}
-	state, reader := r.tracker.getState(), &replica.BlobReader{Sources: []replica.BlobSource{r.local}}
+	state, reader := r.tracker.getState(), &replica.BlobReader{Sources: []replica.BlobSource{r.local}, WaitForChunk: r.waitForChunk}
 	for _, member := range r.selectPeers(&state, (*peerState).isReachable) {
 		reader.Sources = append(reader.Sources, blobSource{repairer: r, member: member})
 	}

@@ -33,6 +33,8 @@ type session struct {
 	isCurrent func() bool
 	// marksDamage makes each damaged or suspect item a local suspect mark.
 	marksDamage bool
+	// isSidePass makes the session skip records with blobs, and keeps its fetches out of the counters.
+	isSidePass bool
 	// lastMeanBodyBytes is the mean size of the bodies in the last fetch.
 	lastMeanBodyBytes atomic.Int64
 }
@@ -40,7 +42,10 @@ type session struct {
 // openSession makes member record this member's incarnation durably.
 func (r *Repairer) openSession(ctx context.Context, member int) (*session, error) {
 	voting := r.isVoting()
-	peer, err := r.readPeerState(ctx, member, true)
+	peer, err := callUnlessSlow(ctx, r, member, statusTimeout, func(ctx context.Context) (peerState, error) {
+		defer r.observeCall(member, time.Now(), 0)
+		return r.readPeerState(ctx, member, true)
+	})
 	return &session{repairer: r, member: member, peerState: peer, isCurrent: func() bool { return r.isVoting() == voting }}, err
 }
 
@@ -50,7 +55,7 @@ func (s *session) openOtherVoter(ctx context.Context, member int) *session {
 	if err != nil || !other.isVoter() {
 		return nil
 	}
-	other.isCurrent = s.isCurrent
+	other.isCurrent, other.isSidePass = s.isCurrent, s.isSidePass
 	return other
 }
 
@@ -99,12 +104,19 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	} else {
 		request.Keys = request.Keys[:min(len(request.Keys), recordLimit)]
 	}
-	reply, err := callDonor(ctx, s, replica.Replica.Fetch, &request)
+	// The timeout exceeds the longest delay by the donor's scheduler.
+	reply, err := callUnlessSlow(ctx, s.repairer, s.member, s.repairer.options.CallTimeout/3,
+		func(ctx context.Context) (*replica.FetchReply, error) {
+			return callDonor(ctx, s, replica.Replica.Fetch, &request)
+		})
 	if err != nil {
 		return nil, err
 	}
 	byteCount := countBodyBytes(reply.Items)
 	s.lastMeanBodyBytes.Store(byteCount / int64(max(len(reply.Items), 1)))
+	if s.isSidePass {
+		return reply, s.repairer.waitForCatchUp(ctx, len(reply.Items), byteCount)
+	}
 	s.repairer.tracker.update(func(state *trackedState) {
 		state.counters.RecordsFetched += int64(len(reply.Items))
 		state.counters.BytesPulled += byteCount
@@ -112,6 +124,7 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 			state.counters.ContentBytesFetched += reply.Items[index].Size
 		}
 	})
+	defer s.repairer.trackPacedFetch(reply.Items)()
 	observeBacklog(s.repairer.cluster.Scheduler, reply.Items)
 	return reply, s.repairer.waitForCatchUp(ctx, len(reply.Items), byteCount)
 }
@@ -149,6 +162,11 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 	var refused []record.KeyVersion
 	for attempt := 0; len(keys) > 0; attempt++ {
 		if attempt == fetchAttempts {
+			if keys, err = s.markUnreadableBlobs(ctx, keys); err != nil {
+				return changedCount, err
+			} else if len(keys) == 0 {
+				break
+			}
 			return changedCount, unpulledKeysError{fmt.Errorf(
 				"%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
 				len(keys), keys[0], fetchAttempts, s.repairer.cluster.Names[s.member])}
@@ -178,7 +196,9 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 func (s *session) apply(ctx context.Context, target replica.Applier, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
 	r := s.repairer
 	request := &replica.ApplyRequest{Origin: replica.Origin{Member: s.member, Epoch: reply.DiskEpoch}, Background: true, Items: reply.Items}
-	isUnusable := func(item replica.Item) bool { return item.Damaged || item.Version.IsZero() }
+	isUnusable := func(item replica.Item) bool {
+		return item.Damaged || item.Version.IsZero() || s.isSidePass && len(item.Blobs) > 0
+	}
 	if slices.ContainsFunc(reply.Items, isUnusable) {
 		request.Items = slices.DeleteFunc(slices.Clone(reply.Items), isUnusable)
 	}
@@ -193,7 +213,8 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	}
 	s.proveItems(ctx, request.Items, reply)
 	target = timeoutTarget{target, r.options.CallTimeout}
-	applied, err := replica.ApplyWithBlobs(ctx, target, request, &replica.BlobReader{Sources: s.getBlobSources(), Concurrency: r.getBlobCopyCount()})
+	reader := &replica.BlobReader{Sources: s.getBlobSources(), Concurrency: r.getBlobCopyCount(), WaitForChunk: r.waitForChunk}
+	applied, err := replica.ApplyWithBlobs(ctx, target, request, reader)
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {
 		return 0, nil, fmt.Errorf("apply %d pulled records: %w", len(request.Items), err)
@@ -210,7 +231,12 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 			changedCount++
 		}
 	}
-	r.tracker.update(func(state *trackedState) { state.counters.RecordsPulled += int64(changedCount) })
+	r.tracker.update(func(state *trackedState) {
+		state.counters.RecordsPulled += int64(changedCount)
+		if s.isSidePass { // These are no progress of the long pass.
+			state.pull.counters.RecordsPulled += int64(changedCount)
+		}
+	})
 	switch {
 	case len(refused) == 0:
 		return changedCount, retry, nil
@@ -263,7 +289,7 @@ func (s *session) getBlobSources() []replica.BlobSource {
 	return sources
 }
 
-// blobSource throttles and counts the blob reads from one peer.
+// blobSource counts the blob reads from one peer.
 type blobSource struct {
 	repairer *Repairer
 	member   int
@@ -272,15 +298,12 @@ type blobSource struct {
 func (b blobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	background := *request
 	background.Background = true
-	// The donor paces the read too. One wait after the other would halve the rate of a single blob.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	paced := make(chan error, 1)
-	go func() { paced <- b.repairer.waitForCatchUp(ctx, 1, background.Length) }()
 	reply, err := call(ctx, b.repairer, b.member, replica.Replica.ReadBlob, &background)
 	if err != nil {
 		return nil, err
 	}
 	b.repairer.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
-	return reply, <-paced
+	return reply, nil
 }
+
+func (b blobSource) IsSlow() bool { return b.repairer.selectSlowPeers().Contains(b.member) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -27,7 +28,7 @@ func (c *recoveryRun) clearStale(ctx context.Context, view *recovery.View) error
 		var err error = undecidedError{view.Advise()}
 		if len(donors) > 0 {
 			// A donor that fails is not the first choice in the next attempt.
-			err = c.makeDropPass(ctx, view, donors[c.dropAttempts%len(donors)])
+			err = c.makeDropPass(ctx, view, c.sortSlowLast(donors)[c.dropAttempts%len(donors)])
 			c.dropAttempts++
 		}
 		if undecided, ok := errors.AsType[undecidedError](err); ok {
@@ -162,6 +163,18 @@ func (r *Repairer) pullOverwrites(ctx context.Context, member int, records []rec
 	return remaining, err
 }
 
+// findOverwrite is FindOverwrite for the key at index, and prefers the peers outside slow.
+func (s *survey) findOverwrite(version record.Version, index int, slow cluster.Set) (member int, found bool) {
+	fastEntries := s.entries[index]
+	for member := range slow.All() {
+		fastEntries[member] = &replica.Entry{}
+	}
+	if member, found = s.FindOverwrite(version, &fastEntries); found {
+		return member, true
+	}
+	return s.FindOverwrite(version, &s.entries[index])
+}
+
 // judgeRecords drops the candidates whose verdict says so. If mayPull is set, it instead returns
 // those with an overwrite, under the index of a peer that has it.
 func (r *Repairer) judgeRecords(
@@ -175,6 +188,7 @@ func (r *Repairer) judgeRecords(
 		return overwritten, err
 	}
 	var unheld []record.KeyVersion
+	slow := r.selectSlowPeers()
 	for index, candidate := range candidates {
 		var local replica.LocalEntry
 		if err := r.local.Lookup(candidate.Key, &local); err != nil {
@@ -188,7 +202,7 @@ func (r *Repairer) judgeRecords(
 		}
 		switch peers.JudgeRecord(&local.Entry, &peers.entries[index]) {
 		case recovery.VerdictDrop:
-			if member, found := peers.FindOverwrite(candidate.Version, &peers.entries[index]); found && mayPull && !isMark {
+			if member, found := peers.findOverwrite(candidate.Version, index, slow); found && mayPull && !isMark {
 				overwritten[member] = append(overwritten[member], candidate)
 			} else {
 				unheld = append(unheld, candidate)

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -18,16 +19,38 @@ type survey struct {
 	*recovery.View
 	// entries has one element for each key, without metadata.
 	entries []recovery.Entries
+	// abandoned has the slow peers for which the survey did not wait.
+	abandoned cluster.Set
 }
 
-// queryPeerEntries reads keys from each reachable peer, which first records this
+// queryPeerEntries is surveyPeers, without slow peers if the others are a cover of voters.
+func (r *Repairer) queryPeerEntries(ctx context.Context, keys []record.KeyVersion) (*survey, error) {
+	view := r.getTrackedView()
+	result, err := r.surveyPeers(ctx, keys, func(succeeded cluster.Set) bool { return view.IsCover(succeeded & view.SelectVoters()) })
+	if err != nil || result.IsCover(result.SelectVoters()) || !r.mayLearnMore(result) {
+		return result, err
+	}
+	return r.queryAllPeerEntries(ctx, keys)
+}
+
+// queryAllPeerEntries is surveyPeers, with all peers that are not known to hang.
+func (r *Repairer) queryAllPeerEntries(ctx context.Context, keys []record.KeyVersion) (*survey, error) {
+	result, err := r.surveyPeers(ctx, keys, func(cluster.Set) bool { return false })
+	result.abandoned = 0
+	return result, err
+}
+
+// mayLearnMore reports whether queryAllPeerEntries would wait for a peer that s lacks.
+func (r *Repairer) mayLearnMore(s *survey) bool { return s.abandoned&^r.selectHungPeers() != 0 }
+
+// surveyPeers reads keys from each reachable peer, which first records this
 // member's incarnation. This member then takes over the peer's fences: if it removes a
 // record because a peer has purged the key, it must refuse what that peer refuses.
-func (r *Repairer) queryPeerEntries(ctx context.Context, keys []record.KeyVersion) (*survey, error) {
+func (r *Repairer) surveyPeers(ctx context.Context, keys []record.KeyVersion, isEnough func(cluster.Set) bool) (*survey, error) {
 	state := r.tracker.getState()
-	members := r.selectPeers(&state, (*peerState).isReachable)
+	members := cluster.NewSet(r.selectPeers(&state, (*peerState).isReachable)...)
 	var replies [record.MaxMembers]*replica.QueryReply
-	peers, errs := callEach(members, func(member int) (peerState, error) {
+	peers, errs, abandoned := callUntilEnough(ctx, r, members, isEnough, func(ctx context.Context, member int) (peerState, error) {
 		donor, err := r.openSession(ctx, member)
 		if err != nil {
 			return peerState{}, err
@@ -37,8 +60,8 @@ func (r *Repairer) queryPeerEntries(ctx context.Context, keys []record.KeyVersio
 		}
 		return donor.mergeFences(ctx)
 	})
-	result := &survey{View: r.newView(), entries: make([]recovery.Entries, len(keys))}
-	for _, member := range members {
+	result := &survey{View: r.newView(), entries: make([]recovery.Entries, len(keys)), abandoned: abandoned}
+	for member := range members.All() {
 		if errs[member] != nil || r.isSuperseded(member, peers[member].status.Incarnation) {
 			continue
 		}

@@ -48,6 +48,9 @@ type trackedState struct {
 	isScrubStepDue bool
 	// indexReadCount counts the Summarize and Scan replies from donors.
 	indexReadCount uint64
+	// pacedFetchCount fetches of records without blobs wait for the scheduler. The last such wait ended at lastFetchAt.
+	pacedFetchCount int
+	lastFetchAt     time.Time
 	// passBytes is the part of Counters.BytesPulled from during the passes that have ended.
 	passBytes int64
 	// failedPullProgress is the progress of the passes that failed and pulled nothing.
@@ -69,6 +72,7 @@ type peerState struct {
 
 	verifiedAt, behindSince time.Time
 	bytesExchanged          int64
+	latency                 peerLatency
 	// passFailure is the error of the last pass over the peer.
 	passFailure error
 }

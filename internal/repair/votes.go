@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -26,7 +25,8 @@ func (r *Repairer) proveVotes(ctx context.Context, span record.VersionRange, par
 		request.Ranges = append(request.Ranges, summary.Range)
 	}
 	configuration := r.cluster.GetConfiguration()
-	replies, voters, err := callVoters(ctx, r, r.getTrackedView().SelectVoters(), replica.Replica.Summarize, request)
+	candidates := r.getTrackedView().SelectVoters()
+	replies, voters, err := callVoters(ctx, r, candidates, configuration.IsCover, replica.Replica.Summarize, request)
 	if !configuration.IsCover(voters) {
 		return errors.Join(errTooFewVoters, err)
 	}
@@ -65,7 +65,7 @@ func (r *Repairer) proveVotesByKey(ctx context.Context, span record.VersionRange
 		}
 		p := &proof{Repairer: r, isRecovering: true, votes: make([]cluster.Set, len(page.Keys))}
 		p.getWrite = func(index int) record.KeyVersion { return page.Keys[index] }
-		p.askVoters(ctx, slices.Collect(voters.All()))
+		p.askVoters(ctx, voters, p.isQuorum)
 		if !r.cluster.GetConfiguration().IsCover(p.replies.Voters) {
 			return errTooFewVoters
 		}

@@ -16,6 +16,8 @@ import (
 const (
 	// chunkTimeout bounds the transfer of one blob chunk to or from one member.
 	chunkTimeout = 10 * time.Second
+	// chunkAttempts bounds the reads of a later chunk of a copy, whose failure would discard the work so far.
+	chunkAttempts, chunkRetryDelay = 3, time.Second
 	// blobRefreshInterval is how often a long copy applies its record again,
 	// which keeps the blobs copied so far from being deleted as unreferenced.
 	blobRefreshInterval = time.Minute
@@ -26,6 +28,12 @@ type BlobSource interface {
 	ReadBlob(ctx context.Context, request *ReadBlobRequest) (*DataReply, error)
 }
 
+// isSlow reports whether source has a method IsSlow that returns true.
+func isSlow(source BlobSource) bool {
+	measured, ok := source.(interface{ IsSlow() bool })
+	return ok && measured.IsSlow()
+}
+
 // Applier is the part of a Replica that stores records and their blobs.
 type Applier interface {
 	Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, error)
@@ -33,12 +41,14 @@ type Applier interface {
 }
 
 // BlobReader reads blob chunks from whichever source has them. It starts with
-// the source that answered last. It is safe for concurrent use.
+// the source that answered last, and asks slow sources after the others. It is safe for concurrent use.
 type BlobReader struct {
 	Sources []BlobSource
 	// Concurrency is the number of blobs that ApplyWithBlobs copies at a time, and at least one.
 	Concurrency int
-	current     atomic.Int64
+	// WaitForChunk, unless nil, throttles CopyBlob. It runs beside each read, and outside its timeout.
+	WaitForChunk func(ctx context.Context, length int64) error
+	current      atomic.Int64
 }
 
 // ReadChunk returns up to BlobChunkSize bytes of a blob. If no source has them,
@@ -47,8 +57,15 @@ func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, le
 	request := &ReadBlobRequest{ID: id, Offset: offset, Length: length}
 	var failures error
 	first := int(r.current.Load())
+	var fast, slow []int
 	for step := range r.Sources {
-		index := (first + step) % len(r.Sources)
+		if index := (first + step) % len(r.Sources); isSlow(r.Sources[index]) {
+			slow = append(slow, index)
+		} else {
+			fast = append(fast, index)
+		}
+	}
+	for _, index := range append(fast, slow...) {
 		chunkContext, cancel := context.WithTimeout(ctx, chunkTimeout)
 		reply, err := r.Sources[index].ReadBlob(chunkContext, request)
 		cancel()
@@ -146,11 +163,38 @@ func (r *BlobReader) copyMissingBlobs(ctx context.Context, target Applier, resul
 	return hasCopied.Load()
 }
 
+// readCopiedChunk is ReadChunk under WaitForChunk. A throttled copy can be long, so it outlasts a few timeouts.
+func (r *BlobReader) readCopiedChunk(ctx context.Context, id record.BlobID, offset, length int64) (*DataReply, error) {
+	if r.WaitForChunk == nil {
+		return r.ReadChunk(ctx, id, offset, length)
+	}
+	// The source paces the read too. One wait after the other would halve the rate of a single blob.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	paced := make(chan error, 1)
+	go func() { paced <- r.WaitForChunk(ctx, length) }()
+	for attempt := 1; ; attempt++ {
+		chunk, err := r.ReadChunk(ctx, id, offset, length)
+		if err == nil {
+			return chunk, <-paced
+		}
+		isTransient := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnreachable)
+		if offset == 0 || !isTransient || attempt == chunkAttempts {
+			return nil, err
+		}
+		select {
+		case <-time.After(chunkRetryDelay):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
 // CopyBlob writes all of blob to target.
 func (r *BlobReader) CopyBlob(ctx context.Context, target Applier, blob record.Blob) error {
 	for offset, last := int64(0), false; !last; offset += BlobChunkSize {
 		last = offset+BlobChunkSize >= blob.Size
-		chunk, err := r.ReadChunk(ctx, blob.ID, offset, min(BlobChunkSize, blob.Size-offset))
+		chunk, err := r.readCopiedChunk(ctx, blob.ID, offset, min(BlobChunkSize, blob.Size-offset))
 		if err != nil {
 			return err
 		}
