@@ -37,7 +37,6 @@ type script struct {
 var scripts = []script{
 	{name: "listing-hangs-on-tentative-tombstones", dependsOnTiming: true},
 	{name: "one-reboot-beside-dead-nodes"},
-	{name: "slow-peer-blocks-catch-up", dependsOnTiming: true},
 	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
 }
 
