@@ -19,7 +19,7 @@ proposal, a resend after a denial) was taken without reading the upload again. A
 - Without a client's condition this is a `quorum.CheckedWrite`. It is a plain write in the lineage, so it gets neither 409 nor an unknown
   outcome beside PUTs, and it still replaces an object whose copies are all damaged. A conditional write would have lost all three.
 - Abort reproposes the object's key first (`ReadWithBarrier`). A failed Complete on a minority can then never win. If the object
-  is the upload's, Abort closes the upload and answers `NoSuchUpload`.
+  is the upload's, Abort closes the upload and answers `NoSuchUpload`. [A later fix](bug-concurrent-aborts-livelock.md) limits this to uploads that had a Complete.
 
 **Rejected on paper.**
 

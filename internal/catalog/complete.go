@@ -36,6 +36,9 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, err
 	}
+	if err := c.writeCompletionMarker(ctx, caller, uploadKey, parts); err != nil {
+		return nil, err
+	}
 	condition := &completionCondition{catalog: c, uploadKey: uploadKey, uploadID: uploadID, clientCondition: completion.Condition}
 	plan := newObjectPlan(key, &quorum.Condition{Check: condition.check, Observe: condition.observe})
 	plan.readKeys, plan.isChecked = []string{uploadKey}, completion.Condition.isZero()

@@ -33,7 +33,7 @@ func selectFromStep(filter testcluster.Filter, stepIndex int) testcluster.Filter
 // delayEachStep runs test once for the requests, and once for the replies, of each step of a Complete through node 0.
 // startDelayed returns once call is blocked at that step or has ended.
 func delayEachStep(t *testing.T, test func(t *testing.T, f *fixture, startDelayed func(call func() error) (resume func() error))) {
-	const stepCount = 13
+	const stepCount = 16
 	methods := []string{"Query", "Propose", "Apply"}
 	for name, filter := range map[string]testcluster.Filter{"request": testcluster.Requests(methods...), "reply": testcluster.Replies(methods...)} {
 		for stepIndex := range stepCount {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -231,14 +230,12 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 	if err != nil {
 		return err
 	}
-	switch current, err := c.coordinator.ReadWithBarrier(ctx, getObjectKey(result.scope, key), caller.IsDisconnected); {
-	case errors.Is(err, quorum.ErrDamaged): // No read returns the object.
-	case err != nil:
+	upload.result, err = c.resolveCompletions(ctx, caller, result.value.KeyVersion(), uploadID, getObjectKey(result.scope, key))
+	if err != nil {
 		return err
-	default:
-		if upload.result = findUploadedObject(current, uploadID); upload.result != nil {
-			return cmp.Or(c.closeUpload(ctx, uploadKey, upload), ErrNoSuchUpload)
-		}
+	}
+	if upload.result != nil {
+		return cmp.Or(c.closeUpload(ctx, uploadKey, upload), ErrNoSuchUpload)
 	}
 	if err := c.deleteVersions(ctx, caller, result.value.Record); err != nil {
 		return err

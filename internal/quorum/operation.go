@@ -59,7 +59,7 @@ func (o *operation) run(ctx context.Context, first *Value) (*Value, error) {
 		isConflict := errors.Is(err, errDenied) || errors.Is(err, ErrBodyGone)
 		if errors.Is(err, replica.ErrFenced) && !o.WasSent() {
 			// Only what has been sent ties an operation to its first epoch.
-			o.Operation = register.Operation{Kind: o.Kind, Check: o.Check}
+			o.Operation = register.Operation{Kind: o.Kind, Check: o.Check, MinVersion: o.MinVersion}
 			o.origin, isConflict = o.coordinator.cluster.CaptureOrigin(), true
 		}
 		if isConflict {

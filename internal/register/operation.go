@@ -45,8 +45,6 @@ const (
 	Conditional
 	// Checked is Plain, but always prepares, and replaces only a record that passes Operation.Check.
 	Checked
-	// Barrier is a Read that always reproposes, so that no earlier write can take effect after it.
-	Barrier
 )
 
 // Operation is the state of one request on one key. Its driver queries a majority
@@ -59,6 +57,8 @@ type Operation struct {
 	Proposal replica.Proposal
 	// LastOffered is the last version for which the operation has asked for votes.
 	LastOffered record.Version
+	// MinVersion makes a Read repropose a record below it, so that no write below it can take effect later.
+	MinVersion record.Version
 
 	// firstSent and lastSent are the versions under which the operation's own write
 	// may have been stored.
@@ -118,7 +118,7 @@ func (o *Operation) Decide(observed *Observation) Decision {
 
 	needsWrite, result := o.evaluate(observed.Current)
 	// Until a record at or above lastSent is committed, the own write can still win.
-	canAnswer := !needsWrite && o.Kind != Barrier && !observed.Current.Version.Less(o.lastSent)
+	canAnswer := !needsWrite && !observed.Current.Version.Less(o.MinVersion) && !observed.Current.Version.Less(o.lastSent)
 	switch {
 	case errors.Is(result, ErrOutcomeUnknown), canAnswer && observed.IsCommitted:
 		return Decision{Answer, result}
@@ -144,7 +144,7 @@ func (o *Operation) Decide(observed *Observation) Decision {
 func (o *Operation) evaluate(current *record.Record) (needsWrite bool, result error) {
 	lineage := current.GetLineage()
 	switch {
-	case o.Kind == Read || o.Kind == Barrier:
+	case o.Kind == Read:
 		return false, nil
 	case o.Kind == Plain:
 		// A later plain write hides this one. A conditional write may have skipped it.
