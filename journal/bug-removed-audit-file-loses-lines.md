@@ -6,8 +6,8 @@
 
 **Cause.** The writer kept the removed file open until its next rotation.
 
-**Fix.** It opens the path for each write.
+**Fix.** It opens the path again if the file is gone. Opening it for each write [caused another bug](bug-emfile-erases-audit-log.md).
 
 **Tests.** `TestRemovedFileIsCreatedAgain` in `internal/audit`.
 
-**Cost.** About ten opens a second for each busy file, in the background.
+**Cost.** About twenty `stat` calls a second for each busy file, in the background.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -100,19 +101,44 @@ func Open(directory string, maxBytes int64, logger *slog.Logger) *Log {
 	adminBytes := maxBytes / adminShare
 	sizes := [...]int64{StreamObjects: maxBytes - 2*adminBytes, StreamAdmin: adminBytes, StreamRefused: adminBytes}
 	return start(logger, func(selected Stream) io.WriteCloser {
-		return reopeningFile{&lumberjack.Logger{
+		return &reopeningFile{Logger: &lumberjack.Logger{
 			Filename: filepath.Join(directory, fileNames[selected]),
 			MaxSize:  int(sizes[selected] / fileCount >> 20), MaxBackups: fileCount - 1,
 		}}
 	})
 }
 
-// reopeningFile opens its path for each write, so that no line goes to a file that has been removed or moved.
-type reopeningFile struct{ *lumberjack.Logger }
+// reopeningFile opens its path again if the file has been removed, moved or truncated.
+type reopeningFile struct {
+	*lumberjack.Logger
+	// lastInfo describes the path after the last write, or is nil if that failed.
+	lastInfo os.FileInfo
+}
 
-func (f reopeningFile) Write(lines []byte) (int, error) {
+func (f *reopeningFile) Write(lines []byte) (int, error) {
+	if info, err := os.Stat(f.Filename); err != nil || !os.SameFile(info, f.lastInfo) || info.Size() < f.lastInfo.Size() {
+		f.lastInfo = nil
+		if err := errors.Join(f.Close(), f.checkWritable()); err != nil {
+			return 0, err
+		}
+	}
 	count, err := f.Logger.Write(lines)
-	return count, errors.Join(err, f.Close())
+	if f.lastInfo = nil; err == nil {
+		f.lastInfo, _ = os.Stat(f.Filename) // After an error, the next write reopens the path.
+	}
+	return count, err
+}
+
+// checkWritable returns an error if the file exists but cannot be opened. lumberjack would rotate it at any
+// size, and delete the oldest file.
+func (f *reopeningFile) checkWritable() error {
+	file, err := os.OpenFile(f.Filename, os.O_WRONLY|os.O_APPEND, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func start(logger *slog.Logger, openFile func(Stream) io.WriteCloser) *Log {
