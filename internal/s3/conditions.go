@@ -82,6 +82,8 @@ func parseHTTPDate(text string) (date time.Time, isValid bool) {
 	if text == "" {
 		return date, false
 	}
+	// A signature does not distinguish a space from any run of spaces and tabs. time.Parse skips only spaces.
+	text = strings.ReplaceAll(text, "\t", " ")
 	for _, layout := range dateLayouts {
 		if date, err := time.Parse(layout, text); err == nil {
 			return date, true

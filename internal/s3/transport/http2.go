@@ -236,7 +236,8 @@ func (c *http2Call) readRequest() {
 		name = strings.ToLower(name)
 		for _, value := range values {
 			if name != "host" {
-				r.Headers = append(r.Headers, sigv4.Field{Name: name, Value: value})
+				// A signature ignores the outer whitespace, so that must not change the meaning of a value.
+				r.Headers = append(r.Headers, sigv4.Field{Name: name, Value: strings.Trim(value, " \t")})
 				byteCount += len(name) + len(value)
 			}
 		}
