@@ -56,3 +56,22 @@ func TestAmbiguousStatementOfAStoredPolicyGrantsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestStoredPolicyWithARepeatedStatementKeyGrantsNothing(t *testing.T) {
+	const (
+		denial = `"Statement": {"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::tiles/key*"}`
+		grant  = `"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::tiles/*"}`
+	)
+	runFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putObject(0, "key", tile))
+		for elements, expected := range map[string]error{
+			denial:                           catalog.ErrAccessDenied,
+			`"\u0053tatement": null`:         catalog.ErrAccessDenied,
+			`"Id": "Statement", "Id": "two"`: nil,
+		} {
+			stored := &catalog.Policy{PublicRead: true, Document: []byte("{" + elements + "," + grant + "}")}
+			require.NoError(t, f.getCatalog(0).SetPolicy(f.ctx, newRoot(), bucket, stored))
+			require.ErrorIs(t, getLastError(f.readObject(1, new(catalog.Caller), "key")), expected, elements)
+		}
+	})
+}

@@ -33,7 +33,7 @@ type parsedPolicy struct {
 	Policy
 	// available has the reads and the listings for which the document allows available mode.
 	available Policy
-	// hasAmbiguousStatement means that a statement was left out; see isAmbiguousStatement.
+	// hasAmbiguousStatement means that a statement was left out; see isAmbiguousStatement and hasRepeatedStatementKey.
 	hasAmbiguousStatement bool
 }
 
@@ -64,8 +64,9 @@ func parsePolicyDocument(document []byte, bucket string) (*parsedPolicy, error) 
 		return nil, fmt.Errorf("%w: it must have a Statement that is an object or a list of objects", ErrMalformedPolicy)
 	}
 	policy := &parsedPolicy{Policy: Policy{Document: document}}
+	isRepeated := hasRepeatedStatementKey(document)
 	for index, statement := range statements {
-		if isAmbiguousStatement(statementTexts[index]) {
+		if isRepeated || isAmbiguousStatement(statementTexts[index]) {
 			policy.hasAmbiguousStatement = true
 		} else if err := applyStatement(policy, statement, "arn:aws:s3:::"+bucket); err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"strings"
@@ -33,6 +34,22 @@ func (c *Catalog) getEffectivePolicy(bucket string, policy *record.Record, paylo
 	}
 	c.effectivePolicies.Store(strings.Clone(policy.Key), effective)
 	return effective
+}
+
+// occurrenceCount counts the values that a JSON object has for one name.
+type occurrenceCount int
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (count *occurrenceCount) UnmarshalJSON([]byte) error {
+	*count++
+	return nil
+}
+
+// hasRepeatedStatementKey reports whether document has several Statement elements. Release 0.2.0 read only the
+// last one, although another may deny what that allows.
+func hasRepeatedStatementKey(document []byte) bool {
+	var counts struct{ Statement occurrenceCount }
+	return json.Unmarshal(document, &counts) != nil || counts.Statement > 1
 }
 
 // isAmbiguousStatement reports whether statement has a null or a repeated name outside its Sid. Release 0.2.0
