@@ -163,13 +163,31 @@ func appendLines(buffer []byte, lines ...string) []byte {
 	return buffer
 }
 
-// getSpacePredicate selects the characters that a signature of the header name ignores. SDKs ignore Unicode spaces
-// too, which is harmless only in user metadata: one before a Range would make it invalid, and select the whole object.
+// isFreeTextHeader reports whether a signature of the header name may ignore Unicode spaces, as SDKs do. One before
+// a Range would make it invalid, and select the whole object.
+func isFreeTextHeader(name string) bool {
+	return strings.HasPrefix(name, "x-amz-meta-") || name == "content-disposition"
+}
+
+func isSpaceOrTab(character rune) bool { return character == ' ' || character == '\t' }
+
+// collapseUnicodeSpaces returns request with its free text as botocore and minio-go sign it.
+func collapseUnicodeSpaces(request Request) *Request {
+	request.Headers = slices.Clone(request.Headers)
+	for index, header := range request.Headers {
+		if isFreeTextHeader(header.Name) {
+			request.Headers[index].Value = strings.Join(strings.Fields(header.Value), " ")
+		}
+	}
+	return &request
+}
+
+// getSpacePredicate selects the characters that a signature ignores at the ends of the header name.
 func getSpacePredicate(name string) func(rune) bool {
-	if strings.HasPrefix(name, "x-amz-meta-") {
+	if isFreeTextHeader(name) {
 		return unicode.IsSpace
 	}
-	return func(character rune) bool { return character == ' ' || character == '\t' }
+	return isSpaceOrTab
 }
 
 // appendCanonicalHeader appends a line with every value of the header name.
@@ -185,7 +203,7 @@ func appendCanonicalHeader(buffer []byte, name string, headers Fields) []byte {
 		}
 		value := strings.TrimFunc(header.Value, isSpace)
 		if strings.Contains(value, "  ") || strings.Contains(value, "\t") {
-			value = strings.Join(strings.FieldsFunc(value, isSpace), " ")
+			value = strings.Join(strings.FieldsFunc(value, isSpaceOrTab), " ")
 		}
 		buffer = append(buffer, value...)
 	}

@@ -32,13 +32,12 @@ func (v *Verifier) Verify(request *Request, a *Authorization, secret, virtualBuc
 	if !isCached {
 		key = DeriveKey(secret, a.date, a.region)
 	}
-	// minio-go signs the values of a repeated parameter in the order in which it sends them.
-	if !a.matchesSignature(key, request, compareFields) && !a.matchesSignature(key, request, compareNames) {
+	if !a.matchesAnyForm(key, request) {
 		// Browsers and proxies may encode a path differently from its signer.
 		normalized := *request
 		path, err := url.PathUnescape(request.Path)
 		normalized.Path = EscapePath(path)
-		if err != nil || !a.matchesSignature(key, &normalized, compareFields) {
+		if err != nil || !a.matchesAnyForm(key, &normalized) {
 			return ErrMismatch
 		}
 	}
@@ -56,6 +55,13 @@ func (v *Verifier) addKey(id keyID, key *Key) {
 		v.keys = make(map[keyID]*Key)
 	}
 	v.keys[id] = key
+}
+
+// matchesAnyForm tries each canonical form that a client uses. minio-go signs the values of a repeated parameter
+// in the order in which it sends them.
+func (a *Authorization) matchesAnyForm(key *Key, request *Request) bool {
+	return a.matchesSignature(key, request, compareFields) || a.matchesSignature(key, request, compareNames) ||
+		a.matchesSignature(key, collapseUnicodeSpaces(*request), compareFields)
 }
 
 func (a *Authorization) matchesSignature(key *Key, request *Request, compareParameters func(a, b Field) int) bool {
