@@ -14,6 +14,8 @@ const (
 	userMetadataPrefix = "x-amz-meta-"
 	defaultContentType = "binary/octet-stream"
 	singleByteCharset  = "ISO-8859-1"
+	// encodeMetadataValue returns at most twice the length of a value plus encodedWordOverhead.
+	encodedWordOverhead = len("=?" + singleByteCharset + "?B?==?=")
 )
 
 // contentHeaders maps each stored header's lower-case name to its canonical name.
@@ -40,7 +42,10 @@ func (x *exchange) parseStoredHeaders() (stored []catalog.Pair, err error) {
 	for _, header := range x.Headers {
 		name, value := header.Name, header.Value
 		if metadataName, isMetadata := strings.CutPrefix(name, userMetadataPrefix); isMetadata {
-			metadataBytes += len(metadataName) + countMetadataBytes(value)
+			decodedBytes := countMetadataBytes(value)
+			metadataBytes += len(metadataName) + decodedBytes
+			// The bound keeps encoded words without content from enlarging the response headers.
+			totalBytes -= min(len(value)-decodedBytes, decodedBytes+encodedWordOverhead)
 		} else {
 			if name = contentHeaders[name]; name == "Content-Encoding" {
 				value = removeChunkedEncoding(value)
