@@ -107,7 +107,7 @@ type lifecycle struct {
 	// rules are the enabled ones.
 	rules     []LifecycleRule
 	dayLength time.Duration
-	// suspendedIDs are those of the rules whose expiration of objects is suspended.
+	// suspendedIDs are those of the rules that are suspended.
 	suspendedIDs []string
 }
 
@@ -208,7 +208,9 @@ func (c *Catalog) decodeEnabledRules(source *record.Record) (*lifecycle, error) 
 	decoded := &lifecycle{source: source.KeyVersion(), dayLength: c.options.LifecycleDay}
 	for _, rule := range rules {
 		if rule.isSuspended(source) {
-			rule.Days, rule.Date, decoded.suspendedIDs = 0, time.Time{}, append(decoded.suspendedIDs, rule.ID)
+			decoded.suspendedIDs = append(decoded.suspendedIDs, rule.ID)
+			// The rule still applies to uploads if s3.upload_expiry would abort them sooner.
+			rule.Days, rule.Date, rule.IsEnabled = 0, time.Time{}, int64(rule.UploadDays) > int64((c.options.UploadExpiry-1)/decoded.dayLength)
 		}
 		if rule.IsEnabled {
 			decoded.rules = append(decoded.rules, rule)
