@@ -126,12 +126,9 @@ func (b *batchDelete) run(ctx context.Context, operations []*operation) ([]error
 
 // prepare returns the base of each of operations.
 func (b *batchDelete) prepare(ctx context.Context, operations []*operation) ([]Value, error) {
-	keys, proposals := make([]string, len(operations)), make([]replica.Proposal, len(operations))
-	version := b.coordinator.stampVersions(len(operations))
+	keys, proposals := make([]string, len(operations)), b.coordinator.stampPrepares(len(operations))
 	for index, o := range operations {
-		o.Proposal.Version = version
-		keys[index], proposals[index] = o.own.Key, o.Proposal
-		version.Time++
+		keys[index], o.Proposal = o.own.Key, proposals[index]
 	}
 	values, err := b.queryKeys(ctx, append(keys, b.guard.Key), proposals...)
 	switch {

@@ -94,6 +94,8 @@ type Options struct {
 	Logger *slog.Logger
 	// HeartbeatInterval is how often each peer's state and latency are sampled.
 	HeartbeatInterval time.Duration
+	// MinReproposalBatchSize is the number of idle, uncommitted records of one read from which they are reproposed together.
+	MinReproposalBatchSize int
 }
 
 // Metrics count events since the start of the process.
@@ -120,9 +122,11 @@ type Coordinator struct {
 	// writer is that of every version that this process stamps.
 	writer   uint64
 	keyLocks keyLocks
-	// passClocks has the clock at each of the latest passes of resolveTentative, newest first.
-	passClocks [minIdlePasses + record.MaxMembers]uint64
-	health     health
+	// passClocks has the clock at each of the latest multiples of tentativeInterval, newest first.
+	passClocks [minIdlePasses + record.MaxMembers]atomic.Uint64
+	// minReproposalBatchSize is that of Options.
+	minReproposalBatchSize int
+	health                 health
 	// replicas is cluster.Replicas with a boundedReplica for this member.
 	replicas []replica.Replica
 	// A listing may be slow on a healthy disk, so it has its own guard.
@@ -178,6 +182,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.indexGuard.pool, c.listGuard.pool = &c.pool, &c.pool
 	c.content.initialize(c)
 	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
+	c.minReproposalBatchSize = cmp.Or(options.MinReproposalBatchSize, maxParallelWriteBacks+1)
 	if c.now == nil {
 		c.now = time.Now
 	}
@@ -190,6 +195,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		c.workers.Go(func() { c.repeat(interval, func() { c.sendHeartbeat(member) }) })
 	}
 	c.workers.Go(func() { c.repeat(interval, c.observeWallClock) })
+	c.workers.Go(func() { c.repeat(tentativeInterval, c.sampleClock) })
 	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
 	c.workers.Go(func() { c.repeat(diskSampleInterval, c.sampleDisks) })
 	c.workers.Go(c.runReadRepairs)

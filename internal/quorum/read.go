@@ -156,5 +156,9 @@ func (c *Coordinator) commitValues(ctx context.Context, values []Value, options 
 		ctx, cancel = context.WithTimeout(ctx, availableTimeout)
 		defer cancel()
 	}
+	uncommitted, err := c.reproposeIdleValues(ctx, uncommitted)
+	if err != nil {
+		return err
+	}
 	return c.writeBackAll(ctx, uncommitted)
 }

@@ -40,6 +40,9 @@ type applyFunc func(ctx context.Context, target replica.Replica) (*replica.Apply
 func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyRequest) []error {
 	results := c.applyToMajority(ctx, request, transferTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			if request.WriteBack && len(request.Items[0].Body) > maxUnchargedWriteBackBytes {
+				return applyWithBodyOnDemand(ctx, target, request)
+			}
 			return target.Apply(ctx, request)
 		})
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
@@ -53,6 +56,17 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return replica.ApplyWithBlobs(ctx, target, request, &replica.BlobReader{Sources: sources})
 		})
+}
+
+// applyWithBodyOnDemand sends the body of the only item of a write-back unless target stores it already.
+func applyWithBodyOnDemand(ctx context.Context, target replica.Replica, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	reference := *request
+	reference.Items = []replica.Item{{Entry: request.Items[0].Entry}}
+	reply, err := target.Apply(ctx, &reference)
+	if err == nil && reply.Results[0].Outcome != replica.BlobsMissing || errors.Is(err, replica.ErrUnreachable) || ctx.Err() != nil {
+		return reply, err
+	}
+	return target.Apply(ctx, request)
 }
 
 // commitItem is replicate for the one item of a write-back or reproposal. It returns

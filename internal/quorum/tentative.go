@@ -2,34 +2,34 @@ package quorum
 
 import (
 	"errors"
+	"slices"
+	"time"
+
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"time"
+	"plenum/internal/scheduler"
 )
 
 const (
 	tentativeInterval  = 500 * time.Millisecond
-	tentativeBatchSize = 512
+	tentativeBatchSize = maxDisputedKeys
 	minIdlePasses      = 2
+	// rivalTimeout is the time without progress after which a member takes over another's reproposals.
+	rivalTimeout = time.Second
 )
 
 // resolveTentative makes one pass over this member's tentative records. Each of them
 // costs reads of its key a wider round, and keeps its slot from matching a peer's.
 func (c *Coordinator) resolveTentative() {
 	status, err := c.cluster.Local.GetStatus(c.lifetime, &replica.StatusRequest{})
-	if err != nil {
-		return
-	}
-	copy(c.passClocks[1:], c.passClocks[:])
-	c.passClocks[0] = status.Clock
-	if status.TentativeCount == 0 {
+	if err != nil || status.TentativeCount == 0 {
 		return
 	}
 	// The bound ends the pass, so that it returns to records that it could not resolve.
 	versions := record.VersionRange{End: record.Version{Time: status.Clock + 1}}
 	for versions.Start != versions.End && c.IsReady() {
-		started := time.Now()
+		started, reproposalCount := time.Now(), c.counters.reproposals.Load()
 		request := &replica.ScanRequest{Range: versions, Limit: tentativeBatchSize, OnlyTentative: true}
 		page, err := c.cluster.Local.Scan(c.lifetime, request)
 		if err == nil {
@@ -38,15 +38,47 @@ func (c *Coordinator) resolveTentative() {
 		if err != nil {
 			c.logger.Debug("tentative records remain", "error", err)
 		}
-		if page == nil || !c.sleep(time.Since(started)) {
+		wait, pause := c.waitForRivals, time.Since(started)
+		if errors.Is(err, errBatchDenied) {
+			pause += rivalTimeout
+		} else if c.counters.reproposals.Load() != reproposalCount {
+			wait = c.sleep // This member may still be storing its own batch.
+		}
+		if page == nil || !wait(pause) {
 			return
 		}
 	}
 }
 
-// resolveBatch turns the committed ones of writes into votes. It commits the others
-// only while all members vote: the missing votes may be those of a member that is
-// down, and reproposing everything that it holds could rewrite a whole outage.
+// waitForRivals sleeps for pause, and then for as long as the batches of others resolve this member's
+// tentative records. All members have them in the same order, and would deny each other. It returns false after Close.
+func (c *Coordinator) waitForRivals(pause time.Duration) bool {
+	for count := c.getTentativeCount(); c.sleep(pause); pause = max(pause, rivalTimeout) {
+		previousCount := count
+		if count = c.getTentativeCount(); count+tentativeBatchSize/2 > previousCount {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) getTentativeCount() uint64 {
+	status, err := c.cluster.Local.GetStatus(c.lifetime, &replica.StatusRequest{OmitReport: true})
+	if err != nil {
+		return 0
+	}
+	return status.TentativeCount
+}
+
+// sampleClock is apart from resolveTentative, whose passes can take hours.
+func (c *Coordinator) sampleClock() {
+	clock := c.cluster.Local.GetHeader().Clock
+	for index := range c.passClocks {
+		clock = c.passClocks[index].Swap(clock)
+	}
+}
+
+// resolveBatch turns the committed ones of writes into votes, and commits the others if they are idle.
 func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	if len(writes) == 0 {
 		return nil
@@ -61,10 +93,7 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 			uncommitted = append(uncommitted, value)
 		}
 	}
-	var err error
-	if c.getVoters() == c.configuration.Members {
-		err = c.writeBackAll(c.lifetime, uncommitted)
-	}
+	err := c.commitIdleValues(uncommitted)
 	var committed []record.KeyVersion
 	for index := range q.values {
 		if value := &q.values[index]; value.certainty == register.Committed && value.Version == writes[index].Version {
@@ -77,11 +106,29 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	return errors.Join(err, c.cluster.Local.SetTentative(c.lifetime, committed, false))
 }
 
+// commitIdleValues commits live records only while all members vote: the missing votes may be those of
+// a member that is down, which would have to copy the body of each reproposal again.
+func (c *Coordinator) commitIdleValues(values []*Value) error {
+	if c.getVoters() != c.configuration.Members {
+		values = slices.DeleteFunc(values, (*Value).IsLive)
+	}
+	if len(values) >= c.minReproposalBatchSize {
+		if err := c.GetScheduler().Wait(c.lifetime, scheduler.ClassCatchUp, scheduler.Cost{Records: len(values)}); err != nil {
+			return err
+		}
+	}
+	values, err := c.reproposeIdleValues(c.lifetime, values)
+	if err != nil {
+		return err
+	}
+	return c.writeBackAll(c.lifetime, values)
+}
+
 // isIdle reports whether version is old enough that no operation is likely to be working
-// on its key. Each member waits one pass longer than the one before it, starting at the
+// on its key. Each member waits one interval longer than the one before it, starting at the
 // version's writer, so that they do not deny each other's reproposals.
 func (c *Coordinator) isIdle(version record.Version) bool {
 	size := c.cluster.Size()
 	rank := (c.cluster.Self - version.Member()%size + size) % size
-	return version.Time <= c.passClocks[minIdlePasses+rank]
+	return version.Time <= c.passClocks[minIdlePasses+rank].Load()
 }

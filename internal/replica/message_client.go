@@ -107,6 +107,10 @@ type Item struct {
 	Committed bool
 }
 
+// IsBodyOmitted reports whether i refers to the body that its receiver stores for the same write. Only an
+// ApplyRequest with WriteBack may have such an item, and protocol versions below 4 refuse that whole request.
+func (i *Item) IsBodyOmitted() bool { return len(i.Body) == 0 && i.BodySize() > 0 }
+
 // Code implements wire.Message.
 func (i *Item) Code(c *wire.Codec) {
 	i.Entry.Code(c)
@@ -354,7 +358,7 @@ const (
 	// Uncountable means that the key is damaged at or suspected of a newer
 	// version.
 	Uncountable
-	// BlobsMissing means that nothing was stored, for lack of MissingBlobs. The
+	// BlobsMissing means that nothing was stored, for lack of MissingBlobs or of an omitted body. The
 	// grace period of the item's other blobs starts again.
 	BlobsMissing
 	// Denied means that the key holds the item's version as tentative, or a newer one.

@@ -47,7 +47,7 @@ func checkKeyVersion(write record.KeyVersion) error {
 	return nil
 }
 
-func checkItem(item *replica.Item) error {
+func checkItem(item *replica.Item, mayOmitBody bool) error {
 	if err := checkKeyVersion(item.KeyVersion()); err != nil {
 		return err
 	}
@@ -55,6 +55,9 @@ func checkItem(item *replica.Item) error {
 		return fmt.Errorf("the tombstone of key %q has content or metadata", item.Key)
 	}
 	size := int64(len(item.Body))
+	if mayOmitBody && item.IsBodyOmitted() {
+		size = item.BodySize()
+	}
 	if size != item.BodySize() || size > record.MaxBodySize {
 		return fmt.Errorf("key %q has a body of %d bytes; expected %d, and at most %d",
 			item.Key, size, item.BodySize(), record.MaxBodySize)
@@ -89,7 +92,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	var blobs []record.Blob
 	for index := range request.Items {
 		item := &request.Items[index]
-		if err := checkItem(item); err != nil {
+		if err := checkItem(item, request.WriteBack); err != nil {
 			return err
 		}
 		items[index].Item = item
@@ -178,7 +181,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 		}
 		return makeResult(base, false, isVote)
 	}
-	if len(item.missingBlobs) > 0 {
+	if len(item.missingBlobs) > 0 || item.IsBodyOmitted() && !isReproposalOf(item.Item, base) {
 		t.store.blobs.MarkNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}

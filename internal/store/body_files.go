@@ -57,7 +57,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 	var batch bodies.Batch
 	for index := range items {
 		item, stored := &items[index], &current[index]
-		isNeeded := item.BodySize() > s.options.MaxInlineBytes &&
+		isNeeded := item.BodySize() > s.options.MaxInlineBytes && !item.IsBodyOmitted() &&
 			(supersedes(item.Item, stored) && !isReproposalOf(item.Item, stored) || !stored.IsCountable())
 		if !isNeeded {
 			continue

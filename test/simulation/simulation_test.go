@@ -154,7 +154,12 @@ func drawOptions(seed uint64) testcluster.Options {
 			options.CompactionInterval, options.ReleasedBlobGrace = 3*time.Second, blobGrace
 			options.CheckInterval = []time.Duration{2 * time.Second, time.Minute}[seed/3%2]
 		},
-		ConfigureQuorum: func(options *quorum.Options) { options.HeartbeatInterval = time.Second },
+		ConfigureQuorum: func(options *quorum.Options) {
+			options.HeartbeatInterval = time.Second
+			if isReproposalSeed(seed) {
+				options.MinReproposalBatchSize = 1
+			}
+		},
 		ConfigureRepair: func(options *repair.Options) {
 			if hasProductionIntervals {
 				// The five minutes of convergence are promised for these.
@@ -225,7 +230,11 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 		faults.runExpiryEpisodes()
 	} else {
 		clients.Go(func() { r.recorder.Run(ctx, workload) })
-		faults.runEpisodes()
+		if isReproposalSeed(seed) {
+			faults.runReproposalEpisodes()
+		} else {
+			faults.runEpisodes()
+		}
 	}
 	stopClients()
 	clients.Wait()
