@@ -16,9 +16,11 @@ next start, disk 1 listed the same files, found no record in them under its own 
   to files there. If both do, it is the identity's disk, and the files of disk 1 stay until peers have replaced their records.
 - Another name of the data directory or of `index`, `segments`, `blobs` or `spares` is refused. The check in the configuration compares
   strings too, and an index rebuild would have moved those bodies away.
+- A second model tester mounted such a moved disk after the start, which had taken the empty mount point for disk 1; the tiles written since were
+  unreadable after a restart. Once a disk has been at `data/bodies`, an empty directory there now counts as a missing disk, as it does elsewhere.
 
 Refusing a default directory with an identity would have been shorter, but no affected node would have started again.
 
-**Tests.** `internal/store/body_aliases_test.go`; all five fail without the fix.
+**Tests.** `internal/store/body_aliases_test.go`; each fails without the fix.
 
 **Cost.** Two `stat` calls for each body directory, and one more listing of `bodies`, at a start.

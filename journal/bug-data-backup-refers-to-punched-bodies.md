@@ -14,6 +14,9 @@ only the names and sizes of files.
 rises before each round of reclaiming. On a mismatch, no file of that disk counts until the bodies that overlap a hole, and one other body, have been
 read; all are read if that one fails. A hole only selects what is read, so a tile of zeros on a compressing file system is not marked.
 
+A second model tester found two gaps in that. The counter was left out for `data/bodies`, which can be a disk of its own; it has one now. And a copy of a
+disk may have zeros instead of holes. A closed file with holes therefore gets a size of one byte past a block, and such a file without holes is read whole.
+
 Rejected: comparing `st_blocks` with the live bytes, which dead bytes can mask; and checking only when the node is known to be rolled back,
 which it learns from its peers and not for every change.
 
@@ -23,5 +26,5 @@ only a few files, so it does not exclude a wrong count of copies during the [che
 
 **Tests.** `internal/store/old_index_test.go`.
 
-**Cost.** Two syncs for each round of reclaiming on a configured body disk, at most two rounds a second; none on the path of a request.
+**Cost.** Two syncs for each round of reclaiming on a body disk, at most two rounds a second; none on the path of a request.
 A start after such a restore opens every body file, reads one body of each and scans all extent keys. That was not measured at the lab's size.

@@ -9,13 +9,16 @@
 loaded the whole body without a reservation, and bypassed the window of large writes.
 
 **Fix.** `quorum/writeback_limits.go`. Before a read waits for the write-back of more than 64 KiB, it leaves the window and its memory class,
-and from then on ends with its connection. The copy goes on. Write-backs and reproposals of such bodies share 64 MiB, and at most 16 copy blobs.
+and from then on ends with its connection. The copy goes on. Write-backs and reproposals of such bodies share 64 MiB, and at most 16 copy blobs, 8 of them above 16 MiB.
 These windows are separate from each other and from that of PUTs, or a scan would have delayed tiles again. Answering 503 after a few seconds was
 rejected, because it fails a read that would succeed.
+
+A second model tester filled all 16 slots of the first version with one abandoned listing of scans, and a missed object of 9 MiB then got `SlowDown`. Hence the
+two sizes, and a copy of blobs waits for its slot as long as it may take (`TestReadOfAMissedScanWaitsBehindOtherCopies`).
 
 **Remainder.** A listing or a conditional write that waits for such a copy keeps its reservation until its client leaves.
 
 **Tests.** `TestReadThatWaitsForTheCopyOfAScanBlocksNoOtherRead` in `internal/s3`; `TestWriteBacksHoldBoundedMemoryAndDelayNoSmallOne` in `internal/quorum`.
 On real processes, 0 of 200 unrelated GETs and 0 of the 160 reads failed, and the peak memory rose by 339 MiB.
 
-**Cost.** One small allocation for each GET; see [the measurement](fix-costs.md). A write-back that has waited 10 s for its window gets `SlowDown`.
+**Cost.** One small allocation for each GET; see [the measurement](fix-costs.md). A tile's write-back that has waited 10 s for its window gets `SlowDown`.

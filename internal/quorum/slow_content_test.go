@@ -38,10 +38,10 @@ func assertContent(t *testing.T, node *testcluster.Node, key, expected string) {
 	}
 }
 
-func writeScan(t *testing.T, node *testcluster.Node, content string) {
+func writeScan(t *testing.T, node *testcluster.Node, key, content string) {
 	blob, err := node.GetCoordinator().UploadBlob(t.Context(), strings.NewReader(content))
 	require.NoError(t, err)
-	scan := newItem("oscan", "")
+	scan := newItem(key, "")
 	scan.Blobs, scan.Size = []record.Blob{blob}, blob.Size
 	require.NoError(t, writeItems(t, node, scan))
 	synctest.Wait()
@@ -64,7 +64,7 @@ func delayContentReads(node *testcluster.Node, getDelay func() time.Duration) {
 func TestScanDownloadsLeaveASlowLocalDisk(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		node, content := cluster.Nodes[0], generateContent(9<<20)
-		writeScan(t, node, content)
+		writeScan(t, node, "oscan", content)
 		delayContentReads(node, func() time.Duration { return time.Second })
 		assertContent(t, node, "oscan", content[:5<<20])
 		time.Sleep(2 * time.Second)
@@ -83,7 +83,7 @@ func TestScanDownloadsLeaveASlowLocalDisk(t *testing.T) {
 func TestShortStallOfAllDisksRefusesNoRead(t *testing.T) {
 	runCluster(t, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		node, content := cluster.Nodes[0], generateContent(9<<20)
-		writeScan(t, node, content)
+		writeScan(t, node, "oscan", content)
 		stallEnd := time.Now().Add(600 * time.Millisecond)
 		delayContentReads(node, func() time.Duration {
 			if remaining := time.Until(stallEnd); remaining > 0 && remaining <= 500*time.Millisecond {
@@ -104,7 +104,7 @@ func TestDownloadAvoidsAPeerWithASlowLink(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		content := generateContent(12 << 20)
 		cluster.Partition(2)
-		writeScan(t, cluster.Nodes[0], content)
+		writeScan(t, cluster.Nodes[0], "oscan", content)
 		cluster.Heal()
 		time.Sleep(time.Second)
 		// Replies with content are held, and short messages pass.
@@ -154,7 +154,7 @@ func TestTileRangeOfAScanIsLoadedBeforeItsFirstByte(t *testing.T) {
 	runCluster(t, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		const offset, length = 1<<20 - 1000, 3 << 20
 		node, content := cluster.Nodes[0], generateContent(9<<20)
-		writeScan(t, node, content)
+		writeScan(t, node, "oscan", content)
 		delayContentReads(node, func() time.Duration { return 100 * time.Millisecond })
 		body, err := openContent(t, node, "oscan", offset, length)
 		require.NoError(t, err)
@@ -186,6 +186,31 @@ func TestWriteBacksHoldBoundedMemoryAndDelayNoSmallOne(t *testing.T) {
 		assert.Equal(t, maxCount, len(held.GetMessages()))
 		assertContent(t, cluster.Nodes[0], "osmall", "small")
 		held.Release()
+		readers.Wait()
+	})
+}
+
+func TestReadOfAMissedScanWaitsBehindOtherCopies(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		const scanCount = 17
+		node, content := cluster.Nodes[0], generateContent(2<<20+1)
+		cluster.Partition(2)
+		for index := range scanCount {
+			writeScan(t, node, fmt.Sprint("oscan", index), content)
+		}
+		cluster.Heal()
+		cluster.Nodes[1].Kill()
+		time.Sleep(time.Second)
+		cluster.Nodes[2].SetDiskHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".partial") {
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		})
+		var readers sync.WaitGroup
+		for index := range scanCount {
+			readers.Go(func() { assertContent(t, node, fmt.Sprint("oscan", index), content[:100]) })
+		}
 		readers.Wait()
 	})
 }

@@ -13,16 +13,19 @@ import (
 const (
 	// The admission of its request covers a write-back of up to maxUnchargedWriteBackBytes.
 	maxUnchargedWriteBackBytes = 64 << 10
-	// maxBlobWriteBacks bounds the write-backs that may copy blobs. Each holds one chunk for each member.
-	maxBlobWriteBacks = 16
+	// maxBlobWriteBacks bounds the write-backs that may copy up to maxShortCopyBytes of blobs, and apart from them the
+	// larger ones. Each holds one chunk for each member.
+	maxBlobWriteBacks, maxShortCopyBytes = 8, 2 * record.MaxBodySize
 )
 
 // writeBackWindows bound the memory of a node's write-backs and reproposals. They are apart from each other and from
 // the window of writes, so that no tile waits for the copy of a scan.
-type writeBackWindows struct{ bodyBytes, blobCopies *semaphore.Weighted }
+type writeBackWindows struct{ bodyBytes, shortCopies, longCopies *semaphore.Weighted }
 
 func newWriteBackWindows() writeBackWindows {
-	return writeBackWindows{semaphore.NewWeighted(replica.MaxUnacknowledgedBytes), semaphore.NewWeighted(maxBlobWriteBacks)}
+	return writeBackWindows{
+		semaphore.NewWeighted(replica.MaxUnacknowledgedBytes), semaphore.NewWeighted(maxBlobWriteBacks), semaphore.NewWeighted(maxBlobWriteBacks),
+	}
 }
 
 // isLargeWriteBack reports whether committing r again may take a transfer of content that its request does not cover.
@@ -33,11 +36,14 @@ func (w writeBackWindows) runInWindow(ctx context.Context, r *record.Record, com
 	if !isLargeWriteBack(r) {
 		return commit()
 	}
-	window, cost := w.bodyBytes, r.Size
+	window, cost, timeout := w.bodyBytes, r.Size, transferTimeout
 	if len(r.Blobs) > 0 {
-		window, cost = w.blobCopies, 1
+		window, cost, timeout = w.shortCopies, 1, blobCopyTimeout
+		if r.Size > maxShortCopyBytes {
+			window = w.longCopies
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := window.Acquire(ctx, cost); err != nil {
 		return fmt.Errorf("%w: too many objects are being copied to a node that has missed them: %w", ErrOverloaded, err)

@@ -22,9 +22,9 @@ func (e *LossEvidence) Add(entry *Entry, dataLost bool) {
 	}
 }
 
-// MayBeAcknowledged reports whether the marks must stay: more than one copy is
-// damaged, or the damaged copy and the members that lost data are a majority. If
+// MayBeAcknowledged reports whether the marks must stay: the damaged copies and the members that lost data
+// are a majority. With several damaged copies, it allows for one more member whose loss nothing shows. If
 // it is false once all members have been added, the write counts as failed.
 func (e *LossEvidence) MayBeAcknowledged(majority int) bool {
-	return e.damagedCount > 1 || e.damagedCount+e.lostCount >= majority
+	return e.damagedCount+e.lostCount >= majority || e.damagedCount > 1 && e.damagedCount+e.lostCount+1 >= majority
 }

@@ -117,3 +117,24 @@ func TestFilesOfTheDefaultDiskSurviveBesideAnIdentity(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyMountPointAtTheDefaultDirectoryTakesNoBodies(t *testing.T) {
+	runStoreTest(t, bodyDiskLayouts["body disk"].options, func(t *testing.T, h *harness) {
+		h.applyObjects(5, tileSize)
+		h.moveDiskToDefaultDirectory()
+		h.open(h.disk)
+		h.kill()
+		h.restoreDirectory(nil, "/data/bodies")
+		s, err := Open(h.options)
+		if err == nil {
+			h.Store = s
+		}
+		require.ErrorContains(t, err, "mount its disk")
+		h.replaceFile("/data/bodies/NEW-DISK", nil)
+		h.open(h.disk)
+		item := makeObject("olater", 100, tileSize)
+		h.apply(item)
+		h.restart()
+		h.requireStored(item)
+	})
+}

@@ -53,7 +53,8 @@ func (s *Store) findAbsentBodies(truncation bodies.Truncation) ([]schema.Entry, 
 		}
 		return stored.End > holeOffset || stored.Start == sampleOffset
 	})
-	if slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Location.Offset == sampleOffset }) {
+	hasLostHoles := bodies.IsPunchedSize(truncation.Size) && findHole(file, 0) >= truncation.Size
+	if hasLostHoles || slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Location.Offset == sampleOffset }) {
 		return s.findUnreadableBodies(truncation.File, file, func(bodies.Range) bool { return true })
 	}
 	return entries, err

@@ -111,3 +111,35 @@ func TestStartAfterAPowerLossReadsNoBodyFile(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 	})
 }
+
+func TestRestoredDataDirectoryChecksAKeptDefaultDirectory(t *testing.T) {
+	runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
+		items := h.applyObjects(3, tileSize)
+		backup := h.cloneDisk()
+		h.restart()
+		h.moveBody(items[1])
+		h.kill()
+		current := h.cloneDisk()
+		h.restoreDirectory(backup, "/data")
+		h.restoreDirectory(current, "/data/bodies")
+		h.open(h.disk)
+		require.True(t, h.lookup(items[1].Key).Damaged)
+		h.requireStored(items[0], items[2])
+	})
+}
+
+func TestRestoredDataDirectoryChecksACopyOfADiskThatHasLostItsHoles(t *testing.T) {
+	t.Parallel()
+	options, _ := makeLinkedOptions(t)
+	options.BodyDirectories = []string{t.TempDir()}
+	h, backupPath, copyPath := openRealDirectory(t, options), t.TempDir(), t.TempDir()
+	items := h.applyObjects(3, tileSize)
+	require.NoError(t, h.Close())
+	require.NoError(t, os.CopyFS(backupPath, os.DirFS(options.Directory)))
+	h = openRealDirectory(t, options)
+	h.moveBody(items[1])
+	require.NoError(t, h.Close())
+	runProgram(t, "cp", "-r", "--sparse=never", options.BodyDirectories[0]+"/.", copyPath)
+	options.Directory, options.BodyDirectories = backupPath, []string{copyPath}
+	require.Len(t, openRealDirectory(t, options).listDamage(), 1)
+}

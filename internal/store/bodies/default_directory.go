@@ -33,7 +33,10 @@ func (s *Set) identifyDefaultDirectory() error {
 	if number == DefaultDiskNumber && slices.Contains(names, lockName) && len(sequences) > 0 && !hasFilesOf(number) {
 		return errNoIdentity
 	}
-	s.hasDefaultIdentity.Store(number != DefaultDiskNumber && (hasFilesOf(number) || !hasFilesOf(DefaultDiskNumber)))
+	// The empty mount point of a disk is treated like that of any other.
+	isMountPoint := len(sequences) == 0 &&
+		slices.ContainsFunc(s.mounts, func(mount MountRecord) bool { return mount.Path == s.options.DefaultDirectory })
+	s.hasDefaultIdentity.Store(isMountPoint || number != DefaultDiskNumber && (hasFilesOf(number) || !hasFilesOf(DefaultDiskNumber)))
 	return nil
 }
 
@@ -61,7 +64,7 @@ func (s *Set) findOrFormatDisk(r *directory, mayFormat bool) (uint32, error) {
 // checkNotReserved refuses a symbolic link or bind mount that leads to one of Options.ReservedDirectories.
 func (s *Set) checkNotReserved(path string) error {
 	for _, reserved := range s.options.ReservedDirectories {
-		if filesystem.IsSameFile(s.options.FS, path, reserved) {
+		if path != s.options.DefaultDirectory && filesystem.IsSameFile(s.options.FS, path, reserved) {
 			return fmt.Errorf("the directory is another name of %s; to store bodies on that disk, list %s",
 				reserved, s.options.DefaultDirectory)
 		}

@@ -7,7 +7,7 @@ import (
 	"plenum/internal/store/filesystem"
 )
 
-// generationName is a counter file on each disk with an identity. The caller's directory has the expected value. Both change
+// generationName is a counter file on each disk. The caller's directory has the expected value. Both change
 // after each mount and before each reclaim, so a restored index, which may refer to freed ranges, no longer matches.
 const generationName = "BODY-GENERATION"
 
@@ -15,7 +15,7 @@ type diskGeneration struct {
 	// lock is held during an update, and guards the rest.
 	lock  chan struct{}
 	value uint64
-	// mountNumber is that of the mount during which both files last got value.
+	// mountNumber is one above that of the mount during which both files last got value, or 0.
 	mountNumber int
 }
 
@@ -29,7 +29,7 @@ func (s *Set) getGenerationFiles(d *disk, path string) (actual, expected filesys
 
 // checkGeneration precedes the mount of d. After a mismatch, its files are lost until AcceptTruncation. The error is transient.
 func (s *Set) checkGeneration(d *disk, path string) (isMatch bool, err error) {
-	if d.number == DefaultDiskNumber || s.options.IsReadOnly {
+	if s.options.IsReadOnly {
 		return true, nil
 	}
 	var values [2]uint64
@@ -55,14 +55,11 @@ func (s *Set) checkGeneration(d *disk, path string) (isMatch bool, err error) {
 
 // advanceGeneration makes all earlier copies of the index mismatch d. Without isReclaim, it does so once for each mount.
 func (s *Set) advanceGeneration(d *disk, path string, isReclaim bool) error {
-	if d.number == DefaultDiskNumber {
-		return nil
-	}
 	g := &d.generation
 	g.lock <- struct{}{}
 	defer func() { <-g.lock }()
 	s.mutex.RLock()
-	mountNumber := d.mountNumber
+	mountNumber := d.mountNumber + 1
 	s.mutex.RUnlock()
 	next, isVerified := g.value+1, true
 	if g.mountNumber != mountNumber {

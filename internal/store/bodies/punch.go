@@ -58,3 +58,14 @@ func punchDescriptor(descriptor int, path string, hole Range) error {
 		}
 	}
 }
+
+// IsPunchedSize reports whether a closed file of that size may have had holes. Unlike those, a size survives any copy.
+func IsPunchedSize(size int64) bool { return size%Alignment == 1 }
+
+// markPunched extends a closed file of size bytes with a hole, so that IsPunchedSize holds.
+func markPunched(file vfs.File, size int64) error {
+	if file.Fd() == vfs.InvalidFd || IsPunchedSize(size) {
+		return nil
+	}
+	return unix.Ftruncate(int(file.Fd()), AlignUp(size)+1)
+}

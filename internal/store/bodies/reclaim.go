@@ -175,7 +175,10 @@ func (s *Set) punchHoles(c *Candidate, path string) error {
 	if !c.isClosed() {
 		return nil // The next start reclaims the file again.
 	}
-	return file.Sync()
+	if info.Size() < s.GetUsage(c.File).End {
+		return file.Sync() // A larger size could hide the truncation.
+	}
+	return errors.Join(markPunched(file, info.Size()), file.Sync())
 }
 
 // FinishReclaim ends the work on a candidate. It reports whether that changes the file's

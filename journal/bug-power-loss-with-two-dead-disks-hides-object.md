@@ -1,0 +1,17 @@
+# A power loss that killed a disk on two of seven nodes left acknowledged objects at 500
+
+**Found by** an independent model tester. Two nodes lost power 50 ms after the others, during overwrites, and came back with a new body disk.
+5 to 10 of 32 objects got 500 for good, although five intact nodes had their last acknowledged versions.
+
+**Cause.** The unacknowledged overwrite was a damaged record on two nodes, and the others took suspect marks for it. Those were cleared only if at most
+one copy was damaged, whatever the size of the cluster. That rule [guards against an old disk](recovery.md) whose rollback nothing shows.
+
+**Fix.** With several damaged copies, the marks now stay if those, the disks known to have lost data, and one more member are a majority. Nothing changes for
+up to five members. Dropping the rule altogether failed `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted`, with an acknowledged write reverted.
+
+**Remainder.** With three such disks of seven, the key still gets 500 until it is written again: one unseen rollback would make the lost write an acknowledged one.
+
+**Test.** `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` in `internal/repair`; its case of three disks is expected to fail.
+
+**Cost.** On seven nodes, an acknowledged write that is damaged on two and rolled back unseen on its other two holders now gives the older version instead of 500.
+That takes a fault on every one of its four copies.
