@@ -48,8 +48,8 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
 		return results
 	}
-	sources := []replica.BlobSource{c.cluster.Local}
-	for _, member := range c.cluster.Replicas {
+	sources := []replica.BlobSource{c.replicas[c.cluster.Self]}
+	for _, member := range c.replicas {
 		sources = append(sources, member)
 	}
 	return c.applyToMajority(ctx, request, blobCopyTimeout,
