@@ -175,6 +175,8 @@ type Reservation struct {
 	size        int64
 	// requestedBytes is what the last Reserve or move has asked for, before the minBytes of its class.
 	requestedBytes int64
+	// readDelay is how long a read has waited in all of its queues, which share one timeout.
+	readDelay time.Duration
 	// work is nil unless the request is in a window.
 	work *work
 	// spooled is nil until the request has used the spool.
@@ -215,6 +217,9 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 		b.unlock()
 		if class == classNewRead || class == ClassRead || class == ClassTileDownload {
 			defer time.AfterFunc(overloadDelay, b.ObserveOverload).Stop()
+			startTime := time.Now()
+			defer func() { r.readDelay += time.Since(startTime) }()
+			timeout -= r.readDelay
 		}
 		select {
 		case <-w.granted:

@@ -16,6 +16,8 @@ import (
 type workload struct {
 	class     Class
 	bodyBytes int64
+	// downloadBytes, unless 0, are reserved after admission.
+	downloadBytes int64
 	// A request receives its body for arrivalTime, occupies the node's resource for cost, and then waits for latency.
 	arrivalTime, cost, latency time.Duration
 
@@ -64,6 +66,11 @@ func (n *simulatedNode) runRequest(w *workload) error {
 	defer r.Release()
 	if err := r.Admit(n.t.Context(), w.class, w.bodyBytes); err != nil {
 		return err
+	}
+	if w.downloadBytes > 0 {
+		if err := r.Reserve(n.t.Context(), ClassTileDownload, w.downloadBytes); err != nil {
+			return err
+		}
 	}
 	if w.bodyBytes > 0 {
 		upload := Upload{
@@ -124,6 +131,7 @@ func TestQueueBelowOneSecondIsNotRefused(t *testing.T) {
 	}{
 		"small writes": {workload{class: ClassWrite, bodyBytes: 16, cost: 100 * time.Microsecond}, 3000},
 		"tile writes":  {workload{class: ClassWrite, bodyBytes: 333_000, cost: 5 * time.Millisecond}, 190},
+		"large tiles":  {workload{class: ClassWrite, bodyBytes: 8 << 20, cost: 15 * time.Millisecond}, 64},
 		"slow syncs":   {workload{class: ClassWrite, bodyBytes: 333_000, latency: 100 * time.Millisecond}, 300},
 		"slow uploads": {workload{class: ClassWrite, bodyBytes: 8 << 20, arrivalTime: 30 * time.Second}, 400},
 		"cold reads":   {workload{class: ClassRead, latency: 100 * time.Millisecond}, 3000},
@@ -152,6 +160,15 @@ func TestOverloadIsServedAtTheHighestRateWithBoundedDelay(t *testing.T) {
 			}
 		})
 	}
+}
+
+// sendRequest asserts the time of each refusal.
+func TestReadWaitsOneSecondInTotalForItsWindowAndMemory(t *testing.T) {
+	reads := workload{class: ClassRead, downloadBytes: 1 << 36, cost: 2 * time.Millisecond} // Eight fit in the budget.
+	_, duration := simulateNode(t, func(n *simulatedNode) { n.startOpenLoop(&reads, reads.cost/2) })
+	require.Positive(t, reads.refusedCount)
+	require.Less(t, reads.maxDuration, 1100*time.Millisecond)
+	require.Greater(t, reads.servedCount, int(duration/reads.cost)*9/10)
 }
 
 func TestViewersAreServedBeforeWriters(t *testing.T) {
