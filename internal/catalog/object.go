@@ -131,7 +131,7 @@ func (c *Catalog) PutObject(
 	}
 	defer held.buffer.Release()
 	if err != nil {
-		return nil, err
+		return nil, write.explainContentFailure(ctx, err)
 	}
 	if object.MD5, object.Checksum, err = getContentDigests(content); err != nil {
 		return nil, err

@@ -150,6 +150,17 @@ func (w *authorizedWrite) renew(ctx context.Context) error {
 	return nil
 }
 
+// explainContentFailure returns contentError, unless the deferred query finds no majority. Without the deferral,
+// that failure would have come first.
+func (w *authorizedWrite) explainContentFailure(ctx context.Context, contentError error) error {
+	if w.defersQuery && ctx.Err() == nil {
+		if _, err := w.catalog.readRecords(ctx, w.pending.bucketKey); errors.Is(err, quorum.ErrNoQuorum) && ctx.Err() == nil {
+			return err
+		}
+	}
+	return contentError
+}
+
 // commit stores one item for each write key, in the same order, and sets their keys.
 func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, items ...replica.Item) error {
 	for index := range items {
