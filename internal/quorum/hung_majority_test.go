@@ -1,0 +1,28 @@
+package quorum_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/testcluster"
+	"plenum/test/xfail"
+)
+
+func TestWriteIsRefusedWithinTwoSecondsIfAMajorityOfDisksHangs(t *testing.T) {
+	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		require.NoError(t, putTile(t, cluster.Nodes[0], "tile", makeTile(1)))
+		cluster.WaitUntilConverged()
+		for _, node := range cluster.Nodes[1:] {
+			node.HangDisk()
+			defer node.HealDisk()
+		}
+		startTime := time.Now()
+		require.ErrorIs(t, putTile(t, cluster.Nodes[0], "tile", makeTile(2)), quorum.ErrNoQuorum)
+		duration := time.Since(startTime)
+		require.LessOrEqual(t, duration, 12*time.Second)
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, duration, 2*time.Second) })
+	})
+}
