@@ -206,8 +206,12 @@ func (s *Store) drainSegment(ctx context.Context, number uint64) (empty bool, er
 	if freesSpace, err := s.checkSpaceToDrain(ctx, number); !freesSpace {
 		return false, err
 	}
+	victim := s.log.Segments.Get(number)
+	if err := s.sealBeforeCopy(ctx, victim.GetRetainedBytes()); err != nil {
+		return false, err
+	}
 	mover := relocator{store: s, started: time.Now()}
-	if s.log.Segments.Get(number).LiveBytes > 0 {
+	if victim.LiveBytes > 0 {
 		if err := s.relocateBodies(ctx, number, &mover); err != nil {
 			return false, err
 		}

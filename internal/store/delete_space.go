@@ -27,6 +27,8 @@ const (
 	reclaimTimeout = 30 * time.Second
 	// minGainFraction is the share of a segment below which its compaction is not worth the copy, even for deletes.
 	minGainFraction = 1.0 / 4096
+	// minGainBytes is a block of the file system.
+	minGainBytes = 4096
 )
 
 // errAwaitsSpace acts like errUnfinished until spaceTimeout, and is then the result of the request.
@@ -172,7 +174,7 @@ func (s *Store) reclaimForDeletes(ctx context.Context) error {
 		}
 		if gains[g.Number] = g.Size - cost.logBytes; getGainFraction(g) >= fullDiskThreshold {
 			compact(g)
-		} else if getGainFraction(g) >= minGainFraction {
+		} else if getGainFraction(g) >= minGainFraction && gains[g.Number] >= minGainBytes {
 			postponed = append(postponed, g)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -30,12 +31,26 @@ func (s *Store) restoreSpareSpace() {
 // updateWorkingBytes reserves the space to compact the fullest segment, and then the index. The new
 // entries of relocated bodies can take as much as the segment, and only that second compaction frees the old ones.
 func (s *Store) updateWorkingBytes() {
-	var segmentBytes int64
-	for _, g := range s.log.Segments.List() {
-		segmentBytes = max(segmentBytes, g.GetRetainedBytes())
-	}
+	segmentBytes := s.getMaxRetainedBytes()
 	s.directory.SetWorkingBytes(segmentBytes+max(segmentBytes, s.index.GetCompactionBytes()),
 		2*s.index.GetManifestBytes()) // A crash can leave an incomplete one.
+}
+
+func (s *Store) getMaxRetainedBytes() (size int64) {
+	for _, g := range s.log.Segments.List() {
+		size = max(size, g.GetRetainedBytes())
+	}
+	return size
+}
+
+// sealBeforeCopy keeps a copy of size bytes from creating a fuller segment than any other.
+// That would raise the working space, for which a full disk has no room.
+func (s *Store) sealBeforeCopy(ctx context.Context, size int64) error {
+	current := s.log.Segments.Get(s.index.GetOverview().Position.Segment)
+	if size == 0 || !s.directory.IsFull() || current.GetRetainedBytes()+size <= min(s.getMaxRetainedBytes(), s.options.SegmentBytes) {
+		return nil
+	}
+	return s.sealSegment(ctx)
 }
 
 // estimateChangeBytes returns what a change from or to e takes in the log and the index, without a body.

@@ -144,14 +144,9 @@ func TestLevel0StaysBoundedWhileSpareFilesAreMissing(t *testing.T) {
 func TestStartWithoutAnySpaceNamesARemedyThatWorks(t *testing.T) {
 	runOnSmallDisk(t, func(s *script, node *testcluster.Node) {
 		keys := s.fillWithObjects(1000, keysPerWrite)
-		var err error
-		for attempt := 0; err == nil; attempt++ { // Each start releases a spare file, and the other program takes its rest.
-			require.Less(s.t, attempt, 100)
-			node.Kill()
-			node.FillDisk(0)
-			err = node.TryStart()
-		}
-		require.ErrorContains(s.t, err, "free 1 GiB on that file system")
+		node.Kill()
+		node.FillDisk(-smallDiskBytes) // The other program also gets the space of the spare files.
+		require.ErrorContains(s.t, node.TryStart(), "free 1 GiB on that file system")
 		node.FreeDisk()
 		node.Start()
 		s.WaitUntilVoting()
