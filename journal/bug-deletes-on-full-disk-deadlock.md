@@ -33,6 +33,8 @@ log of 840 KiB. Both nodes then started and deleted all remaining objects.
 - With three nodes a listing got 507. It had to write back a refused PUT, while the deletes kept the disk below the floor. Write-backs may
   borrow one spare file's worth during deletes. With a member down that was not enough, so further ones wait as deletes do.
 - Pebble retries a failed automatic compaction ahead of a manual one, so waiting for the manual one never ended. The first failure ends it.
+- Compaction merged segments into a fuller one. That raised the limits above the available space, and 5 of 80 runs stalled. On a full disk it
+  starts a new segment instead, and skips gains below one block.
 - The test first cut the power, and 3% of its runs did not start. The simulated disk had brought back deleted files whose space was
   in use again, and so held more than its capacity. No real file system can, so the test kills the process instead.
 

@@ -55,8 +55,9 @@ func (d *Directory) MeasureSpace() Space {
 	state.AvailableBytes = state.FreeBytes + spareBytes - d.spare.unflushedBytes.Load()
 	compactionBytes, eighth := d.spare.compactionBytes.Load(), d.headroomBytes/8
 	state.TargetBytes, state.FloorBytes = compactionBytes+8*eighth, compactionBytes+4*eighth
-	state.DeleteBytes, state.CollectionBytes = compactionBytes+3*eighth, compactionBytes+2*eighth
-	state.MinimumBytes = d.spare.startBytes.Load() + eighth
+	state.DeleteBytes, state.MinimumBytes = compactionBytes+3*eighth, d.spare.startBytes.Load()+eighth
+	// Compaction frees a tombstone only after its purge, which must therefore go on if the limits rise.
+	state.CollectionBytes = (3*state.DeleteBytes + state.MinimumBytes) / 4
 	return state
 }
 
