@@ -11,7 +11,7 @@ import (
 
 func TestFailureBesideVotingNodesDoesNotCallThemUnavailable(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-		defer cluster.Drop(testcluster.Requests("Apply").From(0)).Release()
+		defer cluster.Hold(testcluster.Requests("Apply").From(0)).Release()
 		err := writeItems(t, cluster.Nodes[0], newItem("okey", "value"))
 		require.True(t, cluster.Nodes[0].GetCoordinator().IsReady())
 		require.ErrorIs(t, err, quorum.ErrNoQuorum)
