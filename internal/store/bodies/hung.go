@@ -61,6 +61,19 @@ func (s *Set) unmountHungDisk(d *disk) {
 	}
 }
 
+// waitForMeasurement gives a measurement that has hung the time to end, after another call to its disk has.
+func (s *Set) waitForMeasurement(diskNumber uint32) {
+	s.mutex.Lock()
+	m := s.getDiskLocked(diskNumber).measurement
+	s.mutex.Unlock()
+	if m != nil {
+		select {
+		case <-m.done:
+		case <-time.After(writeStallTimeout):
+		}
+	}
+}
+
 // WaitUntilResponsive returns once no mounted disk hangs. Work that searches all disks calls it first, because it could
 // not leave a system call when the disk is unmounted.
 func (s *Set) WaitUntilResponsive(ctx context.Context) error {

@@ -319,6 +319,7 @@ func (s *Set) formatDirectory(r *directory) (uint32, error) {
 }
 
 func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err error) {
+	s.waitForMeasurement(number)
 	s.mutex.Lock()
 	d := s.getDiskLocked(number)
 	err = d.failure
