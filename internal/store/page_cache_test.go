@@ -36,6 +36,7 @@ func getCachedBytes(t *testing.T, path string, size int) (total int) {
 }
 
 func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
+	t.Parallel()
 	var fileSystem unix.Statfs_t
 	require.NoError(t, unix.Statfs(t.TempDir(), &fileSystem))
 	if fileSystem.Type == unix.TMPFS_MAGIC {
@@ -45,7 +46,7 @@ func TestWrittenContentLeavesThePageCacheAndReadContentStays(t *testing.T) {
 	// The kernel may reclaim a page at any time. An eviction by the store would recur in each attempt.
 	var retainedBytes int
 	for attempt := 0; attempt < attemptCount && retainedBytes < tileSize; attempt++ {
-		h := openOnRealDisk(t)
+		h := openInTempDirectory(t)
 		writeTiles := func(prefix string) {
 			for index := range tileCount {
 				h.apply(makeObject(prefix+strconv.Itoa(index), 1, tileSize))

@@ -16,6 +16,11 @@ import (
 // openOnRealDisk returns a store whose files have a page cache.
 func openOnRealDisk(t *testing.T) *harness {
 	t.Parallel()
+	return openInTempDirectory(t)
+}
+
+// openInTempDirectory is openOnRealDisk without t.Parallel, which a test may call only once.
+func openInTempDirectory(t *testing.T) *harness {
 	s, err := Open(Options{Directory: t.TempDir(), MemberCount: 1, MaxLogBodyBytes: 1 << 10, BodyFileBytes: 1 << 30}.WithSmallSizes())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
