@@ -3,8 +3,10 @@ package cluster_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -18,22 +20,26 @@ import (
 func TestAdmittedBurstOfLargeTilesIsStored(t *testing.T) {
 	cluster := harness.NewCluster(t, harness.Options{Size: 3})
 	buckets, body := createBucket(t, cluster), bytes.Repeat([]byte("tile"), record.MaxBodySize/4)
-	putTile := func(index int) (err error) {
-		// On a slow machine the burst waits for over a second. Only that refusal precedes admission.
-		for range 10 {
-			err = buckets[0].Put(t.Context(), fmt.Sprint("tile-", index), body)
-			if err == nil || !strings.Contains(err.Error(), admission.ErrQueueDelay.Error()) {
-				break
-			}
-		}
-		return err
-	}
-	for range 2 { // The second burst finds the window of writes open.
+	for burst := range 2 { // The second burst finds the window of writes open.
 		var writers errgroup.Group
-		for index := range 64 {
-			writers.Go(func() error { return putTile(index) })
+		prefix, storedKeys := fmt.Sprint(burst, "/"), make([]string, 64)
+		for index := range storedKeys {
+			writers.Go(func() error {
+				key, startTime := fmt.Sprint(prefix, index), time.Now()
+				err := buckets[0].Put(t.Context(), key, body)
+				if err == nil {
+					storedKeys[index] = key
+				} else if time.Since(startTime) >= time.Second && strings.Contains(err.Error(), admission.ErrQueueDelay.Error()) {
+					return nil // On a slow machine the node must refuse the end of the burst. Only that refusal precedes admission.
+				}
+				return err
+			})
 		}
 		require.NoError(t, writers.Wait())
+		listedKeys, err := buckets[1].ListKeys(t.Context(), prefix)
+		require.NoError(t, err)
+		require.NotEmpty(t, listedKeys)
+		require.ElementsMatch(t, slices.DeleteFunc(storedKeys, func(key string) bool { return key == "" }), listedKeys)
+		requireBody(t, buckets[1], listedKeys[0], string(body))
 	}
-	requireBody(t, buckets[1], "tile-63", string(body))
 }
