@@ -34,6 +34,8 @@ type member struct {
 	hasLostData bool
 	// hasFailingSync is set from FailNextSync until the store has stopped.
 	hasFailingSync bool
+	// repairStops has the calls of StopRepair that may be waiting for descriptors.
+	repairStops sync.WaitGroup
 	// These last until the end of the episode. isImpaired covers every fault.
 	isImpaired, isPaused, isDiskFilled, hasDescriptorLimit bool
 	copies                                                 []diskCopy
@@ -241,6 +243,7 @@ func (f *injector) endFaults() {
 		m.FreeDisk()
 		m.ReleaseDescriptors()
 		m.Resume()
+		m.repairStops.Wait()
 		m.StartRepair()
 		f.endBodyDiskFaults(m)
 	}

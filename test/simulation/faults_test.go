@@ -175,7 +175,9 @@ func (f *injector) stopRepair() {
 	f.addNote("FAULT stop background repair")
 	for _, m := range f.members {
 		// Stopping waits for file operations, and those wait for the end of the limit.
-		if !m.hasDescriptorLimit {
+		if m.hasDescriptorLimit {
+			m.repairStops.Go(m.StopRepair)
+		} else {
 			m.StopRepair()
 		}
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -176,6 +177,10 @@ func (f *injector) checkExpiryProgress() {
 		listing := f.recorder.List(f.t.Context(), history.Operation{Key: expiringPrefix}, "", 1000)
 		return listing.IsSuccess() && len(listing.Page.Entries) == 0
 	})
-	// A purge of the expired objects' tombstones can fence this write, as the short grace period allows.
-	f.waitUntil("the last rule is removed", func() bool { return f.changeRule(0, history.RuleChange{}) })
+	f.requireProgress(func() error {
+		if !f.changeRule(0, history.RuleChange{}) {
+			return errors.New("the removal of the last rule failed")
+		}
+		return nil
+	})
 }
