@@ -12,6 +12,9 @@
 The last fix did not work at first on real processes: Pebble's `Lock` truncates its file under a mutex of the whole process, so the hung disk blocked the
 lock of the next one. Opening the file beforehand did not help, because that does not block. Body disks now take an open file description lock.
 
+That timer at first also kept the chunks of a member that had failed, which took about 50 MiB more and failed `TestScanIsNotBufferedByTheShippedBuild`.
+Those are released at once.
+
 **Remainder.** A check or collection of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
 upload that meets the hang first. A start still waits for a disk on which even `stat` hangs.
 

@@ -93,11 +93,13 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 // closeQueue gives a straggler refusalDelay for its remaining chunks. A call to a hung disk would keep them forever.
 func closeQueue(queue chan blobChunk) {
 	if close(queue); len(queue) > 0 {
-		time.AfterFunc(refusalDelay, func() {
-			for chunk := range queue {
-				chunk.buffer.Release()
-			}
-		})
+		time.AfterFunc(refusalDelay, func() { discardChunks(queue) })
+	}
+}
+
+func discardChunks(queue chan blobChunk) {
+	for chunk := range queue {
+		chunk.buffer.Release()
 	}
 }
 
@@ -163,6 +165,7 @@ func readChunk(content io.Reader) (buffer *recycle.Shared, data []byte, err erro
 
 func (u *upload) send(member int) {
 	c := u.coordinator
+	defer discardChunks(u.queues[member])
 	for chunk := range u.queues[member] {
 		err := replica.WriteChunk(c.lifetime, c.replicas[member], chunk.request)
 		if err == nil {
