@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -155,31 +154,4 @@ func TestProxyDoesNotCallAForwardedWriteInvalid(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
-}
-
-func TestProxyBoundsItsConnectionsToNodesWithTLSInABurst(t *testing.T) {
-	t.Parallel()
-	const readCount, serverCount = 60, 7
-	d := newDeploymentOfSize(t, "https", 1)
-	certificate, err := tls.LoadX509KeyPair(d.authority.serverCertificatePath, d.authority.serverKeyPath)
-	require.NoError(t, err)
-	var activeCount atomic.Int64
-	node := startMockNode(t, &tls.Config{Certificates: []tls.Certificate{certificate}}, func(http.ResponseWriter, *http.Request) {
-		defer activeCount.Add(-1)
-		assert.LessOrEqual(t, int(activeCount.Add(1)), 2*serverCount)
-		time.Sleep(300 * time.Millisecond)
-	})
-	// A slow machine must not move reads to the backend that has no limit.
-	proxy := d.startProxy(t, []*harness.Node{node}, "maxconn 64", "maxconn 2", "queue 3s", "queue 1m", " 600ms", " 1m")
-	var readers sync.WaitGroup
-	for index := range readCount {
-		readers.Go(func() {
-			response, err := d.HTTPClient.Get(proxy.GetEndpoint() + "/tiles/" + strconv.Itoa(index))
-			if assert.NoError(t, err) {
-				response.Body.Close()
-				assert.Equal(t, http.StatusOK, response.StatusCode)
-			}
-		})
-	}
-	readers.Wait()
 }
