@@ -10,7 +10,8 @@ for that.
 **Alternatives.** A longer fixed timeout would make a hung request delay every stop, and existing files name the old value. No bound at all
 would let any client prevent a restart.
 
-**Test.** `TestDrainWaitsForADownloadThatAdvances` in `test/clients`, and `TestDrainEndsWithoutProgressOrAtItsBound` in `internal/s3`.
+**Test.** `TestDrainWaitsForADownloadThatAdvances` and `TestDrainWaitsForASlowScanBehindTheProxy` in `test/clients`, and
+`TestDrainEndsWithoutProgressOrAtItsBound` in `internal/s3`.
 
 **Cost.** A stop can take 15 minutes, during which the node votes. A longer transfer is still cut off. So can one below about 50 KB/s
 through a proxy, whose progress the node sees only in steps of 1.4 MB.

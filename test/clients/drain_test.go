@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"io"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
@@ -28,5 +29,28 @@ func TestDrainWaitsForADownloadThatAdvances(t *testing.T) {
 		time.Sleep(60 * time.Millisecond)
 		_, err := io.CopyN(io.Discard, response.Body, stepBytes)
 		require.NoError(t, err)
+	}
+}
+
+// The buffers of the proxy make the node see the progress of a download only at intervals.
+func TestDrainWaitsForASlowScanBehindTheProxy(t *testing.T) {
+	t.Parallel()
+	const scanBytes, stepBytes, bytesPerSecond = 128 << 20, 64 << 10, 2_000_000
+	d := newDeploymentOfSize(t, "https", 1)
+	proxy := d.startProxy(t, d.Nodes)
+	bucket := proxy.OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	require.NoError(t, bucket.Put(t.Context(), "scan", make([]byte, scanBytes)))
+	client := http.Client{Transport: d.HTTPClient.Transport, Timeout: scriptTimeout}
+	response, err := client.Get(proxy.GetEndpoint() + presignTarget(t, bucket, "GET", "scan"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	d.Nodes[0].Signal(syscall.SIGTERM)
+	ticks := time.Tick(time.Second * stepBytes / bytesPerSecond)
+	for receivedBytes := 0; receivedBytes < scanBytes; receivedBytes += stepBytes {
+		<-ticks
+		_, err := io.CopyN(io.Discard, response.Body, stepBytes)
+		require.NoError(t, err, "after %d of %d bytes", receivedBytes, scanBytes)
 	}
 }
