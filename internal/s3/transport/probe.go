@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"strings"
 	"time"
 )
 
@@ -60,7 +61,7 @@ func (c *http1Call) waitForAcknowledgement(remainingBytes int, start time.Time, 
 }
 
 func (c *http1Call) sendProbe() (isSent bool) {
-	if total := c.probeBytes + probeSegmentCount; total > maxProbeBytes || c.isHTTP10 && !c.isProxied() && total >= len(responseProtocol) {
+	if total := c.probeBytes + probeSegmentCount; total > maxProbeBytes || total >= len(responseProtocol) && c.requiresExactStatusLine() {
 		return false
 	}
 	for range probeSegmentCount {
@@ -76,19 +77,28 @@ func (c *http1Call) sendProbe() (isSent bool) {
 	return true
 }
 
-// getProbeText spares a proxy the interim response: HAProxy 2.6 stalls if it reads one together with 32 KiB of the final
-// response. It accepts any number of spaces before the status, and forwards one.
+// acceptsInterimResponse is false for HTTP/1.0, which has none, and for a proxy: HAProxy 2.6 stalls if it reads one
+// together with 32 KiB of the final response. It accepts any number of spaces before the status, and forwards one.
+func (c *http1Call) acceptsInterimResponse() bool { return !c.isHTTP10 && !c.isProxied() }
+
 func (c *http1Call) getProbeText() string {
-	if c.isProxied() {
+	if !c.acceptsInterimResponse() {
 		return responseProtocol
 	}
 	return continueLine
 }
 
+// requiresExactStatusLine identifies java.net.http.HttpClient with expectContinue. It takes any status line after the first
+// 100 Continue for the final one and then hangs, and it reads the status code at a fixed offset.
+func (c *http1Call) requiresExactStatusLine() bool {
+	headers := c.request.Headers
+	return !c.isProxied() && headers.Has("expect") && strings.HasPrefix(headers.Get("user-agent"), "Java-http-client/")
+}
+
 // finishProbes returns what the status line of the final response must begin with, which is never empty.
 func (c *http1Call) finishProbes() string {
 	if c.probeBytes >= len(responseProtocol) {
-		if c.isProxied() {
+		if !c.acceptsInterimResponse() {
 			return " "
 		}
 		c.finishInterimResponse()
