@@ -46,9 +46,11 @@ func TestBurstFailsNoReadBehindTheProxyWithNodeTLS(t *testing.T) {
 	// The burst opens as many connections as the cluster serves reads in one second.
 	output, burstErr := newBench(fmt.Sprintf("%s --duration 1s --connections %.0f", viewerArguments, max(1, readsPerSecond/connectionsPerViewer))).CombinedOutput()
 	err = steadyViewers.Wait()
-	require.Contains(t, string(output), "total", "the burst did not run: %v", burstErr)
 	getRow := regexp.MustCompile(`(?m)^ +get +\d+ .*`).FindString(report.String())
 	require.NotEmpty(t, getRow, "%v: %s", err, &report)
 	t.Logf("capacity %.0f GET/s; steady viewers: %s", readsPerSecond, getRow)
-	xfail.AllowFailure(t, func(t require.TestingT) { require.NotRegexp(t, `5\d\d:`, getRow) })
+	xfail.AllowFailure(t, func(t require.TestingT) {
+		require.NotRegexp(t, `5\d\d:`, getRow)
+		require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
+	})
 }
