@@ -58,6 +58,8 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 		if err := c.storeCompletion(ctx, write, condition, upload, object, blobs); err != nil {
 			return nil, err
 		}
+	} else if len(parts) > 0 {
+		c.deleteParts(ctx, uploadKey) // The marker may have followed the cleanup by the request that closed the upload.
 	}
 	if !completion.matchesResult(upload) {
 		return nil, fmt.Errorf("%w: it was completed with other parts, or has another size or checksum", ErrNoSuchUpload)

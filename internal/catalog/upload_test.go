@@ -196,6 +196,19 @@ func TestCompletionRacesLeaveAWholeObject(t *testing.T) {
 			resume := r.holdCall(selectWrites("o"), r.complete)
 			return errors.Join(r.complete(), resume())
 		},
+		"second completion deletes the parts before the marker is written": func(r race) error {
+			resume := r.holdCall(selectWrites("m"), r.complete)
+			return errors.Join(r.complete(), resume())
+		},
+		"second completion deletes the parts after they are listed": func(r race) error {
+			listing := r.Hold(testcluster.Replies("List"))
+			first := startCall(r.complete)
+			r.WaitForMessages(listing, 1)
+			listing.Disable()
+			err := r.complete()
+			listing.Release()
+			return errors.Join(err, <-first)
+		},
 		"second completion deletes the parts before they are listed": func(r race) error {
 			listing := r.Hold(testcluster.Requests("List"))
 			first := startCall(r.complete)
