@@ -60,6 +60,7 @@ func NewMemoryWitness() *MemoryWitness { return new(MemoryWitness) }
 const (
 	bootIDPath        = "/proc/sys/kernel/random/boot_id"
 	witnessMagic      = "plenum witness 1\n"
+	historyCopyOffset = 120
 	checkpointsOffset = 128
 	witnessFileSize   = checkpointsOffset + 16*record.MaxMembers
 )
@@ -67,7 +68,9 @@ const (
 // fileWitness is a shared mapping of the history word, then witnessMagic and
 // the boot ID, and the checkpoints. An update of a word is one store instruction, so it cannot be torn.
 type fileWitness struct {
-	history     *atomic.Uint64
+	history *atomic.Uint64
+	// historyCopy differs from history after a release that does not maintain checkpoints has used the file.
+	historyCopy *atomic.Uint64
 	checkpoints *checkpointWords
 }
 
@@ -84,12 +87,17 @@ func NewFileWitness(directory, name string) (Witness, error) {
 	}
 	witness := &fileWitness{
 		history:     (*atomic.Uint64)(unsafe.Pointer(&mapping[0])),
+		historyCopy: (*atomic.Uint64)(unsafe.Pointer(&mapping[historyCopyOffset])),
 		checkpoints: (*checkpointWords)(unsafe.Pointer(&mapping[checkpointsOffset])),
 	}
 	runtime.AddCleanup(witness, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	if label := append([]byte(witnessMagic), bootID...); !bytes.HasPrefix(mapping[8:], label) {
 		clear(mapping)
 		copy(mapping[8:], label)
+	}
+	if history := witness.Load(); history != witness.historyCopy.Load() {
+		clear(mapping[checkpointsOffset:])
+		witness.Store(history)
 	}
 	return witness, nil
 }
@@ -118,6 +126,7 @@ func (w *fileWitness) Load() uint64 {
 
 func (w *fileWitness) Store(history uint64) {
 	w.history.Store(history)
+	w.historyCopy.Store(history)
 	runtime.KeepAlive(w)
 }
 
