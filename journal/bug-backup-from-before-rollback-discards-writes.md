@@ -29,8 +29,8 @@ from a restore of all disks. An ordinary restore of one node is no fork, so late
 | Only the first part | No outage, but the discarded objects and deletes return |
 
 **Remainder.** The first part needs clocks that, at the restore, are not behind the last recovery of the discarded history,
-unless some host has kept its witness. A member keeps its last eight forks; a backup from before them counts as merely old.
-So does one of a history that was discarded by a release without forks, and its numbers are harmless only once each member
+unless some host has kept its witness. A member keeps its last eight forks; see [their eviction](bug-power-losses-evict-fork.md).
+A backup of a history that was discarded by a release without forks counts as merely old, and its numbers are harmless only once each member
 has recovered under this release.
 
 **Tests.** `TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster` in `test/interleaving`, and `TestRestoreSeeds` in

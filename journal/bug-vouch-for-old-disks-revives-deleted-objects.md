@@ -25,8 +25,7 @@ version, so the reply had the new checkpoints without the forks. That call is no
 was no consent to discard what may be last copies. The tester's script expects all nodes to vote without a second vouch,
 and so now times out. With that step added, all 20 objects get 404.
 
-**Remainder.** A deleted object that clients read or copied while the current node was away can have been written again, and
-then stays.
+**Remainder.** See [reads after the vouch](bug-read-after-mistaken-vouch-revives-deleted-objects.md).
 
 **Tests.** `TestCurrentDiskOverrulesVouchForStaleDisks` and `TestReturningMemberReportsLossOnlyAfterVouchForOldDisks` in
 `test/interleaving`.

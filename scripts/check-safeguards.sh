@@ -221,7 +221,7 @@ check_safeguard reserve-incarnation internal/repair/recovery.go \
 check_safeguard wait-for-stale internal/recovery/attempt.go \
 	'a.selectSynced(v, DiskStale) == 0 &&' ''
 check_safeguard keep-above-floor internal/recovery/stale.go \
-	'!hasNewer && local.Version.Time > clockFloor' 'false'
+	'!hasNewer && version.Time > clockFloor' 'false'
 check_safeguard checkpoint internal/repair/gossip.go \
 	'err == nil && local.Voting &&' 'false && local.Voting &&'
 check_safeguard stale-peers internal/repair/peer.go \

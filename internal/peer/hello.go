@@ -47,6 +47,9 @@ func (h *hello) Code(c *wire.Codec) {
 	c.Fixed64(&h.sessionID)
 	wire.Slice(c, &h.settings)
 	h.codeStatus(c)
+	if h.status != nil && c.GetVersion() >= replica.ForkVersion {
+		h.status.Forks.Code(c)
+	}
 	c.SkipRemainder()
 }
 

@@ -46,6 +46,14 @@ func TestHelloOfLaterVersionMayHaveMoreFields(t *testing.T) {
 	require.Equal(t, sent, received)
 }
 
+func TestHelloHasTheForks(t *testing.T) {
+	sent := &hello{versions: replica.SupportedVersions, names: testNames, sender: "a", status: &replica.StatusReply{}}
+	sent.status.Forks.Add(1, replica.Fork{Incarnation: 5, Absent: 1})
+	received, err := decodeHello(sent, sent.versions.Max, slices.Concat(sent.encodeFrame().payload...))
+	require.NoError(t, err)
+	require.Equal(t, sent.status.Forks, received.status.Forks)
+}
+
 func TestNodeWithProtocolVersion1IsRefusedWithUpgradeAdvice(t *testing.T) {
 	server, address := startServer(t, newOptions(1, ""), &stubReplica{})
 	// The hello of version 1: the names "a" and "b", sender "a", recipient "b" and lane 0.

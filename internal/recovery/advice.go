@@ -33,7 +33,8 @@ const startMissingMembers = "start the unreachable members, with empty disks if 
 type Advice struct{ Blocker, NextAction string }
 
 var abandonedDiskAdvice = Advice{
-	"This disk is from a history that the cluster discarded when it was restored, emptied or lost a majority of its disks. " +
+	"This disk is from a history that the cluster discarded when it was restored, emptied or lost a majority of its disks, " +
+		"or is too old to rule that out. " +
 		"It has objects or deletes that the current disks lack, and they are not served.",
 	"Run `plenum vouch --config FILE` on any node to discard those objects and deletes, so that this node copies the current ones. " +
 		"To keep a copy of them, save this node's objects with `plenum export` first. To return the whole cluster " +

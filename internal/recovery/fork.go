@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"slices"
-
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -24,18 +22,34 @@ func (v *View) SelectAbandoned() (members cluster.Set) {
 	return members
 }
 
+// undoesPurge reports whether fork skips the purge with epoch minimum. A fork is final once all its absent members have recovered.
+func undoesPurge(fork *replica.Fork, minimum record.Epoch) bool {
+	return fork.Recovered != fork.Absent && fork.SkipsPurge(minimum)
+}
+
+// SelectVouchedStale returns the members that were vouched for despite a purge in revealed of which status is unaware.
+func SelectVouchedStale(status *replica.StatusReply, revealed *record.Epochs, members cluster.Set) (vouched cluster.Set) {
+	// An emptied disk learns the forks before the fences, however long ago they were resolved.
+	if status.DiskEpoch == (record.Epoch{}) || !RevealsUndonePurge(status.GetGossip(), &status.MinEpochs, revealed) {
+		return 0
+	}
+	for member := range members.All() {
+		for _, fork := range status.Forks.Get(member) {
+			if undoesPurge(&fork, revealed[member]) {
+				vouched |= members &^ fork.Absent
+			}
+		}
+	}
+	return vouched
+}
+
 // FindUndonePurge returns the lowest Fork.Mark of the disks in gossip for which an operator has vouched
-// although they predate a purge in minEpochs. A fork is final once all its absent members have recovered.
+// although they predate a purge in minEpochs.
 func FindUndonePurge(gossip *replica.Gossip, minEpochs *record.Epochs) (mark uint64, found bool) {
 	for member := range gossip.Forks {
 		for _, fork := range gossip.Forks.Get(member) {
-			if !fork.SkipsPurge(minEpochs[member]) || found && mark <= fork.Mark {
-				continue
-			}
-			for absent := range fork.Absent.All() {
-				if gossip.Checkpoints[absent].Incarnation < fork.Incarnation {
-					mark, found = fork.Mark, true
-				}
+			if undoesPurge(&fork, minEpochs[member]) && (!found || fork.Mark < mark) {
+				mark, found = fork.Mark, true
 			}
 		}
 	}
@@ -59,7 +73,7 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) {
 	for member := range other.Forks {
 		for _, fork := range other.Forks.Get(member) {
 			if fork.Absent.Contains(self) && fork.SkipsCheckpoint(s.Gossip.Checkpoints[member]) &&
-				!slices.Contains(s.Gossip.Forks.Get(member), fork) {
+				!s.Gossip.Forks.Contains(member, fork.Incarnation) {
 				old.Add(member)
 			}
 		}
@@ -72,7 +86,7 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) {
 
 // newDataLoss returns a loss of members that is pending after previous, whatever now is.
 func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) replica.DataLoss {
-	return replica.DataLoss{DetectedAt: max(now, previous.AcknowledgedAt+1), Members: members}
+	return replica.DataLoss{DetectedAt: max(now, previous.DetectedAt+1, previous.AcknowledgedAt+1), Members: members}
 }
 
 // planFork returns the fork that completion makes, or the zero Fork if the cluster has kept
@@ -90,7 +104,9 @@ func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
 	case DiskIntact:
 		isFork = local.Forks != a.InitialForks
 	case DiskRolledBack:
-		isFork = completion.DataLoss.IsPending() || local.DataLoss.IsPending() || local.DataLoss.DetectedAt > local.Forks[v.Self][0].Mark
+		// A loss without any fork is from a release whose voters did not record VoterLossTimes.
+		isFirstSinceLoss := local.VoterLossTimes[v.Self] < local.DataLoss.DetectedAt && local.Forks != replica.Forks{}
+		isFork = completion.DataLoss.IsPending() || isFirstSinceLoss
 	}
 	if !isFork {
 		return replica.Fork{}

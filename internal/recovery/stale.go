@@ -66,6 +66,13 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 	if isMajorityLost {
 		holders = v.GetPeers() &^ v.Select(DiskStale)
 	}
+	self := v.States[v.Self].Status
+	mark, isPurgeUndone := FindUndonePurge(self.GetGossip(), &self.MinEpochs)
+	isPurgeUndone = isPurgeUndone && self.DiskEpoch == record.Epoch{}
+	version := local.Version
+	if written := local.GetWriteVersion(); isPurgeUndone && written.Time < mark && mark <= version.Time {
+		version = written // A reproposal since the fork supersedes no write that the fork has hidden.
+	}
 	var hasNewer, hasIntactNewer, hasOlder bool
 	var clockFloor uint64
 	uncountable := cluster.NewSet(v.Self)
@@ -74,7 +81,9 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		switch {
 		case entry.Version == local.Version || entry.Suspect == local.Version:
 			return VerdictKeep
-		case local.Version.Less(entry.Version):
+		case !version.IsZero() && (entry.Version == version || entry.Suspect == version):
+			return VerdictKeep
+		case version.Less(entry.Version):
 			hasNewer, hasIntactNewer = true, hasIntactNewer || !entry.Damaged
 			if entry.Damaged {
 				uncountable.Add(member)
@@ -85,9 +94,8 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		}
 		clockFloor = max(clockFloor, v.States[member].Status.ClockFloor)
 	}
-	self := v.States[v.Self].Status
 	// A purge that a fork has undone says nothing about the writes after that fork.
-	if mark, found := FindUndonePurge(self.GetGossip(), &self.MinEpochs); found && self.DiskEpoch == (record.Epoch{}) {
+	if isPurgeUndone {
 		clockFloor = min(clockFloor, mark-1)
 	}
 	isAbandoned := isAbandoned(v.Self, self, &self.Forks)
@@ -96,7 +104,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		return VerdictWait
 	case isAbandoned:
 		return VerdictDrop
-	case !hasNewer && local.Version.Time > clockFloor:
+	case !hasNewer && version.Time > clockFloor:
 		return VerdictKeep // It is newer than every purged tombstone.
 	case isMajorityLost && !hasNewer && (hasOlder || local.Tombstone):
 		return VerdictKeep // A purge would have removed the older record, and a tombstone revives nothing.

@@ -30,6 +30,10 @@ func (r *Repairer) runGossip(ctx context.Context) {
 			gossip.Merge(view.States[member].Status.GetGossip())
 		}
 		local, err := r.mergeGossip(ctx, &gossip)
+		if err == nil && local.VoterLossTimes[view.Self] < local.DataLoss.DetectedAt && local.Voting {
+			gossip.VoterLossTimes[view.Self] = local.DataLoss.DetectedAt
+			local, err = r.mergeGossip(ctx, &gossip)
+		}
 		if err == nil && local.Voting && (checkpointed == nil || *checkpointed != local.Digest) {
 			if err = r.local.AdvanceCheckpoint(ctx); err == nil {
 				checkpointed = &local.Digest

@@ -26,10 +26,15 @@ func (h HandshakeCheck) GetStatus() *replica.StatusReply {
 // this member has seen. Every reply of this member then voids that voter's replies, also
 // in the voter's own quorums, and makes it recover.
 func (h HandshakeCheck) CheckStatus(member int, status, known *replica.StatusReply) {
+	// Otherwise member could write back what it reads from a vouched peer that has yet to connect to this member.
+	var superseding record.Incarnations
+	for vouched := range recovery.SelectVouchedStale(status, &known.MinEpochs, h.Cluster.GetConfiguration().Members).All() {
+		superseding[vouched] = status.Incarnations[vouched] + 1
+	}
+	h.Cluster.Local.ObserveIncarnations(&superseding)
 	if !status.Voting || recovery.ClassifyDisk(member, status, known) != recovery.DiskStale {
 		return
 	}
-	var superseding record.Incarnations
 	superseding[member] = status.Incarnation + 1
 	h.Cluster.Local.ObserveIncarnations(&superseding)
 	if known.Incarnations[member] <= status.Incarnation {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// forkVersion is the first protocol version whose gossip has forks.
-	forkVersion = 4
+	// ForkVersion is the first protocol version whose gossip has forks.
+	ForkVersion = 4
 	// maxForkCount is the number of forks that the gossip keeps for each member.
 	maxForkCount = 8
 )
@@ -26,6 +26,8 @@ type Fork struct {
 	Mark uint64
 	// Absent has the members that an operator's assertion left out of the recovery.
 	Absent cluster.Set
+	// Recovered has the members of Absent that have recovered since. Only this field changes.
+	Recovered cluster.Set
 }
 
 // SkipsCheckpoint reports whether checkpoint is one of the discarded states.
@@ -45,6 +47,7 @@ func (f *Fork) Code(c *wire.Codec) {
 	wire.Int(c, &f.Incarnation)
 	wire.Int(c, &f.Mark)
 	codeMembers(c, &f.Absent)
+	codeMembers(c, &f.Recovered)
 }
 
 // Forks has the latest forks of each member, by descending Incarnation.
@@ -58,11 +61,29 @@ func (f *Forks) Get(member int) []Fork {
 	return f[member][:]
 }
 
-// Add inserts fork, unless member has one with that Incarnation.
+// Contains reports whether member has a fork with incarnation.
+func (f *Forks) Contains(member int, incarnation uint64) bool {
+	return slices.ContainsFunc(f.Get(member), func(fork Fork) bool { return fork.Incarnation == incarnation })
+}
+
+// MarkRecovered adds recovered to Fork.Recovered in each fork from which it was absent.
+func (f *Forks) MarkRecovered(recovered int) {
+	for member := range f {
+		for index, fork := range f.Get(member) {
+			f[member][index].Recovered |= fork.Absent & cluster.NewSet(recovered)
+		}
+	}
+}
+
+// Add inserts fork, or merges it into the one of member with that Incarnation.
 func (f *Forks) Add(member int, fork Fork) {
 	forks := f[member][:]
 	index := slices.IndexFunc(forks, func(other Fork) bool { return other.Incarnation <= fork.Incarnation })
-	if index >= 0 && forks[index].Incarnation != fork.Incarnation {
+	switch {
+	case index < 0:
+	case forks[index].Incarnation == fork.Incarnation:
+		forks[index].Recovered |= fork.Recovered
+	default:
 		copy(forks[index+1:], forks[index:])
 		forks[index] = fork
 	}
@@ -77,8 +98,12 @@ func (f *Forks) Merge(other *Forks) {
 	}
 }
 
-// IsAbandoned reports whether a fork of member has discarded its disk with checkpoint.
+// IsAbandoned reports whether a fork of member has discarded its disk with checkpoint,
+// or an evicted one may have.
 func (f *Forks) IsAbandoned(member int, checkpoint record.Epoch) bool {
+	if checkpoint != (record.Epoch{}) && checkpoint != f[member][0].Checkpoint && checkpoint.Less(f[member][maxForkCount-1].Checkpoint) {
+		return true
+	}
 	return slices.ContainsFunc(f.Get(member), func(fork Fork) bool { return fork.SkipsCheckpoint(checkpoint) })
 }
 

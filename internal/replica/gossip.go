@@ -11,10 +11,14 @@ import (
 type Gossip struct {
 	Incarnations record.Incarnations
 	// Checkpoints has the highest known StatusReply.Checkpoint of each member.
-	Checkpoints record.Epochs
-	DataLoss    DataLoss
-	Forks       Forks
+	Checkpoints    record.Epochs
+	DataLoss       DataLoss
+	Forks          Forks
+	VoterLossTimes LossTimes
 }
+
+// LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter.
+type LossTimes = record.Incarnations
 
 // Merge raises each field of g to that of other.
 func (g *Gossip) Merge(other *Gossip) {
@@ -22,6 +26,7 @@ func (g *Gossip) Merge(other *Gossip) {
 	g.Checkpoints.Merge(&other.Checkpoints)
 	g.DataLoss.Merge(other.DataLoss)
 	g.Forks.Merge(&other.Forks)
+	g.VoterLossTimes.Merge(&other.VoterLossTimes)
 }
 
 // Includes reports whether merging other would leave g unchanged.
@@ -36,8 +41,9 @@ func (g *Gossip) Code(c *wire.Codec) {
 	g.Incarnations.Code(c)
 	g.Checkpoints.Code(c)
 	g.DataLoss.Code(c)
-	if c.GetVersion() >= forkVersion {
+	if c.GetVersion() >= ForkVersion {
 		g.Forks.Code(c)
+		g.VoterLossTimes.Code(c)
 	}
 }
 

@@ -22,11 +22,12 @@ type StatusReply struct {
 	// MinEpochs has, for each member, the lowest epoch that this one accepts.
 	MinEpochs record.Epochs
 	// Checkpoint rises after each change that the member makes as a voter.
-	// Checkpoints, DataLoss and Forks are those of its Gossip.
-	Checkpoint  record.Epoch
-	Checkpoints record.Epochs
-	DataLoss    DataLoss
-	Forks       Forks
+	// Checkpoints, DataLoss, Forks and VoterLossTimes are those of its Gossip.
+	Checkpoint     record.Epoch
+	Checkpoints    record.Epochs
+	DataLoss       DataLoss
+	Forks          Forks
+	VoterLossTimes LossTimes
 	// Mark is above the Time of every proposal that the member has answered.
 	Mark uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
@@ -68,7 +69,9 @@ type StatusReply struct {
 
 // GetGossip returns what the member knows about all members.
 func (r *StatusReply) GetGossip() *Gossip {
-	return &Gossip{Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss, Forks: r.Forks}
+	return &Gossip{
+		Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss, Forks: r.Forks, VoterLossTimes: r.VoterLossTimes,
+	}
 }
 
 // HasSpaceFor reports whether the member accepts a new object whose body has size bytes.
@@ -83,8 +86,9 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	r.Checkpoint.Code(c)
 	r.Checkpoints.Code(c)
 	r.DataLoss.Code(c)
-	if c.GetVersion() >= forkVersion {
+	if c.GetVersion() >= ForkVersion {
 		r.Forks.Code(c)
+		r.VoterLossTimes.Code(c)
 	}
 	wire.Int(c, &r.Mark)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)

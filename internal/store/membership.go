@@ -244,7 +244,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
-		IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
+		VoterLossTimes: m.Gossip.VoterLossTimes, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),

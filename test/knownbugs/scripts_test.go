@@ -35,8 +35,6 @@ type script struct {
 }
 
 var scripts = []script{
-	{name: "power-losses-evict-fork"},
-	{name: "read-after-mistaken-vouch-revives-deleted-objects", arguments: []string{"--lagging"}, dependsOnTiming: true},
 	{name: "one-reboot-beside-dead-nodes"},
 	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
 }

@@ -25,7 +25,8 @@ func (m *MemberState) Code(c *wire.Codec) {
 	wire.Int(c, &m.ClockFloor)
 	hasMark, hasCheckpoints := m.Mark != 0, m.Gossip.Checkpoints != record.Epochs{}
 	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
-	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks)
+	hasLossTimes := m.Gossip.VoterLossTimes != replica.LossTimes{}
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes)
 	if hasMark {
 		wire.Int(c, &m.Mark)
 	}
@@ -38,6 +39,9 @@ func (m *MemberState) Code(c *wire.Codec) {
 	}
 	if hasForks {
 		m.Gossip.Forks.Code(c)
+	}
+	if hasLossTimes {
+		m.Gossip.VoterLossTimes.Code(c)
 	}
 	m.Scrub.Code(c)
 }

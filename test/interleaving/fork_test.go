@@ -1,0 +1,198 @@
+package interleaving
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/repair"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+	"plenum/test/xfail"
+)
+
+// A keeps its disk in a loss of B and C. Replacing a disk afterwards discards nothing.
+func TestReplacedDiskAfterPastLossKeepsBackupValid(t *testing.T) {
+	t.Parallel()
+	for _, member := range []int{nodeA, nodeB} {
+		runScript(t, 3, func(s *script) {
+			s.write(nodeA, key, "old")
+			s.requireFinalValue(key, "old")
+			time.Sleep(2 * time.Minute)
+			s.Nodes[nodeB].WipeDisk()
+			s.Nodes[nodeC].WipeDisk()
+			s.Nodes[nodeB].Start()
+			s.Nodes[nodeC].Start()
+			s.requireFinalValue(key, "old")
+			require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
+			time.Sleep(checkpointTime)
+			backup := s.Nodes[member].CopyDisk()
+			s.Nodes[member].WipeDisk()
+			s.Nodes[member].Start()
+			s.requireFinalValue(key, "old")
+			s.write(nodeC, key, "new")
+
+			s.rebootFrom(member, backup)
+			s.StartRepair()
+			require.False(s.t, s.followAdvice())
+			s.requireFinalValue(key, "new")
+		})
+	}
+}
+
+func TestDiscardedHistoryStaysDiscardedAfterItsForkIsEvicted(t *testing.T) {
+	t.Parallel()
+	for _, restored := range [][]int{{nodeA}, {nodeA, nodeB, nodeC}} {
+		runScript(t, 3, func(s *script) {
+			first := s.copyDisks(restored)
+			s.write(nodeA, key, "discarded")
+			s.requireFinalValue(key, "discarded")
+			time.Sleep(checkpointTime)
+			second := s.Nodes[nodeA].CopyDisk()
+			s.returnClusterTo(first)
+			for range 10 {
+				s.rebootAll()
+				s.requireFinalValue(key, absent)
+			}
+
+			s.rebootFromCopies([]testcluster.Disk{second})
+			require.True(s.t, s.followAdvice())
+			s.requireFinalValue(key, absent)
+		})
+	}
+}
+
+// The incarnation of C exceeds those that A and B take at the vouch.
+func TestCurrentDiskOverrulesVouchWithSlowClocks(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "deleted")
+		disks := s.copyDisks([]int{nodeA, nodeB})
+		time.Sleep(time.Minute)
+		s.rebootFrom(nodeC, s.Nodes[nodeC].CopyDisk())
+		s.write(nodeA, key, absent)
+		s.requireFinalValue(key, absent)
+		s.Nodes[nodeA].SetClockOffset(-time.Hour)
+		s.Nodes[nodeB].SetClockOffset(-time.Hour)
+		s.vouchForCopies(disks)
+
+		s.Nodes[nodeC].Start()
+		s.StartRepair()
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/after-vouch", "after")
+	})
+}
+
+// The copy of B lacks the writes, so reads after the vouch repropose them under new versions.
+func TestCurrentDiskOverrulesReproposalsAfterVouch(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		keys := []string{key, "o/overwritten", "o/unchanged"}
+		for _, key := range keys {
+			s.writeOnly(nodeA, key, "old", nodeA, nodeC)
+		}
+		original := s.getLocalEntry(nodeA, key).Version
+		disks := s.copyDisks([]int{nodeA, nodeB})
+		s.write(nodeA, key, absent)
+		s.write(nodeA, "o/overwritten", "new")
+		s.requireFinalValue(key, absent)
+		s.vouchForCopies(disks)
+		for _, key := range keys {
+			s.requireRead(nodeA, key, "old")
+		}
+		require.NotEqual(s.t, original, s.getLocalEntry(nodeA, key).Version)
+
+		s.Nodes[nodeC].Start()
+		s.StartRepair()
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/overwritten", "new")
+		s.requireFinalValue("o/unchanged", "old")
+		s.requireFinalValue("o/after-vouch", "after")
+	})
+}
+
+// C has kept its witness, so it votes at once. It has had a handshake only with B, and no status poll.
+func TestReadAfterVouchWritesNoDeletedObjectToCurrentDisk(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "deleted")
+		disks := s.copyDisks([]int{nodeA, nodeB})
+		s.write(nodeA, key, absent)
+		s.requireFinalValue(key, absent)
+		current := s.Nodes[nodeC].TakeSnapshot()
+		s.vouchForCopies(disks)
+		time.Sleep(checkpointTime)
+		s.StopRepair()
+
+		s.Nodes[nodeC].RestoreSnapshot(current)
+		s.Nodes[nodeC].Start()
+		check := repair.HandshakeCheck{Cluster: s.Nodes[nodeC].GetView(), Logger: slog.New(slog.DiscardHandler)}
+		check.CheckStatus(nodeB, s.Nodes[nodeB].GetStatus(), check.GetStatus())
+		require.Greater(s.t, check.GetStatus().Incarnations[nodeA], s.Nodes[nodeA].GetStatus().Incarnation)
+		time.Sleep(startDelay)
+		s.requireReadOrRefusal(key, absent, nodeC)
+		require.Zero(s.t, s.getLocalEntry(nodeC, key).Version)
+		s.StartRepair()
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/after-vouch", "after")
+	})
+}
+
+// Without a purge since the copies, no disk becomes stale, and the higher version wins.
+func TestReproposalAfterVouchWithoutPurgeReplacesNoWrite(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.writeOnly(nodeA, key, "old", nodeA, nodeC)
+		disks := s.copyDisks([]int{nodeA, nodeB})
+		s.write(nodeA, key, "new")
+		s.requireFinalValue(key, "new")
+		time.Sleep(checkpointTime)
+		s.vouchForCopies(disks)
+		s.requireRead(nodeA, key, "old")
+
+		s.Nodes[nodeC].Start()
+		s.StartRepair()
+		s.followAdvice()
+		s.requireDataLossReport(true)
+		value, err := s.tryRead(nodeC, key)
+		require.NoError(s.t, err)
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, "new", value) })
+	})
+}
+
+// No message carries forks, so the peers know as little about the restore of A as under a release without forks.
+func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		first := s.copyDisks([]int{nodeA})
+		s.write(nodeA, key, "discarded")
+		s.requireFinalValue(key, "discarded")
+		time.Sleep(checkpointTime)
+		second := s.copyDisks([]int{nodeA})
+		var requestMutex sync.Mutex // The calls to all peers share one request.
+		s.Drop(func(m *testcluster.Message) bool {
+			requestMutex.Lock()
+			defer requestMutex.Unlock()
+			if gossip, ok := m.Request.(*replica.Gossip); ok && gossip.Forks != (replica.Forks{}) {
+				gossip.Forks = replica.Forks{}
+			}
+			if status, ok := m.Reply.(*replica.StatusReply); ok && status != nil {
+				status.Forks = replica.Forks{}
+			}
+			return false
+		})
+		s.returnClusterTo(first)
+
+		s.rebootFromCopies(second)
+		s.followAdvice()
+		value, err := s.tryRead(nodeA, key)
+		require.NoError(s.t, err)
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, absent, value) })
+	})
+}
