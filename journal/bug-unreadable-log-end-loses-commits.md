@@ -9,6 +9,11 @@ reads of the last segment with `EIO`. The node started as "Healthy" without 11 a
 and how to accept the loss. A member of a cluster starts, but counts as rolled back, so a permanently bad sector needs no operator. The same holds
 for the bodies of the last frame, whose failed check used to erase that frame.
 
-**Test.** `TestUnreadableEndOfTheLogIsNotTakenForATornCommit` in `internal/store`.
+A second model tester failed each read of a start in turn, and 3 of 27 still erased the last frame: its second read reported a device error as a wrong
+checksum. That read, and the one of the continuation marker, now count too.
+
+**Remainder,** from reading: a member that crashes between such an error and its first commit forgets that it is rolled back.
+
+**Tests.** `TestOneReadErrorAtAStartLosesNoCommit` and `TestUnreadableEndOfTheLogIsNotTakenForATornCommit` in `internal/store`.
 
 **Cost.** A single node with a bad sector in the log that it must replay needs an operator.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
 func TestOneReadErrorAtAStartLosesNoCommit(t *testing.T) {
@@ -45,6 +43,6 @@ func TestOneReadErrorAtAStartLosesNoCommit(t *testing.T) {
 			require.True(t, wasInjected || h.lookup(last.Key).Version == last.Version, "a start without a fault lost the commit")
 			h.kill()
 		}
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, losingIndexes) })
+		require.Empty(t, losingIndexes)
 	})
 }

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -62,8 +63,9 @@ func (l *Log) FindEndProblem(end Position) (string, error) {
 	}
 	defer file.Close()
 	marker := make([]byte, FrameHeaderSize)
-	if _, err := file.ReadAt(marker, end.Offset); err != nil && !filesystem.IsDamage(err) {
-		return "", err
+	if _, err := file.ReadAt(marker, end.Offset); err != nil {
+		err = cmp.Or(l.noteReadError(end.Segment, end.Offset+FrameHeaderSize, err), ignoreDamage(err))
+		return l.findUnreadableEnd(end), err
 	}
 	if !bytes.Equal(marker, l.encodeContinuation(end)) {
 		return "", nil

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -132,12 +133,14 @@ func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error)
 
 // findFrame returns the intact frame with that commit number which ends at end, or nil.
 // It searches backward, and so reads no earlier frame if it finds this one.
-func (l *Log) findFrame(commit, segment uint64, end int64) (*Frame, error) {
-	file, err := l.directory.FS.Open(l.GetSegmentPath(segment))
+func (l *Log) findFrame(commit, segment uint64, end int64) (_ *Frame, failure error) {
+	opened, err := l.directory.FS.Open(l.GetSegmentPath(segment))
 	if err != nil {
-		return nil, ignoreDamage(err)
+		return nil, cmp.Or(l.noteReadError(segment, end, err), ignoreDamage(err))
 	}
-	defer file.Close()
+	defer opened.Close()
+	file := &scannedSegment{ReaderAt: opened, log: l, number: segment}
+	defer func() { failure = cmp.Or(file.failure, failure) }()
 	prefix, window := binary.LittleEndian.AppendUint64([]byte(frameMagic), commit), make([]byte, searchWindowBytes)
 	for searchEnd := end; searchEnd >= int64(len(prefix)); {
 		start := max(0, searchEnd-searchWindowBytes)
