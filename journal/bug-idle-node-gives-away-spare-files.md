@@ -15,5 +15,7 @@ runs only if it frees more than a spare file. An idle node then writes nothing.
 and compaction leave the last two files to starts. After those, the error of the start names the remedy.
 
 **Test.** `TestIdleNodeKeepsItsSpareFilesFromAProgramThatFillsTheDisk` in `test/interleaving`.
+`TestNodeKeepsStartingBesideAProgramThatFillsTheDisk` shows what remains, and is expected to fail. Its program takes the free space at
+each sync. One that took it only between starts did not stop any of 48 starts.
 
 **Cost.** On such a disk, the first write after 5 s takes one more round trip and sync, and a restart repeats part of the scrub.

@@ -17,5 +17,6 @@ up forever. A rebuild at the upgrade takes each node out of service for its dura
 **What remains.** A read that first fails between that check and the end of the compaction still causes the panic. No data is lost then.
 
 **Test.** `TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics` in `internal/store`.
+`TestTableCorruptedDuringTheUpgradeCompactionCausesNoPanic` shows the remaining panic in a child process, and is expected to fail.
 
 **Cost.** One read and at most one rewrite of the version index after the upgrade, in the background.

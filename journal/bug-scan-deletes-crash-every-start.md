@@ -22,6 +22,8 @@ format, and makes every blob check consult the entries.
 
 **Tests.** `TestConcurrentDeletesOfScansAreDividedIntoBoundedCommits`, `TestReplayDividesTheReferencesOfAnOversizedFrame` and
 `TestFailureOfALaterCommitKeepsTheBodiesOfAnEarlierOne` in `internal/store`.
+`TestDeleteObjectsWithManyPartsSucceedsWithSlowCommits` in `test/interleaving` shows the 503 described below, and is expected to fail.
+It emulates busy CPUs with 1.5 s of virtual time for each commit.
 
 **Cost.** Such a request is no longer one commit on each member; a DeleteObjects that fails had no atomic outcome before either. It takes
 one sync for each 25 scans of 1,024 parts with keys of 80 bytes. One that needs over 10 s gets 503, and its deletes continue.
