@@ -135,8 +135,8 @@ func (s *Store) mountBodyDisks() (truncations []bodies.Truncation, err error) {
 }
 
 func (s *Store) saveMounts() error {
-	s.mountsMutex.Lock()
-	defer s.mountsMutex.Unlock()
+	s.mountsMutex <- struct{}{}
+	defer func() { <-s.mountsMutex }()
 	mounts := s.bodies.ListMounts()
 	if slices.Equal(mounts, s.savedMounts) {
 		return nil

@@ -109,7 +109,8 @@ type Store struct {
 	// bodyDirectories is set once the disks are mounted.
 	bodyDirectories []*bodyDirectory
 	// mountsMutex guards savedMounts, the content of the file bodyDisksName.
-	mountsMutex sync.Mutex
+	// It is a channel because it is held during a write, and a wait for a sync.Mutex stops virtual time.
+	mountsMutex chan struct{}
 	savedMounts []bodies.MountRecord
 	// unmarkedMountCount is the result of GetMountCount that unmarkRestoredBlobs has acted on.
 	unmarkedMountCount int
@@ -151,7 +152,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.committer.recentChanges = recycle.MakeTable[[4]recentChange](int(s.options.MemTableBytes / 1024))
 	s.committer.pending = map[string]int{}
-	s.offline = isOffline
+	s.offline, s.mountsMutex = isOffline, make(chan struct{}, 1)
 	s.tiles = tilecache.New(s.options.TileCacheBytes)
 	s.createFileSets()
 	return s
