@@ -41,5 +41,10 @@ func TestAdmittedBurstOfLargeTilesIsStored(t *testing.T) {
 		require.NotEmpty(t, listedKeys)
 		require.ElementsMatch(t, slices.DeleteFunc(storedKeys, func(key string) bool { return key == "" }), listedKeys)
 		requireBody(t, buckets[1], listedKeys[0], string(body))
+		for index := range storedKeys {
+			if key := fmt.Sprint(prefix, index); !slices.Contains(listedKeys, key) {
+				require.NoError(t, buckets[0].Put(t.Context(), key, body), "a refused PUT after the burst")
+			}
+		}
 	}
 }
