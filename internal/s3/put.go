@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"net/url"
 	"strings"
 
@@ -124,5 +125,18 @@ func (x *exchange) selectCopyBytes(object *catalog.Object, _ bool) (catalog.Rang
 		return selected, codeInvalidRequest.newError("the source has %d bytes, and the limit of one copy is %d", selected.Length, maxUploadBytes)
 	}
 	// CopyObject holds a tile in memory, as PutObject does, and streams or shares larger content.
-	return selected, x.admitCopy(min(selected.Length, maxTileBytes))
+	err = x.admitCopy(min(selected.Length, maxTileBytes))
+	if err == nil && x.isBlobUpload(selected.Length) {
+		x.keepClientWaiting()
+	}
+	return selected, err
+}
+
+// keepClientWaiting lets a copy last longer than the client's read timeout. The response must have no headers yet.
+func (x *exchange) keepClientWaiting() {
+	x.addHeader("Content-Type", xmlContentType)
+	x.addHeader(requestIDHeader, x.requestID)
+	x.addCORSHeaders()
+	x.request.KeepClientWaiting(x.responseHeaders, []byte(xml.Header))
+	x.responseHeaders = nil
 }

@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	xmlNamespace = "http://s3.amazonaws.com/doc/2006-03-01/"
-	ownerName    = "plenum"
-	storageClass = "STANDARD"
-	nullVersion  = "null"
+	xmlNamespace   = "http://s3.amazonaws.com/doc/2006-03-01/"
+	xmlContentType = "application/xml"
+	ownerName      = "plenum"
+	storageClass   = "STANDARD"
+	nullVersion    = "null"
 )
 
 // xmlDocument builds a response. encoding/xml is unsuitable because it replaces
@@ -99,5 +100,5 @@ func (d *xmlDocument) addOwner(name string) {
 
 func (x *exchange) setXML(document *xmlDocument) {
 	document.closeElement(document.root)
-	x.setBody("application/xml", document.buffer)
+	x.setBody(xmlContentType, document.buffer)
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"plenum/internal/sigv4"
 )
 
 // clientPollInterval bounds the time for which Request.WatchClient misses a disconnect.
@@ -20,6 +22,11 @@ type protocol interface {
 	isClientGone() bool
 	// abortResponse ends a blocked write of the body, unless the socket itself is blocked.
 	abortResponse()
+	// allowsUnknownLength reports whether a client can tell a whole body without a length from a truncated one.
+	allowsUnknownLength() bool
+	// sendEarlyHeaders and sendEarlyData write an earlyResponse.
+	sendEarlyHeaders(headers sigv4.Fields)
+	sendEarlyData(data []byte) error
 }
 
 // call is the state of one request that does not depend on the HTTP version. It is reused.
@@ -34,6 +41,8 @@ type call struct {
 	response  Response
 	reader    bodyReader
 	sender    sender
+	// early is nil unless the handler has called Request.KeepClientWaiting.
+	early *earlyResponse
 	// isBusy means that the request exempts its connection from eviction.
 	isBusy bool
 	// isDelayedByProxy means that the request has delayedHeader.
@@ -61,7 +70,9 @@ func (c *call) begin(socket *socket) {
 
 // runHandler sets c.response.
 func (c *call) runHandler() {
+	c.early = nil
 	c.response = c.handler.HandleRequest(&c.request)
+	c.stopEarlyResponse()
 	c.watchMutex.Lock()
 	defer c.watchMutex.Unlock()
 	if c.cancelWork != nil {

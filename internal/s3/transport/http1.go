@@ -237,6 +237,11 @@ func hasContentLength(header *fasthttp.RequestHeader) bool {
 
 func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	response := &ctx.Response
+	if c.early != nil {
+		c.finishEarlyResponse()
+		response.SetConnectionClose()
+		return
+	}
 	// Clients expose the case of x-amz-meta- names.
 	response.Header.DisableNormalizing()
 	response.SetStatusCode(c.response.Status)

@@ -288,13 +288,21 @@ func (c *http2Call) finishStream() error {
 	return err
 }
 
-func (c *http2Call) writeResponse() error {
-	response, header := &c.response, c.writer.Header()
+func (c *http2Call) addHeaders(fields sigv4.Fields) {
+	header := c.writer.Header()
 	// A nil Content-Type keeps net/http from guessing one.
 	header["Server"], header["Content-Type"] = []string{serverName}, nil
-	for _, field := range response.Headers {
+	for _, field := range fields {
 		header[field.Name] = append(header[field.Name], field.Value)
 	}
+}
+
+func (c *http2Call) writeResponse() error {
+	if c.early != nil {
+		return c.sendEarlyResult()
+	}
+	response, header := &c.response, c.writer.Header()
+	c.addHeaders(response.Headers)
 	if response.Status != http.StatusNoContent && response.Status != http.StatusNotModified {
 		header["Content-Length"] = []string{strconv.FormatInt(response.ContentLength, 10)}
 	}

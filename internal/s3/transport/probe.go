@@ -35,7 +35,7 @@ func (c *http1Call) isClientDisconnected(mayWait WaitPolicy) bool {
 		return true
 	}
 	start := time.Now()
-	if !c.waitForAcknowledgement(maxQueuedBytes, start, mayWait) || !c.sendProbe() {
+	if !c.waitForAcknowledgement(maxQueuedBytes, start, mayWait) || !c.sendProbeOrSpaces() {
 		return true
 	}
 	if mayHideClose {
