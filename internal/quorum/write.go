@@ -94,6 +94,8 @@ type Write struct {
 	pendingCommit
 	keys       []string
 	operations []register.Operation
+	// replacementCosts is the result of estimateReplacementCosts.
+	replacementCosts map[string]int
 }
 
 // BeginWrite proposes a version for each of writeKeys to a majority, and reads
@@ -117,6 +119,7 @@ func (c *Coordinator) beginWrite(ctx context.Context, writeKeys, readKeys []stri
 		return nil, err
 	}
 	w.Values, w.HasFoundLiveRecord = values[len(writeKeys):], len(writeKeys) > 0 && values[0].isWinnerLive
+	w.replacementCosts = estimateReplacementCosts(values[:len(writeKeys)])
 	return w, nil
 }
 
@@ -156,6 +159,14 @@ func (w *Write) Commit(ctx context.Context, guard *record.KeyVersion, items []re
 	if err := w.checkClient(ctx); err != nil {
 		return err
 	}
+	if guard == nil && len(w.replacementCosts) > 0 {
+		return w.commitInSteps(ctx, items)
+	}
+	return w.commitItems(ctx, guard, items)
+}
+
+// commitItems is Commit in one request, after the check of the client.
+func (w *Write) commitItems(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error {
 	operations := make([]*register.Operation, len(items))
 	for index := range items {
 		if item := &items[index]; item.Version.IsZero() {

@@ -15,7 +15,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // writeMultipartObjects stores objects with keys of the maximum size, and returns the keys.
@@ -41,7 +40,7 @@ func (s catalogScript) writeMultipartObjects(objectCount, partCount int) (keys [
 	return keys
 }
 
-// All commits of one DeleteObjects share one timeout. Virtual time omits CPU time, so commitDuration emulates busy CPUs.
+// The commits of one DeleteObjects together exceed the timeout of a write. Virtual time omits CPU time, so commitDuration emulates busy CPUs.
 // The long keys make 32 objects take 8 commits; 1,000 objects with keys of 80 bytes take about 40.
 func TestDeleteObjectsWithManyPartsSucceedsWithSlowCommits(t *testing.T) {
 	const objectCount, partCount, commitDuration = 32, 1000, 1500 * time.Millisecond
@@ -62,10 +61,6 @@ func TestDeleteObjectsWithManyPartsSucceedsWithSlowCommits(t *testing.T) {
 			return err
 		}
 		require.NoError(s.t, deleteObjects(s.writeMultipartObjects(objectCount, 1)))
-		err := deleteObjects(s.writeMultipartObjects(objectCount, partCount))
-		if err != nil {
-			require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
-		}
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(s.t, deleteObjects(s.writeMultipartObjects(objectCount, partCount)))
 	})
 }
