@@ -2,11 +2,13 @@ package repair_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
@@ -27,6 +29,18 @@ func (h *harness) replaceBodyDisk(member int) int64 {
 	node.BodyDisks[1].Replace()
 	node.Start()
 	return int64(node.BodyDisks[1].GetStatus().LostRecordCount)
+}
+
+// startRecoveryWithAllPeers starts the repair of member, and delays its recovery until it has the status of each peer.
+// Its first donor is then the next member. Otherwise it may be any peer of the first majority that answers.
+func (h *harness) startRecoveryWithAllPeers(member int) {
+	reservations := h.Hold(testcluster.Requests("MergeGossip").From(member))
+	defer reservations.Release()
+	h.Nodes[member].StartRepair()
+	h.WaitForMessages(reservations, 1)
+	h.WaitUntil("all peers are reachable", func() bool {
+		return !slices.ContainsFunc(h.getReport(member).Peers, func(peer repair.PeerReport) bool { return !peer.Reachable })
+	})
 }
 
 func TestLostBodiesAreCopiedBackFromAllPeersWithTimeLeft(t *testing.T) {
@@ -84,9 +98,9 @@ func TestRecoveryTakesNoMarksForBodiesThatAnotherDonorHas(t *testing.T) {
 				require.Positive(t, h.replaceBodyDisk(1))
 				h.Nodes[0].WipeDisk()
 				h.Nodes[0].Start()
-				h.Nodes[0].StartRepair()
 				// The marks of the first donor would last until the pass over the second.
 				held := h.Hold(testcluster.Requests("ListDamage").From(0).To(2, 3, 4))
+				h.startRecoveryWithAllPeers(0)
 				h.WaitForMessages(held, 1)
 				require.Positive(t, h.getReport(0).Counters.Passes)
 				require.Zero(t, h.Nodes[0].GetStatus().DamagedCount)
