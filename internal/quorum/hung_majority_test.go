@@ -11,6 +11,19 @@ import (
 	"plenum/test/xfail"
 )
 
+// For the first 2 s, these disks behave like those of TestWriteIsRefusedWithinTwoSecondsIfAMajorityOfDisksHangs.
+func TestWriteSucceedsIfAMajorityOfDisksPausesForThreeSeconds(t *testing.T) {
+	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		require.NoError(t, putTile(t, cluster.Nodes[0], "tile", makeTile(1)))
+		cluster.WaitUntilConverged()
+		for _, node := range cluster.Nodes[1:] {
+			node.HangDisk()
+			time.AfterFunc(3*time.Second, node.HealDisk)
+		}
+		require.NoError(t, putTile(t, cluster.Nodes[0], "tile", makeTile(2)))
+	})
+}
+
 func TestWriteIsRefusedWithinTwoSecondsIfAMajorityOfDisksHangs(t *testing.T) {
 	runTileCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		require.NoError(t, putTile(t, cluster.Nodes[0], "tile", makeTile(1)))

@@ -8,6 +8,7 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/checksum"
 	"plenum/internal/s3/transport"
+	"plenum/internal/sigv4"
 )
 
 const copySourceHeader = "x-amz-copy-source"
@@ -126,17 +127,10 @@ func (x *exchange) selectCopyBytes(object *catalog.Object, _ bool) (catalog.Rang
 	}
 	// CopyObject holds a tile in memory, as PutObject does, and streams or shares larger content.
 	err = x.admitCopy(min(selected.Length, maxTileBytes))
-	if err == nil && x.isBlobUpload(selected.Length) {
-		x.keepClientWaiting()
+	// The copy may outlast the client's read timeout. A browser's fetch would report the early status 200 as its result.
+	if err == nil && x.isBlobUpload(selected.Length) && !x.Headers.Has("origin") {
+		headers := sigv4.Fields{{Name: "Content-Type", Value: xmlContentType}, {Name: requestIDHeader, Value: x.requestID}}
+		x.request.KeepClientWaiting(headers, []byte(xml.Header))
 	}
 	return selected, err
-}
-
-// keepClientWaiting lets a copy last longer than the client's read timeout. The response must have no headers yet.
-func (x *exchange) keepClientWaiting() {
-	x.addHeader("Content-Type", xmlContentType)
-	x.addHeader(requestIDHeader, x.requestID)
-	x.addCORSHeaders()
-	x.request.KeepClientWaiting(x.responseHeaders, []byte(xml.Header))
-	x.responseHeaders = nil
 }

@@ -96,3 +96,14 @@ func TestSlowCopyOfADisconnectedClientStoresNothing(t *testing.T) {
 		require.Zero(t, c.countParts())
 	})
 }
+
+func TestSlowCopyOfABrowserGetsNoEarlyResponse(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, s3.Options{})
+	e.putBytes("source", copiedContent)
+	target := "/tiles/copy?partNumber=1&uploadId=" + *e.createUpload("copy", "", "")
+	time.AfterFunc(4*time.Second, e.cluster.Hold(testcluster.Requests("WriteBlob")).Release)
+	result := e.sendSigned("PUT", target, "", "x-amz-copy-source", "tiles/source", "Origin", "https://viewer.example")
+	require.Equal(t, http.StatusOK, result.status)
+	require.NotEmpty(t, result.header.Get("Content-Length"))
+}

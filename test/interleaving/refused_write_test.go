@@ -26,3 +26,19 @@ func TestAvailableReadOmitsARefusedWrite(t *testing.T) {
 		s.requireOutcome("winner")
 	})
 }
+
+// B receives the same messages as in TestAvailableReadOmitsARefusedWrite, but the write is acknowledged.
+func TestAvailableReadServesAConditionalWriteWhoseOutcomeItMissed(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		held, acknowledged := s.holdConditional(nodeA, "acknowledged", "initial", nodeA, nodeC)
+		s.Partition(nodeB)
+		release(held)
+		require.NoError(s.t, <-acknowledged)
+
+		values := make([]quorum.Value, 1)
+		_, err := s.Nodes[nodeB].GetCoordinator().Read(s.t.Context(), quorum.ConsistencyAvailable, []string{key}, values)
+		require.NoError(s.t, err)
+		require.Contains(s.t, []string{"initial", "acknowledged"}, string(values[0].Metadata))
+		s.requireOutcome("acknowledged")
+	})
+}
