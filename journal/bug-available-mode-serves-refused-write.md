@@ -5,10 +5,21 @@
 **Cause.** A conditional write passes its condition, and one node stores it and is then cut off. A rival wins among the others, so the write gets 412.
 The node that is cut off serves it as `possibly-stale`. No quorum read does.
 
-That node has the same state as if the write had been acknowledged. A fix must therefore change the writer's answer, or what the node serves in both cases.
+**What a fix must give up.** In `TestAvailableReadServesAConditionalWriteWhoseOutcomeItMissed` that node receives the same messages, and the write is
+acknowledged. So the node gives one answer in both cases, and it has three choices:
 
-| Approach | Result |
+1. It serves the write. The writer cannot learn whether it has, so a write that was sent must never get 4xx while any member is unreachable.
+2. It refuses, or answers 404. That fails an available read of an acknowledged object although the node has an intact copy.
+3. It serves the previous record, which it must then keep until it learns the outcome.
+
+Only the third keeps every promise. It needs a second durable message for each conditional write, and two records for each key in the index, the log,
+the digests and the reclaiming of bodies. That is a new disk format and peer protocol, and was not built. The other two were:
+
+| Attempt | Result |
 |---|---|
-| Answer 412 to a write that was sent only after all members have stored the winner, and otherwise 503. | Tried and dropped. The answer then depends on every single peer, against invariant I7: `TestPromiseSurvivesRestart`, `TestPromiseSurvivesDiskLoss` and `TestRecordPulledAfterAPromiseIsNoVote` failed. Besides, an SDK retries the 503 and reports 412 all the same. |
-| In available mode, refuse a conditional write that is not known to be committed. | Not built. It needs a second durable message for each such write, and a node that is cut off would refuse acknowledged objects. |
-| Keep the previous record until the commit is known, and serve that. | Not built. It keeps every promise, but needs that message too, and two records for each key in the index, the log and the digests. |
+| Answer 412 to a write that was sent only after all members have stored the winner, and otherwise 503. | Still wrong: the node serves the write, reconnects and stores the winner, and the writer gets 412 (3 of 3 runs). The answer also depends on every peer, against invariant I7. With one of seven nodes dead and 28 writers of one key, 9 to 17 writes got 503 for 84 that succeeded, against none. `TestPromiseSurvivesRestart`, `TestPromiseSurvivesDiskLoss` and `TestRecordPulledAfterAPromiseIsNoVote` failed. |
+| The same, but wait only for the members that answer heartbeats. | No 503 with a dead node, but the expected failure remained. |
+| In available mode, refuse a conditional write that the read cannot prove committed. | The test of the acknowledged write failed. A node that is cut off refuses every object that was written with a condition. |
+
+Answering 503 to every write that was sent and lost would be complete, but gives contended writes an unknown outcome in a healthy cluster. It also helps no
+user of an SDK, which retries the 503 and reports 412 all the same.

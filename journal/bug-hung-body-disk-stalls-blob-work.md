@@ -16,7 +16,8 @@ That timer at first also kept the chunks of a member that had failed, which took
 Those are released at once.
 
 **Remainder.** A check or collection of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
-upload that meets the hang first. A start still waits for a disk on which even `stat` hangs.
+upload that meets the hang first. A collector looks for each blob on every disk, so it may be that of a healthy one, which then frees no blob.
+This is open, and `TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk` is its expected failure. A start still waits for a disk on which even `stat` hangs.
 
 **Tests.** `internal/store/hung_disk_test.go`, and `TestUploadsLeaveBoundedChunksInAHungDisk` in `internal/quorum`.
 

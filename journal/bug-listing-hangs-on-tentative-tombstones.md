@@ -21,4 +21,5 @@ Counting tentative copies as votes is wrong: a conditional write that has not se
 `TestBatchOfReproposalsUndoesNoConcurrentWrite`. `TestReproposalSeeds` puts the batches under the simulation's faults and checker.
 
 **Cost.** Each such tombstone is written once more, and the member that was down copies it again. A listing that overtakes the background task still waits for
-the batches in its range, which for 10 million tombstones is minutes. See also [the measurement](fix-costs.md).
+the batches in its range, which for 10 million tombstones is minutes. That breaks no promise: the listing makes progress, its batches stay committed
+for a retry, and an earlier answer could be wrong. See also [the measurement](fix-costs.md).

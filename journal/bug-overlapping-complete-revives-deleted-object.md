@@ -31,6 +31,7 @@ proposal, a resend after a denial) was taken without reading the upload again. A
 **What stays.** If a Complete stores its object but has not succeeded, and another write replaces that object, a further Complete writes it
 again. That is the general rule that a retry of an unacknowledged write is a new write. Nothing on the key distinguishes this from an attempt
 that stored nothing, least of all after the tombstone's purge, and refusing would discard a whole scan. An Abort that overlaps a Complete can still succeed beside it.
+Neither breaks a promise: [Consistency](../docs/consistency.md#promises) allows both, as it did at 4560ac0 for every retry and for that overlap.
 
 **Tests.** `internal/catalog/complete_race_test.go` delays a Complete at each of its messages. Two cases of `TestCompletionRacesLeaveAWholeObject`
 required that an Abort and a Complete both succeed; they are now `TestAbortBefore*`, which require that exactly one does.

@@ -10,6 +10,7 @@
 Loading the remainder of each slow download would have needed memory that the budget may not have; a pin takes 16 bytes.
 
 **Remainder.** A node that lacks the tile itself, and has no memory for a slow download, reads it from a peer in pieces. Nothing pins those, or the blobs of a peer.
+This is open, and `TestOverwriteDoesNotEndASlowDownloadFromAPeer` is its expected failure. A pin on a peer needs a new message with a lease.
 
 **Tests.** `TestOverwriteDoesNotEndASlowDownload` and `TestTileRangeOfAScanIsLoadedBeforeItsFirstByte` in `internal/quorum`.
 

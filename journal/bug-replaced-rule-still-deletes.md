@@ -18,3 +18,6 @@ a second. It was not measured on real disks.
 - *Send the rules' version as the guard of the tombstones.* That test still failed: a replica reports an outdated guard, but stores the
   items. A refusal would not suffice either, since a replica that has missed the new rules stores the tombstone, and anti-entropy spreads it.
 - *Delay the acknowledgment of the new rules by the 5 s that a batch may take.* Not built: it saves no object.
+- *Store each batch's key range before its prepare, and let a change of the rules repropose the live keys in those ranges.* That would be complete, since a
+  reproposal outranks the tombstones in flight. Not built, as riskier than the bug: expiry would need a write before each batch, which a disk below its floor
+  refuses while it still accepts deletes, and each failed batch would leave a range that the next change of the rules must wait for.

@@ -16,7 +16,8 @@ rejected, because it fails a read that would succeed.
 A second model tester filled all 16 slots of the first version with one abandoned listing of scans, and a missed object of 9 MiB then got `SlowDown`. Hence the
 two sizes, and a copy of blobs waits for its slot as long as it may take (`TestReadOfAMissedScanWaitsBehindOtherCopies`).
 
-**Remainder.** A listing or a conditional write that waits for such a copy keeps its reservation until its client leaves.
+**Limit.** A listing or a conditional write that waits for such a copy keeps its reservation until it ends or its client leaves, because it still holds its page or its body.
+Once their class or window is full, further ones get `SlowDown`. That is the documented answer to a full class; releasing the reservations would break the memory budget.
 
 **Tests.** `TestReadThatWaitsForTheCopyOfAScanBlocksNoOtherRead` in `internal/s3`; `TestWriteBacksHoldBoundedMemoryAndDelayNoSmallOne` in `internal/quorum`.
 On real processes, 0 of 200 unrelated GETs and 0 of the 160 reads failed, and the peak memory rose by 339 MiB.

@@ -12,5 +12,8 @@ syncs, because it cannot tell a hung disk from a slow one.
 **Tried:** a timeout of 1.5 s for those calls. `TestTimeoutIsAConflictOnlyIfNothingWasSent` then failed. Every sync or transfer of over 1.5 s
 would also give a write an unknown outcome, and its retry would add to the load of the slow disks. Rejected.
 
+**No fix exists for the first write** that spares slow disks. For 2 s, a coordinator receives the same messages as in
+`TestWriteSucceedsIfAMajorityOfDisksPausesForThreeSeconds`, where the write must succeed.
+
 **Left to try:** members could report a hung commit in their query replies, so that later writes are refused before they are sent. That
 would not help the first write.
