@@ -13,10 +13,14 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
 // minPartSize applies to every part but the last.
 const minPartSize = 5 << 20
+
+// errCompletionReplaced is not ErrNoSuchUpload, which says that a completion had no effect: a read may have seen its object.
+var errCompletionReplaced = fmt.Errorf("%w: a concurrent request completed the upload with other parts", quorum.ErrNoQuorum)
 
 // CompleteUpload writes an object that references the blobs of the listed parts,
 // and then closes the upload. A retry with the same parts returns the same result
@@ -58,6 +62,9 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 		if err := c.storeCompletion(ctx, write, condition, upload, object, blobs); err != nil {
 			return nil, err
 		}
+		if condition.wasWritten && !completion.matchesResult(upload) {
+			return nil, errCompletionReplaced
+		}
 	} else if len(parts) > 0 {
 		c.deleteParts(ctx, uploadKey) // The marker may have followed the cleanup by the request that closed the upload.
 	}
@@ -73,6 +80,7 @@ func (c *Catalog) storeCompletion(
 ) (err error) {
 	object.uploadID, condition.bucket = upload.ID, write.bucket
 	upload.result, err = c.storeObject(ctx, write, object, heldContent{blobs: blobs})
+	condition.wasWritten = err == nil
 	if condition.stored != nil && (err == nil || errors.Is(err, errAlreadyStored)) {
 		upload.result, err = condition.stored, write.protectObject(ctx)
 	}
@@ -80,15 +88,15 @@ func (c *Catalog) storeCompletion(
 		upload.partNumbersDigest = condition.partNumbersDigest
 		return err
 	}
-	return c.closeUpload(ctx, condition.uploadKey, upload)
+	return c.closeUpload(ctx, condition.uploadKey, write.bucket, upload)
 }
 
-// closeUpload stores upload with its result. A retry would otherwise write the object
-// again, so a disconnect of the client does not stop this.
+// closeUpload stores upload with its result, or adopts the result of a request that has closed it before. A retry
+// would otherwise write the object again, so a disconnect of the client does not stop this.
 //
 // It is a write of its own: a replica that lacked a blob would store the closed upload
 // without the object, and a retry would then report success.
-func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, upload *uploadState) error {
+func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState) error {
 	ctx = context.WithoutCancel(ctx)
 	parts, err := upload.result.Parts.Decode()
 	if err != nil {
@@ -96,7 +104,20 @@ func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, upload *upl
 	}
 	upload.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
 	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
-	err = c.writeRecords(ctx, new(Caller), record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
+	write, err := c.coordinator.BeginWrite(ctx, []string{uploadKey}, nil)
+	if err != nil {
+		return err
+	}
+	// The read follows the last proposal, so a request that begins to close the upload after it gets a higher version.
+	values, err := c.readRecords(ctx, uploadKey)
+	if err != nil {
+		return err
+	}
+	if closed, err := decodeUpload(&values[0].Record, bucket); err == nil && closed.result != nil {
+		*upload = *closed
+		return nil
+	}
+	err = write.Commit(ctx, nil, []replica.Item{newItem(record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})})
 	if err == nil {
 		c.deleteParts(ctx, uploadKey)
 	}

@@ -86,7 +86,11 @@ func TestOneOfTwoCompletionsWithDifferentPartsSucceeds(t *testing.T) {
 		results := []error{resume(), secondResult}
 		winner := slices.Index(results, nil)
 		require.GreaterOrEqual(t, winner, 0, "%v", errors.Join(results...))
-		require.ErrorIs(t, results[1-winner], catalog.ErrNoSuchUpload)
+		// A completion that has sent its object cannot tell whether a read saw that.
+		if !errors.Is(results[1-winner], quorum.ErrNoQuorum) {
+			require.ErrorIs(t, results[1-winner], catalog.ErrNoSuchUpload)
+		}
+		require.ErrorIs(t, completeWithPart(1-winner), catalog.ErrNoSuchUpload)
 		require.NoError(t, completeWithPart(winner))
 		f.requireBody("scan", bodies[winner])
 	})

@@ -22,6 +22,9 @@ type completionCondition struct {
 	stored            *Object
 	isClosed          bool
 	partNumbersDigest string
+
+	// wasWritten means that this completion has written its own object, which another write may have replaced since.
+	wasWritten bool
 }
 
 // observe implements quorum.Condition.Observe. If it finds the upload open, a write that starts after the

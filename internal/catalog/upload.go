@@ -235,7 +235,7 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 		return err
 	}
 	if upload.result != nil {
-		return cmp.Or(c.closeUpload(ctx, uploadKey, upload), ErrNoSuchUpload)
+		return cmp.Or(c.closeUpload(ctx, uploadKey, result.bucket, upload), ErrNoSuchUpload)
 	}
 	if err := c.deleteVersions(ctx, caller, result.value.Record); err != nil {
 		return err
