@@ -17,7 +17,7 @@ import (
 // recognized as old a few intervals after the first write that it lacks.
 //
 // That commit also follows each frame with records in the log, so that only a frame
-// from the last interval before a power loss can pass as torn when it is corrupt.
+// from the last interval before a power loss can pass as torn when one of its sectors has become zeros.
 func (r *Repairer) runGossip(ctx context.Context) {
 	var checkpointed *record.Digest
 	var pushes sync.WaitGroup

@@ -77,11 +77,17 @@ func (s *Store) restoreVotingState() error {
 		Commit: position.Commit, History: position.History, PreviousHistory: position.PreviousHistory,
 		Witnessed: s.options.Witness.Load(), HasGaps: position.HasGaps,
 	}
-	if start.Witnessed == 0 && !start.HasGaps {
-		var err error
-		if start.EndProblem, err = s.log.FindEndProblem(position); err != nil {
-			return err
-		}
+	var err error
+	if start.Witnessed != start.History && !start.HasGaps {
+		start.EndProblem, err = s.log.FindCorruptEnd(position)
+	}
+	// A single node has no peer to supply the commit, so it must not answer until an operator has accepted the loss.
+	isStale := start.HasGaps || start.EndProblem != "" && s.options.MemberCount == 1
+	if err == nil && start.EndProblem == "" && start.Witnessed == 0 && !start.HasGaps {
+		start.EndProblem, err = s.log.FindEndProblem(position)
+	}
+	if err != nil {
+		return err
 	}
 	if start.EndProblem != "" {
 		s.options.Logger.Error("the data directory is incomplete", "problem", start.EndProblem)
@@ -99,7 +105,7 @@ func (s *Store) restoreVotingState() error {
 	if isRolledBack || s.votingState.Load().Checkpoint.Less(witnessed.Checkpoints[s.options.Member]) {
 		err := s.update(func(t *transaction) error {
 			t.state.Gossip.Merge(witnessed)
-			t.state.IndexRebuilt = t.state.IndexRebuilt || position.HasGaps
+			t.state.IndexRebuilt = t.state.IndexRebuilt || isStale
 			t.state.RolledBack, t.mustLog = true, true
 			return nil
 		})

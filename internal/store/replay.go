@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"time"
 
 	"plenum/internal/store/blobs"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/filecache"
+	"plenum/internal/store/filesystem"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
@@ -115,19 +117,16 @@ func (s *Store) restoreManifest() (err error) {
 	return err
 }
 
-// replayLastFrame discards f if it is torn. If the witness proves that f was
-// synced, a bad body is damage like any other.
+// replayLastFrame discards f if it is torn. Any other bad body, and one of a frame
+// that the witness proves to be synced, is damage like any other.
 func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 	if s.options.Witness.Load() == s.index.GetOverview().Position.Advance(f).History {
 		return s.replayFrame(f)
 	}
 	// The sync of f may have failed, which leaves it in the page cache but not on the disk.
 	err := s.log.Rewrite(f)
-	var buffer []byte
-	for index := 0; index < len(f.Changes) && err == nil; index++ {
-		if e := &f.Changes[index].Next; f.ContainsBody(e) {
-			_, err = s.readStoredBody(e, 0, e.Size, filecache.BufferedRead, &buffer)
-		}
+	if err == nil {
+		err = s.checkLastBodies(f)
 	}
 	switch {
 	case err == nil:
@@ -135,6 +134,22 @@ func (s *Store) replayLastFrame(f *commitlog.Frame) error {
 	case bodies.IsDamage(err) && s.Err() == nil:
 		s.options.Logger.Warn("discarding a torn commit", "commit", f.Commit, "error", err)
 		return s.log.Discard(f, err)
+	}
+	return err
+}
+
+// checkLastBodies returns a bodies.IsDamage error if a body of f is torn or unreadable.
+func (s *Store) checkLastBodies(f *commitlog.Frame) (err error) {
+	var buffer []byte
+	for index := 0; index < len(f.Changes) && err == nil; index++ {
+		if e := &f.Changes[index].Next; f.ContainsBody(e) {
+			_, err = s.readStoredBody(e, 0, e.Size, filecache.BufferedRead, &buffer)
+		}
+	}
+	if errors.Is(err, filesystem.ErrChecksum) {
+		if isTorn, readError := s.log.HasTornBodies(f); !isTorn || readError != nil {
+			return readError
+		}
 	}
 	return err
 }

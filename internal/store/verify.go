@@ -88,7 +88,10 @@ func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 	if end.Commit == 0 {
 		report.addProblem("the directory has no commit: its log is missing, or its node has never reached a peer")
 	}
-	problems := make([]string, 2)
+	problems := make([]string, 3)
+	if problems[2], err = s.log.FindCorruptEnd(end); err != nil {
+		return report, err
+	}
 	if problems[0], err = s.log.FindEndProblem(end); err == nil && r.indexed != end {
 		problems[1], err = s.log.FindPositionProblem(r.indexed)
 	}

@@ -171,7 +171,11 @@ func TestVerifyReportsTornCommitAndUnfinishedRecovery(t *testing.T) {
 		require.NoError(t, h.Flush(background))
 		old := h.snapshotDisk(t)
 		h.apply(makeObject("o", 1, 1000))
-		h.flipBit(h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix)[0], -1)
+		path := h.listFiles(commitlog.DirectoryName, commitlog.SegmentSuffix)[0]
+		h.flipBit(path, -2)
+		require.Len(t, h.verify().Problems, 1)
+		data := h.readFile(path)
+		h.replaceFile(path, data[:len(data)-1])
 		report := h.verify()
 		require.Empty(t, report.Problems)
 		require.Greater(t, report.TornBytes, int64(1000))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/store"
 	"plenum/internal/testcluster"
 	"plenum/test/xfail"
@@ -105,7 +106,7 @@ func TestRollbackThatNoReachablePeerHasSeenHidesNoWrite(t *testing.T) {
 	}
 }
 
-// The power fails before any commit follows the write's frame, which then looks torn.
+// The power fails before any commit follows the write's frame, so no later frame proves that it was synced.
 func TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite(t *testing.T) {
 	t.Parallel()
 	keepBodiesInLog := func(options *store.Options) { options.MaxLogBodyBytes = bodySize }
@@ -116,6 +117,6 @@ func TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite(t *testing.T) {
 		s.Nodes[nodeA].Start()
 		s.recoverNode(nodeA)
 		value, err := s.tryRead(nodeA, key)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Error(t, err, "read %q", value) })
+		require.ErrorIs(s.t, err, quorum.ErrDamaged, "read %q", value)
 	})
 }

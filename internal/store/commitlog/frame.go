@@ -37,15 +37,19 @@ type Frame struct {
 	Offset, End int64
 	// checksum covers the encoded state and changes.
 	checksum uint64
+	bodyEnd  int64
 
 	// State is set if it changed, and in the first frame of each segment.
 	State   *schema.MemberState
 	Changes []schema.Change
+	// trailer is the result of encodeTrailer, or empty in a frame of an earlier release.
+	trailer []byte
 }
 
 func (f *Frame) Code(c *wire.Codec) {
 	wire.Optional(c, &f.State)
 	wire.Slice(c, &f.Changes)
+	c.Remainder(&f.trailer)
 }
 
 // ContainsBody reports whether the body of e was written by this frame.
@@ -61,6 +65,7 @@ func (l *Log) checksumHeader(f *Frame, header []byte) uint32 {
 // encodeFrame completes buffer, which has room for the header and the bodies.
 func (l *Log) encodeFrame(f *Frame, buffer []byte) []byte {
 	bodyEnd := len(buffer)
+	f.bodyEnd, f.trailer = f.Offset+int64(bodyEnd), encodeTrailer(buffer[FrameHeaderSize:], f.Offset+FrameHeaderSize)
 	buffer = wire.Append(buffer, f)
 	f.checksum, f.End = xxh3.Hash(buffer[bodyEnd:]), f.Offset+int64(len(buffer))
 	copy(buffer, frameMagic)
@@ -72,24 +77,30 @@ func (l *Log) encodeFrame(f *Frame, buffer []byte) []byte {
 	return buffer
 }
 
+// decodeHeader completes f, which has its segment and offset, and reports whether header is intact.
+func (l *Log) decodeHeader(f *Frame, header []byte) bool {
+	f.Commit = binary.LittleEndian.Uint64(header[frameCommitOffset:])
+	f.checksum = binary.LittleEndian.Uint64(header[frameChecksumOffset:])
+	f.bodyEnd = f.Offset + FrameHeaderSize + int64(binary.LittleEndian.Uint32(header[frameBodyBytesOffset:]))
+	f.End = f.bodyEnd + int64(binary.LittleEndian.Uint32(header[frameDecisionsOffset:]))
+	return string(header[:len(frameMagic)]) == frameMagic &&
+		binary.LittleEndian.Uint32(header[frameHeaderCheckOffset:]) == l.checksumHeader(f, header)
+}
+
 // readFrame reads the frame at offset, without its bodies.
 func (l *Log) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int64) (*Frame, error) {
 	f, header := &Frame{Segment: segment, Offset: offset}, make([]byte, FrameHeaderSize)
 	if _, err := file.ReadAt(header, offset); err != nil {
 		return nil, err
 	}
-	if string(header[:len(frameMagic)]) != frameMagic ||
-		binary.LittleEndian.Uint32(header[frameHeaderCheckOffset:]) != l.checksumHeader(f, header) {
+	if !l.decodeHeader(f, header) {
 		return nil, filesystem.ErrChecksum
 	}
-	f.Commit = binary.LittleEndian.Uint64(header[frameCommitOffset:])
-	f.checksum = binary.LittleEndian.Uint64(header[frameChecksumOffset:])
-	bodyEnd := offset + FrameHeaderSize + int64(binary.LittleEndian.Uint32(header[frameBodyBytesOffset:]))
-	if f.End = bodyEnd + int64(binary.LittleEndian.Uint32(header[frameDecisionsOffset:])); f.End > fileSize {
+	if f.End > fileSize {
 		return nil, io.ErrUnexpectedEOF
 	}
-	decisions := make([]byte, f.End-bodyEnd)
-	if _, err := file.ReadAt(decisions, bodyEnd); err != nil {
+	decisions := make([]byte, f.End-f.bodyEnd)
+	if _, err := file.ReadAt(decisions, f.bodyEnd); err != nil {
 		return nil, err
 	}
 	if xxh3.Hash(decisions) != f.checksum {

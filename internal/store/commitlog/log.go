@@ -3,6 +3,8 @@
 package commitlog
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"plenum/internal/replica"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
@@ -105,7 +108,7 @@ func (l *Log) Append(end Position, f *Frame, buffer *[]byte) error {
 }
 
 // syncFrame makes an encoded frame durable. After ErrDiskFull the next frame
-// overwrites the incomplete one.
+// has the same offset.
 func (l *Log) syncFrame(data []byte) error {
 	if l.file == nil {
 		err := l.directory.WriteWithSpare(func() (err error) {
@@ -124,12 +127,11 @@ func (l *Log) syncFrame(data []byte) error {
 		if err := l.writeFrame(data); err != nil {
 			return err
 		}
-		err := l.file.SyncData()
-		if err != nil && !filesystem.IsTransient(err) {
-			return l.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", l.segment, err))
-		}
-		return err
+		return l.syncSegment()
 	})
+	if errors.Is(err, replica.ErrDiskFull) {
+		return cmp.Or(l.eraseIncompleteFrame(), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -138,6 +140,15 @@ func (l *Log) syncFrame(data []byte) error {
 	l.writtenBytes.Add(uint64(len(data)))
 	l.syncNanoseconds.Add(uint64(time.Since(started)))
 	return nil
+}
+
+// syncSegment stops the store unless the error is transient.
+func (l *Log) syncSegment() error {
+	err := l.file.SyncData()
+	if err != nil && !filesystem.IsTransient(err) {
+		return l.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", l.segment, err))
+	}
+	return err
 }
 
 // writeFrame writes data at the end of the log. If that takes spare space, it keeps

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -58,13 +59,18 @@ func (l *Log) Rewrite(last *Frame) error {
 	return filesystem.ErrChecksum
 }
 
-// Discard makes the last frame unreadable, because its check has failed with cause.
+// Discard makes the last frame unreadable, because its check has failed with cause. After a device error the frame
+// may have been acknowledged, so it gets a header that FindCorruptEnd reports until another commit follows.
 func (l *Log) Discard(last *Frame, cause error) error {
 	if err := l.noteReadError(last.Segment, last.End, cause); err != nil {
 		return err
 	}
+	header := make([]byte, FrameHeaderSize)
+	if filesystem.IsDeviceError(cause) {
+		header = bytes.Repeat([]byte{0xff}, FrameHeaderSize)
+	}
 	return l.modifySegment(last.Segment, func(file vfs.File) error {
-		_, err := file.WriteAt(make([]byte, FrameHeaderSize), last.Offset)
+		_, err := file.WriteAt(header, last.Offset)
 		return err
 	})
 }
