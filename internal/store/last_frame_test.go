@@ -154,7 +154,7 @@ func TestUnreadableLastFrameIsRememberedAfterAnInterruptedStart(t *testing.T) {
 		h.inject(func(operation errorfs.Op) error {
 			isBodyRead := operation.Kind == errorfs.OpFileReadAt && operation.Path == f.path &&
 				operation.Offset == int64(f.start+commitlog.FrameHeaderSize)
-			if isBodyRead || operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, commitlog.SegmentSuffix) {
+			if isBodyRead || operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, "/data/segments/") {
 				return syscall.EIO
 			}
 			return nil
