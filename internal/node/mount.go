@@ -9,10 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
+	"time"
 
 	"plenum/internal/atomicfile"
 	"plenum/internal/config"
+	"plenum/internal/store/filesystem"
 )
 
 // mountRecord remembers, on another file system, that a directory was on a mounted one. It names no device, so
@@ -48,33 +51,54 @@ func checkDataMount(settings *config.Config, logger *slog.Logger) error {
 	return nil
 }
 
-// checkBodyMounts fails unless each body directory exists and passes checkMount.
-func checkBodyMounts(settings *config.Config, logger *slog.Logger) error {
-	const removal = "remove it from " + config.BodyDirectoriesKey + " if its disk is dead"
+// bodyMountTimeout is how long a start waits for the check of a body directory.
+const bodyMountTimeout = 20 * time.Second
+
+// bodyMount is the result of inspectBodyMount.
+type bodyMount struct {
+	device uint64
+	err    error
+}
+
+// checkBodyMounts fails if inspect does for a body directory. One on which inspect hangs is left to the store.
+func checkBodyMounts(settings *config.Config, logger *slog.Logger, inspect func(path string) *bodyMount) error {
+	// The store creates the one in the data directory, and checkDataMount covers it.
+	paths := slices.DeleteFunc(slices.Clone(settings.Storage.BodyDirectories), func(path string) bool {
+		return filepath.Dir(path) == settings.Storage.DataDirectory
+	})
 	pathsByDevice := map[uint64]string{}
-	for _, path := range settings.Storage.BodyDirectories {
-		if filepath.Dir(path) == settings.Storage.DataDirectory {
-			continue // The store creates this one, and checkDataMount covers it.
+	for index, mount := range filesystem.InspectPaths(paths, bodyMountTimeout, func(run func()) { go run() }, inspect) {
+		path := paths[index]
+		if mount == nil {
+			logger.Warn("skipping the mount check of a body directory that does not respond", "directory", path, "timeout", bodyMountTimeout)
+			continue
+		} else if mount.err != nil {
+			return mount.err
 		}
-		hash := sha256.Sum256([]byte(path))
-		directory := guardedDirectory{
-			label: "the body directory", path: path, recordName: fmt.Sprintf("%s.%x.mount", settings.Name, hash[:8]),
-			actions: "mount the disk, " + removal,
-		}
-		if err := directory.checkMount(settings.StateDirectory, logger); err != nil {
-			return err
-		}
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("the body directory %s does not exist: mount its disk and create it, or %s", path, removal)
-		}
-		device := getDevice(path)
-		if other, isShared := pathsByDevice[device]; isShared {
+		if other, isShared := pathsByDevice[mount.device]; isShared {
 			logger.Warn("two body directories are on one file system, so they fail together and the status counts "+
 				"its free space twice", "directory", path, "other_directory", other)
 		}
-		pathsByDevice[device] = path
+		pathsByDevice[mount.device] = path
 	}
 	return nil
+}
+
+// inspectBodyMount has an error unless the body directory at path exists and passes checkMount.
+func inspectBodyMount(settings *config.Config, logger *slog.Logger, path string) *bodyMount {
+	const removal = "remove it from " + config.BodyDirectoriesKey + " if its disk is dead"
+	hash := sha256.Sum256([]byte(path))
+	directory := guardedDirectory{
+		label: "the body directory", path: path, recordName: fmt.Sprintf("%s.%x.mount", settings.Name, hash[:8]),
+		actions: "mount the disk, " + removal,
+	}
+	if err := directory.checkMount(settings.StateDirectory, logger); err != nil {
+		return &bodyMount{err: err}
+	}
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return &bodyMount{err: fmt.Errorf("the body directory %s does not exist: mount its disk and create it, or %s", path, removal)}
+	}
+	return &bodyMount{device: getDevice(path)}
 }
 
 // checkMount fails if the file system that last held d is not mounted, and otherwise records it in stateDirectory.

@@ -61,7 +61,8 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	logger.Info("divided the limit on open files", "s3_connections", descriptors.s3Connections,
 		"admin_connections", descriptors.adminConnections, "store_files", descriptors.storeFiles)
 	// Only at the start: a body disk that is lost later must not end the process when the store is reopened.
-	if err := checkBodyMounts(settings, logger); err != nil {
+	inspect := func(path string) *bodyMount { return inspectBodyMount(settings, logger, path) }
+	if err := checkBodyMounts(settings, logger, inspect); err != nil {
 		return err
 	}
 	traffic, auditLog := admin.NewTraffic(), audit.Open(settings.GetAuditDirectory(), settings.Audit.MaxSize.Bytes, logger)

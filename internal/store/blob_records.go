@@ -62,15 +62,32 @@ func (s *Store) runBlobCollections(d *bodyDirectory) {
 }
 
 // runBlobChecks makes the damage marks agree with the blob files. It is apart from runSegmentChecks, so that a body
-// disk that hangs does not delay those.
-func (s *Store) runBlobChecks() { s.runChecks("blob check", &s.counters.jobs.blobCheck, s.checkBlobs) }
+// disk that hangs does not delay those. If isChecked is set, mountCount is the result of the check at Open.
+func (s *Store) runBlobChecks(mountCount int, isChecked bool) {
+	s.runChecks("blob check", &s.counters.jobs.blobCheck, func(ctx context.Context) error {
+		if !isChecked {
+			return s.checkBlobs(ctx)
+		}
+		isChecked = false
+		return s.unmarkAfterMounts(ctx, mountCount)
+	})
+}
 
 func (s *Store) checkBlobs(ctx context.Context) error {
 	mountCount, err := s.blobs.CheckFiles(ctx)
-	if err != nil || mountCount == s.unmarkedMountCount {
+	if err != nil {
 		return err
 	}
-	if err = s.unmarkRestoredBlobs(ctx); err == nil {
+	return s.unmarkAfterMounts(ctx, mountCount)
+}
+
+// unmarkAfterMounts runs unmarkRestoredBlobs once for each result of CheckFiles.
+func (s *Store) unmarkAfterMounts(ctx context.Context, mountCount int) error {
+	if mountCount == s.unmarkedMountCount {
+		return nil
+	}
+	err := s.unmarkRestoredBlobs(ctx)
+	if err == nil {
 		s.unmarkedMountCount = mountCount
 	}
 	return err

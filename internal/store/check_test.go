@@ -168,7 +168,11 @@ func TestStartFindsMissingFilesAtOnceAndSpreadsTheChecksOfSizes(t *testing.T) {
 			}
 
 			restartAfter(func() error { return os.Truncate(paths[1], 100) })
-			require.Less(t, statCount.Load(), int64(fileCount/2))
+			if kind == "/bodies/" {
+				require.True(t, h.lookup(keys[1]).Damaged, "a start checks the size of every body file")
+			} else {
+				require.Less(t, statCount.Load(), int64(fileCount/2))
+			}
 			require.Equal(t, blobBytes, h.blobs.GetUsage().StoredBytes)
 			for range checkCount - 1 {
 				_, err := h.blobs.CheckFiles(background)

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/test/xfail"
 )
 
 // hangFirstDisk blocks the operations on /disk0 for an hour. A frozen file system blocks only those that write.
@@ -78,10 +78,33 @@ func TestStartDoesNotWaitForOneHungDisk(t *testing.T) {
 
 func TestStartDoesNotWaitForADiskThatHangsOnLookups(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items := h.applyObjects(30, tileSize)
 		h.kill()
-		started := time.Now()
-		defer h.hangFirstDisk(false)()
+		resume, started := h.hangFirstDisk(false), time.Now()
+		defer resume()
 		h.open(h.disk)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.Less(t, time.Since(started), time.Minute) })
+		require.Less(t, time.Since(started), 30*time.Second)
+		h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskOK)
+		resume()
+		time.Sleep(2 * time.Minute)
+		h.requireStored(items...)
 	})
+}
+
+func TestCloseDoesNotWaitForAHungDisk(t *testing.T) {
+	for _, path := range []string{"/disk0", "/data"} {
+		t.Run(path, func(t *testing.T) {
+			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+				h.applyObjects(30, tileSize)
+				resume := h.blockOperations(func(operation errorfs.Op) bool { return strings.HasPrefix(operation.Path, path) })
+				defer time.AfterFunc(time.Hour, resume).Stop()
+				time.Sleep(2 * time.Minute)
+				started := time.Now()
+				assert.ErrorContains(t, h.Close(), "has not returned")
+				assert.Less(t, time.Since(started), time.Minute)
+				resume()
+				time.Sleep(time.Minute) // The goroutines of the store end.
+			})
+		})
+	}
 }

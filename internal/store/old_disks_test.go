@@ -137,26 +137,6 @@ func TestBlobThatAnOldCopyLacksIsNoVoteAfterALaterMount(t *testing.T) {
 	}
 }
 
-func TestOpenDoesNotWaitForTheBlobFilesOfCurrentDisks(t *testing.T) {
-	for name, layout := range bodyDiskLayouts {
-		t.Run(name, func(t *testing.T) {
-			runStoreTest(t, layout.options, func(t *testing.T, h *harness) {
-				h.applyScans(5)
-				h.inject(func(operation errorfs.Op) error {
-					if operation.Kind == errorfs.OpList && strings.HasSuffix(operation.Path, "blobs") {
-						time.Sleep(5 * time.Second)
-					}
-					return nil
-				})
-				started := time.Now()
-				h.crash()
-				require.True(t, h.lookup("oscan4").IsVote())
-				require.Less(t, time.Since(started), 5*time.Second)
-			})
-		})
-	}
-}
-
 func (h *harness) delayBodyFileStats(delay time.Duration) {
 	h.inject(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpStat && strings.HasSuffix(operation.Path, ".body") {
@@ -166,7 +146,7 @@ func (h *harness) delayBodyFileStats(delay time.Duration) {
 	})
 }
 
-func TestOpenLeavesOlderBodyFilesToTheBackgroundCheck(t *testing.T) {
+func TestOpenChecksBodyFilesConcurrently(t *testing.T) {
 	runStoreTest(t, Options{MaxLogBodyBytes: 1 << 10, BodyFileBytes: 1}, func(t *testing.T, h *harness) {
 		items := h.applyObjects(200, tileSize)
 		h.replaceFile(h.getBodyPath(h.lookup(items[0].Key).Location), nil)
@@ -174,7 +154,6 @@ func TestOpenLeavesOlderBodyFilesToTheBackgroundCheck(t *testing.T) {
 		started := time.Now()
 		h.restart()
 		require.Less(t, time.Since(started), 100*time.Millisecond)
-		time.Sleep(time.Second)
 		h.requireDamaged(items[:1], items[1:])
 	})
 }

@@ -215,7 +215,8 @@ func (s *Store) start() error {
 		return err
 	}
 	s.lifecycle.LogFailure("marking damage", s.markTruncatedBodies(truncations)) // The next check tries again.
-	s.lifecycle.LogFailure("blob check", s.blobs.CheckGenerations())
+	mountCount, blobError := s.blobs.CheckAtOpen()
+	s.lifecycle.LogFailure("blob check", blobError)
 	s.restoreSpareSpace()
 	s.lifecycle.SetServing(true)
 	s.measureIndex()
@@ -224,7 +225,7 @@ func (s *Store) start() error {
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runDecisionCompactions)
 	s.goroutines.Go(s.runSegmentChecks)
-	s.goroutines.Go(s.runBlobChecks)
+	s.goroutines.Go(func() { s.runBlobChecks(mountCount, blobError == nil) })
 	s.goroutines.Go(s.runScopeCount)
 	s.goroutines.Go(s.runIndexAudit)
 	for _, d := range s.bodyDirectories {
@@ -237,13 +238,15 @@ func (s *Store) start() error {
 
 // Close flushes the index, ends all goroutines and releases the directory. It
 // keeps the witness, so the member votes again at the next Open. If a disk hangs, Close returns
-// an error after Options.CloseTimeout, and the directory stays locked until that operation ends.
+// an error within twice Options.CloseTimeout, and the directory stays locked until that operation ends.
 func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
 	if s.lifecycle.SetServing(false) {
-		_ = s.Flush(context.Background()) // It only shortens the next replay.
+		ctx, cancel := context.WithTimeout(context.Background(), s.options.CloseTimeout)
+		_ = s.Flush(ctx) // It only shortens the next replay.
+		cancel()
 	}
 	s.lifecycle.Stop(errClosed)
 	released := make(chan error, 1)

@@ -10,7 +10,7 @@ import (
 )
 
 // The generation of a blob directory rises after each blob that is completed in it. The directory has the
-// actual value and the data directory the expected one, so Open detects an old copy without a listing.
+// actual value and the data directory the expected one, so Open detects an old copy without the size of each file.
 const (
 	actualGenerationName   = "GENERATION"
 	expectedGenerationName = "BLOB-GENERATION"
@@ -79,19 +79,17 @@ func (s *Set) hasExpectedGeneration(d blobDirectory) bool {
 	return actualError == nil && expectedError == nil && (actual == expected || actual == expected+1)
 }
 
-// CheckGenerations runs at Open. It checks the blob files only if a directory may be an old copy,
-// and otherwise leaves that to the first periodic CheckFiles.
-func (s *Set) CheckGenerations() error {
+// CheckAtOpen is the first CheckFiles. It postpones no size if a directory may be an old copy. A copy that was
+// made file by file can have the expected generation and still lack blobs, so it always lists the directories.
+func (s *Set) CheckAtOpen() (mountCount int, err error) {
 	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), s.hasExpectedGeneration)
-	if len(outdated) == 0 {
-		s.checkedMountCount = s.bodies.GetMountCount()
-		s.bodies.AcceptBlobs(s.checkedMountCount)
-		return nil
+	s.checkedMountCount = s.bodies.GetMountCount()
+	if len(outdated) > 0 {
+		s.checkedMountCount = -1 // As after a mount, no check may be postponed.
+		s.options.Logger.Warn("checking all blobs, because a directory may be an old copy", "path", outdated[0].path)
 	}
-	s.checkedMountCount = -1 // As after a mount, no check may be postponed.
-	s.options.Logger.Warn("checking all blobs, because a directory may be an old copy", "path", outdated[0].path)
-	if _, err := s.CheckFiles(s.lifecycle.Context()); err != nil {
-		return err
+	if mountCount, err = s.CheckFiles(s.lifecycle.Context()); err != nil {
+		return 0, err
 	}
 	for _, d := range outdated {
 		// The next Open need not repeat the check. An absent directory gets its generation from the repair.
@@ -99,5 +97,5 @@ func (s *Set) CheckGenerations() error {
 			s.lifecycle.LogFailure("advancing a blob generation", s.advanceGeneration(d))
 		}
 	}
-	return nil
+	return mountCount, nil
 }

@@ -1,37 +1,15 @@
 package bodies
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/store/filesystem"
 )
 
-// newestFileCount is several times Options.WritersPerDisk. The oldest open file is filled first, so the files
-// that were open when a disk was copied are among that many newest of the copy.
-const newestFileCount = 64
-
-// mayBeOldCopy reports whether the directory at path, which has the files with sequences, lacks a file
-// of d or the end of one of its newest files.
-func (s *Set) mayBeOldCopy(d *disk, path string, sequences []uint32) bool {
-	sequences = slices.Compact(slices.Sorted(slices.Values(sequences)))
-	var listedBytes int64
-	var newest []expectation
-	s.mutex.RLock()
-	for index, sequence := range sequences {
-		if f := s.files[makeFileID(d.number, sequence)]; f != nil && f.usage.LiveBytes > 0 {
-			listedBytes += f.usage.LiveBytes
-			if index >= len(sequences)-newestFileCount {
-				newest = append(newest, expectation{f, f.usage.End})
-			}
-		}
-	}
-	lacksFile := listedBytes < d.usage.LiveBytes
-	s.mutex.RUnlock()
-	return lacksFile || slices.ContainsFunc(newest, func(expected expectation) bool {
-		info, err := s.options.FS.Stat(s.getPath(path, expected.file.id))
-		return err != nil || info.Size() < expected.end
-	})
-}
+// maxConcurrentStats fills the queue of a disk whose inodes are not cached.
+const maxConcurrentStats = 16
 
 func (s *Set) hasMissingBodies(r *directory) bool {
 	s.mutex.RLock()
@@ -93,7 +71,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	// A read may have missed a file while its disk was briefly away, which leaves no change.
 	if changes.IsUnknown || d.missing.RecordCount > 0 {
 		for _, f := range s.files {
-			if f.isMissing || changes.IsUnknown && f.disk == d && !changes.IsPostponed(f.id.getName()) {
+			if f.isMissing || changes.IsUnknown {
 				expect(f)
 			}
 		}
@@ -105,28 +83,44 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	}
 	s.mutex.RUnlock()
 	slices.SortFunc(expectations, func(a, b expectation) int { return compareFiles(a.file, b.file) })
-	for _, expected := range expectations {
-		info, err := s.options.FS.Stat(s.getPath(path, expected.file.id))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			s.options.Watcher.Invalidate(path)
-			return nil, err
-		}
+	sizes, err := s.getFileSizes(path, expectations, recordProgress)
+	if err != nil {
+		s.options.Watcher.Invalidate(path)
+		return nil, err
+	}
+	for index, expected := range expectations {
+		size := sizes[index]
 		truncation := Truncation{File: expected.file.id}
 		s.mutex.Lock()
-		if expected.file.isUnverified = expected.file.isUnverified && err == nil; expected.file.isUnverified {
+		if expected.file.isUnverified = expected.file.isUnverified && size >= 0; expected.file.isUnverified {
 			truncation.UnverifiedPath = s.getPath(path, truncation.File)
 		}
 		s.mutex.Unlock()
-		if err != nil || info.Size() >= expected.end && truncation.UnverifiedPath == "" {
-			s.setMissing(expected.file, err != nil)
+		if size < 0 || size >= expected.end && truncation.UnverifiedPath == "" {
+			s.setMissing(expected.file, size < 0)
 		} else {
 			s.options.Readers.Forget(uint64(expected.file.id))
 			s.sealFile(expected.file)
 			s.options.Watcher.Retain(path, expected.file.id.getName()) // The caller may fail to mark its records.
-			truncation.Size = info.Size()
+			truncation.Size = size
 			truncations = append(truncations, truncation)
 		}
-		recordProgress()
 	}
 	return truncations, nil
+}
+
+// getFileSizes returns the size of each expected file in the directory at path, or -1 if it does not exist.
+func (s *Set) getFileSizes(path string, expectations []expectation, recordProgress func()) ([]int64, error) {
+	var group errgroup.Group
+	sizes := make([]int64, len(expectations))
+	for first := range min(maxConcurrentStats, len(sizes)) {
+		group.Go(func() (err error) {
+			for index := first; index < len(sizes) && err == nil; index += maxConcurrentStats {
+				sizes[index], err = filesystem.GetFileSize(s.options.FS, s.getPath(path, expectations[index].file.id))
+				recordProgress()
+			}
+			return err
+		})
+	}
+	return sizes, group.Wait()
 }

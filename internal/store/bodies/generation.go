@@ -28,19 +28,16 @@ func (s *Set) getGenerationFiles(d *disk, path string) (actual, expected filesys
 }
 
 // checkGeneration precedes the mount of d. After a mismatch, its files are lost until AcceptTruncation. The error is transient.
-func (s *Set) checkGeneration(d *disk, path string) (isMatch bool, err error) {
-	if s.options.IsReadOnly {
-		return true, nil
-	}
+func (s *Set) checkGeneration(d *disk, path string) (err error) {
 	var values [2]uint64
 	actual, expected := s.getGenerationFiles(d, path)
 	for index, file := range []filesystem.CounterFile{actual, expected} {
 		if values[index], err = file.Read(); filesystem.IsTransient(err) {
-			return false, err
+			return err
 		}
 	}
 	if values[1]-values[0] <= 1 { // A crash may have come between the two writes of an update.
-		return true, nil
+		return nil
 	}
 	s.options.Logger.Warn("checking all body files of a disk, because it and the data directory are from different times", "path", path)
 	s.mutex.Lock()
@@ -50,7 +47,7 @@ func (s *Set) checkGeneration(d *disk, path string) (isMatch bool, err error) {
 			s.updateFileLocked(f, func() { f.isMissing, f.isUnverified = true, true })
 		}
 	}
-	return false, nil
+	return nil
 }
 
 // advanceGeneration makes all earlier copies of the index mismatch d. Without isReclaim, it does so once for each mount.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/filesystem"
 )
 
 const (
@@ -90,6 +91,16 @@ func (s *Set) WaitUntilResponsive(ctx context.Context) error {
 	}
 }
 
+// resolveAliases replaces each other name of the default directory among paths, and each path whose lookup hangs with "".
+func (s *Set) resolveAliases(paths []string) []string {
+	return filesystem.InspectPaths(paths, hangTimeout, s.goroutines.Go, func(path string) string {
+		if filesystem.IsSameFile(s.options.FS, path, s.options.DefaultDirectory) {
+			return s.options.DefaultDirectory
+		}
+		return path
+	})
+}
+
 // mountAtStart is tryMount, except that it leaves a directory which hangs to a goroutine.
 func (s *Set) mountAtStart(r *directory, mayFormat bool) error {
 	if r.isMounting.Swap(true) {
@@ -98,17 +109,19 @@ func (s *Set) mountAtStart(r *directory, mayFormat bool) error {
 	timer, result := time.NewTimer(hangTimeout), make(chan error, 1)
 	defer timer.Stop()
 	s.goroutines.Go(func() {
-		err := s.tryMount(r, mountOptions{mayFormat: mayFormat, isStart: true, recordProgress: func() { timer.Reset(hangTimeout) }})
+		err := s.tryMount(r, mountOptions{mayFormat: mayFormat, recordProgress: func() { timer.Reset(hangTimeout) }})
 		r.isMounting.Store(false)
 		result <- err
 	})
 	if r == s.directories[0] || s.options.IsReadOnly {
 		return <-result
 	}
-	select {
-	case err := <-result:
-		return err
-	case <-timer.C:
+	if !r.hasHung {
+		select {
+		case err := <-result:
+			return err
+		case <-timer.C:
+		}
 	}
 	s.options.Logger.Error("a body directory is not usable", "path", r.path, "error", errHung)
 	s.mutex.Lock()

@@ -34,6 +34,10 @@ func (s *Set) GetLostCount() int64 { return s.lostCount.Load() }
 // GetLossGeneration returns a number that rises whenever a file becomes lost.
 func (s *Set) GetLossGeneration() uint64 { return s.lossGeneration.Load() }
 
+// GetAcceptCount returns a number that rises whenever damage marks may have replaced the loss of a file. A lookup
+// during which it rises may have seen neither.
+func (s *Set) GetAcceptCount() uint64 { return s.acceptCount.Load() }
+
 // IsLost reports whether a file with current bodies is missing, or on a disk that is
 // missing or has failed.
 func (s *Set) IsLost(id FileID) bool {

@@ -36,6 +36,8 @@ type directory struct {
 	problem error
 	// newNumber is reserved for the disk that the directory is about to become.
 	newNumber uint32
+	// hasHung means that the start has already waited hangTimeout for the directory.
+	hasHung bool
 	// isMounting means that the mount at the start has not returned.
 	isMounting atomic.Bool
 }
@@ -81,7 +83,7 @@ func (d *disk) getLostUsage() Usage {
 	return d.missing
 }
 
-// Mount finds the disks of owner, formats the new ones, and checks the files of old copies. mounts
+// Mount finds the disks of owner, formats the new ones, and checks the sizes of their files. mounts
 // is the last result of ListMounts. A directory that cannot be used is no error, unless
 // none can.
 func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
@@ -92,14 +94,11 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 		}
 	}
 	directories := []*directory{{path: s.options.DefaultDirectory, isWritable: len(paths) == 0}}
-	for _, path := range paths {
-		if filesystem.IsSameFile(s.options.FS, path, s.options.DefaultDirectory) {
-			path = s.options.DefaultDirectory
-		}
-		path = filepath.Clean(path)
+	for position, resolved := range s.resolveAliases(paths) {
+		path := filepath.Clean(cmp.Or(resolved, paths[position]))
 		index := slices.IndexFunc(directories, func(r *directory) bool { return r.path == path })
 		if index < 0 {
-			index, directories = len(directories), append(directories, &directory{path: path})
+			index, directories = len(directories), append(directories, &directory{path: path, hasHung: resolved == ""})
 		}
 		directories[index].isWritable = true
 	}
@@ -255,9 +254,7 @@ func (s *Set) checkIdentity(d *disk) {
 var errAbsent = errors.New("the disk is absent")
 
 type mountOptions struct {
-	mayFormat bool
-	// isStart leaves the files of a disk that is no old copy to the first Check.
-	isStart        bool
+	mayFormat      bool
 	recordProgress func()
 }
 
@@ -355,11 +352,10 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		err = filesystem.SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
 	}
 	sequences := parseSequences(names)
-	isMatch := true
-	if err == nil {
-		isMatch, err = s.checkGeneration(d, r.path)
+	if err == nil && !s.options.IsReadOnly {
+		err = s.checkGeneration(d, r.path)
 	}
-	if err == nil && !s.options.IsReadOnly && (!isMatch || !options.isStart || s.mayBeOldCopy(d, r.path, sequences)) {
+	if err == nil && !s.options.IsReadOnly {
 		err = s.checkFilesBeforeMount(d, r.path, options.recordProgress)
 	}
 	if err != nil {

@@ -166,7 +166,9 @@ type Set struct {
 	lostCount atomic.Int64
 	// lossGeneration rises whenever a file becomes lost.
 	lossGeneration atomic.Uint64
-	goroutines     sync.WaitGroup
+	// acceptCount rises before a missing file ceases to be so.
+	acceptCount atomic.Uint64
+	goroutines  sync.WaitGroup
 }
 
 // Counters count since New.
@@ -245,8 +247,12 @@ func (s *Set) updateFileLocked(f *file, update func()) {
 			f.disk.missing.add(f.usage, sign)
 		}
 	}
+	wasMissing := f.isMissing
 	addUsage(-1)
 	update()
+	if wasMissing && !f.isMissing {
+		s.acceptCount.Add(1)
+	}
 	addUsage(1)
 	if f.isLost() && f.usage.RecordCount == 0 && f.writer == nil {
 		s.forgetLocked(f)

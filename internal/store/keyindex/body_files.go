@@ -22,6 +22,7 @@ type BodyFiles interface {
 	IsLost(bodies.FileID) bool
 	GetLostCount() int64
 	GetLossGeneration() uint64
+	GetAcceptCount() uint64
 	ListLostFiles() []bodies.FileID
 }
 

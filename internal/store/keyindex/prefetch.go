@@ -66,23 +66,37 @@ func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry))
 			misses = append(slices.Grow(misses, len(keys)-index), index)
 		}
 	}
-	if len(misses) < MinBatchLookups {
-		for _, index := range misses {
-			if err := x.LookUp(keys[index], &e); err != nil {
-				return err
-			}
-			visit(index, &e)
+	if len(misses) >= MinBatchLookups {
+		var err error
+		if misses, err = x.lookUpBatch(keys, misses, visit); err != nil {
+			return err
 		}
-		return nil
 	}
-	missedKeys, readings := make([]string, len(misses)), make([]slotReading, len(misses))
-	for position, index := range misses {
-		missedKeys[position], readings[position] = keys[index], x.slots.beginRead(xxh3.HashString(keys[index]))
+	for _, index := range misses {
+		if err := x.LookUp(keys[index], &e); err != nil {
+			return err
+		}
+		visit(index, &e)
 	}
-	return x.visitEntries(missedKeys, func(position int, e *schema.Entry) {
+	return nil
+}
+
+// lookUpBatch visits the keys at indexes with one iterator, except those that it returns for another lookup.
+func (x *Index) lookUpBatch(keys []string, indexes []int, visit func(index int, e *schema.Entry)) (remaining []int, err error) {
+	selectedKeys, readings := make([]string, len(indexes)), make([]slotReading, len(indexes))
+	for position, index := range indexes {
+		selectedKeys[position], readings[position] = keys[index], x.slots.beginRead(xxh3.HashString(keys[index]))
+	}
+	acceptCount := x.options.Bodies.GetAcceptCount()
+	err = x.visitEntries(selectedKeys, func(position int, e *schema.Entry) {
+		if x.options.Bodies.GetAcceptCount() != acceptCount {
+			remaining = append(remaining, indexes[position])
+			return
+		}
 		readings[position].finish(e)
-		visit(misses[position], e)
+		visit(indexes[position], e)
 	})
+	return remaining, err
 }
 
 // PrefetchWrites is PrefetchEntries for a decision about certain versions. A key

@@ -130,7 +130,8 @@ func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
 	}
 	keyHash := xxh3.HashString(key)
 	sum, stripe, _ := x.slots.locate(keyHash)
-	return stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest && !x.mayBeLost(keyHash)
+	// The loss is read first, because it ends after a damage mark has changed the sum.
+	return !x.mayBeLost(keyHash) && stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest
 }
 
 // LookUpCached is LookUp if the key is in the cache or its slot is empty, and otherwise returns false.
@@ -140,14 +141,14 @@ func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
 		return false
 	}
 	sum, stripe, tag := t.locate(xxh3.HashString(key))
-	sequence := stripe.sequence.Load()
+	sequence, acceptCount := stripe.sequence.Load(), x.options.Bodies.GetAcceptCount()
 	if cached := stripe.findEntry(tag, key); cached != nil {
 		*e = *cached
 		x.UpdateLoss(e)
 		if e.Location.IsLost {
 			e.SlotDigest = 0
 		}
-		return true
+		return x.options.Bodies.GetAcceptCount() == acceptCount
 	}
 	if sum.Load() != 0 || sequence&1 != 0 || stripe.sequence.Load() != sequence {
 		return false
@@ -187,11 +188,14 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 	if x.LookUpCached(key, e) {
 		return nil
 	}
-	reading := x.slots.beginRead(xxh3.HashString(key))
-	if err := x.GetEntry(key, e); err != nil || !reading.finish(e) {
+	reading, acceptCount := x.slots.beginRead(xxh3.HashString(key)), x.options.Bodies.GetAcceptCount()
+	if err := x.GetEntry(key, e); err != nil {
 		return err
 	}
-	if e.GetRecordSize() <= maxCachedRecordSize {
+	if x.options.Bodies.GetAcceptCount() != acceptCount {
+		return x.LookUp(key, e)
+	}
+	if reading.finish(e) && e.GetRecordSize() <= maxCachedRecordSize {
 		reading.stripe.insertEntry(reading.sequence, reading.tag, new(*e))
 	}
 	return nil
