@@ -62,20 +62,29 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 	}
 }
 
+// maxDamageScanCount keeps a page far below Options.CallTimeout, also while a member copies back a whole disk.
+const maxDamageScanCount = 1 << 19
+
 // forEachDamagePage calls visit with each page of a member's uncountable keys.
 func forEachDamagePage(
 	ctx context.Context, list func(context.Context, *replica.ListDamageRequest) (*replica.ListDamageReply, error),
 	visit func([]record.KeyVersion) error,
 ) error {
 	for start := ""; ; {
-		page, err := list(ctx, &replica.ListDamageRequest{Start: start, Limit: surveyBatchSize})
-		if err != nil || len(page.Keys) == 0 {
-			return err
+		page, err := list(ctx, &replica.ListDamageRequest{Start: start, Limit: surveyBatchSize, MaxScanCount: maxDamageScanCount})
+		if err == nil && len(page.Keys) > 0 {
+			err = visit(page.Keys)
 		}
-		if err := visit(page.Keys); err != nil || len(page.Keys) < surveyBatchSize {
+		switch {
+		case err != nil:
 			return err
+		case len(page.Keys) >= surveyBatchSize:
+			start = page.Keys[len(page.Keys)-1].Key + "\x00"
+		case page.Next != "":
+			start = page.Next
+		default:
+			return nil
 		}
-		start = page.Keys[len(page.Keys)-1].Key + "\x00"
 	}
 }
 

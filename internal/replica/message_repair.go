@@ -228,25 +228,38 @@ func (r *FetchReply) Code(c *wire.Codec) {
 type ListDamageRequest struct {
 	Start string
 	Limit int
+	// MaxScanCount, unless 0, bounds each of the replica's scans for keys with lost bodies.
+	MaxScanCount int64
 }
+
+// damageCursorVersion is the first protocol version with MaxScanCount and ListDamageReply.Next.
+const damageCursorVersion = 4
 
 // Code implements wire.Message.
 func (r *ListDamageRequest) Code(c *wire.Codec) {
 	c.String(&r.Start)
 	wire.Int(c, &r.Limit)
+	if c.GetVersion() >= damageCursorVersion {
+		wire.Int(c, &r.MaxScanCount)
+	}
 }
 
 // ListDamageReply pairs each key, in key order, with Entry.GetHighestVersion.
-// Fewer than Limit keys mean that there are no more.
+// Fewer than Limit keys mean that there are no more, unless Next is set.
 type ListDamageReply struct {
 	Header
 	Keys []record.KeyVersion
+	// Next is the Start of the next page if MaxScanCount has ended this one.
+	Next string
 }
 
 // Code implements wire.Message.
 func (r *ListDamageReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	wire.Slice(c, &r.Keys)
+	if c.GetVersion() >= damageCursorVersion {
+		c.String(&r.Next)
+	}
 }
 
 // ConfirmRequest is the second step of tombstone collection. In one commit the

@@ -80,15 +80,19 @@ func (s *Store) ListDamage(ctx context.Context, request *replica.ListDamageReque
 		if request.Limit <= 0 {
 			return nil
 		}
-		lost, err := s.index.ListLostRecords(ctx, request.Start, request.Limit)
+		lost, next, err := s.index.ListLostRecords(ctx, request.Start, request.Limit, request.MaxScanCount)
 		if err != nil {
 			return err
 		}
 		marked, err := s.index.ListMarked(request.Start, request.Limit)
+		marked = slices.DeleteFunc(marked, func(write record.KeyVersion) bool { return next != "" && write.Key >= next })
 		keys := slices.Concat(marked, lost)
 		slices.SortStableFunc(keys, func(a, b record.KeyVersion) int { return strings.Compare(a.Key, b.Key) })
 		keys = slices.CompactFunc(keys, func(a, b record.KeyVersion) bool { return a.Key == b.Key })
 		reply.Keys = keys[:min(len(keys), request.Limit)]
+		if len(keys) < request.Limit {
+			reply.Next = next
+		}
 		return err
 	})
 }

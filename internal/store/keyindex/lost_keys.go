@@ -17,30 +17,37 @@ import (
 	"plenum/internal/store/schema"
 )
 
-// ListLostRecords returns the first limit records from key start on whose body files are lost.
-func (x *Index) ListLostRecords(ctx context.Context, start string, limit int) (lost []record.KeyVersion, err error) {
+// ListLostRecords returns the first limit records from key start on whose body files are lost. If a
+// positive maxScanCount ends the search early, next is the first key that it has not examined.
+func (x *Index) ListLostRecords(
+	ctx context.Context, start string, limit int, maxScanCount int64,
+) (lost []record.KeyVersion, next string, err error) {
 	if !x.options.Bodies.HasLoss() {
-		return nil, nil
+		return nil, "", nil
 	}
 	// A short page ends a caller's paging, so no key may drop out between the two steps.
 	view := x.TakeSnapshot()
 	defer view.Release()
-	keys, err := view.listLostKeys(ctx, start, limit)
+	keys, next, err := view.listLostKeys(ctx, start, limit, maxScanCount)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	entries, err := view.GetEntries(keys)
 	for index := range entries {
 		lost = append(lost, record.KeyVersion{Key: entries[index].Key, Version: entries[index].GetHighestVersion()})
 	}
-	return lost, err
+	return lost, next, err
 }
 
 // listLostKeys returns, in ascending order, the first limit keys from start on whose bodies
 // are in lost files. The keys of a lost disk are dense among all keys, and those of a few
 // files are not. So it scans the records for as long as a scan of all lost extents would take.
-func (r Reader) listLostKeys(ctx context.Context, start string, limit int) (keys []string, err error) {
+func (r Reader) listLostKeys(ctx context.Context, start string, limit int, maxScanCount int64) (keys []string, next string, err error) {
 	budget, isComplete := r.index.options.Bodies.GetLostCount(), true
+	hasTooManyExtents := maxScanCount > 0 && budget > maxScanCount
+	if hasTooManyExtents {
+		budget = maxScanCount
+	}
 	err = r.ScanBorrowedEntries(start, func(e *schema.Entry) error {
 		if len(keys) >= limit || budget <= 0 {
 			start, isComplete = strings.Clone(e.Key), len(keys) >= limit
@@ -53,7 +60,9 @@ func (r Reader) listLostKeys(ctx context.Context, start string, limit int) (keys
 		return ctx.Err()
 	})
 	if err != nil || isComplete {
-		return keys, err
+		return keys, "", err
+	} else if hasTooManyExtents {
+		return keys, start, nil
 	}
 	lower, upper := []byte(start), []byte(nil)
 	keepFirst := func() {
@@ -72,11 +81,11 @@ func (r Reader) listLostKeys(ctx context.Context, start string, limit int) (keys
 			return nil
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
+			return nil, "", err
 		}
 	}
 	keepFirst()
-	return keys, nil
+	return keys, "", nil
 }
 
 // filterKeysPerWord gives a lostKeyFilter about 6% of false positives, at a byte for each key.
