@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,7 +62,8 @@ func TestIndexReadOnAFailedDiskRequestsNoReopening(t *testing.T) {
 	})
 }
 
-// writeSingleDeletes gives a closed store two tables of version keys as 0.2.0 wrote them, and returns the path of the second.
+// writeSingleDeletes gives a closed store two tables of keys as 0.2.0 wrote its version keys, and returns the path of the second.
+// The keys lie above every version, where only the verifying scan and compactions read them.
 func (h *harness) writeSingleDeletes() string {
 	options := &pebble.Options{FS: h.disk, DisableAutomaticCompactions: true, DisableWAL: true, DisableTableStats: true}
 	db, err := pebble.Open(h.directory.GetPath(keyindex.DirectoryName), options)
@@ -72,7 +74,7 @@ func (h *harness) writeSingleDeletes() string {
 		func(key []byte) error { return db.SingleDelete(key, pebble.NoSync) },
 	} {
 		for index := range uint64(2000) {
-			require.NoError(h.t, write(append([]byte("v\x00"), makeBytes(index, 40)...)))
+			require.NoError(h.t, write(append([]byte("t"+strings.Repeat("\xff", 16)), makeBytes(index, 40)...)))
 		}
 		require.NoError(h.t, db.Flush())
 	}
@@ -94,6 +96,7 @@ func TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics(t *testing.T) {
 				h.open(h.disk)
 				time.Sleep(time.Minute)
 				if isCorrupt {
+					require.ErrorIs(t, h.Err(), ErrReopen)
 					h.restart()
 				}
 				require.NoError(t, h.Err())
