@@ -28,3 +28,7 @@ only a few files, so it does not exclude a wrong count of copies during the [che
 
 **Cost.** Two syncs for each round of reclaiming on a body disk, at most two rounds a second; none on the path of a request.
 A start after such a restore opens every body file, reads one body of each and scans all extent keys. That was not measured at the lab's size.
+
+**A mismatch without a restore** was seen once, on a full XFS disk. The code has three causes for one, and each costs only the check: a full body disk removes its counter in
+order to free space, a full data disk may fail to create the expected value, and a kill can come between the two writes of the random value after a mount. Which
+one occurred is unknown.

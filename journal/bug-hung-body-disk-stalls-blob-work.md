@@ -17,9 +17,13 @@ Those are released at once.
 
 **Remainder.** A check or collection of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
 upload that meets the hang first. A collector looks for each blob on every disk, so it may be that of a healthy one, which then frees no blob.
-This is open, and `TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk` is its expected failure. A start still waits for a disk on which even `stat` hangs.
+This is open, and `TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk` is its expected failure.
 
-**Tests.** `internal/store/hung_disk_test.go`, and `TestUploadsLeaveBoundedChunksInAHungDisk` in `internal/quorum`.
+**Lookups at a start, and `Close`.** A start also waited for a disk on which even `stat` hangs, in the node's check of the mount points and in the store's search for
+other names of `bodies/`. Both now inspect all directories concurrently, for at most 20 s each. A model developer found that `Close` was bounded for a hung body
+disk, but not for a hung data disk, because its flush had no timeout.
+
+**Tests.** `internal/store/hung_disk_test.go`, `TestMountCheckSkipsOnlyTheBodyDirectoriesThatHang` in `internal/node`, and `TestUploadsLeaveBoundedChunksInAHungDisk` in `internal/quorum`.
 
 **Cost.** A hung disk can hold 256 MiB and 256 threads of uploads. One that hangs on lookups for 20 s starts a copy-back, as an absent one does.
 Each chunk takes one more lock; see [the measurement](fix-costs.md).

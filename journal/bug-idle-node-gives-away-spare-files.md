@@ -14,6 +14,9 @@ runs only if it frees more than a spare file. An idle node then writes nothing.
 **What remains.** Each start, and each MiB of log that writes cause, still releases a spare file whose rest such a program can take. Deletes
 and compaction leave the last two files to starts. After those, the error of the start names the remedy.
 
+Smaller spare files would only raise the number of starts. Each start creates files and deletes others, and such a program takes every block that a deletion frees. A fix
+would have to reuse the blocks of old segments, tables and Pebble's `MANIFEST` in place. That was not built.
+
 **Test.** `TestIdleNodeKeepsItsSpareFilesFromAProgramThatFillsTheDisk` in `test/interleaving`.
 `TestNodeKeepsStartingBesideAProgramThatFillsTheDisk` shows what remains, and is expected to fail. Its program takes the free space at
 each sync. One that took it only between starts did not stop any of 48 starts.

@@ -1,9 +1,9 @@
 # A last log frame that rots across a power loss
 
 **Found by** an independent model tester, by reading [recovery.md](recovery.md#known-limits), and then reproduced on real
-processes. **Open.**
+processes.
 
-**Runs.** A PUT of 3,000 bytes was acknowledged, and all nodes were killed at once and lost their witnesses. One byte of the
+**Runs** before the fix. A PUT of 3,000 bytes was acknowledged, and all nodes were killed at once and lost their witnesses. One byte of the
 body was flipped in the log. In the last two rows, a PUT got 507 because the other body disks were full, and its copies were flipped.
 
 | Nodes | Write | Rotted copies | GET afterwards |
@@ -17,13 +17,31 @@ body was flipped in the log. In the last two rows, a PUT got 507 because the oth
 The wrong answer thus needs every copy to rot, in a frame that no commit has followed, and so from the last second before the
 power loss. The bytes are gone then; the right answer would be 500.
 
-**Cause.** A last frame with a bad checksum is, byte for byte, what a power loss during its write leaves. And a failed write
-with two rotted copies is what remains of an acknowledged one whose third holder was rolled back unseen.
+**Cause.** The replay took every last frame with a bad checksum for one that a power loss had torn.
 
-| Option | Result |
+**Fix.** `commitlog/torn.go`. A frame is written over zeros or past the end of its file, and a device writes 512 bytes atomically. So a torn frame is
+truncated, or has a sector of zeros that it was not written with. Each frame ends with the count of such sectors in its bodies, since a dark tile has many.
+
+| Bad last frame that is not torn | Result |
 |---|---|
-| Take a bad last frame for damage | All nodes write a frame at the same time, so an ordinary power loss can tear it on several. The key's acknowledged previous value would then get 500 |
-| Sync a second frame before the acknowledgment | Closes the first case, with two syncs in sequence for every small write. Not built |
+| In a body | The frame is replayed. That record is damaged, so it is repaired or gets 500. |
+| In the header or the decisions, so its keys are unknown | The disk counts as rolled back, and on a majority status reports a possible loss. A single node is stale, and waits for `plenum vouch`. |
+
+A write that lacked space used to leave its bytes for the next frame to overwrite. It now erases them.
+
+| Other option | Result |
+|---|---|
+| Take every bad last frame for damage | All nodes write a frame at the same time, so an ordinary power loss can tear it on several. The key's acknowledged previous value would then get 500 |
+| Sync a second frame before the acknowledgment | Two syncs in sequence for every write. It adds only the case below, and only in another sector. Not built |
 | Revert a write with two rotted copies | Turns a 500 into an old value for an acknowledged write |
 
-**Test.** `TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite` in `test/interleaving` is the expected failure.
+**Limits.** A disk that truncates the frame or resets a whole sector of it to zeros has, byte for byte, a state from before the sync. That is a
+[rollback that no peer has seen](bug-unseen-rollback-loses-objects.md). A failed write with two rotted copies still gets 500, since it is what
+remains of an acknowledged one after such a rollback. A file system that exposes old blocks after a crash, as ext4 may with `data=writeback`, makes a torn
+frame count as corrupt.
+
+**Tests.** `TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite` in `test/interleaving`, and `internal/store/last_frame_test.go`, which changes each byte of the
+header and the decisions, and loses each subset of the sectors. `TestVerifyReportsTornCommitAndUnfinishedRecovery` used a flipped bit as its torn frame; it now
+requires a problem for that, and truncates the frame for the rest.
+
+**Cost.** One byte for each frame, and one comparison for each 512 bytes of the bodies in the log. No further sync.

@@ -12,7 +12,7 @@ for the bodies of the last frame, whose failed check used to erase that frame.
 A second model tester failed each read of a start in turn, and 3 of 27 still erased the last frame: its second read reported a device error as a wrong
 checksum. That read, and the one of the continuation marker, now count too.
 
-**Remainder,** from reading: a member that crashes between such an error and its first commit forgets that it is rolled back.
+A member that crashed between such an error and its first commit [forgot that it was rolled back](bug-interrupted-start-forgets-rollback.md).
 
 **Tests.** `TestOneReadErrorAtAStartLosesNoCommit` and `TestUnreadableEndOfTheLogIsNotTakenForATornCommit` in `internal/store`.
 

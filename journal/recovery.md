@@ -185,7 +185,7 @@ virtual time, seven members took 286 s and fifteen 606 s before; both take 55 s 
 
 - A rollback is invisible if it loses only what no reachable peer has seen a checkpoint for: about three status
   intervals, or the time since the member was cut off. Closing that needs a second round and sync for each write.
-- For the same reason a frame that is synced in the last second before a power loss, and then rots, passes as torn.
+- For the same reason a frame that is synced in the last second before a power loss, and then loses a whole sector, [passes as torn](bug-last-frame-rots-across-power-loss.md).
 - If every disk is restored or emptied across a reboot, nothing is left that knows of the later state.
 - With no complete disk, a delete whose commits were in the damaged part of every log is lost, and `vouch` serves the object.
 - A failed write that rots on two members just before a power loss gives 500 until the key is written again. It cannot be

@@ -43,6 +43,7 @@ proportional to the file count. inotify reports both kinds of loss, so the check
   stop, and not that none is truncated.
 - A start now lists the directories, and checks 256 sizes for each directory and minute (ea0f67a). A missing file is still found at once, as P5 requires.
   The price is that an old file which was truncated while the node was stopped can take hours to find, unless a read comes first. A disk that may be an old copy is still checked whole.
+  The sizes of all body files and the names of all blobs have since [moved before the first vote](bug-partial-copy-votes-for-missing-bodies.md).
 - The simulation's file system has no events, and checks all files each time. Tests on the real file system cover the rest.
 
 ## What still grows
