@@ -70,7 +70,8 @@ func checkBodyMounts(settings *config.Config, logger *slog.Logger, inspect func(
 	for index, mount := range filesystem.InspectPaths(paths, bodyMountTimeout, func(run func()) { go run() }, inspect) {
 		path := paths[index]
 		if mount == nil {
-			logger.Warn("skipping the mount check of a body directory that does not respond", "directory", path, "timeout", bodyMountTimeout)
+			logger.Warn("skipping the mount check of a body directory that does not respond", "directory", path,
+				"timeout", bodyMountTimeout.String())
 			continue
 		} else if mount.err != nil {
 			return mount.err
