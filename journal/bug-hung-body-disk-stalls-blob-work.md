@@ -15,9 +15,11 @@ lock of the next one. Opening the file beforehand did not help, because that doe
 That timer at first also kept the chunks of a member that had failed, which took about 50 MiB more and failed `TestScanIsNotBufferedByTheShippedBuild`.
 Those are released at once.
 
-**Remainder.** A check or collection of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
-upload that meets the hang first. A collector looks for each blob on every disk, so it may be that of a healthy one, which then frees no blob.
-This is open, and `TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk` is its expected failure.
+**Remainder.** A check of blobs that is inside a call when the disk begins to hang stays there, and is reported as a stall. So does the
+upload that meets the hang first.
+
+**Collectors.** A collector looks for each blob on every disk, so that of a healthy disk could meet the hang first, and then freed no blob. It now leaves that one blob to a
+goroutine once the disk counts as `missing`. `TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk` is the test.
 
 **Lookups at a start, and `Close`.** A start also waited for a disk on which even `stat` hangs, in the node's check of the mount points and in the store's search for
 other names of `bodies/`. Both now inspect all directories concurrently, for at most 20 s each. A model developer found that `Close` was bounded for a hung body

@@ -181,9 +181,9 @@ check_safeguard fsync internal/store/commitlog/log.go \
 check_safeguard old-body-disk-file-number internal/store/bodies/writer.go \
 	'max(d.lastSequence, s.sequenceFloor)' 'd.lastSequence'
 check_safeguard old-body-disk-files-at-start internal/store/bodies/mount.go \
-	's.mayBeOldCopy(d, r.path, sequences)' 'false'
+	'err = s.checkFilesBeforeMount(d, r.path, options.recordProgress)' ''
 check_safeguard old-body-disk-blobs-at-start internal/store/blobs/generation.go \
-	'len(outdated) == 0' 'true'
+	'mountCount, err = s.CheckFiles(s.lifecycle.Context()); err != nil' 's.bodies.AcceptBlobs(s.bodies.GetMountCount()); false'
 check_safeguard old-body-disk-blobs-at-mount internal/store/bodies/mount.go \
 	's.setBlobsUncheckedLocked(d, !s.options.IsReadOnly)' ''
 check_safeguard index-proof internal/store/replay.go \

@@ -9,8 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
 // The collector of /disk1 looks for a blob on every disk, and is the first to meet the hang of /disk0.
@@ -33,6 +31,6 @@ func TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk(t *testing.T) {
 		h.apply(makeTombstone(scans[1].Key, 101))
 		time.Sleep(5 * time.Minute)
 		_, err := h.disk.Stat(secondPath)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+		require.Error(t, err)
 	})
 }

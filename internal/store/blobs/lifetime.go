@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
 const fullDiskBlobGrace = time.Minute
+
+// unmountPollInterval is how often runUntilUnmount examines the disks.
+const unmountPollInterval = time.Second
 
 type blobState struct {
 	// lock serializes changes to the blob's files, and guards writtenBytes, the
@@ -166,25 +170,50 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 		if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
 			return err
 		}
-		var useCount uint64
-		var finished bool
-		var collected *blobState
-		err := s.withBlobLock(ctx, id, func(state *blobState) (err error) {
-			collected = state
-			useCount, finished, err = s.collectBlob(id, state, isSpaceShort)
-			return err
-		})
-		if err != nil {
+		if err := s.runUntilUnmount(func() error { return s.collectIdleBlob(ctx, id, isSpaceShort, recordProgress) }); err != nil {
 			return err
 		}
-		if finished {
-			recordProgress()
+	}
+	return nil
+}
+
+// runUntilUnmount runs operation, which accesses every disk, and stops waiting for it once one of them is unmounted, as a disk that hangs is.
+func (s *Set) runUntilUnmount(operation func() error) error {
+	disks, result := s.bodies.ListDisks(nil), make(chan error, 1)
+	s.collections.Go(func() { result <- operation() })
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(unmountPollInterval):
 		}
-		s.mutex.Lock()
-		if state := s.entries[id]; finished && state == collected && state.users == 0 && state.useCount == useCount {
-			delete(s.entries, id)
+		s.bodies.MeasureAllSpace() // It detects a hang.
+		for _, d := range disks {
+			if !s.bodies.IsMounted(d.GetNumber()) {
+				return fmt.Errorf("an operation on a blob has not returned, and the body disk at %s is out of use", d.Path)
+			}
 		}
-		s.mutex.Unlock()
+	}
+}
+
+// collectIdleBlob runs collectBlob under the blob's lock, and forgets the blob if it can.
+func (s *Set) collectIdleBlob(ctx context.Context, id record.BlobID, isSpaceShort bool, recordProgress func()) error {
+	var useCount uint64
+	var finished bool
+	var collected *blobState
+	err := s.withBlobLock(ctx, id, func(state *blobState) (err error) {
+		collected = state
+		useCount, finished, err = s.collectBlob(id, state, isSpaceShort)
+		return err
+	})
+	if err != nil || !finished {
+		return err
+	}
+	recordProgress()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.entries[id]; state == collected && state.users == 0 && state.useCount == useCount {
+		delete(s.entries, id)
 	}
 	return nil
 }
