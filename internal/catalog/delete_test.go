@@ -10,6 +10,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 	"plenum/internal/testcluster"
 )
 
@@ -70,12 +71,19 @@ func TestRefusalOfOneDeleteDoesNotHideTheUnknownOutcomeOfOthers(t *testing.T) {
 		deletes := append(makeDeletes("run/", plainCount), catalog.ConditionalDelete{Key: "conditional", Condition: ifPresent})
 		f.waitForReplicas()
 		prepares := f.Hold(selectPrepares())
-		acknowledgments := f.Drop(testcluster.Replies("Apply").From(0).And(hasTombstone))
+		plainWrites := f.Hold(selectWrites("o").From(0))
+		// Node 0 may also write the tombstone of the access key back, which must succeed.
+		acknowledgments := f.Drop(testcluster.Replies("Apply").From(0).And(func(message *testcluster.Message) bool {
+			return getFirstItem(message).Key[0] == record.ObjectKeySpace
+		}))
 		var results []error
 		done := startCall(func() (err error) {
 			results, err = f.getCatalog(0).DeleteObjectsIf(f.ctx, caller, bucket, deletes)
 			return err
 		})
+		// The conditional delete would not start after the failure of the plain ones.
+		f.WaitForMessages(prepares, 1)
+		plainWrites.Release()
 		f.WaitForMessages(acknowledgments, len(f.Nodes))
 		require.NoError(t, f.getCatalog(1).RevokeAccessKey(f.ctx, caller.AccessKeyID))
 		synctest.Wait()

@@ -309,8 +309,11 @@ func TestRulesDoNotOutliveTheirBucket(t *testing.T) {
 func TestRulesAddNoMessageToAPutOrGet(t *testing.T) {
 	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
 		countRounds := func() uint64 {
+			// A node that has yet to store its own write needs a further query.
+			f.waitForReplicas()
 			before := f.Nodes[0].GetCoordinator().GetMetrics().Queries
 			f.putObjects("key")
+			f.waitForReplicas()
 			_, _, err := f.readObject(0, newRoot(), "key")
 			require.NoError(t, err)
 			return f.Nodes[0].GetCoordinator().GetMetrics().Queries - before

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -27,6 +28,7 @@ func TestUploadsLeaveBoundedChunksInAHungDisk(t *testing.T) {
 		for range 270 {
 			_, err := node.GetCoordinator().UploadBlob(t.Context(), strings.NewReader("part"))
 			require.NoError(t, err)
+			synctest.Wait() // The peers may finish before the local write begins.
 		}
 		require.EqualValues(t, 256, hungCount.Load())
 	})

@@ -489,6 +489,7 @@ func TestFullBodyDisksRefuseOnlyNewLargeBodies(t *testing.T) {
 		var err error
 		h.Store, err = Open(h.options)
 		require.NoError(t, err)
+		synctest.Wait() // A write would share a measurement of the start that is still running.
 		full.Store("/disk0", true)
 		full.Store("/disk2", true)
 		items := h.applyObjects(6, tileSize)

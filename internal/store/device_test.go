@@ -121,7 +121,13 @@ func TestScrubAndVerifyFindDamageBelowThePageCache(t *testing.T) {
 
 // corruptInode clears the magic number of the extent tree of the file at path.
 func (d *loopDevice) corruptInode(path string) {
+	// Another process can keep the file system or the loop device in use after the unmount, and a mount of the same image
+	// would get their caches. The remount empties the journal in that case too.
+	runProgram(d.t, "mount", "-o", "remount,ro", d.mountPath)
 	d.unmount()
+	copyPath := filepath.Join(d.t.TempDir(), "image")
+	runProgram(d.t, "cp", d.imagePath, copyPath)
+	d.imagePath = copyPath
 	request := "set_inode_field " + strings.TrimPrefix(path, d.mountPath) + " block[0] 0"
 	runProgram(d.t, "debugfs", "-w", "-R", request, d.imagePath)
 	d.mount()
