@@ -66,22 +66,46 @@ func RevealsUndonePurge(gossip *replica.Gossip, held, revealed *record.Epochs) b
 	return isKnown && !wasKnown
 }
 
-// MergeGossip merges other into the gossip of member self. It reports a data loss if an operator has vouched
-// for a disk of which self has seen a later state. now is in microseconds.
-func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) {
-	var old cluster.Set
+// findOldVouchedDisks returns the members for whose disks an operator has vouched, according to the forks that other adds
+// to held, although member self has seen later states. held and checkpoint are from the disk of self.
+//
+// minEpochs treats each of those states as a purge that its fork has undone. Every disk that knows the fork is then
+// stale, so that no reproposal of an overwritten record is copied before a drop pass has judged it.
+func findOldVouchedDisks(self int, checkpoint record.Epoch, held, other *replica.Gossip) (old cluster.Set, minEpochs record.Epochs) {
+	if checkpoint.Less(held.Checkpoints[self].Max(other.Checkpoints[self])) {
+		return 0, minEpochs
+	}
 	for member := range other.Forks {
 		for _, fork := range other.Forks.Get(member) {
-			if fork.Absent.Contains(self) && fork.SkipsCheckpoint(s.Gossip.Checkpoints[member]) &&
-				!s.Gossip.Forks.Contains(member, fork.Incarnation) {
+			if fork.Absent.Contains(self) && fork.SkipsCheckpoint(held.Checkpoints[member]) && !held.Forks.Contains(member, fork.Incarnation) {
 				old.Add(member)
+				minEpochs[member] = record.Epoch{Incarnation: fork.DiskEpoch.Incarnation, Counter: fork.DiskEpoch.Counter + 1}
 			}
 		}
 	}
+	return old, minEpochs
+}
+
+// PredictFences returns known, the status of member self, with the minimum epochs that it has once it merges the gossip of peer.
+func PredictFences(self int, known, peer *replica.StatusReply) *replica.StatusReply {
+	old, minEpochs := findOldVouchedDisks(self, known.Checkpoint, known.GetGossip(), peer.GetGossip())
+	if old == 0 {
+		return known
+	}
+	predicted := *known
+	predicted.MinEpochs.Merge(&minEpochs)
+	return &predicted
+}
+
+// MergeGossip merges other into the gossip of member self. If an operator has vouched for a disk of which self has seen a
+// later state, it reports a data loss, and returns minimum epochs for the same commit. now is in microseconds.
+func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpochs record.Epochs) {
+	old, minEpochs := findOldVouchedDisks(self, s.Checkpoint, &s.Gossip, other)
 	s.Gossip.Merge(other)
-	if old != 0 && !s.Checkpoint.Less(s.Gossip.Checkpoints[self]) {
+	if old != 0 {
 		s.Gossip.DataLoss.Merge(newDataLoss(old, s.Gossip.DataLoss, now))
 	}
+	return minEpochs
 }
 
 // newDataLoss returns a loss of members that is pending after previous, whatever now is.

@@ -73,7 +73,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 	if written := local.GetWriteVersion(); isPurgeUndone && written.Time < mark && mark <= version.Time {
 		version = written // A reproposal since the fork supersedes no write that the fork has hidden.
 	}
-	var hasNewer, hasIntactNewer, hasOlder bool
+	var isHeld, hasNewer, hasIntactNewer, hasOlder bool
 	var clockFloor uint64
 	uncountable := cluster.NewSet(v.Self)
 	for member := range holders.All() {
@@ -82,7 +82,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		case entry.Version == local.Version || entry.Suspect == local.Version:
 			return VerdictKeep
 		case !version.IsZero() && (entry.Version == version || entry.Suspect == version):
-			return VerdictKeep
+			isHeld = true // Another holder may have the overwrite, which the reproposal would replace.
 		case version.Less(entry.Version):
 			hasNewer, hasIntactNewer = true, hasIntactNewer || !entry.Damaged
 			if entry.Damaged {
@@ -100,6 +100,10 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 	}
 	isAbandoned := isAbandoned(v.Self, self, &self.Forks)
 	switch {
+	case version != local.Version && !isMajorityLost && !v.CanDropRecords():
+		return VerdictWait // An unreachable member may have the only overwrite.
+	case isHeld && !hasNewer:
+		return VerdictKeep
 	case references == 0, isAbandoned && !v.CanDropRecords():
 		return VerdictWait
 	case isAbandoned:

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 
 	"plenum/internal/replica"
 )
@@ -29,4 +30,28 @@ func (p reportingReplica) GetStatus(ctx context.Context, request *replica.Status
 		status.Report, err = json.Marshal(p.repairer.GetReport())
 	}
 	return &status, err
+}
+
+// Apply refuses a reproposal that would replace a later write, if it began under a superseded incarnation of its
+// coordinator. It may have been prepared before this member's handshake, on old disks for which an operator has vouched.
+func (p reportingReplica) Apply(ctx context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
+	if origin := request.Origin; request.WriteBack && p.repairer.isSupersededOrigin(origin) {
+		var local replica.LocalEntry
+		for index := range request.Items {
+			item := &request.Items[index]
+			if err := p.repairer.local.Lookup(item.Key, &local); err != nil {
+				return nil, err
+			}
+			if local.Version.Less(item.Version) && item.GetWriteVersion().Less(local.GetWriteVersion()) {
+				return nil, fmt.Errorf("member %d sent a reproposal under the superseded incarnation %d: %w",
+					origin.Member, origin.Epoch.Incarnation, replica.ErrFenced)
+			}
+		}
+	}
+	return p.Replica.Apply(ctx, request)
+}
+
+// isSupersededOrigin is false for an origin.Member outside the cluster, which the store refuses.
+func (r *Repairer) isSupersededOrigin(origin replica.Origin) bool {
+	return origin.Member >= 0 && origin.Member < r.cluster.Size() && r.isSuperseded(origin.Member, origin.Epoch.Incarnation)
 }

@@ -26,6 +26,7 @@ func (h HandshakeCheck) GetStatus() *replica.StatusReply {
 // this member has seen. Every reply of this member then voids that voter's replies, also
 // in the voter's own quorums, and makes it recover.
 func (h HandshakeCheck) CheckStatus(member int, status, known *replica.StatusReply) {
+	known = recovery.PredictFences(h.Cluster.Self, known, status)
 	// Otherwise member could write back what it reads from a vouched peer that has yet to connect to this member.
 	var superseding record.Incarnations
 	for vouched := range recovery.SelectVouchedStale(status, &known.MinEpochs, h.Cluster.GetConfiguration().Members).All() {

@@ -46,7 +46,7 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		return peerState{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
 	}
 	r.local.ObserveIncarnations(&status.Incarnations)
-	return peerState{status: status, disk: recovery.ClassifyDisk(member, status, local)}, nil
+	return peerState{status: status, disk: recovery.ClassifyDisk(member, status, recovery.PredictFences(r.cluster.Self, local, status))}, nil
 }
 
 // newView returns a view in which all members are unreachable.

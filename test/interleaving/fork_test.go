@@ -144,25 +144,95 @@ func TestReadAfterVouchWritesNoDeletedObjectToCurrentDisk(t *testing.T) {
 	})
 }
 
-// Without a purge since the copies, no disk becomes stale, and the higher version wins.
+// vouchForOverwrittenCopies vouches for copies of A and B from before key was set to value, with no purge since.
+// Only A has a vote for the old value, so a read reproposes it. It returns the state of C from before the power loss.
+func (s *script) vouchForOverwrittenCopies(value string) (current testcluster.Snapshot) {
+	s.writeOnly(nodeA, key, "old", nodeA, nodeC)
+	s.writeOnly(nodeA, "o/unchanged", "old", nodeA, nodeC)
+	disks := s.copyDisks([]int{nodeA, nodeB})
+	s.Drop(testcluster.Requests("Confirm"))
+	s.write(nodeA, key, value)
+	s.StartRepair()
+	time.Sleep(checkpointTime)
+	current = s.Nodes[nodeC].TakeSnapshot()
+	s.vouchForCopies(disks)
+	return current
+}
+
 func TestReproposalAfterVouchWithoutPurgeReplacesNoWrite(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
-		s.writeOnly(nodeA, key, "old", nodeA, nodeC)
-		disks := s.copyDisks([]int{nodeA, nodeB})
-		s.write(nodeA, key, "new")
-		s.requireFinalValue(key, "new")
-		time.Sleep(checkpointTime)
-		s.vouchForCopies(disks)
-		s.requireRead(nodeA, key, "old")
+	for _, value := range []string{"new", absent} {
+		for _, hasWitness := range []bool{false, true} {
+			runScript(t, 3, func(s *script) {
+				current := s.vouchForOverwrittenCopies(value)
+				s.requireRead(nodeA, key, "old")
+				s.requireRead(nodeA, "o/unchanged", "old")
+				require.NotNil(s.t, s.getLocalEntry(nodeA, key).Lineage, "the read made no reproposal")
 
+				if hasWitness {
+					s.Nodes[nodeC].RestoreSnapshot(current)
+				}
+				s.Nodes[nodeC].Start()
+				s.StartRepair()
+				require.False(s.t, s.followAdvice())
+				s.requireDataLossReport(true)
+				s.requireRead(nodeC, key, value)
+				s.requireRead(nodeC, "o/unchanged", "old")
+				s.requireRead(nodeC, "o/after-vouch", "after")
+			})
+		}
+	}
+}
+
+// A has prepared its reproposal with B, and the request to C arrives after the handshake.
+func TestReproposalInFlightAfterVouchReplacesNoWrite(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		current := s.vouchForOverwrittenCopies("new")
+		s.StopRepair()
+		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
+		isReproposal := testcluster.Requests("Apply").To(nodeC).And(func(m *testcluster.Message) bool {
+			return m.Request.(*replica.ApplyRequest).Items[0].Lineage != nil
+		})
+		reproposal := s.Hold(isReproposal)
+		others := s.Drop(testcluster.Requests().To(nodeC).And(func(m *testcluster.Message) bool { return !isReproposal(m) }))
+		s.requireRead(nodeA, key, "old")
+		s.WaitForMessages(reproposal, 1)
+
+		check := repair.HandshakeCheck{Cluster: s.Nodes[nodeC].GetView(), Logger: slog.New(slog.DiscardHandler)}
+		check.CheckStatus(nodeA, s.Nodes[nodeA].GetStatus(), check.GetStatus())
+		s.requireFenced(reproposal, "old")
+		others.Release()
 		s.StartRepair()
 		s.followAdvice()
-		s.requireDataLossReport(true)
-		value, err := s.tryRead(nodeC, key)
-		require.NoError(s.t, err)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, "new", value) })
+		s.requireRead(nodeC, key, "new")
+	})
+}
+
+// D has missed the overwrite, and returns before E, which has its last copy.
+func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		s.writeOnly(nodeA, key, "old", nodeA, nodeD, nodeE)
+		disks := s.copyDisks([]int{nodeA, nodeB, nodeC})
+		s.StartRepair()
+		s.write(nodeA, "o/other", "other")
+		time.Sleep(checkpointTime)
+		s.StopRepair()
+		s.writeOnly(nodeA, key, "new", nodeA, nodeB, nodeE)
+		s.vouchForCopies(disks)
+		s.requireRead(nodeA, key, "old")
+		require.NotNil(s.t, s.getLocalEntry(nodeA, key).Lineage, "the read made no reproposal")
+
+		s.Nodes[nodeD].Start()
+		s.Nodes[nodeD].StartRepair()
+		time.Sleep(settleTime)
+		s.Nodes[nodeE].Start()
+		s.StartRepair()
+		require.False(s.t, s.followAdvice())
+		s.requireFinalValue(key, "new")
+		s.requireFinalValue("o/after-vouch", "after")
 	})
 }
 

@@ -56,6 +56,11 @@ func (m *MemberState) MergeFences(minEpochs *record.Epochs, clockFloor uint64) {
 	m.ClockFloor = max(m.ClockFloor, clockFloor)
 }
 
+// MergeGossip is recovery.State.MergeGossip. The resulting minimum epochs do not make this disk stale, because it has copied nothing yet.
+func (m *MemberState) MergeGossip(self int, other *replica.Gossip, now uint64) {
+	m.MinEpochs.Merge(new(m.State.MergeGossip(self, other, now)))
+}
+
 // HasLostData reports whether the disk of member self is known to have lost data.
 func (m *MemberState) HasLostData(self int) bool { return m.State.HasLostData(self, m.MinEpochs[self]) }
 
