@@ -210,7 +210,7 @@ func TestReproposalInFlightAfterVouchReplacesNoWrite(t *testing.T) {
 	})
 }
 
-// D has missed the overwrite, and returns before E, which has its last copy.
+// D has missed the overwrite, and returns with its witness before E, which has the last copy. Neither pulls during the drop passes.
 func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 	t.Parallel()
 	runScript(t, 5, func(s *script) {
@@ -221,14 +221,18 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 		time.Sleep(checkpointTime)
 		s.StopRepair()
 		s.writeOnly(nodeA, key, "new", nodeA, nodeB, nodeE)
+		current := s.Nodes[nodeD].TakeSnapshot()
 		s.vouchForCopies(disks)
 		s.requireRead(nodeA, key, "old")
 		require.NotNil(s.t, s.getLocalEntry(nodeA, key).Lineage, "the read made no reproposal")
 
+		s.Nodes[nodeD].RestoreSnapshot(current)
 		s.Nodes[nodeD].Start()
 		s.Nodes[nodeD].StartRepair()
 		time.Sleep(settleTime)
+		s.Nodes[nodeD].StopRepair()
 		s.Nodes[nodeE].Start()
+		time.Sleep(settleTime)
 		s.StartRepair()
 		require.False(s.t, s.followAdvice())
 		s.requireFinalValue(key, "new")
