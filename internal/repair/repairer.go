@@ -6,8 +6,10 @@ package repair
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -29,6 +31,8 @@ type Repairer struct {
 	// incarnationLock makes the check and the start of an incarnation one
 	// step. It is a channel because its holder waits for a commit.
 	incarnationLock chan struct{}
+	// checkpointedDigest is that of the records from before the last checkpoint of this process, or nil.
+	checkpointedDigest atomic.Pointer[record.Digest]
 }
 
 // New returns the Repairer of cluster.Self, whose replica is local. It does nothing until Run.

@@ -159,6 +159,15 @@ func (s *script) vouchForOverwrittenCopies(value string) (current testcluster.Sn
 	return current
 }
 
+// requireReproposed requires that A holds a reproposal of key. It then waits for the requests in flight, because
+// this network has no handshake that would fence them.
+func (s *script) requireReproposed(key string) {
+	s.t.Helper()
+	time.Sleep(checkpointTime)
+	entry := s.getLocalEntry(nodeA, key)
+	require.NotEqual(s.t, entry.Version, entry.GetWriteVersion())
+}
+
 func TestReproposalAfterVouchWithoutPurgeReplacesNoWrite(t *testing.T) {
 	t.Parallel()
 	for _, value := range []string{"new", absent} {
@@ -167,7 +176,7 @@ func TestReproposalAfterVouchWithoutPurgeReplacesNoWrite(t *testing.T) {
 				current := s.vouchForOverwrittenCopies(value)
 				s.requireRead(nodeA, key, "old")
 				s.requireRead(nodeA, "o/unchanged", "old")
-				require.NotNil(s.t, s.getLocalEntry(nodeA, key).Lineage, "the read made no reproposal")
+				s.requireReproposed(key)
 
 				if hasWitness {
 					s.Nodes[nodeC].RestoreSnapshot(current)
@@ -224,7 +233,7 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 		current := s.Nodes[nodeD].TakeSnapshot()
 		s.vouchForCopies(disks)
 		s.requireRead(nodeA, key, "old")
-		require.NotNil(s.t, s.getLocalEntry(nodeA, key).Lineage, "the read made no reproposal")
+		s.requireReproposed(key)
 
 		s.Nodes[nodeD].RestoreSnapshot(current)
 		s.Nodes[nodeD].Start()

@@ -10,6 +10,7 @@ import (
 )
 
 // The simulation omits this case, because it destroys every copy of an acknowledged write.
+// The periodic checkpoint of B does not run, so only the recovery of A can show that the backup is old.
 func TestMarkOfAFullNodeOutlastsTheRestoreOfTheOnlyHolder(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -20,9 +21,7 @@ func TestMarkOfAFullNodeOutlastsTheRestoreOfTheOnlyHolder(t *testing.T) {
 		copies := s.Drop(testcluster.Requests("Fetch")) // The full nodes would copy the record into their reserves.
 		s.Nodes[nodeA].WipeDisk()
 		s.rebootFull(nodeA)
-		s.StartRepair()
-		s.WaitUntilVoting()
-		time.Sleep(checkpointTime)
+		s.recoverNode(nodeA)
 		require.Positive(s.t, s.Nodes[nodeA].GetStatus().DamagedCount)
 
 		s.rebootFrom(nodeB, backup)
