@@ -97,11 +97,39 @@ func PredictFences(self int, known, peer *replica.StatusReply) *replica.StatusRe
 	return &predicted
 }
 
+// isDiscardedBy reports whether other shows that the disk of member self is a copy from before the cluster discarded a
+// history. The member may have stored no fork of its own since. Merging other overwrites the evidence.
+func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
+	held := &s.Gossip
+	switch {
+	case s.Checkpoint == record.Epoch{} || s.Cleared:
+		return false
+	case held.DataLoss.DetectedAt < other.VoterLossTimes[self]:
+		return true // A later disk has known of a loss. A release without forks has left no other trace.
+	case other.Incarnations[self] <= s.Incarnation:
+		return false
+	}
+	for member := range other.Forks {
+		for _, fork := range other.Forks.Get(member) {
+			// A disk that took part in that recovery has recorded its incarnation.
+			isBypassed := held.Incarnations[member] < fork.Incarnation && !(fork.Absent &^ fork.Recovered).Contains(self)
+			if isBypassed && fork.SkipsCheckpoint(held.Checkpoints[member]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // MergeGossip merges other into the gossip of member self. If an operator has vouched for a disk of which self has seen a
 // later state, it reports a data loss, and returns minimum epochs for the same commit. now is in microseconds.
 func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpochs record.Epochs) {
 	old, minEpochs := findOldVouchedDisks(self, s.Checkpoint, &s.Gossip, other)
+	isDiscarded := s.isDiscardedBy(self, other)
 	s.Gossip.Merge(other)
+	if isDiscarded && !s.isAbandoned(self) {
+		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1})
+	}
 	if old != 0 {
 		s.Gossip.DataLoss.Merge(newDataLoss(old, s.Gossip.DataLoss, now))
 	}

@@ -108,7 +108,7 @@ func (r *Repairer) AcknowledgeDataLoss(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gossip := &replica.Gossip{DataLoss: view.States[view.Self].Status.DataLoss}
+	gossip := view.States[view.Self].Status.GetGossip()
 	if !gossip.DataLoss.IsPending() {
 		return nil
 	}

@@ -132,6 +132,58 @@ func TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster(t *testing.T) {
 	}
 }
 
+// The last member stores no fork after the restore of the cluster, so only what its backup knows of the others exposes it.
+func TestDiscardedBackupOfMemberWithoutForkStaysDiscarded(t *testing.T) {
+	t.Parallel()
+	restores := map[string]func(s *script, first []testcluster.Disk){
+		"still copying": func(s *script, first []testcluster.Disk) {
+			s.Nodes[nodeA].RestoreDisk(first[nodeA])
+			s.Nodes[nodeB].WipeDisk()
+		},
+		"no loss reported": func(s *script, first []testcluster.Disk) {
+			s.Nodes[nodeA].RestoreDisk(first[nodeA])
+			s.Nodes[nodeB].RestoreDisk(first[nodeB])
+		},
+	}
+	for name, restore := range restores {
+		for _, hasWitness := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", witness ", hasWitness), func(t *testing.T) {
+				t.Parallel()
+				runScript(t, 3, func(s *script) {
+					s.write(nodeA, key, "restored")
+					first := s.copyDisks([]int{nodeA, nodeB})
+					s.StartRepair()
+					s.write(nodeA, key, "discarded")
+					s.write(nodeA, "o/discarded", "discarded")
+					time.Sleep(checkpointTime)
+					second := s.Nodes[nodeC].CopyDisk()
+
+					s.Nodes[nodeC].WipeDisk()
+					restore(s, first)
+					isCopying := name == "still copying"
+					copies := s.Drop(testcluster.Requests("Fetch").From(nodeC).And(func(*testcluster.Message) bool { return isCopying }))
+					s.rebootAll()
+					s.StartRepair()
+					s.WaitUntil("A and B vote", func() bool { return s.Nodes[nodeA].IsVoting() && s.Nodes[nodeB].IsVoting() })
+					time.Sleep(checkpointTime)
+					require.Equal(s.t, !isCopying, s.Nodes[nodeC].IsVoting())
+
+					if s.Nodes[nodeC].RestoreDisk(second); !hasWitness {
+						s.Nodes[nodeC].LosePower()
+					}
+					copies.Disable()
+					s.Nodes[nodeC].Start()
+					time.Sleep(checkpointTime) // The peers push their checkpoints before C polls them.
+					s.StartRepair()
+					require.True(s.t, s.followAdvice())
+					s.requireFinalValue(key, "restored")
+					s.requireFinalValue("o/discarded", absent)
+				})
+			})
+		}
+	}
+}
+
 // Every disk is restored or emptied, and only the last host has not rebooted.
 func TestOneWitnessRevealsTheLossOfAllDisks(t *testing.T) {
 	t.Parallel()
