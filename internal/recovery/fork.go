@@ -136,6 +136,29 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 	return minEpochs
 }
 
+// IsCounterIncarnation reports whether incarnation is too low to come from a clock, as all in disk formats 1 and 2 are.
+func IsCounterIncarnation(incarnation uint64) bool { return incarnation < 1<<32 }
+
+// NeedsClockIncarnation reports whether the voter Self should recover now, to take its incarnation from the clock. A loss
+// under an earlier release may have discarded a history with higher ones, whose backups would overrule the current
+// disks. The members take turns, while all vote and run this release. now is in milliseconds.
+func (v *View) NeedsClockIncarnation(now uint64) bool {
+	local := v.States[v.Self].Status
+	if local.DataLoss.DetectedAt == 0 || IsCounterIncarnation(now) || v.Select(DiskVoting) != v.Members {
+		return false
+	}
+	var pending cluster.Set
+	for member := range v.Members.All() {
+		if local.VoterLossTimes[member] == 0 {
+			return false
+		}
+		if IsCounterIncarnation(v.States[member].Status.Incarnation) {
+			pending.Add(member)
+		}
+	}
+	return pending != 0 && pending.First() == v.Self
+}
+
 // newDataLoss returns a loss of members that is pending after previous, whatever now is.
 func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) replica.DataLoss {
 	return replica.DataLoss{DetectedAt: max(now, previous.DetectedAt+1, previous.AcknowledgedAt+1), Members: members}

@@ -61,6 +61,7 @@ func (r *Repairer) Run(ctx context.Context) {
 		group.Go(func() { r.monitorPeer(ctx, member) })
 	}
 	group.Go(func() { r.runGossip(ctx) })
+	group.Go(func() { r.runIncarnationUpgrade(ctx) })
 	group.Go(func() { r.runDamageRepair(ctx) })
 	group.Go(func() { r.runCollection(ctx) })
 	group.Go(func() { r.runScrub(ctx) })

@@ -11,7 +11,6 @@ import (
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // A keeps its disk in a loss of B and C. Replacing a disk afterwards discards nothing.
@@ -249,33 +248,70 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 	})
 }
 
-// No message carries forks, so the peers know as little about the restore of A as under a release without forks.
+// hideForks removes the forks of recoveries from all messages, as in a release without forks.
+func (s *script) hideForks() {
+	var requestMutex sync.Mutex // The calls to all peers share one request.
+	hide := func(forks *replica.Forks) {
+		var kept replica.Forks
+		for member := range forks {
+			for _, fork := range forks.Get(member) {
+				if fork.Mark == 0 {
+					kept.Add(member, fork)
+				}
+			}
+		}
+		if *forks != kept {
+			*forks = kept
+		}
+	}
+	s.Drop(func(m *testcluster.Message) bool {
+		requestMutex.Lock()
+		defer requestMutex.Unlock()
+		if gossip, ok := m.Request.(*replica.Gossip); ok {
+			hide(&gossip.Forks)
+		}
+		if status, ok := m.Reply.(*replica.StatusReply); ok && status != nil {
+			hide(&status.Forks)
+		}
+		return false
+	})
+}
+
+// While the clocks are before 1970, the incarnations are counters as in an earlier release. The discarded
+// history has the higher ones. The writes continue while the members take new ones.
 func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
+		setClockOffsets := func(offset time.Duration) {
+			for _, node := range s.Nodes {
+				node.SetClockOffset(offset)
+			}
+		}
+		s.hideForks()
+		setClockOffsets(-40 * 365 * 24 * time.Hour)
+		s.returnClusterTo(nil)
 		first := s.copyDisks([]int{nodeA})
+		for range 3 {
+			s.rebootAll()
+			s.StartRepair()
+			s.WaitUntilVoting()
+		}
+		s.write(nodeA, "o/purged", absent)
 		s.write(nodeA, key, "discarded")
 		s.requireFinalValue(key, "discarded")
 		time.Sleep(checkpointTime)
 		second := s.copyDisks([]int{nodeA})
-		var requestMutex sync.Mutex // The calls to all peers share one request.
-		s.Drop(func(m *testcluster.Message) bool {
-			requestMutex.Lock()
-			defer requestMutex.Unlock()
-			if gossip, ok := m.Request.(*replica.Gossip); ok && gossip.Forks != (replica.Forks{}) {
-				gossip.Forks = replica.Forks{}
-			}
-			if status, ok := m.Reply.(*replica.StatusReply); ok && status != nil {
-				status.Forks = replica.Forks{}
-			}
-			return false
-		})
 		s.returnClusterTo(first)
 
+		setClockOffsets(0)
+		for range 300 {
+			s.write(nodeB, "o/new", "new")
+		}
 		s.rebootFromCopies(second)
-		s.followAdvice()
-		value, err := s.tryRead(nodeA, key)
-		require.NoError(s.t, err)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, absent, value) })
+		time.Sleep(checkpointTime)
+		s.requireRead(nodeB, key, absent)
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/new", "new")
 	})
 }
