@@ -97,15 +97,23 @@ func PredictFences(self int, known, peer *replica.StatusReply) *replica.StatusRe
 	return &predicted
 }
 
-// isDiscardedBy reports whether other shows that the disk of member self is a copy from before the cluster discarded a
-// history. The member may have stored no fork of its own since. Merging other overwrites the evidence.
+// getLastVote returns an epoch from the last time that the disk voted, or zero. Disk format 1 has no checkpoint.
+func (s *State) getLastVote() record.Epoch {
+	if s.Checkpoint == (record.Epoch{}) {
+		return s.DiskEpoch
+	}
+	return s.Checkpoint
+}
+
+// isDiscardedBy reports whether other shows that the disk of member self may be from a discarded history, although
+// the member may have stored no fork of its own since. Merging other overwrites the evidence.
 func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
 	held := &s.Gossip
 	switch {
-	case s.Checkpoint == record.Epoch{} || s.Cleared:
+	case s.getLastVote() == record.Epoch{} || s.Cleared:
 		return false
-	case held.DataLoss.DetectedAt < other.VoterLossTimes[self]:
-		return true // A later disk has known of a loss. A release without forks has left no other trace.
+	case IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(other.Checkpoints[self].Incarnation):
+		return true // It is from before the upgrade, and earlier releases left no trace of what they discarded.
 	case other.Incarnations[self] <= s.Incarnation:
 		return false
 	}
@@ -128,6 +136,7 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 	isDiscarded := s.isDiscardedBy(self, other)
 	s.Gossip.Merge(other)
 	if isDiscarded && !s.isAbandoned(self) {
+		s.Checkpoint = s.getLastVote()
 		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1})
 	}
 	if old != 0 {
@@ -139,20 +148,20 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 // IsCounterIncarnation reports whether incarnation is too low to come from a clock, as all in disk formats 1 and 2 are.
 func IsCounterIncarnation(incarnation uint64) bool { return incarnation < 1<<32 }
 
-// NeedsClockIncarnation reports whether the voter Self should recover now, to take its incarnation from the clock. A loss
-// under an earlier release may have discarded a history with higher ones, whose backups would overrule the current
-// disks. The members take turns, while all vote and run this release. now is in milliseconds.
+// NeedsClockIncarnation reports whether the voter Self should recover now, to take its incarnation from the clock. That tells
+// its disk from every backup from before the upgrade, which may have higher counters from a discarded history.
+// The members take turns, while all vote and show with a nonzero VoterLossTimes that they run this release.
+// now is in milliseconds.
 func (v *View) NeedsClockIncarnation(now uint64) bool {
-	local := v.States[v.Self].Status
-	if local.DataLoss.DetectedAt == 0 || IsCounterIncarnation(now) || v.Select(DiskVoting) != v.Members {
+	if v.GetPeers() == 0 || IsCounterIncarnation(now) || v.Select(DiskVoting) != v.Members {
 		return false
 	}
 	var pending cluster.Set
 	for member := range v.Members.All() {
-		if local.VoterLossTimes[member] == 0 {
-			return false
-		}
-		if IsCounterIncarnation(v.States[member].Status.Incarnation) {
+		if status := v.States[member].Status; IsCounterIncarnation(status.Incarnation) {
+			if status.VoterLossTimes[member] == 0 {
+				return false
+			}
 			pending.Add(member)
 		}
 	}

@@ -214,7 +214,7 @@ func TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted(t *testing.T) {
 	for name, loseWrite := range losses {
 		sizes := []int{2, 3, 5}
 		if name == "restored and rebooted" {
-			sizes = []int{4, 5}
+			sizes = []int{4, 5, 7}
 		}
 		t.Run(name, func(t *testing.T) {
 			runSizes(t, sizes, func(t *testing.T, h *harness) {

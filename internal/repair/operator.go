@@ -108,7 +108,7 @@ func (r *Repairer) AcknowledgeDataLoss(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gossip := view.States[view.Self].Status.GetGossip()
+	gossip := &replica.Gossip{DataLoss: view.States[view.Self].Status.DataLoss}
 	if !gossip.DataLoss.IsPending() {
 		return nil
 	}
