@@ -30,8 +30,8 @@ from a restore of all disks. An ordinary restore of one node is no fork, so late
 
 **Remainder.** The first part needs clocks that, at the restore, are not behind the last recovery of the discarded history,
 unless some host has kept its witness. A member keeps its last eight forks; see [their eviction](bug-power-losses-evict-fork.md).
-A backup of a history that was discarded by a release without forks counts as merely old, and its numbers are harmless only once each member
-has recovered under this release.
+Two more cases needed their own fixes: [a release without forks](bug-earlier-release-discarded-history-returns.md), and
+[a member without one](bug-discarded-backup-returns-without-fork.md).
 
 **Tests.** `TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster` in `test/interleaving`, and `TestRestoreSeeds` in
 `test/simulation`. That simulation finds this bug and two causes in the drop pass. Its backups have no suspect marks.

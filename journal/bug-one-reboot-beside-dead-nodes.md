@@ -20,6 +20,7 @@ in which only one disk has lost data. That breaks P2 and P7.
 | A marker of a clean shutdown, or the witness, on the disk | Every backup of a stopped node has it too |
 | Compare X's checkpoint with the one that S knows | They are equal in both runs |
 | At a clean shutdown, name S on the disk, and never vote again before a member of S has recorded that | Excludes the second run by refusing its healthy majority, so it moves the outage to a restart. A vouch that ends that outage opens the hole again. It does nothing for a crash or a power loss. Not built |
+| While D is unreachable, let X and S agree that every write needs a member of S | The same: if S then dies as D returns, four healthy nodes must refuse all writes |
 | A counter outside the disk that survives a reboot and no restore, such as a TPM's | Safe on hardware that has one. A virtual machine's snapshot includes it. Not built |
 
 **Test.** The row `one-reboot-beside-dead-nodes` in `test/knownbugs` is the expected failure.

@@ -9,7 +9,16 @@ one copy was damaged, whatever the size of the cluster. That rule [guards agains
 **Fix.** With several damaged copies, the marks now stay if those, the disks known to have lost data, and one more member are a majority. Nothing changes for
 up to five members. Dropping the rule altogether failed `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted`, with an acknowledged write reverted.
 
-**Remainder.** With three such disks of seven, the key still gets 500 until it is written again: one unseen rollback would make the lost write an acknowledged one.
+**Remainder.** With three such disks of seven, the key still gets 500 until it is written again. That has no safe fix. Compare two runs, in each of
+which all nodes lose power right after the overwrite, and three lose its body:
+
+1. The overwrite reached only those three, and failed.
+2. It reached a fourth and was acknowledged. That node reboots from a copy of its disk from just before.
+
+No checkpoint follows the write in either, so all seven nodes have the same bytes, and no witness. The previous value is right in the first run, and breaks
+P2 in the second, in which one disk was restored. The fault model lets a request fail, but not answer wrongly. The second run is the case of seven members in
+`TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted`; that test and the expected failure cannot both pass. Only a durable note of each
+acknowledgment, on a majority and before the reply, would separate the runs. That doubles the round trips and syncs of a write.
 
 **Test.** `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` in `internal/repair`; its case of three disks is expected to fail.
 

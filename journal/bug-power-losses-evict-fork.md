@@ -11,9 +11,7 @@ A disk from before them counted as merely old.
 **Fix.** Such a disk counts as discarded: its records are kept and not served until an operator vouches. Evicting the forks
 of intact disks first would have been wrong, because a restore of all disks with a reboot makes exactly such forks.
 
-**Remainder.** A restore under a release without forks left no record of the states that it skipped. A backup of that history
-has the same kind of checkpoint as a valid one. Only a vouch for every backup from before the upgrade would cover it; that was not
-built. `TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded` is an expected failure.
+**Remainder.** A restore under a release without forks left no record; see [that bug](bug-earlier-release-discarded-history-returns.md).
 
 **Test.** `TestDiscardedHistoryStaysDiscardedAfterItsForkIsEvicted` in `test/interleaving`.
 
