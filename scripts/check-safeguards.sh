@@ -223,7 +223,7 @@ check_safeguard wait-for-stale internal/recovery/attempt.go \
 check_safeguard keep-above-floor internal/recovery/stale.go \
 	'!hasNewer && version.Time > clockFloor' 'false'
 check_safeguard checkpoint internal/repair/gossip.go \
-	'err == nil && local.Voting &&' 'false && local.Voting &&'
+	'err = r.checkpointChanges(ctx, local)' '_ = local'
 check_safeguard stale-peers internal/repair/peer.go \
 	'view.MarkStalePeers()' '' internal/repair/stale.go 'if donor.isStale() {' 'if false {'
 check_safeguard older-tombstone internal/recovery/stale.go \

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"plenum/internal/cluster"
-	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
@@ -19,7 +18,7 @@ import (
 // That commit also follows each frame with records in the log, so that only a frame
 // from the last interval before a power loss can pass as torn when one of its sectors has become zeros.
 func (r *Repairer) runGossip(ctx context.Context) {
-	var checkpointed *record.Digest
+	r.checkpointedDigest.Store(nil)
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
 	for sleep(ctx, r.options.StatusInterval) == nil {
@@ -34,10 +33,8 @@ func (r *Repairer) runGossip(ctx context.Context) {
 			gossip.VoterLossTimes[view.Self] = local.DataLoss.DetectedAt
 			local, err = r.mergeGossip(ctx, &gossip)
 		}
-		if err == nil && local.Voting && (checkpointed == nil || *checkpointed != local.Digest) {
-			if err = r.local.AdvanceCheckpoint(ctx); err == nil {
-				checkpointed = &local.Digest
-			}
+		if err == nil {
+			err = r.checkpointChanges(ctx, local)
 		}
 		if err != nil {
 			// The status reports the causes: a full, hung or failed disk.
@@ -65,11 +62,12 @@ func (r *Repairer) pushCheckpoint(ctx context.Context, view *recovery.View) {
 	_, _ = r.sendGossip(ctx, uninformed, r.newCheckpointGossip(local), func(cluster.Set) bool { return false })
 }
 
-// newCheckpointGossip returns the checkpoint in local, this member's status. Without the
-// forks, it would replace a peer's evidence against them.
+// newCheckpointGossip returns the gossip in local, this member's status, with no other checkpoint than its own.
+// Without the rest, it would replace a peer's evidence against a fork, or against that peer's own disk.
 func (r *Repairer) newCheckpointGossip(local *replica.StatusReply) *replica.Gossip {
-	gossip, self := &replica.Gossip{}, r.cluster.Self
-	gossip.Checkpoints[self], gossip.Forks[self] = local.Checkpoint, local.Forks[self]
+	gossip := local.GetGossip()
+	clear(gossip.Checkpoints[:])
+	gossip.Checkpoints[r.cluster.Self] = local.Checkpoint
 	return gossip
 }
 

@@ -33,7 +33,6 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 	var status *replica.StatusReply
 	if recordIncarnation {
 		gossip := r.newCheckpointGossip(local)
-		gossip.Incarnations = local.Incarnations
 		gossip.Checkpoints[r.cluster.Self].Counter = 0 // Most sessions then need no commit.
 		status, err = r.cluster.Replicas[member].MergeGossip(ctx, gossip)
 	} else {

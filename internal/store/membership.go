@@ -15,6 +15,9 @@ type votingState struct {
 	schema.MemberState
 	// observed includes the incarnations that are not yet durable.
 	observed record.Incarnations
+	// witnessed has the checkpoints in the witness of a member that started without a vote. Those of the peers
+	// stay out of the gossip, where they would replace the evidence that the disk is from a discarded history.
+	witnessed record.Epochs
 	// vouched is from the last replica.VouchRequest.
 	vouched       record.Incarnations
 	voting, stale bool
@@ -101,10 +104,11 @@ func (s *Store) restoreVotingState() error {
 		return nil
 	}
 	// If all disks were restored, only a witness knows that those of the rebooted members are old too.
-	witnessed := &replica.Gossip{Checkpoints: s.options.Witness.GetCheckpoints()}
-	if isRolledBack || s.votingState.Load().Checkpoint.Less(witnessed.Checkpoints[s.options.Member]) {
+	witnessed, self := s.options.Witness.GetCheckpoints(), s.options.Member
+	s.updateVotingState(func(m *votingState) { m.witnessed = witnessed })
+	if isRolledBack || s.votingState.Load().Checkpoint.Less(witnessed[self]) {
 		err := s.update(func(t *transaction) error {
-			t.state.Gossip.Merge(witnessed)
+			t.state.Gossip.Checkpoints[self] = t.state.Gossip.Checkpoints[self].Max(witnessed[self])
 			t.state.IndexRebuilt = t.state.IndexRebuilt || isStale
 			t.state.RolledBack, t.mustLog = true, true
 			return nil
@@ -258,6 +262,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		TentativeCount: uint64(contents.Totals.Tentative), LiveBytes: contents.Totals.LiveBytes,
 		UsedBytes: s.log.Segments.GetTotalBytes() + blobUsage.StoredBytes + s.indexBytes.Load(),
 	}
+	reply.Checkpoints.Merge(&m.witnessed)
 	if failure := s.lifecycle.GetFailure(); failure != nil {
 		reply.Reason = "the store has stopped: " + failure.Error()
 	}
