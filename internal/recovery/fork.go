@@ -112,8 +112,10 @@ func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
 	switch {
 	case s.getLastVote() == record.Epoch{} || s.Cleared:
 		return false
-	case IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(other.Checkpoints[self].Incarnation):
-		return true // It is from before the upgrade, and earlier releases left no trace of what they discarded.
+	// Earlier releases left no trace of what they discarded. A checkpoint alone may be from a witness, after a restore of all disks.
+	case IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(other.Checkpoints[self].Incarnation) &&
+		other.VoterLossTimes[self] != 0:
+		return true
 	case other.Incarnations[self] <= s.Incarnation:
 		return false
 	}
@@ -148,12 +150,11 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 // IsCounterIncarnation reports whether incarnation is too low to come from a clock, as all in disk formats 1 and 2 are.
 func IsCounterIncarnation(incarnation uint64) bool { return incarnation < 1<<32 }
 
-// NeedsClockIncarnation reports whether the voter Self should recover now, to take its incarnation from the clock. That tells
-// its disk from every backup from before the upgrade, which may have higher counters from a discarded history.
+// NeedsClockIncarnation reports whether the voter Self should recover now, to take its incarnation from the clock. A backup from
+// before the upgrade may have higher counters from a discarded history, which would make the current disks look old.
 // The members take turns, while all vote and show with a nonzero VoterLossTimes that they run this release.
-// now is in milliseconds.
-func (v *View) NeedsClockIncarnation(now uint64) bool {
-	if v.GetPeers() == 0 || IsCounterIncarnation(now) || v.Select(DiskVoting) != v.Members {
+func (v *View) NeedsClockIncarnation() bool {
+	if v.GetPeers() == 0 || v.Select(DiskVoting) != v.Members {
 		return false
 	}
 	var pending cluster.Set

@@ -7,19 +7,21 @@ import (
 	"plenum/internal/replica"
 )
 
-// runIncarnationUpgrade makes this member recover once, when recovery.View.NeedsClockIncarnation says so.
+// runIncarnationUpgrade records that this member has voted under this release, which sets its disk apart from each
+// backup from before the upgrade. It then makes the member recover once, when recovery.View.NeedsClockIncarnation says so.
 func (r *Repairer) runIncarnationUpgrade(ctx context.Context) {
+	gossip := &replica.Gossip{}
+	gossip.VoterLossTimes[r.cluster.Self] = 1 // This precedes every loss, and an earlier release has 0.
 	for sleep(ctx, r.options.StatusInterval) == nil {
-		view := r.getTrackedView()
-		if r.refreshView(ctx, view) != nil || !view.States[view.Self].Status.Voting {
+		// With a clock near 1970, a recovery would take another counter.
+		if !r.isVoting() || recovery.IsCounterIncarnation(uint64(max(0, r.options.Now().UnixMilli()))) {
 			continue
 		}
-		if !recovery.IsCounterIncarnation(view.States[view.Self].Status.Incarnation) {
+		local, err := r.mergeGossip(ctx, gossip)
+		if err == nil && !recovery.IsCounterIncarnation(local.Incarnation) {
 			return
 		}
-		gossip := &replica.Gossip{}
-		gossip.VoterLossTimes[view.Self] = 1 // This precedes every loss, and an earlier release reports 0.
-		if _, err := r.mergeGossip(ctx, gossip); err == nil && view.NeedsClockIncarnation(uint64(max(0, r.options.Now().UnixMilli()))) {
+		if view := r.getTrackedView(); r.refreshView(ctx, view) == nil && view.NeedsClockIncarnation() {
 			r.logFailure(ctx, "cannot stop voting", r.local.StopVoting("each member recovers once after the upgrade to disk format 3"))
 		}
 	}

@@ -277,19 +277,46 @@ func (s *script) hideForks() {
 	})
 }
 
-// While the clocks are before 1970, the incarnations are counters as in an earlier release. The discarded
-// history has the higher ones. The writes continue while the members take new ones.
+func (s *script) setClockOffsets(offset time.Duration) {
+	for _, node := range s.Nodes {
+		node.SetClockOffset(offset)
+	}
+}
+
+// formClusterWithCounters imitates an earlier release: while the clocks are before 1970, the incarnations are counters.
+func (s *script) formClusterWithCounters() {
+	s.hideForks()
+	s.setClockOffsets(-40 * 365 * 24 * time.Hour)
+	s.returnClusterTo(nil)
+}
+
+// The witnesses know the checkpoints from after the upgrade.
+func TestClusterReturnsToBackupFromBeforeUpgradeWithoutVouch(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		s.write(nodeA, key, "restored")
+		backup := s.Nodes[nodeA].CopyDisk()
+		s.setClockOffsets(0)
+		time.Sleep(settleTime)
+		s.write(nodeA, key, "discarded")
+
+		for _, node := range s.Nodes {
+			node.WipeDisk()
+		}
+		s.Nodes[nodeA].RestoreDisk(backup)
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		s.requireFinalValue(key, "restored")
+	})
+}
+
+// The discarded history has the higher counters. The writes continue while the members take new ones.
 func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		setClockOffsets := func(offset time.Duration) {
-			for _, node := range s.Nodes {
-				node.SetClockOffset(offset)
-			}
-		}
-		s.hideForks()
-		setClockOffsets(-40 * 365 * 24 * time.Hour)
-		s.returnClusterTo(nil)
+		s.formClusterWithCounters()
 		first := s.copyDisks([]int{nodeA})
 		for range 3 {
 			s.rebootAll()
@@ -303,7 +330,7 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 		second := s.copyDisks([]int{nodeA})
 		s.returnClusterTo(first)
 
-		setClockOffsets(0)
+		s.setClockOffsets(0)
 		for range 300 {
 			s.write(nodeB, "o/new", "new")
 		}
