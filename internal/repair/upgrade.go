@@ -7,8 +7,8 @@ import (
 	"plenum/internal/replica"
 )
 
-// runIncarnationUpgrade records that this member has voted under this release, which sets its disk apart from each
-// backup from before the upgrade. It then makes the member recover once, when recovery.View.NeedsClockIncarnation says so.
+// runIncarnationUpgrade records that this member has voted under this release. It then makes the member
+// recover once, when recovery.View.NeedsClockIncarnation says so.
 func (r *Repairer) runIncarnationUpgrade(ctx context.Context) {
 	gossip := &replica.Gossip{}
 	gossip.VoterLossTimes[r.cluster.Self] = 1 // This precedes every loss, and an earlier release has 0.

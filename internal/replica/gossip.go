@@ -17,7 +17,8 @@ type Gossip struct {
 	VoterLossTimes LossTimes
 }
 
-// LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter.
+// LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter. It is at
+// least 1 once the member has voted under a release with forks.
 type LossTimes = record.Incarnations
 
 // Merge raises each field of g to that of other.
