@@ -43,6 +43,8 @@ type http1Call struct {
 	// probeBytes is what sendProbe has sent of the next response. With isHTTP10, that must be the final one.
 	probeBytes int
 	isHTTP10   bool
+	// resetsOnClose means that sendProbe has set SO_LINGER to 0, until the response is written.
+	resetsOnClose bool
 
 	// The channels are set for Expect: 100-continue. See handleExpect.
 	bodyRequested, finished chan struct{}
@@ -297,6 +299,10 @@ func (c *http1Call) Close() error {
 	// A shutdown may be writing a TLS alert by now, so this must not assign needlessly.
 	if c.socket.heldOutput != nil {
 		c.socket.heldOutput = nil
+	}
+	if c.resetsOnClose {
+		c.resetsOnClose = false
+		_ = c.socket.tcp.SetLinger(-1) // This fails only if the socket is closed.
 	}
 	c.end()
 	if c.hasUnreadInput {

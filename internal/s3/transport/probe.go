@@ -61,8 +61,17 @@ func (c *http1Call) waitForAcknowledgement(remainingBytes int, start time.Time, 
 }
 
 func (c *http1Call) sendProbe() (isSent bool) {
-	if total := c.probeBytes + probeSegmentCount; total > maxProbeBytes || total >= len(responseProtocol) && c.requiresExactStatusLine() {
+	switch total := c.probeBytes + probeSegmentCount; {
+	case c.requiresExactStatusLine() && (total >= len(responseProtocol) || c.bodyRequested != nil):
+		return c.socket.sendUrgentByte()
+	case c.acceptsInterimResponse() && c.isBrowser():
+		return c.sendAhead(continueLine+"\r\n") && c.sendAhead("\r\n")
+	case total > maxProbeBytes:
 		return false
+	}
+	if !c.resetsOnClose && !c.isProxied() {
+		// If this process dies, a FIN would let a lenient client take the truncated status line for a response.
+		c.resetsOnClose = c.socket.tcp.SetLinger(0) == nil
 	}
 	for range probeSegmentCount {
 		next := " "
@@ -88,11 +97,17 @@ func (c *http1Call) getProbeText() string {
 	return continueLine
 }
 
-// requiresExactStatusLine identifies java.net.http.HttpClient with expectContinue. It takes any status line after the first
-// 100 Continue for the final one and then hangs, and it reads the status code at a fixed offset.
+// requiresExactStatusLine identifies java.net.http.HttpClient with expectContinue by its capital C, which an application
+// cannot change. It takes any status line after the first 100 Continue for the final one and then hangs, and it reads
+// the status code at a fixed offset.
 func (c *http1Call) requiresExactStatusLine() bool {
+	return !c.isProxied() && c.request.Headers.Get("expect") == "100-Continue"
+}
+
+// isBrowser identifies clients that report a truncated status line as 200, so that each probe must be a whole response.
+func (c *http1Call) isBrowser() bool {
 	headers := c.request.Headers
-	return !c.isProxied() && headers.Has("expect") && strings.HasPrefix(headers.Get("user-agent"), "Java-http-client/")
+	return headers.Has("origin") || strings.HasPrefix(headers.Get("user-agent"), "Mozilla/")
 }
 
 // finishProbes returns what the status line of the final response must begin with, which is never empty.

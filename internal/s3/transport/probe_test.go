@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/test/xfail"
+	"plenum/internal/sigv4"
+	"plenum/test/packetloss"
 )
 
 // sendProbedRequest returns all bytes that answer a PUT with 30 probes. Each line of headers ends with CRLF.
@@ -38,16 +41,86 @@ func TestHTTP10RequestSucceedsAfterManyProbes(t *testing.T) {
 	require.Regexp(t, `^HTTP/1.1 +200 OK\r\n`, sendProbedRequest(t, "HTTP/1.0", ""))
 }
 
+// newProbedCall returns a request on server with one header.
+func newProbedCall(server *socket, name, value string) *http1Call {
+	c := newHTTP1Call(server)
+	c.request.Headers = sigv4.Fields{{Name: name, Value: value}}
+	return c
+}
+
+func checkJavaClientGetsOneContinue(t *testing.T, userAgent string) {
+	const earlyText = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1"
+	hasReadEarlyText := make(chan struct{})
+	s := startTLSServerWithHandler(t, handlerFunc(func(request *Request) Response {
+		isDisconnected := request.IsDisconnected(allowWait)
+		_, _ = io.ReadAll(request.Body)
+		for index := range 30 {
+			if index == 3 {
+				<-hasReadEarlyText
+			}
+			isDisconnected = request.IsDisconnected(allowWait) || isDisconnected
+		}
+		if isDisconnected {
+			return Response{Status: http.StatusServiceUnavailable}
+		}
+		return Response{Status: http.StatusOK}
+	}))
+	client, err := tls.Dial("tcp", s.address, &tls.Config{InsecureSkipVerify: true})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = fmt.Fprintf(client, "PUT / HTTP/1.1\r\nHost: node\r\nConnection: close\r\nContent-Length: 1\r\n"+
+		"Expect: 100-Continue\r\nUser-Agent: %s\r\n\r\nx", userAgent)
+	require.NoError(t, err)
+	start := make([]byte, len(earlyText))
+	_, err = io.ReadFull(client, start)
+	close(hasReadEarlyText)
+	require.NoError(t, err)
+	remainder, err := io.ReadAll(client)
+	require.NoError(t, err)
+	require.Regexp(t, "^"+earlyText+".1 200 OK\r\n", string(start)+string(remainder))
+}
+
 func TestJavaClientGetsOneContinue(t *testing.T) {
 	t.Parallel()
-	response := sendProbedRequest(t, "HTTP/1.1", "Expect: 100-Continue\r\nUser-Agent: Java-http-client/17.0.15\r\n")
-	require.Regexp(t, `^HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 (200|503) `, response)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, response, "200 OK") })
+	checkJavaClientGetsOneContinue(t, "Java-http-client/17.0.15")
 }
 
 func TestJavaClientWithCustomUserAgentGetsOneContinue(t *testing.T) {
 	t.Parallel()
-	response := sendProbedRequest(t, "HTTP/1.1", "Expect: 100-Continue\r\nUser-Agent: uploader\r\n")
-	require.Contains(t, response, "HTTP/1.1 200 OK\r\n")
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.NotRegexp(t, `(?s)100 Continue.*100 Continue`, response) })
+	checkJavaClientGetsOneContinue(t, "uploader")
+}
+
+func TestUrgentProbeDetectsALostClose(t *testing.T) {
+	t.Parallel()
+	client, server := connectSockets(t)
+	c := newProbedCall(server, "expect", "100-Continue")
+	c.probeBytes = len(responseProtocol) - probeSegmentCount
+	require.False(t, c.isClientDisconnected(allowWait))
+	require.NoError(t, packetloss.DropIncomingPackets(server.tcp))
+	client.Close()
+	require.True(t, c.isClientDisconnected(allowWait))
+}
+
+func TestBrowserGetsOnlyWholeResponsesAsProbes(t *testing.T) {
+	t.Parallel()
+	for name, value := range map[string]string{"origin": "http://node", "user-agent": "Mozilla/5.0"} {
+		client, server := connectSockets(t)
+		c := newProbedCall(server, name, value)
+		for range 2 {
+			require.False(t, c.isClientDisconnected(allowWait))
+		}
+		server.Close()
+		received, err := io.ReadAll(client)
+		require.NoError(t, err)
+		require.Equal(t, strings.Repeat("HTTP/1.1 100 Continue\r\n\r\n", 2), string(received))
+	}
+}
+
+func TestTruncatedStatusLineEndsWithAReset(t *testing.T) {
+	t.Parallel()
+	client, server := connectSockets(t)
+	require.False(t, newHTTP1Call(server).isClientDisconnected(allowWait))
+	server.Close() // The kernel does the same for a process that dies.
+	_, err := io.ReadAll(client)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 }

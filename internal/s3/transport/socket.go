@@ -119,6 +119,17 @@ func (s *socket) isOutputAcknowledged(remainingBytes int) (isAcknowledged bool) 
 	return isAcknowledged
 }
 
+// sendUrgentByte sends one byte of TCP urgent data, which the client's kernel acknowledges and then omits from the
+// stream. It omits only the latest one, so all earlier output must have been acknowledged.
+func (s *socket) sendUrgentByte() (isSent bool) {
+	if s.isOutputAcknowledged(0) {
+		_ = s.raw.Control(func(descriptor uintptr) {
+			isSent = unix.Send(int(descriptor), []byte(" "), unix.MSG_OOB|unix.MSG_NOSIGNAL) == nil
+		})
+	}
+	return isSent
+}
+
 // getTraffic returns the totals that the kernel has received and that the client has acknowledged, or zeros if the
 // socket is closed.
 func (s *socket) getTraffic() (receivedBytes, acknowledgedBytes uint64) {
