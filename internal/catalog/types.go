@@ -24,6 +24,9 @@ type Caller struct {
 	// connection. A write calls it, from one goroutine at a time, before it stores a
 	// version anywhere, and fails with quorum.ErrAbandoned if it returns true.
 	IsDisconnected func() bool
+	// MayHaveTimedOutBefore, unless nil, reports whether the client may have given up before a time, although
+	// IsDisconnected is false. A write then fails like an abandoned one if its key was last written at that time.
+	MayHaveTimedOutBefore func(time.Time) bool
 	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
 	IsOverwrite *bool
 	// SendsContentUnasked means that a refusal would not spare the transfer of the content. PutObject then reads

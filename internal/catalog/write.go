@@ -105,7 +105,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 		condition.IsSlow = w.awaitsContent
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
 		if err == nil {
-			write.IsAbandoned = w.caller.IsDisconnected
+			write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime())
 			w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		}
 		return err
@@ -116,13 +116,21 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 	}
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
 	if err == nil {
-		write.IsAbandoned = w.caller.IsDisconnected
+		write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime())
 		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		if w.isChecked {
 			w.quorumWrite = quorum.CheckedWrite{Write: write, Condition: *w.condition}
 		}
 	}
 	return err
+}
+
+// selectClientCheck returns IsAbandoned for a write whose keys were last written at lastWriteTime.
+func (w *authorizedWrite) selectClientCheck(lastWriteTime time.Time) func() bool {
+	if check := w.caller.MayHaveTimedOutBefore; check != nil && check(lastWriteTime) {
+		return func() bool { return true }
+	}
+	return w.caller.IsDisconnected
 }
 
 // renew begins and authorizes the write again if it has awaited its content or has expired. Its

@@ -213,6 +213,9 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 		}
 		if position < len(q.proposals) {
 			value.highest, value.isWinnerLive = t.Highest, t.Winner != nil && t.Winner.IsLive()
+			if t.Winner != nil {
+				value.winnerTime = t.Winner.GetWriteVersion().Time
+			}
 			value.isBelowFloor = r.isBelowFloor(q, voters, position) || q.proposals[position].Version.Time <= clockFloor
 			c.cluster.Local.ObserveClock(max(t.Highest.Time, clockFloor))
 		}

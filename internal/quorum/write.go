@@ -49,7 +49,13 @@ type pendingCommit struct {
 	// wallTime is that of the first query, which ended at queried.
 	wallTime int64
 	queried  time.Time
+	// lastWriteTime is the highest Value.winnerTime of the write keys before the commit.
+	lastWriteTime uint64
 }
+
+// GetLastWriteTime returns when the latest of the records that the write would replace got its version. That is never
+// early by the clock of the member that wrote it, and can be late.
+func (p *pendingCommit) GetLastWriteTime() time.Time { return time.UnixMicro(int64(p.lastWriteTime)) }
 
 // IsExpired reports whether the write is old enough to risk being fenced. Begin
 // again in that case, but only before the commit.
@@ -139,6 +145,7 @@ func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isP
 	}
 	isProposed = true
 	for index := range w.operations {
+		w.lastWriteTime = max(w.lastWriteTime, values[index].winnerTime)
 		isProposed = w.operations[index].Decide(values[index].getObservation()).Step == register.Send && isProposed
 	}
 	return values, isProposed, nil

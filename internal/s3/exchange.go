@@ -61,16 +61,18 @@ type exchange struct {
 func (x *exchange) reset(request *transport.Request) {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
-	s, isDisconnected := x.server, x.caller.IsDisconnected
+	s, isDisconnected, mayHaveTimedOutBefore := x.server, x.caller.IsDisconnected, x.caller.MayHaveTimedOutBefore
 	if isDisconnected == nil {
 		isDisconnected = func() bool { return x.reservation.CheckClient(x.request.IsDisconnected) }
+		mayHaveTimedOutBefore = func(moment time.Time) bool { return x.request.MayHaveTimedOutBefore(moment) }
 	}
 	*x = exchange{
 		server: s, catalog: s.catalog, ctx: context.Background(), request: request,
 		Request:   sigv4.Request{Method: request.Method, Headers: request.Headers, Query: x.Query[:0]},
 		startTime: time.Now(), requestID: hex.EncodeToString(id[:]),
-		caller: catalog.Caller{IsDisconnected: isDisconnected}, reservation: s.budget.NewReservation(request.QueuedBytes),
-		status: http.StatusOK, responseHeaders: x.responseHeaders[:0],
+		caller:      catalog.Caller{IsDisconnected: isDisconnected, MayHaveTimedOutBefore: mayHaveTimedOutBefore},
+		reservation: s.budget.NewReservation(request.QueuedBytes),
+		status:      http.StatusOK, responseHeaders: x.responseHeaders[:0],
 	}
 }
 

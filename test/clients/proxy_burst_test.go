@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/test/harness"
-	"plenum/test/xfail"
 )
 
 // The test is not parallel, because it saturates the CPUs. The proxy has the shipped configuration.
@@ -49,8 +48,6 @@ func TestBurstFailsNoReadBehindTheProxyWithNodeTLS(t *testing.T) {
 	getRow := regexp.MustCompile(`(?m)^ +get +\d+ .*`).FindString(report.String())
 	require.NotEmpty(t, getRow, "%v: %s", err, &report)
 	t.Logf("capacity %.0f GET/s; steady viewers: %s", readsPerSecond, getRow)
-	xfail.AllowFailure(t, func(t require.TestingT) {
-		require.NotRegexp(t, `5\d\d:`, getRow)
-		require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
-	})
+	require.NotRegexp(t, `5\d\d:`, getRow)
+	require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
 }

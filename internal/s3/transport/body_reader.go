@@ -25,6 +25,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	start := time.Now()
 	count, err := r.call.protocol.readBody(buffer, r.call.server.options.TransferTimeout-r.waited)
 	r.waited += time.Since(start)
+	if !r.isAtEnd {
+		r.call.observeBodyRead(start, r.totalBytes)
+	}
 	if r.totalBytes%uploadProgressBytes+int64(count) >= uploadProgressBytes {
 		r.waited = 0
 		r.call.server.recordProgress()

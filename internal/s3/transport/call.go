@@ -47,6 +47,7 @@ type call struct {
 	isBusy bool
 	// isDelayedByProxy means that the request has delayedHeader.
 	isDelayedByProxy bool
+	proxyDelay       proxyDelay
 	// expectsBody means that the request has a body that has not been read to its end.
 	expectsBody atomic.Bool
 
@@ -65,6 +66,7 @@ func (c *call) initialize(s *Server, p protocol) {
 func (c *call) begin(socket *socket) {
 	c.socket, c.startTime, c.reader, c.isBusy = socket, time.Now(), bodyReader{call: c}, true
 	c.request.Method, c.request.Target, c.request.Headers, c.request.Err = "", "", c.request.Headers[:0], nil
+	c.proxyDelay = proxyDelay{}
 	socket.MarkBusy()
 }
 

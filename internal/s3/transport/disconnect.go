@@ -18,8 +18,9 @@ const (
 	minPauseDuration = 200 * time.Millisecond
 	// closeWaitDuration is how long a FIN may take to follow the last byte of a body.
 	closeWaitDuration = 50 * time.Millisecond
-	// delayedHeader marks a write that may have waited in a paused proxy. The reset of an abandoned one follows its last
-	// byte within proxyCloseWaitDuration, while that proxy works off its backlog.
+	// delayedHeader marks a write that may have waited in a paused proxy, and has the start and the end of that pause in
+	// Unix milliseconds. The reset of an abandoned write follows its last byte
+	// within proxyCloseWaitDuration, while that proxy works off its backlog.
 	delayedHeader          = "x-proxy-delayed"
 	proxyCloseWaitDuration = 500 * time.Millisecond
 	// backlogDuration bounds the time to start the requests that arrived during a pause.
@@ -85,6 +86,8 @@ func (c *call) waitForQueuedClose(bodyBytes int64) {
 type pauseDetector struct {
 	// lastTick and lastResume are nil until the first tick and the first pause.
 	lastTick, lastResume atomic.Pointer[time.Time]
+	// lastUnpausedTick is the latest tick that followed no pause within backlogDuration.
+	lastUnpausedTick atomic.Pointer[time.Time]
 }
 
 // detectPauses returns when ctx ends.
@@ -97,6 +100,9 @@ func (d *pauseDetector) detectPauses(ctx context.Context) {
 			d.lastResume.Store(&now)
 		}
 		d.lastTick.Store(&now)
+		if !d.wasPausedRecently() {
+			d.lastUnpausedTick.Store(&now)
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -108,6 +114,14 @@ func (d *pauseDetector) detectPauses(ctx context.Context) {
 func (d *pauseDetector) isTickOverdue(now time.Time) bool {
 	lastTick := d.lastTick.Load()
 	return lastTick != nil && now.Sub(*lastTick) >= minPauseDuration
+}
+
+// getPauseStart returns a time before the pauses for which wasPausedRecently is true.
+func (d *pauseDetector) getPauseStart() time.Time {
+	if tick := d.lastUnpausedTick.Load(); tick != nil {
+		return *tick
+	}
+	return time.Time{}
 }
 
 func (d *pauseDetector) wasPausedRecently() bool {

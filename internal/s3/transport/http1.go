@@ -222,6 +222,9 @@ func (c *http1Call) readRequest(ctx *fasthttp.RequestCtx) {
 	}
 	c.expectsBody.Store(hasBody(header))
 	r.Err = c.server.admitConnection(c.socket)
+	if !header.IsGet() && !header.IsHead() && c.isProxied() {
+		c.trackProxyDelay()
+	}
 	if c.isDelayedByProxy = !header.IsGet() && r.Headers.Has(delayedHeader); c.isDelayedByProxy {
 		time.Sleep(proxyCloseWaitDuration)
 	}

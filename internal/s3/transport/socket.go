@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -139,6 +140,16 @@ func (s *socket) getTraffic() (receivedBytes, acknowledgedBytes uint64) {
 		}
 	})
 	return receivedBytes, acknowledgedBytes
+}
+
+// getIdleDurations returns the times since the kernel last received and sent data, or else accepted the connection.
+func (s *socket) getIdleDurations() (sinceReceive, sinceSend time.Duration) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			sinceReceive, sinceSend = time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Last_data_sent)*time.Millisecond
+		}
+	})
+	return sinceReceive, sinceSend
 }
 
 // progress is a count that goroutines wait for.

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+)
+
+// A proxy acknowledges probes in place of its client, and cannot report a close that it has not received. So the node
+// tracks when a proxied request was waiting, and its client may have timed out and sent further writes.
+// See journal/bug-lost-close-behind-proxy.md.
+
+const (
+	// maxBufferedBodyBytes bounds the part of a body that the socket buffers between a client and this node hold.
+	maxBufferedBodyBytes = 32 << 20
+	// maxVersionLead exceeds the 10 s by which a restart advances the time of versions. One that is further ahead comes
+	// from a wrong clock, and would make every slow overwrite fail until that time.
+	maxVersionLead = 15 * time.Second
+)
+
+// proxyDelay is the zero value unless the request is a proxied write.
+type proxyDelay struct {
+	// waitStart is the earliest time at which the input that was read so far can have been waiting for this node.
+	waitStart, lastReadTime time.Time
+	// bufferedEndBytes is the offset in the body up to which it may have been sent before a stall of this node.
+	bufferedEndBytes int64
+	// The request may have waited in the proxy from proxyPauseStart to proxyPauseEnd, by the proxy's clock.
+	proxyPauseStart, proxyPauseEnd time.Time
+}
+
+// trackProxyDelay runs when the headers of a proxied write have been read.
+func (c *call) trackProxyDelay() {
+	d := &c.proxyDelay
+	d.waitStart = c.startTime
+	if c.server.pauses.wasPausedRecently() {
+		sinceReceive, sinceSend := c.socket.getIdleDurations()
+		d.waitStart = c.startTime.Add(-sinceReceive)
+		// Flow control may have held back the latest segment. The request then only follows the previous response.
+		if unreadBytes, _ := c.socket.poll(); unreadBytes >= minReceiveWindowBytes {
+			d.waitStart = c.startTime.Add(-max(sinceReceive, min(sinceSend, time.Since(c.server.pauses.getPauseStart()))))
+		}
+	}
+	d.lastReadTime = d.waitStart
+	var start, end int64
+	if value := c.request.Headers.Get(delayedHeader); value != "" {
+		if _, err := fmt.Sscan(value, &start, &end); err == nil {
+			d.proxyPauseStart, d.proxyPauseEnd = time.UnixMilli(start), time.UnixMilli(end)
+		}
+	}
+}
+
+// observeBodyRead follows a read of the body that began at readStart and at offset. A wait for input is no delay.
+func (c *call) observeBodyRead(readStart time.Time, offset int64) {
+	d := &c.proxyDelay
+	if d.waitStart.IsZero() {
+		return
+	}
+	if readStart.Sub(d.lastReadTime) >= minClientTimeout || c.server.pauses.wasPausedSince(d.lastReadTime) {
+		d.bufferedEndBytes = offset + maxBufferedBodyBytes
+	}
+	if d.lastReadTime = time.Now(); offset >= d.bufferedEndBytes {
+		d.waitStart = d.lastReadTime
+	}
+}
+
+// MayHaveTimedOutBefore reports whether the client may have given up before moment without IsDisconnected being able
+// to tell. That takes a proxy, and a request that has waited there or in this node. Any goroutine may call it, but not
+// during a Read of Body.
+func (r *Request) MayHaveTimedOutBefore(moment time.Time) bool {
+	d := &r.call.proxyDelay
+	if d.waitStart.IsZero() || time.Until(moment) > maxVersionLead {
+		return false
+	}
+	timeout := minClientTimeout
+	if r.call.server.pauses.wasPausedSince(d.waitStart) {
+		timeout = minPauseDuration
+	}
+	// moment comes from another clock, which must not make a request without any delay look old.
+	return time.Since(d.waitStart) >= timeout && moment.Sub(d.waitStart) >= timeout ||
+		moment.Sub(d.proxyPauseStart) >= minPauseDuration && moment.Before(d.proxyPauseEnd)
+}

@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAWaitInTheNodeDelaysAProxiedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &call{server: new(Server), startTime: time.Now()}
+		request := &Request{call: c}
+		readBody := func(offset int64, duration time.Duration) {
+			start := time.Now()
+			time.Sleep(duration)
+			c.observeBodyRead(start, offset)
+		}
+		require.False(t, request.MayHaveTimedOutBefore(time.Now().Add(time.Hour)), "a direct request")
+		c.trackProxyDelay()
+		readBody(0, time.Minute)
+		require.False(t, request.MayHaveTimedOutBefore(time.Now()), "a slow client")
+		require.False(t, request.MayHaveTimedOutBefore(time.Now().Add(maxVersionLead)), "a version from after a restart")
+
+		stallStart := time.Now()
+		time.Sleep(time.Second)
+		readBody(1, 0)
+		readBody(maxBufferedBodyBytes, 0)
+		require.True(t, request.MayHaveTimedOutBefore(stallStart.Add(minClientTimeout)))
+		require.False(t, request.MayHaveTimedOutBefore(stallStart.Add(minClientTimeout-1)))
+		readBody(maxBufferedBodyBytes+1, 0)
+		require.False(t, request.MayHaveTimedOutBefore(time.Now()), "input that the client has sent after the stall")
+
+		time.Sleep(minClientTimeout)
+		require.True(t, request.MayHaveTimedOutBefore(time.Now()), "a stall after the body")
+		require.False(t, request.MayHaveTimedOutBefore(time.Now().Add(time.Hour)), "a version from a wrong clock")
+	})
+}
