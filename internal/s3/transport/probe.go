@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"strings"
 	"time"
 )
 
@@ -64,13 +63,11 @@ func (c *http1Call) sendProbe() (isSent bool) {
 	switch total := c.probeBytes + probeSegmentCount; {
 	case c.requiresExactStatusLine() && (total >= len(responseProtocol) || c.bodyRequested != nil):
 		return c.socket.sendUrgentByte()
-	case c.acceptsInterimResponse() && c.isBrowser():
-		return c.sendAhead(continueLine+"\r\n") && c.sendAhead("\r\n")
 	case total > maxProbeBytes:
 		return false
 	}
 	if !c.resetsOnClose && !c.isProxied() {
-		// If this process dies, a FIN would let a lenient client take the truncated status line for a response.
+		// If this process dies, a FIN would make Chromium report the probes as a response with the status 200.
 		c.resetsOnClose = c.socket.tcp.SetLinger(0) == nil
 	}
 	for range probeSegmentCount {
@@ -102,12 +99,6 @@ func (c *http1Call) getProbeText() string {
 // the status code at a fixed offset.
 func (c *http1Call) requiresExactStatusLine() bool {
 	return !c.isProxied() && c.request.Headers.Get("expect") == "100-Continue"
-}
-
-// isBrowser identifies clients that report a truncated status line as 200, so that each probe must be a whole response.
-func (c *http1Call) isBrowser() bool {
-	headers := c.request.Headers
-	return headers.Has("origin") || strings.HasPrefix(headers.Get("user-agent"), "Mozilla/")
 }
 
 // finishProbes returns what the status line of the final response must begin with, which is never empty.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -39,13 +38,6 @@ func sendProbedRequest(t *testing.T, protocol, headers string) string {
 func TestHTTP10RequestSucceedsAfterManyProbes(t *testing.T) {
 	t.Parallel()
 	require.Regexp(t, `^HTTP/1.1 +200 OK\r\n`, sendProbedRequest(t, "HTTP/1.0", ""))
-}
-
-// newProbedCall returns a request on server with one header.
-func newProbedCall(server *socket, name, value string) *http1Call {
-	c := newHTTP1Call(server)
-	c.request.Headers = sigv4.Fields{{Name: name, Value: value}}
-	return c
 }
 
 func checkJavaClientGetsOneContinue(t *testing.T, userAgent string) {
@@ -93,27 +85,13 @@ func TestJavaClientWithCustomUserAgentGetsOneContinue(t *testing.T) {
 func TestUrgentProbeDetectsALostClose(t *testing.T) {
 	t.Parallel()
 	client, server := connectSockets(t)
-	c := newProbedCall(server, "expect", "100-Continue")
+	c := newHTTP1Call(server)
+	c.request.Headers = sigv4.Fields{{Name: "expect", Value: "100-Continue"}}
 	c.probeBytes = len(responseProtocol) - probeSegmentCount
 	require.False(t, c.isClientDisconnected(allowWait))
 	require.NoError(t, packetloss.DropIncomingPackets(server.tcp))
 	client.Close()
 	require.True(t, c.isClientDisconnected(allowWait))
-}
-
-func TestBrowserGetsOnlyWholeResponsesAsProbes(t *testing.T) {
-	t.Parallel()
-	for name, value := range map[string]string{"origin": "http://node", "user-agent": "Mozilla/5.0"} {
-		client, server := connectSockets(t)
-		c := newProbedCall(server, name, value)
-		for range 2 {
-			require.False(t, c.isClientDisconnected(allowWait))
-		}
-		server.Close()
-		received, err := io.ReadAll(client)
-		require.NoError(t, err)
-		require.Equal(t, strings.Repeat("HTTP/1.1 100 Continue\r\n\r\n", 2), string(received))
-	}
 }
 
 func TestTruncatedStatusLineEndsWithAReset(t *testing.T) {
