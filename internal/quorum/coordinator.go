@@ -123,7 +123,8 @@ type Coordinator struct {
 	writer   uint64
 	keyLocks keyLocks
 	// passClocks has the clock at each of the latest multiples of tentativeInterval, newest first.
-	passClocks [minIdlePasses + record.MaxMembers]atomic.Uint64
+	passClocks   [minIdlePasses + record.MaxMembers]atomic.Uint64
+	clockHistory clockHistory
 	// minReproposalBatchSize is that of Options.
 	minReproposalBatchSize int
 	health                 health
@@ -195,6 +196,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 		c.workers.Go(func() { c.repeat(interval, func() { c.sendHeartbeat(member) }) })
 	}
 	c.workers.Go(func() { c.repeat(interval, c.observeWallClock) })
+	c.workers.Go(func() { c.repeat(interval, c.recordClock) })
 	c.workers.Go(func() { c.repeat(tentativeInterval, c.sampleClock) })
 	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
 	c.workers.Go(func() { c.repeat(diskSampleInterval, c.sampleDisks) })

@@ -53,9 +53,10 @@ type pendingCommit struct {
 	lastWriteTime uint64
 }
 
-// GetLastWriteTime returns when the latest of the records that the write would replace got its version. That is never
-// early by the clock of the member that wrote it, and can be late.
-func (p *pendingCommit) GetLastWriteTime() time.Time { return time.UnixMicro(int64(p.lastWriteTime)) }
+// GetLastWriteTime estimates when the latest of the records that the write would replace got its version.
+func (p *pendingCommit) GetLastWriteTime() time.Time {
+	return p.coordinator.clockHistory.estimateTime(p.lastWriteTime, p.coordinator.now())
+}
 
 // IsExpired reports whether the write is old enough to risk being fenced. Begin
 // again in that case, but only before the commit.
@@ -63,6 +64,7 @@ func (p *pendingCommit) IsExpired() bool { return time.Since(p.started) > writeL
 
 func (p *pendingCommit) begin(c *Coordinator) {
 	p.coordinator, p.origin, p.started = c, c.cluster.CaptureOrigin(), time.Now()
+	c.recordClock()
 }
 
 // queryKeys reads keys, of which the first ones have proposals.

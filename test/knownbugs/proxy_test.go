@@ -120,7 +120,7 @@ func TestLargeWriteThatWaitedInAPausedNodeReplacesNoLaterWrite(t *testing.T) {
 
 func TestWriteThatWaitedInAPausedProxyReplacesNoLaterWrite(t *testing.T) {
 	t.Parallel()
-	cluster := harness.NewCluster(t, harness.Options{Size: 1})
+	cluster := harness.NewCluster(t, harness.Options{Size: 3})
 	bucket := cluster.Nodes[0].OpenBucket("tiles")
 	require.NoError(t, bucket.Create(t.Context()))
 	require.NoError(t, bucket.Put(t.Context(), "unchanged", nil))

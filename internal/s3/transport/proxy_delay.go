@@ -9,13 +9,8 @@ import (
 // tracks when a proxied request was waiting, and its client may have timed out and sent further writes.
 // See journal/bug-lost-close-behind-proxy.md.
 
-const (
-	// maxBufferedBodyBytes bounds the part of a body that the socket buffers between a client and this node hold.
-	maxBufferedBodyBytes = 32 << 20
-	// maxVersionLead exceeds the 10 s by which a restart advances the time of versions. One that is further ahead comes
-	// from a wrong clock, and would make every slow overwrite fail until that time.
-	maxVersionLead = 15 * time.Second
-)
+// maxBufferedBodyBytes bounds the part of a body that the socket buffers between a client and this node hold.
+const maxBufferedBodyBytes = 32 << 20
 
 // proxyDelay is the zero value unless the request is a proxied write.
 type proxyDelay struct {
@@ -42,8 +37,9 @@ func (c *call) trackProxyDelay() {
 	d.lastReadTime = d.waitStart
 	var start, end int64
 	if value := c.request.Headers.Get(delayedHeader); value != "" {
-		if _, err := fmt.Sscan(value, &start, &end); err == nil {
-			d.proxyPauseStart, d.proxyPauseEnd = time.UnixMilli(start), time.UnixMilli(end)
+		if _, err := fmt.Sscan(value, &start, &end); err == nil && start < end {
+			// The proxy also needs time to work off its backlog.
+			d.proxyPauseStart, d.proxyPauseEnd = time.UnixMilli(start), time.UnixMilli(end).Add(proxyCloseWaitDuration)
 		}
 	}
 }
@@ -62,19 +58,17 @@ func (c *call) observeBodyRead(readStart time.Time, offset int64) {
 	}
 }
 
-// MayHaveTimedOutBefore reports whether the client may have given up before moment without IsDisconnected being able
-// to tell. That takes a proxy, and a request that has waited there or in this node. Any goroutine may call it, but not
-// during a Read of Body.
+// MayHaveTimedOutBefore reports whether the client may have given up before moment, which is past, without IsDisconnected
+// being able to tell. That takes a proxy, and a request that has waited there or in this node. Any goroutine may call it,
+// but not during a Read of Body.
 func (r *Request) MayHaveTimedOutBefore(moment time.Time) bool {
 	d := &r.call.proxyDelay
-	if d.waitStart.IsZero() || time.Until(moment) > maxVersionLead {
+	if d.waitStart.IsZero() {
 		return false
 	}
 	timeout := minClientTimeout
 	if r.call.server.pauses.wasPausedSince(d.waitStart) {
 		timeout = minPauseDuration
 	}
-	// moment comes from another clock, which must not make a request without any delay look old.
-	return time.Since(d.waitStart) >= timeout && moment.Sub(d.waitStart) >= timeout ||
-		moment.Sub(d.proxyPauseStart) >= minPauseDuration && moment.Before(d.proxyPauseEnd)
+	return moment.Sub(d.waitStart) >= timeout || moment.Sub(d.proxyPauseStart) >= minPauseDuration && moment.Before(d.proxyPauseEnd)
 }

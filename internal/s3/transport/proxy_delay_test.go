@@ -21,7 +21,6 @@ func TestOnlyAWaitInTheNodeDelaysAProxiedWrite(t *testing.T) {
 		c.trackProxyDelay()
 		readBody(0, time.Minute)
 		require.False(t, request.MayHaveTimedOutBefore(time.Now()), "a slow client")
-		require.False(t, request.MayHaveTimedOutBefore(time.Now().Add(maxVersionLead)), "a version from after a restart")
 
 		stallStart := time.Now()
 		time.Sleep(time.Second)
@@ -34,6 +33,5 @@ func TestOnlyAWaitInTheNodeDelaysAProxiedWrite(t *testing.T) {
 
 		time.Sleep(minClientTimeout)
 		require.True(t, request.MayHaveTimedOutBefore(time.Now()), "a stall after the body")
-		require.False(t, request.MayHaveTimedOutBefore(time.Now().Add(time.Hour)), "a version from a wrong clock")
 	})
 }

@@ -1,0 +1,30 @@
+package quorum
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockHistoryDatesVersionsThatAreAheadOfTheWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var history clockHistory
+		start := time.Now()
+		early, ahead := uint64(start.Add(-time.Minute).UnixMicro()), uint64(start.Add(time.Hour).UnixMicro())
+		for index := range uint64(3) {
+			history.addSample(ahead+index, time.Now())
+			time.Sleep(time.Second)
+		}
+		for versionTime, expected := range map[uint64]time.Duration{early: -time.Minute, ahead: 0, ahead + 1: time.Second, ahead + 3: 3 * time.Second} {
+			require.Equal(t, expected, history.estimateTime(versionTime, time.Now()).Sub(start))
+		}
+
+		for index := range uint64(2 * maxClockSampleCount) {
+			history.addSample(ahead+index, time.Now())
+			time.Sleep(clockSampleInterval)
+		}
+		require.Len(t, history.samples, maxClockSampleCount)
+	})
+}
