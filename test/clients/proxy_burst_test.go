@@ -1,12 +1,14 @@
 package clients_test
 
 import (
-	"bytes"
+	"bufio"
+	"crypto/tls"
 	"fmt"
-	"os/exec"
-	"regexp"
-	"strconv"
+	"net"
+	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,39 +17,79 @@ import (
 	"plenum/test/harness"
 )
 
-// The test is not parallel, because it saturates the CPUs. The proxy has the shipped configuration.
-func TestBurstFailsNoReadBehindTheProxyWithNodeTLS(t *testing.T) {
-	const tilesPerScreen, connectionsPerViewer, loadFraction = 30, 6, 0.4
-	d := newDeployment(t, "https")
-	proxy, cluster := d.startProxy(t, d.Nodes), d.Nodes[0].Config.Cluster
-	newBench := func(arguments string) *exec.Cmd {
-		return harness.NewCommand(append([]string{
-			"bench", "--endpoints", proxy.GetEndpoint(), "--ca-file", d.authority.certificatePath, "--bucket", "tiles",
-			"--access-key", cluster.RootAccessKeyID, "--secret-key", cluster.RootSecretAccessKey,
-			"--sizes", "16KiB-64KiB", "--keys", "1000", "--skip-etags",
-		}, strings.Fields(arguments)...)...)
-	}
-	output, err := newBench("--prefill-only --connections 14").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	const readArguments = "--skip-prefill --mix get --warmup 0s "
-	output, err = newBench(readArguments + "--duration 3s --connections 64").CombinedOutput()
-	totalRow := regexp.MustCompile(`total +\d+ +(\S+)`).FindSubmatch(output)
-	require.NotNil(t, totalRow, "%v: %s", err, output)
-	readsPerSecond, err := strconv.ParseFloat(string(totalRow[1]), 64)
-	require.NoError(t, err)
+// maxUnqueuedReads and queueConnectionCount are the limits of deploy/haproxy.cfg with node TLS.
+const maxUnqueuedReads, queueConnectionCount = 200, 7 * 32
 
-	viewerArguments := fmt.Sprintf("%s --burst %d", readArguments, tilesPerScreen)
-	steadyViewers := newBench(fmt.Sprintf("%s --duration 20s --connections 300 --rate %f", viewerArguments, loadFraction*readsPerSecond/tilesPerScreen))
-	var report bytes.Buffer
-	steadyViewers.Stdout, steadyViewers.Stderr = &report, &report
-	require.NoError(t, steadyViewers.Start())
-	time.Sleep(4 * time.Second)
-	// The burst opens as many connections as the cluster serves reads in one second.
-	output, burstErr := newBench(fmt.Sprintf("%s --duration 1s --connections %.0f", viewerArguments, max(1, readsPerSecond/connectionsPerViewer))).CombinedOutput()
-	err = steadyViewers.Wait()
-	getRow := regexp.MustCompile(`(?m)^ +get +\d+ .*`).FindString(report.String())
-	require.NotEmpty(t, getRow, "%v: %s", err, &report)
-	t.Logf("capacity %.0f GET/s; steady viewers: %s", readsPerSecond, getRow)
-	require.NotRegexp(t, `5\d\d:`, getRow)
-	require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
+// burst is a proxy with node TLS, whose mock node answers no read until release is called.
+type burst struct {
+	readers []*bufio.Reader
+	release func()
+	// connections has the client address of each connection that has brought a read to the node.
+	connections sync.Map
+}
+
+// startBurst sends readCount GETs, and returns once those that the proxy admits have reached the node.
+// With its settings no timeout expires, however slow the machine is, and the proxy uses over half of its open files.
+func startBurst(t *testing.T, readCount int, respond http.HandlerFunc) *burst {
+	d, isReleased := newDeploymentOfSize(t, "https", 1), make(chan struct{})
+	certificate, err := tls.LoadX509KeyPair(d.authority.serverCertificatePath, d.authority.serverKeyPath)
+	require.NoError(t, err)
+	b := &burst{release: sync.OnceFunc(func() { close(isReleased) })}
+	var arrivedCount atomic.Int64
+	node := startMockNode(t, &tls.Config{Certificates: []tls.Certificate{certificate}}, func(writer http.ResponseWriter, request *http.Request) {
+		b.connections.Store(request.RemoteAddr, nil)
+		arrivedCount.Add(1)
+		<-isReleased
+		respond(writer, request)
+	})
+	t.Cleanup(b.release)
+	replacements := []string{"    tune.bufsize", fmt.Sprintf("    maxconn %d\n    nbthread 1\n    tune.bufsize", 3*readCount), "fall 3", "fall 100000"}
+	for _, setting := range []string{
+		"timeout connect 600ms", "timeout connect 2s", "inspect-delay 600ms", "inspect-delay 2s",
+		"timeout server 5s", "timeout server 60s", "timeout queue 60s", "timeout http-request 10s", "tcp-ut 5s",
+	} {
+		replacements = append(replacements, setting, setting[:strings.LastIndex(setting, " ")]+" 1h")
+	}
+	proxy := d.startProxy(t, []*harness.Node{node}, replacements...)
+	var socket net.Conn
+	for index := range readCount {
+		socket = d.dialAddress(t, proxy.Address)
+		require.NoError(t, socket.SetDeadline(time.Now().Add(5*time.Minute)))
+		_, err := fmt.Fprintf(socket, "GET /tiles/%d HTTP/1.1\r\nHost: proxy\r\n\r\n", index)
+		require.NoError(t, err)
+		b.readers = append(b.readers, bufio.NewReader(socket))
+	}
+	harness.WaitUntil(t, "the admitted reads arrive", func() bool { return arrivedCount.Load() >= maxUnqueuedReads+queueConnectionCount })
+	return b
+}
+
+func (b *burst) requireSuccess(t *testing.T) {
+	b.release()
+	for index, reader := range b.readers {
+		statusLine, err := reader.ReadString('\n')
+		require.NoError(t, err, "read %d", index)
+		require.Equal(t, "HTTP/1.1 200 OK\r\n", statusLine, "read %d", index)
+	}
+}
+
+func TestBurstReusesItsConnectionsBehindTheProxyWithNodeTLS(t *testing.T) {
+	t.Parallel()
+	const readCount = 1200
+	b := startBurst(t, readCount, func(http.ResponseWriter, *http.Request) {})
+	b.requireSuccess(t)
+	connectionCount := 0
+	for range b.connections.Range {
+		connectionCount++
+	}
+	// A read that was still on its way at the release may have opened another.
+	require.Less(t, connectionCount, readCount/2)
+}
+
+func TestSlowDownloadsOfABurstDoNotBlockTheProxysQueue(t *testing.T) {
+	t.Parallel()
+	startBurst(t, 800, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Length", "1000000")
+		_ = http.NewResponseController(writer).Flush()
+		<-t.Context().Done()
+	}).requireSuccess(t)
 }

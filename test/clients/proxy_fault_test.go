@@ -155,3 +155,26 @@ func TestProxyDoesNotCallAForwardedWriteInvalid(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 }
+
+func TestProxyEndsAWriteThatADeadHostDoesNotAcknowledge(t *testing.T) {
+	t.Parallel()
+	d, isDead := newDeploymentOfSize(t, "http", 1), make(chan struct{})
+	proxy := d.StartProxy([]*harness.Node{startMockNode(t, nil, func(writer http.ResponseWriter, _ *http.Request) {
+		socket, _, err := http.NewResponseController(writer).Hijack()
+		if assert.NoError(t, err) {
+			defer socket.Close()
+			assert.NoError(t, packetloss.DropIncomingPackets(socket.(*net.TCPConn)))
+			close(isDead)
+			<-t.Context().Done()
+		}
+	})}, "timeout server 5m", "timeout server 1h", "srvtcpka-idle 1s", "srvtcpka-idle 1h")
+	socket := d.dialAddress(t, proxy.Address)
+	c := &connection{socket, t, bufio.NewReader(socket)}
+	c.send(c.formatRequest("PUT", "/tiles/key", formatContentLength(2)) + "x")
+	<-isDead
+	c.send("x")
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(2*time.Minute)))
+	statusLine, err := c.reader.ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, statusLine, " 502 ")
+}

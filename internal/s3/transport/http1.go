@@ -80,7 +80,9 @@ func (s *Server) configureHTTP1() {
 	if s.tlsConfig != nil {
 		// TLS has no vectored write. This puts the headers and a small tile in one record.
 		s.http1.WriteBufferSize = 16 << 10
-		s.http1.NextProto(protocolHTTP2, s.http2.serveConnection)
+		s.http1.NextProto(protocolHTTP2, func(connection net.Conn) error {
+			return s.http2.serveConnection(connection.(*encryptedConnection).Conn)
+		})
 	}
 }
 

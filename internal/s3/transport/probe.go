@@ -40,7 +40,11 @@ func (c *http1Call) isClientDisconnected(mayWait WaitPolicy) bool {
 	if mayHideClose {
 		time.Sleep(closeWaitDuration) // A TCP proxy passes the reset on meanwhile.
 	}
-	return !c.waitForAcknowledgement(0, start, mayWait)
+	if !c.waitForAcknowledgement(0, start, mayWait) {
+		return true
+	}
+	encrypted, isTLS := c.connection.(*encryptedConnection)
+	return isTLS && encrypted.hasEnded()
 }
 
 // waitForAcknowledgement reports whether the client has acknowledged all but remainingBytes, and is still connected.

@@ -77,7 +77,7 @@ func NewServer(options Options) (*Server, error) {
 func (s *Server) Serve(listener net.Listener) error {
 	listener = socketListener{s.connections.LimitListener(listener)}
 	if s.tlsConfig != nil {
-		listener = tls.NewListener(listener, s.tlsConfig)
+		listener = encryptedListener{listener, s.tlsConfig}
 	}
 	s.mutex.Lock()
 	if s.ctx.Err() != nil {

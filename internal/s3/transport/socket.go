@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"crypto/tls"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -30,6 +31,8 @@ type socket struct {
 	heldOutput *[]byte
 	// http2 is nil for HTTP/1.1.
 	http2 *http2Connection
+	// isPolling makes Read fail with os.ErrDeadlineExceeded unless input has arrived, whatever the deadline is.
+	isPolling bool
 	// unread is the part of readAhead that Read has yet to return.
 	unread    []byte
 	readAhead [readAheadBytes]byte
@@ -56,7 +59,7 @@ func (l socketListener) Accept() (net.Conn, error) {
 
 // getSocket returns the socket of a connection of socketListener, with or without TLS.
 func getSocket(connection net.Conn) *socket {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+	if encrypted, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
 		connection = encrypted.NetConn()
 	}
 	return connection.(*socket)
@@ -65,6 +68,9 @@ func getSocket(connection net.Conn) *socket {
 func (s *socket) Read(buffer []byte) (int, error) {
 	var count int
 	var err error
+	if len(s.unread) == 0 && s.isPolling {
+		return s.readAvailable(buffer)
+	}
 	if len(s.unread) == 0 && len(buffer) == 1 && s.http2 == nil {
 		count, err = s.tcp.Read(s.readAhead[:])
 		s.unread = s.readAhead[:count]
@@ -79,6 +85,19 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.http2.observeRead(count)
 	}
 	return count, err
+}
+
+func (s *socket) readAvailable(buffer []byte) (count int, err error) {
+	controlError := s.raw.Control(func(descriptor uintptr) { count, err = unix.Read(int(descriptor), buffer) })
+	switch {
+	case errors.Is(err, unix.EAGAIN):
+		return 0, os.ErrDeadlineExceeded // TLS allows further reads only after a temporary error.
+	case err != nil || controlError != nil:
+		return 0, errors.Join(err, controlError)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
