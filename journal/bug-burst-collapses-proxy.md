@@ -6,7 +6,7 @@
 queued behind them.
 
 **Partial fix.** With [HTTP/1.1](bug-browser-accepts-truncated-tile.md), a viewer has only six requests open; that let the original number
-of viewers pass in one run. Five times as many restore the 3,000 requests, and [still cause errors](bug-http1-burst-collapses-proxy.md).
-That entry has the alternatives and the test.
+of viewers pass in one run. Five times as many restore the 3,000 requests, and [caused errors again](bug-http1-burst-collapses-proxy.md).
+That entry has the fix and the tests.
 
 **Cost.** A browser loads six tiles at a time.

@@ -1,4 +1,4 @@
-# A burst of new connections fails reads when the nodes have TLS (open)
+# A burst of new connections fails reads when the nodes have TLS
 
 **Found by** an independent model tester. Beside 300 steady viewers at 40% of the capacity, 450 to 540 more loaded one screen each. About
 1,700 of the steady viewers' GETs got 503 in each of three runs, and the slowest took 16 to 22 s. With plain nodes, or a burst of 100
@@ -7,7 +7,7 @@ viewers, none did. All figures here are from four CPUs of a machine with a load 
 **Cause** (inferred). As in [the first report](bug-burst-collapses-proxy.md), each request starts a handshake with a node, the connect
 timeout discards them, and the health checks queue behind them.
 
-**What was tried.**
+**What was tried first.**
 
 | Change | Errors in each run | Why it is not shipped |
 |---|---|---|
@@ -17,7 +17,27 @@ timeout discards them, and the health checks queue behind them.
 | The same in the second backend too, with 60 s | 0, 35 | The slowest GET took 25 s, and slow viewers could block all reads. |
 | `rate-limit sessions 300` in the frontend | 5,643 | It only postponed the collapse by 5 s. |
 
-HAProxy 2.6 can limit a server's requests, but not its handshakes alone.
+**A second cause**, which the proxy's counters showed: above 20% of its open files, HAProxy returns no connection to its pool. One backend
+opened 14,656 connections for 15,237 requests. That is also why `maxconn` alone had failed.
 
-**Test.** `TestBurstFailsNoReadBehindTheProxyWithNodeTLS` in `test/clients` has the tester's workload, seven nodes and the shipped
-configuration. It is allowed to fail.
+**Fix.** The pool may use 80% of the open files. With node TLS, once 200 object reads wait for their response headers, further ones queue
+for 32 connections to each node. Open downloads do not count towards the 200, and at most half of the queue's connections carry bodies above
+128 KiB, so slow viewers block nothing.
+
+| The tester's workload on four CPUs | Responses with 5xx | Slowest GET, s |
+|---|--:|--:|
+| Before | 2,887 | 15 |
+| Longer connect and check timeouts alone | 1,761 | 19 |
+| The queue alone | 3 | 16 |
+| The larger pool alone | 2,634 | 13 |
+| Both, in three runs | 0 | 8 to 10 |
+| Both, with tiles of 140 to 300 KiB and 15 s of work in the burst | 0 | 18 |
+
+The remaining wait is the work itself: the burst has five seconds of requests, beside the steady 40%, and thousands of handshakes with the
+proxy. Plain nodes took 16 s before the fix.
+
+**Test.** `TestBurstReusesItsConnectionsBehindTheProxyWithNodeTLS` and `TestSlowDownloadsOfABurstDoNotBlockTheProxysQueue` in `test/clients`
+count connections, and have no timeouts. They replace a test that saturated the CPUs, whose load grew with the machine.
+
+**Cost.** With node TLS, two table lookups in the proxy for each object read. A queued read ignores its object's preferred node, and a large
+one may be read twice. At most 424 reads for each proxy wait for a node's headers in their first attempt.

@@ -20,4 +20,4 @@ Every real client in `test/clients` gets the probes, with and without TLS. Only 
 
 **Cost.** One round trip to the client for each write, or two on HTTP/2, during which a rival can overtake a conditional write. See
 [fix-costs.md](fix-costs.md). A proxy acknowledges in place of its client, so a close that is lost between the two remains undetected;
-HAProxy has no way to probe its client.
+HAProxy has no way to probe its client. A [later fix](bug-lost-close-behind-proxy.md) covers most such writes.

@@ -16,4 +16,4 @@ the state of a socket. The age of the signature would delay every presigned writ
 **Test.** `TestWritesAbandonedAtAPausedProxyAreDropped` in `test/clients`.
 
 **Cost.** Writes take 0.5 or 1 s longer in those 5 s. This narrows a race and proves nothing: a reset that trails its request by over 500
-ms, as after a second pause, is still too late.
+ms, as after a second pause, is still too late. A [later fix](bug-lost-close-behind-proxy.md) covers that.

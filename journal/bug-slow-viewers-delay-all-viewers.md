@@ -13,4 +13,4 @@ Neither was tried, since the limit did not prevent the errors of a burst in the 
 
 **Test.** `TestProxyQueuesNoReadBehindOpenDownloads` in `test/clients`.
 
-**Cost.** Nothing bounds the number of concurrent handshakes with the nodes.
+**Cost.** Nothing bounded the number of concurrent handshakes with the nodes, until a queue for the excess of a burst was added.

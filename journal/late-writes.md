@@ -15,7 +15,7 @@ them took effect late after a pause of under a second. After 11 s, when the node
 **Ask the socket, at the last moment.** After a majority has seen the write's version and before it is stored, the node
 polls the client's socket for `POLLRDHUP`. If the client is still connected then, any write that it starts later gets a
 higher version. The check costs one system call per write and nothing for a read. With TLS it polls the same socket,
-since a `close_notify` alert comes with a FIN.
+since a `close_notify` alert was [wrongly](bug-close-notify-late-write.md) thought to come with a FIN.
 
 Two other designs were rejected without a trial. A deadline derived from the signature's time would make clocks decide
 results, and presigned URLs have none. A goroutine that reads ahead for the EOF, as `net/http` has, may simply not have

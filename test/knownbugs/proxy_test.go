@@ -71,7 +71,7 @@ func waitForUnreadRequest(t *testing.T, node *harness.Node) {
 	files, err := procfs.NewDefaultFS()
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the request reaches the node's socket", func() bool {
-		sockets, err := files.NetTCP()
+		sockets, err := files.NetTCP() //nolint:staticcheck // Its replacement would add a dependency for this one call.
 		require.NoError(t, err)
 		for _, socket := range sockets {
 			if socket.LocalPort == port && socket.St == unix.BPF_TCP_ESTABLISHED && socket.RxQueue > 200 {
