@@ -2,6 +2,7 @@ package s3
 
 import (
 	"mime"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,6 +108,18 @@ func encodeMetadataValue(value string) string {
 	return strings.ReplaceAll(encoded, charset+"?b?", charset+"?B?")
 }
 
+// addDefaultCacheControl keeps a browser from reusing a response after an overwrite, and from combining cached ranges
+// of two versions. Other clients get no default, because they may store it as metadata of a copy.
+func (x *exchange) addDefaultCacheControl() {
+	switch {
+	case !strings.HasPrefix(x.Headers.Get("user-agent"), "Mozilla/") || x.responseHeaders.Has("Cache-Control"):
+	case x.status == http.StatusPartialContent:
+		x.addHeader("Cache-Control", "no-store")
+	default:
+		x.addHeader("Cache-Control", "no-cache")
+	}
+}
+
 // addStoredHeaders adds the object's headers and the request's overrides of them.
 func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 	for _, header := range object.Headers {
@@ -121,6 +134,7 @@ func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 	if !x.responseHeaders.Has("Content-Type") {
 		x.addHeader("Content-Type", defaultContentType)
 	}
+	x.addDefaultCacheControl()
 	for _, parameter := range x.Query {
 		header, isOverride := strings.CutPrefix(parameter.Name, "response-")
 		name := contentHeaders[header]
