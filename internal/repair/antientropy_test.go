@@ -87,7 +87,11 @@ func TestCatchUpCopiesNewestRangesFirstFromAllDonors(t *testing.T) {
 		fetches := h.Observe(testcluster.Requests("Fetch").From(0).And(func(message *testcluster.Message) bool {
 			return message.Request.(*replica.FetchRequest).Range != nil
 		}))
+		// A copy uses the donors whose status has arrived when it begins.
+		summaries := h.Hold(testcluster.Requests("Summarize").From(0))
 		h.Nodes[0].Start()
+		h.waitUntilPeersAreReachable(0)
+		summaries.Release()
 		h.WaitUntilConverged()
 
 		require.EqualValues(t, len(missed), h.getReport(0).Counters.RecordsFetched)

@@ -38,6 +38,10 @@ func (h *harness) startRecoveryWithAllPeers(member int) {
 	defer reservations.Release()
 	h.Nodes[member].StartRepair()
 	h.WaitForMessages(reservations, 1)
+	h.waitUntilPeersAreReachable(member)
+}
+
+func (h *harness) waitUntilPeersAreReachable(member int) {
 	h.WaitUntil("all peers are reachable", func() bool {
 		return !slices.ContainsFunc(h.getReport(member).Peers, func(peer repair.PeerReport) bool { return !peer.Reachable })
 	})
