@@ -200,8 +200,11 @@ func TestReproposalInFlightAfterVouchReplacesNoWrite(t *testing.T) {
 		s.StopRepair()
 		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
+		// A may first write back a reproposal from before the overwrite, which needs no fence.
+		overwrite := s.getLocalEntry(nodeC, key).Version
 		isReproposal := testcluster.Requests("Apply").To(nodeC).And(func(m *testcluster.Message) bool {
-			return m.Request.(*replica.ApplyRequest).Items[0].Lineage != nil
+			item := &m.Request.(*replica.ApplyRequest).Items[0]
+			return item.Lineage != nil && overwrite.Less(item.Version)
 		})
 		reproposal := s.Hold(isReproposal)
 		others := s.Drop(testcluster.Requests().To(nodeC).And(func(m *testcluster.Message) bool { return !isReproposal(m) }))
