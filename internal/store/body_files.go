@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
@@ -148,8 +151,24 @@ func (s *Store) saveMounts() error {
 	return err
 }
 
+// mountPollInterval bounds how long the status can show a disk that has been unmounted or replaced.
+const mountPollInterval = time.Second
+
+// runBodyDiskChecks checks d after each Options.CheckInterval, and as soon as its path leads to another directory.
 func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
-	s.runChecks("body disk check", &d.checkJob, func(context.Context) error { return s.checkBodyDisk(d) })
+	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetInode(s.options.FS, d.path) }, mountPollInterval
+	if vfs.Root(s.options.FS) != vfs.Default { // Only the operating system's has mounts.
+		getInode, pollInterval = func() filesystem.Inode { return filesystem.Inode{} }, s.options.CheckInterval
+	}
+	for {
+		inode := getInode()
+		s.lifecycle.LogFailure("body disk check", d.checkJob.RunStep(func() error { return s.checkBodyDisk(d) }))
+		for remaining := s.options.CheckInterval; remaining > 0 && getInode() == inode; remaining -= pollInterval {
+			if s.lifecycle.Sleep(s.running, min(pollInterval, remaining)) != nil {
+				return
+			}
+		}
+	}
 }
 
 func (s *Store) checkBodyDisk(d *bodyDirectory) error {

@@ -63,6 +63,8 @@ func (s *Store) prepareDirectory() error {
 	err := s.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.writeIdentity()
+	} else if err == nil {
+		s.lifecycle.LogFailure("syncing the file system", filesystem.SyncFileSystem(s.options.FS, s.options.Directory))
 	}
 	if err != nil {
 		return err

@@ -352,6 +352,11 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		err = filesystem.SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
 	}
 	sequences := parseSequences(names)
+	if err == nil && !s.options.IsReadOnly && (len(sequences) > 0 || slices.Contains(names, BlobsName)) {
+		if err := filesystem.SyncFileSystem(s.options.FS, r.path); err != nil {
+			s.options.Logger.Warn("syncing the file system failed", "path", r.path, "error", err)
+		}
+	}
 	if err == nil && !s.options.IsReadOnly {
 		err = s.checkGeneration(d, r.path)
 	}

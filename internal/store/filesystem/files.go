@@ -73,20 +73,25 @@ func GetFileSize(files vfs.FS, path string) (int64, error) {
 
 // IsSameFile reports whether two paths are known to name one file or directory.
 func IsSameFile(files vfs.FS, firstPath, secondPath string) bool {
-	var identities [2][2]uint64
-	for index, path := range []string{firstPath, secondPath} {
-		info, err := files.Stat(path)
-		if err != nil {
-			return false
-		}
-		// os.SameFile does not accept the FileInfo of package vfs.
-		status, ok := info.Sys().(*syscall.Stat_t)
-		if !ok {
-			return false
-		}
-		identities[index] = [2]uint64{status.Dev, status.Ino}
+	first := GetInode(files, firstPath)
+	return first != Inode{} && first == GetInode(files, secondPath)
+}
+
+// Inode identifies a file or directory on this machine.
+type Inode struct{ device, number uint64 }
+
+// GetInode returns the zero value if the inode of path is unknown.
+func GetInode(files vfs.FS, path string) Inode {
+	info, err := files.Stat(path)
+	if err != nil {
+		return Inode{}
 	}
-	return identities[0] == identities[1]
+	// os.SameFile does not accept the FileInfo of package vfs.
+	status, ok := info.Sys().(*syscall.Stat_t)
+	if !ok {
+		return Inode{}
+	}
+	return Inode{status.Dev, status.Ino}
 }
 
 // EncodeJSON returns the content of a file for value, whose type must be encodable.

@@ -26,3 +26,17 @@ func WaitForWriteback(file vfs.File, start, end int64) error {
 	}
 	return nil
 }
+
+// SyncFileSystem makes durable what other programs, such as the cp of a restore, have written to the file system of path.
+// Its error may concern any file there.
+func SyncFileSystem(files vfs.FS, path string) error {
+	if vfs.Root(files) != vfs.Default {
+		return nil
+	}
+	directory, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return unix.Syncfs(int(directory.Fd()))
+}
