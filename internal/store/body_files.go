@@ -156,7 +156,7 @@ const mountPollInterval = time.Second
 
 // runBodyDiskChecks checks d after each Options.CheckInterval, and as soon as its path leads to another directory.
 func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
-	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetInode(s.options.FS, d.path) }, mountPollInterval
+	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetInode(vfs.Default, d.path) }, mountPollInterval
 	if vfs.Root(s.options.FS) != vfs.Default { // Only the operating system's has mounts.
 		getInode, pollInterval = func() filesystem.Inode { return filesystem.Inode{} }, s.options.CheckInterval
 	}
