@@ -13,7 +13,6 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
-	"plenum/internal/replica"
 )
 
 // minPartSize applies to every part but the last.
@@ -104,22 +103,12 @@ func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, bucket buck
 	}
 	upload.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
 	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
-	write, err := c.coordinator.BeginWrite(ctx, []string{uploadKey}, nil)
-	if err != nil {
-		return err
-	}
-	// The read follows the last proposal, so a request that begins to close the upload after it gets a higher version.
-	values, err := c.readRecords(ctx, uploadKey)
-	if err != nil {
-		return err
-	}
-	if closed, err := decodeUpload(&values[0].Record, bucket); err == nil && closed.result != nil {
-		*upload = *closed
+	current, err := c.endUpload(ctx, new(Caller), bucket, record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
+	switch {
+	case errors.Is(err, ErrNoSuchUpload): // An abort has overlapped.
 		return nil
-	}
-	err = write.Commit(ctx, nil, []replica.Item{newItem(record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})})
-	if err == nil {
-		c.deleteParts(ctx, uploadKey)
+	case err == nil && current.result != nil:
+		*upload = *current
 	}
 	return err
 }

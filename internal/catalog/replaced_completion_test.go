@@ -72,3 +72,20 @@ func TestOverlappingClosesOfAnUploadAcknowledgeOneResult(t *testing.T) {
 		xfail.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, quorum.ErrNoQuorum) })
 	})
 }
+
+func TestFailedCompletionReopensNoAbortedUpload(t *testing.T) {
+	delayEachStep(t, func(t *testing.T, f *fixture, startDelayed func(func() error) func() error) {
+		upload := f.createUpload("scan", catalog.Checksum{})
+		completion := f.uploadParts(upload, tile)
+		resume := startDelayed(func() error { return getError(f.completeUpload(0, upload, completion)) })
+		require.NoError(t, f.deleteObjects(1, "scan"))
+		abortResult := f.abortUpload(1, upload)
+		_ = resume() // Its client has timed out.
+		if abortResult != nil {
+			require.ErrorIs(t, abortResult, catalog.ErrNoSuchUpload)
+			return
+		}
+		require.ErrorIs(t, getError(f.completeUpload(2, upload, completion)), catalog.ErrNoSuchUpload)
+		f.requireAbsent("scan")
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
 
@@ -237,11 +238,35 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 	if upload.result != nil {
 		return cmp.Or(c.closeUpload(ctx, uploadKey, result.bucket, upload), ErrNoSuchUpload)
 	}
-	if err := c.deleteVersions(ctx, caller, result.value.Record); err != nil {
-		return err
+	current, err := c.endUpload(ctx, caller, result.bucket, record.Record{Key: uploadKey, Tombstone: true})
+	if err == nil && current.result != nil {
+		return ErrNoSuchUpload
 	}
-	c.deleteParts(ctx, uploadKey)
-	return nil
+	return err
+}
+
+// endUpload replaces an open upload with ended, and deletes its parts. It returns the state that it has found, and writes
+// nothing if that has a result, or with ErrNoSuchUpload.
+func (c *Catalog) endUpload(ctx context.Context, caller *Caller, bucket bucketState, ended record.Record) (*uploadState, error) {
+	write, err := c.coordinator.BeginWrite(ctx, []string{ended.Key}, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The read follows the last proposal, so a request that begins to end the upload after it gets a higher version.
+	values, err := c.readRecords(ctx, ended.Key)
+	if err != nil {
+		return nil, err
+	}
+	current, err := decodeUpload(&values[0].Record, bucket)
+	if err != nil || current.result != nil {
+		return current, err
+	}
+	write.IsAbandoned = caller.IsDisconnected
+	if err := write.Commit(ctx, nil, []replica.Item{newItem(ended)}); err != nil {
+		return nil, err
+	}
+	c.deleteParts(ctx, ended.Key)
+	return current, nil
 }
 
 // deleteParts frees the parts of a closed upload without waiting for the sweeper,
