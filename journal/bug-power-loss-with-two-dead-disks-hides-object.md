@@ -17,7 +17,7 @@ which all nodes lose power right after the overwrite, and three lose its body:
 
 No checkpoint follows the write in either, so all seven nodes have the same bytes, and no witness. The previous value is right in the first run, and breaks
 P2 in the second, in which one disk was restored. The fault model lets a request fail, but not answer wrongly. The second run is the case of seven members in
-`TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted`; that test and the expected failure cannot both pass. Only a durable note of each
+`TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted`; it fails when the rule is relaxed for the first run. Only a durable note of each
 acknowledgment, on a majority and before the reply, would separate the runs. That doubles the round trips and syncs of a write.
 
 **Test.** `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` in `internal/repair`; its case of three disks is expected to fail.

@@ -31,6 +31,7 @@ cannot tell the raised epoch from a purge. If the returning member had missed a 
 **Tests.** `TestHelloHasTheForks` in `internal/peer`. In `test/interleaving`: `TestReadAfterVouchWritesNoDeletedObjectToCurrentDisk`,
 `TestCurrentDiskOverrulesReproposalsAfterVouch`, and for causes 3 to 5 `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`,
 `TestReproposalAfterVouchWaitsForEveryAbsentMember` and `TestReproposalInFlightAfterVouchReplacesNoWrite`.
+On three real processes, cause 3 lost 50 of 50 overwrites before the fix and none after it, in one run each.
 
 **Cost.** A longer hello in protocol 4. After every vouch for an old disk, the return of a member that knows better stops the service until all members run.
 A write-back takes one more comparison.
