@@ -81,13 +81,19 @@ func TestOneOfTwoCompletionsWithDifferentPartsSucceeds(t *testing.T) {
 		completeWithPart := func(index int) error {
 			return getError(f.completeUpload(index, upload, catalog.Completion{Parts: parts[index : index+1], Size: -1}))
 		}
+		objectWrites := f.Observe(selectWrites("o"))
 		resume := startDelayed(func() error { return completeWithPart(0) })
 		secondResult := completeWithPart(1)
 		results := []error{resume(), secondResult}
 		winner := slices.Index(results, nil)
 		require.GreaterOrEqual(t, winner, 0, "%v", errors.Join(results...))
 		// A completion that has sent its object cannot tell whether a read saw that.
-		if !errors.Is(results[1-winner], quorum.ErrNoQuorum) {
+		if errors.Is(results[1-winner], quorum.ErrNoQuorum) {
+			require.ErrorContains(t, results[1-winner], "completed the upload with other parts")
+			require.True(t, slices.ContainsFunc(objectWrites.GetMessages(), func(message testcluster.Message) bool {
+				return getFirstItem(&message).Size == int64(len(bodies[1-winner]))
+			}), "completion %d has not sent its object", 1-winner)
+		} else {
 			require.ErrorIs(t, results[1-winner], catalog.ErrNoSuchUpload)
 		}
 		require.ErrorIs(t, completeWithPart(1-winner), catalog.ErrNoSuchUpload)

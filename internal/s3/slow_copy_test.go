@@ -23,6 +23,7 @@ type slowCopy struct {
 	uploadID       *string
 	response       *http.Response
 	releaseContent func()
+	startTime      time.Time
 	// status receives the status that the server has recorded for the copy.
 	status chan int
 }
@@ -41,6 +42,7 @@ func startSlowCopy(t *testing.T, protocol string) *slowCopy {
 	c.releaseContent = sync.OnceFunc(c.cluster.Hold(testcluster.Requests("WriteBlob")).Release)
 	t.Cleanup(c.releaseContent)
 	request := c.newRequest("PUT", "/tiles/copy?partNumber=1&uploadId="+*c.uploadID, "", "x-amz-copy-source", "tiles/source")
+	c.startTime = time.Now()
 	var err error
 	c.response, err = c.httpClient.Do(c.signRequest(request, rootCredentials)) //nolint:bodyclose // The cleanup closes it.
 	require.NoError(t, err)
@@ -59,10 +61,11 @@ func (c *slowCopy) countParts() int {
 func TestSlowCopyStartsItsResponseBeforeItEnds(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, protocol string) {
 		c := startSlowCopy(t, protocol)
-		start := make([]byte, len(xml.Header))
+		start := make([]byte, len(xml.Header)+1)
 		_, err := io.ReadFull(c.response.Body, start)
 		require.NoError(t, err)
-		require.Equal(t, xml.Header, string(start))
+		require.Equal(t, xml.Header+" ", string(start))
+		require.Less(t, time.Since(c.startTime), 15*time.Second, "the status is due after 3 s, and the first space after 6 s")
 
 		c.releaseContent()
 		result := readResponse(t, c.response)

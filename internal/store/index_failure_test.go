@@ -62,9 +62,12 @@ func TestIndexReadOnAFailedDiskRequestsNoReopening(t *testing.T) {
 	})
 }
 
-// writeSingleDeletes gives a closed store two tables of keys as 0.2.0 wrote its version keys, and returns the path of the second.
-// The keys lie above every version, where only the verifying scan and compactions read them.
-func (h *harness) writeSingleDeletes() string {
+// singleDeletePrefixes has a prefix in each key space with single deletes. They lie outside the range of
+// the stored versions, where only the verifying scan and compactions read.
+var singleDeletePrefixes = map[string]string{"tombstones": "t" + strings.Repeat("\xff", 16), "versions": "v" + strings.Repeat("\x00", 16)}
+
+// writeSingleDeletes gives a closed store two tables of keys with prefix, as 0.2.0 wrote them, and returns the path of the second.
+func (h *harness) writeSingleDeletes(prefix string) string {
 	options := &pebble.Options{FS: h.disk, DisableAutomaticCompactions: true, DisableWAL: true, DisableTableStats: true}
 	db, err := pebble.Open(h.directory.GetPath(keyindex.DirectoryName), options)
 	require.NoError(h.t, err)
@@ -74,7 +77,7 @@ func (h *harness) writeSingleDeletes() string {
 		func(key []byte) error { return db.SingleDelete(key, pebble.NoSync) },
 	} {
 		for index := range uint64(2000) {
-			require.NoError(h.t, write(append([]byte("t"+strings.Repeat("\xff", 16)), makeBytes(index, 40)...)))
+			require.NoError(h.t, write(append([]byte(prefix), makeBytes(index, 40)...)))
 		}
 		require.NoError(h.t, db.Flush())
 	}
@@ -84,25 +87,27 @@ func (h *harness) writeSingleDeletes() string {
 }
 
 func TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics(t *testing.T) {
-	for _, isCorrupt := range []bool{false, true} {
-		t.Run(fmt.Sprint(isCorrupt), func(t *testing.T) {
-			runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-				items := h.applyObjects(20, 100)
-				require.NoError(t, h.Close())
-				path := h.writeSingleDeletes()
-				if isCorrupt {
-					h.flipBit(path, 30_000)
-				}
-				h.open(h.disk)
-				time.Sleep(time.Minute)
-				if isCorrupt {
-					require.ErrorIs(t, h.Err(), ErrReopen)
-					h.restart()
-				}
-				require.NoError(t, h.Err())
-				require.NotContains(t, h.listFiles(keyindex.DirectoryName, ".sst"), path)
-				h.requireStored(items...)
+	for keySpace, prefix := range singleDeletePrefixes {
+		for _, isCorrupt := range []bool{false, true} {
+			t.Run(fmt.Sprint(keySpace, ", corrupt ", isCorrupt), func(t *testing.T) {
+				runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+					items := h.applyObjects(20, 100)
+					require.NoError(t, h.Close())
+					path := h.writeSingleDeletes(prefix)
+					if isCorrupt {
+						h.flipBit(path, 30_000)
+					}
+					h.open(h.disk)
+					time.Sleep(time.Minute)
+					if isCorrupt {
+						require.ErrorIs(t, h.Err(), ErrReopen)
+						h.restart()
+					}
+					require.NoError(t, h.Err())
+					require.NotContains(t, h.listFiles(keyindex.DirectoryName, ".sst"), path)
+					h.requireStored(items...)
+				})
 			})
-		})
+		}
 	}
 }

@@ -72,6 +72,25 @@ func TestWritesAreRefusedInOrderAsSpaceRunsOut(t *testing.T) {
 	})
 }
 
+// TestWritesAreRefusedInOrderAsSpaceRunsOut has no level between the floor and the minimum.
+func TestDeletesAreRefusedOnlyBelowTheirLimit(t *testing.T) {
+	const marginBytes = 256 << 10
+	runStoreTest(t, Options{MaxLogBodyBytes: 16 << 10}, func(t *testing.T, h *harness) {
+		h.apply(makeObject("osmall", 1, 1000), makeBlobObject("oscan", 1, h.writeBlob(1, 20_000)))
+		h.setAvailableBytes(0)
+		limits := h.directory.MeasureSpace()
+		require.Less(t, limits.DeleteBytes+marginBytes, limits.FloorBytes)
+		h.setAvailableBytes(limits.DeleteBytes + marginBytes)
+		require.Equal(t, replica.Stored, h.apply(makeTombstone("oabsent", 2)).Outcome)
+		require.Equal(t, replica.Stored, h.apply(makeTombstone("osmall", 2)).Outcome)
+		h.setAvailableBytes(limits.DeleteBytes - marginBytes)
+		_, err := h.tryApply(makeTombstone("orefused", 3))
+		require.ErrorContains(t, err, "deletes wait for its compaction")
+		h.setAvailableBytes(0)
+		require.Equal(t, replica.Stored, h.apply(makeTombstone("oscan", 4)).Outcome)
+	})
+}
+
 func TestBlobWriteBackUsesTheReserveOnlyIfItFits(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.setAvailableBytes(0)

@@ -36,7 +36,7 @@ func TestTableCorruptedDuringTheUpgradeCompactionCausesNoPanic(t *testing.T) {
 func corruptTableDuringCompaction(t *testing.T, h *harness) {
 	items := h.applyObjects(20, 100)
 	require.NoError(t, h.Close())
-	path := h.writeSingleDeletes()
+	path := h.writeSingleDeletes(singleDeletePrefixes["tombstones"])
 	var isCorrupt atomic.Bool
 	h.inject(func(operation errorfs.Op) error {
 		// A compaction that starts before the verifying scan has ended reads only the first block.
