@@ -89,7 +89,8 @@ recovering.`,
 			report.ObjectCount, report.TombstoneCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.Digest)
 		switch {
 		case report.ProblemCount > 0:
-			return fmt.Errorf("problems found: %d; start the node to repair them from its peers", report.ProblemCount)
+			return fmt.Errorf("problems found: %d; to repair them from its peers, start the node, and read each damaged object through it; "+
+				"corrupt content that nothing reads waits for the scrub", report.ProblemCount)
 		case report.Stale || report.Incomplete:
 			return errors.New("the data directory is stale or incomplete; run the node until it votes")
 		case report.IsLogIncomplete:

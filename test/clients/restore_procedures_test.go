@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -20,15 +21,16 @@ func newDeploymentWithBodyDisk(t *testing.T) *deployment {
 		path := filepath.Join(node.Directory, "srv", "disk-0")
 		require.NoError(t, os.MkdirAll(path, 0o700))
 		node.Config.Storage.BodyDirectories = []string{path}
+		node.Config.Repair.ScrubBytesPerSecond.Bytes = 1000 // The scrub reads about 1 MiB at each start.
 	}})}
 }
 
-// requireIntactDirectories stops node, and requires that its own disks hold one object.
-func requireIntactDirectories(t *testing.T, node *harness.Node) {
+// requireIntactDirectories stops node, and requires that its own disks hold objectCount objects.
+func requireIntactDirectories(t *testing.T, node *harness.Node, objectCount int) {
 	require.NoError(t, node.Stop(syscall.SIGTERM))
 	output, err := node.NewCommand("verify").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.Contains(t, string(output), "Objects:     1\n")
+	require.Contains(t, string(output), fmt.Sprintf("Objects:     %d\n", objectCount))
 }
 
 func TestBackupFromBeforeAnEmptiedDataDiskIsRestored(t *testing.T) {
@@ -50,20 +52,22 @@ func TestBackupFromBeforeAnEmptiedDataDiskIsRestored(t *testing.T) {
 	require.Contains(t, string(output), "empty this directory and create the file "+bodies.NewDiskName)
 	d.runProcedure(t, node, backupDirectory, snippet{code: "rm -rf /srv/plenum/*/*\ntouch /srv/plenum/disk-0/NEW-DISK\nsystemctl start plenum\n"})
 	d.WaitUntilConverged()
-	requireIntactDirectories(t, node)
+	requireIntactDirectories(t, node, 1)
 
 	d.runProcedure(t, node, backupDirectory, readSnippets(t, "operations.md", "Restore a backup")[0])
 	d.WaitUntilConverged()
-	requireIntactDirectories(t, node)
+	requireIntactDirectories(t, node, 1)
 }
 
 func TestAdviceOfVerifyRepairsACorruptTile(t *testing.T) {
 	t.Parallel()
 	d := newDeploymentWithBodyDisk(t)
 	node, content := d.Nodes[0], generateContent(1, 300_000)
-	require.NoError(t, d.createBucket(t, "tiles").Put(t.Context(), "tile", content))
+	bucket := d.createBucket(t, "tiles")
+	require.NoError(t, bucket.Put(t.Context(), "scrubbed first", generateContent(2, 16<<20)))
+	require.NoError(t, bucket.Put(t.Context(), "tile", content))
 	d.WaitUntilConverged()
-	requireIntactDirectories(t, node)
+	requireIntactDirectories(t, node, 2)
 	paths, err := filepath.Glob(filepath.Join(node.Config.Storage.BodyDirectories[0], "*.body"))
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -73,15 +77,18 @@ func TestAdviceOfVerifyRepairsACorruptTile(t *testing.T) {
 	}
 	output, err := node.NewCommand("verify").CombinedOutput()
 	require.Error(t, err)
-	t.Log(string(output))
-	require.Contains(t, string(output), "tiles/tile")
+	require.Contains(t, string(output), `"otiles/tile"`)
 	require.Contains(t, string(output), "read each damaged object through it")
 
 	node.Start()
 	d.WaitUntilConverged()
-	requireObject(t, node.OpenBucket("tiles"), "tile", content)
-	harness.WaitUntil(t, "the node has repaired the tile", func() bool { return node.GetStatus()[node.Index].Repair.Counters.RecordsRepaired > 0 })
-	requireIntactDirectories(t, node)
+	isRepaired := func() bool { return node.GetStatus()[node.Index].Repair.Counters.RecordsRepaired > 0 }
+	require.False(t, isRepaired(), "the start or the scrub has found the damage")
+	harness.WaitUntil(t, "the node has repaired the tile", func() bool {
+		requireObject(t, node.OpenBucket("tiles"), "tile", content) // A node with a slow disk reads from a peer.
+		return isRepaired()
+	})
+	requireIntactDirectories(t, node, 2)
 }
 
 func TestRestoresKeepTheAuditLog(t *testing.T) {
@@ -116,4 +123,9 @@ func TestRestoresKeepTheAuditLog(t *testing.T) {
 	log, err := os.ReadFile(filepath.Join(d.Nodes[0].GetDataDirectory(), "audit", "objects.log"))
 	require.NoError(t, err)
 	require.Contains(t, string(log), "before the backup")
+	info, err := os.Stat(d.Nodes[0].GetDataDirectory())
+	require.NoError(t, err)
+	backupInfo, err := os.Stat(filepath.Join(backupDirectory, "data"))
+	require.NoError(t, err)
+	require.Equal(t, backupInfo.Mode(), info.Mode())
 }

@@ -65,8 +65,8 @@ func (s *Set) readIdentity(path string) (diskNumber uint32, err error) {
 		return 0, fmt.Errorf("the directory belongs to member %d of cluster %q, but this is member %d of cluster %q",
 			stored.Member, stored.ClusterID, s.owner.Member, s.owner.ClusterID)
 	case stored.StoreID != s.owner.StoreID:
-		return 0, errors.New("the directory belongs to an earlier data directory of this member; " +
-			"restore that, or empty this directory")
+		return 0, errors.New("the directory belongs to an earlier data directory of this member, or to a later one than its backup; " +
+			"restore that, or empty this directory and create the file " + NewDiskName + " in it")
 	}
 	return stored.DiskNumber, nil
 }
