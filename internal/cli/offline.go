@@ -89,8 +89,8 @@ recovering.`,
 			report.ObjectCount, report.TombstoneCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.Digest)
 		switch {
 		case report.ProblemCount > 0:
-			return fmt.Errorf("problems found: %d; to repair them from its peers, start the node, and read each damaged object through it; "+
-				"corrupt content that nothing reads waits for the scrub", report.ProblemCount)
+			return fmt.Errorf("problems found: %d; a running node repairs them from its peers, but corrupt content only once a read "+
+				"or the scrub finds it, which can take weeks; raise repair.scrub_bytes_per_second to shorten that", report.ProblemCount)
 		case report.Stale || report.Incomplete:
 			return errors.New("the data directory is stale or incomplete; run the node until it votes")
 		case report.IsLogIncomplete:

@@ -78,16 +78,19 @@ func TestAdviceOfVerifyRepairsACorruptTile(t *testing.T) {
 	output, err := node.NewCommand("verify").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), `"otiles/tile"`)
-	require.Contains(t, string(output), "read each damaged object through it")
+	require.Contains(t, string(output), "raise repair.scrub_bytes_per_second")
 
 	node.Start()
 	d.WaitUntilConverged()
 	isRepaired := func() bool { return node.GetStatus()[node.Index].Repair.Counters.RecordsRepaired > 0 }
 	require.False(t, isRepaired(), "the start or the scrub has found the damage")
-	harness.WaitUntil(t, "the node has repaired the tile", func() bool {
-		requireObject(t, node.OpenBucket("tiles"), "tile", content) // A node with a slow disk reads from a peer.
-		return isRepaired()
-	})
+
+	require.NoError(t, node.Stop(syscall.SIGTERM))
+	node.Config.Repair.ScrubBytesPerSecond.Bytes = 1 << 30
+	require.NoError(t, node.Config.Write(node.GetConfigPath()))
+	node.Start()
+	d.WaitUntilVoting()
+	harness.WaitUntil(t, "the node has repaired the tile", isRepaired)
 	requireIntactDirectories(t, node, 2)
 }
 
