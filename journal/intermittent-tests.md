@@ -5,7 +5,7 @@ an order that the product does not guarantee, and the product was right. No asse
 
 ## How they were found
 
-Plain repetition found none of them: the first test passed over 1,700 runs. `testing/synctest` fixes the time but not the
+Plain repetition found none of them in about 16 runs of each package. `testing/synctest` fixes the time but not the
 order of goroutines, and Go's scheduler nearly always picks the same order. So the test binaries were built with
 `go test -overlay` and a changed copy of four files of the Go runtime and of `sync`:
 
@@ -21,12 +21,12 @@ spin, such as `TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack`, is to
 | Test | Failures in that build | Cause | Fix |
 |---|---|---|---|
 | `TestRecoveryTakesNoMarksForBodiesThatAnotherDonorHas` | 1 of 2,000 runs of its set-up | The start of a recovery discards the status calls in flight. If that hit only member 1, the others formed a majority, and member 2 was the first donor. | The reservation of the incarnation is held until all peers are reachable. |
-| `TestCatchUpCopiesNewestRangesFirstFromAllDonors` | 1 of 13 | A bulk copy uses the donors whose status has arrived when it begins. | The first comparison is held until all peers are reachable. |
+| `TestCatchUpCopiesNewestRangesFirstFromAllDonors` | 1 of 12 | A bulk copy uses the donors whose status has arrived when it begins. | The first comparison is held until all peers are reachable. |
 | `TestRefusalOfOneDeleteDoesNotHideTheUnknownOutcomeOfOthers` | 1 of 63 | The rule that drops the acknowledgments of tombstones also hit a write-back of the revoked access key. Besides, a conditional delete does not start after the plain ones have failed. | The rule selects objects only, and the plain deletes wait for the prepare. |
 | `TestRulesAddNoMessageToAPutOrGet` | 8 of 85 | The two peers acknowledged a write before the coordinator had stored it, which cost the next request a query. | It waits for all replicas after each write. |
 | `TestFullBodyDisksRefuseOnlyNewLargeBodies` | 1 of 194 | The first write shared a measurement of free space that had begun before the test filled the disk. | It waits for the work of the start. |
 | `TestReproposalInFlightAfterVouchReplacesNoWrite` | 4 of 24 | The restored disk sometimes has a reproposal from before the overwrite. Its write-back replaces nothing, and so is not fenced. | Only reproposals above the overwrite are held. |
-| `TestContentWithACorruptExt4InodeIsRepaired`, `TestIndexIsRebuiltAfterEachCorruptExt4Inode` | Both in their first run | While something else keeps the file system in use, such as a mount namespace, a new mount of the image has the old inode cache. A bind mount reproduces that every time. | The corrupt image is a new file. |
+| `TestContentWithACorruptExt4InodeIsRepaired`, `TestIndexIsRebuiltAfterEachCorruptExt4Inode` | Both in their first run | While something else keeps the file system in use, such as a mount namespace, a new mount of the image has the old inode cache. A bind mount reproduces the failure every time; what held it in those runs is unknown. | The corrupt image is a new file. |
 | `TestUploadsLeaveBoundedChunksInAHungDisk` | None; found by reading | It counted local writes that may start after the peers have finished the upload. | It waits for them. |
 
 ## For new tests
