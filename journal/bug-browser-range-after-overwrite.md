@@ -8,9 +8,12 @@ object, which the example took for that range. Under load, 12 of 3,420 reads had
 **Cause.** Responses had `Last-Modified` and no `Cache-Control`, so a browser reused them for a tenth of the object's age. Chromium also assembles ranges from its cache
 and adds `If-Range` by itself. Each response was valid HTTP, and Amazon S3 sends the same.
 
-**Fix.** An object without its own `Cache-Control` is sent to a browser with `no-cache`, and a range of it with `no-store`. A browser is recognized by `User-Agent`, since a page on plain HTTP
+**Fix.** An object without its own `Cache-Control` is sent to a browser with `no-store`. A browser is recognized by `User-Agent`, since a page on plain HTTP
 sends no `Sec-Fetch-*`. Other clients get no default, because some would store it as the metadata of a copy. The example also requires 206 and bypasses the cache, for objects that have their own value.
 
-**Test.** `TestBrowserCacheHidesNoOverwrite` in `test/clients`. Without the fix, Chromium's second range had status 200.
+The first fix sent `no-cache` for whole objects, to keep the 304s. A second independent model tester broke it in 7 of 7 cases: Chromium resolves a later range
+against the cached size, and so returned the wrong end of a shard that had grown.
 
-**Cost.** A viewer sends a conditional GET for each cached tile that it shows again, and downloads a range again. Each GET looks up one more request header.
+**Test.** `TestBrowserCacheHidesNoOverwrite` in `test/clients`. Without the fix, Chromium's second range had status 200, and with the first fix the shard's range had other bytes.
+
+**Cost.** A viewer without a cache of its own downloads each tile that it shows again. Each GET looks up one more request header.

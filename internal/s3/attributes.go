@@ -2,7 +2,6 @@ package s3
 
 import (
 	"mime"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -108,18 +107,6 @@ func encodeMetadataValue(value string) string {
 	return strings.ReplaceAll(encoded, charset+"?b?", charset+"?B?")
 }
 
-// addDefaultCacheControl keeps a browser from reusing a response after an overwrite, and from combining cached ranges
-// of two versions. Other clients get no default, because they may store it as metadata of a copy.
-func (x *exchange) addDefaultCacheControl() {
-	switch {
-	case !strings.HasPrefix(x.Headers.Get("user-agent"), "Mozilla/") || x.responseHeaders.Has("Cache-Control"):
-	case x.status == http.StatusPartialContent:
-		x.addHeader("Cache-Control", "no-store")
-	default:
-		x.addHeader("Cache-Control", "no-cache")
-	}
-}
-
 // addStoredHeaders adds the object's headers and the request's overrides of them.
 func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 	for _, header := range object.Headers {
@@ -134,7 +121,11 @@ func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 	if !x.responseHeaders.Has("Content-Type") {
 		x.addHeader("Content-Type", defaultContentType)
 	}
-	x.addDefaultCacheControl()
+	// After an overwrite, a browser would reuse its cached response, or resolve a range against that, even with no-cache.
+	// Other clients get no default, because they may store it as metadata of a copy.
+	if strings.HasPrefix(x.Headers.Get("user-agent"), "Mozilla/") && !x.responseHeaders.Has("Cache-Control") {
+		x.addHeader("Cache-Control", "no-store")
+	}
 	for _, parameter := range x.Query {
 		header, isOverride := strings.CutPrefix(parameter.Name, "response-")
 		name := contentHeaders[header]
