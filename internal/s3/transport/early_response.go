@@ -5,15 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"plenum/internal/sigv4"
 )
 
-// keepAliveInterval is the delay of an early response, and the time between two of its spaces. It exceeds the
+// keepAliveInterval is the default delay of an early response, and the time between two of its spaces. It exceeds the
 // 2 s within which a node without a majority refuses a request.
 const keepAliveInterval = 3 * time.Second
+
+// nonRetryingClientDelay is the delay of an early response for a client that retries an error status, but no aborted
+// body. It is below the 60 s for which minio-go waits for the headers.
+const nonRetryingClientDelay = 50 * time.Second
+
+func getEarlyResponseDelay(userAgent string) time.Duration {
+	if strings.Contains(userAgent, "minio-go/") || strings.Contains(userAgent, "aws-sdk-go-v2/") {
+		return nonRetryingClientDelay
+	}
+	return keepAliveInterval
+}
 
 var errFailedAfterEarlyResponse = errors.New("the request has failed after its status 200 was sent")
 
@@ -28,7 +40,7 @@ type earlyResponse struct {
 	hasStarted, isStopped bool
 }
 
-// KeepClientWaiting starts a response with the status 200 and headers if the handler runs for another keepAliveInterval.
+// KeepClientWaiting starts a response with the status 200 and headers if the handler outlasts getEarlyResponseDelay.
 // Its body is prefix, spaces, and the remainder of Response.Chunk, which must be the whole body and start with prefix.
 // Any other Response.Status then aborts the response, so that no client takes a failure for a success.
 // Further calls do nothing, nor does a call for a request that has an unread body.
@@ -40,7 +52,7 @@ func (r *Request) KeepClientWaiting(headers sigv4.Fields, prefix []byte) {
 	e := &earlyResponse{headers: headers, prefix: prefix}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	c.early, e.timer = e, time.AfterFunc(keepAliveInterval, func() { e.sendKeepAlive(c.protocol) })
+	c.early, e.timer = e, time.AfterFunc(getEarlyResponseDelay(r.Headers.Get("user-agent")), func() { e.sendKeepAlive(c.protocol) })
 }
 
 func (e *earlyResponse) sendKeepAlive(p protocol) {
@@ -71,7 +83,8 @@ func (c *call) stopEarlyResponse() {
 	}
 }
 
-// sendEarlyResult sends the remainder of the body. After an error, the response must not end regularly.
+// sendEarlyResult sends the remainder of the body. After an error, the response must not end regularly. Nor may it
+// contain an Error document, which mc takes for a success even in an aborted response.
 func (c *call) sendEarlyResult() error {
 	if c.response.Status != http.StatusOK {
 		return errFailedAfterEarlyResponse

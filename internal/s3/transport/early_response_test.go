@@ -47,3 +47,21 @@ func TestEarlyResponseIsNeverSilentForOverThreeSeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlyResponseStartsLaterForAClientThatRetriesNoAbortedBody(t *testing.T) {
+	for userAgent, expected := range map[string]string{
+		"MinIO (linux; amd64) minio-go/v7.0.90 mc/DEVELOPMENT.GOGET": "50s:headers",
+		"aws-sdk-go-v2/1.49.0 ua/2.1 os/linux":                       "50s:headers",
+		"aws-sdk-go/1.44.298 (go1.23.4; linux; amd64)":               "3s:headers",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			recorder := &earlyRecorder{startTime: time.Now()}
+			request := &Request{call: &call{protocol: recorder}}
+			request.Headers = sigv4.Fields{{Name: "user-agent", Value: userAgent}}
+			request.KeepClientWaiting(nil, []byte("prefix"))
+			time.Sleep(time.Minute + time.Second)
+			request.call.stopEarlyResponse()
+			require.Equal(t, expected, recorder.writes[0], userAgent)
+		})
+	}
+}
