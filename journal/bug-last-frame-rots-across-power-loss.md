@@ -45,3 +45,10 @@ header and the decisions, and loses each subset of the sectors. `TestVerifyRepor
 requires a problem for that, and truncates the frame for the rest.
 
 **Cost.** One byte for each frame, and one comparison for each 512 bytes of the bodies in the log. No further sync.
+
+**Still open.** Two cases hide an acknowledged write, and each has an expected failure.
+
+| Case | Why it remains | Test |
+|---|---|---|
+| The header or the decisions rot on all holders. The key gets 404 or its previous value, and status reports a possible loss. | No node knows the key, so only refusing every key would avoid that answer. Marking each such disk as stale, as on a single node, was tried: the three nodes recovered without an operator, and the key was absent again. A new state that stops the cluster until a vouch would end in the same answer. | `TestCorruptKeyInTheLastFrameOfAllHoldersHidesNoWrite` |
+| A sector of the frame becomes zeros. | The disk equals one with a torn frame; see the limits above. | `TestZeroedSectorInTheLastFrameDoesNotPassAsTorn` |

@@ -12,6 +12,7 @@ count. The proxy sends the start and the end of its own pauses in `X-Proxy-Delay
 The first attempt read the age of the key's record from its version, and failed: after a restart, and in a new cluster, the logical clock is
 10 s or more ahead and stands still. Each node now keeps a history of that clock for as long as it is ahead. Clocks can cause or miss a refusal,
 but never change the order of stored writes.
+In test clusters of three and seven nodes, new or rebooted, the clock was up to 26 s ahead, and the estimated time of a write was at most 200 ms late, and never early.
 
 **Alternatives.** A `100 Continue` through the proxy would draw a reset from a closed client, but that can be lost too, and Java's client
 and HAProxy both stall on it. It was not tried.

@@ -11,6 +11,7 @@ Loading the remainder of each slow download would have needed memory that the bu
 
 **Remainder.** A node that lacks the tile itself, and has no memory for a slow download, reads it from a peer in pieces. Nothing pins those, or the blobs of a peer.
 This is open, and `TestOverwriteDoesNotEndASlowDownloadFromAPeer` is its expected failure. A pin on a peer needs a new message with a lease.
+Spooling the remainder was considered too. It covers no scan, and a node often lacks a tile because its disk is full or hung, where the spool would fail or block the download.
 
 **Tests.** `TestOverwriteDoesNotEndASlowDownload` and `TestTileRangeOfAScanIsLoadedBeforeItsFirstByte` in `internal/quorum`.
 

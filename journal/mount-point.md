@@ -15,6 +15,10 @@ The record is beside the configuration file. The unit makes `/etc` read-only, so
 A host that has never seen its disk has no record, and only logs a warning. A container cannot see that the host
 directory behind its volume has lost its disk.
 
+That fills the wrong file system, but loses no write: the node treats the empty directory as a wiped disk, and the disk that is mounted over it later as a restored one.
+A model developer swapped the directories under three real processes, with and without the witness. After a write that only the
+temporary directory and one stopped node held, reads got 503, and the new value once that node was back.
+
 ## Body disks
 
 A running store treats an empty directory that it has used as a missing disk, and copies its bodies to the other disks.
