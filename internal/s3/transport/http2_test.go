@@ -65,6 +65,10 @@ func startTLSServerWithHandler(t *testing.T, handler Handler) *testServer {
 }
 
 func startTLSServerWithTimeout(t *testing.T, handler Handler, transferTimeout time.Duration) *testServer {
+	return startTLSServerWithLimits(t, handler, transferTimeout, 10)
+}
+
+func startTLSServerWithLimits(t *testing.T, handler Handler, transferTimeout time.Duration, maxConnections int) *testServer {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -81,7 +85,7 @@ func startTLSServerWithTimeout(t *testing.T, handler Handler, transferTimeout ti
 	s := &testServer{address: listener.Addr().String()}
 	s.Server, err = NewServer(Options{
 		NewHandler:         func() Handler { return handler },
-		TLSCertificateFile: path, TLSKeyFile: path, MaxConnections: 10, Logger: slog.New(slog.DiscardHandler),
+		TLSCertificateFile: path, TLSKeyFile: path, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
 		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, TransferTimeout: transferTimeout,
 	})
 	require.NoError(t, err)
