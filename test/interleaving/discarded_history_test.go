@@ -37,3 +37,30 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.ElementsMatch(t, []string{key, "o/new"}, keys) })
 	})
 }
+
+// TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded while C is down, which delays the recoveries that follow an upgrade.
+func TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		first := s.copyDisks([]int{nodeA})
+		s.write(nodeA, key, "discarded")
+		s.requireFinalValue(key, "discarded")
+		time.Sleep(checkpointTime)
+		second := s.copyDisks([]int{nodeA})
+		s.returnClusterTo(first)
+
+		s.Nodes[nodeC].Kill()
+		time.Sleep(settleTime)
+		s.setClockOffsets(0)
+		time.Sleep(settleTime)
+		s.rebootFrom(nodeA, second[nodeA])
+		s.Nodes[nodeC].Start()
+		s.StartRepair()
+		s.followAdvice()
+		time.Sleep(settleTime)
+		value, err := s.tryRead(nodeA, key)
+		require.NoError(s.t, err)
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, absent, value) })
+	})
+}
