@@ -1,0 +1,56 @@
+# A second review of changed tests
+
+A model that wrote none of these changes checked each test that was changed or deleted since 99de4b0, and some from before. It follows
+[the first review](loosened-tests.md). "Run" means that it ran the earlier form, or a mutation of the code; the other verdicts come from reading.
+
+## Less strict than before
+
+| Test | Finding | Result |
+|---|---|---|
+| `TestBurstFailsNoReadBehindTheProxyWithNodeTLS` (run) | Not wrong. Its two replacements count connections to a mock, with every timeout disabled. | Restored, with its known issue |
+| `TestOneOfTwoCompletionsWithDifferentPartsSucceeds` | The 404 was wrong for a Complete that had sent its object. But any 503 passed. | Only that 503 passes, and only after the object was sent. |
+| `TestSlowCopyStartsItsResponseBeforeItEnds` | It lost its limit of 5 s, and required no space after the status. | It requires the first space, due after 6 s, within 15 s. |
+| `TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics` | The corrupt case missed the scan. Its repair left no case with version keys. | It has both key spaces. |
+| `TestWritesAreRefusedInOrderAsSpaceRunsOut` (run) | It required [a bug](bug-deletes-on-full-disk-deadlock.md). The new form passes without the new limit for deletes. | `TestDeletesAreRefusedOnlyBelowTheirLimit` fails without it. |
+| `TestLatencyStaysNearItsBaselineDuringCatchUp` (run) | Not wrong: 0.2.0 met both the latency and 60,000 records/s. The code now reaches 25,000 to 50,000, and the test requires 22,500. | Not restored. No promise names that rate; it is [a cost](bug-catch-up-harms-viewers.md). |
+| The tests of [unread HTTP/2 responses](bug-http2-unread-responses-exhaust-memory.md) (run) | They have one connection, raise the total themselves and reset no stream, unlike the tester's script. | `TestUnreadResponsesOfManyConnectionsAreBounded` has many, with resets. It bounds connections and streams, not bytes. |
+
+**The burst.** In five runs on four busy cores no steady viewer got a 5xx, which is all that the earlier form asserted. But in four of them 81 to 489 GETs
+got 408 or timed out, and the slowest took 27 s. The load generator shares those cores, so it may cause the 408s. The restored test counts every error.
+
+## The earlier form was wrong, and the new one is as strict
+
+| Test | Why |
+|---|---|
+| `TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded` (run) | The earlier form still fails, but no release has incarnations from the clock without forks. The new form has counters. It omits the time before the upgrade's recoveries; see below. |
+| `TestOpenDoesNotWaitForTheBlobFilesOfCurrentDisks` (deleted), `TestOpenChecksBodyFilesConcurrently`, `TestStartFindsMissingFilesAtOnceAndSpreadsTheChecksOfSizes` | They required votes for unchecked files, against P7. The time limit and the bound on checks of blobs remain. |
+| `TestVerifyReportsTornCommitAndUnfinishedRecovery` | It called a flipped bit a torn commit. It now has both cases. |
+| `TestRefusalOfOneDeleteDoesNotHideTheUnknownOutcomeOfOthers`, `TestRulesAddNoMessageToAPutOrGet`, `TestUploadsLeaveBoundedChunksInAHungDisk`, `TestFullBodyDisksRefuseOnlyNewLargeBodies`, `TestContentWithACorruptExt4InodeIsRepaired`, `TestRecoveryTakesNoMarksForBodiesThatAnotherDonorHas`, `TestCatchUpCopiesNewestRangesFirstFromAllDonors`, `TestReproposalInFlightAfterVouchReplacesNoWrite` | Each had a race in its set-up. The assertions are the same. |
+| `TestAdmittedBurstOfLargeTilesIsStored` | Retries hid early refusals. Each PUT is sent once, and a refused one must be absent, and succeed later. |
+| `TestFailedFileOperation` | It skipped a case whose call did not occur, and now repeats it. After ten runs it only logs that, as the skip did. |
+
+## As strict or stricter
+
+| Test or file | Change |
+|---|---|
+| `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`, `TestWriteWhoseCloseIsLostBeforeTheProxyStaysAbandoned`, both `TestJavaClient*` (all run) | Rewritten with their fixes. The earlier forms pass too, without their marks. The new Java tests wait until the client has read the first probes; [a slower client](bug-second-continue-hangs-java-client.md) has no test. |
+| `TestMarkOfAFullNodeOutlastsTheRestoreOfTheOnlyHolder`, `TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite`, `TestStartDoesNotWaitForADiskThatHangsOnLookups`, `TestShortOlderBodyFileIsNoVoteAtStart`, `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted` | A wait less, or an assertion or a case more |
+| `TestCorruptIndexHealsWithoutRestart`, `TestProxyWithoutAMasterProcessSurvivesAReload`, `test/harness/binary.go` | Only code was moved. |
+| `test/clients/drain_test.go` | Only new tests |
+| `.ci/run` | More tools and packages. The one further test that the race run skips is new, and runs without the detector. |
+| `scripts/check-safeguards.sh` | No patch was removed. The changed ones follow the code, and remove the same safeguard. |
+
+## Remainders in the journal
+
+These broke a promise without a known issue. Each now has one, and an expected failure.
+
+| Entry | Test |
+|---|---|
+| [A restore of the cluster with slow clocks](bug-backup-from-before-rollback-discards-writes.md) loses later writes | `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` |
+| [A discarded backup](bug-earlier-release-discarded-history-returns.md) returns before the upgrade's recoveries | `TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember` |
+| [Two damaged copies and two unseen rollbacks](bug-power-loss-with-two-dead-disks-hides-object.md) give the older version | `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted` |
+| [A long pass](bug-scan-copy-blocks-anti-entropy.md) delays every multipart object | `TestMultipartObjectIsFoundDuringLongPass` |
+
+The first two pass without their trigger. A [slow donor](bug-slow-peer-blocks-catch-up.md) breaks no promise: with 8 s for each of its replies, 2,000 scattered keys among 400,000
+arrived in 10.5 s of virtual time. A [hung peer](bug-hung-peer-blocks-recovery-from-backup.md) costs a bounded time. Three small remainders were not tested: bodies of earlier
+releases [on Btrfs](bug-deletes-free-little-on-btrfs.md), uploads [if all nodes restart every 40 minutes](bug-daily-restarts-keep-uploads.md), and the slower Java client.

@@ -1,0 +1,56 @@
+package clients_test
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/test/harness"
+	"plenum/test/xfail"
+)
+
+// The test is not parallel, because it saturates the CPUs. The proxy has the shipped configuration.
+func TestBurstFailsNoReadBehindTheProxyWithNodeTLS(t *testing.T) {
+	const tilesPerScreen, connectionsPerViewer, loadFraction = 30, 6, 0.4
+	d := newDeployment(t, "https")
+	proxy, cluster := d.startProxy(t, d.Nodes), d.Nodes[0].Config.Cluster
+	newBench := func(arguments string) *exec.Cmd {
+		return harness.NewCommand(append([]string{
+			"bench", "--endpoints", proxy.GetEndpoint(), "--ca-file", d.authority.certificatePath, "--bucket", "tiles",
+			"--access-key", cluster.RootAccessKeyID, "--secret-key", cluster.RootSecretAccessKey,
+			"--sizes", "16KiB-64KiB", "--keys", "1000", "--skip-etags",
+		}, strings.Fields(arguments)...)...)
+	}
+	output, err := newBench("--prefill-only --connections 14").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	const readArguments = "--skip-prefill --mix get --warmup 0s "
+	output, err = newBench(readArguments + "--duration 3s --connections 64").CombinedOutput()
+	totalRow := regexp.MustCompile(`total +\d+ +(\S+)`).FindSubmatch(output)
+	require.NotNil(t, totalRow, "%v: %s", err, output)
+	readsPerSecond, err := strconv.ParseFloat(string(totalRow[1]), 64)
+	require.NoError(t, err)
+
+	viewerArguments := fmt.Sprintf("%s --burst %d", readArguments, tilesPerScreen)
+	steadyViewers := newBench(fmt.Sprintf("%s --duration 20s --connections 300 --rate %f", viewerArguments, loadFraction*readsPerSecond/tilesPerScreen))
+	var report bytes.Buffer
+	steadyViewers.Stdout, steadyViewers.Stderr = &report, &report
+	require.NoError(t, steadyViewers.Start())
+	time.Sleep(4 * time.Second)
+	// The burst opens as many connections as the cluster serves reads in one second.
+	output, burstErr := newBench(fmt.Sprintf("%s --duration 1s --connections %.0f", viewerArguments, max(1, readsPerSecond/connectionsPerViewer))).CombinedOutput()
+	err = steadyViewers.Wait()
+	getRow := regexp.MustCompile(`(?m)^ +get +\d+ .*`).FindString(report.String())
+	t.Logf("capacity %.0f GET/s; steady viewers: %s", readsPerSecond, getRow)
+	xfail.AllowFailure(t, func(t require.TestingT) {
+		require.NotEmpty(t, getRow, "%v: %s", err, &report)
+		require.NotContains(t, getRow, ":", "the row counts errors by their kind")
+		require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
+	})
+}
