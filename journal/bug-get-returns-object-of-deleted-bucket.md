@@ -7,7 +7,7 @@ virtual time showed the same for a listing, for a 412, and for a GET that wrote 
 
 **Cause.** The bucket's state was older than the object's commit. That happened in four ways: the write-back followed the query; a
 listing read the bucket first; different majorities reported the bucket and the object; or one member looked up the bucket before the
-object. The last is the remainder in [bucket-generations.md](bucket-generations.md). It is known only from reading, and has no test.
+object. The last is the remainder in [bucket-generations.md](bucket-generations.md). It was found by reading.
 
 **Fix.** A read may report an object only if one majority held it before any newer version of the active bucket (`AreHeldTogether`).
 One of those members then shows it to the listing of every DeleteBucket. Members look up buckets after objects, and a write-back
@@ -18,7 +18,8 @@ Reading the bucket again after every write-back was tried first. It failed `Test
 p98 of 5.17 ms against its limit of 5 ms, so the guard replaced it.
 
 **Tests.** `internal/catalog/deleted_bucket_test.go`. `TestListingShowsNoPutThatLostToADeleteBucket` replaces a test that required the
-listing to show the object.
+listing to show the object. `TestQueryLooksUpACachedBucketAfterAnUncachedObject` in `internal/store` and `TestReadLooksUpACachedBucketAfterAnUncachedObject`
+in `internal/quorum` fail without the order of the lookups.
 
 **Cost.** One more round trip for each page of a listing, and for a contended read or 412. A query makes two passes over its keys; see
 [fix-costs.md](fix-costs.md).

@@ -13,7 +13,7 @@ reset. The same run now peaks at 1,683 MiB and 8,578 goroutines.
 **Alternatives.** `WriteByteTimeout` would not see the progress of a slow client below TLS, and alone bounds only the time. Flushing in the
 handler still leaves a last frame. Neither was tried.
 
-**Test.** `TestUnreadResponsesWithoutABodyTimeOut`, `TestTooManyUnreadResponsesCloseTheirConnection` and
+**Test.** `TestUnreadResponsesWithoutABodyTimeOut`, `TestTooManyUnreadResponsesCloseTheirConnection`, `TestUnreadResponsesOfManyConnectionsAreBounded` and
 `TestStreamsBeyondTheWaitingRefusalsAreReset` in `internal/s3/transport`.
 
 **Cost.** A deadline for each write, and a counter for each stream. See [fix-costs.md](fix-costs.md).

@@ -10,6 +10,8 @@
 | Multipart bytes were charged to the data directory. | Blob files had one total for all disks. | Each disk has its own. | `TestBlobsCountTowardTheUsageOfTheirDisk` |
 | A 503 said "no majority of nodes is available" while all nodes voted. | One text served every failure of a quorum request. | It says "no majority completed the request", and then the cause. | `TestFailureBesideVotingNodesDoesNotCallThemUnavailable` |
 
+With the old text restored, the last test fails on "no majority of nodes is available" while its node is ready.
+
 Remembering each node's last report would have kept `Safe` during a plain restart. It was rejected without a trial: the memory ends with the
 reporting process, and a disk can also die with its node before any report.
 
