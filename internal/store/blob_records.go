@@ -64,7 +64,7 @@ func (s *Store) runBlobCollections(d *bodyDirectory) {
 // runBlobChecks makes the damage marks agree with the blob files. It is apart from runSegmentChecks, so that a body
 // disk that hangs does not delay those. If isChecked is set, mountCount is the result of the check at Open.
 func (s *Store) runBlobChecks(mountCount int, isChecked bool) {
-	s.runChecks("blob check", &s.counters.jobs.blobCheck, func(ctx context.Context) error {
+	s.runChecks("blob check", &s.counters.jobs.blobCheck, s.blobCheckDue, func(ctx context.Context) error {
 		if !isChecked {
 			return s.checkBlobs(ctx)
 		}

@@ -17,6 +17,7 @@ import (
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
 )
 
@@ -156,9 +157,9 @@ const mountPollInterval = time.Second
 
 // runBodyDiskChecks checks d after each Options.CheckInterval, and as soon as its path leads to another directory.
 func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
-	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetInode(vfs.Default, d.path) }, mountPollInterval
+	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetDirectoryInode(s.options.FS, d.path) }, mountPollInterval
 	if vfs.Root(s.options.FS) != vfs.Default { // Only the operating system's has mounts.
-		getInode, pollInterval = func() filesystem.Inode { return filesystem.Inode{} }, s.options.CheckInterval
+		pollInterval = s.options.CheckInterval
 	}
 	for {
 		inode := getInode()
@@ -166,13 +167,23 @@ func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
 		for remaining := s.options.CheckInterval; remaining > 0 && getInode() == inode; remaining -= pollInterval {
 			if s.lifecycle.Sleep(s.running, min(pollInterval, remaining)) != nil {
 				return
+			} else if s.bodies.IsRemountDue(d.path) {
+				break
 			}
 		}
 	}
 }
 
 func (s *Store) checkBodyDisk(d *bodyDirectory) error {
+	// The default directory changes with the data directory, so an idle store notices that replacement here.
+	if d == s.bodyDirectories[0] && s.checkLogDirectory() != nil {
+		return s.Err()
+	}
+	mountCount := s.bodies.GetMountCount()
 	truncations, err := s.bodies.Check(d.path, d.checkJob.RecordProgress)
+	if s.bodies.GetMountCount() != mountCount {
+		lifecycle.Notify(s.blobCheckDue) // The blobs of the disk are lost until that check.
+	}
 	if errors.Is(err, bodies.ErrNoDisk) {
 		return s.lifecycle.Fail(err)
 	}

@@ -15,12 +15,18 @@ import (
 // runSegmentChecks looks for lost segments until the store stops. Open does not wait
 // for it: like any damage, a loss that it has not found yet fails the read.
 func (s *Store) runSegmentChecks() {
-	s.runChecks("file check", &s.counters.jobs.fileCheck, s.checkSegments)
+	s.runChecks("file check", &s.counters.jobs.fileCheck, nil, s.checkSegments)
 }
 
-func (s *Store) runChecks(name string, job *lifecycle.JobMeter, check func(context.Context) error) {
-	for running := true; running; running = s.lifecycle.Sleep(s.running, s.options.CheckInterval) == nil {
+// runChecks runs check after each Options.CheckInterval, and when due delivers.
+func (s *Store) runChecks(name string, job *lifecycle.JobMeter, due <-chan struct{}, check func(context.Context) error) {
+	for running := true; running; running = s.Err() == nil {
 		s.lifecycle.LogFailure(name, job.RunStep(func() error { return check(s.running) }))
+		select {
+		case <-due:
+		case <-time.After(s.options.CheckInterval):
+		case <-s.running.Done():
+		}
 	}
 }
 

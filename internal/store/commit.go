@@ -201,7 +201,11 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 			t.State = &t.state
 		}
 		earlierSyncTime := s.log.GetCounters().SyncTime
-		if err := s.index.PrepareDuring(&t.Frame, func() error { return s.log.Append(end, &t.Frame, &t.buffer) }); err != nil {
+		err := s.index.PrepareDuring(&t.Frame, func() error {
+			err := s.log.Append(end, &t.Frame, &t.buffer)
+			return cmp.Or(s.checkLogDirectory(), err)
+		})
+		if err != nil {
 			return err
 		}
 		s.committer.syncTime += (s.log.GetCounters().SyncTime - earlierSyncTime - s.committer.syncTime) / syncTimeSmoothingDivisor

@@ -90,7 +90,28 @@ func (s *Store) prepareDirectory() error {
 			return err
 		}
 	}
+	s.logInode = filesystem.GetDirectoryInode(s.options.FS, s.directory.GetPath(commitlog.DirectoryName))
 	return nil
+}
+
+// replacedDirectoryError matches ErrReopen.
+type replacedDirectoryError struct{ path string }
+
+func (e replacedDirectoryError) Error() string {
+	return e.path + " has been replaced with another directory"
+}
+
+func (replacedDirectoryError) Is(target error) bool { return target == ErrReopen }
+
+// checkLogDirectory stops the store if the next Open would read another log than the open one, such as its copy.
+// It keeps the witness, which tells that Open whether the copy has all acknowledged commits.
+func (s *Store) checkLogDirectory() error {
+	path := s.directory.GetPath(commitlog.DirectoryName)
+	if !filesystem.IsDirectoryReplaced(s.options.FS, path, s.logInode) {
+		return nil
+	}
+	s.lifecycle.Stop(replacedDirectoryError{path})
+	return s.Err()
 }
 
 const identityAdvice = "restore that file from a backup of this node, " +

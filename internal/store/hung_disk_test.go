@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 )
 
 // hangFirstDisk blocks the operations on /disk0 for an hour. A frozen file system blocks only those that write.
@@ -89,6 +90,31 @@ func TestStartDoesNotWaitForADiskThatHangsOnLookups(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		h.requireStored(items...)
 	})
+}
+
+func TestStartDoesNotWaitForADiskThatHangsInItsBlobDirectory(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{"list": errorfs.OpList, "stat": errorfs.OpStat, "open": errorfs.OpOpen} {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+				scans := h.applyScans(20)
+				h.kill()
+				resume, started := h.blockOperations(func(operation errorfs.Op) bool {
+					return operation.Kind == kind && strings.HasPrefix(operation.Path, "/disk0/"+bodies.BlobsName)
+				}), time.Now()
+				defer resume()
+				time.AfterFunc(time.Hour, resume)
+				h.open(h.disk)
+				require.Less(t, time.Since(started), 30*time.Second)
+				time.Sleep(5 * time.Minute)
+				h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskOK)
+				require.False(t, h.lookup(scans["disk0"][0].Key).IsVote())
+				require.True(t, h.lookup(scans["disk1"][0].Key).IsVote())
+				resume()
+				time.Sleep(2 * time.Minute)
+				require.True(t, h.lookup(scans["disk0"][0].Key).IsVote())
+			})
+		})
+	}
 }
 
 func TestCloseDoesNotWaitForAHungDisk(t *testing.T) {

@@ -29,7 +29,7 @@ import (
 	"plenum/internal/store/tilecache"
 )
 
-// ErrReopen marks a stop that Close and Open heal, by rebuilding the index.
+// ErrReopen marks a stop that Close and Open heal, by rebuilding the index or by opening a replaced data directory.
 var ErrReopen = keyindex.ErrCorrupt
 
 var errClosed = errors.New("closed")
@@ -78,6 +78,8 @@ type Store struct {
 	directory *datadir.Directory
 	fs        vfs.FS
 	identity  identity
+	// logInode is that of the directory of the segments at Open.
+	logInode filesystem.Inode
 
 	// An offline store modifies no file.
 	offline bool
@@ -114,6 +116,8 @@ type Store struct {
 	savedMounts []bodies.MountRecord
 	// unmarkedMountCount is the result of GetMountCount that unmarkRestoredBlobs has acted on.
 	unmarkedMountCount int
+	// blobCheckDue wakes runBlobChecks.
+	blobCheckDue chan struct{}
 
 	// maintenanceSlot admits one compaction or file check at a time.
 	// It guards rewrite, the manifest and the retirement of segments.
@@ -151,7 +155,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.votingState.Store(&votingState{})
 	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.committer.recentChanges = recycle.MakeTable[[4]recentChange](int(s.options.MemTableBytes / 1024))
-	s.committer.pending = map[string]int{}
+	s.committer.pending, s.blobCheckDue = map[string]int{}, make(chan struct{}, 1)
 	s.offline, s.mountsMutex = isOffline, make(chan struct{}, 1)
 	s.tiles = tilecache.New(s.options.TileCacheBytes)
 	s.createFileSets()

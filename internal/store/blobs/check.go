@@ -27,7 +27,8 @@ func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
 	isUnknown, names := mountCount != s.checkedMountCount, []string(nil)
 	allChanges := make([]filesystem.Changes, len(directories))
 	for index, d := range directories {
-		changes := s.options.Watcher.TakeChanges(d.path)
+		// After an error the disk is unmounted, and its next mount leads to a check of all blobs.
+		changes, _ := runInDirectory(s, d, func() (filesystem.Changes, error) { return s.options.Watcher.TakeChanges(d.path), nil })
 		if mountCount == s.checkedMountCount {
 			allChanges[index] = changes
 		}
@@ -86,7 +87,7 @@ type blobFiles struct {
 }
 
 func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesystem.Changes, found *blobFiles) error {
-	names, err := s.fs.List(d.path)
+	names, err := runInDirectory(s, d, func() ([]string, error) { return s.fs.List(d.path) })
 	if err != nil {
 		if d.isOnBodyDisk() && errors.Is(err, fs.ErrNotExist) {
 			return nil // The disk has never had a blob.
@@ -103,7 +104,7 @@ func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesy
 			found.postponedDirectories[id] = d
 			continue
 		}
-		size, err := filesystem.GetFileSize(s.fs, path)
+		size, err := s.getFileSize(d, path)
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(s.skipFailedDisk(d, err), ctx.Err())
 		}
@@ -149,7 +150,7 @@ func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory, ch
 		return err
 	}
 	for id, d := range found.postponedDirectories {
-		size, _ := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, completeSuffix)) // Collect reports the error.
+		size, _ := s.getFileSize(d, s.getBlobPath(d, id, completeSuffix)) // Collect reports the error.
 		s.addStoredBytes(d, max(size, 0))
 		candidates = append(candidates, record.Blob{ID: id})
 	}
@@ -167,7 +168,7 @@ func (s *Set) quarantineBlob(ctx context.Context, id record.BlobID, keys []strin
 	d, size, err := s.findBlobFile(id)
 	// A file that was missing and is here now has come back with its disk.
 	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
-		err = s.renameBlob(d, id, completeSuffix, damagedSuffix)
+		_, err = runInDirectory(s, d, func() (any, error) { return nil, s.renameBlob(d, id, completeSuffix, damagedSuffix) })
 	}
 	if err != nil && !errors.Is(err, replica.ErrGone) {
 		return err

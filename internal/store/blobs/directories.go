@@ -61,6 +61,28 @@ func (s *Set) skipFailedDisk(d blobDirectory, err error) error {
 	return nil
 }
 
+// runInDirectory returns the results of operation, which accesses d. During Open, a body disk on which it hangs is
+// unmounted instead, and operation may outlast the call.
+func runInDirectory[T any](s *Set, d blobDirectory, operation func() (T, error)) (T, error) {
+	if !d.isOnBodyDisk() || s.lifecycle.IsServing() {
+		return operation()
+	}
+	var result, zero T
+	err := s.bodies.RunUnlessHung(d.disk, func() (err error) {
+		result, err = operation()
+		return err
+	})
+	if err != nil {
+		return zero, err
+	}
+	return result, nil
+}
+
+// getFileSize returns the size of the file at path in d, or -1 if it does not exist.
+func (s *Set) getFileSize(d blobDirectory, path string) (int64, error) {
+	return runInDirectory(s, d, func() (int64, error) { return filesystem.GetFileSize(s.fs, path) })
+}
+
 // findBlobFile returns the first directory with the complete file of a blob and its size, or the size -1.
 func (s *Set) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 	return s.findBlobFileIn(slices.Concat(s.splitBlobDirectories(id)), id)
@@ -68,7 +90,7 @@ func (s *Set) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
 
 func (s *Set) findBlobFileIn(directories []blobDirectory, id record.BlobID) (blobDirectory, int64, error) {
 	for _, d := range directories {
-		size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, completeSuffix))
+		size, err := s.getFileSize(d, s.getBlobPath(d, id, completeSuffix))
 		if err == nil && size >= 0 {
 			return d, size, nil
 		} else if err := s.skipFailedDisk(d, err); err != nil {

@@ -82,7 +82,10 @@ func (s *Set) hasExpectedGeneration(d blobDirectory) bool {
 // CheckAtOpen is the first CheckFiles. It postpones no size if a directory may be an old copy. A copy that was
 // made file by file can have the expected generation and still lack blobs, so it always lists the directories.
 func (s *Set) CheckAtOpen() (mountCount int, err error) {
-	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), s.hasExpectedGeneration)
+	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), func(d blobDirectory) bool {
+		isExpected, err := runInDirectory(s, d, func() (bool, error) { return s.hasExpectedGeneration(d), nil })
+		return isExpected || err != nil // The disk is unmounted then.
+	})
 	s.checkedMountCount = s.bodies.GetMountCount()
 	if len(outdated) > 0 {
 		s.checkedMountCount = -1 // As after a mount, no check may be postponed.
@@ -93,8 +96,9 @@ func (s *Set) CheckAtOpen() (mountCount int, err error) {
 	}
 	for _, d := range outdated {
 		// The next Open need not repeat the check. An absent directory gets its generation from the repair.
-		if _, err := s.fs.Stat(d.path); err == nil {
-			s.lifecycle.LogFailure("advancing a blob generation", s.advanceGeneration(d))
+		if size, err := s.getFileSize(d, d.path); err == nil && size >= 0 {
+			_, err := runInDirectory(s, d, func() (any, error) { return nil, s.advanceGeneration(d) })
+			s.lifecycle.LogFailure("advancing a blob generation", err)
 		}
 	}
 	return mountCount, nil

@@ -13,7 +13,7 @@ import (
 const (
 	// A disk on which no pending write has ended for writeStallTimeout gets blobs last.
 	writeStallTimeout = 2 * time.Second
-	// A disk counts as missing once a mount at the start, or a measurement, has hung for hangTimeout.
+	// A disk counts as missing once an operation at the start, or a measurement, has hung for hangTimeout.
 	hangTimeout = 20 * time.Second
 )
 
@@ -55,11 +55,40 @@ func (s *Set) BeginWrite(d Disk) (end func()) {
 // unmountHungDisk spares the last usable disk.
 func (s *Set) unmountHungDisk(d *disk) {
 	s.mutex.RLock()
-	hasOther := slices.ContainsFunc(s.directories, func(r *directory) bool { return r.isUsable() && !r.disk.isUnresponsive() })
+	hasOther := slices.ContainsFunc(s.directories, func(r *directory) bool { return r.isUsable() && r.disk != d && !r.disk.isUnresponsive() })
 	s.mutex.RUnlock()
 	if hasOther {
 		s.unmount(d, replica.DiskMissing, errHung)
 	}
+}
+
+// RunUnlessHung returns the error of operation, which accesses d. If that has not returned within hangTimeout, it unmounts d
+// until it does, and returns an error at once. It waits for the last usable disk, and does not access an unmounted one.
+func (s *Set) RunUnlessHung(d Disk, operation func() error) error {
+	if !s.IsMounted(d.GetNumber()) {
+		return errAbsent
+	}
+	result := make(chan error, 1)
+	s.goroutines.Go(func() { result <- operation() })
+	for s.IsMounted(d.GetNumber()) {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(hangTimeout):
+			s.unmountHungDisk(d.disk)
+		}
+	}
+	addHungCalls := func(count int) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		d.disk.hungCallCount += count
+	}
+	addHungCalls(1)
+	s.goroutines.Go(func() {
+		<-result
+		addHungCalls(-1)
+	})
+	return errHung
 }
 
 // waitForMeasurement gives a measurement that has hung the time to end, after another call to its disk has.

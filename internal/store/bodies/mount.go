@@ -50,6 +50,10 @@ type disk struct {
 	// directory is nil unless the disk is mounted, and mountingDirectory unless it is being mounted.
 	directory, mountingDirectory *directory
 	lock                         io.Closer
+	// inode is that of the directory at the last mount. A copy of the disk has its identity, but another inode.
+	inode filesystem.Inode
+	// hungCallCount counts the operations of RunUnlessHung that have timed out and not returned.
+	hungCallCount int
 	// failure is the I/O error that keeps the disk from being mounted again.
 	failure error
 	// unreadableRanges do not overlap.
@@ -173,7 +177,9 @@ func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
 		}
 	}
 	truncations, err := s.checkMountedFiles(r, recordProgress)
-	return truncations, cmp.Or(err, s.checkUsable())
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return truncations, cmp.Or(err, s.checkRecoverableLocked())
 }
 
 // checkMountedFiles returns only transient errors.
@@ -193,6 +199,14 @@ func (s *Set) checkMountedFiles(r *directory, recordProgress func()) ([]Truncati
 func (s *Set) checkUsable() error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	return s.checkUsableLocked()
+}
+
+// checkRecoverableLocked is checkUsableLocked, except that it returns nil while a missing disk can still be mounted again.
+func (s *Set) checkRecoverableLocked() error {
+	if slices.ContainsFunc(s.directories, func(r *directory) bool { return r.isWritable && r.state == replica.DiskMissing }) {
+		return nil
+	}
 	return s.checkUsableLocked()
 }
 
@@ -242,9 +256,12 @@ func (s *Set) checkIdentity(d *disk) {
 	if !isMounted {
 		return
 	}
+	s.mutex.RLock()
+	inode := d.inode
+	s.mutex.RUnlock()
 	switch number, err := s.readDiskNumber(path); {
-	case errors.Is(err, fs.ErrNotExist), err == nil && number != d.number:
-		s.unmount(d, replica.DiskMissing, fmt.Errorf("body disk %d has left the directory", d.number))
+	case errors.Is(err, fs.ErrNotExist), err == nil && number != d.number, filesystem.IsDirectoryReplaced(s.options.FS, path, inode):
+		s.unmount(d, replica.DiskMissing, fmt.Errorf("body disk %d %w", d.number, errLeft))
 	case err != nil && !filesystem.IsTransient(err):
 		s.failDisk(d, err)
 	}
@@ -252,6 +269,17 @@ func (s *Set) checkIdentity(d *disk) {
 
 // errAbsent marks the problems of state replica.DiskMissing.
 var errAbsent = errors.New("the disk is absent")
+
+// errLeft marks the problems that the next Check may end, although the directory has not changed since the last.
+var errLeft = errors.New("has left the directory")
+
+// IsRemountDue reports whether the disk at path has left it, and no Check has since tried to mount it with all its files closed.
+func (s *Set) IsRemountDue(path string) bool {
+	r := s.findDirectory(path)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return errors.Is(r.problem, errLeft)
+}
 
 type mountOptions struct {
 	mayFormat      bool
@@ -324,10 +352,10 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	case other != nil:
 		err = fmt.Errorf("the directory is a copy or another name of %s", other.path)
 	case err != nil:
-	case d.isUnresponsive():
+	case d.isUnresponsive(), d.hungCallCount > 0:
 		err = errHung
 	case len(d.writers) > 0:
-		err = fmt.Errorf("%w: writes from before it left have not returned", errAbsent)
+		err = fmt.Errorf("%w: it %w, and earlier writes have not returned", errAbsent, errLeft)
 	default:
 		d.mountingDirectory = r
 	}
@@ -341,6 +369,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		d.mountingDirectory = nil
 	}()
 	var lock io.Closer
+	inode := filesystem.GetDirectoryInode(s.options.FS, r.path)
 	if number != DefaultDiskNumber {
 		if lock, err = s.lockDirectory(r.path); err != nil {
 			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
@@ -370,6 +399,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r.disk, r.state, r.problem, r.newNumber, d.directory, d.lock = d, "", nil, 0, r, lock
+	d.inode = inode
 	for _, sequence := range sequences {
 		if r == s.directories[0] && !s.isReferencedLocked(number, sequence) && s.isReferencedLocked(DefaultDiskNumber, sequence) {
 			continue // The file is from a time when the directory had no identity.

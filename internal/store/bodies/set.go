@@ -28,12 +28,12 @@ const (
 )
 
 var (
-	// ErrFull means that no disk has space for a body.
+	// ErrFull means that no mounted disk has space for a body.
 	ErrFull = errors.New("all body disks are full")
 	// ErrUnavailable means that a body cannot be written for a reason that is no fault
 	// of a disk, such as a lack of descriptors.
 	ErrUnavailable = errors.New("no body file is available")
-	// ErrNoDisk means that each disk that could take bodies is missing or has failed.
+	// ErrNoDisk means that each disk that could take bodies has failed, or is missing during Mount.
 	ErrNoDisk = errors.New("no body directory is usable")
 	// ErrOverloaded means that too many bytes wait for the disks.
 	ErrOverloaded = errors.New("too many bodies wait for the disks")

@@ -49,7 +49,7 @@ func (s *Set) selectDiskLocked(size int64, excluded []*disk) (*disk, error) {
 		}
 	}
 	if best == nil {
-		return nil, cmp.Or(s.checkUsableLocked(), reason)
+		return nil, cmp.Or(s.checkRecoverableLocked(), reason)
 	}
 	return best, nil
 }

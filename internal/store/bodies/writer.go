@@ -26,6 +26,7 @@ type writer struct {
 	path string
 	// These are set by the first body's goroutine, while isBusy.
 	handle           vfs.File
+	inode            filesystem.Inode
 	separatesExtents bool
 	// end is the offset of the next body. pendingOffsets are ascending.
 	end            int64
@@ -97,6 +98,7 @@ func (s *Set) createFile(w *writer) error {
 	}
 	w.handle, w.separatesExtents = handle, freesOnlyWholeExtents(handle)
 	if handle.Fd() != vfs.InvalidFd {
+		w.inode = filesystem.GetOpenInode(handle)
 		if err := punchHole(files, w.path, handle, Range{0, Alignment}); err != nil {
 			return err
 		}
@@ -169,6 +171,10 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 			if err := w.handle.SyncData(); err != nil {
 				w.syncError = fmt.Errorf("sync %s: %w", w.file.id, err)
 				s.handleWriteError(d, w.syncError)
+			} else if w.inode != (filesystem.Inode{}) && filesystem.GetInode(s.options.FS, w.path) != w.inode {
+				// The file or its disk has been removed or replaced, so no later open finds these bodies.
+				w.syncError = ErrLost
+				s.checkIdentity(d)
 			}
 		}
 		if end := round.end - round.end%evictionStep - evictionStep; end > w.evictedEnd {

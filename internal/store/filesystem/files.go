@@ -82,7 +82,27 @@ type Inode struct{ device, number uint64 }
 
 // GetInode returns the zero value if the inode of path is unknown.
 func GetInode(files vfs.FS, path string) Inode {
-	info, err := files.Stat(path)
+	return extractInode(files.Stat(path))
+}
+
+// GetOpenInode returns the zero value if the inode of file is unknown.
+func GetOpenInode(file vfs.File) Inode { return extractInode(file.Stat()) }
+
+// GetDirectoryInode is GetInode if files is the operating system's, which alone has mounts. Otherwise it returns the zero value.
+func GetDirectoryInode(files vfs.FS, path string) Inode {
+	if vfs.Root(files) != vfs.Default {
+		return Inode{}
+	}
+	return GetInode(vfs.Default, path)
+}
+
+// IsDirectoryReplaced reports whether path is known to lead to another directory than when GetDirectoryInode returned expected.
+func IsDirectoryReplaced(files vfs.FS, path string, expected Inode) bool {
+	actual := GetDirectoryInode(files, path)
+	return actual != expected && actual != Inode{} && expected != Inode{}
+}
+
+func extractInode(info fs.FileInfo, err error) Inode {
 	if err != nil {
 		return Inode{}
 	}
