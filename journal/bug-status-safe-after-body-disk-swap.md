@@ -10,4 +10,4 @@
 
 **Test.** `TestReplacedBodyDirectoryIsNoticedBeforeThePeriodicCheck` in `internal/store`.
 
-**Cost.** One `stat` a second for each directory. A brief unmount is now noticed, so it starts a copy-back, or stops a store that has no other body disk.
+**Cost.** One `stat` a second for each directory. A brief unmount is now noticed, so it starts a copy-back. It also [stopped a store](bug-brief-unmount-stops-store.md) that had no other body disk.
