@@ -117,6 +117,27 @@ func TestStartDoesNotWaitForADiskThatHangsInItsBlobDirectory(t *testing.T) {
 	}
 }
 
+func TestStartWaitsForSlowDisksConcurrently(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items := h.applyObjects(30, tileSize)
+		h.applyScans(20)
+		h.kill()
+		const syncDuration = 15 * time.Second
+		h.inject(func(operation errorfs.Op) error {
+			if isSync(operation) && strings.HasSuffix(operation.Path, bodies.BlobsName) {
+				time.Sleep(syncDuration)
+			}
+			return nil
+		})
+		started := time.Now()
+		h.open(h.disk)
+		h.inject(nil)
+		require.GreaterOrEqual(t, time.Since(started), syncDuration)
+		require.Less(t, time.Since(started), 2*syncDuration)
+		h.requireStored(items...)
+	})
+}
+
 func TestCloseDoesNotWaitForAHungDisk(t *testing.T) {
 	for _, path := range []string{"/disk0", "/data"} {
 		t.Run(path, func(t *testing.T) {

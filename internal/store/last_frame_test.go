@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
@@ -144,6 +147,37 @@ func TestFrameThatLackedSpaceDoesNotPassAsCorrupt(t *testing.T) {
 		h.options.Witness = NewMemoryWitness()
 		h.crash()
 		require.False(t, h.getStatus().DataLost)
+	})
+}
+
+// removeTrailer returns the segment of f, whose last frame is encoded as in format 2.
+func (h *harness) removeTrailer(f lastFrame, segmentNumber uint64) []byte {
+	data := bytes.Clone(f.segment[:f.end-1])
+	header := data[f.start:][:commitlog.FrameHeaderSize]
+	decisions := data[f.start+len(header)+int(binary.LittleEndian.Uint32(header[12:])):]
+	binary.LittleEndian.PutUint32(header[16:], uint32(len(decisions)))
+	binary.LittleEndian.PutUint64(header[20:], xxh3.Hash(decisions))
+	binary.LittleEndian.PutUint32(header[28:], uint32(xxh3.HashSeed(header[:28], h.identity.Salt^segmentNumber<<36^uint64(f.start))))
+	return data
+}
+
+func TestRestOfAFrameThatAnEarlierReleaseRefusedDoesNotPassAsCorrupt(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		f := h.writeLastFrame(false)
+		segment, rest := h.removeTrailer(f, commitlog.ParseSegmentNames([]string{h.disk.PathBase(f.path)})[0]), makeBytes(1, 3000)
+		h.rebootWithSegment(f, slices.Concat(segment, rest))
+		require.False(t, h.getStatus().DataLost)
+		h.requireStored(f.item)
+
+		nextCommit := binary.LittleEndian.AppendUint64(nil, binary.LittleEndian.Uint64(segment[f.start+4:])+1)
+		for name, data := range map[string][]byte{
+			"intact magic":           slices.Concat(segment, segment[f.start:][:4], rest),
+			"intact commit number":   slices.Concat(segment, rest[:4], nextCommit, rest),
+			"after a format 3 frame": slices.Concat(f.segment, rest),
+		} {
+			h.rebootWithSegment(f, data)
+			require.True(t, h.getStatus().DataLost, name)
+		}
 	})
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
@@ -130,15 +133,35 @@ func (s *Set) resolveAliases(paths []string) []string {
 	})
 }
 
+// mountExistingDisks runs mountAtStart for all directories concurrently. They claim their disks in
+// order, so of two copies of a disk the first is used.
+func (s *Set) mountExistingDisks() error {
+	var group errgroup.Group
+	for _, r := range s.directories {
+		claimed := make(chan struct{})
+		onClaim := sync.OnceFunc(func() { close(claimed) })
+		group.Go(func() error {
+			defer onClaim()
+			if r == s.directories[0] || s.options.IsReadOnly {
+				return s.mountAtStart(r, mountOptions{})
+			}
+			return s.mountAtStart(r, mountOptions{onClaim: onClaim})
+		})
+		<-claimed
+	}
+	return group.Wait()
+}
+
 // mountAtStart is tryMount, except that it leaves a directory which hangs to a goroutine.
-func (s *Set) mountAtStart(r *directory, mayFormat bool) error {
+func (s *Set) mountAtStart(r *directory, options mountOptions) error {
 	if r.isMounting.Swap(true) {
 		return nil
 	}
 	timer, result := time.NewTimer(hangTimeout), make(chan error, 1)
 	defer timer.Stop()
+	options.recordProgress = func() { timer.Reset(hangTimeout) }
 	s.goroutines.Go(func() {
-		err := s.tryMount(r, mountOptions{mayFormat: mayFormat, recordProgress: func() { timer.Reset(hangTimeout) }})
+		err := s.tryMount(r, options)
 		r.isMounting.Store(false)
 		result <- err
 	})

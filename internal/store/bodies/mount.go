@@ -113,11 +113,12 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 	}
 	s.mutex.Unlock()
 	// A new disk gets its number once all others are known.
-	for _, mayFormat := range []bool{false, !s.options.IsReadOnly} {
-		for _, r := range s.directories {
-			if err := s.mountAtStart(r, mayFormat); err != nil {
-				return nil, err
-			}
+	if err := s.mountExistingDisks(); err != nil {
+		return nil, err
+	}
+	for _, r := range s.directories {
+		if err := s.mountAtStart(r, mountOptions{mayFormat: !s.options.IsReadOnly}); err != nil {
+			return nil, err
 		}
 	}
 	if s.options.IsReadOnly {
@@ -284,6 +285,8 @@ func (s *Set) IsRemountDue(path string) bool {
 type mountOptions struct {
 	mayFormat      bool
 	recordProgress func()
+	// onClaim, unless nil, is called once no other directory can take the disk's number.
+	onClaim func()
 }
 
 // tryMount mounts r if it can, and otherwise notes why not. It returns only transient errors.
@@ -368,6 +371,9 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		defer s.mutex.Unlock()
 		d.mountingDirectory = nil
 	}()
+	if options.onClaim != nil {
+		options.onClaim()
+	}
 	var lock io.Closer
 	inode := filesystem.GetDirectoryInode(s.options.FS, r.path)
 	if number != DefaultDiskNumber {

@@ -91,7 +91,14 @@ func (l *Log) isFrameCorrupt(start Position) (bool, error) {
 	}
 	f := &Frame{Segment: start.Segment, Offset: start.Offset}
 	if !l.decodeHeader(f, header) {
-		return countZeroSectors(header, f.Offset) == 0, nil
+		if countZeroSectors(header, f.Offset) > 0 {
+			return false, nil
+		} else if bytes.HasPrefix(header, []byte(frameMagic)) || f.Commit == start.Commit+1 {
+			return true, nil
+		}
+		// An earlier release did not erase a frame that lacked space, whose rest may thus follow a shorter one.
+		previous, err := l.findFrame(start.Commit, start.Segment, start.Offset)
+		return previous == nil || len(previous.trailer) > 0, err
 	}
 	if _, err := l.readFrame(file, f.Segment, f.Offset, info.Size()); !errors.Is(err, filesystem.ErrChecksum) {
 		return false, err
