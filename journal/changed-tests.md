@@ -1,6 +1,6 @@
 # A second review of changed tests
 
-A model that wrote none of these changes checked each test that was changed or deleted since 99de4b0, and some from before. It follows
+A model that wrote none of these changes checked each test that was changed or deleted from 99de4b0 to c544345, and some from before. It follows
 [the first review](loosened-tests.md). "Run" means that it ran the earlier form, or a mutation of the code; the other verdicts come from reading.
 
 ## Less strict than before
@@ -15,7 +15,7 @@ A model that wrote none of these changes checked each test that was changed or d
 | `TestLatencyStaysNearItsBaselineDuringCatchUp` (run) | Not wrong: 0.2.0 met both the latency and 60,000 records/s. The code now reaches 25,000 to 50,000, and the test requires 22,500. | Not restored. No promise names that rate; it is [a cost](bug-catch-up-harms-viewers.md). |
 | The tests of [unread HTTP/2 responses](bug-http2-unread-responses-exhaust-memory.md) (run) | They have one connection, raise the total themselves and reset no stream, unlike the tester's script. | `TestUnreadResponsesOfManyConnectionsAreBounded` has many, with resets. It bounds connections and streams, not bytes. |
 
-**The burst.** In five runs on four busy cores no steady viewer got a 5xx, which is all that the earlier form asserted. But in four of them 81 to 489 GETs
+**The burst.** In eight runs on four busy cores no steady viewer got a 5xx, which is all that the earlier form asserted. But in six of them 13 to 489 GETs
 got 408 or timed out, and the slowest took 27 s. The load generator shares those cores, so it may cause the 408s. The restored test counts every error.
 
 ## The earlier form was wrong, and the new one is as strict
@@ -36,9 +36,10 @@ got 408 or timed out, and the slowest took 27 s. The load generator shares those
 | `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`, `TestWriteWhoseCloseIsLostBeforeTheProxyStaysAbandoned`, both `TestJavaClient*` (all run) | Rewritten with their fixes. The earlier forms pass too, without their marks. The new Java tests wait until the client has read the first probes; [a slower client](bug-second-continue-hangs-java-client.md) has no test. |
 | `TestMarkOfAFullNodeOutlastsTheRestoreOfTheOnlyHolder`, `TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite`, `TestStartDoesNotWaitForADiskThatHangsOnLookups`, `TestShortOlderBodyFileIsNoVoteAtStart`, `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted` | A wait less, or an assertion or a case more |
 | `TestCorruptIndexHealsWithoutRestart`, `TestProxyWithoutAMasterProcessSurvivesAReload`, `test/harness/binary.go` | Only code was moved. |
+| `TestBrowserCacheHidesNoOverwrite` | Its `no-cache` was a bug. It requires `no-store`, and has a case more. |
 | `test/clients/drain_test.go` | Only new tests |
 | `.ci/run` | More tools and packages. The one further test that the race run skips is new, and runs without the detector. |
-| `scripts/check-safeguards.sh` | No patch was removed. The changed ones follow the code, and remove the same safeguard. |
+| `scripts/check-safeguards.sh` (run) | No patch was removed. Each of the six changed ones still fails a test. |
 
 ## Remainders in the journal
 
