@@ -16,6 +16,9 @@ type Attempt struct {
 	Syncs [record.MaxMembers]CompletedSync
 	// InitialForks are those that this member knew when the recovery began.
 	InitialForks replica.Forks
+	// IsVoluntary means that this process has stopped voting only to take another incarnation. It has
+	// forgotten no vote and no promise, so it needs no sync unless a peer shows that its disk is old.
+	IsVoluntary bool
 }
 
 // CompletedSync says that this member holds each record that a donor had when it
@@ -53,7 +56,7 @@ func ChooseIncarnation(v *View, now uint64) uint64 {
 
 // BeginIncarnation starts over under incarnation, which was chosen for v.
 func (a *Attempt) BeginIncarnation(v *View, incarnation uint64) {
-	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable(), InitialForks: a.InitialForks}
+	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable(), InitialForks: a.InitialForks, IsVoluntary: a.IsVoluntary}
 }
 
 // selectSynced returns the donors that had one of states, and have kept their incarnation.
@@ -109,7 +112,7 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 	switch {
 	case !a.HasValidIncarnation(v) || v.States[v.Self].Disk == DiskStale:
 		return false
-	case v.IsCover(a.selectSynced(v, DiskVoting) & donors):
+	case a.isLossless(v), v.IsCover(a.selectSynced(v, DiskVoting) & donors):
 		return true
 	case v.selectRequiredPeers()&^(a.SelectDonors(v)&donors) != 0:
 		return false
@@ -119,6 +122,10 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 	// A stale disk may have the last copy of a write. Voting without it would also make
 	// this member part of the cover on whose evidence that copy is dropped.
 	return a.selectSynced(v, DiskStale) == 0 && (v.States[v.Self].Disk != DiskRolledBack || a.selectLostMajority(v) != 0)
+}
+
+func (a *Attempt) isLossless(v *View) bool {
+	return a.IsVoluntary && v.States[v.Self].Disk == DiskIntact
 }
 
 // selectLostMajority returns the members that had lost data if they are a majority.

@@ -105,25 +105,32 @@ func (s *State) getLastVote() record.Epoch {
 	return s.Checkpoint
 }
 
+// hasVotedAfter reports whether the disk has only voted under counters, and has done so later than the clock incarnation was chosen.
+// The history with that incarnation cannot have discarded the disk: it was itself discarded, by a return to an earlier release.
+func (s *State) hasVotedAfter(incarnation uint64) bool {
+	return IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(incarnation) && s.VoterMark/1000 > incarnation
+}
+
 // isDiscardedBy reports whether other shows that the disk of member self may be from a discarded history, although
 // the member may have stored no fork of its own since. Merging other overwrites the evidence.
 func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
-	held := &s.Gossip
+	latest := other.Progress[self]
 	switch {
-	case s.getLastVote() == record.Epoch{} || s.Cleared:
+	case s.getLastVote() == record.Epoch{} || s.Cleared || s.hasVotedAfter(latest.Incarnation):
 		return false
-	// Earlier releases left no trace of what they discarded. A checkpoint alone may be from a witness, after a restore of all disks.
-	case IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(other.Checkpoints[self].Incarnation) &&
-		other.VoterLossTimes[self] != 0:
+	// Earlier releases left no trace of what they discarded.
+	case IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(latest.Incarnation) && latest.Counter != 0:
 		return true
-	case other.Incarnations[self] <= s.Incarnation:
-		return false
 	}
+	isSuperseded := other.Incarnations[self] > s.Incarnation
 	for member := range other.Forks {
+		// A disk that took part in a recovery has recorded its incarnation, and Counter 0 may be from an attempt that failed.
+		held := s.Gossip.Progress[member]
 		for _, fork := range other.Forks.Get(member) {
-			// A disk that took part in that recovery has recorded its incarnation.
-			isBypassed := held.Incarnations[member] < fork.Incarnation && !(fork.Absent &^ fork.Recovered).Contains(self)
-			if isBypassed && fork.SkipsCheckpoint(held.Checkpoints[member]) {
+			isBypassed := isSuperseded && !(fork.Absent &^ fork.Recovered).Contains(self) && !s.hasVotedAfter(fork.Incarnation)
+			// In this history the member had only counters until that fork.
+			isFromEarlierUpgrade := fork.Mark == replica.UpgradeMark && !IsCounterIncarnation(held.Incarnation)
+			if held.Counter != 0 && fork.SkipsCheckpoint(held) && (isBypassed || isFromEarlierUpgrade) {
 				return true
 			}
 		}
@@ -137,6 +144,11 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 	old, minEpochs := findOldVouchedDisks(self, s.Checkpoint, &s.Gossip, other)
 	isDiscarded := s.isDiscardedBy(self, other)
 	s.Gossip.Merge(other)
+	if latest := other.Progress[self].Incarnation; latest > s.Incarnation && s.hasVotedAfter(latest) {
+		// The forks of that history skip the counter, but not the time of the last vote.
+		s.raiseCheckpoint(self, record.Epoch{Incarnation: s.VoterMark / 1000})
+		s.RolledBack = true
+	}
 	if isDiscarded && !s.isAbandoned(self) {
 		s.Checkpoint = s.getLastVote()
 		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1})
@@ -150,25 +162,6 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 // IsCounterIncarnation reports whether incarnation is too low to come from a clock, as all in disk formats 1 and 2 are.
 func IsCounterIncarnation(incarnation uint64) bool { return incarnation < 1<<32 }
 
-// NeedsClockIncarnation reports whether the voter Self should recover now, to take its incarnation from the clock. A backup from
-// before the upgrade may have higher counters from a discarded history, which would make the current disks look old.
-// The members take turns, while all vote and show with a nonzero VoterLossTimes that they run this release.
-func (v *View) NeedsClockIncarnation() bool {
-	if v.GetPeers() == 0 || v.Select(DiskVoting) != v.Members {
-		return false
-	}
-	var pending cluster.Set
-	for member := range v.Members.All() {
-		if status := v.States[member].Status; IsCounterIncarnation(status.Incarnation) {
-			if status.VoterLossTimes[member] == 0 {
-				return false
-			}
-			pending.Add(member)
-		}
-	}
-	return pending != 0 && pending.First() == v.Self
-}
-
 // newDataLoss returns a loss of members that is pending after previous, whatever now is.
 func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) replica.DataLoss {
 	return replica.DataLoss{DetectedAt: max(now, previous.DetectedAt+1, previous.AcknowledgedAt+1), Members: members}
@@ -179,7 +172,7 @@ func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) rep
 func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
 	local := v.States[v.Self].Status
 	fork := replica.Fork{Checkpoint: local.Checkpoint, DiskEpoch: local.DiskEpoch, Incarnation: a.Incarnation, Mark: completion.Mark}
-	if !v.IsCover(a.selectSynced(v, DiskVoting)) {
+	if !a.isLossless(v) && !v.IsCover(a.selectSynced(v, DiskVoting)) {
 		fork.Absent = v.GetPeers() &^ v.selectRequiredPeers()
 		return fork
 	}
@@ -188,6 +181,10 @@ func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
 	switch v.States[v.Self].Disk {
 	case DiskIntact:
 		isFork = local.Forks != a.InitialForks
+		// This skips the states from an earlier upgrade, if the cluster has since returned to an earlier release.
+		if IsCounterIncarnation(local.Checkpoint.Incarnation) && !IsCounterIncarnation(a.Incarnation) {
+			isFork, fork.Mark = true, replica.UpgradeMark
+		}
 	case DiskRolledBack:
 		// A loss without any fork is from a release whose voters did not record VoterLossTimes.
 		isFirstSinceLoss := local.VoterLossTimes[v.Self] < local.DataLoss.DetectedAt && local.Forks != replica.Forks{}

@@ -6,6 +6,7 @@
 //
 //   - A member starts to vote only under an incarnation that its donors recorded
 //     before their passes, and with a checkpoint that they have recorded since.
+//     A process that has forgotten nothing needs no donor; see Attempt.IsVoluntary.
 //   - A recovering member begins an incarnation only once a majority knows it, and a
 //     voting member adds one only once a cover of its peers knows the current one. Two
 //     more than the highest known incarnation therefore exceeds all that were used.
@@ -31,6 +32,8 @@ type State struct {
 	// the disk has a lower Checkpoint, and a lower DiskEpoch too if it predates a purge.
 	DiskEpoch, Checkpoint record.Epoch
 	Gossip                replica.Gossip
+	// VoterMark is the member's mark when Checkpoint last advanced, in microseconds. It dates a checkpoint whose incarnation is a counter.
+	VoterMark uint64
 	// IndexRebuilt means that commits are missing from the middle of the log.
 	IndexRebuilt bool
 	// RolledBack means that the disk was found to be old, and Cleared that a drop
@@ -84,6 +87,7 @@ func (s *State) BeginIncarnation(self int, incarnation uint64, isVoting bool) er
 	}
 	s.Incarnation = incarnation
 	s.Gossip.Incarnations[self] = max(s.Gossip.Incarnations[self], incarnation)
+	s.Gossip.Progress[self] = s.Gossip.Progress[self].Max(record.Epoch{Incarnation: incarnation})
 	if isVoting {
 		s.adoptIncarnation(self)
 	}
@@ -105,6 +109,7 @@ func (s *State) AdvanceCheckpoint(self int) {
 func (s *State) raiseCheckpoint(self int, checkpoint record.Epoch) {
 	s.Checkpoint = s.Checkpoint.Max(checkpoint)
 	s.Gossip.Checkpoints[self] = s.Gossip.Checkpoints[self].Max(checkpoint)
+	s.Gossip.Progress[self] = s.Gossip.Progress[self].Max(checkpoint)
 }
 
 // ClearStale implements the method of replica.LocalRecovery.

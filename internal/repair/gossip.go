@@ -58,8 +58,10 @@ func (r *Repairer) pushCheckpoint(ctx context.Context, view *recovery.View) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
+	gossip := r.newCheckpointGossip(local)
+	gossip.Progress[view.Self] = local.Checkpoint
 	// The next interval repeats a call that fails.
-	_, _ = r.sendGossip(ctx, uninformed, r.newCheckpointGossip(local), func(cluster.Set) bool { return false })
+	_, _ = r.sendGossip(ctx, uninformed, gossip, func(cluster.Set) bool { return false })
 }
 
 // newCheckpointGossip returns the gossip in local, this member's status, with no other checkpoint than its own.
@@ -68,6 +70,9 @@ func (r *Repairer) newCheckpointGossip(local *replica.StatusReply) *replica.Goss
 	gossip := local.GetGossip()
 	clear(gossip.Checkpoints[:])
 	gossip.Checkpoints[r.cluster.Self] = local.Checkpoint
+	for member := range gossip.Progress {
+		gossip.Progress[member].Counter = min(gossip.Progress[member].Counter, 1) // The receiver then rarely needs a commit for it.
+	}
 	return gossip
 }
 

@@ -21,12 +21,12 @@ type recoveryRun struct {
 	dropAttempts int
 }
 
-// runRecovery returns when the member votes, ctx ends or recovery is restarted.
-func (r *Repairer) runRecovery(ctx context.Context) {
+// runRecovery returns when the member votes, ctx ends or recovery is restarted. isVoluntary is that of recovery.Attempt.
+func (r *Repairer) runRecovery(ctx context.Context, isVoluntary bool) {
 	if r.isVoting() {
 		return
 	}
-	run := &recoveryRun{Repairer: r, generation: r.restartRecovery()}
+	run := &recoveryRun{Repairer: r, Attempt: recovery.Attempt{IsVoluntary: isVoluntary}, generation: r.restartRecovery()}
 	if local, err := r.getLocalStatus(ctx); err == nil {
 		run.InitialForks = local.Forks
 	}

@@ -56,18 +56,18 @@ func New(cluster *replica.Cluster, local replica.Repairable, options Options) *R
 // Run works until ctx ends, and returns once all its goroutines have. It may
 // then be called again.
 func (r *Repairer) Run(ctx context.Context) {
+	isVoluntary := r.stopVotingForUpgrade(ctx)
 	var group sync.WaitGroup
 	for _, member := range r.peers {
 		group.Go(func() { r.monitorPeer(ctx, member) })
 	}
 	group.Go(func() { r.runGossip(ctx) })
-	group.Go(func() { r.runIncarnationUpgrade(ctx) })
 	group.Go(func() { r.runDamageRepair(ctx) })
 	group.Go(func() { r.runCollection(ctx) })
 	group.Go(func() { r.runScrub(ctx) })
 	group.Go(func() { r.runWatchdog(ctx) })
-	for ctx.Err() == nil {
-		r.runRecovery(ctx)
+	for ; ctx.Err() == nil; isVoluntary = false {
+		r.runRecovery(ctx, isVoluntary)
 		r.runAntiEntropy(ctx)
 	}
 	group.Wait()

@@ -4,25 +4,18 @@ import (
 	"context"
 
 	"plenum/internal/recovery"
-	"plenum/internal/replica"
 )
 
-// runIncarnationUpgrade records that this member has voted under this release. It then makes the member
-// recover once, when recovery.View.NeedsClockIncarnation says so.
-func (r *Repairer) runIncarnationUpgrade(ctx context.Context) {
-	gossip := &replica.Gossip{}
-	gossip.VoterLossTimes[r.cluster.Self] = 1 // This precedes every loss, and an earlier release has 0.
-	for sleep(ctx, r.options.StatusInterval) == nil {
-		// With a clock near 1970, a recovery would take another counter.
-		if !r.isVoting() || recovery.IsCounterIncarnation(uint64(max(0, r.options.Now().UnixMilli()))) {
-			continue
-		}
-		local, err := r.mergeGossip(ctx, gossip)
-		if err == nil && !recovery.IsCounterIncarnation(local.Incarnation) {
-			return
-		}
-		if view := r.getTrackedView(); r.refreshView(ctx, view) == nil && view.NeedsClockIncarnation() {
-			r.logFailure(ctx, "cannot stop voting", r.local.StopVoting("each member recovers once after the upgrade to disk format 3"))
-		}
+// stopVotingForUpgrade makes a voter whose incarnation is a counter take one from the clock, and reports whether it has stopped voting.
+// A backup of a discarded history may have higher counters or clock values, which would make the current disks look old.
+func (r *Repairer) stopVotingForUpgrade(ctx context.Context) bool {
+	header := r.local.GetHeader()
+	// With a clock near 1970, a recovery would take another counter.
+	hasClock := !recovery.IsCounterIncarnation(uint64(max(0, r.options.Now().UnixMilli())))
+	if len(r.peers) == 0 || !header.Voting || !recovery.IsCounterIncarnation(header.Incarnation) || !hasClock {
+		return false
 	}
+	err := r.local.StopVoting("after the upgrade to disk format 3, a majority must record a new incarnation")
+	r.logFailure(ctx, "cannot stop voting", err)
+	return err == nil
 }

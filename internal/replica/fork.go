@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"plenum/internal/cluster"
@@ -13,6 +14,8 @@ const (
 	ForkVersion = 4
 	// maxForkCount is the number of forks that the gossip keeps for each member.
 	maxForkCount = 8
+	// UpgradeMark is the Fork.Mark of a current disk's first recovery under this release. Its peers knew no later state of the member.
+	UpgradeMark = math.MaxUint64
 )
 
 // Fork is a recovery that may have discarded a later state of the member's disk. No state between
@@ -22,7 +25,7 @@ type Fork struct {
 	Checkpoint, DiskEpoch record.Epoch
 	// Incarnation is the one under which it then voted. It is 0 in an unused element of Forks.
 	Incarnation uint64
-	// Mark is above the Time of each write from before the fork, and not above that of a later one.
+	// Mark is above the Time of each write from before the fork, and not above that of a later one. See also UpgradeMark.
 	Mark uint64
 	// Absent has the members that an operator's assertion left out of the recovery.
 	Absent cluster.Set

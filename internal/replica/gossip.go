@@ -15,10 +15,12 @@ type Gossip struct {
 	DataLoss       DataLoss
 	Forks          Forks
 	VoterLossTimes LossTimes
+	// Progress has the highest checkpoint of each member, or a later incarnation that it has begun, with Counter 0. Unlike Checkpoints
+	// and Incarnations, which witnesses and reply headers also raise, it only comes from a disk, together with that disk's Forks.
+	Progress record.Epochs
 }
 
-// LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter. It is at
-// least 1 once the member has voted under a release with forks.
+// LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter.
 type LossTimes = record.Incarnations
 
 // Merge raises each field of g to that of other.
@@ -28,6 +30,7 @@ func (g *Gossip) Merge(other *Gossip) {
 	g.DataLoss.Merge(other.DataLoss)
 	g.Forks.Merge(&other.Forks)
 	g.VoterLossTimes.Merge(&other.VoterLossTimes)
+	g.Progress.Merge(&other.Progress)
 }
 
 // Includes reports whether merging other would leave g unchanged.
@@ -45,6 +48,7 @@ func (g *Gossip) Code(c *wire.Codec) {
 	if c.GetVersion() >= ForkVersion {
 		g.Forks.Code(c)
 		g.VoterLossTimes.Code(c)
+		g.Progress.Code(c)
 	}
 }
 

@@ -22,12 +22,13 @@ type StatusReply struct {
 	// MinEpochs has, for each member, the lowest epoch that this one accepts.
 	MinEpochs record.Epochs
 	// Checkpoint rises after each change that the member makes as a voter.
-	// Checkpoints, DataLoss, Forks and VoterLossTimes are those of its Gossip.
+	// Checkpoints, DataLoss, Forks, VoterLossTimes and Progress are those of its Gossip.
 	Checkpoint     record.Epoch
 	Checkpoints    record.Epochs
 	DataLoss       DataLoss
 	Forks          Forks
 	VoterLossTimes LossTimes
+	Progress       record.Epochs
 	// Mark is above the Time of every proposal that the member has answered.
 	Mark uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
@@ -71,6 +72,7 @@ type StatusReply struct {
 func (r *StatusReply) GetGossip() *Gossip {
 	return &Gossip{
 		Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss, Forks: r.Forks, VoterLossTimes: r.VoterLossTimes,
+		Progress: r.Progress,
 	}
 }
 
@@ -89,6 +91,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	if c.GetVersion() >= ForkVersion {
 		r.Forks.Code(c)
 		r.VoterLossTimes.Code(c)
+		r.Progress.Code(c)
 	}
 	wire.Int(c, &r.Mark)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)

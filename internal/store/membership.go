@@ -15,8 +15,7 @@ type votingState struct {
 	schema.MemberState
 	// observed includes the incarnations that are not yet durable.
 	observed record.Incarnations
-	// witnessed has the checkpoints in the witness of a member that started without a vote. Those of the peers
-	// stay out of the gossip, where they would replace the evidence that the disk is from a discarded history.
+	// witnessed has the checkpoints in the witness of a member that started without a vote.
 	witnessed record.Epochs
 	// vouched is from the last replica.VouchRequest.
 	vouched       record.Incarnations
@@ -160,7 +159,7 @@ func (s *Store) BeginIncarnation(incarnation uint64) error {
 // MergeFences implements replica.LocalRecovery.
 func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 	return s.update(func(t *transaction) error {
-		t.state.MergeFences(minEpochs, clockFloor)
+		t.state.MergePeerFences(s.options.Member, minEpochs, clockFloor)
 		return nil
 	})
 }
@@ -207,6 +206,7 @@ func (s *Store) AdvanceCheckpoint(ctx context.Context) error {
 			return replica.ErrNotVoting
 		}
 		t.state.AdvanceCheckpoint(s.options.Member)
+		t.state.VoterMark = t.state.Mark
 		return nil
 	}})
 }
@@ -254,7 +254,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
-		VoterLossTimes: m.Gossip.VoterLossTimes, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
+		VoterLossTimes: m.Gossip.VoterLossTimes, Progress: m.Gossip.Progress, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),

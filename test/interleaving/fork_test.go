@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/recovery"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 // A keeps its disk in a loss of B and C. Replacing a disk afterwards discards nothing.
@@ -252,7 +254,7 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 }
 
 // hideForks removes the forks of recoveries from all messages, as in a release without forks.
-func (s *script) hideForks() {
+func (s *script) hideForks() *testcluster.Rule {
 	var requestMutex sync.Mutex // The calls to all peers share one request.
 	hide := func(forks *replica.Forks) {
 		var kept replica.Forks
@@ -267,7 +269,7 @@ func (s *script) hideForks() {
 			*forks = kept
 		}
 	}
-	s.Drop(func(m *testcluster.Message) bool {
+	return s.Drop(func(m *testcluster.Message) bool {
 		requestMutex.Lock()
 		defer requestMutex.Unlock()
 		if gossip, ok := m.Request.(*replica.Gossip); ok {
@@ -286,11 +288,25 @@ func (s *script) setClockOffsets(offset time.Duration) {
 	}
 }
 
+// upgradeNodes ends the imitation of an earlier release on nodes, one at a time.
+func (s *script) upgradeNodes(nodes ...*testcluster.Node) {
+	for _, node := range nodes {
+		node.StopRepair()
+		node.SetClockOffset(0)
+		node.StartRepair()
+		s.WaitUntil("the upgraded node votes", func() bool {
+			status := node.GetStatus()
+			return status.Voting && !recovery.IsCounterIncarnation(status.Incarnation)
+		})
+	}
+}
+
 // formClusterWithCounters imitates an earlier release: while the clocks are before 1970, the incarnations are counters.
-func (s *script) formClusterWithCounters() {
-	s.hideForks()
+func (s *script) formClusterWithCounters(disks ...testcluster.Disk) (hiddenForks *testcluster.Rule) {
+	hiddenForks = s.hideForks()
 	s.setClockOffsets(-40 * 365 * 24 * time.Hour)
-	s.returnClusterTo(nil)
+	s.returnClusterTo(disks)
+	return hiddenForks
 }
 
 // The witnesses know the checkpoints from after the upgrade.
@@ -300,7 +316,7 @@ func TestClusterReturnsToBackupFromBeforeUpgradeWithoutVouch(t *testing.T) {
 		s.formClusterWithCounters()
 		s.write(nodeA, key, "restored")
 		backup := s.Nodes[nodeA].CopyDisk()
-		s.setClockOffsets(0)
+		s.upgradeNodes(s.Nodes...)
 		time.Sleep(settleTime)
 		s.write(nodeA, key, "discarded")
 
@@ -333,9 +349,13 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 		second := s.copyDisks([]int{nodeA})
 		s.returnClusterTo(first)
 
-		s.setClockOffsets(0)
-		for range 300 {
-			s.write(nodeB, "o/new", "new")
+		for _, node := range s.Nodes {
+			node.StopRepair()
+			node.SetClockOffset(0)
+			node.StartRepair()
+			for range 100 {
+				s.write(nodeB, "o/new", "new")
+			}
 		}
 		s.rebootFromCopies(second)
 		time.Sleep(checkpointTime)
@@ -343,5 +363,154 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 		require.True(s.t, s.followAdvice())
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/new", "new")
+	})
+}
+
+// A is backed up after its upgrade, and before those of B and C. The witnesses know the checkpoints since then.
+func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		older := s.Nodes[nodeB].CopyDisk()
+		s.write(nodeA, key, "restored")
+		s.Nodes[nodeA].SetClockOffset(0)
+		s.Nodes[nodeA].StopRepair()
+		s.Nodes[nodeA].StartRepair()
+		time.Sleep(checkpointTime)
+		newer := s.Nodes[nodeA].CopyDisk()
+		s.upgradeNodes(s.Nodes[nodeB:]...)
+		time.Sleep(settleTime)
+
+		for _, node := range s.Nodes {
+			node.WipeDisk()
+		}
+		s.Nodes[nodeA].RestoreDisk(newer)
+		s.Nodes[nodeB].RestoreDisk(older)
+		for _, node := range s.Nodes {
+			node.Start()
+		}
+		s.StartRepair()
+		require.False(s.t, s.followAdvice())
+		s.requireFinalValue(key, "restored")
+	})
+}
+
+func TestUpgradeNeedsOnlyAMajority(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		s.write(nodeA, key, "kept")
+		s.Nodes[nodeC].Kill()
+		s.upgradeNodes(s.Nodes[:nodeC]...)
+		s.requireRead(nodeB, key, "kept")
+	})
+}
+
+// returnFromUpgrade upgrades the cluster, and returns it to a backup from before that and to counters. It returns a disk of C from in between.
+func (s *script) returnFromUpgrade() (discarded testcluster.Disk) {
+	hiddenForks := s.formClusterWithCounters()
+	s.write(nodeA, key, "restored")
+	first := s.Nodes[nodeA].CopyDisk()
+	hiddenForks.Disable()
+	s.upgradeNodes(s.Nodes...)
+	s.write(nodeA, "o/discarded", "discarded")
+	time.Sleep(checkpointTime)
+	discarded = s.Nodes[nodeC].CopyDisk()
+	hiddenForks = s.formClusterWithCounters(first)
+	time.Sleep(settleTime)
+	hiddenForks.Disable()
+	return discarded
+}
+
+// C is restored after the second upgrade, or at its turn in it.
+func TestHistoryOfEarlierUpgradeStaysDiscarded(t *testing.T) {
+	t.Parallel()
+	for _, upgradedCount := range []int{3, 2} {
+		runScript(t, 3, func(s *script) {
+			discarded := s.returnFromUpgrade()
+			s.write(nodeA, "o/new", "new")
+			s.upgradeNodes(s.Nodes[:upgradedCount]...)
+			time.Sleep(checkpointTime)
+
+			s.setClockOffsets(0)
+			s.rebootFrom(nodeC, discarded)
+			s.StartRepair()
+			time.Sleep(checkpointTime)
+			s.requireRead(nodeA, "o/new", "new")
+			require.True(s.t, s.followAdvice())
+			s.requireFinalValue(key, "restored")
+			s.requireFinalValue("o/discarded", absent)
+			s.requireFinalValue("o/new", "new")
+		})
+	}
+}
+
+// C is restored from the first upgrade while A and B have only counters, under which they have acknowledged a later write.
+func TestHistoryOfEarlierUpgradeReturnsBeforeAnyNodeIsUpgraded(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		discarded := s.returnFromUpgrade()
+		s.setClockOffsets(0)
+		s.write(nodeA, "o/new", "new")
+		time.Sleep(checkpointTime)
+		s.Nodes[nodeC].RestoreDisk(discarded)
+		s.rebootAll()
+		s.StartRepair()
+		s.followAdvice()
+		s.requireDataLossReport(true)
+		s.requireFinalValue("o/new", "new")
+		entry := s.getLocalEntry(nodeA, "o/discarded")
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, entry.IsLive()) })
+	})
+}
+
+// C has stored no fork. Before it learns those of A and B, a peer without them relays what a witness and a handshake have told it.
+func TestGossipWithoutForksHidesNoDiscardedBackup(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "restored")
+		first := s.copyDisks([]int{nodeA, nodeB})
+		s.StartRepair()
+		s.write(nodeA, key, "discarded")
+		time.Sleep(checkpointTime)
+		second := s.Nodes[nodeC].CopyDisk()
+		s.returnClusterTo(first)
+		time.Sleep(checkpointTime)
+		s.StopRepair()
+
+		s.rebootFrom(nodeC, second)
+		current := s.Nodes[nodeA].GetStatus()
+		relayed := &replica.Gossip{Incarnations: current.Incarnations, Checkpoints: current.Checkpoints}
+		_, err := s.Nodes[nodeC].GetStore().MergeGossip(s.t.Context(), relayed)
+		require.NoError(s.t, err)
+		s.StartRepair()
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, "restored")
+	})
+}
+
+// No tombstone was ever purged. D joins the vouched members with an empty disk, and copies the reproposal before E returns.
+func TestRejoinedMemberKeepsNoReproposalAfterVouch(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		s.writeOnly(nodeA, key, "old", nodeA, nodeD, nodeE)
+		disks := s.copyDisks([]int{nodeA, nodeB, nodeC})
+		s.StartRepair()
+		s.write(nodeA, key, "new")
+		s.requireFinalValue(key, "new")
+		time.Sleep(checkpointTime)
+		s.vouchForCopies(disks)
+		s.requireRead(nodeA, key, "old")
+		s.requireReproposed(key)
+		s.Nodes[nodeD].WipeDisk()
+		s.Nodes[nodeD].Start()
+		s.StartRepair()
+		s.WaitUntil("D votes", s.Nodes[nodeD].IsVoting)
+
+		s.Nodes[nodeE].Start()
+		s.StartRepair()
+		s.followAdvice()
+		s.requireFinalValue(key, "new")
+		s.requireFinalValue("o/after-vouch", "after")
 	})
 }

@@ -26,7 +26,9 @@ func (m *MemberState) Code(c *wire.Codec) {
 	hasMark, hasCheckpoints := m.Mark != 0, m.Gossip.Checkpoints != record.Epochs{}
 	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
 	hasLossTimes := m.Gossip.VoterLossTimes != replica.LossTimes{}
-	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes)
+	hasProgress, hasVoterMark := m.Gossip.Progress != m.Gossip.Checkpoints, m.VoterMark != m.Mark
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes,
+		&hasProgress, &hasVoterMark)
 	if hasMark {
 		wire.Int(c, &m.Mark)
 	}
@@ -43,17 +45,32 @@ func (m *MemberState) Code(c *wire.Codec) {
 	if hasLossTimes {
 		m.Gossip.VoterLossTimes.Code(c)
 	}
+	if hasProgress {
+		m.Gossip.Progress.Code(c)
+	} else if c.IsDecoding() {
+		m.Gossip.Progress = m.Gossip.Checkpoints
+	}
+	if hasVoterMark {
+		wire.Int(c, &m.VoterMark)
+	} else if c.IsDecoding() {
+		m.VoterMark = m.Mark
+	}
 	m.Scrub.Code(c)
 }
 
-// MergeFences raises the minimum epochs and the clock floor. If they show that an operator
-// has vouched for a stale disk, this disk becomes stale too.
+// MergeFences raises the minimum epochs and the clock floor.
 func (m *MemberState) MergeFences(minEpochs *record.Epochs, clockFloor uint64) {
-	if recovery.RevealsUndonePurge(&m.Gossip, &m.MinEpochs, minEpochs) {
-		m.DiskEpoch = record.Epoch{}
-	}
 	m.MinEpochs.Merge(minEpochs)
 	m.ClockFloor = max(m.ClockFloor, clockFloor)
+}
+
+// MergePeerFences is MergeFences. If minEpochs shows that an operator has vouched for a stale disk, the disk of member self becomes stale too.
+func (m *MemberState) MergePeerFences(self int, minEpochs *record.Epochs, clockFloor uint64) {
+	if recovery.RevealsUndonePurge(&m.Gossip, &m.MinEpochs, minEpochs) {
+		// The minimum of self is still zero if no tombstone was ever purged.
+		m.DiskEpoch, m.MinEpochs[self] = record.Epoch{}, m.MinEpochs[self].Max(record.Epoch{Counter: 1})
+	}
+	m.MergeFences(minEpochs, clockFloor)
 }
 
 // MergeGossip is recovery.State.MergeGossip. The resulting minimum epochs do not make this disk stale, because it has copied nothing yet.
