@@ -38,7 +38,7 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 	})
 }
 
-// TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded while C is down, which delays the recoveries that follow an upgrade.
+// TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded while C is down during the upgrade of the others.
 func TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -52,6 +52,7 @@ func TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember(t *testing.
 
 		s.Nodes[nodeC].Kill()
 		time.Sleep(settleTime)
+		s.upgradeNodes(s.Nodes[:nodeC]...)
 		s.setClockOffsets(0)
 		time.Sleep(settleTime)
 		s.rebootFrom(nodeA, second[nodeA])
@@ -61,6 +62,6 @@ func TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember(t *testing.
 		time.Sleep(settleTime)
 		value, err := s.tryRead(nodeA, key)
 		require.NoError(s.t, err)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, absent, value) })
+		require.Equal(s.t, absent, value)
 	})
 }
