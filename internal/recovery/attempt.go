@@ -112,7 +112,9 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 	switch {
 	case !a.HasValidIncarnation(v) || v.States[v.Self].Disk == DiskStale:
 		return false
-	case a.isLossless(v), v.IsCover(a.selectSynced(v, DiskVoting) & donors):
+	case a.isLossless(v):
+		return true
+	case v.IsCover(a.selectSynced(v, DiskVoting) & donors):
 		return true
 	case v.selectRequiredPeers()&^(a.SelectDonors(v)&donors) != 0:
 		return false

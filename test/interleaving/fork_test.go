@@ -373,9 +373,7 @@ func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
 		s.formClusterWithCounters()
 		older := s.Nodes[nodeB].CopyDisk()
 		s.write(nodeA, key, "restored")
-		s.Nodes[nodeA].SetClockOffset(0)
-		s.Nodes[nodeA].StopRepair()
-		s.Nodes[nodeA].StartRepair()
+		s.upgradeNodes(s.Nodes[nodeA])
 		time.Sleep(checkpointTime)
 		newer := s.Nodes[nodeA].CopyDisk()
 		s.upgradeNodes(s.Nodes[nodeB:]...)
@@ -386,10 +384,13 @@ func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
 		}
 		s.Nodes[nodeA].RestoreDisk(newer)
 		s.Nodes[nodeB].RestoreDisk(older)
+		passes := s.Drop(testcluster.Requests("ListDamage")) // The recoveries last until the peers have returned all gossip.
 		for _, node := range s.Nodes {
 			node.Start()
+			node.StartRepair()
+			time.Sleep(checkpointTime)
 		}
-		s.StartRepair()
+		passes.Disable()
 		require.False(s.t, s.followAdvice())
 		s.requireFinalValue(key, "restored")
 	})
