@@ -23,3 +23,5 @@ only after `plenum vouch`.
 The same run on real processes, from 4560ac0, passed with no failed PUT during the recoveries.
 
 **Cost.** One recovery for each member, without a copy. A valid backup from before the upgrade needs `plenum vouch` if it has objects that were deleted since.
+
+**Later changes.** The recovery [moved to each node's own upgrade](bug-upgrade-recovery-stops-cluster.md), and the evidence to [a vector of its own](bug-backup-during-upgrade-is-discarded.md).

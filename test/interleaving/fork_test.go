@@ -390,6 +390,11 @@ func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
 			node.StartRepair()
 			time.Sleep(checkpointTime)
 		}
+		// A store ignores gossip without news, so whether a poll delivers the checkpoints of a witness is a race.
+		echoed := s.Nodes[nodeC].GetStatus().GetGossip()
+		echoed.Incarnations[nodeC]++
+		_, err := s.Nodes[nodeA].GetStore().MergeGossip(s.t.Context(), echoed)
+		require.NoError(s.t, err)
 		passes.Disable()
 		require.False(s.t, s.followAdvice())
 		s.requireFinalValue(key, "restored")

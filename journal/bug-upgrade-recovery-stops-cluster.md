@@ -1,0 +1,14 @@
+# The recovery after an upgrade turned the loss of a minority into an outage
+
+**Found by** an independent model tester, on real processes. It came with the fix for [an earlier release's history](bug-earlier-release-discarded-history-returns.md).
+
+**Symptom.** Three of seven nodes were killed just after a rolling upgrade. The next member stopped voting for its recovery and could not finish it, so all requests got 503 until a vouch.
+
+**Cause.** That recovery certified a cover of voters, as after a reboot, although the process had forgotten nothing. It also began at a time that the operator could not see.
+
+**Fix.** The recovery begins at the node's first start, within its step of the rolling upgrade. If the node has kept its witness and no peer knows a later state of its disk, it votes
+as soon as a majority has recorded the new incarnation. A dead member no longer delays the protection of the others either.
+
+**Tests.** `TestUpgradeNeedsOnlyAMajority` and `TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember` in `test/interleaving`. The second was an expected failure.
+
+**Cost.** An upgraded node does not vote until it reaches a majority. If it is restarted before that, it recovers as after a reboot.
