@@ -124,7 +124,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.network.Close()
-	n.coordinator = quorum.New(cluster, quorum.Options{Now: now, Logger: n.logger})
+	n.coordinator = quorum.New(cluster, quorum.Options{Now: now, Logger: n.logger, TombstoneGrace: n.settings.Repair.TombstoneGrace.Duration})
 	defer n.coordinator.Close()
 	if err := n.buildServices(cluster, now); err != nil {
 		return err

@@ -52,7 +52,7 @@ func (h *clockHistory) addSample(clock uint64, wallTime time.Time) {
 func (h *clockHistory) estimateTime(versionTime uint64, wallTime time.Time) time.Time {
 	estimate := time.Now().Add(min(0, time.UnixMicro(int64(versionTime)).Sub(wallTime)))
 	if versionTime == 0 {
-		return estimate // This keeps writes of new keys off the mutex.
+		return estimate // There is no version.
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -28,3 +28,13 @@ func TestClockHistoryDatesVersionsThatAreAheadOfTheWallClock(t *testing.T) {
 		require.Len(t, history.samples, maxClockSampleCount)
 	})
 }
+
+func TestKeyWithoutARecordCountsAsDeletedWhenAPurgedTombstoneMayHaveBeen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		write := pendingCommit{coordinator: &Coordinator{now: time.Now, tombstoneGrace: time.Minute}}
+		for floorAge, expectedAge := range map[time.Duration]time.Duration{time.Second: time.Minute, time.Hour: time.Hour} {
+			write.lastWrite.clockFloor = uint64(time.Now().Add(-floorAge).UnixMicro())
+			require.Equal(t, expectedAge, time.Since(write.GetLastWriteTime()))
+		}
+	})
+}

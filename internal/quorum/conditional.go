@@ -61,7 +61,7 @@ func (c *Coordinator) beginConditionalWrite(ctx context.Context, key string, rea
 		return nil, err
 	}
 	w.current, w.Values, w.HasFoundLiveRecord = values[0], values[1:], values[0].IsLive()
-	w.lastWriteTime = values[0].winnerTime
+	w.lastWrite = values[0].lastWrite
 	return w, nil
 }
 

@@ -96,6 +96,8 @@ type Options struct {
 	HeartbeatInterval time.Duration
 	// MinReproposalBatchSize is the number of idle, uncommitted records of one read from which they are reproposed together.
 	MinReproposalBatchSize int
+	// TombstoneGrace is the minimum age of a purged tombstone.
+	TombstoneGrace time.Duration
 }
 
 // Metrics count events since the start of the process.
@@ -127,6 +129,7 @@ type Coordinator struct {
 	clockHistory clockHistory
 	// minReproposalBatchSize is that of Options.
 	minReproposalBatchSize int
+	tombstoneGrace         time.Duration
 	health                 health
 	// replicas is cluster.Replicas with a boundedReplica for this member.
 	replicas []replica.Replica
@@ -184,6 +187,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.content.initialize(c)
 	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
 	c.minReproposalBatchSize = cmp.Or(options.MinReproposalBatchSize, maxParallelWriteBacks+1)
+	c.tombstoneGrace = cmp.Or(options.TombstoneGrace, replica.DefaultTombstoneGrace)
 	if c.now == nil {
 		c.now = time.Now
 	}

@@ -40,8 +40,8 @@ type Value struct {
 	wallTime int64
 	// isWinnerLive is set for a key with a proposal, whose entry may be only the local one.
 	isWinnerLive bool
-	// winnerTime is the Time of the winner's write version, if the key had a proposal.
-	winnerTime uint64
+	// lastWrite is set if the key had a proposal.
+	lastWrite lastWrite
 	// isWrittenBack means that the record was committed after the query that set holders.
 	isWrittenBack bool
 	// guard, unless nil, is the object's bucket. After a write-back, a majority held the object before any newer version of that.

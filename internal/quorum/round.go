@@ -213,8 +213,10 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 		}
 		if position < len(q.proposals) {
 			value.highest, value.isWinnerLive = t.Highest, t.Winner != nil && t.Winner.IsLive()
-			if t.Winner != nil {
-				value.winnerTime = t.Winner.GetWriteVersion().Time
+			if t.Winner != nil && !t.Winner.Version.IsZero() {
+				value.lastWrite = lastWrite{winnerTime: t.Winner.GetWriteVersion().Time}
+			} else {
+				value.lastWrite = lastWrite{clockFloor: clockFloor}
 			}
 			value.isBelowFloor = r.isBelowFloor(q, voters, position) || q.proposals[position].Version.Time <= clockFloor
 			c.cluster.Local.ObserveClock(max(t.Highest.Time, clockFloor))

@@ -49,13 +49,27 @@ type pendingCommit struct {
 	// wallTime is that of the first query, which ended at queried.
 	wallTime int64
 	queried  time.Time
-	// lastWriteTime is the highest Value.winnerTime of the write keys before the commit.
-	lastWriteTime uint64
+	// lastWrite covers the write keys before the commit.
+	lastWrite lastWrite
+}
+
+// lastWrite has the highest Time of the winners' write versions. If a key has no record, clockFloor bounds that of a
+// purged tombstone.
+type lastWrite struct{ winnerTime, clockFloor uint64 }
+
+func (w *lastWrite) merge(other lastWrite) {
+	w.winnerTime, w.clockFloor = max(w.winnerTime, other.winnerTime), max(w.clockFloor, other.clockFloor)
 }
 
 // GetLastWriteTime estimates when the latest of the records that the write would replace got its version.
+// A key without a record counts as deleted at the latest time from which a tombstone may have been purged.
 func (p *pendingCommit) GetLastWriteTime() time.Time {
-	return p.coordinator.clockHistory.estimateTime(p.lastWriteTime, p.coordinator.now())
+	c := p.coordinator
+	wallTime := c.now()
+	return slices.MaxFunc([]time.Time{
+		c.clockHistory.estimateTime(p.lastWrite.winnerTime, wallTime),
+		slices.MinFunc([]time.Time{c.clockHistory.estimateTime(p.lastWrite.clockFloor, wallTime), time.Now().Add(-c.tombstoneGrace)}, time.Time.Compare),
+	}, time.Time.Compare)
 }
 
 // IsExpired reports whether the write is old enough to risk being fenced. Begin
@@ -147,7 +161,7 @@ func (w *Write) propose(ctx context.Context, keys []string) (values []Value, isP
 	}
 	isProposed = true
 	for index := range w.operations {
-		w.lastWriteTime = max(w.lastWriteTime, values[index].winnerTime)
+		w.lastWrite.merge(values[index].lastWrite)
 		isProposed = w.operations[index].Decide(values[index].getObservation()).Step == register.Send && isProposed
 	}
 	return values, isProposed, nil

@@ -60,6 +60,6 @@ func (o *Options) applyDefaults() {
 	o.DamageInterval = cmp.Or(o.DamageInterval, time.Second)
 	o.CollectInterval = cmp.Or(o.CollectInterval, 2*time.Second)
 	o.TakeoverDelay = cmp.Or(o.TakeoverDelay, 10*time.Second)
-	o.TombstoneGrace = cmp.Or(o.TombstoneGrace, 10*time.Second)
+	o.TombstoneGrace = cmp.Or(o.TombstoneGrace, replica.DefaultTombstoneGrace)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 }

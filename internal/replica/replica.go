@@ -7,11 +7,15 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/scheduler"
 )
+
+// DefaultTombstoneGrace is the default wait between the Confirm of a tombstone and its Purge.
+const DefaultTombstoneGrace = 10 * time.Second
 
 // Replica is one member's copy of the data. It reports and acknowledges only
 // durable state. Every request may be delayed, lost or delivered twice. Callers

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"plenum/internal/admin"
 	"plenum/test/harness"
 	"plenum/test/xfail"
 )
@@ -32,9 +33,10 @@ func closeWithoutFIN(t *testing.T, connection net.Conn) {
 	}
 }
 
-// startProxy returns a proxy that keeps using node, however slow it is.
+// startProxy returns a proxy that keeps using node, however slow it is. Its timer cannot overtake a descheduled thread, and
+// it marks writes for an hour after a pause.
 func startProxy(cluster *harness.Cluster, node *harness.Node) *harness.Proxy {
-	return cluster.StartProxy([]*harness.Node{node},
+	return cluster.StartProxy([]*harness.Node{node}, "    tune.bufsize", "    nbthread 1\n    tune.bufsize", "lt 5000", "lt 3600000",
 		"fall 2", "fall 100000", "timeout connect 200ms", "timeout connect 5m", "timeout http-request 10s", "timeout http-request 5m")
 }
 
@@ -143,6 +145,49 @@ func TestWriteThatWaitedInAPausedProxyReplacesNoLaterWrite(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, bucket.Get(t.Context(), "deleted").Status)
 	sendText(t, deleted, deletedRequest)
 	require.Equal(t, http.StatusOK, readStatus(t, deleted), "a retry")
+}
+
+func TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 1})
+	bucket := cluster.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	proxy := startProxy(cluster, cluster.Nodes[0])
+	time.Sleep(time.Second) // The proxy's timer starts.
+
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	time.Sleep(time.Second)
+	require.NoError(t, bucket.Put(t.Context(), "tile", nil))
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+	harness.WaitUntil(t, "the proxy has noticed that its accept queue is empty", func() bool {
+		connection, request := preparePut(t, proxy, "tile", 9)
+		sendText(t, connection, request)
+		return readStatus(t, connection) == http.StatusOK
+	})
+}
+
+func TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 1, Configure: func(node *harness.Node) {
+		node.Config.Repair.TombstoneGrace.Duration = 100 * time.Millisecond
+	}})
+	bucket := cluster.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	require.NoError(t, bucket.Put(t.Context(), "tile", nil))
+	proxy := startProxy(cluster, cluster.Nodes[0])
+	time.Sleep(time.Second) // The proxy's timer starts.
+
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	connection, request := preparePut(t, proxy, "tile", 9)
+	sendText(t, connection, request)
+	time.Sleep(time.Second)
+	require.NoError(t, bucket.Delete(t.Context(), "tile"))
+	cluster.WaitForStatus("the tombstone is purged", func(status, _ *admin.NodeStatus) bool {
+		return status.ObjectCount == 0 && status.TombstoneCount == 0
+	})
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+	require.Equal(t, http.StatusServiceUnavailable, readStatus(t, connection))
+	require.Equal(t, http.StatusNotFound, bucket.Get(t.Context(), "tile").Status)
 }
 
 func TestWriteThatIsLateAtTheProxyStaysAbandoned(t *testing.T) {

@@ -18,8 +18,8 @@ const (
 	minPauseDuration = 200 * time.Millisecond
 	// closeWaitDuration is how long a FIN may take to follow the last byte of a body.
 	closeWaitDuration = 50 * time.Millisecond
-	// delayedHeader marks a write that may have waited in a paused proxy, and has the start and the end of that pause in
-	// Unix milliseconds. The reset of an abandoned write follows its last byte
+	// delayedHeader marks a write that may have waited in a paused proxy, and has the start and the end of that pause and
+	// the current time, in Unix milliseconds by the proxy's clock. The reset of an abandoned write follows its last byte
 	// within proxyCloseWaitDuration, while that proxy works off its backlog.
 	delayedHeader          = "x-proxy-delayed"
 	proxyCloseWaitDuration = 500 * time.Millisecond

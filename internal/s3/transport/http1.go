@@ -43,6 +43,8 @@ type http1Call struct {
 	// probeBytes is what sendProbe has sent of the next response. With isHTTP10, that must be the final one.
 	probeBytes int
 	isHTTP10   bool
+	// isJavaExpectingContinue is the result of hasJavaExpectHeader.
+	isJavaExpectingContinue bool
 	// resetsOnClose means that sendProbe has set SO_LINGER to 0, until the response is written.
 	resetsOnClose bool
 
@@ -111,7 +113,7 @@ func hasBody(header *fasthttp.RequestHeader) bool {
 func (s *Server) beginCall(ctx *fasthttp.RequestCtx) *http1Call {
 	c := s.http1Calls.Get().(*http1Call)
 	c.connection, c.source, c.hasUnreadInput, c.bodyRequested, c.finished = ctx.Conn(), nil, false, nil, nil
-	c.probeBytes, c.isHTTP10 = 0, !ctx.Request.Header.IsHTTP11()
+	c.probeBytes, c.isHTTP10, c.isJavaExpectingContinue = 0, !ctx.Request.Header.IsHTTP11(), hasJavaExpectHeader(&ctx.Request.Header)
 	c.begin(getSocket(c.connection))
 	ctx.SetUserValue(callKey{}, c)
 	return c

@@ -1,7 +1,11 @@
 package transport
 
 import (
+	"bytes"
+	"strings"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 // The absence of a FIN or a reset proves nothing, because either can be lost or late. So a write needs an answer from
@@ -71,8 +75,11 @@ func (c *http1Call) sendProbe() (isSent bool) {
 		return false
 	}
 	if !c.resetsOnClose && !c.isProxied() {
-		// If this process dies, a FIN would make Chromium report the probes as a response with the status 200.
+		// If this process dies, a FIN would make a client report the probes as a response.
 		c.resetsOnClose = c.socket.tcp.SetLinger(0) == nil
+	}
+	if c.acceptsInterimResponse() && strings.HasPrefix(c.request.Headers.Get("user-agent"), "Mozilla/") {
+		return c.sendBrowserProbe()
 	}
 	for range probeSegmentCount {
 		next := " "
@@ -98,11 +105,29 @@ func (c *http1Call) getProbeText() string {
 	return continueLine
 }
 
-// requiresExactStatusLine identifies java.net.http.HttpClient with expectContinue by its capital C, which an application
-// cannot change. It takes any status line after the first 100 Continue for the final one and then hangs, and it reads
-// the status code at a fixed offset.
+// hasJavaExpectHeader identifies java.net.http.HttpClient with expectContinue by what an application cannot change: the
+// capital C, and Expect before Host. Guzzle has that spelling too, but libcurl sends Host first, and fails on urgent data.
+func hasJavaExpectHeader(header *fasthttp.RequestHeader) bool {
+	if string(header.Peek(fasthttp.HeaderExpect)) != "100-Continue" {
+		return false
+	}
+	beforeHost, _, hasHost := bytes.Cut(header.RawHeaders(), []byte("\nHost:"))
+	return hasHost && bytes.Contains(beforeHost, []byte("Expect:"))
+}
+
+// requiresExactStatusLine is true for Java's client, which takes any status line after the first 100 Continue for the
+// final one and then hangs, and reads the status code at a fixed offset.
 func (c *http1Call) requiresExactStatusLine() bool {
-	return !c.isProxied() && c.request.Headers.Get("expect") == "100-Continue"
+	return c.isJavaExpectingContinue && !c.isProxied()
+}
+
+// sendBrowserProbe leaves a status code of one or two digits at the end of each segment. If this process dies, a TCP proxy
+// turns the reset into a FIN, and Chromium reports 200 for a status line without a code, and after a whole 100 Continue.
+func (c *http1Call) sendBrowserProbe() (isSent bool) {
+	const firstLength = len(responseProtocol + " 1")
+	first := c.takeInterimRemainder() + continueLine[:firstLength]
+	c.probeBytes = firstLength + 1
+	return c.sendAhead(first) && c.sendAhead(continueLine[firstLength:c.probeBytes])
 }
 
 // finishProbes returns what the status line of the final response must begin with, which is never empty.
@@ -111,17 +136,24 @@ func (c *http1Call) finishProbes() string {
 		if !c.acceptsInterimResponse() {
 			return " "
 		}
-		c.finishInterimResponse()
+		c.sendAhead(c.takeInterimRemainder() + responseProtocol[:1]) // The stream must not end with a 100 Continue.
+		c.probeBytes = 1
 	}
 	return responseProtocol[c.probeBytes:]
 }
 
-// finishInterimResponse makes a 100 Continue of the probes, so that a whole response can follow. An HTTP/1.1 client
-// must ignore one that it does not expect (RFC 9110, section 15.2).
-func (c *http1Call) finishInterimResponse() {
+// takeInterimRemainder returns the text that makes a 100 Continue of the probes, so that a whole response can follow.
+// An HTTP/1.1 client must ignore one that it does not expect (RFC 9110, section 15.2).
+func (c *http1Call) takeInterimRemainder() (text string) {
 	if c.probeBytes > 0 {
-		c.sendAhead(continueLine[min(c.probeBytes, len(c.getProbeText())):] + "\r\n\r\n")
-		c.probeBytes = 0
+		text, c.probeBytes = continueLine[min(c.probeBytes, len(c.getProbeText())):]+"\r\n\r\n", 0
+	}
+	return text
+}
+
+func (c *http1Call) finishInterimResponse() {
+	if text := c.takeInterimRemainder(); text != "" {
+		c.sendAhead(text)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"syscall"
 	"testing"
@@ -40,6 +41,43 @@ func TestHTTP10RequestSucceedsAfterManyProbes(t *testing.T) {
 	require.Regexp(t, `^HTTP/1.1 +200 OK\r\n`, sendProbedRequest(t, "HTTP/1.0", ""))
 }
 
+// libcurl fails on urgent data, so all 60 bytes of the probes must be in the stream.
+func TestGuzzleGetsNoUrgentData(t *testing.T) {
+	t.Parallel()
+	require.Regexp(t, `^HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 100 Continue {39}\r\n\r\nHTTP/1.1 200 OK\r\n`,
+		sendProbedRequest(t, "HTTP/1.1", "Expect: 100-Continue\r\n"))
+}
+
+// prefixRecorder has in prefixes the whole output up to the end of each Write.
+type prefixRecorder struct {
+	net.Conn
+	prefixes []string
+	text     string
+}
+
+func (c *prefixRecorder) Write(data []byte) (int, error) {
+	c.text += string(data)
+	c.prefixes = append(c.prefixes, c.text)
+	return c.Conn.Write(data)
+}
+
+// Chromium reports 200 if the stream ends in a status line without a code, or in or after a 100 Continue.
+func TestBrowserProbesNeverEndLikeASuccess(t *testing.T) {
+	t.Parallel()
+	_, server := connectSockets(t)
+	c, connection := newHTTP1Call(server), &prefixRecorder{Conn: server}
+	c.connection, c.request.Headers = connection, sigv4.Fields{{Name: "user-agent", Value: "Mozilla/5.0"}}
+	for range 10 {
+		require.True(t, c.sendProbe())
+	}
+	c.finishProbes()
+	require.Len(t, connection.prefixes, 10*probeSegmentCount+1)
+	for _, prefix := range connection.prefixes {
+		require.Regexp(t, `^(HTTP/1.1 100 Continue\r\n\r\n)*(HTTP/1.1 10?|H)$`, prefix)
+	}
+	require.Regexp(t, `^(HTTP/1.1 100 Continue\r\n\r\n){30}HTTP/1.1 200 OK\r\n`, sendProbedRequest(t, "HTTP/1.1", "User-Agent: Mozilla/5.0\r\n"))
+}
+
 func checkJavaClientGetsOneContinue(t *testing.T, userAgent string) {
 	const earlyText = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1"
 	hasReadEarlyText := make(chan struct{})
@@ -60,8 +98,8 @@ func checkJavaClientGetsOneContinue(t *testing.T, userAgent string) {
 	client, err := tls.Dial("tcp", s.address, &tls.Config{InsecureSkipVerify: true})
 	require.NoError(t, err)
 	defer client.Close()
-	_, err = fmt.Fprintf(client, "PUT / HTTP/1.1\r\nHost: node\r\nConnection: close\r\nContent-Length: 1\r\n"+
-		"Expect: 100-Continue\r\nUser-Agent: %s\r\n\r\nx", userAgent)
+	_, err = fmt.Fprintf(client, "PUT / HTTP/1.1\r\nConnection: close\r\nContent-Length: 1\r\n"+
+		"Expect: 100-Continue\r\nHost: node\r\nUser-Agent: %s\r\n\r\nx", userAgent)
 	require.NoError(t, err)
 	start := make([]byte, len(earlyText))
 	_, err = io.ReadFull(client, start)
@@ -86,7 +124,7 @@ func TestUrgentProbeDetectsALostClose(t *testing.T) {
 	t.Parallel()
 	client, server := connectSockets(t)
 	c := newHTTP1Call(server)
-	c.request.Headers = sigv4.Fields{{Name: "expect", Value: "100-Continue"}}
+	c.isJavaExpectingContinue = true
 	c.probeBytes = len(responseProtocol) - probeSegmentCount
 	require.False(t, c.isClientDisconnected(allowWait))
 	require.NoError(t, packetloss.DropIncomingPackets(server.tcp))

@@ -12,13 +12,16 @@ import (
 // maxBufferedBodyBytes bounds the part of a body that the socket buffers between a client and this node hold.
 const maxBufferedBodyBytes = 32 << 20
 
+// maxProxyTransitDuration bounds the part of a proxy clock's lag that is taken for the time to connect to this node.
+const maxProxyTransitDuration = time.Second
+
 // proxyDelay is the zero value unless the request is a proxied write.
 type proxyDelay struct {
 	// waitStart is the earliest time at which the input that was read so far can have been waiting for this node.
 	waitStart, lastReadTime time.Time
 	// bufferedEndBytes is the offset in the body up to which it may have been sent before a stall of this node.
 	bufferedEndBytes int64
-	// The request may have waited in the proxy from proxyPauseStart to proxyPauseEnd, by the proxy's clock.
+	// The request may have waited in the proxy from proxyPauseStart to proxyPauseEnd.
 	proxyPauseStart, proxyPauseEnd time.Time
 }
 
@@ -35,11 +38,13 @@ func (c *call) trackProxyDelay() {
 		}
 	}
 	d.lastReadTime = d.waitStart
-	var start, end int64
+	var start, end, sendTime int64
 	if value := c.request.Headers.Get(delayedHeader); value != "" {
-		if _, err := fmt.Sscan(value, &start, &end); err == nil && start < end {
-			// The proxy also needs time to work off its backlog.
-			d.proxyPauseStart, d.proxyPauseEnd = time.UnixMilli(start), time.UnixMilli(end).Add(proxyCloseWaitDuration)
+		if _, err := fmt.Sscan(value, &start, &end, &sendTime); err == nil && start < end {
+			// The proxy's clock may be wrong, so only its differences count. It also needs time to work off its backlog.
+			maxTransitDuration := min(max(d.waitStart.Sub(time.UnixMilli(sendTime)), 0), maxProxyTransitDuration)
+			d.proxyPauseStart = d.waitStart.Add(time.Duration(start-sendTime)*time.Millisecond - maxTransitDuration)
+			d.proxyPauseEnd = c.startTime.Add(time.Duration(end-sendTime)*time.Millisecond + proxyCloseWaitDuration)
 		}
 	}
 }

@@ -1,11 +1,14 @@
 package transport
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/sigv4"
 )
 
 func TestOnlyAWaitInTheNodeDelaysAProxiedWrite(t *testing.T) {
@@ -33,5 +36,18 @@ func TestOnlyAWaitInTheNodeDelaysAProxiedWrite(t *testing.T) {
 
 		time.Sleep(minClientTimeout)
 		require.True(t, request.MayHaveTimedOutBefore(time.Now()), "a stall after the body")
+	})
+}
+
+func TestPauseOfAProxyWithAWrongClockDelaysAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, offset := range []time.Duration{-time.Hour, -3 * time.Second, 0, 3 * time.Second, time.Hour} {
+			c, proxyTime := &call{server: new(Server), startTime: time.Now()}, time.Now().Add(offset).UnixMilli()
+			c.request.Headers = sigv4.Fields{{Name: delayedHeader, Value: fmt.Sprint(proxyTime-3000, proxyTime-1000, proxyTime)}}
+			c.trackProxyDelay()
+			for age, expected := range map[time.Duration]bool{0: false, time.Second: true, 2800 * time.Millisecond: true, 4 * time.Second: false} {
+				require.Equal(t, expected, (&Request{call: c}).MayHaveTimedOutBefore(time.Now().Add(-age)), "offset %v, age %v", offset, age)
+			}
+		}
 	})
 }
