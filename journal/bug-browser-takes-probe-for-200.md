@@ -13,4 +13,4 @@ script then lost nothing in 40 kills.
 
 **Test.** `TestTruncatedStatusLineEndsWithAReset` in `internal/s3/transport`.
 
-**Cost.** Two system calls for each direct HTTP/1.1 write. A TCP tunnel that turns a reset into a FIN would defeat it; that was not tried.
+**Cost.** Two system calls for each direct HTTP/1.1 write. A TCP tunnel that turns a reset into a FIN [defeated it](bug-tcp-proxy-gives-browser-200.md).

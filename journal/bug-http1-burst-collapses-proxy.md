@@ -41,3 +41,5 @@ count connections, and have no timeouts. `TestBurstFailsNoReadBehindTheProxyWith
 
 **Cost.** With node TLS, two table lookups in the proxy for each object read. A queued read ignores its object's preferred node, and a large
 one may be read twice. At most 424 reads for each proxy wait for a node's headers in their first attempt.
+
+Later fixes [moved the queue](bug-queued-reads-hang-without-majority.md) and [bounded the pool](bug-idle-pool-exhausts-open-files.md).
