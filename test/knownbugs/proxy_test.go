@@ -178,9 +178,9 @@ func TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey(t *testing.T) {
 	time.Sleep(time.Second) // The proxy's timer starts.
 
 	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	time.Sleep(time.Second)
 	connection, request := preparePut(t, proxy, "tile", 9)
 	sendText(t, connection, request)
-	time.Sleep(time.Second)
 	require.NoError(t, bucket.Delete(t.Context(), "tile"))
 	cluster.WaitForStatus("the tombstone is purged", func(status, _ *admin.NodeStatus) bool {
 		return status.ObjectCount == 0 && status.TombstoneCount == 0
