@@ -159,7 +159,7 @@ func (s *Store) BeginIncarnation(incarnation uint64) error {
 // MergeFences implements replica.LocalRecovery.
 func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 	return s.update(func(t *transaction) error {
-		t.state.MergePeerFences(s.options.Member, minEpochs, clockFloor)
+		t.state.MergeFences(s.options.Member, minEpochs, clockFloor)
 		return nil
 	})
 }

@@ -58,19 +58,15 @@ func (m *MemberState) Code(c *wire.Codec) {
 	m.Scrub.Code(c)
 }
 
-// MergeFences raises the minimum epochs and the clock floor.
-func (m *MemberState) MergeFences(minEpochs *record.Epochs, clockFloor uint64) {
-	m.MinEpochs.Merge(minEpochs)
-	m.ClockFloor = max(m.ClockFloor, clockFloor)
-}
-
-// MergePeerFences is MergeFences. If minEpochs shows that an operator has vouched for a stale disk, the disk of member self becomes stale too.
-func (m *MemberState) MergePeerFences(self int, minEpochs *record.Epochs, clockFloor uint64) {
+// MergeFences raises the minimum epochs and the clock floor. If they show that an operator
+// has vouched for a stale disk, the disk of member self becomes stale too.
+func (m *MemberState) MergeFences(self int, minEpochs *record.Epochs, clockFloor uint64) {
 	if recovery.RevealsUndonePurge(&m.Gossip, &m.MinEpochs, minEpochs) {
 		// The minimum of self is still zero if no tombstone was ever purged.
 		m.DiskEpoch, m.MinEpochs[self] = record.Epoch{}, m.MinEpochs[self].Max(record.Epoch{Counter: 1})
 	}
-	m.MergeFences(minEpochs, clockFloor)
+	m.MinEpochs.Merge(minEpochs)
+	m.ClockFloor = max(m.ClockFloor, clockFloor)
 }
 
 // MergeGossip is recovery.State.MergeGossip. The resulting minimum epochs do not make this disk stale, because it has copied nothing yet.
