@@ -43,3 +43,4 @@ count connections, and have no timeouts. `TestBurstFailsNoReadBehindTheProxyWith
 one may be read twice. At most 424 reads for each proxy wait for a node's headers in their first attempt.
 
 Later fixes [moved the queue](bug-queued-reads-hang-without-majority.md) and [bounded the pool](bug-idle-pool-exhausts-open-files.md).
+With 20,000 open files, a burst of 8,000 connections gave thousands of 503s before and after those fixes; one of 4,600 gave none after them.
