@@ -27,6 +27,8 @@ type Caller struct {
 	// MayHaveTimedOutBefore, unless nil, reports whether the client may have given up before a time, although
 	// IsDisconnected is false. A write then fails like an abandoned one if its key was last written at that time.
 	MayHaveTimedOutBefore func(time.Time) bool
+	// StartTime is when this node began the request. Set it with MayHaveTimedOutBefore.
+	StartTime time.Time
 	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
 	IsOverwrite *bool
 	// SendsContentUnasked means that a refusal would not spare the transfer of the content. PutObject then reads

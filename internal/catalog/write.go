@@ -105,7 +105,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 		condition.IsSlow = w.awaitsContent
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
 		if err == nil {
-			write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime())
+			write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime(w.caller.StartTime))
 			w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		}
 		return err
@@ -116,7 +116,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 	}
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
 	if err == nil {
-		write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime())
+		write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime(w.caller.StartTime))
 		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		if w.isChecked {
 			w.quorumWrite = quorum.CheckedWrite{Write: write, Condition: *w.condition}

@@ -62,13 +62,14 @@ func (w *lastWrite) merge(other lastWrite) {
 }
 
 // GetLastWriteTime estimates when the latest of the records that the write would replace got its version.
-// A key without a record counts as deleted at the latest time from which a tombstone may have been purged.
-func (p *pendingCommit) GetLastWriteTime() time.Time {
+// A key without a record counts as deleted at the latest time from which a tombstone may have been purged before
+// requestStart. A later bound would refuse every slow write of a new key while any other key is deleted.
+func (p *pendingCommit) GetLastWriteTime(requestStart time.Time) time.Time {
 	c := p.coordinator
 	wallTime := c.now()
 	return slices.MaxFunc([]time.Time{
 		c.clockHistory.estimateTime(p.lastWrite.winnerTime, wallTime),
-		slices.MinFunc([]time.Time{c.clockHistory.estimateTime(p.lastWrite.clockFloor, wallTime), time.Now().Add(-c.tombstoneGrace)}, time.Time.Compare),
+		slices.MinFunc([]time.Time{c.clockHistory.estimateTime(p.lastWrite.clockFloor, wallTime), requestStart.Add(-c.tombstoneGrace)}, time.Time.Compare),
 	}, time.Time.Compare)
 }
 

@@ -74,6 +74,7 @@ func (x *exchange) reset(request *transport.Request) {
 		reservation: s.budget.NewReservation(request.QueuedBytes),
 		status:      http.StatusOK, responseHeaders: x.responseHeaders[:0],
 	}
+	x.caller.StartTime = x.startTime
 }
 
 // HandleRequest implements transport.Handler.

@@ -3,9 +3,14 @@ package knownbugs_test
 import (
 	"bufio"
 	"bytes"
+	"context"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -188,6 +193,109 @@ func TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey(t *testing.T) {
 	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
 	require.Equal(t, http.StatusServiceUnavailable, readStatus(t, connection))
 	require.Equal(t, http.StatusNotFound, bucket.Get(t.Context(), "tile").Status)
+}
+
+func TestSlowWriteOfANewKeySucceedsAfterThePurgeOfAnotherKey(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 1, Configure: func(node *harness.Node) {
+		node.Config.Repair.TombstoneGrace.Duration = 100 * time.Millisecond
+	}})
+	node, bucket := cluster.Nodes[0], cluster.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	// The node sends 100 Continue once it has begun the request, and before the last query of a large body.
+	unused, request := preparePut(t, startProxy(cluster, node), "tile", 16<<20)
+	unused.Close()
+	headers, body, _ := bytes.Cut(request, []byte("\r\n\r\n"))
+	connection, err := net.Dial("tcp", node.Config.S3.Listen)
+	require.NoError(t, err)
+	defer connection.Close()
+	sendText(t, connection, fmt.Appendf(nil, "%s\r\nX-Forwarded-For: 127.0.0.1\r\nExpect: 100-continue\r\n\r\n", headers))
+	require.Equal(t, http.StatusContinue, readStatus(t, connection))
+	purgeContext, signalPurge := context.WithCancel(t.Context())
+	defer signalPurge()
+	go func() {
+		for chunk := range slices.Chunk(body, 64<<10) { // Each chunk restarts the node's transfer timeout.
+			_, _ = connection.Write(chunk) // readStatus reports a failure.
+			if purgeContext.Err() == nil {
+				time.Sleep(time.Second)
+			}
+		}
+	}()
+
+	node.Pause() // Afterwards the whole request counts as waiting.
+	time.Sleep(time.Second)
+	node.Signal(syscall.SIGCONT)
+	cluster.WaitUntil("a PUT is acknowledged", func() bool { return bucket.Put(t.Context(), "other", nil) == nil })
+	require.NoError(t, bucket.Delete(t.Context(), "other"))
+	cluster.WaitForStatus("the tombstone is purged", func(status, _ *admin.NodeStatus) bool {
+		return status.ObjectCount == 0 && status.TombstoneCount == 0
+	})
+	signalPurge()
+	require.Equal(t, http.StatusOK, readStatus(t, connection))
+}
+
+// startConnectionLoad keeps clientCount clients opening one connection to proxy after another, until the test ends.
+func startConnectionLoad(t *testing.T, proxy *harness.Proxy, clientCount int) {
+	var clients sync.WaitGroup
+	t.Cleanup(clients.Wait)
+	for range clientCount {
+		clients.Go(func() {
+			for t.Context().Err() == nil {
+				if connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", proxy.Address); err == nil {
+					stop := context.AfterFunc(t.Context(), func() { connection.Close() })
+					_, _ = io.WriteString(connection, "invalid\r\n\r\n") // The proxy itself responds and closes.
+					_, _ = io.Copy(io.Discard, connection) // Only the load matters.
+					stop()
+					connection.Close()
+				}
+			}
+		})
+	}
+}
+
+// startBusyProxy returns a proxy that accepts far more than 160 connections a second, and a bucket that bypasses it.
+func startBusyProxy(t *testing.T) (*harness.Proxy, harness.Bucket) {
+	cluster := harness.NewCluster(t, harness.Options{Size: 1})
+	bucket := cluster.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	proxy := startProxy(cluster, cluster.Nodes[0])
+	startConnectionLoad(t, proxy, 3)
+	time.Sleep(time.Second) // The proxy's timer starts.
+	return proxy, bucket
+}
+
+func TestOverwriteSucceedsAfterAPauseOfABusyProxy(t *testing.T) {
+	t.Parallel()
+	proxy, bucket := startBusyProxy(t)
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	time.Sleep(time.Second)
+	require.NoError(t, bucket.Put(t.Context(), "tile", nil))
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+	time.Sleep(time.Second)
+	connection, request := preparePut(t, proxy, "tile", 9)
+	sendText(t, connection, request)
+	status := readStatus(t, connection)
+	xfail.AllowFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
+}
+
+// This fails if the pause stops the proxy within a polling loop that still has to accept connections.
+func TestWriteThatWaitedInABusyPausedProxyReplacesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	proxy, bucket := startBusyProxy(t)
+	status := http.StatusServiceUnavailable
+	for round := 0; round < 4 && status == http.StatusServiceUnavailable; round++ {
+		time.Sleep(200 * time.Millisecond)
+		require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+		time.Sleep(10 * time.Millisecond)
+		connection, request := preparePut(t, proxy, "tile", 9)
+		sendText(t, connection, request)
+		time.Sleep(600 * time.Millisecond)
+		require.NoError(t, bucket.Delete(t.Context(), "tile"))
+		time.Sleep(600 * time.Millisecond) // This exceeds the node's allowance for the proxy's backlog.
+		require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+		status = readStatus(t, connection)
+	}
+	xfail.AllowFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusServiceUnavailable, status) })
 }
 
 func TestWriteThatIsLateAtTheProxyStaysAbandoned(t *testing.T) {

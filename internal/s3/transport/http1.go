@@ -45,6 +45,8 @@ type http1Call struct {
 	isHTTP10   bool
 	// isJavaExpectingContinue is the result of hasJavaExpectHeader.
 	isJavaExpectingContinue bool
+	// isUndici is the result of hasUndiciHeaders.
+	isUndici bool
 	// resetsOnClose means that sendProbe has set SO_LINGER to 0, until the response is written.
 	resetsOnClose bool
 
@@ -114,6 +116,7 @@ func (s *Server) beginCall(ctx *fasthttp.RequestCtx) *http1Call {
 	c := s.http1Calls.Get().(*http1Call)
 	c.connection, c.source, c.hasUnreadInput, c.bodyRequested, c.finished = ctx.Conn(), nil, false, nil, nil
 	c.probeBytes, c.isHTTP10, c.isJavaExpectingContinue = 0, !ctx.Request.Header.IsHTTP11(), hasJavaExpectHeader(&ctx.Request.Header)
+	c.isUndici = hasUndiciHeaders(&ctx.Request.Header)
 	c.begin(getSocket(c.connection))
 	ctx.SetUserValue(callKey{}, c)
 	return c

@@ -22,6 +22,8 @@ const (
 	// Probes send getProbeText, and then spaces up to maxProbeBytes.
 	continueLine  = responseProtocol + " 100 Continue"
 	maxProbeBytes = 2 << 10
+	// processingLine replaces continueLine for undici.
+	processingLine = responseProtocol + " 102 Processing"
 	// probeSegmentCount segments make a client acknowledge at once. One would wait for its delayed ACK.
 	probeSegmentCount = 2
 	// HTTP/2 clients send the acknowledgement of a PING ahead of their queued resets. The second one follows them.
@@ -78,7 +80,7 @@ func (c *http1Call) sendProbe() (isSent bool) {
 		// If this process dies, a FIN would make a client report the probes as a response.
 		c.resetsOnClose = c.socket.tcp.SetLinger(0) == nil
 	}
-	if c.acceptsInterimResponse() && strings.HasPrefix(c.request.Headers.Get("user-agent"), "Mozilla/") {
+	if c.acceptsInterimResponse() && c.isBrowser() {
 		return c.sendBrowserProbe()
 	}
 	for range probeSegmentCount {
@@ -102,7 +104,29 @@ func (c *http1Call) getProbeText() string {
 	if !c.acceptsInterimResponse() {
 		return responseProtocol
 	}
+	return c.getInterimLine()
+}
+
+// getInterimLine returns the status line of an unsolicited interim response. Undici closes the connection on the status
+// 100, whereas Python's http.client takes any other for the final one.
+func (c *http1Call) getInterimLine() string {
+	if c.isUndici {
+		return processingLine
+	}
 	return continueLine
+}
+
+// hasUndiciHeaders identifies the client behind Node's fetch by what an application cannot change: its first two
+// headers are host and connection, in lower case.
+func hasUndiciHeaders(header *fasthttp.RequestHeader) bool {
+	firstLine, remainder, _ := bytes.Cut(header.RawHeaders(), []byte("\n"))
+	return bytes.HasPrefix(firstLine, []byte("host: ")) && bytes.HasPrefix(remainder, []byte("connection: "))
+}
+
+// isBrowser requires Origin, which a browser sends with every write, because other clients copy its User-Agent.
+func (c *http1Call) isBrowser() bool {
+	return strings.HasPrefix(c.request.Headers.Get("user-agent"), "Mozilla/") && c.request.Headers.Get("origin") != "" &&
+		!c.isJavaExpectingContinue && !c.isUndici
 }
 
 // hasJavaExpectHeader identifies java.net.http.HttpClient with expectContinue by what an application cannot change: the
@@ -142,11 +166,11 @@ func (c *http1Call) finishProbes() string {
 	return responseProtocol[c.probeBytes:]
 }
 
-// takeInterimRemainder returns the text that makes a 100 Continue of the probes, so that a whole response can follow.
+// takeInterimRemainder returns the text that makes an interim response of the probes, so that a whole response can follow.
 // An HTTP/1.1 client must ignore one that it does not expect (RFC 9110, section 15.2).
 func (c *http1Call) takeInterimRemainder() (text string) {
 	if c.probeBytes > 0 {
-		text, c.probeBytes = continueLine[min(c.probeBytes, len(c.getProbeText())):]+"\r\n\r\n", 0
+		text, c.probeBytes = c.getInterimLine()[min(c.probeBytes, len(c.getProbeText())):]+"\r\n\r\n", 0
 	}
 	return text
 }

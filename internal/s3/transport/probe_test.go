@@ -17,6 +17,10 @@ import (
 
 // sendProbedRequest returns all bytes that answer a PUT with 30 probes. Each line of headers ends with CRLF.
 func sendProbedRequest(t *testing.T, protocol, headers string) string {
+	return sendProbedText(t, fmt.Sprintf("PUT / %s\r\nHost: node\r\nConnection: close\r\nContent-Length: 1\r\n%s\r\nx", protocol, headers))
+}
+
+func sendProbedText(t *testing.T, requestText string) string {
 	s := startTLSServerWithHandler(t, handlerFunc(func(request *Request) Response {
 		_, _ = io.ReadAll(request.Body)
 		for range 30 {
@@ -29,7 +33,7 @@ func sendProbedRequest(t *testing.T, protocol, headers string) string {
 	client, err := tls.Dial("tcp", s.address, &tls.Config{InsecureSkipVerify: true})
 	require.NoError(t, err)
 	defer client.Close()
-	_, err = fmt.Fprintf(client, "PUT / %s\r\nHost: node\r\nConnection: close\r\nContent-Length: 1\r\n%s\r\nx", protocol, headers)
+	_, err = io.WriteString(client, requestText)
 	require.NoError(t, err)
 	response, err := io.ReadAll(client)
 	require.NoError(t, err)
@@ -66,7 +70,7 @@ func TestBrowserProbesNeverEndLikeASuccess(t *testing.T) {
 	t.Parallel()
 	_, server := connectSockets(t)
 	c, connection := newHTTP1Call(server), &prefixRecorder{Conn: server}
-	c.connection, c.request.Headers = connection, sigv4.Fields{{Name: "user-agent", Value: "Mozilla/5.0"}}
+	c.connection, c.request.Headers = connection, sigv4.Fields{{Name: "user-agent", Value: "Mozilla/5.0"}, {Name: "origin", Value: "null"}}
 	for range 10 {
 		require.True(t, c.sendProbe())
 	}
@@ -75,7 +79,20 @@ func TestBrowserProbesNeverEndLikeASuccess(t *testing.T) {
 	for _, prefix := range connection.prefixes {
 		require.Regexp(t, `^(HTTP/1.1 100 Continue\r\n\r\n)*(HTTP/1.1 10?|H)$`, prefix)
 	}
-	require.Regexp(t, `^(HTTP/1.1 100 Continue\r\n\r\n){30}HTTP/1.1 200 OK\r\n`, sendProbedRequest(t, "HTTP/1.1", "User-Agent: Mozilla/5.0\r\n"))
+	require.Regexp(t, `^(HTTP/1.1 100 Continue\r\n\r\n){30}HTTP/1.1 200 OK\r\n`, sendProbedRequest(t, "HTTP/1.1", "User-Agent: Mozilla/5.0\r\nOrigin: null\r\n"))
+}
+
+func TestMozillaUserAgentWithoutOriginGetsTheDefaultProbes(t *testing.T) {
+	t.Parallel()
+	require.Regexp(t, `^HTTP/1.1 100 Continue {39}\r\n\r\nHTTP/1.1 200 OK\r\n`, sendProbedRequest(t, "HTTP/1.1", "User-Agent: Mozilla/5.0\r\n"))
+}
+
+func TestUndiciGetsNoStatus100(t *testing.T) {
+	t.Parallel()
+	for _, headers := range []string{"", "user-agent: Mozilla/5.0\r\norigin: null\r\n"} {
+		require.Regexp(t, `^HTTP/1.1 102 Processing {37}\r\n\r\nHTTP/1.1 200 OK\r\n`,
+			sendProbedText(t, "PUT / HTTP/1.1\r\nhost: node\r\nconnection: close\r\ncontent-length: 1\r\n"+headers+"\r\nx"))
+	}
 }
 
 func checkJavaClientGetsOneContinue(t *testing.T, userAgent string) {
@@ -118,6 +135,11 @@ func TestJavaClientGetsOneContinue(t *testing.T) {
 func TestJavaClientWithCustomUserAgentGetsOneContinue(t *testing.T) {
 	t.Parallel()
 	checkJavaClientGetsOneContinue(t, "uploader")
+}
+
+func TestJavaClientWithBrowserHeadersGetsOneContinue(t *testing.T) {
+	t.Parallel()
+	checkJavaClientGetsOneContinue(t, "Mozilla/5.0\r\nOrigin: null")
 }
 
 func TestUrgentProbeDetectsALostClose(t *testing.T) {

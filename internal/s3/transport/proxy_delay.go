@@ -41,6 +41,7 @@ func (c *call) trackProxyDelay() {
 	var start, end, sendTime int64
 	if value := c.request.Headers.Get(delayedHeader); value != "" {
 		if _, err := fmt.Sscan(value, &start, &end, &sendTime); err == nil && start < end {
+			sendTime = max(sendTime, end) // A thread of the proxy may still have its cached time from before the pause.
 			// The proxy's clock may be wrong, so only its differences count. It also needs time to work off its backlog.
 			maxTransitDuration := min(max(d.waitStart.Sub(time.UnixMilli(sendTime)), 0), maxProxyTransitDuration)
 			d.proxyPauseStart = d.waitStart.Add(time.Duration(start-sendTime)*time.Millisecond - maxTransitDuration)

@@ -51,3 +51,12 @@ func TestPauseOfAProxyWithAWrongClockDelaysAWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestSendTimeFromBeforeThePauseOfAProxyDelaysAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, proxyTime := &call{server: new(Server), startTime: time.Now()}, time.Now().UnixMilli()
+		c.request.Headers = sigv4.Fields{{Name: delayedHeader, Value: fmt.Sprint(proxyTime-3000, proxyTime, proxyTime-2900)}}
+		c.trackProxyDelay()
+		require.True(t, (&Request{call: c}).MayHaveTimedOutBefore(time.Now().Add(-2*time.Second)))
+	})
+}
