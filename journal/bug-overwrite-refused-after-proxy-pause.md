@@ -14,5 +14,6 @@ between two punctual ticks of its timer show that the queue was empty, and no la
 **Test.** `TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy` in `test/knownbugs`.
 
 **Cost.** Two variables for each connection. A proxy that steadily accepts over 160 connections a second sees no empty queue, and still refuses
-such an overwrite for 5 s. If a single thread of the proxy stalls for over 100 ms after the pause, with a connection that is accepted but not
+such an overwrite for 5 s (`TestOverwriteSucceedsAfterAPauseOfABusyProxy`, allowed to fail).
+If a single thread of the proxy stalls for over 100 ms after the pause, with a connection that is accepted but not
 yet counted, that write is not protected.

@@ -5,7 +5,7 @@
 **Cause.** The [check for a later write](bug-lost-close-behind-proxy.md) took a key without a record for one that was never written.
 
 **Fix.** Such a key counts as deleted at the latest time from which a tombstone may have been purged: the clock floor, but at least
-`repair.tombstone_grace` ago.
+`repair.tombstone_grace` [before the node began the request](bug-slow-copy-refused-after-any-delete.md).
 
 **Test.** `TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey` in `test/knownbugs`, and
 `TestKeyWithoutARecordCountsAsDeletedWhenAPurgedTombstoneMayHaveBeen` in `internal/quorum`.

@@ -4,7 +4,7 @@
 
 **Cause.** The proxy turns the [reset](bug-browser-takes-probe-for-200.md) into a FIN, after which Chromium parses the probes as a response.
 
-**Fix.** For a `User-Agent` that begins with `Mozilla/`, each segment of a probe ends in `HTTP/1.1 1` or `HTTP/1.1 10`, which is no success.
+**Fix.** For a `User-Agent` that begins with `Mozilla/` ([and an `Origin`](bug-mozilla-user-agent-fails-writes.md)), each segment of a probe ends in `HTTP/1.1 1` or `HTTP/1.1 10`, which is no success.
 The next probe or the response completes a `100 Continue`. Before the response, the segment ends in its `H`.
 
 **Test.** `TestBrowserProbesNeverEndLikeASuccess` in `internal/s3/transport`.

@@ -244,7 +244,7 @@ func startConnectionLoad(t *testing.T, proxy *harness.Proxy, clientCount int) {
 				if connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", proxy.Address); err == nil {
 					stop := context.AfterFunc(t.Context(), func() { connection.Close() })
 					_, _ = io.WriteString(connection, "invalid\r\n\r\n") // The proxy itself responds and closes.
-					_, _ = io.Copy(io.Discard, connection) // Only the load matters.
+					_, _ = io.Copy(io.Discard, connection)               // Only the load matters.
 					stop()
 					connection.Close()
 				}

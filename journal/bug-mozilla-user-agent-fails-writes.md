@@ -1,0 +1,12 @@
+# With a `Mozilla/` User-Agent, every write of Node's fetch failed, and Java's with `expectContinue` hung
+
+**Found by** an independent model tester. The writes were stored. No release had this bug.
+
+**Cause.** The User-Agent alone selected the [probes for browsers](bug-tcp-proxy-gives-browser-200.md), each of which is a `100 Continue`.
+
+**Fix.** They also require `Origin`, which a browser sends with every write, and are never sent to those two clients.
+
+**Test.** `TestMozillaUserAgentWithoutOriginGetsTheDefaultProbes`, `TestJavaClientWithBrowserHeadersGetsOneContinue` and
+`TestUndiciGetsNoStatus100` in `internal/s3/transport`.
+
+**Cost.** One more header lookup for each probe of such a client.
