@@ -15,6 +15,7 @@ import (
 
 	"plenum/internal/atomicfile"
 	"plenum/internal/config"
+	"plenum/internal/store"
 	"plenum/internal/store/filesystem"
 )
 
@@ -33,15 +34,24 @@ type guardedDirectory struct {
 	recordName string
 	// actions are what the operator can do about a missing mount, besides deleting the record.
 	actions string
+	// isNested means that the record of an ancestor covers path, unless path is a mount point itself.
+	isNested bool
 }
 
-// checkDataMount is checkMount for the data directory.
+// checkDataMount is checkMount for the data directory, and for the default body directory in it.
 func checkDataMount(settings *config.Config, logger *slog.Logger) error {
 	directory := guardedDirectory{
 		label: "storage.data_directory", path: settings.Storage.DataDirectory, recordName: settings.Name + ".mount",
 		actions: "mount the disk",
 	}
 	if err := directory.checkMount(settings.StateDirectory, logger); err != nil || settings.StateDirectory == "" {
+		return err
+	}
+	bodyDirectory := guardedDirectory{
+		label: "the body directory", path: filepath.Join(directory.path, store.DefaultBodyDirectoryName),
+		recordName: settings.Name + ".bodies.mount", actions: directory.actions, isNested: true,
+	}
+	if err := bodyDirectory.checkMount(settings.StateDirectory, logger); err != nil {
 		return err
 	}
 	if _, err := os.Stat(directory.path); errors.Is(err, fs.ErrNotExist) && findMountPoint(directory.path) == "/" {
@@ -121,7 +131,7 @@ func (d guardedDirectory) checkMount(stateDirectory string, logger *slog.Logger)
 			recorded.MountPoint, d.label, d.path, current.MountPoint, d.actions, path)
 	}
 	// A record on the data's own file system would disappear with it.
-	if recorded == current || getDevice(stateDirectory) == getDevice(d.path) {
+	if recorded == current || getDevice(stateDirectory) == getDevice(d.path) || d.isNested && current.MountPoint != d.path {
 		return nil
 	}
 	data, err := json.Marshal(current)

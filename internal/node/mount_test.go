@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/admin"
 	"plenum/internal/config"
+	"plenum/internal/store"
 
 	"github.com/stretchr/testify/require"
 )
@@ -65,6 +66,19 @@ func TestNodeRefusesEmptyMountPointAndRefillsEmptyDisk(t *testing.T) {
 	require.NoError(t, os.Remove(recordPath))
 	restartAndRecover()
 	require.NoFileExists(t, recordPath)
+}
+
+func TestNodeRefusesEmptyMountPointAtTheDefaultBodyDirectory(t *testing.T) {
+	nodes := newCluster(t, 1)
+	node := nodes[0]
+	node.settings.StateDirectory = t.TempDir()
+	mountPoint := filepath.Join(node.settings.Storage.DataDirectory, store.DefaultBodyDirectoryName)
+	require.NoError(t, os.MkdirAll(mountPoint, 0o700))
+	mountEmptyDisk(t, mountPoint)
+	startNodes(nodes)
+	require.NoError(t, node.stop())
+	unmountDisk(t, mountPoint)
+	require.ErrorContains(t, runRefused(t, node.settings), "no disk is mounted at "+mountPoint)
 }
 
 func TestNodeStartsWithoutWritingPIDFileOrMountRecord(t *testing.T) {

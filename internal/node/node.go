@@ -137,7 +137,7 @@ func (n *node) run(ctx context.Context) (err error) {
 func (n *node) openOrKeepStore() error {
 	err := checkDataMount(n.settings, n.logger)
 	if err == nil {
-		n.store, err = openStore(n.settings, n.logger, n.scheduler)
+		n.store, err = openStore(n.settings, n.logger, n.scheduler, n.stoppedStore != nil)
 	}
 	if err == nil || n.stoppedStore == nil {
 		return err
@@ -153,10 +153,10 @@ func (n *node) mustReopenStore() bool {
 
 // OpenStore opens a node's store with its witness. It fails while the node runs.
 func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, error) {
-	return openStore(settings, logger, nil)
+	return openStore(settings, logger, nil, false)
 }
 
-func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *scheduler.Scheduler) (*store.Store, error) {
+func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *scheduler.Scheduler, isReopening bool) (*store.Store, error) {
 	descriptors, err := getDescriptorBudget(len(settings.Members))
 	if err != nil {
 		return nil, err
@@ -170,19 +170,20 @@ func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *sche
 		return nil, err
 	}
 	return store.Open(store.Options{
-		Now:             now,
-		AbridgeMetadata: catalog.AbridgeMetadata,
-		Scheduler:       nodeScheduler,
-		Directory:       settings.Storage.DataDirectory,
-		BodyDirectories: settings.Storage.BodyDirectories,
-		Witness:         witness,
-		ClusterID:       settings.Cluster.ID,
-		Member:          settings.GetMemberIndex(),
-		MemberCount:     len(settings.Members),
-		CacheBytes:      settings.Storage.IndexCacheSize.Bytes,
-		TileCacheBytes:  settings.GetTileCacheBytes(),
-		MaxOpenFiles:    descriptors.storeFiles,
-		Logger:          logger,
+		Now:              now,
+		AbridgeMetadata:  catalog.AbridgeMetadata,
+		Scheduler:        nodeScheduler,
+		Directory:        settings.Storage.DataDirectory,
+		BodyDirectories:  settings.Storage.BodyDirectories,
+		MayLackBodyDisks: isReopening,
+		Witness:          witness,
+		ClusterID:        settings.Cluster.ID,
+		Member:           settings.GetMemberIndex(),
+		MemberCount:      len(settings.Members),
+		CacheBytes:       settings.Storage.IndexCacheSize.Bytes,
+		TileCacheBytes:   settings.GetTileCacheBytes(),
+		MaxOpenFiles:     descriptors.storeFiles,
+		Logger:           logger,
 	})
 }
 

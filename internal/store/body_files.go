@@ -52,6 +52,7 @@ func (s *Store) createFileSets() {
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories, ReservedDirectories: reservedDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
 		GenerationDirectory: o.Directory, SaveSequenceLimit: s.saveSequenceLimit, GetPieceBytes: s.readQueues.getWritePieceBytes,
+		OnLateMount: func() { lifecycle.Notify(s.blobCheckDue) }, MayLackDisks: o.MayLackBodyDisks,
 	})
 }
 
@@ -165,7 +166,7 @@ func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
 		inode := getInode()
 		s.lifecycle.LogFailure("body disk check", d.checkJob.RunStep(func() error { return s.checkBodyDisk(d) }))
 		for remaining := s.options.CheckInterval; remaining > 0 && getInode() == inode; remaining -= pollInterval {
-			if s.lifecycle.Sleep(s.running, min(pollInterval, remaining)) != nil {
+			if s.lifecycle.Sleep(s.running, min(pollInterval, remaining)) != nil || d == s.bodyDirectories[0] && s.checkLogInodes() != nil {
 				return
 			} else if s.bodies.IsRemountDue(d.path) {
 				break
@@ -176,7 +177,7 @@ func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
 
 func (s *Store) checkBodyDisk(d *bodyDirectory) error {
 	// The default directory changes with the data directory, so an idle store notices that replacement here.
-	if d == s.bodyDirectories[0] && s.checkLogDirectory() != nil {
+	if d == s.bodyDirectories[0] && s.checkLogInodes() != nil {
 		return s.Err()
 	}
 	mountCount := s.bodies.GetMountCount()

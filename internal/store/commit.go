@@ -203,7 +203,7 @@ func (s *Store) commitGroup(group []*commitRequest) error {
 		earlierSyncTime := s.log.GetCounters().SyncTime
 		err := s.index.PrepareDuring(&t.Frame, func() error {
 			err := s.log.Append(end, &t.Frame, &t.buffer)
-			return cmp.Or(s.checkLogDirectory(), err)
+			return cmp.Or(s.checkLogInodes(), err)
 		})
 		if err != nil {
 			return err

@@ -31,6 +31,9 @@ const (
 	bodyDisksName = "BODY-DISKS"
 )
 
+// DefaultBodyDirectoryName is the subdirectory of a data directory that takes bodies without Options.BodyDirectories.
+const DefaultBodyDirectoryName = bodiesName
+
 // directoryNames has the subdirectories of a data directory, and then the directory itself.
 var directoryNames = []string{
 	commitlog.DirectoryName, blobs.DirectoryName, bodiesName, keyindex.DirectoryName, datadir.SparesName, "",
@@ -94,23 +97,27 @@ func (s *Store) prepareDirectory() error {
 	return nil
 }
 
-// replacedDirectoryError matches ErrReopen.
-type replacedDirectoryError struct{ path string }
+// replacedLogError matches ErrReopen.
+type replacedLogError struct{ path string }
 
-func (e replacedDirectoryError) Error() string {
-	return e.path + " has been replaced with another directory"
+func (e replacedLogError) Error() string {
+	return e.path + " has been replaced while it was open"
 }
 
-func (replacedDirectoryError) Is(target error) bool { return target == ErrReopen }
+func (replacedLogError) Is(target error) bool { return target == ErrReopen }
 
-// checkLogDirectory stops the store if the next Open would read another log than the open one, such as its copy.
+// checkLogInodes stops the store if the next Open would read another log than the open one, such as its copy.
 // It keeps the witness, which tells that Open whether the copy has all acknowledged commits.
-func (s *Store) checkLogDirectory() error {
+func (s *Store) checkLogInodes() error {
 	path := s.directory.GetPath(commitlog.DirectoryName)
-	if !filesystem.IsDirectoryReplaced(s.options.FS, path, s.logInode) {
-		return nil
+	if !filesystem.IsReplaced(s.options.FS, path, s.logInode) {
+		segment := s.log.GetOpenSegment()
+		if segment == nil || !filesystem.IsReplaced(s.options.FS, segment.Path, segment.Inode) {
+			return nil
+		}
+		path = segment.Path
 	}
-	s.lifecycle.Stop(replacedDirectoryError{path})
+	s.lifecycle.Stop(replacedLogError{path})
 	return s.Err()
 }
 

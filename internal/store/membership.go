@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"plenum/internal/record"
 	"plenum/internal/recovery"
@@ -33,8 +34,9 @@ func (m *votingState) findVotingBlocker(self int) string {
 // getHeaderSince returns the header for an operation that ran from before until now.
 func (s *Store) getHeaderSince(before *votingState) replica.Header {
 	m := s.votingState.Load()
+	hasFailed := s.lifecycle.GetFailure() != nil || s.running.Err() != nil && errors.Is(s.Err(), ErrReopen)
 	return replica.Header{
-		Voting: before.voting && m.voting && s.lifecycle.GetFailure() == nil, Stale: before.stale || m.stale,
+		Voting: before.voting && m.voting && !hasFailed, Stale: before.stale || m.stale,
 		Incarnation: before.Incarnation, DiskEpoch: before.DiskEpoch,
 		Incarnations: m.observed, ClockFloor: m.ClockFloor, Clock: s.clock.Get(),
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	// BodyDirectories hold the large bodies, one directory for each disk. The store never
 	// creates them. The default is one directory in Directory.
 	BodyDirectories []string
+	// MayLackBodyDisks lets Open succeed while all body disks are missing, a state in which a running store continues.
+	MayLackBodyDisks bool
 	// CacheBytes is the size of the index's block cache, memtables included.
 	// Default 1 GiB.
 	CacheBytes int64

@@ -40,6 +40,21 @@ func (s *Set) identifyDefaultDirectory() error {
 	return nil
 }
 
+// acceptDefaultReplacement precedes a mount of DefaultDiskNumber with another inode than the last. It returns errEmpty
+// unless names, the directory's entries, show a copy of the disk or a new disk: a later mount would hide bodies in a mount point.
+func (s *Set) acceptDefaultReplacement(names []string) error {
+	if slices.Contains(names, NewDiskName) {
+		return filesystem.RemoveFile(s.options.FS, s.options.FS.PathJoin(s.options.DefaultDirectory, NewDiskName))
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	isReferenced := func(sequence uint32) bool { return s.isReferencedLocked(DefaultDiskNumber, sequence) }
+	if slices.Contains(names, generationName) || slices.ContainsFunc(parseSequences(names), isReferenced) {
+		return nil
+	}
+	return errEmpty
+}
+
 func (s *Set) isReferencedLocked(diskNumber, sequence uint32) bool {
 	f := s.files[makeFileID(diskNumber, sequence)]
 	return f != nil && f.usage.RecordCount > 0

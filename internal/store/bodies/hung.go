@@ -176,6 +176,12 @@ func (s *Set) mountAtStart(r *directory, options mountOptions) error {
 		}
 	}
 	s.options.Logger.Error("a body directory is not usable", "path", r.path, "error", errHung)
+	if s.options.OnLateMount != nil {
+		s.goroutines.Go(func() {
+			<-result
+			s.options.OnLateMount()
+		})
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if r.disk == nil {

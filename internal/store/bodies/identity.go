@@ -73,11 +73,25 @@ func (s *Set) readIdentity(path string) (diskNumber uint32, err error) {
 
 // confirmDisk precedes each change to a directory, which may no longer have its disk.
 func (s *Set) confirmDisk(d *disk, path string) error {
+	if err := s.confirmInode(d, path); err != nil {
+		return err
+	}
 	number, err := s.readDiskNumber(path)
 	if err == nil && number != d.number {
 		err = fmt.Errorf("%s has body disk %d instead of %d", path, number, d.number)
 	}
 	return err
+}
+
+// confirmInode returns errLeft if path no longer leads to the directory in which d was mounted.
+func (s *Set) confirmInode(d *disk, path string) error {
+	s.mutex.RLock()
+	inode := d.inode
+	s.mutex.RUnlock()
+	if filesystem.IsRemovedOrReplaced(s.options.FS, path, inode) {
+		return fmt.Errorf("body disk %d %w", d.number, errLeft)
+	}
+	return nil
 }
 
 // writeIdentity makes the directory at path a disk, atomically and durably.

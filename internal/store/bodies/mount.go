@@ -200,6 +200,9 @@ func (s *Set) checkMountedFiles(r *directory, recordProgress func()) ([]Truncati
 func (s *Set) checkUsable() error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if s.options.MayLackDisks {
+		return s.checkRecoverableLocked()
+	}
 	return s.checkUsableLocked()
 }
 
@@ -257,11 +260,8 @@ func (s *Set) checkIdentity(d *disk) {
 	if !isMounted {
 		return
 	}
-	s.mutex.RLock()
-	inode := d.inode
-	s.mutex.RUnlock()
 	switch number, err := s.readDiskNumber(path); {
-	case errors.Is(err, fs.ErrNotExist), err == nil && number != d.number, filesystem.IsDirectoryReplaced(s.options.FS, path, inode):
+	case errors.Is(err, fs.ErrNotExist), err == nil && number != d.number, s.confirmInode(d, path) != nil:
 		s.unmount(d, replica.DiskMissing, fmt.Errorf("body disk %d %w", d.number, errLeft))
 	case err != nil && !filesystem.IsTransient(err):
 		s.failDisk(d, err)
@@ -270,6 +270,8 @@ func (s *Set) checkIdentity(d *disk) {
 
 // errAbsent marks the problems of state replica.DiskMissing.
 var errAbsent = errors.New("the disk is absent")
+
+var errEmpty = fmt.Errorf("%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new", errAbsent, NewDiskName)
 
 // errLeft marks the problems that the next Check may end, although the directory has not changed since the last.
 var errLeft = errors.New("has left the directory")
@@ -331,9 +333,7 @@ func (s *Set) formatDirectory(r *directory) (uint32, error) {
 	case len(parseSequences(names)) > 0 || slices.Contains(names, BlobsName):
 		return 0, errNoIdentity
 	case s.options.IsReadOnly, wasUsed && !slices.Contains(names, NewDiskName):
-		return 0, fmt.Errorf(
-			"%w: the directory is empty; mount its disk, or create the file %s in it if the disk is new",
-			errAbsent, NewDiskName)
+		return 0, errEmpty
 	}
 	s.mutex.Lock()
 	if r.newNumber == 0 {
@@ -387,6 +387,9 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 		err = filesystem.SyncDirectory(s.options.FS, s.options.FS.PathJoin(r.path, BlobsName))
 	}
 	sequences := parseSequences(names)
+	if err == nil && number == DefaultDiskNumber && d.inode != (filesystem.Inode{}) && inode != d.inode {
+		err = s.acceptDefaultReplacement(names)
+	}
 	if err == nil && !s.options.IsReadOnly && (len(sequences) > 0 || slices.Contains(names, BlobsName)) {
 		if err := filesystem.SyncFileSystem(s.options.FS, r.path); err != nil {
 			s.options.Logger.Warn("syncing the file system failed", "path", r.path, "error", err)

@@ -120,6 +120,10 @@ type Options struct {
 	GetReserveBytes func(totalBytes int64) int64
 	// SaveSequenceLimit durably stores a value for RestoreSequenceLimit, but not on a body disk.
 	SaveSequenceLimit func(limit uint32) error
+	// OnLateMount, unless nil, is called at the end of each attempt to mount a disk that Mount has stopped waiting for.
+	OnLateMount func()
+	// MayLackDisks lets Mount succeed without a usable disk, if one is only missing.
+	MayLackDisks bool
 	// IsReadOnly keeps Mount from changing any file.
 	IsReadOnly bool
 }

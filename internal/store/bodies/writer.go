@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/replica"
 	"plenum/internal/store/filesystem"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,6 +98,10 @@ func (s *Set) createFile(w *writer) error {
 		return err
 	}
 	w.handle, w.separatesExtents = handle, freesOnlyWholeExtents(handle)
+	// An unmount since confirmDisk would have put the file in the mount point.
+	if err := s.confirmInode(w.file.disk, files.PathDir(w.path)); err != nil {
+		return err
+	}
 	if handle.Fd() != vfs.InvalidFd {
 		w.inode = filesystem.GetOpenInode(handle)
 		if err := punchHole(files, w.path, handle, Range{0, Alignment}); err != nil {
@@ -110,6 +115,8 @@ func (s *Set) createFile(w *writer) error {
 func (s *Set) handleWriteError(d *disk, err error) {
 	switch {
 	case filesystem.IsTransient(err), errors.Is(err, ErrUnavailable):
+	case errors.Is(err, errLeft):
+		s.unmount(d, replica.DiskMissing, err)
 	case filesystem.IsNoSpace(err):
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -55,12 +55,23 @@ type Log struct {
 	file    vfs.File
 	segment uint64
 	offset  int64
+	// openSegment is nil unless file is open and has a descriptor.
+	openSegment atomic.Pointer[SegmentFile]
 
 	// unreadableEnd is the end of the last range that the device has not returned during the start, or nil.
 	unreadableEnd atomic.Pointer[Position]
 
 	frameCount, writtenBytes, syncNanoseconds atomic.Uint64
 }
+
+// SegmentFile is where a segment was opened, and the inode of its descriptor.
+type SegmentFile struct {
+	Path  string
+	Inode filesystem.Inode
+}
+
+// GetOpenSegment returns the file that takes the appends, or nil.
+func (l *Log) GetOpenSegment() *SegmentFile { return l.openSegment.Load() }
 
 // New returns the log in directory without accessing it.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Log {
@@ -75,6 +86,7 @@ func (l *Log) GetStart() Position { return Position{History: l.options.Salt | 1}
 // Close seals the current segment.
 func (l *Log) Close() (err error) {
 	if l.file != nil {
+		l.openSegment.Store(nil)
 		err = l.file.Close()
 		l.file, l.segment, l.offset = nil, l.segment+1, 0
 	}
@@ -117,6 +129,9 @@ func (l *Log) syncFrame(data []byte) error {
 		})
 		if err != nil {
 			return l.directory.HandleWriteError(err)
+		}
+		if l.file.Fd() != vfs.InvalidFd {
+			l.openSegment.Store(&SegmentFile{l.GetSegmentPath(l.segment), filesystem.GetOpenInode(l.file)})
 		}
 		if err := filesystem.SyncDirectory(l.directory.FS, l.directory.GetPath(DirectoryName)); err != nil {
 			return l.lifecycle.Fail(err)

@@ -96,10 +96,19 @@ func GetDirectoryInode(files vfs.FS, path string) Inode {
 	return GetInode(vfs.Default, path)
 }
 
-// IsDirectoryReplaced reports whether path is known to lead to another directory than when GetDirectoryInode returned expected.
-func IsDirectoryReplaced(files vfs.FS, path string, expected Inode) bool {
+// IsReplaced reports whether path is known to lead to another inode than expected. It needs the operating system's file system.
+func IsReplaced(files vfs.FS, path string, expected Inode) bool {
 	actual := GetDirectoryInode(files, path)
 	return actual != expected && actual != Inode{} && expected != Inode{}
+}
+
+// IsRemovedOrReplaced is IsReplaced, except that it also returns true if path no longer exists.
+func IsRemovedOrReplaced(files vfs.FS, path string, expected Inode) bool {
+	if expected == (Inode{}) || vfs.Root(files) != vfs.Default {
+		return false
+	}
+	info, err := vfs.Default.Stat(path)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && extractInode(info, nil) != expected
 }
 
 func extractInode(info fs.FileInfo, err error) Inode {

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
+	"plenum/test/xfail"
+)
+
+// simulateUnmount replaces the directory at path with an empty mount point, until remount.
+func simulateUnmount(t *testing.T, path string) (remount func()) {
+	diskPath := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, os.Rename(path, diskPath))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	return func() {
+		require.NoError(t, os.Rename(path, diskPath+".mount-point"))
+		require.NoError(t, os.Rename(diskPath, path))
+	}
+}
+
+// waitForDiskState returns once the first body directory has the expected state, and no further check is due.
+func (h *harness) waitForDiskState(t *testing.T, expected replica.DiskState) {
+	require.Eventually(t, func() bool {
+		disk := h.bodies.GetStatus().Disks[0]
+		return disk.State == expected && !strings.Contains(disk.Problem, "has left")
+	}, time.Minute, time.Millisecond)
+}
+
+func TestEmptyMountPointAtTheDefaultDirectoryTakesNoBody(t *testing.T) {
+	t.Parallel()
+	for _, objectCount := range []int{0, 2} { // Without and with an open body file.
+		h, _ := openWithBodyDisks(t, 0)
+		path, items, later := h.directory.GetPath(bodiesName), h.applyObjects(objectCount, tileSize), makeObject("later", 100, tileSize)
+		remount := simulateUnmount(t, path)
+		require.Equal(t, replica.NoSpace, h.apply(later).Outcome)
+		h.waitForDiskState(t, replica.DiskMissing)
+		require.Equal(t, replica.NoSpace, h.apply(later).Outcome)
+		entries, err := os.ReadDir(path)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+		remount()
+		h.waitForDiskState(t, replica.DiskOK)
+		require.Equal(t, replica.Stored, h.apply(later).Outcome)
+		h.requireStored(append(items, later)...)
+	}
+}
+
+func TestDefaultDirectoryCanBeReplacedWithItsCopyOrANewDisk(t *testing.T) {
+	t.Parallel()
+	h, _ := openWithBodyDisks(t, 0)
+	path := h.directory.GetPath(bodiesName)
+	copyPath := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(path)))
+	simulateUnmount(t, path)
+	h.waitForDiskState(t, replica.DiskMissing)
+	require.NoError(t, unix.Rename(copyPath, path))
+	h.waitForDiskState(t, replica.DiskOK)
+	newPath := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(newPath, bodies.NewDiskName), nil, 0o600))
+	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, newPath, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE))
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(path, bodies.NewDiskName))
+		return os.IsNotExist(err)
+	}, time.Minute, time.Millisecond)
+	h.waitForDiskState(t, replica.DiskOK)
+	h.requireStored(h.applyObjects(1, tileSize)...)
+}
+
+func TestStoreContinuesAfterBodiesWereWrittenDuringAnUnmountOfItsDataDisk(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 0)
+	items, later := h.applyObjects(2, tileSize), makeObject("later", 100, tileSize)
+	remount := simulateUnmount(t, options.Directory)
+	for range 2 {
+		require.Equal(t, replica.NoSpace, h.apply(later).Outcome)
+	}
+	h.waitForDiskState(t, replica.DiskMissing)
+	remount()
+	h.waitForDiskState(t, replica.DiskOK)
+	require.Equal(t, replica.Stored, h.apply(later).Outcome)
+	h.requireStored(append(items, later)...)
+}
+
+func TestSegmentThatIsReplacedWithItsCopyAcknowledgesNoWriteBeforeItIsReopened(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 1)
+	items := h.applyObjects(1, 100)
+	require.True(t, h.getHeaderSince(h.votingState.Load()).Voting)
+	path, copyPath := h.log.GetSegmentPath(h.index.GetOverview().Position.Segment), filepath.Join(t.TempDir(), "copy")
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(copyPath, data, 0o600))
+	require.NoError(t, os.Rename(copyPath, path))
+	_, err = h.tryApply(makeObject("later", 100, 100))
+	require.ErrorIs(t, err, ErrReopen)
+	require.False(t, h.getHeaderSince(h.votingState.Load()).Voting)
+	require.NoError(t, h.Close())
+	openRealDirectory(t, options).requireStored(items...)
+}
+
+func TestStoreThatIsReopenedWithoutItsOnlyBodyDiskUsesItWhenItReturns(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 1)
+	items, later := h.applyObjects(2, tileSize), makeObject("later", 100, tileSize)
+	require.NoError(t, h.Close())
+	remount := simulateUnmount(t, options.BodyDirectories[0])
+	options.MayLackBodyDisks = true
+	h = openRealDirectory(t, options)
+	require.Equal(t, replica.NoSpace, h.apply(later).Outcome)
+	require.False(t, h.lookup(items[0].Key).IsVote())
+	require.Eventually(t, func() bool { return h.bodyDirectories[1].checkJob.GetState("", "").Progress > 0 }, time.Minute, time.Millisecond)
+	remount()
+	h.waitForDiskState(t, replica.DiskOK)
+	require.Equal(t, replica.Stored, h.apply(later).Outcome)
+	h.requireStored(append(items, later)...)
+}
+
+func TestMountThatOutlastsTheStartTriggersTheBlobCheck(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		scans := h.applyScans(20)
+		h.kill()
+		resume := h.blockOperations(func(operation errorfs.Op) bool {
+			return isSync(operation) && strings.HasPrefix(operation.Path, "/disk0/"+bodies.BlobsName)
+		})
+		defer resume()
+		h.open(h.disk)
+		time.Sleep(time.Second)
+		require.False(t, h.lookup(scans["disk0"][0].Key).IsVote())
+		resume()
+		time.Sleep(time.Second)
+		require.True(t, h.lookup(scans["disk0"][0].Key).IsVote())
+	})
+}
+
+func TestDataDiskThatIsReplacedWithAnEmptyOneIsReported(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 1)
+	h.applyObjects(2, tileSize)
+	job := &h.bodyDirectories[0].checkJob
+	progress := job.GetState("", "").Progress
+	defer simulateUnmount(t, options.Directory)()
+	require.Eventually(t, func() bool { return h.Err() != nil || job.GetState("", "").Progress > progress }, time.Minute, time.Millisecond)
+	var status replica.StatusReply
+	h.describeSpace(&status)
+	isReported := h.Err() != nil
+	for _, disk := range status.Disks {
+		isReported = isReported || disk.LostRecordCount > 0
+	}
+	xfail.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
+}
