@@ -11,3 +11,5 @@
 **Test.** `TestStoreContinuesAfterBodiesWereWrittenDuringAnUnmountOfItsDataDisk` in `internal/store`.
 
 **Cost.** None beyond the [checks of the default directory](bug-unmounted-default-directory-takes-writes.md).
+
+**Limit.** A blob that is written to the data directory while that is absent still stops the store, as in 4560ac0.
