@@ -1,10 +1,23 @@
 # What the bug fixes after 4560ac0 cost on the GET and PUT paths
 
-The fixes were measured together, at 3272979 against 4560ac0, and nothing was tuned afterwards. The figures do not separate one fix from another.
+The fixes were measured together against 4560ac0, at 3272979 and again at 8945d23, and nothing was tuned afterwards. The figures do not separate one fix from another.
 
 **Method.** `scripts/bench/small_objects.sh OUT --duration 5s`, with `TMPDIR=/dev/shm`: seven nodes and a closed loop, without TLS or a proxy, on a virtual
 machine with 32 AMD EPYC cores. For the larger sizes, the script's `flags` were replaced by `--sizes lab --keys 2000 --connections 32` and by
 `--sizes 16MiB --keys 40 --connections 4`. After one warm-up, each commit ran three times, alternately. No request failed.
+
+| Requests a second | 4560ac0 | 8945d23 | Ratio of medians | p99 in ms, medians |
+|---|---|---|--:|---|
+| GET, 4 KiB | 196,541; 139,509; 186,732 | 145,247; 166,376; 164,198 | 0.88 | 6.5 to 7.8 |
+| PUT, 4 KiB | 62,123; 47,363; 61,858 | 40,618; 48,001; 45,022 | 0.73 | 19.5 to 26.1 |
+| GET, the lab's tiles | 18,031; 15,634; 17,579 | 14,613; 16,801; 15,433 | 0.88 | 5.1 to 5.8 |
+| PUT, the lab's tiles | 2,301; 1,986; 2,188 | 1,723; 1,958; 1,971 | 0.89 | 48 to 54 |
+| GET, 16 MiB | 497; 489; 504 | 403; 481; 464 | 0.93 | 19 to 20 |
+| PUT, 16 MiB | 52; 52; 55 | 46; 54; 54 | 1.04 | 287 to 184 |
+
+The CPUs waited for the host 0.4, 16 and 0.5 s in the runs of 4560ac0, and 31, 1 and 13 s in the others. In the runs with a wait of at most 1 s, a
+4 KiB PUT took 307 µs of server CPU time instead of 240, and a GET 84 instead of 73 to 76. Since 3272979, each commit and each body sync has one more `stat`, and each
+direct HTTP/1.1 write two more system calls.
 
 | Requests a second | 4560ac0 | 3272979 | Ratio of medians | p99 in ms, medians |
 |---|---|---|--:|---|
@@ -15,8 +28,8 @@ machine with 32 AMD EPYC cores. For the larger sizes, the script's `flags` were 
 | GET, 16 MiB | 468; 473; 466 | 381; 468; 490 | 1.00 | 20 to 20 |
 | PUT, 16 MiB | 50; 53; 54 | 52; 53; 59 | 1.00 | 238 to 303 |
 
-The host was noisy. The CPUs waited for it 29, 13 and 16 s in the runs of 4560ac0, and 60, 25 and 0.4 s in the others, whose rates follow that order.
+The host was noisy in that earlier series too. The CPUs waited for it 29, 13 and 16 s in the runs of 4560ac0, and 60, 25 and 0.4 s in the others, whose rates follow that order.
 So a cost of up to 10% is possible, but not shown.
 
-An earlier series of 4 KiB requests, at 7d25d50 and without a warm-up, had ratios of 1.01, 0.99 and 1.08 for GETs, and 0.98, 0.84 and 0.78 for PUTs.
+A first series of 4 KiB requests, at 7d25d50 and without a warm-up, had ratios of 1.01, 0.99 and 1.08 for GETs, and 0.98, 0.84 and 0.78 for PUTs.
 The likely cause for PUTs is the [probe of the client's connection](bug-lost-close-revives-deleted-object.md), whose round trip costs more on a real network.
