@@ -21,3 +21,19 @@ its replies in the link, nor would that cover compactions. A debt of 30 s left t
 
 **What remains.** At its floor a catch-up may still use the general budget. Reads through the returning node fetch what it lacks from a peer, which no throttle
 shortens; `/-/current` moves those clients. On the slow link, about 6% of the GETs stayed over the budget. The first fetches of all streams start together there, and one reply occupies the link for 40 ms.
+
+## At scale
+
+One run of `test/scale` at 190de32: seven nodes of 18 million objects on one machine, with four cores each, a shared disk, and
+`--load 0.1 --runs 3 --phase 20s --period 40s --scan-size 32MiB --time-limit 8m`. Other tests ran beside it at a lower priority, with their data in memory.
+No answer was wrong, no request to a live node failed, and the seven stores were equal.
+
+| Catch-up of 8 million writes | Seconds (limit 60) | GET p99 in ms, against healthy | Through the returning node |
+|--:|--:|---|---|
+| 1 | 145 | 9.2 against 5.0 | 23.6 against 4.9 |
+| 2 | 135 | 7.0 against 4.9 | 18.9 against 4.9 |
+| 3 | 125 | 8.2 against 14.6, a disturbed baseline | 21.0 against 19.5 |
+
+So the limit of 1.25 times is still missed, by 1.45 and 1.85 times against 1.5 to 2.7 at 4560ac0, where the returning node had 24 to 31 ms. In the first catch-up, three nodes also
+reported tombstone collection as stalled for longer than the test allows; it waits for a member that is behind. The steps `restart`, `day` and `scan` met
+their limits: a restart took 1.0 to 1.5 s, and the slowest GET of `day` 633 ms.
