@@ -12,4 +12,4 @@ The window that [remains](bug-refused-complete-takes-effect.md) is two such writ
 
 **Test.** `TestFailedCompletionReopensNoAbortedUpload` in `internal/catalog` delays the Complete at each message. Eleven of its cases fail without the fix.
 
-**Cost.** One more round trip for an Abort. If an overlapping Abort and Complete both succeed, a retry of the Complete gets 404.
+**Cost.** One more round trip for an Abort. If an overlapping Abort and Complete both succeed, a retry of the Complete may get 404.
