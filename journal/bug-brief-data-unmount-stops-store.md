@@ -12,4 +12,4 @@
 
 **Cost.** None beyond the [checks of the default directory](bug-unmounted-default-directory-takes-writes.md).
 
-**Limit.** A blob that is written to the data directory while that is absent still stops the store, as in 4560ac0.
+**Limit.** A blob that is written to the data directory while that is absent still stops the store, as in 4560ac0. So does a file check that runs then.

@@ -35,6 +35,14 @@ func (h *harness) waitForDiskState(t *testing.T, expected replica.DiskState) {
 	}, time.Minute, time.Millisecond)
 }
 
+// waitForFirstFileCheck must precede an unmount of the data directory, during which that check would stop the store.
+func (h *harness) waitForFirstFileCheck(t *testing.T) {
+	require.Eventually(t, func() bool {
+		state := h.counters.jobs.fileCheck.GetState("", "")
+		return state.Progress > 0 && !state.HasWork
+	}, time.Minute, time.Millisecond)
+}
+
 func TestEmptyMountPointAtTheDefaultDirectoryTakesNoBody(t *testing.T) {
 	t.Parallel()
 	for _, objectCount := range []int{0, 2} { // Without and with an open body file.
@@ -78,6 +86,7 @@ func TestDefaultDirectoryCanBeReplacedWithItsCopyOrANewDisk(t *testing.T) {
 func TestStoreContinuesAfterBodiesWereWrittenDuringAnUnmountOfItsDataDisk(t *testing.T) {
 	t.Parallel()
 	h, options := openWithBodyDisks(t, 0)
+	h.waitForFirstFileCheck(t)
 	items, later := h.applyObjects(2, tileSize), makeObject("later", 100, tileSize)
 	remount := simulateUnmount(t, options.Directory)
 	for range 2 {
@@ -144,6 +153,7 @@ func TestMountThatOutlastsTheStartTriggersTheBlobCheck(t *testing.T) {
 func TestDataDiskThatIsReplacedWithAnEmptyOneIsReported(t *testing.T) {
 	t.Parallel()
 	h, options := openWithBodyDisks(t, 1)
+	h.waitForFirstFileCheck(t)
 	h.applyObjects(2, tileSize)
 	job := &h.bodyDirectories[0].checkJob
 	progress := job.GetState("", "").Progress
