@@ -150,6 +150,8 @@ type Completion struct {
 	DataLoss replica.DataLoss
 	// Fork, unless zero, is to be merged into the gossip too.
 	Fork replica.Fork
+	// IsLossless means that the recovery needed no sync, so it must not count in replica.Fork.Recovered.
+	IsLossless bool
 }
 
 // PlanCompletion returns the steps that follow IsComplete. now is in microseconds.
@@ -165,5 +167,6 @@ func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
 		completion.NeedsProof = local.Disk == DiskRolledBack
 	}
 	completion.Fork = a.planFork(v, &completion)
+	completion.IsLossless = a.isLossless(v)
 	return completion
 }

@@ -130,7 +130,7 @@ func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
 			isBypassed := isSuperseded && !(fork.Absent &^ fork.Recovered).Contains(self) && !s.hasVotedAfter(fork.Incarnation)
 			// In this history the member had only counters until that fork.
 			isFromEarlierUpgrade := fork.Mark == replica.UpgradeMark && !IsCounterIncarnation(held.Incarnation)
-			if held.Counter != 0 && fork.SkipsCheckpoint(held) && (isBypassed || isFromEarlierUpgrade) {
+			if held.Counter != 0 && fork.Mark != replica.DiscardedDiskMark && fork.SkipsCheckpoint(held) && (isBypassed || isFromEarlierUpgrade) {
 				return true
 			}
 		}
@@ -151,7 +151,7 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 	}
 	if isDiscarded && !s.isAbandoned(self) {
 		s.Checkpoint = s.getLastVote()
-		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1})
+		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1, Mark: replica.DiscardedDiskMark})
 	}
 	if old != 0 {
 		s.Gossip.DataLoss.Merge(newDataLoss(old, s.Gossip.DataLoss, now))
@@ -165,6 +165,18 @@ func IsCounterIncarnation(incarnation uint64) bool { return incarnation < 1<<32 
 // newDataLoss returns a loss of members that is pending after previous, whatever now is.
 func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) replica.DataLoss {
 	return replica.DataLoss{DetectedAt: max(now, previous.DetectedAt+1, previous.AcknowledgedAt+1), Members: members}
+}
+
+// hasLossyFork reports whether one of forks is from a recovery that may have lost writes.
+func hasLossyFork(forks *replica.Forks) bool {
+	for member := range forks {
+		for _, fork := range forks.Get(member) {
+			if fork.Mark != replica.UpgradeMark && fork.Mark != replica.DiscardedDiskMark {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // planFork returns the fork that completion makes, or the zero Fork if the cluster has kept
@@ -186,8 +198,8 @@ func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
 			isFork, fork.Mark = true, replica.UpgradeMark
 		}
 	case DiskRolledBack:
-		// A loss without any fork is from a release whose voters did not record VoterLossTimes.
-		isFirstSinceLoss := local.VoterLossTimes[v.Self] < local.DataLoss.DetectedAt && local.Forks != replica.Forks{}
+		// A loss without a lossy fork is from a release whose voters did not record VoterLossTimes.
+		isFirstSinceLoss := local.VoterLossTimes[v.Self] < local.DataLoss.DetectedAt && hasLossyFork(&local.Forks)
 		isFork = completion.DataLoss.IsPending() || isFirstSinceLoss
 	}
 	if !isFork {

@@ -237,7 +237,9 @@ func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View)
 	// The donors' vectors may name incarnations that only they had recorded.
 	gossip := &replica.Gossip{Incarnations: c.local.GetHeader().Incarnations, DataLoss: completion.DataLoss}
 	gossip.Forks = view.States[view.Self].Status.Forks
-	gossip.Forks.MarkRecovered(view.Self)
+	if !completion.IsLossless {
+		gossip.Forks.MarkRecovered(view.Self)
+	}
 	gossip.Forks.Add(view.Self, completion.Fork)
 	if _, err := c.mergeGossip(ctx, gossip); err != nil {
 		return err

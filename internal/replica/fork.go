@@ -16,6 +16,9 @@ const (
 	maxForkCount = 8
 	// UpgradeMark is the Fork.Mark of a current disk's first recovery under this release. Its peers knew no later state of the member.
 	UpgradeMark = math.MaxUint64
+	// DiscardedDiskMark is the Fork.Mark with which a member records that its own disk may be from a discarded history.
+	// Such a fork is no recovery, and also skips states that are part of the cluster's history.
+	DiscardedDiskMark = UpgradeMark - 1
 )
 
 // Fork is a recovery that may have discarded a later state of the member's disk. No state between
@@ -25,7 +28,8 @@ type Fork struct {
 	Checkpoint, DiskEpoch record.Epoch
 	// Incarnation is the one under which it then voted. It is 0 in an unused element of Forks.
 	Incarnation uint64
-	// Mark is above the Time of each write from before the fork, and not above that of a later one. See also UpgradeMark.
+	// Mark is above the Time of each write from before the fork, and not above that of a later one.
+	// See also UpgradeMark and DiscardedDiskMark.
 	Mark uint64
 	// Absent has the members that an operator's assertion left out of the recovery.
 	Absent cluster.Set

@@ -2,6 +2,7 @@ package interleaving
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -253,14 +254,14 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 	})
 }
 
-// hideForks removes the forks of recoveries from all messages, as in a release without forks.
-func (s *script) hideForks() *testcluster.Rule {
+// hideForks removes the forks of recoveries from all messages, as in a release without forks, except those with keptMarks.
+func (s *script) hideForks(keptMarks ...uint64) *testcluster.Rule {
 	var requestMutex sync.Mutex // The calls to all peers share one request.
 	hide := func(forks *replica.Forks) {
 		var kept replica.Forks
 		for member := range forks {
 			for _, fork := range forks.Get(member) {
-				if fork.Mark == 0 {
+				if fork.Mark == 0 || fork.Mark == replica.DiscardedDiskMark || slices.Contains(keptMarks, fork.Mark) {
 					kept.Add(member, fork)
 				}
 			}
