@@ -51,8 +51,11 @@ func checkDataMount(settings *config.Config, logger *slog.Logger) error {
 		label: "the body directory", path: filepath.Join(directory.path, store.DefaultBodyDirectoryName),
 		recordName: settings.Name + ".bodies.mount", actions: directory.actions, isNested: true,
 	}
-	if err := bodyDirectory.checkMount(settings.StateDirectory, logger); err != nil {
-		return err
+	// checkBodyMounts covers it if it is listed under another path.
+	if listed := settings.Storage.BodyDirectories; len(listed) == 0 || slices.Contains(listed, bodyDirectory.path) {
+		if err := bodyDirectory.checkMount(settings.StateDirectory, logger); err != nil {
+			return err
+		}
 	}
 	if _, err := os.Stat(directory.path); errors.Is(err, fs.ErrNotExist) && findMountPoint(directory.path) == "/" {
 		logger.Warn("creating storage.data_directory on the root file system; if it belongs on a disk of its own, "+

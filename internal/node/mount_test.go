@@ -10,6 +10,7 @@ import (
 	"plenum/internal/admin"
 	"plenum/internal/config"
 	"plenum/internal/store"
+	"plenum/test/xfail"
 
 	"github.com/stretchr/testify/require"
 )
@@ -69,16 +70,43 @@ func TestNodeRefusesEmptyMountPointAndRefillsEmptyDisk(t *testing.T) {
 }
 
 func TestNodeRefusesEmptyMountPointAtTheDefaultBodyDirectory(t *testing.T) {
-	nodes := newCluster(t, 1)
+	nodes, mountPoint := startWithDiskAtDefaultDirectory(t)
+	require.ErrorContains(t, runRefused(t, nodes[0].settings), "no disk is mounted at "+mountPoint)
+}
+
+// startWithDiskAtDefaultDirectory returns a node that has recorded such a disk, and has stopped and lost it since.
+func startWithDiskAtDefaultDirectory(t *testing.T) (nodes []*testNode, mountPoint string) {
+	nodes = newCluster(t, 1)
 	node := nodes[0]
 	node.settings.StateDirectory = t.TempDir()
-	mountPoint := filepath.Join(node.settings.Storage.DataDirectory, store.DefaultBodyDirectoryName)
+	mountPoint = filepath.Join(node.settings.Storage.DataDirectory, store.DefaultBodyDirectoryName)
 	require.NoError(t, os.MkdirAll(mountPoint, 0o700))
 	mountEmptyDisk(t, mountPoint)
 	startNodes(nodes)
 	require.NoError(t, node.stop())
 	unmountDisk(t, mountPoint)
-	require.ErrorContains(t, runRefused(t, node.settings), "no disk is mounted at "+mountPoint)
+	return nodes, mountPoint
+}
+
+func TestNodeStartsWithoutARetiredDiskAtTheDefaultBodyDirectory(t *testing.T) {
+	nodes, mountPoint := startWithDiskAtDefaultDirectory(t)
+	storage := &nodes[0].settings.Storage
+	storage.BodyDirectories = []string{t.TempDir(), mountPoint}
+	require.ErrorContains(t, runRefused(t, nodes[0].settings), "no disk is mounted at "+mountPoint)
+	storage.BodyDirectories = storage.BodyDirectories[:1]
+	startNodes(nodes)
+	require.NoError(t, nodes[0].stop())
+}
+
+func TestStoreIsReopenedWithoutTheDiskAtTheDefaultBodyDirectory(t *testing.T) {
+	nodes, _ := startWithDiskAtDefaultDirectory(t)
+	reopening := &node{settings: nodes[0].settings, logger: slog.New(slog.DiscardHandler), stoppedStore: new(store.Store)}
+	require.NoError(t, reopening.openOrKeepStore())
+	isReopened := reopening.store != reopening.stoppedStore
+	if isReopened {
+		require.NoError(t, reopening.store.Close())
+	}
+	xfail.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReopened) })
 }
 
 func TestNodeStartsWithoutWritingPIDFileOrMountRecord(t *testing.T) {

@@ -7,12 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/filesystem"
+	"plenum/test/prerequisite"
 	"plenum/test/xfail"
 )
 
@@ -166,4 +169,33 @@ func TestDataDiskThatIsReplacedWithAnEmptyOneIsReported(t *testing.T) {
 		isReported = isReported || disk.LostRecordCount > 0
 	}
 	xfail.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
+}
+
+func TestUsedMountPointAtTheDefaultDirectoryTakesNoBody(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 0)
+	path, mountPointPath := h.directory.GetPath(bodiesName), filepath.Join(t.TempDir(), "mount-point")
+	require.NoError(t, h.Close())
+	// A link to another file system stands for a mount, which hides the files of the first start.
+	diskPath, err := os.MkdirTemp("/dev/shm", "disk-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(diskPath)) })
+	if filesystem.GetInode(vfs.Default, diskPath).SharesDevice(filesystem.GetInode(vfs.Default, path)) {
+		prerequisite.ReportMissing(t, "TMPDIR is on the file system of /dev/shm")
+	}
+	require.NoError(t, os.Rename(path, mountPointPath))
+	require.NoError(t, os.Symlink(diskPath, path))
+	h = openRealDirectory(t, options)
+	h.waitForFirstFileCheck(t)
+	items, later := h.applyObjects(2, tileSize), makeObject("later", 100, tileSize)
+	exchangeDirectories := func() {
+		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, mountPointPath, unix.RENAME_EXCHANGE))
+	}
+	exchangeDirectories()
+	h.waitForDiskState(t, replica.DiskMissing)
+	require.Equal(t, replica.NoSpace, h.apply(later).Outcome)
+	exchangeDirectories()
+	h.waitForDiskState(t, replica.DiskOK)
+	require.Equal(t, replica.Stored, h.apply(later).Outcome)
+	h.requireStored(append(items, later)...)
 }

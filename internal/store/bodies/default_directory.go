@@ -42,9 +42,14 @@ func (s *Set) identifyDefaultDirectory() error {
 
 // acceptDefaultReplacement precedes a mount of DefaultDiskNumber with another inode than the last. It returns errEmpty
 // unless names, the directory's entries, show a copy of the disk or a new disk: a later mount would hide bodies in a mount point.
-func (s *Set) acceptDefaultReplacement(names []string) error {
+func (s *Set) acceptDefaultReplacement(names []string, previous, current filesystem.Inode) error {
 	if slices.Contains(names, NewDiskName) {
 		return filesystem.RemoveFile(s.options.FS, s.options.FS.PathJoin(s.options.DefaultDirectory, NewDiskName))
+	}
+	// A mount point can have the files of a start without the disk.
+	parent := filesystem.GetInode(s.options.FS, s.options.FS.PathDir(s.options.DefaultDirectory))
+	if current.SharesDevice(parent) && !current.SharesDevice(previous) {
+		return errEmpty
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -388,7 +388,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	}
 	sequences := parseSequences(names)
 	if err == nil && number == DefaultDiskNumber && d.inode != (filesystem.Inode{}) && inode != d.inode {
-		err = s.acceptDefaultReplacement(names)
+		err = s.acceptDefaultReplacement(names, d.inode, inode)
 	}
 	if err == nil && !s.options.IsReadOnly && (len(sequences) > 0 || slices.Contains(names, BlobsName)) {
 		if err := filesystem.SyncFileSystem(s.options.FS, r.path); err != nil {

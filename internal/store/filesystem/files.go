@@ -80,6 +80,9 @@ func IsSameFile(files vfs.FS, firstPath, secondPath string) bool {
 // Inode identifies a file or directory on this machine.
 type Inode struct{ device, number uint64 }
 
+// SharesDevice reports whether both inodes are on one file system.
+func (i Inode) SharesDevice(other Inode) bool { return i.device == other.device }
+
 // GetInode returns the zero value if the inode of path is unknown.
 func GetInode(files vfs.FS, path string) Inode {
 	return extractInode(files.Stat(path))
