@@ -38,3 +38,17 @@ func TestMarkAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
 	require.True(t, isDiscarded(10_000))
 	xfail.ExpectFailure(t, func(t require.TestingT) { require.True(t, isDiscarded(60_000)) })
 }
+
+// A restore of the cluster takes its incarnations from the clock, and its forks skip only lower ones.
+func TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock(t *testing.T) {
+	const upgradeMilliseconds, restoreMilliseconds = 1_800_000_000_000, 1_800_000_005_000
+	state := State{Incarnation: 2, Checkpoint: record.Epoch{Incarnation: 2, Counter: 9}, VoterMark: (upgradeMilliseconds + 40_000) * 1000}
+	var current replica.Gossip
+	current.Incarnations[0] = upgradeMilliseconds
+	current.Progress[0] = record.Epoch{Incarnation: upgradeMilliseconds, Counter: 1}
+	state.MergeGossip(0, &current, restoreMilliseconds*1000)
+	require.True(t, state.RolledBack)
+	xfail.ExpectFailure(t, func(t require.TestingT) {
+		require.LessOrEqual(t, state.Gossip.Checkpoints[0].Incarnation, uint64(restoreMilliseconds))
+	})
+}
