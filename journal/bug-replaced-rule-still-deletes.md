@@ -1,23 +1,27 @@
-# A replaced expiry rule still deletes the batches in flight
+# A replaced expiry rule still deleted the batches in flight
 
-Partly fixed.
+**Found by** an independent model tester, as a limit in the manual: 8,000 objects for each node, and 4,000 after a first, partial fix.
 
-**Found by** an independent model tester, as a limit in the manual that 853e423 had doubled to 8,000 objects for each node.
+**Causes.** A batch checks the version of the rules in its prepare, and nothing stopped its tombstones afterwards. The retry of a
+denied tombstone did not check the rules at all.
 
-**Cause.** A batch checks the version of the rules in its prepare. Nothing stops its tombstones afterwards.
+**Fix.** Before its prepare, a batch commits an *intent*: a small record with its key range and the version of its rules. A change of the rules
+lists the intents after its own commit, and reproposes the objects that remain in their ranges, which outranks each tombstone in flight. Only then is it
+acknowledged. Either the batch sees the new rules, or the change sees the intent, so no clock is involved. Each retry reads the rules after its prepare.
+The sweep cancels and removes the intents that failed batches have left. A disk below its floor admits intents like deletes.
 
-**Fix.** Two batches of 2,000 are in flight instead of four, which restores the bound of 4,000.
+**Tests.** `TestRemovedRuleDeletesNothingAfterTheAcknowledgment`, `TestRemovedRuleCancelsAllBatchesInFlight` and
+`TestRemovedRuleDeletesNothingThroughANodeThatReturns` fail without the cancellation, and the first two also without the check in the retry.
+They replace `TestRemovedRuleDeletesAtMost4000Objects`. `TestIntentOfAKilledProcessIsRemoved` covers the sweep, and
+`TestExpiryIntentIsStoredBelowTheFloor` the full disk. `TestExpiryOfLargeScansUsesSmallBatches` now counts only the writes of objects.
 
-**Test.** `TestRemovedRuleDeletesAtMost4000Objects`. Without the fix, all of its 5,000 objects are deleted.
+**Cost.** A batch takes six round trips and three syncs instead of two and one, so six batches are in flight instead of two. A change of the rules takes one more listing, and during a
+pass reproposes up to 12,000 objects. If that fails, it gets 503 although the new rules apply. Expiry stalls below the last space limit, where a client can still delete a tile.
 
-**Cost.** Expiry that round trips limit can be up to half as fast. With round trips of 30 ms in virtual time it deletes 60,000 objects
-a second. It was not measured on real disks.
+**Limits.** Nodes of an earlier release neither store nor cancel intents. `AbortIncompleteMultipartUpload` still has the race: a sweep can abort
+an upload whose rule it has checked just before the change. That removes no completed object, and the upload's next request fails.
 
-**Open:** those 4,000. `TestRemovedRuleDeletesNothingAfterTheAcknowledgment` is the expected failure.
+**Rejected.**
 
-- *Send the rules' version as the guard of the tombstones.* That test still failed: a replica reports an outdated guard, but stores the
-  items. A refusal would not suffice either, since a replica that has missed the new rules stores the tombstone, and anti-entropy spreads it.
-- *Delay the acknowledgment of the new rules by the 5 s that a batch may take.* Not built: it saves no object.
-- *Store each batch's key range before its prepare, and let a change of the rules repropose the live keys in those ranges.* That would be complete, since a
-  reproposal outranks the tombstones in flight. Not built, as riskier than the bug: expiry would need a write before each batch, which a disk below its floor
-  refuses while it still accepts deletes, and each failed batch would leave a range that the next change of the rules must wait for.
+- *Send the rules' version as the guard of the tombstones.* A replica that has missed the new rules stores the tombstone, and anti-entropy spreads it.
+- *Delay the acknowledgment by the 5 s that a batch may take.* A tombstone on a node that is down can return at any time.

@@ -57,6 +57,8 @@ type Catalog struct {
 	lifecycles    atomic.Pointer[map[string]*lifecycle]
 	lifecycleLock *semaphore.Weighted
 	expiredCount  atomic.Uint64
+	// activeIntents has the key of each expiryIntent whose batch this process is running.
+	activeIntents sync.Map
 	// These have the cause of a stall, or nil.
 	expiryFailure, deferredExpiryFailure atomic.Pointer[string]
 }

@@ -20,7 +20,7 @@ var errUndecided = errors.New("damage hides its newest version, or writes keep r
 
 // deleteExpired deletes objects that rules have expired, and returns the keys that must be judged again.
 func (c *Catalog) deleteExpired(ctx context.Context, rules *lifecycle, expired []record.Record) ([]string, error) {
-	deletedCount, undecidedKeys, err := c.coordinator.DeleteUnchanged(ctx, rules.source, expired)
+	deletedCount, undecidedKeys, err := c.deleteWithIntent(ctx, rules, expired)
 	c.expiredCount.Add(uint64(deletedCount))
 	if err != nil || deletedCount+len(undecidedKeys) == len(expired) {
 		return undecidedKeys, err

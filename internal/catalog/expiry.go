@@ -25,8 +25,8 @@ const (
 	expiryTakeoverDelay = 3 * expiryTurnDuration
 	// Each page of expiryPageSize keys takes a round trip, and the next one starts after its last key.
 	expiryPageSize = 2000
-	// maxExpiryBatches bounds the batches of deletes in flight, which a change of the rules cannot stop.
-	maxExpiryBatches = 2
+	// maxExpiryBatches bounds the batches of deletes in flight, each of which takes six round trips.
+	maxExpiryBatches = 6
 	// maxExpiryBatchBytes of content bound the lists of parts that one batch reads.
 	maxExpiryBatchBytes = 64 << 30
 )

@@ -328,7 +328,7 @@ func TestExpiryOfLargeScansUsesSmallBatches(t *testing.T) {
 		f.plantMultipartObjects("scan", 5, 10_000, generateBody(minPartSize))
 		f.setRules(catalog.LifecycleRule{Date: pastDate})
 		// Each batch has its own Apply, whereas the prepares of concurrent batches may share a query.
-		applies := f.Observe(testcluster.Requests("Apply"))
+		applies := f.Observe(selectWrites("o"))
 		f.startSweeper(1)
 		time.Sleep(10 * time.Second)
 		f.requireKeys()

@@ -9,7 +9,8 @@ import (
 
 // SetUnverifiedLifecycle stores rules as release 0.2.0 did.
 func (c *Catalog) SetUnverifiedLifecycle(ctx context.Context, caller *Caller, bucket string, rules []LifecycleRule) error {
-	return c.writeSetting(ctx, caller, bucket, lifecycleSpace, wire.Append(nil, (*lifecyclePayload)(&rules)))
+	_, err := c.writeSetting(ctx, caller, bucket, lifecycleSpace, wire.Append(nil, (*lifecyclePayload)(&rules)))
+	return err
 }
 
 // SetFormatOneTags changes the tags of an object as release 0.1.0 did, in a record of their own.

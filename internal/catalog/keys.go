@@ -22,6 +22,7 @@ const (
 	lifecycleSpace = "l"                           // scope
 	progressSpace  = "e"                           // scope
 	deferredSpace  = "x"                           // scope "/" key
+	intentSpace    = string(record.IntentKeySpace) // scope "/" random ID
 	accessKeySpace = "k"                           // access key ID
 
 	separator           = "\x00"

@@ -88,17 +88,18 @@ func (c *Catalog) GetLifecycle(ctx context.Context, caller *Caller, bucket strin
 	return describeLifecycle(&result.value.Record, result.bucket)
 }
 
-// SetLifecycle replaces the bucket's lifecycle rules.
+// SetLifecycle replaces the bucket's lifecycle rules. After a nil result, earlier rules delete no further object.
 func (c *Catalog) SetLifecycle(ctx context.Context, caller *Caller, bucket string, rules []LifecycleRule) error {
 	var payload []byte
 	if len(rules) > 0 {
 		payload = wire.Append(nil, (*lifecyclePayload)(&rules))
 	}
-	err := c.writeSetting(ctx, caller, bucket, lifecycleSpace, payload, verifiedRulesMarker)
-	if err == nil {
-		_ = c.refreshLifecycles(ctx) // RunSweeper repeats it.
+	scope, err := c.writeSetting(ctx, caller, bucket, lifecycleSpace, payload, verifiedRulesMarker)
+	if err != nil {
+		return err
 	}
-	return err
+	_ = c.refreshLifecycles(ctx) // RunSweeper repeats it.
+	return c.cancelIntents(ctx, getIntentPrefix(scope))
 }
 
 // lifecycle is one version of the rules of one scope.

@@ -1,42 +1,124 @@
 package catalog_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
-	"plenum/test/xfail"
+	"plenum/internal/quorum"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
 )
 
+// holdExpiry lets node 1 expire all objects, and holds the tombstones of batchCount batches.
+func (f *fixture) holdExpiry(batchCount int) *testcluster.Rule {
+	f.waitForReplicas()
+	f.setRules(catalog.LifecycleRule{Date: pastDate})
+	tombstones := f.Hold(selectWrites("o").And(func(message *testcluster.Message) bool {
+		item := getFirstItem(message)
+		return item.Tombstone && !message.Request.(*replica.ApplyRequest).WriteBack
+	}))
+	f.startSweeper(1)
+	f.WaitForMessages(tombstones, batchCount*len(f.Nodes))
+	return tombstones
+}
+
 func TestRemovedRuleDeletesNothingAfterTheAcknowledgment(t *testing.T) {
+	for name, change := range map[string]func(f *fixture){
+		"removed":           func(f *fixture) { f.setRules() },
+		"replaced":          func(f *fixture) { f.setRules(catalog.LifecycleRule{Prefix: "other/", Date: pastDate}) },
+		"with a node down":  func(f *fixture) { f.Nodes[2].Kill(); f.setRules() },
+		"with a paused one": func(f *fixture) { f.Nodes[1].Pause(); f.setRules(); f.Nodes[1].Resume() },
+		"after a failed attempt": func(f *fixture) {
+			dropped := f.Drop(selectWrites("o").From(0))
+			require.ErrorIs(f.t, f.getCatalog(0).SetLifecycle(f.ctx, newRoot(), bucket, nil), quorum.ErrNoQuorum)
+			dropped.Disable()
+			f.setRules()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.putObject(0, "key", tile))
+				tombstones := f.holdExpiry(1)
+				change(f)
+				f.requireKeys("key")
+				tombstones.Release()
+				time.Sleep(2 * testDay)
+				f.requireBody("key", tile)
+				require.Empty(t, f.listLocalRecords(0, "i"))
+			})
+		})
+	}
+}
+
+func TestRemovedRuleCancelsAllBatchesInFlight(t *testing.T) {
+	const objectCount = 4100
 	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
-		f.putObjects("key")
-		f.setRules(catalog.LifecycleRule{Date: pastDate})
-		tombstones := f.Hold(selectWrites("o"))
-		f.startSweeper(1)
-		f.WaitForMessages(tombstones, 3)
+		f.plantObjects("acquisition/", objectCount)
+		tombstones := f.holdExpiry(3)
 		f.setRules()
-		f.requireKeys("key")
 		tombstones.Release()
-		time.Sleep(time.Second)
-		_, _, err := f.readObject(0, newRoot(), "key")
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		time.Sleep(10 * time.Second)
+		f.WaitUntilConverged()
+		require.EqualValues(t, objectCount, f.Nodes[0].GetStatus().ObjectCount)
 	})
 }
 
-func TestRemovedRuleDeletesAtMost4000Objects(t *testing.T) {
+// The tombstone has reached only the disk of node 1, which returns after the change.
+func TestRemovedRuleDeletesNothingThroughANodeThatReturns(t *testing.T) {
 	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
-		f.plantObjects("acquisition/", 5000)
+		require.NoError(t, f.putObject(0, "key", tile))
+		f.waitForReplicas()
 		f.setRules(catalog.LifecycleRule{Date: pastDate})
-		tombstones := f.Hold(selectWrites("o"))
-		f.startSweeper(1)
-		f.WaitForMessages(tombstones, 3)
-		time.Sleep(time.Second)
+		dropped := f.Drop(selectWrites("o").From(1).To(0, 2))
+		f.Nodes[1].StartRepair()
+		f.WaitUntil("node 1 has the tombstone", func() bool { return f.Nodes[1].GetStatus().ObjectCount == 0 })
+		f.Nodes[1].Kill()
 		f.setRules()
-		tombstones.Release()
-		time.Sleep(5 * time.Second)
-		require.EqualValues(t, 4000, f.getCatalog(1).GetExpiredCount())
+		dropped.Disable()
+		f.Nodes[1].Start()
+		f.StartRepair()
+		f.WaitUntilConverged()
+		f.requireBody("key", tile)
 	})
+}
+
+func TestIntentOfAKilledProcessIsRemoved(t *testing.T) {
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		f.setRules(catalog.LifecycleRule{Date: pastDate})
+		dropped := f.Drop(selectWrites("o"))
+		f.Nodes[1].StartRepair()
+		f.WaitForMessages(dropped, 1)
+		f.Nodes[1].Restart()
+		dropped.Disable()
+		f.StartRepair()
+		time.Sleep(2 * testDay)
+		f.requireKeys()
+		f.WaitUntilConverged()
+		require.Empty(t, f.listLocalRecords(0, "i"))
+	})
+}
+
+func TestExpiryFreesSpaceOnFullDisks(t *testing.T) {
+	for _, freeBytes := range []int64{0, 1 << 20} {
+		t.Run(fmt.Sprint(freeBytes), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.putObject(0, "scan", generateBody(4<<20)))
+				f.setRules(catalog.LifecycleRule{Date: time.Now().Add(time.Minute).Truncate(time.Minute)})
+				f.waitForReplicas()
+				for _, node := range f.Nodes {
+					node.FillDisk(freeBytes)
+				}
+				time.Sleep(10 * time.Second)
+				require.ErrorIs(t, f.putObject(0, "other", tile), quorum.ErrDiskFull)
+				f.startSweeper(1)
+				time.Sleep(2 * time.Minute)
+				f.requireKeys()
+			}, func(options *catalog.Options) { options.LifecycleDay = time.Minute })
+		})
+	}
 }

@@ -39,18 +39,20 @@ func (c *Catalog) readSetting(ctx context.Context, caller *Caller, bucket, space
 }
 
 // writeSetting stores payload, or deletes the setting if payload is nil. body is that of the record.
-func (c *Catalog) writeSetting(ctx context.Context, caller *Caller, bucket, space string, payload []byte, body ...byte) error {
+func (c *Catalog) writeSetting(
+	ctx context.Context, caller *Caller, bucket, space string, payload []byte, body ...byte,
+) (scope string, err error) {
 	setting := newItem(record.Record{Tombstone: payload == nil})
 	plan := writePlan{needed: permissionConfigure, keySelectors: []keySelector{selectSettingKey(space)}}
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
-		return err
+		return "", err
 	}
 	if payload != nil {
 		header := binary.BigEndian.AppendUint64([]byte{metadataFormat}, write.bucket.generation)
 		setting.Metadata, setting.Body, setting.Size = slices.Concat(header, payload), body, int64(len(body))
 	}
-	return write.commit(ctx, nil, setting)
+	return write.pending.scope, write.commit(ctx, nil, setting)
 }
 
 // GetPolicy returns the bucket's policy, or nil if it has none.
@@ -61,7 +63,8 @@ func (c *Catalog) GetPolicy(ctx context.Context, caller *Caller, bucket string) 
 
 // SetPolicy replaces the bucket's policy, or deletes it if policy is nil.
 func (c *Catalog) SetPolicy(ctx context.Context, caller *Caller, bucket string, policy *Policy) error {
-	return c.writeSetting(ctx, caller, bucket, policySpace, encodePolicy(policy))
+	_, err := c.writeSetting(ctx, caller, bucket, policySpace, encodePolicy(policy))
+	return err
 }
 
 type corsPayload []CORSRule
@@ -99,7 +102,8 @@ func (c *Catalog) SetCORS(ctx context.Context, caller *Caller, bucket string, ru
 		payload = wire.Append(nil, (*corsPayload)(&rules))
 	}
 	defer c.corsRules.Delete(bucket)
-	return c.writeSetting(ctx, caller, bucket, corsSpace, payload)
+	_, err := c.writeSetting(ctx, caller, bucket, corsSpace, payload)
+	return err
 }
 
 const (

@@ -75,7 +75,7 @@ func (c *Catalog) waitToDelete(ctx context.Context, recordCount int) error {
 }
 
 func (s *sweeper) sweepAll(ctx context.Context) error {
-	err := errors.Join(s.sweepUploads(ctx), s.sweepParts(ctx), s.sweepObjects(ctx), s.sweepTags(ctx))
+	err := errors.Join(s.sweepUploads(ctx), s.sweepParts(ctx), s.sweepObjects(ctx), s.sweepTags(ctx), s.cancelIntents(ctx, intentSpace))
 	for _, space := range append([]string{progressSpace}, settingSpaces...) {
 		err = errors.Join(err, s.sweepSettings(ctx, space))
 	}

@@ -37,9 +37,9 @@ type batchDelete struct {
 // later write has replaced it. It skips and returns the keys whose newest version damage may hide.
 // Without contention the whole batch costs what one conditional write does.
 //
-// It returns ErrGuardFailed, and deletes nothing, unless a quorum read during the call finds
-// exactly guard. It sends no tombstone later than operationTimeout after its start. After any
-// other error, more than deletedCount deletes may take effect.
+// It sends a tombstone only if a quorum read after its prepare finds exactly guard, and otherwise returns
+// ErrGuardFailed. It sends none later than operationTimeout after its start. After any
+// error, more than deletedCount deletes may take effect.
 func (c *Coordinator) DeleteUnchanged(
 	ctx context.Context, guard record.KeyVersion, records []record.Record,
 ) (deletedCount int, undecidedKeys []string, err error) {
@@ -166,6 +166,7 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 	retries.SetLimit(maxParallelRetries)
 	for index, o := range operations {
 		if errors.Is(results[index], errDenied) {
+			o.observe = b.checkGuard
 			retries.Go(func() error {
 				_, results[index] = o.retry(ctx, attempt)
 				return nil
@@ -174,6 +175,15 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 	}
 	_ = retries.Wait() // The errors are in results.
 	return results
+}
+
+// checkGuard is the Condition.Observe of a delete that is retried alone.
+func (b *batchDelete) checkGuard(ctx context.Context, _ *record.Record) error {
+	values, err := b.queryKeys(ctx, []string{b.guard.Key})
+	if err == nil && values[0].Version != b.guard.Version {
+		return fmt.Errorf("key %q: %w", b.guard.Key, ErrGuardFailed)
+	}
+	return err
 }
 
 // waitForTrailingMembers keeps a series of batches from outrunning the voters outside the fastest majority, which
@@ -196,6 +206,11 @@ func (k *keyLocks) tryLock(key string) bool {
 		k.changeUserCount(key, -1)
 	}
 	return isLocked
+}
+
+// IsOwnVersion reports whether this member has stamped version, in any of its processes.
+func (c *Coordinator) IsOwnVersion(version record.Version) bool {
+	return version.Member() == c.cluster.Self
 }
 
 // CountVotersBetween returns how many voting members follow previous and precede this member,

@@ -18,6 +18,8 @@ const (
 const (
 	// ObjectKeySpace has the records that a node reports as its object count.
 	ObjectKeySpace = 'o'
+	// IntentKeySpace has small records that precede batches of deletes, so a full disk admits them like deletes.
+	IntentKeySpace = 'i'
 	BucketKeySpace = 'b'
 )
 

@@ -96,6 +96,8 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return true
 	case item.Tombstone && (current.IsLive() || !request.Background):
 		return request.WriteBack && t.admitAtFloor(current, 0) || !t.awaitsSpace && t.admitTombstone(current)
+	case item.Key[0] == record.IntentKeySpace && !item.Tombstone:
+		return !t.awaitsSpace && t.admitRemoval(current, t.space.DeleteBytes, true)
 	case isReproposalOf(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)
 	case item.isInBodyFile():

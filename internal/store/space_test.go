@@ -91,6 +91,15 @@ func TestDeletesAreRefusedOnlyBelowTheirLimit(t *testing.T) {
 	})
 }
 
+func TestExpiryIntentIsStoredBelowTheFloor(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		h.setAvailableBytes(0)
+		h.setAvailableBytes(h.directory.MeasureSpace().DeleteBytes - 256<<10)
+		require.Equal(t, replica.NoSpace, h.apply(makeObject("bucket", 1, 10)).Outcome)
+		require.Equal(t, replica.Stored, h.apply(makeObject(string(record.IntentKeySpace)+"batch", 2, 10)).Outcome)
+	})
+}
+
 func TestBlobWriteBackUsesTheReserveOnlyIfItFits(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		h.setAvailableBytes(0)

@@ -1,0 +1,122 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/wire"
+)
+
+const (
+	intentIDSize = 16
+	// maxParallelBarriers bounds the objects that one call of cancelDeletes reproposes at once.
+	maxParallelBarriers = 64
+)
+
+// expiryIntent describes a batch of deletes whose outcome may be unknown. It is committed before the batch
+// reads the rules, and a change of the rules lists the intents after its own commit. So either the batch
+// sees the new rules and sends nothing, or the change sees the intent and cancels the batch.
+type expiryIntent struct {
+	rulesVersion record.Version
+	// The batch deletes only records from firstKey to lastKey with a write version up to maxWriteVersion.
+	firstKey, lastKey string
+	maxWriteVersion   record.Version
+}
+
+func (i *expiryIntent) Code(c *wire.Codec) {
+	i.rulesVersion.Code(c)
+	c.String(&i.firstKey)
+	c.String(&i.lastKey)
+	i.maxWriteVersion.Code(c)
+}
+
+func getIntentPrefix(scope string) string { return intentSpace + scope + "/" }
+
+// deleteWithIntent is quorum.Coordinator.DeleteUnchanged for expired, which is in key order. The intent remains after an error.
+func (c *Catalog) deleteWithIntent(
+	ctx context.Context, rules *lifecycle, expired []record.Record,
+) (deletedCount int, undecidedKeys []string, err error) {
+	intent := expiryIntent{rulesVersion: rules.source.Version, firstKey: expired[0].Key, lastKey: expired[len(expired)-1].Key}
+	for index := range expired {
+		intent.maxWriteVersion = intent.maxWriteVersion.Max(expired[index].GetWriteVersion())
+	}
+	key := getIntentPrefix(rules.getScope()) + hex.EncodeToString(c.readRandom(intentIDSize))
+	c.activeIntents.Store(key, nil)
+	defer c.activeIntents.Delete(key)
+	if err := c.writeRecords(ctx, new(Caller), record.Record{Key: key, Metadata: encodeMetadata(&intent)}); err != nil {
+		return 0, nil, err
+	}
+	deletedCount, undecidedKeys, err = c.coordinator.DeleteUnchanged(ctx, rules.source, expired)
+	if err == nil {
+		_ = c.writeRecords(ctx, new(Caller), record.Record{Key: key, Tombstone: true}) // sweepAll repeats it.
+	}
+	return deletedCount, undecidedKeys, err
+}
+
+// cancelIntents cancels and removes each intent under prefix whose batch can prepare no further delete: its rules have
+// been replaced, or it belongs to this member and has ended. Its deletes have then taken effect, or never will.
+func (c *Catalog) cancelIntents(ctx context.Context, prefix string) error {
+	listed, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, prefix)
+	if err != nil {
+		return err
+	}
+	var failure error
+	for _, source := range listed {
+		if err := c.cancelIntent(ctx, &source); err != nil && failure == nil {
+			failure = fmt.Errorf("cancel the unfinished deletes of a lifecycle rule: %w", err)
+		}
+	}
+	return failure
+}
+
+func (c *Catalog) cancelIntent(ctx context.Context, source *record.Record) error {
+	var intent expiryIntent
+	if err := decodeMetadata(source, &intent); err != nil {
+		return err
+	}
+	scope, _ := splitObjectKey(source.Key)
+	if _, isActive := c.activeIntents.Load(source.Key); isActive || !c.coordinator.IsOwnVersion(source.Version) {
+		rules, err := c.readRecords(ctx, lifecycleSpace+scope)
+		if err != nil || rules[0].Version == intent.rulesVersion {
+			return err
+		}
+	}
+	if err := c.cancelDeletes(ctx, scope, &intent); err != nil {
+		return err
+	}
+	return c.deleteVersions(ctx, new(Caller), *source)
+}
+
+// cancelDeletes commits each remaining object of intent at a version above that of any tombstone in flight.
+func (c *Catalog) cancelDeletes(ctx context.Context, scope string, intent *expiryIntent) (err error) {
+	barriers, ctx := errgroup.WithContext(ctx)
+	barriers.SetLimit(maxParallelBarriers)
+	defer func() { err = cmp.Or(barriers.Wait(), err) }()
+	for records, err := range c.scanPages(ctx, new(Caller), quorum.ConsistencyQuorum, getObjectKey(scope, ""), intent.firstKey) {
+		if err != nil {
+			return err
+		}
+		for _, object := range records {
+			if object.Key > intent.lastKey || ctx.Err() != nil {
+				return ctx.Err()
+			} else if intent.maxWriteVersion.Less(object.GetWriteVersion()) {
+				continue
+			}
+			barriers.Go(func() error {
+				_, err := c.coordinator.ReadWithBarrier(ctx, object.Key, nil)
+				if errors.Is(err, quorum.ErrDamaged) {
+					return nil // No node has content to repropose.
+				}
+				return err
+			})
+		}
+	}
+	return nil
+}
