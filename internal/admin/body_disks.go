@@ -49,6 +49,13 @@ func (e *evaluation) checkBodyDisks(node *NodeStatus) {
 	const alternatives = "mount an empty disk there and create the file " + bodies.NewDiskName + " in that directory. " +
 		"To run without the disk, leave it out of storage.body_directories."
 	for _, disk := range node.BodyDisks {
+		if disk.Problem == replica.AbsentDataDirectoryProblem {
+			e.addCondition("data_disk_missing", SeverityCritical, node, fmt.Sprintf("no longer finds its data in %s.", disk.Path),
+				"Mount its disk again. If you have replaced the disk, empty the body directories and restart the node.")
+			return // Its records are all lost, and none is copied back.
+		}
+	}
+	for _, disk := range node.BodyDisks {
 		summary := fmt.Sprintf("does not use its body directory %s: %s", disk.Path, formatSentence(disk.Problem))
 		switch {
 		case disk.isInUse():

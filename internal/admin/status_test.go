@@ -174,6 +174,9 @@ func TestVerdict(t *testing.T) {
 		{"missing body disk after its copy-back", func(n []NodeStatus) {
 			setBodyDisks(&n[1], BodyDisk{State: replica.DiskMissing, Problem: "the directory is empty"})
 		}, SeverityCritical, 3, "body_disk_missing:n1", "/c: the directory is empty.\n  Next: Mount its disk, or", ""},
+		{"unmounted data disk", func(n []NodeStatus) {
+			setBodyDisks(&n[1], BodyDisk{State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem, LostRecordCount: 5000})
+		}, SeverityCritical, 2, "data_disk_missing:n1", "Next: Mount its disk again.", "Safe"},
 		{"three nodes copy back", func(n []NodeStatus) { setBodiesLost(n[:3]) }, SeverityWarning, 0,
 			"copying_back:n0 copying_back:n1 copying_back:n2", "one more failure makes some objects unreadable", "can fail"},
 		{"a majority copies back", func(n []NodeStatus) { setBodiesLost(n[:4]) }, SeverityWarning, 0,

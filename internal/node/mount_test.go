@@ -2,17 +2,19 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"plenum/internal/admin"
 	"plenum/internal/config"
 	"plenum/internal/store"
-	"plenum/test/xfail"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // mountEmptyDisk makes path lead to an empty directory on another file system, as a mount does without privileges.
@@ -98,15 +100,37 @@ func TestNodeStartsWithoutARetiredDiskAtTheDefaultBodyDirectory(t *testing.T) {
 	require.NoError(t, nodes[0].stop())
 }
 
-func TestStoreIsReopenedWithoutTheDiskAtTheDefaultBodyDirectory(t *testing.T) {
-	nodes, _ := startWithDiskAtDefaultDirectory(t)
-	reopening := &node{settings: nodes[0].settings, logger: slog.New(slog.DiscardHandler), stoppedStore: new(store.Store)}
-	require.NoError(t, reopening.openOrKeepStore())
-	isReopened := reopening.store != reopening.stoppedStore
-	if isReopened {
-		require.NoError(t, reopening.store.Close())
+func TestStoreIsReopenedWhenTheDiskAtTheDefaultBodyDirectoryReturns(t *testing.T) {
+	nodes := newCluster(t, 1)
+	node := nodes[0]
+	node.settings.StateDirectory = t.TempDir()
+	directory, sparePath := node.settings.Storage.DataDirectory, filepath.Join(t.TempDir(), "spare")
+	exchangePaths := func(first, second string) {
+		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_EXCHANGE))
 	}
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReopened) })
+	mountPoint := filepath.Join(directory, store.DefaultBodyDirectoryName)
+	require.NoError(t, errors.Join(os.MkdirAll(mountPoint, 0o700), os.Mkdir(sparePath, 0o700)))
+	mountEmptyDisk(t, mountPoint)
+	startNodes(nodes)
+	node.putTile()
+
+	exchangePaths(mountPoint, sparePath)
+	// Links keep the copy current, whatever the node appends meanwhile.
+	segmentsPath, copyPath := filepath.Join(directory, "segments"), t.TempDir()
+	entries, err := os.ReadDir(segmentsPath)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		require.NoError(t, os.Link(filepath.Join(segmentsPath, entry.Name()), filepath.Join(copyPath, entry.Name())))
+	}
+	exchangePaths(segmentsPath, copyPath)
+	node.waitForStatus(func(*admin.Status) bool { return strings.Contains(node.readLog(), "cannot reopen the store") })
+	entries, err = os.ReadDir(mountPoint)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	exchangePaths(mountPoint, sparePath)
+	waitUntilVoting(nodes)
+	require.NoError(t, checkTile(node.newRootClient()))
 }
 
 func TestNodeStartsWithoutWritingPIDFileOrMountRecord(t *testing.T) {

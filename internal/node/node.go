@@ -40,6 +40,8 @@ type node struct {
 	audit       *audit.Log
 	// stoppedStore is that of the previous opening, or nil.
 	stoppedStore *store.Store
+	// awaitsMount means that stoppedStore is kept because a disk is not mounted.
+	awaitsMount bool
 
 	scheduler   *scheduler.Scheduler
 	store       *store.Store
@@ -136,7 +138,7 @@ func (n *node) run(ctx context.Context) (err error) {
 // openOrKeepStore falls back to stoppedStore, with which the node serves through its peers.
 func (n *node) openOrKeepStore() error {
 	err := checkDataMount(n.settings, n.logger)
-	if err == nil {
+	if n.awaitsMount = err != nil; err == nil {
 		n.store, err = openStore(n.settings, n.logger, n.scheduler, n.stoppedStore != nil)
 	}
 	if err == nil || n.stoppedStore == nil {
@@ -148,7 +150,26 @@ func (n *node) openOrKeepStore() error {
 }
 
 func (n *node) mustReopenStore() bool {
-	return n.store != n.stoppedStore && errors.Is(n.store.Err(), store.ErrReopen)
+	return (n.store != n.stoppedStore || n.awaitsMount) && errors.Is(n.store.Err(), store.ErrReopen)
+}
+
+// watchStore returns a channel that is closed when the store has stopped, or if n.awaitsMount when the disk is back.
+func (n *node) watchStore(ctx context.Context) <-chan struct{} {
+	if !n.awaitsMount {
+		return n.store.Stopped()
+	}
+	mounted := make(chan struct{})
+	go func() { // Nothing waits for it, because the check can hang with its disk.
+		for checkDataMount(n.settings, n.logger) != nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(reopenDelay):
+			}
+		}
+		close(mounted)
+	}()
+	return mounted
 }
 
 // OpenStore opens a node's store with its witness. It fails while the node runs.
@@ -308,7 +329,7 @@ func (n *node) serve(ctx context.Context, ports *listeners) error {
 	n.logger.Info("serving", "version", GetVersion(), "s3", n.settings.S3.Listen, "peer", n.settings.Peer.Listen, "admin", n.settings.Admin.Listen)
 
 	defer n.drain()
-	for storeStopped := n.store.Stopped(); ; storeStopped = nil {
+	for storeStopped := n.watchStore(background); ; storeStopped = nil {
 		select {
 		case <-ctx.Done():
 			return nil

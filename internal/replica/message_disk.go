@@ -26,6 +26,9 @@ const (
 // RetiredDiskProblem ends the DiskStatus.Problem of a disk that the operator has removed from the configuration.
 const RetiredDiskProblem = "it is in none of the configured body directories"
 
+// AbsentDataDirectoryProblem is the DiskStatus.Problem of the data directory, which is listed only while it is absent.
+const AbsentDataDirectoryProblem = "the data directory has been unmounted or emptied"
+
 // DiskStatus describes one body directory.
 type DiskStatus struct {
 	Path  string

@@ -32,11 +32,23 @@ func (s *Store) findBodies(id bodies.FileID, isSelected func(stored bodies.Range
 	}), err
 }
 
-// findAbsentBodies returns the records whose bodies a file lacks.
+// findAbsentBodies returns the records whose bodies a file lacks. During Open, a disk on which that hangs is unmounted.
 func (s *Store) findAbsentBodies(truncation bodies.Truncation) ([]schema.Entry, error) {
-	if truncation.UnverifiedPath == "" {
-		return s.findBodies(truncation.File, func(stored bodies.Range) bool { return stored.End > truncation.Size })
+	verify := func(recordProgress func()) ([]schema.Entry, error) {
+		return s.verifyBodyFile(truncation, recordProgress)
 	}
+	switch {
+	case truncation.UnverifiedPath == "":
+		return s.findBodies(truncation.File, func(stored bodies.Range) bool { return stored.End > truncation.Size })
+	case s.lifecycle.IsServing():
+		return verify(func() {})
+	default:
+		return bodies.RunUnlessHung(s.bodies, truncation.Disk, verify)
+	}
+}
+
+// verifyBodyFile returns the records whose bodies are unreadable in the file at truncation.UnverifiedPath.
+func (s *Store) verifyBodyFile(truncation bodies.Truncation, recordProgress func()) ([]schema.Entry, error) {
 	file, err := s.options.FS.Open(truncation.UnverifiedPath)
 	if err != nil {
 		return nil, err
@@ -44,7 +56,7 @@ func (s *Store) findAbsentBodies(truncation bodies.Truncation) ([]schema.Entry, 
 	defer file.Close()
 	// Only the bodies in holes are read, and one other. If that fails, the file may be from another history.
 	holeOffset, sampleOffset := int64(-1), int64(-1)
-	entries, err := s.findUnreadableBodies(truncation.File, file, func(stored bodies.Range) bool {
+	entries, err := s.findUnreadableBodies(truncation.File, file, recordProgress, func(stored bodies.Range) bool {
 		if holeOffset < stored.Start {
 			holeOffset = findHole(file, stored.Start)
 		}
@@ -55,7 +67,7 @@ func (s *Store) findAbsentBodies(truncation bodies.Truncation) ([]schema.Entry, 
 	})
 	hasLostHoles := bodies.IsPunchedSize(truncation.Size) && findHole(file, 0) >= truncation.Size
 	if hasLostHoles || slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Location.Offset == sampleOffset }) {
-		return s.findUnreadableBodies(truncation.File, file, func(bodies.Range) bool { return true })
+		return s.findUnreadableBodies(truncation.File, file, recordProgress, func(bodies.Range) bool { return true })
 	}
 	return entries, err
 }
@@ -70,7 +82,7 @@ func findHole(file vfs.File, start int64) int64 {
 }
 
 func (s *Store) findUnreadableBodies(
-	id bodies.FileID, file vfs.File, isSelected func(stored bodies.Range) bool,
+	id bodies.FileID, file vfs.File, recordProgress func(), isSelected func(stored bodies.Range) bool,
 ) (unreadable []schema.Entry, err error) {
 	entries, err := s.findBodies(id, isSelected)
 	if err != nil {
@@ -78,6 +90,7 @@ func (s *Store) findUnreadableBodies(
 	}
 	var buffer []byte
 	for _, e := range entries {
+		recordProgress()
 		if _, err := extent.GetBody(&e).Read(filecache.DirectReader{File: file}, 0, e.Size, &buffer); bodies.IsDamage(err) {
 			unreadable = append(unreadable, e)
 		} else if err := errors.Join(err, s.Err()); err != nil {

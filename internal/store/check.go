@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
 	"plenum/internal/store/lifecycle"
@@ -15,7 +17,24 @@ import (
 // runSegmentChecks looks for lost segments until the store stops. Open does not wait
 // for it: like any damage, a loss that it has not found yet fails the read.
 func (s *Store) runSegmentChecks() {
-	s.runChecks("file check", &s.counters.jobs.fileCheck, nil, s.checkSegments)
+	s.runChecks("file check", &s.counters.jobs.fileCheck, nil, s.newSegmentCheck())
+}
+
+// newSegmentCheck returns checkSegments, except that it skips one check while the data directory
+// is absent, which may be a brief unmount. The second such check in a row stops the store.
+func (s *Store) newSegmentCheck() func(context.Context) error {
+	absenceCount := 0
+	return func(ctx context.Context) error {
+		if !s.isDirectoryAbsent() {
+			absenceCount = 0
+			return s.checkSegments(ctx)
+		}
+		err := fmt.Errorf("%s: %s", s.options.Directory, replica.AbsentDataDirectoryProblem)
+		if absenceCount++; absenceCount > 1 {
+			return s.lifecycle.Fail(err)
+		}
+		return err
+	}
 }
 
 // runChecks runs check after each Options.CheckInterval, and when due delivers.

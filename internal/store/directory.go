@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
+	"plenum/internal/replica"
 	"plenum/internal/store/blobs"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
@@ -110,7 +111,9 @@ func (replacedLogError) Is(target error) bool { return target == ErrReopen }
 // It keeps the witness, which tells that Open whether the copy has all acknowledged commits.
 func (s *Store) checkLogInodes() error {
 	path := s.directory.GetPath(commitlog.DirectoryName)
-	if !filesystem.IsReplaced(s.options.FS, path, s.logInode) {
+	isChanged := filesystem.IsRemovedOrReplaced(s.options.FS, path, s.logInode)
+	if !isChanged || !filesystem.IsReplaced(s.options.FS, path, s.logInode) {
+		s.isLogAbsent.Store(isChanged)
 		segment := s.log.GetOpenSegment()
 		if segment == nil || !filesystem.IsReplaced(s.options.FS, segment.Path, segment.Inode) {
 			return nil
@@ -119,6 +122,20 @@ func (s *Store) checkLogInodes() error {
 	}
 	s.lifecycle.Stop(replacedLogError{path})
 	return s.Err()
+}
+
+// isDirectoryAbsent reports whether the path of the data directory now leads to no log.
+func (s *Store) isDirectoryAbsent() bool { return s.checkLogInodes() == nil && s.isLogAbsent.Load() }
+
+// describeAbsentDirectory reports all records as lost while the data disk is unmounted. The store
+// still uses its open files, so that it outlasts a brief unmount, but a restart would find none of them.
+func (s *Store) describeAbsentDirectory(status *replica.StatusReply) {
+	if s.isLogAbsent.Load() {
+		status.Disks = append(status.Disks, replica.DiskStatus{
+			Path: s.options.Directory, State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem,
+			LostRecordCount: max(1, status.ObjectCount+status.TombstoneCount),
+		})
+	}
 }
 
 const identityAdvice = "restore that file from a backup of this node, " +

@@ -2,6 +2,7 @@ package store
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,6 +113,37 @@ func TestStartDoesNotWaitForADiskThatHangsInItsBlobDirectory(t *testing.T) {
 				resume()
 				time.Sleep(2 * time.Minute)
 				require.True(t, h.lookup(scans["disk0"][0].Key).IsVote())
+			})
+		})
+	}
+}
+
+func TestStartDoesNotWaitForADiskThatHangsInTheCheckOfAnOldCopy(t *testing.T) {
+	// The mount has made the first stat of each file.
+	for name, hang := range map[string]struct {
+		kind        errorfs.OpKind
+		passedCount int64
+	}{"stat": {errorfs.OpStat, 1}, "open": {errorfs.OpOpen, 0}, "read": {errorfs.OpFileReadAt, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+				items := h.applyObjects(30, tileSize)
+				path := h.listBodyFiles("/disk0")[0]
+				time.Sleep(time.Second) // The first check of the disk writes its generation.
+				h.kill()
+				require.NoError(t, h.disk.Remove("/disk0/BODY-GENERATION"))
+				var operationCount atomic.Int64
+				resume, started := h.blockOperations(func(operation errorfs.Op) bool {
+					return operation.Kind == hang.kind && operation.Path == path && operationCount.Add(1) > hang.passedCount
+				}), time.Now()
+				defer resume()
+				time.AfterFunc(time.Hour, resume)
+				h.open(h.disk)
+				require.Less(t, time.Since(started), 30*time.Second)
+				time.Sleep(5 * time.Minute)
+				h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskOK)
+				resume()
+				time.Sleep(2 * time.Minute)
+				h.requireStored(items...)
 			})
 		})
 	}

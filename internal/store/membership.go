@@ -272,6 +272,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		reply.Voting, reply.Reason = false, cmp.Or(reply.Reason, s.Err().Error())
 	}
 	s.describeSpace(reply)
+	s.describeAbsentDirectory(reply)
 	for index := range reply.Disks {
 		reply.Disks[index].UsedBytes += blobUsage.BytesByDirectory[reply.Disks[index].Path]
 	}

@@ -29,8 +29,8 @@ func (s *Store) createLogIndexAndBlobs() {
 	s.blobs = blobs.New(s.directory, s.lifecycle, blobs.Options{
 		FS: o.FS, Logger: o.Logger, Records: blobRecords{s.index, s}, Bodies: s.bodies, Watcher: s.watcher,
 		Salt: s.identity.Salt, GetReadQueue: s.readQueues.getQueue,
-		RecordCheckProgress: s.counters.jobs.blobCheck.RecordProgress,
-		NewGrace:            o.NewBlobGrace, ReleasedGrace: o.ReleasedBlobGrace, DamageTimeout: damageTimeout,
+		RecordCheckProgress: s.counters.jobs.blobCheck.RecordProgress, IsDataDirectoryAbsent: s.isDirectoryAbsent,
+		NewGrace: o.NewBlobGrace, ReleasedGrace: o.ReleasedBlobGrace, DamageTimeout: damageTimeout,
 	})
 }
 

@@ -80,6 +80,8 @@ type Store struct {
 	identity  identity
 	// logInode is that of the directory of the segments at Open.
 	logInode filesystem.Inode
+	// isLogAbsent means that the last checkLogInodes did not find that directory.
+	isLogAbsent atomic.Bool
 
 	// An offline store modifies no file.
 	offline bool

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
 	"plenum/test/prerequisite"
-	"plenum/test/xfail"
 )
 
 // simulateUnmount replaces the directory at path with an empty mount point, until remount.
@@ -38,7 +38,7 @@ func (h *harness) waitForDiskState(t *testing.T, expected replica.DiskState) {
 	}, time.Minute, time.Millisecond)
 }
 
-// waitForFirstFileCheck must precede an unmount of the data directory, during which that check would stop the store.
+// waitForFirstFileCheck must precede an unmount of the data directory, because one in the middle of that check would stop the store.
 func (h *harness) waitForFirstFileCheck(t *testing.T) {
 	require.Eventually(t, func() bool {
 		state := h.counters.jobs.fileCheck.GetState("", "")
@@ -157,18 +157,50 @@ func TestDataDiskThatIsReplacedWithAnEmptyOneIsReported(t *testing.T) {
 	t.Parallel()
 	h, options := openWithBodyDisks(t, 1)
 	h.waitForFirstFileCheck(t)
-	h.applyObjects(2, tileSize)
+	items := h.applyObjects(2, tileSize)
 	job := &h.bodyDirectories[0].checkJob
 	progress := job.GetState("", "").Progress
-	defer simulateUnmount(t, options.Directory)()
-	require.Eventually(t, func() bool { return h.Err() != nil || job.GetState("", "").Progress > progress }, time.Minute, time.Millisecond)
-	var status replica.StatusReply
-	h.describeSpace(&status)
-	isReported := h.Err() != nil
-	for _, disk := range status.Disks {
-		isReported = isReported || disk.LostRecordCount > 0
+	remount := simulateUnmount(t, options.Directory)
+	require.Eventually(t, func() bool { return job.GetState("", "").Progress > progress }, time.Minute, time.Millisecond)
+	require.Contains(t, h.getStatus().Disks, replica.DiskStatus{
+		Path: options.Directory, State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem, LostRecordCount: 2,
+	})
+	remount()
+	require.Eventually(t, func() bool { return len(h.getStatus().Disks) == 1 }, time.Minute, time.Millisecond)
+	h.requireStored(items...)
+}
+
+func TestStoreContinuesAfterABlobWasWrittenDuringAnUnmountOfItsDataDisk(t *testing.T) {
+	t.Parallel()
+	for _, diskCount := range []int{0, 1} {
+		h, options := openWithBodyDisks(t, diskCount)
+		h.waitForFirstFileCheck(t)
+		awayPath := filepath.Join(t.TempDir(), "disk")
+		require.NoError(t, os.Rename(options.Directory, awayPath))
+		_, err := h.WriteBlob(background, &replica.WriteBlobRequest{ID: record.BlobID{1}, Last: true, Data: []byte("content")})
+		require.ErrorIs(t, err, replica.ErrGone)
+		require.NoError(t, os.Rename(awayPath, options.Directory))
+		item := makeBlobObject("oscan", 1, h.writeBlob(2, 3000))
+		require.Equal(t, replica.Stored, h.apply(item).Outcome)
+		h.requireContent(item, getBlobContent(item.Blobs[0]))
 	}
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
+}
+
+func TestOnlyTheSecondFileCheckWithoutTheDataDiskStopsTheStore(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 1)
+	h.waitForFirstFileCheck(t)
+	items, check := h.applyObjects(2, tileSize), h.newSegmentCheck()
+	for range 2 {
+		remount := simulateUnmount(t, options.Directory)
+		require.ErrorContains(t, check(background), replica.AbsentDataDirectoryProblem)
+		remount()
+		require.NoError(t, check(background))
+	}
+	h.requireStored(items...)
+	defer simulateUnmount(t, options.Directory)()
+	require.NotErrorIs(t, check(background), replica.ErrFailed)
+	require.ErrorIs(t, check(background), replica.ErrFailed)
 }
 
 func TestUsedMountPointAtTheDefaultDirectoryTakesNoBody(t *testing.T) {

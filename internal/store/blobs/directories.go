@@ -67,15 +67,7 @@ func runInDirectory[T any](s *Set, d blobDirectory, operation func() (T, error))
 	if !d.isOnBodyDisk() || s.lifecycle.IsServing() {
 		return operation()
 	}
-	var result, zero T
-	err := s.bodies.RunUnlessHung(d.disk, func() (err error) {
-		result, err = operation()
-		return err
-	})
-	if err != nil {
-		return zero, err
-	}
-	return result, nil
+	return bodies.RunUnlessHung(s.bodies, d.disk, func(func()) (T, error) { return operation() })
 }
 
 // getFileSize returns the size of the file at path in d, or -1 if it does not exist.
@@ -196,12 +188,21 @@ func (s *Set) prepareBlobDirectory(d blobDirectory) error {
 // writeInBlobDirectory runs write, which is no sync, and converts its error.
 func (s *Set) writeInBlobDirectory(d blobDirectory, write func() error) error {
 	if !d.isOnBodyDisk() {
-		return s.directory.HandleWriteError(s.directory.WriteWithSpare(write))
+		return s.writeInDataDirectory(write)
 	}
 	if err := write(); err != nil {
 		return s.handleBodyDiskError(d, err)
 	}
 	return nil
+}
+
+// writeInDataDirectory returns ErrGone while the data disk is unmounted, which must not stop the store.
+func (s *Set) writeInDataDirectory(write func() error) error {
+	err := s.directory.WriteWithSpare(write)
+	if errors.Is(err, fs.ErrNotExist) && s.options.IsDataDirectoryAbsent() {
+		return fmt.Errorf("%w: %s: %w", replica.ErrGone, replica.AbsentDataDirectoryProblem, err)
+	}
+	return s.directory.HandleWriteError(err)
 }
 
 // handleBlobSyncError converts the error of a sync in d.

@@ -68,7 +68,7 @@ func (s *Set) writeNextGeneration(d blobDirectory) error {
 	if err := s.writeInBlobDirectory(d, func() error { return actual.Write(next) }); err != nil {
 		return err
 	}
-	return s.directory.HandleWriteError(s.directory.WriteWithSpare(func() error { return expected.Write(next) }))
+	return s.writeInDataDirectory(func() error { return expected.Write(next) })
 }
 
 // hasExpectedGeneration allows for a crash between the two writes of an update.

@@ -73,6 +73,8 @@ type Options struct {
 	GetReadQueue func(replica.DiskNumber) *readqueue.Queue
 	// RecordCheckProgress is called for each file that a check has examined.
 	RecordCheckProgress func()
+	// IsDataDirectoryAbsent reports whether the data disk is unmounted.
+	IsDataDirectoryAbsent func() bool
 	// An idle blob is kept for NewGrace before its first reference, and for ReleasedGrace after its last.
 	NewGrace, ReleasedGrace time.Duration
 	// DamageTimeout bounds how long a read waits for its damage marks.

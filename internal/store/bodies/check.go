@@ -11,10 +11,16 @@ import (
 // maxConcurrentStats fills the queue of a disk whose inodes are not cached.
 const maxConcurrentStats = 16
 
-func (s *Set) hasMissingBodies(r *directory) bool {
+// listDisksWithMissingBodies returns the mounted disks that have a missing file with current bodies.
+func (s *Set) listDisksWithMissingBodies() (disks []Disk) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return r.disk != nil && r.disk.missing.LiveBytes > 0
+	for _, r := range s.directories {
+		if r.disk != nil && r.disk.missing.LiveBytes > 0 {
+			disks = append(disks, Disk{r.path, r.disk})
+		}
+	}
+	return disks
 }
 
 // expectation is a copy of a file's Usage.End.
@@ -25,6 +31,7 @@ type expectation struct {
 
 // Truncation is a file that is shorter than its Usage.End, or that may lack other ranges.
 type Truncation struct {
+	Disk Disk
 	File FileID
 	Size int64
 	// UnverifiedPath is the path of a file that may have holes or other content where the index expects bodies.
@@ -90,7 +97,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	}
 	for index, expected := range expectations {
 		size := sizes[index]
-		truncation := Truncation{File: expected.file.id}
+		truncation := Truncation{Disk: Disk{path, d}, File: expected.file.id}
 		s.mutex.Lock()
 		if expected.file.isUnverified = expected.file.isUnverified && size >= 0; expected.file.isUnverified {
 			truncation.UnverifiedPath = s.getPath(path, truncation.File)

@@ -65,20 +65,28 @@ func (s *Set) unmountHungDisk(d *disk) {
 	}
 }
 
-// RunUnlessHung returns the error of operation, which accesses d. If that has not returned within hangTimeout, it unmounts d
-// until it does, and returns an error at once. It waits for the last usable disk, and does not access an unmounted one.
-func (s *Set) RunUnlessHung(d Disk, operation func() error) error {
+// RunUnlessHung returns the results of operation, which accesses d. If that neither returns nor records progress within hangTimeout,
+// it unmounts d until it does return, and returns an error at once. It waits for the last usable disk, and skips an unmounted one.
+func RunUnlessHung[T any](s *Set, d Disk, operation func(recordProgress func()) (T, error)) (T, error) {
+	var value, zero T
 	if !s.IsMounted(d.GetNumber()) {
-		return errAbsent
+		return zero, errAbsent
 	}
-	result := make(chan error, 1)
-	s.goroutines.Go(func() { result <- operation() })
+	timer, result := time.NewTimer(hangTimeout), make(chan error, 1)
+	defer timer.Stop()
+	resetTimer := func() { timer.Reset(hangTimeout) }
+	s.goroutines.Go(func() {
+		var err error
+		value, err = operation(resetTimer)
+		result <- err
+	})
 	for s.IsMounted(d.GetNumber()) {
 		select {
 		case err := <-result:
-			return err
-		case <-time.After(hangTimeout):
+			return value, err
+		case <-timer.C:
 			s.unmountHungDisk(d.disk)
+			resetTimer()
 		}
 	}
 	addHungCalls := func(count int) {
@@ -91,7 +99,7 @@ func (s *Set) RunUnlessHung(d Disk, operation func() error) error {
 		<-result
 		addHungCalls(-1)
 	})
-	return errHung
+	return zero, errHung
 }
 
 // waitForMeasurement gives a measurement that has hung the time to end, after another call to its disk has.

@@ -125,12 +125,11 @@ func (s *Set) Mount(owner Owner, mounts []MountRecord) ([]Truncation, error) {
 		return nil, nil
 	}
 	var truncations []Truncation
-	for _, r := range s.directories {
-		if !s.hasMissingBodies(r) {
-			continue
-		}
-		found, err := s.checkMountedFiles(r, func() {})
-		if err != nil {
+	for _, d := range s.listDisksWithMissingBodies() {
+		found, err := RunUnlessHung(s, d, func(recordProgress func()) ([]Truncation, error) {
+			return s.checkMountedFiles(s.findDirectory(d.Path), recordProgress)
+		})
+		if filesystem.IsTransient(err) {
 			return nil, err
 		}
 		truncations = append(truncations, found...)
