@@ -97,7 +97,7 @@ func (e *evaluation) checkAvailability() {
 		return
 	case v.FailureTolerance < 0:
 		e.addCondition("no_space", SeverityCritical, nil, "No majority has free space, so uploads are refused.",
-			"Delete objects or enlarge the disks.")
+			"Delete objects, enlarge the disks, or mount those that are missing.")
 	}
 	if !e.Ready {
 		e.addCondition("not_ready", SeverityWarning, e.getSelf(),
@@ -173,6 +173,8 @@ func (e *evaluation) chooseCatchUpAction(node *NodeStatus) string {
 	case len(stalls) > 0:
 		return fmt.Sprintf("Resolve the stall in %s, or it may not finish. %s", stalls[0].Job,
 			formatSentence(stalls[0].Cause))
+	case node.lacksBodyDisks:
+		return "It cannot copy new objects until it has a body disk."
 	case node.DiskFull:
 		return "It cannot copy new objects until it has free space. " + spaceAction
 	case report.CatchUpBytes != nil && totalBytes > 0 && report.CatchUpBytes.Remaining > freeBytes:
@@ -225,10 +227,10 @@ func (e *evaluation) checkDataLoss(node *NodeStatus) {
 }
 
 func (e *evaluation) checkDisk(node *NodeStatus) {
-	if node.DiskFull {
-		e.addCondition("disk_full", SeverityCritical, node, "has a full disk and stores no new objects.", spaceAction)
-	} else {
+	if !node.DiskFull {
 		e.checkFreeSpace(node)
+	} else if !node.lacksBodyDisks { // checkBodyDisks reports those.
+		e.addCondition("disk_full", SeverityCritical, node, "has a full disk and stores no new objects.", spaceAction)
 	}
 	if markedCount := int(node.DamagedCount) - int(node.getLostRecordCount()); markedCount > 0 {
 		e.addCondition("damaged", SeverityWarning, node,

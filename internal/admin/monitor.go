@@ -128,7 +128,7 @@ func convertReply(reply *replica.StatusReply) NodeStatus {
 		ObjectCount: reply.ObjectCount, TombstoneCount: reply.TombstoneCount, DamagedCount: reply.DamagedCount,
 		TentativeCount: reply.TentativeCount, Digest: reply.Digest.String(), Incarnation: reply.Incarnation,
 		LiveBytes: reply.LiveBytes, UsedBytes: reply.UsedBytes, FreeBytes: reply.FreeBytes, TotalBytes: reply.TotalBytes,
-		DiskFull: reply.DiskFull, DiskFailed: reply.Failed, DiskIncomplete: reply.DataLost,
+		DiskFull: reply.DiskFull, DiskFailed: reply.Failed, DiskIncomplete: reply.DataLost, lacksBodyDisks: reply.LacksBodyDisks(),
 	}
 	for _, disk := range reply.Disks {
 		node.BodyDisks = append(node.BodyDisks, BodyDisk(disk))

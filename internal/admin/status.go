@@ -70,6 +70,8 @@ type NodeStatus struct {
 	// PageURL is the member's status page, unless that is bound to the loopback interface of another host.
 	PageURL string `json:"page_url,omitempty"`
 
+	// lacksBodyDisks means that DiskFull is set only because no body disk is in use.
+	lacksBodyDisks bool
 	// activity is nil if the member is unreachable.
 	activity *activity
 }

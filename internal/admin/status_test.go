@@ -174,6 +174,10 @@ func TestVerdict(t *testing.T) {
 		{"missing body disk after its copy-back", func(n []NodeStatus) {
 			setBodyDisks(&n[1], BodyDisk{State: replica.DiskMissing, Problem: "the directory is empty"})
 		}, SeverityCritical, 3, "body_disk_missing:n1", "/c: the directory is empty.\n  Next: Mount its disk, or", ""},
+		{"missing only body disk", func(n []NodeStatus) {
+			n[1].BodyDisks = []BodyDisk{{Path: "/a", State: replica.DiskMissing, Problem: "the directory is empty", LostRecordCount: 5}}
+			n[1].DiskFull, n[1].lacksBodyDisks = true, true
+		}, SeverityCritical, 2, "body_disk_missing:n1 copying_back:n1", "until it has a body disk", "full disk"},
 		{"unmounted data disk", func(n []NodeStatus) {
 			setBodyDisks(&n[1], BodyDisk{State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem, LostRecordCount: 5000})
 		}, SeverityCritical, 2, "data_disk_missing:n1", "Next: Mount its disk again.", "Safe"},

@@ -103,7 +103,7 @@ func (v *Verdict) describeState(nodes []NodeStatus) string {
 	case v.needsHungVoter():
 		return fmt.Sprintf("Unavailable: %s, but a disk hangs on %d of them", votes, v.hungCount)
 	case v.FailureTolerance < 0:
-		return "Read-only: too many disks are full"
+		return "Read-only: too many disks are full or missing"
 	case v.hasCondition(codePossibleDataLoss):
 		return "Possible data loss: " + votes
 	case len(v.Conditions) > 0:

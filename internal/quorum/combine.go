@@ -33,6 +33,14 @@ func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.Ap
 	if err := c.checkSpace(request.Items); err != nil {
 		return slices.Repeat([]error{err}, len(request.Items))
 	}
+	results := c.sendOrCombine(ctx, request)
+	if len(results) == 1 && request.Items[0].Size > 0 { // Only deletes come in batches.
+		results[0] = c.explainRefusal(results[0])
+	}
+	return results
+}
+
+func (c *Coordinator) sendOrCombine(ctx context.Context, request *replica.ApplyRequest) []error {
 	write := &pendingWrite{request: request, result: make(chan []error, 1)}
 	isCombinable := true
 	for index := range request.Items {

@@ -2,6 +2,9 @@ package quorum
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -34,8 +37,24 @@ func (c *Coordinator) checkSpace(items []replica.Item) error {
 	if index < 0 {
 		return nil
 	}
-	size := items[index].BodySize()
+	return c.joinSpacePoll(items[index].BodySize())
+}
+
+func (c *Coordinator) joinSpacePoll(size int64) error {
 	_, err, _ := c.space.polls.Do(strconv.FormatInt(size, 10), func() (any, error) { return nil, c.pollSpace(size) })
+	return err
+}
+
+// errBodyDisksAbsent makes the client retry, since those disks may return.
+var errBodyDisksAbsent = fmt.Errorf("%w: too many nodes have no usable body disk", ErrNoQuorum)
+
+// explainRefusal returns err, or errBodyDisksAbsent if that has caused an ErrDiskFull. A member's refusal is the same for both.
+func (c *Coordinator) explainRefusal(err error) error {
+	if errors.Is(err, ErrDiskFull) {
+		if cause := c.joinSpacePoll(math.MaxInt64); errors.Is(cause, errBodyDisksAbsent) {
+			return cause
+		}
+	}
 	return err
 }
 
@@ -47,12 +66,14 @@ func (c *Coordinator) pollSpace(size int64) error {
 		})
 	defer p.release()
 	isMajority := c.configuration.IsMajority
-	var accepting, notFull cluster.Set
+	var accepting, notFull, lackingDisks cluster.Set
 	for p.askAll(); !isMajority(accepting) && isMajority(accepting|p.pending) && p.receive(nil); {
-		accepting, notFull = 0, 0
+		accepting, notFull, lackingDisks = 0, 0, 0
 		for member := range p.Voters.All() {
 			if p.replies[member].HasSpaceFor(size) {
 				accepting.Add(member)
+			} else if p.replies[member].LacksBodyDisks() {
+				lackingDisks.Add(member)
 			}
 			if !p.replies[member].DiskFull {
 				notFull.Add(member)
@@ -63,6 +84,8 @@ func (c *Coordinator) pollSpace(size int64) error {
 	case isMajority(accepting):
 		c.space.isShort.Store(!isMajority(notFull))
 		return nil
+	case lackingDisks != 0 && isMajority(accepting|lackingDisks|p.pending):
+		return c.describeFailure(errBodyDisksAbsent, accepting)
 	case accepting != p.Voters && !isMajority(accepting|p.pending):
 		return c.describeFailure(ErrDiskFull, accepting)
 	default:

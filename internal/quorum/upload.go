@@ -142,8 +142,9 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 }
 
 func (u *upload) describeFailure() error {
+	c := u.coordinator
 	return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
-		u.failure, u.active.Count(), u.coordinator.cluster.Size(), u.coordinator.configuration.GetMajoritySize())
+		c.explainRefusal(u.failure), u.active.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
 }
 
 // readChunk differs from io.ReadFull in keeping io.EOF, the end of verified

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"plenum/internal/record"
 	"plenum/internal/wire"
 )
@@ -79,6 +81,11 @@ func (r *StatusReply) GetGossip() *Gossip {
 // HasSpaceFor reports whether the member accepts a new object whose body has size bytes.
 func (r *StatusReply) HasSpaceFor(size int64) bool {
 	return !r.DiskFull || max(size, 1) <= r.LogBodyBytes
+}
+
+// LacksBodyDisks reports whether DiskFull is set only because no body disk is in use.
+func (r *StatusReply) LacksBodyDisks() bool {
+	return r.DiskFull && r.LogBodyBytes > 0 && !slices.ContainsFunc(r.Disks, func(disk DiskStatus) bool { return disk.State == DiskFull })
 }
 
 // Code implements wire.Message.
