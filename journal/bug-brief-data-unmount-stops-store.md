@@ -12,4 +12,7 @@
 
 **Cost.** None beyond the [checks of the default directory](bug-unmounted-default-directory-takes-writes.md).
 
-**Limit.** A blob that is written to the data directory while that is absent still stops the store, as in 4560ac0. So does a file check that runs then.
+**Blobs and the file check** stopped the store in the same way, as they did in 4560ac0. A blob write that finds the data directory absent is now refused, and a file check is
+[skipped once](bug-empty-data-disk-stays-safe.md). The test is `TestStoreContinuesAfterABlobWasWrittenDuringAnUnmountOfItsDataDisk`.
+
+**Limit.** A new segment or index table that is due during the unmount stops the store, like any failed write to the data directory. So does an unmount in the middle of a file check.

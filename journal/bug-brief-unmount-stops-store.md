@@ -11,4 +11,4 @@ count as lost. A mount starts the blob check at once, and one that must wait for
 
 **Test.** `TestStoreContinuesWhenItsOnlyBodyDiskReturns` in `internal/store`.
 
-**Cost.** While a majority has no body disk, a large PUT gets 507 instead of 503.
+**Cost.** None, apart from a [wrong status code](bug-missing-body-disk-counts-as-full.md), which is fixed.

@@ -12,4 +12,5 @@ guard. Storing the time would need a durable write for each upload on each node.
 **Tests.** `TestOldUploadExpiresSoonAfterARestart` in `internal/catalog`.
 
 **Cost.** If a majority's clocks jump ahead by a week, open uploads are aborted after 30 minutes instead of a day. Nodes that all
-restart more often than every 40 minutes can still keep an upload.
+restart more often than every 40 minutes can still keep an upload; `TestOldUploadExpiresAlthoughNodesRestartEveryHalfHour` is expected to fail. A shorter
+time would only move that limit, and none would let a brief jump of the clocks abort uploads in progress.

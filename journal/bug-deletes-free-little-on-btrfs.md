@@ -10,7 +10,8 @@ live bodies freed nothing.
 **Fix.** On Btrfs the store starts the writeback of each body before it appends the next, which gives it an extent of its own. Other
 file systems keep their larger writes. Deleting every other one of 1,000 tiles, 150 MB, freed 148 MB in three runs, and 16 to 19 MB without the fix.
 
-**What remains.** A body that an earlier release wrote is freed only with the others in its extent.
+**What remains.** A body that an earlier release wrote, or that was restored with `cp`, is freed only with the others in its extent. A fix would have to rewrite
+the live bodies of that extent, and was not tried. `TestDeletesFreeSpaceInCopiedBodyFilesOnBtrfs` is expected to fail.
 
 **Test.** `TestDeletesFreeSpaceOnBtrfs` in `test/cluster`.
 

@@ -9,5 +9,3 @@
 **Fix.** A reopened store accepts missing body disks, as a running one does. A stop that awaits reopening clears `Voting`. Neither has a cost.
 
 **Tests.** `TestStoreThatIsReopenedWithoutItsOnlyBodyDiskUsesItWhenItReturns` and `TestSegmentThatIsReplacedWithItsCopyAcknowledgesNoWriteBeforeItIsReopened` in `internal/store`.
-
-**Limit.** While the only body disk is missing, status also says that the node has a full disk.

@@ -10,4 +10,7 @@
 
 **Test.** `TestStartDoesNotWaitForADiskThatHangsInItsBlobDirectory` in `internal/store`.
 
+**The same mistake elsewhere.** A model developer found no timeout in the start's second check of missing files, and in its reads of a disk that may be an old copy. Both now
+end after 20 s without progress. `TestStartDoesNotWaitForADiskThatHangsInTheCheckOfAnOldCopy` shows it.
+
 **Cost.** A goroutine for each such operation during a start. A disk whose listing merely takes over 20 s is missing until the next check of the disk.

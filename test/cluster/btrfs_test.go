@@ -13,10 +13,31 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"plenum/test/harness"
+	"plenum/test/xfail"
 )
 
 func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 	t.Parallel()
+	freedBytes, expectedBytes := deleteTilesOnBtrfs(t, func(*harness.Node, string) {})
+	require.GreaterOrEqual(t, freedBytes, expectedBytes)
+}
+
+// A copy puts many bodies in one extent, as earlier releases did.
+func TestDeletesFreeSpaceInCopiedBodyFilesOnBtrfs(t *testing.T) {
+	t.Parallel()
+	freedBytes, expectedBytes := deleteTilesOnBtrfs(t, func(node *harness.Node, mountPath string) {
+		require.NoError(t, node.Stop(syscall.SIGTERM))
+		const script = `for file in "$0"/*.body; do cp -p --reflink=never --sparse=never "$file" "$0/copy"; mv "$0/copy" "$file"; done`
+		output, err := exec.Command("sh", "-ec", script, mountPath).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		node.Start()
+		require.Eventually(t, func() bool { return node.Probe("/-/ready") }, time.Minute, 50*time.Millisecond)
+	})
+	xfail.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, freedBytes, expectedBytes) })
+}
+
+// deleteTilesOnBtrfs writes tiles, calls afterWrites and deletes every other tile. It waits until that has freed expectedBytes, or times out.
+func deleteTilesOnBtrfs(t *testing.T, afterWrites func(node *harness.Node, mountPath string)) (freedBytes, expectedBytes int64) {
 	const tileCount, tileBytes, reclaimTimeout = 1000, 300_000, 45 * time.Second
 	imagePath, mountPath := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	command := exec.Command("sh", "-ec", `truncate -s 2G "$0"; mkfs.btrfs -q "$0"; mount -o loop,commit=1 "$0" "$1"`, imagePath, mountPath)
@@ -24,9 +45,10 @@ func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 		harness.ReportMissingTool(t, "cannot mount Btrfs: %v: %s", err, output)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(mountPath, syscall.MNT_DETACH)) })
-	bucket := harness.NewCluster(t, harness.Options{Size: 1, Configure: func(node *harness.Node) {
+	node := harness.NewCluster(t, harness.Options{Size: 1, Configure: func(node *harness.Node) {
 		node.Config.Storage.BodyDirectories = []string{mountPath}
-	}}).Nodes[0].OpenBucket("tiles")
+	}}).Nodes[0]
+	bucket := node.OpenBucket("tiles")
 	require.NoError(t, bucket.Create(t.Context()))
 	body := make([]byte, tileBytes)
 	_, _ = rand.Read(body) // It never fails.
@@ -36,6 +58,7 @@ func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 		writers.Go(func() error { return bucket.Put(t.Context(), fmt.Sprint(index), body) })
 	}
 	require.NoError(t, writers.Wait())
+	afterWrites(node, mountPath)
 	getFreeBytes := func() int64 {
 		// Btrfs counts new extents only when it commits.
 		require.NoError(t, exec.Command("sync", "--file-system", mountPath).Run())
@@ -47,10 +70,11 @@ func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 	for index := 0; index < tileCount; index += 2 {
 		require.NoError(t, bucket.Delete(t.Context(), fmt.Sprint(index)))
 	}
-	const expectedBytes int64 = tileCount / 2 * tileBytes * 9 / 10
+	expectedBytes = tileCount / 2 * tileBytes * 9 / 10
 	for deadline := time.Now().Add(reclaimTimeout); getFreeBytes()-initialBytes < expectedBytes && time.Now().Before(deadline); {
 		time.Sleep(time.Second)
 	}
-	t.Logf("deleting %d bytes freed %d", tileCount/2*tileBytes, getFreeBytes()-initialBytes)
-	require.GreaterOrEqual(t, getFreeBytes()-initialBytes, expectedBytes)
+	freedBytes = getFreeBytes() - initialBytes
+	t.Logf("deleting %d bytes freed %d", tileCount/2*tileBytes, freedBytes)
+	return freedBytes, expectedBytes
 }
