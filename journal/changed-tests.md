@@ -53,5 +53,4 @@ These broke a promise without a known issue. Each now has one, and an expected f
 | [A long pass](bug-scan-copy-blocks-anti-entropy.md) delays every multipart object | `TestMultipartObjectIsFoundDuringLongPass` |
 
 The first two pass without their trigger. A [slow donor](bug-slow-peer-blocks-catch-up.md) breaks no promise: with 8 s for each of its replies, 2,000 scattered keys among 400,000
-arrived in 10.5 s of virtual time. A [hung peer](bug-hung-peer-blocks-recovery-from-backup.md) costs a bounded time. Three small remainders were not tested: bodies of earlier
-releases [on Btrfs](bug-deletes-free-little-on-btrfs.md), uploads [if all nodes restart every 40 minutes](bug-daily-restarts-keep-uploads.md), and the slower Java client.
+arrived in 10.5 s of virtual time. A [hung peer](bug-hung-peer-blocks-recovery-from-backup.md) costs a bounded time. One small remainder was not tested: the slower Java client.
