@@ -23,7 +23,7 @@ var errCompletionReplaced = fmt.Errorf("%w: a concurrent request completed the u
 
 // CompleteUpload writes an object that references the blobs of the listed parts,
 // and then closes the upload. A retry with the same parts returns the same result
-// and writes nothing, for completedUploadLifetime. The result has no Parts or
+// and writes no object, for completedUploadLifetime. The result has no Parts or
 // Attributes. If the condition fails, the upload stays open.
 func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, key, uploadID string, completion Completion) (*Object, error) {
 	uploadKey, err := parseUploadKey(bucket, key, uploadID)
@@ -64,8 +64,8 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 		if condition.wasWritten && !completion.matchesResult(upload) {
 			return nil, errCompletionReplaced
 		}
-	} else if len(parts) > 0 {
-		c.deleteParts(ctx, uploadKey) // The marker may have followed the cleanup by the request that closed the upload.
+	} else if err := c.confirmResult(ctx, uploadKey, write.bucket, upload); err != nil {
+		return nil, err
 	}
 	if !completion.matchesResult(upload) {
 		return nil, fmt.Errorf("%w: it was completed with other parts, or has another size or checksum", ErrNoSuchUpload)
@@ -83,9 +83,12 @@ func (c *Catalog) storeCompletion(
 	if condition.stored != nil && (err == nil || errors.Is(err, errAlreadyStored)) {
 		upload.result, err = condition.stored, write.protectObject(ctx)
 	}
-	if err != nil || condition.stored != nil && condition.isClosed {
-		upload.partNumbersDigest = condition.partNumbersDigest
+	if err != nil {
 		return err
+	}
+	if condition.stored != nil && condition.isClosed {
+		upload.partNumbersDigest = condition.partNumbersDigest
+		return c.confirmResult(ctx, condition.uploadKey, write.bucket, upload)
 	}
 	return c.closeUpload(ctx, condition.uploadKey, write.bucket, upload)
 }
@@ -103,11 +106,23 @@ func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, bucket buck
 	}
 	upload.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
 	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
-	current, err := c.endUpload(ctx, new(Caller), bucket, record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
-	switch {
-	case errors.Is(err, ErrNoSuchUpload): // An abort has overlapped.
-		return nil
-	case err == nil && current.result != nil:
+	return c.agreeOnResult(ctx, uploadKey, bucket, upload, false)
+}
+
+// confirmResult follows a read that has found upload closed. A concurrent request may yet replace that result.
+// It also deletes a marker that has followed the cleanup by the request that closed the upload.
+func (c *Catalog) confirmResult(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState) error {
+	return c.agreeOnResult(ctx, uploadKey, bucket, upload, true)
+}
+
+// agreeOnResult replaces upload, which has a result, with the final state, unless an abort has overlapped.
+func (c *Catalog) agreeOnResult(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState, wasRead bool) error {
+	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)}, WasRead: wasRead})
+	if err != nil || !final.IsLive() {
+		return err
+	}
+	current, err := decodeUpload(final, bucket)
+	if err == nil {
 		*upload = *current
 	}
 	return err

@@ -1,7 +1,9 @@
 package catalog_test
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +11,6 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // prepareRivalCompletions returns a function that completes one upload of "scan" with only the part of that index, through that member.
@@ -68,8 +69,90 @@ func TestOverlappingClosesOfAnUploadAcknowledgeOneResult(t *testing.T) {
 		resume := f.holdCall(selectWrites("u"), func() error { return completeWithPart(0) })
 		require.NoError(t, f.deleteObjects(2, "scan"))
 		require.NoError(t, completeWithPart(1))
-		err := resume()
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, quorum.ErrNoQuorum) })
+		require.ErrorIs(t, resume(), quorum.ErrNoQuorum)
+		require.NoError(t, completeWithPart(1))
+		require.ErrorIs(t, completeWithPart(0), catalog.ErrNoSuchUpload)
+	})
+}
+
+// The closing write with the higher version has read the upload as open, and arrives after the other has been acknowledged.
+func TestDelayedCloseDoesNotReplaceAnAcknowledgedResult(t *testing.T) {
+	for name, isRetried := range map[string]bool{"first request": false, "retry": true} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				completeWithPart := f.prepareRivalCompletions()
+				resumeFirst := f.holdCall(selectWrites("u"), func() error { return completeWithPart(0) })
+				require.NoError(t, f.deleteObjects(2, "scan"))
+				resumeSecond := f.holdCall(selectWrites("u"), func() error { return completeWithPart(1) })
+				if isRetried {
+					dropped := f.Drop(testcluster.Replies("Apply").From(0))
+					require.ErrorIs(t, resumeFirst(), quorum.ErrNoQuorum)
+					synctest.Wait()
+					dropped.Release()
+					require.NoError(t, completeWithPart(0))
+				} else {
+					require.NoError(t, resumeFirst())
+				}
+				require.ErrorIs(t, resumeSecond(), quorum.ErrNoQuorum)
+				require.NoError(t, completeWithPart(0))
+				require.ErrorIs(t, completeWithPart(1), catalog.ErrNoSuchUpload)
+			})
+		})
+	}
+}
+
+func TestDelayedCloseReopensNoAbortedUpload(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		upload := f.createUpload("scan", catalog.Checksum{})
+		completion := f.uploadParts(upload, tile)
+		resumeAbort := f.holdCall(selectWrites("u"), func() error { return f.abortUpload(1, upload) })
+		resumeCompletion := f.holdCall(selectWrites("u"), func() error { return getError(f.completeUpload(0, upload, completion)) })
+		require.NoError(t, resumeAbort())
+		require.NoError(t, resumeCompletion())
+		require.ErrorIs(t, getError(f.completeUpload(2, upload, completion)), catalog.ErrNoSuchUpload)
+	})
+}
+
+func TestConcurrentEndsOfOneUploadSucceed(t *testing.T) {
+	for name, isAbort := range map[string]bool{"complete": false, "abort": true} {
+		t.Run(name, func(t *testing.T) {
+			runExpiryFixture(t, 7, func(t *testing.T, f *fixture) {
+				upload := f.createUpload("scan", catalog.Checksum{})
+				completion := f.uploadParts(upload, tile)
+				f.SetAllLinks(testcluster.Link{Delay: 2 * time.Millisecond})
+				var results []<-chan error
+				for index := range 28 {
+					results = append(results, startCall(func() error {
+						if isAbort {
+							return f.abortUpload(index%len(f.Nodes), upload)
+						}
+						return getError(f.completeUpload(index%len(f.Nodes), upload, completion))
+					}))
+					time.Sleep(time.Millisecond)
+				}
+				for _, result := range results {
+					if err := <-result; !isAbort || !errors.Is(err, catalog.ErrNoSuchUpload) {
+						require.NoError(t, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A restart makes a member report every earlier version as below its floor.
+func TestCompletionIsRepeatedAfterRestarts(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		completeWithPart := f.prepareRivalCompletions()
+		require.NoError(t, completeWithPart(0))
+		require.NoError(t, f.deleteObjects(2, "scan"))
+		for _, node := range f.Nodes {
+			node.Restart()
+		}
+		f.WaitUntilVoting()
+		require.ErrorIs(t, completeWithPart(1), catalog.ErrNoSuchUpload)
+		require.NoError(t, completeWithPart(0))
+		f.requireAbsent("scan")
 	})
 }
 

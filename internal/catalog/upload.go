@@ -12,7 +12,6 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
-	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
 
@@ -24,8 +23,7 @@ var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{48}$`)
 
 // uploadState is the record of a multipart upload.
 //
-// An open upload is written once. Abort deletes exactly that version, and
-// completion stamps a new one, so completion wins a race between them. A
+// An open upload is written once, and ends with a quorum.FinalWrite. A
 // completed upload has only the result for retries, and references no blobs.
 // Parts are separate records, and are garbage unless their upload is open.
 type uploadState struct {
@@ -238,35 +236,28 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 	if upload.result != nil {
 		return cmp.Or(c.closeUpload(ctx, uploadKey, result.bucket, upload), ErrNoSuchUpload)
 	}
-	current, err := c.endUpload(ctx, caller, result.bucket, record.Record{Key: uploadKey, Tombstone: true})
-	if err == nil && current.result != nil {
+	tombstone := record.Record{Key: uploadKey, Tombstone: true}
+	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: tombstone, IsAbandoned: caller.IsDisconnected})
+	if err == nil && final.IsLive() {
 		return ErrNoSuchUpload
 	}
 	return err
 }
 
-// endUpload replaces an open upload with ended, and deletes its parts. It returns the state that it has found, and writes
-// nothing if that has a result, or with ErrNoSuchUpload.
-func (c *Catalog) endUpload(ctx context.Context, caller *Caller, bucket bucketState, ended record.Record) (*uploadState, error) {
-	write, err := c.coordinator.BeginWrite(ctx, []string{ended.Key}, nil)
-	if err != nil {
-		return nil, err
+// endUpload replaces an open upload with write.Record, and deletes its parts. It returns the record
+// on which all requests that end the upload agree: a completed upload, or one that is not live.
+func (c *Catalog) endUpload(ctx context.Context, write quorum.FinalWrite) (*record.Record, error) {
+	write.IsFinal = isCompletedUpload
+	final, err := c.coordinator.CommitFinal(ctx, write)
+	if err == nil {
+		c.deleteParts(ctx, write.Record.Key)
 	}
-	// The read follows the last proposal, so a request that begins to end the upload after it gets a higher version.
-	values, err := c.readRecords(ctx, ended.Key)
-	if err != nil {
-		return nil, err
-	}
-	current, err := decodeUpload(&values[0].Record, bucket)
-	if err != nil || current.result != nil {
-		return current, err
-	}
-	write.IsAbandoned = caller.IsDisconnected
-	if err := write.Commit(ctx, nil, []replica.Item{newItem(ended)}); err != nil {
-		return nil, err
-	}
-	c.deleteParts(ctx, ended.Key)
-	return current, nil
+	return final, err
+}
+
+func isCompletedUpload(source *record.Record) bool {
+	var upload uploadState
+	return decodeMetadata(source, &upload) == nil && upload.result != nil
 }
 
 // deleteParts frees the parts of a closed upload without waiting for the sweeper,

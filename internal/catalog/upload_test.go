@@ -190,7 +190,9 @@ func TestCompletionRacesLeaveAWholeObject(t *testing.T) {
 	for name, interleave := range map[string]func(r race) error{
 		"abort from a fast clock arrives last": func(r race) error {
 			resume := r.holdCall(selectWrites("u"), r.abort)
-			return errors.Join(r.complete(), resume())
+			err := r.complete()
+			require.ErrorIs(r.t, resume(), catalog.ErrNoSuchUpload)
+			return err
 		},
 		"second completion finishes first": func(r race) error {
 			resume := r.holdCall(selectWrites("o"), r.complete)
