@@ -106,24 +106,30 @@ func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, bucket buck
 	}
 	upload.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
 	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
-	return c.agreeOnResult(ctx, uploadKey, bucket, upload, false)
-}
-
-// confirmResult follows a read that has found upload closed. A concurrent request may yet replace that result.
-// It also deletes a marker that has followed the cleanup by the request that closed the upload.
-func (c *Catalog) confirmResult(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState) error {
-	return c.agreeOnResult(ctx, uploadKey, bucket, upload, true)
-}
-
-// agreeOnResult replaces upload, which has a result, with the final state, unless an abort has overlapped.
-func (c *Catalog) agreeOnResult(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState, wasRead bool) error {
-	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)}, WasRead: wasRead})
-	if err != nil || !final.IsLive() {
+	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)}})
+	if err != nil {
 		return err
+	}
+	return upload.adoptResult(final, bucket)
+}
+
+// confirmResult follows a read that has found upload closed, and replaces its result if a concurrent request has.
+func (c *Catalog) confirmResult(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState) error {
+	final, err := c.readFinalUpload(ctx, record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)})
+	if err != nil {
+		return err
+	}
+	return upload.adoptResult(final, bucket)
+}
+
+// adoptResult replaces u with final, the result of endUpload, unless an abort has overlapped.
+func (u *uploadState) adoptResult(final *record.Record, bucket bucketState) error {
+	if !final.IsLive() {
+		return nil
 	}
 	current, err := decodeUpload(final, bucket)
 	if err == nil {
-		*upload = *current
+		*u = *current
 	}
 	return err
 }

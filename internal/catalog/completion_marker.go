@@ -9,7 +9,7 @@ import (
 )
 
 // getCompletionMarkerKey returns the key of the record that precedes every write of an upload's object. It is that
-// of part 0, which no request can name or list, and which is deleted with the other parts.
+// of part 0, which no request can name or list, and which is deleted with the other parts, once the upload's end is final.
 func getCompletionMarkerKey(uploadKey string) string { return getPartKey(uploadKey, 0) }
 
 // writeCompletionMarker stores the marker unless parts, the upload's records in key order, is empty or has it.
@@ -45,4 +45,19 @@ func (c *Catalog) resolveCompletions(ctx context.Context, caller *Caller, upload
 	default:
 		return findUploadedObject(current, uploadID), nil
 	}
+}
+
+// readFinalUpload returns the result of endUpload for an upload that a read has returned as ended. That
+// needs no write once the marker has been deleted.
+func (c *Catalog) readFinalUpload(ctx context.Context, ended record.Record) (*record.Record, error) {
+	if markers, err := c.readRecords(ctx, getCompletionMarkerKey(ended.Key)); err != nil && !errors.Is(err, quorum.ErrDamaged) {
+		return nil, err
+	} else if err != nil || markers[0].IsLive() {
+		return c.endUpload(ctx, quorum.FinalWrite{Record: ended, WasRead: true})
+	}
+	uploads, err := c.readRecords(ctx, ended.Key)
+	if err != nil {
+		return nil, err
+	}
+	return &uploads[0].Record, nil
 }

@@ -21,3 +21,8 @@ func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, 
 	}
 	return c.writeRecords(ctx, caller, record.Record{Key: getTagKey(&result.value.Record), Metadata: encodeMetadata((*tagMetadata)(&tags))})
 }
+
+// SweepParts runs that step of the sweeper once.
+func (c *Catalog) SweepParts(ctx context.Context) error {
+	return (&sweeper{Catalog: c}).sweepParts(ctx)
+}

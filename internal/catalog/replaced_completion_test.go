@@ -77,18 +77,23 @@ func TestOverlappingClosesOfAnUploadAcknowledgeOneResult(t *testing.T) {
 
 // The closing write with the higher version has read the upload as open, and arrives after the other has been acknowledged.
 func TestDelayedCloseDoesNotReplaceAnAcknowledgedResult(t *testing.T) {
-	for name, isRetried := range map[string]bool{"first request": false, "retry": true} {
+	for _, name := range []string{"first request", "retry", "retry after a sweep"} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				completeWithPart := f.prepareRivalCompletions()
 				resumeFirst := f.holdCall(selectWrites("u"), func() error { return completeWithPart(0) })
 				require.NoError(t, f.deleteObjects(2, "scan"))
 				resumeSecond := f.holdCall(selectWrites("u"), func() error { return completeWithPart(1) })
-				if isRetried {
+				if name != "first request" {
 					dropped := f.Drop(testcluster.Replies("Apply").From(0))
 					require.ErrorIs(t, resumeFirst(), quorum.ErrNoQuorum)
 					synctest.Wait()
 					dropped.Release()
+					if name == "retry after a sweep" {
+						require.NoError(t, f.getCatalog(2).SweepParts(f.ctx))
+						synctest.Wait()
+						require.Empty(t, f.listLocalRecords(2, "m"))
+					}
 					require.NoError(t, completeWithPart(0))
 				} else {
 					require.NoError(t, resumeFirst())

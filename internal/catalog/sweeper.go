@@ -209,9 +209,14 @@ func (s *sweeper) sweepParts(ctx context.Context) error {
 		uploadKey, _ := splitChildKey(uploadSpace, partKey)
 		return uploadKey
 	}
-	_, err := s.sweepSpace(ctx, partSpace, "", math.MaxInt, getParentKey, func(_, parent *record.Record) bool {
-		var upload uploadState
-		return !parent.IsLive() || decodeMetadata(parent, &upload) == nil && upload.result != nil
+	_, err := s.sweepSpace(ctx, partSpace, "", math.MaxInt, getParentKey, func(listed, parent *record.Record) bool {
+		hasEnded := !parent.IsLive() || isCompletedUpload(parent)
+		if !hasEnded || parent.Version.IsZero() || listed.Key != getCompletionMarkerKey(parent.Key) {
+			return hasEnded
+		}
+		ended := record.Record{Key: parent.Key, Tombstone: parent.Tombstone, Metadata: parent.Metadata}
+		_, err := s.coordinator.CommitFinal(ctx, quorum.FinalWrite{Record: ended, IsFinal: isCompletedUpload, WasRead: true})
+		return err == nil
 	})
 	return err
 }
