@@ -8,7 +8,7 @@ node had resumed, a new Complete got 200 for the absent key.
 **Cause.** The closing write replaced the Abort's tombstone, whose version was derived from the open upload's and so lost to every other.
 
 **Fix.** A Complete and an Abort both end an upload through `endUpload`, which proposes a new version, then reads the upload, and keeps an end that it finds.
-The window that [remains](bug-refused-complete-takes-effect.md) is two such writes between their read and their commit at once.
+[A later fix](bug-refused-complete-takes-effect.md) covers two such writes that are between their read and their commit at once.
 
 **Test.** `TestFailedCompletionReopensNoAbortedUpload` in `internal/catalog` delays the Complete at each message. Eleven of its cases fail without the fix.
 
