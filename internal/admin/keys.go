@@ -109,6 +109,10 @@ func (s *Server) createAccessKey(request *http.Request) (reply, subject any, err
 	if err != nil {
 		return nil, nil, err
 	}
+	// The token may have been retired while the body was arriving, or before that read reached a majority.
+	if err := s.checkToken(request); err != nil {
+		return nil, nil, err
+	}
 	key, err := s.options.Catalog.CreateAccessKey(request.Context(), template)
 	result := convertAccessKey(key)
 	result.Warnings = warnings

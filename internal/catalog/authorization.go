@@ -95,7 +95,9 @@ type authorization struct {
 	scope string
 	// accessKey is nil for the root key and for anonymous callers.
 	accessKey *cachedAccessKey
-	needed    permission
+	// rootKey is nil for every other caller.
+	rootKey *RootKey
+	needed  permission
 	// denial, unless nil, means that the caller depends on the bucket's policy. It is the
 	// result if that has none of needed.grants.
 	denial error
@@ -138,6 +140,7 @@ func (c *Catalog) beginAuthorization(
 	}
 	pending = c.newAuthorization(bucket, consistency)
 	pending.accessKey, pending.needed, pending.denial, pending.needsAvailableGrant = key, needed, denial, needsAvailableGrant
+	pending.rootKey = c.findRootKey(caller)
 	return pending, nil
 }
 
@@ -159,6 +162,13 @@ func (a *authorization) appendKeys(keys []string) []string {
 func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStale bool) (bucketState, error) {
 	for index := range values {
 		c.reconcile(&values[index], isPossiblyStale)
+	}
+	// The query may have been this node's first contact with members that have retired the key.
+	// The check waits only for the first sessions of the process, as the authentication has done.
+	if a.rootKey != nil {
+		if _, err := a.rootKey.getSecret(context.Background()); err != nil {
+			return bucketState{}, err
+		}
 	}
 	bucket, err := decodeBucket(&values[0].Record)
 	switch scope := bucket.getScope(a.bucket); {
