@@ -47,7 +47,7 @@ type Body struct {
 	// value.Blobs[blobIndex] starts at blobStart.
 	blobIndex           int
 	blobStart           int64
-	unpin               func()
+	unpin, endLease     func()
 	hasLoaded, isClosed bool
 }
 
@@ -82,16 +82,22 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 		return nil, err
 	}
 	if b.offset < b.end {
-		b.pinBody()
+		b.pinContent()
 	}
 	return b, nil
 }
 
-// pinBody keeps an overwrite from freeing the local copy before the client has read the remainder.
-func (b *Body) pinBody() {
-	if b.unpin == nil && b.value.isLocal {
+// pinContent keeps an overwrite from freeing the content before the client has read the remainder. It pins the
+// local copy, or else those of the peers. It returns false if they are gone already.
+func (b *Body) pinContent() bool {
+	if !b.value.isLocal && b.endLease == nil {
+		b.endLease = b.coordinator.leaseContent(b.value)
+		return b.endLease != nil
+	}
+	if b.value.isLocal && b.unpin == nil {
 		b.unpin = b.coordinator.cluster.Local.PinBody(&b.value.LocalEntry)
 	}
+	return true
 }
 
 // selectBlobs moves to the first blob of the range, and returns those that the range overlaps.
@@ -139,7 +145,18 @@ func (b *Body) GetLoadedBytes() (size int64) {
 
 // LimitChunks frees the current chunk, whose last unreadBytes the next chunk repeats. Later chunks have at most
 // limit bytes, also those from a peer. limit is a multiple of 32 KiB, and at most replica.BlobChunkSize.
-func (b *Body) LimitChunks(limit, unreadBytes int) {
+// It returns false, and frees nothing, if the version has been replaced and b holds the only copy of the remainder.
+func (b *Body) LimitChunks(limit, unreadBytes int) (isFreed bool) {
+	original := b.value
+	if len(b.value.Location.Inline) > limit {
+		b.value = new(*b.value)
+		b.value.Location, b.value.isLocal = replica.Location{}, false
+		b.retryLocalLookup()
+	}
+	if !b.pinContent() && b.offset == b.end {
+		b.value = original
+		return false
+	}
 	b.offset -= int64(unreadBytes + len(b.loaded))
 	for _, reply := range b.replies[b.nextReply:] {
 		b.offset -= int64(len(reply.Data))
@@ -147,12 +164,7 @@ func (b *Body) LimitChunks(limit, unreadBytes int) {
 	b.loaded, b.chunkLimit = nil, int64(limit)
 	b.releaseBuffer()
 	b.releaseReplies()
-	if len(b.value.Location.Inline) > limit {
-		b.value = new(*b.value)
-		b.value.Location, b.value.isLocal = replica.Location{}, false
-		b.retryLocalLookup()
-	}
-	b.pinBody()
+	return true
 }
 
 func (b *Body) releaseBuffer() {
@@ -185,6 +197,9 @@ func (b *Body) Close() error {
 	b.releaseReplies()
 	if b.unpin != nil {
 		b.unpin()
+	}
+	if b.endLease != nil {
+		b.endLease()
 	}
 	*b = Body{isClosed: true}
 	return nil

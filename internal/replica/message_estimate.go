@@ -47,7 +47,11 @@ func (e *ReadEstimate) Code(c *wire.Codec) {
 	wire.Int(c, &e.TimePerMiB)
 }
 
+// ReadLeaseDuration is how long a lease keeps a version's content readable although it is overwritten or deleted.
+const ReadLeaseDuration = 20 * time.Second
+
 // EstimateRequest asks how long each of Reads would take. A record with blobs may be named too.
+// A read of length 0 starts or renews a lease on its version instead. Earlier releases grant none.
 type EstimateRequest struct{ Reads []ReadBodyRequest }
 
 // Code implements wire.Message.

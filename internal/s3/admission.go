@@ -114,9 +114,11 @@ func (x *exchange) YieldBuffer(unsent []byte) (isFreed bool) {
 	if x.stream != nil {
 		x.hasYielded, x.bufferBytes = true, max(x.bufferBytes, int64(len(x.body)), x.stream.GetLoadedBytes())
 		x.hasSmallChunks = !x.reservation.YieldDownload(x.bufferBytes)
-		if x.hasSmallChunks {
-			x.stream.LimitChunks(transport.SmallChunkBytes, len(unsent))
+		if x.hasSmallChunks && x.stream.LimitChunks(transport.SmallChunkBytes, len(unsent)) {
 			x.body = nil
+		} else if x.hasSmallChunks {
+			x.hasSmallChunks = false
+			x.reservation.KeepDownload(x.bufferBytes)
 		}
 		return x.hasSmallChunks
 	}

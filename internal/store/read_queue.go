@@ -15,6 +15,8 @@ import (
 // readQueues has a queue for each disk that has been read.
 type readQueues struct {
 	byDisk sync.Map // From replica.DiskNumber to *readqueue.Queue.
+	// leases are those of the downloads that read from these disks in pieces.
+	leases readLeases
 }
 
 func (t *readQueues) getQueue(disk replica.DiskNumber) *readqueue.Queue {
@@ -69,8 +71,13 @@ func (s *Store) EstimateReads(_ context.Context, request *replica.EstimateReques
 		reply.Estimates = make([]replica.ReadEstimate, len(request.Reads))
 		for index, read := range request.Reads {
 			var e schema.Entry
-			if s.index.LookUpVersion(read.KeyVersion, &e) == nil {
+			switch {
+			case s.lookUpReadable(read.KeyVersion, &e) != nil:
+			case read.Length > 0:
 				reply.Estimates[index] = s.EstimateRead((*replica.LocalEntry)(&e), read.Offset, read.Length)
+			case !e.Damaged:
+				s.renewReadLease(&e)
+				reply.Estimates[index].HasBody = true
 			}
 		}
 		return nil
@@ -91,7 +98,7 @@ func (s *Store) serveData(length int64, read func(buffer *[]byte) ([]byte, error
 func (s *Store) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
 	return s.serveData(request.Length, func(buffer *[]byte) ([]byte, error) {
 		var e schema.Entry
-		if err := s.index.LookUpVersion(request.KeyVersion, &e); err != nil {
+		if err := s.lookUpReadable(request.KeyVersion, &e); err != nil {
 			return nil, err
 		}
 		return s.readBodyInTurn(ctx, &e, request.Offset, request.Length, buffer)

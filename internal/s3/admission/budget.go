@@ -267,6 +267,9 @@ func (r *Reservation) YieldDownload(size int64) (mayKeep bool) {
 	return r.moveToPaced(classPacedDownload, size)
 }
 
+// KeepDownload charges size bytes that YieldDownload has refused, and that cannot be read again.
+func (r *Reservation) KeepDownload(size int64) { r.move(classPacedDownload, size) }
+
 // KeepSmallBuffer reduces r to what a response of at most transport.SmallChunkBytes needs.
 func (r *Reservation) KeepSmallBuffer() { r.move(classSmallBuffer, transport.SmallBufferBytes) }
 
