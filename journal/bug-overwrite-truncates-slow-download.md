@@ -9,11 +9,14 @@
 
 Loading the remainder of each slow download would have needed memory that the budget may not have; a pin takes 16 bytes.
 
-**Remainder.** A node that lacks the tile itself, and has no memory for a slow download, reads it from a peer in pieces. Nothing pins those, or the blobs of a peer.
-This is open, and `TestOverwriteDoesNotEndASlowDownloadFromAPeer` is its expected failure. A pin on a peer needs a new message with a lease.
-Spooling the remainder was considered too. It covers no scan, and a node often lacks a tile because its disk is full or hung, where the spool would fail or block the download.
+**Through a node that lacks the object,** a slow download reads from peers in pieces, which nothing pinned. It now asks all peers for a lease when it
+gives up its buffer, or when it opens a scan, and renews that every 5 s. A peer pins the content, and finds the version by its lease, until 20 s after the last renewal. If the version
+is gone before the first lease, the download keeps its buffer, which is charged to the memory budget. The request is an estimate for a read of length 0, so
+the protocol is unchanged, and earlier releases answer it but pin nothing. A lease is lost if all peers that hold it restart.
+Spooling the remainder was rejected: it covers no scan, and a node often lacks a tile because its disk is full or hung.
 
-**Tests.** `TestOverwriteDoesNotEndASlowDownload` and `TestTileRangeOfAScanIsLoadedBeforeItsFirstByte` in `internal/quorum`.
+**Tests.** `TestOverwriteDoesNotEndASlowDownload`, `TestOverwriteDoesNotEndASlowDownloadFromAPeer`,
+`TestSlowDownloadKeepsItsBufferIfThePeersHaveReplacedTheVersion`, `TestPeersFreeTheContentOfADownloadWhoseNodeHasDied` and `TestTileRangeOfAScanIsLoadedBeforeItsFirstByte` in `internal/quorum`.
 
 **Cost.** Such a range reserves its length instead of 1 MiB. A cached tile above 1 MiB takes one more check of the page cache. The space of an
-overwritten tile returns when its last download ends. See [the measurement](fix-costs.md).
+overwritten tile returns when its last download ends, or on a peer 20 s later. A scan that its node lacks takes one more round trip. See [the measurement](fix-costs.md).

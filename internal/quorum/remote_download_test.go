@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,7 @@ func openRemoteContent(t *testing.T, cluster *testcluster.Cluster, content strin
 
 // replaceContent overwrites the key twice, since a store remembers the last version that it has replaced.
 func replaceContent(t *testing.T, cluster *testcluster.Cluster) {
+	synctest.Wait() // A download waits only for the first lease.
 	require.NoError(t, writeItems(t, cluster.Nodes[1], newItem("otile", "new")))
 	require.NoError(t, writeItems(t, cluster.Nodes[1], newTombstone("otile")))
 	time.Sleep(5 * time.Minute)
