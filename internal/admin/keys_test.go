@@ -17,9 +17,10 @@ import (
 func TestNoContentOfAnAccessKeyRequestIsIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		keyCatalog := testcluster.New(t, testcluster.Options{Size: 3, ManualRepair: true}).Nodes[0].GetCatalog()
-		server := &Server{options: Options{Catalog: keyCatalog}}
+		server := &Server{options: Options{Catalog: keyCatalog, Tokens: []Token{{Value: testToken}}}}
 		createKey := func(body string) error {
 			request := httptest.NewRequest(http.MethodPost, "/v1/keys", strings.NewReader(body))
+			request.SetBasicAuth("admin", testToken)
 			_, _, err := server.createAccessKey(request)
 			return err
 		}
