@@ -4,11 +4,13 @@
 
 **Cause.** One pass runs at a time, and it copies blobs inline. Any long copy, also of tiles, hid later divergence.
 
-**Fix.** While a pass runs, a *side pass* starts every 10 s with the next fast donor. It covers the versions written since the pass began, and skips records with blobs.
-If the pass has fetched no tile for 10 s, because it waits for a scan or a hung peer, the side pass covers the older versions too.
+**Fix.** While a pass runs, a *side pass* starts every 10 s with the next fast donor. It covers the versions written since the pass began. It hands records with blobs to at most four
+background copies; at first it skipped them, so a missed multipart object waited for the end of the long pass.
+If the pass has fetched no tile for 10 s, because it waits for a scan or a hung peer, the side pass covers the older versions without blobs too.
 
 **Rejected:** a queue for blobs. It would not help during a long copy of tiles, and the time of verification and the meters would have to follow the queue.
 
-**Test:** `TestTilesAreFoundDuringLongPass`.
+**Tests:** `TestTilesAreFoundDuringLongPass` and `TestMultipartObjectIsFoundDuringLongPass`.
 
-**Cost:** one more comparison every 10 s during a catch-up. A scan that is missed meanwhile is copied after the long pass, whose bandwidth it would have to share.
+**Cost:** one more comparison every 10 s during a catch-up. A scan that is missed meanwhile shares the rate of the long pass, and waits while four
+copies run. The end of the long pass cancels those, and the next pass reads their unfinished blobs again.

@@ -7,25 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
-	"plenum/internal/scheduler"
 	"plenum/internal/testcluster"
 	"plenum/test/xfail"
 )
-
-// The copy of the scan takes over eight minutes. TestTilesAreFoundDuringLongPass has an object without blobs.
-func TestMultipartObjectIsFoundDuringLongPass(t *testing.T) {
-	options := testcluster.Options{Size: 2, ManualRepair: true, ConfigureScheduler: limitCatchUp(scheduler.Rate{Bytes: 64 << 10})}
-	runCluster(t, options, func(t *testing.T, h *harness) {
-		h.writeScan([]int{1}, "oscan", 32)
-		h.Nodes[0].StartRepair()
-		time.Sleep(10 * time.Second)
-		tile := h.writeScan([]int{1}, "otile", 1)
-		time.Sleep(5 * time.Minute)
-		entry := h.getEntry(0, tile.Key)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, tile.Version, entry.GetHighestVersion()) })
-		h.WaitUntil("the long pass and the next have ended", func() bool { return h.getEntry(0, tile.Key).Version == tile.Version })
-	})
-}
 
 // Of the four holders, two have a damaged copy, and two reboot from a copy of their disk from just before the write.
 func TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted(t *testing.T) {

@@ -33,8 +33,10 @@ type session struct {
 	isCurrent func() bool
 	// marksDamage makes each damaged or suspect item a local suspect mark.
 	marksDamage bool
-	// isSidePass makes the session skip records with blobs, and keeps its fetches out of the counters.
+	// isSidePass keeps the session's fetches out of the counters.
 	isSidePass bool
+	// deferBlobs, unless nil, receives the keys of fetched records with blobs, which the session then skips.
+	deferBlobs func(keys []string)
 	// lastMeanBodyBytes is the mean size of the bodies in the last fetch.
 	lastMeanBodyBytes atomic.Int64
 }
@@ -55,7 +57,7 @@ func (s *session) openOtherVoter(ctx context.Context, member int) *session {
 	if err != nil || !other.isVoter() {
 		return nil
 	}
-	other.isCurrent, other.isSidePass = s.isCurrent, s.isSidePass
+	other.isCurrent, other.isSidePass, other.deferBlobs = s.isCurrent, s.isSidePass, s.deferBlobs
 	return other
 }
 
@@ -197,7 +199,10 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	r := s.repairer
 	request := &replica.ApplyRequest{Origin: replica.Origin{Member: s.member, Epoch: reply.DiskEpoch}, Background: true, Items: reply.Items}
 	isUnusable := func(item replica.Item) bool {
-		return item.Damaged || item.Version.IsZero() || s.isSidePass && len(item.Blobs) > 0
+		return item.Damaged || item.Version.IsZero() || s.deferBlobs != nil && len(item.Blobs) > 0
+	}
+	if s.deferBlobs != nil {
+		s.deferBlobs(selectKeysWithBlobs(reply.Items))
 	}
 	if slices.ContainsFunc(reply.Items, isUnusable) {
 		request.Items = slices.DeleteFunc(slices.Clone(reply.Items), isUnusable)
@@ -280,10 +285,10 @@ func (r *Repairer) markSuspect(writes []record.KeyVersion) error {
 func (s *session) getBlobSources() []replica.BlobSource {
 	r := s.repairer
 	state := r.tracker.getState()
-	sources := []replica.BlobSource{blobSource{repairer: r, member: s.member}}
+	sources := []replica.BlobSource{blobSource{repairer: r, member: s.member, isUncounted: s.isSidePass}}
 	for _, member := range r.selectPeers(&state, (*peerState).isReachable) {
 		if member != s.member {
-			sources = append(sources, blobSource{repairer: r, member: member})
+			sources = append(sources, blobSource{repairer: r, member: member, isUncounted: s.isSidePass})
 		}
 	}
 	return sources
@@ -293,14 +298,16 @@ func (s *session) getBlobSources() []replica.BlobSource {
 type blobSource struct {
 	repairer *Repairer
 	member   int
+	// isUncounted means that the reads are no progress of the long pass.
+	isUncounted bool
 }
 
 func (b blobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	background := *request
 	background.Background = true
 	reply, err := call(ctx, b.repairer, b.member, replica.Replica.ReadBlob, &background)
-	if err != nil {
-		return nil, err
+	if err != nil || b.isUncounted {
+		return reply, err
 	}
 	b.repairer.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
 	return reply, nil

@@ -4,31 +4,41 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
+// maxSideCopies bounds the batches of records with blobs that are copied beside a long pass.
+const maxSideCopies = 4
+
 // startSidePasses keeps anti-entropy going beside a long pass, until stop is called. A side pass
-// pulls only records without blobs, and changes neither the meters nor the time of verification.
+// leaves new records with blobs to sideCopies, and older ones to the long pass. It changes neither the meters nor the time of verification.
 // donorClock is the logical clock of the long pass's donor at its start, and zero until that has answered.
 func (r *Repairer) startSidePasses(ctx context.Context, donorClock *atomic.Uint64) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
+		copies := &sideCopies{repairer: r}
+		copies.group.SetLimit(maxSideCopies)
+		defer func() { _ = copies.group.Wait() }() // Each copy logs its failure.
 		for turn := 1; sleep(ctx, r.options.PassInterval) == nil; turn++ {
 			donors := r.selectFastDonors()
 			if len(donors) == 0 || r.isDiskFull(ctx) {
 				continue
 			}
 			newVersions := record.VersionRange{Start: record.Version{Time: donorClock.Load() + 1}, End: record.MaxVersion}
-			r.makeSidePass(ctx, donors[turn%len(donors)], newVersions)
+			member := donors[turn%len(donors)]
+			r.makeSidePass(ctx, member, newVersions, func(keys []string) { copies.start(ctx, member, keys) })
 			// While the long pass waits for a scan or a peer, the two do not fetch the same records.
 			if state := r.tracker.getState(); state.pacedFetchCount == 0 && time.Since(state.lastFetchAt) >= r.options.PassInterval {
-				r.makeSidePass(ctx, donors[turn%len(donors)], record.VersionRange{End: newVersions.Start})
+				r.makeSidePass(ctx, member, record.VersionRange{End: newVersions.Start}, func([]string) {})
 			}
 		}
 	})
@@ -38,14 +48,14 @@ func (r *Repairer) startSidePasses(ctx context.Context, donorClock *atomic.Uint6
 	}
 }
 
-func (r *Repairer) makeSidePass(ctx context.Context, member int, span record.VersionRange) {
+func (r *Repairer) makeSidePass(ctx context.Context, member int, span record.VersionRange, deferBlobs func(keys []string)) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	donor, err := r.openSession(ctx, member)
 	if err != nil || !donor.isDonor() {
 		return
 	}
-	donor.isSidePass = true
+	donor.isSidePass, donor.deferBlobs = true, deferBlobs
 	pull := &pass{session: donor, deferrable: true, searchingSince: time.Now()}
 	if err = pull.walk(ctx, span, unknownCount, false); err == nil {
 		_, err = pull.flush(ctx)
@@ -53,6 +63,49 @@ func (r *Repairer) makeSidePass(ctx context.Context, member int, span record.Ver
 	if !errors.Is(err, errDeferred) {
 		r.logFailure(ctx, "anti-entropy side pass failed", err, "peer", r.cluster.Names[member])
 	}
+}
+
+// sideCopies pulls records with blobs in the background, so that none of them delays a side pass.
+type sideCopies struct {
+	repairer *Repairer
+	group    errgroup.Group
+	// activeKeys has the keys of the running copies.
+	activeKeys sync.Map
+}
+
+// start pulls those of keys that no running copy has. At maxSideCopies it leaves them to the next side pass.
+func (c *sideCopies) start(ctx context.Context, member int, keys []string) {
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		_, isActive := c.activeKeys.LoadOrStore(key, nil)
+		return isActive
+	})
+	releaseKeys := func() {
+		for _, key := range keys {
+			c.activeKeys.Delete(key)
+		}
+	}
+	pull := func() error {
+		defer releaseKeys()
+		donor, err := c.repairer.openSession(ctx, member)
+		if err == nil && donor.isDonor() {
+			donor.isSidePass = true
+			_, err = donor.pullKeys(ctx, keys)
+		}
+		c.repairer.logFailure(ctx, "anti-entropy side copy failed", err, "peer", c.repairer.cluster.Names[member])
+		return nil
+	}
+	if len(keys) > 0 && !c.group.TryGo(pull) {
+		releaseKeys()
+	}
+}
+
+func selectKeysWithBlobs(items []replica.Item) (keys []string) {
+	for index := range items {
+		if item := &items[index]; len(item.Blobs) > 0 && !item.Damaged {
+			keys = append(keys, strings.Clone(item.Key)) // The reply's memory is recycled.
+		}
+	}
+	return keys
 }
 
 // trackPacedFetch tells the side passes that items wait for the scheduler, until done is called.
