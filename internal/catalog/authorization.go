@@ -87,6 +87,9 @@ func (c *Catalog) CheckGrantParent(ctx context.Context, caller *Caller, bucket, 
 var errAvailableDenied = fmt.Errorf("%w: available mode needs the root key, a key created with --allow-available, "+
 	"or a bucket policy that allows plenum:ReadAvailable on this resource", ErrAccessDenied)
 
+var errUnverifiedAccess = fmt.Errorf("%w: this node does not vote, and has a newer bucket or policy record than the nodes that answered",
+	quorum.ErrNoQuorum)
+
 // authorization is a pending decision on one operation. The records that decide
 // it are read in the same round trip as those of the operation.
 type authorization struct {
@@ -161,7 +164,9 @@ func (a *authorization) appendKeys(keys []string) []string {
 // bucket exists.
 func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStale bool) (bucketState, error) {
 	for index := range values {
-		c.reconcile(&values[index], isPossiblyStale)
+		if !c.reconcile(&values[index], isPossiblyStale) {
+			return bucketState{}, errUnverifiedAccess
+		}
 	}
 	// The query may have been this node's first contact with members that have retired the key.
 	// The check waits only for the first sessions of the process, as the authentication has done.

@@ -26,3 +26,6 @@ func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, 
 func (c *Catalog) SweepParts(ctx context.Context) error {
 	return (&sweeper{Catalog: c}).sweepParts(ctx)
 }
+
+// GetKnownVersion returns the version of the record that getKnown has for key.
+func (c *Catalog) GetKnownVersion(key string) record.Version { return c.getKnown(key).Version }

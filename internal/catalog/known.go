@@ -37,29 +37,44 @@ func (c *Catalog) remember(seen *record.Record) bool {
 	return true
 }
 
-// refreshKnown is getKnown after a look at the local disk, which need not be voting.
-func (c *Catalog) refreshKnown(key string) *record.Record {
+// refreshKnown is getKnown after a look at the local disk. The record of a disk that does not vote may be from a
+// discarded history, so it is not remembered. isUnverified means that the result is such a record.
+func (c *Catalog) refreshKnown(key string) (newest *record.Record, isUnverified bool) {
 	var local quorum.Value
-	if c.coordinator.ReadLocal(key, &local) == nil {
-		local.Key = key
-		c.remember(&local.Record)
+	isVoting := c.coordinator.IsLocalDiskVoting()
+	if c.coordinator.ReadLocal(key, &local) != nil || local.Version.IsZero() {
+		return c.getKnown(key), false
 	}
-	return c.getKnown(key)
+	if local.Key = key; isVoting {
+		c.remember(&local.Record)
+	} else if known := c.getKnown(key); known == nil || known.Version.Less(local.Version) {
+		return &local.Record, true
+	}
+	return c.getKnown(key), false
 }
 
 // reconcile takes the value of a record that grants access. A node never forgets a
 // revocation: it stores a new version on its own disk before it acts on it, and replaces
-// a possibly stale value with the newest version that it has seen.
-func (c *Catalog) reconcile(value *quorum.Value, isPossiblyStale bool) {
+// a possibly stale value with the newest version that it has seen. It returns false if that is
+// an unverified record with other content, which may grant more than value or less.
+func (c *Catalog) reconcile(value *quorum.Value, isPossiblyStale bool) (isDecided bool) {
 	if c.remember(&value.Record) {
 		if err := c.coordinator.StoreLocally(value); err != nil {
 			c.options.Logger.Warn("a record that controls access is only in memory until repair copies it",
 				"key", value.Key, "error", err)
 		}
 	}
-	if isPossiblyStale && value.IsLive() {
-		value.Record = *c.refreshKnown(value.Key)
+	if !isPossiblyStale || !value.IsLive() {
+		return true
 	}
+	newest, isUnverified := c.refreshKnown(value.Key)
+	if isUnverified && newest.IsLive() {
+		known := c.getKnown(value.Key)
+		value.Record = *known
+		return slices.Equal(newest.Metadata, known.Metadata)
+	}
+	value.Record = *newest
+	return true
 }
 
 // guessScope returns the scope of the bucket with bucketKey without a round trip. It is
@@ -67,7 +82,7 @@ func (c *Catalog) reconcile(value *quorum.Value, isPossiblyStale bool) {
 func (c *Catalog) guessScope(bucketKey string) string {
 	known := c.getKnown(bucketKey)
 	if known == nil {
-		known = c.refreshKnown(bucketKey)
+		known, _ = c.refreshKnown(bucketKey)
 	}
 	var state bucketState
 	if known != nil {

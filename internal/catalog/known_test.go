@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -112,4 +113,25 @@ func TestNodeNeverForgetsARevocationThatItHasSeen(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The policy on the disk of node 2 stands for one of a discarded history.
+func TestPolicyOnADiskThatDoesNotVoteGrantsNothing(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putObject(0, "key", tile))
+		require.NoError(t, f.getCatalog(0).SetPolicy(f.ctx, newRoot(), bucket, publicPolicy))
+		f.waitForReplicas()
+		dropped := f.Drop(selectWrites("p").To(0, 1))
+		require.ErrorIs(t, f.getCatalog(2).SetPolicy(f.ctx, newRoot(), bucket, availablePolicy), quorum.ErrNoQuorum)
+		time.Sleep(time.Second) // The write fails without waiting for node 2 to store it.
+		dropped.Disable()
+		node := f.Nodes[2]
+		node.LosePower()
+		node.Start()
+		f.Nodes[1].Kill()
+		require.False(t, node.IsVoting())
+		require.ErrorIs(t, f.readAvailable(""), quorum.ErrNoQuorum)
+		require.NoError(t, f.readAvailable(testcluster.RootAccessKeyID))
+		require.Equal(t, f.listLocalRecords(0, "p")[0].Version, f.getCatalog(2).GetKnownVersion("p"+bucket))
+	})
 }

@@ -167,7 +167,7 @@ func (c *Catalog) refreshCORS(ctx context.Context, bucket string, previous []COR
 // readLocalCORS reads the CORS record of a live bucket from a disk that need not be voting.
 func (c *Catalog) readLocalCORS(bucket string) (result *readResult, err error) {
 	result = &readResult{value: new(quorum.Value)}
-	if known := c.refreshKnown(bucketSpace + bucket); known != nil {
+	if known, _ := c.refreshKnown(bucketSpace + bucket); known != nil {
 		result.bucket, err = decodeBucket(known)
 	}
 	if !result.bucket.isLive() {

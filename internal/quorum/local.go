@@ -71,6 +71,9 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 	return err
 }
 
+// IsLocalDiskVoting reports whether the records of this node's disk count in a majority.
+func (c *Coordinator) IsLocalDiskVoting() bool { return c.isVoting(c.cluster.Self) }
+
 // ReadLocal sets *value from this node's disk, which may be arbitrarily stale. It fails if the disk is slow.
 func (c *Coordinator) ReadLocal(key string, value *Value) error {
 	*value = Value{}
