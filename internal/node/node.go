@@ -219,7 +219,7 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 		Settings:        n.settings.GetClusterSettings(),
 		HistoryPath:     filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
 		MaxHandshakes:   n.descriptors.peerHandshakes,
-		StatusCheck:     repair.HandshakeCheck{Cluster: cluster, Logger: n.logger},
+		StatusCheck:     &repair.HandshakeCheck{Cluster: cluster, Local: n.store, Logger: n.logger},
 		Scheduler:       n.scheduler,
 		Logger:          n.logger,
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // ErrRefused marks a handshake that failed because the two sides are not
-// configured as different members of one cluster.
+// configured as different members of one cluster, or because the StatusCheck failed.
 var ErrRefused = errors.New("handshake refused")
 
 var errOtherSecret = fmt.Errorf("%w: the two sides have different cluster secrets", ErrRefused)
@@ -31,7 +31,8 @@ type StatusCheck interface {
 	// GetStatus returns this member's status, and must not block.
 	GetStatus() *replica.StatusReply
 	// CheckStatus receives the status of member, and this member's from before that was read.
-	CheckStatus(member int, status, known *replica.StatusReply)
+	// An error refuses the connection.
+	CheckStatus(member int, status, known *replica.StatusReply) error
 }
 
 // tlsIdentity is what a member derives from a cluster secret.
@@ -170,7 +171,9 @@ func (n *Network) runHandshake(ctx context.Context, c *connection, own *hello) (
 	}
 	sender := slices.Index(n.options.Names, other.sender)
 	if known != nil && other.status != nil && sender >= 0 && sender != n.options.Self {
-		check.CheckStatus(sender, other.status, known)
+		if err := check.CheckStatus(sender, other.status, known); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+		}
 	}
 	return other, c.socket.SetDeadline(time.Time{})
 }

@@ -148,8 +148,8 @@ type Completion struct {
 	// DataLoss is to be merged into the gossip. It is zero unless a majority has lost
 	// data, in which case no cover is left to prove anything.
 	DataLoss replica.DataLoss
-	// Fork, unless zero, is to be merged into the gossip too.
-	Fork replica.Fork
+	// Fork and RepeatedUpgradeFork, unless zero, are to be merged into the gossip too.
+	Fork, RepeatedUpgradeFork replica.Fork
 	// IsLossless means that the recovery needed no sync, so it must not count in replica.Fork.Recovered.
 	IsLossless bool
 }
@@ -167,6 +167,7 @@ func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
 		completion.NeedsProof = local.Disk == DiskRolledBack
 	}
 	completion.Fork = a.planFork(v, &completion)
+	completion.RepeatedUpgradeFork = a.planRepeatedUpgradeFork(v)
 	completion.IsLossless = a.isLossless(v)
 	return completion
 }

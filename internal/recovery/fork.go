@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -105,10 +107,25 @@ func (s *State) getLastVote() record.Epoch {
 	return s.Checkpoint
 }
 
-// hasVotedAfter reports whether the disk has only voted under counters, and has done so later than the clock incarnation was chosen.
-// The history with that incarnation cannot have discarded the disk: it was itself discarded, by a return to an earlier release.
-func (s *State) hasVotedAfter(incarnation uint64) bool {
-	return IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(incarnation) && s.VoterMark/1000 > incarnation
+// isFromUndoneUpgrade reports whether the disk of member self has a fork of which that member was unaware at a later upgrade in other.
+func (s *State) isFromUndoneUpgrade(self int, other *replica.Gossip) bool {
+	return len(s.Gossip.Forks.Get(self)) > 0 && slices.ContainsFunc(other.Forks.Get(self), func(fork replica.Fork) bool {
+		return fork == newRepeatedUpgradeFork(fork.Incarnation) && s.getLastVote().Incarnation < fork.Incarnation &&
+			!s.Gossip.Forks.Contains(self, fork.Incarnation)
+	})
+}
+
+// newRepeatedUpgradeFork returns a fork that skips no state. It records that its member knew no earlier fork of its own,
+// although its checkpoint was no counter. An earlier release continues a clock incarnation that it finds in a backup.
+func newRepeatedUpgradeFork(incarnation uint64) replica.Fork {
+	epoch := record.Epoch{Incarnation: incarnation}
+	return replica.Fork{Checkpoint: epoch, DiskEpoch: epoch, Incarnation: incarnation, Mark: replica.UpgradeMark}
+}
+
+// NeedsUpgradeFork reports whether member self, which has status, has yet to complete a recovery that separates
+// its history from those that an earlier release has discarded.
+func NeedsUpgradeFork(self int, status *replica.StatusReply) bool {
+	return IsCounterIncarnation(status.Checkpoint.Incarnation) || len(status.Forks.Get(self)) == 0
 }
 
 // isDiscardedBy reports whether other shows that the disk of member self may be from a discarded history, although
@@ -116,8 +133,10 @@ func (s *State) hasVotedAfter(incarnation uint64) bool {
 func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
 	latest := other.Progress[self]
 	switch {
-	case s.getLastVote() == record.Epoch{} || s.Cleared || s.hasVotedAfter(latest.Incarnation):
+	case s.getLastVote() == record.Epoch{} || s.Cleared:
 		return false
+	case s.isFromUndoneUpgrade(self, other):
+		return true
 	// Earlier releases left no trace of what they discarded.
 	case IsCounterIncarnation(s.getLastVote().Incarnation) && !IsCounterIncarnation(latest.Incarnation) && latest.Counter != 0:
 		return true
@@ -127,7 +146,7 @@ func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
 		// A disk that took part in a recovery has recorded its incarnation, and Counter 0 may be from an attempt that failed.
 		held := s.Gossip.Progress[member]
 		for _, fork := range other.Forks.Get(member) {
-			isBypassed := isSuperseded && !(fork.Absent &^ fork.Recovered).Contains(self) && !s.hasVotedAfter(fork.Incarnation)
+			isBypassed := isSuperseded && !(fork.Absent &^ fork.Recovered).Contains(self)
 			// In this history the member had only counters until that fork.
 			isFromEarlierUpgrade := fork.Mark == replica.UpgradeMark && !IsCounterIncarnation(held.Incarnation)
 			if held.Counter != 0 && fork.Mark != replica.DiscardedDiskMark && fork.SkipsCheckpoint(held) && (isBypassed || isFromEarlierUpgrade) {
@@ -144,11 +163,6 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 	old, minEpochs := findOldVouchedDisks(self, s.Checkpoint, &s.Gossip, other)
 	isDiscarded := s.isDiscardedBy(self, other)
 	s.Gossip.Merge(other)
-	if latest := other.Progress[self].Incarnation; latest > s.Incarnation && s.hasVotedAfter(latest) {
-		// The forks of that history skip the counter, but not the time of the last vote.
-		s.raiseCheckpoint(self, record.Epoch{Incarnation: s.VoterMark / 1000})
-		s.RolledBack = true
-	}
 	if isDiscarded && !s.isAbandoned(self) {
 		s.Checkpoint = s.getLastVote()
 		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1, Mark: replica.DiscardedDiskMark})
@@ -177,6 +191,15 @@ func hasLossyFork(forks *replica.Forks) bool {
 		}
 	}
 	return false
+}
+
+// planRepeatedUpgradeFork returns the result of newRepeatedUpgradeFork if that applies to Self, or the zero Fork.
+func (a *Attempt) planRepeatedUpgradeFork(v *View) replica.Fork {
+	local := v.States[v.Self].Status
+	if len(local.Forks.Get(v.Self)) > 0 || IsCounterIncarnation(local.Checkpoints[v.Self].Incarnation) {
+		return replica.Fork{}
+	}
+	return newRepeatedUpgradeFork(a.Incarnation - 1) // Incarnation belongs to the result of planFork.
 }
 
 // planFork returns the fork that completion makes, or the zero Fork if the cluster has kept

@@ -74,7 +74,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		version = written // A reproposal since the fork supersedes no write that the fork has hidden.
 	}
 	var isHeld, hasNewer, hasIntactNewer, hasOlder bool
-	var clockFloor uint64
+	var clockFloor, referenceIncarnation uint64
 	uncountable := cluster.NewSet(v.Self)
 	for member := range holders.All() {
 		entry := entries[member]
@@ -93,12 +93,17 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 			hasOlder = true
 		}
 		clockFloor = max(clockFloor, v.States[member].Status.ClockFloor)
+		if references.Contains(member) {
+			referenceIncarnation = max(referenceIncarnation, v.States[member].Status.Checkpoint.Incarnation)
+		}
 	}
 	// A purge that a fork has undone says nothing about the writes after that fork.
 	if isPurgeUndone {
 		clockFloor = min(clockFloor, mark-1)
 	}
 	isAbandoned := isAbandoned(v.Self, self, &self.Forks)
+	// An earlier release leaves no fork, so a majority of its disks may instead have discarded the history of the references.
+	mayBeCurrent := isMajorityLost && IsCounterIncarnation(self.Checkpoint.Incarnation) && version.Time/1000 > referenceIncarnation
 	switch {
 	case version != local.Version && !isMajorityLost && !v.CanDropRecords():
 		return VerdictWait // An unreachable member may have the only overwrite.
@@ -106,7 +111,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		return VerdictKeep
 	case references == 0, isAbandoned && !v.CanDropRecords():
 		return VerdictWait
-	case isAbandoned:
+	case isAbandoned && !mayBeCurrent:
 		return VerdictDrop
 	case !hasNewer && version.Time > clockFloor:
 		return VerdictKeep // It is newer than every purged tombstone.

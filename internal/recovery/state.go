@@ -32,8 +32,6 @@ type State struct {
 	// the disk has a lower Checkpoint, and a lower DiskEpoch too if it predates a purge.
 	DiskEpoch, Checkpoint record.Epoch
 	Gossip                replica.Gossip
-	// VoterMark is the member's mark when Checkpoint last advanced, in microseconds. It dates a checkpoint whose incarnation is a counter.
-	VoterMark uint64
 	// IndexRebuilt means that commits are missing from the middle of the log.
 	IndexRebuilt bool
 	// RolledBack means that the disk was found to be old, and Cleared that a drop

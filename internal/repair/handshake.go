@@ -2,30 +2,74 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"sync"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
+// discardedDiskRemedy asks for a reboot, because the checkpoints in that host's witness would make the current disks look old.
+const discardedDiskRemedy = "erase the disk that was restored from a backup of the discarded history, and reboot its host " +
+	"(`plenum export` saves its objects first)"
+
 // HandshakeCheck implements peer.StatusCheck. A machine that was restored with its memory
 // has a matching witness and so votes, but all of its connections are new.
 type HandshakeCheck struct {
 	Cluster *replica.Cluster
+	Local   replica.LocalRecovery
 	Logger  *slog.Logger
+
+	mutex sync.Mutex
+	// diverged has the members whose last handshake satisfied recovery.HasDivergedAhead.
+	diverged cluster.Set
 }
 
 // GetStatus returns this member's status.
-func (h HandshakeCheck) GetStatus() *replica.StatusReply {
+func (h *HandshakeCheck) GetStatus() *replica.StatusReply {
 	status, _ := h.Cluster.Local.GetStatus(context.Background(), &replica.StatusRequest{}) // A store never fails this call.
 	return status
 }
 
-// CheckStatus supersedes the incarnation of a voter whose disk is older than one that
+// CheckStatus returns an error if member and this one must exchange no request, because their disks are from different histories.
+func (h *HandshakeCheck) CheckStatus(member int, status, known *replica.StatusReply) error {
+	name, ownName := h.Cluster.Names[member], h.Cluster.Names[h.Cluster.Self]
+	if h.isOutvoted(member, status, known) {
+		return fmt.Errorf("the disks of %s and %s are from different histories of the cluster; %s", name, ownName, discardedDiskRemedy)
+	}
+	if recovery.HasUndoneUpgrade(member, status, known) {
+		return fmt.Errorf("%[1]s votes under an earlier release, although the disk of %[2]s has recorded its upgrade; "+
+			"if %[1]s was resumed from a snapshot, run `plenum recover` on it, and otherwise %[3]s", name, ownName, discardedDiskRemedy)
+	}
+	if minEpochs, found := recovery.FindOverrulingFences(member, status, known); found {
+		if err := h.Local.MergeFences(&minEpochs, status.ClockFloor); err != nil {
+			return fmt.Errorf("store the minimum epochs of %s: %w", name, err)
+		}
+	}
+	h.supersedeOldVoters(member, status, known)
+	return nil
+}
+
+// isOutvoted reports whether member is from another history that must not overrule this member's, whatever the clocks said.
+// That history is accepted if it has a voter, or so many members that no majority is left for this one.
+func (h *HandshakeCheck) isOutvoted(member int, status, known *replica.StatusReply) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !recovery.HasDivergedAhead(member, status, known) {
+		h.diverged.Remove(member)
+		return false
+	}
+	h.diverged.Add(member)
+	return !status.Voting && !h.Cluster.GetConfiguration().IsCover(h.diverged)
+}
+
+// supersedeOldVoters supersedes the incarnation of a voter whose disk is older than one that
 // this member has seen. Every reply of this member then voids that voter's replies, also
 // in the voter's own quorums, and makes it recover.
-func (h HandshakeCheck) CheckStatus(member int, status, known *replica.StatusReply) {
+func (h *HandshakeCheck) supersedeOldVoters(member int, status, known *replica.StatusReply) {
 	known = recovery.PredictFences(h.Cluster.Self, known, status)
 	// Otherwise member could write back what it reads from a vouched peer that has yet to connect to this member.
 	var superseding record.Incarnations

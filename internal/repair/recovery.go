@@ -241,6 +241,7 @@ func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View)
 		gossip.Forks.MarkRecovered(view.Self)
 	}
 	gossip.Forks.Add(view.Self, completion.Fork)
+	gossip.Forks.Add(view.Self, completion.RepeatedUpgradeFork)
 	if _, err := c.mergeGossip(ctx, gossip); err != nil {
 		return err
 	}

@@ -73,6 +73,11 @@ func (f *Forks) Contains(member int, incarnation uint64) bool {
 	return slices.ContainsFunc(f.Get(member), func(fork Fork) bool { return fork.Incarnation == incarnation })
 }
 
+// IsMissing reports whether member has no fork with incarnation, and cannot have had one that was evicted.
+func (f *Forks) IsMissing(member int, incarnation uint64) bool {
+	return !f.Contains(member, incarnation) && f[member][maxForkCount-1].Incarnation < incarnation
+}
+
 // MarkRecovered adds recovered to Fork.Recovered in each fork from which it was absent.
 func (f *Forks) MarkRecovered(recovered int) {
 	for member := range f {

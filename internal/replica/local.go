@@ -90,6 +90,9 @@ type LocalReader interface {
 type LocalRecovery interface {
 	// StopVoting removes the witness and makes the member recovering.
 	StopVoting(reason string) error
+	// SuspendVoting makes a voter recovering, but maintains the witness until StopVoting or until the disk is known to be old.
+	// A restart in between therefore votes. It returns ErrNotVoting unless the member votes.
+	SuspendVoting(reason string) error
 	// BeginIncarnation sets the member's incarnation, which must be above the
 	// current one. A voting member keeps voting, and its disk epoch and checkpoint
 	// take the incarnation in the same commit. On a recovering member only the

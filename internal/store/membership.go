@@ -21,10 +21,16 @@ type votingState struct {
 	// vouched is from the last replica.VouchRequest.
 	vouched       record.Incarnations
 	voting, stale bool
-	reason        string
+	// isSuspended means that the member has a witness although it does not vote.
+	isSuspended bool
+	reason      string
 }
 
-func (m *votingState) stopVoting(reason string) { m.voting, m.reason = false, reason }
+func (m *votingState) stopVoting(reason string) {
+	m.voting, m.isSuspended, m.reason = false, false, reason
+}
+
+func (m *votingState) hasWitness() bool { return m.voting || m.isSuspended }
 
 // findVotingBlocker returns why the member must not vote, or "".
 func (m *votingState) findVotingBlocker(self int) string {
@@ -43,7 +49,7 @@ func (s *Store) getHeaderSince(before *votingState) replica.Header {
 }
 
 // updateVotingState publishes a changed snapshot, and keeps the witness present
-// exactly while the member votes.
+// exactly while the member votes or is suspended.
 func (s *Store) updateVotingState(update func(*votingState)) {
 	s.votingMutex.Lock()
 	defer s.votingMutex.Unlock()
@@ -55,9 +61,10 @@ func (s *Store) updateVotingState(update func(*votingState)) {
 	if blocker := next.findVotingBlocker(s.options.Member); next.voting && blocker != "" {
 		next.stopVoting(blocker)
 	}
-	if next.voting {
+	next.isSuspended = next.isSuspended && !next.voting && !next.HasLostData(s.options.Member)
+	if next.hasWitness() {
 		s.lifecycle.SetWitness(s.history)
-	} else if previous.voting {
+	} else if previous.hasWitness() {
 		s.lifecycle.SetWitness(0)
 	}
 	s.options.Witness.MergeCheckpoints(&next.Gossip.Checkpoints)
@@ -69,7 +76,7 @@ func (s *Store) advanceWitness(history uint64) {
 	s.votingMutex.Lock()
 	defer s.votingMutex.Unlock()
 	s.history = history
-	if s.votingState.Load().voting {
+	if s.votingState.Load().hasWitness() {
 		s.lifecycle.SetWitness(history)
 	}
 }
@@ -151,6 +158,17 @@ func (s *Store) StopVoting(reason string) error {
 	return nil
 }
 
+// SuspendVoting implements replica.LocalRecovery.
+func (s *Store) SuspendVoting(reason string) error {
+	err := replica.ErrNotVoting
+	s.updateVotingState(func(m *votingState) {
+		if m.voting {
+			m.voting, m.isSuspended, m.reason, err = false, true, reason, nil
+		}
+	})
+	return cmp.Or(s.Err(), err)
+}
+
 // BeginIncarnation implements replica.LocalRecovery.
 func (s *Store) BeginIncarnation(incarnation uint64) error {
 	return s.update(func(t *transaction) error {
@@ -208,7 +226,6 @@ func (s *Store) AdvanceCheckpoint(ctx context.Context) error {
 			return replica.ErrNotVoting
 		}
 		t.state.AdvanceCheckpoint(s.options.Member)
-		t.state.VoterMark = t.state.Mark
 		return nil
 	}})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -48,6 +49,18 @@ func (l localReplica) Apply(ctx context.Context, request *replica.ApplyRequest) 
 		}
 	}
 	return reply, err
+}
+
+// MergeGossip imitates an earlier release while the node's clock is before 1970, which makes its incarnations counters.
+// Such a release stores no fork, and draws no conclusion from the progress of its own member.
+func (l localReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
+	if node := l.self.caller.node; node.getTime().Unix() < 0 {
+		request = &replica.Gossip{
+			Incarnations: request.Incarnations, Checkpoints: request.Checkpoints, DataLoss: request.DataLoss, Progress: request.Checkpoints,
+		}
+		request.Progress[node.Member] = record.Epoch{}
+	}
+	return l.Repairable.MergeGossip(ctx, request)
 }
 
 func (l localReplica) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {

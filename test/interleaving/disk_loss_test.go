@@ -2,7 +2,6 @@ package interleaving
 
 import (
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
-	"plenum/internal/repair"
 	"plenum/internal/testcluster"
 )
 
@@ -329,8 +327,7 @@ func TestHandshakeVoidsVotesOfNodeRestoredWithItsMemory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.restoreMemorySnapshot()
-		check := repair.HandshakeCheck{Cluster: s.Nodes[nodeB].GetView(), Logger: slog.New(slog.DiscardHandler)}
-		check.CheckStatus(nodeA, s.Nodes[nodeA].GetStatus(), check.GetStatus())
+		s.checkHandshake(nodeB, nodeA)
 		for _, via := range []int{nodeA, nodeB} {
 			_, err := s.tryRead(via, key)
 			require.ErrorIs(s.t, err, quorum.ErrNoQuorum)

@@ -1,16 +1,14 @@
 package interleaving
 
 import (
-	"log/slog"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/recovery"
-	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 	"plenum/test/xfail"
@@ -133,9 +131,8 @@ func TestReadAfterVouchWritesNoDeletedObjectToCurrentDisk(t *testing.T) {
 
 		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
-		check := repair.HandshakeCheck{Cluster: s.Nodes[nodeC].GetView(), Logger: slog.New(slog.DiscardHandler)}
-		check.CheckStatus(nodeB, s.Nodes[nodeB].GetStatus(), check.GetStatus())
-		require.Greater(s.t, check.GetStatus().Incarnations[nodeA], s.Nodes[nodeA].GetStatus().Incarnation)
+		s.checkHandshake(nodeC, nodeB)
+		require.Greater(s.t, s.Nodes[nodeC].GetStatus().Incarnations[nodeA], s.Nodes[nodeA].GetStatus().Incarnation)
 		time.Sleep(startDelay)
 		s.requireReadOrRefusal(key, absent, nodeC)
 		require.Zero(s.t, s.getLocalEntry(nodeC, key).Version)
@@ -214,8 +211,7 @@ func TestReproposalInFlightAfterVouchReplacesNoWrite(t *testing.T) {
 		s.requireRead(nodeA, key, "old")
 		s.WaitForMessages(reproposal, 1)
 
-		check := repair.HandshakeCheck{Cluster: s.Nodes[nodeC].GetView(), Logger: slog.New(slog.DiscardHandler)}
-		check.CheckStatus(nodeA, s.Nodes[nodeA].GetStatus(), check.GetStatus())
+		s.checkHandshake(nodeC, nodeA)
 		s.requireFenced(reproposal, "old")
 		others.Release()
 		s.StartRepair()
@@ -254,60 +250,38 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 	})
 }
 
-// hideForks removes the forks of recoveries from all messages, as in a release without forks, except those with keptMarks.
-func (s *script) hideForks(keptMarks ...uint64) *testcluster.Rule {
-	var requestMutex sync.Mutex // The calls to all peers share one request.
-	hide := func(forks *replica.Forks) {
-		var kept replica.Forks
-		for member := range forks {
-			for _, fork := range forks.Get(member) {
-				if fork.Mark == 0 || fork.Mark == replica.DiscardedDiskMark || slices.Contains(keptMarks, fork.Mark) {
-					kept.Add(member, fork)
-				}
-			}
-		}
-		if *forks != kept {
-			*forks = kept
-		}
-	}
-	return s.Drop(func(m *testcluster.Message) bool {
-		requestMutex.Lock()
-		defer requestMutex.Unlock()
-		if gossip, ok := m.Request.(*replica.Gossip); ok {
-			hide(&gossip.Forks)
-		}
-		if status, ok := m.Reply.(*replica.StatusReply); ok && status != nil {
-			hide(&status.Forks)
-		}
-		return false
-	})
-}
-
 func (s *script) setClockOffsets(offset time.Duration) {
 	for _, node := range s.Nodes {
 		node.SetClockOffset(offset)
 	}
 }
 
-// upgradeNodes ends the imitation of an earlier release on nodes, one at a time.
-func (s *script) upgradeNodes(nodes ...*testcluster.Node) {
+// beginUpgrades ends the imitation of an earlier release on all nodes at once.
+func beginUpgrades(nodes ...*testcluster.Node) {
 	for _, node := range nodes {
 		node.StopRepair()
 		node.SetClockOffset(0)
+	}
+	for _, node := range nodes {
 		node.StartRepair()
+	}
+}
+
+// upgradeNodes upgrades nodes one at a time.
+func (s *script) upgradeNodes(nodes ...*testcluster.Node) {
+	for _, node := range nodes {
+		beginUpgrades(node)
 		s.WaitUntil("the upgraded node votes", func() bool {
 			status := node.GetStatus()
-			return status.Voting && !recovery.IsCounterIncarnation(status.Incarnation)
+			return status.Voting && !recovery.NeedsUpgradeFork(node.Member, status)
 		})
 	}
 }
 
-// formClusterWithCounters imitates an earlier release: while the clocks are before 1970, the incarnations are counters.
-func (s *script) formClusterWithCounters(disks ...testcluster.Disk) (hiddenForks *testcluster.Rule) {
-	hiddenForks = s.hideForks()
+// formClusterWithCounters imitates an earlier release: while the clocks are before 1970, the incarnations are counters, and no fork is stored.
+func (s *script) formClusterWithCounters(disks ...testcluster.Disk) {
 	s.setClockOffsets(-40 * 365 * 24 * time.Hour)
 	s.returnClusterTo(disks)
-	return hiddenForks
 }
 
 // The witnesses know the checkpoints from after the upgrade.
@@ -332,39 +306,45 @@ func TestClusterReturnsToBackupFromBeforeUpgradeWithoutVouch(t *testing.T) {
 	})
 }
 
-// The discarded history has the higher counters. The writes continue while the members take new ones.
+// The discarded history has the higher counters. The writes continue while the members take new ones, in turn or all at once.
 func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
-		first := s.copyDisks([]int{nodeA})
-		for range 3 {
-			s.rebootAll()
-			s.StartRepair()
-			s.WaitUntilVoting()
-		}
-		s.write(nodeA, "o/purged", absent)
-		s.write(nodeA, key, "discarded")
-		s.requireFinalValue(key, "discarded")
-		time.Sleep(checkpointTime)
-		second := s.copyDisks([]int{nodeA})
-		s.returnClusterTo(first)
-
-		for _, node := range s.Nodes {
-			node.StopRepair()
-			node.SetClockOffset(0)
-			node.StartRepair()
-			for range 100 {
-				s.write(nodeB, "o/new", "new")
+	for _, batchSize := range []int{1, 3} {
+		runScript(t, 3, func(s *script) {
+			s.formClusterWithCounters()
+			first := s.copyDisks([]int{nodeA})
+			for range 3 {
+				s.rebootAll()
+				s.StartRepair()
+				s.WaitUntilVoting()
 			}
-		}
-		s.rebootFromCopies(second)
-		time.Sleep(checkpointTime)
-		s.requireRead(nodeB, key, absent)
-		require.True(s.t, s.followAdvice())
-		s.requireFinalValue(key, absent)
-		s.requireFinalValue("o/new", "new")
-	})
+			s.write(nodeA, "o/purged", absent)
+			s.write(nodeA, key, "discarded")
+			s.requireFinalValue(key, "discarded")
+			time.Sleep(checkpointTime)
+			second := s.copyDisks([]int{nodeA})
+			s.returnClusterTo(first)
+
+			for batch := range slices.Chunk(s.Nodes, batchSize) {
+				beginUpgrades(batch...)
+				// No majority votes until the first two nodes of a simultaneous upgrade have recorded their incarnations.
+				if err := <-s.startWrite(nodeB, "o/new", "new"); err != nil && batchSize > 1 {
+					require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+				} else {
+					require.NoError(s.t, err)
+				}
+				for range 100 * batchSize {
+					s.write(nodeB, "o/new", "new")
+				}
+			}
+			s.rebootFromCopies(second)
+			time.Sleep(checkpointTime)
+			s.requireRead(nodeB, key, absent)
+			require.True(s.t, s.followAdvice())
+			s.requireFinalValue(key, absent)
+			s.requireFinalValue("o/new", "new")
+		})
+	}
 }
 
 // A is backed up after its upgrade, and before those of B and C. The witnesses know the checkpoints since then.
@@ -415,17 +395,15 @@ func TestUpgradeNeedsOnlyAMajority(t *testing.T) {
 
 // returnFromUpgrade upgrades the cluster, and returns it to a backup from before that and to counters. It returns a disk of C from in between.
 func (s *script) returnFromUpgrade() (discarded testcluster.Disk) {
-	hiddenForks := s.formClusterWithCounters()
+	s.formClusterWithCounters()
 	s.write(nodeA, key, "restored")
 	first := s.Nodes[nodeA].CopyDisk()
-	hiddenForks.Disable()
 	s.upgradeNodes(s.Nodes...)
 	s.write(nodeA, "o/discarded", "discarded")
 	time.Sleep(checkpointTime)
 	discarded = s.Nodes[nodeC].CopyDisk()
-	hiddenForks = s.formClusterWithCounters(first)
+	s.formClusterWithCounters(first)
 	time.Sleep(settleTime)
-	hiddenForks.Disable()
 	return discarded
 }
 
@@ -452,7 +430,25 @@ func TestHistoryOfEarlierUpgradeStaysDiscarded(t *testing.T) {
 	}
 }
 
-// C is restored from the first upgrade while A and B have only counters, under which they have acknowledged a later write.
+// C is restored from the first upgrade while A and B vote under the earlier release.
+func TestHistoryOfEarlierUpgradeReachesNoVoterOfTheEarlierRelease(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		discarded := s.returnFromUpgrade()
+		s.write(nodeA, "o/new", "new")
+		time.Sleep(checkpointTime)
+		s.enforceHandshakes()
+		s.Nodes[nodeC].SetClockOffset(0)
+		s.rebootFrom(nodeC, discarded)
+		s.StartRepair()
+		time.Sleep(settleTime)
+		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
+		require.False(s.t, s.Nodes[nodeC].IsVoting())
+		require.Positive(s.t, s.getLocalEntry(nodeC, "o/discarded").Size, "a possible last copy was dropped")
+	})
+}
+
+// C is restored from the first upgrade while A and B have only counters, under which they have acknowledged a later write. All reboot.
 func TestHistoryOfEarlierUpgradeReturnsBeforeAnyNodeIsUpgraded(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -462,6 +458,7 @@ func TestHistoryOfEarlierUpgradeReturnsBeforeAnyNodeIsUpgraded(t *testing.T) {
 		time.Sleep(checkpointTime)
 		s.Nodes[nodeC].RestoreDisk(discarded)
 		s.rebootAll()
+		s.enforceHandshakes()
 		s.StartRepair()
 		s.followAdvice()
 		s.requireDataLossReport(true)

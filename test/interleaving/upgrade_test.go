@@ -6,15 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // vouchForUpgradedCopies upgrades A and B, and vouches for their copies from before key was deleted and purged.
 // It returns the state of C from before the power loss.
 func (s *script) vouchForUpgradedCopies() (current testcluster.Snapshot) {
-	s.formClusterWithCounters().Disable()
+	s.formClusterWithCounters()
 	s.upgradeNodes(s.Nodes[:nodeC]...)
 	s.write(nodeA, key, "deleted")
 	time.Sleep(checkpointTime)
@@ -48,21 +46,21 @@ func TestUpgradeOfAbsentMemberMakesNoVouchFinal(t *testing.T) {
 	})
 }
 
-// C returns at an earlier release, which knows no forks. It pulls from the vouched members before they learn its minimum epochs.
+// C returns at an earlier release, which knows no forks. It pulls from the vouched members before they poll its status.
 func TestMemberAtEarlierReleaseOverrulesVouch(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		current := s.vouchForUpgradedCopies()
 		s.StopRepair()
-		s.hideForks()
+		s.enforceHandshakes()
 		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
 		s.Nodes[nodeC].StartRepair()
 		time.Sleep(settleTime)
 		s.StartRepair()
 		s.followAdvice()
-		entry := s.getLocalEntry(nodeC, key)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, entry.IsLive()) })
+		s.requireFinalValue(key, absent)
+		s.requireFinalValue("o/after-vouch", "after")
 	})
 }
 
@@ -95,6 +93,27 @@ func TestRestoreFromBeforeUpgradeKeepsOtherBackupValid(t *testing.T) {
 	})
 }
 
+// The mark of the discarded disk is a day ahead of the clocks at the upgrade.
+func TestMarkAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		first := s.copyDisks([]int{nodeA})
+		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeMark(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
+		s.write(nodeA, key, "discarded")
+		time.Sleep(checkpointTime)
+		second := s.copyDisks([]int{nodeA})
+		s.returnClusterTo(first)
+		s.upgradeNodes(s.Nodes...)
+		s.write(nodeB, "o/new", "new")
+		time.Sleep(checkpointTime)
+
+		s.rebootFromCopies(second)
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue(key, absent)
+	})
+}
+
 // A is restarted while it waits for a majority to record its incarnation. C is dead.
 func TestSecondRestartDuringUpgradeNeedsOnlyAMajority(t *testing.T) {
 	t.Parallel()
@@ -116,40 +135,74 @@ func TestSecondRestartDuringUpgradeNeedsOnlyAMajority(t *testing.T) {
 		s.StartRepair()
 		time.Sleep(settleTime)
 		require.True(s.t, s.Nodes[nodeB].IsVoting())
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, s.Nodes[nodeA].IsVoting()) })
+		s.requireRead(nodeA, key, "kept")
 	})
 }
 
+// A waits for a majority after its upgrade, and is then told to recover, or restored from an earlier copy.
+func TestWaitingUpgradeKeepsNoWitnessForAnOldDisk(t *testing.T) {
+	t.Parallel()
+	for _, isRestored := range []bool{false, true} {
+		runScript(t, 3, func(s *script) {
+			s.formClusterWithCounters()
+			backup := s.Nodes[nodeA].CopyDisk()
+			s.writeOnly(nodeA, key, "kept", nodeA, nodeC)
+			time.Sleep(checkpointTime)
+			s.Nodes[nodeB].Kill()
+			s.Nodes[nodeC].Kill()
+			beginUpgrades(s.Nodes[nodeA])
+			time.Sleep(checkpointTime)
+			if isRestored {
+				s.Nodes[nodeA].RestoreDisk(backup)
+			} else {
+				require.NoError(s.t, s.Nodes[nodeA].GetRepairer().ForceRecovery(s.t.Context()))
+			}
+			s.Nodes[nodeA].Restart()
+			s.Nodes[nodeB].Start()
+			s.Nodes[nodeA].StartRepair()
+			time.Sleep(settleTime)
+			require.False(s.t, s.Nodes[nodeA].IsVoting())
+		})
+	}
+}
+
 // The backup of C knows the clock incarnation of A, so the earlier release gives A one that looks like a clock value.
+// The second upgrade rolls, or follows a reboot of all hosts.
 func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
-		hiddenForks := s.formClusterWithCounters()
-		s.write(nodeA, key, "restored")
-		s.upgradeNodes(s.Nodes[nodeA])
-		time.Sleep(checkpointTime)
-		restored := s.Nodes[nodeC].CopyDisk()
-		s.write(nodeA, "o/discarded", "discarded")
-		time.Sleep(checkpointTime)
-		discarded := s.Nodes[nodeA].CopyDisk()
-		s.setClockOffsets(-40 * 365 * 24 * time.Hour)
-		for _, node := range s.Nodes {
-			node.WipeDisk()
-		}
-		s.Nodes[nodeC].RestoreDisk(restored)
-		s.rebootAll()
-		s.StartRepair()
-		s.WaitUntilVoting()
-		time.Sleep(settleTime)
-		hiddenForks.Disable()
-		s.hideForks(replica.UpgradeMark)
-		s.upgradeNodes(s.Nodes...)
-		time.Sleep(checkpointTime)
+	for _, isRolling := range []bool{true, false} {
+		runScript(t, 3, func(s *script) {
+			s.formClusterWithCounters()
+			s.write(nodeA, key, "restored")
+			s.upgradeNodes(s.Nodes[nodeA])
+			time.Sleep(checkpointTime)
+			restored := s.Nodes[nodeC].CopyDisk()
+			s.write(nodeA, "o/discarded", "discarded")
+			time.Sleep(checkpointTime)
+			discarded := s.Nodes[nodeA].CopyDisk()
+			s.setClockOffsets(-40 * 365 * 24 * time.Hour)
+			for _, node := range s.Nodes {
+				node.WipeDisk()
+			}
+			s.Nodes[nodeC].RestoreDisk(restored)
+			s.rebootAll()
+			s.StartRepair()
+			s.WaitUntilVoting()
+			time.Sleep(settleTime)
+			if isRolling {
+				s.upgradeNodes(s.Nodes...)
+			} else {
+				s.rebootAll()
+				beginUpgrades(s.Nodes...)
+				s.WaitUntilVoting()
+			}
+			time.Sleep(checkpointTime)
 
-		s.rebootFrom(nodeA, discarded)
-		s.StartRepair()
-		s.followAdvice()
-		entry := s.getLocalEntry(nodeA, "o/discarded")
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, entry.IsLive()) })
-	})
+			s.rebootFrom(nodeA, discarded)
+			s.StartRepair()
+			require.True(s.t, s.followAdvice())
+			s.requireFinalValue("o/discarded", absent)
+			s.requireFinalValue(key, "restored")
+		})
+	}
 }

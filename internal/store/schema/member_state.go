@@ -26,7 +26,7 @@ func (m *MemberState) Code(c *wire.Codec) {
 	hasMark, hasCheckpoints := m.Mark != 0, m.Gossip.Checkpoints != record.Epochs{}
 	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
 	hasLossTimes := m.Gossip.VoterLossTimes != replica.LossTimes{}
-	hasProgress, hasVoterMark := m.Gossip.Progress != m.Gossip.Checkpoints, m.VoterMark != m.Mark
+	hasProgress, hasVoterMark := m.Gossip.Progress != m.Gossip.Checkpoints, false
 	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes,
 		&hasProgress, &hasVoterMark)
 	if hasMark {
@@ -51,9 +51,7 @@ func (m *MemberState) Code(c *wire.Codec) {
 		m.Gossip.Progress = m.Gossip.Checkpoints
 	}
 	if hasVoterMark {
-		wire.Int(c, &m.VoterMark)
-	} else if c.IsDecoding() {
-		m.VoterMark = m.Mark
+		wire.Int(c, new(uint64)) // Early programs of format 3 stored this field.
 	}
 	m.Scrub.Code(c)
 }
