@@ -29,7 +29,7 @@ from a restore of all disks. An ordinary restore of one node is no fork, so late
 | Only the first part | No outage, but the discarded objects and deletes return |
 
 **Remainder.** The first part needs clocks that, at the restore, are not behind the last recovery of the discarded history,
-unless some host has kept its witness. A member keeps its last eight forks; see [their eviction](bug-power-losses-evict-fork.md).
+unless some host has kept its witness; see [slow clocks](bug-slow-clocks-let-discarded-history-win.md). A member keeps its last eight forks; see [their eviction](bug-power-losses-evict-fork.md).
 Two more cases needed their own fixes: [a release without forks](bug-earlier-release-discarded-history-returns.md), and
 [a member without one](bug-discarded-backup-returns-without-fork.md).
 

@@ -1,13 +1,16 @@
-# An incarnation ahead of the clock lets a discarded backup return (open)
+# An incarnation ahead of the clock let a discarded backup return
 
 **Found by** an independent model tester, with a fuzzer of upgrades; then in 6 of 6 runs on real processes.
 
 **Symptom.** A node was upgraded, at once restored from its backup of the earlier release, and backed up again. Within a minute all hosts rebooted, and the cluster was
 restored from the first backup. A restore of that node from the second then brought the discarded value back, under `Healthy`. With 70 s in between, it did not.
 
-**Cause,** by the code and the logs. `MergeGossip` raises the checkpoint to `VoterMark`, which [runs ahead of the clock](bug-mark-ahead-hides-discarded-backup.md). The restore of
+**Cause,** by the code and the logs. `MergeGossip` raised the checkpoint to `VoterMark`, which [ran ahead of the clock](bug-mark-ahead-hides-discarded-backup.md). The restore of
 the cluster takes a lower incarnation from the clock, so its fork does not skip the second backup.
 
-**Fix.** None was tried.
+**Fix.** `VoterMark` is gone, so no mark becomes an incarnation. The first backup counts as discarded, like every backup from before the upgrade.
 
-**Test.** `TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock` in `internal/recovery`, an expected failure, shows the cause.
+**Test.** `TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock` in `internal/recovery`. It was an expected failure, and no longer sets the removed field.
+The tester's script passes.
+
+**Cost.** None.

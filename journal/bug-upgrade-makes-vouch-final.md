@@ -14,5 +14,6 @@ before the member's minimum epochs, so they never became stale.
 
 **Cost.** None.
 
-**Still open.** The objects also stay revived if the absent members return at 4560ac0, which knows no forks. In `TestMemberAtEarlierReleaseOverrulesVouch`, an expected failure,
-such a member copies them before the vouched nodes become stale. No fix was attempted before the release.
+**A member at an earlier release.** The objects also stayed revived if the absent members returned at 4560ac0. It knows no forks, and copied them before the vouched nodes
+became stale. A vouched node now draws that member's conclusions for it in the handshake, and stores the resulting fences before the connection carries a request.
+`TestMemberAtEarlierReleaseOverrulesVouch` was an expected failure, and now runs the handshakes. The cost is one commit in such a handshake.

@@ -11,4 +11,4 @@ as soon as a majority has recorded the new incarnation. A dead member no longer 
 
 **Tests.** `TestUpgradeNeedsOnlyAMajority` and `TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember` in `test/interleaving`. The second was an expected failure.
 
-**Cost.** An upgraded node does not vote until it reaches a majority. If it is restarted before that, it recovers as after a reboot.
+**Cost.** An upgraded node does not vote until it reaches a majority. If all nodes start at once, a write in that moment gets 503.
