@@ -46,7 +46,11 @@ var abandonedDiskAdvice = Advice{
 func (v *View) Advise() Advice {
 	if v.SelectAbandoned().Contains(v.Self) && v.CheckVouch() == nil &&
 		(v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectReferences() != 0) {
-		return abandonedDiskAdvice
+		advice := abandonedDiskAdvice
+		if v.hasLostMajority() {
+			advice.Blocker += " A majority of the disks is empty or old, so they may be the last copies of acknowledged writes."
+		}
+		return advice
 	}
 	advice := v.adviseOnPeers()
 	if local := v.States[v.Self]; local.Disk == DiskStale && local.Status.IndexRebuilt {

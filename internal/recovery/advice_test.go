@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
 func TestCheckVouch(t *testing.T) {
@@ -36,6 +39,18 @@ func TestAdvise(t *testing.T) {
 		"S":   "to serve what is left",
 	} {
 		require.Contains(t, newView(disks).Advise().NextAction, expected, disks)
+	}
+}
+
+func TestAdviceForADiscardedDiskNamesPossibleLastCopies(t *testing.T) {
+	for disks, expectsWarning := range map[string]bool{"SVV": false, "SRV": true} {
+		v := newView(disks)
+		local := v.States[0].Status
+		local.Checkpoint = record.Epoch{Incarnation: 2}
+		local.Forks.Add(0, replica.Fork{Incarnation: testIncarnation})
+		blocker := v.Advise().Blocker
+		require.Contains(t, blocker, "history that the cluster discarded", disks)
+		require.Equal(t, expectsWarning, strings.Contains(blocker, "last copies"), disks)
 	}
 }
 
