@@ -52,9 +52,11 @@ func TestMemberAtEarlierReleaseOverrulesVouch(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		current := s.vouchForUpgradedCopies()
 		s.StopRepair()
-		s.enforceHandshakes()
 		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
+		// The side of C receives no forks in that release, so it concludes nothing.
+		s.checkHandshake(nodeA, nodeC)
+		s.checkHandshake(nodeB, nodeC)
 		s.Nodes[nodeC].StartRepair()
 		time.Sleep(settleTime)
 		s.StartRepair()
