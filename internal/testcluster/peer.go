@@ -27,9 +27,18 @@ func callPeer[Q any, R replica.Reply](
 		}
 		return method(replica.NewClient(serveTransport{target.repairer.GetReplica()}), target.ctx, request)
 	})
+	if status, ok := reply.(*replica.StatusReply); ok && status != nil && node.imitatesEarlierRelease() {
+		withoutForks := *status
+		withoutForks.Forks = replica.Forks{}
+		reply = &withoutForks
+	}
 	typed, _ := reply.(R)
 	return typed, err
 }
+
+// imitatesEarlierRelease reports whether the node's clock is before 1970, which makes its incarnations counters.
+// Like a release before disk format 3, the node then receives and stores no fork.
+func (n *Node) imitatesEarlierRelease() bool { return n.getTime().Unix() < 0 }
 
 // localReplica routes a node's writes to its own store through the
 // network, so that rules and pauses affect them, and so that a crashed process
@@ -51,10 +60,9 @@ func (l localReplica) Apply(ctx context.Context, request *replica.ApplyRequest) 
 	return reply, err
 }
 
-// MergeGossip imitates an earlier release while the node's clock is before 1970, which makes its incarnations counters.
-// Such a release stores no fork, and draws no conclusion from the progress of its own member.
+// MergeGossip omits what an earlier release does not know, if the node imitates one.
 func (l localReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
-	if node := l.self.caller.node; node.getTime().Unix() < 0 {
+	if node := l.self.caller.node; node.imitatesEarlierRelease() {
 		request = &replica.Gossip{
 			Incarnations: request.Incarnations, Checkpoints: request.Checkpoints, DataLoss: request.DataLoss, Progress: request.Checkpoints,
 		}
