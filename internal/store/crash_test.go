@@ -177,7 +177,7 @@ func TestFailedSyncStopsTheStoreAndForcesRecovery(t *testing.T) {
 		h.apply(kept)
 		var syncCount atomic.Int64
 		h.inject(func(operation errorfs.Op) error {
-			if isSync(operation) && syncCount.Add(1) == 1 {
+			if isLogSync(operation) && syncCount.Add(1) == 1 {
 				return syscall.EIO
 			}
 			return nil
@@ -227,7 +227,7 @@ func TestForegroundWriteOvertakesBackgroundWrites(t *testing.T) {
 	runStoreTest(t, Options{SegmentBytes: 1 << 30}, func(t *testing.T, h *harness) {
 		permits := make(chan struct{})
 		h.inject(func(operation errorfs.Op) error {
-			if isSync(operation) {
+			if isLogSync(operation) {
 				<-permits
 			}
 			return nil

@@ -47,10 +47,18 @@ func (h *harness) writeLastFrame(isFirstInSegment bool) lastFrame {
 	return f
 }
 
-// rebootWithSegment starts the store without a witness on the disk of f, whose last segment has data.
+// rebootWithSegment is rebootWithMirrors, except that the mirror files are lost too.
 func (h *harness) rebootWithSegment(f lastFrame, data []byte) {
+	h.rebootWithMirrors(f, data, h.log.GetMirrorPath(0), h.log.GetMirrorPath(1))
+}
+
+// rebootWithMirrors starts the store without a witness and without lostPaths on the disk of f, whose last segment has data.
+func (h *harness) rebootWithMirrors(f lastFrame, data []byte, lostPaths ...string) {
 	h.kill()
 	h.disk, h.options.Witness = f.disk.CrashClone(vfs.CrashCloneCfg{}), NewMemoryWitness()
+	for _, path := range lostPaths {
+		require.NoError(h.t, h.disk.Remove(path))
+	}
 	file, err := h.disk.Create(f.path, vfs.WriteCategoryUnspecified)
 	require.NoError(h.t, err)
 	_, err = file.WriteAt(data, 0)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/store/commitlog"
 )
 
 // DataDirectory is the store's directory on every node's file system.
@@ -100,7 +102,22 @@ func (n *Node) CorruptIndexTables(random *rand.Rand) int {
 // and returns their number. Pass some bytes that only one body has. A body that
 // is small enough for the index may not be found, or may corrupt the index.
 func (n *Node) CorruptContent(content []byte) int {
-	return n.corruptFiles("/", func(_ string, data []byte) (offsets []int) {
+	n.corruptOccurrences(content, isLogMirror) // What they hold depends on the timing of commits, so they do not count.
+	return n.CorruptContentExceptMirrors(content)
+}
+
+// CorruptContentExceptMirrors is CorruptContent, except that the copies of the last log frames stay intact.
+func (n *Node) CorruptContentExceptMirrors(content []byte) int {
+	return n.corruptOccurrences(content, func(path string) bool { return !isLogMirror(path) })
+}
+
+func isLogMirror(path string) bool { return strings.Contains(path, "/"+commitlog.MirrorPrefix) }
+
+func (n *Node) corruptOccurrences(content []byte, isSelected func(path string) bool) int {
+	return n.corruptFiles("/", func(path string, data []byte) (offsets []int) {
+		if !isSelected(path) {
+			return nil
+		}
 		for offset := 0; ; offset++ {
 			index := bytes.Index(data[offset:], content)
 			if index < 0 {

@@ -55,6 +55,8 @@ type Log struct {
 	file    vfs.File
 	segment uint64
 	offset  int64
+	// mirrors are opened on demand.
+	mirrors [mirrorCount]vfs.File
 	// openSegment is nil unless file is open and has a descriptor.
 	openSegment atomic.Pointer[SegmentFile]
 
@@ -90,7 +92,7 @@ func (l *Log) Close() (err error) {
 		err = l.file.Close()
 		l.file, l.segment, l.offset = nil, l.segment+1, 0
 	}
-	return err
+	return errors.Join(err, l.closeMirrors())
 }
 
 // BeginFrame returns the empty frame that follows end. It starts a new segment if mustSeal
@@ -112,16 +114,17 @@ func (l *Log) BeginFrame(end Position, mustSeal bool) (Frame, error) {
 // and then the bodies, and may be replaced by a larger one.
 func (l *Log) Append(end Position, f *Frame, buffer *[]byte) error {
 	*buffer = l.encodeFrame(f, *buffer)
-	if err := l.syncFrame(*buffer); err != nil {
+	if err := l.syncFrame(f, *buffer); err != nil {
 		return err
 	}
 	l.markContinuation(end, f)
 	return nil
 }
 
-// syncFrame makes an encoded frame durable. After ErrDiskFull the next frame
+// syncFrame makes data, the encoding of f, durable in its segment and concurrently in a mirror file.
+// After ErrDiskFull the next frame
 // has the same offset.
-func (l *Log) syncFrame(data []byte) error {
+func (l *Log) syncFrame(f *Frame, data []byte) error {
 	if l.file == nil {
 		err := l.directory.WriteWithSpare(func() (err error) {
 			l.file, err = l.directory.FS.Create(l.GetSegmentPath(l.segment), vfs.WriteCategoryUnspecified)
@@ -138,12 +141,23 @@ func (l *Log) syncFrame(data []byte) error {
 		}
 	}
 	started := time.Now()
+	var mirrorResult chan error
 	err := l.directory.RetryTransient(func() error {
 		if err := l.writeFrame(data); err != nil {
 			return err
 		}
+		if mirrorResult == nil { // A frame that lacks space is refused, and so must have no copy.
+			mirrorResult = make(chan error, 1)
+			go func() { mirrorResult <- l.writeMirror(f, data) }()
+		}
 		return l.syncSegment()
 	})
+	if mirrorResult != nil {
+		// A frame that may have a copy can no longer be refused.
+		if err := cmp.Or(<-mirrorResult, err); err != nil {
+			return l.lifecycle.Fail(err)
+		}
+	}
 	if errors.Is(err, replica.ErrDiskFull) {
 		return cmp.Or(l.eraseIncompleteFrame(), err)
 	}

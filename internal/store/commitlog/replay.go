@@ -14,13 +14,21 @@ import (
 // It must precede the first append.
 //
 // A frame is written only after its predecessor is synced, so only the last one
-// can be torn. Losing that one leaves a consistent, older disk, which the
+// can be torn. Losing that one and its mirror file leaves a consistent, older disk, which the
 // witness detects. Any other loss is a gap in the commit numbers: the replay
 // keeps the later frames, and the disk becomes stale.
 func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, err error) {
 	numbers, err := l.listSegmentFiles()
 	if err != nil {
 		return nil, err
+	}
+	end := start
+	visit := func(f *Frame) (err error) {
+		if last != nil {
+			err = publish(last)
+		}
+		last, end = f, end.Advance(f)
+		return err
 	}
 	l.segment = start.Segment + 1
 	for _, number := range numbers {
@@ -33,18 +41,12 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 		if err := l.modifySegment(number, func(vfs.File) error { return nil }); err != nil {
 			return nil, err
 		}
-		err := l.ScanFrames(number, start.getOffsetIn(number), func(f *Frame) (err error) {
-			if last != nil {
-				err = publish(last)
-			}
-			last = f
-			return err
-		})
-		if err != nil {
+		if err := l.ScanFrames(number, start.getOffsetIn(number), visit); err != nil {
 			return nil, err
 		}
 	}
-	return last, nil
+	err = l.restoreEnd(end, last, visit)
+	return last, err
 }
 
 // Rewrite makes the last frame durable although its sync may have failed. It returns a

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/replica"
+	"plenum/internal/store/commitlog"
+)
+
+// The frame was synced and acknowledged, but the segment now equals one whose write a power loss has torn.
+func TestZeroedSectorInTheLastFrameDoesNotPassAsTorn(t *testing.T) {
+	for _, isFirstInSegment := range []bool{false, true} {
+		t.Run(fmt.Sprint(isFirstInSegment), func(t *testing.T) {
+			runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+				f := h.writeLastFrame(isFirstInSegment)
+				for start := f.start / sectorBytes * sectorBytes; start < f.end; start += sectorBytes {
+					data := bytes.Clone(f.segment)
+					clear(data[max(start, f.start):min(start+sectorBytes, f.end)])
+					h.rebootWithMirrors(f, data)
+					require.False(t, h.getStatus().DataLost, "offset %d", start)
+					h.requireStored(f.item)
+					require.Equal(t, f.segment, h.readFile(f.path)[:f.end])
+				}
+			})
+		})
+	}
+}
+
+func TestFlippedBitInTheLastFrameIsRepairedFromItsMirror(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		f := h.writeLastFrame(false)
+		for _, offset := range []int{f.start, f.start + commitlog.FrameHeaderSize, f.end - 2} {
+			data := bytes.Clone(f.segment)
+			data[offset] ^= 1
+			h.rebootWithMirrors(f, data)
+			require.False(t, h.getStatus().DataLost, "offset %d", offset)
+			h.requireStored(f.item)
+		}
+	})
+}
+
+// Small frames share a sector. The mirror files restore two, and show that any earlier one is lost.
+func TestZerosOverSeveralLastFramesAreRepairedOrReported(t *testing.T) {
+	for frameCount := 2; frameCount <= 3; frameCount++ {
+		t.Run(fmt.Sprint(frameCount), func(t *testing.T) {
+			runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+				start := h.index.GetOverview().Position.Offset
+				items := h.applyObjects(frameCount, 10)
+				path := h.log.GetSegmentPath(h.index.GetOverview().Position.Segment)
+				h.kill()
+				data := h.readFile(path)
+				clear(data[start:])
+				h.rebootWithMirrors(lastFrame{disk: h.cloneDisk(), path: path}, data)
+				require.Equal(t, frameCount > 2, h.getStatus().DataLost)
+				h.requireStored(items[frameCount-2:]...)
+			})
+		})
+	}
+}
+
+func TestDamagedMirrorIsIgnored(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		f := h.writeLastFrame(false)
+		path := h.log.GetMirrorPath(h.index.GetOverview().Position.Commit)
+		intact := h.readFile(path)
+		for _, offset := range []int{0, 8, 16, 23, 24, 32, 100, f.end - f.start + 31} {
+			flipped := bytes.Clone(intact)
+			flipped[offset] ^= 0x80
+			for _, content := range [][]byte{flipped, intact[:offset]} {
+				h.kill()
+				h.disk, h.options.Witness = f.disk, NewMemoryWitness()
+				h.disk = h.cloneDisk()
+				h.replaceFile(path, content)
+				h.open(h.disk)
+				require.False(t, h.getStatus().DataLost, "offset %d", offset)
+				h.requireStored(f.item)
+			}
+		}
+	})
+}
+
+func TestMirrorOfALaterFrameDoesNotExtendAnOlderLog(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		f := h.writeLastFrame(false)
+		h.rebootWithMirrors(f, f.segment[:f.start])
+		h.requireStored(makeObject("o", 1, 300))
+		require.Empty(t, h.verify().Problems)
+	})
+}
+
+func TestOnlyADeviceErrorOfAMirrorStopsTheStore(t *testing.T) {
+	for cause, expected := range map[error]error{syscall.ENOSPC: nil, syscall.ENOMEM: nil, syscall.EIO: replica.ErrFailed} {
+		t.Run(fmt.Sprint(cause), func(t *testing.T) {
+			runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+				h.inject(func(operation errorfs.Op) error {
+					if isSync(operation) && strings.Contains(operation.Path, commitlog.MirrorPrefix) {
+						return cause
+					}
+					return nil
+				})
+				_, err := h.tryApply(makeObject("o", 1, 1000))
+				require.ErrorIs(t, err, expected)
+			})
+		})
+	}
+}
