@@ -63,3 +63,15 @@ For 180 million keys and 60 TB:
 The sums are one more kind of derived data in the frame's index batch, so crashes and rebuilds need no code of their own. An index
 of format 1 starts from zero and takes differences at once. One scan of a snapshot then adds what the snapshot's sums lack, together
 with the flag that they are complete. A crash before that only repeats the scan.
+
+## A cold start at the lab's size
+
+One loop device had 60,000 empty body files and 160,000 empty blobs, and was mounted again. A script then did what a start does.
+
+| File system | Device reads to list and `stat` the body files | To list the blobs | Seconds |
+|---|--:|--:|--:|
+| ext4 | 1,145 | 2,243 | 1.7 |
+| XFS | 7,517 | 1,276 | 1.8 |
+
+At 8 ms for each read, that would be 27 to 70 s on a single hard disk. The body files of several disks are checked concurrently. An aged file system scatters its inodes; with one read for each,
+six hard disks would take 80 s. Nothing was changed. A start after a restore of only one side is slower, since it also reads one body of each file, in sequence: about 8 minutes at that latency.
