@@ -16,3 +16,4 @@
 [skipped once](bug-empty-data-disk-stays-safe.md). The test is `TestStoreContinuesAfterABlobWasWrittenDuringAnUnmountOfItsDataDisk`.
 
 **Limit.** A new segment or index table that is due during the unmount stops the store, like any failed write to the data directory. So does an unmount in the middle of a file check.
+Reopening the store then was not tried, because without a record of the mount it would create a new store in the mount point. `TestStoreOutlastsAnIndexFlushDuringAnUnmountOfItsDataDisk` is expected to fail.

@@ -130,7 +130,7 @@ func (s *Store) isDirectoryAbsent() bool { return s.checkLogInodes() == nil && s
 // describeAbsentDirectory reports all records as lost while the data disk is unmounted. The store
 // still uses its open files, so that it outlasts a brief unmount, but a restart would find none of them.
 func (s *Store) describeAbsentDirectory(status *replica.StatusReply) {
-	if s.isLogAbsent.Load() {
+	if s.isLogAbsent.Load() && s.Err() == nil { // A stopped store would not notice the return.
 		status.Disks = append(status.Disks, replica.DiskStatus{
 			Path: s.options.Directory, State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem,
 			LostRecordCount: max(1, status.ObjectCount+status.TombstoneCount),

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
 	"plenum/test/prerequisite"
+	"plenum/test/xfail"
 )
 
 // simulateUnmount replaces the directory at path with an empty mount point, until remount.
@@ -184,6 +187,23 @@ func TestStoreContinuesAfterABlobWasWrittenDuringAnUnmountOfItsDataDisk(t *testi
 		require.Equal(t, replica.Stored, h.apply(item).Outcome)
 		h.requireContent(item, getBlobContent(item.Blobs[0]))
 	}
+}
+
+func TestStoreOutlastsAnIndexFlushDuringAnUnmountOfItsDataDisk(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 1)
+	h.waitForFirstFileCheck(t)
+	h.applyObjects(2, tileSize)
+	remount := simulateUnmount(t, options.Directory)
+	require.Eventually(t, func() bool { return len(h.getStatus().Disks) == 2 }, time.Minute, time.Millisecond)
+	ctx, cancel := context.WithTimeout(background, 30*time.Second)
+	defer cancel()
+	_ = h.Flush(ctx) // A store that continues may wait for the disk.
+	remount()
+	require.Eventually(t, func() bool { return len(h.getStatus().Disks) == 1 }, time.Minute, time.Millisecond)
+	xfail.ExpectFailure(t, func(t require.TestingT) {
+		require.True(t, h.Err() == nil || errors.Is(h.Err(), ErrReopen), "%v", h.Err())
+	})
 }
 
 func TestOnlyTheSecondFileCheckWithoutTheDataDiskStopsTheStore(t *testing.T) {
