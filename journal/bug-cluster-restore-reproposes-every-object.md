@@ -15,5 +15,9 @@ Turning the copies into votes after a lost majority would cost nothing, but chan
 
 **Tests.** `TestRestoredClusterCommitsItsRecordsInBatches`, `TestReadOfATentativeTileSendsItsBodyToNoHolder` and `TestOmittedBodyIsTakenOnlyFromTheSameWrite` in `internal/quorum`.
 
+**A later race,** found by a model developer because the first of these tests failed in 3 of 60 runs on busy cores. If the prepare of a batch met a rival's batch on only a minority, each
+of its 1,024 keys fell back to single write-backs with bodies. That now counts as a denial, so the batch waits for the rival and reads again. The test then passed 180 times, and
+`TestBatchThatMeetsTheBatchOfARivalSendsNoBodies` forces the race.
+
 **Cost.** Each record's index entry is still written twice, which for 180 million objects takes hours in the background. Until then a first read takes
 a reproposal. A large write-back to a member that lacks the body takes one more round trip. See also [the measurement](fix-costs.md).

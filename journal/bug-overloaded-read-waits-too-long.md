@@ -19,6 +19,9 @@ read took 2.014 s without the fix, and takes under 1.1 s with it. Over 90% of th
 
 **Open:** the other two causes. `TestOverloadedReadEndsAfterOneSecond` is the expected failure of the second. The 2.6 s were not measured again.
 
+No fix spares short bursts. A burst that takes its node between 1.1 and 2 s is served whole today, the last reads after a wait of under 1 s. To end
+within 1.1 s, they would have to be refused, and until then the node cannot tell that burst from the start of the test's overload.
+
 - *Admit the newest read first.* That test still failed, since a full window alone takes its node 1 s. A stall of 0.9 s at 80% load
   then also refused 868 of 20,000 reads, against none in order of arrival. Rejected.
 - *A shorter window, or one that includes the sending:* see [admission.md](admission.md#a-shorter-wait-under-an-overload-of-tile-gets).

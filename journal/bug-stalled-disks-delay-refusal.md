@@ -15,5 +15,5 @@ would also give a write an unknown outcome, and its retry would add to the load 
 **No fix exists for the first write** that spares slow disks. For 2 s, a coordinator receives the same messages as in
 `TestWriteSucceedsIfAMajorityOfDisksPausesForThreeSeconds`, where the write must succeed.
 
-**Left to try:** members could report a hung commit in their query replies, so that later writes are refused before they are sent. That
-would not help the first write.
+**Nor for later writes,** by the same argument. Members could report a hung commit in their query replies. But a write succeeds today if the disks resume
+within 10 s of its start, however long they have hung before, so each earlier refusal fails some of those. It was not built.

@@ -33,17 +33,17 @@ func (c *Coordinator) canReproposeInBatch(value *Value) bool {
 // and one apply that has no bodies. It returns the others, which need writeBackAll.
 func (c *Coordinator) reproposeIdleValues(ctx context.Context, values []*Value) (remaining []*Value, err error) {
 	var batch []*Value
-	var keys []string
+	var writes []record.KeyVersion
 	for _, value := range values {
 		if value.Version.Time <= c.passClocks[minIdlePasses].Load() && c.canReproposeInBatch(value) {
-			batch, keys = append(batch, value), append(keys, value.Key)
+			batch, writes = append(batch, value), append(writes, value.KeyVersion())
 		}
 	}
 	if len(batch) < c.minReproposalBatchSize {
 		return values, nil
 	}
 	// A query cannot be canceled, so the batch has its own values and may outlast the caller.
-	b := &batchReproposal{keys: keys, values: make([]Value, len(keys))}
+	b := &batchReproposal{writes: writes, values: make([]Value, len(writes))}
 	result := make(chan error, 1)
 	c.pool.start(func() { result <- b.run(c) })
 	select {
@@ -60,10 +60,11 @@ func (c *Coordinator) reproposeIdleValues(ctx context.Context, values []*Value) 
 	return slices.DeleteFunc(values, func(value *Value) bool { return value.certainty == register.Committed }), err
 }
 
-// batchReproposal is a register.Read of each of keys that starts with a prepare. The reads share their messages.
+// batchReproposal is a register.Read of the key of each of writes that starts with a prepare. The reads share their messages.
 type batchReproposal struct {
 	pendingCommit
-	keys []string
+	// writes has the versions that the query before the batch has found.
+	writes []record.KeyVersion
 	// values has the result of each key's last prepare, or its committed reproposal.
 	values []Value
 	// items are the reproposals, and itemIndexes the indexes of their keys.
@@ -92,14 +93,14 @@ func (b *batchReproposal) run(c *Coordinator) error {
 // prepareItems adds an item for each key whose base is uncommitted and needs no content.
 func (b *batchReproposal) prepareItems() error {
 	c := b.coordinator
-	operations, pending := make([]register.Operation, len(b.keys)), make([]int, len(b.keys))
+	operations, pending := make([]register.Operation, len(b.writes)), make([]int, len(b.writes))
 	for index := range pending {
 		operations[index].Kind, pending[index] = register.Read, index
 	}
 	for attempt := 0; attempt < maxBatchPrepares && len(pending) > 0; attempt++ {
 		keys, proposals := make([]string, len(pending)), c.stampPrepares(len(pending))
 		for position, index := range pending {
-			keys[position], operations[index].Proposal = b.keys[index], proposals[position]
+			keys[position], operations[index].Proposal = b.writes[index].Key, proposals[position]
 		}
 		bases, err := b.queryKeys(c.lifetime, keys, proposals...)
 		if err != nil {
@@ -109,6 +110,10 @@ func (b *batchReproposal) prepareItems() error {
 		for position, index := range pending {
 			base, o := &bases[position], &operations[index]
 			if b.values[index] = *base; base.checkDecided(false) != nil || !c.canReproposeInBatch(base) {
+				// A rival's batch has reached only a minority so far. Single write-backs would repeat it with bodies.
+				if base.certainty == register.NeedsWriteBack && base.Version != b.writes[index].Version {
+					b.deniedCount++
+				}
 				continue
 			}
 			switch o.Decide(base.getObservation()).Step {
@@ -122,7 +127,7 @@ func (b *batchReproposal) prepareItems() error {
 		}
 		pending = repeated
 	}
-	b.deniedCount = len(pending)
+	b.deniedCount += len(pending)
 	return nil
 }
 

@@ -91,6 +91,42 @@ func TestListingCommitsTentativeRecordsInBatches(t *testing.T) {
 	})
 }
 
+func TestBatchThatMeetsTheBatchOfARivalSendsNoBodies(t *testing.T) {
+	runWithLargePromiseTable(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		tiles := generateTiles(500)
+		storeAsTentative(t, cluster, tiles)
+		time.Sleep(5 * time.Second) // The records become idle.
+		writeBacks := observeWriteBacks(cluster)
+		readTiles := func(member int) <-chan error {
+			keys, result := make([]string, len(tiles)), make(chan error, 1)
+			for index := range tiles {
+				keys[index] = tiles[index].Key
+			}
+			go func() {
+				_, err := cluster.Nodes[member].GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, keys, make([]quorum.Value, len(keys)))
+				result <- err
+			}()
+			return result
+		}
+		prepares := cluster.Hold(testcluster.Requests("Query", "Propose").From(0).And(func(message *testcluster.Message) bool {
+			return len(message.Request.(*replica.QueryRequest).Proposals) > 0
+		}))
+		first := readTiles(0)
+		cluster.WaitForMessages(prepares, 1)
+		prepares.Disable()
+		rivalBatch := cluster.Hold(testcluster.Requests("Apply").From(2).To(0))
+		rival := readTiles(2)
+		cluster.WaitForMessages(rivalBatch, 1)
+		time.Sleep(100 * time.Millisecond)
+		prepares.Release()
+		time.Sleep(10 * time.Millisecond)
+		rivalBatch.Release()
+		require.NoError(t, <-first)
+		require.NoError(t, <-rival)
+		requireBatchedWriteBacks(t, writeBacks)
+	})
+}
+
 func TestOnlyTombstonesAreReproposedInTheBackgroundWhileAMemberIsDown(t *testing.T) {
 	runWithLargePromiseTable(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const tileCount = 100
