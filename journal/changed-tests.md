@@ -41,6 +41,14 @@ got 408 or timed out, and the slowest took 27 s. The load generator shares those
 | `.ci/run` | More tools and packages. The one further test that the race run skips is new, and runs without the detector. |
 | `scripts/check-safeguards.sh` (run) | No patch was removed. Each of the six changed ones still fails a test. |
 
+## Forks and upgrades
+
+| Test | Change |
+|---|---|
+| All that imitate an earlier release | A node whose clock is before 1970 receives and stores no fork. Before, it stored its own, and a filter on the messages passed some. |
+| `TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded` | It writes during a simultaneous upgrade again. The first write may get 503, because no node votes until a majority has recorded its incarnation. |
+| `TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember` | It also delays the recovery. Its first scenario, a restore before any upgrade, [has no fix](bug-downgrade-discarded-history-returns.md) and is a separate expected failure. |
+
 ## Remainders in the journal
 
 These broke a promise without a known issue. Each now has one, and an expected failure.
