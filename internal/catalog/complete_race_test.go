@@ -185,19 +185,24 @@ func TestFailedCompletionDoesNotTakeEffectAfterAnAbort(t *testing.T) {
 	})
 }
 
+// putDamagedObject stores an object, and lets every node find its copy damaged.
+func (f *fixture) putDamagedObject(key string) {
+	body := generateBody(100 << 10)
+	require.NoError(f.t, f.putObject(0, key, body))
+	f.waitForReplicas()
+	for _, node := range f.Nodes {
+		require.NotZero(f.t, node.CorruptContent(body[100:132]))
+	}
+	for _, node := range f.Nodes {
+		_, _, err := f.readObject(node.Member, newRoot(), key)
+		require.Error(f.t, err)
+		time.Sleep(time.Second)
+	}
+}
+
 func TestUploadsOfAKeyWhoseCopiesAreAllDamagedEnd(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		body := generateBody(100 << 10)
-		require.NoError(t, f.putObject(0, "scan", body))
-		f.waitForReplicas()
-		for _, node := range f.Nodes {
-			require.NotZero(t, node.CorruptContent(body[100:132]))
-		}
-		for _, node := range f.Nodes {
-			_, _, err := f.readObject(node.Member, newRoot(), "scan")
-			require.Error(t, err)
-			time.Sleep(time.Second)
-		}
+		f.putDamagedObject("scan")
 		require.NoError(t, f.abortUpload(1, f.createUpload("scan", catalog.Checksum{})))
 		upload := f.createUpload("scan", catalog.Checksum{})
 		require.NoError(t, getError(f.completeUpload(0, upload, f.uploadParts(upload, tile))))

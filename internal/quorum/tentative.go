@@ -78,6 +78,15 @@ func (c *Coordinator) sampleClock() {
 	}
 }
 
+// RecentWriteAge is the age of the sample that GetRecentWriteThreshold returns.
+const RecentWriteAge = 5 * time.Second
+
+// GetRecentWriteThreshold returns a time that the version of every write from the last RecentWriteAge exceeds, if its writer
+// has received this member's clock. It counts samples instead of wall time, so a pause of this process does not age a write.
+func (c *Coordinator) GetRecentWriteThreshold() uint64 {
+	return c.passClocks[RecentWriteAge/tentativeInterval].Load()
+}
+
 // resolveBatch turns the committed ones of writes into votes, and commits the others if they are idle.
 func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	if len(writes) == 0 {

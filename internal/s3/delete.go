@@ -1,11 +1,18 @@
 package s3
 
 import (
+	"strings"
+
 	"plenum/internal/catalog"
 )
 
 func (x *exchange) deleteObject() error {
-	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: x.getWriteCondition()}}
+	condition := x.getWriteCondition()
+	// TensorStore sends the condition of a delete only in a preceding HEAD, and would delete another writer's chunks.
+	if condition.IfMatch == nil && strings.HasPrefix(x.Headers.Get("user-agent"), "tensorstore/") {
+		return x.setNoContent(x.catalog.DeleteUnlessRecent(x.ctx, &x.caller, x.bucket, x.key))
+	}
+	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition}}
 	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
 	if err != nil {
 		return err

@@ -11,15 +11,17 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/test/xfail"
 )
 
 // runErasingWriters returns the output of tensorstore_erase.py. A reverse proxy holds the second write
-// of the shard, which is the erasure, until the other writer has finished.
-func runErasingWriters(t *testing.T, mode string) string {
+// of the shard, which is the erasure, until delay after the other writer has finished.
+func runErasingWriters(t *testing.T, mode string, delay time.Duration) string {
 	python := cmp.Or(os.Getenv("PLENUM_TENSORSTORE_PYTHON"), "python")
 	requireOutput(t, "", python, "-c", "import tensorstore")
 	d := newDeployment(t, "http")
@@ -43,6 +45,7 @@ func runErasingWriters(t *testing.T, mode string) string {
 		case isWrite && strings.HasSuffix(path, "/c/0/0") && writeCount.Add(1) == 2:
 			close(held)
 			waitForEvent(released)
+			time.Sleep(delay)
 			fallthrough
 		default:
 			next.ServeHTTP(writer, request)
@@ -64,12 +67,17 @@ func runErasingWriters(t *testing.T, mode string) string {
 
 func TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, runErasingWriters(t, "manual"), "chunk: 7")
+	require.Contains(t, runErasingWriters(t, "manual", 0), "chunk: 7")
 }
 
 // TensorStore deletes a shard that it has found empty without a condition.
 func TestTensorStoreWithDefaultsKeepsAChunkBesideAnErasure(t *testing.T) {
 	t.Parallel()
-	output := runErasingWriters(t, "default")
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, "chunk: 7") })
+	require.Contains(t, runErasingWriters(t, "default", 0), "chunk: 7")
+}
+
+func TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure(t *testing.T) {
+	t.Parallel()
+	output := runErasingWriters(t, "default", 2*quorum.RecentWriteAge)
+	xfail.AllowFailure(t, func(t require.TestingT) { require.Contains(t, output, "chunk: 7") })
 }

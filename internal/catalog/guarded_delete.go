@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+)
+
+var errRecentlyWritten = fmt.Errorf("%w: the object was written in the last %v, possibly after the client checked it; retry the delete",
+	quorum.ErrNoQuorum, quorum.RecentWriteAge)
+
+// DeleteUnlessRecent deletes key for a client that checks its condition in an earlier request, and repeats
+// that check before each retry. It returns ErrNoQuorum instead of deleting a write that may have followed the check.
+func (c *Catalog) DeleteUnlessRecent(ctx context.Context, caller *Caller, bucket, key string) error {
+	if err := validateObjectKey(key); err != nil {
+		return err
+	}
+	// The threshold is fixed, because the client's check ages while the write is retried.
+	threshold := c.coordinator.GetRecentWriteThreshold()
+	condition := &quorum.Condition{Check: func(current *record.Record) error {
+		if current.IsLive() && current.Version.Time > threshold {
+			return errRecentlyWritten
+		}
+		return nil
+	}}
+	plan := writePlan{needed: permissionDelete.on(key), keySelectors: []keySelector{selectObjectKey(key)}, condition: condition, ignoresMark: true}
+	write, err := c.beginWrite(ctx, caller, bucket, plan)
+	if err == nil {
+		err = write.commit(ctx, nil, newItem(record.Record{Tombstone: true}))
+	}
+	switch {
+	case errors.Is(err, quorum.ErrDamaged): // Only a plain write replaces a record that damage leaves undecided.
+		return c.DeleteObjects(ctx, caller, bucket, []string{key})
+	case errors.Is(err, quorum.ErrConflict): // A request without a condition cannot get 409.
+		return errRecentlyWritten
+	default:
+		return err
+	}
+}

@@ -1,0 +1,70 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+)
+
+const oldWriteAge = quorum.RecentWriteAge + 2*time.Second
+
+func (f *fixture) deleteUnlessRecent(member int, key string) error {
+	return f.getCatalog(member).DeleteUnlessRecent(f.ctx, newRoot(), bucket, key)
+}
+
+func TestGuardedDeleteRefusesOnlyRecentWrites(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.Nodes[1].SetClockOffset(offset)
+				time.Sleep(oldWriteAge)
+				for writer := range f.Nodes {
+					for deleter := range f.Nodes {
+						require.NoError(t, f.deleteUnlessRecent(deleter, "shard"))
+						require.NoError(t, f.putObject(writer, "shard", tile))
+						time.Sleep(quorum.RecentWriteAge - 2*time.Second)
+						require.ErrorIs(t, f.deleteUnlessRecent(deleter, "shard"), quorum.ErrNoQuorum)
+						f.requireBody("shard", tile)
+						time.Sleep(4 * time.Second)
+						require.NoError(t, f.deleteUnlessRecent(deleter, "shard"))
+						f.requireAbsent("shard")
+					}
+				}
+			})
+		})
+	}
+}
+
+// The write has a lower version than the delete, and is still in flight during the delete's query.
+func TestGuardedDeleteRemovesNoConcurrentWrite(t *testing.T) {
+	delayEachStep(t, func(t *testing.T, f *fixture, startDelayed func(func() error) func() error) {
+		time.Sleep(oldWriteAge)
+		resume := startDelayed(func() error { return f.putObjectIf(0, "shard", tile, ifAbsent) })
+		if err := f.deleteUnlessRecent(1, "shard"); err != nil {
+			require.ErrorIs(t, err, quorum.ErrNoQuorum)
+		}
+		require.NoError(t, resume())
+		f.requireBody("shard", tile)
+	})
+}
+
+func TestGuardedDeleteNeedsTheRightToDelete(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putObject(0, "shard", tile))
+		time.Sleep(oldWriteAge)
+		require.ErrorIs(t, f.getCatalog(1).DeleteUnlessRecent(f.ctx, new(catalog.Caller), bucket, "shard"), catalog.ErrAccessDenied)
+		f.requireBody("shard", tile)
+	})
+}
+
+func TestGuardedDeleteRemovesAnObjectWhoseCopiesAreAllDamaged(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.putDamagedObject("shard")
+		require.NoError(t, f.deleteUnlessRecent(1, "shard"))
+		f.requireAbsent("shard")
+	})
+}
