@@ -1,4 +1,4 @@
-# Concurrent TensorStore writers lose chunks (open)
+# Concurrent TensorStore writers lose chunks (partly fixed)
 
 **Found by** an independent model tester.
 
@@ -8,11 +8,27 @@ a different chunk. Both succeed, and about two thirds of the second writer's chu
 **Cause.** To remove an empty shard, TensorStore sends a HEAD with `If-Match`, and then a DELETE without a condition. The other writer's
 conditional PUT lands between them. Each answer is correct.
 
-**Why the server cannot prevent it.** That DELETE is identical to one that is meant to remove whatever the key holds, and an acknowledged DELETE must
-remove every earlier write. Carrying the HEAD's condition over to it would break that promise for any client that checks an object and then deletes it.
-Nothing links the two requests either: the client's pool and the proxy can send them over different connections and to different nodes.
+**Fix.** The server cannot apply the HEAD's condition, because an acknowledged DELETE must remove every earlier write. But it can refuse the DELETE, and TensorStore
+repeats the HEAD before each retry. So a DELETE with TensorStore's `User-Agent` is a conditional write that gets 503 if the object's version is from the last 5 s
+(`Catalog.DeleteUnlessRecent`). The age comes from samples of the logical clock, so neither a wrong wall clock nor a pause of the node makes a write look old.
 
-**Mitigation.** The manual's recipe sets `store_data_equal_to_fill_value`, with which TensorStore stores the chunk by a conditional PUT. It costs the space of such chunks.
+| Option | Result |
+|---|---|
+| A plain delete after a check of the age | Not built. It misses a PUT that is between its prepare and its commit. |
+| Remember each HEAD on its node | Not built. The proxy sends the HEAD and the DELETE to different nodes. |
+| Store each HEAD on a majority | Not built. TensorStore sends the same HEAD before each conditional PUT, so a read would become a write for all of its writers. |
+| Answer 404, after which TensorStore reads again without a delay | Not built. It takes 404 for success if the delete has no condition. |
 
-**Tests.** A reverse proxy holds the erasure until the other write is acknowledged. `TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure`
-runs the manual's snippet. `TestTensorStoreWithDefaultsKeepsAChunkBesideAnErasure` is the expected failure.
+**Tests.** A reverse proxy holds the erasure until the other write is acknowledged. `TestTensorStoreWithDefaultsKeepsAChunkBesideAnErasure` fails without the fix.
+`internal/catalog/guarded_delete_test.go` has wrong clocks, concurrent writes and damage. The tester's script lost 0 of 300 chunks, against 197 before.
+It needed a longer timeout for that, because it runs its 300 races in sequence: they take 216 s instead of 7 s, and its limit is 100 s.
+
+**Cost.** TensorStore waits 1 s or more after each refusal. Deleting an object that it has just written takes three retries, about 7 to 10 s.
+Each of its deletes prepares. Other clients, GETs and PUTs are unchanged.
+
+**Mitigation of the rest.** The manual's recipe sets `store_data_equal_to_fill_value`, with which TensorStore stores the chunk by a conditional PUT. It costs the space of such chunks.
+`TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure` runs that snippet.
+
+**What stays.** A DELETE that arrives over 5 s after the other write still removes it, as in `TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure`. No rule excludes every delay.
+Take a second run, in which the eraser dies after its HEAD, and another TensorStore process later deletes the key without a condition. The nodes receive the same requests.
+They must let that delete succeed after some number of attempts, and that many erasers can each have a delayed DELETE in the first run.
