@@ -21,5 +21,13 @@ the digests and the reclaiming of bodies. That is a new disk format and peer pro
 | The same, but wait only for the members that answer heartbeats. | No 503 with a dead node, but the expected failure remained. |
 | In available mode, refuse a conditional write that the read cannot prove committed. | The test of the acknowledged write failed. A node that is cut off refuses every object that was written with a condition. |
 
-Answering 503 to every write that was sent and lost would be complete, but gives contended writes an unknown outcome in a healthy cluster. It also helps no
-user of an SDK, which retries the 503 and reports 412 all the same.
+**The complete form of the first choice** was built last: a conditional write that was sent, and whose condition then fails, gets 503. No write that got 4xx is then stored
+anywhere. But it fails requests in a healthy cluster. Seven real nodes each sent `If-None-Match: *` for the same 300 keys:
+
+| | 200 | 412 | 503 | Keys with a 503 | Keys without a 200 |
+|---|--:|--:|--:|--:|--:|
+| Unchanged | 300 | 1,800 | 0 | 0 | 0 |
+| The attempt | 296 | 1,509 | 295 | 183 | 4 |
+
+`TestConditionalWritesHaveOneWinnerWithAnyMemberCount` and seven other tests failed. It also helps no user of an SDK, which retries the 503 and reports 412, while the node
+that is cut off still serves the first attempt. So it adds a common failure and removes none that such a user sees, and was not kept.

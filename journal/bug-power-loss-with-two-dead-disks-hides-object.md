@@ -24,3 +24,18 @@ acknowledgment, on a majority and before the reply, would separate the runs. Tha
 
 **Cost.** On seven nodes, an acknowledged write that is damaged on two and rolled back unseen on its other two holders now gives the older version instead of 500.
 That takes a fault on every one of its four copies.
+That is the expected failure `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted`.
+
+**Attempts at the two open cases.** The runs above differ only in the fourth node, so a rule on the stored evidence trades one case for another. All three were built:
+
+| Attempt | Fixes | Breaks |
+|---|---|---|
+| Clear the marks unless the damaged copies and the known losses are a majority | Three dead disks | One restored disk reverts an acknowledged write on 4, 5 and 7 nodes: `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted` |
+| Keep the marks whenever two copies are damaged | Two rollbacks | The tester's case of two dead disks, which takes fewer faults |
+| The durable note: before the reply, each voter advances its checkpoint, and a majority stores those | Two rollbacks, if the write was acknowledged | See below |
+
+The note is incomplete. A quorum read can return a write between its commit and its note, and that write was still reverted in 3 of 3 runs. So the first
+attempt stays unsafe beside it, and three dead disks still give 500, unless reads write notes too. The prototype used the existing messages. It raised the median of
+sequential 4 KiB PUTs on seven nodes from 4.6 and 5.5 ms to 10.2 and 12.4 ms. A write also failed if one of its voters was cut off after the vote, although a majority
+was left. Five tests failed, `TestAvailableReadServesAConditionalWriteWhoseOutcomeItMissed` for that reason. A complete fix is thus a second durable phase for writes and for reads,
+in a new peer protocol. That was not built.

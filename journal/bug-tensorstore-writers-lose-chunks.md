@@ -30,5 +30,5 @@ Each of its deletes prepares. Other clients, GETs and PUTs are unchanged.
 `TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure` runs that snippet.
 
 **What stays.** A DELETE that arrives over 5 s after the other write still removes it, as in `TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure`. No rule excludes every delay.
-Take a second run, in which the eraser dies after its HEAD, and another TensorStore process later deletes the key without a condition. The nodes receive the same requests.
+Take a second run, in which the erasers die after their HEADs, and another TensorStore process later deletes the key without a condition. The nodes receive the same requests.
 They must let that delete succeed after some number of attempts, and that many erasers can each have a delayed DELETE in the first run.

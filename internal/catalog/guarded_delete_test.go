@@ -12,8 +12,8 @@ import (
 
 const oldWriteAge = quorum.RecentWriteAge + 2*time.Second
 
-func (f *fixture) deleteUnlessRecent(member int, key string) error {
-	return f.getCatalog(member).DeleteUnlessRecent(f.ctx, newRoot(), bucket, key)
+func (f *fixture) deleteShard(member int) error {
+	return f.getCatalog(member).DeleteUnlessRecent(f.ctx, newRoot(), bucket, "shard")
 }
 
 func TestGuardedDeleteRefusesOnlyRecentWrites(t *testing.T) {
@@ -24,13 +24,13 @@ func TestGuardedDeleteRefusesOnlyRecentWrites(t *testing.T) {
 				time.Sleep(oldWriteAge)
 				for writer := range f.Nodes {
 					for deleter := range f.Nodes {
-						require.NoError(t, f.deleteUnlessRecent(deleter, "shard"))
+						require.NoError(t, f.deleteShard(deleter))
 						require.NoError(t, f.putObject(writer, "shard", tile))
 						time.Sleep(quorum.RecentWriteAge - 2*time.Second)
-						require.ErrorIs(t, f.deleteUnlessRecent(deleter, "shard"), quorum.ErrNoQuorum)
+						require.ErrorIs(t, f.deleteShard(deleter), quorum.ErrNoQuorum)
 						f.requireBody("shard", tile)
 						time.Sleep(4 * time.Second)
-						require.NoError(t, f.deleteUnlessRecent(deleter, "shard"))
+						require.NoError(t, f.deleteShard(deleter))
 						f.requireAbsent("shard")
 					}
 				}
@@ -44,7 +44,7 @@ func TestGuardedDeleteRemovesNoConcurrentWrite(t *testing.T) {
 	delayEachStep(t, func(t *testing.T, f *fixture, startDelayed func(func() error) func() error) {
 		time.Sleep(oldWriteAge)
 		resume := startDelayed(func() error { return f.putObjectIf(0, "shard", tile, ifAbsent) })
-		if err := f.deleteUnlessRecent(1, "shard"); err != nil {
+		if err := f.deleteShard(1); err != nil {
 			require.ErrorIs(t, err, quorum.ErrNoQuorum)
 		}
 		require.NoError(t, resume())
@@ -64,7 +64,7 @@ func TestGuardedDeleteNeedsTheRightToDelete(t *testing.T) {
 func TestGuardedDeleteRemovesAnObjectWhoseCopiesAreAllDamaged(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.putDamagedObject("shard")
-		require.NoError(t, f.deleteUnlessRecent(1, "shard"))
+		require.NoError(t, f.deleteShard(1))
 		f.requireAbsent("shard")
 	})
 }
