@@ -29,5 +29,5 @@ anywhere. But it fails requests in a healthy cluster. Seven real nodes each sent
 | Unchanged | 300 | 1,800 | 0 | 0 | 0 |
 | The attempt | 296 | 1,509 | 295 | 183 | 4 |
 
-`TestConditionalWritesHaveOneWinnerWithAnyMemberCount` and seven other tests failed. It also helps no user of an SDK, which retries the 503 and reports 412, while the node
+`TestConditionalWritesHaveOneWinnerWithAnyMemberCount` and at least eight other tests failed. It also helps no user of an SDK, which retries the 503 and reports 412, while the node
 that is cut off still serves the first attempt. So it adds a common failure and removes none that such a user sees, and was not kept.
