@@ -8,19 +8,25 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/netip"
+	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/admin"
+	"plenum/internal/config"
 	"plenum/test/harness"
 	"plenum/test/xfail"
 )
@@ -38,11 +44,35 @@ func closeWithoutFIN(t *testing.T, connection net.Conn) {
 	}
 }
 
-// startProxy returns a proxy that keeps using node, however slow it is. Its timer cannot overtake a descheduled thread, and
-// it marks writes for an hour after a pause.
-func startProxy(cluster *harness.Cluster, node *harness.Node) *harness.Proxy {
-	return cluster.StartProxy([]*harness.Node{node}, "    tune.bufsize", "    nbthread 1\n    tune.bufsize", "lt 5000", "lt 3600000",
-		"fall 2", "fall 100000", "timeout connect 200ms", "timeout connect 5m", "timeout http-request 10s", "timeout http-request 5m")
+// startProxy returns a proxy that keeps using node, however slow it is. Its threads and its pause detection are as shipped,
+// except for replacements.
+func startProxy(cluster *harness.Cluster, node *harness.Node, replacements ...string) *harness.Proxy {
+	return cluster.StartProxy([]*harness.Node{node}, append(replacements,
+		"fall 2", "fall 100000", "timeout connect 200ms", "timeout connect 5m", "timeout http-request 10s", "timeout http-request 5m")...)
+}
+
+// endlessPauseWindow keeps a test that waits for the end of refusals from passing through the expiry of the 5 s.
+var endlessPauseWindow = []string{"lt 5000", "lt 3600000"}
+
+// pauseProxy returns once every thread of proxy has stopped.
+func pauseProxy(t *testing.T, proxy *harness.Proxy) {
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	processes, err := procfs.AllProcs()
+	require.NoError(t, err)
+	for _, process := range processes {
+		if status, err := process.Stat(); err != nil || status.PGRP != proxy.PID { // Other processes may have ended.
+			continue
+		}
+		threads, err := procfs.AllThreads(process.PID)
+		require.NoError(t, err)
+		for _, thread := range threads {
+			harness.WaitUntil(t, "a thread of the proxy stops", func() bool {
+				status, err := thread.Stat()
+				require.NoError(t, err)
+				return status.State == "T"
+			})
+		}
+	}
 }
 
 // preparePut returns a new connection to proxy, and the text of a PUT of key for it.
@@ -134,7 +164,7 @@ func TestWriteThatWaitedInAPausedProxyReplacesNoLaterWrite(t *testing.T) {
 	proxy := startProxy(cluster, cluster.Nodes[0])
 	time.Sleep(time.Second) // The proxy's timer starts.
 
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	pauseProxy(t, proxy)
 	time.Sleep(time.Second)
 	deleted, deletedRequest := preparePut(t, proxy, "deleted", 9)
 	sendText(t, deleted, deletedRequest)
@@ -152,15 +182,10 @@ func TestWriteThatWaitedInAPausedProxyReplacesNoLaterWrite(t *testing.T) {
 	require.Equal(t, http.StatusOK, readStatus(t, deleted), "a retry")
 }
 
-func TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy(t *testing.T) {
-	t.Parallel()
-	cluster := harness.NewCluster(t, harness.Options{Size: 1})
-	bucket := cluster.Nodes[0].OpenBucket("tiles")
-	require.NoError(t, bucket.Create(t.Context()))
-	proxy := startProxy(cluster, cluster.Nodes[0])
-	time.Sleep(time.Second) // The proxy's timer starts.
-
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+// requireOverwriteAfterPause overwrites a key that was written during a pause of a proxy with clientCount other clients.
+func requireOverwriteAfterPause(t *testing.T, clientCount int) {
+	proxy, bucket := startLoadedProxy(t, clientCount, endlessPauseWindow...)
+	pauseProxy(t, proxy)
 	time.Sleep(time.Second)
 	require.NoError(t, bucket.Put(t.Context(), "tile", nil))
 	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
@@ -169,6 +194,16 @@ func TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy(t *testing.T) {
 		sendText(t, connection, request)
 		return readStatus(t, connection) == http.StatusOK
 	})
+}
+
+func TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy(t *testing.T) {
+	t.Parallel()
+	requireOverwriteAfterPause(t, 0)
+}
+
+func TestOverwriteSucceedsAfterAPauseOfABusyProxy(t *testing.T) {
+	t.Parallel()
+	requireOverwriteAfterPause(t, busyClientCount)
 }
 
 func TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey(t *testing.T) {
@@ -182,7 +217,7 @@ func TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey(t *testing.T) {
 	proxy := startProxy(cluster, cluster.Nodes[0])
 	time.Sleep(time.Second) // The proxy's timer starts.
 
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	pauseProxy(t, proxy)
 	time.Sleep(time.Second)
 	connection, request := preparePut(t, proxy, "tile", 9)
 	sendText(t, connection, request)
@@ -253,49 +288,85 @@ func startConnectionLoad(t *testing.T, proxy *harness.Proxy, clientCount int) {
 	}
 }
 
-// startBusyProxy returns a proxy that accepts far more than 160 connections a second, and a bucket that bypasses it.
-func startBusyProxy(t *testing.T) (*harness.Proxy, harness.Bucket) {
+// busyClientCount clients of startConnectionLoad open thousands of connections a second.
+const busyClientCount = 3
+
+// startLoadedProxy returns a proxy with the connection load of clientCount clients, and a bucket that bypasses it.
+func startLoadedProxy(t *testing.T, clientCount int, replacements ...string) (*harness.Proxy, harness.Bucket) {
 	cluster := harness.NewCluster(t, harness.Options{Size: 1})
 	bucket := cluster.Nodes[0].OpenBucket("tiles")
 	require.NoError(t, bucket.Create(t.Context()))
-	proxy := startProxy(cluster, cluster.Nodes[0])
-	startConnectionLoad(t, proxy, 3)
+	proxy := startProxy(cluster, cluster.Nodes[0], replacements...)
+	startConnectionLoad(t, proxy, clientCount)
 	time.Sleep(time.Second) // The proxy's timer starts.
 	return proxy, bucket
 }
 
-func TestOverwriteSucceedsAfterAPauseOfABusyProxy(t *testing.T) {
-	t.Parallel()
-	proxy, bucket := startBusyProxy(t)
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
-	time.Sleep(time.Second)
-	require.NoError(t, bucket.Put(t.Context(), "tile", nil))
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
-	time.Sleep(time.Second)
-	connection, request := preparePut(t, proxy, "tile", 9)
-	sendText(t, connection, request)
-	status := readStatus(t, connection)
-	xfail.AllowFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
-}
-
-// This fails if the pause stops the proxy within a polling loop that still has to accept connections.
+// Some pauses stop the proxy within a polling loop that still has to accept connections.
 func TestWriteThatWaitedInABusyPausedProxyReplacesNoLaterWrite(t *testing.T) {
 	t.Parallel()
-	proxy, bucket := startBusyProxy(t)
-	status := http.StatusServiceUnavailable
-	for round := 0; round < 4 && status == http.StatusServiceUnavailable; round++ {
+	proxy, bucket := startLoadedProxy(t, busyClientCount)
+	for range 4 {
 		time.Sleep(200 * time.Millisecond)
-		require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
-		time.Sleep(10 * time.Millisecond)
-		connection, request := preparePut(t, proxy, "tile", 9)
-		sendText(t, connection, request)
+		pauseProxy(t, proxy)
+		var connections []net.Conn
+		for range 8 {
+			connection, request := preparePut(t, proxy, "tile", 9)
+			sendText(t, connection, request)
+			connections = append(connections, connection)
+		}
 		time.Sleep(600 * time.Millisecond)
 		require.NoError(t, bucket.Delete(t.Context(), "tile"))
 		time.Sleep(600 * time.Millisecond) // This exceeds the node's allowance for the proxy's backlog.
 		require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
-		status = readStatus(t, connection)
+		for _, connection := range connections {
+			require.Equal(t, http.StatusServiceUnavailable, readStatus(t, connection))
+		}
 	}
-	xfail.AllowFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusServiceUnavailable, status) })
+}
+
+// To the node, a write that is held behind the proxy is the same as one that a stopped thread forwards with its cached time.
+func TestWriteThatIsHeldBehindTheProxyReplacesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 1})
+	node, bucket := cluster.Nodes[0], cluster.Nodes[0].OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.Config.S3.Listen})
+	var isHeld atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPut {
+			request.Header["X-Forwarded-For"] = nil // The relay then adds none.
+		} else if isHeld.CompareAndSwap(false, true) {
+			time.Sleep(time.Second)
+			assert.NoError(t, bucket.Delete(t.Context(), "tile"))
+		}
+		relay.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	proxy := startProxy(cluster, &harness.Node{Config: &config.Config{S3: config.S3{Listen: server.Listener.Addr().String()}}})
+	time.Sleep(time.Second) // The proxy's timer starts.
+
+	connection, request := preparePut(t, proxy, "tile", 9)
+	sendText(t, connection, request)
+	require.Equal(t, http.StatusServiceUnavailable, readStatus(t, connection))
+	require.Equal(t, http.StatusNotFound, bucket.Get(t.Context(), "tile").Status)
+}
+
+func TestWriteWhoseBodyWaitedInAPausedProxyReplacesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	const size = 1000
+	for _, heldBytes := range []int{size, size / 2} {
+		proxy, bucket := startLoadedProxy(t, 0)
+		connection, request := preparePut(t, proxy, "tile", size)
+		sendText(t, connection, request[:len(request)-heldBytes])
+		time.Sleep(300 * time.Millisecond) // The proxy forwards that part.
+		pauseProxy(t, proxy)
+		sendText(t, connection, request[len(request)-heldBytes:])
+		time.Sleep(time.Second)
+		require.NoError(t, bucket.Delete(t.Context(), "tile"))
+		require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+		require.Equal(t, http.StatusServiceUnavailable, readStatus(t, connection), "%d bytes were held", heldBytes)
+	}
 }
 
 func TestWriteThatIsLateAtTheProxyStaysAbandoned(t *testing.T) {

@@ -104,6 +104,7 @@ func (s *Server) countConnection(_ net.Conn, state fasthttp.ConnState) {
 func (s *Server) getRequestConfig(header *fasthttp.RequestHeader) (config fasthttp.RequestConfig) {
 	if hasBody(header) {
 		config.ReadTimeout = s.options.TransferTimeout
+		appendArrivalTime(header)
 	}
 	return config
 }
@@ -231,6 +232,8 @@ func (c *http1Call) readRequest(ctx *fasthttp.RequestCtx) {
 	r.Err = c.server.admitConnection(c.socket)
 	if !header.IsGet() && !header.IsHead() && c.isProxied() {
 		c.trackProxyDelay()
+	} else if strings.HasPrefix(r.Target, healthCheckPrefix) && !c.isProxied() {
+		c.server.proxyClocks.recordCheck(r.Headers.Get(clockHeader), c.startTime)
 	}
 	if c.isDelayedByProxy = !header.IsGet() && r.Headers.Has(delayedHeader); c.isDelayedByProxy {
 		time.Sleep(proxyCloseWaitDuration)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -23,6 +24,9 @@ type proxyDelay struct {
 	bufferedEndBytes int64
 	// The request may have waited in the proxy from proxyPauseStart to proxyPauseEnd.
 	proxyPauseStart, proxyPauseEnd time.Time
+	// proxyID is from clockHeader, if hasClock.
+	proxyID  uint64
+	hasClock bool
 }
 
 // trackProxyDelay runs when the headers of a proxied write have been read.
@@ -39,6 +43,7 @@ func (c *call) trackProxyDelay() {
 	}
 	d.lastReadTime = d.waitStart
 	var start, end, sendTime int64
+	earliestTime := int64(math.MaxInt64)
 	if value := c.request.Headers.Get(delayedHeader); value != "" {
 		if _, err := fmt.Sscan(value, &start, &end, &sendTime); err == nil && start < end {
 			sendTime = max(sendTime, end) // A thread of the proxy may still have its cached time from before the pause.
@@ -46,17 +51,46 @@ func (c *call) trackProxyDelay() {
 			maxTransitDuration := min(max(d.waitStart.Sub(time.UnixMilli(sendTime)), 0), maxProxyTransitDuration)
 			d.proxyPauseStart = d.waitStart.Add(time.Duration(start-sendTime)*time.Millisecond - maxTransitDuration)
 			d.proxyPauseEnd = c.startTime.Add(time.Duration(end-sendTime)*time.Millisecond + proxyCloseWaitDuration)
+			earliestTime = start
 		}
+	}
+	c.trackTransitDelay(earliestTime)
+}
+
+// trackTransitDelay counts the time from clockHeader to the arrival of the headers as a pause of the proxy. That includes a
+// pause that the proxy has missed, because it caches its time. pauseStart is from delayedHeader, or the maximum without one.
+func (c *call) trackTransitDelay(pauseStart int64) {
+	d := &c.proxyDelay
+	sendTime, arrivalMilliseconds := int64(0), c.startTime.UnixMilli()
+	// Only a request with a body has the third field.
+	fieldCount, _ := fmt.Sscan(c.request.Headers.Get(clockHeader), &d.proxyID, &sendTime, &arrivalMilliseconds)
+	if d.hasClock = fieldCount >= 2; !d.hasClock {
+		return
+	}
+	clocks, arrivalTime := &c.server.proxyClocks, time.UnixMilli(arrivalMilliseconds)
+	if arrivalTime.Sub(clocks.convertTime(d.proxyID, sendTime)) >= minPauseDuration {
+		d.proxyPauseStart = clocks.convertTime(d.proxyID, min(sendTime, pauseStart))
+		d.proxyPauseEnd = c.startTime.Add(proxyCloseWaitDuration)
+	}
+	if arrivalTime.Before(d.waitStart) && c.wasProxyPausedDuringRead(arrivalTime) {
+		d.waitStart, d.lastReadTime = arrivalTime, arrivalTime
 	}
 }
 
-// observeBodyRead follows a read of the body that began at readStart and at offset. A wait for input is no delay.
+// wasProxyPausedDuringRead reports whether the input for a read that began at readStart may have waited in a paused proxy.
+func (c *call) wasProxyPausedDuringRead(readStart time.Time) bool {
+	d := &c.proxyDelay
+	return d.hasClock && time.Since(readStart) >= minClientTimeout && c.server.proxyClocks.wasPausedSince(d.proxyID, readStart)
+}
+
+// observeBodyRead follows a read of the body that began at readStart and at offset. A wait for input is no delay, unless
+// the proxy was paused.
 func (c *call) observeBodyRead(readStart time.Time, offset int64) {
 	d := &c.proxyDelay
 	if d.waitStart.IsZero() {
 		return
 	}
-	if readStart.Sub(d.lastReadTime) >= minClientTimeout || c.server.pauses.wasPausedSince(d.lastReadTime) {
+	if readStart.Sub(d.lastReadTime) >= minClientTimeout || c.server.pauses.wasPausedSince(d.lastReadTime) || c.wasProxyPausedDuringRead(readStart) {
 		d.bufferedEndBytes = offset + maxBufferedBodyBytes
 	}
 	if d.lastReadTime = time.Now(); offset >= d.bufferedEndBytes {

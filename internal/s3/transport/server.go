@@ -43,6 +43,7 @@ type Server struct {
 	tlsConfig   *tls.Config
 	connections *connections.Table
 	pauses      pauseDetector
+	proxyClocks proxyClocks
 	http1       fasthttp.Server
 	http1Calls  sync.Pool
 	http2       *http2Server
