@@ -43,6 +43,9 @@ func (c *Catalog) changeBucket(ctx context.Context, caller *Caller, bucket strin
 		return err
 	}
 	write.IsAbandoned = caller.IsDisconnected
+	if current.phase != phaseMarked { // A mark may be this request's own.
+		write.AbandonIfOvertaken(caller.MayHaveTimedOutBefore, caller.StartTime, record.Version{})
+	}
 	err = write.Commit(ctx, nil, []replica.Item{newItem(changed)})
 	if errors.Is(err, quorum.ErrConflict) {
 		return errBucketContended // The client has set no condition.

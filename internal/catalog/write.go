@@ -54,6 +54,7 @@ type quorumWrite interface {
 	IsExpired() bool
 	GetWallTime() time.Time
 	GetRefusal() error
+	AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time) bool, requestStart time.Time, dependency record.Version)
 	Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error
 }
 
@@ -92,8 +93,16 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 		w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false)
 		return err
 	})
-	if err != nil || w.bucket.phase != phaseMarked || w.ignoresMark {
+	if err != nil {
 		return err
+	}
+	var bucketVersion record.Version
+	if w.bucket.generation > 1 {
+		bucketVersion = w.bucket.writeVersion // The keys of an earlier generation may have been deleted with it.
+	}
+	w.AbandonIfOvertaken(w.caller.MayHaveTimedOutBefore, w.caller.StartTime, bucketVersion)
+	if w.bucket.phase != phaseMarked || w.ignoresMark {
+		return nil
 	}
 	return w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation)
 }
@@ -105,7 +114,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 		condition.IsSlow = w.awaitsContent
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
 		if err == nil {
-			write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime(w.caller.StartTime))
+			write.IsAbandoned = w.caller.IsDisconnected
 			w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		}
 		return err
@@ -116,21 +125,13 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 	}
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
 	if err == nil {
-		write.IsAbandoned = w.selectClientCheck(write.GetLastWriteTime(w.caller.StartTime))
+		write.IsAbandoned = w.caller.IsDisconnected
 		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		if w.isChecked {
 			w.quorumWrite = quorum.CheckedWrite{Write: write, Condition: *w.condition}
 		}
 	}
 	return err
-}
-
-// selectClientCheck returns IsAbandoned for a write whose keys were last written at lastWriteTime.
-func (w *authorizedWrite) selectClientCheck(lastWriteTime time.Time) func() bool {
-	if check := w.caller.MayHaveTimedOutBefore; check != nil && check(lastWriteTime) {
-		return func() bool { return true }
-	}
-	return w.caller.IsDisconnected
 }
 
 // renew begins and authorizes the write again if it has awaited its content or has expired. Its

@@ -34,12 +34,12 @@ func TestKeyWithoutARecordCountsAsDeletedWhenAPurgedTombstoneMayHaveBeen(t *test
 		write := pendingCommit{coordinator: &Coordinator{now: time.Now, tombstoneGrace: time.Minute}}
 		for floorAge, expectedAge := range map[time.Duration]time.Duration{time.Second: time.Minute, time.Hour: time.Hour} {
 			write.lastWrite.clockFloor = uint64(time.Now().Add(-floorAge).UnixMicro())
-			require.Equal(t, expectedAge, time.Since(write.GetLastWriteTime(time.Now())))
+			require.Equal(t, expectedAge, time.Since(write.getLastWriteTime(time.Now(), time.Now())))
 		}
 
 		requestStart := time.Now()
 		time.Sleep(time.Hour)
 		write.lastWrite.clockFloor = uint64(time.Now().UnixMicro())
-		require.Equal(t, time.Minute, requestStart.Sub(write.GetLastWriteTime(requestStart)), "a purge during a slow request")
+		require.Equal(t, time.Minute, requestStart.Sub(write.getLastWriteTime(requestStart, time.Now())), "a purge during a slow request")
 	})
 }

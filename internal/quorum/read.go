@@ -36,8 +36,8 @@ type Value struct {
 	// isBelowFloor and highest are as in register.Observation, if the key had a proposal.
 	isBelowFloor bool
 	highest      record.Version
-	// wallTime is the upper median of the voters' clocks, if the key is the first with a proposal.
-	wallTime int64
+	// wallTime and lowerWallTime are the upper and the lower median of the voters' clocks, if the key is the first with a proposal.
+	wallTime, lowerWallTime int64
 	// isWinnerLive is set for a key with a proposal, whose entry may be only the local one.
 	isWinnerLive bool
 	// lastWrite is set if the key had a proposal.

@@ -216,7 +216,7 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 			if t.Winner != nil && !t.Winner.Version.IsZero() {
 				value.lastWrite = lastWrite{winnerTime: t.Winner.GetWriteVersion().Time}
 			} else {
-				value.lastWrite = lastWrite{clockFloor: clockFloor}
+				value.lastWrite = lastWrite{winnerTime: c.cluster.Local.GetCollectedTime(value.Key), clockFloor: clockFloor}
 			}
 			value.isBelowFloor = r.isBelowFloor(q, voters, position) || q.proposals[position].Version.Time <= clockFloor
 			c.cluster.Local.ObserveClock(max(t.Highest.Time, clockFloor))
@@ -225,7 +225,7 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 	if !isMajority(voters) {
 		q.err = r.explainFailure(voters, replica.ErrFenced, replica.ErrTooLarge, ErrDiskFull, ErrOverloaded)
 	} else if len(q.proposals) > 0 {
-		_, q.values[0].wallTime = c.computeMedianTimes(voters, &r.replies)
+		q.values[0].lowerWallTime, q.values[0].wallTime = c.computeMedianTimes(voters, &r.replies)
 	}
 	q.done.Done()
 	return true

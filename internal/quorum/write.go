@@ -46,27 +46,42 @@ type pendingCommit struct {
 	origin      replica.Origin
 	started     time.Time
 	clientCheck ClientCheck
-	// wallTime is that of the first query, which ended at queried.
-	wallTime int64
-	queried  time.Time
+	// wallTime and lowerWallTime are those of the first query, which ended at queried.
+	wallTime, lowerWallTime int64
+	queried                 time.Time
 	// lastWrite covers the write keys before the commit.
 	lastWrite lastWrite
 }
 
-// lastWrite has the highest Time of the winners' write versions. If a key has no record, clockFloor bounds that of a
-// purged tombstone.
+// lastWrite has the highest Time of the winners' write versions. A key without a record counts with a tombstone that this
+// member has recently collected, and clockFloor bounds the Time of any other.
 type lastWrite struct{ winnerTime, clockFloor uint64 }
 
 func (w *lastWrite) merge(other lastWrite) {
 	w.winnerTime, w.clockFloor = max(w.winnerTime, other.winnerTime), max(w.clockFloor, other.clockFloor)
 }
 
-// GetLastWriteTime estimates when the latest of the records that the write would replace got its version.
+// AbandonIfOvertaken makes the commit fail with ErrAbandoned if mayHaveTimedOutBefore is true for the time at which one of the
+// write keys was last written, or at which dependency was, unless that is zero. Call it after setting IsAbandoned.
+func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time) bool, requestStart time.Time, dependency record.Version) {
+	if mayHaveTimedOutBefore == nil || p.queried.IsZero() {
+		return
+	}
+	p.lastWrite.merge(lastWrite{winnerTime: dependency.Time})
+	// Versions follow the fastest clock, but only while its member is reachable. If that is this one, those of its absence
+	// date correctly only by the clocks of the majority.
+	for _, wallTime := range []time.Time{p.coordinator.now(), time.UnixMicro(p.lowerWallTime).Add(time.Since(p.started))} {
+		if mayHaveTimedOutBefore(p.getLastWriteTime(requestStart, wallTime)) {
+			p.IsAbandoned = func() bool { return true }
+		}
+	}
+}
+
+// getLastWriteTime estimates when the latest of the records that the write would replace got its version, if it is now wallTime.
 // A key without a record counts as deleted at the latest time from which a tombstone may have been purged before
 // requestStart. A later bound would refuse every slow write of a new key while any other key is deleted.
-func (p *pendingCommit) GetLastWriteTime(requestStart time.Time) time.Time {
+func (p *pendingCommit) getLastWriteTime(requestStart, wallTime time.Time) time.Time {
 	c := p.coordinator
-	wallTime := c.now()
 	return slices.MaxFunc([]time.Time{
 		c.clockHistory.estimateTime(p.lastWrite.winnerTime, wallTime),
 		slices.MinFunc([]time.Time{c.clockHistory.estimateTime(p.lastWrite.clockFloor, wallTime), requestStart.Add(-c.tombstoneGrace)}, time.Time.Compare),
@@ -87,7 +102,7 @@ func (p *pendingCommit) queryKeys(ctx context.Context, keys []string, proposals 
 	values := make([]Value, len(keys))
 	_, err := p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
 	if p.queried.IsZero() && len(proposals) > 0 {
-		p.wallTime, p.queried = values[0].wallTime, time.Now()
+		p.wallTime, p.lowerWallTime, p.queried = values[0].wallTime, values[0].lowerWallTime, time.Now()
 	}
 	return values, err
 }

@@ -16,6 +16,8 @@ type LocalProposer interface {
 	// one proposal. A fenced origin makes the outcome ProposalDeferred. Both use only memory.
 	RecordProposal(key string, proposal Proposal) ProposalOutcome
 	IsFenced(origin Origin) bool
+	// GetCollectedTime returns the Time of a tombstone of key that this process has recently confirmed or purged, or 0.
+	GetCollectedTime(key string) uint64
 	// SetTentative sets the flag of each record that still has that version. Clear it
 	// only on the evidence that Item.Committed needs.
 	SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error

@@ -100,6 +100,8 @@ type committer struct {
 	// syncTime is the moving average of the time that the log takes to write and sync a frame.
 	syncTime time.Duration
 	deletes  deleteSpace
+	// collected may be read by any goroutine.
+	collected collectedTombstones
 }
 
 func (c *committer) getKeyDiscount() int64 {

@@ -16,6 +16,7 @@ func (t *transaction) beginCollection(tombstones []record.KeyVersion) error {
 	}
 	for _, tombstone := range tombstones {
 		t.state.ClockFloor = max(t.state.ClockFloor, tombstone.Version.Time)
+		t.store.committer.collected.add(tombstone.Key, tombstone.Version.Time)
 	}
 	return nil
 }

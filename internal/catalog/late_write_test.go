@@ -1,0 +1,88 @@
+package catalog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/catalog"
+	"plenum/internal/quorum"
+	"plenum/internal/testcluster"
+)
+
+const clientTimeout = 500 * time.Millisecond
+
+// newProxiedRoot returns the caller of a request that begins to wait now, and whose close never reaches the node.
+func newProxiedRoot() *catalog.Caller {
+	caller := newRoot()
+	caller.StartTime = time.Now()
+	caller.MayHaveTimedOutBefore = func(moment time.Time) bool { return moment.Sub(caller.StartTime) >= clientTimeout }
+	return caller
+}
+
+// runLateWriteFixture runs test with background work, once the logical clock is no longer ahead of the wall clocks.
+func runLateWriteFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.StartRepair()
+		time.Sleep(time.Minute)
+		test(t, f)
+	})
+}
+
+func (f *fixture) putObjectAs(caller *catalog.Caller, key string) error {
+	return getError(f.getCatalog(0).PutObject(f.ctx, caller, bucket, key, testAttributes, newContent(tile), catalog.Condition{}))
+}
+
+func TestLateWriteThroughANodeWithAFastClockRevivesNoObject(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.Nodes[0].SetClockOffset(5 * time.Second)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.putObject(0, "key", tile))
+		require.NoError(t, f.putObjectAs(newProxiedRoot(), "key"), "an overwrite that has not waited")
+		caller := newProxiedRoot()
+		isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, f.deleteObjects(1, "key"))
+		isolation.Release()
+		require.ErrorIs(t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned)
+		f.requireAbsent("key")
+	})
+}
+
+func TestLateWriteRevivesNoKeyThatWasPurgedDuringItsRequest(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putObject(0, "key", tile))
+		caller := newProxiedRoot()
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, f.deleteObjects(1, "key"))
+		f.WaitUntilCollected()
+		require.ErrorIs(t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned)
+		require.NoError(t, f.putObjectAs(caller, "other"), "a key that was never deleted")
+		require.NoError(t, f.putObjectAs(newProxiedRoot(), "key"), "a retry")
+	})
+}
+
+func TestLateRequestUndoesNoChangeOfItsBucket(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		c, caller := f.getCatalog(0), newProxiedRoot()
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, f.deleteBucket(1))
+		require.ErrorIs(t, c.CreateBucket(f.ctx, caller, bucket), quorum.ErrAbandoned)
+		require.NoError(t, c.CreateBucket(f.ctx, newProxiedRoot(), bucket))
+		require.ErrorIs(t, c.DeleteBucket(f.ctx, caller, bucket), quorum.ErrAbandoned)
+		require.ErrorIs(t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned)
+		f.requireAbsent("key")
+	})
+}
+
+func TestSlowRequestsSucceedInAnUnchangedBucket(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.recreateBucket()
+		caller := newProxiedRoot()
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, f.putObjectAs(caller, "key"))
+		require.NoError(t, f.deleteObjects(1, "key"))
+		require.NoError(t, f.getCatalog(0).DeleteBucket(f.ctx, caller, bucket), "the request's own mark is no later write")
+	})
+}
