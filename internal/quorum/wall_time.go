@@ -37,6 +37,24 @@ func (p *peerClocks) observe(member int, offset int64, jumpCount uint64) {
 	p.jumpCounts[member].Store(jumpCount)
 }
 
+// maxClockError is a third of the error at which a member refuses every signed request.
+const maxClockError = 5 * time.Minute
+
+// HasWrongClock reports whether, at their last heartbeats, the wall clocks of a majority were all ahead of this member's by
+// more than maxClockError, or all behind it.
+func (c *Coordinator) HasWrongClock() bool {
+	var ahead, behind cluster.Set
+	for member := range c.configuration.Members.All() {
+		switch offset := c.health.clocks.offsets[member].Load(); {
+		case offset > maxClockError.Microseconds():
+			ahead |= cluster.NewSet(member)
+		case offset < -maxClockError.Microseconds():
+			behind |= cluster.NewSet(member)
+		}
+	}
+	return c.configuration.IsMajority(ahead) || c.configuration.IsMajority(behind)
+}
+
 // computeMedianTimes returns the lower and upper median of the wall clocks of voters, which
 // is not empty. Whatever one of two or more clocks says, lower is not above every other
 // clock, and upper is not below every other clock. This member may have no element in replies.

@@ -211,8 +211,8 @@ func (x *exchange) checkHealth() error {
 		isHealthy = true
 	case "ready", "current":
 		isHealthy = !x.server.draining.Load() && (options.IsReady == nil || options.IsReady())
-		if isHealthy && x.key == "current" && options.IsBehind != nil {
-			isHealthy = !options.IsBehind()
+		if isHealthy && x.key == "current" {
+			isHealthy = (options.IsBehind == nil || !options.IsBehind()) && !x.catalog.HasWrongClock()
 		}
 	case "voting":
 		isHealthy = options.IsVoting == nil || options.IsVoting()

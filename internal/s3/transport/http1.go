@@ -47,6 +47,8 @@ type http1Call struct {
 	isJavaExpectingContinue bool
 	// isUndici is the result of hasUndiciHeaders.
 	isUndici bool
+	// startsWithHost means that the first header is Host, in that spelling.
+	startsWithHost bool
 	// resetsOnClose means that sendProbe has set SO_LINGER to 0, until the response is written.
 	resetsOnClose bool
 
@@ -118,6 +120,7 @@ func (s *Server) beginCall(ctx *fasthttp.RequestCtx) *http1Call {
 	c.connection, c.source, c.hasUnreadInput, c.bodyRequested, c.finished = ctx.Conn(), nil, false, nil, nil
 	c.probeBytes, c.isHTTP10, c.isJavaExpectingContinue = 0, !ctx.Request.Header.IsHTTP11(), hasJavaExpectHeader(&ctx.Request.Header)
 	c.isUndici = hasUndiciHeaders(&ctx.Request.Header)
+	c.startsWithHost = bytes.HasPrefix(ctx.Request.Header.RawHeaders(), []byte("Host:"))
 	c.begin(getSocket(c.connection))
 	ctx.SetUserValue(callKey{}, c)
 	return c

@@ -124,9 +124,9 @@ func hasUndiciHeaders(header *fasthttp.RequestHeader) bool {
 }
 
 // isBrowser requires Origin, which a browser sends with every write, because other clients copy its User-Agent.
+// It also requires Host as the first header, which no application can make Java's HttpClient or undici send.
 func (c *http1Call) isBrowser() bool {
-	return strings.HasPrefix(c.request.Headers.Get("user-agent"), "Mozilla/") && c.request.Headers.Get("origin") != "" &&
-		!c.isJavaExpectingContinue && !c.isUndici
+	return strings.HasPrefix(c.request.Headers.Get("user-agent"), "Mozilla/") && c.request.Headers.Get("origin") != "" && c.startsWithHost
 }
 
 // hasJavaExpectHeader identifies java.net.http.HttpClient with expectContinue by what an application cannot change: the

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"plenum/internal/sigv4"
 	"plenum/test/packetloss"
+	"plenum/test/xfail"
 )
 
 // sendProbedRequest returns all bytes that answer a PUT with 30 probes. Each line of headers ends with CRLF.
@@ -70,6 +72,7 @@ func TestBrowserProbesNeverEndLikeASuccess(t *testing.T) {
 	t.Parallel()
 	_, server := connectSockets(t)
 	c, connection := newHTTP1Call(server), &prefixRecorder{Conn: server}
+	c.startsWithHost = true
 	c.connection, c.request.Headers = connection, sigv4.Fields{{Name: "user-agent", Value: "Mozilla/5.0"}, {Name: "origin", Value: "null"}}
 	for range 10 {
 		require.True(t, c.sendProbe())
@@ -140,6 +143,28 @@ func TestJavaClientWithCustomUserAgentGetsOneContinue(t *testing.T) {
 func TestJavaClientWithBrowserHeadersGetsOneContinue(t *testing.T) {
 	t.Parallel()
 	checkJavaClientGetsOneContinue(t, "Mozilla/5.0\r\nOrigin: null")
+}
+
+// Java's HttpClient fails on the ninth interim response.
+func TestJavaClientWithBrowserHeadersAndNoExpectGetsTheDefaultProbes(t *testing.T) {
+	t.Parallel()
+	require.Regexp(t, `^HTTP/1.1 100 Continue {39}\r\n\r\nHTTP/1.1 200 OK\r\n`, sendProbedText(t,
+		"PUT / HTTP/1.1\r\nConnection: close\r\nContent-Length: 1\r\nHost: node\r\nOrigin: null\r\nUser-Agent: Mozilla/5.0\r\n\r\nx"))
+}
+
+// The client's kernel omits an urgent byte only if the client has read up to it when the next one arrives.
+func TestJavaClientThatReadsLateGetsAValidStatusLine(t *testing.T) {
+	t.Parallel()
+	client, server := connectSockets(t)
+	c := newHTTP1Call(server)
+	c.connection, c.isJavaExpectingContinue = server, true
+	for range 6 {
+		require.False(t, c.isClientDisconnected(allowWait))
+	}
+	require.True(t, c.sendAhead(c.finishProbes()+" 200 OK\r\n"))
+	statusLine, err := bufio.NewReader(client).ReadString('\n')
+	require.NoError(t, err)
+	xfail.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "HTTP/1.1 200 OK\r\n", statusLine) })
 }
 
 func TestUrgentProbeDetectsALostClose(t *testing.T) {
