@@ -26,4 +26,5 @@ and HAProxy both stall on it. It was not tried.
 connected client sends after the later write. Only an acknowledgement from the client, after the proposal, tells the two apart, and HAProxy
 runs no rule between forwarding a request and the final response, so it cannot report one. No configuration fixes that
 (`TestWriteThatIsLateAtTheProxyStaysAbandoned`). A lost close also goes unnoticed if the client's timeout was shorter than the limits above,
-if the proxy or the node's whole host paused within the request, or if the later write is stored only after the write's first proposal.
+if the node's whole host paused within the request, or if the later write is stored only after the write's first proposal.
+A [later fix](bug-busy-proxy-pause-late-write.md) covers a proxy that pauses within the request.

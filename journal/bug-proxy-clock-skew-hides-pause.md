@@ -11,5 +11,5 @@ time lags counts as time in transit, and so as part of the wait.
 
 **Cost.** If the proxy's clock is behind, a write that waited in its pause can also get 503 for a write of its key up to 1 s before that pause.
 
-The tester's script still failed in about 5% of its runs, also with a correct clock. The write then had no header: it is sent right after the
-`SIGSTOP`, and the proxy presumably paused within it, which is a [known limit](bug-lost-close-behind-proxy.md). With 300 ms in between, 144 of 144 runs passed.
+The tester's script still failed in about 5% of its runs, also with a correct clock. It sends the write right after `SIGSTOP`, which stops the
+threads only one by one, so the proxy could [pause within the write](bug-busy-proxy-pause-late-write.md). With that fix, 56 of 56 runs passed, beside 54 of 56 without its header.

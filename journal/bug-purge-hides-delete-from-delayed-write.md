@@ -11,4 +11,4 @@
 `TestKeyWithoutARecordCountsAsDeletedWhenAPurgedTombstoneMayHaveBeen` in `internal/quorum`.
 
 **Cost.** A proxied write of a new key gets 503 if it has waited for longer than that grace period, and any key was deleted meanwhile. A node
-uses its own setting, so a shorter one on another node leaves a gap. Each write reads the clock history once more.
+uses its own setting; its [memory of collected tombstones](bug-purge-during-request-hides-delete.md) covers a shorter one on another node. Each write reads the clock history once more.

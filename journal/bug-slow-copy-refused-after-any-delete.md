@@ -10,4 +10,4 @@ last query, and a copy's own work counts as a wait.
 **Test.** `TestSlowWriteOfANewKeySucceedsAfterThePurgeOfAnotherKey` in `test/knownbugs`, and
 `TestKeyWithoutARecordCountsAsDeletedWhenAPurgedTombstoneMayHaveBeen` in `internal/quorum`.
 
-**Cost.** A proxied write whose close is lost misses a delete that is purged between the start of the request in the node and its last query.
+**Cost.** A proxied write whose close was lost missed a delete that was purged during its request, until [another fix](bug-purge-during-request-hides-delete.md).
