@@ -20,6 +20,6 @@ in `internal/s3/transport`.
 error for a write that may be stored. An urgent byte can wait 40 ms for a delayed ACK. It stays in the stream, with the same parse error, if a firewall clears
 the urgent flag, or if the client has not read the first three probes by the fifth.
 
-**Still open.** That last case occurs: on a busy machine, 3 of 7 DeleteObjects of 40 keys with ETags ended in "Invalid status line", two of them with a client that was paused
+**Still open.** That last case occurs: on a busy machine, 3 of 8 DeleteObjects of 40 keys with ETags ended in "Invalid status line", two of them with a client that was paused
 repeatedly. Linux omits an urgent byte only if the client has read up to it when the next one arrives, which the node cannot observe. Urgent data for every
 check would avoid it, but a firewall that clears the flag would then fail every write, so that was not built. `TestJavaClientThatReadsLateGetsAValidStatusLine` is the expected failure.
