@@ -33,7 +33,7 @@ got 408 or timed out, and the slowest took 27 s. The load generator shares those
 
 | Test or file | Change |
 |---|---|
-| `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`, `TestWriteWhoseCloseIsLostBeforeTheProxyStaysAbandoned`, both `TestJavaClient*` (all run) | Rewritten with their fixes. The earlier forms pass too, without their marks. The new Java tests wait until the client has read the first probes; [a slower client](bug-second-continue-hangs-java-client.md) has no test. |
+| `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`, `TestWriteWhoseCloseIsLostBeforeTheProxyStaysAbandoned`, both `TestJavaClient*` (all run) | Rewritten with their fixes. The earlier forms pass too, without their marks. The new Java tests wait until the client has read the first probes; [a slower client](bug-second-continue-hangs-java-client.md) has an expected failure. |
 | `TestMarkOfAFullNodeOutlastsTheRestoreOfTheOnlyHolder`, `TestLastFrameThatRotsAcrossAPowerLossHidesNoWrite`, `TestStartDoesNotWaitForADiskThatHangsOnLookups`, `TestShortOlderBodyFileIsNoVoteAtStart`, `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted` | A wait less, or an assertion or a case more |
 | `TestCorruptIndexHealsWithoutRestart`, `TestProxyWithoutAMasterProcessSurvivesAReload`, `test/harness/binary.go` | Only code was moved. |
 | `TestBrowserCacheHidesNoOverwrite` | Its `no-cache` was a bug. It requires `no-store`, and has a case more. |
