@@ -56,17 +56,19 @@ func (d *loopDevice) openStore() *harness {
 	return h
 }
 
-// corruptContent flips a bit where the image has the start of content.
+// corruptContent flips a bit wherever the image has the start of content, which a mirror file of the log may have too.
 func (d *loopDevice) corruptContent(content []byte) {
 	data, err := os.ReadFile(d.imagePath)
 	require.NoError(d.t, err)
-	offset := bytes.Index(data, content[:32])
-	require.Positive(d.t, offset)
+	require.True(d.t, bytes.Contains(data, content[:32]))
 	image, err := os.OpenFile(d.imagePath, os.O_WRONLY, 0)
 	require.NoError(d.t, err)
 	defer image.Close()
-	_, err = image.WriteAt([]byte{content[0] ^ 1}, int64(offset))
-	require.NoError(d.t, err)
+	for offset := bytes.Index(data, content[:32]); offset >= 0; offset = bytes.Index(data, content[:32]) {
+		data[offset] ^= 1
+		_, err = image.WriteAt(data[offset:][:1], int64(offset))
+		require.NoError(d.t, err)
+	}
 }
 
 var contentFileKinds = []string{"segment", "body file", "blob"}
