@@ -17,7 +17,7 @@ The first, partial fix remains for a proxy without that header: if the send time
 **Test.** `TestWriteThatIsHeldBehindTheProxyReplacesNoLaterWrite` and `TestWriteWhoseBodyWaitedInAPausedProxyReplacesNoLaterWrite` in `test/knownbugs`
 fail without the header. `TestWriteThatWaitedInABusyPausedProxyReplacesNoLaterWrite` no longer may fail, but shows the bug only in a minority of runs.
 `internal/s3/transport/proxy_clock_test.go` has wrong clocks. With a mock node and a busy proxy, 2 of 960 writes had no usable header before. Afterwards none of 122,400 had, and
-5 had only the new one. The tester's script passed with and without loss, but in that run also with the earlier configuration.
+5 had only the new one. The tester's script passed 54 pauses with loss and 30 without. Before the fix it revived 2 objects in 24 pauses; without only the new header, none in 30.
 
 **Cost.** One header, and a lock in the node, for each proxied write. A write that was delayed between the proxy and the node gets 503 if its key was written
 meanwhile. For 4 s after the proxy's clock steps back, or the node's forward, that step counts as such a delay.

@@ -12,4 +12,5 @@ backend with seven servers. The retry falls back to any live node. The slowest r
 **Test.** `TestQueuedReadsReachALiveNodeOnceNoNodeIsReady` in `test/clients`.
 
 **Cost.** A queued read crosses the proxy three times. With node TLS, 6% of the reads in the first 6 s after that kill got 503 at once,
-presumably because the slow checks of `live_nodes` had not yet found the dead nodes.
+because the slow checks of `live_nodes` had not yet found the dead nodes, and four attempts could all meet one. That backend now has 16 retries
+(`TestProxyRetriesReachALiveNodeWhileAMajorityIsDead`). Then 5 of 12,839 reads got 503, all in the first 2 s; with 6 retries, 97 of 11,931 did. With paused nodes, the slowest read still took 12 s.

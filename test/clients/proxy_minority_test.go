@@ -61,3 +61,26 @@ func TestProxyRetriesReachAHealthyNodeWhileAMinorityFails(t *testing.T) {
 		}
 	}
 }
+
+// The proxy here acts as if no node were ready, and its checks do not find the dead nodes.
+func TestProxyRetriesReachALiveNodeWhileAMajorityIsDead(t *testing.T) {
+	var nodes []*harness.Node
+	var servers []*httptest.Server
+	for range 7 {
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		defer server.Close()
+		servers = append(servers, server)
+		nodes = append(nodes, &harness.Node{Config: &config.Config{S3: config.S3{Listen: server.Listener.Addr().String()}}})
+	}
+	d := newDeploymentOfSize(t, "http", 1)
+	proxy := d.StartProxy(nodes, "fall 2", "fall 100000", "nbsrv(ready_nodes) eq 0", "nbsrv(ready_nodes) ge 0", "timeout connect 200ms", "timeout connect 1m")
+	for _, server := range servers[:4] {
+		server.Close()
+	}
+	for index := range 30 {
+		response, err := d.HTTPClient.Get(fmt.Sprint(proxy.GetEndpoint(), "/tiles/", index))
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode, "read %d", index)
+	}
+}
