@@ -90,6 +90,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 ) error {
 	items, keys := preparedItemPool.Get(len(request.Items)), make([]string, 0, len(request.Items)+1)
 	var blobs []record.Blob
+	var bodyBytes int64
 	for index := range request.Items {
 		item := &request.Items[index]
 		if err := checkItem(item, request.WriteBack); err != nil {
@@ -97,6 +98,10 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		}
 		items[index].Item = item
 		keys, blobs = append(keys, item.Key), append(blobs, item.Blobs...)
+		bodyBytes += int64(len(item.Body))
+	}
+	if err := s.abandoned.checkLimit(bodyBytes); err != nil {
+		return err
 	}
 	if extraKey != "" {
 		keys = append(keys, extraKey)
@@ -113,7 +118,9 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	if err == nil {
 		batch, err = s.writeBodies(ctx, items, p.Entries)
 	}
+	charge := &abandonedCharge{total: &s.abandoned, byteCount: bodyBytes}
 	release := func(err error) {
+		charge.release()
 		unpin()
 		s.releaseBodies(batch, err)
 		preparedItemPool.Put(items)
@@ -131,6 +138,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 			cost += int64(len(item.Body))
 		}
 	}
+	defer charge.abandon()
 	return s.commit(ctx, &commitRequest{cost: cost, keyCount: keyCount, background: request.Background, finish: release, decide: func(t *transaction) error {
 		if err := s.checkOrigin(request.Origin, &t.state); err != nil {
 			return err

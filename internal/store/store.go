@@ -101,6 +101,7 @@ type Store struct {
 	markDue     chan struct{}
 	activeGroup atomic.Pointer[commitGroupState]
 
+	abandoned abandonedBodies
 	queue     commitQueue
 	committer committer
 	files     *filecache.Cache
