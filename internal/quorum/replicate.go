@@ -48,13 +48,10 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
 		return results
 	}
-	sources := []replica.BlobSource{c.replicas[c.cluster.Self]}
-	for _, member := range c.replicas {
-		sources = append(sources, member)
-	}
+	reader := c.newBlobReader(c.configuration.Members)
 	return c.applyToMajority(ctx, request, blobCopyTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			return replica.ApplyWithBlobs(ctx, target, request, &replica.BlobReader{Sources: sources})
+			return replica.ApplyWithBlobs(ctx, target, request, reader)
 		})
 }
 

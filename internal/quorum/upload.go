@@ -117,10 +117,7 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader, candidates := new(replica.BlobReader), u.getCandidates()
-	for member := range u.active.All() {
-		reader.Sources = append(reader.Sources, c.replicas[member])
-	}
+	reader, candidates := c.newBlobReader(u.active), u.getCandidates()
 	results := make(chan result[struct{}], candidates.Count())
 	for member := range candidates.All() {
 		go func() {

@@ -1,0 +1,71 @@
+package quorum
+
+import (
+	"context"
+	"time"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+)
+
+const (
+	// A copy prefers the members whose latest chunk took at most maxFastChunkTime, or slowLinkFactor times the shortest.
+	maxFastChunkTime = 100 * time.Millisecond
+	// Each chunk removes 1/chunkTimeDecayDivisor of all times, so that a member which was slow is tried again.
+	chunkTimeDecayDivisor = 16
+)
+
+// hedgedBlobSource supplies the chunks of a copy that a request waits for. It measures the members itself, because
+// their estimates need a record, which a new blob lacks. It is safe for concurrent use.
+type hedgedBlobSource struct {
+	coordinator *Coordinator
+	candidates  cluster.Set
+	// chunkTimes has the duration of each member's latest read, and at least hangTimeout if that failed or was overtaken.
+	chunkTimes [record.MaxMembers]estimate
+}
+
+// newBlobReader returns a reader that depends on no single one of candidates. If a hedged read fails, it asks them one
+// at a time: a member that does not vote may have the only copy, and hedges do not help if this node's own link is slow.
+func (c *Coordinator) newBlobReader(candidates cluster.Set) *replica.BlobReader {
+	sources := []replica.BlobSource{&hedgedBlobSource{coordinator: c, candidates: candidates}}
+	for member := range candidates.All() {
+		sources = append(sources, c.replicas[member])
+	}
+	return &replica.BlobReader{Sources: sources}
+}
+
+// selectFastMembers returns the preferred candidates. Those that have not been asked are among them.
+func (s *hedgedBlobSource) selectFastMembers() (members cluster.Set) {
+	shortest := transferTimeout
+	for member := range s.candidates.All() {
+		s.chunkTimes[member].observe(0, chunkTimeDecayDivisor)
+		shortest = min(shortest, s.chunkTimes[member].get())
+	}
+	for member := range s.candidates.All() {
+		if s.chunkTimes[member].get() <= max(maxFastChunkTime, slowLinkFactor*shortest) {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// ReadBlob implements replica.BlobSource.
+func (s *hedgedBlobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	c := s.coordinator
+	read := &contentRead{
+		ReadBodyRequest: replica.ReadBodyRequest{Length: request.Length}, candidates: s.candidates, holders: s.selectFastMembers(),
+	}
+	source := c.content.guessSource(read, nil, s.candidates)
+	source.TimePerRead = s.chunkTimes[source.Member].get()
+	return readFromSource(ctx, &c.content, read, source, func(ctx context.Context, member int) (*replica.DataReply, error) {
+		started := time.Now()
+		// ctx ends with the hedged read, whereas a call to a hung local disk may never return.
+		stop := context.AfterFunc(ctx, func() { s.chunkTimes[member].observe(max(time.Since(started), hangTimeout), 1) })
+		reply, err := c.replicas[member].ReadBlob(ctx, request)
+		if err == nil && stop() {
+			s.chunkTimes[member].observe(time.Since(started), 1)
+		}
+		return reply, err
+	})
+}

@@ -1,0 +1,119 @@
+package quorum_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/quorum"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/testcluster"
+)
+
+const (
+	copiedBlobSize = 24*replica.BlobChunkSize + 17
+	// maxCopyTime allows for one read that is repeated only because it hangs.
+	maxCopyTime = 2 * time.Second
+)
+
+// delayChunks makes each chunk from member take delay, as a slow link or a hung disk does.
+func delayChunks(cluster *testcluster.Cluster, member int, delay time.Duration) {
+	cluster.Observe(testcluster.Replies("ReadBlob").To(member).And(func(*testcluster.Message) bool {
+		time.Sleep(delay)
+		return false
+	}))
+}
+
+// runWithEachFaultySource runs test on seven nodes for each of sources, with a slow link and with a hung disk.
+func runWithEachFaultySource(t *testing.T, sources []int, test func(t *testing.T, cluster *testcluster.Cluster, injectFault func())) {
+	for _, member := range sources {
+		for _, delay := range []time.Duration{800 * time.Millisecond, 20 * time.Second} {
+			t.Run(fmt.Sprintf("member %d takes %v", member, delay), func(t *testing.T) {
+				runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+					defer time.Sleep(time.Minute) // The delayed calls must end before the test.
+					test(t, cluster, func() { delayChunks(cluster, member, delay) })
+				})
+			})
+		}
+	}
+}
+
+// uploadToFirstFour returns a record whose blob only nodes 0 to 3 have. It leaves them partitioned from the others.
+func uploadToFirstFour(t *testing.T, cluster *testcluster.Cluster, content string) replica.Item {
+	cluster.Partition(4, 5, 6)
+	blob, err := cluster.Nodes[1].GetCoordinator().UploadBlob(t.Context(), strings.NewReader(content))
+	require.NoError(t, err)
+	item := newItem("okey", "")
+	item.Blobs, item.Size = []record.Blob{blob}, blob.Size
+	return item
+}
+
+// replaceFourthHolder leaves no majority that has the blob of uploadToFirstFour.
+func replaceFourthHolder(cluster *testcluster.Cluster) {
+	time.Sleep(time.Minute)
+	cluster.Nodes[3].Kill()
+	cluster.Heal()
+	time.Sleep(3 * time.Second)
+}
+
+// requireWriteBackInTime reads the record through node, and then its content.
+func requireWriteBackInTime(t *testing.T, node *testcluster.Node, content string) {
+	started := time.Now()
+	_, err := node.GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{"okey"}, make([]quorum.Value, 1))
+	require.NoError(t, err)
+	require.Less(t, time.Since(started), maxCopyTime)
+	require.NotZero(t, node.GetCoordinator().GetMetrics().WriteBacks)
+	requireBody(t, node, content)
+}
+
+func TestBlobWriteBackDependsOnNoSingleSource(t *testing.T) {
+	content := generateContent(copiedBlobSize)
+	runWithEachFaultySource(t, []int{0, 1, 2}, func(t *testing.T, cluster *testcluster.Cluster, injectFault func()) {
+		require.NoError(t, writeItems(t, cluster.Nodes[1], uploadToFirstFour(t, cluster, content)))
+		replaceFourthHolder(cluster)
+		injectFault()
+		requireWriteBackInTime(t, cluster.Nodes[4], content)
+	})
+}
+
+func TestCommitOfAnEarlierBlobDependsOnNoSingleSource(t *testing.T) {
+	content := generateContent(copiedBlobSize)
+	runWithEachFaultySource(t, []int{0}, func(t *testing.T, cluster *testcluster.Cluster, injectFault func()) {
+		item := uploadToFirstFour(t, cluster, content)
+		replaceFourthHolder(cluster)
+		injectFault()
+		started := time.Now()
+		require.NoError(t, writeItems(t, cluster.Nodes[4], item))
+		require.Less(t, time.Since(started), maxCopyTime)
+		requireBody(t, cluster.Nodes[4], content)
+	})
+}
+
+func TestUploadCompletesItsMajorityWithoutAHungLocalDisk(t *testing.T) {
+	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+		defer time.Sleep(time.Minute)
+		hangEnd := time.Now().Add(time.Minute)
+		delayContentReads(cluster.Nodes[0], func() time.Duration { return time.Until(hangEnd) })
+		started := time.Now()
+		_, err := uploadWithStragglers(t, cluster, generateContent(copiedBlobSize), 3)
+		require.NoError(t, err)
+		require.Less(t, time.Since(started), maxCopyTime)
+	})
+}
+
+func TestBlobCopySucceedsIfAllSourcesAreSlow(t *testing.T) {
+	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+		defer time.Sleep(time.Minute)
+		content := generateContent(3 * replica.BlobChunkSize)
+		item := uploadToFirstFour(t, cluster, content)
+		replaceFourthHolder(cluster)
+		for member := range 3 {
+			delayChunks(cluster, member, 9990*time.Millisecond)
+		}
+		require.NoError(t, writeItems(t, cluster.Nodes[4], item))
+	})
+}
