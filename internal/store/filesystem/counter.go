@@ -40,8 +40,19 @@ func (c CounterFile) Read() (uint64, error) {
 	return binary.LittleEndian.Uint64(data), nil
 }
 
-// Write durably replaces the number.
+// Write durably replaces the number. It replaces a file that is unreadable too, because the kernel reads a block
+// before it overwrites a part of it. Only that case and the first write need free space.
 func (c CounterFile) Write(value uint64) error {
+	err := c.writeInPlace(value)
+	if IsDeviceError(err) {
+		if _, readError := c.Read(); IsDeviceError(readError) {
+			return WriteFile(c.FS, c.Path, c.encode(value))
+		}
+	}
+	return err
+}
+
+func (c CounterFile) writeInPlace(value uint64) error {
 	file, err := c.FS.OpenReadWrite(c.Path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
