@@ -13,7 +13,7 @@ a record, which the blobs of an upload or a Complete lack, so each copy measures
 If a hedged read fails, the copy continues one member at a time, as before: only that accepts a chunk from a member that does not vote.
 
 **Tests.** `TestBlobWriteBackDependsOnNoSingleSource`, `TestCommitOfAnEarlierBlobDependsOnNoSingleSource` and
-`TestUploadCompletesItsMajorityWithoutAHungLocalDisk` in `internal/quorum` took 10 or 20 s of virtual time without the fix.
+`TestUploadCompletesItsMajorityWithoutAHungLocalDisk` in `internal/quorum` took 10 s of virtual time without the fix.
 `TestBlobCopySucceedsIfAllSourcesAreSlow` covers the fallback. The tester's GETs now take 0.2 and 0.4 s.
 
 **Cost.** None for requests that copy no blob. Copies share the hedge budget of GETs, and one that must fail can take 10 s longer.

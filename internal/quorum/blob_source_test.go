@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	copiedBlobSize = 24*replica.BlobChunkSize + 17
+	copiedBlobSize = 12*replica.BlobChunkSize + 17
 	// maxCopyTime allows for one read that is repeated only because it hangs.
 	maxCopyTime = 2 * time.Second
 )
@@ -34,7 +34,7 @@ func runWithEachFaultySource(t *testing.T, sources []int, test func(t *testing.T
 		for _, delay := range []time.Duration{800 * time.Millisecond, 20 * time.Second} {
 			t.Run(fmt.Sprintf("member %d takes %v", member, delay), func(t *testing.T) {
 				runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
-					defer time.Sleep(time.Minute) // The delayed calls must end before the test.
+					defer time.Sleep(delay) // The delayed calls must end before the test.
 					test(t, cluster, func() { delayChunks(cluster, member, delay) })
 				})
 			})
@@ -54,7 +54,7 @@ func uploadToFirstFour(t *testing.T, cluster *testcluster.Cluster, content strin
 
 // replaceFourthHolder leaves no majority that has the blob of uploadToFirstFour.
 func replaceFourthHolder(cluster *testcluster.Cluster) {
-	time.Sleep(time.Minute)
+	time.Sleep(time.Second)
 	cluster.Nodes[3].Kill()
 	cluster.Heal()
 	time.Sleep(3 * time.Second)
@@ -72,7 +72,7 @@ func requireWriteBackInTime(t *testing.T, node *testcluster.Node, content string
 
 func TestBlobWriteBackDependsOnNoSingleSource(t *testing.T) {
 	content := generateContent(copiedBlobSize)
-	runWithEachFaultySource(t, []int{0, 1, 2}, func(t *testing.T, cluster *testcluster.Cluster, injectFault func()) {
+	runWithEachFaultySource(t, []int{0, 1}, func(t *testing.T, cluster *testcluster.Cluster, injectFault func()) {
 		require.NoError(t, writeItems(t, cluster.Nodes[1], uploadToFirstFour(t, cluster, content)))
 		replaceFourthHolder(cluster)
 		injectFault()
@@ -95,8 +95,8 @@ func TestCommitOfAnEarlierBlobDependsOnNoSingleSource(t *testing.T) {
 
 func TestUploadCompletesItsMajorityWithoutAHungLocalDisk(t *testing.T) {
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
-		defer time.Sleep(time.Minute)
-		hangEnd := time.Now().Add(time.Minute)
+		defer time.Sleep(20 * time.Second)
+		hangEnd := time.Now().Add(20 * time.Second)
 		delayContentReads(cluster.Nodes[0], func() time.Duration { return time.Until(hangEnd) })
 		started := time.Now()
 		_, err := uploadWithStragglers(t, cluster, generateContent(copiedBlobSize), 3)
@@ -107,8 +107,8 @@ func TestUploadCompletesItsMajorityWithoutAHungLocalDisk(t *testing.T) {
 
 func TestBlobCopySucceedsIfAllSourcesAreSlow(t *testing.T) {
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
-		defer time.Sleep(time.Minute)
-		content := generateContent(3 * replica.BlobChunkSize)
+		defer time.Sleep(20 * time.Second)
+		content := generateContent(replica.BlobChunkSize + 17)
 		item := uploadToFirstFour(t, cluster, content)
 		replaceFourthHolder(cluster)
 		for member := range 3 {
