@@ -48,12 +48,14 @@ func TestCounterWithABadSectorIsReplaced(t *testing.T) {
 func TestReadableCounterNeedsNoSpaceAndReportsAFailedSync(t *testing.T) {
 	var syncError error
 	counter, files := newFaultyCounter(t, func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate {
+		switch operation.Kind {
+		case errorfs.OpCreate:
 			return syscall.ENOSPC
-		} else if operation.Kind == errorfs.OpFileSyncData {
+		case errorfs.OpFileSyncData:
 			return syncError
+		default:
+			return nil
 		}
-		return nil
 	})
 	require.NoError(t, counter.Write(2))
 	requireDurableValue(t, counter, files, 2)
