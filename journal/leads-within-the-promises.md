@@ -1,8 +1,18 @@
-# Two leads that break no promise
+# Leads that break no promise
 
-The fault model lets a pause or a clock error delay or fail a request. A model developer checked both leads, and changed nothing.
+The fault model lets a pause or a clock error delay or fail a request. A model developer checked the two leads in the table, and changed nothing.
 
 | Lead | Finding | Why it stays |
 |---|---|---|
 | A long upload waits for one hung peer. | In a test cluster, with a paused node or a hung disk, it waited 0.1 s at its start, 5.1 s after 20 s, and 10 s after 2 minutes, which is the timeout of a chunk. It then succeeded without that peer. | A shorter wait drops members whose disks only pause, and each must then pull the whole blob. |
 | A node with a wrong clock stays in the proxy's pool. | From the code, without a run: `/-/ready` ignores the clock, so a node that is over 15 minutes off stays in the pool and refuses signed requests. | The limit of 15 minutes is documented, and the error names the cause. A check against the peers' clocks would be a new way to lose every node. |
+
+## A revoked key's refused writes are missing from the audit log
+
+An independent model tester counted 343 such writes. A model developer repeated the run: 68 of 1,716 expected lines were missing, and all were 403s
+of revoked keys. On three nodes, a revoked key's DELETE was in `objects.refused.log` of a node that had used the key. It was not logged by a node that
+never had, or by the first after a restart. Each answered `InvalidAccessKeyId`.
+
+A revocation replaces the key's record, with its secret, by a tombstone. A node without the key in memory cannot verify the signature, and the log
+omits requests without a valid one. None of them has an effect. To log them, a node would have to keep revoked secrets, or trust the key's ID, which
+every presigned URL shows: anyone could then displace the other refusals (see `bug-revoked-key-erases-audit-log.md`). The manual now names the case.
