@@ -28,6 +28,9 @@ import (
 // reopenDelay keeps a store that fails again at once from using a whole core.
 const reopenDelay = time.Second
 
+// serviceStopTimeout is how long a node that stops waits for the layers above the store, after the drain.
+const serviceStopTimeout = 5 * time.Second
+
 // settingHistoryName is the file of peer.Options.HistoryPath in the data directory.
 const settingHistoryName = "SETTINGS"
 
@@ -42,6 +45,8 @@ type node struct {
 	stoppedStore *store.Store
 	// awaitsMount means that stoppedStore is kept because a disk is not mounted.
 	awaitsMount bool
+	// drained is closed when the S3 server has stopped.
+	drained chan struct{}
 
 	scheduler   *scheduler.Scheduler
 	store       *store.Store
@@ -73,7 +78,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	for {
 		n := &node{
 			settings: settings, logger: logger, descriptors: descriptors, traffic: traffic, audit: auditLog,
-			scheduler: newScheduler(settings.Repair), stoppedStore: stoppedStore,
+			scheduler: newScheduler(settings.Repair), stoppedStore: stoppedStore, drained: make(chan struct{}),
 		}
 		err := n.run(ctx)
 		if !errors.Is(err, store.ErrReopen) {
@@ -99,6 +104,27 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
+	result := make(chan error, 1)
+	go func() { result <- n.runServices(ctx, now) }()
+	for _, event := range []<-chan struct{}{n.drained, ctx.Done()} { // Only a stop has a timeout, and a reopening has none.
+		select {
+		case err := <-result:
+			return err
+		case <-event:
+		}
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(serviceStopTimeout):
+		// The store refuses new calls once it is closed, and keeps its files and its lock until the others have returned.
+		n.logger.Warn("closing the store while requests or background jobs are still running", "timeout", serviceStopTimeout)
+		return nil
+	}
+}
+
+// runServices builds the layers above the store, serves, and closes them. It waits for their calls of the store, which hang with a disk.
+func (n *node) runServices(ctx context.Context, now func() time.Time) error {
 	stopHook, err := startReplicaHook(n.store)
 	if err != nil {
 		return err
@@ -328,6 +354,7 @@ func (n *node) serve(ctx context.Context, ports *listeners) error {
 	workers.Go(func() { n.admin.RunSampler(background) })
 	n.logger.Info("serving", "version", GetVersion(), "s3", n.settings.S3.Listen, "peer", n.settings.Peer.Listen, "admin", n.settings.Admin.Listen)
 
+	defer close(n.drained)
 	defer n.drain()
 	for storeStopped := n.watchStore(background); ; storeStopped = nil {
 		select {

@@ -40,6 +40,8 @@ type testNode struct {
 	logPath  string
 	// stop drains the node and returns the result of Run.
 	stop func() error
+	// expectedStopError is a part of that result, or "" if it must be nil.
+	expectedStopError string
 }
 
 // newCluster configures nodes on a random loopback address, so that their ports are free.
@@ -74,7 +76,13 @@ func (n *testNode) start() {
 	}()
 	stop := sync.OnceValue(func() error { cancel(); return <-result })
 	n.stop = stop
-	n.t.Cleanup(func() { require.NoError(n.t, stop()) })
+	n.t.Cleanup(func() {
+		if n.expectedStopError == "" {
+			require.NoError(n.t, stop())
+		} else {
+			require.ErrorContains(n.t, stop(), n.expectedStopError)
+		}
+	})
 }
 
 func startNodes(nodes []*testNode) {

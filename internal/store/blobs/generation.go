@@ -58,14 +58,16 @@ func (s *Set) advanceGeneration(d blobDirectory) error {
 func (s *Set) writeNextGeneration(d blobDirectory) error {
 	actual, expected := s.getGenerationFiles(d)
 	var next uint64
-	for _, file := range []filesystem.CounterFile{actual, expected} {
-		value, err := file.Read()
+	readActual := func() (uint64, error) { return runInDirectory(s, d, actual.Read) }
+	for _, read := range []func() (uint64, error){readActual, expected.Read} {
+		value, err := read()
 		if filesystem.IsTransient(err) {
 			return s.directory.HandleWriteError(err)
 		}
 		next = max(next, value+1)
 	}
-	if err := s.writeInBlobDirectory(d, func() error { return actual.Write(next) }); err != nil {
+	writeActual := func() error { return actual.Write(next) }
+	if err := s.writeInBlobDirectory(d, func() error { return s.runOrAbandon(d, writeActual, nil) }); err != nil {
 		return err
 	}
 	return s.writeInDataDirectory(func() error { return expected.Write(next) })
@@ -97,8 +99,7 @@ func (s *Set) CheckAtOpen() (mountCount int, err error) {
 	for _, d := range outdated {
 		// The next Open need not repeat the check. An absent directory gets its generation from the repair.
 		if size, err := s.getFileSize(d, d.path); err == nil && size >= 0 {
-			_, err := runInDirectory(s, d, func() (any, error) { return nil, s.advanceGeneration(d) })
-			s.lifecycle.LogFailure("advancing a blob generation", err)
+			s.lifecycle.LogFailure("advancing a blob generation", s.advanceGeneration(d))
 		}
 	}
 	return mountCount, nil

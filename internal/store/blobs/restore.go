@@ -29,7 +29,7 @@ func (s *Set) RestoreIfIntact(ctx context.Context, blob record.Blob) error {
 		if _, size, err := s.findBlobFile(blob.ID); err != nil || size >= 0 {
 			return err
 		}
-		state.resetPartialFile()
+		s.resetPartialFile(state)
 		return s.renameBlob(d, blob.ID, damagedSuffix, completeSuffix)
 	})
 }

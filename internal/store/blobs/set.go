@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,8 +100,6 @@ type Set struct {
 	lastRefusal atomic.Pointer[time.Time]
 	// generationWriters maps the path of a blob directory to its *generationWriter.
 	generationWriters sync.Map
-	// collections has the goroutines of runUntilUnmount, which may outlast their calls.
-	collections sync.WaitGroup
 	// searches has the searches for a blob's file, whose disk is known only afterwards.
 	searches readqueue.Queue
 	// checkedMountCount is the result of the last CheckFiles.
@@ -120,11 +119,11 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 
 // Close must follow the end of all other calls.
 func (s *Set) Close() {
-	s.collections.Wait()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, state := range s.entries {
-		state.resetPartialFile()
+	states := slices.Collect(maps.Values(s.entries))
+	s.mutex.Unlock()
+	for _, state := range states {
+		s.resetPartialFile(state)
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 type writer struct {
 	file *file
 	path string
+	// unmounted is that of the disk when the writer was created.
+	unmounted <-chan struct{}
 	// These are set by the first body's goroutine, while isBusy.
 	handle           vfs.File
 	inode            filesystem.Inode
@@ -61,7 +63,7 @@ func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err er
 	}
 	if w = d.selectWriter(); w == nil {
 		f := s.getFileLocked(makeFileID(d.number, lastSequence+1))
-		w = &writer{file: f, path: s.getPath(d.directory.path, f.id)}
+		w = &writer{file: f, path: s.getPath(d.directory.path, f.id), unmounted: d.unmounted}
 		f.writer, d.writers = w, append(d.writers, w)
 	}
 	maxBytes := s.options.FileBytes
@@ -87,9 +89,6 @@ func (d *disk) selectWriter() *writer {
 // createFile durably creates the file of w, and checks that it can be reclaimed.
 func (s *Set) createFile(w *writer) error {
 	files := s.options.FS
-	if s.reserveSequence(w.file.id.getSequence()) != nil {
-		return ErrUnavailable // The cause is not on this disk.
-	}
 	if err := s.confirmDisk(w.file.disk, files.PathDir(w.path)); err != nil {
 		return err
 	}
@@ -114,7 +113,7 @@ func (s *Set) createFile(w *writer) error {
 // handleWriteError decides what an error of a write or sync says about its disk.
 func (s *Set) handleWriteError(d *disk, err error) {
 	switch {
-	case filesystem.IsTransient(err), errors.Is(err, ErrUnavailable):
+	case filesystem.IsTransient(err), errors.Is(err, ErrUnavailable), errors.Is(err, ErrHung):
 	case errors.Is(err, errLeft):
 		s.unmount(d, replica.DiskMissing, err)
 	case filesystem.IsNoSpace(err):
@@ -172,7 +171,9 @@ func (s *Set) startSync(w *writer) {
 // runSyncs runs round, and then the rounds that have formed meanwhile.
 func (s *Set) runSyncs(w *writer, round *syncRound) {
 	d := w.file.disk
-	for round != nil {
+	timer := s.startHangTimer(d)
+	defer timer.stop()
+	for ; round != nil; timer.recordProgress() {
 		// The kernel reports a lost page once, perhaps to the round before that of its body.
 		if w.syncError == nil {
 			if err := w.handle.SyncData(); err != nil {
