@@ -235,7 +235,7 @@ func (c *collector) sweep(ctx context.Context) error {
 	if err := group.Wait(); err != nil || refusedCount.Load() == 0 {
 		return err
 	}
-	return fmt.Errorf("members refused %d tombstones, whose keys are damaged there", refusedCount.Load())
+	return fmt.Errorf("members refused %d tombstones; a member does that if its disk is full, or if its copy of the key is damaged", refusedCount.Load())
 }
 
 // observeDeletes makes the floor of collection follow the rate at which the tombstones of batch were written.

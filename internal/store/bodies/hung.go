@@ -63,9 +63,12 @@ func (s *Set) BeginWrite(d Disk) (end func()) {
 
 // unmountHungDisk spares the last usable disk.
 func (s *Set) unmountHungDisk(d *disk) {
-	s.mutex.RLock()
-	hasOther := slices.ContainsFunc(s.directories, func(r *directory) bool { return r.isUsable() && r.disk != d && !r.disk.isUnresponsive() })
-	s.mutex.RUnlock()
+	s.mutex.Lock()
+	hasOther := slices.ContainsFunc(s.directories, func(r *directory) bool {
+		return r.isUsable() && r.disk != d && !r.disk.isUnresponsive() && !r.disk.isHung
+	})
+	d.isHung = d.isHung || hasOther
+	s.mutex.Unlock()
 	if hasOther {
 		s.unmount(d, replica.DiskMissing, ErrHung)
 	}

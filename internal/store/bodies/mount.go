@@ -54,6 +54,8 @@ type disk struct {
 	inode filesystem.Inode
 	// unmounted is closed at the end of the last mount.
 	unmounted chan struct{}
+	// isHung is set before unmountHungDisk ends the last mount, so that concurrent calls spare one disk.
+	isHung bool
 	// callCount counts the operations of RunOrAbandon that have not returned.
 	callCount int
 	// failure is the I/O error that keeps the disk from being mounted again.
@@ -410,7 +412,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r.disk, r.state, r.problem, r.newNumber, d.directory, d.lock = d, "", nil, 0, r, lock
-	d.inode, d.unmounted = inode, make(chan struct{})
+	d.inode, d.unmounted, d.isHung = inode, make(chan struct{}), false
 	for _, sequence := range sequences {
 		if r == s.directories[0] && !s.isReferencedLocked(number, sequence) && s.isReferencedLocked(DefaultDiskNumber, sequence) {
 			continue // The file is from a time when the directory had no identity.
