@@ -156,6 +156,33 @@ func (s *Store) saveMounts() error {
 // mountPollInterval bounds how long the status can show a disk that has been unmounted or replaced.
 const mountPollInterval = time.Second
 
+// runUntilUnmount runs the step of a job that reads from any body disk. It cancels and abandons the step once a disk has been
+// unmounted, as one that hangs is. After an error, the caller must therefore not access what step modifies.
+func (s *Store) runUntilUnmount(ctx context.Context, step func(context.Context) error) error {
+	if err := s.acquireReference(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	disks, result := s.bodies.ListDisks(nil), make(chan error, 1)
+	go func() {
+		defer s.releaseReference()
+		result <- step(ctx)
+	}()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(mountPollInterval):
+		}
+		for _, d := range disks {
+			if !s.bodies.IsMounted(d.GetNumber()) {
+				return fmt.Errorf("the step has not returned, and the body disk at %s is out of use", d.Path)
+			}
+		}
+	}
+}
+
 // runBodyDiskChecks checks d after each Options.CheckInterval, and as soon as its path leads to another directory.
 func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
 	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetDirectoryInode(s.options.FS, d.path) }, mountPollInterval

@@ -13,6 +13,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/test/xfail"
 )
 
 // hangFromOperation blocks the first operation on /disk0 that isFirst selects, and all later ones except statfs, which
@@ -113,6 +114,52 @@ func (h *harness) applyNewTiles() (items []replica.Item) {
 	}
 	h.apply(items...)
 	return items
+}
+
+// startScrubOnHungDisk returns a channel that is closed when a scrub pass has ended, which is repeated after errors.
+func (h *harness) startScrubOnHungDisk() (finished <-chan struct{}, resume func()) {
+	h.applyObjects(30, tileSize)
+	time.Sleep(time.Second) // The first check of the disk writes its generation.
+	isHung, resume := h.hangFromOperation(time.Hour, selectOperation(errorfs.OpFileReadAt, ".body"))
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for h.Err() == nil {
+			if progress, _ := h.ScrubNext(background, 1<<30); progress.PassComplete {
+				return
+			}
+		}
+	}()
+	time.Sleep(time.Second)
+	require.True(h.t, isHung.Load())
+	return done, resume
+}
+
+func requireClosedWithin(t require.TestingT, finished <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-finished:
+	case <-time.After(timeout):
+		require.Fail(t, "the scrub pass has not ended")
+	}
+}
+
+func TestScrubLeavesAHungDiskThatHasBeenUnmounted(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		finished, resume := h.startScrubOnHungDisk()
+		defer resume()
+		h.applyNewTiles()
+		requireClosedWithin(t, finished, time.Minute)
+	})
+}
+
+func TestScrubLeavesADiskOnWhichOnlyReadsHang(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		finished, resume := h.startScrubOnHungDisk()
+		h.inject(nil) // Only the running read hangs.
+		xfail.ExpectFailure(t, func(t require.TestingT) { requireClosedWithin(t, finished, 10*time.Minute) })
+		resume()
+		requireClosedWithin(t, finished, time.Minute)
+	})
 }
 
 func TestSlowDiskStaysInUse(t *testing.T) {

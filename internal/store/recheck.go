@@ -18,13 +18,19 @@ func (s *Store) RecheckDamage(ctx context.Context, key string) (missing []record
 	if err := s.index.GetEntry(key, e); err != nil || !e.Damaged {
 		return nil, err
 	}
-	if len(e.Blobs) == 0 {
-		return nil, s.unmarkIfReadable(ctx, e)
-	}
-	for _, blob := range e.Blobs {
-		if err := s.blobs.RestoreIfIntact(ctx, blob); err != nil {
-			return nil, err
+	err = s.runUntilUnmount(ctx, func(ctx context.Context) error {
+		if len(e.Blobs) == 0 {
+			return s.unmarkIfReadable(ctx, e)
 		}
+		for _, blob := range e.Blobs {
+			if err := s.blobs.RestoreIfIntact(ctx, blob); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil || len(e.Blobs) == 0 {
+		return nil, err
 	}
 	return s.unmarkIfComplete(ctx, e)
 }

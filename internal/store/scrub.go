@@ -39,15 +39,8 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 	start := s.votingState.Load().Scrub
 	step := scrubStep{store: s, ScrubPosition: start, limit: start.PassBytes + min(max(maxBytes, 1), 1<<60)}
 	endTime, err := s.getScrubEnd(start == schema.ScrubPosition{})
-	for err == nil && step.PassBytes < step.limit && !step.IsComplete() {
-		switch {
-		case step.Version == record.MaxVersion:
-			err = step.verifyFrames(ctx)
-		case step.Version.Time >= endTime:
-			step.beginLogScrub()
-		default:
-			err = step.verifyRun(ctx)
-		}
+	if err == nil {
+		err = s.runUntilUnmount(ctx, func(ctx context.Context) error { return step.verifyUntilLimit(ctx, endTime) })
 	}
 	if err != nil {
 		return progress, err
@@ -67,6 +60,21 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 		return nil
 	}})
 	return progress, cmp.Or(err, step.readError)
+}
+
+// verifyUntilLimit advances step. endTime is the result of getScrubEnd.
+func (step *scrubStep) verifyUntilLimit(ctx context.Context, endTime uint64) (err error) {
+	for err == nil && step.PassBytes < step.limit && !step.IsComplete() {
+		switch {
+		case step.Version == record.MaxVersion:
+			err = step.verifyFrames(ctx)
+		case step.Version.Time >= endTime:
+			step.beginLogScrub()
+		default:
+			err = step.verifyRun(ctx)
+		}
+	}
+	return err
 }
 
 // getScrubEnd returns a time above the versions that existed when the pass began. A pass that followed later

@@ -1,8 +1,10 @@
 package cluster_test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
@@ -36,15 +38,53 @@ func TestDeletesFreeSpaceInCopiedBodyFilesOnBtrfs(t *testing.T) {
 	xfail.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, freedBytes, expectedBytes) })
 }
 
-// deleteTilesOnBtrfs writes tiles, calls afterWrites and deletes every other tile. It waits until that has freed expectedBytes, or times out.
-func deleteTilesOnBtrfs(t *testing.T, afterWrites func(node *harness.Node, mountPath string)) (freedBytes, expectedBytes int64) {
-	const tileCount, tileBytes, reclaimTimeout = 1000, 300_000, 45 * time.Second
+// On Btrfs every commit needs new space, so a running node releases all its spare files to the other program.
+func TestNodeStartsOnBtrfsThatAnotherProgramHasFilled(t *testing.T) {
+	t.Parallel()
+	mountPath := mountBtrfs(t)
+	node := harness.NewCluster(t, harness.Options{Size: 1, Configure: func(node *harness.Node) {
+		node.Config.Storage.DataDirectory = filepath.Join(mountPath, "data")
+	}}).Nodes[0]
+	bucket := node.OpenBucket("tiles")
+	require.NoError(t, bucket.Create(t.Context()))
+	filler, err := os.Create(filepath.Join(mountPath, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	var size int64
+	for index := range 40 {
+		for length := int64(64 << 20); length >= 4096; {
+			if syscall.Fallocate(int(filler.Fd()), 0, size, length) == nil {
+				size += length
+			} else {
+				length /= 2
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_ = bucket.Delete(ctx, fmt.Sprint(index)) // A full node may refuse it.
+		cancel()
+	}
+	node.Kill()
+	node.Start()
+	xfail.AllowFailure(t, func(t require.TestingT) {
+		require.Eventually(t, func() bool { return node.Probe("/-/ready") }, 10*time.Second, 50*time.Millisecond)
+	})
+	_ = node.Stop(syscall.SIGKILL) // It may have exited.
+}
+
+func mountBtrfs(t *testing.T) (mountPath string) {
 	imagePath, mountPath := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	command := exec.Command("sh", "-ec", `truncate -s 2G "$0"; mkfs.btrfs -q "$0"; mount -o loop,commit=1 "$0" "$1"`, imagePath, mountPath)
 	if output, err := command.CombinedOutput(); err != nil {
 		harness.ReportMissingTool(t, "cannot mount Btrfs: %v: %s", err, output)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(mountPath, syscall.MNT_DETACH)) })
+	return mountPath
+}
+
+// deleteTilesOnBtrfs writes tiles, calls afterWrites and deletes every other tile. It waits until that has freed expectedBytes, or times out.
+func deleteTilesOnBtrfs(t *testing.T, afterWrites func(node *harness.Node, mountPath string)) (freedBytes, expectedBytes int64) {
+	const tileCount, tileBytes, reclaimTimeout = 1000, 300_000, 45 * time.Second
+	mountPath := mountBtrfs(t)
 	node := harness.NewCluster(t, harness.Options{Size: 1, Configure: func(node *harness.Node) {
 		node.Config.Storage.BodyDirectories = []string{mountPath}
 	}}).Nodes[0]
