@@ -147,8 +147,10 @@ func TestScrubLeavesAHungDiskThatHasBeenUnmounted(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		finished, resume := h.startScrubOnHungDisk()
 		defer resume()
+		started := time.Now()
 		h.applyNewTiles()
 		requireClosedWithin(t, finished, time.Minute)
+		require.Less(t, time.Since(started), time.Minute)
 	})
 }
 
