@@ -53,6 +53,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		EventListener:               x.makeListener(),
 	}
 	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = levelMultiplier, findTableSpan
+	options.Experimental.CompactionScheduler = newCompactionScheduler()
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+x.options.CacheBytes>>26))
 	// Pebble's defaults start a second compaction only at a depth that bulk applies
