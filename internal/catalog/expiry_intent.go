@@ -62,6 +62,7 @@ func (c *Catalog) deleteWithIntent(
 
 // cancelIntents cancels and removes each intent under prefix whose batch can prepare no further delete: its rules have
 // been replaced, or it belongs to this member and has ended. Its deletes have then taken effect, or never will.
+// It does the same for every abortIntent.
 func (c *Catalog) cancelIntents(ctx context.Context, prefix string) error {
 	listed, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, prefix)
 	if err != nil {
@@ -77,6 +78,9 @@ func (c *Catalog) cancelIntents(ctx context.Context, prefix string) error {
 }
 
 func (c *Catalog) cancelIntent(ctx context.Context, source *record.Record) error {
+	if isAbortIntent(source.Key) {
+		return c.cancelAbortIntent(ctx, source)
+	}
 	var intent expiryIntent
 	if err := decodeMetadata(source, &intent); err != nil {
 		return err

@@ -15,6 +15,7 @@ const (
 	objectSpace    = string(record.ObjectKeySpace) // scope "/" key
 	tagSpace       = "t"                           // scope "/" key NUL write version
 	uploadSpace    = "u"                           // bucket "/" key NUL upload ID
+	uploadAgeSpace = "a"                           // as in uploadSpace
 	partSpace      = "m"                           // bucket "/" key NUL upload ID NUL part number
 	bucketSpace    = string(record.BucketKeySpace) // bucket
 	policySpace    = "p"                           // scope

@@ -88,7 +88,7 @@ func (c *Catalog) GetLifecycle(ctx context.Context, caller *Caller, bucket strin
 	return describeLifecycle(&result.value.Record, result.bucket)
 }
 
-// SetLifecycle replaces the bucket's lifecycle rules. After a nil result, earlier rules delete no further object.
+// SetLifecycle replaces the bucket's lifecycle rules. After a nil result, earlier rules delete no further object or upload.
 func (c *Catalog) SetLifecycle(ctx context.Context, caller *Caller, bucket string, rules []LifecycleRule) error {
 	var payload []byte
 	if len(rules) > 0 {

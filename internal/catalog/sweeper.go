@@ -15,13 +15,6 @@ import (
 
 const (
 	maxSweepInterval = 5 * time.Minute
-	// completedUploadLifetime is how long a retry of CompleteUpload succeeds.
-	completedUploadLifetime = time.Hour
-	// maxClockSpeedup bounds the effect of several wrong wall clocks: a record expires
-	// only after this node has watched it for its lifetime divided by this.
-	maxClockSpeedup = 7
-	// maxWatchDuration bounds that time, so that nodes which restart often expire records too.
-	maxWatchDuration = 30 * time.Minute
 	// maxTagBatches bounds the work of one sweep when many objects have tags.
 	maxTagBatches = 10
 )
@@ -30,7 +23,7 @@ const (
 // They need no coordination, because each deletes only versions that it has read.
 type sweeper struct {
 	*Catalog
-	// firstSeen has the monotonic time at which each upload record was first listed.
+	// firstSeen has the monotonic time at which each upload record was first listed, less its stored age.
 	firstSeen map[record.KeyVersion]time.Time
 	// tagStart and bucketStart are the keys at which the next sweep of each starts.
 	tagStart, bucketStart string
@@ -47,7 +40,7 @@ func (c *Catalog) RunSweeper(ctx context.Context) {
 		c.repeat(ctx, deferredExpiryInterval, "the expiry of deferred keys", (&deferredExpirer{Catalog: c}).retryKeys)
 	})
 	interval := max(min(c.options.UploadExpiry/16, c.options.LifecycleDay, maxSweepInterval), time.Millisecond)
-	c.repeat(ctx, interval, "the sweep of unreachable records", (&sweeper{Catalog: c}).sweepAll)
+	c.repeat(ctx, interval, "the sweep of unreachable records", (&sweeper{Catalog: c, firstSeen: map[record.KeyVersion]time.Time{}}).sweepAll)
 }
 
 // repeat runs step at each interval until ctx ends. It logs one failure in each maxSweepInterval, except
@@ -151,57 +144,6 @@ func (s *sweeper) sweepSettings(ctx context.Context, space string) error {
 		return err == nil && state.isObsolete(listed.Key[1:])
 	})
 	return err
-}
-
-func (s *sweeper) sweepUploads(ctx context.Context) error {
-	now, err := s.coordinator.ReadWallTime(ctx)
-	if err != nil {
-		return err
-	}
-	if err := s.refreshLifecycles(ctx); err != nil {
-		return err
-	}
-	firstSeen := map[record.KeyVersion]time.Time{}
-	_, err = s.sweepSpace(ctx, uploadSpace, "", math.MaxInt, getBucketKey, func(listed, bucket *record.Record) bool {
-		state, err := decodeBucket(bucket)
-		if err != nil {
-			return false
-		}
-		upload, err := decodeUpload(listed, state)
-		if err != nil {
-			return errors.Is(err, ErrNoSuchUpload)
-		}
-		seen, found := s.firstSeen[listed.KeyVersion()]
-		if !found {
-			seen = time.Now()
-		}
-		firstSeen[listed.KeyVersion()] = seen
-		rules := s.getLifecycles()[state.getScope(bucket.Key[1:])]
-		if expiration := rules.getUploadExpiration(&upload.Upload); upload.result == nil && !expiration.Date.IsZero() {
-			return expiration.isDue(now) && s.areRulesCurrent(ctx, rules)
-		}
-		return s.isExpired(upload, time.Since(seen), now)
-	})
-	if err == nil {
-		s.firstSeen = firstSeen
-	}
-	return err
-}
-
-// areRulesCurrent reports whether a quorum read shows that rules have not been replaced.
-func (s *sweeper) areRulesCurrent(ctx context.Context, rules *lifecycle) bool {
-	values, err := s.readRecords(ctx, rules.source.Key)
-	return err == nil && values[0].Version == rules.source.Version
-}
-
-// isExpired judges an upload without a rule, which this node has watched for the given time.
-// The wall clocks only account for the time before that, as after a restart.
-func (s *sweeper) isExpired(upload *uploadState, watched time.Duration, now time.Time) bool {
-	lifetime := s.options.UploadExpiry
-	if upload.result != nil {
-		lifetime = min(lifetime, completedUploadLifetime)
-	}
-	return watched >= lifetime || watched >= min(lifetime/maxClockSpeedup, maxWatchDuration) && now.Sub(upload.getChangeTime()) >= lifetime
 }
 
 func (s *sweeper) sweepParts(ctx context.Context) error {
