@@ -21,6 +21,9 @@ const minPartSize = 5 << 20
 // errCompletionReplaced is not ErrNoSuchUpload, which says that a completion had no effect: a read may have seen its object.
 var errCompletionReplaced = fmt.Errorf("%w: a concurrent request completed the upload with other parts", quorum.ErrNoQuorum)
 
+// errCompletionAborted is not ErrNoSuchUpload for the same reason.
+var errCompletionAborted = fmt.Errorf("%w: a concurrent request aborted the upload, and its object has been replaced", quorum.ErrNoQuorum)
+
 // CompleteUpload writes an object that references the blobs of the listed parts,
 // and then closes the upload. A retry with the same parts returns the same result
 // and writes no object, for completedUploadLifetime. The result has no Parts or
@@ -61,16 +64,46 @@ func (c *Catalog) CompleteUpload(ctx context.Context, caller *Caller, bucket, ke
 		if err := c.storeCompletion(ctx, write, condition, upload, object, blobs); err != nil {
 			return nil, err
 		}
-		if condition.wasWritten && !completion.matchesResult(upload) {
-			return nil, errCompletionReplaced
-		}
 	} else if err := c.confirmResult(ctx, uploadKey, write.bucket, upload); err != nil {
 		return nil, err
 	}
-	if !completion.matchesResult(upload) {
+	if upload.isDeleted {
+		if err := c.adoptStoredObject(ctx, getObjectKey(write.bucket.getScope(bucket), key), upload); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case completion.matchesResult(upload):
+		return upload.result, nil
+	case condition.wasWritten:
+		return nil, errCompletionReplaced
+	default:
 		return nil, fmt.Errorf("%w: it was completed with other parts, or has another size or checksum", ErrNoSuchUpload)
 	}
-	return upload.result, nil
+}
+
+// adoptStoredObject sets the result of an upload whose tombstone is final to its object under objectKey.
+// No completion can write after the barrier, so all that succeed have the same result.
+func (c *Catalog) adoptStoredObject(ctx context.Context, objectKey string, upload *uploadState) error {
+	current, err := c.coordinator.ReadWithBarrier(ctx, objectKey, nil)
+	if err != nil {
+		return err
+	}
+	if upload.result = findUploadedObject(current, upload.ID); upload.result == nil {
+		return errCompletionAborted
+	}
+	return upload.summarizeResult()
+}
+
+// summarizeResult replaces the Parts of u.result with their digest, and removes its Attributes.
+func (u *uploadState) summarizeResult() error {
+	parts, err := u.result.Parts.Decode()
+	if err != nil {
+		return err
+	}
+	u.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
+	u.result.Parts, u.result.Attributes = nil, Attributes{}
+	return nil
 }
 
 // storeCompletion writes object unless another request has ended the upload, and sets upload.result.
@@ -100,12 +133,9 @@ func (c *Catalog) storeCompletion(
 // without the object, and a retry would then report success.
 func (c *Catalog) closeUpload(ctx context.Context, uploadKey string, bucket bucketState, upload *uploadState) error {
 	ctx = context.WithoutCancel(ctx)
-	parts, err := upload.result.Parts.Decode()
-	if err != nil {
+	if err := upload.summarizeResult(); err != nil {
 		return err
 	}
-	upload.partNumbersDigest = digestPartNumbers(parts, func(part Part) int { return part.Number })
-	upload.result.Parts, upload.result.Attributes = nil, Attributes{}
 	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: record.Record{Key: uploadKey, Metadata: encodeMetadata(upload)}})
 	if err != nil {
 		return err
@@ -124,7 +154,7 @@ func (c *Catalog) confirmResult(ctx context.Context, uploadKey string, bucket bu
 
 // adoptResult replaces u with final, the result of endUpload, unless an abort has overlapped.
 func (u *uploadState) adoptResult(final *record.Record, bucket bucketState) error {
-	if !final.IsLive() {
+	if u.isDeleted = !final.IsLive(); u.isDeleted {
 		return nil
 	}
 	current, err := decodeUpload(final, bucket)

@@ -177,3 +177,35 @@ func TestFailedCompletionReopensNoAbortedUpload(t *testing.T) {
 		f.requireAbsent("scan")
 	})
 }
+
+func TestOverlappingAbortLetsAtMostOneCompletionSucceed(t *testing.T) {
+	for _, name := range []string{"both replaced", "first replaced"} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				upload := f.createUpload("scan", catalog.Checksum{})
+				parts := f.uploadParts(upload, []byte("first"), []byte("second")).Parts
+				holdClose := func(index int) (resume func() error) {
+					return f.holdCall(selectWrites("u"), func() error {
+						return getError(f.completeUpload(index, upload, catalog.Completion{Parts: parts[index : index+1], Size: -1}))
+					})
+				}
+				resumeFirst := holdClose(0)
+				require.NoError(t, f.putObject(2, "scan", tile))
+				resumeAbort := f.holdCall(selectWrites("u"), func() error { return f.abortUpload(2, upload) })
+				resumeSecond := holdClose(1)
+				if name == "both replaced" {
+					require.NoError(t, f.putObject(2, "scan", tile))
+				}
+				require.NoError(t, resumeAbort())
+				require.ErrorIs(t, resumeFirst(), quorum.ErrNoQuorum)
+				if name == "both replaced" {
+					require.ErrorIs(t, resumeSecond(), quorum.ErrNoQuorum)
+					f.requireBody("scan", tile)
+				} else {
+					require.NoError(t, resumeSecond())
+					f.requireBody("scan", []byte("second"))
+				}
+			})
+		})
+	}
+}

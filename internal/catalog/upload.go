@@ -34,6 +34,8 @@ type uploadState struct {
 	result *Object
 	// partNumbersDigest identifies the parts of result. It is empty if an earlier release has closed the upload.
 	partNumbersDigest string
+	// isDeleted means that the upload has ended with a tombstone instead of result. It is not coded.
+	isDeleted bool
 }
 
 func (u *uploadState) Code(c *wire.Codec) {
