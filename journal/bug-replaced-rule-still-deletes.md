@@ -18,8 +18,7 @@ They replace `TestRemovedRuleDeletesAtMost4000Objects`. `TestIntentOfAKilledProc
 **Cost.** A batch takes six round trips and three syncs instead of two and one, so six batches are in flight instead of two. A change of the rules takes one more listing, and during a
 pass reproposes up to 12,000 objects. If that fails, it gets 503 although the new rules apply. Expiry stalls below the last space limit, where a client can still delete a tile.
 
-**Limits.** Nodes of an earlier release neither store nor cancel intents. `AbortIncompleteMultipartUpload` still has the race: a sweep can abort
-an upload whose rule it has checked just before the change. That removes no completed object, and the upload's next request fails.
+**Limits.** Nodes of an earlier release neither store nor cancel intents. Uploads have [their own fix](bug-replaced-rule-aborts-upload.md).
 
 **Rejected.**
 
