@@ -19,7 +19,7 @@ every presigned URL shows: anyone could then displace the other refusals (see `b
 
 ## One large PUT got its 503 only 4.0 s after a majority was paused
 
-A model developer could not reproduce this single observation. On seven processes, four were stopped at a random time of a 40 MiB PUT, mostly near its commit. All 34 refusals
+A model developer could not reproduce this single observation. On seven processes, four were stopped at a random time of a 40 MiB PUT, mostly near its commit. All 32 refusals
 came after 0.93 to 1.55 s. The later ones include the 0.5 s for which the node holds the connection of a client that is still sending.
 From the code, a node notices the loss only after it has received the next chunk, so a slow client sees it later. The test cluster cannot show the bound:
 its paused nodes are never declared down, so an upload there waits for the 10 s of a chunk.

@@ -122,3 +122,16 @@ func TestExpiryFreesSpaceOnFullDisks(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeOfTheRulesSendsNoBodies(t *testing.T) {
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putObject(0, "key", tile))
+		tombstones := f.holdExpiry(1)
+		bodies := f.Drop(selectWrites("o").From(0).And(func(message *testcluster.Message) bool { return len(getFirstItem(message).Body) > 0 }))
+		f.setRules()
+		bodies.Disable()
+		tombstones.Release()
+		time.Sleep(10 * time.Second)
+		f.requireBody("key", tile)
+	})
+}

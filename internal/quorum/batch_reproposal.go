@@ -136,10 +136,7 @@ func (b *batchReproposal) commitItems() {
 	c.counters.reproposals.Add(uint64(len(b.items)))
 	request := &replica.ApplyRequest{Origin: b.origin, Background: true, WriteBack: true, Items: b.items}
 	request.EncodeOnce()
-	results := c.applyToMajority(c.lifetime, request, transferTimeout,
-		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			return target.Apply(ctx, request)
-		})
+	results := c.applyWithoutContent(request)
 	for position, index := range b.itemIndexes {
 		if results[position] == nil {
 			b.values[index].setCommitted(&b.items[position], false)
@@ -147,6 +144,14 @@ func (b *batchReproposal) commitItems() {
 			b.deniedCount++
 		}
 	}
+}
+
+// applyWithoutContent applies reproposals, which only the members that hold their content can store.
+func (c *Coordinator) applyWithoutContent(request *replica.ApplyRequest) []error {
+	return c.applyToMajority(c.lifetime, request, transferTimeout,
+		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
+			return target.Apply(ctx, request)
+		})
 }
 
 // stampPrepares returns count prepares with new versions.

@@ -97,7 +97,7 @@ func (o *operation) advance(ctx context.Context, current *Value) (isFinished boo
 		err = o.commitBase(ctx, current, current.Record)
 	case register.Repropose:
 		o.coordinator.counters.reproposals.Add(1)
-		err = o.commitBase(ctx, current, current.Repropose(o.Proposal.Version))
+		err = o.reproposeBase(ctx, current)
 	}
 	switch {
 	case err != nil:
@@ -147,6 +147,21 @@ func (o *operation) send(ctx context.Context, base *Value) error {
 	item := o.own
 	item.Record = o.BeginSend(item.Record, &base.Record)
 	return o.coordinator.replicateCombined(ctx, newApplyRequest(o.origin, o.guard, item))[0]
+}
+
+// reproposeBase commits base at the prepared version. A barrier, whose caller needs no body, first tries without sending it.
+func (o *operation) reproposeBase(ctx context.Context, base *Value) error {
+	c, reproposal := o.coordinator, base.Repropose(o.Proposal.Version)
+	if !o.MinVersion.IsZero() && base.BodySize() > 0 && c.canReproposeInBatch(base) {
+		request := &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{{Entry: replica.Entry{Record: reproposal}}}}
+		if err := c.applyWithoutContent(request)[0]; err == nil {
+			base.setCommitted(&request.Items[0], false)
+			return nil
+		} else if errors.Is(err, errDenied) {
+			return err
+		}
+	}
+	return o.commitBase(ctx, base, reproposal)
 }
 
 // commitBase commits the content of base as committed, and updates base to that.
