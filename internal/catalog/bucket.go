@@ -183,6 +183,9 @@ func (c *Catalog) DeleteBucket(ctx context.Context, caller *Caller, bucket strin
 			return nil // A concurrent DeleteBucket has finished first.
 		case err != nil:
 			return err
+		case caller.MayHaveTimedOutBefore != nil && caller.MayHaveTimedOutBefore(caller.StartTime):
+			// No single record dates a later CreateBucket, setting or upload.
+			return quorum.ErrAbandoned
 		}
 		generation = result.bucket.generation
 		return c.advanceDeletion(ctx, caller, bucket, result)

@@ -86,3 +86,28 @@ func TestSlowRequestsSucceedInAnUnchangedBucket(t *testing.T) {
 		require.NoError(t, f.getCatalog(0).DeleteBucket(f.ctx, caller, bucket), "the request's own mark is no later write")
 	})
 }
+
+func TestSlowWriteThroughANodeWithAFastClockReplacesAnEarlierWrite(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.Nodes[0].SetClockOffset(30 * time.Second)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.putObject(0, "key", tile))
+		time.Sleep(3 * time.Second)
+		caller := newProxiedRoot()
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, f.putObjectAs(caller, "key"))
+	})
+}
+
+func TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		c, caller, waitStart := f.getCatalog(0), newRoot(), time.Now()
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, c.CreateBucket(f.ctx, newRoot(), bucket))
+		caller.StartTime = time.Now()
+		caller.MayHaveTimedOutBefore = func(moment time.Time) bool { return moment.Sub(waitStart) >= clientTimeout }
+		require.ErrorIs(t, c.DeleteBucket(f.ctx, caller, bucket), quorum.ErrAbandoned)
+		require.NoError(t, c.HeadBucket(f.ctx, newRoot(), bucket))
+		require.NoError(t, c.DeleteBucket(f.ctx, newProxiedRoot(), bucket), "a retry")
+	})
+}

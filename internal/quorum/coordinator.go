@@ -196,6 +196,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.writer = record.NewWriter(binary.BigEndian.Uint64(writer[:]), view.Self)
 
 	interval := cmp.Or(options.HeartbeatInterval, 200*time.Millisecond)
+	c.health.gaps.minGapDuration = 2 * interval
 	for member := range c.getPeers().All() {
 		c.workers.Go(func() { c.repeat(interval, func() { c.sendHeartbeat(member) }) })
 	}

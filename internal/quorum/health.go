@@ -38,6 +38,7 @@ type health struct {
 	behindUntil [record.MaxMembers]atomic.Pointer[time.Time]
 	round       estimate
 	clocks      peerClocks
+	gaps        heartbeatGaps
 }
 
 // getHedgeDelay returns how long a query waits before it asks every member. It
@@ -143,6 +144,7 @@ func (c *Coordinator) sendHeartbeat(member int) {
 	if err == nil {
 		c.health.clocks.observe(member, reply.WallTime-c.now().UnixMicro(), jumpCount)
 		c.health.observeReply(member, started, 2)
+		c.health.gaps.recordReply(member)
 		c.content.decayLinkTime(member)
 		c.cluster.Local.ObserveIncarnations(&reply.Incarnations)
 		c.cluster.Local.ObserveClock(reply.Clock)

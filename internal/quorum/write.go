@@ -69,11 +69,16 @@ func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time)
 	}
 	p.lastWrite.merge(lastWrite{winnerTime: dependency.Time})
 	// Versions follow the fastest clock, but only while its member is reachable. If that is this one, those of its absence
-	// date correctly only by the clocks of the majority.
-	for _, wallTime := range []time.Time{p.coordinator.now(), time.UnixMicro(p.lowerWallTime).Add(time.Since(p.started))} {
-		if mayHaveTimedOutBefore(p.getLastWriteTime(requestStart, wallTime)) {
-			p.IsAbandoned = func() bool { return true }
-		}
+	// date correctly only by the clocks of the majority. Those date all other versions too late, so the absence bounds the result.
+	c := p.coordinator
+	isOvertaken := mayHaveTimedOutBefore(p.getLastWriteTime(requestStart, c.now()))
+	majorityEstimate := p.getLastWriteTime(requestStart, time.UnixMicro(p.lowerWallTime).Add(time.Since(p.started)))
+	if !isOvertaken && mayHaveTimedOutBefore(majorityEstimate) {
+		contactStart := c.health.gaps.getContactStart(c.getPeers(), c.configuration.GetMajoritySize())
+		isOvertaken = contactStart.After(majorityEstimate) || mayHaveTimedOutBefore(contactStart)
+	}
+	if isOvertaken {
+		p.IsAbandoned = func() bool { return true }
 	}
 }
 

@@ -201,9 +201,43 @@ func TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy(t *testing.T) {
 	requireOverwriteAfterPause(t, 0)
 }
 
-func TestOverwriteSucceedsAfterAPauseOfABusyProxy(t *testing.T) {
+func TestBusyProxyNoticesAnEmptyAcceptQueueAfterAPause(t *testing.T) {
 	t.Parallel()
 	requireOverwriteAfterPause(t, busyClientCount)
+}
+
+func TestOverwriteSucceedsAfterAPauseOfABusyProxy(t *testing.T) {
+	t.Parallel()
+	proxy, bucket := startLoadedProxy(t, busyClientCount, endlessPauseWindow...)
+	pauseProxy(t, proxy)
+	time.Sleep(time.Second)
+	require.NoError(t, bucket.Put(t.Context(), "tile", nil))
+	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+	time.Sleep(time.Second)
+	connection, request := preparePut(t, proxy, "tile", 9)
+	sendText(t, connection, request)
+	status := readStatus(t, connection)
+	xfail.AllowFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
+}
+
+func TestProxyForgetsAPauseThatEndsInTheFuture(t *testing.T) {
+	t.Parallel()
+	hasDelayHeader := make(chan bool, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			hasDelayHeader <- request.Header.Get("X-Proxy-Delayed") != ""
+		}
+	}))
+	t.Cleanup(server.Close)
+	// This is the state that a pause and a backward step of the clock leave.
+	proxy := startProxy(harness.NewCluster(t, harness.Options{Size: 1}),
+		&harness.Node{Config: &config.Config{S3: config.S3{Listen: server.Listener.Addr().String()}}},
+		"    tune.bufsize", fmt.Sprintf("    set-var proc.last_resume int(%d)\n    tune.bufsize", time.Now().Add(time.Hour).UnixMilli()))
+	harness.WaitUntil(t, "a write has no X-Proxy-Delayed", func() bool {
+		connection, request := preparePut(t, proxy, "tile", 9)
+		sendText(t, connection, request)
+		return readStatus(t, connection) == http.StatusOK && !<-hasDelayHeader
+	})
 }
 
 func TestWriteThatWaitedInAPausedProxyRevivesNoPurgedKey(t *testing.T) {

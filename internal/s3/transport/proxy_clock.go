@@ -17,10 +17,18 @@ const (
 	clockHeader = "x-proxy-clock"
 	// healthCheckPrefix begins the target of every health check.
 	healthCheckPrefix = "/-/"
-	// clockSampleCount health checks take 4 s. A step of either clock is mistaken for a delay for at most that long.
+	// clockSampleCount health checks take 4 s. A step of either clock below minClockStep is mistaken for a delay for that long.
 	clockSampleCount = 32
+	// minClockStep is the smallest increase of the lag that counts as a step of a clock, once stepSampleCount checks in a row
+	// agree on it within maxStepLagSpread. The checks that a pause has delayed differ by their interval instead.
+	minClockStep     = time.Second
+	stepSampleCount  = 3
+	maxStepLagSpread = 50 * time.Millisecond
+	// maxStepWaitDuration exceeds the time that stepSampleCount checks take, and stepPollInterval divides it.
+	maxStepWaitDuration = time.Second
+	stepPollInterval    = 25 * time.Millisecond
 	// maxProxyCount bounds the number of proxy processes whose clocks a node tracks.
-	maxProxyCount = 1024
+	maxProxyCount = 8192
 	// minCheckGapDuration is the shortest time between two health checks that counts as a pause of their proxy.
 	minCheckGapDuration = 500 * time.Millisecond
 )
@@ -60,7 +68,32 @@ func (p *proxyClocks) recordCheck(value string, arrivalTime time.Time) {
 	}
 	clock.lastCheckTime = arrivalTime
 	clock.lags = append(clock.lags[max(len(clock.lags)-clockSampleCount+1, 0):], arrivalTime.Sub(time.UnixMilli(sendTime)))
+	if len(clock.lags) > stepSampleCount {
+		latestLags := clock.lags[len(clock.lags)-stepSampleCount:]
+		if lag := slices.Min(latestLags); lag-slices.Min(clock.lags) >= minClockStep && slices.Max(latestLags)-lag <= maxStepLagSpread {
+			clock.lags = latestLags
+		}
+	}
 	p.clocks[id] = clock
+}
+
+// waitForClockStep lets further checks arrive while a write of the proxy id seems to have been in transit for minClockStep,
+// although no recent gap in the checks explains that. The cause may be a step of a clock, or a new proxy with a slow one.
+func (p *proxyClocks) waitForClockStep(id uint64, sendTime int64, arrivalTime time.Time) {
+	seemsDelayed := func() bool { return arrivalTime.Sub(p.convertTime(id, sendTime)) >= minClockStep }
+	if !seemsDelayed() || p.hasClock(id) && p.wasPausedSince(id, time.Now().Add(-backlogDuration)) {
+		return
+	}
+	for start := time.Now(); time.Since(start) < maxStepWaitDuration && seemsDelayed(); {
+		time.Sleep(stepPollInterval)
+	}
+}
+
+func (p *proxyClocks) hasClock(id uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, isKnown := p.clocks[id]
+	return isKnown
 }
 
 func (p *proxyClocks) evictOldestClock() {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,4 +96,40 @@ func TestNumberOfProxyClocksIsBounded(t *testing.T) {
 	}
 	require.Len(t, clocks.clocks, maxProxyCount)
 	require.NotContains(t, clocks.clocks, uint64(0))
+}
+
+func TestWriteWaitsForTheChecksThatShowASlowProxyClock(t *testing.T) {
+	for _, priorCheckDuration := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			proxy := mockProxy{server: new(Server)}
+			proxy.sendChecks(priorCheckDuration)
+			proxy.offset = -time.Minute
+			var checks sync.WaitGroup
+			defer checks.Wait()
+			checks.Go(func() { proxy.sendChecks(time.Second) })
+			start := time.Now()
+			require.False(t, proxy.beginWrite(proxy.getClockHeader()).MayHaveTimedOutBefore(start), "after checks for %v", priorCheckDuration)
+			require.Less(t, time.Since(start), minClientTimeout)
+		})
+	}
+}
+
+func TestHeldWriteIsNotTakenForAClockStep(t *testing.T) {
+	runWithClockOffsets(t, func(t *testing.T, proxy mockProxy) {
+		sendTime, clockValue := time.Now(), proxy.getClockHeader()
+		proxy.sendChecks(time.Minute)
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		checks.Go(func() { proxy.sendChecks(2 * time.Second) })
+		require.True(t, proxy.beginWrite(clockValue).MayHaveTimedOutBefore(sendTime.Add(time.Second)))
+	})
+}
+
+func TestClocksOfAProxyOnEachWorkstationAreTracked(t *testing.T) {
+	const workstationCount = 1500
+	var clocks proxyClocks
+	for id := range 2 * workstationCount { // A reload overlaps two processes.
+		clocks.recordCheck(fmt.Sprint(id, 0), time.Now())
+	}
+	require.Len(t, clocks.clocks, 2*workstationCount)
 }

@@ -68,6 +68,7 @@ func (c *call) trackTransitDelay(pauseStart int64) {
 		return
 	}
 	clocks, arrivalTime := &c.server.proxyClocks, time.UnixMilli(arrivalMilliseconds)
+	clocks.waitForClockStep(d.proxyID, sendTime, arrivalTime)
 	if arrivalTime.Sub(clocks.convertTime(d.proxyID, sendTime)) >= minPauseDuration {
 		d.proxyPauseStart = clocks.convertTime(d.proxyID, min(sendTime, pauseStart))
 		d.proxyPauseEnd = c.startTime.Add(proxyCloseWaitDuration)
