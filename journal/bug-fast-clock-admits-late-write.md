@@ -11,3 +11,4 @@ It counts that median from the start of the query, so slow replies cause no refu
 **Test.** `TestLateWriteThroughANodeWithAFastClockRevivesNoObject` in `internal/catalog`.
 
 **Cost.** On a node whose clock is ahead, a proxied write that has waited also gets 503 if its key was written within that lead before it.
+A [later fix](bug-skew-refuses-slow-copy.md) limits that to writes that waited while the node was absent.

@@ -15,9 +15,13 @@ succession, and a tick counts only if every accepted connection has run its rule
 
 **Alternatives.** A fixed time after the pause would have left the end of a long accept queue unprotected.
 
-**Test.** `TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy` and `TestOverwriteSucceedsAfterAPauseOfABusyProxy` in `test/knownbugs`. Both extend
+**Test.** `TestOverwriteOnANewConnectionSucceedsAfterAPauseOfTheProxy` and `TestBusyProxyNoticesAnEmptyAcceptQueueAfterAPause` in `test/knownbugs`. Both extend
 the 5 s to an hour, so that they cannot pass through its expiry. The other tests have the shipped threads and pause detection. With a mock node,
 3,000 open connections and 3,000 in the accept queue, each of 120,000 writes was marked.
 
 **Cost.** A stick-table update for each connection. The refusals last for the whole 5 s while a TLS handshake stays unfinished, or the accept queue is never empty.
 With 3 clients that opened connections as fast as they could, none of 20 overwrites 700 ms after the pause was marked, and with 32 clients two were; before, all were.
+
+**Still open.** An independent model tester got 503 for 6 of 8 overwrites beside 24 connecting clients, and for 4 of 4 beside one connection that sent no ClientHello.
+The second trigger came with the count of connections. Without that count, a connection that was accepted before the pause could lose its mark, which is worse.
+`TestOverwriteSucceedsAfterAPauseOfABusyProxy` sends one PUT after 1 s, and may fail.
