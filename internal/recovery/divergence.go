@@ -24,7 +24,11 @@ func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {
 		// The members that a vouch left out may know later incarnations in the same history, and a discarded disk leaves its forks behind.
 		isConclusive := fork.Mark != replica.DiscardedDiskMark && fork.Absent == 0 &&
 			!known.Forks.IsAbandoned(member, record.Epoch{Incarnation: fork.Incarnation})
-		hasDiverged := fork.Checkpoint.Less(status.Checkpoint) && status.Forks.IsMissing(member, fork.Incarnation)
+		// An emptied disk that recovers from members at an earlier release loses its forks within one history.
+		isForgotten := slices.ContainsFunc(status.Forks.Get(member), func(later replica.Fork) bool {
+			return isRepeatedUpgradeFork(later) && later.Incarnation > fork.Incarnation
+		})
+		hasDiverged := fork.Checkpoint.Less(status.Checkpoint) && status.Forks.IsMissing(member, fork.Incarnation) && !isForgotten
 		return isConclusive && hasDiverged && (isAhead || !isAbandoned && status.Checkpoint.Incarnation >= fork.Incarnation)
 	})
 }

@@ -110,16 +110,24 @@ func (s *State) getLastVote() record.Epoch {
 // isFromUndoneUpgrade reports whether the disk of member self has a fork of which that member was unaware at a later upgrade in other.
 func (s *State) isFromUndoneUpgrade(self int, other *replica.Gossip) bool {
 	return len(s.Gossip.Forks.Get(self)) > 0 && slices.ContainsFunc(other.Forks.Get(self), func(fork replica.Fork) bool {
-		return fork == newRepeatedUpgradeFork(fork.Incarnation) && s.getLastVote().Incarnation < fork.Incarnation &&
+		lastVote := s.getLastVote().Incarnation
+		return isRepeatedUpgradeFork(fork) && lastVote < fork.Incarnation && lastVote != fork.DiskEpoch.Incarnation &&
 			!s.Gossip.Forks.Contains(self, fork.Incarnation)
 	})
 }
 
 // newRepeatedUpgradeFork returns a fork that skips no state. It records that its member knew no earlier fork of its own,
 // although its checkpoint was no counter. An earlier release continues a clock incarnation that it finds in a backup.
-func newRepeatedUpgradeFork(incarnation uint64) replica.Fork {
-	epoch := record.Epoch{Incarnation: incarnation}
-	return replica.Fork{Checkpoint: epoch, DiskEpoch: epoch, Incarnation: incarnation, Mark: replica.UpgradeMark}
+// Such a release also returns no fork to an emptied disk, so the disks that voted under validIncarnation stay valid.
+func newRepeatedUpgradeFork(incarnation, validIncarnation uint64) replica.Fork {
+	return replica.Fork{
+		Checkpoint: record.Epoch{Incarnation: incarnation}, DiskEpoch: record.Epoch{Incarnation: validIncarnation},
+		Incarnation: incarnation, Mark: replica.UpgradeMark,
+	}
+}
+
+func isRepeatedUpgradeFork(fork replica.Fork) bool {
+	return fork.Mark == replica.UpgradeMark && fork.Checkpoint.Incarnation == fork.Incarnation
 }
 
 // NeedsUpgradeFork reports whether member self, which has status, has yet to complete a recovery that separates
@@ -199,7 +207,11 @@ func (a *Attempt) planRepeatedUpgradeFork(v *View) replica.Fork {
 	if len(local.Forks.Get(v.Self)) > 0 || IsCounterIncarnation(local.Checkpoints[v.Self].Incarnation) {
 		return replica.Fork{}
 	}
-	return newRepeatedUpgradeFork(a.Incarnation - 1) // Incarnation belongs to the result of planFork.
+	validIncarnation := local.Checkpoints[v.Self].Incarnation
+	if local.DataLoss.DetectedAt/1000 > validIncarnation {
+		validIncarnation = 0 // The cluster may have been restored since the last vote of Self.
+	}
+	return newRepeatedUpgradeFork(a.Incarnation-1, validIncarnation) // Incarnation belongs to the result of planFork.
 }
 
 // planFork returns the fork that completion makes, or the zero Fork if the cluster has kept

@@ -33,3 +33,19 @@ func TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock(t *testing.T) {
 	require.True(t, state.isAbandoned(0))
 	require.LessOrEqual(t, state.Gossip.Checkpoints[0].Incarnation, uint64(restoreMilliseconds))
 }
+
+// The emptied member 0 last voted under lastIncarnation. It has not voted since a loss that was detected after that.
+func TestRepeatedUpgradeDiscardsTheLastIncarnationOnlyAfterALoss(t *testing.T) {
+	const lastIncarnation = 1_800_000_000_000
+	for lossMilliseconds, isDiscarded := range map[uint64]bool{0: false, lastIncarnation - 1000: false, lastIncarnation + 1000: true} {
+		backup := State{Incarnation: lastIncarnation, Checkpoint: record.Epoch{Incarnation: lastIncarnation, Counter: 9}}
+		backup.Gossip.Forks.Add(0, replica.Fork{Incarnation: lastIncarnation, Mark: replica.UpgradeMark})
+		v := newView("RVV")
+		v.States[0].Status.Checkpoints[0] = backup.Checkpoint
+		v.States[0].Status.DataLoss.DetectedAt = lossMilliseconds * 1000
+		attempt := Attempt{Incarnation: lastIncarnation + 5000}
+		var current replica.Gossip
+		current.Forks.Add(0, attempt.planRepeatedUpgradeFork(v))
+		require.Equal(t, isDiscarded, backup.isDiscardedBy(0, &current), "loss at %d ms", lossMilliseconds)
+	}
+}

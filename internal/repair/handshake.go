@@ -14,7 +14,7 @@ import (
 
 // discardedDiskRemedy asks for a reboot, because the checkpoints in that host's witness would make the current disks look old.
 const discardedDiskRemedy = "erase the disk that was restored from a backup of the discarded history, and reboot its host " +
-	"(`plenum export` saves its objects first)"
+	"(it can be either one, so first follow \"Disks from different histories\" in docs/operations.md)"
 
 // HandshakeCheck implements peer.StatusCheck. A machine that was restored with its memory
 // has a matching witness and so votes, but all of its connections are new.
@@ -25,7 +25,8 @@ type HandshakeCheck struct {
 
 	mutex sync.Mutex
 	// diverged has the members whose last handshake satisfied recovery.HasDivergedAhead.
-	diverged cluster.Set
+	// undiverged has the others that have ever voted with their disks.
+	diverged, undiverged cluster.Set
 }
 
 // GetStatus returns this member's status.
@@ -55,14 +56,22 @@ func (h *HandshakeCheck) CheckStatus(member int, status, known *replica.StatusRe
 
 // isOutvoted reports whether member is from another history that must not overrule this member's, whatever the clocks said.
 // That history is accepted if it has a voter, or so many members that no majority is left for this one.
+// An empty disk has only copied its history from a peer, so it also accepts the one that more disks have.
 func (h *HandshakeCheck) isOutvoted(member int, status, known *replica.StatusReply) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.diverged.Remove(member)
+	h.undiverged.Remove(member)
 	if !recovery.HasDivergedAhead(member, status, known) {
-		h.diverged.Remove(member)
+		if status.Checkpoint != (record.Epoch{}) {
+			h.undiverged.Add(member)
+		}
 		return false
 	}
 	h.diverged.Add(member)
+	if known.Checkpoint == (record.Epoch{}) && h.diverged.Count() > h.undiverged.Count() {
+		return false
+	}
 	return !status.Voting && !h.Cluster.GetConfiguration().IsCover(h.diverged)
 }
 

@@ -188,3 +188,77 @@ func TestHistoryThatAnEarlierReleaseDiscardedReturnsBeforeItsNodeIsUpgraded(t *t
 		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, absent, value) })
 	})
 }
+
+// After a power loss, A is restored from the discarded history, and B and C are empty. They start before the current disks.
+func TestEmptyDisksAcceptTheCurrentHistoryAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		second := s.restoreClusterWithClockOffset(0, s.rebootAll, nodeA)
+		time.Sleep(checkpointTime)
+		for _, node := range s.Nodes {
+			node.LosePower()
+		}
+		s.Nodes[nodeA].RestoreDisk(second[nodeA])
+		s.Nodes[nodeB].WipeDisk()
+		s.Nodes[nodeC].WipeDisk()
+		s.enforceHandshakes()
+		for _, node := range s.Nodes {
+			node.Start()
+			node.StartRepair()
+			time.Sleep(checkpointTime)
+		}
+		require.True(s.t, s.followAdvice())
+		s.requireFinalValue("o/new", "new")
+		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
+	})
+}
+
+// After a restore with slow clocks, the emptied E has connected to the current disks, and is still copying when A returns from the discarded history.
+func TestEmptyDiskBesideCurrentDisksRefusesADiscardedHistory(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		second := s.restoreClusterWithClockOffset(-24*time.Hour, s.rebootAll, nodeA)
+		s.enforceHandshakes()
+		s.Drop(testcluster.Requests("ListDamage").From(nodeE))
+		s.Nodes[nodeE].WipeDisk()
+		s.Nodes[nodeE].Start()
+		s.StartRepair()
+		time.Sleep(checkpointTime)
+		s.rebootFromCopies(second)
+		time.Sleep(settleTime)
+		require.False(s.t, s.Nodes[nodeE].IsVoting())
+		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
+	})
+}
+
+// Only A and B hold key. After the upgrade, A is restored from a valid backup of the earlier release, and the disk of B is lost.
+func TestVouchKeepsTheLastCopyOnABackupThatCountsAsDiscarded(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		s.StopRepair()
+		s.writeOnly(nodeA, key, "acknowledged", nodeA, nodeB)
+		backup := s.Nodes[nodeA].CopyDisk()
+		s.Nodes[nodeC].Kill()
+		s.upgradeNodes(s.Nodes[:nodeC]...)
+		s.write(nodeA, "o/other", "other")
+		time.Sleep(checkpointTime)
+		s.StopRepair()
+		// C learns of the upgrade, but copies nothing.
+		s.Nodes[nodeC].SetClockOffset(0)
+		s.Nodes[nodeC].Start()
+		_, err := s.Nodes[nodeC].GetStore().MergeGossip(s.t.Context(), s.Nodes[nodeA].GetStatus().GetGossip())
+		require.NoError(s.t, err)
+
+		s.Nodes[nodeB].WipeDisk()
+		s.Nodes[nodeB].Start()
+		s.rebootFromCopies([]testcluster.Disk{backup})
+		time.Sleep(settleTime)
+		require.Contains(s.t, s.Nodes[nodeA].GetRepairer().GetReport().Blocker, "last copies")
+		require.Positive(s.t, s.getLocalEntry(nodeA, key).Size, "the last copy was dropped without a vouch")
+		require.True(s.t, s.followAdvice())
+		s.requireDataLossReport(true)
+		entry := s.getLocalEntry(nodeA, key)
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, entry.IsLive()) })
+	})
+}

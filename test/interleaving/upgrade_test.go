@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 // vouchForUpgradedCopies upgrades A and B, and vouches for their copies from before key was deleted and purged.
@@ -169,10 +170,10 @@ func TestWaitingUpgradeKeepsNoWitnessForAnOldDisk(t *testing.T) {
 }
 
 // The backup of C knows the clock incarnation of A, so the earlier release gives A one that looks like a clock value.
-// The second upgrade rolls, or follows a reboot of all hosts.
+// The second upgrade rolls, follows a reboot of all hosts, or gives A an empty disk.
 func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 	t.Parallel()
-	for _, isRolling := range []bool{true, false} {
+	for _, mode := range []string{"rolling", "reboot", "empty disk"} {
 		runScript(t, 3, func(s *script) {
 			s.formClusterWithCounters()
 			s.write(nodeA, key, "restored")
@@ -191,12 +192,18 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 			s.StartRepair()
 			s.WaitUntilVoting()
 			time.Sleep(settleTime)
-			if isRolling {
+			switch mode {
+			case "rolling":
 				s.upgradeNodes(s.Nodes...)
-			} else {
+			case "reboot":
 				s.rebootAll()
 				beginUpgrades(s.Nodes...)
 				s.WaitUntilVoting()
+			case "empty disk":
+				s.Nodes[nodeA].Kill()
+				s.Nodes[nodeA].SetClockOffset(0)
+				s.replaceDisk(nodeA)
+				s.upgradeNodes(s.Nodes[nodeB:]...)
 			}
 			time.Sleep(checkpointTime)
 
@@ -207,4 +214,84 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 			s.requireFinalValue(key, "restored")
 		})
 	}
+}
+
+// replaceDisk gives member an empty disk, and waits until it votes.
+func (s *script) replaceDisk(member int) {
+	s.Nodes[member].WipeDisk()
+	s.Nodes[member].Start()
+	s.Nodes[member].StartRepair()
+	s.WaitUntil("the emptied node votes", s.Nodes[member].IsVoting)
+	time.Sleep(checkpointTime)
+}
+
+// Only the dead B has the upgrade fork of A, which recovers from members at the earlier release. After a power loss, A starts last.
+func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		s.formClusterWithCounters()
+		s.upgradeNodes(s.Nodes[:nodeC]...)
+		s.write(nodeA, key, "kept")
+		time.Sleep(checkpointTime)
+		s.Nodes[nodeB].Kill()
+		s.replaceDisk(nodeA)
+		s.upgradeNodes(s.Nodes[nodeC:]...)
+		time.Sleep(checkpointTime)
+
+		for _, node := range s.Nodes {
+			node.LosePower()
+		}
+		s.enforceHandshakes()
+		for _, node := range s.Nodes[nodeB:] {
+			node.Start()
+			node.StartRepair()
+		}
+		time.Sleep(checkpointTime)
+		s.Nodes[nodeA].Start()
+		s.StartRepair()
+		require.False(s.t, s.followAdvice())
+		s.requireFinalValue(key, "kept")
+	})
+}
+
+// backUpBeforeDiskReplacement upgrades A, and returns its disk. It calls afterBackup, replaces that disk, upgrades the others and overwrites key.
+func (s *script) backUpBeforeDiskReplacement(afterBackup func()) testcluster.Disk {
+	s.formClusterWithCounters()
+	time.Sleep(settleTime)
+	s.upgradeNodes(s.Nodes[nodeA])
+	s.write(nodeA, key, "old")
+	time.Sleep(checkpointTime)
+	backup := s.Nodes[nodeA].CopyDisk()
+	afterBackup()
+	s.replaceDisk(nodeA)
+	s.upgradeNodes(s.Nodes[nodeB:]...)
+	s.write(nodeA, key, "new")
+	time.Sleep(checkpointTime)
+	return backup
+}
+
+func TestDiskReplacedDuringUpgradeKeepsItsBackupValid(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		backup := s.backUpBeforeDiskReplacement(func() {})
+		s.enforceHandshakes()
+		s.rebootFromCopies([]testcluster.Disk{backup})
+		require.False(s.t, s.followAdvice())
+		s.requireFinalValue(key, "new")
+	})
+}
+
+// The peers know a later incarnation of A and none of its forks, as they do after an upgrade that was undone.
+func TestRebootAndDiskReplacementDuringUpgradeKeepTheBackupValid(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		backup := s.backUpBeforeDiskReplacement(func() {
+			s.rebootFromCopies(s.copyDisks([]int{nodeA}))
+			s.WaitUntilVoting()
+		})
+		s.rebootFromCopies([]testcluster.Disk{backup})
+		hasVouched := s.followAdvice()
+		s.requireFinalValue(key, "new")
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, hasVouched) })
+	})
 }
