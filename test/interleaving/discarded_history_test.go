@@ -262,3 +262,35 @@ func TestVouchKeepsTheLastCopyOnABackupThatCountsAsDiscarded(t *testing.T) {
 		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, entry.IsLive()) })
 	})
 }
+
+// A and B are restored from the discarded history, and C reboots. The operator follows "Disks from different histories".
+func TestErasingARestoredMajorityEndsTheRefusal(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		second := s.restoreClusterWithClockOffset(0, s.rebootAll, nodeA, nodeB)
+		time.Sleep(checkpointTime)
+		for member, disk := range second {
+			s.Nodes[member].RestoreDisk(disk)
+		}
+		s.rebootAll()
+		s.enforceHandshakes()
+		s.StartRepair()
+		time.Sleep(settleTime)
+		for _, node := range s.Nodes {
+			require.False(s.t, node.IsVoting(), "node %d", node.Member)
+		}
+
+		for member := range second {
+			s.Nodes[member].WipeDisk()
+			s.Nodes[member].LosePower()
+		}
+		for member := range second {
+			s.Nodes[member].Start()
+		}
+		s.StartRepair()
+		require.False(s.t, s.followAdvice())
+		s.requireDataLossReport(true)
+		s.requireFinalValue("o/new", "new")
+		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
+	})
+}

@@ -329,7 +329,7 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 				beginUpgrades(batch...)
 				// No majority votes until the first two nodes of a simultaneous upgrade have recorded their incarnations.
 				if err := <-s.startWrite(nodeB, "o/new", "new"); err != nil && batchSize > 1 {
-					require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+					require.ErrorIs(s.t, err, quorum.ErrNoQuorum) // See TestSimultaneousUpgradeFailsNoWrite.
 				} else {
 					require.NoError(s.t, err)
 				}

@@ -117,6 +117,32 @@ func TestMarkAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
 	})
 }
 
+// A is restored from a backup whose mark is a day ahead, just after the upgrade. The cluster then returns to that backup.
+func TestRestoreSoonAfterUpgradeRevivesNoHistory(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeMark(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
+		s.write(nodeA, key, "restored")
+		time.Sleep(checkpointTime)
+		first := s.copyDisks([]int{nodeA})
+		s.upgradeNodes(s.Nodes...)
+		s.write(nodeA, "o/other", "other")
+		time.Sleep(checkpointTime)
+		s.rebootFromCopies(first)
+		s.followAdvice()
+		s.write(nodeA, key, "discarded")
+		time.Sleep(checkpointTime)
+		second := s.copyDisks([]int{nodeA})
+		s.returnClusterTo(first)
+		time.Sleep(checkpointTime)
+
+		s.rebootFromCopies(second)
+		s.followAdvice()
+		s.requireFinalValue(key, "restored")
+	})
+}
+
 // A is restarted while it waits for a majority to record its incarnation. C is dead.
 func TestSecondRestartDuringUpgradeNeedsOnlyAMajority(t *testing.T) {
 	t.Parallel()
@@ -293,5 +319,45 @@ func TestRebootAndDiskReplacementDuringUpgradeKeepTheBackupValid(t *testing.T) {
 		hasVouched := s.followAdvice()
 		s.requireFinalValue(key, "new")
 		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, hasVouched) })
+	})
+}
+
+// All members have kept their witnesses. The write arrives before the peers have recorded the new incarnations.
+func TestSimultaneousUpgradeFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		gossip := s.Hold(testcluster.Requests("MergeGossip"))
+		beginUpgrades(s.Nodes...)
+		time.Sleep(startDelay)
+		result := s.startWrite(nodeB, key, "first")
+		gossip.Release()
+		err := <-result
+		s.WaitUntilVoting()
+		s.write(nodeB, key, "second")
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// C is restored from an upgrade that was undone, and refuses A and B. A is then upgraded again, and relays the gossip of C to B.
+func TestRepeatedUpgradeRelaysNoRefusedHistory(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		discarded := s.returnFromUpgrade()
+		s.enforceHandshakes()
+		s.Nodes[nodeC].SetClockOffset(0)
+		s.rebootFrom(nodeC, discarded)
+		s.StartRepair()
+		time.Sleep(checkpointTime)
+		incarnation := s.Nodes[nodeB].GetStatus().Incarnation
+		s.requireRead(nodeB, "o/discarded", absent)
+
+		beginUpgrades(s.Nodes[nodeA])
+		time.Sleep(settleTime)
+		status := s.Nodes[nodeB].GetStatus()
+		xfail.ExpectFailure(s.t, func(t require.TestingT) {
+			require.True(t, status.Voting)
+			require.Equal(t, incarnation, status.Incarnation)
+		})
 	})
 }
