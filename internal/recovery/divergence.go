@@ -22,15 +22,26 @@ func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {
 	}
 	return slices.ContainsFunc(known.Forks.Get(member), func(fork replica.Fork) bool {
 		// The members that a vouch left out may know later incarnations in the same history, and a discarded disk leaves its forks behind.
-		isConclusive := fork.Mark != replica.DiscardedDiskMark && fork.Absent == 0 &&
+		isConclusive := fork.Mark != replica.DiscardedDiskMark && fork.Absent == 0 && isAfterUpgrade(fork, known) &&
 			!known.Forks.IsAbandoned(member, record.Epoch{Incarnation: fork.Incarnation})
-		// An emptied disk that recovers from members at an earlier release loses its forks within one history.
-		isForgotten := slices.ContainsFunc(status.Forks.Get(member), func(later replica.Fork) bool {
-			return isRepeatedUpgradeFork(later) && later.Incarnation > fork.Incarnation
-		})
-		hasDiverged := fork.Checkpoint.Less(status.Checkpoint) && status.Forks.IsMissing(member, fork.Incarnation) && !isForgotten
+		hasDiverged := fork.Checkpoint.Less(status.Checkpoint) && status.Forks.IsMissing(member, fork.Incarnation)
 		return isConclusive && hasDiverged && (isAhead || !isAbandoned && status.Checkpoint.Incarnation >= fork.Incarnation)
 	})
+}
+
+// isAfterUpgrade reports whether every member stored forks at the time of fork, according to known. Otherwise its member
+// can have lost it within one history, by recovering from members at an earlier release.
+func isAfterUpgrade(fork replica.Fork, known *replica.StatusReply) bool {
+	isLaterUpgrade := func(other replica.Fork) bool {
+		return other.Mark == replica.UpgradeMark && other.Incarnation >= fork.Incarnation
+	}
+	for member, checkpoint := range known.Checkpoints {
+		forks := known.Forks.Get(member)
+		if len(forks) == 0 && checkpoint != (record.Epoch{}) || slices.ContainsFunc(forks, isLaterUpgrade) {
+			return false
+		}
+	}
+	return true
 }
 
 // HasUndoneUpgrade reports whether member, which has status, votes under an earlier release although the disk with known

@@ -111,8 +111,8 @@ func (s *State) getLastVote() record.Epoch {
 func (s *State) isFromUndoneUpgrade(self int, other *replica.Gossip) bool {
 	return len(s.Gossip.Forks.Get(self)) > 0 && slices.ContainsFunc(other.Forks.Get(self), func(fork replica.Fork) bool {
 		lastVote := s.getLastVote().Incarnation
-		return isRepeatedUpgradeFork(fork) && lastVote < fork.Incarnation && lastVote != fork.DiskEpoch.Incarnation &&
-			!s.Gossip.Forks.Contains(self, fork.Incarnation)
+		return fork == newRepeatedUpgradeFork(fork.Incarnation, fork.DiskEpoch.Incarnation) &&
+			lastVote < fork.Incarnation && lastVote != fork.DiskEpoch.Incarnation && !s.Gossip.Forks.Contains(self, fork.Incarnation)
 	})
 }
 
@@ -124,10 +124,6 @@ func newRepeatedUpgradeFork(incarnation, validIncarnation uint64) replica.Fork {
 		Checkpoint: record.Epoch{Incarnation: incarnation}, DiskEpoch: record.Epoch{Incarnation: validIncarnation},
 		Incarnation: incarnation, Mark: replica.UpgradeMark,
 	}
-}
-
-func isRepeatedUpgradeFork(fork replica.Fork) bool {
-	return fork.Mark == replica.UpgradeMark && fork.Checkpoint.Incarnation == fork.Incarnation
 }
 
 // NeedsUpgradeFork reports whether member self, which has status, has yet to complete a recovery that separates

@@ -251,33 +251,47 @@ func (s *script) replaceDisk(member int) {
 	time.Sleep(checkpointTime)
 }
 
-// Only the dead B has the upgrade fork of A, which recovers from members at the earlier release. After a power loss, A starts last.
+// Only the dead B has the latest fork of A, which is emptied or restored, and recovers from members at the earlier release.
+// After a power loss, A starts last.
 func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) {
 	t.Parallel()
-	runScript(t, 5, func(s *script) {
-		s.formClusterWithCounters()
-		s.upgradeNodes(s.Nodes[:nodeC]...)
-		s.write(nodeA, key, "kept")
-		time.Sleep(checkpointTime)
-		s.Nodes[nodeB].Kill()
-		s.replaceDisk(nodeA)
-		s.upgradeNodes(s.Nodes[nodeC:]...)
-		time.Sleep(checkpointTime)
+	for _, isRestored := range []bool{false, true} {
+		runScript(t, 5, func(s *script) {
+			s.formClusterWithCounters()
+			s.upgradeNodes(s.Nodes[:nodeC]...)
+			s.write(nodeA, key, "kept")
+			time.Sleep(checkpointTime)
+			backup := s.copyDisks([]int{nodeA})
+			if isRestored {
+				s.rebootAll()
+				s.requireFinalValue(key, "kept")
+				time.Sleep(checkpointTime)
+			}
+			s.Nodes[nodeB].Kill()
+			if isRestored {
+				s.rebootFromCopies(backup)
+				s.WaitUntilVoting()
+			} else {
+				s.replaceDisk(nodeA)
+			}
+			s.upgradeNodes(s.Nodes[nodeC:]...)
+			time.Sleep(checkpointTime)
 
-		for _, node := range s.Nodes {
-			node.LosePower()
-		}
-		s.enforceHandshakes()
-		for _, node := range s.Nodes[nodeB:] {
-			node.Start()
-			node.StartRepair()
-		}
-		time.Sleep(checkpointTime)
-		s.Nodes[nodeA].Start()
-		s.StartRepair()
-		require.False(s.t, s.followAdvice())
-		s.requireFinalValue(key, "kept")
-	})
+			for _, node := range s.Nodes {
+				node.LosePower()
+			}
+			s.enforceHandshakes()
+			for _, node := range s.Nodes[nodeB:] {
+				node.Start()
+				node.StartRepair()
+			}
+			time.Sleep(checkpointTime)
+			s.Nodes[nodeA].Start()
+			s.StartRepair()
+			require.False(s.t, s.followAdvice())
+			s.requireFinalValue(key, "kept")
+		})
+	}
 }
 
 // backUpBeforeDiskReplacement upgrades A, and returns its disk. It calls afterBackup, replaces that disk, upgrades the others and overwrites key.
