@@ -14,5 +14,6 @@ The comparison protected [current disks from a backup of an undone upgrade](bug-
 If they are a majority, the drop pass keeps their records from after the other disks' last recovery. A minority cannot hold the only copy of an acknowledged write.
 
 **Test.** `TestMarkAheadOfTheClockHidesNoDiscardedBackup`. It moved to `test/interleaving`, because the field that it set is gone, and puts the mark a day ahead.
+On the code before the fix, with today's imitation of the earlier release, it fails, and passes with the mark left alone.
 
 **Cost.** That vouch. If a majority is restored from a discarded history whose versions ran ahead of the upgrade, those records return, with a report of possible data loss.

@@ -10,7 +10,8 @@ the cluster takes a lower incarnation from the clock, so its fork does not skip 
 
 **Fix.** `VoterMark` is gone, so no mark becomes an incarnation. The first backup counts as discarded, like every backup from before the upgrade.
 
-**Test.** `TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock` in `internal/recovery`. It was an expected failure, and no longer sets the removed field.
+**Test.** `TestRestoreSoonAfterUpgradeRevivesNoHistory` in `test/interleaving`. On the code before the fix, with today's imitation of the earlier release, it reads the discarded value,
+and passes with the mark left alone. `TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock` in `internal/recovery` no longer sets the removed field, so it also passes on that code.
 The tester's script passes.
 
 **Cost.** None.

@@ -12,3 +12,5 @@ as soon as a majority has recorded the new incarnation. A dead member no longer 
 **Tests.** `TestUpgradeNeedsOnlyAMajority` and `TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember` in `test/interleaving`. The second was an expected failure.
 
 **Cost.** An upgraded node does not vote until it reaches a majority. If all nodes start at once, a write in that moment gets 503.
+At 4560ac0 a restarted node voted at once, so `TestSimultaneousUpgradeFailsNoWrite` is an expected failure. In three runs each with seven processes that were stopped and started together,
+4560ac0 gave no 503, and its last failed connection was 0.16 to 0.28 s after the start. The upgrade gave 503 until 0.32 to 0.39 s, and none once that node's `/-/ready` was 200.
