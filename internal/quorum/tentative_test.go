@@ -113,6 +113,7 @@ func TestBatchThatMeetsTheBatchOfARivalSendsNoBodies(t *testing.T) {
 		}))
 		first := readTiles(0)
 		cluster.WaitForMessages(prepares, 1)
+		synctest.Wait() // The prepares to the other members may not have been sent yet.
 		prepares.Disable()
 		rivalBatch := cluster.Hold(testcluster.Requests("Apply").From(2).To(0))
 		rival := readTiles(2)
