@@ -177,7 +177,7 @@ func TestFailedSyncStopsTheStoreAndForcesRecovery(t *testing.T) {
 		h.apply(kept)
 		var syncCount atomic.Int64
 		h.inject(func(operation errorfs.Op) error {
-			if isLogSync(operation) && syncCount.Add(1) == 1 {
+			if isSync(operation) && !strings.Contains(operation.Path, commitlog.MirrorPrefix) && syncCount.Add(1) == 1 {
 				return syscall.EIO
 			}
 			return nil
