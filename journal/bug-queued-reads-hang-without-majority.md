@@ -14,3 +14,4 @@ backend with seven servers. The retry falls back to any live node. The slowest r
 **Cost.** A queued read crosses the proxy three times. With node TLS, 6% of the reads in the first 6 s after that kill got 503 at once,
 because the slow checks of `live_nodes` had not yet found the dead nodes, and four attempts could all meet one. That backend now has 16 retries
 (`TestProxyRetriesReachALiveNodeWhileAMajorityIsDead`). Then 5 of 12,839 reads got 503, all in the first 2 s; with 6 retries, 97 of 11,931 did. With paused nodes, the slowest read still took 12 s.
+With mock nodes of which four or seven dropped all packets, the slowest of 150 reads took 1 s, or 15 s with node TLS: the checks end the retries.
