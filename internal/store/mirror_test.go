@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
 )
 
@@ -95,19 +95,73 @@ func TestMirrorOfALaterFrameDoesNotExtendAnOlderLog(t *testing.T) {
 	})
 }
 
-func TestOnlyADeviceErrorOfAMirrorStopsTheStore(t *testing.T) {
-	for cause, expected := range map[error]error{syscall.ENOSPC: nil, syscall.ENOMEM: nil, syscall.EIO: replica.ErrFailed} {
-		t.Run(fmt.Sprint(cause), func(t *testing.T) {
-			runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-				h.inject(func(operation errorfs.Op) error {
-					if isSync(operation) && strings.Contains(operation.Path, commitlog.MirrorPrefix) {
-						return cause
-					}
-					return nil
+func TestFailureOfAMirrorDoesNotAffectTheStore(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.ENOMEM, syscall.EIO, syscall.EACCES} {
+		for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+			t.Run(fmt.Sprint(cause, kind), func(t *testing.T) {
+				runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+					h.restart()
+					h.failMirrorOperations(kind, cause)
+					h.requireStored(h.applyObjects(3, 1000)...)
+					h.inject(nil)
+
+					f := h.writeLastFrame(false)
+					h.rebootWithMirrors(f, f.zeroBodySector())
+					h.requireStored(f.item)
 				})
-				_, err := h.tryApply(makeObject("o", 1, 1000))
-				require.ErrorIs(t, err, expected)
 			})
-		})
+		}
 	}
+}
+
+func (h *harness) failMirrorOperations(kind errorfs.OpKind, cause error) {
+	h.inject(func(operation errorfs.Op) error {
+		if operation.Kind == kind && strings.Contains(operation.Path, commitlog.MirrorPrefix) {
+			return cause
+		}
+		return nil
+	})
+}
+
+// zeroBodySector returns the segment of f with zeros in the sector after the frame's header, which is in the body.
+func (f lastFrame) zeroBodySector() []byte {
+	data := bytes.Clone(f.segment)
+	clear(data[(f.start+commitlog.FrameHeaderSize+sectorBytes-1)/sectorBytes*sectorBytes:][:sectorBytes])
+	return data
+}
+
+func TestStoreStartsWithAnInaccessibleMirror(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		items := h.applyObjects(2, 1000)
+		h.failMirrorOperations(errorfs.OpOpen, syscall.EACCES)
+		h.crash()
+		h.requireStored(items...)
+	})
+}
+
+func TestExhaustedDiskReleasesTheMirrors(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		h.applyObjects(2, 1000)
+		h.setAvailableBytes(0)
+		require.NoError(t, h.BeginIncarnation(7))
+		for commit := range uint64(2) {
+			_, err := h.disk.Stat(h.log.GetMirrorPath(commit))
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		}
+	})
+}
+
+func TestVerifyReportsACommitThatOnlyAMirrorHas(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		f := h.writeLastFrame(false)
+		h.disk = f.disk
+		require.Empty(t, verifyDisk(t, h.snapshotDisk(t)).Problems)
+		h.replaceFile(f.path, f.zeroBodySector())
+		problems := verifyDisk(t, h.snapshotDisk(t)).Problems
+		require.Len(t, problems, 1)
+		require.Contains(t, problems[0], commitlog.MirrorPrefix)
+
+		h.rebootWithMirrors(f, f.zeroBodySector())
+		require.Empty(t, h.verify().Problems)
+	})
 }

@@ -17,7 +17,7 @@ import (
 func (s *Store) createLogIndexAndBlobs() {
 	o := &s.options
 	s.log = commitlog.New(s.directory, s.lifecycle, commitlog.Options{
-		Logger: o.Logger, Salt: s.identity.Salt, SegmentBytes: o.SegmentBytes, Readers: s.files,
+		Logger: o.Logger, MirrorFS: o.FS, Salt: s.identity.Salt, SegmentBytes: o.SegmentBytes, Readers: s.files,
 		IsOnlyCopy: o.MemberCount == 1 && !s.offline,
 	})
 	s.index = keyindex.New(s.directory, s.lifecycle, keyindex.Options{

@@ -103,7 +103,13 @@ func (r *Reader) CheckDirectory() (report DirectoryReport, err error) {
 			report.addProblem("%s", problem)
 		}
 	}
-	if report.ProblemCount == 0 {
+	if report.ProblemCount > 0 {
+		return report, nil
+	}
+	problem, err := s.log.FindRestorableCommit(end)
+	if problem != "" {
+		report.addProblem("%s", problem)
+	} else if err == nil {
 		report.TornBytes, err = s.log.CountBytesAfter(end)
 	}
 	return report, err

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/datadir"
@@ -28,6 +30,8 @@ const (
 // Options configure a Log.
 type Options struct {
 	Logger *slog.Logger
+	// MirrorFS writes the mirror files. Unlike the FS of the directory, it does not wait for descriptors or memory.
+	MirrorFS vfs.FS
 	// Salt seeds the checksums, so that no body can imitate a frame.
 	Salt uint64
 	// SegmentBytes is the size at which a segment is sealed.
@@ -56,7 +60,8 @@ type Log struct {
 	segment uint64
 	offset  int64
 	// mirrors are opened on demand.
-	mirrors [mirrorCount]vfs.File
+	mirrors        [mirrorCount]vfs.File
+	mirrorErrorLog rate.Sometimes
 	// openSegment is nil unless file is open and has a descriptor.
 	openSegment atomic.Pointer[SegmentFile]
 
@@ -77,7 +82,7 @@ func (l *Log) GetOpenSegment() *SegmentFile { return l.openSegment.Load() }
 
 // New returns the log in directory without accessing it.
 func New(directory *datadir.Directory, state *lifecycle.State, options Options) *Log {
-	l := &Log{options: options, directory: directory, lifecycle: state}
+	l := &Log{options: options, directory: directory, lifecycle: state, mirrorErrorLog: rate.Sometimes{Interval: time.Minute}}
 	l.Segments.entries = map[uint64]*Segment{}
 	return l
 }
@@ -92,7 +97,10 @@ func (l *Log) Close() (err error) {
 		err = l.file.Close()
 		l.file, l.segment, l.offset = nil, l.segment+1, 0
 	}
-	return errors.Join(err, l.closeMirrors())
+	for index := range uint64(mirrorCount) {
+		l.closeMirror(index)
+	}
+	return err
 }
 
 // BeginFrame returns the empty frame that follows end. It starts a new segment if mustSeal
@@ -125,6 +133,11 @@ func (l *Log) Append(end Position, f *Frame, buffer *[]byte) error {
 // After ErrDiskFull the next frame
 // has the same offset.
 func (l *Log) syncFrame(f *Frame, data []byte) error {
+	if l.directory.HasWriteLackedSpace() {
+		for index := range uint64(mirrorCount) {
+			l.removeMirror(index)
+		}
+	}
 	if l.file == nil {
 		err := l.directory.WriteWithSpare(func() (err error) {
 			l.file, err = l.directory.FS.Create(l.GetSegmentPath(l.segment), vfs.WriteCategoryUnspecified)
@@ -141,22 +154,21 @@ func (l *Log) syncFrame(f *Frame, data []byte) error {
 		}
 	}
 	started := time.Now()
-	var mirrorResult chan error
+	var mirrorWrite sync.WaitGroup
+	mayHaveCopy := false
 	err := l.directory.RetryTransient(func() error {
 		if err := l.writeFrame(data); err != nil {
 			return err
 		}
-		if mirrorResult == nil { // A frame that lacks space is refused, and so must have no copy.
-			mirrorResult = make(chan error, 1)
-			go func() { mirrorResult <- l.writeMirror(f, data) }()
+		if !mayHaveCopy { // A frame that lacks space is refused, and so must have no copy.
+			mayHaveCopy = true
+			mirrorWrite.Go(func() { l.writeMirror(f, data) })
 		}
 		return l.syncSegment()
 	})
-	if mirrorResult != nil {
-		// A frame that may have a copy can no longer be refused.
-		if err := cmp.Or(<-mirrorResult, err); err != nil {
-			return l.lifecycle.Fail(err)
-		}
+	mirrorWrite.Wait()
+	if mayHaveCopy && err != nil { // Such a frame can no longer be refused.
+		return l.lifecycle.Fail(err)
 	}
 	if errors.Is(err, replica.ErrDiskFull) {
 		return cmp.Or(l.eraseIncompleteFrame(), err)

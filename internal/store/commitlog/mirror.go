@@ -37,6 +37,10 @@ type mirroredFrame struct {
 	data []byte
 }
 
+func (m mirroredFrame) isAfter(end Position) bool {
+	return m.Commit > end.Commit && m.Segment >= end.Segment && m.Offset >= end.getOffsetIn(m.Segment)
+}
+
 // GetMirrorPath returns the path of the file that takes the copy of a commit.
 func (l *Log) GetMirrorPath(commit uint64) string {
 	return l.directory.GetPath(fmt.Sprint(MirrorPrefix, commit%mirrorCount))
@@ -46,18 +50,18 @@ func (l *Log) checksumMirror(header, data []byte) uint64 {
 	return xxh3.HashSeed(data, xxh3.HashSeed(header[:mirrorChecksumOffset], l.options.Salt))
 }
 
-// writeMirror makes a copy of data, the encoding of f, durable. It does nothing on a disk that is
-// full or unmounted, or without memory, because the frame does not depend on it.
-func (l *Log) writeMirror(f *Frame, data []byte) error {
+// writeMirror makes a copy of data, the encoding of f, durable, unless the disk is full. The frame does not depend on that
+// copy, so an error only removes the file. Its replacement does not have a bad sector that a partial write would have to read.
+func (l *Log) writeMirror(f *Frame, data []byte) {
 	if l.directory.HasWriteLackedSpace() {
-		return nil
+		return
 	}
 	var header []byte
 	for _, field := range []uint64{f.Segment, uint64(f.Offset), uint64(len(data))} {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
 	header = binary.LittleEndian.AppendUint64(header, l.checksumMirror(header, data))
-	file, err := l.openMirror(f.Commit)
+	file, err := l.openMirror(f)
 	if err == nil {
 		_, err = file.WriteAt(data, mirrorHeaderSize)
 	}
@@ -67,46 +71,59 @@ func (l *Log) writeMirror(f *Frame, data []byte) error {
 	if err == nil {
 		err = file.SyncData()
 	}
-	if err == nil || filesystem.IsNoSpace(err) || filesystem.IsTransient(err) || errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err != nil {
+		l.logMirrorError(f.Commit, err)
+		l.removeMirror(f.Commit)
 	}
-	return l.lifecycle.Fail(fmt.Errorf("write %s: %w", l.GetMirrorPath(f.Commit), err))
+}
+
+func (l *Log) logMirrorError(commit uint64, err error) {
+	l.mirrorErrorLog.Do(func() {
+		l.options.Logger.Warn("continuing without a mirror file of the log", "path", l.GetMirrorPath(commit), "error", err)
+	})
 }
 
 // openMirror replaces the file once for each segment, so that it keeps neither the size of an old frame nor a bad sector.
-func (l *Log) openMirror(commit uint64) (vfs.File, error) {
-	if file := l.mirrors[commit%mirrorCount]; file != nil {
+func (l *Log) openMirror(f *Frame) (vfs.File, error) {
+	if file := l.mirrors[f.Commit%mirrorCount]; file != nil {
 		return file, nil
 	}
-	file, err := l.directory.FS.Create(l.GetMirrorPath(commit), vfs.WriteCategoryUnspecified)
+	// While the data disk is unmounted, the file would be created below its mount point.
+	if _, err := l.options.MirrorFS.Stat(l.GetSegmentPath(f.Segment)); err != nil {
+		return nil, err
+	}
+	file, err := l.options.MirrorFS.Create(l.GetMirrorPath(f.Commit), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	l.mirrors[commit%mirrorCount] = file
-	return file, filesystem.SyncDirectory(l.directory.FS, l.directory.GetPath())
+	l.mirrors[f.Commit%mirrorCount] = file
+	return file, filesystem.SyncDirectory(l.options.MirrorFS, l.directory.GetPath())
 }
 
-func (l *Log) closeMirrors() (err error) {
-	for index, file := range l.mirrors {
-		if file != nil {
-			err, l.mirrors[index] = errors.Join(err, file.Close()), nil
-		}
+func (l *Log) closeMirror(commit uint64) {
+	if file := l.mirrors[commit%mirrorCount]; file != nil {
+		_ = file.Close() // Its content is synced or obsolete.
+		l.mirrors[commit%mirrorCount] = nil
 	}
-	return err
+}
+
+func (l *Log) removeMirror(commit uint64) {
+	l.closeMirror(commit)
+	_ = l.options.MirrorFS.Remove(l.GetMirrorPath(commit)) // A remaining file only takes space.
 }
 
 // readMirrors returns the intact copies in the order of their commits.
-func (l *Log) readMirrors() (frames []mirroredFrame, err error) {
+func (l *Log) readMirrors() (frames []mirroredFrame) {
 	for index := range uint64(mirrorCount) {
 		content, err := filesystem.ReadFile(l.directory.FS, l.GetMirrorPath(index))
-		if ignoreDamage(err) != nil {
-			return nil, err
-		} else if m, isIntact := l.decodeMirror(content); isIntact {
+		if m, isIntact := l.decodeMirror(content); isIntact {
 			frames = append(frames, m)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			l.logMirrorError(index, err)
 		}
 	}
 	slices.SortFunc(frames, func(a, b mirroredFrame) int { return cmp.Compare(a.Commit, b.Commit) })
-	return frames, nil
+	return frames
 }
 
 func (l *Log) decodeMirror(content []byte) (m mirroredFrame, isIntact bool) {
@@ -131,13 +148,9 @@ func (l *Log) restoreEnd(end Position, last *Frame, visit func(*Frame) error) er
 	if l.directory.IsReadOnly() {
 		return nil
 	}
-	frames, err := l.readMirrors()
-	if err != nil {
-		return err
-	}
-	for _, m := range frames {
+	for _, m := range l.readMirrors() {
 		isLast := last != nil && m.Commit == last.Commit && m.Segment == last.Segment && m.Offset == last.Offset && m.checksum == last.checksum
-		isLater := m.Commit > end.Commit && m.Segment >= end.Segment && m.Offset >= end.getOffsetIn(m.Segment)
+		isLater := m.isAfter(end)
 		if !isLast && !isLater {
 			continue
 		}
@@ -152,17 +165,42 @@ func (l *Log) restoreEnd(end Position, last *Frame, visit func(*Frame) error) er
 	return nil
 }
 
-// restoreFrame reports whether the segment of m has that frame afterwards. It does not write to a missing, truncated or
-// unreadable segment: that is an ordinary torn write, an older copy of the log, or a fault which other checks report.
-func (l *Log) restoreFrame(m mirroredFrame) (bool, error) {
+// FindRestorableCommit returns, given the end of a read-only replay, the problem that a start would restore a later frame, or "".
+func (l *Log) FindRestorableCommit(end Position) (string, error) {
+	for _, m := range l.readMirrors() {
+		if !m.isAfter(end) {
+			continue
+		}
+		if stored, err := l.readStoredFrame(m); err != nil {
+			return "", err
+		} else if stored != nil {
+			return fmt.Sprintf("commit %d, which may have acknowledged writes, is intact only in %s; start the node to restore it",
+				m.Commit, l.GetMirrorPath(m.Commit)), nil
+		}
+	}
+	return "", nil
+}
+
+// readStoredFrame returns what the segment has in the range of m, or nil if it is missing, truncated or unreadable.
+func (l *Log) readStoredFrame(m mirroredFrame) ([]byte, error) {
 	file, err := l.directory.FS.Open(l.GetSegmentPath(m.Segment))
 	if err != nil {
-		return false, ignoreDamage(err)
+		return nil, ignoreDamage(err)
 	}
 	defer file.Close()
 	stored := make([]byte, len(m.data))
-	if count, err := file.ReadAt(stored, m.Offset); count < len(stored) || bytes.Equal(stored, m.data) {
-		return count == len(stored), ignoreDamage(err)
+	if count, err := file.ReadAt(stored, m.Offset); count < len(stored) {
+		return nil, ignoreDamage(err)
+	}
+	return stored, nil
+}
+
+// restoreFrame reports whether the segment of m has that frame afterwards. It does not write to a missing, truncated or
+// unreadable segment: that is an ordinary torn write, an older copy of the log, or a fault which other checks report.
+func (l *Log) restoreFrame(m mirroredFrame) (bool, error) {
+	stored, err := l.readStoredFrame(m)
+	if stored == nil || bytes.Equal(stored, m.data) {
+		return stored != nil, err
 	}
 	l.options.Logger.Warn("restoring a torn or corrupt commit from its mirror file", "commit", m.Commit)
 	err = l.modifySegment(m.Segment, func(file vfs.File) error {
