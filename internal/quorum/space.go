@@ -67,7 +67,9 @@ func (c *Coordinator) pollSpace(size int64) error {
 	defer p.release()
 	isMajority := c.configuration.IsMajority
 	var accepting, notFull, lackingDisks cluster.Set
-	for p.askAll(); !isMajority(accepting) && isMajority(accepting|p.pending) && p.receive(nil); {
+	// The pending replies may decide whether a majority accepts, or else whether the absent disks would complete one.
+	isUndecided := func(members cluster.Set) bool { return !isMajority(members) && isMajority(members|p.pending) }
+	for p.askAll(); (isUndecided(accepting) || isUndecided(accepting|lackingDisks)) && p.receive(nil); {
 		accepting, notFull, lackingDisks = 0, 0, 0
 		for member := range p.Voters.All() {
 			if p.replies[member].HasSpaceFor(size) {

@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/replica"
+	"plenum/internal/testcluster"
 )
 
 func TestWriteWithoutBodyDisksIsNotRefusedAsFull(t *testing.T) {
@@ -28,6 +29,25 @@ func TestWriteWithoutBodyDisksIsNotRefusedAsFull(t *testing.T) {
 		for _, err := range []error{firstError, secondError, blobError} {
 			require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
 			require.NotErrorIs(s.t, err, quorum.ErrDiskFull)
+		}
+	})
+}
+
+// The member without body disks replies first, so the later replies decide whether its disks would help.
+func TestFullClusterIsReportedAsFullAlthoughOneNodeLacksItsBodyDisks(t *testing.T) {
+	runWithBodyDisks(t, 3, func(s *script) {
+		for _, disk := range s.Nodes[nodeA].BodyDisks {
+			disk.Lose()
+		}
+		s.limitBodyDisks(-1, nodeB, nodeC)
+		time.Sleep(2 * time.Minute)
+		require.True(s.t, s.Nodes[nodeA].GetStatus().LacksBodyDisks())
+		s.Network.SetLink(nodeA, nodeB, testcluster.Link{Delay: 10 * time.Millisecond})
+		s.Network.SetLink(nodeA, nodeC, testcluster.Link{Delay: 50 * time.Millisecond})
+		var tile replica.Item
+		tile.Key, tile.Body, tile.Size = key, make([]byte, 100<<10), 100<<10
+		for range 2 {
+			require.ErrorIs(s.t, s.tryWriteItems(nodeA, tile), quorum.ErrDiskFull)
 		}
 	})
 }
