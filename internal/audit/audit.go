@@ -80,6 +80,8 @@ type Log struct {
 	logger       *slog.Logger
 	failureLog   rate.Sometimes
 	closing      chan struct{}
+	// isMounted, unless nil, is the argument of SetMountCheck.
+	isMounted atomic.Pointer[func() bool]
 }
 
 type stream struct {
@@ -151,6 +153,9 @@ func start(logger *slog.Logger, openFile func(Stream) io.WriteCloser) *Log {
 	return l
 }
 
+// SetMountCheck keeps the lines queued while isMounted returns false, because they would be written below the mount point.
+func (l *Log) SetMountCheck(isMounted func() bool) { l.isMounted.Store(&isMounted) }
+
 // Record dates and queues event. It never waits for the disk, and drops the event if the queue is full.
 func (l *Log) Record(selected Stream, event Event) {
 	if l == nil {
@@ -216,6 +221,9 @@ func (l *Log) runWriter(s *stream) {
 }
 
 func (l *Log) flush(s *stream) {
+	if isMounted := l.isMounted.Load(); isMounted != nil && !(*isMounted)() {
+		return
+	}
 	s.mutex.Lock()
 	lines, unreportedCount := s.pending, s.unreportedCount
 	s.pending, s.unreportedCount = s.spareBuffer[:0], 0

@@ -74,6 +74,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	}
 	traffic, auditLog := admin.NewTraffic(), audit.Open(settings.GetAuditDirectory(), settings.Audit.MaxSize.Bytes, logger)
 	defer auditLog.Close()
+	auditLog.SetMountCheck(func() bool { return isAuditDiskMounted(settings) })
 	var stoppedStore *store.Store
 	for {
 		n := &node{
