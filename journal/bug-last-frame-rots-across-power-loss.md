@@ -78,6 +78,8 @@ The ranges overlap. A disk that cannot overlap two syncs will lose more.
 | 4 KiB | 509 to 590 | 29.7 to 31.3 |
 | 256 KiB | 1,140 to 1,138 | 156 to 162 |
 
+An independent model tester measured 33 to 48% more latency for PUTs of 16 KB on an emulated disk whose syncs take 4 ms.
+
 ## Still open
 
 An earlier frame, which the index has not flushed yet, has no mirror. If its header or decisions rot on all holders, and all of them crash, the key gets 404 or its
