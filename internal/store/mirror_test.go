@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/store/commitlog"
+	"plenum/test/xfail"
 )
 
 // The frame was synced and acknowledged, but the segment now equals one whose write a power loss has torn.
@@ -163,5 +164,16 @@ func TestVerifyReportsACommitThatOnlyAMirrorHas(t *testing.T) {
 
 		h.rebootWithMirrors(f, f.zeroBodySector())
 		require.Empty(t, h.verify().Problems)
+	})
+}
+
+func TestFlushedLastFrameIsRepairedFromItsMirror(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		h.apply(makeObject("o", 1, 2000))
+		require.NoError(t, h.Flush(background))
+		h.corruptBody("o", 100)
+		h.crash()
+		_, err := h.read("o")
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
