@@ -42,8 +42,8 @@ func TestFullClusterIsReportedAsFullAlthoughOneNodeLacksItsBodyDisks(t *testing.
 		s.limitBodyDisks(-1, nodeB, nodeC)
 		time.Sleep(2 * time.Minute)
 		require.True(s.t, s.Nodes[nodeA].GetStatus().LacksBodyDisks())
-		s.Network.SetLink(nodeA, nodeB, testcluster.Link{Delay: 10 * time.Millisecond})
-		s.Network.SetLink(nodeA, nodeC, testcluster.Link{Delay: 50 * time.Millisecond})
+		s.SetLink(nodeA, nodeB, testcluster.Link{Delay: 10 * time.Millisecond})
+		s.SetLink(nodeA, nodeC, testcluster.Link{Delay: 50 * time.Millisecond})
 		var tile replica.Item
 		tile.Key, tile.Body, tile.Size = key, make([]byte, 100<<10), 100<<10
 		for range 2 {
