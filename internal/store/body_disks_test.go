@@ -407,8 +407,7 @@ func TestHungDiskDelaysNoReclaimOrCheckOfOtherDisks(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Empty(t, h.listBodyFiles("/disk1"))
 		require.NotZero(t, h.GetMetrics().DeletedSegments)
-		h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskMissing)
-		require.EqualValues(t, len(lost)+len(hung[1:]), h.getStatus().DamagedCount)
+		require.EqualValues(t, len(lost), h.getStatus().DamagedCount)
 	})
 }
 

@@ -168,7 +168,7 @@ func (s *Set) quarantineBlob(ctx context.Context, id record.BlobID, keys []strin
 	d, size, err := s.findBlobFile(id)
 	// A file that was missing and is here now has come back with its disk.
 	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
-		err = s.renameBlob(d, id, completeSuffix, damagedSuffix)
+		_, err = runInDirectory(s, d, func() (any, error) { return nil, s.renameBlob(d, id, completeSuffix, damagedSuffix) })
 	}
 	if err != nil && !errors.Is(err, replica.ErrGone) {
 		return err

@@ -61,42 +61,13 @@ func (s *Set) skipFailedDisk(d blobDirectory, err error) error {
 	return nil
 }
 
-// runInDirectory returns the results of operation, which accesses only d. A body disk on which it hangs is
+// runInDirectory returns the results of operation, which accesses d. During Open, a body disk on which it hangs is
 // unmounted instead, and operation may outlast the call.
 func runInDirectory[T any](s *Set, d blobDirectory, operation func() (T, error)) (T, error) {
-	if !d.isOnBodyDisk() {
+	if !d.isOnBodyDisk() || s.lifecycle.IsServing() {
 		return operation()
 	}
 	return bodies.RunUnlessHung(s.bodies, d.disk, func(func()) (T, error) { return operation() })
-}
-
-// runOrAbandon is runInDirectory with the cleanUp of bodies.Set.RunOrAbandon, which may be nil.
-func (s *Set) runOrAbandon(d blobDirectory, operation func() error, cleanUp func()) error {
-	if !d.isOnBodyDisk() {
-		return operation()
-	} else if cleanUp == nil {
-		cleanUp = func() {}
-	}
-	return s.bodies.RunOrAbandon(d.disk, func(func()) error { return operation() }, cleanUp)
-}
-
-// openInDirectory is runInDirectory for an operation that opens a file.
-func (s *Set) openInDirectory(d blobDirectory, open func() (vfs.File, error)) (vfs.File, error) {
-	var file vfs.File
-	var isOpen bool
-	err := s.runOrAbandon(d, func() (err error) {
-		file, err = open()
-		isOpen = err == nil
-		return err
-	}, func() {
-		if isOpen {
-			_ = file.Close() // Nothing has been written.
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return file, nil
 }
 
 // getFileSize returns the size of the file at path in d, or -1 if it does not exist.
@@ -140,7 +111,7 @@ func (s *Set) openBlobFile(id record.BlobID) (*blobFile, error) {
 	directories := slices.Concat(s.splitBlobDirectories(id))
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
-			file, err := s.openInDirectory(d, func() (vfs.File, error) { return s.options.FS.Open(s.getBlobPath(d, id, suffix)) })
+			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
 			if err == nil {
 				return &blobFile{file, d}, nil
 			} else if !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil {
@@ -159,10 +130,10 @@ func (s *Set) removeBlobFiles(id record.BlobID, suffix string) error {
 func (s *Set) removeBlobFilesIn(directories []blobDirectory, id record.BlobID, suffix string) error {
 	for _, d := range directories {
 		path := s.getBlobPath(d, id, suffix)
-		size, err := s.getFileSize(d, path)
+		size, err := filesystem.GetFileSize(s.fs, path)
 		if err == nil && size >= 0 {
 			s.addStoredBytes(d, -size)
-			err = s.runOrAbandon(d, func() error { return filesystem.RemoveFile(s.fs, path) }, nil)
+			err = filesystem.RemoveFile(s.fs, path)
 		}
 		if err := s.skipFailedDisk(d, err); err != nil {
 			return err
@@ -192,7 +163,7 @@ func (s *Set) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirec
 				return d, nil
 			}
 		} else if availableBytes[d] > 0 {
-			if err := s.runOrAbandon(d, func() error { return s.prepareBlobDirectory(d) }, nil); err == nil {
+			if err := s.prepareBlobDirectory(d); err == nil {
 				return d, nil
 			} else if s.skipFailedDisk(d, err) != nil {
 				return d, s.directory.HandleWriteError(err)

@@ -58,16 +58,14 @@ func (s *Set) advanceGeneration(d blobDirectory) error {
 func (s *Set) writeNextGeneration(d blobDirectory) error {
 	actual, expected := s.getGenerationFiles(d)
 	var next uint64
-	readActual := func() (uint64, error) { return runInDirectory(s, d, actual.Read) }
-	for _, read := range []func() (uint64, error){readActual, expected.Read} {
-		value, err := read()
+	for _, file := range []filesystem.CounterFile{actual, expected} {
+		value, err := file.Read()
 		if filesystem.IsTransient(err) {
 			return s.directory.HandleWriteError(err)
 		}
 		next = max(next, value+1)
 	}
-	writeActual := func() error { return actual.Write(next) }
-	if err := s.writeInBlobDirectory(d, func() error { return s.runOrAbandon(d, writeActual, nil) }); err != nil {
+	if err := s.writeInBlobDirectory(d, func() error { return actual.Write(next) }); err != nil {
 		return err
 	}
 	return s.writeInDataDirectory(func() error { return expected.Write(next) })
@@ -99,7 +97,8 @@ func (s *Set) CheckAtOpen() (mountCount int, err error) {
 	for _, d := range outdated {
 		// The next Open need not repeat the check. An absent directory gets its generation from the repair.
 		if size, err := s.getFileSize(d, d.path); err == nil && size >= 0 {
-			s.lifecycle.LogFailure("advancing a blob generation", s.advanceGeneration(d))
+			_, err := runInDirectory(s, d, func() (any, error) { return nil, s.advanceGeneration(d) })
+			s.lifecycle.LogFailure("advancing a blob generation", err)
 		}
 	}
 	return mountCount, nil

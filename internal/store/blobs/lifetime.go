@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
 const fullDiskBlobGrace = time.Minute
+
+// unmountPollInterval is how often runUntilUnmount examines the disks.
+const unmountPollInterval = time.Second
 
 type blobState struct {
 	// lock serializes changes to the blob's files, and guards writtenBytes, the
@@ -40,6 +44,19 @@ type blobState struct {
 	needsReserve bool
 	// wasNeeded is false for a file that this process has only found. Its last reference may have ended before the start.
 	wasNeeded bool
+}
+
+func (state *blobState) closePartialFile() {
+	if state.file != nil {
+		_ = state.file.Close() // Its chunks have been synced or abandoned.
+		state.file = nil
+	}
+}
+
+// resetPartialFile makes the next write start at the first chunk.
+func (state *blobState) resetPartialFile() {
+	state.closePartialFile()
+	state.writtenBytes = 0
 }
 
 // getState returns the state of a blob, which it adds if necessary. The caller
@@ -153,11 +170,30 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 		if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
 			return err
 		}
-		if err := s.collectIdleBlob(ctx, id, isSpaceShort, recordProgress); err != nil {
+		if err := s.runUntilUnmount(func() error { return s.collectIdleBlob(ctx, id, isSpaceShort, recordProgress) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// runUntilUnmount runs operation, which accesses every disk, and stops waiting for it once one of them is unmounted, as a disk that hangs is.
+func (s *Set) runUntilUnmount(operation func() error) error {
+	disks, result := s.bodies.ListDisks(nil), make(chan error, 1)
+	s.collections.Go(func() { result <- operation() })
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(unmountPollInterval):
+		}
+		s.bodies.MeasureAllSpace() // It detects a hang.
+		for _, d := range disks {
+			if !s.bodies.IsMounted(d.GetNumber()) {
+				return fmt.Errorf("an operation on a blob has not returned, and the body disk at %s is out of use", d.Path)
+			}
+		}
+	}
 }
 
 // collectIdleBlob runs collectBlob under the blob's lock, and forgets the blob if it can.
@@ -195,7 +231,7 @@ func (s *Set) collectBlob(id record.BlobID, state *blobState, isSpaceShort bool)
 	isReleased := before.released || isSpaceShort && !before.wasNeeded
 	expired := idleTime >= s.options.NewGrace || isReleased && idleTime >= s.options.ReleasedGrace
 	if state.writtenBytes == 0 || expired || idleTime >= fullDiskBlobGrace && isSpaceShort {
-		s.resetPartialFile(state)
+		state.resetPartialFile()
 		if err := s.removeBlobFiles(id, partialSuffix); err != nil {
 			return 0, false, err
 		}

@@ -29,7 +29,7 @@ func (s *Set) RestoreIfIntact(ctx context.Context, blob record.Blob) error {
 		if _, size, err := s.findBlobFile(blob.ID); err != nil || size >= 0 {
 			return err
 		}
-		s.resetPartialFile(state)
+		state.resetPartialFile()
 		return s.renameBlob(d, blob.ID, damagedSuffix, completeSuffix)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +99,8 @@ type Set struct {
 	lastRefusal atomic.Pointer[time.Time]
 	// generationWriters maps the path of a blob directory to its *generationWriter.
 	generationWriters sync.Map
+	// collections has the goroutines of runUntilUnmount, which may outlast their calls.
+	collections sync.WaitGroup
 	// searches has the searches for a blob's file, whose disk is known only afterwards.
 	searches readqueue.Queue
 	// checkedMountCount is the result of the last CheckFiles.
@@ -119,11 +120,11 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 
 // Close must follow the end of all other calls.
 func (s *Set) Close() {
+	s.collections.Wait()
 	s.mutex.Lock()
-	states := slices.Collect(maps.Values(s.entries))
-	s.mutex.Unlock()
-	for _, state := range states {
-		s.resetPartialFile(state)
+	defer s.mutex.Unlock()
+	for _, state := range s.entries {
+		state.resetPartialFile()
 	}
 }
 

@@ -66,7 +66,7 @@ func (s *Set) abandonPartialFile(id record.BlobID, state *blobState) error {
 	if slices.Max(s.measureAvailableBytes()) > schema.GetStoredSize(state.writtenBytes) {
 		cause = replica.ErrGone
 	}
-	s.resetPartialFile(state)
+	state.resetPartialFile()
 	return errors.Join(fmt.Errorf("%s no longer takes blob %s: %w", state.directory.disk.Path, id, cause),
 		s.removeBlobFilesIn([]blobDirectory{state.directory}, id, partialSuffix))
 }

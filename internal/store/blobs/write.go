@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/store/bodies"
 	"plenum/internal/store/extent"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
@@ -47,7 +45,7 @@ func (s *Set) Write(ctx context.Context, request *replica.WriteBlobRequest) erro
 		case request.Last || end > state.writtenBytes:
 			err := s.writeChunk(state, request)
 			if errors.Is(err, replica.ErrGone) {
-				s.resetPartialFile(state) // The sender starts again, perhaps on another disk.
+				state.resetPartialFile() // The sender starts again, perhaps on another disk.
 			} else if errors.Is(err, replica.ErrDiskFull) {
 				s.lastRefusal.Store(new(time.Now()))
 			}
@@ -61,7 +59,7 @@ func (s *Set) Write(ctx context.Context, request *replica.WriteBlobRequest) erro
 // preparePartialFile selects the directory of a new blob, or checks the file of one that has begun.
 func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack bool) (err error) {
 	if state.writtenBytes == 0 {
-		s.resetPartialFile(state)
+		state.resetPartialFile()
 		responsive, _ := s.splitBlobDirectories(id)
 		if err := s.removeBlobFilesIn(responsive, id, partialSuffix); err != nil {
 			return err
@@ -77,7 +75,7 @@ func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack
 		return s.removeBlobFilesIn([]blobDirectory{state.directory}, id, partialSuffix)
 	}
 	d := state.directory
-	size, err := s.getFileSize(d, s.getBlobPath(d, id, partialSuffix))
+	size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, partialSuffix))
 	switch {
 	case s.skipFailedDisk(d, err) != nil:
 		return err
@@ -89,42 +87,20 @@ func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack
 	return nil
 }
 
-// openPartialFile sets state.file if that is nil.
-func (s *Set) openPartialFile(id record.BlobID, state *blobState) error {
+// openPartialFile returns state.file, which it opens if necessary.
+func (s *Set) openPartialFile(id record.BlobID, state *blobState) (vfs.File, error) {
 	if state.file != nil {
-		return nil
+		return state.file, nil
 	}
-	d, path := state.directory, s.getBlobPath(state.directory, id, partialSuffix)
-	return s.writeInBlobDirectory(d, func() (err error) {
-		state.file, err = s.openInDirectory(d, func() (vfs.File, error) { return s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified) })
+	err := s.writeInBlobDirectory(state.directory, func() error {
+		path := s.getBlobPath(state.directory, id, partialSuffix)
+		file, err := s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			state.file = file
+		}
 		return err
 	})
-}
-
-// usePartialFile runs operation on state.file. An abandoned operation keeps the file, which is never renamed:
-// its last chunk may come from a buffer that has been reused.
-func (s *Set) usePartialFile(state *blobState, operation func(vfs.File) error) error {
-	file := state.file
-	err := s.runOrAbandon(state.directory, func() error { return operation(file) }, func() { _ = file.Close() })
-	if errors.Is(err, bodies.ErrHung) {
-		state.file, state.writtenBytes = nil, 0
-	}
-	return err
-}
-
-func (s *Set) closePartialFile(state *blobState) {
-	if file := state.file; file != nil {
-		// Its chunks have been synced or abandoned. XFS frees preallocated blocks here, so this can hang too.
-		closeFile := sync.OnceValue(file.Close)
-		_ = s.runOrAbandon(state.directory, closeFile, func() { _ = closeFile() })
-		state.file = nil
-	}
-}
-
-// resetPartialFile makes the next write start at the first chunk.
-func (s *Set) resetPartialFile(state *blobState) {
-	s.closePartialFile(state)
-	state.writtenBytes = 0
+	return state.file, err
 }
 
 // suspendPartialFile releases the descriptor of an idle upload, which can continue if its chunks are durable.
@@ -132,11 +108,11 @@ func (s *Set) suspendPartialFile(id record.BlobID, state *blobState) error {
 	if state.file == nil {
 		return nil
 	}
-	if err := s.usePartialFile(state, vfs.File.SyncData); err != nil {
-		s.resetPartialFile(state)
+	if err := state.file.SyncData(); err != nil {
+		state.resetPartialFile()
 		return s.handleBlobSyncError(state.directory, fmt.Errorf("sync blob %s: %w", id, err))
 	}
-	s.closePartialFile(state)
+	state.closePartialFile()
 	return nil
 }
 
@@ -155,48 +131,43 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 	if d.isOnBodyDisk() {
 		defer s.bodies.BeginWrite(d.disk)()
 	}
-	if err := s.openPartialFile(request.ID, state); err != nil {
+	file, err := s.openPartialFile(request.ID, state)
+	if err != nil {
 		return err
 	}
 	if end > state.writtenBytes {
 		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
-		data := request.Data
-		write := func(file vfs.File) error {
-			if _, err := file.WriteAt(data, chunk.Offset); err != nil {
+		err := s.writeInBlobDirectory(d, func() error {
+			if _, err := file.WriteAt(request.Data, chunk.Offset); err != nil {
 				return err
 			}
-			_, err := file.WriteAt(extent.AppendChecksums(nil, chunk.Seed, data), chunk.Offset+int64(len(data)))
+			_, err := file.WriteAt(extent.AppendChecksums(nil, chunk.Seed, request.Data), chunk.Offset+int64(len(request.Data)))
 			return err
-		}
-		if err := s.writeInBlobDirectory(d, func() error { return s.usePartialFile(state, write) }); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 		state.writtenBytes = end
 		s.addStoredBytes(d, schema.GetStoredSize(chunk.Size))
 		s.writtenBytes.Add(chunk.Size)
 	}
-	storedStart, storedEnd, isLast := schema.GetStoredSize(request.Offset), schema.GetStoredSize(end), request.Last
-	err := s.usePartialFile(state, func(file vfs.File) error {
-		err, evictedEnd := s.startWriteback(d, file, storedStart, storedEnd), storedStart
-		if err == nil && isLast {
-			err, evictedEnd = file.SyncData(), storedEnd
-		}
-		if err == nil {
-			filesystem.EvictRange(file, 0, evictedEnd)
-		}
-		return err
-	})
+	err = s.startWriteback(d, file, schema.GetStoredSize(request.Offset), schema.GetStoredSize(end))
+	if err == nil && request.Last {
+		err = file.SyncData()
+	}
 	if err != nil {
-		s.resetPartialFile(state) // Any chunk may be lost, so the sender must start again.
+		state.resetPartialFile() // Any chunk may be lost, so the sender must start again.
 		return s.handleBlobSyncError(d, fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
 	if !request.Last {
+		filesystem.EvictRange(file, 0, schema.GetStoredSize(request.Offset))
 		return nil
 	}
+	filesystem.EvictRange(file, 0, schema.GetStoredSize(end))
 	if err := s.renameBlob(d, request.ID, partialSuffix, completeSuffix); err != nil {
 		return err
 	}
-	s.resetPartialFile(state)
+	state.resetPartialFile()
 	if err := s.advanceGeneration(d); err != nil {
 		return err
 	}
@@ -215,14 +186,6 @@ func (s *Set) startWriteback(d blobDirectory, file vfs.File, start, end int64) e
 }
 
 func (s *Set) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {
-	err := s.runOrAbandon(d, func() error { return s.renameAndSync(d, id, oldSuffix, newSuffix) }, nil)
-	if errors.Is(err, bodies.ErrHung) {
-		return s.handleBodyDiskError(d, err)
-	}
-	return err
-}
-
-func (s *Set) renameAndSync(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {
 	// The directory is opened first, since nothing may fail between the rename and its sync.
 	var directory vfs.File
 	err := s.writeInBlobDirectory(d, func() (err error) {

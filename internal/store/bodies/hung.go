@@ -2,12 +2,9 @@ package bodies
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,14 +16,11 @@ import (
 const (
 	// A disk on which no pending write has ended for writeStallTimeout gets blobs last.
 	writeStallTimeout = 2 * time.Second
-	// A disk counts as missing once an operation has hung for hangTimeout.
+	// A disk counts as missing once an operation at the start, or a measurement, has hung for hangTimeout.
 	hangTimeout = 20 * time.Second
-	// hangTickInterval is the resolution of a hangTimer.
-	hangTickInterval = time.Second
 )
 
-// ErrHung means that a disk was unmounted before an operation on it had returned.
-var ErrHung = fmt.Errorf("%w: it has not responded for %s", errAbsent, hangTimeout)
+var errHung = fmt.Errorf("%w: it has not responded for %s", errAbsent, hangTimeout)
 
 // writeSample says since when a disk has had pending writes, and the same syncCount. Measurements take it.
 type writeSample struct {
@@ -70,93 +64,45 @@ func (s *Set) unmountHungDisk(d *disk) {
 	d.isHung = d.isHung || hasOther
 	s.mutex.Unlock()
 	if hasOther {
-		s.unmount(d, replica.DiskMissing, ErrHung)
+		s.unmount(d, replica.DiskMissing, errHung)
 	}
 }
 
-// hangTimer unmounts its disk after hangTimeout without progress. It counts ticks, so a pause of the process is not a hang.
-type hangTimer struct {
-	timer     *time.Timer
-	tickCount atomic.Int64
-	isStopped atomic.Bool
-}
-
-func (s *Set) startHangTimer(d *disk) *hangTimer {
-	t := &hangTimer{}
-	t.timer = time.AfterFunc(math.MaxInt64, func() {
-		if t.isStopped.Load() {
-			return
-		}
-		t.timer.Reset(hangTickInterval)
-		if t.tickCount.Add(1)%int64(hangTimeout/hangTickInterval) == 0 {
-			s.unmountHungDisk(d)
-		}
-	})
-	t.timer.Reset(hangTickInterval) // The function may run only after the assignment of t.timer.
-	return t
-}
-
-func (t *hangTimer) recordProgress() { t.tickCount.Store(0) }
-
-func (t *hangTimer) stop() {
-	t.isStopped.Store(true)
-	t.timer.Stop()
-}
-
-// RunUnlessHung is RunOrAbandon for an operation that has a result and needs no cleanup.
+// RunUnlessHung returns the results of operation, which accesses d. If that neither returns nor records progress within hangTimeout,
+// it unmounts d until it does return, and returns an error at once. It waits for the last usable disk, and skips an unmounted one.
 func RunUnlessHung[T any](s *Set, d Disk, operation func(recordProgress func()) (T, error)) (T, error) {
 	var value, zero T
-	err := s.RunOrAbandon(d, func(recordProgress func()) (err error) {
-		value, err = operation(recordProgress)
-		return err
-	}, func() {})
-	if errors.Is(err, ErrHung) {
-		return zero, err
+	if !s.IsMounted(d.GetNumber()) {
+		return zero, errAbsent
 	}
-	return value, err
-}
-
-// RunOrAbandon returns the error of operation, which accesses only d. If that neither returns nor records progress within
-// hangTimeout, it unmounts d, unless d is the last usable disk. It returns ErrHung as soon as d is unmounted for any reason.
-// operation is then skipped or still running, d is not mounted again before it returns, and another goroutine calls cleanUp after it.
-func (s *Set) RunOrAbandon(d Disk, operation func(recordProgress func()) error, cleanUp func()) error {
-	s.mutex.Lock()
-	r, unmounted := d.disk.directory, d.disk.unmounted
-	if r != nil {
-		d.disk.callCount++
+	timer, result := time.NewTimer(hangTimeout), make(chan error, 1)
+	defer timer.Stop()
+	resetTimer := func() { timer.Reset(hangTimeout) }
+	s.goroutines.Go(func() {
+		var err error
+		value, err = operation(resetTimer)
+		result <- err
+	})
+	for s.IsMounted(d.GetNumber()) {
+		select {
+		case err := <-result:
+			return value, err
+		case <-timer.C:
+			s.unmountHungDisk(d.disk)
+			resetTimer()
+		}
 	}
-	s.mutex.Unlock()
-	if r == nil {
-		s.goroutines.Go(cleanUp)
-		return ErrHung
-	}
-	run := func(recordProgress func()) error {
-		err := operation(recordProgress)
+	addHungCalls := func(count int) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		d.disk.callCount--
-		return err
+		d.disk.hungCallCount += count
 	}
-	if !slices.ContainsFunc(s.directories, func(other *directory) bool { return other != r && other.isWritable }) {
-		return run(func() {})
-	}
-	timer, result := s.startHangTimer(d.disk), make(chan error)
-	defer timer.stop()
-	abandoned := make(chan struct{})
+	addHungCalls(1)
 	s.goroutines.Go(func() {
-		select {
-		case result <- run(timer.recordProgress):
-		case <-abandoned:
-			cleanUp()
-		}
+		<-result
+		addHungCalls(-1)
 	})
-	select {
-	case err := <-result:
-		return err
-	case <-unmounted:
-		close(abandoned)
-		return ErrHung
-	}
+	return zero, errHung
 }
 
 // waitForMeasurement gives a measurement that has hung the time to end, after another call to its disk has.
@@ -240,7 +186,7 @@ func (s *Set) mountAtStart(r *directory, options mountOptions) error {
 		case <-timer.C:
 		}
 	}
-	s.options.Logger.Error("a body directory is not usable", "path", r.path, "error", ErrHung)
+	s.options.Logger.Error("a body directory is not usable", "path", r.path, "error", errHung)
 	if s.options.OnLateMount != nil {
 		s.goroutines.Go(func() {
 			<-result
@@ -250,7 +196,7 @@ func (s *Set) mountAtStart(r *directory, options mountOptions) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if r.disk == nil {
-		r.state, r.problem = replica.DiskMissing, ErrHung
+		r.state, r.problem = replica.DiskMissing, errHung
 	}
 	return nil
 }

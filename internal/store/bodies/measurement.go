@@ -46,7 +46,7 @@ func (s *Set) measureSpace(isDue func(*disk) bool) {
 }
 
 func (s *Set) runMeasurement(d *disk, path string) {
-	defer s.startHangTimer(d).stop()
+	defer time.AfterFunc(hangTimeout, func() { s.unmountHungDisk(d) }).Stop()
 	found := space{measured: time.Now()}
 	if usage, err := s.options.FS.GetDiskUsage(path); err == nil {
 		found.freeBytes, found.totalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)

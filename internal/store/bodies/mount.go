@@ -52,12 +52,10 @@ type disk struct {
 	lock                         io.Closer
 	// inode is that of the directory at the last mount. A copy of the disk has its identity, but another inode.
 	inode filesystem.Inode
-	// unmounted is closed at the end of the last mount.
-	unmounted chan struct{}
+	// hungCallCount counts the operations of RunUnlessHung that have timed out and not returned.
+	hungCallCount int
 	// isHung is set before unmountHungDisk ends the last mount, so that concurrent calls spare one disk.
 	isHung bool
-	// callCount counts the operations of RunOrAbandon that have not returned.
-	callCount int
 	// failure is the I/O error that keeps the disk from being mounted again.
 	failure error
 	// unreadableRanges do not overlap.
@@ -354,14 +352,13 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	s.mutex.Lock()
 	d := s.getDiskLocked(number)
 	err = d.failure
-	isInUse := d.callCount > 0 || len(d.writers) > 0
 	switch other := cmp.Or(d.directory, d.mountingDirectory); {
 	case other != nil:
 		err = fmt.Errorf("the directory is a copy or another name of %s", other.path)
 	case err != nil:
-	case d.isUnresponsive(), isInUse && errors.Is(r.problem, ErrHung):
-		err = ErrHung
-	case isInUse:
+	case d.isUnresponsive(), d.hungCallCount > 0:
+		err = errHung
+	case len(d.writers) > 0:
 		err = fmt.Errorf("%w: it %w, and earlier writes have not returned", errAbsent, errLeft)
 	default:
 		d.mountingDirectory = r
@@ -412,7 +409,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r.disk, r.state, r.problem, r.newNumber, d.directory, d.lock = d, "", nil, 0, r, lock
-	d.inode, d.unmounted, d.isHung = inode, make(chan struct{}), false
+	d.inode, d.isHung = inode, false
 	for _, sequence := range sequences {
 		if r == s.directories[0] && !s.isReferencedLocked(number, sequence) && s.isReferencedLocked(DefaultDiskNumber, sequence) {
 			continue // The file is from a time when the directory had no identity.
@@ -469,7 +466,6 @@ func (s *Set) unmount(d *disk, state replica.DiskState, cause error) {
 		return
 	}
 	r.disk, r.state, r.problem, d.directory, d.lock = nil, state, cause, nil, nil
-	close(d.unmounted)
 	if state == replica.DiskFailed {
 		d.failure = cause
 	}

@@ -96,44 +96,31 @@ func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
 	if err != nil {
 		return err
 	}
-	data, trailer := b.Data, b.Trailer // An abandoned write must not access b.
-	discardRange := func() {
-		s.updateWriter(w, func() { w.isBusy, w.isSealed = false, true })
-		s.releaseBody(&Body{Data: data, Trailer: trailer, Offset: offset, writer: w})
-	}
-	if w.handle == nil && s.reserveSequence(w.file.id.getSequence()) != nil {
-		discardRange()
-		return ErrUnavailable // The cause is not on this disk.
-	}
-	err = s.RunOrAbandon(Disk{disk: d}, func(func()) error { return s.writeRange(w, data, trailer, offset) }, discardRange)
-	if errors.Is(err, ErrHung) {
-		return err
-	} else if err != nil {
-		s.handleWriteError(d, fmt.Errorf("write %s: %w", w.file.id, err))
-		discardRange()
-		return err
-	}
-	b.writer, b.Offset = w, offset
-	s.updateWriter(w, func() {
-		w.isBusy, b.round = false, w.joinSync(b.getSize())
-		s.counters.WrittenBytes += uint64(b.getSize())
-	})
-	return nil
-}
-
-// writeRange writes data and trailer at offset in the file of w, which it creates if necessary.
-func (s *Set) writeRange(w *writer, data, trailer []byte, offset int64) (err error) {
 	if w.handle == nil {
 		err = s.createFile(w)
 	}
 	if err == nil {
-		err = s.writeInPieces(w, data, offset)
+		err = s.writeInPieces(w, b.Data, offset)
 	}
 	if err == nil {
-		_, err = w.handle.WriteAt(trailer, offset+int64(len(data)))
+		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
 	}
 	if err == nil && w.separatesExtents {
-		err = allocateExtent(w.handle, Range{offset, AlignUp(offset + int64(len(data)+len(trailer)))})
+		err = allocateExtent(w.handle, Range{offset, AlignUp(offset + b.getSize())})
+	}
+	if err != nil {
+		s.handleWriteError(d, fmt.Errorf("write %s: %w", w.file.id, err))
+	}
+	b.writer, b.Offset = w, offset
+	s.updateWriter(w, func() {
+		w.isBusy, w.isSealed = false, w.isSealed || err != nil
+		if err == nil {
+			b.round = w.joinSync(b.getSize())
+			s.counters.WrittenBytes += uint64(b.getSize())
+		}
+	})
+	if err != nil {
+		s.releaseBody(b)
 	}
 	return err
 }
@@ -166,15 +153,12 @@ func (s *Set) waitForSyncs(ctx context.Context, batch Batch) (isDone bool, err e
 		if b.round == nil {
 			continue
 		}
-		var isDurable bool
 		select {
 		case <-b.round.done:
-			isDurable = b.round.err == nil
-		case <-b.writer.unmounted:
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
-		if isDurable {
+		if b.round.err == nil {
 			b.File, b.round = b.writer.file.id, nil
 			continue
 		}

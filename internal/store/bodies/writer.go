@@ -25,8 +25,6 @@ const (
 type writer struct {
 	file *file
 	path string
-	// unmounted is that of the disk when the writer was created.
-	unmounted <-chan struct{}
 	// These are set by the first body's goroutine, while isBusy.
 	handle           vfs.File
 	inode            filesystem.Inode
@@ -63,7 +61,7 @@ func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err er
 	}
 	if w = d.selectWriter(); w == nil {
 		f := s.getFileLocked(makeFileID(d.number, lastSequence+1))
-		w = &writer{file: f, path: s.getPath(d.directory.path, f.id), unmounted: d.unmounted}
+		w = &writer{file: f, path: s.getPath(d.directory.path, f.id)}
 		f.writer, d.writers = w, append(d.writers, w)
 	}
 	maxBytes := s.options.FileBytes
@@ -89,6 +87,9 @@ func (d *disk) selectWriter() *writer {
 // createFile durably creates the file of w, and checks that it can be reclaimed.
 func (s *Set) createFile(w *writer) error {
 	files := s.options.FS
+	if s.reserveSequence(w.file.id.getSequence()) != nil {
+		return ErrUnavailable // The cause is not on this disk.
+	}
 	if err := s.confirmDisk(w.file.disk, files.PathDir(w.path)); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (s *Set) createFile(w *writer) error {
 // handleWriteError decides what an error of a write or sync says about its disk.
 func (s *Set) handleWriteError(d *disk, err error) {
 	switch {
-	case filesystem.IsTransient(err), errors.Is(err, ErrUnavailable), errors.Is(err, ErrHung):
+	case filesystem.IsTransient(err), errors.Is(err, ErrUnavailable):
 	case errors.Is(err, errLeft):
 		s.unmount(d, replica.DiskMissing, err)
 	case filesystem.IsNoSpace(err):
@@ -171,9 +172,7 @@ func (s *Set) startSync(w *writer) {
 // runSyncs runs round, and then the rounds that have formed meanwhile.
 func (s *Set) runSyncs(w *writer, round *syncRound) {
 	d := w.file.disk
-	timer := s.startHangTimer(d)
-	defer timer.stop()
-	for ; round != nil; timer.recordProgress() {
+	for round != nil {
 		// The kernel reports a lost page once, perhaps to the round before that of its body.
 		if w.syncError == nil {
 			if err := w.handle.SyncData(); err != nil {
