@@ -1,4 +1,4 @@
-# One hung body disk stopped a node's anti-entropy
+# One hung body disk stops a node's anti-entropy (open)
 
 **Found by** an independent model tester.
 
@@ -8,22 +8,14 @@ collection stalled on both disks, and the threads grew. The disk stayed `ok`.
 **Cause.** While the store served, only a hung `statfs` unmounted a disk, and XFS answers that from memory. A goroutine dump showed one create of a partial blob in the kernel,
 25 lookups behind its directory lock, each with the lock of its blob, and 53 applies that waited for those locks. The write of a body could hold a pull in the same way.
 
-**Fix.** `bodies.Set.RunOrAbandon`, which only the start had used, now runs each lookup, open, write, sync, rename and removal of a blob, and each write of a body. After 20 s it unmounts the disk, and an
-unmount releases all its callers, and those that wait for a sync of bodies. They go on as after an I/O error. The scrub and the recheck of damage abandon their step at an unmount.
+**Failed attempt.** Every lookup, open, write, sync, rename and removal of a blob, and every write of a body, got a timeout of 20 s. It unmounted the disk, unless that was the last, and released the callers,
+which went on as after an I/O error. The tester's script passed. But a long freeze then [made intact tiles unreadable](bug-freeze-makes-tiles-unreadable.md), which is worse than one node that lags, so the attempt was undone.
 
-| Risk | Guard |
-|---|---|
-| An abandoned call changes a file that is in use again. | The disk is not mounted before all its calls have returned, and a mount checks all its files. |
-| An abandoned write reads a reused buffer. | Its partial blob is never renamed, and no record refers to its range of a body file. |
-| Its descriptor is reused. | The file is closed after the call. |
-| A pause of the process looks like a hang. | The timeout counts 20 ticks of a second. |
-| A hung data disk unmounts body disks. | No timed operation accesses the data directory. |
-| All disks hang at once. | The last is spared. A new test found that concurrent timeouts could each count on the other's disk, which is fixed. |
+Three parts stay: [the bounded stop](bug-hung-body-disk-blocks-stop.md), the scrub and the recheck of damage abandon their step at an unmount, and concurrent timeouts spare one disk.
 
-**Tests.** `internal/store/hung_call_test.go`. `TestHungDiskDelaysNoReclaimOrCheckOfOtherDisks` had expected the records of its hung disk to count as intact, and now expects that disk to be `missing`.
+**What a fix needs.** A disk that takes no writes and still serves reads, and a pull that stores a blob on another disk without looking for it on that one. Neither was built.
 
-**Cost.** With two or more body disks, each of those operations takes a goroutine and a timer; each sync of bodies takes a timer in any case. A disk on which one operation takes 20 s, as in a long
-`fsfreeze`, starts a copy-back and is mounted again within a minute of its return.
+**Remedy.** Once the device returned errors instead of hanging, the disk became `failed` and the node caught up within a second.
 
-**Remainder.** Reads of content have no timeout, because a bad sector can take longer and must end as a damage mark. The scrub therefore waits for a disk on which nothing but reads hang:
-`TestScrubLeavesADiskOnWhichOnlyReadsHang` is expected to fail.
+**Tests.** `TestBlobWriteLeavesAHungDiskWhoseStatfsResponds`, `TestBodyWriteLeavesAHungDiskWhoseStatfsResponds` and `TestScrubLeavesADiskOnWhichOnlyReadsHang` in `internal/store` are expected to fail.
+Reads of content had no timeout in the attempt either, because a bad sector can take longer and must end as a damage mark.

@@ -15,7 +15,7 @@ lock of the next one. Opening the file beforehand did not help, because that doe
 That timer at first also kept the chunks of a member that had failed, which took about 50 MiB more and failed `TestScanIsNotBufferedByTheShippedBuild`.
 Those are released at once.
 
-**Remainder.** A check of blobs or an upload that was inside a call when the disk began to hang stayed there, until [a later fix](bug-hung-body-disk-blocks-catch-up.md).
+**Remainder.** A check of blobs or an upload that was inside a call when the disk began to hang stays there, and is reported as a stall. [A fix](bug-hung-body-disk-blocks-catch-up.md) was undone.
 
 **Collectors.** A collector looks for each blob on every disk, so that of a healthy disk could meet the hang first, and then freed no blob. It now leaves that one blob to a
 goroutine once the disk counts as `missing`. `TestBlobCollectionThatMeetsAHungDiskContinuesOnItsOwnDisk` is the test.

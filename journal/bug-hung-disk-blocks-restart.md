@@ -1,0 +1,15 @@
+# A node that was stopped beside a hung disk cannot start again (open)
+
+**Found by** an independent model tester.
+
+**How it shows.** One of two body disks is frozen or does not answer. After SIGTERM or SIGKILL, each new process exits with `lock the data directory`, also without that disk in its configuration.
+
+**Cause.** Threads in uninterruptible system calls keep the descriptor table of the process, and so its locks.
+
+**Why it is open.** No release of the locks was built. After SIGKILL the process cannot release them. After SIGTERM the store does not know on which disk a pending call waits: a write to the log that
+completes late would overwrite a frame of the next process, and a call that returns before the exit still uses the index.
+
+**What changed.** The error names this cause, and docs/operations.md has the remedies. Two were tested on real processes: a thaw of ext4, and a device below XFS that began to return errors.
+Each time the old process ended within 0.2 s, and the node started without the disk, voted and caught up. A reboot was not tested.
+
+**Test.** `TestStoreOpensWithoutTheDiskOnWhichItsPredecessorHangs` in `internal/store` is expected to fail.
