@@ -21,8 +21,8 @@ import (
 )
 
 // hangFromOperation blocks the first operation on /disk0 that isFirst selects, and all later ones except statfs, which
-// a real file system answers from memory. They resume after duration at the latest.
-func (h *harness) hangFromOperation(duration time.Duration, isFirst func(errorfs.Op) bool) (isHung *atomic.Bool, resume func()) {
+// a real file system answers from memory. They resume after an hour at the latest.
+func (h *harness) hangFromOperation(isFirst func(errorfs.Op) bool) (isHung *atomic.Bool, resume func()) {
 	isHung = new(atomic.Bool)
 	resume = h.blockOperations(func(operation errorfs.Op) bool {
 		if isOnDisk0(operation) && isFirst(operation) {
@@ -30,7 +30,7 @@ func (h *harness) hangFromOperation(duration time.Duration, isFirst func(errorfs
 		}
 		return isOnDisk0(operation) && isHung.Load()
 	})
-	time.AfterFunc(duration, resume)
+	time.AfterFunc(time.Hour, resume)
 	return isHung, resume
 }
 
@@ -124,7 +124,7 @@ func TestFreezeOfBodyDisksLeavesTheirContentReadable(t *testing.T) {
 func TestBlobWriteLeavesAHungDiskWhoseStatfsResponds(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		scans, scan := h.applyScans(20), makeBlobObject("onew", 200, h.makeBlobForFirstDisk())
-		isHung, resume := h.hangFromOperation(time.Hour, selectOperation(errorfs.OpStat, bodies.BlobsName))
+		isHung, resume := h.hangFromOperation(selectOperation(errorfs.OpStat, bodies.BlobsName))
 		defer resume()
 		finished := h.startBlobWrite(scan)
 		xfail.ExpectFailure(t, func(t require.TestingT) { requireClosedWithin(t, finished, 10*time.Minute) })
@@ -140,7 +140,7 @@ func TestBlobWriteLeavesAHungDiskWhoseStatfsResponds(t *testing.T) {
 func TestBodyWriteLeavesAHungDiskWhoseStatfsResponds(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		items := h.applyObjects(30, tileSize)
-		isHung, resume := h.hangFromOperation(time.Hour, isBodySync)
+		isHung, resume := h.hangFromOperation(isBodySync)
 		defer resume()
 		added, finished := h.startTileWrites()
 		xfail.ExpectFailure(t, func(t require.TestingT) { requireClosedWithin(t, finished, 10*time.Minute) })
@@ -157,7 +157,7 @@ func TestBodyWriteLeavesAHungDiskWhoseStatfsResponds(t *testing.T) {
 func TestStoreOpensWithoutTheDiskOnWhichItsPredecessorHangs(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		items := h.applyObjects(30, tileSize)
-		isHung, resume := h.hangFromOperation(time.Hour, isBodySync)
+		isHung, resume := h.hangFromOperation(isBodySync)
 		defer resume()
 		go func() {
 			for index := uint64(0); h.Err() == nil && !isHung.Load(); index++ {
@@ -187,7 +187,7 @@ func TestStoreOpensWithoutTheDiskOnWhichItsPredecessorHangs(t *testing.T) {
 func (h *harness) startScrubOnHungDisk() (finished <-chan struct{}, resume func()) {
 	h.applyObjects(30, tileSize)
 	time.Sleep(time.Second) // The first check of the disk writes its generation.
-	isHung, resume := h.hangFromOperation(time.Hour, selectOperation(errorfs.OpFileReadAt, ".body"))
+	isHung, resume := h.hangFromOperation(selectOperation(errorfs.OpFileReadAt, ".body"))
 	finished = startTask(func() {
 		for h.Err() == nil {
 			if progress, _ := h.ScrubNext(background, 1<<30); progress.PassComplete {
@@ -261,5 +261,42 @@ func TestDiskWhoseWritesFailAfterAHangStaysUnmounted(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		h.requireStates(replica.DiskFailed, replica.DiskOK, replica.DiskOK)
 		h.requireStored(added...)
+	})
+}
+
+func TestSlowDiskStaysInUse(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items, blob := h.applyObjects(30, tileSize), h.makeBlobForFirstDisk()
+		h.applyScans(20)
+		lossGeneration := h.bodies.GetLossGeneration()
+		h.inject(func(operation errorfs.Op) error {
+			if isOnDisk0(operation) && isSync(operation) {
+				time.Sleep(15 * time.Second)
+			}
+			return nil
+		})
+		h.writeBlob(blob.ID[0], blob.Size)
+		added, finished := h.startTileWrites()
+		<-finished
+		items = append(items, added...)
+		h.inject(nil)
+		time.Sleep(time.Minute)
+		require.Equal(t, lossGeneration, h.bodies.GetLossGeneration())
+		require.Contains(t, h.findBlobPath(blob.ID), "/disk0/")
+		h.requireStored(items...)
+	})
+}
+
+func TestLastUsableDiskIsAwaited(t *testing.T) {
+	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
+		items := h.applyObjects(30, tileSize)
+		resume := h.blockOperations(isBodySync)
+		time.AfterFunc(10*time.Minute, resume)
+		added, finished := h.startTileWrites()
+		<-finished
+		items = append(items, added...)
+		time.Sleep(15 * time.Minute)
+		h.requireStates(replica.DiskOK, replica.DiskOK, replica.DiskOK)
+		h.requireStored(items...)
 	})
 }
