@@ -153,7 +153,7 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 	// A poll asks each member at most twice.
 	b.applied, b.expectedReplyCount = make(chan struct{}, 2*record.MaxMembers), b.coordinator.getVoters().Count()
 	started := time.Now()
-	results := b.coordinator.applyToMajority(ctx, request, transferTimeout,
+	results := b.coordinator.applyToMajority(ctx, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			reply, err := target.Apply(ctx, request)
 			if err == nil && reply.Voting {

@@ -148,7 +148,7 @@ func (b *batchReproposal) commitItems() {
 
 // applyWithoutContent applies reproposals, which only the members that hold their content can store.
 func (c *Coordinator) applyWithoutContent(request *replica.ApplyRequest) []error {
-	return c.applyToMajority(c.lifetime, request, transferTimeout,
+	return c.applyToMajority(c.lifetime, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return target.Apply(ctx, request)
 		})

@@ -8,6 +8,7 @@ import (
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,7 +39,7 @@ type applyFunc func(ctx context.Context, target replica.Replica) (*replica.Apply
 // is nil or ErrGuardOutdated if a majority has voted for that item. It copies blobs
 // only if a majority depends on that.
 func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyRequest) []error {
-	results := c.applyToMajority(ctx, request, transferTimeout,
+	results := c.applyToMajority(ctx, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			if request.WriteBack && len(request.Items[0].Body) > maxUnchargedWriteBackBytes {
 				return applyWithBodyOnDemand(ctx, target, request)
@@ -48,11 +49,28 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
 		return results
 	}
-	reader := c.newBlobReader(c.configuration.Members)
-	return c.applyToMajority(ctx, request, blobCopyTimeout,
+	reader, progress := c.newBlobReader(c.configuration.Members), new(copyProgress)
+	return c.applyToMajority(ctx, request, progress,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			return replica.ApplyWithBlobs(ctx, target, request, reader)
+			return replica.ApplyWithBlobs(ctx, progressObserver{target, progress}, request, reader)
 		})
+}
+
+// copyProgress is shared by the calls of the round that copies blobs.
+type copyProgress struct{ hasWrittenChunk atomic.Bool }
+
+// progressObserver records in progress that its target has stored a chunk.
+type progressObserver struct {
+	replica.Applier
+	progress *copyProgress
+}
+
+func (o progressObserver) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
+	header, err := o.Applier.WriteBlob(ctx, request)
+	if err == nil {
+		o.progress.hasWrittenChunk.Store(true)
+	}
+	return header, err
 }
 
 // applyWithBodyOnDemand sends the body of the only item of a write-back unless target stores it already.
@@ -117,9 +135,15 @@ func retryOnFullQueue(apply applyFunc, decided <-chan struct{}) applyFunc {
 	}
 }
 
+// applyToMajority runs one round of apply. progress is nil unless apply copies blobs. No round follows that one, so
+// BlobsMissing is a refusal in it, and the other members get transferTimeout, which restarts if a chunk was written.
 func (c *Coordinator) applyToMajority(
-	ctx context.Context, request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
+	ctx context.Context, request *replica.ApplyRequest, progress *copyProgress, apply applyFunc,
 ) []error {
+	isCopyRound, timeout, refusalTimeout := progress != nil, transferTimeout, refusalDelay
+	if isCopyRound {
+		timeout, refusalTimeout = blobCopyTimeout, transferTimeout
+	}
 	decided := make(chan struct{})
 	defer close(decided)
 	p, itemCount := c.newApplyPoll(request, timeout, retryOnFullQueue(apply, decided)), len(request.Items)
@@ -131,24 +155,29 @@ func (c *Coordinator) applyToMajority(
 	var timer <-chan time.Time
 	previous := waitForVotes
 	for p.askAll(); p.isOpen(); {
-		state := c.assessVotes(p, itemCount)
+		state := c.assessVotes(p, itemCount, isCopyRound)
 		if state != previous {
 			previous, timer = state, nil
 			switch state {
 			case canRetry:
 				timer = time.After(time.Since(started) + c.health.getHedgeDelay())
 			case isRefused:
-				timer = time.After(time.Since(started) + refusalDelay)
+				timer = time.After(time.Since(started) + refusalTimeout)
 			default:
 			}
 		}
-		if state == isDecided || !p.receive(timer) {
+		if state == isDecided {
+			break
+		} else if p.receive(timer) {
+			continue
+		} else if !isCopyRound || state != isRefused || !progress.hasWrittenChunk.Swap(false) {
 			break
 		}
+		timer = time.After(refusalTimeout)
 	}
 	results := make([]error, itemCount)
 	for index := range results {
-		results[index] = c.getItemResult(p, index)
+		results[index] = c.getItemResult(p, index, isCopyRound)
 	}
 	return results
 }
@@ -172,23 +201,29 @@ const (
 	// canRetry means that a higher version or a blob copy would get a majority. That is
 	// cheaper than waiting for a slow member.
 	canRetry
-	// isRefused means that a majority has replied, but some of it lacks space or is
-	// damaged. The other members get refusalDelay, since they may be stalled.
+	// isRefused means that a majority has replied, but some of it lacks space, is damaged or
+	// has failed to copy a blob. The other members get a limited time, since they may be stalled.
 	isRefused
 	waitForVotes
 )
 
 // assessVotes returns the highest state of any item.
-func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (state voteState) {
+func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int, isCopyRound bool) (state voteState) {
 	isMajority := c.configuration.IsMajority
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
+		retriable := selectByOutcome(p, index, replica.Denied)
+		if !isCopyRound {
+			retriable |= selectByOutcome(p, index, replica.BlobsMissing)
+		}
 		switch {
 		case isMajority(votes) || !isMajority(votes|p.pending):
 		case !isMajority(p.Voters):
 			return waitForVotes
-		case isMajority(votes | selectByOutcome(p, index, replica.Denied) | selectByOutcome(p, index, replica.BlobsMissing)):
+		case isMajority(votes | retriable):
 			state = max(state, canRetry)
+		case !isCopyRound && selectByOutcome(p, index, replica.Uncountable) == 0 && isMajority(votes|p.pending&c.getVoters()):
+			return waitForVotes // No retry gets a vote from a full member, and enough of the others answer heartbeats.
 		default:
 			state = isRefused
 		}
@@ -196,7 +231,7 @@ func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int) (
 	return state
 }
 
-func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) error {
+func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int, isCopyRound bool) error {
 	votes := selectByOutcome(p, index, replica.Stored)
 	if c.configuration.IsMajority(votes) {
 		for member := range votes.All() {
@@ -216,7 +251,7 @@ func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int) err
 		c.space.isShort.Store(true)
 	}
 	denials := selectByOutcome(p, index, replica.Denied)
-	if denials != 0 && !errors.Is(cause, errBlobsMissing) && c.configuration.IsMajority(votes|denials|p.pending) {
+	if denials != 0 && (isCopyRound || !errors.Is(cause, errBlobsMissing)) && c.configuration.IsMajority(votes|denials|p.pending) {
 		cause = errDenied
 	} else if errors.Is(cause, ErrDiskFull) && c.configuration.IsMajority(votes|p.pending) {
 		cause = ErrNoQuorum // Enough members may have space, so the client should retry.
