@@ -22,7 +22,7 @@ func runWithFailingCopy(t *testing.T, test func(t *testing.T, cluster *testclust
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
-				item := uploadWithout(t, cluster, 2)
+				item := uploadWithout(t, cluster, 2, replica.BlobChunkSize)
 				injectFault(cluster)
 				test(t, cluster, item)
 			})
@@ -31,10 +31,10 @@ func runWithFailingCopy(t *testing.T, test func(t *testing.T, cluster *testclust
 }
 
 // uploadWithout returns a record whose blob all nodes but excludedMember hold.
-func uploadWithout(t *testing.T, cluster *testcluster.Cluster, excludedMember int) replica.Item {
+func uploadWithout(t *testing.T, cluster *testcluster.Cluster, excludedMember, size int) replica.Item {
 	refusals := cluster.Refuse(testcluster.Requests("WriteBlob").To(excludedMember))
 	defer refusals.Disable()
-	blob, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), strings.NewReader(generateContent(copiedBlobSize)))
+	blob, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), strings.NewReader(generateContent(size)))
 	require.NoError(t, err)
 	time.Sleep(3 * time.Second)
 	item := newItem("okey", "")
@@ -62,7 +62,7 @@ func TestWriteWaitsForASlowVoteAfterAFailedCopy(t *testing.T) {
 func TestWriteWaitsForASlowCopyAfterAFailedCopy(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, cluster *testcluster.Cluster) {
 		refusals := cluster.Refuse(testcluster.Requests("WriteBlob").To(4))
-		item := uploadWithout(t, cluster, 3)
+		item := uploadWithout(t, cluster, 3, copiedBlobSize)
 		cluster.Nodes[2].Kill()
 		delayMessages(cluster, testcluster.Requests("WriteBlob").To(3), 3*time.Second)
 		startTime := time.Now()
