@@ -168,9 +168,11 @@ func (c *Coordinator) applyToMajority(
 		}
 		if state == isDecided {
 			break
-		} else if p.receive(timer) {
+		}
+		if p.receive(timer) {
 			continue
-		} else if !isCopyRound || state != isRefused || !progress.hasWrittenChunk.Swap(false) {
+		}
+		if !isCopyRound || state != isRefused || !progress.hasWrittenChunk.Swap(false) {
 			break
 		}
 		timer = time.After(refusalTimeout)
