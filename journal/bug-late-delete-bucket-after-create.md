@@ -6,6 +6,7 @@
 
 **Fix.** A proxied DeleteBucket gets 503 if its client may have timed out before the node began it. Counting its own duration too would refuse every
 DeleteBucket that lists many tombstones, so a pause within the request still has only the check of the bucket's record.
+That remainder is open: `TestDeleteBucketThatPausedAfterItsStartUndoesNoCreateBucket` is expected to fail.
 
 **Test.** `TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket` in `internal/catalog`.
 

@@ -23,3 +23,9 @@ A model developer could not reproduce this single observation. On seven processe
 came after 0.93 to 1.55 s. The later ones include the 0.5 s for which the node holds the connection of a client that is still sending.
 From the code, a node notices the loss only after it has received the next chunk, so a slow client sees it later. The test cluster cannot show the bound:
 its paused nodes are never declared down, so an upload there waits for the 10 s of a chunk.
+
+## A repeated change of the lifecycle rules starts its barriers at the first object
+
+A model developer read the code, without a run. The manual promises that the old rules delete nothing after an acknowledged change, and sets no time limit.
+A repeated change restarts only the batch that it had not finished, because each canceled batch loses its intent. The sweeper cancels the same intents
+without a client's timeout. So a slow link delays the acknowledgment, but does not make it wrong.
