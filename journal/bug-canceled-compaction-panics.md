@@ -2,7 +2,7 @@
 
 Found by a model developer, in a search for [intermittent tests](intermittent-tests.md).
 
-**How it showed.** `TestExpiryIntentIsStoredBelowTheFloor` ended its process with a panic in Pebble's `runPickedCompaction`, once in about 100 runs
+**How it showed.** `TestExpiryIntentIsStoredBelowTheFloor` ended its process with a panic in Pebble's `runPickedCompaction`, in its 97th run
 with a runtime that yields at random. It was not seen on a real node.
 
 **Cause.** While the concurrency limit is reached, Pebble 2.1.7, the newest release, caches the compaction that it has picked next. If that is a manual one and

@@ -22,6 +22,9 @@ With correct clocks the restored disk has the lower numbers, and waits for `plen
 fork in the restore. Closing that needs the history in every message. If the majority is restored from the discarded history, no fix exists: the disks equal those
 of a minority restore with correct clocks.
 
+A review of the tests found one more case, which was not analyzed. After a power loss the current nodes see the refused one as unreachable, and advise a vouch. If that node
+had not rebooted in the discarded history, the vouch let that history return in 19 of 25 runs, beside the newer writes. In the others a listing had no majority; where that was examined, all disks were stale. `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks` shows it.
+
 **Tests.** `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` in `test/interleaving` was an expected failure. It now runs the handshakes, with and without a power loss.
 The same run on real processes passed. The two tests `TestHandshakeAccepts…` check what must not be refused, and
 `TestEmptyDiskRelaysNoDiscardedHistoryAfterARestoreWithSlowClocks` is the open case.

@@ -62,3 +62,29 @@ These broke a promise without a known issue. Each now has one, and an expected f
 
 The first two pass without their trigger. A [slow donor](bug-slow-peer-blocks-catch-up.md) breaks no promise: with 8 s for each of its replies, 2,000 scattered keys among 400,000
 arrived in 10.5 s of virtual time. A [hung peer](bug-hung-peer-blocks-recovery-from-backup.md) costs a bounded time. One small remainder was not tested: the slower Java client.
+
+## A third review, from dc3f611
+
+A model that wrote none of these changes read every change to an existing test from dc3f611 to 87c490a. No script, safeguard or seed was changed.
+
+| Less strict | Finding | Result |
+|---|---|---|
+| `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` (run) | It followed the advice of the status, and now erases the disk. After a power loss the status advises a vouch, and in one of its six cases that brings the discarded object back. | `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks`, and a known issue |
+| `TestOverwriteSucceedsAfterAPauseOfABusyProxy` (run) | It sent one PUT after 1 s, and then repeated it for up to three minutes. | Restored, with its known issue |
+| `TestFailedSyncStopsTheStoreAndForcesRecovery` (run) | It counted only the log's syncs after the failure. | It counts all but a mirror's. |
+| `TestSecondRestartDuringUpgradeNeedsOnlyAMajority` (run) | A read replaced the assertion that the node votes. | It has both. |
+| `TestStoreIsReopenedWithoutTheDiskAtTheDefaultBodyDirectory` (deleted) | This expected failure required a store without the disk. Its replacement requires one when the disk returns. | Not restored: the known issue was the need for a restart. |
+| `TestHungDiskDelaysNoReclaimOrCheckOfOtherDisks` | It counted the records of the hung disk as damaged. | Restored when that fix was undone. The fix's own tests are expected failures now. |
+
+| As strict or stricter | Change |
+|---|---|
+| `TestRemovedRuleDeletesAtMost4000Objects` (deleted) | Its replacement allows no deleted object. |
+| `TestCompletionRacesLeaveAWholeObject` | An Abort that loses must fail, which it did not. |
+| `TestExpiryOfLargeScansUsesSmallBatches`, `TestForegroundWriteOvertakesBackgroundWrites`, `CorruptContent` | They leave out the new intent records or mirror files. |
+| `TestCorruptKeyInTheLastFrameOfAllHoldersHidesNoWrite` | The mirror stays intact, which is the fix. A frame without one is a new expected failure. |
+| `TestMemberAtEarlierReleaseOverrulesVouch`, `TestHistoryOfEarlierUpgradeReturnsBeforeAnyNodeIsUpgraded` | They run the handshakes that real nodes always make. |
+| `TestOverwriteDoesNotEndASlowDownloadFromAPeer` | It has blobs and a second overwrite, but waits until all peers have the lease. |
+| `TestMarkAheadOfTheClockHidesNoDiscardedBackup`, `TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock` | Their field `VoterMark` is gone. The first now runs a cluster, and `TestRestoreSoonAfterUpgradeRevivesNoHistory` does so for the second. |
+| The tests of a paused proxy in `test/knownbugs` (run) | They use the shipped threads and window, and wait until the proxy has stopped. |
+| `TestOnlyADeviceErrorOfAMirrorStopsTheStore` (deleted) | It required a bug. Its replacement has more errors and operations, and none may stop the store. |
+| The others | A mark was removed, a case was added, or code was moved. |

@@ -1,6 +1,6 @@
 # Intermittent failures of in-process tests
 
-CI refused a batch of work because of the first test below. A model developer found the others. In each case the test assumed
+CI refused a batch of work because of the first test below. A model developer found the others. In each case but one the test assumed
 an order that the product does not guarantee, and the product was right. No assertion was removed or weakened.
 
 ## How they were found
@@ -28,9 +28,12 @@ spin, such as `TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack`, is to
 | `TestReproposalInFlightAfterVouchReplacesNoWrite` | 4 of 24 | The restored disk sometimes has a reproposal from before the overwrite. Its write-back replaces nothing, and so is not fenced. | Only reproposals above the overwrite are held. |
 | `TestContentWithACorruptExt4InodeIsRepaired`, `TestIndexIsRebuiltAfterEachCorruptExt4Inode` | Both in their first run | While something else keeps the file system in use, such as a mount namespace, a new mount of the image has the old inode cache. A bind mount reproduces the failure every time; what held it in those runs is unknown. | The corrupt image is a new file. |
 | `TestUploadsLeaveBoundedChunksInAHungDisk` | None; found by reading | It counted local writes that may start after the peers have finished the upload. | It waits for them. |
+| `TestExpiryIntentIsStoredBelowTheFloor` | In its 97th run | A real bug: [Pebble panicked](bug-canceled-compaction-panics.md) when the store canceled a compaction. | In the index. The test is unchanged. |
+| `TestBatchThatMeetsTheBatchOfARivalSendsNoBodies` | 13 of 900, and then none | The rule was disabled after the first held prepare, before the one to the rival was sent. | It waits for all prepares. |
 
 ## For new tests
 
+- `WaitForMessages` can return in the middle of a broadcast. Call `synctest.Wait` before you disable the rule.
 - A write returns after a majority. The coordinator's own store may be outside it.
 - A node that has just started acts on the first peers that answer.
 - A rule also meets write-backs, reproposals and read repairs. Select by key and version.

@@ -71,6 +71,33 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 	}
 }
 
+// Only B and C were rebooted in the discarded history. After a power loss they refuse the disk of A, and advise a vouch.
+func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		second := s.restoreClusterWithClockOffset(-24*time.Hour, func() {
+			for _, member := range []int{nodeB, nodeC} {
+				s.rebootFrom(member, s.Nodes[member].CopyDisk())
+			}
+		}, nodeA)
+		s.Nodes[nodeA].RestoreDisk(second[nodeA])
+		s.enforceHandshakes()
+		s.rebootAll()
+		s.StartRepair()
+		time.Sleep(settleTime)
+		if asksForVouch(s.Nodes[nodeB]) {
+			require.NoError(s.t, s.Nodes[nodeB].GetRepairer().Vouch(s.t.Context()))
+		}
+		time.Sleep(settleTime)
+		newEntry, discardedEntry := s.getLocalEntry(nodeB, "o/new"), s.getLocalEntry(nodeB, "o/discarded")
+		xfail.AllowFailure(s.t, func(t require.TestingT) {
+			require.True(t, s.Nodes[nodeB].IsVoting())
+			require.Positive(t, newEntry.Size)
+			require.Zero(t, discardedEntry.Size)
+		})
+	})
+}
+
 // After a restore with slow clocks, the emptied E connects to the discarded disk of A before any other, and relays its gossip.
 func TestEmptyDiskRelaysNoDiscardedHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 	t.Parallel()

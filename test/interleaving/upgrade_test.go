@@ -164,6 +164,7 @@ func TestSecondRestartDuringUpgradeNeedsOnlyAMajority(t *testing.T) {
 		s.StartRepair()
 		time.Sleep(settleTime)
 		require.True(s.t, s.Nodes[nodeB].IsVoting())
+		require.True(s.t, s.Nodes[nodeA].IsVoting())
 		s.requireRead(nodeA, key, "kept")
 	})
 }
