@@ -135,3 +135,21 @@ func TestChangeOfTheRulesSendsNoBodies(t *testing.T) {
 		f.requireBody("key", tile)
 	})
 }
+
+// Nodes 4 to 6 refuse as an earlier release does, and the disk of node 3 hangs.
+func TestChangeOfTheRulesWaitsForNoHungDiskDuringAnUpgrade(t *testing.T) {
+	runExpiryFixture(t, 7, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.putObject(0, "key", tile))
+		tombstones := f.holdExpiry(1)
+		refusals := f.RefuseWithError(selectWrites("o").To(4, 5, 6).And(testcluster.HasOmittedBody), replica.ErrUnclassified)
+		hungWrites := f.Hold(testcluster.Requests("Apply").To(3))
+		started := time.Now()
+		f.setRules()
+		require.Less(t, time.Since(started), time.Second)
+		require.NotEmpty(t, refusals.GetMessages())
+		hungWrites.Release()
+		tombstones.Release()
+		time.Sleep(10 * time.Second)
+		f.requireBody("key", tile)
+	})
+}

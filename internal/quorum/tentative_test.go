@@ -91,6 +91,22 @@ func TestListingCommitsTentativeRecordsInBatches(t *testing.T) {
 	})
 }
 
+// Node 2 refuses as an earlier release does, and node 1 does not answer writes.
+func TestBatchOfReproposalsWaitsForNoHungDiskDuringAnUpgrade(t *testing.T) {
+	runWithLargePromiseTable(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		tiles := generateTiles(100)
+		storeAsTentative(t, cluster, tiles)
+		time.Sleep(5 * time.Second) // The records become idle.
+		refusals := cluster.RefuseWithError(testcluster.Requests("Apply").To(2).And(testcluster.HasOmittedBody), replica.ErrUnclassified)
+		cluster.Hold(testcluster.Requests("Apply").To(1).And(testcluster.HasOmittedBody))
+		started := time.Now()
+		require.Len(t, listAll(t, cluster.Nodes[0], listEverything), len(tiles))
+		require.Less(t, time.Since(started), 5*time.Second)
+		require.NotEmpty(t, refusals.GetMessages())
+		requireTiles(t, cluster.Nodes[2], tiles)
+	})
+}
+
 func TestBatchThatMeetsTheBatchOfARivalSendsNoBodies(t *testing.T) {
 	runWithLargePromiseTable(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		tiles := generateTiles(500)

@@ -52,7 +52,7 @@ var errUnsupportedVersion = errors.New("unsupported protocol version")
 // status byte and then an error text, or a message in the request's version.
 // Status 0 is success, and status i+1 is remoteErrors[i], so that list only grows.
 var remoteErrors = []error{
-	errors.New("remote error"), errUnsupportedVersion, ErrOverloaded, ErrNotVoting, ErrFenced, ErrGuardFailed,
+	ErrUnclassified, errUnsupportedVersion, ErrOverloaded, ErrNotVoting, ErrFenced, ErrGuardFailed,
 	ErrGone, ErrDamaged, ErrDiskFull, ErrFailed, ErrTooLarge, ErrUnreachable,
 }
 

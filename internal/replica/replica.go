@@ -76,6 +76,8 @@ var (
 	ErrFailed = errors.New("store has stopped")
 	// ErrTooLarge means that a request or its reply exceeds MaxMessageSize.
 	ErrTooLarge = errors.New("message exceeds the size limit")
+	// ErrUnclassified is the identity of a peer's error that is none of the above, such as that for an invalid request.
+	ErrUnclassified = errors.New("remote error")
 )
 
 // Cluster is one node's view of all members. Member indexes are the positions

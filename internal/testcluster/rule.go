@@ -40,6 +40,12 @@ func matchesAny(methods []string, method string) bool {
 	return len(methods) == 0 || slices.Contains(methods, method)
 }
 
+// HasOmittedBody selects the Apply calls that protocol versions below 4 refuse.
+func HasOmittedBody(m *Message) bool {
+	request, isApply := m.Request.(*replica.ApplyRequest)
+	return isApply && slices.ContainsFunc(request.Items, func(item replica.Item) bool { return item.IsBodyOmitted() })
+}
+
 // From narrows f to calls that one of callers made.
 func (f Filter) From(callers ...int) Filter {
 	return f.And(func(m *Message) bool { return slices.Contains(callers, m.From) })
@@ -70,6 +76,8 @@ type Rule struct {
 	filter   Filter
 	action   ruleAction
 	released chan struct{}
+	// refusal is the error of actionRefuse.
+	refusal error
 
 	mutex    sync.Mutex
 	disabled bool
@@ -77,19 +85,32 @@ type Rule struct {
 }
 
 // Observe records the selected messages and delivers them.
-func (n *Network) Observe(filter Filter) *Rule { return n.addRule(filter, actionObserve) }
+func (n *Network) Observe(filter Filter) *Rule {
+	return n.addRule(&Rule{filter: filter, action: actionObserve})
+}
 
 // Hold delays the selected messages until Release.
-func (n *Network) Hold(filter Filter) *Rule { return n.addRule(filter, actionHold) }
+func (n *Network) Hold(filter Filter) *Rule {
+	return n.addRule(&Rule{filter: filter, action: actionHold})
+}
 
 // Drop discards the selected messages. Their callers get replica.ErrUnreachable.
-func (n *Network) Drop(filter Filter) *Rule { return n.addRule(filter, actionDrop) }
+func (n *Network) Drop(filter Filter) *Rule {
+	return n.addRule(&Rule{filter: filter, action: actionDrop})
+}
 
 // Refuse answers the selected requests with replica.ErrOverloaded, as a full queue does.
-func (n *Network) Refuse(filter Filter) *Rule { return n.addRule(filter, actionRefuse) }
+func (n *Network) Refuse(filter Filter) *Rule {
+	return n.RefuseWithError(filter, replica.ErrOverloaded)
+}
 
-func (n *Network) addRule(filter Filter, action ruleAction) *Rule {
-	rule := &Rule{filter: filter, action: action, released: make(chan struct{})}
+// RefuseWithError answers the selected requests with err.
+func (n *Network) RefuseWithError(filter Filter, err error) *Rule {
+	return n.addRule(&Rule{filter: filter, action: actionRefuse, refusal: err})
+}
+
+func (n *Network) addRule(rule *Rule) *Rule {
+	rule.released = make(chan struct{})
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.rules = append(n.rules, rule)
@@ -142,7 +163,7 @@ func (n *Network) applyRules(message *Message) bool {
 			return false
 		}
 		if rule.action == actionRefuse {
-			message.Err = replica.ErrOverloaded
+			message.Err = rule.refusal
 			return true
 		}
 		select {
