@@ -150,7 +150,11 @@ func (b *batchReproposal) commitItems() {
 func (c *Coordinator) applyWithoutContent(request *replica.ApplyRequest) []error {
 	return c.applyToMajority(c.lifetime, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			return target.Apply(ctx, request)
+			reply, err := target.Apply(ctx, request)
+			if errors.Is(err, replica.ErrUnclassified) {
+				return nil, fmt.Errorf("%w: %w", errContentRequired, err)
+			}
+			return reply, err
 		})
 }
 

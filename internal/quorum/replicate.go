@@ -25,6 +25,8 @@ var (
 	errDenied         = fmt.Errorf("%w: nodes have promised a higher version", ErrNoQuorum)
 	errBlobsMissing   = fmt.Errorf("%w: too few nodes hold the content", ErrNoQuorum)
 	errNewerIsDamaged = errors.New("a node holds a newer version that is damaged")
+	// errContentRequired means that a member has rejected applyWithoutContent, as protocol versions below 4 do.
+	errContentRequired = errors.New("a node requires the content")
 )
 
 var outcomeErrors = map[replica.ApplyOutcome]error{
@@ -194,13 +196,23 @@ func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.Ap
 	return members
 }
 
+// selectByError returns the members whose call has failed with cause.
+func selectByError(p *poll[*replica.ApplyReply], cause error) (members cluster.Set) {
+	for member, err := range p.errors[:] {
+		if errors.Is(err, cause) {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
 // voteState says how long to wait for further replies. A higher one waits longer.
 type voteState uint8
 
 const (
 	// isDecided means that no reply can commit the item, or that it is committed.
 	isDecided voteState = iota
-	// canRetry means that a higher version or a blob copy would get a majority. That is
+	// canRetry means that a higher version or the content would get a majority. That is
 	// cheaper than waiting for a slow member.
 	canRetry
 	// isRefused means that a majority has replied, but some of it lacks space, is damaged or
@@ -211,16 +223,16 @@ const (
 
 // assessVotes returns the highest state of any item.
 func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int, isCopyRound bool) (state voteState) {
-	isMajority := c.configuration.IsMajority
+	isMajority, requiringContent := c.configuration.IsMajority, selectByError(p, errContentRequired)
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
-		retriable := selectByOutcome(p, index, replica.Denied)
+		retriable := selectByOutcome(p, index, replica.Denied) | requiringContent
 		if !isCopyRound {
 			retriable |= selectByOutcome(p, index, replica.BlobsMissing)
 		}
 		switch {
 		case isMajority(votes) || !isMajority(votes|p.pending):
-		case !isMajority(p.Voters):
+		case !isMajority(p.Voters | requiringContent):
 			return waitForVotes
 		case isMajority(votes | retriable):
 			state = max(state, canRetry)
