@@ -9,6 +9,7 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 const clientTimeout = 500 * time.Millisecond
@@ -109,5 +110,24 @@ func TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket(t *testing.T) 
 		require.ErrorIs(t, c.DeleteBucket(f.ctx, caller, bucket), quorum.ErrAbandoned)
 		require.NoError(t, c.HeadBucket(f.ctx, newRoot(), bucket))
 		require.NoError(t, c.DeleteBucket(f.ctx, newProxiedRoot(), bucket), "a retry")
+	})
+}
+
+func TestLateWriteIsRefusedAfterAShortPauseOfANodeWithAFastClock(t *testing.T) {
+	// pausedNodeTimeout is the shortest client timeout that a paused node assumes. pauseDuration leaves no gap in the heartbeats.
+	const pausedNodeTimeout, pauseDuration = 200 * time.Millisecond, 220 * time.Millisecond
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.Nodes[0].SetClockOffset(5 * time.Second)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.putObject(0, "key", tile))
+		time.Sleep(time.Second)
+		caller := newProxiedRoot()
+		caller.MayHaveTimedOutBefore = func(moment time.Time) bool { return moment.Sub(caller.StartTime) >= pausedNodeTimeout }
+		isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
+		time.Sleep(pauseDuration)
+		require.NoError(t, f.deleteObjects(1, "key"))
+		isolation.Release()
+		err := f.putObjectAs(caller, "key")
+		xfail.AllowFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, quorum.ErrAbandoned, "the deleted object is back") })
 	})
 }

@@ -418,3 +418,27 @@ func TestWriteThatIsLateAtTheProxyStaysAbandoned(t *testing.T) {
 	status := bucket.Get(t.Context(), "tile").Status
 	xfail.AllowFailure(t, func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status, "the deleted object is back") })
 }
+
+func TestForwardStepOfTheProxyClockRefusesNoWrite(t *testing.T) {
+	t.Parallel()
+	// The proxy adds proc.clock_offset to each reading of its clock. A request for /step-clock sets it to 60 s.
+	proxy, _ := startLoadedProxy(t, 0,
+		"date(0,ms)", "date(0,ms),add(proc.clock_offset)",
+		"    tune.bufsize", "    set-var proc.clock_offset int(0)\n    tune.bufsize",
+		"    acl is_write ", "    http-request set-var(proc.clock_offset) int(60000) if { path /step-clock }\n    acl is_write ")
+	connection, request := preparePut(t, proxy, "tile", 9)
+	sendText(t, connection, request)
+	statusBeforeStep := readStatus(t, connection)
+	time.Sleep(time.Second)
+
+	stepConnection, _ := preparePut(t, proxy, "unused", 0)
+	sendText(t, stepConnection, []byte("GET /step-clock HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	readStatus(t, stepConnection) // Any response shows that the proxy has evaluated its rules.
+	time.Sleep(500 * time.Millisecond)
+	sendText(t, connection, request)
+	status := readStatus(t, connection)
+	xfail.AllowFailure(t, func(t require.TestingT) {
+		require.Equal(t, http.StatusOK, statusBeforeStep, "a write before the step")
+		require.Equal(t, http.StatusOK, status, "an overwrite after the step")
+	})
+}
