@@ -1,10 +1,25 @@
 # What the bug fixes after 4560ac0 cost on the GET and PUT paths
 
-The fixes were measured together against 4560ac0, at 3272979 and again at 8945d23, and nothing was tuned afterwards. The figures do not separate one fix from another.
+The fixes were measured together against 4560ac0, at 3272979, 8945d23, d24fe9d and 4c4e2e7, and nothing was tuned afterwards. The figures do not separate one fix from another.
 
 **Method.** `scripts/bench/small_objects.sh OUT --duration 5s`, with `TMPDIR=/dev/shm`: seven nodes and a closed loop, without TLS or a proxy, on a virtual
 machine with 32 AMD EPYC cores. For the larger sizes, the script's `flags` were replaced by `--sizes lab --keys 2000 --connections 32` and by
 `--sizes 16MiB --keys 40 --connections 4`. After one warm-up, each commit ran three times, alternately. No request failed.
+The rows on ext4 used `TMPDIR=/var/tmp` and `--sizes 16KiB --keys 5000 --connections 64`, with all seven nodes on one virtual disk.
+
+| Requests a second | 4560ac0 | 4c4e2e7 | Ratio of medians | p99 in ms, medians |
+|---|---|---|--:|---|
+| GET, 4 KiB | 164,396; 179,609; 181,685 | 154,796; 158,004; 180,181 | 0.88 | 6.8 to 7.9 |
+| PUT, 4 KiB | 53,616; 56,853; 58,739 | 42,772; 45,441; 48,843 | 0.80 | 21.0 to 24.6 |
+| GET, the lab's tiles | 15,929; 17,116; 17,318 | 16,390; 16,483; 16,423 | 0.96 | 5.5 to 5.5 |
+| PUT, the lab's tiles | 1,898; 2,224; 2,301 | 2,033; 2,092; 1,796 | 0.91 | 48 to 50 |
+| GET, 16 MiB | 478; 511; 465 | 459; 482; 427 | 0.96 | 20 to 20 |
+| PUT, 16 MiB | 45; 51; 57 | 49; 54; 49 | 0.96 | 360 to 344 |
+| PUT, 16 KiB, on ext4 | 7,780; 8,415; 7,931 | 5,784; 5,801; 4,521 | 0.73 | 11.5 to 15.4 |
+
+The CPUs waited for the host 8, 1 and 1 s in the runs of 4560ac0, and 10, 10 and 31 s in the others. A quieter series at d24fe9d, with waits of 0.5 to 9 s, had the ratios 1.00, 0.86, 0.99,
+0.94, 0.99, 1.04 and 0.69, in the order of that table. The likely cause on ext4 is the second sync, that of the [mirror files](bug-last-frame-rots-across-power-loss.md#mirror-files).
+Not measured: the checks of writes behind a proxy, and the scan of the members' errors for each reply to a write, which c7b5c01 added.
 
 | Requests a second | 4560ac0 | 8945d23 | Ratio of medians | p99 in ms, medians |
 |---|---|---|--:|---|
