@@ -28,7 +28,7 @@ func hangBlobWrites(node *testcluster.Node) (release func()) {
 	return func() { close(released) }
 }
 
-// After a write-back, node 0 treats the blob as local, so the read of each chunk waits for the lock of the hung write.
+// If node 0 treated the blob as local after its write-back, the read of each chunk would wait for the lock of the hung write.
 func TestReadAfterABlobWriteBackDoesNotWaitForTheHungLocalDisk(t *testing.T) {
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer hangBlobWrites(cluster.Nodes[0])()
@@ -47,7 +47,7 @@ func TestReadAfterABlobWriteBackDoesNotWaitForTheHungLocalDisk(t *testing.T) {
 		requireBody(t, cluster.Nodes[0], content)
 		duration := time.Since(startTime)
 		require.NotZero(t, cluster.Nodes[0].GetCoordinator().GetMetrics().WriteBacks)
-		xfail.AllowFailure(t, func(t require.TestingT) { require.Less(t, duration, maxCopyTime) })
+		require.Less(t, duration, maxCopyTime)
 	})
 }
 

@@ -64,7 +64,7 @@ func (v *Value) setFromTally(t *register.Tally, isLocal bool, clockFloor uint64)
 // setCommitted makes v the record of item, for which a majority has voted. keepsBody
 // saves reading the body again, which on a busy key may be gone by then.
 func (v *Value) setCommitted(item *replica.Item, keepsBody bool) {
-	if keepsBody {
+	if keepsBody && len(item.Blobs) == 0 { // The majority that holds the blobs may exclude this member.
 		v.Location, v.isLocal = replica.Location{Inline: item.Body}, true
 	} else if item.Version != v.Version {
 		v.Location, v.isLocal = replica.Location{}, false
