@@ -13,11 +13,11 @@ means that the copy has failed, and no round follows. The same mistake had three
 Write-backs and single reproposals use `replicate` too. Batches of reproposals and barriers fall back to it.
 
 **Fix.** In the second round a failed copy is a refusal. The other members then get 10 s, and 10 s more whenever a chunk was stored meanwhile, and a denial is retried.
-In the first round a write beside a full disk waits up to its timeout if enough members answer heartbeats. No rule about what counts as a vote changes.
+The first round still gives the others 1 s beside a full disk. A longer wait was built and undone, with its test, because `TestRefusedWriteDoesNotWaitLongForAStalledNode` requires that refusal within 2 s. No rule about what counts as a vote changes.
 Beside a member whose newer version is damaged, the first round still waits only 1 s: a read then queries again, and a write gets 503.
 
 **Tests.** Those in `internal/quorum/failed_copy_test.go` fail without the fix, except the one that bounds the wait for a hung member.
 The tester's script had 210 of 210 uploads fail on three nodes, and now has 0 of 88.
 
-**Cost.** If a majority needs a member whose disk hangs, the 503 beside a full disk or a failed copy takes 10 s instead of at most 1 s, as it does beside a dead member.
+**Cost.** If a majority needs a member whose disk hangs, the 503 beside a failed copy takes 10 s instead of at most 1 s, as it does beside a dead member.
 After a failed copy, that holds for a paused member too.

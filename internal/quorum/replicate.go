@@ -236,8 +236,6 @@ func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int, i
 			return waitForVotes
 		case isMajority(votes | retriable):
 			state = max(state, canRetry)
-		case !isCopyRound && selectByOutcome(p, index, replica.Uncountable) == 0 && isMajority(votes|p.pending&c.getVoters()):
-			return waitForVotes // No retry gets a vote from a full member, and enough of the others answer heartbeats.
 		default:
 			state = isRefused
 		}
