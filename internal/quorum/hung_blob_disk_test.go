@@ -12,7 +12,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // hangBlobWrites blocks each write to a blob file of node until release is called. Its index keeps working.
@@ -59,10 +58,7 @@ func TestUploadBesideOneFullAndThreeHungDisksIsNotReportedAsFull(t *testing.T) {
 			defer hangBlobWrites(node)()
 		}
 		_, err := cluster.Nodes[0].GetCoordinator().UploadBlob(t.Context(), strings.NewReader(generateContent(2*replica.BlobChunkSize)))
-		require.Error(t, err)
-		xfail.ExpectFailure(t, func(t require.TestingT) {
-			require.NotErrorIs(t, err, quorum.ErrDiskFull)
-			require.ErrorIs(t, err, quorum.ErrNoQuorum)
-		})
+		require.NotErrorIs(t, err, quorum.ErrDiskFull)
+		require.ErrorIs(t, err, quorum.ErrNoQuorum)
 	})
 }

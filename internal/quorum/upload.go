@@ -139,9 +139,12 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 }
 
 func (u *upload) describeFailure() error {
-	c := u.coordinator
+	c, cause := u.coordinator, u.failure
+	if errors.Is(cause, ErrDiskFull) && c.configuration.IsMajority(u.active|u.getCandidates()) {
+		cause = ErrNoQuorum // Enough voters may have space, so the client should retry.
+	}
 	return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
-		c.explainRefusal(u.failure), u.active.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
+		c.explainRefusal(cause), u.active.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
 }
 
 // readChunk differs from io.ReadFull in keeping io.EOF, the end of verified
