@@ -82,7 +82,7 @@ An independent model tester measured 33 to 48% more latency for PUTs of 16 KB on
 
 ## Still open
 
-An earlier frame, which the index has not flushed yet, has no mirror. If its header or decisions rot on all holders, and all of them crash, the key gets 404 or its
+A frame before the [last two](bug-mirror-intact-copy-not-used.md) has no mirror, and the index may not have flushed it yet. If its header or decisions rot on all holders, and all of them crash, the key gets 404 or its
 previous value, and status reports a possible loss. `TestCorruptKeyInAnUnflushedFrameOfAllHoldersHidesNoWrite` is expected to fail.
 
 No fix can remove that case. Once every copy of the key is damaged, the disks are the same whichever key was written. A read of any key may then be wrong, so only refusing

@@ -1,13 +1,33 @@
-# A start leaves a frame damaged although its mirror is intact
+# A start left a frame damaged although its mirror was intact
 
-**Found by** an independent model tester. **Open.**
+**Found by** an independent model tester.
 
-**Symptom.** A sector rots in one of the last two frames after a clean stop, or after a crash in the frame before an intact last one. A single node answers 500 or waits for a vouch,
-as for any older frame. Nothing is hidden.
+**Symptom.** A sector rotted in one of the last two frames after a clean stop, or after a crash in the frame before an intact last one. A single node answered 500 or waited for a vouch,
+as for any older frame. Nothing was hidden.
 
 **Cause.** `restoreEnd` restores only the last frame of the replay and later ones.
 
-**Why it is open.** No fix was built, for lack of time to test it. A mirror may be stale, or from another history of the directory, so its position alone must not allow an overwrite.
-A fix can run before the replay, and accept a frame whose checksum extends `PreviousHistory` to the index's `History`, or one that directly precedes an intact mirrored frame in its segment.
+**Fix.** `repairKnownFrames` runs before the replay. A mirror file may be stale, or from another history of the directory, so its position allows no write. Each mirror file now ends with
+the position and history hash before its frame. A frame is rewritten only if the segment has its header and its decisions, or if both of these hold:
 
-**Test.** `TestFlushedLastFrameIsRepairedFromItsMirror` is expected to fail.
+1. It leads to the history hash of the index, or to the one in the mirror file of a successor that passes this check.
+2. The segment has its header, or its decisions, or differs from it only in zeros that end where a frame is known to end.
+
+The second condition covers an index that comes from the same other history as the mirror files, and a last frame that two histories share. So a frame whose header and decisions are both
+overwritten with other bytes stays damaged: it could be from another history.
+
+`restoreEnd` trusted the position alone, and could replace a damaged last frame with one from another history. It now refuses if the history hashes differ, or if the segment has
+another intact header there. Two histories that differ only from a lost header on still cannot be told apart, except by the witness.
+
+| What it could break | Test in `internal/store/mirror_repair_test.go` |
+|---|---|
+| A mirror file of another history overwrites a frame | The tests with `AnotherHistory`, `AnotherHeader` and `TwoHistories` in their names |
+| A discarded frame returns | `TestStaleMirrorDoesNotRestoreADiscardedFrame` |
+| A power loss interrupts the repair | `TestPowerLossDuringTheRepairFromAMirrorLosesNothing` |
+| A failed write blocks a start that used to succeed | `TestStoreStartsAlthoughTheRepairOfAFlushedFrameFails` |
+| An upgrade finds mirror files without the trailer | `TestMirrorWithoutATrailerRestoresTheLastFrame` |
+
+**Test.** `TestFlushedLastFrameIsRepairedFromItsMirror` and `TestEitherOfTheLastTwoFramesIsRepairedFromItsMirror` fail without the fix. Removing the hash, the comparison with zeros, the check of the
+segment's size or either new check of `restoreEnd` fails at least one test above.
+
+**Cost.** Each commit writes 32 more bytes to its mirror file, in one more call and with no further sync. A start reads the mirror files twice. Programs that do not know the trailer ignore it.

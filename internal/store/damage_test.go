@@ -110,6 +110,7 @@ func TestGapInLogMakesDiskStaleUntilCleared(t *testing.T) {
 		h.apply(makeObject("o", 2, 1000))
 		h.apply(makeObject("o", 3, 1000))
 		h.flipBit(h.log.GetSegmentPath(position.Segment), position.Offset)
+		h.flipBit(h.log.GetMirrorPath(position.Commit+1), 0)
 		for range 2 {
 			h.crash()
 			require.True(t, h.getStatus().IndexRebuilt)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/store/commitlog"
-	"plenum/test/xfail"
 )
 
 // The frame was synced and acknowledged, but the segment now equals one whose write a power loss has torn.
@@ -173,7 +172,6 @@ func TestFlushedLastFrameIsRepairedFromItsMirror(t *testing.T) {
 		require.NoError(t, h.Flush(background))
 		h.corruptBody("o", 100)
 		h.crash()
-		_, err := h.read("o")
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		h.requireStored(makeObject("o", 1, 2000))
 	})
 }

@@ -122,17 +122,16 @@ func (l *Log) BeginFrame(end Position, mustSeal bool) (Frame, error) {
 // and then the bodies, and may be replaced by a larger one.
 func (l *Log) Append(end Position, f *Frame, buffer *[]byte) error {
 	*buffer = l.encodeFrame(f, *buffer)
-	if err := l.syncFrame(f, *buffer); err != nil {
+	if err := l.syncFrame(end, f, *buffer); err != nil {
 		return err
 	}
 	l.markContinuation(end, f)
 	return nil
 }
 
-// syncFrame makes data, the encoding of f, durable in its segment and concurrently in a mirror file.
-// After ErrDiskFull the next frame
-// has the same offset.
-func (l *Log) syncFrame(f *Frame, data []byte) error {
+// syncFrame makes data, the encoding of the frame f that follows end, durable in its segment and concurrently in a mirror file.
+// After ErrDiskFull the next frame has the same offset.
+func (l *Log) syncFrame(end Position, f *Frame, data []byte) error {
 	if l.directory.HasWriteLackedSpace() {
 		for index := range uint64(mirrorCount) {
 			l.removeMirror(index)
@@ -162,7 +161,7 @@ func (l *Log) syncFrame(f *Frame, data []byte) error {
 		}
 		if !mayHaveCopy { // A frame that lacks space is refused, and so must have no copy.
 			mayHaveCopy = true
-			mirrorWrite.Go(func() { l.writeMirror(f, data) })
+			mirrorWrite.Go(func() { l.writeMirror(end, f, data) })
 		}
 		return l.syncSegment()
 	})

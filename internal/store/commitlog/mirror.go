@@ -23,22 +23,25 @@ const (
 	MirrorPrefix = "LOG-MIRROR-"
 	// mirrorCount files alternate, so that a torn write leaves the copy of the previous frame.
 	mirrorCount = 2
-	// A mirror file has a header and the frame. These are the offsets in that header, whose integers are little-endian.
+	// A mirror file has a header, the frame and a trailer. These are the offsets in that header, whose integers are little-endian.
 	mirrorSegmentOffset  = 0
 	mirrorPositionOffset = 8
 	mirrorLengthOffset   = 16
 	mirrorChecksumOffset = 24
 	mirrorHeaderSize     = 32
+	// The trailer has the history hash before the frame, and the segment and offset at which its predecessor ends.
+	trailerHistoryOffset  = 0
+	trailerSegmentOffset  = 8
+	trailerPositionOffset = 16
+	mirrorTrailerSize     = 32
 )
 
 // mirroredFrame is the content of an intact mirror file.
 type mirroredFrame struct {
 	*Frame
 	data []byte
-}
-
-func (m mirroredFrame) isAfter(end Position) bool {
-	return m.Commit > end.Commit && m.Segment >= end.Segment && m.Offset >= end.getOffsetIn(m.Segment)
+	// previous is the position before the frame. It is zero if the file has no intact trailer.
+	previous Position
 }
 
 // GetMirrorPath returns the path of the file that takes the copy of a commit.
@@ -50,20 +53,33 @@ func (l *Log) checksumMirror(header, data []byte) uint64 {
 	return xxh3.HashSeed(data, xxh3.HashSeed(header[:mirrorChecksumOffset], l.options.Salt))
 }
 
+func encodeWords(words ...uint64) (data []byte) {
+	for _, word := range words {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	return data
+}
+
+// encodeMirrorTrailer returns the trailer, whose checksum binds it to header.
+func (l *Log) encodeMirrorTrailer(header []byte, previous Position) []byte {
+	trailer := encodeWords(previous.History, previous.Segment, uint64(previous.Offset))
+	return binary.LittleEndian.AppendUint64(trailer, l.checksumMirror(trailer, header))
+}
+
 // writeMirror makes a copy of data, the encoding of f, durable, unless the disk is full. The frame does not depend on that
 // copy, so an error only removes the file. Its replacement does not have a bad sector that a partial write would have to read.
-func (l *Log) writeMirror(f *Frame, data []byte) {
+func (l *Log) writeMirror(previous Position, f *Frame, data []byte) {
 	if l.directory.HasWriteLackedSpace() {
 		return
 	}
-	var header []byte
-	for _, field := range []uint64{f.Segment, uint64(f.Offset), uint64(len(data))} {
-		header = binary.LittleEndian.AppendUint64(header, field)
-	}
+	header := encodeWords(f.Segment, uint64(f.Offset), uint64(len(data)))
 	header = binary.LittleEndian.AppendUint64(header, l.checksumMirror(header, data))
 	file, err := l.openMirror(f)
 	if err == nil {
 		_, err = file.WriteAt(data, mirrorHeaderSize)
+	}
+	if err == nil {
+		_, err = file.WriteAt(l.encodeMirrorTrailer(header, previous), mirrorHeaderSize+int64(len(data)))
 	}
 	if err == nil {
 		_, err = file.WriteAt(header, 0)
@@ -135,79 +151,18 @@ func (l *Log) decodeMirror(content []byte) (m mirroredFrame, isIntact bool) {
 	if l.checksumMirror(content, m.data) != getField(mirrorChecksumOffset) {
 		return m, false
 	}
+	if start := mirrorHeaderSize + len(m.data); len(content) >= start+mirrorTrailerSize {
+		previous := Position{
+			History: getField(start + trailerHistoryOffset),
+			Segment: getField(start + trailerSegmentOffset), Offset: int64(getField(start + trailerPositionOffset)),
+		}
+		if bytes.HasPrefix(content[start:], l.encodeMirrorTrailer(content[:mirrorHeaderSize], previous)) {
+			m.previous = previous
+		}
+	}
 	offset := int64(getField(mirrorPositionOffset))
 	reader := &windowReader{start: offset, size: offset + int64(len(m.data)), window: m.data}
 	var err error
 	m.Frame, err = l.readFrame(reader, getField(mirrorSegmentOffset), offset, reader.size)
 	return m, err == nil
-}
-
-// restoreEnd repairs last, which may be nil, from its mirror file. It also restores the mirrored frames after end, the
-// end of the replay, and passes them to visit. If frames before those are lost, that leaves a gap in the commit numbers.
-func (l *Log) restoreEnd(end Position, last *Frame, visit func(*Frame) error) error {
-	if l.directory.IsReadOnly() {
-		return nil
-	}
-	for _, m := range l.readMirrors() {
-		isLast := last != nil && m.Commit == last.Commit && m.Segment == last.Segment && m.Offset == last.Offset && m.checksum == last.checksum
-		isLater := m.isAfter(end)
-		if !isLast && !isLater {
-			continue
-		}
-		isRestored, err := l.restoreFrame(m)
-		if isRestored && isLater {
-			end, err = end.Advance(m.Frame), visit(m.Frame)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// FindRestorableCommit returns, given the end of a read-only replay, the problem that a start would restore a later frame, or "".
-func (l *Log) FindRestorableCommit(end Position) (string, error) {
-	for _, m := range l.readMirrors() {
-		if !m.isAfter(end) {
-			continue
-		}
-		if stored, err := l.readStoredFrame(m); err != nil {
-			return "", err
-		} else if stored != nil {
-			return fmt.Sprintf("commit %d, which may have acknowledged writes, is intact only in %s; start the node to restore it",
-				m.Commit, l.GetMirrorPath(m.Commit)), nil
-		}
-	}
-	return "", nil
-}
-
-// readStoredFrame returns what the segment has in the range of m, or nil if it is missing, truncated or unreadable.
-func (l *Log) readStoredFrame(m mirroredFrame) ([]byte, error) {
-	file, err := l.directory.FS.Open(l.GetSegmentPath(m.Segment))
-	if err != nil {
-		return nil, ignoreDamage(err)
-	}
-	defer file.Close()
-	stored := make([]byte, len(m.data))
-	if count, err := file.ReadAt(stored, m.Offset); count < len(stored) {
-		return nil, ignoreDamage(err)
-	}
-	return stored, nil
-}
-
-// restoreFrame reports whether the segment of m has that frame afterwards. It does not write to a missing, truncated or
-// unreadable segment: that is an ordinary torn write, an older copy of the log, or a fault which other checks report.
-func (l *Log) restoreFrame(m mirroredFrame) (bool, error) {
-	stored, err := l.readStoredFrame(m)
-	if stored == nil || bytes.Equal(stored, m.data) {
-		return stored != nil, err
-	}
-	l.options.Logger.Warn("restoring a torn or corrupt commit from its mirror file", "commit", m.Commit)
-	err = l.modifySegment(m.Segment, func(file vfs.File) error {
-		return l.directory.WriteWithSpare(func() error {
-			_, err := file.WriteAt(m.data, m.Offset)
-			return err
-		})
-	})
-	return err == nil, err
 }

@@ -22,6 +22,9 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 	if err != nil {
 		return nil, err
 	}
+	if err := l.repairKnownFrames(start); err != nil {
+		return nil, err
+	}
 	end := start
 	visit := func(f *Frame) (err error) {
 		if last != nil {
