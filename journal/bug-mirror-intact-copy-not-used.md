@@ -31,3 +31,5 @@ another intact header there. Two histories that differ only from a lost header o
 segment's size or either new check of `restoreEnd` fails at least one test above.
 
 **Cost.** Each commit writes 32 more bytes to its mirror file, in one more call and with no further sync. A start reads the mirror files twice. Programs that do not know the trailer ignore it.
+
+**Changed test.** `TestGapInLogMakesDiskStaleUntilCleared` corrupts the frame before the last, which is now repaired. It corrupts that frame's mirror file too, and keeps its assertions.

@@ -24,7 +24,8 @@ acknowledgment, on a majority and before the reply, would separate the runs. Tha
 
 **Cost.** On seven nodes, an acknowledged write that is damaged on two and rolled back unseen on its other two holders now gives the older version instead of 500.
 That takes a fault on every one of its four copies.
-That is the expected failure `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted`.
+That is the expected failure `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted`. It leaves the same disks and witnesses as a write that reached only the two damaged nodes
+and failed, after which the other two merely rebooted. There the older version is the last acknowledged one, so no rule on the stored evidence is right for both runs.
 
 **Attempts at the two open cases.** The runs above differ only in the fourth node, so a rule on the stored evidence trades one case for another. All three were built:
 

@@ -14,3 +14,7 @@ If the pass has fetched no tile for 10 s, because it waits for a scan or a hung 
 
 **Cost:** one more comparison every 10 s during a catch-up. A scan that is missed meanwhile shares the rate of the long pass, and waits while four
 copies run. The end of the long pass cancels those, and the next pass reads their unfinished blobs again.
+
+**A pause during the long pass.** One run still lacked objects 320 s after a pause. In virtual time, with a backlog of 48 MiB at 64 KiB/s, a pause of 90 s delayed a missed multipart object
+from 65 s to 790 s. The pause fails the pass, so what was missed meanwhile is part of the next pass's backlog, which the node copies at the throttled rate. The objects arrived in all 12 variants, and nothing was changed.
+In the variant with 3,000 tiles, a new tile took 720 s even without a pause. That was not traced; the rate was 1/512 of the default floor.
