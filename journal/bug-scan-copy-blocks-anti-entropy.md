@@ -17,4 +17,12 @@ copies run. The end of the long pass cancels those, and the next pass reads thei
 
 **A pause during the long pass.** One run still lacked objects 320 s after a pause. In virtual time, with a backlog of 48 MiB at 64 KiB/s, a pause of 90 s delayed a missed multipart object
 from 65 s to 790 s. The pause fails the pass, so what was missed meanwhile is part of the next pass's backlog, which the node copies at the throttled rate. The objects arrived in all 12 variants, and nothing was changed.
-In the variant with 3,000 tiles, a new tile took 720 s even without a pause. That was not traced; the rate was 1/512 of the default floor.
+
+The delay shrinks as the rate rises, and the default floor is 32 MiB/s. These are the seconds until a missed tile arrived beside a backlog of 9,000 tiles of 16 KiB, on three nodes, in one run each:
+
+| KiB/s | 64 | 128 | 256 | 512 |
+|---|--:|--:|--:|--:|
+| Without a pause | 2,235 | 25 | 15 | 20 |
+| After a pause of 90 s | 1,690 | 510 | 120 | 60 |
+
+At 64 KiB/s the side passes do not help at all. Probably they time out behind the fetches of the long pass, which take over 30 s at that rate.
