@@ -103,3 +103,21 @@ func TestWriteIsRefusedIfAVoteHangsAfterAFailedCopy(t *testing.T) {
 		require.Less(t, time.Since(startTime), 12*time.Second)
 	})
 }
+
+// TestRefusedWriteDoesNotWaitLongForAStalledNode requires a refusal within 2 s of a write whose first 3 s look the same.
+func TestWriteBesideAFullDiskWaitsOnlyForAMemberThatAnswersHeartbeats(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		content := generateContent(1 << 20)
+		cluster.Nodes[2].FillDisk(1 << 19)
+		time.Sleep(3 * time.Second)
+		time.AfterFunc(3*time.Second, cluster.Hold(testcluster.Requests("Apply").To(1)).Release)
+		err := writeItems(t, cluster.Nodes[0], newItem("okey", content))
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+
+		defer cluster.Hold(testcluster.Requests().To(1)).Release()
+		time.Sleep(5 * time.Second)
+		startTime := time.Now()
+		require.ErrorIs(t, writeItems(t, cluster.Nodes[0], newItem("okey", content)), quorum.ErrNoQuorum)
+		require.Less(t, time.Since(startTime), 2*time.Second)
+	})
+}

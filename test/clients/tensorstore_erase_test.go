@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,11 +20,16 @@ import (
 	"plenum/test/xfail"
 )
 
+func requireTensorStorePython(t *testing.T) string {
+	python := cmp.Or(os.Getenv("PLENUM_TENSORSTORE_PYTHON"), "python")
+	requireOutput(t, "", python, "-c", "import tensorstore")
+	return python
+}
+
 // runErasingWriters returns the output of tensorstore_erase.py. A reverse proxy holds the second write
 // of the shard, which is the erasure, until delay after the other writer has finished.
 func runErasingWriters(t *testing.T, mode string, delay time.Duration) string {
-	python := cmp.Or(os.Getenv("PLENUM_TENSORSTORE_PYTHON"), "python")
-	requireOutput(t, "", python, "-c", "import tensorstore")
+	python := requireTensorStorePython(t)
 	d := newDeployment(t, "http")
 	d.createBucket(t, "tiles")
 	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.StartProxy(d.Nodes).Address})
@@ -74,6 +80,18 @@ func TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure(t *testing.T
 func TestTensorStoreWithDefaultsKeepsAChunkBesideAnErasure(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, runErasingWriters(t, "default", 0), "chunk: 7")
+}
+
+// Nothing orders the requests, which go to different nodes. The shards are old enough for a first DELETE to succeed.
+func TestTensorStoreWithDefaultsKeepsAllChunksIn300RacesWithErasures(t *testing.T) {
+	t.Parallel()
+	python := requireTensorStorePython(t)
+	d := newDeploymentOfSize(t, "http", 3)
+	d.createBucket(t, "tiles")
+	shardAge := quorum.RecentWriteAge + 2*time.Second
+	output := d.newShell(t).runScript(`"$1" "$TESTDATA/tensorstore_erase_races.py" 300 "${@:2}"`,
+		python, fmt.Sprint(shardAge.Seconds()), d.Nodes[0].GetEndpoint(), d.Nodes[1].GetEndpoint(), d.Nodes[2].GetEndpoint())
+	require.Contains(t, output, "lost writes: 0, lost erasures: 0.")
 }
 
 func TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure(t *testing.T) {
