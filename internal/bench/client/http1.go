@@ -27,6 +27,8 @@ type http1Connection struct {
 	reader   *bufio.Reader
 	response fasthttp.ResponseHeader
 	isHead   bool
+	// isUsed means that socket has carried a request.
+	isUsed bool
 }
 
 func newHTTP1Connection(endpoint Endpoint, options *Options) *http1Connection {
@@ -51,7 +53,7 @@ func (connection *http1Connection) Connect() error {
 	if err != nil {
 		return err
 	}
-	connection.socket = socket
+	connection.socket, connection.isUsed = socket, false
 	connection.reader.Reset(socket)
 	return nil
 }
@@ -63,10 +65,22 @@ func (connection *http1Connection) Close() {
 	}
 }
 
+// SendRequest repeats a request that gets 408 as the first on a connection that was opened earlier. HAProxy sends
+// that status when such a connection has been idle for 10 s, so it is not the response to request.
 func (connection *http1Connection) SendRequest(request *Request) error {
+	wasOpenedEarlier := connection.socket != nil && !connection.isUsed
+	if err := connection.sendOnce(request); err != nil || !wasOpenedEarlier || connection.GetStatus() != http.StatusRequestTimeout {
+		return err
+	}
+	connection.Close()
+	return connection.sendOnce(request)
+}
+
+func (connection *http1Connection) sendOnce(request *Request) error {
 	if err := connection.Connect(); err != nil {
 		return err
 	}
+	connection.isUsed = true
 	now := time.Now()
 	connection.isHead = request.Method == http.MethodHead
 	if size := len(request.Path) + len(request.Query); size > maxTargetSize {
