@@ -19,7 +19,7 @@ its replies in the link, nor would that cover compactions. A debt of 30 s left t
 **Cost.** In that last model a catch-up runs at 25,000 to 50,000 records/s. The test of 0.2.0 also required 60,000, which is not restored. A harmless catch-up keeps
 85 to 90% of its rate. On the slow link it took 76 s instead of 30.
 
-**What remains.** At its floor a catch-up may still use the general budget. Reads through the returning node fetch what it lacks from a peer, which no throttle
+**What remains.** At its floor a catch-up may still use the general budget; `TestCatchUpAtItsFloorLeavesReadLatencyUnharmed` is the expected failure. Reads through the returning node fetch what it lacks from a peer, which no throttle
 shortens; `/-/current` moves those clients. On the slow link, about 6% of the GETs stayed over the budget. The first fetches of all streams start together there, and one reply occupies the link for 40 ms.
 
 ## At scale

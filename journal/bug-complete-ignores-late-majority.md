@@ -13,8 +13,9 @@ means that the copy has failed, and no round follows. The same mistake had three
 Write-backs and single reproposals use `replicate` too. Batches of reproposals and barriers fall back to it.
 
 **Fix.** In the second round a failed copy is a refusal. The other members then get 10 s, and 10 s more whenever a chunk was stored meanwhile, and a denial is retried.
-The first round still gives the others 1 s beside a full disk. A longer wait was built and undone, with its test, because `TestRefusedWriteDoesNotWaitLongForAStalledNode` requires that refusal within 2 s.
-After 2 s a vote that takes 3 s looks like one that never comes, so no code passes both that test and the full-disk case of `TestWriteWaitsForASlowVoteAfterAFailedCopy` with a delay of 3 s. That case is an expected failure. No rule about what counts as a vote changes.
+The first round still gives the others 1 s beside a full disk. A longer wait was built and undone, because `TestRefusedWriteDoesNotWaitLongForAStalledNode` requires that refusal within 2 s.
+After 2 s a vote that takes 3 s looks like one that never comes, so that test contradicts `TestWriteBesideAFullDiskWaitsOnlyForAMemberThatAnswersHeartbeats`, which is an expected failure.
+So is the full-disk case of `TestWriteWaitsForASlowVoteAfterAFailedCopy` with a delay of 3 s. A longer wait only for records with blobs passes it, but helps no tile, and was not kept. No rule about what counts as a vote changes.
 Beside a member whose newer version is damaged, the first round still waits only 1 s: a read then queries again, and a write gets 503.
 
 **Tests.** Those in `internal/quorum/failed_copy_test.go` fail without the fix, except the one that bounds the wait for a hung member.

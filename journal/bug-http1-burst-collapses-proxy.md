@@ -37,7 +37,8 @@ The remaining wait is the work itself: the burst has five seconds of requests, b
 proxy. Plain nodes took 16 s before the fix.
 
 **Test.** `TestBurstReusesItsConnectionsBehindTheProxyWithNodeTLS` and `TestSlowDownloadsOfABurstDoNotBlockTheProxysQueue` in `test/clients`
-count connections, and have no timeouts. `TestBurstFailsNoReadBehindTheProxyWithNodeTLS` saturates the CPUs, and [still sees 408s and timeouts](changed-tests.md), so it may fail.
+count connections, and have no timeouts. `TestBurstFailsNoReadBehindTheProxyWithNodeTLS` saturates the CPUs, and [has seen timeouts](changed-tests.md), so it may fail.
+Its 408s [came from the load generator](bug-bench-counts-408-of-unused-connection.md).
 
 **Cost.** With node TLS, two table lookups in the proxy for each object read. A queued read ignores its object's preferred node, and a large
 one may be read twice. At most 424 reads for each proxy wait for a node's headers in their first attempt.

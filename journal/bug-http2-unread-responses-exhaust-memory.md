@@ -14,6 +14,6 @@ reset. The same run now peaks at 1,683 MiB and 8,578 goroutines.
 handler still leaves a last frame. Neither was tried.
 
 **Test.** `TestUnreadResponsesWithoutABodyTimeOut`, `TestTooManyUnreadResponsesCloseTheirConnection`, `TestUnreadResponsesOfManyConnectionsAreBounded` and
-`TestStreamsBeyondTheWaitingRefusalsAreReset` in `internal/s3/transport`.
+`TestStreamsBeyondTheWaitingRefusalsAreReset` in `internal/s3/transport`. `TestUnreadHTTP2ResponsesTakeBoundedMemory` in `test/clients` bounds the memory of a real node under the tester's load.
 
 **Cost.** A deadline for each write, and a counter for each stream. See [fix-costs.md](fix-costs.md).

@@ -8,6 +8,6 @@
 
 **Fix.** Lines stay queued while an audit directory in the data directory and the commit log are both absent. What exceeds the queue of 8 MiB counts as dropped.
 
-**Test.** `TestLinesWaitForAnUnmountedDisk`.
+**Test.** `TestLinesWaitForAnUnmountedDisk` in `internal/audit` fails without the check in the log, and `TestAuditLinesWaitWhileTheDataDiskIsUnmounted` in `internal/node` if the node does not install it.
 
 **Cost.** Thirty `stat` calls a second. A node that stops during the unmount loses the queued lines.

@@ -9,6 +9,6 @@ The first fix excluded Java only with `expectContinue`. Without it, and with bot
 "Too many interim responses" (`TestJavaClientWithBrowserHeadersAndNoExpectGetsTheDefaultProbes`).
 
 **Test.** `TestMozillaUserAgentWithoutOriginGetsTheDefaultProbes`, `TestJavaClientWithBrowserHeadersGetsOneContinue` and
-`TestUndiciGetsNoStatus100` in `internal/s3/transport`.
+`TestUndiciGetsNoStatus100` in `internal/s3/transport`. All four fail if the User-Agent alone decides. With only the first fix, the test without `Expect` fails.
 
 **Cost.** One more header lookup for each probe of such a client.

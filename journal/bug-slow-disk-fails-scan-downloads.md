@@ -16,6 +16,8 @@ CPUs; with the restored model, none of 34,301.
 A cancelled read counts against the link only if the peer's disk was fast. Without that condition, `TestRecoveredDiskReturnsToFullLoad` fell to a
 utilization of 0.93 in 2 of 210 runs; with it, all of 200 reached 0.96.
 
+A slow link is still used [if the other peers answer late](bug-late-estimate-selects-slow-link.md).
+
 **Tests.** `TestScanDownloadsLeaveASlowLocalDisk`, `TestDownloadAvoidsAPeerWithASlowLink` and `TestShortStallOfAllDisksRefusesNoRead` in `internal/quorum`;
 `TestEstimateForgetsAStallOnceReadsAreFastAgain` in `internal/store/readqueue`.
 

@@ -22,9 +22,17 @@ repeats the HEAD before each retry. So a DELETE with TensorStore's `User-Agent` 
 **Tests.** A reverse proxy holds the erasure until the other write is acknowledged. `TestTensorStoreWithDefaultsKeepsAChunkBesideAnErasure` fails without the fix.
 `internal/catalog/guarded_delete_test.go` has wrong clocks, concurrent writes and damage. The tester's script lost 0 of 300 chunks, against 197 before.
 It needed a longer timeout for that, because it runs its 300 races in sequence: they take 216 s instead of 7 s, and its limit is 100 s.
+Its replacement is `TestTensorStoreWithDefaultsKeepsAllChunksIn300RacesWithErasures`, whose retries overlap. It lost 232 chunks without the fix.
 
 **Cost.** TensorStore waits 1 s or more after each refusal. Deleting an object that it has just written takes three retries, about 7 to 10 s.
-Each of its deletes prepares. Other clients, GETs and PUTs are unchanged.
+Each of its deletes prepares. Other clients, GETs and PUTs are unchanged. One writer on its defaults meets that cost too. These are single runs on three local nodes with two cores:
+
+| Seconds | 4560ac0 | With the fix |
+|---|--:|--:|
+| Write the fill value to 500 absent chunks | 0.49 | 0.22 |
+| Erase 500 chunks that are 7 s old | 0.13 | 0.24 |
+| Erase 500 new chunks, or open their array with `delete_existing` | 0.15 | 9.65 |
+| Write a chunk and erase it, five times in sequence | 0.05 | 42.35 |
 
 **Mitigation of the rest.** The manual's recipe sets `store_data_equal_to_fill_value`, with which TensorStore stores the chunk by a conditional PUT. It costs the space of such chunks.
 `TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure` runs that snippet.

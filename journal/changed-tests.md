@@ -16,7 +16,7 @@ A model that wrote none of these changes checked each test that was changed or d
 | The tests of [unread HTTP/2 responses](bug-http2-unread-responses-exhaust-memory.md) (run) | They have one connection, raise the total themselves and reset no stream, unlike the tester's script. | `TestUnreadResponsesOfManyConnectionsAreBounded` has many, with resets. It bounds connections and streams, not bytes. |
 
 **The burst.** In eight runs on four busy cores no steady viewer got a 5xx, which is all that the earlier form asserted. But in six of them 13 to 489 GETs
-got 408 or timed out, and the slowest took 27 s. The load generator shares those cores, so it may cause the 408s. The restored test counts every error.
+got 408 or timed out, and the slowest took 27 s. The 408s [came from the load generator](bug-bench-counts-408-of-unused-connection.md). The restored test counts every error.
 
 ## The earlier form was wrong, and the new one is as strict
 
@@ -88,3 +88,28 @@ A model that wrote none of these changes read every change to an existing test f
 | The tests of a paused proxy in `test/knownbugs` (run) | They use the shipped threads and window, and wait until the proxy has stopped. |
 | `TestOnlyADeviceErrorOfAMirrorStopsTheStore` (deleted) | It required a bug. Its replacement has more errors and operations, and none may stop the store. |
 | The others | A mark was removed, a case was added, or code was moved. |
+
+## A fourth review, from 87c490a
+
+A model that wrote none of these changes read every change to a test from 87c490a to 22d0740. Apart from the two below, they add tests, add one assertion, or remove a mark.
+
+Commits 21f97a0 and 22d0740 deleted one test and marked one case, because both were said to contradict `TestRefusedWriteDoesNotWaitLongForAStalledNode`.
+
+| Test | Verdict | Result |
+|---|---|---|
+| `TestWriteBesideAFullDiskWaitsOnlyForAMemberThatAnswersHeartbeats` (deleted; run) | The claim holds for its first half. Both tests hold a write to one node beside a full one; one requires a 503 within 2 s, and the other a success after 3 s. A wait of 10 s fails the older test. The second half contradicts nothing. | Restored. The first half is an expected failure, since it shows the known issue for a plain PUT. |
+| `TestWriteWaitsForASlowVoteAfterAFailedCopy`, with a full disk and 3 s (run) | The claim does not hold strictly. Its record has blobs, and a wait of 10 s only for those passes it and the older test. | The mark stays, because the bug is open. [The journal](bug-complete-ignores-late-majority.md) is corrected. |
+
+### Reproductions whose set-up no longer works
+
+Five of the testers' scripts end in their set-up. The reviewer, who wrote none of the fixes, ran a copy of each with only the change named here. Each copy passes, that of the burst since the fix of the generator's 408s.
+
+| Bug | Why the set-up fails, and the change | Replacement |
+|---|---|---|
+| [TensorStore](bug-tensorstore-writers-lose-chunks.md) | Its 300 races in sequence take 232 s, against 6 s at 4560ac0, which lost 115 chunks. A longer timeout. | The earlier test forces one order of the requests. `TestTensorStoreWithDefaultsKeepsAllChunksIn300RacesWithErasures` is new, and fails without the fix. Neither bounds the time, which is a cost of the fix. |
+| [A vouch for old disks](bug-vouch-for-old-disks-revives-deleted-objects.md) | It waits for votes, but all nodes answer 503 and report a possible loss until a second vouch. That vouch; the copy fails on 4560ac0. | `TestCurrentDiskOverrulesVouchForStaleDisks` is stricter: it also checks the time before the second vouch, the report, and later writes. |
+| [Misread settings](bug-upgrade-keeps-misparsed-settings.md) | It waits for an expiry by the rule that is now suspended. A pause of 90 s; the copy fails on 4560ac0. | The tests in `earlier_settings_test.go` are as strict, and fail without either half of the fix. They plant the records that 0.2.0 stores. |
+| [Unread HTTP/2 responses](bug-http2-unread-responses-exhaust-memory.md) | The node closes a connection while the script sends. It ignores that error. | The earlier tests bound no bytes. `TestUnreadHTTP2ResponsesTakeBoundedMemory` is new, and applies the script's limit to the peak: 1,774 MiB, and over 4,096 at 4560ac0. |
+| [A burst](bug-burst-collapses-proxy.md) | It needs HTTP/2, which the proxy no longer offers. HTTP/1.1, with as many viewers or as many concurrent requests. | `TestBurstFailsNoReadBehindTheProxyWithNodeTLS` has the second load, but may fail, as a known issue. `TestBurstReusesItsConnectionsBehindTheProxyWithNodeTLS` must pass. The mode with plain nodes was a control. |
+
+The two new tests are the reviewer's own, so no second model has checked them.

@@ -1,6 +1,6 @@
 # Leads that break no promise
 
-The fault model lets a pause or a clock error delay or fail a request. A model developer checked the two leads in the table, and changed nothing.
+The fault model lets a pause or a clock error delay or fail a request. A model developer checked the two leads in the table, and changed nothing then. The second [was fixed later](bug-wrong-clock-stays-in-pool.md).
 
 | Lead | Finding | Why it stays |
 |---|---|---|

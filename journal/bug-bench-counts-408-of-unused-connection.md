@@ -1,0 +1,13 @@
+# `plenum bench` counted the proxy's 408 on an unused connection as a failed read
+
+**Found by** a model developer. In the workload of [the burst](bug-http1-burst-collapses-proxy.md), 213 to 906 GETs of the steady viewers got 408 in each of four runs, with or without node TLS.
+So did 58 in a run without a burst.
+
+**Cause.** The generator opens all connections first, and uses some only after 10 s. By then HAProxy's `timeout http-request` has sent a 408, which the generator read as the response.
+With a timeout of 60 s, the same four runs had no error.
+
+**Fix.** If the first request on such a connection gets 408, it is sent once more on a new one. Its latency includes both attempts. Five runs with the shipped proxy then had no error; the slowest GET took 17 s.
+
+**Test.** `TestOnlyTheFirst408OfAnEarlierConnectionIsRepeated` in `internal/bench/client`.
+
+**Cost.** None for a node.
