@@ -167,7 +167,7 @@ func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
 		completion.NeedsProof = local.Disk == DiskRolledBack
 	}
 	completion.Fork = a.planFork(v, &completion)
-	completion.RepeatedUpgradeFork = a.planRepeatedUpgradeFork(v)
+	completion.RepeatedUpgradeFork = a.planRepeatedUpgradeFork(v, completion.Fork)
 	completion.IsLossless = a.isLossless(v)
 	return completion
 }

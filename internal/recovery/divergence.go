@@ -16,7 +16,9 @@ func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {
 	if status.Forks == (replica.Forks{}) {
 		return false
 	}
-	isAhead, isAbandoned := false, known.Forks.IsAbandoned(member, status.Checkpoint)
+	isAbandoned := known.Forks.IsAbandoned(member, status.Checkpoint)
+	// A vouch raises the incarnations in known, but its forks then skip the purges of the other history.
+	isAhead := RevealsUndonePurge(known.GetGossip(), &known.MinEpochs, &status.MinEpochs)
 	for other, checkpoint := range status.Checkpoints {
 		isAhead = isAhead || checkpoint.Incarnation > known.Checkpoints[other].Incarnation
 	}

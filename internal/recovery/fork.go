@@ -117,7 +117,7 @@ func (s *State) isFromUndoneUpgrade(self int, other *replica.Gossip) bool {
 }
 
 // newRepeatedUpgradeFork returns a fork that skips no state. It records that its member knew no earlier fork of its own,
-// although its checkpoint was no counter. An earlier release continues a clock incarnation that it finds in a backup.
+// whether or not its checkpoint was a counter. An earlier release continues a clock incarnation that it finds in a backup.
 // Such a release also returns no fork to an emptied disk, so the disks that voted under validIncarnation stay valid.
 func newRepeatedUpgradeFork(incarnation, validIncarnation uint64) replica.Fork {
 	return replica.Fork{
@@ -198,12 +198,15 @@ func hasLossyFork(forks *replica.Forks) bool {
 }
 
 // planRepeatedUpgradeFork returns the result of newRepeatedUpgradeFork if that applies to Self, or the zero Fork.
-func (a *Attempt) planRepeatedUpgradeFork(v *View) replica.Fork {
+// fork is the result of planFork.
+func (a *Attempt) planRepeatedUpgradeFork(v *View, fork replica.Fork) replica.Fork {
 	local := v.States[v.Self].Status
-	if len(local.Forks.Get(v.Self)) > 0 || IsCounterIncarnation(local.Checkpoints[v.Self].Incarnation) {
+	validIncarnation := local.Checkpoints[v.Self].Incarnation
+	// After a counter, any fork records the upgrade. An emptied or restored disk may make no other, and isAfterUpgrade needs one.
+	isUnneeded := IsCounterIncarnation(validIncarnation) && (fork != replica.Fork{} || IsCounterIncarnation(a.Incarnation))
+	if len(local.Forks.Get(v.Self)) > 0 || isUnneeded {
 		return replica.Fork{}
 	}
-	validIncarnation := local.Checkpoints[v.Self].Incarnation
 	if local.DataLoss.DetectedAt/1000 > validIncarnation {
 		validIncarnation = 0 // The cluster may have been restored since the last vote of Self.
 	}

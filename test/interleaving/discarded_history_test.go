@@ -71,31 +71,46 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 	}
 }
 
-// Only B and C were rebooted in the discarded history. After a power loss they refuse the disk of A, and advise a vouch.
+// Only the peers of A were rebooted in the discarded history. After a power loss they advise a vouch, which raises their
+// incarnations above all that A knows. A is either refused at that time, or starts after the vouch.
 func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 	t.Parallel()
-	runScript(t, 3, func(s *script) {
-		second := s.restoreClusterWithClockOffset(-24*time.Hour, func() {
-			for _, member := range []int{nodeB, nodeC} {
-				s.rebootFrom(member, s.Nodes[member].CopyDisk())
+	for _, isRunningAtVouch := range []bool{true, false} {
+		runScript(t, 3, func(s *script) {
+			second := s.restoreClusterWithClockOffset(-24*time.Hour, func() {
+				for _, member := range []int{nodeB, nodeC} {
+					s.rebootFrom(member, s.Nodes[member].CopyDisk())
+				}
+			}, nodeA)
+			s.Nodes[nodeA].RestoreDisk(second[nodeA])
+			s.enforceHandshakes()
+			s.rebootAll()
+			if !isRunningAtVouch {
+				s.Nodes[nodeA].Kill()
 			}
-		}, nodeA)
-		s.Nodes[nodeA].RestoreDisk(second[nodeA])
-		s.enforceHandshakes()
-		s.rebootAll()
-		s.StartRepair()
-		time.Sleep(settleTime)
-		if asksForVouch(s.Nodes[nodeB]) {
+			s.StartRepair()
+			time.Sleep(settleTime)
+			require.True(s.t, asksForVouch(s.Nodes[nodeB]))
 			require.NoError(s.t, s.Nodes[nodeB].GetRepairer().Vouch(s.t.Context()))
-		}
-		time.Sleep(settleTime)
-		newEntry, discardedEntry := s.getLocalEntry(nodeB, "o/new"), s.getLocalEntry(nodeB, "o/discarded")
-		xfail.AllowFailure(s.t, func(t require.TestingT) {
-			require.True(t, s.Nodes[nodeB].IsVoting())
-			require.Positive(t, newEntry.Size)
-			require.Zero(t, discardedEntry.Size)
+			if !isRunningAtVouch {
+				s.Nodes[nodeA].Start()
+				s.StartRepair()
+			}
+			time.Sleep(settleTime)
+			require.True(s.t, s.Nodes[nodeB].IsVoting())
+			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
+			require.False(s.t, s.Nodes[nodeA].IsVoting())
+			require.Positive(s.t, s.getLocalEntry(nodeA, "o/discarded").Size, "a possible last copy was dropped")
+
+			s.Nodes[nodeA].WipeDisk()
+			s.Nodes[nodeA].LosePower()
+			s.Nodes[nodeA].Start()
+			s.StartRepair()
+			require.False(s.t, s.followAdvice())
+			s.requireFinalValue("o/new", "new")
+			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 		})
-	})
+	}
 }
 
 // After a restore with slow clocks, the emptied E connects to the discarded disk of A before any other, and relays its gossip.

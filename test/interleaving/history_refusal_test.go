@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
-// C gets an empty disk at its upgrade, and records no upgrade fork until the cluster is restored. The clocks are then
-// between the upgrade and the discarded reboot. That of C is the latest, so its fork follows the restore fork of A.
+// C gets an empty disk at its upgrade, and does not restart before the backup. At the restore the clocks are between the upgrade
+// and the discarded reboot. That of C is the latest, so an upgrade fork from that time would follow the restore fork of A.
 func TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -43,16 +41,16 @@ func TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade(t *testing.T)
 		s.rebootFromCopies(second)
 		time.Sleep(settleTime)
 		value, err := s.tryRead(nodeB, "o/new")
-		xfail.AllowFailure(s.t, func(t require.TestingT) {
-			require.NoError(t, err)
-			require.Equal(t, "new", value)
-		})
+		require.NoError(s.t, err)
+		require.Equal(s.t, "new", value)
+		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
+		require.False(s.t, s.Nodes[nodeA].IsVoting())
 	})
 }
 
-// After a power loss, A is restored from the discarded history, and B to D from valid backups. The operator follows
-// "Disks from different histories", which erases only A. It then starts before the three current disks.
-func TestErasingTheDiscardedDiskSufficesAlthoughValidBackupsMergedItsForks(t *testing.T) {
+// After a power loss, A is restored from the discarded history, and B to D from valid backups, which merge its forks. The operator
+// follows "Disks from different histories", which erases A and restores B to D again. They then start before the three current disks.
+func TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks(t *testing.T) {
 	t.Parallel()
 	runScript(t, 7, func(s *script) {
 		restored, current := s.Nodes[:nodeE], s.Nodes[nodeE:]
@@ -78,20 +76,20 @@ func TestErasingTheDiscardedDiskSufficesAlthoughValidBackupsMergedItsForks(t *te
 		s.enforceHandshakes()
 		startInOrder()
 
-		s.Nodes[nodeA].WipeDisk()
-		s.Nodes[nodeA].LosePower()
+		for member, node := range restored {
+			require.False(s.t, node.IsVoting(), "node %d", member)
+			if node.LosePower(); member == nodeA {
+				node.WipeDisk()
+			} else {
+				node.RestoreDisk(backups[member])
+			}
+		}
 		for _, node := range current {
 			node.Kill()
 		}
 		startInOrder()
-		xfail.AllowFailure(s.t, func(t require.TestingT) {
-			if asksForVouch(current[0]) {
-				require.NoError(t, current[0].GetRepairer().Vouch(s.t.Context()))
-				time.Sleep(settleTime)
-			}
-			for _, node := range s.Nodes {
-				require.True(t, node.IsVoting(), "node %d: %s", node.Member, node.GetRepairer().GetReport().Blocker)
-			}
-		})
+		s.followAdvice()
+		s.requireFinalValue("o/new", "new")
+		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 	})
 }
