@@ -1,12 +1,16 @@
-# Valid backups keep the forks of a discarded one, and refuse the current disks (open)
+# Valid backups kept the forks of a discarded one, and refused the current disks
 
-**Found by** an independent model tester.
+**Found by** an independent model tester. It came with [the handshake's refusal](bug-slow-clocks-let-discarded-history-win.md).
 
-**How it shows.** After a restore of the cluster, four of seven disks die. One node is restored from the discarded history, and three from valid backups. The procedure for disks from different histories empties
-only the first. If the three current nodes start last, nothing votes, and the vouch is refused (2 of 2 runs). It passes if they keep running, and at dc3f611. Nothing is lost.
+**How it showed.** After a restore of the cluster, four of seven disks died. One node was restored from the discarded history, and three from valid backups. The procedure for disks from different histories emptied
+only the first. If the three current nodes started last, nothing voted, and the vouch was refused (2 of 2 runs). Nothing was lost.
 
-**Cause.** From reading: the valid backups have merged the discarded forks, and the emptied node copies those from them.
+**Cause.** The valid backups had merged the discarded forks, and the emptied node copied those from them. The procedure overlooked those disks.
 
-**Why it is open.** No fix has been tried. The procedure could cover every restored node that does not vote yet.
+**Fix.** The procedure now also restores each valid backup again whose node has not voted since its restore. Such a disk has acknowledged nothing that its backup lacks.
+Emptying it instead could delete last copies. The code is unchanged: the stored gossip does not show which forks a disk has only merged.
 
-**Test.** `TestErasingTheDiscardedDiskSufficesAlthoughValidBackupsMergedItsForks` is expected to fail.
+**Test.** `TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks` in `test/interleaving` follows the procedure. With the earlier steps it failed in 10 of 10 runs.
+The tester's script passes with the new step, and still fails without it.
+
+**Cost.** Those backups are copied twice.

@@ -22,8 +22,13 @@ With correct clocks the restored disk has the lower numbers, and waits for `plen
 fork in the restore. Closing that needs the history in every message. If the majority is restored from the discarded history, no fix exists: the disks equal those
 of a minority restore with correct clocks.
 
-A review of the tests found one more case, which was not analyzed. After a power loss the current nodes see the refused one as unreachable, and advise a vouch. If that node
-had not rebooted in the discarded history, the vouch let that history return in 19 of 25 runs, beside the newer writes. In the others a listing had no majority; where that was examined, all disks were stale. `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks` shows it.
+| Attempt at the open cases | Fixes | Breaks |
+|---|---|---|
+| Compare the forks of every member with the peer's checkpoints, not only the peer's own | The member that stored no fork, in 10 of 10 runs. Not the empty disk, whose handshakes all precede its first merge (0 of 20) | A restore of all nodes from valid backups of different ages never votes, with correct clocks, if the witness of the oldest survives: `TestHandshakeAcceptsValidBackupsOfDifferentAges` |
+| Count a fork from before the last upgrade | Meant for clocks behind the time of the upgrade | [A current disk is refused](bug-current-disk-refused-after-upgrade.md) after a plain upgrade: `TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork` |
+
+Both failures are likelier than the bug, so neither change was kept. Two further cases are fixed: [the advised vouch](bug-advised-vouch-revives-history.md), and
+[a disk that was replaced at its upgrade](bug-upgrade-fork-disables-refusal.md).
 
 **Tests.** `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` in `test/interleaving` was an expected failure. It now runs the handshakes, with and without a power loss.
 The same run on real processes passed. The two tests `TestHandshakeAccepts…` check what must not be refused, and

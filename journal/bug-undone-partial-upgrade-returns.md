@@ -16,4 +16,4 @@ An ordinary fork would not do: the discarded checkpoints are below the current o
 
 **Test.** `TestHistoryOfUndonePartialUpgradeStaysDiscarded` in `test/interleaving`. It was an expected failure, and now also upgrades across a reboot of all hosts.
 
-**Cost.** A node that got an empty disk at its upgrade recovers once more at its next start, without a sync.
+**Cost.** A node that got an empty disk at its upgrade recovered once more at its next start, without a sync, until [a later fix](bug-upgrade-fork-disables-refusal.md).

@@ -8,7 +8,7 @@ import (
 )
 
 // HasDivergedAhead reports whether the disk of member, which has status, is from another history than the disk with known,
-// and has the higher incarnations. Merging its gossip would make the disks of known's history count as old or discarded.
+// and has the higher incarnations or purges. Merging its status would make the disks of known's history count as old or discarded.
 //
 // Only the clocks order the incarnations of two histories, so that does not show which of them has discarded the other.
 func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {

@@ -13,8 +13,9 @@ import (
 )
 
 // discardedDiskRemedy asks for a reboot, because the checkpoints in that host's witness would make the current disks look old.
+// It has no quotation marks, because the status redacts quoted text for callers without the admin token.
 const discardedDiskRemedy = "erase the disk that was restored from a backup of the discarded history, and reboot its host " +
-	"(it can be either one, so first follow \"Disks from different histories\" in docs/operations.md)"
+	"(it can be either one, so first follow docs/operations.md#disks-from-different-histories)"
 
 // HandshakeCheck implements peer.StatusCheck. A machine that was restored with its memory
 // has a matching witness and so votes, but all of its connections are new.

@@ -101,6 +101,9 @@ func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
 			require.False(s.t, s.Nodes[nodeA].IsVoting())
 			require.Positive(s.t, s.getLocalEntry(nodeA, "o/discarded").Size, "a possible last copy was dropped")
+			check := newHandshakeCheck(s.Nodes[nodeB])
+			err := check.CheckStatus(nodeA, s.Nodes[nodeA].GetStatus(), check.GetStatus())
+			require.ErrorContains(s.t, err, "docs/operations.md#disks-from-different-histories")
 
 			s.Nodes[nodeA].WipeDisk()
 			s.Nodes[nodeA].LosePower()

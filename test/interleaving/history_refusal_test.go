@@ -93,3 +93,34 @@ func TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks(t *testing
 		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 	})
 }
+
+// All disks return to valid backups. That of A lacks forks that the others have, but its witness keeps the later checkpoints.
+func TestHandshakeAcceptsValidBackupsOfDifferentAges(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		rebootCluster := func() {
+			s.rebootAll()
+			s.requireFinalValue(key, "restored")
+			time.Sleep(checkpointTime)
+		}
+		s.write(nodeA, key, "restored")
+		s.requireFinalValue(key, "restored")
+		time.Sleep(checkpointTime)
+		earlyBackup := s.Nodes[nodeA].CopyDisk()
+		rebootCluster()
+		lateBackups := s.copyDisks([]int{nodeA, nodeB, nodeC})
+		rebootCluster()
+
+		for _, node := range s.Nodes {
+			node.Kill()
+		}
+		s.Nodes[nodeA].RestoreDisk(earlyBackup)
+		s.rebootFrom(nodeB, lateBackups[nodeB])
+		s.rebootFrom(nodeC, lateBackups[nodeC])
+		s.Nodes[nodeA].Start()
+		s.enforceHandshakes()
+		s.StartRepair()
+		require.False(s.t, s.followAdvice())
+		s.requireFinalValue(key, "restored")
+	})
+}
