@@ -45,7 +45,7 @@ func TestRepeatedUpgradeDiscardsTheLastIncarnationOnlyAfterALoss(t *testing.T) {
 		v.States[0].Status.DataLoss.DetectedAt = lossMilliseconds * 1000
 		attempt := Attempt{Incarnation: lastIncarnation + 5000}
 		var current replica.Gossip
-		current.Forks.Add(0, attempt.planRepeatedUpgradeFork(v))
+		current.Forks.Add(0, attempt.planRepeatedUpgradeFork(v, replica.Fork{}))
 		require.Equal(t, isDiscarded, backup.isDiscardedBy(0, &current), "loss at %d ms", lossMilliseconds)
 	}
 }
