@@ -69,7 +69,7 @@ A model that wrote none of these changes read every change to an existing test f
 
 | Less strict | Finding | Result |
 |---|---|---|
-| `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` (run) | It followed the advice of the status, and now erases the disk. After a power loss the status advises a vouch, and in one of its six cases that brings the discarded object back. | `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks`, and a known issue |
+| `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` (run) | It followed the advice of the status, and now erases the disk. After a power loss the status advises a vouch, and in one of its six cases that brings the discarded object back. | `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks`, whose bug is [fixed](bug-advised-vouch-revives-history.md) |
 | `TestOverwriteSucceedsAfterAPauseOfABusyProxy` (run) | It sent one PUT after 1 s, and then repeated it for up to three minutes. | Restored, with its known issue |
 | `TestFailedSyncStopsTheStoreAndForcesRecovery` (run) | It counted only the log's syncs after the failure. | It counts all but a mirror's. |
 | `TestSecondRestartDuringUpgradeNeedsOnlyAMajority` (run) | A read replaced the assertion that the node votes. | It has both. |
