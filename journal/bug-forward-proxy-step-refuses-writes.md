@@ -6,6 +6,8 @@
 
 **Cause.** From reading: `is_tick_overdue` in haproxy.cfg takes the step for a pause, and the node believes `X-Proxy-Delayed`.
 
-**Why it is open.** No fix has been tried. The node could compare that header with the gaps between the proxy's health checks.
+**Why it is open.** No fix has been built. The node could ignore that header unless the proxy's health checks had a gap. From reading, that would admit late writes:
+the proxy reports pauses from 400 ms, the node sees gaps only from 500 ms, and one thread of the proxy can hold requests while another sends the checks.
+A drop in the lag of the checks shows a step, but so does a node whose own clock stood still during a pause of the machine that also runs the proxy.
 
 **Test.** `TestForwardStepOfTheProxyClockRefusesNoWrite` is expected to fail.

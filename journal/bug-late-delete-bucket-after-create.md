@@ -11,3 +11,9 @@ That remainder is open: `TestDeleteBucketThatPausedAfterItsStartUndoesNoCreateBu
 **Test.** `TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket` in `internal/catalog`.
 
 **Cost.** Each DeleteBucket gets 503 for 5 s after a pause of its proxy.
+
+**An attempt at the remainder.** Each of those later requests cancels a mark that precedes it. So a DeleteBucket got 503 unless it had read its mark before its client may have timed out.
+The listing before the mark ended after 250 ms, the one after it could take any time, and a refused request left its mark for the retry.
+That passed the expected failure, and tests that delay each step of the request. But it refuses a connected client whose request takes 500 ms, or 200 ms with a pause, to store and read the mark:
+no record tells that request from a late one. With seven nodes and the proxy on three cores, beside 12 busy loops, 1 of 2,601 healthy requests got 503, while a second cluster shared those cores.
+That is far likelier than the bug, so it was not kept. A CreateBucket that always writes was not built: some clients send one before each upload, and settings and parts would still need dates.

@@ -14,9 +14,6 @@ The first attempt read the age of the key's record from its version, and failed:
 but never change the order of stored writes.
 In test clusters of three and seven nodes, new or rebooted, the clock was up to 26 s ahead, and the estimated time of a write was at most 200 ms late, and never early.
 
-**Alternatives.** A `100 Continue` through the proxy would draw a reset from a closed client, but that can be lost too, and Java's client
-and HAProxy both stall on it. It was not tried.
-
 **Test.** `TestWriteWhoseCloseIsLostBeforeTheProxyStaysAbandoned`, `TestLargeWriteThatWaitedInAPausedNodeReplacesNoLaterWrite` and
 `TestWriteThatWaitedInAPausedProxyReplacesNoLaterWrite` in `test/knownbugs`; `TestOnlyAWaitInTheNodeDelaysAProxiedWrite`.
 
@@ -28,3 +25,15 @@ runs no rule between forwarding a request and the final response, so it cannot r
 (`TestWriteThatIsLateAtTheProxyStaysAbandoned`). A lost close also goes unnoticed if the client's timeout was shorter than the limits above,
 if the node's whole host paused within the request, or if the later write is stored only after the write's first proposal.
 A [later fix](bug-busy-proxy-pause-late-write.md) covers a proxy that pauses within the request.
+
+**A failed attempt** at that remainder: before it stored a proxied write, the node sent a whole `100 Continue`, which HAProxy forwards and a closed client answers with a reset,
+and waited 50 ms for the proxy to pass that on. With one node and the shipped proxy, a request arrived after the DELETE of its key, without its FIN:
+
+| | Revived if the reset arrives | Revived if the reset is lost too | Median of a healthy 16 KiB PUT |
+|---|--:|--:|--:|
+| Unchanged | 10 of 10 | 10 of 10 | 3 ms |
+| The attempt | 0 of 10 | 10 of 10 | 54 ms |
+
+A connected client sends nothing that the proxy reports, so every write waits in full, and silence still proves nothing: the fault that loses the FIN loses the reset.
+HAProxy 2.6 and Java's client can also stall on that response. It was not kept.
+The signed `x-amz-date` cannot date the request either: it has whole seconds, and the client's clock may be 15 minutes off.

@@ -9,4 +9,4 @@ of too many peers for a majority have a gap of two intervals, which is 400 ms.
 
 **Test.** `TestSlowWriteThroughANodeWithAFastClockReplacesAnEarlierWrite` in `internal/catalog`.
 
-**Cost.** An absence that leaves no such gap is dated by the node's own clock alone. A write that waited through a longer one still gets 503 if its key was written within the skew before it.
+**Cost.** An absence that leaves no such gap needed [another fix](bug-short-pause-of-fast-node.md). A write that waited through a longer one still gets 503 if its key was written within the skew before it.

@@ -9,7 +9,6 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 const clientTimeout = 500 * time.Millisecond
@@ -113,21 +112,45 @@ func TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket(t *testing.T) 
 	})
 }
 
+// pausedNodeTimeout is the shortest client timeout that a paused node assumes. shortPauseDuration usually leaves no gap in the heartbeats.
+const pausedNodeTimeout, shortPauseDuration = 200 * time.Millisecond, 220 * time.Millisecond
+
+// newPausedRoot is newProxiedRoot for a node that has detected its own pause.
+func newPausedRoot() *catalog.Caller {
+	caller := newProxiedRoot()
+	caller.MayHaveTimedOutBefore = func(moment time.Time) bool { return moment.Sub(caller.StartTime) >= pausedNodeTimeout }
+	return caller
+}
+
 func TestLateWriteIsRefusedAfterAShortPauseOfANodeWithAFastClock(t *testing.T) {
-	// pausedNodeTimeout is the shortest client timeout that a paused node assumes. pauseDuration leaves no gap in the heartbeats.
-	const pausedNodeTimeout, pauseDuration = 200 * time.Millisecond, 220 * time.Millisecond
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.Nodes[0].SetClockOffset(5 * time.Second)
+		time.Sleep(time.Minute)
+		for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 10 * time.Millisecond {
+			require.NoError(t, f.putObject(0, "key", tile))
+			time.Sleep(time.Second + delay) // The pause begins in varying phases of the heartbeats.
+			caller := newPausedRoot()
+			isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
+			time.Sleep(shortPauseDuration)
+			require.NoError(t, f.deleteObjects(1, "key"))
+			isolation.Release()
+			require.ErrorIs(t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned, "the deleted object is back, with delay %v", delay)
+		}
+	})
+}
+
+func TestDelayedOverwriteSucceedsThroughANodeWithAFastClock(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
 		f.Nodes[0].SetClockOffset(5 * time.Second)
 		time.Sleep(time.Minute)
 		require.NoError(t, f.putObject(0, "key", tile))
-		time.Sleep(time.Second)
 		caller := newProxiedRoot()
-		caller.MayHaveTimedOutBefore = func(moment time.Time) bool { return moment.Sub(caller.StartTime) >= pausedNodeTimeout }
-		isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
-		time.Sleep(pauseDuration)
-		require.NoError(t, f.deleteObjects(1, "key"))
-		isolation.Release()
-		err := f.putObjectAs(caller, "key")
-		xfail.AllowFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, quorum.ErrAbandoned, "the deleted object is back") })
+		time.Sleep(2 * clientTimeout)
+		require.NoError(t, f.putObjectAs(caller, "key"), "a slow write that directly follows another")
+
+		time.Sleep(shortPauseDuration)
+		caller = newPausedRoot()
+		time.Sleep(shortPauseDuration)
+		require.NoError(t, f.putObjectAs(caller, "key"), "a paused write that began %v after another", shortPauseDuration)
 	})
 }

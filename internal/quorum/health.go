@@ -140,7 +140,8 @@ func (c *Coordinator) sendHeartbeat(member int) {
 	ctx, cancel := context.WithTimeout(c.lifetime, queryTimeout)
 	defer cancel()
 	started, jumpCount := time.Now(), c.health.clocks.jumpCount.Load()
-	reply, err := c.cluster.Replicas[member].Query(ctx, &replica.QueryRequest{})
+	c.observeWallClock() // AbandonIfOvertaken requires that each heartbeat carries the current time.
+	reply, err := c.cluster.Replicas[member].Query(ctx, &replica.QueryRequest{Clock: c.cluster.Local.GetHeader().Clock})
 	if err == nil {
 		c.health.clocks.observe(member, reply.WallTime-c.now().UnixMicro(), jumpCount)
 		c.health.observeReply(member, started, 2)

@@ -71,11 +71,14 @@ func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time)
 	// Versions follow the fastest clock, but only while its member is reachable. If that is this one, those of its absence
 	// date correctly only by the clocks of the majority. Those date all other versions too late, so the absence bounds the result.
 	c := p.coordinator
-	isOvertaken := mayHaveTimedOutBefore(p.getLastWriteTime(requestStart, c.now()))
+	localEstimate := p.getLastWriteTime(requestStart, c.now())
+	isOvertaken := mayHaveTimedOutBefore(localEstimate)
 	majorityEstimate := p.getLastWriteTime(requestStart, time.UnixMicro(p.lowerWallTime).Add(time.Since(p.started)))
 	if !isOvertaken && mayHaveTimedOutBefore(majorityEstimate) {
+		isLate := func(bound time.Time) bool { return bound.After(majorityEstimate) || mayHaveTimedOutBefore(bound) }
 		contactStart := c.health.gaps.getContactStart(c.getPeers(), c.configuration.GetMajoritySize())
-		isOvertaken = contactStart.After(majorityEstimate) || mayHaveTimedOutBefore(contactStart)
+		// An absence that leaves no gap makes localEstimate early by less than minGapDuration.
+		isOvertaken = isLate(contactStart) || isLate(localEstimate.Add(c.health.gaps.minGapDuration))
 	}
 	if isOvertaken {
 		p.IsAbandoned = func() bool { return true }
