@@ -17,5 +17,5 @@ The tester's script revived 12 objects in 16 pauses without the fix, and none wi
 **Cost.** None while the clocks agree. On a node whose clock is ahead, a proxied write that waits in a pause also gets 503 if its key was written in the 200 ms before that wait.
 Without a pause, it gets 503 if another write of its key came 100 ms into its wait, instead of 500 ms.
 Seven nodes and the proxy on three cores, beside 12 busy loops, refused no PUT or overwrite with one clock 5 s fast, or with three 600 s slow.
-They refused 1 of 323 copies, whose key was last written over 1 s before it, which is outside the new bound.
+They refused 1 of 324 copies, whose key was last written over 1 s before it, which is outside the new bound.
 With a second cluster on those cores, slow copies beside slow clocks got 503 with and without the fix (24 and 22 of 28). A trace attributed all 24 to the earlier check for a gap.
