@@ -4,16 +4,17 @@
 
 **Cause.** The [check for a later write](bug-late-bucket-write-behind-proxy.md) dates only the bucket's record. A CreateBucket of an existing bucket writes nothing, and settings and uploads are other records.
 
-**Fix.** A proxied DeleteBucket gets 503 if its client may have timed out before the node began it. Counting its own duration too would refuse every
-DeleteBucket that lists many tombstones, so a pause within the request still has only the check of the bucket's record.
-That remainder is open: `TestDeleteBucketThatPausedAfterItsStartUndoesNoCreateBucket` is expected to fail.
+**Fix.** A proxied DeleteBucket gets 503 if its client may have timed out before the node began it. That left a pause or any other delay within the request.
+Each of those later requests cancels a mark that precedes it, so the request now also gets 503 unless it has read its mark before its client may have timed out.
+The listing after the mark may take any time. The one before it only spares a bucket with objects the mark, and ends after 250 ms in the first attempt.
+A refused request leaves its mark, so its retry needs only one quick read.
 
-**Test.** `TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket` in `internal/catalog`.
+A first version checked the time before the second listing, with a limit of 100 ms. Under CPU load it answered 503 instead of 409 once in 114 requests for a bucket with objects.
+A CreateBucket that always writes was not built: some clients send one before each upload, and settings and parts would still need dates.
 
-**Cost.** Each DeleteBucket gets 503 for 5 s after a pause of its proxy.
+**Test.** `TestDeleteBucketThatWaitedBeforeItsStartUndoesNoCreateBucket`, and `late_delete_bucket_test.go` in `internal/catalog`.
+`TestSlowRequestsSucceedInAnUnchangedBucket` required success of a DeleteBucket that was delayed before its first read. No record tells that from the bug, so the test delays its listings instead.
 
-**An attempt at the remainder.** Each of those later requests cancels a mark that precedes it. So a DeleteBucket got 503 unless it had read its mark before its client may have timed out.
-The listing before the mark ended after 250 ms, the one after it could take any time, and a refused request left its mark for the retry.
-That passed the expected failure, and tests that delay each step of the request. But it refuses a connected client whose request takes 500 ms, or 200 ms with a pause, to store and read the mark:
-no record tells that request from a late one. With seven nodes and the proxy on three cores, beside 12 busy loops, 1 of 2,601 healthy requests got 503, while a second cluster shared those cores.
-That is far likelier than the bug, so it was not kept. A CreateBucket that always writes was not built: some clients send one before each upload, and settings and parts would still need dates.
+**Cost.** Each DeleteBucket gets 503 for 5 s after a pause of its proxy. A proxied one also gets 503 if it takes 500 ms, or 200 ms with a pause, to store and read its mark.
+With seven nodes and the proxy on three cores, beside 12 busy loops, 1 of 2,601 did, while a second cluster shared those cores.
+If the first listing takes over 250 ms, a bucket with objects is marked once, and the next write cancels that. In a re-created bucket, proxied writes that have waited by then get 503.

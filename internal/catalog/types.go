@@ -36,6 +36,10 @@ type Caller struct {
 	SendsContentUnasked bool
 }
 
+func (c *Caller) mayHaveTimedOutBefore(moment time.Time) bool {
+	return c.MayHaveTimedOutBefore != nil && c.MayHaveTimedOutBefore(moment)
+}
+
 // labelContext makes the scheduler charge the work of ctx to the caller's access key.
 func (c *Caller) labelContext(ctx context.Context) context.Context {
 	return scheduler.WithClient(ctx, c.AccessKeyID)
