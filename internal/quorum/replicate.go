@@ -16,6 +16,11 @@ const (
 	// blobCopyTimeout bounds copying blobs to complete a majority.
 	blobCopyTimeout = 15 * time.Minute
 	refusalDelay    = time.Second
+	// copyIdleTimeout bounds the wait for a copy that stores no chunk. It exceeds the timeouts of one chunk's reads
+	// from seven members and of its write.
+	copyIdleTimeout = 2 * time.Minute
+	// copyRetryInterval is the time between two calls to a member that has failed in the round that copies blobs.
+	copyRetryInterval = time.Second
 	// fullQueueRetryDelay is the time between two requests to a member whose queue is full.
 	fullQueueRetryDelay = 100 * time.Millisecond
 )
@@ -51,7 +56,7 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
 		return results
 	}
-	reader, progress := c.newBlobReader(c.configuration.Members), new(copyProgress)
+	reader, progress := c.newBlobReader(c.configuration.Members), &copyProgress{idleSince: time.Now()}
 	return c.applyToMajority(ctx, request, progress,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return replica.ApplyWithBlobs(ctx, progressObserver{target, progress}, request, reader)
@@ -59,7 +64,11 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 }
 
 // copyProgress is shared by the calls of the round that copies blobs.
-type copyProgress struct{ hasWrittenChunk atomic.Bool }
+type copyProgress struct {
+	hasWrittenChunk atomic.Bool
+	// idleSince is the start of the round, or when waitForCopyReply last found hasWrittenChunk set.
+	idleSince time.Time
+}
 
 // progressObserver records in progress that its target has stored a chunk.
 type progressObserver struct {
@@ -171,6 +180,12 @@ func (c *Coordinator) applyToMajority(
 		if state == isDecided {
 			break
 		}
+		if isCopyRound && state == waitForVotes {
+			if !c.waitForCopyReply(p, progress) {
+				break
+			}
+			continue
+		}
 		if p.receive(timer) {
 			continue
 		}
@@ -184,6 +199,23 @@ func (c *Coordinator) applyToMajority(
 		results[index] = c.getItemResult(p, index, isCopyRound)
 	}
 	return results
+}
+
+// waitForCopyReply takes one reply, or returns false after copyIdleTimeout without a written chunk. Meanwhile it asks
+// the members again whose call has failed and that vote now, since the disks of the pending ones may hang.
+func (c *Coordinator) waitForCopyReply(p *poll[*replica.ApplyReply], progress *copyProgress) bool {
+	for !p.receive(time.After(copyRetryInterval)) {
+		if progress.hasWrittenChunk.Swap(false) {
+			progress.idleSince = time.Now()
+		}
+		if !p.isOpen() || time.Since(progress.idleSince) >= copyIdleTimeout {
+			return false
+		}
+		for member := range (c.getVoters() &^ (p.Voters | p.pending)).All() {
+			p.ask(member)
+		}
+	}
+	return true
 }
 
 // selectByOutcome returns the counted members whose result for an item is outcome.
