@@ -180,6 +180,9 @@ func (e *evaluation) chooseCatchUpAction(node *NodeStatus) string {
 	case report.CatchUpBytes != nil && totalBytes > 0 && report.CatchUpBytes.Remaining > freeBytes:
 		return fmt.Sprintf("It has %s to copy and only %s free. %s",
 			formatBytes(report.CatchUpBytes.Remaining), formatBytes(freeBytes), spaceAction)
+	case node.getLostRecordCount() > 0 && len(e.Nodes)-countNodes(e.Nodes, (*NodeStatus).isIntactVoter) >= e.verdict.Majority:
+		return "It may not finish, because a majority may lack those bodies. Bring back the absent nodes and disks, " +
+			"also those that were left out of storage.body_directories, and erase none."
 	}
 	wait := "Nothing: it finishes by itself"
 	if seconds := max(getCatchUpSecondsLeft(&node.Repair), getProgress(node.Repair.CopyBack).SecondsLeft); seconds > 0 {

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/internal/repair"
+	"plenum/internal/replica"
+)
+
+func TestRollingRestartLoopEndsOnlyIfAnotherNodeMayStop(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/operations.md")
+	require.NoError(t, err)
+	loop := regexp.MustCompile("(?s)## Rolling restart.*?systemctl restart plenum\n(.*?)```").FindSubmatch(manual)[1]
+	for name, test := range map[string]struct {
+		change    func(nodes []NodeStatus)
+		isWaiting bool
+	}{
+		"healthy":             {func([]NodeStatus) {}, false},
+		"two nodes down":      {func(n []NodeStatus) { setUnreachable(n[5:]) }, false},
+		"other configuration": {func(n []NodeStatus) { n[5].ConfigurationDifferences = []string{"s3.region"} }, false},
+		"old member address":  {func(n []NodeStatus) { setLinkDown(&n[2], "n3", 400) }, false},
+		"high load":           {func(n []NodeStatus) { n[4].Repair.BelowFloorsSeconds = 600 }, false},
+		"stalled collection":  {func(n []NodeStatus) { n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob}} }, false},
+		"full disks":          {func(n []NodeStatus) { setDisksFull(n[1:]) }, false},
+		"finished copy-back":  {func(n []NodeStatus) { setBodyDisks(&n[1], BodyDisk{State: replica.DiskFailed}) }, false},
+		"damage on one node":  {func(n []NodeStatus) { n[4].DamagedCount = 2 }, false},
+
+		"catch-up":         {func(n []NodeStatus) { n[0].Repair.CatchUp = &repair.Progress{Remaining: 1} }, true},
+		"recovery":         {func(n []NodeStatus) { n[0].State = StateRecovering }, true},
+		"copy-back":        {func(n []NodeStatus) { setBodiesLost(n[:1]) }, true},
+		"failed disk":      {func(n []NodeStatus) { n[0].State, n[0].DiskFailed = StateRecovering, true }, true},
+		"three nodes down": {func(n []NodeStatus) { setUnreachable(n[4:]) }, true},
+		"data loss":        {func(n []NodeStatus) { n[0].Repair.PossibleDataLoss = "4 disks were empty." }, true},
+		"missing data disk": {func(n []NodeStatus) {
+			setBodyDisks(&n[0], BodyDisk{State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem})
+		}, true},
+		"damage on a majority": {func(n []NodeStatus) {
+			n[0].DamagedCount, n[1].DamagedCount, n[2].DamagedCount, n[3].DamagedCount = 1, 1, 1, 1
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report, err := json.MarshalIndent(newStatus(test.change), "", "  ")
+			require.NoError(t, err)
+			const prelude = `plenum() { printf '%s\n' "$0"; }; sleep() { echo waiting; exit; }; `
+			output, err := exec.Command("bash", "-c", prelude+string(loop), string(report)).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			if test.isWaiting {
+				require.Regexp(t, `"(code|tolerance)": .*\nwaiting\n$`, string(output))
+			} else {
+				require.Empty(t, string(output))
+			}
+		})
+	}
+}
+
+func TestCopyBackFinishesByItselfOnlyIfEachBodyHasASource(t *testing.T) {
+	for expected, change := range map[string]func(nodes []NodeStatus){
+		"finishes by itself": func(n []NodeStatus) { setBodiesLost(n[:3]) },
+		"It may not finish":  func(n []NodeStatus) { setBodiesLost(n[:4]) },
+		"the absent nodes":   func(n []NodeStatus) { setBodiesLost(n[:2]); setUnreachable(n[5:]) },
+	} {
+		condition := newStatus(change).Conditions[0]
+		require.Equal(t, "copying_back", condition.Code)
+		require.Contains(t, condition.Action, expected)
+	}
+}
