@@ -57,7 +57,7 @@ func TestProxyReloadTruncatesNoDownload(t *testing.T) {
 	presigned, err := s3.NewPresignClient(proxy.OpenBucket("tiles").Client).
 		PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: new("tiles"), Key: new("tile")})
 	require.NoError(t, err)
-	var responses []*http.Response
+	bodiesBySize := map[int]io.Reader{}
 	for size := stepBytes; size <= maxBytes; size += stepBytes {
 		connection, err := net.Dial("tcp", proxy.Address)
 		require.NoError(t, err)
@@ -68,17 +68,17 @@ func TestProxyReloadTruncatesNoDownload(t *testing.T) {
 		require.NoError(t, request.Write(connection))
 		response, err := http.ReadResponse(bufio.NewReader(connection), request)
 		require.NoError(t, err)
-		t.Cleanup(func() { response.Body.Close() })
-		responses = append(responses, response)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusPartialContent, response.StatusCode)
+		bodiesBySize[size] = response.Body
 	}
 	time.Sleep(500 * time.Millisecond) // The socket buffers fill.
 	reloadProxy(t, proxy)
 	time.Sleep(time.Second) // The previous worker closes its idle connections.
 	xfail.AllowFailure(t, func(t require.TestingT) {
-		for _, response := range responses {
-			require.Equal(t, http.StatusPartialContent, response.StatusCode)
-			receivedBytes, err := io.Copy(io.Discard, response.Body)
-			require.NoError(t, err, "after %d of %d bytes", receivedBytes, response.ContentLength)
+		for size, body := range bodiesBySize {
+			receivedBytes, err := io.Copy(io.Discard, body)
+			require.NoError(t, err, "after %d of %d bytes", receivedBytes, size)
 		}
 	})
 }
