@@ -33,3 +33,22 @@ segment's size or either new check of `restoreEnd` fails at least one test above
 **Cost.** Each commit writes 32 more bytes to its mirror file, in one more call and with no further sync. A start reads the mirror files twice. Programs that do not know the trailer ignore it.
 
 **Changed test.** `TestGapInLogMakesDiskStaleUntilCleared` corrupts the frame before the last, which is now repaired. It corrupts that frame's mirror file too, and keeps its assertions.
+
+## Before a frame without a mirror
+
+**Found by** an independent model tester. About one kill in seven falls between the segment write of a frame and its mirror write. If a bit then flipped in the header of the previous frame,
+no history hash named that frame. A single node answered 503, and 404 after a vouch.
+
+**Fix.** When the replay skips exactly one commit, `repairGap` writes the mirrored frame if all of these hold:
+
+1. It continues the replay's history hash, and spans exactly the skipped bytes up to an intact successor in the same segment. So the write touches no intact frame.
+   Nor was the frame discarded, since nothing follows a discarded frame in its segment.
+2. The segment still has its header, which has the hash of the decisions, or the decisions themselves. So it is not another history's frame of the same length.
+
+**Open.** The frame stays damaged if its header and its decisions are both lost: a frame does not name its predecessor, so another history's mirror file would fit as well.
+It also stays damaged if the successor starts a new segment, where a stale mirror could restore a discarded frame, or if the mirror file has no trailer. A hash in each frame would be a change of the format.
+
+**Tests.** `TestFrameBeforeAnUnmirroredFrameIsRepairedFromItsMirror` fails without the fix, and has the first open case as an expected failure. `TestMirrorOfAnotherHistoryFillsNoGap` fails without
+the second condition. `TestFailedRepairOfAGapLeavesTheDiskStale` covers a failed write.
+
+**Cost.** A start reads the mirror files once more for each gap of one commit.

@@ -14,6 +14,7 @@ import (
 
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
+	"plenum/test/xfail"
 )
 
 // logTail is the log of a killed store, which has one frame for each of items at its end.
@@ -322,4 +323,54 @@ func TestStoreStartsAlthoughTheRepairOfAFlushedFrameFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A kill between the two writes of the last frame has left it without a mirror.
+func TestFrameBeforeAnUnmirroredFrameIsRepairedFromItsMirror(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		tail := h.writeLogTail(0, makeTailItems()...)
+		lostPath := h.log.GetMirrorPath(h.index.GetOverview().Position.Commit)
+		segments := tail.frames[0].listDamagedSegments()
+		zeroedSegment := segments["zeros in all"]
+		delete(segments, "zeros in all")
+		for name, data := range segments {
+			h.rebootWithMirrors(tail.frames[0], data, lostPath)
+			h.requireRepaired(tail, name)
+		}
+
+		h.rebootWithMirrors(tail.frames[0], zeroedSegment, lostPath)
+		xfail.ExpectFailure(t, func(t require.TestingT) {
+			_, err := h.read("oa")
+			require.NoError(t, err)
+			require.False(t, h.getStatus().Stale, "the frame has lost its header and its decisions")
+		})
+	})
+}
+
+// The mirror has the predecessor, commit number, offset and length of the damaged frame.
+func TestMirrorOfAnotherHistoryFillsNoGap(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		own, other := h.writeTwoHistories(0, makeTailItems(), []replica.Item{makeObject("oc", 3, 1000), makeObject("ob", 2, 1000)})
+		commit := h.index.GetOverview().Position.Commit
+		path := h.log.GetMirrorPath(commit - 1)
+		mirrors := map[string][]byte{path: other.mirrors[path], h.log.GetMirrorPath(commit): nil}
+		for name, data := range own.frames[0].listDamagedSegments() {
+			h.requireSegmentKept(own.disk, own.frames[0], data, mirrors, name)
+		}
+	})
+}
+
+func TestFailedRepairOfAGapLeavesTheDiskStale(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		tail := h.writeLogTail(0, makeTailItems()...)
+		f, lostPath := tail.frames[0], h.log.GetMirrorPath(h.index.GetOverview().Position.Commit)
+		h.inject(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, f.path) && operation.Offset == int64(f.start) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		h.rebootWithMirrors(f, f.listDamagedSegments()["bit in header"], lostPath)
+		require.True(t, h.getStatus().Stale)
+	})
 }

@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,8 @@ import (
 )
 
 // This file decides which mirrored frames a start writes to their segments.
+
+const repairOperation = "repairing a commit from its mirror file"
 
 func (m mirroredFrame) isAfter(end Position) bool {
 	return m.Commit > end.Commit && m.Segment >= end.Segment && m.Offset >= end.getOffsetIn(m.Segment)
@@ -24,6 +27,18 @@ func (m mirroredFrame) differsOnlyInZeros(stored []byte) bool {
 	return slices.EqualFunc(stored, m.data, func(storedByte, mirroredByte byte) bool { return storedByte == 0 || storedByte == mirroredByte })
 }
 
+// compareParts compares the header and the decisions of m with stored, the bytes in its range.
+func (m mirroredFrame) compareParts(stored []byte) (isHeaderEqual, areDecisionsEqual bool) {
+	decisionsOffset := m.bodyEnd - m.Offset
+	return bytes.Equal(stored[:FrameHeaderSize], m.data[:FrameHeaderSize]), bytes.Equal(stored[decisionsOffset:], m.data[decisionsOffset:])
+}
+
+// fillsGap reports whether m continues the history of end, and has exactly the commit number and the bytes between end and next.
+func (m mirroredFrame) fillsGap(end Position, next *Frame) bool {
+	return m.previous.History == end.History && m.Commit == end.Commit+1 && m.Offset == end.getOffsetIn(m.Segment) &&
+		next.Commit == m.Commit+1 && next.Segment == m.Segment && next.Offset == m.End
+}
+
 // repairKnownFrames repairs the mirrored frames that are known to be in the log, whose index ends at indexed. The mirror files
 // and the index may be stale, or from another history of the directory. So a frame is known only if the segment has its header
 // and its decisions, or if a history hash names it and the segment agrees. That hash is the index's, or that of a known successor.
@@ -33,20 +48,16 @@ func (l *Log) repairKnownFrames(indexed Position) error {
 	if l.directory.IsReadOnly() {
 		return nil
 	}
-	const operation = "repairing a commit from its mirror file"
 	var beforeSuccessor Position
 	for _, m := range slices.Backward(l.readMirrors()) {
 		stored, err := l.readStoredFrame(m)
-		l.lifecycle.LogFailure(operation, err)
+		l.lifecycle.LogFailure(repairOperation, err)
 		if stored == nil || !l.isFrameKnown(m, stored, indexed, beforeSuccessor) {
 			continue
 		}
 		beforeSuccessor = m.previous
 		if !bytes.Equal(stored, m.data) {
-			l.lifecycle.LogFailure(operation, l.modifySegment(m.Segment, func(file vfs.File) error {
-				l.lifecycle.LogFailure(operation, l.writeMirroredFrame(file, m))
-				return nil
-			}))
+			l.repairFrame(m)
 		}
 	}
 	return l.lifecycle.Err()
@@ -54,9 +65,7 @@ func (l *Log) repairKnownFrames(indexed Position) error {
 
 // isFrameKnown reports whether stored, the bytes in the range of m, are that frame or what damage has left of it.
 func (l *Log) isFrameKnown(m mirroredFrame, stored []byte, indexed, beforeSuccessor Position) bool {
-	decisionsOffset := m.bodyEnd - m.Offset
-	isHeaderEqual := bytes.Equal(stored[:FrameHeaderSize], m.data[:FrameHeaderSize])
-	areDecisionsEqual := bytes.Equal(stored[decisionsOffset:], m.data[decisionsOffset:])
+	isHeaderEqual, areDecisionsEqual := m.compareParts(stored)
 	hasSuccessor := m.isEndOf(beforeSuccessor)
 	if !hasSuccessor && !m.isEndOf(indexed) {
 		return isHeaderEqual && areDecisionsEqual
@@ -66,6 +75,41 @@ func (l *Log) isFrameKnown(m mirroredFrame, stored []byte, indexed, beforeSucces
 	// Zeros may also be in the body of another frame, unless a frame is known to end with them.
 	size, err := l.GetSegmentSize(m.Segment)
 	return m.differsOnlyInZeros(stored) && (hasSuccessor || err == nil && size == m.End)
+}
+
+// repairGap repairs and returns the one frame that the replay has skipped between end and next, or returns nil.
+// Another history may have a frame of the same length there, so the segment must still have its header or its decisions.
+// As in repairKnownFrames, only a failed sync is an error.
+func (l *Log) repairGap(end Position, next *Frame) (*Frame, error) {
+	if next.Commit != end.Commit+2 || l.directory.IsReadOnly() {
+		return nil, nil
+	}
+	for _, m := range l.readMirrors() {
+		if !m.fillsGap(end, next) {
+			continue
+		}
+		stored, err := l.readStoredFrame(m)
+		l.lifecycle.LogFailure(repairOperation, err)
+		if stored == nil {
+			continue
+		}
+		if isHeaderEqual, areDecisionsEqual := m.compareParts(stored); (isHeaderEqual || areDecisionsEqual) && l.repairFrame(m) {
+			return m.Frame, nil
+		}
+	}
+	return nil, l.lifecycle.Err()
+}
+
+// repairFrame writes m to its segment, and reports whether it is durable there. A failed sync stops the store.
+func (l *Log) repairFrame(m mirroredFrame) bool {
+	var writeErr error
+	err := l.modifySegment(m.Segment, func(file vfs.File) error {
+		writeErr = l.writeMirroredFrame(file, m)
+		return nil
+	})
+	err = errors.Join(writeErr, err)
+	l.lifecycle.LogFailure(repairOperation, err)
+	return err == nil
 }
 
 // readMirrorsForEnd is readMirrors, but returns nothing if the successor of end is from another history.

@@ -33,6 +33,16 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 		last, end = f, end.Advance(f)
 		return err
 	}
+	repairAndVisit := func(f *Frame) error {
+		skipped, err := l.repairGap(end, f)
+		if skipped != nil {
+			err = visit(skipped)
+		}
+		if err != nil {
+			return err
+		}
+		return visit(f)
+	}
 	l.segment = start.Segment + 1
 	for _, number := range numbers {
 		// Each Open starts a new segment, so nothing follows a torn frame.
@@ -44,7 +54,7 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 		if err := l.modifySegment(number, func(vfs.File) error { return nil }); err != nil {
 			return nil, err
 		}
-		if err := l.ScanFrames(number, start.getOffsetIn(number), visit); err != nil {
+		if err := l.ScanFrames(number, start.getOffsetIn(number), repairAndVisit); err != nil {
 			return nil, err
 		}
 	}
