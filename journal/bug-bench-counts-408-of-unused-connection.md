@@ -8,6 +8,9 @@ With a timeout of 60 s, the same four runs had no error.
 
 **Fix.** If the first request on such a connection gets 408, it is sent once more on a new one. Its latency includes both attempts. Five runs with the shipped proxy then had no error; the slowest GET took 17 s.
 
-**Test.** `TestOnlyTheFirst408OfAnEarlierConnectionIsRepeated` in `internal/bench/client`.
+An independent model tester then found the same without a proxy: a node closes such a connection after 10 s and sends nothing, so 16 to 20 GETs on 60 connections counted as EOF.
+The rule now covers both ways in which a server closes it. A timeout is not repeated.
+
+**Tests.** `TestOnlyTheFirst408OrEOFOfAnEarlierConnectionIsRepeated` in `internal/bench/client` fails without the fix. `TestTimeoutOnAnUnusedConnectionIsNotRepeated` limits the rule.
 
 **Cost.** None for a node.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -65,11 +66,13 @@ func (connection *http1Connection) Close() {
 	}
 }
 
-// SendRequest repeats a request that gets 408 as the first on a connection that was opened earlier. HAProxy sends
-// that status when such a connection has been idle for 10 s, so it is not the response to request.
+// SendRequest repeats the first request on a connection that was opened earlier, if the server has closed that
+// connection. After 10 s without a request a node does so silently, and HAProxy with a 408 that is no response to request.
 func (connection *http1Connection) SendRequest(request *Request) error {
 	wasOpenedEarlier := connection.socket != nil && !connection.isUsed
-	if err := connection.sendOnce(request); err != nil || !wasOpenedEarlier || connection.GetStatus() != http.StatusRequestTimeout {
+	err := connection.sendOnce(request)
+	isClosedByServer := errors.Is(err, io.EOF) || err == nil && connection.GetStatus() == http.StatusRequestTimeout
+	if !wasOpenedEarlier || !isClosedByServer {
 		return err
 	}
 	connection.Close()
