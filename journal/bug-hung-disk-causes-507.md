@@ -11,3 +11,7 @@
 **Test.** `TestUploadBesideOneFullAndThreeHungDisksIsNotReportedAsFull` fails without the fix.
 
 **Cost.** None. Only an upload that has already failed runs the new code.
+
+**With dead nodes.** One full disk beside three dead nodes still gives 507, although six disks have space. `getItemResult` and `pollSpace` count a member whose reply is pending
+as one that may have space, but not an unreachable one. Space on the full node would let the write succeed, as would the return of a dead node.
+`TestFullClusterWritesBackForReadsAndListings` requires 507 beside a dead node, though all of its disks are full; no test has this exact case. The code is unchanged, and `docs/s3-api.md` states the rule.

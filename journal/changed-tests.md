@@ -112,4 +112,10 @@ Five of the testers' scripts end in their set-up. The reviewer, who wrote none o
 | [Unread HTTP/2 responses](bug-http2-unread-responses-exhaust-memory.md) | The node closes a connection while the script sends. It ignores that error. | The earlier tests bound no bytes. `TestUnreadHTTP2ResponsesTakeBoundedMemory` is new, and applies the script's limit to the peak: 1,774 MiB, and over 4,096 at 4560ac0. |
 | [A burst](bug-burst-collapses-proxy.md) | It needs HTTP/2, which the proxy no longer offers. HTTP/1.1, with as many viewers or as many concurrent requests. | `TestBurstFailsNoReadBehindTheProxyWithNodeTLS` has the second load, but may fail, as a known issue. `TestBurstReusesItsConnectionsBehindTheProxyWithNodeTLS` must pass. The mode with plain nodes was a control. |
 
-The two new tests are the reviewer's own, so no second model has checked them.
+The two new tests are the reviewer's own. An independent model tester checked them, and one more change:
+
+| Test | Verdict |
+|---|---|
+| `TestGapInLogMakesDiskStaleUntilCleared`, which also corrupts a mirror file | As strict. |
+| `TestTensorStoreWithDefaultsKeepsAllChunksIn300RacesWithErasures` | Equally sensitive: on 4560ac0 it loses 178 and 196 chunks, and the original script 182. But it races only shards older than 5 s. The original passes with a longer timeout, in 253 s. |
+| `TestUnreadHTTP2ResponsesTakeBoundedMemory` | Its bound is stricter, and it fails on 4560ac0. It drops the script's hold of 30 s. It asserted the peak after each batch but only logged the final one, which it now asserts too. |

@@ -84,6 +84,8 @@ func TestUnreadHTTP2ResponsesTakeBoundedMemory(t *testing.T) {
 		}
 		require.Less(t, readMemoryField(t, node, "VmHWM"), maxResidentBytes)
 	}
-	t.Logf("peak resident memory: %d MiB", readMemoryField(t, node, "VmHWM")>>20)
 	require.NoError(t, node.OpenBucket("tiles").Create(t.Context()), "a request of another client")
+	peakBytes := readMemoryField(t, node, "VmHWM")
+	t.Logf("peak resident memory: %d MiB", peakBytes>>20)
+	require.Less(t, peakBytes, maxResidentBytes)
 }
