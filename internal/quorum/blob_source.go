@@ -58,14 +58,42 @@ func (s *hedgedBlobSource) ReadBlob(ctx context.Context, request *replica.ReadBl
 	}
 	source := c.content.guessSource(read, nil, s.candidates)
 	source.TimePerRead = s.chunkTimes[source.Member].get()
+	primarySlot := make(chan struct{}, 1)
 	return readFromSource(ctx, &c.content, read, source, func(ctx context.Context, member int) (*replica.DataReply, error) {
 		started := time.Now()
 		// ctx ends with the hedged read, whereas a call to a hung local disk may never return.
 		stop := context.AfterFunc(ctx, func() { s.chunkTimes[member].observe(max(time.Since(started), hangTimeout), 1) })
-		reply, err := c.replicas[member].ReadBlob(ctx, request)
+		reply, err := c.readBlobInSlot(ctx, member, request, primarySlot)
 		if err == nil && stop() {
 			s.chunkTimes[member].observe(time.Since(started), 1)
 		}
 		return reply, err
 	})
+}
+
+// readBlobInSlot reads from member once it has primarySlot, which the calls for one chunk share and which only a
+// failure frees, or else the member's slot in copyHedgeSlots.
+func (c *Coordinator) readBlobInSlot(
+	ctx context.Context, member int, request *replica.ReadBlobRequest, primarySlot chan struct{},
+) (*replica.DataReply, error) {
+	select {
+	case primarySlot <- struct{}{}:
+	default:
+		select {
+		case primarySlot <- struct{}{}:
+		case c.content.copyHedgeSlots[member] <- struct{}{}:
+			// The reply to a canceled call still uses the link, so a hedge keeps its slot until its reply or timeout.
+			hedgeContext, cancel := context.WithTimeout(c.lifetime, transferTimeout)
+			defer cancel()
+			context.AfterFunc(hedgeContext, func() { <-c.content.copyHedgeSlots[member] })
+			return c.replicas[member].ReadBlob(hedgeContext, request)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	reply, err := c.replicas[member].ReadBlob(ctx, request)
+	if err != nil {
+		<-primarySlot
+	}
+	return reply, err
 }

@@ -3,10 +3,12 @@ package quorum_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -115,5 +117,66 @@ func TestBlobCopySucceedsIfAllSourcesAreSlow(t *testing.T) {
 			delayChunks(cluster, member, 9990*time.Millisecond)
 		}
 		require.NoError(t, writeItems(t, cluster.Nodes[4], item))
+	})
+}
+
+const concurrentCopyCount, concurrentCopyChunkCount = 16, 2
+
+// measureConcurrentWriteBacks returns how long node 4 takes to read concurrentCopyCount records after injectFault.
+// Each read copies a blob from nodes 0 to 2 to nodes 4 to 6.
+func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, injectFault func()) time.Duration {
+	content := generateContent(concurrentCopyChunkCount * replica.BlobChunkSize)
+	cluster.Partition(4, 5, 6)
+	for index := range concurrentCopyCount {
+		writeScan(t, cluster.Nodes[1], fmt.Sprint("oscan", index), content)
+	}
+	replaceFourthHolder(cluster)
+	injectFault()
+	started := time.Now()
+	var reads errgroup.Group
+	for index := range concurrentCopyCount {
+		reads.Go(func() error {
+			keys := []string{fmt.Sprint("oscan", index)}
+			_, err := cluster.Nodes[4].GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, keys, make([]quorum.Value, 1))
+			return err
+		})
+	}
+	require.NoError(t, reads.Wait())
+	return time.Since(started)
+}
+
+func TestConcurrentBlobWriteBacksDoNotOverloadASlowLink(t *testing.T) {
+	const (
+		chunkTransferTime  = 140 * time.Millisecond // 60 Mbit/s
+		unhedgedChunkCount = 3 * concurrentCopyCount * concurrentCopyChunkCount
+	)
+	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+		defer time.Sleep(time.Minute) // The delayed calls must end before the test.
+		var chunkCount atomic.Int64
+		link := make(chan struct{}, 1)
+		measureConcurrentWriteBacks(t, cluster, func() {
+			cluster.Observe(testcluster.Replies("ReadBlob").From(4).And(func(message *testcluster.Message) bool {
+				if message.Err == nil && message.To != 4 {
+					chunkCount.Add(1)
+					link <- struct{}{}
+					time.Sleep(chunkTransferTime)
+					<-link
+				}
+				return false
+			}))
+		})
+		require.Less(t, chunkCount.Load(), int64(unhedgedChunkCount*5/4))
+	})
+}
+
+func TestConcurrentBlobWriteBacksBypassTwoHungSources(t *testing.T) {
+	const hangDuration = 20 * time.Second
+	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+		defer time.Sleep(hangDuration) // The delayed calls must end before the test.
+		duration := measureConcurrentWriteBacks(t, cluster, func() {
+			delayChunks(cluster, 0, hangDuration)
+			delayChunks(cluster, 1, hangDuration)
+		})
+		require.Less(t, duration, 10*time.Second, "a read has waited for the timeout of a chunk")
 	})
 }

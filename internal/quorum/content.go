@@ -63,6 +63,9 @@ type contentReader struct {
 	fastPeers   atomic.Pointer[fastPeers]
 	hedgeBudget hedgeBudget
 	writeBacks  writeBackWindows
+	// copyHedgeSlots allow all blob copies together one hedge in flight to each member. That suffices to bypass a hung
+	// source, because those hedges end quickly, and it bounds the added traffic if this node's own link is slow.
+	copyHedgeSlots [record.MaxMembers]chan struct{}
 	// linkTimesPerMiB is what content from each peer has lately spent in the network.
 	linkTimesPerMiB [record.MaxMembers]estimate
 	// assignedTimes sums the disk time of all parts that each member has been given. planMutex orders the changes.
@@ -77,6 +80,9 @@ type contentReader struct {
 
 func (r *contentReader) initialize(c *Coordinator) {
 	r.coordinator, r.writeBacks = c, newWriteBackWindows()
+	for member := range r.copyHedgeSlots {
+		r.copyHedgeSlots[member] = make(chan struct{}, 1)
+	}
 	// Batches overlap, so that an estimate takes only one round trip.
 	startBatch := func(calls []*estimateCall) { c.pool.start(func() { r.askForEstimates(calls) }) }
 	r.estimates = batcher[*estimateCall]{pool: &c.pool, run: startBatch, busyPeriod: queryPeriod}
