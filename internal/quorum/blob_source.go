@@ -2,7 +2,10 @@ package quorum
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -23,6 +26,7 @@ type hedgedBlobSource struct {
 	candidates  cluster.Set
 	// chunkTimes has the duration of each member's latest read, and at least hangTimeout if that failed or was overtaken.
 	chunkTimes [record.MaxMembers]estimate
+	reads      singleflight.Group
 }
 
 // newBlobReader returns a reader that depends on no single one of candidates. If a hedged read fails, it asks them one
@@ -50,8 +54,19 @@ func (s *hedgedBlobSource) selectFastMembers() (members cluster.Set) {
 	return members
 }
 
-// ReadBlob implements replica.BlobSource.
+// ReadBlob implements replica.BlobSource. Targets that need a chunk at the same time, as they do if this node's link is
+// slow, share one read. It runs under the first caller's ctx, so all callers must be canceled together.
 func (s *hedgedBlobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
+	result, err, isShared := s.reads.Do(fmt.Sprint(*request), func() (any, error) { return s.readHedged(ctx, request) })
+	reply, _ := result.(*replica.DataReply)
+	if err == nil && isShared {
+		// The copy does not own the buffer, so no caller's Release recycles it while another uses it.
+		reply = &replica.DataReply{Header: reply.Header, Data: reply.Data}
+	}
+	return reply, err
+}
+
+func (s *hedgedBlobSource) readHedged(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	c := s.coordinator
 	read := &contentRead{
 		ReadBodyRequest: replica.ReadBodyRequest{Length: request.Length}, candidates: s.candidates, holders: s.selectFastMembers(),
