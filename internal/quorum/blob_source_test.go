@@ -120,12 +120,12 @@ func TestBlobCopySucceedsIfAllSourcesAreSlow(t *testing.T) {
 	})
 }
 
-const concurrentCopyCount, concurrentCopyChunkCount = 16, 2
+const concurrentCopyCount = 16
 
 // measureConcurrentWriteBacks returns how long node 4 takes to read concurrentCopyCount records after injectFault.
-// Each read copies a blob from nodes 0 to 2 to nodes 4 to 6.
-func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, injectFault func()) time.Duration {
-	content := generateContent(concurrentCopyChunkCount * replica.BlobChunkSize)
+// Each read copies a blob of chunksPerBlob chunks from nodes 0 to 2 to nodes 4 to 6.
+func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, chunksPerBlob int, injectFault func()) time.Duration {
+	content := generateContent(chunksPerBlob * replica.BlobChunkSize)
 	cluster.Partition(4, 5, 6)
 	for index := range concurrentCopyCount {
 		writeScan(t, cluster.Nodes[1], fmt.Sprint("oscan", index), content)
@@ -147,14 +147,14 @@ func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, inj
 
 func TestConcurrentBlobWriteBacksDoNotOverloadASlowLink(t *testing.T) {
 	const (
-		chunkTransferTime  = 140 * time.Millisecond // 60 Mbit/s
-		unhedgedChunkCount = 3 * concurrentCopyCount * concurrentCopyChunkCount
+		chunkTransferTime = 140 * time.Millisecond // 60 Mbit/s
+		chunksPerBlob     = 2
 	)
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer time.Sleep(time.Minute) // The delayed calls must end before the test.
 		var chunkCount atomic.Int64
 		link := make(chan struct{}, 1)
-		measureConcurrentWriteBacks(t, cluster, func() {
+		measureConcurrentWriteBacks(t, cluster, chunksPerBlob, func() {
 			cluster.Observe(testcluster.Replies("ReadBlob").From(4).And(func(message *testcluster.Message) bool {
 				if message.Err == nil && message.To != 4 {
 					chunkCount.Add(1)
@@ -165,7 +165,7 @@ func TestConcurrentBlobWriteBacksDoNotOverloadASlowLink(t *testing.T) {
 				return false
 			}))
 		})
-		require.Less(t, chunkCount.Load(), int64(unhedgedChunkCount*5/4))
+		require.Less(t, chunkCount.Load(), int64(2*concurrentCopyCount*chunksPerBlob))
 	})
 }
 
@@ -173,7 +173,7 @@ func TestConcurrentBlobWriteBacksBypassTwoHungSources(t *testing.T) {
 	const hangDuration = 20 * time.Second
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer time.Sleep(hangDuration) // The delayed calls must end before the test.
-		duration := measureConcurrentWriteBacks(t, cluster, func() {
+		duration := measureConcurrentWriteBacks(t, cluster, 1, func() {
 			delayChunks(cluster, 0, hangDuration)
 			delayChunks(cluster, 1, hangDuration)
 		})
