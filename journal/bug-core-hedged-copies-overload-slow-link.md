@@ -17,6 +17,7 @@ A pause after each slow hedge saved only a tenth of the traffic.
 `TestConcurrentBlobWriteBacksBypassTwoHungSources` checks that hedges to one hung member do not block those to another.
 
 **Cost.** None for requests that copy no blob. The buffer of a shared chunk is not recycled. A hedge to a hung disk blocks the hedges of other copies to
-that member for 10 s. In single runs, the script took 41 s and 286 MiB (90 s and 641 MiB before hedges), and one GET of 24 MiB at 10 Mbit/s inbound 85 s (90 s).
+that member for 10 s. In two runs, the script took 41 and 58 s, and 286 and 404 MiB (90 s and 641 MiB before hedges).
+In one run, a GET of 24 MiB at 10 Mbit/s inbound took 85 s (90 s).
 
 **Limit.** Chunks still time out if the link cannot carry one for each copy within a few seconds. At 30 Mbit/s, 11 of the 16 reads failed; before hedges, 2 failed at 50 Mbit/s.
