@@ -18,6 +18,6 @@ If a hedged read fails, the copy continues one member at a time, as before: only
 
 **Cost.** None for requests that copy no blob. Copies share the hedge budget of GETs, and one that must fail can take 10 s longer.
 Hedges add traffic if the slow link is the coordinator's own. In single runs with 24 MiB, the GET took 116 instead of 89 s at 10 Mbit/s
-inbound, and 8.1 instead of 7.1 s at 100 Mbit/s.
+inbound, and 8.1 instead of 7.1 s at 100 Mbit/s. See `bug-core-hedged-copies-overload-slow-link.md` for the failures that this caused, and their fix.
 
 **Lead.** From the code, without a run: once an upload has dropped its stragglers, it follows the pace of the slowest remaining member.
