@@ -1,11 +1,27 @@
 # What the bug fixes after 4560ac0 cost on the GET and PUT paths
 
-The fixes were measured together against 4560ac0, at 3272979, 8945d23, d24fe9d and 4c4e2e7, and nothing was tuned afterwards. The figures do not separate one fix from another.
+The fixes were measured together against 4560ac0, at 3272979, 8945d23, d24fe9d, 4c4e2e7 and c68d0f8, and nothing was tuned afterwards. The figures do not separate one fix from another.
 
 **Method.** `scripts/bench/small_objects.sh OUT --duration 5s`, with `TMPDIR=/dev/shm`: seven nodes and a closed loop, without TLS or a proxy, on a virtual
 machine with 32 AMD EPYC cores. For the larger sizes, the script's `flags` were replaced by `--sizes lab --keys 2000 --connections 32` and by
 `--sizes 16MiB --keys 40 --connections 4`. After one warm-up, each commit ran three times, alternately. No request failed.
 The rows on ext4 used `TMPDIR=/var/tmp` and `--sizes 16KiB --keys 5000 --connections 64`, with all seven nodes on one virtual disk.
+The rows with the proxy sent all requests through one HAProxy 2.6 with each commit's own `deploy/haproxy.cfg`, on the same CPUs.
+
+| Requests a second | 4560ac0 | c68d0f8 | Ratio of medians | p99 in ms, medians |
+|---|---|---|--:|---|
+| GET, 4 KiB | 177,329; 170,943; 160,898 | 164,341; 164,938; 171,987 | 0.96 | 7.2 to 7.8 |
+| PUT, 4 KiB | 55,376; 53,030; 51,269 | 44,180; 43,847; 45,702 | 0.83 | 21.5 to 25.6 |
+| GET, the lab's tiles | 17,681; 17,296; 16,292 | 16,324; 17,147; 18,136 | 0.99 | 5.4 to 5.3 |
+| PUT, the lab's tiles | 2,114; 1,970; 1,990 | 1,901; 1,911; 2,261 | 0.96 | 53 to 53 |
+| GET, the lab's tiles, through the proxy | 7,677; 9,174; 9,177 | 8,970; 8,795; 9,819 | 0.98 | 13.3 to 12.3 |
+| PUT, the lab's tiles, through the proxy | 1,903; 1,952; 1,876 | 1,752; 1,726; 1,951 | 0.92 | 55 to 57 |
+| GET, 16 MiB | 490; 495; 493 | 476; 457; 498 | 0.97 | 19 to 20 |
+| PUT, 16 MiB | 50; 53; 57 | 51; 52; 58 | 0.98 | 360 to 270 |
+| PUT, 16 KiB, on ext4 | 7,901; 8,067; 8,253 | 5,674; 5,436; 6,582 | 0.70 | 11.0 to 15.9 |
+
+The CPUs waited for the host 17, 4 and 9 s in the runs of 4560ac0, and 6, 7 and 2 s in the others. Only the ranges of the 4 KiB and 16 KiB PUTs do not overlap.
+No run copies a blob for a majority, so the changes to that path are not measured here.
 
 | Requests a second | 4560ac0 | 4c4e2e7 | Ratio of medians | p99 in ms, medians |
 |---|---|---|--:|---|
@@ -19,7 +35,6 @@ The rows on ext4 used `TMPDIR=/var/tmp` and `--sizes 16KiB --keys 5000 --connect
 
 The CPUs waited for the host 8, 1 and 1 s in the runs of 4560ac0, and 10, 10 and 31 s in the others. A quieter series at d24fe9d, with waits of 0.5 to 9 s, had the ratios 1.00, 0.86, 0.99,
 0.94, 0.99, 1.04 and 0.69, in the order of that table. The likely cause on ext4 is the second sync, that of the [mirror files](bug-last-frame-rots-across-power-loss.md#mirror-files).
-Not measured: the checks of writes behind a proxy, and the scan of the members' errors for each reply to a write, which c7b5c01 added.
 
 | Requests a second | 4560ac0 | 8945d23 | Ratio of medians | p99 in ms, medians |
 |---|---|---|--:|---|
