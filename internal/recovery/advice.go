@@ -32,13 +32,17 @@ const startMissingMembers = "start the unreachable members, with empty disks if 
 // Advice explains a recovery that cannot advance.
 type Advice struct{ Blocker, NextAction string }
 
-var abandonedDiskAdvice = Advice{
-	"This disk is from a history that the cluster discarded when it was restored, emptied or lost a majority of its disks, " +
-		"or is too old to rule that out. " +
-		"It has objects or deletes that the current disks lack, and they are not served.",
-	"Run `plenum vouch --config FILE` on any node to discard those objects and deletes, so that this node copies the current ones. " +
-		"To keep a copy of them, save this node's objects with `plenum export` first. To return the whole cluster " +
-		"to this disk instead, do not vouch, and follow \"Restore a backup\" in docs/operations.md.",
+// newAbandonedDiskAdvice returns the advice for the member with name. The vouch must run on that member, because
+// an earlier release ignores discarded disks, and reports success if a majority votes.
+func newAbandonedDiskAdvice(name string) Advice {
+	return Advice{
+		"This disk is from a history that the cluster discarded when it was restored, emptied or lost a majority of its disks, " +
+			"or is too old to rule that out. " +
+			"It has objects or deletes that the current disks lack, and they are not served.",
+		"Run `plenum vouch --config FILE` on " + name + " to discard those objects and deletes, so that this node copies the current ones. " +
+			"To keep a copy of them, save this node's objects with `plenum export` first. To return the whole cluster " +
+			"to this disk instead, do not vouch, and follow \"Restore a backup\" in docs/operations.md.",
+	}
 }
 
 // Advise returns what the recovering member Self waits for. It names `plenum vouch`
@@ -46,7 +50,7 @@ var abandonedDiskAdvice = Advice{
 func (v *View) Advise() Advice {
 	if v.SelectAbandoned().Contains(v.Self) && v.CheckVouch() == nil &&
 		(v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectReferences() != 0) {
-		advice := abandonedDiskAdvice
+		advice := newAbandonedDiskAdvice(v.Names[v.Self])
 		if v.hasLostMajority() {
 			advice.Blocker += " A majority of the disks is empty or old, so they may be the last copies of acknowledged writes."
 		}

@@ -54,6 +54,16 @@ func TestAdviceForADiscardedDiskNamesPossibleLastCopies(t *testing.T) {
 	}
 }
 
+// Every node shows this advice, and a vouch on a node of release 0.2.0 returns without effect while a majority votes.
+func TestAdviceForADiscardedDiskNamesTheNodeForTheVouch(t *testing.T) {
+	v := newView("VSV")
+	v.Self = 1
+	local := v.States[v.Self].Status
+	local.Checkpoint = record.Epoch{Incarnation: 2}
+	local.Forks.Add(v.Self, replica.Fork{Incarnation: testIncarnation})
+	require.Contains(t, v.Advise().NextAction, "Run `plenum vouch --config FILE` on node1 to discard those objects and deletes")
+}
+
 // Where the advice names vouch, that command is accepted. Either it lets this member
 // advance, or this member waits for peers whose disks are intact.
 func TestAdviceToVouchIsAlwaysUsable(t *testing.T) {

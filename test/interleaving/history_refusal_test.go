@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 // C gets an empty disk at its upgrade, and does not restart before the backup. At the restore the clocks are between the upgrade
@@ -21,31 +24,57 @@ func TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade(t *testing.T)
 		s.Nodes[nodeC].Start()
 		s.requireFinalValue(key, "restored")
 		time.Sleep(checkpointTime)
-		first := s.copyDisks([]int{nodeA})
-
-		s.setClockOffsets(24 * time.Hour)
-		s.rebootAll()
-		s.requireFinalValue(key, "restored")
-		s.write(nodeA, "o/discarded", "discarded")
-		time.Sleep(checkpointTime)
-		second := s.copyDisks([]int{nodeA})
-
-		s.setClockOffsets(0)
-		s.Nodes[nodeC].SetClockOffset(time.Second)
-		s.returnClusterTo(first)
-		s.write(nodeB, "o/new", "new")
-		s.requireFinalValue("o/new", "new")
-		time.Sleep(checkpointTime)
-
-		s.enforceHandshakes()
-		s.rebootFromCopies(second)
-		time.Sleep(settleTime)
-		value, err := s.tryRead(nodeB, "o/new")
-		require.NoError(s.t, err)
-		require.Equal(s.t, "new", value)
-		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
-		require.False(s.t, s.Nodes[nodeA].IsVoting())
+		s.restoreDiscardedBackupAfterSlowRestore(s.copyDisks([]int{nodeA}))
+		s.requireDiscardedBackupIsRefused(s.t)
 	})
+}
+
+// The backup of A is from after the upgrades of B and C and before its own, so it has their checkpoints and none of their forks.
+// Both record another upgrade at the restore, and that of C follows the restore fork of A.
+func TestDiscardedBackupIsRefusedAfterARestoreToABackupFromDuringTheUpgrade(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		s.write(nodeA, key, "restored")
+		time.Sleep(checkpointTime)
+		s.upgradeNodes(s.Nodes[nodeB:]...)
+		time.Sleep(checkpointTime)
+		backup := s.copyDisks([]int{nodeA})
+		s.upgradeNodes(s.Nodes[nodeA])
+		time.Sleep(checkpointTime)
+		s.restoreDiscardedBackupAfterSlowRestore(backup)
+		xfail.ExpectFailure(s.t, s.requireDiscardedBackupIsRefused)
+	})
+}
+
+// restoreDiscardedBackupAfterSlowRestore backs up A after a reboot with clocks a day ahead, and returns the cluster to first
+// without that offset. It then writes o/new, and restores A from the discarded backup.
+func (s *script) restoreDiscardedBackupAfterSlowRestore(first []testcluster.Disk) {
+	s.setClockOffsets(24 * time.Hour)
+	s.rebootAll()
+	s.requireFinalValue(key, "restored")
+	s.write(nodeA, "o/discarded", "discarded")
+	time.Sleep(checkpointTime)
+	second := s.copyDisks([]int{nodeA})
+
+	s.setClockOffsets(0)
+	s.Nodes[nodeC].SetClockOffset(time.Second)
+	s.returnClusterTo(first)
+	s.write(nodeB, "o/new", "new")
+	s.requireFinalValue("o/new", "new")
+	time.Sleep(checkpointTime)
+
+	s.enforceHandshakes()
+	s.rebootFromCopies(second)
+	time.Sleep(settleTime)
+}
+
+func (s *script) requireDiscardedBackupIsRefused(t require.TestingT) {
+	value, err := s.tryRead(nodeB, "o/new")
+	require.NoError(t, err)
+	require.Equal(t, "new", value)
+	require.ElementsMatch(t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
+	require.False(t, s.Nodes[nodeA].IsVoting())
 }
 
 // After a power loss, A is restored from the discarded history, and B to D from valid backups, which merge its forks. The operator

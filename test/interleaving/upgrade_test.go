@@ -337,6 +337,33 @@ func TestRebootAndDiskReplacementDuringUpgradeKeepTheBackupValid(t *testing.T) {
 	})
 }
 
+// A gets an empty disk at its upgrade, so its backup has a repeated upgrade fork. It then reboots, and loses that disk too.
+func TestBackupOfDiskReplacedAtTheUpgradeStaysValidAfterARebootAndDiskLoss(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.formClusterWithCounters()
+		time.Sleep(settleTime)
+		s.Nodes[nodeA].Kill()
+		s.Nodes[nodeA].SetClockOffset(0)
+		s.replaceDisk(nodeA)
+		s.write(nodeA, key, "old")
+		time.Sleep(checkpointTime)
+		backup := s.copyDisks([]int{nodeA})
+		s.rebootFromCopies(s.copyDisks([]int{nodeA}))
+		s.WaitUntilVoting()
+		time.Sleep(checkpointTime)
+		s.replaceDisk(nodeA)
+		s.upgradeNodes(s.Nodes[nodeB:]...)
+		s.write(nodeA, key, "new")
+		time.Sleep(checkpointTime)
+
+		s.rebootFromCopies(backup)
+		hasVouched := s.followAdvice()
+		s.requireFinalValue(key, "new")
+		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, hasVouched) })
+	})
+}
+
 // All members have kept their witnesses. The write arrives before the peers have recorded the new incarnations.
 func TestSimultaneousUpgradeFailsNoWrite(t *testing.T) {
 	t.Parallel()
