@@ -28,7 +28,7 @@ of a minority restore with correct clocks.
 | Count a fork from before the last upgrade | Meant for clocks behind the time of the upgrade | [A current disk is refused](bug-current-disk-refused-after-upgrade.md) after a plain upgrade: `TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork` |
 
 Both failures are likelier than the bug, so neither change was kept. Two further cases are fixed: [the advised vouch](bug-advised-vouch-revives-history.md), and
-[a disk that was replaced at its upgrade](bug-upgrade-fork-disables-refusal.md).
+[a disk that was replaced at its upgrade](bug-upgrade-fork-disables-refusal.md). [A restore to a backup from during the upgrade](bug-mid-upgrade-backup-disables-refusal.md) is open too.
 
 **Tests.** `TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks` in `test/interleaving` was an expected failure. It now runs the handshakes, with and without a power loss.
 The same run on real processes passed. The two tests `TestHandshakeAccepts…` check what must not be refused, and

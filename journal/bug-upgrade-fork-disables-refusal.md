@@ -16,4 +16,4 @@ otherwise have upgrade forks after its own.
 **Test.** `TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade` in `test/interleaving` failed in 10 of 10 runs without the fix.
 
 **Cost.** None in time: the node saves the recovery at its next start. Its backups from during the upgrade now have a fork like any other upgraded node's, and so share
-[their limit](bug-canary-backup-called-discarded.md).
+[their limit](bug-canary-backup-called-discarded.md), which is [a regression for those backups](bug-replaced-canary-backup-called-discarded.md).

@@ -54,7 +54,7 @@ func TestAdviceForADiscardedDiskNamesPossibleLastCopies(t *testing.T) {
 	}
 }
 
-// Every node shows this advice, and a vouch on a node of release 0.2.0 returns without effect while a majority votes.
+// Every node shows this advice, and a vouch on a node of an earlier release returns without effect while a majority votes.
 func TestAdviceForADiscardedDiskNamesTheNodeForTheVouch(t *testing.T) {
 	v := newView("VSV")
 	v.Self = 1
