@@ -229,7 +229,7 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 			case "empty disk":
 				s.Nodes[nodeA].Kill()
 				s.Nodes[nodeA].SetClockOffset(0)
-				s.replaceDisk(nodeA)
+				s.replaceDiskOfNodeA()
 				s.upgradeNodes(s.Nodes[nodeB:]...)
 			}
 			time.Sleep(checkpointTime)
@@ -243,12 +243,12 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 	}
 }
 
-// replaceDisk gives member an empty disk, and waits until it votes.
-func (s *script) replaceDisk(member int) {
-	s.Nodes[member].WipeDisk()
-	s.Nodes[member].Start()
-	s.Nodes[member].StartRepair()
-	s.WaitUntil("the emptied node votes", s.Nodes[member].IsVoting)
+// replaceDiskOfNodeA gives A an empty disk, and waits until it votes.
+func (s *script) replaceDiskOfNodeA() {
+	s.Nodes[nodeA].WipeDisk()
+	s.Nodes[nodeA].Start()
+	s.Nodes[nodeA].StartRepair()
+	s.WaitUntil("the emptied node votes", s.Nodes[nodeA].IsVoting)
 	time.Sleep(checkpointTime)
 }
 
@@ -273,7 +273,7 @@ func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) 
 				s.rebootFromCopies(backup)
 				s.WaitUntilVoting()
 			} else {
-				s.replaceDisk(nodeA)
+				s.replaceDiskOfNodeA()
 			}
 			s.upgradeNodes(s.Nodes[nodeC:]...)
 			time.Sleep(checkpointTime)
@@ -304,7 +304,7 @@ func (s *script) backUpBeforeDiskReplacement(afterBackup func()) testcluster.Dis
 	time.Sleep(checkpointTime)
 	backup := s.Nodes[nodeA].CopyDisk()
 	afterBackup()
-	s.replaceDisk(nodeA)
+	s.replaceDiskOfNodeA()
 	s.upgradeNodes(s.Nodes[nodeB:]...)
 	s.write(nodeA, key, "new")
 	time.Sleep(checkpointTime)
@@ -345,14 +345,14 @@ func TestBackupOfDiskReplacedAtTheUpgradeStaysValidAfterARebootAndDiskLoss(t *te
 		time.Sleep(settleTime)
 		s.Nodes[nodeA].Kill()
 		s.Nodes[nodeA].SetClockOffset(0)
-		s.replaceDisk(nodeA)
+		s.replaceDiskOfNodeA()
 		s.write(nodeA, key, "old")
 		time.Sleep(checkpointTime)
 		backup := s.copyDisks([]int{nodeA})
 		s.rebootFromCopies(s.copyDisks([]int{nodeA}))
 		s.WaitUntilVoting()
 		time.Sleep(checkpointTime)
-		s.replaceDisk(nodeA)
+		s.replaceDiskOfNodeA()
 		s.upgradeNodes(s.Nodes[nodeB:]...)
 		s.write(nodeA, key, "new")
 		time.Sleep(checkpointTime)
