@@ -11,3 +11,18 @@ If one of them is not below the restore fork of the restored node, `isAfterUpgra
 [A disk that was replaced at its upgrade](bug-upgrade-fork-disables-refusal.md) had the same effect.
 
 **Test.** `TestDiscardedBackupIsRefusedAfterARestoreToABackupFromDuringTheUpgrade` in `test/interleaving` is an expected failure.
+
+**Attempts.** Three prototypes made `isAfterUpgrade` ignore some repeated upgrade forks. None closed the case, and none was kept.
+
+| Ignored repeated upgrade forks | The test still showed the bug | The script on seven processes |
+|---|---|---|
+| None (the current code) | In 105 of 105 runs | See above |
+| Those without a valid incarnation, just below another fork of their member | In 5 of 20 runs | The bug showed in the first attempt |
+| All without a valid incarnation | In 11 of 20 runs | The bug showed in the second attempt |
+| All | In 3 of 40 runs | Not run |
+
+The first two miss a peer whose fork keeps a valid incarnation. In the one failing run of the third whose forks were printed, the restored node had no restore fork at all, only its upgrade fork,
+which `isAfterUpgrade` never counts. Counting such a fork is [an earlier attempt](bug-slow-clocks-let-discarded-history-win.md), which refused a current disk after a plain upgrade.
+
+From reading, the third also has a risk of its own. A repeated upgrade fork can be a member's real upgrade, before which a peer can have lost its fork within one history. That peer's current disk
+would then be refused. No test of that was built.
