@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 // runWithRequiredCopy runs test on five nodes. Nodes 0 to 2 hold the blob of item, node 2 is down, and Apply hangs on
@@ -32,6 +34,47 @@ func TestCopyRoundAsksAMemberThatHasReturned(t *testing.T) {
 		startTime := time.Now()
 		require.NoError(t, writeItems(t, cluster.Nodes[0], item))
 		require.Less(t, time.Since(startTime), 30*time.Second, "the copy to node 3 takes 39 s")
+	})
+}
+
+// interruptCopy stops node 3 of runWithRequiredCopy during its first blob, and starts it again.
+func interruptCopy(cluster *testcluster.Cluster) {
+	time.Sleep(5 * time.Second)
+	cluster.Nodes[3].Kill()
+	time.Sleep(4 * time.Second)
+	cluster.Nodes[3].Start()
+}
+
+func TestCopyRoundAsksAReturnedHolderAfterAnInterruptedCopy(t *testing.T) {
+	runWithRequiredCopy(t, 3*time.Second, func(t *testing.T, cluster *testcluster.Cluster, item replica.Item) {
+		var restarts sync.WaitGroup
+		defer restarts.Wait()
+		restarts.Go(func() {
+			interruptCopy(cluster)
+			cluster.Nodes[2].Start()
+		})
+		require.NoError(t, writeItems(t, cluster.Nodes[0], item))
+	})
+}
+
+func TestCopyRoundRepeatsAnInterruptedCopy(t *testing.T) {
+	runWithRequiredCopy(t, 3*time.Second, func(t *testing.T, cluster *testcluster.Cluster, item replica.Item) {
+		var restarts sync.WaitGroup
+		defer restarts.Wait()
+		restarts.Go(func() { interruptCopy(cluster) })
+		err := writeItems(t, cluster.Nodes[0], item)
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestCopyRoundEndsAfterAFailedCopyIfAMemberKeepsFailing(t *testing.T) {
+	runWithRequiredCopy(t, 0, func(t *testing.T, cluster *testcluster.Cluster, item replica.Item) {
+		cluster.Refuse(testcluster.Requests("WriteBlob").To(3))
+		cluster.Refuse(testcluster.Requests("Apply").To(2))
+		cluster.Nodes[2].Start()
+		startTime := time.Now()
+		require.ErrorIs(t, writeItems(t, cluster.Nodes[0], item), quorum.ErrNoQuorum)
+		require.Less(t, time.Since(startTime), 15*time.Second)
 	})
 }
 

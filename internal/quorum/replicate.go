@@ -186,13 +186,16 @@ func (c *Coordinator) applyToMajority(
 			}
 			continue
 		}
-		if p.receive(timer) {
-			continue
+		if !isCopyRound || state != isRefused {
+			if !p.receive(timer) {
+				break
+			}
+		} else if !c.receiveWithRetries(p, timer) {
+			if !progress.hasWrittenChunk.Swap(false) {
+				break
+			}
+			timer = time.After(refusalTimeout)
 		}
-		if !isCopyRound || state != isRefused || !progress.hasWrittenChunk.Swap(false) {
-			break
-		}
-		timer = time.After(refusalTimeout)
 	}
 	results := make([]error, itemCount)
 	for index := range results {
@@ -201,8 +204,8 @@ func (c *Coordinator) applyToMajority(
 	return results
 }
 
-// waitForCopyReply takes one reply, or returns false after copyIdleTimeout without a written chunk. Meanwhile it asks
-// the members again whose call has failed and that vote now, since the disks of the pending ones may hang.
+// waitForCopyReply takes one reply, or returns false after copyIdleTimeout without a written chunk. Meanwhile it calls
+// askFailedMembers, since the disks of the pending ones may hang.
 func (c *Coordinator) waitForCopyReply(p *poll[*replica.ApplyReply], progress *copyProgress) bool {
 	for !p.receive(time.After(copyRetryInterval)) {
 		if progress.hasWrittenChunk.Swap(false) {
@@ -211,11 +214,31 @@ func (c *Coordinator) waitForCopyReply(p *poll[*replica.ApplyReply], progress *c
 		if !p.isOpen() || time.Since(progress.idleSince) >= copyIdleTimeout {
 			return false
 		}
-		for member := range (c.getVoters() &^ (p.Voters | p.pending)).All() {
-			p.ask(member)
+		c.askFailedMembers(p)
+	}
+	return true
+}
+
+// receiveWithRetries is p.receive, but calls askFailedMembers and checks timer after each copyRetryInterval.
+func (c *Coordinator) receiveWithRetries(p *poll[*replica.ApplyReply], timer <-chan time.Time) bool {
+	for !p.receive(time.After(copyRetryInterval)) {
+		select {
+		case <-timer:
+			return false
+		case <-p.ctx.Done():
+			return false
+		default:
+			c.askFailedMembers(p)
 		}
 	}
 	return true
+}
+
+// askFailedMembers asks the members again whose call has failed and that vote now.
+func (c *Coordinator) askFailedMembers(p *poll[*replica.ApplyReply]) {
+	for member := range (c.getVoters() &^ (p.Voters | p.pending)).All() {
+		p.ask(member)
+	}
 }
 
 // selectByOutcome returns the counted members whose result for an item is outcome.
