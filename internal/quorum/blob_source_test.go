@@ -14,6 +14,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 const (
@@ -122,9 +123,9 @@ func TestBlobCopySucceedsIfAllSourcesAreSlow(t *testing.T) {
 
 const concurrentCopyCount = 16
 
-// measureConcurrentWriteBacks returns how long node 4 takes to read concurrentCopyCount records after injectFault.
-// Each read copies a blob of chunksPerBlob chunks from nodes 0 to 2 to nodes 4 to 6.
-func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, chunksPerBlob int, injectFault func()) time.Duration {
+// measureConcurrentWriteBacks returns how long node 4 takes to read concurrentCopyCount records after injectFault,
+// and the first error of a read. Each read copies a blob of chunksPerBlob chunks from nodes 0 to 2 to nodes 4 to 6.
+func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, chunksPerBlob int, injectFault func()) (time.Duration, error) {
 	content := generateContent(chunksPerBlob * replica.BlobChunkSize)
 	cluster.Partition(4, 5, 6)
 	for index := range concurrentCopyCount {
@@ -141,8 +142,25 @@ func measureConcurrentWriteBacks(t *testing.T, cluster *testcluster.Cluster, chu
 			return err
 		})
 	}
-	require.NoError(t, reads.Wait())
-	return time.Since(started)
+	err := reads.Wait()
+	return time.Since(started), err
+}
+
+// limitInboundLink makes each chunk occupy the link to node 4 for chunkTransferTime, in segmentCount segments that
+// interleave with those of other chunks. It adds the chunks to chunkCount.
+func limitInboundLink(cluster *testcluster.Cluster, chunkTransferTime time.Duration, segmentCount int, chunkCount *atomic.Int64) {
+	link := make(chan struct{}, 1)
+	cluster.Observe(testcluster.Replies("ReadBlob").From(4).And(func(message *testcluster.Message) bool {
+		if message.Err == nil && message.To != 4 {
+			chunkCount.Add(1)
+			for range segmentCount {
+				link <- struct{}{}
+				time.Sleep(chunkTransferTime / time.Duration(segmentCount))
+				<-link
+			}
+		}
+		return false
+	}))
 }
 
 func TestConcurrentBlobWriteBacksDoNotOverloadASlowLink(t *testing.T) {
@@ -153,19 +171,18 @@ func TestConcurrentBlobWriteBacksDoNotOverloadASlowLink(t *testing.T) {
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer time.Sleep(time.Minute) // The delayed calls must end before the test.
 		var chunkCount atomic.Int64
-		link := make(chan struct{}, 1)
-		measureConcurrentWriteBacks(t, cluster, chunksPerBlob, func() {
-			cluster.Observe(testcluster.Replies("ReadBlob").From(4).And(func(message *testcluster.Message) bool {
-				if message.Err == nil && message.To != 4 {
-					chunkCount.Add(1)
-					link <- struct{}{}
-					time.Sleep(chunkTransferTime)
-					<-link
-				}
-				return false
-			}))
-		})
+		_, err := measureConcurrentWriteBacks(t, cluster, chunksPerBlob, func() { limitInboundLink(cluster, chunkTransferTime, 1, &chunkCount) })
+		require.NoError(t, err)
 		require.Less(t, chunkCount.Load(), int64(2*concurrentCopyCount*chunksPerBlob))
+	})
+}
+
+func TestConcurrentBlobWriteBacksSucceedOnASaturatedLink(t *testing.T) {
+	const chunkTransferTime = 2100 * time.Millisecond // 4 Mbit/s
+	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
+		defer time.Sleep(10 * time.Minute) // The delayed calls must end before the test.
+		_, err := measureConcurrentWriteBacks(t, cluster, 2, func() { limitInboundLink(cluster, chunkTransferTime, 16, new(atomic.Int64)) })
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
@@ -173,10 +190,11 @@ func TestConcurrentBlobWriteBacksBypassTwoHungSources(t *testing.T) {
 	const hangDuration = 20 * time.Second
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer time.Sleep(hangDuration) // The delayed calls must end before the test.
-		duration := measureConcurrentWriteBacks(t, cluster, 1, func() {
+		duration, err := measureConcurrentWriteBacks(t, cluster, 1, func() {
 			delayChunks(cluster, 0, hangDuration)
 			delayChunks(cluster, 1, hangDuration)
 		})
+		require.NoError(t, err)
 		require.Less(t, duration, 10*time.Second, "a read has waited for the timeout of a chunk")
 	})
 }
