@@ -21,3 +21,5 @@ that member for 10 s. In two runs, the script took 41 and 58 s, and 286 and 404 
 In one run, a GET of 24 MiB at 10 Mbit/s inbound took 85 s (90 s).
 
 **Limit.** Chunks still time out if the link cannot carry one for each copy within a few seconds. At 30 Mbit/s, 11 of the 16 reads failed; before hedges, 2 failed at 50 Mbit/s.
+`TestConcurrentBlobWriteBacksSucceedOnASaturatedLink` is the expected failure for that. Its emulated link has 4 Mbit/s, since it served all reads at 10 and 30 Mbit/s.
+Why processes fail at a higher rate was not examined.
