@@ -28,6 +28,7 @@ func TestRollingRestartLoopEndsOnlyIfAnotherNodeMayStop(t *testing.T) {
 		"high load":           {func(n []NodeStatus) { n[4].Repair.BelowFloorsSeconds = 600 }, false},
 		"stalled collection":  {func(n []NodeStatus) { n[4].Repair.Stalls = []repair.Stall{{Job: collectionJob}} }, false},
 		"full disks":          {func(n []NodeStatus) { setDisksFull(n[1:]) }, false},
+		"two full disks":      {func(n []NodeStatus) { setDisksFull(n[5:]) }, false},
 		"finished copy-back":  {func(n []NodeStatus) { setBodyDisks(&n[1], BodyDisk{State: replica.DiskFailed}) }, false},
 		"damage on one node":  {func(n []NodeStatus) { n[4].DamagedCount = 2 }, false},
 
@@ -40,6 +41,8 @@ func TestRollingRestartLoopEndsOnlyIfAnotherNodeMayStop(t *testing.T) {
 		"missing data disk": {func(n []NodeStatus) {
 			setBodyDisks(&n[0], BodyDisk{State: replica.DiskMissing, Problem: replica.AbsentDataDirectoryProblem})
 		}, true},
+		"three full disks":                 {func(n []NodeStatus) { setDisksFull(n[4:]) }, true},
+		"two full disks and one node down": {func(n []NodeStatus) { setDisksFull(n[4:6]); setUnreachable(n[6:]) }, true},
 		"damage on a majority": {func(n []NodeStatus) {
 			n[0].DamagedCount, n[1].DamagedCount, n[2].DamagedCount, n[3].DamagedCount = 1, 1, 1, 1
 		}, true},
