@@ -14,9 +14,6 @@ import (
 // maxBucketAttempts bounds how often one operation meets a changed bucket.
 const maxBucketAttempts = 16
 
-// unmarkedListTimeout bounds the first listing of a DeleteBucket, which must read its mark before its client may time out.
-const unmarkedListTimeout = 250 * time.Millisecond
-
 var (
 	// errBucketChanged asks for another attempt of retryWhileBucketChanges.
 	errBucketChanged   = errors.New("the bucket has changed")
@@ -191,31 +188,26 @@ func (c *Catalog) DeleteBucket(ctx context.Context, caller *Caller, bucket strin
 			// No single record dates a later CreateBucket, setting or upload.
 			return quorum.ErrAbandoned
 		}
-		isFirstAttempt := generation == 0
 		generation = result.bucket.generation
-		return c.advanceDeletion(ctx, caller, bucket, result, isFirstAttempt)
+		return c.advanceDeletion(ctx, caller, bucket, result)
 	})
 }
 
 // advanceDeletion marks an empty bucket and returns errBucketChanged, or deletes an empty
 // bucket that is marked. A mark that is not acted on stays until a write cancels it.
-func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket string, read *readResult, isFirstAttempt bool) error {
+func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket string, read *readResult) error {
 	// A member that holds the mark reports that to each write that began before it, so a
 	// majority of such members shows every write that will not read the bucket again.
 	// The listing before the mark only keeps a hopeless request from disturbing writes.
 	options := quorum.ListOptions{Prefix: getObjectKey(read.scope, ""), Limit: 1}
-	next, listContext, readTime := phaseMarked, ctx, time.Now()
+	next, readTime := phaseMarked, time.Now()
 	if read.bucket.phase == phaseMarked {
 		options.Guard, next = new(read.bucketValue.KeyVersion()), phaseDeleted
-	} else if isFirstAttempt { // Otherwise a write has cancelled the mark, and would cancel each further one.
-		var cancel context.CancelFunc
-		listContext, cancel = context.WithTimeout(ctx, unmarkedListTimeout)
-		defer cancel()
 	}
-	page, err := c.coordinator.List(listContext, quorum.ConsistencyQuorum, options)
-	if hasTimedOut := listContext.Err() != nil && ctx.Err() == nil; err != nil && !hasTimedOut {
+	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
+	if err != nil {
 		return err
-	} else if err == nil && len(page.Records) > 0 {
+	} else if len(page.Records) > 0 {
 		return ErrBucketNotEmpty
 	}
 	if next == phaseDeleted && caller.mayHaveTimedOutBefore(readTime) {

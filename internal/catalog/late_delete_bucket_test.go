@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
+	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 )
 
@@ -48,29 +49,52 @@ func TestDeleteBucketThatIsDelayedInAnyStepUndoesNoLaterRequest(t *testing.T) {
 	}
 }
 
+// deleteBucketWithDelayedListings sends a proxied DeleteBucket to node 0, and holds its listings for the first delay of the request.
+func (f *fixture) deleteBucketWithDelayedListings(delay time.Duration) error {
+	listings := f.Hold(testcluster.Requests("List").From(0))
+	result := startCall(func() error { return f.getCatalog(0).DeleteBucket(f.ctx, newProxiedRoot(), bucket) })
+	time.Sleep(delay)
+	listings.Release()
+	return <-result
+}
+
 func TestDeleteBucketWithASlowListingKeepsAnObject(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.putObject(0, "key", tile))
-		listings := f.Hold(testcluster.Requests("List").From(0))
-		result := startCall(func() error { return f.getCatalog(0).DeleteBucket(f.ctx, newProxiedRoot(), bucket) })
-		time.Sleep(2 * clientTimeout)
-		listings.Release()
-		require.ErrorIs(t, <-result, catalog.ErrBucketNotEmpty)
+		marks := f.Observe(selectPhase(phaseMarked).From(0))
+		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), catalog.ErrBucketNotEmpty)
+		require.Zero(t, len(marks.GetMessages()), "a mark makes each concurrent GET and PUT write the bucket's record")
 		require.NoError(t, f.putObjectAs(newProxiedRoot(), "other"))
 	})
 }
 
-func TestDeleteBucketWithASlowListingRepeatsNoCancelledMark(t *testing.T) {
+func TestDeleteBucketWithSlowListingsSucceedsInItsFirstRetry(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
-		listings, markReplies := f.Hold(testcluster.Requests("List").From(0)), f.Hold(testcluster.Replies("Apply").From(0))
-		result := startCall(func() error { return f.getCatalog(0).DeleteBucket(f.ctx, newProxiedRoot(), bucket) })
-		f.WaitForMessages(markReplies, len(f.Nodes))
-		require.NoError(t, f.putObject(1, "key", tile))
-		marks := f.Observe(selectPhase(phaseMarked).From(0))
-		markReplies.Release()
+		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), quorum.ErrAbandoned)
+		require.NoError(t, f.deleteBucketWithDelayedListings(2*clientTimeout))
+		require.ErrorIs(t, f.getCatalog(1).HeadBucket(f.ctx, newRoot(), bucket), catalog.ErrNoSuchBucket)
+	})
+}
+
+func TestDeleteBucketThroughANodeWithAFastClockIsNotOvertakenByItsOwnMark(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.Nodes[0].SetClockOffset(5 * time.Second)
+		time.Sleep(time.Minute)
+		secondListing := f.Hold(testcluster.Requests("List").From(0).And(func(message *testcluster.Message) bool {
+			return message.Request.(*replica.ListRequest).Guard != nil
+		}))
+		result := startCall(func() error { return f.deleteBucketWithDelayedListings(clientTimeout / 2) })
 		time.Sleep(2 * clientTimeout)
-		listings.Release()
-		require.ErrorIs(t, <-result, catalog.ErrBucketNotEmpty)
-		require.Empty(t, marks.GetMessages())
+		require.Empty(t, result, "the second listing has not delayed the request")
+		secondListing.Release()
+		require.NoError(t, <-result)
+	})
+}
+
+func TestSlowWriteCancelsALaterMark(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		caller := newProxiedRoot()
+		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), quorum.ErrAbandoned)
+		require.NoError(t, f.putObjectAs(caller, "key"), "a mark is no later write")
 	})
 }

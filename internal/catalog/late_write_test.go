@@ -83,12 +83,7 @@ func TestSlowRequestsSucceedInAnUnchangedBucket(t *testing.T) {
 		time.Sleep(2 * clientTimeout)
 		require.NoError(t, f.putObjectAs(caller, "key"))
 		require.NoError(t, f.deleteObjects(1, "key"))
-		listings := f.Hold(testcluster.Requests("List").From(0))
-		result := startCall(func() error { return f.getCatalog(0).DeleteBucket(f.ctx, newProxiedRoot(), bucket) })
-		time.Sleep(2 * clientTimeout)
-		require.Empty(t, result, "the listing has not delayed the request")
-		listings.Release()
-		require.NoError(t, <-result, "the request's own mark is no later write")
+		require.NoError(t, f.deleteBucketWithDelayedListings(clientTimeout/2))
 	})
 }
 
