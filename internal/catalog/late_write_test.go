@@ -154,3 +154,36 @@ func TestDelayedOverwriteSucceedsThroughANodeWithAFastClock(t *testing.T) {
 		require.NoError(t, f.putObjectAs(caller, "key"), "a paused write that began %v after another", shortPauseDuration)
 	})
 }
+
+func TestLateWriteIsRefusedAfterADeleteThroughANodeWithASlowClock(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		f.Nodes[1].SetClockOffset(-5 * time.Second)
+		time.Sleep(time.Minute)
+		for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 10 * time.Millisecond {
+			require.NoError(t, f.putObject(0, "key", tile))
+			time.Sleep(time.Second + delay) // The pause begins in varying phases of the heartbeats.
+			caller := newPausedRoot()
+			isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
+			time.Sleep(shortPauseDuration)
+			require.NoError(t, f.deleteObjects(1, "key"))
+			isolation.Release()
+			require.ErrorIs(t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned, "the deleted object is back, with delay %v", delay)
+		}
+	})
+}
+
+func TestDelayedOverwriteSucceedsBesideASlowClockAndAfterItsCorrection(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		for member := range 2 {
+			for _, offset := range []time.Duration{-time.Minute, 0} {
+				f.Nodes[member].SetClockOffset(offset)
+				for range 3 {
+					require.NoError(t, f.putObject(member, "key", tile))
+					caller := newProxiedRoot()
+					time.Sleep(2 * clientTimeout)
+					require.NoError(t, f.putObjectAs(caller, "key"), "member %d has the clock offset %v", member, offset)
+				}
+			}
+		}
+	})
+}

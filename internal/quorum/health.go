@@ -143,7 +143,9 @@ func (c *Coordinator) sendHeartbeat(member int) {
 	c.observeWallClock() // AbandonIfOvertaken requires that each heartbeat carries the current time.
 	reply, err := c.cluster.Replicas[member].Query(ctx, &replica.QueryRequest{Clock: c.cluster.Local.GetHeader().Clock})
 	if err == nil {
-		c.health.clocks.observe(member, reply.WallTime-c.now().UnixMicro(), jumpCount)
+		offset := reply.WallTime - c.now().UnixMicro()
+		c.health.clocks.observe(member, offset, jumpCount)
+		c.sampleMajorityTime(reply.WallTime, offset)
 		c.health.observeReply(member, started, 2)
 		c.health.gaps.recordReply(member)
 		c.content.decayLinkTime(member)

@@ -22,6 +22,14 @@ type peerClocks struct {
 	// current only if its element of jumpCounts, from before its heartbeat, equals jumpCount.
 	jumpCount  atomic.Uint64
 	jumpCounts [record.MaxMembers]atomic.Uint64
+	// majorityTime is nil unless the wall clocks of a majority have been ahead of this member's.
+	majorityTime atomic.Pointer[wallTimeSample]
+}
+
+// wallTimeSample is a wall time in microseconds, and the moment at which it was current.
+type wallTimeSample struct {
+	wallTime int64
+	sampled  time.Time
 }
 
 func (p *peerClocks) hasJumped(member int, offset int64) bool {
@@ -35,6 +43,20 @@ func (p *peerClocks) observe(member int, offset int64, jumpCount uint64) {
 	}
 	p.offsets[member].Store(offset)
 	p.jumpCounts[member].Store(jumpCount)
+}
+
+// sampleMajorityTime records the time that the wall clocks of a majority have reached, if this member's has not.
+// peerTime and peerOffset are from a heartbeat that has just ended. They bound it, because a step of this member's clock outdates the other offsets.
+func (c *Coordinator) sampleMajorityTime(peerTime, peerOffset int64) {
+	offsets := make([]int64, 0, record.MaxMembers)
+	for member := range c.configuration.Members.All() {
+		offsets = append(offsets, c.health.clocks.offsets[member].Load())
+	}
+	slices.Sort(offsets)
+	offset := offsets[len(offsets)-c.configuration.GetMajoritySize()]
+	if offset > 0 && offset <= peerOffset {
+		c.health.clocks.majorityTime.Store(&wallTimeSample{peerTime - peerOffset + offset, time.Now()})
+	}
 }
 
 // maxClockError is a third of the error at which a member refuses every signed request.

@@ -295,6 +295,12 @@ func (c *Coordinator) stampVersions(count int) record.Version {
 	return record.Version{Time: c.cluster.Local.ReserveTimes(count), Writer: c.writer}
 }
 
+// observeWallClock advances the logical clock to the wall clock. If that is slow, it follows the clocks of the
+// majority between heartbeats too, because AbandonIfOvertaken dates a write by its version.
 func (c *Coordinator) observeWallClock() {
-	c.cluster.Local.ObserveClock(uint64(max(0, c.now().UnixMicro())))
+	wallTime := max(0, c.now().UnixMicro())
+	if sample := c.health.clocks.majorityTime.Load(); sample != nil {
+		wallTime = max(wallTime, sample.wallTime+min(time.Since(sample.sampled), c.health.gaps.minGapDuration).Microseconds())
+	}
+	c.cluster.Local.ObserveClock(uint64(wallTime))
 }
