@@ -1,0 +1,18 @@
+# A late write revived an object that was deleted through a node with a slow clock
+
+**Found by** an independent model tester, after the [fix for a fast clock](bug-short-pause-of-fast-node.md).
+
+**How it showed.** A proxied PUT timed out after 220 ms in a paused node, and its close was lost. The key was deleted through a node whose clock was 5 s slow.
+The object was back after 5 or 6 of 20 pauses, and after all 20 on 4560ac0.
+
+**Cause.** The slow node's logical clock advanced only with its peers' messages, so its versions were up to 200 ms old, and the paused node dated the DELETE before the timeout.
+
+**Fix.** A node whose clock is behind those of a majority samples their time at heartbeats, and advances its logical clock from that sample by its monotonic clock, for at most 400 ms.
+The sample never exceeds the time in the reply that it came from, so a step of the node's own clock cannot put it in the future.
+A margin in the check itself was not built: it would refuse healthy writes while all clocks agree.
+
+**Test.** `TestLateWriteIsRefusedAfterADeleteThroughANodeWithASlowClock` fails without the fix. `TestDelayedOverwriteSucceedsBesideASlowClockAndAfterItsCorrection` covers healthy writes.
+With the fix, the tester's script revived no object in 20 pauses, and its 246 healthy writes succeeded.
+
+**Cost.** One atomic load for each write, and a read of the monotonic clock on a node that has been behind. The check for late writes is unchanged.
+The slow node's versions are still early by the travel time of a heartbeat's reply.
