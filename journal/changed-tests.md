@@ -120,3 +120,13 @@ The two new tests are the reviewer's own. An independent model tester checked th
 | `TestTensorStoreWithDefaultsKeepsAllChunksIn300RacesWithErasures` | Equally sensitive: on 4560ac0 it loses 178 and 196 chunks, and the original script 182. But it races only shards older than 5 s. The original passes with a longer timeout, in 253 s. |
 | `TestUnreadHTTP2ResponsesTakeBoundedMemory` | Its bound is stricter, and it fails on 4560ac0. It drops the script's hold of 30 s. It asserted the peak after each batch but only logged the final one, which it now asserts too. |
 | `TestSlowRequestsSucceedInAnUnchangedBucket`, after the [fix for a late DeleteBucket](bug-late-delete-bucket-after-create.md) | Less strict: no test failed any more without the `phaseMarked` guard in `changeBucket`. The guard is needed, so a model developer added `TestSlowWriteCancelsALaterMark` and `TestDeleteBucketThroughANodeWithAFastClockIsNotOvertakenByItsOwnMark`, which both fail without it. The test now delays the listing by 250 ms instead of 1 s, which [gets one 503](bug-refused-delete-bucket-stalls-viewers.md). No tester has checked these later changes. |
+
+### Tests of the refusal of a discarded history
+
+An independent model tester checked these changes too.
+
+| Test | Verdict |
+|---|---|
+| `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks`, `TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade` | Stricter. Both fail with `internal/recovery` reverted. |
+| `TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks` | It also passes on the old code, since that fix changed only the manual. Its final checks are stronger. |
+| `fork_test.go` | Equivalent. |
