@@ -16,3 +16,15 @@ With the fix, the tester's script revived no object in 20 pauses, and its 246 he
 
 **Cost.** One atomic load for each write, and a read of the monotonic clock on a node that has been behind. The check for late writes is unchanged.
 The slow node's versions are still early by the travel time of a heartbeat's reply.
+
+## A slow node that started beside stopped nodes
+
+**Found by** another independent model tester. With two slow clocks and two stopped nodes of seven, a slow node that had restarted still let 2 to 10 of up to 25 pauses revive an object.
+
+**Cause.** A peer that had not replied since the start had the offset 0, and so counted as equally slow.
+
+**Fix.** Such a peer counts as having the offset of the peer that has just replied. The sample is still bounded by the time in that reply.
+
+**Test.** `TestLateWriteIsRefusedAfterADeleteThroughASlowNodeThatStartedBesideStoppedNodes` failed in 3 of 4 runs without the fix, and in none of 20 with it.
+
+**Cost.** One lock for each peer at each heartbeat; nothing on the path of a request.

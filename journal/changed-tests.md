@@ -121,6 +121,10 @@ The two new tests are the reviewer's own. An independent model tester checked th
 | `TestUnreadHTTP2ResponsesTakeBoundedMemory` | Its bound is stricter, and it fails on 4560ac0. It drops the script's hold of 30 s. It asserted the peak after each batch but only logged the final one, which it now asserts too. |
 | `TestSlowRequestsSucceedInAnUnchangedBucket`, after the [fix for a late DeleteBucket](bug-late-delete-bucket-after-create.md) | Less strict: no test failed any more without the `phaseMarked` guard in `changeBucket`. The guard is needed, so a model developer added `TestSlowWriteCancelsALaterMark` and `TestDeleteBucketThroughANodeWithAFastClockIsNotOvertakenByItsOwnMark`, which both fail without it. The test now delays the listing by 250 ms instead of 1 s, which [gets one 503](bug-refused-delete-bucket-stalls-viewers.md). No tester has checked these later changes. |
 
+A second independent model tester found `TestSlowRequestsSucceedInAnUnchangedBucket` still less strict, since it delays the listing by 250 ms instead of 1 s.
+`TestDeleteBucketWithSlowListingsSucceedsAtOnce` keeps the strict form as an expected failure. That tester found the other tests that changed with the fixes of
+DeleteBucket, slow clocks, the copy round, the restart loop and `plenum bench` as strict as before.
+
 ### Tests of the refusal of a discarded history
 
 An independent model tester checked these changes too.

@@ -10,6 +10,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
 
 func TestDeleteBucketThatPausedAfterItsStartUndoesNoCreateBucket(t *testing.T) {
@@ -73,6 +74,13 @@ func TestDeleteBucketWithSlowListingsSucceedsInItsFirstRetry(t *testing.T) {
 		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), quorum.ErrAbandoned)
 		require.NoError(t, f.deleteBucketWithDelayedListings(2*clientTimeout))
 		require.ErrorIs(t, f.getCatalog(1).HeadBucket(f.ctx, newRoot(), bucket), catalog.ErrNoSuchBucket)
+	})
+}
+
+func TestDeleteBucketWithSlowListingsSucceedsAtOnce(t *testing.T) {
+	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
+		err := f.deleteBucketWithDelayedListings(2 * clientTimeout)
+		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

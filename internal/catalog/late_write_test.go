@@ -158,18 +158,34 @@ func TestDelayedOverwriteSucceedsThroughANodeWithAFastClock(t *testing.T) {
 func TestLateWriteIsRefusedAfterADeleteThroughANodeWithASlowClock(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
 		f.Nodes[1].SetClockOffset(-5 * time.Second)
-		time.Sleep(time.Minute)
-		for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 10 * time.Millisecond {
-			require.NoError(t, f.putObject(0, "key", tile))
-			time.Sleep(time.Second + delay) // The pause begins in varying phases of the heartbeats.
-			caller := newPausedRoot()
-			isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
-			time.Sleep(shortPauseDuration)
-			require.NoError(t, f.deleteObjects(1, "key"))
-			isolation.Release()
-			require.ErrorIs(t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned, "the deleted object is back, with delay %v", delay)
-		}
+		f.requireRefusalsAfterShortPauses()
 	})
+}
+
+func TestLateWriteIsRefusedAfterADeleteThroughASlowNodeThatStartedBesideStoppedNodes(t *testing.T) {
+	runExpiryFixture(t, 7, func(t *testing.T, f *fixture) {
+		f.Nodes[1].SetClockOffset(-5 * time.Second)
+		f.Nodes[4].SetClockOffset(-5 * time.Second)
+		f.Nodes[5].Kill()
+		f.Nodes[6].Kill()
+		f.Nodes[1].Restart()
+		f.requireRefusalsAfterShortPauses()
+	})
+}
+
+// requireRefusalsAfterShortPauses deletes a key through node 1 during pauses of node 0, which must refuse its late writes.
+func (f *fixture) requireRefusalsAfterShortPauses() {
+	time.Sleep(time.Minute)
+	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 10 * time.Millisecond {
+		require.NoError(f.t, f.putObject(0, "key", tile))
+		time.Sleep(time.Second + delay) // The pause begins in varying phases of the heartbeats.
+		caller := newPausedRoot()
+		isolation := f.Hold(func(message *testcluster.Message) bool { return message.From == 0 || message.To == 0 })
+		time.Sleep(shortPauseDuration)
+		require.NoError(f.t, f.deleteObjects(1, "key"))
+		isolation.Release()
+		require.ErrorIs(f.t, f.putObjectAs(caller, "key"), quorum.ErrAbandoned, "the deleted object is back, with delay %v", delay)
+	}
 }
 
 func TestDelayedOverwriteSucceedsBesideASlowClockAndAfterItsCorrection(t *testing.T) {

@@ -24,6 +24,12 @@ func (g *heartbeatGaps) recordReply(member int) {
 	g.gapEndTimes[member], g.lastReplyTimes[member] = g.getGapEndLocked(member), time.Now()
 }
 
+func (g *heartbeatGaps) hasReplied(member int) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return !g.lastReplyTimes[member].IsZero()
+}
+
 // getGapEndLocked returns the end of the latest gap in the replies of member, or the current time if it has not ended.
 func (g *heartbeatGaps) getGapEndLocked(member int) time.Time {
 	if time.Since(g.lastReplyTimes[member]) >= g.minGapDuration {

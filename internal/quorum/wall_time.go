@@ -22,7 +22,7 @@ type peerClocks struct {
 	// current only if its element of jumpCounts, from before its heartbeat, equals jumpCount.
 	jumpCount  atomic.Uint64
 	jumpCounts [record.MaxMembers]atomic.Uint64
-	// majorityTime is nil unless the wall clocks of a majority have been ahead of this member's.
+	// majorityTime is nil unless the wall clocks of a majority may have been ahead of this member's.
 	majorityTime atomic.Pointer[wallTimeSample]
 }
 
@@ -48,9 +48,13 @@ func (p *peerClocks) observe(member int, offset int64, jumpCount uint64) {
 // sampleMajorityTime records the time that the wall clocks of a majority have reached, if this member's has not.
 // peerTime and peerOffset are from a heartbeat that has just ended. They bound it, because a step of this member's clock outdates the other offsets.
 func (c *Coordinator) sampleMajorityTime(peerTime, peerOffset int64) {
-	offsets := make([]int64, 0, record.MaxMembers)
-	for member := range c.configuration.Members.All() {
-		offsets = append(offsets, c.health.clocks.offsets[member].Load())
+	offsets := make([]int64, 1, record.MaxMembers) // The first element is this member's.
+	for member := range c.getPeers().All() {
+		offset := peerOffset // A peer without a known offset must not count as slow.
+		if c.health.gaps.hasReplied(member) {
+			offset = c.health.clocks.offsets[member].Load()
+		}
+		offsets = append(offsets, offset)
 	}
 	slices.Sort(offsets)
 	offset := offsets[len(offsets)-c.configuration.GetMajoritySize()]
