@@ -25,6 +25,6 @@ The slow node's versions are still early by the travel time of a heartbeat's rep
 
 **Fix.** Such a peer counts as having the offset of the peer that has just replied. The sample is still bounded by the time in that reply.
 
-**Test.** `TestLateWriteIsRefusedAfterADeleteThroughASlowNodeThatStartedBesideStoppedNodes` failed in 3 of 4 runs without the fix, and in none of 20 with it.
+**Test.** `TestLateWriteIsRefusedAfterADeleteThroughASlowNodeThatStartedBesideStoppedNodes` failed in 3 of 4 runs without the fix, and in none of 20 with it. With the fix, the tester's script revived no object in one run.
 
 **Cost.** One lock for each peer at each heartbeat; nothing on the path of a request.

@@ -83,6 +83,25 @@ func TestProxyReloadTruncatesNoDownload(t *testing.T) {
 	})
 }
 
+// The second PUT stands for one that crosses the close of its connection. The result depends on the version of HAProxy.
+func TestProxyReloadFailsNoWriteOnAReusedConnection(t *testing.T) {
+	t.Parallel()
+	proxy, _ := startLoadedProxy(t, 0)
+	connection, request := preparePut(t, proxy, "tile", 1000)
+	sendText(t, connection, request)
+	require.Equal(t, http.StatusOK, readStatus(t, connection))
+	reloadProxy(t, proxy)
+	time.Sleep(time.Second) // The previous worker closes its idle connections.
+	xfail.AllowFailure(t, func(t require.TestingT) {
+		_, err := connection.Write(request)
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	})
+}
+
 // startUploadBeforeReload sends a PUT of the key "tile" to proxy, waits until a node requests its body, and reloads proxy.
 // It returns the connection and the unsent body.
 func startUploadBeforeReload(t *testing.T, proxy *harness.Proxy) (net.Conn, []byte) {
