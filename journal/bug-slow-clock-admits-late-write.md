@@ -28,3 +28,6 @@ The slow node's versions are still early by the travel time of a heartbeat's rep
 **Test.** `TestLateWriteIsRefusedAfterADeleteThroughASlowNodeThatStartedBesideStoppedNodes` failed in 3 of 4 runs without the fix, and in none of 20 with it. With the fix, the tester's script revived no object in one run.
 
 **Cost.** One lock for each peer at each heartbeat; nothing on the path of a request.
+
+**Still open.** A third independent model tester found that 3 to 5 of 25 pauses still revive an object if the two slow clocks differ (10 before this fix).
+From reading, the other slow peer's heartbeat lowers the sample. Giving unheard peers the highest known offset has not been tried, and this case has no test.
