@@ -111,13 +111,13 @@ check_safeguard proposed-floor internal/register/promises.go \
 check_safeguard second-proposal internal/quorum/write.go \
 	'_, _, err = w.propose(ctx, writeKeys)' 'for i := range w.operations { w.operations[i].Proposal.Version = c.stampVersions(1) }'
 check_safeguard mark-at-start internal/store/promise.go \
-	$'maxPromiseSlots))\n\ts.raisePromises(mark)' 'maxPromiseSlots))'
+	$'maxPromiseSlots))\n\ts.raisePromises(bound)' 'maxPromiseSlots))'
 check_safeguard durable-mark internal/store/promise.go \
-	'if proposal.Version.Time >= s.votingState.Load().Mark {' 'if false {'
+	'if proposal.Version.Time >= s.votingState.Load().ProposalBound {' 'if false {'
 check_safeguard clock-floor internal/quorum/round.go \
 	'q.proposals[position].Version.Time <= clockFloor' 'false'
 check_safeguard client-check internal/quorum/write.go \
-	'p.IsAbandoned != nil && p.clientCheck.RunShared(p.IsAbandoned)' 'false'
+	'p.IsDisconnected != nil && p.clientCheck.RunShared(p.IsDisconnected)' 'false'
 
 # Promises and votes
 check_safeguard promise internal/register/promises.go \
@@ -207,7 +207,7 @@ check_safeguard ascending-pass internal/repair/recovery.go \
 check_safeguard suspect-mark internal/repair/session.go \
 	'r.local.MarkSuspect(writes)' 'nil'
 check_safeguard donor-mark internal/repair/recovery.go \
-	'MergeMark(completion.Mark)' 'MergeMark(0)'
+	'MergeProposalBound(completion.ProposalBound)' 'MergeProposalBound(0)'
 check_safeguard old-votes internal/repair/recovery.go \
 	'if completion.NeedsProof {' 'if false {'
 check_safeguard announce-checkpoint internal/repair/recovery.go \

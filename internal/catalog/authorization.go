@@ -164,7 +164,7 @@ func (a *authorization) appendKeys(keys []string) []string {
 // bucket exists.
 func (c *Catalog) decide(a *authorization, values []quorum.Value, isPossiblyStale bool) (bucketState, error) {
 	for index := range values {
-		if !c.reconcile(&values[index], isPossiblyStale) {
+		if !c.mergeCachedRecord(&values[index], isPossiblyStale) {
 			return bucketState{}, errUnverifiedAccess
 		}
 	}

@@ -43,8 +43,8 @@ func (c *Catalog) changeBucket(ctx context.Context, caller *Caller, bucket strin
 	if err != nil {
 		return err
 	}
-	write.IsAbandoned = caller.IsDisconnected
-	if current.phase != phaseMarked { // A mark may be this request's own.
+	write.IsDisconnected = caller.IsDisconnected
+	if current.phase != phaseDeleting { // A mark may be this request's own.
 		write.AbandonIfOvertaken(caller.MayHaveTimedOutBefore, caller.StartTime, record.Version{})
 	}
 	err = write.Commit(ctx, nil, []replica.Item{newItem(changed)})
@@ -54,10 +54,10 @@ func (c *Catalog) changeBucket(ctx context.Context, caller *Caller, bucket strin
 	return err
 }
 
-// keepBucket returns nil once generation has been active at some time during the call,
+// cancelBucketDeletion returns nil once generation has been active at some time during the call,
 // and ErrNoSuchBucket if it is deleted. After nil, a DeleteBucket must mark and list the
 // bucket again, and so finds every object that was committed before the call.
-func (c *Catalog) keepBucket(ctx context.Context, caller *Caller, bucket string, generation uint64) error {
+func (c *Catalog) cancelBucketDeletion(ctx context.Context, caller *Caller, bucket string, generation uint64) error {
 	return retryWhileBucketChanges(func() error {
 		values, err := c.readRecords(ctx, bucketSpace+bucket)
 		if err != nil {
@@ -68,7 +68,7 @@ func (c *Catalog) keepBucket(ctx context.Context, caller *Caller, bucket string,
 			return err
 		case !state.isLive() || state.generation != generation:
 			return ErrNoSuchBucket
-		case state.phase == phaseMarked:
+		case state.phase == phaseDeleting:
 			return c.changeBucket(ctx, caller, bucket, state, state.withPhase(phaseActive))
 		default:
 			return nil
@@ -80,11 +80,11 @@ func (c *Catalog) keepBucket(ctx context.Context, caller *Caller, bucket string,
 // an object that was stored after its mark, and must not succeed once a client has seen it.
 // The bucket is read again unless a majority reported read.value, an object, beside the active bucket.
 func (c *Catalog) confirmObjects(ctx context.Context, caller *Caller, bucket string, read *readResult) error {
-	isConfirmed := read.bucket.phase == phaseActive && read.value != read.bucketValue && c.coordinator.AreHeldTogether(read.value, read.bucketValue)
+	isConfirmed := read.bucket.phase == phaseActive && read.value != read.bucketValue && c.coordinator.HaveCommonMajority(read.value, read.bucketValue)
 	if isConfirmed || caller.PossiblyStale {
 		return nil
 	}
-	err := c.keepBucket(ctx, new(Caller), bucket, read.bucket.generation)
+	err := c.cancelBucketDeletion(ctx, new(Caller), bucket, read.bucket.generation)
 	switch {
 	case errors.Is(err, ErrNoSuchBucket) && read.isPublic:
 		return ErrAccessDenied
@@ -113,7 +113,7 @@ func (c *Catalog) CreateBucketIfAbsent(ctx context.Context, caller *Caller, buck
 		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite.anywhere(), nil)
 		isCreated = errors.Is(err, ErrNoSuchBucket)
 		switch {
-		case err == nil && result.bucket.phase == phaseMarked:
+		case err == nil && result.bucket.phase == phaseDeleting:
 			// The last write of a failed DeleteBucket must not take effect afterwards.
 			return c.changeBucket(ctx, caller, bucket, result.bucket, result.bucket.withPhase(phaseActive))
 		case !isCreated:
@@ -150,7 +150,7 @@ func (c *Catalog) ListBuckets(ctx context.Context, caller *Caller) ([]Bucket, er
 		if err := c.readValues(ctx, caller, pending.consistency, []string{pending.accessKey.recordKey}, values); err != nil {
 			return nil, err
 		}
-		c.reconcile(&values[0], caller.PossiblyStale)
+		c.mergeCachedRecord(&values[0], caller.PossiblyStale)
 		if !values[0].IsLive() {
 			return nil, ErrNoSuchAccessKey
 		}
@@ -200,8 +200,8 @@ func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket st
 	// majority of such members shows every write that will not read the bucket again.
 	// The listing before the mark only keeps a hopeless request from disturbing writes.
 	options := quorum.ListOptions{Prefix: getObjectKey(read.scope, ""), Limit: 1}
-	next, readTime := phaseMarked, time.Now()
-	if read.bucket.phase == phaseMarked {
+	next, readTime := phaseDeleting, time.Now()
+	if read.bucket.phase == phaseDeleting {
 		options.Guard, next = new(read.bucketValue.KeyVersion()), phaseDeleted
 	}
 	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
@@ -216,7 +216,7 @@ func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket st
 		return quorum.ErrAbandoned
 	}
 	err = c.changeBucket(ctx, caller, bucket, read.bucket, read.bucket.withPhase(next))
-	if err == nil && next == phaseMarked {
+	if err == nil && next == phaseDeleting {
 		return errBucketChanged
 	}
 	return err

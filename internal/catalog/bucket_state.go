@@ -16,9 +16,9 @@ const (
 	// phaseDeleted is also that of a bucket that never existed.
 	phaseDeleted bucketPhase = iota
 	phaseActive
-	// phaseMarked is a live bucket that a DeleteBucket may have found empty. A write
+	// phaseDeleting is a live bucket that a DeleteBucket may have found empty. A write
 	// in it must first make it active again.
-	phaseMarked
+	phaseDeleting
 )
 
 // bucketState is the content of a bucket's record. Only conditional writes change
@@ -75,7 +75,7 @@ func decodePhase(version record.Version) bucketPhase {
 	case version == version.WithOutcome(outcomeCancelled) || version.Time%(1<<versionMarkBits) == 0:
 		return phaseActive
 	default:
-		return phaseMarked
+		return phaseDeleting
 	}
 }
 

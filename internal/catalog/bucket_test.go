@@ -22,8 +22,8 @@ var (
 
 // The second byte of a bucket's metadata.
 const (
-	phaseDeleted = 0
-	phaseMarked  = 2
+	phaseDeleted  = 0
+	phaseDeleting = 2
 )
 
 // selectPhase selects the writes that give a bucket that phase.
@@ -82,8 +82,8 @@ func TestBucketLifecycle(t *testing.T) {
 func TestEmptinessCheckAsksOnlyMarkedReplicas(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		// The deleter is past its first check, and its mark never reaches node 2.
-		f.Drop(selectPhase(phaseMarked).To(2))
-		marks := f.Hold(selectPhase(phaseMarked))
+		f.Drop(selectPhase(phaseDeleting).To(2))
+		marks := f.Hold(selectPhase(phaseDeleting))
 		deleted := startCall(func() error { return f.deleteBucket(0) })
 		f.WaitForMessages(marks, 2)
 		// Node 1 stores the PUT and is then marked. Node 2 has yet to receive the PUT.
@@ -154,7 +154,7 @@ func TestPutThatIsDelayedPastDeleteBucketFailsAndStaysInvisible(t *testing.T) {
 func TestSettingsAndRefusedDeletesDoNotFailPuts(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		resumePut := f.holdPut(0)
-		resumeDelete := f.holdDeleteBucket(1, phaseMarked)
+		resumeDelete := f.holdDeleteBucket(1, phaseDeleting)
 		require.NoError(t, f.getCatalog(2).SetPolicy(f.ctx, newRoot(), bucket, publicPolicy))
 		require.NoError(t, f.putObject(2, "other", tile))
 		require.ErrorIs(t, resumeDelete(), catalog.ErrBucketNotEmpty)
@@ -230,7 +230,7 @@ func TestNothingSurvivesRecreation(t *testing.T) {
 
 func TestDelayedBucketWritesCannotRestoreAPublicPolicy(t *testing.T) {
 	for name, holdWrite := range map[string]func(f *fixture) func() error{
-		"mark": func(f *fixture) func() error { return f.holdDeleteBucket(0, phaseMarked) },
+		"mark": func(f *fixture) func() error { return f.holdDeleteBucket(0, phaseDeleting) },
 		"creation": func(f *fixture) func() error {
 			require.NoError(f.t, f.deleteBucket(1))
 			resume := f.holdCall(selectWrites("b").From(0), func() error { return f.getCatalog(0).CreateBucket(f.ctx, newRoot(), bucket) })

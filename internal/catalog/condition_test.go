@@ -157,7 +157,7 @@ func TestPutWithUnaskedContentHasOneQuery(t *testing.T) {
 			{"absent", catalog.Condition{}, catalog.ErrNoSuchBucket, 1},
 		} {
 			c, caller := f.getCatalog(0), newRoot()
-			caller.SendsContentUnasked = true
+			caller.SendsBodyImmediately = true
 			require.Equal(t, test.roundTripCount, f.countRoundTrips(func() error {
 				_, err := c.PutObject(f.ctx, caller, test.bucket, "key", testAttributes, newContent(tile), test.condition)
 				require.ErrorIs(t, err, test.expectedError)

@@ -51,7 +51,7 @@ func (c *Catalog) deleteKeys(
 	}
 	if len(keys) >= scheduler.MinMassDeleteKeys {
 		cost := scheduler.Cost{Records: len(keys)}
-		if err := c.coordinator.Yield(caller.labelContext(ctx), scheduler.ClassMassDelete, cost); err != nil {
+		if err := c.coordinator.WaitForScheduler(caller.labelContext(ctx), scheduler.ClassMassDelete, cost); err != nil {
 			return err
 		}
 	}

@@ -16,9 +16,9 @@ func (c *Catalog) getKnown(key string) *record.Record {
 	return found
 }
 
-// remember reports whether seen is newer than the known version, which it then replaces.
+// cacheRecord reports whether seen is newer than the known version, which it then replaces.
 // An absent record never is, so requests for arbitrary names use no memory.
-func (c *Catalog) remember(seen *record.Record) bool {
+func (c *Catalog) cacheRecord(seen *record.Record) bool {
 	isNewer := func() bool {
 		known := c.getKnown(seen.Key)
 		return known == nil || known.Version.Less(seen.Version)
@@ -46,19 +46,19 @@ func (c *Catalog) refreshKnown(key string) (newest *record.Record, isUnverified 
 		return c.getKnown(key), false
 	}
 	if local.Key = key; isVoting {
-		c.remember(&local.Record)
+		c.cacheRecord(&local.Record)
 	} else if known := c.getKnown(key); known == nil || known.Version.Less(local.Version) {
 		return &local.Record, true
 	}
 	return c.getKnown(key), false
 }
 
-// reconcile takes the value of a record that grants access. A node never forgets a
+// mergeCachedRecord takes the value of a record that grants access. A node never forgets a
 // revocation: it stores a new version on its own disk before it acts on it, and replaces
 // a possibly stale value with the newest version that it has seen. It returns false if that is
 // an unverified record with other content, which may grant more than value or less.
-func (c *Catalog) reconcile(value *quorum.Value, isPossiblyStale bool) (isDecided bool) {
-	if c.remember(&value.Record) {
+func (c *Catalog) mergeCachedRecord(value *quorum.Value, isPossiblyStale bool) (isDecided bool) {
+	if c.cacheRecord(&value.Record) {
 		if err := c.coordinator.StoreLocally(value); err != nil {
 			c.options.Logger.Warn("a record that controls access is only in memory until repair copies it",
 				"key", value.Key, "error", err)

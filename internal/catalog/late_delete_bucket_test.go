@@ -27,7 +27,7 @@ func TestDeleteBucketThatPausedAfterItsStartUndoesNoCreateBucket(t *testing.T) {
 func TestDeleteBucketThatIsDelayedInAnyStepUndoesNoLaterRequest(t *testing.T) {
 	steps := map[string]testcluster.Filter{
 		"read": testcluster.Requests("Query"), "listing": testcluster.Requests("List"),
-		"mark": selectPhase(phaseMarked), "deletion": selectPhase(phaseDeleted),
+		"mark": selectPhase(phaseDeleting), "deletion": selectPhase(phaseDeleted),
 	}
 	laterRequests := map[string]func(f *fixture) error{
 		"CreateBucket": func(f *fixture) error { return f.getCatalog(1).CreateBucket(f.ctx, newRoot(), bucket) },
@@ -62,7 +62,7 @@ func (f *fixture) deleteBucketWithDelayedListings(delay time.Duration) error {
 func TestDeleteBucketWithASlowListingKeepsAnObject(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.putObject(0, "key", tile))
-		marks := f.Observe(selectPhase(phaseMarked).From(0))
+		marks := f.Observe(selectPhase(phaseDeleting).From(0))
 		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), catalog.ErrBucketNotEmpty)
 		require.Zero(t, len(marks.GetMessages()), "a mark makes each concurrent GET and PUT write the bucket's record")
 		require.NoError(t, f.putObjectAs(newProxiedRoot(), "other"))

@@ -114,7 +114,7 @@ func (c *Catalog) PutObject(
 	ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition,
 ) (*Object, error) {
 	plan := newObjectPlan(key, condition.convert())
-	plan.awaitsContent, plan.defersQuery = true, caller.SendsContentUnasked
+	plan.awaitsContent, plan.defersQuery = true, caller.SendsBodyImmediately
 	write, err := c.beginObjectWrite(ctx, caller, bucket, key, plan)
 	if err != nil {
 		return nil, err

@@ -28,9 +28,9 @@ func TestListPartsThatOverlapsACompletionOmitsNoPart(t *testing.T) {
 
 func TestWriteIsRefusedIfItsAccessKeyExpiresDuringTheTransfer(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		for _, sendsContentUnasked := range []bool{false, true} {
+		for _, sendsBodyImmediately := range []bool{false, true} {
 			caller := f.createKey(catalog.AccessKey{Rights: map[string]catalog.Right{bucket: catalog.RightWrite}, Expires: time.Now().Add(time.Minute)})
-			caller.SendsContentUnasked = sendsContentUnasked
+			caller.SendsBodyImmediately = sendsBodyImmediately
 			content := &hookedContent{newContent(tile), func() { time.Sleep(time.Minute) }}
 			_, err := f.getCatalog(0).PutObject(f.ctx, caller, bucket, "key", catalog.Attributes{}, content, catalog.Condition{})
 			require.ErrorIs(t, err, catalog.ErrAccessDenied)

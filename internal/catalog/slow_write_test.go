@@ -44,7 +44,7 @@ func runSlowWrites(t *testing.T, test func(t *testing.T, f *fixture, body []byte
 			t.Run(fmt.Sprint("PutObject/", size, "/isUnasked=", isUnasked), func(t *testing.T) {
 				runFixture(t, func(t *testing.T, f *fixture) {
 					test(t, f, body, func(caller *catalog.Caller, condition catalog.Condition, pause func()) error {
-						caller.SendsContentUnasked = isUnasked
+						caller.SendsBodyImmediately = isUnasked
 						c, content := f.getCatalog(0), newPausedContent(body, pause)
 						return getError(c.PutObject(f.ctx, caller, bucket, "key", testAttributes, content, condition))
 					})

@@ -31,9 +31,9 @@ type Caller struct {
 	StartTime time.Time
 	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
 	IsOverwrite *bool
-	// SendsContentUnasked means that a refusal would not spare the transfer of the content. PutObject then reads
+	// SendsBodyImmediately means that a refusal would not spare the transfer of the content. PutObject then reads
 	// it once the local records authorize the caller, which saves the round trip before that read.
-	SendsContentUnasked bool
+	SendsBodyImmediately bool
 }
 
 func (c *Caller) mayHaveTimedOutBefore(moment time.Time) bool {
@@ -126,7 +126,7 @@ type Content interface {
 	// Reader returns io.EOF only once the body is whole and has passed every
 	// check. Any other error is returned, wrapped, by the operation, which then
 	// has stored nothing. The first Read follows authorization, which is local with
-	// Caller.SendsContentUnasked. It precedes any allocation that depends on the size, so it may wait for memory.
+	// Caller.SendsBodyImmediately. It precedes any allocation that depends on the size, so it may wait for memory.
 	io.Reader
 	// GetSize returns the declared length.
 	GetSize() int64

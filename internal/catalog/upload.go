@@ -239,7 +239,7 @@ func (c *Catalog) AbortUpload(ctx context.Context, caller *Caller, bucket, key, 
 		return cmp.Or(c.closeUpload(ctx, uploadKey, result.bucket, upload), ErrNoSuchUpload)
 	}
 	tombstone := record.Record{Key: uploadKey, Tombstone: true}
-	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: tombstone, IsAbandoned: caller.IsDisconnected})
+	final, err := c.endUpload(ctx, quorum.FinalWrite{Record: tombstone, IsDisconnected: caller.IsDisconnected})
 	if err == nil && final.IsLive() {
 		return ErrNoSuchUpload
 	}

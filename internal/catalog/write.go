@@ -101,10 +101,10 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 		bucketVersion = w.bucket.writeVersion // The keys of an earlier generation may have been deleted with it.
 	}
 	w.AbandonIfOvertaken(w.caller.MayHaveTimedOutBefore, w.caller.StartTime, bucketVersion)
-	if w.bucket.phase != phaseMarked || w.ignoresMark {
+	if w.bucket.phase != phaseDeleting || w.ignoresMark {
 		return nil
 	}
-	return w.catalog.keepBucket(ctx, w.caller, w.pending.bucket, w.bucket.generation)
+	return w.catalog.cancelBucketDeletion(ctx, w.caller, w.pending.bucket, w.bucket.generation)
 }
 
 func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error {
@@ -114,7 +114,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 		condition.IsSlow = w.awaitsContent
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
 		if err == nil {
-			write.IsAbandoned = w.caller.IsDisconnected
+			write.IsDisconnected = w.caller.IsDisconnected
 			w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		}
 		return err
@@ -125,7 +125,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error
 	}
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
 	if err == nil {
-		write.IsAbandoned = w.caller.IsDisconnected
+		write.IsDisconnected = w.caller.IsDisconnected
 		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
 		if w.isChecked {
 			w.quorumWrite = quorum.CheckedWrite{Write: write, Condition: *w.condition}
@@ -185,7 +185,7 @@ func (w *authorizedWrite) confirmRefusal(ctx context.Context, result error) erro
 	if !errors.Is(result, ErrPreconditionFailed) || isConditional && write.IsRefusedBeside(&w.values[len(w.readKeys)]) {
 		return result
 	}
-	return cmp.Or(w.catalog.keepBucket(ctx, new(Caller), w.pending.bucket, w.bucket.generation), result)
+	return cmp.Or(w.catalog.cancelBucketDeletion(ctx, new(Caller), w.pending.bucket, w.bucket.generation), result)
 }
 
 // commitObject returns nil only if no DeleteBucket can miss the object.
@@ -208,7 +208,7 @@ var errBucketDeletedDuringWrite = fmt.Errorf("%w: the bucket was deleted during 
 // protectObject keeps the bucket of a committed object. Readers may have seen that
 // object, so a disconnect of the client does not stop this.
 func (w *authorizedWrite) protectObject(ctx context.Context) error {
-	err := w.catalog.keepBucket(context.WithoutCancel(ctx), new(Caller), w.pending.bucket, w.bucket.generation)
+	err := w.catalog.cancelBucketDeletion(context.WithoutCancel(ctx), new(Caller), w.pending.bucket, w.bucket.generation)
 	if errors.Is(err, ErrNoSuchBucket) {
 		return errBucketDeletedDuringWrite
 	}
@@ -230,7 +230,7 @@ func (c *Catalog) writeRecords(ctx context.Context, caller *Caller, records ...r
 	if err != nil {
 		return err
 	}
-	write.IsAbandoned = caller.IsDisconnected
+	write.IsDisconnected = caller.IsDisconnected
 	return write.Commit(ctx, nil, items)
 }
 

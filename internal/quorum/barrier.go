@@ -12,9 +12,9 @@ import (
 
 // ReadWithBarrier returns the record of key, for which record.HasPromises must be true, once it is committed above
 // every version that was sent before the call. A write that failed before the call has then taken effect, or never
-// will. One reproposal serves all concurrent calls. isAbandoned is as in Write.
-func (c *Coordinator) ReadWithBarrier(ctx context.Context, key string, isAbandoned func() bool) (*record.Record, error) {
-	o, err := beginUnfenced(func() (*operation, error) { return c.beginBarrier(ctx, key, isAbandoned) })
+// will. One reproposal serves all concurrent calls. isDisconnected is as in Write.
+func (c *Coordinator) ReadWithBarrier(ctx context.Context, key string, isDisconnected func() bool) (*record.Record, error) {
+	o, err := beginUnfenced(func() (*operation, error) { return c.beginBarrier(ctx, key, isDisconnected) })
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +38,8 @@ func (c *Coordinator) ReadWithBarrier(ctx context.Context, key string, isAbandon
 }
 
 // beginBarrier returns a read whose MinVersion exceeds the floor of a majority. Its query makes no promise.
-func (c *Coordinator) beginBarrier(ctx context.Context, key string, isAbandoned func() bool) (*operation, error) {
-	o := &operation{pendingCommit: &pendingCommit{IsAbandoned: isAbandoned}, deadline: time.Now().Add(operationTimeout)}
+func (c *Coordinator) beginBarrier(ctx context.Context, key string, isDisconnected func() bool) (*operation, error) {
+	o := &operation{pendingCommit: &pendingCommit{IsDisconnected: isDisconnected}, deadline: time.Now().Add(operationTimeout)}
 	o.Kind, o.own.Key, o.Proposal.Mode = register.Read, key, replica.ModePropose
 	o.begin(c)
 	_, err := o.query(ctx)

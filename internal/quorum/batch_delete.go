@@ -47,7 +47,7 @@ func (c *Coordinator) DeleteUnchanged(
 	b.begin(c)
 	defer b.waitForTrailingMembers(ctx)
 	deadline := b.started.Add(operationTimeout)
-	b.IsAbandoned = func() bool { return time.Now().After(deadline) }
+	b.IsDisconnected = func() bool { return time.Now().After(deadline) }
 	storage, operations := operationPool.Get(len(records)), make([]*operation, 0, len(records))
 	defer operationPool.Put(storage)
 	var lockError error

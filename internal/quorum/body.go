@@ -220,7 +220,7 @@ func (b *Body) load() (err error) {
 		return io.EOF
 	case b.isScan && b.hasLoaded:
 		cost := scheduler.Cost{Bytes: min(b.getLoadableLength(0), chunkSize)}
-		if err := b.coordinator.Yield(b.ctx, scheduler.ClassScan, cost); err != nil {
+		if err := b.coordinator.WaitForScheduler(b.ctx, scheduler.ClassScan, cost); err != nil {
 			return err
 		}
 	}

@@ -145,8 +145,8 @@ type Coordinator struct {
 	space       spaceState
 	writeBacks  singleflight.Group
 	readRepairs chan readRepair
-	// unpaidListSteps has an element for each abandoned step of a listing.
-	unpaidListSteps chan struct{}
+	// unchargedListSteps has an element for each abandoned step of a listing.
+	unchargedListSteps chan struct{}
 
 	randomMutex sync.Mutex
 	random      io.Reader
@@ -179,7 +179,7 @@ func New(view *replica.Cluster, options Options) *Coordinator {
 	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
 	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
 	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites}
-	c.unpaidListSteps = make(chan struct{}, maxUnpaidListSteps)
+	c.unchargedListSteps = make(chan struct{}, maxUnchargedListSteps)
 	c.replicas = slices.Clone(view.Replicas)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()

@@ -21,13 +21,13 @@ type FinalWrite struct {
 	IsFinal func(current *record.Record) bool
 	// WasRead means that a read has returned Record, so the first attempt only checks that.
 	WasRead bool
-	// IsAbandoned is as in Write.
-	IsAbandoned func() bool
+	// IsDisconnected is as in Write.
+	IsDisconnected func() bool
 }
 
 // CommitFinal returns the final record of the key, whose content no other call replaces. That is absent if the key is.
 func (c *Coordinator) CommitFinal(ctx context.Context, write FinalWrite) (*record.Record, error) {
-	o := &operation{pendingCommit: &pendingCommit{IsAbandoned: write.IsAbandoned}, deadline: time.Now().Add(operationTimeout)}
+	o := &operation{pendingCommit: &pendingCommit{IsDisconnected: write.IsDisconnected}, deadline: time.Now().Add(operationTimeout)}
 	o.begin(c)
 	// A proposal fails the checks of all rivals, so it is as rare among the retries as a prepare.
 	for shouldWrite := !write.WasRead; ; shouldWrite = o.Proposal.Mode == replica.ModePrepare {
@@ -55,7 +55,7 @@ func (c *Coordinator) readOrWriteFinal(ctx context.Context, final *FinalWrite, s
 		if write, err = c.BeginWrite(ctx, keys, nil); err != nil {
 			return nil, err
 		}
-		write.IsAbandoned = final.IsAbandoned
+		write.IsDisconnected = final.IsDisconnected
 	}
 	// A read within the proposal's query would not follow a second proposal.
 	if _, err := c.Read(ctx, ConsistencyQuorum, keys, values); err != nil {

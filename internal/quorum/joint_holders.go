@@ -1,15 +1,15 @@
 package quorum
 
-// AreHeldTogether reports whether a majority held object before any newer version of bucket, both from one Read.
+// HaveCommonMajority reports whether a majority held object before any newer version of bucket, both from one Read.
 // Without a write-back that rests on the order of each member's lookups: buckets follow objects.
-func (c *Coordinator) AreHeldTogether(object, bucket *Value) bool {
+func (c *Coordinator) HaveCommonMajority(object, bucket *Value) bool {
 	if object.isWrittenBack {
 		return object.guard != nil && *object.guard == bucket.KeyVersion()
 	}
 	return !bucket.isWrittenBack && c.configuration.IsMajority(object.holders&bucket.holders)
 }
 
-// IsRefusedBeside reports whether the first query has refused w, with a record for which AreHeldTogether holds with bucket.
+// IsRefusedBeside reports whether the first query has refused w, with a record for which HaveCommonMajority holds with bucket.
 func (w *ConditionalWrite) IsRefusedBeside(bucket *Value) bool {
-	return w.GetRefusal() != nil && w.coordinator.AreHeldTogether(&w.current, bucket)
+	return w.GetRefusal() != nil && w.coordinator.HaveCommonMajority(&w.current, bucket)
 }

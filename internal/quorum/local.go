@@ -35,7 +35,7 @@ func (c *Coordinator) getLookupTimeout(keyCount int) time.Duration {
 // lookUpKeys sets each of values to the local entry of the key at the same index. Only keys that
 // are not cached cost a goroutine and a timer. It returns errDiskSlow instead of waiting for the disk.
 func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
-	// AreHeldTogether needs a bucket to be looked up after the object that precedes it, also if only the bucket is cached.
+	// HaveCommonMajority needs a bucket to be looked up after the object that precedes it, also if only the bucket is cached.
 	if len(keys) > 1 && keys[0][0] == record.ObjectKeySpace && keys[1][0] != record.ObjectKeySpace {
 		if err := c.lookUpKeys(keys[:1], values[:1]); err != nil {
 			return err

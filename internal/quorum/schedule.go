@@ -15,12 +15,12 @@ const maxClientDelay = 5 * time.Second
 const (
 	// A step of a listing with at most maxInteractiveRecords never waits: a viewer may be waiting for it.
 	maxInteractiveRecords = 128
-	// maxUnpaidListSteps bounds Coordinator.unpaidListSteps.
-	maxUnpaidListSteps = 64
+	// maxUnchargedListSteps bounds Coordinator.unchargedListSteps.
+	maxUnchargedListSteps = 64
 )
 
-// Yield lets tile reads go first, before or after one step of a client's request.
-func (c *Coordinator) Yield(ctx context.Context, class scheduler.Class, cost scheduler.Cost) error {
+// WaitForScheduler lets tile reads go first, before or after one step of a client's request.
+func (c *Coordinator) WaitForScheduler(ctx context.Context, class scheduler.Class, cost scheduler.Cost) error {
 	if err := c.cluster.Scheduler.Delay(ctx, class, cost, maxClientDelay); err != nil {
 		return abandonedError{}
 	}
@@ -34,26 +34,26 @@ func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.List
 		return c.listStep(ctx, request, available)
 	}
 	select {
-	case <-c.unpaidListSteps:
-		if err := c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: min(request.Limit, maxStepLimit)}); err != nil {
-			c.addUnpaidListStep()
+	case <-c.unchargedListSteps:
+		if err := c.WaitForScheduler(ctx, scheduler.ClassListing, scheduler.Cost{Records: min(request.Limit, maxStepLimit)}); err != nil {
+			c.addUnchargedListStep()
 			return nil, err
 		}
 	default:
 	}
 	result, err := c.listStep(ctx, request, available)
 	if err == nil && len(result.records) > maxInteractiveRecords {
-		err = c.Yield(ctx, scheduler.ClassListing, scheduler.Cost{Records: len(result.records)})
+		err = c.WaitForScheduler(ctx, scheduler.ClassListing, scheduler.Cost{Records: len(result.records)})
 	}
 	if err != nil && ctx.Err() != nil {
-		c.addUnpaidListStep()
+		c.addUnchargedListStep()
 	}
 	return result, err
 }
 
-func (c *Coordinator) addUnpaidListStep() {
+func (c *Coordinator) addUnchargedListStep() {
 	select {
-	case c.unpaidListSteps <- struct{}{}:
+	case c.unchargedListSteps <- struct{}{}:
 	default:
 	}
 }

@@ -15,8 +15,8 @@ const (
 	tentativeInterval  = 500 * time.Millisecond
 	tentativeBatchSize = maxDisputedKeys
 	minIdlePasses      = 2
-	// rivalTimeout is the time without progress after which a member takes over another's reproposals.
-	rivalTimeout = time.Second
+	// otherProposerTimeout is the time without progress after which a member takes over another's reproposals.
+	otherProposerTimeout = time.Second
 )
 
 // resolveTentative makes one pass over this member's tentative records. Each of them
@@ -38,9 +38,9 @@ func (c *Coordinator) resolveTentative() {
 		if err != nil {
 			c.logger.Debug("tentative records remain", "error", err)
 		}
-		wait, pause := c.waitForRivals, time.Since(started)
+		wait, pause := c.waitForOtherProposers, time.Since(started)
 		if errors.Is(err, errBatchDenied) {
-			pause += rivalTimeout
+			pause += otherProposerTimeout
 		} else if c.counters.reproposals.Load() != reproposalCount {
 			wait = c.sleep // This member may still be storing its own batch.
 		}
@@ -50,10 +50,10 @@ func (c *Coordinator) resolveTentative() {
 	}
 }
 
-// waitForRivals sleeps for pause, and then for as long as the batches of others resolve this member's
+// waitForOtherProposers sleeps for pause, and then for as long as the batches of others resolve this member's
 // tentative records. All members have them in the same order, and would deny each other. It returns false after Close.
-func (c *Coordinator) waitForRivals(pause time.Duration) bool {
-	for count := c.getTentativeCount(); c.sleep(pause); pause = max(pause, rivalTimeout) {
+func (c *Coordinator) waitForOtherProposers(pause time.Duration) bool {
+	for count := c.getTentativeCount(); c.sleep(pause); pause = max(pause, otherProposerTimeout) {
 		previousCount := count
 		if count = c.getTentativeCount(); count+tentativeBatchSize/2 > previousCount {
 			return true

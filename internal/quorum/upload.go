@@ -80,7 +80,7 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 		}
 		buffer.Release()
 		blob.Size += int64(len(data))
-		if err := c.Yield(ctx, scheduler.ClassScan, scheduler.Cost{Bytes: int64(len(data))}); err != nil {
+		if err := c.WaitForScheduler(ctx, scheduler.ClassScan, scheduler.Cost{Bytes: int64(len(data))}); err != nil {
 			return blob, err
 		}
 	}

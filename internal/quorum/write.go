@@ -36,9 +36,9 @@ func (abandonedError) Unwrap() []error { return []error{ErrAbandoned, ErrNoQuoru
 type pendingCommit struct {
 	// Values are those of the read keys.
 	Values []Value
-	// IsAbandoned, unless nil, reports whether the client has disconnected. Set it
+	// IsDisconnected, unless nil, reports whether the client has disconnected. Set it
 	// before the commit, which calls it from one goroutine at a time.
-	IsAbandoned func() bool
+	IsDisconnected func() bool
 	// HasFoundLiveRecord means that the first write key had a live record in the first query.
 	HasFoundLiveRecord bool
 
@@ -62,7 +62,7 @@ func (w *lastWrite) merge(other lastWrite) {
 }
 
 // AbandonIfOvertaken makes the commit fail with ErrAbandoned if mayHaveTimedOutBefore is true for the time at which one of the
-// write keys was last written, or at which dependency was, unless that is zero. Call it after setting IsAbandoned.
+// write keys was last written, or at which dependency was, unless that is zero. Call it after setting IsDisconnected.
 func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time) bool, requestStart time.Time, dependency record.Version) {
 	if mayHaveTimedOutBefore == nil || p.queried.IsZero() {
 		return
@@ -81,7 +81,7 @@ func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time)
 		isOvertaken = isLate(contactStart) || isLate(localEstimate.Add(c.health.gaps.minGapDuration))
 	}
 	if isOvertaken {
-		p.IsAbandoned = func() bool { return true }
+		p.IsDisconnected = func() bool { return true }
 	}
 }
 
@@ -129,7 +129,7 @@ func beginUnfenced[W any](begin func() (*W, error)) (*W, error) {
 // before that version is sent. A client that gives up later starts its next write
 // later too, and so gets a higher version for it.
 func (p *pendingCommit) checkClient(ctx context.Context) error {
-	if ctx.Err() != nil || p.IsAbandoned != nil && p.clientCheck.RunShared(p.IsAbandoned) {
+	if ctx.Err() != nil || p.IsDisconnected != nil && p.clientCheck.RunShared(p.IsDisconnected) {
 		return abandonedError{}
 	}
 	return nil

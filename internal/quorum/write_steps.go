@@ -68,6 +68,6 @@ func (w *Write) beginStep(ctx context.Context, items []replica.Item) (*Write, er
 	if err != nil {
 		return nil, err
 	}
-	step.IsAbandoned = w.IsAbandoned
+	step.IsDisconnected = w.IsDisconnected
 	return step, step.checkClient(ctx)
 }

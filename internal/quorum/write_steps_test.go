@@ -26,7 +26,7 @@ func TestDeleteInStepsStopsWhenItsClientDisconnects(t *testing.T) {
 		write, err := cluster.Nodes[0].GetCoordinator().BeginWrite(t.Context(), keys, nil)
 		require.NoError(t, err)
 		held, disconnectTime := cluster.Hold(testcluster.Requests("Apply")), time.Now().Add(time.Second)
-		write.IsAbandoned = func() bool { return time.Now().After(disconnectTime) }
+		write.IsDisconnected = func() bool { return time.Now().After(disconnectTime) }
 		time.AfterFunc(2*time.Second, held.Release)
 		require.ErrorIs(t, write.Commit(t.Context(), nil, tombstones), quorum.ErrAbandoned)
 

@@ -27,9 +27,9 @@ type Attempt struct {
 type CompletedSync struct {
 	Disk        DiskState
 	Incarnation uint64
-	// Mark is above every promise that the donor had made by then, and so above those
+	// ProposalBound is above every promise that the donor had made by then, and so above those
 	// that this member has forgotten.
-	Mark uint64
+	ProposalBound uint64
 }
 
 // NeedsIncarnation reports whether a peer knows, or may have known before this
@@ -140,8 +140,8 @@ func (a *Attempt) selectLostMajority(v *View) cluster.Set {
 
 // Completion is what a member must do between its last sync and its first vote.
 type Completion struct {
-	// Mark is the highest of the member and its donors.
-	Mark uint64
+	// ProposalBound is the highest of the member and its donors.
+	ProposalBound uint64
 	// NeedsProof means that the disk may have votes from before a promise that the member
 	// has forgotten. Each stays a vote only if a cover of the voters holds it as one.
 	NeedsProof bool
@@ -157,9 +157,9 @@ type Completion struct {
 // PlanCompletion returns the steps that follow IsComplete. now is in microseconds.
 func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
 	local := v.States[v.Self]
-	completion.Mark = local.Status.Mark
+	completion.ProposalBound = local.Status.ProposalBound
 	for _, sync := range a.Syncs {
-		completion.Mark = max(completion.Mark, sync.Mark)
+		completion.ProposalBound = max(completion.ProposalBound, sync.ProposalBound)
 	}
 	if lost := a.selectLostMajority(v); lost != 0 {
 		completion.DataLoss = newDataLoss(lost, local.Status.DataLoss, now)

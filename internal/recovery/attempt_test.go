@@ -19,7 +19,7 @@ func runAttempt(v *View) (attempt *Attempt, isComplete bool) {
 	for _, member := range attempt.PlanSyncs(v) {
 		if !attempt.IsComplete(v, v.Members) {
 			disk := v.States[member].Disk
-			attempt.Syncs[member] = CompletedSync{Disk: disk, Incarnation: testIncarnation, Mark: uint64(member)}
+			attempt.Syncs[member] = CompletedSync{Disk: disk, Incarnation: testIncarnation, ProposalBound: uint64(member)}
 		}
 	}
 	return attempt, attempt.IsComplete(v, v.Members)
@@ -155,11 +155,11 @@ func TestIncarnationExceedsEveryTraceByTwo(t *testing.T) {
 	}
 }
 
-func TestCompletionHasTheHighestMarkAndALossAfterTheAcknowledgedOne(t *testing.T) {
+func TestCompletionHasTheHighestProposalBoundAndALossAfterTheAcknowledgedOne(t *testing.T) {
 	v := newView("RRV")
 	v.States[0].Status.DataLoss.AcknowledgedAt = 100
 	attempt, _ := runAttempt(v)
-	expected := Completion{Mark: 2, DataLoss: replica.DataLoss{DetectedAt: 101, Members: cluster.NewSet(0, 1)}}
-	expected.Fork = replica.Fork{DiskEpoch: record.Epoch{Incarnation: 2}, Incarnation: testIncarnation, Mark: 2}
+	expected := Completion{ProposalBound: 2, DataLoss: replica.DataLoss{DetectedAt: 101, Members: cluster.NewSet(0, 1)}}
+	expected.Fork = replica.Fork{DiskEpoch: record.Epoch{Incarnation: 2}, Incarnation: testIncarnation, ProposalBound: 2}
 	require.Equal(t, expected, attempt.PlanCompletion(v, 50))
 }

@@ -16,7 +16,7 @@ func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {
 	if status.Forks == (replica.Forks{}) {
 		return false
 	}
-	isAbandoned := known.Forks.IsAbandoned(member, status.Checkpoint)
+	isDiscarded := known.Forks.IsDiscarded(member, status.Checkpoint)
 	// A vouch raises the incarnations in known, but its forks then skip the purges of the other history.
 	isAhead := RevealsUndonePurge(known.GetGossip(), &known.MinEpochs, &status.MinEpochs)
 	for other, checkpoint := range status.Checkpoints {
@@ -24,10 +24,10 @@ func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {
 	}
 	return slices.ContainsFunc(known.Forks.Get(member), func(fork replica.Fork) bool {
 		// The members that a vouch left out may know later incarnations in the same history, and a discarded disk leaves its forks behind.
-		isConclusive := fork.Mark != replica.DiscardedDiskMark && fork.Absent == 0 && isAfterUpgrade(fork, known) &&
-			!known.Forks.IsAbandoned(member, record.Epoch{Incarnation: fork.Incarnation})
+		isConclusive := fork.ProposalBound != replica.DiscardedDiskBound && fork.Absent == 0 && isAfterUpgrade(fork, known) &&
+			!known.Forks.IsDiscarded(member, record.Epoch{Incarnation: fork.Incarnation})
 		hasDiverged := fork.Checkpoint.Less(status.Checkpoint) && status.Forks.IsMissing(member, fork.Incarnation)
-		return isConclusive && hasDiverged && (isAhead || !isAbandoned && status.Checkpoint.Incarnation >= fork.Incarnation)
+		return isConclusive && hasDiverged && (isAhead || !isDiscarded && status.Checkpoint.Incarnation >= fork.Incarnation)
 	})
 }
 
@@ -35,7 +35,7 @@ func HasDivergedAhead(member int, status, known *replica.StatusReply) bool {
 // can have lost it within one history, by recovering from members at an earlier release.
 func isAfterUpgrade(fork replica.Fork, known *replica.StatusReply) bool {
 	isLaterUpgrade := func(other replica.Fork) bool {
-		return other.Mark == replica.UpgradeMark && other.Incarnation >= fork.Incarnation
+		return other.ProposalBound == replica.UpgradeBound && other.Incarnation >= fork.Incarnation
 	}
 	for member, checkpoint := range known.Checkpoints {
 		forks := known.Forks.Get(member)

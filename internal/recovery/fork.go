@@ -8,16 +8,16 @@ import (
 	"plenum/internal/replica"
 )
 
-// isAbandoned reports whether the disk of member, which has status, is from a history that
+// isDiscarded reports whether the disk of member, which has status, is from a history that
 // one of forks has discarded, and has had no drop pass since.
-func isAbandoned(member int, status *replica.StatusReply, forks *replica.Forks) bool {
-	return !status.Cleared && forks.IsAbandoned(member, status.Checkpoint)
+func isDiscarded(member int, status *replica.StatusReply, forks *replica.Forks) bool {
+	return !status.Cleared && forks.IsDiscarded(member, status.Checkpoint)
 }
 
 // SelectAbandoned returns the members whose disks are from a discarded history.
 func (v *View) SelectAbandoned() (members cluster.Set) {
 	for member := range v.Select(DiskStale).All() {
-		if isAbandoned(member, v.States[member].Status, &v.States[v.Self].Status.Forks) {
+		if isDiscarded(member, v.States[member].Status, &v.States[v.Self].Status.Forks) {
 			members.Add(member)
 		}
 	}
@@ -45,17 +45,17 @@ func SelectVouchedStale(status *replica.StatusReply, revealed *record.Epochs, me
 	return vouched
 }
 
-// FindUndonePurge returns the lowest Fork.Mark of the disks in gossip for which an operator has vouched
+// FindUndonePurge returns the lowest Fork.ProposalBound of the disks in gossip for which an operator has vouched
 // although they predate a purge in minEpochs.
-func FindUndonePurge(gossip *replica.Gossip, minEpochs *record.Epochs) (mark uint64, found bool) {
+func FindUndonePurge(gossip *replica.Gossip, minEpochs *record.Epochs) (bound uint64, found bool) {
 	for member := range gossip.Forks {
 		for _, fork := range gossip.Forks.Get(member) {
-			if undoesPurge(&fork, minEpochs[member]) && (!found || fork.Mark < mark) {
-				mark, found = fork.Mark, true
+			if undoesPurge(&fork, minEpochs[member]) && (!found || fork.ProposalBound < bound) {
+				bound, found = fork.ProposalBound, true
 			}
 		}
 	}
-	return mark, found
+	return bound, found
 }
 
 // RevealsUndonePurge reports whether FindUndonePurge succeeds with the minimum epochs revealed, but not with
@@ -122,7 +122,7 @@ func (s *State) isFromUndoneUpgrade(self int, other *replica.Gossip) bool {
 func newRepeatedUpgradeFork(incarnation, validIncarnation uint64) replica.Fork {
 	return replica.Fork{
 		Checkpoint: record.Epoch{Incarnation: incarnation}, DiskEpoch: record.Epoch{Incarnation: validIncarnation},
-		Incarnation: incarnation, Mark: replica.UpgradeMark,
+		Incarnation: incarnation, ProposalBound: replica.UpgradeBound,
 	}
 }
 
@@ -152,8 +152,8 @@ func (s *State) isDiscardedBy(self int, other *replica.Gossip) bool {
 		for _, fork := range other.Forks.Get(member) {
 			isBypassed := isSuperseded && !(fork.Absent &^ fork.Recovered).Contains(self)
 			// In this history the member had only counters until that fork.
-			isFromEarlierUpgrade := fork.Mark == replica.UpgradeMark && !IsCounterIncarnation(held.Incarnation)
-			if held.Counter != 0 && fork.Mark != replica.DiscardedDiskMark && fork.SkipsCheckpoint(held) && (isBypassed || isFromEarlierUpgrade) {
+			isFromEarlierUpgrade := fork.ProposalBound == replica.UpgradeBound && !IsCounterIncarnation(held.Incarnation)
+			if held.Counter != 0 && fork.ProposalBound != replica.DiscardedDiskBound && fork.SkipsCheckpoint(held) && (isBypassed || isFromEarlierUpgrade) {
 				return true
 			}
 		}
@@ -167,9 +167,9 @@ func (s *State) MergeGossip(self int, other *replica.Gossip, now uint64) (minEpo
 	old, minEpochs := findOldVouchedDisks(self, s.Checkpoint, &s.Gossip, other)
 	isDiscarded := s.isDiscardedBy(self, other)
 	s.Gossip.Merge(other)
-	if isDiscarded && !s.isAbandoned(self) {
+	if isDiscarded && !s.isDiscarded(self) {
 		s.Checkpoint = s.getLastVote()
-		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1, Mark: replica.DiscardedDiskMark})
+		s.Gossip.Forks.Add(self, replica.Fork{Incarnation: s.Checkpoint.Incarnation + 1, ProposalBound: replica.DiscardedDiskBound})
 	}
 	if old != 0 {
 		s.Gossip.DataLoss.Merge(newDataLoss(old, s.Gossip.DataLoss, now))
@@ -189,7 +189,7 @@ func newDataLoss(members cluster.Set, previous replica.DataLoss, now uint64) rep
 func hasLossyFork(forks *replica.Forks) bool {
 	for member := range forks {
 		for _, fork := range forks.Get(member) {
-			if fork.Mark != replica.UpgradeMark && fork.Mark != replica.DiscardedDiskMark {
+			if fork.ProposalBound != replica.UpgradeBound && fork.ProposalBound != replica.DiscardedDiskBound {
 				return true
 			}
 		}
@@ -217,7 +217,7 @@ func (a *Attempt) planRepeatedUpgradeFork(v *View, fork replica.Fork) replica.Fo
 // every write that Self can have acknowledged.
 func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
 	local := v.States[v.Self].Status
-	fork := replica.Fork{Checkpoint: local.Checkpoint, DiskEpoch: local.DiskEpoch, Incarnation: a.Incarnation, Mark: completion.Mark}
+	fork := replica.Fork{Checkpoint: local.Checkpoint, DiskEpoch: local.DiskEpoch, Incarnation: a.Incarnation, ProposalBound: completion.ProposalBound}
 	if !a.isLossless(v) && !v.IsCover(a.selectSynced(v, DiskVoting)) {
 		fork.Absent = v.GetPeers() &^ v.selectRequiredPeers()
 		return fork
@@ -229,7 +229,7 @@ func (a *Attempt) planFork(v *View, completion *Completion) replica.Fork {
 		isFork = local.Forks != a.InitialForks
 		// This skips the states from an earlier upgrade, if the cluster has since returned to an earlier release.
 		if IsCounterIncarnation(local.Checkpoint.Incarnation) && !IsCounterIncarnation(a.Incarnation) {
-			isFork, fork.Mark = true, replica.UpgradeMark
+			isFork, fork.ProposalBound = true, replica.UpgradeBound
 		}
 	case DiskRolledBack:
 		// A loss without a lossy fork is from a release whose voters did not record VoterLossTimes.

@@ -11,14 +11,14 @@ import (
 
 // Member 0 has no VoterLossTimes, either because it has not voted since the loss or because its release did not record them.
 func TestReplacedDiskForksOnlyAfterALossyFork(t *testing.T) {
-	for mark, expectsFork := range map[uint64]bool{50: true, replica.UpgradeMark: false, replica.DiscardedDiskMark: false} {
+	for bound, expectsFork := range map[uint64]bool{50: true, replica.UpgradeBound: false, replica.DiscardedDiskBound: false} {
 		v := newView("RVV")
 		local := v.States[0].Status
 		local.DataLoss = replica.DataLoss{DetectedAt: 100, AcknowledgedAt: 100}
-		local.Forks.Add(1, replica.Fork{Incarnation: testIncarnation, Mark: mark})
+		local.Forks.Add(1, replica.Fork{Incarnation: testIncarnation, ProposalBound: bound})
 		attempt, isComplete := runAttempt(v)
 		require.True(t, isComplete)
-		require.Equal(t, expectsFork, attempt.PlanCompletion(v, 200).Fork != replica.Fork{}, "mark %d", mark)
+		require.Equal(t, expectsFork, attempt.PlanCompletion(v, 200).Fork != replica.Fork{}, "bound %d", bound)
 	}
 }
 
@@ -30,7 +30,7 @@ func TestRestoreSoonAfterUpgradeKeepsTheCheckpointBehindTheClock(t *testing.T) {
 	current.Incarnations[0] = upgradeMilliseconds
 	current.Progress[0] = record.Epoch{Incarnation: upgradeMilliseconds, Counter: 1}
 	state.MergeGossip(0, &current, restoreMilliseconds*1000)
-	require.True(t, state.isAbandoned(0))
+	require.True(t, state.isDiscarded(0))
 	require.LessOrEqual(t, state.Gossip.Checkpoints[0].Incarnation, uint64(restoreMilliseconds))
 }
 
@@ -39,7 +39,7 @@ func TestRepeatedUpgradeDiscardsTheLastIncarnationOnlyAfterALoss(t *testing.T) {
 	const lastIncarnation = 1_800_000_000_000
 	for lossMilliseconds, isDiscarded := range map[uint64]bool{0: false, lastIncarnation - 1000: false, lastIncarnation + 1000: true} {
 		backup := State{Incarnation: lastIncarnation, Checkpoint: record.Epoch{Incarnation: lastIncarnation, Counter: 9}}
-		backup.Gossip.Forks.Add(0, replica.Fork{Incarnation: lastIncarnation, Mark: replica.UpgradeMark})
+		backup.Gossip.Forks.Add(0, replica.Fork{Incarnation: lastIncarnation, ProposalBound: replica.UpgradeBound})
 		v := newView("RVV")
 		v.States[0].Status.Checkpoints[0] = backup.Checkpoint
 		v.States[0].Status.DataLoss.DetectedAt = lossMilliseconds * 1000

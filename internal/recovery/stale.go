@@ -45,32 +45,32 @@ func (v *View) CanDropRecords() bool {
 	return v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectVouched() == v.Members
 }
 
-// Verdict is what becomes of one record on a stale disk.
-type Verdict uint8
+// RecordAction is what becomes of one record on a stale disk.
+type RecordAction uint8
 
 // The verdicts.
 const (
-	VerdictKeep Verdict = iota // No purged tombstone has replaced it, or no read can return it.
-	VerdictDrop                // It is not the last copy of an acknowledged write.
-	VerdictWait                // It may be either.
+	RecordKeep RecordAction = iota // No purged tombstone has replaced it, or no read can return it.
+	RecordDrop                     // It is not the last copy of an acknowledged write.
+	RecordWait                     // It may be either.
 )
 
-// JudgeRecord decides about local, a record on the stale disk of Self. The statuses in
+// ClassifyRecord decides about local, a record on the stale disk of Self. The statuses in
 // v must have been read after entries.
 //
 // A newer version on a peer does not save a record: it may be a tombstone that is
 // purged before this member pulls it, under the epoch that this member is about to adopt.
-func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
+func (v *View) ClassifyRecord(local *replica.Entry, entries *Entries) RecordAction {
 	references, isMajorityLost := v.selectReferences(), v.hasLostMajority()
 	holders := references
 	if isMajorityLost {
 		holders = v.GetPeers() &^ v.Select(DiskStale)
 	}
 	self := v.States[v.Self].Status
-	mark, isPurgeUndone := FindUndonePurge(self.GetGossip(), &self.MinEpochs)
+	bound, isPurgeUndone := FindUndonePurge(self.GetGossip(), &self.MinEpochs)
 	isPurgeUndone = isPurgeUndone && self.DiskEpoch == record.Epoch{}
 	version := local.Version
-	if written := local.GetWriteVersion(); isPurgeUndone && written.Time < mark && mark <= version.Time {
+	if written := local.GetWriteVersion(); isPurgeUndone && written.Time < bound && bound <= version.Time {
 		version = written // A reproposal since the fork supersedes no write that the fork has hidden.
 	}
 	var isHeld, hasNewer, hasIntactNewer, hasOlder bool
@@ -80,7 +80,7 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 		entry := entries[member]
 		switch {
 		case entry.Version == local.Version || entry.Suspect == local.Version:
-			return VerdictKeep
+			return RecordKeep
 		case !version.IsZero() && (entry.Version == version || entry.Suspect == version):
 			isHeld = true // Another holder may have the overwrite, which the reproposal would replace.
 		case version.Less(entry.Version):
@@ -99,30 +99,30 @@ func (v *View) JudgeRecord(local *replica.Entry, entries *Entries) Verdict {
 	}
 	// A purge that a fork has undone says nothing about the writes after that fork.
 	if isPurgeUndone {
-		clockFloor = min(clockFloor, mark-1)
+		clockFloor = min(clockFloor, bound-1)
 	}
-	isAbandoned := isAbandoned(v.Self, self, &self.Forks)
+	isDiscarded := isDiscarded(v.Self, self, &self.Forks)
 	// An earlier release leaves no fork, so a majority of its disks may instead have discarded the history of the references.
 	mayBeCurrent := isMajorityLost && IsCounterIncarnation(self.Checkpoint.Incarnation) && version.Time/1000 > referenceIncarnation
 	switch {
 	case version != local.Version && !isMajorityLost && !v.CanDropRecords():
-		return VerdictWait // An unreachable member may have the only overwrite.
+		return RecordWait // An unreachable member may have the only overwrite.
 	case isHeld && !hasNewer:
-		return VerdictKeep
-	case references == 0, isAbandoned && !v.CanDropRecords():
-		return VerdictWait
-	case isAbandoned && !mayBeCurrent:
-		return VerdictDrop
+		return RecordKeep
+	case references == 0, isDiscarded && !v.CanDropRecords():
+		return RecordWait
+	case isDiscarded && !mayBeCurrent:
+		return RecordDrop
 	case !hasNewer && version.Time > clockFloor:
-		return VerdictKeep // It is newer than every purged tombstone.
+		return RecordKeep // It is newer than every purged tombstone.
 	case isMajorityLost && !hasNewer && (hasOlder || local.Tombstone):
-		return VerdictKeep // A purge would have removed the older record, and a tombstone revives nothing.
+		return RecordKeep // A purge would have removed the older record, and a tombstone revives nothing.
 	case !isMajorityLost && hasNewer && !hasIntactNewer && v.IsMajority(uncountable):
-		return VerdictKeep // The overwrite may have failed. Its suspect mark, which is never cleared, hides the record.
+		return RecordKeep // The overwrite may have failed. Its suspect mark, which is never cleared, hides the record.
 	case isMajorityLost && hasIntactNewer, v.CanDropRecords():
-		return VerdictDrop
+		return RecordDrop
 	}
-	return VerdictWait
+	return RecordWait
 }
 
 // FindOverwrite returns a peer that can supply a live record above version, as far as entries show.

@@ -32,30 +32,30 @@ func newEntries(letters string) *Entries {
 	return &entries
 }
 
-func TestJudgeRecord(t *testing.T) {
+func TestClassifyRecord(t *testing.T) {
 	for name, test := range map[string]struct {
 		disks, entries                        string
 		isAbovePurges, isTombstone, isVouched bool
-		expected                              Verdict
+		expected                              RecordAction
 	}{
-		"held by one voter":            {disks: "SV-", entries: "==.", expected: VerdictKeep},
-		"suspect on one voter":         {disks: "SVV", entries: "=.?", expected: VerdictKeep},
-		"lacked by a cover":            {disks: "SVV", entries: "=..", expected: VerdictDrop},
-		"overwritten":                  {disks: "SVV", entries: "=>.", isAbovePurges: true, expected: VerdictDrop},
-		"held only by a stale peer":    {disks: "SSVVV", entries: "==...", expected: VerdictDrop},
-		"lacked by less than a cover":  {disks: "SV-", entries: "=..", isVouched: true, expected: VerdictWait},
-		"intact peers do not vote yet": {disks: "SII", entries: "=..", isAbovePurges: true, expected: VerdictWait},
-		"newer than all purges":        {disks: "SVV", entries: "=..", isAbovePurges: true, expected: VerdictKeep},
+		"held by one voter":            {disks: "SV-", entries: "==.", expected: RecordKeep},
+		"suspect on one voter":         {disks: "SVV", entries: "=.?", expected: RecordKeep},
+		"lacked by a cover":            {disks: "SVV", entries: "=..", expected: RecordDrop},
+		"overwritten":                  {disks: "SVV", entries: "=>.", isAbovePurges: true, expected: RecordDrop},
+		"held only by a stale peer":    {disks: "SSVVV", entries: "==...", expected: RecordDrop},
+		"lacked by less than a cover":  {disks: "SV-", entries: "=..", isVouched: true, expected: RecordWait},
+		"intact peers do not vote yet": {disks: "SII", entries: "=..", isAbovePurges: true, expected: RecordWait},
+		"newer than all purges":        {disks: "SVV", entries: "=..", isAbovePurges: true, expected: RecordKeep},
 
-		"lost majority: newer than all purges":  {disks: "SSV", entries: "==.", isAbovePurges: true, expected: VerdictKeep},
-		"lost majority: in doubt":               {disks: "SSV", entries: "==.", expected: VerdictWait},
-		"lost majority: in doubt and vouched":   {disks: "SSV", entries: "==.", isVouched: true, expected: VerdictDrop},
-		"lost majority: overwritten":            {disks: "SSI", entries: "==>", expected: VerdictDrop},
-		"lost majority: overwrite is damaged":   {disks: "SSV", entries: "==D", expected: VerdictWait},
-		"lost majority: older record was kept":  {disks: "SSV", entries: "==<", isVouched: true, expected: VerdictKeep},
-		"lost majority: older tombstone":        {disks: "SSI", entries: "==t", expected: VerdictWait},
-		"lost majority: tombstone":              {disks: "SSV", entries: "==.", isTombstone: true, expected: VerdictKeep},
-		"lost majority: held by a cleared disk": {disks: "SRV", entries: "==.", expected: VerdictKeep},
+		"lost majority: newer than all purges":  {disks: "SSV", entries: "==.", isAbovePurges: true, expected: RecordKeep},
+		"lost majority: in doubt":               {disks: "SSV", entries: "==.", expected: RecordWait},
+		"lost majority: in doubt and vouched":   {disks: "SSV", entries: "==.", isVouched: true, expected: RecordDrop},
+		"lost majority: overwritten":            {disks: "SSI", entries: "==>", expected: RecordDrop},
+		"lost majority: overwrite is damaged":   {disks: "SSV", entries: "==D", expected: RecordWait},
+		"lost majority: older record was kept":  {disks: "SSV", entries: "==<", isVouched: true, expected: RecordKeep},
+		"lost majority: older tombstone":        {disks: "SSI", entries: "==t", expected: RecordWait},
+		"lost majority: tombstone":              {disks: "SSV", entries: "==.", isTombstone: true, expected: RecordKeep},
+		"lost majority: held by a cleared disk": {disks: "SRV", entries: "==.", expected: RecordKeep},
 	} {
 		v, local := newView(test.disks), newEntry(localTime)
 		local.Tombstone = test.isTombstone
@@ -67,7 +67,7 @@ func TestJudgeRecord(t *testing.T) {
 		if test.isVouched {
 			v.vouch()
 		}
-		require.Equal(t, test.expected, v.JudgeRecord(local, newEntries(test.entries)), name)
+		require.Equal(t, test.expected, v.ClassifyRecord(local, newEntries(test.entries)), name)
 	}
 }
 

@@ -42,11 +42,11 @@ type State struct {
 // IsStale reports whether the disk may hold records whose tombstones are purged, or
 // that a fork of member self has discarded.
 func (s *State) IsStale(self int, minimum record.Epoch) bool {
-	return s.IndexRebuilt || s.DiskEpoch.Less(minimum) || s.isAbandoned(self)
+	return s.IndexRebuilt || s.DiskEpoch.Less(minimum) || s.isDiscarded(self)
 }
 
-func (s *State) isAbandoned(self int) bool {
-	return !s.Cleared && s.Gossip.Forks.IsAbandoned(self, s.Checkpoint)
+func (s *State) isDiscarded(self int) bool {
+	return !s.Cleared && s.Gossip.Forks.IsDiscarded(self, s.Checkpoint)
 }
 
 // IsRolledBack reports whether the disk is known to lack commits of member self.
@@ -65,7 +65,7 @@ func (s *State) FindVotingBlocker(self int, minimum record.Epoch, observed uint6
 	switch {
 	case s.IndexRebuilt:
 		return "the index was rebuilt"
-	case s.isAbandoned(self):
+	case s.isDiscarded(self):
 		return "the disk is from a history that the cluster has discarded"
 	case s.IsStale(self, minimum):
 		return fmt.Sprintf("disk epoch %s is below the minimum %s", s.DiskEpoch, minimum)

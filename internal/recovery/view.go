@@ -33,7 +33,7 @@ func ClassifyDisk(member int, status, known *replica.StatusReply) DiskState {
 	// A voter with an old disk was restored with its memory, and has yet to notice.
 	case status.Stale, status.DiskEpoch.Less(known.MinEpochs[member]), status.Voting && isOld:
 		return DiskStale
-	case isAbandoned(member, status, &known.Forks), RevealsUndonePurge(status.GetGossip(), &status.MinEpochs, &known.MinEpochs):
+	case isDiscarded(member, status, &known.Forks), RevealsUndonePurge(status.GetGossip(), &status.MinEpochs, &known.MinEpochs):
 		return DiskStale
 	case status.Voting:
 		return DiskVoting

@@ -17,8 +17,8 @@ const promiseLockCount = 256
 // queries. Keys share slots by hash, which can only cause a retry. The last key that
 // prepared in a slot has a promise of its own, so a contended key starves no other.
 //
-// The table is volatile. Its owner answers only proposals below a durable mark,
-// and calls RaiseAll with that mark before it votes again.
+// The table is volatile. Its owner answers only proposals below a durable proposal bound,
+// and calls RaiseAll with that proposal bound before it votes again.
 type Promises struct {
 	slots []promiseSlot
 	locks [promiseLockCount]sync.Mutex
@@ -56,8 +56,8 @@ func NewPromises(slotCount int) *Promises {
 	return &Promises{slots: recycle.MakeTable[promiseSlot](slotCount)}
 }
 
-// RaiseAll treats every version with a Time below mark as proposed and promised.
-func (p *Promises) RaiseAll(mark uint64) { raise(&p.minimum, mark) }
+// RaiseAll treats every version with a Time below bound as proposed and promised.
+func (p *Promises) RaiseAll(bound uint64) { raise(&p.minimum, bound) }
 
 func (p *Promises) lockSlot(keyHash uint64) (*promiseSlot, *sync.Mutex) {
 	index := keyHash % uint64(len(p.slots))

@@ -25,7 +25,7 @@ func TestPromisesBoundProposalsAndVotes(t *testing.T) {
 			}
 		}
 	}
-	raiseMarks := func(promises *register.Promises) {
+	raiseBounds := func(promises *register.Promises) {
 		promises.RaiseAll(20)
 		promises.RaiseAll(10)
 	}
@@ -38,7 +38,7 @@ func TestPromisesBoundProposalsAndVotes(t *testing.T) {
 		"prepare":             {propose(key, replica.ModePrepare, 20), false},
 		"lower prepare":       {propose(key, replica.ModePrepare, 20, 10), false},
 		"prepare in the slot": {propose("o/other", replica.ModePrepare, 20), true},
-		"mark":                {raiseMarks, false},
+		"mark":                {raiseBounds, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			promises := register.NewPromises(1)

@@ -136,7 +136,7 @@ func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(com
 				unsampledCount = chunksPerSample - 1
 				err = emit(chunk)
 			} else if err == nil {
-				err = p.addWaste(ctx, int(chunk.donor.Count), chunk.span.Start)
+				err = p.addRedundantKeys(ctx, int(chunk.donor.Count), chunk.span.Start)
 			}
 		}
 		if err != nil {

@@ -53,7 +53,7 @@ func TestRebuiltIndexWithoutVotingPeerWaitsForOperator(t *testing.T) {
 		h.write(h.getMembers(), items...)
 		for _, node := range h.Nodes {
 			// The commit of these records is damaged, and a later one shows the gap.
-			require.NoError(t, node.GetStore().MergeMark(node.GetStatus().Mark+1))
+			require.NoError(t, node.GetStore().MergeProposalBound(node.GetStatus().ProposalBound+1))
 			node.Kill()
 			require.Positive(t, node.CorruptContent([]byte(items[0].Key)))
 			request, err := node.GetFS().Create(path.Join(testcluster.DataDirectory, "REBUILD"), vfs.WriteCategoryUnspecified)

@@ -16,12 +16,12 @@ import (
 const (
 	// pendingLimit is the most keys that a pass lists before it fetches them.
 	pendingLimit = 32 << 10
-	// wasteLimit is the most keys that a voting member lists in one pass without
-	// finding anything to pull. Each request counts as requestWaste keys.
-	wasteLimit   = 24_000
-	requestWaste = 128
+	// redundantKeyLimit is the most keys that a voting member lists in one pass without
+	// finding anything to pull. Each request counts as redundantKeysPerRequest keys.
+	redundantKeyLimit       = 24_000
+	redundantKeysPerRequest = 128
 	// A donor that lacks behindThreshold of this member's records is behind. Its
-	// other peers then see the same differences, so they share one wasteLimit.
+	// other peers then see the same differences, so they share one redundantKeyLimit.
 	behindThreshold = 4000
 	// searchTimeout is how long a voting member searches one donor without pulling
 	// from it. A slow donor would otherwise delay the passes over all others.
@@ -45,13 +45,13 @@ type unpulledKeysError struct{ error }
 type pass struct {
 	*session
 	certifying bool
-	// deferrable passes wait for writes in flight, and end at wasteLimit or searchTimeout.
+	// deferrable passes wait for writes in flight, and end at redundantKeyLimit or searchTimeout.
 	deferrable bool
 
 	// pending has listed keys that are to be fetched, the first since pendingSince.
-	pending      []record.KeyVersion
-	pendingSince time.Time
-	waste        int
+	pending           []record.KeyVersion
+	pendingSince      time.Time
+	redundantKeyCount int
 	// searchingSince is the start of the run, or the end of its last pull.
 	searchingSince time.Time
 	// resumeBelow is the end of what a deferred pass left unvisited.
@@ -169,10 +169,10 @@ func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
 			return err
 		}
 		if len(missing) == 0 {
-			p.waste += pageSize
+			p.redundantKeyCount += pageSize
 			return nil
 		}
-		p.waste -= requestWaste
+		p.redundantKeyCount -= redundantKeysPerRequest
 		if len(p.pending) == 0 {
 			p.pendingSince = time.Now()
 		}
@@ -182,30 +182,30 @@ func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
 		changedCount, err := p.flush(ctx)
 		if changedCount == 0 {
 			// These were confirmed tombstones that the donor has yet to purge.
-			p.waste += pendingLimit
+			p.redundantKeyCount += pendingLimit
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return p.addWaste(ctx, requestWaste, span.Start)
+	return p.addRedundantKeys(ctx, redundantKeysPerRequest, span.Start)
 }
 
-// addWaste charges fruitless work, after which everything from visited on has
-// been visited. It returns errDeferred at wasteLimit or searchTimeout.
-func (p *pass) addWaste(ctx context.Context, waste int, visited record.Version) error {
-	limit := wasteLimit
+// addRedundantKeys charges fruitless work, after which everything from visited on has
+// been visited. It returns errDeferred at redundantKeyLimit or searchTimeout.
+func (p *pass) addRedundantKeys(ctx context.Context, keyCount int, visited record.Version) error {
+	limit := redundantKeyLimit
 	if p.surplus >= behindThreshold {
 		limit /= len(p.repairer.peers)
 	}
-	p.waste = max(0, p.waste+waste)
-	if !p.deferrable || p.waste <= limit && time.Since(p.searchingSince) <= searchTimeout {
+	p.redundantKeyCount = max(0, p.redundantKeyCount+keyCount)
+	if !p.deferrable || p.redundantKeyCount <= limit && time.Since(p.searchingSince) <= searchTimeout {
 		return nil
 	}
 	// The differences may be local records that the pending ones overwrite.
 	changedCount, err := p.flush(ctx)
-	p.waste = 0
+	p.redundantKeyCount = 0
 	if err != nil || changedCount >= leafSize {
 		return err
 	}

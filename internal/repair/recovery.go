@@ -30,7 +30,7 @@ func (r *Repairer) runRecovery(ctx context.Context, isVoluntary bool) {
 	if local, err := r.getLocalStatus(ctx); err == nil {
 		run.InitialForks = local.Forks
 	}
-	for lastFailure := ""; ctx.Err() == nil && !run.isAbandoned(); {
+	for lastFailure := ""; ctx.Err() == nil && !run.isRestarted(); {
 		voted, err := run.advance(ctx)
 		if voted {
 			r.tracker.update(func(state *trackedState) { state.counters.Recoveries++ })
@@ -65,7 +65,7 @@ func (r *Repairer) restartRecovery() (generation uint64) {
 	return generation
 }
 
-func (c *recoveryRun) isAbandoned() bool { return c.tracker.getState().generation != c.generation }
+func (c *recoveryRun) isRestarted() bool { return c.tracker.getState().generation != c.generation }
 
 func (c *recoveryRun) getMicroseconds() uint64 { return uint64(max(0, c.options.Now().UnixMicro())) }
 
@@ -150,7 +150,7 @@ func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recove
 	donor.isCurrent = func() bool {
 		view := c.getTrackedView()
 		view.States[view.Self].Disk = recovery.DiskIntact // Only its being reachable matters.
-		return !c.isAbandoned() && c.HasValidIncarnation(view) && !c.NeedsIncarnation(view)
+		return !c.isRestarted() && c.HasValidIncarnation(view) && !c.NeedsIncarnation(view)
 	}
 	switch {
 	case !donor.isCurrent():
@@ -191,7 +191,7 @@ func (c *recoveryRun) syncWithPeer(ctx context.Context, member int, selected rec
 		}
 	}
 	status := donor.status
-	c.Syncs[member] = recovery.CompletedSync{Disk: donor.disk, Incarnation: status.Incarnation, Mark: status.Mark}
+	c.Syncs[member] = recovery.CompletedSync{Disk: donor.disk, Incarnation: status.Incarnation, ProposalBound: status.ProposalBound}
 	return nil
 }
 
@@ -245,7 +245,7 @@ func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View)
 	if _, err := c.mergeGossip(ctx, gossip); err != nil {
 		return err
 	}
-	if err := c.local.MergeMark(completion.Mark); err != nil {
+	if err := c.local.MergeProposalBound(completion.ProposalBound); err != nil {
 		return err
 	}
 	if err := c.local.CommitRecovery(c.Incarnation); err != nil {

@@ -73,7 +73,7 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 	return forEachDamagePage(ctx, c.local.ListDamage, func(marked []record.KeyVersion) error { return c.dropRecords(ctx, marked) })
 }
 
-// dropPass applies recovery.View.JudgeRecord to each local record that the donor lacks.
+// dropPass applies recovery.View.ClassifyRecord to each local record that the donor lacks.
 type dropPass struct {
 	*session
 	// candidates are local records that the donor may lack.
@@ -200,14 +200,14 @@ func (r *Repairer) judgeRecords(
 		} else if local.Version != candidate.Version {
 			continue
 		}
-		switch peers.JudgeRecord(&local.Entry, &peers.entries[index]) {
-		case recovery.VerdictDrop:
+		switch peers.ClassifyRecord(&local.Entry, &peers.entries[index]) {
+		case recovery.RecordDrop:
 			if member, found := peers.findOverwrite(candidate.Version, index, slow); found && mayPull && !isMark {
 				overwritten[member] = append(overwritten[member], candidate)
 			} else {
 				unheld = append(unheld, candidate)
 			}
-		case recovery.VerdictWait:
+		case recovery.RecordWait:
 			return overwritten, undecidedError{peers.Advise()}
 		}
 	}

@@ -14,11 +14,11 @@ const (
 	ForkVersion = 4
 	// maxForkCount is the number of forks that the gossip keeps for each member.
 	maxForkCount = 8
-	// UpgradeMark is the Fork.Mark of a current disk's first recovery under this release. Its peers knew no later state of the member.
-	UpgradeMark = math.MaxUint64
-	// DiscardedDiskMark is the Fork.Mark with which a member records that its own disk may be from a discarded history.
+	// UpgradeBound is the Fork.ProposalBound of a current disk's first recovery under this release. Its peers knew no later state of the member.
+	UpgradeBound = math.MaxUint64
+	// DiscardedDiskBound is the Fork.ProposalBound with which a member records that its own disk may be from a discarded history.
 	// Such a fork is no recovery, and also skips states that are part of the cluster's history.
-	DiscardedDiskMark = UpgradeMark - 1
+	DiscardedDiskBound = UpgradeBound - 1
 )
 
 // Fork is a recovery that may have discarded a later state of the member's disk. No state between
@@ -28,9 +28,9 @@ type Fork struct {
 	Checkpoint, DiskEpoch record.Epoch
 	// Incarnation is the one under which it then voted. It is 0 in an unused element of Forks.
 	Incarnation uint64
-	// Mark is above the Time of each write from before the fork, and not above that of a later one.
-	// See also UpgradeMark and DiscardedDiskMark.
-	Mark uint64
+	// ProposalBound is above the Time of each write from before the fork, and not above that of a later one.
+	// See also UpgradeBound and DiscardedDiskBound.
+	ProposalBound uint64
 	// Absent has the members that an operator's assertion left out of the recovery.
 	Absent cluster.Set
 	// Recovered has the members of Absent that have recovered since. Only this field changes.
@@ -52,7 +52,7 @@ func (f *Fork) Code(c *wire.Codec) {
 	f.Checkpoint.Code(c)
 	f.DiskEpoch.Code(c)
 	wire.Int(c, &f.Incarnation)
-	wire.Int(c, &f.Mark)
+	wire.Int(c, &f.ProposalBound)
 	codeMembers(c, &f.Absent)
 	codeMembers(c, &f.Recovered)
 }
@@ -110,9 +110,9 @@ func (f *Forks) Merge(other *Forks) {
 	}
 }
 
-// IsAbandoned reports whether a fork of member has discarded its disk with checkpoint,
+// IsDiscarded reports whether a fork of member has discarded its disk with checkpoint,
 // or an evicted one may have.
-func (f *Forks) IsAbandoned(member int, checkpoint record.Epoch) bool {
+func (f *Forks) IsDiscarded(member int, checkpoint record.Epoch) bool {
 	if checkpoint != (record.Epoch{}) && checkpoint != f[member][0].Checkpoint && checkpoint.Less(f[member][maxForkCount-1].Checkpoint) {
 		return true
 	}

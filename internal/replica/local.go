@@ -100,9 +100,9 @@ type LocalRecovery interface {
 	BeginIncarnation(incarnation uint64) error
 	// MergeFences raises the minimum epochs and the clock floor.
 	MergeFences(minEpochs *record.Epochs, clockFloor uint64) error
-	// MergeMark durably raises the mark to a donor's StatusReply.Mark, and treats all
+	// MergeProposalBound durably raises the proposal bound to a donor's StatusReply.ProposalBound, and treats all
 	// versions below that as promised.
-	MergeMark(mark uint64) error
+	MergeProposalBound(bound uint64) error
 	// ClearStale ends a drop pass: it raises the disk epoch to epoch and clears
 	// Status.IndexRebuilt.
 	ClearStale(epoch record.Epoch) error

@@ -31,8 +31,8 @@ type StatusReply struct {
 	Forks          Forks
 	VoterLossTimes LossTimes
 	Progress       record.Epochs
-	// Mark is above the Time of every proposal that the member has answered.
-	Mark uint64
+	// ProposalBound is above the Time of every proposal that the member has answered.
+	ProposalBound uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
 	IndexRebuilt bool
 	// RolledBack means that the disk is known to have been emptied, restored or
@@ -100,7 +100,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 		r.VoterLossTimes.Code(c)
 		r.Progress.Code(c)
 	}
-	wire.Int(c, &r.Mark)
+	wire.Int(c, &r.ProposalBound)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)
 	c.String(&r.Reason)
 	r.Digest.Code(c)

@@ -97,7 +97,7 @@ func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 	return x.reservation.Reserve(x.ctx, class, x.bufferBytes)
 }
 
-// reduceReservation runs when the response is ready. YieldBuffer does the same for a larger body.
+// reduceReservation runs when the response is ready. ReleaseBuffer does the same for a larger body.
 func (x *exchange) reduceReservation() {
 	x.reservation.FinishWork()
 	switch {
@@ -108,11 +108,11 @@ func (x *exchange) reduceReservation() {
 	}
 }
 
-// YieldBuffer implements transport.Handler. Without room for its buffer, an object is read again in small chunks, and
+// ReleaseBuffer implements transport.Handler. Without room for its buffer, an object is read again in small chunks, and
 // a generated document is spooled.
-func (x *exchange) YieldBuffer(unsent []byte) (isFreed bool) {
+func (x *exchange) ReleaseBuffer(unsent []byte) (isFreed bool) {
 	if x.stream != nil {
-		x.hasYielded, x.bufferBytes = true, max(x.bufferBytes, int64(len(x.body)), x.stream.GetLoadedBytes())
+		x.hasReleased, x.bufferBytes = true, max(x.bufferBytes, int64(len(x.body)), x.stream.GetLoadedBytes())
 		x.hasSmallChunks = !x.reservation.YieldDownload(x.bufferBytes)
 		if x.hasSmallChunks && x.stream.LimitChunks(transport.SmallChunkBytes, len(unsent)) {
 			x.body = nil
@@ -138,7 +138,7 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 	if x.stream != nil {
 		x.body, err = x.stream.Next()
 		// A chunk that has left the page cache is loaded with the whole remainder, which exceeds the reservation.
-		if x.hasYielded && x.stream.GetLoadedBytes() > x.bufferBytes && x.YieldBuffer(x.body) {
+		if x.hasReleased && x.stream.GetLoadedBytes() > x.bufferBytes && x.ReleaseBuffer(x.body) {
 			x.body, err = x.stream.Next()
 		}
 		chunk = x.body

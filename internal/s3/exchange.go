@@ -49,9 +49,9 @@ type exchange struct {
 	contentLength int64
 	body          []byte
 	stream        *quorum.Body
-	// bufferBytes is the expected memory of stream, unless hasSmallChunks. hasYielded follows YieldBuffer.
-	bufferBytes                int64
-	hasSmallChunks, hasYielded bool
+	// bufferBytes is the expected memory of stream, unless hasSmallChunks. hasReleased follows ReleaseBuffer.
+	bufferBytes                 int64
+	hasSmallChunks, hasReleased bool
 	// spooledBody, unless nil, has the remainder of a document, and body is its buffer.
 	spooledBody     io.Reader
 	closeConnection bool

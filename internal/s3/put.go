@@ -23,7 +23,7 @@ func (x *exchange) putObject() error {
 		return err
 	}
 	// The transport receives a small body even after a refusal, to keep the connection.
-	x.caller.SendsContentUnasked = body.size <= transport.SmallChunkBytes && !x.Headers.Has("expect")
+	x.caller.SendsBodyImmediately = body.size <= transport.SmallChunkBytes && !x.Headers.Has("expect")
 	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, x.getWriteCondition())
 	if err != nil {
 		return err

@@ -271,7 +271,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 	contents, m, self := s.index.GetOverview(), s.votingState.Load(), s.options.Member
 	blobUsage := s.blobs.GetUsage()
 	reply := &replica.StatusReply{
-		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, Mark: m.Mark,
+		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, ProposalBound: m.ProposalBound,
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
 		VoterLossTimes: m.Gossip.VoterLossTimes, Progress: m.Gossip.Progress, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),

@@ -15,9 +15,9 @@ import (
 const (
 	// maxPromiseSlots makes the promise table 8 MiB.
 	maxPromiseSlots = 1 << 17
-	// The mark is kept between markLead and twice that many microseconds ahead of
+	// The proposal bound is kept between proposalBoundLead and twice that many microseconds ahead of
 	// the clock, so that no proposal waits for its sync.
-	markLead = 5_000_000
+	proposalBoundLead = 5_000_000
 )
 
 // commitGroupState identifies the group that the committer is deciding or syncing.
@@ -27,77 +27,79 @@ type commitGroupState struct {
 	finished chan struct{}
 }
 
-// restorePromises replaces the promises of earlier processes with the mark.
+// restorePromises replaces the promises of earlier processes with the proposal bound.
 func (s *Store) restorePromises() error {
 	m := s.votingState.Load()
-	mark := m.Mark
-	if mark == 0 {
-		// Format 1 has no mark, and any stored version may be that of a failed write.
+	bound := m.ProposalBound
+	if bound == 0 {
+		// Format 1 has no proposal bound, and any stored version may be that of a failed write.
 		highest, err := s.index.FindHighestVersion()
 		if err != nil {
 			return err
 		}
-		mark = max(highest.Time, m.ClockFloor)
-		if mark > 0 {
-			mark++
+		bound = max(highest.Time, m.ClockFloor)
+		if bound > 0 {
+			bound++
 		}
 	}
 	s.promises = register.NewPromises(min(s.options.SlotCount, maxPromiseSlots))
-	s.raisePromises(mark)
+	s.raisePromises(bound)
 	return nil
 }
 
-// raisePromises treats every version below mark as promised.
-func (s *Store) raisePromises(mark uint64) {
-	s.clock.Observe(mark)
-	s.promises.RaiseAll(mark)
+// raisePromises treats every version below bound as promised.
+func (s *Store) raisePromises(bound uint64) {
+	s.clock.Observe(bound)
+	s.promises.RaiseAll(bound)
 }
 
 // ObserveClock implements replica.LocalProposer.
 func (s *Store) ObserveClock(time uint64) {
 	s.clock.Observe(time)
-	if s.needsHigherMark(s.votingState.Load().Mark) {
-		lifecycle.Notify(s.markDue)
+	if s.needsHigherProposalBound(s.votingState.Load().ProposalBound) {
+		lifecycle.Notify(s.proposalBoundDue)
 	}
 }
 
 // ReserveTimes implements replica.LocalProposer.
 func (s *Store) ReserveTimes(count int) uint64 { return s.clock.Reserve(count) }
 
-func (s *Store) needsHigherMark(mark uint64) bool { return mark <= s.clock.Get()+markLead }
+func (s *Store) needsHigherProposalBound(bound uint64) bool {
+	return bound <= s.clock.Get()+proposalBoundLead
+}
 
-// runMarkUpdates keeps the mark ahead of the clock until the store stops. After a
-// failure, the next observation of the clock starts another attempt. Without free space the mark
+// runProposalBoundUpdates keeps the proposal bound ahead of the clock until the store stops. After a
+// failure, the next observation of the clock starts another attempt. Without free space the proposal bound
 // advances only for a proposal, so that an idle member uses no spare file.
-func (s *Store) runMarkUpdates() {
-	for lifecycle.WaitFor(s.running, s.lifecycle, s.markDue) == nil {
-		if s.needsHigherMark(s.votingState.Load().Mark) && !s.directory.MeasureSpace().NeedsSpare && s.advanceMark(s.running) != nil {
+func (s *Store) runProposalBoundUpdates() {
+	for lifecycle.WaitFor(s.running, s.lifecycle, s.proposalBoundDue) == nil {
+		if s.needsHigherProposalBound(s.votingState.Load().ProposalBound) && !s.directory.MeasureSpace().NeedsSpare && s.advanceProposalBound(s.running) != nil {
 			_ = s.lifecycle.Sleep(s.running, time.Second)
 		}
 	}
 }
 
-func (s *Store) advanceMark(ctx context.Context) error {
+func (s *Store) advanceProposalBound(ctx context.Context) error {
 	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
-		if s.needsHigherMark(t.state.Mark) {
-			t.state.Mark = s.clock.Get() + 2*markLead
+		if s.needsHigherProposalBound(t.state.ProposalBound) {
+			t.state.ProposalBound = s.clock.Get() + 2*proposalBoundLead
 		}
 		return nil
 	}})
 }
 
-// MergeMark implements replica.LocalRecovery.
-func (s *Store) MergeMark(mark uint64) error {
-	if mark > s.votingState.Load().Mark {
+// MergeProposalBound implements replica.LocalRecovery.
+func (s *Store) MergeProposalBound(bound uint64) error {
+	if bound > s.votingState.Load().ProposalBound {
 		err := s.update(func(t *transaction) error {
-			t.state.Mark = max(t.state.Mark, mark)
+			t.state.ProposalBound = max(t.state.ProposalBound, bound)
 			return nil
 		})
 		if err != nil {
 			return err
 		}
 	}
-	s.raisePromises(mark)
+	s.raisePromises(bound)
 	return nil
 }
 
@@ -108,11 +110,11 @@ func (s *Store) recordProposal(ctx context.Context, key string, proposal replica
 		return replica.ProposalAccepted, nil
 	}
 	s.ObserveClock(proposal.Version.Time)
-	if proposal.Version.Time >= s.votingState.Load().Mark {
+	if proposal.Version.Time >= s.votingState.Load().ProposalBound {
 		if !mayWait {
 			return replica.ProposalDeferred, nil
 		}
-		if err := s.advanceMark(ctx); err != nil {
+		if err := s.advanceProposalBound(ctx); err != nil {
 			return replica.ProposalDeferred, err
 		}
 	}

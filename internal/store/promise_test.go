@@ -34,7 +34,7 @@ func (h *harness) requestVote(item replica.Item) replica.ApplyOutcome {
 	return reply.Results[0].Outcome
 }
 
-func TestProposalIsAnsweredOnlyBelowTheDurableMark(t *testing.T) {
+func TestProposalIsAnsweredOnlyBelowTheDurableBound(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		const proposedTime = 1 << 40
 		synced := make(chan struct{})

@@ -97,9 +97,9 @@ type Store struct {
 
 	clock    register.Clock
 	promises *register.Promises
-	// markDue wakes runMarkUpdates. activeGroup is nil between commit groups.
-	markDue     chan struct{}
-	activeGroup atomic.Pointer[commitGroupState]
+	// proposalBoundDue wakes runProposalBoundUpdates. activeGroup is nil between commit groups.
+	proposalBoundDue chan struct{}
+	activeGroup      atomic.Pointer[commitGroupState]
 
 	abandoned abandonedBodies
 	queue     commitQueue
@@ -156,7 +156,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.lifecycle = lifecycle.New(s.options.Logger, s.options.Witness)
 	s.running = s.lifecycle.Context()
 	s.votingState.Store(&votingState{})
-	s.queue.ready, s.markDue = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.queue.ready, s.proposalBoundDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.committer.recentChanges = recycle.MakeTable[[4]recentChange](int(s.options.MemTableBytes / 1024))
 	s.committer.pending, s.blobCheckDue = map[string]int{}, make(chan struct{}, 1)
 	s.offline, s.mountsMutex = isOffline, make(chan struct{}, 1)
@@ -227,7 +227,7 @@ func (s *Store) start() error {
 	s.restoreSpareSpace()
 	s.lifecycle.SetServing(true)
 	s.measureIndex()
-	s.goroutines.Go(s.runMarkUpdates)
+	s.goroutines.Go(s.runProposalBoundUpdates)
 	s.goroutines.Go(s.directory.RunSpareUpdates)
 	s.goroutines.Go(s.runCompactions)
 	s.goroutines.Go(s.runDecisionCompactions)

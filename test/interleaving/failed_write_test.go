@@ -105,7 +105,7 @@ func TestAbandonedWriteIsNotSentAgain(t *testing.T) {
 		var isDisconnected atomic.Bool
 		write, err := s.Nodes[nodeA].GetCoordinator().BeginWrite(s.t.Context(), []string{key}, nil)
 		require.NoError(s.t, err)
-		write.IsAbandoned = isDisconnected.Load
+		write.IsDisconnected = isDisconnected.Load
 		require.NoError(s.t, <-s.startConditional(nodeC, "conditional", "initial"))
 		s.Observe(testcluster.Requests("Query").From(nodeA).And(func(m *testcluster.Message) bool {
 			proposals := m.Request.(*replica.QueryRequest).Proposals

@@ -111,12 +111,12 @@ func TestPromiseFromBeforeWipeIsNotCounted(t *testing.T) {
 		s.write(nodeA, key, "initial")
 		s.heartbeats = s.Drop(testcluster.Requests("Query").And(isHeartbeat))
 		// A node answers a prepare at once only if its mark is above the version.
-		advanceMark := func(member int) {
+		advanceProposalBound := func(member int) {
 			s.Nodes[member].GetStore().ObserveClock(uint64(time.Now().Add(time.Hour).UnixMicro()))
 			time.Sleep(startDelay)
 		}
-		advanceMark(nodeB)
-		advanceMark(nodeE)
+		advanceProposalBound(nodeB)
+		advanceProposalBound(nodeE)
 		prepares := testcluster.Requests("Query", "Propose").From(nodeE)
 		dropped, delayed := s.Drop(prepares.To(nodeA, nodeC)), s.Hold(prepares.To(nodeD))
 		second := s.startConditional(nodeE, "second", "initial")
@@ -127,7 +127,7 @@ func TestPromiseFromBeforeWipeIsNotCounted(t *testing.T) {
 		first := s.startConditional(nodeA, "first", "initial")
 		require.Len(s.t, first, 1, "the first write has not ended")
 		require.Empty(s.t, second, "the second write ended before its third promise")
-		advanceMark(nodeD)
+		advanceProposalBound(nodeD)
 		release(delayed)
 		for _, rule := range []*testcluster.Rule{applies, unreachable, dropped} {
 			rule.Release()

@@ -209,8 +209,8 @@ func TestNodeKilledDuringCommitVotesAtOnce(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.Nodes[nodeC].Kill()
 		// The next commit must be that of the write, and not that of a new mark.
-		mark := s.Nodes[nodeA].GetStatus().Mark
-		s.WaitUntil("the mark has advanced", func() bool { return s.Nodes[nodeA].GetStatus().Mark > mark })
+		mark := s.Nodes[nodeA].GetStatus().ProposalBound
+		s.WaitUntil("the mark has advanced", func() bool { return s.Nodes[nodeA].GetStatus().ProposalBound > mark })
 		killed := make(chan struct{})
 		s.Nodes[nodeA].SetDiskHook(func(operation errorfs.Op) error {
 			if testcluster.IsLogSync(operation) {

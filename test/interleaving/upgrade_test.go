@@ -97,12 +97,12 @@ func TestRestoreFromBeforeUpgradeKeepsOtherBackupValid(t *testing.T) {
 }
 
 // The mark of the discarded disk is a day ahead of the clocks at the upgrade.
-func TestMarkAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
+func TestProposalBoundAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.formClusterWithCounters()
 		first := s.copyDisks([]int{nodeA})
-		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeMark(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
+		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeProposalBound(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
 		s.write(nodeA, key, "discarded")
 		time.Sleep(checkpointTime)
 		second := s.copyDisks([]int{nodeA})
@@ -122,7 +122,7 @@ func TestRestoreSoonAfterUpgradeRevivesNoHistory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		s.formClusterWithCounters()
-		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeMark(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
+		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeProposalBound(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
 		s.write(nodeA, key, "restored")
 		time.Sleep(checkpointTime)
 		first := s.copyDisks([]int{nodeA})

@@ -21,9 +21,9 @@ const (
 	seedWorkerCount = 8
 	// seedLogInterval is the number of writes between two progress lines.
 	seedLogInterval = 10_000_000
-	// markLeadTime exceeds the time by which a node's mark is ahead of its clock. The recent
+	// proposalBoundLeadTime exceeds the time by which a node's mark is ahead of its clock. The recent
 	// writes start that long after the nodes stop, so that they are above every mark, as real missed writes are.
-	markLeadTime = 15 * time.Second
+	proposalBoundLeadTime = 15 * time.Second
 	// seedTimeName is the file in which a server keeps history.recentStart.
 	seedTimeName = "seed-time"
 )
@@ -77,7 +77,7 @@ func (m *machine) seedCluster(ctx context.Context, isVictimLagging bool) {
 		}
 	}
 	m.waitUntilSettled(ctx)
-	m.history.recentStart = exchangeValues(ctx, m, time.Now().Add(markLeadTime))[0]
+	m.history.recentStart = exchangeValues(ctx, m, time.Now().Add(proposalBoundLeadTime))[0]
 	if m.stopCluster(ctx); m.server == nil {
 		return
 	}

@@ -74,7 +74,7 @@ func (b *backend) Send(ctx context.Context, operation *history.Operation, body [
 	h.caller.IsDisconnected = isDisconnected.Load
 	// A server may notice a disconnect at once, or only when it asks.
 	isDisconnectNoticed := b.requestCount.Add(1)%2 == 0
-	h.caller.SendsContentUnasked = b.requestCount.Load()%5 < 2
+	h.caller.SendsBodyImmediately = b.requestCount.Load()%5 < 2
 	if h.Bucket == mainBucket && b.requestCount.Load()%3 == 0 {
 		h.coordinator = server.GetCoordinator()
 	}

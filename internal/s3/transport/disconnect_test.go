@@ -116,7 +116,7 @@ type handlerFunc func(*Request) Response
 
 func (f handlerFunc) HandleRequest(request *Request) Response { return f(request) }
 func (handlerFunc) GetNextChunk() ([]byte, error)             { return nil, io.ErrUnexpectedEOF }
-func (handlerFunc) YieldBuffer([]byte) bool                   { return false }
+func (handlerFunc) ReleaseBuffer([]byte) bool                 { return false }
 func (handlerFunc) Release()                                  {}
 
 func TestResponseIsValidAfterAnyNumberOfProbes(t *testing.T) {

@@ -68,7 +68,7 @@ func (h bodyHandler) HandleRequest(*Request) Response {
 	return Response{Status: http.StatusOK, ContentLength: int64(len(h.body)), Chunk: h.body}
 }
 
-func (bodyHandler) YieldBuffer([]byte) bool { return false }
+func (bodyHandler) ReleaseBuffer([]byte) bool { return false }
 
 func TestBodyRespectsTheClientsFrameSizeAndWindow(t *testing.T) {
 	t.Parallel()

@@ -16,7 +16,7 @@ const (
 	serverName = "Plenum"
 	// MaxHeaderBytes includes the request line.
 	MaxHeaderBytes = 16 << 10
-	// SmallChunkBytes is the largest body that is sent without a call of Handler.YieldBuffer.
+	// SmallChunkBytes is the largest body that is sent without a call of Handler.ReleaseBuffer.
 	SmallChunkBytes = 64 << 10
 	// SmallBufferBytes is the memory of a response that is sent in such chunks.
 	SmallBufferBytes = SmallChunkBytes + maxPieceBytes
@@ -80,10 +80,10 @@ type Handler interface {
 	HandleRequest(request *Request) Response
 	// GetNextChunk continues the body, and invalidates the previous chunk. An error aborts the response.
 	GetNextChunk() ([]byte, error)
-	// YieldBuffer is called once, when a body has taken yieldDelay, so that the client's speed decides how long its
+	// ReleaseBuffer is called once, when a body has taken releaseDelay, so that the client's speed decides how long its
 	// memory is held. unsent is the end of the current chunk, and may be empty. If the result is true, the handler
 	// has freed that chunk, and GetNextChunk continues with the bytes of unsent.
-	YieldBuffer(unsent []byte) (isFreed bool)
+	ReleaseBuffer(unsent []byte) (isFreed bool)
 	// Release follows each HandleRequest, once the response is sent or has failed. It may be repeated.
 	Release()
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// yieldDelay is how long a response holds its buffer regardless of the client's speed.
-	yieldDelay = 20 * time.Millisecond
+	// releaseDelay is how long a response holds its buffer regardless of the client's speed.
+	releaseDelay = 20 * time.Millisecond
 	// maxPieceBytes is the most that sendEncrypted copies at once.
 	maxPieceBytes = SmallChunkBytes / 2
 	// downloadProgressBytes must cross the connection in each Options.TransferTimeout while a response waits for it.
@@ -25,7 +25,7 @@ const (
 	proxyTimeoutFactor = 180
 )
 
-// sender writes a response body. It calls Handler.YieldBuffer, and aborts a response whose client makes no progress.
+// sender writes a response body. It calls Handler.ReleaseBuffer, and aborts a response whose client makes no progress.
 type sender struct {
 	call *call
 	// vector and buffers are the storage of a vectored write.
@@ -35,8 +35,8 @@ type sender struct {
 	// mutex guards the handler and the following fields against the timer.
 	mutex sync.Mutex
 	timer *time.Timer
-	// isWatching means that the timer is running. mustYield means that it has yet to call yieldBuffer.
-	isWatching, mustYield bool
+	// isWatching means that the timer is running. mustRelease means that it has yet to call releaseBuffer.
+	isWatching, mustRelease bool
 	// unsent is the end of the handler's current chunk.
 	unsent []byte
 	stall  stallDetector
@@ -48,9 +48,9 @@ func (s *sender) sendDirectly(headers []byte) error {
 	c := s.call
 	remainingBytes, unsent := c.response.ContentLength, s.takeFirstChunk()
 	// A smaller body has the deadline that fasthttp set.
-	hasYieldDeadline := remainingBytes > SmallChunkBytes
-	if hasYieldDeadline {
-		_ = c.socket.SetWriteDeadline(time.Now().Add(yieldDelay)) // Write fails too on a closed socket.
+	hasReleaseDeadline := remainingBytes > SmallChunkBytes
+	if hasReleaseDeadline {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(releaseDelay)) // Write fails too on a closed socket.
 	}
 	for {
 		s.vector = [2][]byte{headers, unsent}
@@ -60,9 +60,9 @@ func (s *sender) sendDirectly(headers []byte) error {
 		headerBytes := min(int(written), len(headers))
 		headers, unsent = headers[headerBytes:], unsent[int(written)-headerBytes:]
 		remainingBytes -= written - int64(headerBytes)
-		if hasYieldDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
+		if hasReleaseDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
 			_ = c.socket.SetWriteDeadline(time.Time{})
-			s.startWatching(s.yieldBuffer(unsent), false)
+			s.startWatching(s.releaseBuffer(unsent), false)
 			defer s.stopWatching()
 			if _, err := c.socket.Write(headers); err != nil {
 				return err
@@ -131,9 +131,9 @@ func (s *sender) takePiece(copied []byte) (piece []byte, err error) {
 	return piece, nil
 }
 
-// yieldBuffer returns what remains of unsent.
-func (s *sender) yieldBuffer(unsent []byte) []byte {
-	if s.call.handler.YieldBuffer(unsent) {
+// releaseBuffer returns what remains of unsent.
+func (s *sender) releaseBuffer(unsent []byte) []byte {
+	if s.call.handler.ReleaseBuffer(unsent) {
 		return nil
 	}
 	return unsent
@@ -143,13 +143,13 @@ func (s *sender) getCheckInterval() time.Duration {
 	return s.call.server.options.TransferTimeout / progressCheckCount
 }
 
-func (s *sender) startWatching(unsent []byte, mustYield bool) {
+func (s *sender) startWatching(unsent []byte, mustRelease bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isWatching, s.mustYield, s.unsent, s.stall = true, mustYield, unsent, stallDetector{}
+	s.isWatching, s.mustRelease, s.unsent, s.stall = true, mustRelease, unsent, stallDetector{}
 	delay := s.getCheckInterval()
-	if mustYield {
-		delay = yieldDelay
+	if mustRelease {
+		delay = releaseDelay
 	}
 	restartTimer(&s.timer, delay, s, (*sender).checkProgress)
 }
@@ -170,9 +170,9 @@ func (s *sender) checkProgress() {
 		return
 	}
 	s.timer.Reset(s.getCheckInterval())
-	if s.mustYield {
-		s.mustYield = false
-		s.unsent = s.yieldBuffer(s.unsent)
+	if s.mustRelease {
+		s.mustRelease = false
+		s.unsent = s.releaseBuffer(s.unsent)
 	}
 	receivedBytes, acknowledgedBytes := s.call.socket.getTraffic()
 	stalledCount, limit := s.stall.countStalledChecks(receivedBytes+acknowledgedBytes), progressCheckCount

@@ -12,9 +12,9 @@ type MemberState struct {
 	recovery.State
 	MinEpochs  record.Epochs
 	ClockFloor uint64
-	// Mark is above the Time of every proposal that the member has answered.
-	Mark  uint64
-	Scrub ScrubPosition
+	// ProposalBound is above the Time of every proposal that the member has answered.
+	ProposalBound uint64
+	Scrub         ScrubPosition
 }
 
 func (m *MemberState) Code(c *wire.Codec) {
@@ -23,14 +23,14 @@ func (m *MemberState) Code(c *wire.Codec) {
 	m.Gossip.Incarnations.Code(c)
 	m.MinEpochs.Code(c)
 	wire.Int(c, &m.ClockFloor)
-	hasMark, hasCheckpoints := m.Mark != 0, m.Gossip.Checkpoints != record.Epochs{}
+	hasProposalBound, hasCheckpoints := m.ProposalBound != 0, m.Gossip.Checkpoints != record.Epochs{}
 	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
 	hasLossTimes := m.Gossip.VoterLossTimes != replica.LossTimes{}
 	hasProgress, hasVoterMark := m.Gossip.Progress != m.Gossip.Checkpoints, false
-	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasMark, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes,
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasProposalBound, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes,
 		&hasProgress, &hasVoterMark)
-	if hasMark {
-		wire.Int(c, &m.Mark)
+	if hasProposalBound {
+		wire.Int(c, &m.ProposalBound)
 	}
 	if hasCheckpoints {
 		m.Checkpoint.Code(c)
