@@ -134,7 +134,7 @@ check_safeguard superseded-vote internal/register/promises.go \
 	'return isAllowed ||' 'return isAllowed || version.Less(current.Version) ||'
 check_safeguard tentative-flag internal/store/apply.go \
 	'Tentative: !isVote' 'Tentative: false'
-check_safeguard proof internal/repair/proof.go \
+check_safeguard proof internal/pull/proof.go \
 	'item.Committed = p.isProven(index)' 'item.Committed = index >= 0'
 
 # Answers and retries
@@ -203,9 +203,9 @@ check_safeguard witness internal/store/membership.go \
 check_safeguard incarnation-check internal/cluster/replies.go \
 	'r.incarnations[member] < r.Known[member]' 'false'
 check_safeguard ascending-pass internal/repair/recovery.go \
-	'certifying: true' 'certifying: false'
-check_safeguard suspect-mark internal/repair/session.go \
-	'r.local.MarkSuspect(writes)' 'nil'
+	'Certifying: true' 'Certifying: false'
+check_safeguard suspect-mark internal/pull/session.go \
+	'p.target.MarkSuspect(writes)' 'nil'
 check_safeguard donor-mark internal/repair/recovery.go \
 	'MergeProposalBound(completion.ProposalBound)' 'MergeProposalBound(0)'
 check_safeguard old-votes internal/repair/recovery.go \
@@ -215,7 +215,7 @@ check_safeguard announce-checkpoint internal/repair/recovery.go \
 check_safeguard revert-checkpoint internal/repair/peer.go \
 	'Self].Counter = 0' 'Self].Incarnation = 0'
 check_safeguard revert-fences internal/repair/survey.go \
-	'return donor.mergeFences(ctx)' 'return donor.peerState, nil'
+	'return r.mergeFences(ctx, donor)' 'return donor.Peer, nil'
 check_safeguard reserve-incarnation internal/repair/recovery.go \
 	'c.reserveIncarnation(ctx, view, incarnation); err' 'error(nil); err'
 check_safeguard wait-for-stale internal/recovery/attempt.go \
@@ -225,7 +225,7 @@ check_safeguard keep-above-floor internal/recovery/stale.go \
 check_safeguard checkpoint internal/repair/gossip.go \
 	'err = r.checkpointChanges(ctx, local)' '_ = local'
 check_safeguard stale-peers internal/repair/peer.go \
-	'view.MarkStalePeers()' '' internal/repair/stale.go 'if donor.isStale() {' 'if false {'
+	'view.MarkStalePeers()' '' internal/repair/stale.go 'if donor.IsStale() {' 'if false {'
 check_safeguard older-tombstone internal/recovery/stale.go \
 	'entry.IsLive() && references' '!entry.Version.IsZero() && references'
 check_safeguard forks internal/repair/recovery.go \

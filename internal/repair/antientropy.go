@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 )
 
@@ -21,11 +23,11 @@ func (r *Repairer) runAntiEntropy(ctx context.Context) {
 		next := time.Now().Add(interval)
 		if len(r.peers) > 0 {
 			member := r.peers[turn%len(r.peers)]
-			if state := r.tracker.getState(); state.peers[member].isDonor() {
+			if r.puller.GetPeers()[member].IsDonor() {
 				resumeBelow[member] = r.pullFromPeer(ctx, member, resumeBelow[member])
 			} else if !r.hasDonor() {
 				// Members that all catch up would otherwise wait for each other.
-				r.tracker.update((*trackedState).endCatchUp)
+				r.puller.EndCatchUp()
 			}
 		}
 		r.waitWhileVoting(ctx, next, r.options.StatusInterval/4, func() bool { return false })
@@ -33,14 +35,13 @@ func (r *Repairer) runAntiEntropy(ctx context.Context) {
 }
 
 func (r *Repairer) hasDonor() bool {
-	state := r.tracker.getState()
-	return len(r.selectPeers(&state, (*peerState).isDonor)) > 0
+	return len(r.puller.SelectPeers(pull.Peer.IsDonor)) > 0
 }
 
 // waitWhileVoting polls isReady until it holds, deadline has passed or the member has stopped voting.
 func (r *Repairer) waitWhileVoting(ctx context.Context, deadline time.Time, pollInterval time.Duration, isReady func() bool) {
 	for r.isVoting() && time.Now().Before(deadline) && ctx.Err() == nil && !isReady() {
-		_ = sleep(ctx, min(time.Until(deadline), pollInterval))
+		_ = ctxtime.Sleep(ctx, min(time.Until(deadline), pollInterval))
 	}
 }
 
@@ -48,23 +49,23 @@ func (r *Repairer) waitWhileVoting(ctx context.Context, deadline time.Time, poll
 // zero. It returns the end for the next pass.
 func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Version) record.Version {
 	var donorClock atomic.Uint64
-	defer r.startSidePasses(ctx, &donorClock)()
-	donor, err := r.openPassSession(ctx, member)
-	if err == nil && !donor.isDonor() || errors.Is(err, errDonorSlow) {
+	defer r.puller.StartSidePasses(ctx, &donorClock)()
+	donor, err := r.puller.OpenPassSession(ctx, member)
+	if err == nil && !donor.IsDonor() || errors.Is(err, pull.ErrDonorSlow) {
 		return end
 	} else if err == nil {
-		donorClock.Store(donor.status.Clock)
+		donorClock.Store(donor.Status.Clock)
 	}
-	pull := &pass{session: donor, deferrable: true}
+	pass := &pull.Pass{Session: donor, Deferrable: true}
 	if err == nil && !end.IsZero() {
-		err = pull.run(ctx, record.VersionRange{End: end})
+		err = pass.Run(ctx, record.VersionRange{End: end})
 	}
 	if err == nil {
-		end, err = record.Version{}, pull.run(ctx, record.AllVersions)
+		end, err = record.Version{}, pass.Run(ctx, record.AllVersions)
 	}
-	if errors.Is(err, errDeferred) {
-		end = pull.resumeBelow
-	} else if !errors.Is(err, errOnlyDeletesCopied) { // The watchdog logs that once, as a stall.
+	if errors.Is(err, pull.ErrDeferred) {
+		end = pass.ResumeBelow
+	} else if !errors.Is(err, pull.ErrOnlyDeletesCopied) { // The watchdog logs that once, as a stall.
 		r.logFailure(ctx, "anti-entropy pass failed", err, "peer", r.cluster.Names[member])
 	}
 	r.recordPass(member, err)
@@ -79,10 +80,10 @@ func (r *Repairer) recordPass(member int, err error) {
 		case err == nil:
 			state.counters.Passes++
 			peer.verifiedAt = r.options.Now()
-			if peer.isDonor() {
+			if r.puller.GetPeers()[member].IsDonor() {
 				peer.behindSince = time.Time{}
 			}
-		case errors.Is(err, errDeferred):
+		case errors.Is(err, pull.ErrDeferred):
 			state.counters.PassesDeferred++
 			peer.markBehind(r.options.Now())
 		default:

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
@@ -104,7 +106,7 @@ func (w *writerSchedule) isNew(version record.Version) bool {
 func (r *Repairer) runCollection(ctx context.Context) {
 	c := &collector{Repairer: r, inGrace: semaphore.NewWeighted(graceLimit), inPurge: semaphore.NewWeighted(collectConcurrency)}
 	defer c.purges.Wait()
-	for delay := r.options.CollectInterval; sleep(ctx, delay) == nil; {
+	for delay := r.options.CollectInterval; ctxtime.Sleep(ctx, delay) == nil; {
 		started := time.Now()
 		c.listingTime = 0
 		blocker := c.findBlocker()
@@ -123,8 +125,7 @@ func (r *Repairer) runCollection(ctx context.Context) {
 }
 
 func (c *collector) findBlocker() string {
-	state := c.tracker.getState()
-	blocking := cluster.NewSet(c.selectPeers(&state, func(peer *peerState) bool { return !peer.isDonor() })...)
+	blocking := cluster.NewSet(c.puller.SelectPeers(func(peer pull.Peer) bool { return !peer.IsDonor() })...)
 	if !c.isVoting() || c.isCatchingUp() {
 		blocking.Add(c.cluster.Self)
 	}
@@ -241,7 +242,7 @@ func (c *collector) sweep(ctx context.Context) error {
 // observeDeletes makes the floor of collection follow the rate at which the tombstones of batch were written.
 func (c *collector) observeDeletes(batch []record.KeyVersion) {
 	last, cost := batch[len(batch)-1].Version, scheduler.Cost{Records: len(batch)}
-	c.cluster.Scheduler.ObserveBacklog(scheduler.ClassCollection, cost, getTimeBetween(c.lastStarted, last))
+	c.cluster.Scheduler.ObserveBacklog(scheduler.ClassCollection, cost, pull.GetTimeBetween(c.lastStarted, last))
 	c.lastStarted = last
 }
 
@@ -276,7 +277,7 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 		}
 		c.purges.Go(func() {
 			defer c.inGrace.Release(count)
-			if sleep(ctx, c.options.TombstoneGrace) == nil && c.waitForStep(ctx, purge.Tombstones) == nil {
+			if ctxtime.Sleep(ctx, c.options.TombstoneGrace) == nil && c.waitForStep(ctx, purge.Tombstones) == nil {
 				c.logFailure(ctx, "tombstone purge failed", c.purgeBatch(ctx, purge))
 			}
 		})
@@ -291,7 +292,7 @@ func (c *collector) confirmBatch(ctx context.Context, votes *batchVotes) (*repli
 	if len(confirm.Tombstones) == 0 {
 		return purge, nil
 	}
-	confirmed, err := callAllMembers(ctx, c.Repairer, replica.Replica.Confirm, confirm)
+	confirmed, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Confirm, confirm)
 	if err != nil {
 		return nil, fmt.Errorf("confirm: %w", err)
 	}
@@ -321,7 +322,7 @@ func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeReques
 		if err := c.inPurge.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		_, err := callAllMembers(ctx, c.Repairer, replica.Replica.Purge, request)
+		_, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Purge, request)
 		c.inPurge.Release(1)
 		if err == nil {
 			c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
@@ -330,7 +331,7 @@ func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeReques
 			return err
 		}
 		for blocked := true; blocked; blocked = c.findBlocker() != "" {
-			if sleep(ctx, c.options.CollectInterval) != nil {
+			if ctxtime.Sleep(ctx, c.options.CollectInterval) != nil {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"plenum/internal/cluster"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -42,7 +43,7 @@ func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersi
 	if err != nil || !areLocalVotes {
 		return nil
 	}
-	replies, err := callAllMembers(ctx, c.Repairer, replica.Replica.Query, request)
+	replies, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Query, request)
 	if err != nil {
 		return nil
 	}
@@ -86,7 +87,7 @@ func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVer
 // version are asked again with the proof that the others have given.
 func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, tombstones []replica.Item) ([record.MaxMembers]*replica.ApplyReply, error) {
 	request := &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones}
-	applied, err := callAllMembers(ctx, c.Repairer, replica.Replica.Apply, request)
+	applied, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Apply, request)
 	if err != nil {
 		return applied, err
 	}
@@ -105,5 +106,5 @@ func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, 
 	if !isRepeated {
 		return applied, nil
 	}
-	return callAllMembers(ctx, c.Repairer, replica.Replica.Apply, proven)
+	return pull.CallAllMembers(ctx, c.puller, replica.Replica.Apply, proven)
 }

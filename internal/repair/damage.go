@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -24,7 +26,7 @@ func (r *Repairer) runDamageRepair(ctx context.Context) {
 	var retryAt time.Time
 	var fullDiskPause time.Duration
 	salvager := &salvager{repairer: r}
-	for sleep(ctx, r.options.DamageInterval) == nil {
+	for ctxtime.Sleep(ctx, r.options.DamageInterval) == nil {
 		status, err := r.getLocalStatus(ctx)
 		if err != nil || !status.Voting || status.DamagedCount == 0 {
 			unresolvedCount = 0
@@ -96,7 +98,7 @@ func (r *Repairer) resolveDamage(
 	ctx context.Context, group *repairGroup, lost []record.KeyVersion, renewed bool,
 	query func(context.Context, []record.KeyVersion) (*survey, error),
 ) error {
-	if err := r.waitForCatchUp(ctx, len(lost), 0); err != nil {
+	if err := r.puller.WaitForCatchUp(ctx, len(lost), 0); err != nil {
 		return err
 	}
 	before := r.local.GetHeader()
@@ -106,7 +108,7 @@ func (r *Repairer) resolveDamage(
 	}
 	var pulls [record.MaxMembers][]string
 	var afterRenewal, undecided []record.KeyVersion
-	slow, mayLearnMore := r.selectSlowPeers(), r.mayLearnMore(peers)
+	slow, mayLearnMore := r.puller.SelectSlowPeers(), r.mayLearnMore(peers)
 	var failures error
 	for index, write := range lost {
 		var entry replica.LocalEntry
@@ -135,7 +137,7 @@ func (r *Repairer) resolveDamage(
 	for _, member := range r.peers {
 		pullContext := ctx
 		if !slow.Contains(member) { // Otherwise no other peer has these keys.
-			pullContext = withReplaceableDonor(ctx)
+			pullContext = pull.WithReplaceableDonor(ctx)
 		}
 		group.startPull(pullContext, member, pulls[member])
 	}
@@ -165,11 +167,11 @@ func (s *survey) resolveKey(local *replica.Entry, index int, slow cluster.Set) (
 }
 
 func (r *Repairer) repairKeys(ctx context.Context, member int, keys []string) error {
-	donor, err := r.openSession(ctx, member)
+	donor, err := r.puller.OpenSession(ctx, member)
 	if err != nil {
 		return err
 	}
-	changedCount, err := donor.pullKeys(ctx, keys)
+	changedCount, err := donor.PullKeys(ctx, keys)
 	r.tracker.update(func(state *trackedState) { state.counters.RecordsRepaired += int64(changedCount) })
 	return err
 }
@@ -184,18 +186,18 @@ func (r *Repairer) revertWrite(
 		_, err := target.Apply(ctx, &replica.ApplyRequest{Origin: r.cluster.CaptureOrigin()})
 		return err
 	}
-	donor, err := r.openSession(ctx, found.Member)
+	donor, err := r.puller.OpenSession(ctx, found.Member)
 	if err != nil {
 		return err
 	}
-	reply, err := donor.fetch(ctx, replica.FetchRequest{Keys: []string{lost.Key}})
+	reply, err := donor.Fetch(ctx, replica.FetchRequest{Keys: []string{lost.Key}})
 	if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(reply.Items, func(item replica.Item) bool { return item.Version.Less(found.Version) }) {
-		return errDonorChanged
+		return pull.ErrDonorChanged
 	}
-	_, _, err = donor.apply(ctx, target, reply)
+	_, _, err = donor.Apply(ctx, target, reply)
 	return err
 }
 
@@ -211,7 +213,7 @@ type revertTarget struct {
 func (t revertTarget) Apply(_ context.Context, request *replica.ApplyRequest) (*replica.ApplyReply, error) {
 	r := t.repairer
 	if header := r.local.GetHeader(); !header.Voting || header.Incarnation != t.incarnation {
-		return nil, errLocalChanged
+		return nil, pull.ErrLocalChanged
 	}
 	var replacement *replica.Item
 	if len(request.Items) > 0 {

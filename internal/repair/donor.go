@@ -11,7 +11,7 @@ import (
 // GetReplica returns the local replica as peers must see it: their background work
 // yields to this node's tile reads, and its status has CatchingUp and Report.
 func (r *Repairer) GetReplica() replica.Replica {
-	return reportingReplica{pacedReplica{r.local, r.cluster, r.options.CallTimeout / 4}, r}
+	return reportingReplica{r.puller.NewPacedReplica(r.local), r}
 }
 
 type reportingReplica struct {

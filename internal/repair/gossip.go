@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
@@ -21,7 +23,7 @@ func (r *Repairer) runGossip(ctx context.Context) {
 	r.checkpointedDigest.Store(nil)
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
-	for sleep(ctx, r.options.StatusInterval) == nil {
+	for ctxtime.Sleep(ctx, r.options.StatusInterval) == nil {
 		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
 		var gossip replica.Gossip
 		view := r.getTrackedView()
@@ -56,7 +58,7 @@ func (r *Repairer) pushCheckpoint(ctx context.Context, view *recovery.View) {
 			uninformed.Add(member)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
 	defer cancel()
 	gossip := r.newCheckpointGossip(local)
 	gossip.Progress[view.Self] = local.Checkpoint
@@ -129,13 +131,13 @@ func (r *Repairer) mergeView(ctx context.Context, view *recovery.View) error {
 
 // mergeFences reads the donor's state again and merges it. Its fences then cover each
 // purge that an earlier reply of the session reflects.
-func (s *session) mergeFences(ctx context.Context) (peerState, error) {
-	last, err := s.repairer.readPeerState(ctx, s.member, false)
+func (r *Repairer) mergeFences(ctx context.Context, donor *pull.Session) (pull.Peer, error) {
+	last, err := r.readPeerState(ctx, donor.Member, false)
 	if err == nil {
-		err = s.checkHeader(&last.status.Header)
+		err = donor.CheckHeader(&last.Status.Header)
 	}
 	if err == nil {
-		err = s.repairer.mergeStatus(ctx, last.status)
+		err = r.mergeStatus(ctx, last.Status)
 	}
 	return last, err
 }
@@ -154,7 +156,7 @@ func (r *Repairer) sendGossip(
 	results := make(chan result)
 	for member := range peers.All() {
 		go func() {
-			_, err := call(ctx, r, member, replica.Replica.MergeGossip, gossip)
+			_, err := pull.Call(ctx, r.puller, member, replica.Replica.MergeGossip, gossip)
 			results <- result{member, err}
 		}()
 	}

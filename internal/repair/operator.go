@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
@@ -52,8 +54,8 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 		// A member without an incarnation could not be told from an unreachable one.
 		isAccepted := !slices.ContainsFunc(reachable, func(member int) bool { return request.Incarnations[member] == 0 })
 		if isAccepted {
-			_, errs := callEach(reachable, func(member int) (*replica.Header, error) {
-				return call(ctx, r, member, replica.Replica.Vouch, &request)
+			_, errs := pull.CallEach(reachable, func(member int) (*replica.Header, error) {
+				return pull.Call(ctx, r.puller, member, replica.Replica.Vouch, &request)
 			})
 			if failure := errors.Join(errs...); failure != nil {
 				if isAccepted, failedRounds = false, failedRounds+1; failedRounds == vouchSettleRounds {
@@ -64,7 +66,7 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 		if !isAccepted || request != previous {
 			settledRounds, previous = 0, request
 		}
-		if err := sleep(ctx, r.options.RecoveryInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, r.options.RecoveryInterval); err != nil {
 			return fmt.Errorf("vouch for %s: %w", r.joinNames(view.SelectReachable()), err)
 		}
 	}
@@ -85,10 +87,10 @@ func (p reportingReplica) Vouch(ctx context.Context, request *replica.VouchReque
 
 // pollMembers reads and merges the state of all members now.
 func (r *Repairer) pollMembers(ctx context.Context) (*recovery.View, error) {
-	state, view := r.tracker.getState(), r.newView()
-	peers, _ := callEach(r.peers, func(member int) (peerState, error) {
-		timeout := statusTimeout
-		if !state.peers[member].isReachable() {
+	tracked, view := r.puller.GetPeers(), r.newView()
+	peers, _ := pull.CallEach(r.peers, func(member int) (pull.Peer, error) {
+		timeout := pull.StatusTimeout
+		if !tracked[member].IsReachable() {
 			timeout = unreachableTimeout
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -96,7 +98,7 @@ func (r *Repairer) pollMembers(ctx context.Context) (*recovery.View, error) {
 		return r.readPeerState(ctx, member, false)
 	})
 	for _, member := range r.peers {
-		view.States[member] = peers[member].getMember()
+		view.States[member] = recovery.Member(peers[member])
 	}
 	return view, r.mergeView(ctx, view)
 }

@@ -3,15 +3,13 @@ package repair
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
-
-// statusTimeout is how long a peer may take to answer the monitor.
-const statusTimeout = 2 * time.Second
 
 // isSuperseded reports whether member is known to have left that incarnation.
 func (r *Repairer) isSuperseded(member int, incarnation uint64) bool {
@@ -23,10 +21,10 @@ func (r *Repairer) isSuperseded(member int, incarnation uint64) bool {
 // readPeerState returns the status of member and the state of its disk. If
 // recordIncarnation is set, member first stores this member's incarnation vector, and
 // the incarnation of its checkpoint.
-func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnation bool) (peerState, error) {
+func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnation bool) (pull.Peer, error) {
 	local, err := r.getLocalStatus(ctx)
 	if err != nil {
-		return peerState{}, err
+		return pull.Peer{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
 	defer cancel()
@@ -42,10 +40,10 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		err = replica.ErrFailed
 	}
 	if err != nil {
-		return peerState{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
+		return pull.Peer{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
 	}
 	r.local.ObserveIncarnations(&status.Incarnations)
-	return peerState{status: status, disk: recovery.ClassifyDisk(member, status, recovery.PredictFences(r.cluster.Self, local, status))}, nil
+	return pull.Peer{Status: status, Disk: recovery.ClassifyDisk(member, status, recovery.PredictFences(r.cluster.Self, local, status))}, nil
 }
 
 // newView returns a view in which all members are unreachable.
@@ -58,9 +56,9 @@ func (r *Repairer) newView() *recovery.View {
 
 // getTrackedView returns a view of the peers as the monitor last saw them.
 func (r *Repairer) getTrackedView() *recovery.View {
-	view, state := r.newView(), r.tracker.getState()
+	view, peers := r.newView(), r.puller.GetPeers()
 	for _, member := range r.peers {
-		view.States[member] = state.peers[member].getMember()
+		view.States[member] = recovery.Member(peers[member])
 	}
 	return view
 }
@@ -85,30 +83,26 @@ func (r *Repairer) refreshView(ctx context.Context, view *recovery.View) error {
 func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	for {
 		generation := r.tracker.getState().generation
-		statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		statusContext, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
 		peer, err := r.readPeerState(statusContext, member, false)
 		cancel()
 		if err == nil {
-			r.checkOwnDisk(ctx, member, peer.status)
+			r.checkOwnDisk(ctx, member, peer.Status)
 		}
-		r.cluster.CatchingUp[member].Store(err == nil && peer.status.CatchingUp)
+		r.cluster.CatchingUp[member].Store(err == nil && peer.Status.CatchingUp)
 		r.tracker.update(func(state *trackedState) {
-			tracked := &state.peers[member]
 			if state.generation == generation {
-				if !tracked.isReachable() {
-					tracked.latency = peerLatency{} // The calls that an outage has ended say nothing about the peer after it.
-				}
-				tracked.setStatus(peer)
+				r.puller.SetPeer(member, peer)
 			}
-			if !peer.isVoter() || peer.status.CatchingUp {
-				tracked.markBehind(r.options.Now())
+			if !peer.IsVoter() || peer.Status.CatchingUp {
+				state.peers[member].markBehind(r.options.Now())
 			}
 		})
 		interval := r.options.RecoveryInterval
 		if r.isVoting() {
 			interval = r.options.StatusInterval
 		}
-		if sleep(ctx, interval) != nil {
+		if ctxtime.Sleep(ctx, interval) != nil {
 			return
 		}
 	}
@@ -124,29 +118,6 @@ func (r *Repairer) checkOwnDisk(ctx context.Context, member int, peer *replica.S
 		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(reason))
 	}
 }
-
-// selectPeers returns the peers whose tracked state satisfies condition.
-func (r *Repairer) selectPeers(state *trackedState, condition func(*peerState) bool) []int {
-	var members []int
-	for _, member := range r.peers {
-		if condition(&state.peers[member]) {
-			members = append(members, member)
-		}
-	}
-	return members
-}
-
-func (p *peerState) isReachable() bool { return p.status != nil }
-
-func (p *peerState) getMember() recovery.Member {
-	return recovery.Member{Status: p.status, Disk: p.disk}
-}
-
-// setStatus copies the result of readPeerState.
-func (p *peerState) setStatus(read peerState) { p.status, p.disk = read.status, read.disk }
-
-// isDonor reports whether the peer votes and is not itself far behind.
-func (p *peerState) isDonor() bool { return p.isVoter() && !p.status.CatchingUp }
 
 func (r *Repairer) joinNames(members cluster.Set) string {
 	return recovery.JoinNames(r.cluster.Names, members)

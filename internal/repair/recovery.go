@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -38,7 +40,7 @@ func (r *Repairer) runRecovery(ctx context.Context, isVoluntary bool) {
 			r.options.Logger.Info("voting", "incarnation", run.Incarnation)
 			return
 		}
-		if err != nil && !errors.Is(err, errLocalChanged) && !errors.Is(err, errDonorChanged) && !errors.Is(err, errDonorSlow) {
+		if err != nil && !errors.Is(err, pull.ErrLocalChanged) && !errors.Is(err, pull.ErrDonorChanged) && !errors.Is(err, pull.ErrDonorSlow) {
 			if err.Error() != lastFailure {
 				lastFailure = err.Error()
 				r.logFailure(ctx, "recovery step failed", err)
@@ -48,7 +50,7 @@ func (r *Repairer) runRecovery(ctx context.Context, isVoluntary bool) {
 				NextAction: "Recovery retries by itself. If this persists, see the logs of this node and the named one.",
 			})
 		}
-		_ = sleep(ctx, r.options.RecoveryInterval)
+		_ = ctxtime.Sleep(ctx, r.options.RecoveryInterval)
 	}
 }
 
@@ -58,9 +60,7 @@ func (r *Repairer) restartRecovery() (generation uint64) {
 	r.tracker.update(func(state *trackedState) {
 		state.generation++
 		generation = state.generation
-		for member := range state.peers {
-			state.peers[member].setStatus(peerState{})
-		}
+		r.puller.ClearPeers()
 	})
 	return generation
 }
@@ -105,7 +105,7 @@ func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
 // planSyncs is PlanSyncs with the slow voters after the other voters.
 func (c *recoveryRun) planSyncs(view *recovery.View) []int {
 	members := c.PlanSyncs(view)
-	c.sortSlowLast(members[:(cluster.NewSet(members...) & view.SelectVoters()).Count()])
+	c.puller.SortSlowLast(members[:(cluster.NewSet(members...) & view.SelectVoters()).Count()])
 	return members
 }
 
@@ -142,34 +142,34 @@ func (c *recoveryRun) reserveIncarnation(ctx context.Context, view *recovery.Vie
 
 // openDonor opens a session that ends when the member needs a new incarnation.
 // The donor must still have the incarnation and the vote for which it was selected.
-func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recovery.Member) (*session, error) {
-	donor, err := c.openPassSession(ctx, member)
+func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recovery.Member) (*pull.Session, error) {
+	donor, err := c.puller.OpenPassSession(ctx, member)
 	if err != nil {
 		return nil, err
 	}
-	donor.isCurrent = func() bool {
+	donor.IsCurrent = func() bool {
 		view := c.getTrackedView()
 		view.States[view.Self].Disk = recovery.DiskIntact // Only its being reachable matters.
 		return !c.isRestarted() && c.HasValidIncarnation(view) && !c.NeedsIncarnation(view)
 	}
 	switch {
-	case !donor.isCurrent():
-		return nil, errLocalChanged
-	case c.isSuperseded(member, donor.status.Incarnation),
-		!donor.isVoter() && selected.Disk == recovery.DiskVoting,
-		!donor.isVoter() && donor.status.Incarnation != selected.Status.Incarnation:
-		return nil, errDonorChanged
+	case !donor.IsCurrent():
+		return nil, pull.ErrLocalChanged
+	case c.isSuperseded(member, donor.Status.Incarnation),
+		!donor.IsVoter() && selected.Disk == recovery.DiskVoting,
+		!donor.IsVoter() && donor.Status.Incarnation != selected.Status.Incarnation:
+		return nil, pull.ErrDonorChanged
 	}
-	return donor, c.mergeStatus(ctx, donor.status)
+	return donor, c.mergeStatus(ctx, donor.Status)
 }
 
 // pullOnce makes an ordinary pass, unless this recovery has made one.
-func (c *recoveryRun) pullOnce(ctx context.Context, donor *session) error {
+func (c *recoveryRun) pullOnce(ctx context.Context, donor *pull.Session) error {
 	if c.pulled {
 		return nil
 	}
-	err := (&pass{session: donor}).run(ctx, record.AllVersions)
-	if errors.As(err, new(unpulledKeysError)) {
+	err := (&pull.Pass{Session: donor}).Run(ctx, record.AllVersions)
+	if errors.As(err, new(pull.UnpulledKeysError)) {
 		err = nil // A certifying pass pulls or marks those keys.
 	}
 	c.pulled = err == nil
@@ -182,7 +182,7 @@ func (c *recoveryRun) syncWithPeer(ctx context.Context, member int, selected rec
 	if err != nil {
 		return err
 	}
-	if !donor.isStale() {
+	if !donor.IsStale() {
 		c.setPhase(PhaseCertifying)
 		err = c.pullAllFromPeer(ctx, donor)
 		c.recordPass(member, err)
@@ -190,34 +190,34 @@ func (c *recoveryRun) syncWithPeer(ctx context.Context, member int, selected rec
 			return err
 		}
 	}
-	status := donor.status
-	c.Syncs[member] = recovery.CompletedSync{Disk: donor.disk, Incarnation: status.Incarnation, ProposalBound: status.ProposalBound}
+	status := donor.Status
+	c.Syncs[member] = recovery.CompletedSync{Disk: donor.Disk, Incarnation: status.Incarnation, ProposalBound: status.ProposalBound}
 	return nil
 }
 
 // pullAllFromPeer makes the passes that a completed sync stands for.
-func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *session) error {
+func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *pull.Session) error {
 	if err := c.pullOnce(ctx, donor); err != nil {
 		return err
 	}
 	// Damage is listed before the pass. A repair or revert during the pass puts
 	// a record at a version that the pass may have left behind, and takes the
 	// key off the list.
-	donor.marksDamage = true
+	donor.MarksDamage = true
 	listDamage := func(ctx context.Context, request *replica.ListDamageRequest) (*replica.ListDamageReply, error) {
-		return callDonor(ctx, donor, replica.Replica.ListDamage, request)
+		return pull.CallDonor(ctx, donor, replica.Replica.ListDamage, request)
 	}
-	markPage := func(damaged []record.KeyVersion) error { return donor.markUnobtainable(ctx, damaged) }
+	markPage := func(damaged []record.KeyVersion) error { return donor.MarkUnobtainable(ctx, damaged) }
 	if err := forEachDamagePage(ctx, listDamage, markPage); err != nil {
 		return err
 	}
-	if err := (&pass{session: donor, certifying: true}).run(ctx, record.AllVersions); err != nil {
+	if err := (&pull.Pass{Session: donor, Certifying: true}).Run(ctx, record.AllVersions); err != nil {
 		return err
 	}
 	// If the fences make this disk stale, a drop pass comes next.
-	last, err := donor.mergeFences(ctx)
-	if err == nil && last.isStale() {
-		return errDonorChanged
+	last, err := c.mergeFences(ctx, donor)
+	if err == nil && last.IsStale() {
+		return pull.ErrDonorChanged
 	}
 	return err
 }
@@ -226,7 +226,7 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *session) error
 func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View) error {
 	completion := c.PlanCompletion(view, c.getMicroseconds())
 	if completion.NeedsProof {
-		if err := c.proveVotes(ctx, record.AllVersions, unknownCount); err != nil {
+		if err := c.puller.ProveVotes(ctx); err != nil {
 			return fmt.Errorf("check the votes on an old disk: %w", err)
 		}
 	}
@@ -273,7 +273,7 @@ func (c *recoveryRun) announceCheckpoint(ctx context.Context, view *recovery.Vie
 	case isEnough(informed):
 		return nil
 	case err == nil:
-		return errDonorChanged
+		return pull.ErrDonorChanged
 	}
 	return fmt.Errorf("announce the end of recovery: %w", err)
 }

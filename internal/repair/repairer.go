@@ -7,11 +7,10 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/scheduler"
 )
 
 // Repairer runs the background work of one member. Its invariants:
@@ -25,8 +24,9 @@ type Repairer struct {
 	local   replica.Repairable
 	options Options
 	tracker *tracker
-	// peers has the indexes of the other members, from the next higher one on,
-	// so that members prefer different donors.
+	// puller also has the status of each peer, as the monitor last saw it.
+	puller *pull.Puller
+	// peers has the indexes of the other members, in the order of preference.
 	peers []int
 	// incarnationLock makes the check and the start of an incarnation one
 	// step. It is a channel because its holder waits for a commit.
@@ -43,9 +43,10 @@ func New(cluster *replica.Cluster, local replica.Repairable, options Options) *R
 		tracker:         &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
 		incarnationLock: make(chan struct{}, 1),
 	}
-	for offset := 1; offset < cluster.Size(); offset++ {
-		r.peers = append(r.peers, (cluster.Self+offset)%cluster.Size())
-	}
+	r.puller = pull.New(cluster, pullTarget{local, r}, pull.Options{
+		Logger: options.Logger, CallTimeout: options.CallTimeout, PassInterval: options.PassInterval, SettleDelay: options.SettleDelay,
+	})
+	r.peers = r.puller.SelectPeers(func(pull.Peer) bool { return true })
 	// The first report must already show a loss from before a restart.
 	if local, err := r.getLocalStatus(context.Background()); err == nil {
 		r.trackDataLoss(local.DataLoss)
@@ -73,23 +74,6 @@ func (r *Repairer) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// waitForCatchUp charges anti-entropy, recovery or damage repair for work that was just done or is about to be.
-func (r *Repairer) waitForCatchUp(ctx context.Context, recordCount int, byteCount int64) error {
-	return r.cluster.Scheduler.Wait(ctx, scheduler.ClassCatchUp, scheduler.Cost{Records: recordCount, Bytes: byteCount})
-}
-
-func (r *Repairer) waitForChunk(ctx context.Context, length int64) error {
-	return r.waitForCatchUp(ctx, 1, length)
-}
-
-func (r *Repairer) getCatchUpLimits() scheduler.Limits {
-	return r.cluster.Scheduler.GetLimits(scheduler.ClassCatchUp)
-}
-
-func (r *Repairer) getCatchUpRate() scheduler.Rate {
-	return r.cluster.Scheduler.GetRate(scheduler.ClassCatchUp)
-}
-
 func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }
 
 func (r *Repairer) getLocalStatus(ctx context.Context) (*replica.StatusReply, error) {
@@ -105,7 +89,7 @@ func (r *Repairer) beginIncarnation(ctx context.Context, incarnation uint64, isA
 	}
 	defer func() { <-r.incarnationLock }()
 	if !isAllowed(r.local.GetHeader()) {
-		return errLocalChanged
+		return pull.ErrLocalChanged
 	}
 	return r.local.BeginIncarnation(incarnation)
 }
@@ -115,18 +99,4 @@ func (r *Repairer) logFailure(ctx context.Context, message string, err error, at
 	if err != nil && ctx.Err() == nil {
 		r.options.Logger.Warn(message, append(attributes, "error", err)...)
 	}
-}
-
-// sleep waits for duration, and returns the error of ctx if that ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -1,6 +1,11 @@
 package repair
 
-import "time"
+import (
+	"time"
+
+	"plenum/internal/meter"
+	"plenum/internal/scheduler"
+)
 
 // Phase is what a member's repair work is doing.
 type Phase string
@@ -58,13 +63,8 @@ type Stall struct {
 	Seconds float64 `json:"seconds"`
 }
 
-// Progress describes a long job. SecondsLeft is 0 while the rate is unknown.
-type Progress struct {
-	Done          int64   `json:"done"`
-	Remaining     int64   `json:"remaining"`
-	RatePerSecond float64 `json:"rate_per_second"`
-	SecondsLeft   float64 `json:"seconds_left"`
-}
+// Progress describes a long job.
+type Progress = meter.Progress
 
 // PeerReport is what this member knows about one peer.
 type PeerReport struct {
@@ -108,16 +108,21 @@ func (r *Repairer) GetReport() Report {
 	state, now := r.tracker.getState(), r.options.Now()
 	report := Report{
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
-		Scrub: state.scrub.getProgress(now), CopyBack: state.copyBack.getProgress(time.Now()),
+		Scrub: state.scrub.GetProgress(now), CopyBack: state.copyBack.GetProgress(time.Now()),
 		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
-		Stalls: r.tracker.watchdog.getStalls(), ThrottleShare: float64(r.getCatchUpRate().Bytes) / float64(r.getCatchUpLimits().Ceiling.Bytes), Counters: state.counters,
+		Stalls: r.tracker.watchdog.getStalls(), Counters: state.counters,
 	}
+	counters, pulled, peers := &report.Counters, r.puller.GetActivity(), r.puller.GetPeers()
+	counters.RecordsFetched, counters.RecordsPulled = pulled.RecordsFetched, pulled.RecordsPulled
+	counters.ContentBytesFetched, counters.BytesPulled = pulled.ContentBytesFetched, pulled.BytesPulled
+	rate, limits := r.cluster.Scheduler.GetRate(scheduler.ClassCatchUp), r.cluster.Scheduler.GetLimits(scheduler.ClassCatchUp)
+	report.ThrottleShare = float64(rate.Bytes) / float64(limits.Ceiling.Bytes)
 	report.BelowFloorsSeconds = r.cluster.Scheduler.GetState().BelowFloors.Seconds()
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase
 		report.Blocker, report.NextAction = state.blocker, state.nextAction
 	}
-	report.CatchUp, report.CatchUpBytes = r.getCatchUpProgress()
+	report.CatchUp, report.CatchUpBytes = r.puller.GetCatchUpProgress()
 	if report.CatchUp != nil {
 		report.Phase = PhaseCatchingUp
 	}
@@ -127,8 +132,8 @@ func (r *Repairer) GetReport() Report {
 		}
 		peer := &state.peers[member]
 		entry := PeerReport{
-			Name: name, Reachable: peer.isReachable(),
-			BehindSeconds: getAgeSeconds(now, peer.behindSince), BytesExchanged: peer.bytesExchanged,
+			Name: name, Reachable: peers[member].IsReachable(),
+			BehindSeconds: getAgeSeconds(now, peer.behindSince), BytesExchanged: r.puller.GetBytesExchanged(member),
 		}
 		if !peer.verifiedAt.IsZero() {
 			entry.VerifiedAgeSeconds = new(getAgeSeconds(now, peer.verifiedAt))
@@ -136,4 +141,11 @@ func (r *Repairer) GetReport() Report {
 		report.Peers = append(report.Peers, entry)
 	}
 	return report
+}
+
+func getAgeSeconds(now, then time.Time) float64 {
+	if then.IsZero() {
+		return 0
+	}
+	return max(0, now.Sub(then).Seconds())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/pull"
 	"plenum/internal/replica"
 )
 
@@ -41,9 +42,9 @@ func (s *salvager) salvageRecord(ctx context.Context, key string) error {
 	if err != nil || len(missing) == 0 {
 		return err
 	}
-	state, reader := r.tracker.getState(), &replica.BlobReader{Sources: []replica.BlobSource{r.local}, WaitForChunk: r.waitForChunk}
-	for _, member := range r.selectPeers(&state, (*peerState).isReachable) {
-		reader.Sources = append(reader.Sources, blobSource{repairer: r, member: member})
+	reader := &replica.BlobReader{Sources: []replica.BlobSource{r.local}, WaitForChunk: r.puller.WaitForChunk}
+	for _, member := range r.puller.SelectPeers(pull.Peer.IsReachable) {
+		reader.Sources = append(reader.Sources, r.puller.NewBlobSource(member))
 	}
 	for _, blob := range missing {
 		_ = reader.CopyBlob(ctx, r.local, blob) // The status reports a record that stays damaged.

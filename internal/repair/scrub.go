@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/ctxtime"
+	"plenum/internal/meter"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -23,7 +25,7 @@ const (
 func (r *Repairer) runScrub(ctx context.Context) {
 	defer r.watchJob(r.getScrubJobState)()
 	passStart := time.Now()
-	for delay := time.Duration(0); sleep(ctx, delay) == nil; {
+	for delay := time.Duration(0); ctxtime.Sleep(ctx, delay) == nil; {
 		delay = scrubRetryDelay
 		if r.isCatchingUp() {
 			continue
@@ -38,10 +40,10 @@ func (r *Repairer) runScrub(ctx context.Context) {
 		}
 		r.tracker.update(func(state *trackedState) {
 			state.counters.BytesScrubbed += progress.StepBytes
-			state.scrub.set(r.options.Now(), progress.PassBytes, progress.TotalBytes)
+			state.scrub.Set(r.options.Now(), progress.PassBytes, progress.TotalBytes)
 			if progress.PassComplete {
 				state.counters.ScrubPasses++
-				state.scrub = meter{}
+				state.scrub = meter.Meter{}
 			}
 		})
 		earliestNextStep := stepStart.Add(scrubDutyDivisor * time.Since(stepStart))

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"plenum/internal/cluster"
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -28,12 +30,12 @@ func (c *recoveryRun) clearStale(ctx context.Context, view *recovery.View) error
 		var err error = undecidedError{view.Advise()}
 		if len(donors) > 0 {
 			// A donor that fails is not the first choice in the next attempt.
-			err = c.makeDropPass(ctx, view, c.sortSlowLast(donors)[c.dropAttempts%len(donors)])
+			err = c.makeDropPass(ctx, view, c.puller.SortSlowLast(donors)[c.dropAttempts%len(donors)])
 			c.dropAttempts++
 		}
 		if undecided, ok := errors.AsType[undecidedError](err); ok {
 			c.setAdvice(undecided.Advice)
-			return sleep(ctx, c.options.StatusInterval)
+			return ctxtime.Sleep(ctx, c.options.StatusInterval)
 		}
 		if err != nil {
 			return err
@@ -49,8 +51,8 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 	if err != nil {
 		return err
 	}
-	if donor.isStale() {
-		return errDonorChanged
+	if donor.IsStale() {
+		return pull.ErrDonorChanged
 	}
 	// The advice must stay while this pass only finds the same undecided record again.
 	if c.dropAttempts == 0 || view.CanDropRecords() {
@@ -62,63 +64,35 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 		// The pull only saves queries, and on a full disk only the drop makes room for it.
 		c.logFailure(ctx, "the pull before a drop pass failed", c.pullOnce(ctx, donor))
 	}
-	drop := &dropPass{session: donor}
-	if err := drop.walk(ctx, record.AllVersions, unknownCount); err != nil {
-		return err
-	}
-	if err := drop.flush(ctx); err != nil {
+	if err := c.dropSurplus(ctx, donor); err != nil {
 		return err
 	}
 	// A suspect mark is in no digest. One that outlived its purge would save that record on the next stale disk.
 	return forEachDamagePage(ctx, c.local.ListDamage, func(marked []record.KeyVersion) error { return c.dropRecords(ctx, marked) })
 }
 
-// dropPass applies recovery.View.ClassifyRecord to each local record that the donor lacks.
-type dropPass struct {
-	*session
-	// candidates are local records that the donor may lack.
-	candidates []record.KeyVersion
-}
-
-func (d *dropPass) walk(ctx context.Context, span record.VersionRange, recordCount uint64) error {
-	comparisons, err := d.compare(ctx, span, chooseSplit(recordCount))
+// dropSurplus applies recovery.View.ClassifyRecord to each local record that donor lacks.
+func (r *Repairer) dropSurplus(ctx context.Context, donor *pull.Session) error {
+	var candidates []record.KeyVersion
+	flush := func() error {
+		for batch := range slices.Chunk(candidates, surveyBatchSize) {
+			if err := r.dropRecords(ctx, batch); err != nil {
+				return err
+			}
+		}
+		candidates = nil
+		return nil
+	}
+	err := donor.ListSurplus(ctx, func(keys []record.KeyVersion) error {
+		if candidates = append(candidates, keys...); len(candidates) < surveyBatchSize {
+			return nil
+		}
+		return flush()
+	})
 	if err != nil {
 		return err
 	}
-	steps := planSteps(comparisons, func(c *comparison) action {
-		if c.donor == c.local || c.local.Count == 0 {
-			return actionSkip
-		}
-		return c.chooseAction(recordCount)
-	})
-	for _, step := range slices.Backward(steps) {
-		switch step.action {
-		case actionList:
-			err = listDifferences(ctx, d.repairer.local.Scan, d.scan, step.span, func(_ int, keys []record.KeyVersion) error {
-				if d.candidates = append(d.candidates, keys...); len(d.candidates) < surveyBatchSize {
-					return nil
-				}
-				return d.flush(ctx)
-			})
-		case actionSplit:
-			err = d.walk(ctx, step.span, step.donor.Count)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// flush decides about the candidates.
-func (d *dropPass) flush(ctx context.Context) error {
-	for batch := range slices.Chunk(d.candidates, surveyBatchSize) {
-		if err := d.repairer.dropRecords(ctx, batch); err != nil {
-			return err
-		}
-	}
-	d.candidates = nil
-	return nil
+	return flush()
 }
 
 // dropRecords replaces the overwritten candidates and drops the deleted ones. Only a pull
@@ -126,7 +100,7 @@ func (d *dropPass) flush(ctx context.Context) error {
 func (r *Repairer) dropRecords(ctx context.Context, candidates []record.KeyVersion) error {
 	for round := 0; len(candidates) > 0; round++ {
 		// On a full disk, only the drop makes room for the overwrite.
-		overwritten, err := r.judgeRecords(ctx, candidates, round < r.cluster.Size() && !r.isDiskFull(ctx))
+		overwritten, err := r.classifyRecords(ctx, candidates, round < r.cluster.Size() && !r.puller.IsDiskFull(ctx))
 		if err != nil {
 			return err
 		}
@@ -147,12 +121,12 @@ func (r *Repairer) pullOverwrites(ctx context.Context, member int, records []rec
 	if len(records) == 0 {
 		return nil, nil
 	}
-	donor, err := r.openSession(ctx, member)
+	donor, err := r.puller.OpenSession(ctx, member)
 	if err != nil {
 		return nil, err
 	}
 	keys := record.GetKeys(records)
-	if _, err := donor.pullKeys(ctx, keys); err != nil && !errors.Is(err, replica.ErrDiskFull) {
+	if _, err := donor.PullKeys(ctx, keys); err != nil && !errors.Is(err, replica.ErrDiskFull) {
 		return nil, err
 	}
 	err = r.local.LookupAll(keys, func(index int, entry *replica.LocalEntry) {
@@ -175,12 +149,12 @@ func (s *survey) findOverwrite(version record.Version, index int, slow cluster.S
 	return s.FindOverwrite(version, &s.entries[index])
 }
 
-// judgeRecords drops the candidates whose verdict says so. If mayPull is set, it instead returns
+// classifyRecords drops the candidates with recovery.RecordDrop. If mayPull is set, it instead returns
 // those with an overwrite, under the index of a peer that has it.
-func (r *Repairer) judgeRecords(
+func (r *Repairer) classifyRecords(
 	ctx context.Context, candidates []record.KeyVersion, mayPull bool,
 ) (overwritten [record.MaxMembers][]record.KeyVersion, err error) {
-	if err := r.waitForCatchUp(ctx, len(candidates), 0); err != nil {
+	if err := r.puller.WaitForCatchUp(ctx, len(candidates), 0); err != nil {
 		return overwritten, err
 	}
 	peers, err := r.queryPeerEntries(ctx, candidates)
@@ -188,7 +162,7 @@ func (r *Repairer) judgeRecords(
 		return overwritten, err
 	}
 	var unheld []record.KeyVersion
-	slow := r.selectSlowPeers()
+	slow := r.puller.SelectSlowPeers()
 	for index, candidate := range candidates {
 		var local replica.LocalEntry
 		if err := r.local.Lookup(candidate.Key, &local); err != nil {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/replica"
 )
 
@@ -112,18 +114,16 @@ func (r *Repairer) runWatchdog(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.watchTentativeRecords(ctx) })
-	for sleep(ctx, watchdogInterval) == nil {
-		r.tracker.update((*trackedState).refreshCatchUp)
+	for ctxtime.Sleep(ctx, watchdogInterval) == nil {
+		r.puller.RefreshCatchUp()
 		jobs := r.local.GetJobStates()
 		if r.options.Jobs != nil {
 			jobs = append(jobs, r.options.Jobs.GetJobStates()...)
 		}
 		if local, err := r.getLocalStatus(ctx); err == nil && !local.Failed {
 			jobs = append(jobs, r.getJobStates(local)...)
-			r.tracker.update(func(state *trackedState) {
-				state.measureCopyBack(local)
-				state.measureMissingBytes(local)
-			})
+			r.tracker.update(func(state *trackedState) { state.measureCopyBack(local) })
+			r.puller.MeasureMissingBytes(local)
 		}
 		begun, ended := w.observeJobs(append(jobs, w.getAddedJobStates()...))
 		for _, stall := range begun {
@@ -137,23 +137,23 @@ func (r *Repairer) runWatchdog(ctx context.Context) {
 
 // getJobStates derives the state of each job of this package from its results.
 func (r *Repairer) getJobStates(local *replica.StatusReply) []replica.JobState {
-	state := r.tracker.getState()
+	state, activity := r.tracker.getState(), r.puller.GetActivity()
 	counters := &state.counters
 	passTimeout := max(defaultStallTimeout, 3*r.options.PassInterval)
-	donors := r.selectPeers(&state, (*peerState).isDonor)
-	catchingUp := state.catchUp.isActive()
+	donors := r.puller.SelectPeers(pull.Peer.IsDonor)
+	catchingUp := activity.IsCatchingUp
 	pullCause := cmp.Or(describeFailure(state.pullFailure), "A call to this node's store has not returned.")
 	jobs := []replica.JobState{{
 		Name: "recovery", HasWork: !local.Voting, Cause: cmp.Or(state.blocker, pullCause),
-		Progress: state.getPullProgress() + uint64(counters.RecordsDropped),
+		Progress: activity.Progress + uint64(counters.RecordsDropped),
 	}, {
-		Name: catchUpJob, HasWork: local.Voting && catchingUp, Progress: state.getPullProgress(), Cause: pullCause,
+		Name: catchUpJob, HasWork: local.Voting && catchingUp, Progress: activity.Progress, Cause: pullCause,
 	}, {
 		Name: "anti-entropy", HasWork: local.Voting && !catchingUp && len(donors) > 0, Timeout: passTimeout,
-		Progress: state.getPullProgress(), Cause: pullCause,
+		Progress: activity.Progress, Cause: pullCause,
 	}, {
 		Name: "damage repair", HasWork: local.Voting && local.DamagedCount > 0, Timeout: passTimeout,
-		Progress: uint64(counters.RecordsRepaired + counters.RecordsReverted + counters.BytesPulled - state.passBytes),
+		Progress: uint64(counters.RecordsRepaired + counters.RecordsReverted + activity.BytesPulled - activity.PassBytes),
 		Cause: cmp.Or(describeFailure(state.damageFailure),
 			fmt.Sprintf("No reachable member has an intact copy of %d damaged keys.", local.DamagedCount)),
 	}, {

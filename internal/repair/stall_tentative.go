@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"plenum/internal/ctxtime"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -23,7 +25,7 @@ func (r *Repairer) watchTentativeRecords(ctx context.Context) {
 	// that come and go beside it are therefore no progress.
 	var oldest record.KeyVersion
 	var lowestCount, progress uint64
-	for sleep(ctx, tentativeSampleInterval) == nil {
+	for ctxtime.Sleep(ctx, tentativeSampleInterval) == nil {
 		first, count := r.findOldestTentative(ctx)
 		if first != oldest || count < lowestCount {
 			oldest, lowestCount, progress = first, count, progress+1
@@ -38,8 +40,7 @@ func (r *Repairer) watchTentativeRecords(ctx context.Context) {
 // findOldestTentative returns the oldest tentative record and the count of all. It
 // returns none unless all members vote, since the missing votes may be one member's.
 func (r *Repairer) findOldestTentative(ctx context.Context) (oldest record.KeyVersion, count uint64) {
-	state := r.tracker.getState()
-	if len(r.selectPeers(&state, (*peerState).isVoter)) < len(r.peers) {
+	if len(r.puller.SelectPeers(pull.Peer.IsVoter)) < len(r.peers) {
 		return oldest, 0
 	}
 	local, err := r.getLocalStatus(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"plenum/internal/cluster"
+	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -41,31 +42,30 @@ func (r *Repairer) queryAllPeerEntries(ctx context.Context, keys []record.KeyVer
 }
 
 // mayLearnMore reports whether queryAllPeerEntries would wait for a peer that s lacks.
-func (r *Repairer) mayLearnMore(s *survey) bool { return s.abandoned&^r.selectHungPeers() != 0 }
+func (r *Repairer) mayLearnMore(s *survey) bool { return s.abandoned&^r.puller.SelectHungPeers() != 0 }
 
 // surveyPeers reads keys from each reachable peer, which first records this
 // member's incarnation. This member then takes over the peer's fences: if it removes a
 // record because a peer has purged the key, it must refuse what that peer refuses.
 func (r *Repairer) surveyPeers(ctx context.Context, keys []record.KeyVersion, isEnough func(cluster.Set) bool) (*survey, error) {
-	state := r.tracker.getState()
-	members := cluster.NewSet(r.selectPeers(&state, (*peerState).isReachable)...)
+	members := cluster.NewSet(r.puller.SelectPeers(pull.Peer.IsReachable)...)
 	var replies [record.MaxMembers]*replica.QueryReply
-	peers, errs, abandoned := callUntilEnough(ctx, r, members, isEnough, func(ctx context.Context, member int) (peerState, error) {
-		donor, err := r.openSession(ctx, member)
+	peers, errs, abandoned := pull.CallUntilEnough(ctx, r.puller, members, isEnough, func(ctx context.Context, member int) (pull.Peer, error) {
+		donor, err := r.puller.OpenSession(ctx, member)
 		if err != nil {
-			return peerState{}, err
+			return pull.Peer{}, err
 		}
-		if replies[member], err = donor.queryEntries(ctx, record.GetKeys(keys)...); err != nil {
-			return peerState{}, err
+		if replies[member], err = donor.QueryEntries(ctx, record.GetKeys(keys)...); err != nil {
+			return pull.Peer{}, err
 		}
-		return donor.mergeFences(ctx)
+		return r.mergeFences(ctx, donor)
 	})
 	result := &survey{View: r.newView(), entries: make([]recovery.Entries, len(keys)), abandoned: abandoned}
 	for member := range members.All() {
-		if errs[member] != nil || r.isSuperseded(member, peers[member].status.Incarnation) {
+		if errs[member] != nil || r.isSuperseded(member, peers[member].Status.Incarnation) {
 			continue
 		}
-		result.States[member] = peers[member].getMember()
+		result.States[member] = recovery.Member(peers[member])
 		for index := range keys {
 			result.entries[index][member] = &replica.Entry{}
 		}

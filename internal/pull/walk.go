@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"context"
@@ -44,8 +44,8 @@ type step struct {
 
 // compare splits span on the donor into at most split ranges, and summarizes the
 // same ranges locally. The donor's digests describe one instant.
-func (s *session) compare(ctx context.Context, span record.VersionRange, split int) ([]comparison, error) {
-	remote, err := callDonor(ctx, s, replica.Replica.Summarize, &replica.SummarizeRequest{Ranges: []record.VersionRange{span}, Split: split})
+func (s *Session) compare(ctx context.Context, span record.VersionRange, split int) ([]comparison, error) {
+	remote, err := CallDonor(ctx, s, replica.Replica.Summarize, &replica.SummarizeRequest{Ranges: []record.VersionRange{span}, Split: split})
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (s *session) compare(ctx context.Context, span record.VersionRange, split i
 	for _, summary := range remote.Summaries {
 		request.Ranges = append(request.Ranges, summary.Range)
 	}
-	local, err := s.repairer.local.Summarize(ctx, request)
+	local, err := s.puller.target.Summarize(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -97,16 +97,16 @@ func planSteps(comparisons []comparison, choose func(*comparison) action) []step
 // scanFunc reads one page of a member's version index.
 type scanFunc func(context.Context, *replica.ScanRequest) (*replica.ScanReply, error)
 
-func (s *session) scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
-	reply, err := callDonor(ctx, s, replica.Replica.Scan, request)
+func (s *Session) scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
+	reply, err := CallDonor(ctx, s, replica.Replica.Scan, request)
 	if err == nil {
 		s.countIndexRead()
 	}
 	return reply, err
 }
 
-func (s *session) countIndexRead() {
-	s.repairer.tracker.update(func(state *trackedState) { state.indexReadCount++ })
+func (s *Session) countIndexRead() {
+	s.puller.tracker.update(func(state *trackedState) { state.indexReadCount++ })
 }
 
 // listDifferences pages through span on source in ascending order. It calls

@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"context"
@@ -18,21 +18,22 @@ import (
 const fetchAttempts = 3
 
 var (
-	errDonorChanged = errors.New("donor changed its state or incarnation")
-	errLocalChanged = errors.New("this member changed its state or needs a new incarnation")
+	// ErrDonorChanged and ErrLocalChanged end a session. A new one may succeed.
+	ErrDonorChanged = errors.New("donor changed its state or incarnation")
+	ErrLocalChanged = errors.New("this member changed its state or needs a new incarnation")
 )
 
-// session is a series of calls to one donor, during which the donor's records
+// Session is a series of calls to one donor, during which the donor's records
 // can only have moved to higher versions.
-type session struct {
-	repairer *Repairer
-	member   int
-	// peerState is the donor's state at the start.
-	peerState
-	// isCurrent reports whether the local reason for the session still holds.
-	isCurrent func() bool
-	// marksDamage makes each damaged or suspect item a local suspect mark.
-	marksDamage bool
+type Session struct {
+	puller *Puller
+	Member int
+	// Peer is the donor's state at the start.
+	Peer
+	// IsCurrent reports whether the local reason for the session still holds.
+	IsCurrent func() bool
+	// MarksDamage makes each damaged or suspect item a local suspect mark.
+	MarksDamage bool
 	// isSidePass keeps the session's fetches out of the counters.
 	isSidePass bool
 	// deferBlobs, unless nil, receives the keys of fetched records with blobs, which the session then skips.
@@ -41,63 +42,64 @@ type session struct {
 	lastMeanBodyBytes atomic.Int64
 }
 
-// openSession makes member record this member's incarnation durably.
-func (r *Repairer) openSession(ctx context.Context, member int) (*session, error) {
-	voting := r.isVoting()
-	peer, err := callUnlessSlow(ctx, r, member, statusTimeout, func(ctx context.Context) (peerState, error) {
-		defer r.observeCall(member, time.Now(), 0)
-		return r.readPeerState(ctx, member, true)
+// OpenSession makes member record this member's incarnation durably.
+func (p *Puller) OpenSession(ctx context.Context, member int) (*Session, error) {
+	voting := p.isVoting()
+	peer, err := callUnlessSlow(ctx, p, member, StatusTimeout, func(ctx context.Context) (Peer, error) {
+		defer p.observeCall(member, time.Now(), 0)
+		return p.target.RegisterWithDonor(ctx, member)
 	})
-	return &session{repairer: r, member: member, peerState: peer, isCurrent: func() bool { return r.isVoting() == voting }}, err
+	return &Session{puller: p, Member: member, Peer: peer, IsCurrent: func() bool { return p.isVoting() == voting }}, err
 }
 
 // openOtherVoter returns a session with member that ends with s, or nil unless member votes.
-func (s *session) openOtherVoter(ctx context.Context, member int) *session {
-	other, err := s.repairer.openSession(ctx, member)
-	if err != nil || !other.isVoter() {
+func (s *Session) openOtherVoter(ctx context.Context, member int) *Session {
+	other, err := s.puller.OpenSession(ctx, member)
+	if err != nil || !other.IsVoter() {
 		return nil
 	}
-	other.isCurrent, other.isSidePass, other.deferBlobs = s.isCurrent, s.isSidePass, s.deferBlobs
+	other.IsCurrent, other.isSidePass, other.deferBlobs = s.IsCurrent, s.isSidePass, s.deferBlobs
 	return other
 }
 
-// checkHeader fails if the donor may have lost records since the session began.
+// CheckHeader fails if the donor may have lost records since the session began.
 // The disk epoch of a recovering donor changes only at the end of a drop pass.
-func (s *session) checkHeader(header *replica.Header) error {
-	first := &s.status.Header
+func (s *Session) CheckHeader(header *replica.Header) error {
+	first := &s.Status.Header
 	if header.Voting != first.Voting || header.Stale != first.Stale || header.Incarnation != first.Incarnation ||
 		!first.Voting && header.DiskEpoch != first.DiskEpoch {
-		return fmt.Errorf("member %s: %w", s.repairer.cluster.Names[s.member], errDonorChanged)
+		return fmt.Errorf("member %s: %w", s.puller.cluster.Names[s.Member], ErrDonorChanged)
 	}
-	if !s.isCurrent() {
-		return errLocalChanged
+	if !s.IsCurrent() {
+		return ErrLocalChanged
 	}
 	return nil
 }
 
-func callDonor[Q wire.Message, R replica.Reply](
-	ctx context.Context, s *session, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+// CallDonor is Call for the donor of s, and fails as Session.CheckHeader does.
+func CallDonor[Q wire.Message, R replica.Reply](
+	ctx context.Context, s *Session, method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) (R, error) {
-	reply, err := call(ctx, s.repairer, s.member, method, request)
+	reply, err := Call(ctx, s.puller, s.Member, method, request)
 	if err != nil {
 		return reply, err
 	}
-	return reply, s.checkHeader(reply.GetReplyHeader())
+	return reply, s.CheckHeader(reply.GetReplyHeader())
 }
 
-// queryEntries returns the donor's entry of each of keys as a difference, without its metadata.
-func (s *session) queryEntries(ctx context.Context, keys ...string) (*replica.QueryReply, error) {
+// QueryEntries returns the donor's entry of each of keys as a difference, without its metadata.
+func (s *Session) QueryEntries(ctx context.Context, keys ...string) (*replica.QueryReply, error) {
 	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, len(keys)), Background: true}
 	for index, key := range keys {
 		request.Keys[index] = record.KeyVersion{Key: key, Version: record.MaxVersion}
 	}
-	return callDonor(ctx, s, replica.Replica.Query, request)
+	return CallDonor(ctx, s, replica.Replica.Query, request)
 }
 
-// fetch sets the limits of request, and may cover only a prefix of its keys or range.
-func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*replica.FetchReply, error) {
-	if s.isStale() {
-		return nil, fmt.Errorf("member %s has a stale disk", s.repairer.cluster.Names[s.member])
+// Fetch sets the limits of request, and may cover only a prefix of its keys or range.
+func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*replica.FetchReply, error) {
+	if s.IsStale() {
+		return nil, fmt.Errorf("member %s has a stale disk", s.puller.cluster.Names[s.Member])
 	}
 	recordLimit, byteLimit := s.getFetchLimits()
 	request.MaxBytes, request.Background = byteLimit, true
@@ -107,9 +109,9 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 		request.Keys = request.Keys[:min(len(request.Keys), recordLimit)]
 	}
 	// The timeout exceeds the longest delay by the donor's scheduler.
-	reply, err := callUnlessSlow(ctx, s.repairer, s.member, s.repairer.options.CallTimeout/3,
+	reply, err := callUnlessSlow(ctx, s.puller, s.Member, s.puller.options.CallTimeout/3,
 		func(ctx context.Context) (*replica.FetchReply, error) {
-			return callDonor(ctx, s, replica.Replica.Fetch, &request)
+			return CallDonor(ctx, s, replica.Replica.Fetch, &request)
 		})
 	if err != nil {
 		return nil, err
@@ -117,18 +119,18 @@ func (s *session) fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	byteCount := countBodyBytes(reply.Items)
 	s.lastMeanBodyBytes.Store(byteCount / int64(max(len(reply.Items), 1)))
 	if s.isSidePass {
-		return reply, s.repairer.waitForCatchUp(ctx, len(reply.Items), byteCount)
+		return reply, s.puller.WaitForCatchUp(ctx, len(reply.Items), byteCount)
 	}
-	s.repairer.tracker.update(func(state *trackedState) {
+	s.puller.tracker.update(func(state *trackedState) {
 		state.counters.RecordsFetched += int64(len(reply.Items))
 		state.counters.BytesPulled += byteCount
 		for index := range reply.Items {
 			state.counters.ContentBytesFetched += reply.Items[index].Size
 		}
 	})
-	defer s.repairer.trackPacedFetch(reply.Items)()
-	observeBacklog(s.repairer.cluster.Scheduler, reply.Items)
-	return reply, s.repairer.waitForCatchUp(ctx, len(reply.Items), byteCount)
+	defer s.puller.trackPacedFetch(reply.Items)()
+	observeBacklog(s.puller.cluster.Scheduler, reply.Items)
+	return reply, s.puller.WaitForCatchUp(ctx, len(reply.Items), byteCount)
 }
 
 func countBodyBytes(items []replica.Item) (byteCount int64) {
@@ -138,10 +140,10 @@ func countBodyBytes(items []replica.Item) (byteCount int64) {
 	return byteCount
 }
 
-// pullKeys applies the donor's current record of each key, and returns how many
+// PullKeys applies the donor's current record of each key, and returns how many
 // of them changed a local key.
-func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int, err error) {
-	if len(keys) == 0 || !s.repairer.isDiskFull(ctx) {
+func (s *Session) PullKeys(ctx context.Context, keys []string) (changedCount int, err error) {
+	if len(keys) == 0 || !s.puller.IsDiskFull(ctx) {
 		return s.fetchKeys(ctx, keys, false)
 	}
 	for batch := range slices.Chunk(keys, fetchRecordLimit) {
@@ -154,10 +156,10 @@ func (s *session) pullKeys(ctx context.Context, keys []string) (changedCount int
 	return changedCount, nil
 }
 
-// fetchKeys is pullKeys without regard to the free space. isWriteBack lets the
+// fetchKeys is PullKeys without regard to the free space. isWriteBack lets the
 // records use the reserve.
-func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool) (changedCount int, err error) {
-	var target replica.Applier = s.repairer.local
+func (s *Session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool) (changedCount int, err error) {
+	var target replica.Applier = s.puller.target
 	if isWriteBack {
 		target = writeBackTarget{target}
 	}
@@ -169,17 +171,17 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 			} else if len(keys) == 0 {
 				break
 			}
-			return changedCount, unpulledKeysError{fmt.Errorf(
+			return changedCount, UnpulledKeysError{fmt.Errorf(
 				"%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
-				len(keys), keys[0], fetchAttempts, s.repairer.cluster.Names[s.member])}
+				len(keys), keys[0], fetchAttempts, s.puller.cluster.Names[s.Member])}
 		}
 		var failed []string
 		for len(keys) > 0 {
-			reply, err := s.fetch(ctx, replica.FetchRequest{Keys: keys})
+			reply, err := s.Fetch(ctx, replica.FetchRequest{Keys: keys})
 			if err != nil {
 				return changedCount, err
 			}
-			count, retry, err := s.apply(ctx, target, reply)
+			count, retry, err := s.Apply(ctx, target, reply)
 			if refusal, ok := errors.AsType[noSpaceError](err); ok && !isWriteBack {
 				refused = append(refused, refusal...)
 			} else if err != nil {
@@ -193,11 +195,11 @@ func (s *session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 	return changedCount + repairedCount, err
 }
 
-// apply applies the intact items of reply to target, with their blobs. It
+// Apply applies the intact items of reply to target, with their blobs. It
 // returns the keys that must be fetched again, and may release reply.
-func (s *session) apply(ctx context.Context, target replica.Applier, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
-	r := s.repairer
-	request := &replica.ApplyRequest{Origin: replica.Origin{Member: s.member, Epoch: reply.DiskEpoch}, Background: true, Items: reply.Items}
+func (s *Session) Apply(ctx context.Context, target replica.Applier, reply *replica.FetchReply) (changedCount int, retry []string, err error) {
+	puller := s.puller
+	request := &replica.ApplyRequest{Origin: replica.Origin{Member: s.Member, Epoch: reply.DiskEpoch}, Background: true, Items: reply.Items}
 	isUnusable := func(item replica.Item) bool {
 		return item.Damaged || item.Version.IsZero() || s.deferBlobs != nil && len(item.Blobs) > 0
 	}
@@ -209,16 +211,16 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	}
 	var suspects []record.KeyVersion
 	for index := range reply.Items {
-		if item := &reply.Items[index]; s.marksDamage && !item.IsCountable() {
+		if item := &reply.Items[index]; s.MarksDamage && !item.IsCountable() {
 			suspects = append(suspects, record.KeyVersion{Key: item.Key, Version: item.GetHighestVersion()})
 		}
 	}
-	if err := r.markSuspect(suspects); err != nil || len(request.Items) == 0 {
+	if err := puller.MarkSuspect(suspects); err != nil || len(request.Items) == 0 {
 		return 0, nil, err
 	}
 	s.proveItems(ctx, request.Items, reply)
-	target = timeoutTarget{target, r.options.CallTimeout}
-	reader := &replica.BlobReader{Sources: s.getBlobSources(), Concurrency: r.getBlobCopyCount(), WaitForChunk: r.waitForChunk}
+	target = timeoutTarget{target, puller.options.CallTimeout}
+	reader := &replica.BlobReader{Sources: s.getBlobSources(), Concurrency: puller.getBlobCopyCount(), WaitForChunk: puller.WaitForChunk}
 	applied, err := replica.ApplyWithBlobs(ctx, target, request, reader)
 	fenced := errors.Is(err, replica.ErrFenced)
 	if err != nil && !fenced {
@@ -236,7 +238,7 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 			changedCount++
 		}
 	}
-	r.tracker.update(func(state *trackedState) {
+	puller.tracker.update(func(state *trackedState) {
 		state.counters.RecordsPulled += int64(changedCount)
 		if s.isSidePass { // These are no progress of the long pass.
 			state.pull.counters.RecordsPulled += int64(changedCount)
@@ -246,8 +248,8 @@ func (s *session) apply(ctx context.Context, target replica.Applier, reply *repl
 	case len(refused) == 0:
 		return changedCount, retry, nil
 	// A bulk copy must end here, and not fetch the bodies of the rest of its range.
-	case s.marksDamage && reply.End.IsZero():
-		return changedCount, retry, r.markMissing(ctx, refused)
+	case s.MarksDamage && reply.End.IsZero():
+		return changedCount, retry, puller.target.MarkMissing(ctx, refused)
 	}
 	return changedCount, retry, noSpaceError(refused)
 }
@@ -273,31 +275,36 @@ func (t writeBackTarget) Apply(ctx context.Context, request *replica.ApplyReques
 	return t.Applier.Apply(ctx, &writeBack)
 }
 
-func (r *Repairer) markSuspect(writes []record.KeyVersion) error {
+// MarkSuspect takes a suspect mark on the target for each of writes.
+func (p *Puller) MarkSuspect(writes []record.KeyVersion) error {
 	if len(writes) == 0 {
 		return nil
 	}
-	return r.local.MarkSuspect(writes)
+	return p.target.MarkSuspect(writes)
 }
 
 // getBlobSources returns the donor and then the other reachable peers. A blob
 // never changes, so any copy will do.
-func (s *session) getBlobSources() []replica.BlobSource {
-	r := s.repairer
-	state := r.tracker.getState()
-	sources := []replica.BlobSource{blobSource{repairer: r, member: s.member, isUncounted: s.isSidePass}}
-	for _, member := range r.selectPeers(&state, (*peerState).isReachable) {
-		if member != s.member {
-			sources = append(sources, blobSource{repairer: r, member: member, isUncounted: s.isSidePass})
+func (s *Session) getBlobSources() []replica.BlobSource {
+	puller := s.puller
+	sources := []replica.BlobSource{blobSource{puller: puller, member: s.Member, isUncounted: s.isSidePass}}
+	for _, member := range puller.SelectPeers(Peer.IsReachable) {
+		if member != s.Member {
+			sources = append(sources, blobSource{puller: puller, member: member, isUncounted: s.isSidePass})
 		}
 	}
 	return sources
 }
 
+// NewBlobSource returns a source for the blobs of member, whose reads count in Counters.BytesPulled.
+func (p *Puller) NewBlobSource(member int) replica.BlobSource {
+	return blobSource{puller: p, member: member}
+}
+
 // blobSource counts the blob reads from one peer.
 type blobSource struct {
-	repairer *Repairer
-	member   int
+	puller *Puller
+	member int
 	// isUncounted means that the reads are no progress of the long pass.
 	isUncounted bool
 }
@@ -305,12 +312,12 @@ type blobSource struct {
 func (b blobSource) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
 	background := *request
 	background.Background = true
-	reply, err := call(ctx, b.repairer, b.member, replica.Replica.ReadBlob, &background)
+	reply, err := Call(ctx, b.puller, b.member, replica.Replica.ReadBlob, &background)
 	if err != nil || b.isUncounted {
 		return reply, err
 	}
-	b.repairer.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
+	b.puller.tracker.update(func(state *trackedState) { state.counters.BytesPulled += int64(len(reply.Data)) })
 	return reply, nil
 }
 
-func (b blobSource) IsSlow() bool { return b.repairer.selectSlowPeers().Contains(b.member) }
+func (b blobSource) IsSlow() bool { return b.puller.SelectSlowPeers().Contains(b.member) }

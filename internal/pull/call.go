@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"cmp"
@@ -16,28 +16,28 @@ import (
 // Once enough members have answered, the others get stragglerTimeout. Those whose last call has timed out get hungPeerTimeout in any case.
 const stragglerTimeout, hungPeerTimeout = time.Second, 100 * time.Millisecond
 
-// call sends one request to member under Options.CallTimeout, counts its bytes
+// Call sends one request to member under Options.CallTimeout, counts its bytes
 // and observes the incarnations in the reply.
-func call[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, member int, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+func Call[Q wire.Message, R replica.Reply](
+	ctx context.Context, puller *Puller, member int, method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) (R, error) {
 	started, byteCount := time.Now(), 0
-	defer func() { r.observeCall(member, started, byteCount) }()
-	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
+	defer func() { puller.observeCall(member, started, byteCount) }()
+	ctx, cancel := context.WithTimeout(ctx, puller.options.CallTimeout)
 	defer cancel()
-	reply, err := method(r.cluster.Replicas[member], ctx, request)
+	reply, err := method(puller.cluster.Replicas[member], ctx, request)
 	if err != nil {
-		return reply, fmt.Errorf("member %s: %w", r.cluster.Names[member], err)
+		return reply, fmt.Errorf("member %s: %w", puller.cluster.Names[member], err)
 	}
-	if member != r.cluster.Self {
-		r.local.ObserveIncarnations(&reply.GetReplyHeader().Incarnations)
+	if member != puller.cluster.Self {
+		puller.target.ObserveIncarnations(&reply.GetReplyHeader().Incarnations)
 		byteCount = wire.MeasureEncoding(request) + wire.MeasureEncoding(reply)
 	}
 	return reply, nil
 }
 
-// callEach runs action for all members at once. The results are indexed by member.
-func callEach[R any](members []int, action func(member int) (R, error)) (results [record.MaxMembers]R, errs []error) {
+// CallEach runs action for all members at once. The results are indexed by member.
+func CallEach[R any](members []int, action func(member int) (R, error)) (results [record.MaxMembers]R, errs []error) {
 	errs = make([]error, record.MaxMembers)
 	var group sync.WaitGroup
 	for _, member := range members {
@@ -47,11 +47,11 @@ func callEach[R any](members []int, action func(member int) (R, error)) (results
 	return results, errs
 }
 
-// callUntilEnough is callEach, but cancels the calls that are not worth their wait. Once the members that have
+// CallUntilEnough is CallEach, but cancels the calls that are not worth their wait. Once the members that have
 // succeeded satisfy isEnough, it does not wait for slow peers. abandoned has the members whose calls it has canceled.
 // If isEnough is nil, it waits for all.
-func callUntilEnough[R any](
-	ctx context.Context, r *Repairer, members cluster.Set, isEnough func(succeeded cluster.Set) bool,
+func CallUntilEnough[R any](
+	ctx context.Context, puller *Puller, members cluster.Set, isEnough func(succeeded cluster.Set) bool,
 	action func(ctx context.Context, member int) (R, error),
 ) (results [record.MaxMembers]R, errs [record.MaxMembers]error, abandoned cluster.Set) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -63,7 +63,7 @@ func callUntilEnough[R any](
 			finished <- member
 		}()
 	}
-	slow, hung := r.selectSlowPeers(), r.selectHungPeers()
+	slow, hung := puller.SelectSlowPeers(), puller.SelectHungPeers()
 	var succeeded cluster.Set
 	for pending := members; pending != 0; {
 		var timeout <-chan time.Time
@@ -89,15 +89,15 @@ func callUntilEnough[R any](
 	return results, errs, abandoned &^ succeeded
 }
 
-// callVoters sends request to members, as callUntilEnough does.
+// callVoters sends request to members, as CallUntilEnough does.
 // voters have answered as voters, under
 // incarnations that no reply supersedes, and err explains the first of the others.
 func callVoters[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, members cluster.Set, isEnough func(cluster.Set) bool,
+	ctx context.Context, puller *Puller, members cluster.Set, isEnough func(cluster.Set) bool,
 	method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) (replies [record.MaxMembers]R, voters cluster.Set, err error) {
-	replies, errs, _ := callUntilEnough(ctx, r, members, isEnough, func(ctx context.Context, member int) (R, error) {
-		return call(ctx, r, member, method, request)
+	replies, errs, _ := CallUntilEnough(ctx, puller, members, isEnough, func(ctx context.Context, member int) (R, error) {
+		return Call(ctx, puller, member, method, request)
 	})
 	var valid cluster.Replies
 	for member := range members.All() {
@@ -105,18 +105,18 @@ func callVoters[Q wire.Message, R replica.Reply](
 			valid.AddVoter(member, replies[member].GetReplyHeader().Incarnation)
 		}
 	}
-	valid.Observe(new(r.local.GetHeader().Incarnations))
+	valid.Observe(new(puller.target.GetHeader().Incarnations))
 	if failed := members &^ valid.Voters; failed != 0 {
 		member := failed.First()
-		err = cmp.Or(errs[member], fmt.Errorf("member %s: %w", r.cluster.Names[member], replica.ErrNotVoting))
+		err = cmp.Or(errs[member], fmt.Errorf("member %s: %w", puller.cluster.Names[member], replica.ErrNotVoting))
 	}
 	return replies, valid.Voters, err
 }
 
-// callAllMembers fails unless each member answers request as a voter.
-func callAllMembers[Q wire.Message, R replica.Reply](
-	ctx context.Context, r *Repairer, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+// CallAllMembers fails unless each member answers request as a voter.
+func CallAllMembers[Q wire.Message, R replica.Reply](
+	ctx context.Context, puller *Puller, method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) ([record.MaxMembers]R, error) {
-	replies, _, err := callVoters(ctx, r, r.cluster.GetConfiguration().Members, nil, method, request)
+	replies, _, err := callVoters(ctx, puller, puller.cluster.GetConfiguration().Members, nil, method, request)
 	return replies, err
 }

@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/ctxtime"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -18,27 +19,27 @@ import (
 // maxSideCopies bounds the batches of records with blobs that are copied beside a long pass.
 const maxSideCopies = 4
 
-// startSidePasses keeps anti-entropy going beside a long pass, until stop is called. A side pass
+// StartSidePasses keeps anti-entropy going beside a long pass, until stop is called. A side pass
 // leaves new records with blobs to sideCopies, and older ones to the long pass. It changes neither the meters nor the time of verification.
 // donorClock is the logical clock of the long pass's donor at its start, and zero until that has answered.
-func (r *Repairer) startSidePasses(ctx context.Context, donorClock *atomic.Uint64) (stop func()) {
+func (p *Puller) StartSidePasses(ctx context.Context, donorClock *atomic.Uint64) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		copies := &sideCopies{repairer: r}
+		copies := &sideCopies{puller: p}
 		copies.group.SetLimit(maxSideCopies)
 		defer func() { _ = copies.group.Wait() }() // Each copy logs its failure.
-		for turn := 1; sleep(ctx, r.options.PassInterval) == nil; turn++ {
-			donors := r.selectFastDonors()
-			if len(donors) == 0 || r.isDiskFull(ctx) {
+		for turn := 1; ctxtime.Sleep(ctx, p.options.PassInterval) == nil; turn++ {
+			donors := p.selectFastDonors()
+			if len(donors) == 0 || p.IsDiskFull(ctx) {
 				continue
 			}
 			newVersions := record.VersionRange{Start: record.Version{Time: donorClock.Load() + 1}, End: record.MaxVersion}
 			member := donors[turn%len(donors)]
-			r.makeSidePass(ctx, member, newVersions, func(keys []string) { copies.start(ctx, member, keys) })
+			p.makeSidePass(ctx, member, newVersions, func(keys []string) { copies.start(ctx, member, keys) })
 			// While the long pass waits for a scan or a peer, the two do not fetch the same records.
-			if state := r.tracker.getState(); state.pacedFetchCount == 0 && time.Since(state.lastFetchAt) >= r.options.PassInterval {
-				r.makeSidePass(ctx, member, record.VersionRange{End: newVersions.Start}, func([]string) {})
+			if state := p.tracker.getState(); state.pacedFetchCount == 0 && time.Since(state.lastFetchAt) >= p.options.PassInterval {
+				p.makeSidePass(ctx, member, record.VersionRange{End: newVersions.Start}, func([]string) {})
 			}
 		}
 	})
@@ -48,27 +49,27 @@ func (r *Repairer) startSidePasses(ctx context.Context, donorClock *atomic.Uint6
 	}
 }
 
-func (r *Repairer) makeSidePass(ctx context.Context, member int, span record.VersionRange, deferBlobs func(keys []string)) {
+func (p *Puller) makeSidePass(ctx context.Context, member int, span record.VersionRange, deferBlobs func(keys []string)) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	donor, err := r.openSession(ctx, member)
-	if err != nil || !donor.isDonor() {
+	donor, err := p.OpenSession(ctx, member)
+	if err != nil || !donor.IsDonor() {
 		return
 	}
 	donor.isSidePass, donor.deferBlobs = true, deferBlobs
-	pull := &pass{session: donor, deferrable: true, searchingSince: time.Now()}
+	pull := &Pass{Session: donor, Deferrable: true, searchingSince: time.Now()}
 	if err = pull.walk(ctx, span, unknownCount, false); err == nil {
 		_, err = pull.flush(ctx)
 	}
-	if !errors.Is(err, errDeferred) {
-		r.logFailure(ctx, "anti-entropy side pass failed", err, "peer", r.cluster.Names[member])
+	if !errors.Is(err, ErrDeferred) {
+		p.logSideFailure(ctx, "anti-entropy side pass failed", member, err)
 	}
 }
 
 // sideCopies pulls records with blobs in the background, so that none of them delays a side pass.
 type sideCopies struct {
-	repairer *Repairer
-	group    errgroup.Group
+	puller *Puller
+	group  errgroup.Group
 	// activeKeys has the keys of the running copies.
 	activeKeys sync.Map
 }
@@ -86,12 +87,12 @@ func (c *sideCopies) start(ctx context.Context, member int, keys []string) {
 	}
 	pull := func() error {
 		defer releaseKeys()
-		donor, err := c.repairer.openSession(ctx, member)
-		if err == nil && donor.isDonor() {
+		donor, err := c.puller.OpenSession(ctx, member)
+		if err == nil && donor.IsDonor() {
 			donor.isSidePass = true
-			_, err = donor.pullKeys(ctx, keys)
+			_, err = donor.PullKeys(ctx, keys)
 		}
-		c.repairer.logFailure(ctx, "anti-entropy side copy failed", err, "peer", c.repairer.cluster.Names[member])
+		c.puller.logSideFailure(ctx, "anti-entropy side copy failed", member, err)
 		return nil
 	}
 	if len(keys) > 0 && !c.group.TryGo(pull) {
@@ -109,13 +110,13 @@ func selectKeysWithBlobs(items []replica.Item) (keys []string) {
 }
 
 // trackPacedFetch tells the side passes that items wait for the scheduler, until done is called.
-func (r *Repairer) trackPacedFetch(items []replica.Item) (done func()) {
+func (p *Puller) trackPacedFetch(items []replica.Item) (done func()) {
 	if !slices.ContainsFunc(items, func(item replica.Item) bool { return len(item.Blobs) == 0 }) {
 		return func() {}
 	}
-	r.tracker.update(func(state *trackedState) { state.pacedFetchCount++ })
+	p.tracker.update(func(state *trackedState) { state.pacedFetchCount++ })
 	return func() {
-		r.tracker.update(func(state *trackedState) {
+		p.tracker.update(func(state *trackedState) {
 			state.pacedFetchCount, state.lastFetchAt = state.pacedFetchCount-1, time.Now()
 		})
 	}

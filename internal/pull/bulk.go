@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/ctxtime"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -34,14 +35,14 @@ var errWritesArrived = errors.New("the missing records were in flight")
 // copyRange fetches a range that this member nearly lacks, newest chunk first
 // and from all healthy voters at once. It keeps no state: after an interruption,
 // the digests show what is left. The caller compares the range again afterwards.
-func (p *pass) copyRange(ctx context.Context, missing comparison) error {
-	r := p.repairer
+func (p *Pass) copyRange(ctx context.Context, missing comparison) error {
+	puller := p.puller
 	donors := p.selectBulkDonors()
 	group, workContext := errgroup.WithContext(ctx)
 	chunks := make(chan record.VersionRange)
-	workerCount := max(workersPerDonor*len(donors), r.getSmallStreamCount())
+	workerCount := max(workersPerDonor*len(donors), puller.getSmallStreamCount())
 	if p.getChunkSize() < maxChunkSize {
-		workerCount = max(workerCount, p.repairer.getStreamCount())
+		workerCount = max(workerCount, p.puller.getStreamCount())
 	}
 	for index := range workerCount {
 		group.Go(func() error { return p.copyChunks(workContext, donors[index%len(donors)], index, chunks) })
@@ -57,7 +58,7 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 		if err := p.expectRecords(ctx, missing.donor.Count-min(missing.donor.Count, planned)); err != nil {
 			return err
 		}
-		r.tracker.update((*trackedState).measureCatchUp)
+		puller.tracker.update((*trackedState).measureCatchUp)
 		select {
 		case chunks <- chunk.span:
 			p.searchingSince = time.Now()
@@ -76,16 +77,15 @@ func (p *pass) copyRange(ctx context.Context, missing comparison) error {
 
 // waitForWritesInFlight returns errWritesArrived if the missing records begin to arrive by themselves. A member that trails a
 // mass delete by a few batches would otherwise announce a catch-up, which stops tombstone collection on all members.
-func (p *pass) waitForWritesInFlight(ctx context.Context, missing comparison) error {
-	r := p.repairer
-	hasJustStarted := r.tracker.getState().counters.Passes == 0
-	if !p.deferrable || hasJustStarted || missing.donor.Count > maxRecordsInFlight || r.isCatchingUp() {
+func (p *Pass) waitForWritesInFlight(ctx context.Context, missing comparison) error {
+	puller := p.puller
+	if !p.Deferrable || missing.donor.Count > maxRecordsInFlight || !puller.target.IsUpToDate() {
 		return nil
 	}
-	if err := sleep(ctx, r.options.SettleDelay); err != nil {
+	if err := ctxtime.Sleep(ctx, puller.options.SettleDelay); err != nil {
 		return err
 	}
-	local, err := r.local.Summarize(ctx, &replica.SummarizeRequest{Ranges: []record.VersionRange{missing.span}})
+	local, err := puller.target.Summarize(ctx, &replica.SummarizeRequest{Ranges: []record.VersionRange{missing.span}})
 	if err == nil && local.Summaries[0].Digest.Count > missing.donor.Count/bulkOverlap {
 		return errWritesArrived
 	}
@@ -93,14 +93,14 @@ func (p *pass) waitForWritesInFlight(ctx context.Context, missing comparison) er
 }
 
 // selectBulkDonors leaves out the donors that have lost bodies, unless all have.
-func (p *pass) selectBulkDonors() []int {
-	r := p.repairer
-	state := r.tracker.getState()
-	donors := r.selectPeers(&state, (*peerState).isDonor)
-	if !slices.Contains(donors, p.member) {
-		donors = append(donors, p.member)
+func (p *Pass) selectBulkDonors() []int {
+	puller := p.puller
+	donors := puller.SelectPeers(Peer.IsDonor)
+	if !slices.Contains(donors, p.Member) {
+		donors = append(donors, p.Member)
 	}
-	hasLostBodies := func(member int) bool { return state.peers[member].hasLostBodies() }
+	peers := puller.GetPeers()
+	hasLostBodies := func(member int) bool { return peers[member].hasLostBodies() }
 	if intact := slices.DeleteFunc(slices.Clone(donors), hasLostBodies); len(intact) > 0 {
 		return intact
 	}
@@ -108,13 +108,13 @@ func (p *pass) selectBulkDonors() []int {
 }
 
 // getChunkSize returns about the most records that one worker takes at a time.
-func (p *pass) getChunkSize() uint64 {
+func (p *Pass) getChunkSize() uint64 {
 	return uint64(p.estimateRecordCount(chunkBytes, minChunkSize, maxChunkSize))
 }
 
 // splitChunks calls emit for each chunk of a range, from the newest to the
 // oldest, except for chunks that this member does not need.
-func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(comparison) error) error {
+func (p *Pass) splitChunks(ctx context.Context, parent comparison, emit func(comparison) error) error {
 	chunkSize := p.getChunkSize()
 	split := int(min(max(parent.donor.Count/(chunkSize/2), 4), 4*fanOut))
 	comparisons, err := p.compare(ctx, parent.span, split)
@@ -148,16 +148,16 @@ func (p *pass) splitChunks(ctx context.Context, parent comparison, emit func(com
 
 // isChunkMissing samples a chunk. The donor may instead hold records that this
 // member has overwritten, or confirmed tombstones that this member has purged.
-func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bool, error) {
+func (p *Pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bool, error) {
 	sample, err := p.scan(ctx, &replica.ScanRequest{Range: span, Limit: sampleSize})
 	if err != nil {
 		return false, err
 	}
-	missing, err := p.repairer.selectMissing(sample.Keys)
-	if mostlyMissing := len(missing) > len(sample.Keys)/2; !mostlyMissing || !p.deferrable {
+	missing, err := p.puller.selectMissing(sample.Keys)
+	if mostlyMissing := len(missing) > len(sample.Keys)/2; !mostlyMissing || !p.Deferrable {
 		return mostlyMissing, err
 	}
-	reply, err := p.queryEntries(ctx, missing[0].Key)
+	reply, err := p.QueryEntries(ctx, missing[0].Key)
 	return err == nil && !slices.ContainsFunc(reply.Differences, func(key replica.Difference) bool {
 		return key.Entry.Confirmed || key.Entry.Version.IsZero() // The donor may have purged it since the scan.
 	}), err
@@ -165,9 +165,9 @@ func (p *pass) isChunkMissing(ctx context.Context, span record.VersionRange) (bo
 
 // copyChunks copies chunks from member until there are no more. While a donor is slow, the fast one
 // that rotation selects replaces it. When a donor other than that of the pass fails, the donor of the pass replaces it.
-func (p *pass) copyChunks(ctx context.Context, member, rotation int, chunks <-chan record.VersionRange) error {
-	preferred, replaceable := p.session, withReplaceableDonor(ctx)
-	if member != p.member {
+func (p *Pass) copyChunks(ctx context.Context, member, rotation int, chunks <-chan record.VersionRange) error {
+	preferred, replaceable := p.Session, WithReplaceableDonor(ctx)
+	if member != p.Member {
 		preferred = cmp.Or(p.openOtherVoter(replaceable, member), preferred)
 	}
 	for chunk := range chunks {
@@ -175,17 +175,17 @@ func (p *pass) copyChunks(ctx context.Context, member, rotation int, chunks <-ch
 		for replacementCount := 0; chunk.Start != chunk.End; {
 			end, err := donor.copyBatch(batchContext, chunk)
 			switch {
-			case errors.Is(err, errDonorSlow):
+			case errors.Is(err, ErrDonorSlow):
 				replacementCount++
-				if donor = p.openFastDonor(ctx, rotation+replacementCount); donor == nil || replacementCount > len(p.repairer.peers) {
-					donor, batchContext = p.session, ctx
+				if donor = p.openFastDonor(ctx, rotation+replacementCount); donor == nil || replacementCount > len(p.puller.peers) {
+					donor, batchContext = p.Session, ctx
 				}
-			case err == nil, donor == p.session && p.deferFailure(err):
+			case err == nil, donor == p.Session && p.deferFailure(err):
 				chunk.Start = end
-			case donor == p.session:
+			case donor == p.Session:
 				return err
 			default:
-				donor, preferred = p.session, p.session
+				donor, preferred = p.Session, p.Session
 			}
 		}
 	}
@@ -193,18 +193,18 @@ func (p *pass) copyChunks(ctx context.Context, member, rotation int, chunks <-ch
 }
 
 // copyBatch copies the first records of span, and returns the version after them.
-func (s *session) copyBatch(ctx context.Context, span record.VersionRange) (record.Version, error) {
-	reply, err := s.fetch(ctx, replica.FetchRequest{Range: &span})
+func (s *Session) copyBatch(ctx context.Context, span record.VersionRange) (record.Version, error) {
+	reply, err := s.Fetch(ctx, replica.FetchRequest{Range: &span})
 	if err != nil {
 		return record.Version{}, err
 	}
-	_, retry, err := s.apply(ctx, s.repairer.local, reply)
-	// Only some large records do not fit, and pullKeys accounts for those.
-	if refusal, ok := errors.AsType[noSpaceError](err); ok && !s.repairer.isDiskFull(ctx) {
+	_, retry, err := s.Apply(ctx, s.puller.target, reply)
+	// Only some large records do not fit, and PullKeys accounts for those.
+	if refusal, ok := errors.AsType[noSpaceError](err); ok && !s.puller.IsDiskFull(ctx) {
 		retry, err = append(retry, record.GetKeys(refusal)...), nil
 	}
 	if err == nil {
-		_, err = s.pullKeys(ctx, retry)
+		_, err = s.PullKeys(ctx, retry)
 	}
 	return reply.End, err
 }

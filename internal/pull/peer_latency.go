@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"cmp"
@@ -31,9 +31,9 @@ func (l *peerLatency) getHighest() time.Duration {
 }
 
 // observeCall records a call to member that has ended, also with an error.
-func (r *Repairer) observeCall(member int, started time.Time, byteCount int) {
+func (p *Puller) observeCall(member int, started time.Time, byteCount int) {
 	latency := time.Duration(float64(time.Since(started)) / max(float64(byteCount)/(1<<20), 1))
-	r.tracker.update(func(state *trackedState) {
+	p.tracker.update(func(state *trackedState) {
 		peer := &state.peers[member]
 		peer.bytesExchanged += int64(byteCount)
 		if latency >= peer.latency.getHighest() {
@@ -43,34 +43,34 @@ func (r *Repairer) observeCall(member int, started time.Time, byteCount int) {
 }
 
 // getLowestLatency returns the latency of the fastest donor, and false if there is no donor.
-func (r *Repairer) getLowestLatency(state *trackedState) (lowest time.Duration, found bool) {
+func (p *Puller) getLowestLatency(state *trackedState) (lowest time.Duration, found bool) {
 	lowest = math.MaxInt64
-	for _, member := range r.selectPeers(state, (*peerState).isDonor) {
+	for _, member := range p.selectPeersIn(state, (*peerState).IsDonor) {
 		lowest, found = min(lowest, state.peers[member].latency.getHighest()), true
 	}
 	return lowest, found
 }
 
-// selectSlowPeers returns the peers to avoid where another will do. It never has the fastest donor.
-func (r *Repairer) selectSlowPeers() cluster.Set {
-	state := r.tracker.getState()
-	lowest, found := r.getLowestLatency(&state)
-	return cluster.NewSet(r.selectPeers(&state, func(peer *peerState) bool {
+// SelectSlowPeers returns the peers to avoid where another will do. It never has the fastest donor.
+func (p *Puller) SelectSlowPeers() cluster.Set {
+	state := p.tracker.getState()
+	lowest, found := p.getLowestLatency(&state)
+	return cluster.NewSet(p.selectPeersIn(&state, func(peer *peerState) bool {
 		return found && peer.latency.getHighest() > max(minSlowLatency, slowFactor*lowest)
 	})...)
 }
 
-// selectHungPeers returns the peers for which a recent call has reached Options.CallTimeout.
-func (r *Repairer) selectHungPeers() cluster.Set {
-	state := r.tracker.getState()
-	return cluster.NewSet(r.selectPeers(&state, func(peer *peerState) bool {
-		return peer.latency.getHighest() >= r.options.CallTimeout
+// SelectHungPeers returns the peers for which a recent call has reached Options.CallTimeout.
+func (p *Puller) SelectHungPeers() cluster.Set {
+	state := p.tracker.getState()
+	return cluster.NewSet(p.selectPeersIn(&state, func(peer *peerState) bool {
+		return peer.latency.getHighest() >= p.options.CallTimeout
 	})...)
 }
 
-// sortSlowLast moves the slow peers to the end of members, and returns members.
-func (r *Repairer) sortSlowLast(members []int) []int {
-	slow := r.selectSlowPeers()
+// SortSlowLast moves the slow peers to the end of members, and returns members.
+func (p *Puller) SortSlowLast(members []int) []int {
+	slow := p.SelectSlowPeers()
 	slices.SortStableFunc(members, func(first, second int) int { return cmp.Compare(slow>>first&1, slow>>second&1) })
 	return members
 }

@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/ctxtime"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -28,13 +29,13 @@ const (
 	searchTimeout = 30 * time.Second
 )
 
-// errDeferred ends a pass whose differences are mostly the donor's to repair.
-var errDeferred = errors.New("donor is behind")
+// ErrDeferred ends a pass whose differences are mostly the donor's to repair.
+var ErrDeferred = errors.New("donor is behind")
 
-// unpulledKeysError says that some keys could not be pulled, and all others were.
-type unpulledKeysError struct{ error }
+// UnpulledKeysError says that some keys could not be pulled, and all others were.
+type UnpulledKeysError struct{ error }
 
-// pass pulls every record of a version range that the donor has and this member
+// Pass pulls every record of a version range that the donor has and this member
 // lacks, by descending into the ranges whose digests differ.
 //
 // An ordinary pass goes from new ranges to old ones, because pulling a new
@@ -42,11 +43,11 @@ type unpulledKeysError struct{ error }
 // from old to new, and accepts a range only on a reply that was requested after
 // all lower ranges were accepted. An overwrite moves a key upward, so it cannot
 // escape such a pass.
-type pass struct {
-	*session
-	certifying bool
-	// deferrable passes wait for writes in flight, and end at redundantKeyLimit or searchTimeout.
-	deferrable bool
+type Pass struct {
+	*Session
+	Certifying bool
+	// Deferrable passes wait for writes in flight, and end at redundantKeyLimit or searchTimeout.
+	Deferrable bool
 
 	// pending has listed keys that are to be fetched, the first since pendingSince.
 	pending           []record.KeyVersion
@@ -54,8 +55,8 @@ type pass struct {
 	redundantKeyCount int
 	// searchingSince is the start of the run, or the end of its last pull.
 	searchingSince time.Time
-	// resumeBelow is the end of what a deferred pass left unvisited.
-	resumeBelow record.Version
+	// ResumeBelow is the end of what a deferred pass left unvisited.
+	ResumeBelow record.Version
 	// deficit estimates how many records this member lacks.
 	deficit uint64
 	// surplus estimates how many records the donor lacks.
@@ -63,24 +64,25 @@ type pass struct {
 	// hasEstimate means that the tracker's pullEstimate is that of this run.
 	hasEstimate bool
 	// keyFailure fails the run at its end, so that a few keys do not block the rest.
-	keyFailure atomic.Pointer[unpulledKeysError]
+	keyFailure atomic.Pointer[UnpulledKeysError]
 }
 
-func (p *pass) run(ctx context.Context, span record.VersionRange) error {
-	before := p.repairer.tracker.getState()
+// Run pulls the records of span. After ErrDeferred, ResumeBelow is set.
+func (p *Pass) Run(ctx context.Context, span record.VersionRange) error {
+	before := p.puller.tracker.getState()
 	p.deficit, p.surplus, p.hasEstimate, p.searchingSince = 0, 0, false, time.Now()
 	err := p.pullRange(ctx, span)
-	isFinished := err == nil || errors.Is(err, errDeferred)
+	isFinished := err == nil || errors.Is(err, ErrDeferred)
 	if failure := p.keyFailure.Swap(nil); failure != nil && err == nil {
 		err = *failure
 	}
-	p.repairer.tracker.update(func(state *trackedState) {
+	p.puller.tracker.update(func(state *trackedState) {
 		// After a failure the member is as far behind as before, and the next pass goes on.
 		if isFinished {
 			state.endCatchUp()
 		}
 		state.passBytes += state.counters.BytesPulled - before.counters.BytesPulled
-		if err != nil && !errors.Is(err, errDeferred) && state.counters.RecordsPulled == before.counters.RecordsPulled {
+		if err != nil && !errors.Is(err, ErrDeferred) && state.counters.RecordsPulled == before.counters.RecordsPulled {
 			state.failedPullProgress += state.getPullProgress() - before.getPullProgress()
 		}
 	})
@@ -89,8 +91,8 @@ func (p *pass) run(ctx context.Context, span record.VersionRange) error {
 
 // deferFailure reports whether err concerns only some keys, and then keeps it for
 // the end of the run.
-func (p *pass) deferFailure(err error) bool {
-	failure, ok := errors.AsType[unpulledKeysError](err)
+func (p *Pass) deferFailure(err error) bool {
+	failure, ok := errors.AsType[UnpulledKeysError](err)
 	if ok {
 		p.keyFailure.Store(&failure)
 	}
@@ -98,17 +100,17 @@ func (p *pass) deferFailure(err error) bool {
 }
 
 // expectRecords tells the tracker that at least remainingCount records are left to pull.
-func (p *pass) expectRecords(ctx context.Context, remainingCount uint64) error {
-	r := p.repairer
+func (p *Pass) expectRecords(ctx context.Context, remainingCount uint64) error {
+	puller := p.puller
 	if !p.hasEstimate {
-		local, err := r.getLocalStatus(ctx)
+		local, err := puller.getLocalStatus(ctx)
 		if err != nil {
 			return err
 		}
-		r.tracker.update(func(state *trackedState) { state.beginEstimate(p.status, local) })
+		puller.tracker.update(func(state *trackedState) { state.beginEstimate(p.Status, local) })
 		p.hasEstimate = true
 	}
-	r.tracker.update(func(state *trackedState) {
+	puller.tracker.update(func(state *trackedState) {
 		state.pull.recordCount = max(int64(p.deficit), state.getPulledRecordCount()+int64(remainingCount))
 	})
 	return nil
@@ -116,7 +118,7 @@ func (p *pass) expectRecords(ctx context.Context, remainingCount uint64) error {
 
 // walk covers span, in which the donor last had recordCount records. In a
 // certifying pass, an equal range that follows a difference is compared again.
-func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount uint64, mayCopy bool) error {
+func (p *Pass) walk(ctx context.Context, span record.VersionRange, recordCount uint64, mayCopy bool) error {
 	comparisons, err := p.compare(ctx, span, chooseSplit(recordCount))
 	if err != nil {
 		return err
@@ -128,12 +130,12 @@ func (p *pass) walk(ctx context.Context, span record.VersionRange, recordCount u
 		return choosePullAction(c, recordCount, mayCopy)
 	})
 	p.deficit, p.surplus = max(p.deficit, deficit), max(p.surplus, surplus)
-	if !p.certifying {
+	if !p.Certifying {
 		slices.Reverse(steps)
 	}
 	for index, step := range steps {
 		switch {
-		case step.action == actionSkip && (index == 0 || !p.certifying):
+		case step.action == actionSkip && (index == 0 || !p.Certifying):
 		case step.action == actionCopy && step.donor.Count >= bulkThreshold:
 			if err = p.copyRange(ctx, step.comparison); err == nil {
 				err = p.walk(ctx, step.span, step.donor.Count, false)
@@ -162,9 +164,9 @@ func choosePullAction(c *comparison, parentCount uint64, mayCopy bool) action {
 }
 
 // listRange adds the keys of span that this member lacks to pending.
-func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
-	err := listDifferences(ctx, p.scan, p.repairer.local.Scan, span, func(pageSize int, keys []record.KeyVersion) error {
-		missing, err := p.repairer.selectMissing(keys)
+func (p *Pass) listRange(ctx context.Context, span record.VersionRange) error {
+	err := listDifferences(ctx, p.scan, p.puller.target.Scan, span, func(pageSize int, keys []record.KeyVersion) error {
+		missing, err := p.puller.selectMissing(keys)
 		if err != nil {
 			return err
 		}
@@ -193,14 +195,14 @@ func (p *pass) listRange(ctx context.Context, span record.VersionRange) error {
 }
 
 // addRedundantKeys charges fruitless work, after which everything from visited on has
-// been visited. It returns errDeferred at redundantKeyLimit or searchTimeout.
-func (p *pass) addRedundantKeys(ctx context.Context, keyCount int, visited record.Version) error {
+// been visited. It returns ErrDeferred at redundantKeyLimit or searchTimeout.
+func (p *Pass) addRedundantKeys(ctx context.Context, keyCount int, visited record.Version) error {
 	limit := redundantKeyLimit
 	if p.surplus >= behindThreshold {
-		limit /= len(p.repairer.peers)
+		limit /= len(p.puller.peers)
 	}
 	p.redundantKeyCount = max(0, p.redundantKeyCount+keyCount)
-	if !p.deferrable || p.redundantKeyCount <= limit && time.Since(p.searchingSince) <= searchTimeout {
+	if !p.Deferrable || p.redundantKeyCount <= limit && time.Since(p.searchingSince) <= searchTimeout {
 		return nil
 	}
 	// The differences may be local records that the pending ones overwrite.
@@ -209,17 +211,17 @@ func (p *pass) addRedundantKeys(ctx context.Context, keyCount int, visited recor
 	if err != nil || changedCount >= leafSize {
 		return err
 	}
-	p.resumeBelow = visited
-	return errDeferred
+	p.ResumeBelow = visited
+	return ErrDeferred
 }
 
 // flush fetches the pending keys that are still missing.
-func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
+func (p *Pass) flush(ctx context.Context) (changedCount int, err error) {
 	if len(p.pending) == 0 {
 		return 0, nil
 	}
-	if p.deferrable {
-		if err := sleep(ctx, p.repairer.options.SettleDelay-time.Since(p.pendingSince)); err != nil {
+	if p.Deferrable {
+		if err := ctxtime.Sleep(ctx, p.puller.options.SettleDelay-time.Since(p.pendingSince)); err != nil {
 			return 0, err
 		}
 	}
@@ -227,11 +229,11 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 		if err := p.expectRecords(ctx, uint64(len(p.pending))); err != nil {
 			return 0, err
 		}
-		p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = true })
-		defer p.repairer.tracker.update(func(state *trackedState) { state.pull.isFetching = false })
+		p.puller.tracker.update(func(state *trackedState) { state.pull.isFetching = true })
+		defer p.puller.tracker.update(func(state *trackedState) { state.pull.isFetching = false })
 	}
 	for batch := range slices.Chunk(p.pending, fetchRecordLimit) {
-		missing, err := p.repairer.selectMissing(batch)
+		missing, err := p.puller.selectMissing(batch)
 		if err != nil {
 			return changedCount, err
 		}
@@ -246,10 +248,10 @@ func (p *pass) flush(ctx context.Context) (changedCount int, err error) {
 }
 
 // pullInGroups is pullWrites in several streams, if the donor's bodies are large.
-func (p *pass) pullInGroups(ctx context.Context, writes []record.KeyVersion) (int, error) {
+func (p *Pass) pullInGroups(ctx context.Context, writes []record.KeyVersion) (int, error) {
 	var changedCount atomic.Int64
 	streams, ctx := errgroup.WithContext(ctx)
-	streams.SetLimit(p.repairer.getStreamCount())
+	streams.SetLimit(p.puller.getStreamCount())
 	groups := slices.Chunk(writes, p.estimateRecordCount(groupBytes, minFetchRecordLimit, fetchRecordLimit))
 	for index, group := range slices.Collect(groups) {
 		streams.Go(func() error {
@@ -266,11 +268,11 @@ func (p *pass) pullInGroups(ctx context.Context, writes []record.KeyVersion) (in
 }
 
 // selectMissing returns the writes that are newer than the local record.
-func (r *Repairer) selectMissing(writes []record.KeyVersion) ([]record.KeyVersion, error) {
+func (p *Puller) selectMissing(writes []record.KeyVersion) ([]record.KeyVersion, error) {
 	var missing []record.KeyVersion
 	var entry replica.LocalEntry
 	for _, write := range writes {
-		if err := r.local.Lookup(write.Key, &entry); err != nil {
+		if err := p.target.Lookup(write.Key, &entry); err != nil {
 			return nil, err
 		}
 		if entry.Version.Less(write.Version) {

@@ -1,4 +1,4 @@
-package repair
+package pull
 
 // The sizes of fetches and of the work of one stream follow the size of the bodies (journal/copy-rate.md).
 const (
@@ -26,32 +26,35 @@ const (
 
 // getFetchLimits follows the last reply. The donor looks up every requested record, also those
 // beyond the byte limit.
-func (s *session) getFetchLimits() (recordLimit int, byteLimit int64) {
+func (s *Session) getFetchLimits() (recordLimit int, byteLimit int64) {
 	meanBytes := s.lastMeanBodyBytes.Load()
 	byteLimit = fetchByteLimit
 	if meanBytes >= largeBodyBytes {
-		byteLimit = min(max(s.repairer.getCatchUpRate().Bytes/fetchesPerSecond, byteLimit), largeFetchByteLimit)
+		byteLimit = min(max(s.puller.getCatchUpRate().Bytes/fetchesPerSecond, byteLimit), largeFetchByteLimit)
 	}
 	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit)), byteLimit
 }
 
 // estimateRecordCount returns how many of the donor's objects have byteCount bytes, from low to high.
-func (s *session) estimateRecordCount(byteCount int64, low, high int) int {
-	meanBytes := s.status.LiveBytes / max(int64(s.status.ObjectCount), 1)
+func (s *Session) estimateRecordCount(byteCount int64, low, high int) int {
+	meanBytes := s.Status.LiveBytes / max(int64(s.Status.ObjectCount), 1)
 	return int(min(max(byteCount/max(meanBytes, 1), int64(low)), int64(high)))
 }
 
 // getStreamCount returns how many concurrent fetches of large bodies the ceiling of a catch-up needs.
-func (r *Repairer) getStreamCount() int {
-	return int(min(max(r.getCatchUpLimits().Ceiling.Bytes/streamBytesPerSecond, 1), maxStreamCount))
+func (p *Puller) getStreamCount() int {
+	return int(min(max(p.getCatchUpLimits().Ceiling.Bytes/streamBytesPerSecond, 1), maxStreamCount))
 }
 
+// GetConcurrency returns how many concurrent pulls of keys keep all donors busy.
+func (p *Puller) GetConcurrency() int { return max(p.getStreamCount(), workersPerDonor*len(p.peers)) }
+
 // getSmallStreamCount is getStreamCount for small records.
-func (r *Repairer) getSmallStreamCount() int {
-	return int(min(r.getCatchUpLimits().Ceiling.Records/streamRecordsPerSecond, int64(r.getStreamCount())))
+func (p *Puller) getSmallStreamCount() int {
+	return int(min(p.getCatchUpLimits().Ceiling.Records/streamRecordsPerSecond, int64(p.getStreamCount())))
 }
 
 // getBlobCopyCount returns how many blobs one stream copies at a time. Each waits for the scheduler within its timeout.
-func (r *Repairer) getBlobCopyCount() int {
-	return int(min(r.getCatchUpRate().Bytes/(2*streamBytesPerSecond), maxBlobCopyCount))
+func (p *Puller) getBlobCopyCount() int {
+	return int(min(p.getCatchUpRate().Bytes/(2*streamBytesPerSecond), maxBlobCopyCount))
 }

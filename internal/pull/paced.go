@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"context"
@@ -22,6 +22,11 @@ type pacedReplica struct {
 	maxCatchUpDelay time.Duration
 }
 
+// NewPacedReplica returns local with its replies to pulls delayed by the scheduler of the target's node.
+func (p *Puller) NewPacedReplica(local replica.Replica) replica.Replica {
+	return pacedReplica{local, p.cluster, p.options.CallTimeout / 4}
+}
+
 // observeBacklog derives the rate at which fetched items were written from their versions. The puller and the donor
 // both do that, so the floor of a catch-up needs no message.
 func observeBacklog(nodeScheduler *scheduler.Scheduler, items []replica.Item) {
@@ -29,11 +34,12 @@ func observeBacklog(nodeScheduler *scheduler.Scheduler, items []replica.Item) {
 		return
 	}
 	cost := scheduler.Cost{Records: len(items) - 1, Bytes: countBodyBytes(items[1:])}
-	duration := getTimeBetween(items[0].Version, items[len(items)-1].Version)
+	duration := GetTimeBetween(items[0].Version, items[len(items)-1].Version)
 	nodeScheduler.ObserveBacklog(scheduler.ClassCatchUp, cost, duration)
 }
 
-func getTimeBetween(first, last record.Version) time.Duration {
+// GetTimeBetween returns the absolute difference of the times of two versions.
+func GetTimeBetween(first, last record.Version) time.Duration {
 	return (time.Duration(last.Time-first.Time) * time.Microsecond).Abs()
 }
 

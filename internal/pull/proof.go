@@ -1,4 +1,4 @@
-package repair
+package pull
 
 import (
 	"context"
@@ -16,32 +16,31 @@ const minRangeProofItems = 64
 // proveItems sets Committed on each item that this member could otherwise store only
 // as tentative, if enough voters hold it as votes. source is the donor's reply
 // with those items. Without a proof the record is still stored, so no error is returned.
-func (s *session) proveItems(ctx context.Context, items []replica.Item, source *replica.FetchReply) {
-	r := s.repairer
+func (s *Session) proveItems(ctx context.Context, items []replica.Item, source *replica.FetchReply) {
+	puller := s.puller
 	unproven := make([]*replica.Item, 0, len(items))
 	for index := range items {
-		if item := &items[index]; !item.Confirmed && r.local.NeedsProof(item.KeyVersion()) {
+		if item := &items[index]; !item.Confirmed && puller.target.NeedsProof(item.KeyVersion()) {
 			unproven = append(unproven, item)
 		}
 	}
 	if len(unproven) == 0 {
 		return
 	}
-	p := &proof{Repairer: r, isRecovering: !r.isVoting(), votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
+	p := &proof{Puller: puller, isRecovering: !puller.isVoting(), votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
 	p.getWrite = func(index int) record.KeyVersion { return unproven[index].KeyVersion() }
 	for index, item := range unproven {
 		if item.IsVote() {
-			p.votes[index].Add(s.member)
+			p.votes[index].Add(s.Member)
 		}
 	}
-	p.countReply(s.member, &source.Header)
+	p.countReply(s.Member, &source.Header)
 
 	// Each donor's batches start at another voter, which spreads the queries.
-	state := r.tracker.getState()
-	candidates := r.selectPeers(&state, (*peerState).isVoter)
-	position := slices.Index(candidates, s.member)
-	candidates = r.sortSlowLast(slices.Concat(candidates[position+1:], candidates[:max(position, 0)]))
-	firstCount := min(r.cluster.Majority()-1, len(candidates))
+	candidates := puller.SelectPeers(Peer.IsVoter)
+	position := slices.Index(candidates, s.Member)
+	candidates = puller.SortSlowLast(slices.Concat(candidates[position+1:], candidates[:max(position, 0)]))
+	firstCount := min(puller.cluster.Majority()-1, len(candidates))
 	others := cluster.NewSet(candidates[firstCount:]...)
 	abandoned := p.askVoters(ctx, cluster.NewSet(candidates[:firstCount]...), func(voters cluster.Set) bool {
 		return p.isQuorum(voters | others)
@@ -67,7 +66,7 @@ func summarizeFetch(reply *replica.FetchReply) *replica.Summary {
 
 // proof collects the votes for some writes.
 type proof struct {
-	*Repairer
+	*Puller
 	isRecovering bool
 	replies      cluster.Replies
 	getWrite     func(index int) record.KeyVersion
@@ -81,7 +80,7 @@ func (p *proof) countReply(member int, header *replica.Header) {
 	if header.Voting {
 		p.replies.AddVoter(member, header.Incarnation)
 	}
-	p.replies.Observe(new(p.local.GetHeader().Incarnations))
+	p.replies.Observe(new(p.target.GetHeader().Incarnations))
 }
 
 func (p *proof) isProven(index int) bool { return p.isQuorum(p.votes[index] & p.replies.Voters) }
@@ -93,7 +92,7 @@ func (p *proof) isQuorum(votes cluster.Set) bool {
 	return configuration.IsMajority(votes) || p.isRecovering && configuration.IsCover(votes)
 }
 
-// askVoters asks members about the writes that are not proven yet, as callUntilEnough does.
+// askVoters asks members about the writes that are not proven yet, as CallUntilEnough does.
 // isEnough also gets the voters that have answered before.
 func (p *proof) askVoters(ctx context.Context, members cluster.Set, isEnough func(cluster.Set) bool) (abandoned cluster.Set) {
 	var indexes []int
@@ -105,7 +104,7 @@ func (p *proof) askVoters(ctx context.Context, members cluster.Set, isEnough fun
 	if len(indexes) == 0 {
 		return 0
 	}
-	replies, errs, abandoned := callUntilEnough(ctx, p.Repairer, members,
+	replies, errs, abandoned := CallUntilEnough(ctx, p.Puller, members,
 		func(succeeded cluster.Set) bool { return isEnough(succeeded | p.replies.Voters) },
 		func(ctx context.Context, member int) (*replica.QueryReply, error) {
 			return p.askVoter(ctx, member, indexes)
@@ -130,7 +129,7 @@ func (p *proof) askVoters(ctx context.Context, members cluster.Set, isEnough fun
 func (p *proof) askVoter(ctx context.Context, member int, indexes []int) (*replica.QueryReply, error) {
 	if p.summary != nil && len(indexes) >= minRangeProofItems {
 		summarize := &replica.SummarizeRequest{Ranges: []record.VersionRange{p.summary.Range}}
-		reply, err := call(ctx, p.Repairer, member, replica.Replica.Summarize, summarize)
+		reply, err := Call(ctx, p.Puller, member, replica.Replica.Summarize, summarize)
 		if err != nil {
 			return nil, err
 		}
@@ -142,5 +141,5 @@ func (p *proof) askVoter(ctx context.Context, member int, indexes []int) (*repli
 	for position, index := range indexes {
 		request.Keys[position] = p.getWrite(index)
 	}
-	return call(ctx, p.Repairer, member, replica.Replica.Query, request)
+	return Call(ctx, p.Puller, member, replica.Replica.Query, request)
 }
