@@ -158,9 +158,10 @@ func TestFrameThatLackedSpaceDoesNotPassAsCorrupt(t *testing.T) {
 	})
 }
 
-// removeTrailer returns the segment of f, whose last frame is encoded as in format 2.
-func (h *harness) removeTrailer(f lastFrame, segmentNumber uint64) []byte {
-	data := bytes.Clone(f.segment[:f.end-1])
+// encodeInFormat returns the segment up to f, which is encoded as in format 2 or 3.
+func (h *harness) encodeInFormat(f lastFrame, format int) []byte {
+	removedTrailerBytes := map[int]int{2: 9, 3: 8}[format]
+	data, segmentNumber := bytes.Clone(f.segment[:f.end-removedTrailerBytes]), commitlog.ParseSegmentNames([]string{h.disk.PathBase(f.path)})[0]
 	header := data[f.start:][:commitlog.FrameHeaderSize]
 	decisions := data[f.start+len(header)+int(binary.LittleEndian.Uint32(header[12:])):]
 	binary.LittleEndian.PutUint32(header[16:], uint32(len(decisions)))
@@ -172,7 +173,7 @@ func (h *harness) removeTrailer(f lastFrame, segmentNumber uint64) []byte {
 func TestRestOfAFrameThatAnEarlierReleaseRefusedDoesNotPassAsCorrupt(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		f := h.writeLastFrame(false)
-		segment, rest := h.removeTrailer(f, commitlog.ParseSegmentNames([]string{h.disk.PathBase(f.path)})[0]), makeBytes(1, 3000)
+		segment, rest := h.encodeInFormat(f, 2), makeBytes(1, 3000)
 		h.rebootWithSegment(f, slices.Concat(segment, rest))
 		require.False(t, h.getStatus().DataLost)
 		h.requireStored(f.item)
@@ -181,7 +182,8 @@ func TestRestOfAFrameThatAnEarlierReleaseRefusedDoesNotPassAsCorrupt(t *testing.
 		for name, data := range map[string][]byte{
 			"intact magic":           slices.Concat(segment, segment[f.start:][:4], rest),
 			"intact commit number":   slices.Concat(segment, rest[:4], nextCommit, rest),
-			"after a format 3 frame": slices.Concat(f.segment, rest),
+			"after a format 3 frame": slices.Concat(h.encodeInFormat(f, 3), rest),
+			"after a format 4 frame": slices.Concat(f.segment, rest),
 		} {
 			h.rebootWithSegment(f, data)
 			require.True(t, h.getStatus().DataLost, name)

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,10 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"plenum/internal/replica"
 	"plenum/internal/store/commitlog"
-	"plenum/test/xfail"
 )
 
 // logTail is the log of a killed store, which has one frame for each of items at its end.
@@ -199,9 +201,31 @@ func TestOneMirrorOfAnotherHistoryOverwritesNothing(t *testing.T) {
 	}
 }
 
+// convertLastFrameToFormat3 removes the previous history hash from the last frame of tail, in its segment and its mirror file.
+func (h *harness) convertLastFrameToFormat3(tail *logTail) {
+	last := &tail.frames[len(tail.frames)-1]
+	segment := h.encodeInFormat(*last, 3)
+	frame := segment[last.start:]
+	appendChecksum := func(words, data []byte) []byte {
+		return binary.LittleEndian.AppendUint64(words, xxh3.HashSeed(data, xxh3.HashSeed(words, h.identity.Salt)))
+	}
+	path := h.log.GetMirrorPath(binary.LittleEndian.Uint64(frame[4:]))
+	header := appendChecksum(binary.LittleEndian.AppendUint64(bytes.Clone(tail.mirrors[path][:16]), uint64(len(frame))), frame)
+	trailer := appendChecksum(bytes.Clone(tail.mirrors[path][len(header)+last.end-last.start:][:24]), header)
+	tail.mirrors[path], last.end = slices.Concat(header, frame, trailer), len(segment)
+	for index := range tail.frames {
+		if f := &tail.frames[index]; f.path == last.path {
+			f.segment = segment
+		}
+	}
+}
+
+// Only a frame of format 3 or earlier can follow two different predecessors.
 func TestSuccessorThatTwoHistoriesShareOverwritesNoOtherFrame(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		own, other := h.writeTwoHistories(0, makeTailItems(), []replica.Item{makeObject("oc", 3, 1000), makeObject("ob", 2, 1000)})
+		h.convertLastFrameToFormat3(&own)
+		h.convertLastFrameToFormat3(&other)
 		last := own.frames[1]
 		require.Equal(t, last.segment[last.start:], other.frames[1].segment[last.start:])
 		for _, name := range []string{"bit in header", "zeros in start", "zeros in end"} {
@@ -339,11 +363,54 @@ func TestFrameBeforeAnUnmirroredFrameIsRepairedFromItsMirror(t *testing.T) {
 		}
 
 		h.rebootWithMirrors(tail.frames[0], zeroedSegment, lostPath)
-		xfail.ExpectFailure(t, func(t require.TestingT) {
-			_, err := h.read("oa")
-			require.NoError(t, err)
-			require.False(t, h.getStatus().Stale, "the frame has lost its header and its decisions")
-		})
+		_, err := h.read("oa")
+		require.NoError(t, err)
+		require.False(t, h.getStatus().Stale, "the frame has lost its header and its decisions")
+	})
+}
+
+func TestLastFrameOfASegmentBeforeAnUnmirroredFrameIsRepairedFromItsMirror(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		tail := h.writeLogTail(0, makeObject("oa", 1, int(h.options.SegmentBytes)), makeObject("ob", 2, 1000))
+		f, lostPath := tail.frames[0], h.log.GetMirrorPath(h.index.GetOverview().Position.Commit)
+		require.NotEqual(t, f.path, tail.frames[1].path)
+		segments := f.listDamagedSegments()
+		segments["truncated"] = f.segment[:f.start+100]
+		segments["random bytes"] = slices.Concat(f.segment[:f.start], makeBytes(1, f.end-f.start))
+		for name, data := range segments {
+			h.rebootWithMirrors(f, data, lostPath)
+			h.requireRepaired(tail, name)
+		}
+	})
+}
+
+func TestFrameBeforeAnUnmirroredFrameOfFormat3IsRepairedFromItsMirror(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		tail := h.writeLogTail(0, makeTailItems()...)
+		lostPath := h.log.GetMirrorPath(h.index.GetOverview().Position.Commit)
+		h.convertLastFrameToFormat3(&tail)
+		segments := tail.frames[0].listDamagedSegments()
+		delete(segments, "zeros in all")
+		for name, data := range segments {
+			h.rebootWithMirrors(tail.frames[0], data, lostPath)
+			h.requireRepaired(tail, name)
+		}
+	})
+}
+
+// A start has discarded the torn frame, and has reused its commit number in the next segment, where that frame is now damaged.
+func TestStaleMirrorOfADiscardedFrameFillsNoGap(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		stale := h.writeLogTail(0, makeTailItems()...)
+		f := stale.frames[1]
+		h.rebootWithSegment(f, f.zeroBodySector())
+		tail := h.writeLogTail(0, makeObject("oc", 3, 1000), makeObject("od", 4, 1000))
+		discarded, nextSegment := h.readFile(f.path)[:f.end], bytes.Clone(tail.frames[0].segment)
+		nextSegment[5] ^= 1
+		h.prepareReboot(tail.disk, map[string][]byte{tail.frames[0].path: nextSegment})
+		h.requireSegmentKept(h.cloneDisk(), f, discarded, stale.mirrors, "")
+		require.True(t, h.getStatus().Stale)
+		require.True(t, h.lookup("ob").Version.IsZero())
 	})
 }
 
@@ -356,6 +423,10 @@ func TestMirrorOfAnotherHistoryFillsNoGap(t *testing.T) {
 		mirrors := map[string][]byte{path: other.mirrors[path], h.log.GetMirrorPath(commit): nil}
 		for name, data := range own.frames[0].listDamagedSegments() {
 			h.requireSegmentKept(own.disk, own.frames[0], data, mirrors, name)
+		}
+		h.convertLastFrameToFormat3(&own)
+		for name, data := range own.frames[0].listDamagedSegments() {
+			h.requireSegmentKept(own.disk, own.frames[0], data, mirrors, "format 3, "+name)
 		}
 	})
 }

@@ -27,6 +27,8 @@ const (
 	FrameHeaderSize        = 32
 )
 
+const historyHashSize = 8
+
 // searchWindowBytes is what a search for a frame reads at a time.
 const searchWindowBytes = 16 << 10
 
@@ -42,7 +44,7 @@ type Frame struct {
 	// State is set if it changed, and in the first frame of each segment.
 	State   *schema.MemberState
 	Changes []schema.Change
-	// trailer is the result of encodeTrailer, or empty in a frame of an earlier release.
+	// trailer is the result of encodeTrailer, or a prefix of it in a frame of an earlier format.
 	trailer []byte
 }
 
@@ -50,6 +52,21 @@ func (f *Frame) Code(c *wire.Codec) {
 	wire.Optional(c, &f.State)
 	wire.Slice(c, &f.Changes)
 	c.Remainder(&f.trailer)
+}
+
+// encodeTrailer returns the trailer of a frame: one more than the number of sectors in which its bodies have only zeros,
+// and the history hash of its predecessor. That hash is odd and big-endian, so the last byte of a frame is never zero.
+func encodeTrailer(zeroSectorCount, previousHistory uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.AppendUvarint(nil, zeroSectorCount+1), previousHistory)
+}
+
+// decodeTrailer returns the arguments of encodeTrailer. zeroSectorCount is 0 before format 3, and previousHistory before format 4.
+func (f *Frame) decodeTrailer() (zeroSectorCount, previousHistory uint64) {
+	encodedCount, size := binary.Uvarint(f.trailer)
+	if size > 0 && len(f.trailer) >= size+historyHashSize {
+		previousHistory = binary.BigEndian.Uint64(f.trailer[size:])
+	}
+	return max(encodedCount, 1) - 1, previousHistory
 }
 
 // ContainsBody reports whether the body of e was written by this frame.
@@ -62,10 +79,11 @@ func (l *Log) checksumHeader(f *Frame, header []byte) uint32 {
 	return uint32(xxh3.HashSeed(header[:frameHeaderCheckOffset], l.options.Salt^f.Segment<<36^uint64(f.Offset)))
 }
 
-// encodeFrame completes buffer, which has room for the header and the bodies.
-func (l *Log) encodeFrame(f *Frame, buffer []byte) []byte {
+// encodeFrame completes buffer, which has room for the header and the bodies of f, the frame after previous.
+func (l *Log) encodeFrame(previous Position, f *Frame, buffer []byte) []byte {
 	bodyEnd := len(buffer)
-	f.bodyEnd, f.trailer = f.Offset+int64(bodyEnd), encodeTrailer(buffer[FrameHeaderSize:], f.Offset+FrameHeaderSize)
+	f.bodyEnd = f.Offset + int64(bodyEnd)
+	f.trailer = encodeTrailer(countZeroSectors(buffer[FrameHeaderSize:], f.Offset+FrameHeaderSize), previous.History)
 	buffer = wire.Append(buffer, f)
 	f.checksum, f.End = xxh3.Hash(buffer[bodyEnd:]), f.Offset+int64(len(buffer))
 	copy(buffer, frameMagic)

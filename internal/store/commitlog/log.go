@@ -121,7 +121,7 @@ func (l *Log) BeginFrame(end Position, mustSeal bool) (Frame, error) {
 // Append makes f, which is from BeginFrame(end), durable. *buffer has FrameHeaderSize bytes
 // and then the bodies, and may be replaced by a larger one.
 func (l *Log) Append(end Position, f *Frame, buffer *[]byte) error {
-	*buffer = l.encodeFrame(f, *buffer)
+	*buffer = l.encodeFrame(end, f, *buffer)
 	if err := l.syncFrame(end, f, *buffer); err != nil {
 		return err
 	}

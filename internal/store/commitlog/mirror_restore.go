@@ -33,10 +33,11 @@ func (m mirroredFrame) compareParts(stored []byte) (isHeaderEqual, areDecisionsE
 	return bytes.Equal(stored[:FrameHeaderSize], m.data[:FrameHeaderSize]), bytes.Equal(stored[decisionsOffset:], m.data[decisionsOffset:])
 }
 
-// fillsGap reports whether m continues the history of end, and has exactly the commit number and the bytes between end and next.
+// fillsGap reports whether m has exactly the commit number and the bytes between end and next.
 func (m mirroredFrame) fillsGap(end Position, next *Frame) bool {
-	return m.previous.History == end.History && m.Commit == end.Commit+1 && m.Offset == end.getOffsetIn(m.Segment) &&
-		next.Commit == m.Commit+1 && next.Segment == m.Segment && next.Offset == m.End
+	afterMirror := end.Advance(m.Frame)
+	return m.Commit == end.Commit+1 && m.Segment >= end.Segment && m.Offset == end.getOffsetIn(m.Segment) &&
+		next.Commit == m.Commit+1 && next.Segment >= m.Segment && next.Offset == afterMirror.getOffsetIn(next.Segment)
 }
 
 // repairKnownFrames repairs the mirrored frames that are known to be in the log, whose index ends at indexed. The mirror files
@@ -78,7 +79,6 @@ func (l *Log) isFrameKnown(m mirroredFrame, stored []byte, indexed, beforeSucces
 }
 
 // repairGap repairs and returns the one frame that the replay has skipped between end and next, or returns nil.
-// Another history may have a frame of the same length there, so the segment must still have its header or its decisions.
 // As in repairKnownFrames, only a failed sync is an error.
 func (l *Log) repairGap(end Position, next *Frame) (*Frame, error) {
 	if next.Commit != end.Commit+2 || l.directory.IsReadOnly() {
@@ -88,16 +88,33 @@ func (l *Log) repairGap(end Position, next *Frame) (*Frame, error) {
 		if !m.fillsGap(end, next) {
 			continue
 		}
-		stored, err := l.readStoredFrame(m)
+		isSkippedFrame, err := l.isSkippedFrame(m, end, next)
 		l.lifecycle.LogFailure(repairOperation, err)
-		if stored == nil {
-			continue
-		}
-		if isHeaderEqual, areDecisionsEqual := m.compareParts(stored); (isHeaderEqual || areDecisionsEqual) && l.repairFrame(m) {
+		if isSkippedFrame && l.repairFrame(m) {
 			return m.Frame, nil
 		}
 	}
 	return nil, l.lifecycle.Err()
+}
+
+// isSkippedFrame reports whether m, which fills the gap between end and next, is from the history of next.
+func (l *Log) isSkippedFrame(m mirroredFrame, end Position, next *Frame) (bool, error) {
+	if _, expectedHistory := next.decodeTrailer(); expectedHistory != 0 {
+		// A write beyond the end of a truncated segment would hide the loss of earlier frames.
+		size, err := l.GetSegmentSize(m.Segment)
+		return err == nil && size >= m.Offset && end.Advance(m.Frame).History == expectedHistory, err
+	}
+	// Before format 4 a frame does not name its predecessor. Another history may have a frame of the same length, so the
+	// segment must still have the header or the decisions of m. At the end of a segment, m may be a discarded frame.
+	if m.previous.History != end.History || next.Segment != m.Segment {
+		return false, nil
+	}
+	stored, err := l.readStoredFrame(m)
+	if stored == nil {
+		return false, err
+	}
+	isHeaderEqual, areDecisionsEqual := m.compareParts(stored)
+	return isHeaderEqual || areDecisionsEqual, nil
 }
 
 // repairFrame writes m to its segment, and reports whether it is durable there. A failed sync stops the store.

@@ -3,7 +3,6 @@ package commitlog
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -31,11 +30,6 @@ func countZeroSectors(data []byte, offset int64) (count uint64) {
 	return count
 }
 
-// encodeTrailer returns the trailer of a frame whose bodies are at offset. Its last byte is never zero.
-func encodeTrailer(bodies []byte, offset int64) []byte {
-	return binary.AppendUvarint(nil, countZeroSectors(bodies, offset)+1)
-}
-
 // HasTornBodies reports whether the bodies of last have more sectors of zeros than they were written with.
 func (l *Log) HasTornBodies(last *Frame) (bool, error) {
 	file, err := l.directory.FS.Open(l.GetSegmentPath(last.Segment))
@@ -43,9 +37,9 @@ func (l *Log) HasTornBodies(last *Frame) (bool, error) {
 		return false, err
 	}
 	defer file.Close()
-	encodedCount, _ := binary.Uvarint(last.trailer) // It is 0 in a frame of an earlier release.
+	writtenCount, _ := last.decodeTrailer()
 	count, err := readZeroSectorCount(file, last.Offset+FrameHeaderSize, last.bodyEnd)
-	return count >= max(encodedCount, 1), err
+	return count > writtenCount, err
 }
 
 // readZeroSectorCount is countZeroSectors for the bytes of file from start to end.
