@@ -45,10 +45,19 @@ no history hash named that frame. A single node answered 503, and 404 after a vo
    Nor was the frame discarded, since nothing follows a discarded frame in its segment.
 2. The segment still has its header, which has the hash of the decisions, or the decisions themselves. So it is not another history's frame of the same length.
 
-**Open.** The frame stays damaged if its header and its decisions are both lost: a frame does not name its predecessor, so another history's mirror file would fit as well.
-It also stays damaged if the successor starts a new segment, where a stale mirror could restore a discarded frame, or if the mirror file has no trailer. A hash in each frame would be a change of the format.
+**The rest needed a new format.** Under those rules the frame stayed damaged if its header and its decisions were both lost, because another history's mirror file would fit as well,
+and if the successor started a new segment, where a stale mirror could restore a discarded frame. From format 4 on, each frame's trailer has the history hash of its predecessor. `repairGap` then accepts a mirror
+exactly if it leads to that hash, whatever the segment has there. The two rules above remain for a successor that an earlier release wrote, which is what an upgrade finds after a crash.
 
-**Tests.** `TestFrameBeforeAnUnmirroredFrameIsRepairedFromItsMirror` fails without the fix, and has the first open case as an expected failure. `TestMirrorOfAnotherHistoryFillsNoGap` fails without
-the second condition. `TestFailedRepairOfAGapLeavesTheDiskStale` covers a failed write.
+| Where the hash could go | Verdict |
+|---|---|
+| The header | Changes the header's size and every offset in a segment, so each reader would need both layouts. |
+| The trailer (chosen) | The decisions' checksum covers it, and earlier frames merely have a shorter trailer. It costs 8 bytes a frame. |
+
+The hash is odd, and is stored big-endian, because the test for a torn frame relies on a last byte that is not zero. A replay does not compare the hash with its own
+in the absence of a gap: after a loss of frames the two differ legitimately.
+
+**Tests.** `TestFrameBeforeAnUnmirroredFrameIsRepairedFromItsMirror` fails without the fix, as does `TestLastFrameOfASegmentBeforeAnUnmirroredFrameIsRepairedFromItsMirror`. `TestMirrorOfAnotherHistoryFillsNoGap` fails without
+the hash or the second condition. `TestFailedRepairOfAGapLeavesTheDiskStale` covers a failed write.
 
 **Cost.** A start reads the mirror files once more for each gap of one commit.
