@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"plenum/internal/quorum"
 )
@@ -59,6 +60,8 @@ type Catalog struct {
 	expiredCount  atomic.Uint64
 	// activeIntents has the key of each expiryIntent whose batch this process is running.
 	activeIntents sync.Map
+	// intentCancellations is indexed by the key of an expiryIntent.
+	intentCancellations singleflight.Group
 	// These have the cause of a stall, or nil.
 	expiryFailure, deferredExpiryFailure atomic.Pointer[string]
 }

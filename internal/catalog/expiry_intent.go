@@ -86,16 +86,28 @@ func (c *Catalog) cancelIntent(ctx context.Context, source *record.Record) error
 		return err
 	}
 	scope, _ := splitObjectKey(source.Key)
-	if _, isActive := c.activeIntents.Load(source.Key); isActive || !c.coordinator.IsOwnVersion(source.Version) {
-		rules, err := c.readRecords(ctx, lifecycleSpace+scope)
-		if err != nil || rules[0].Version == intent.rulesVersion {
-			return err
-		}
-	}
-	if err := c.cancelDeletes(ctx, scope, &intent); err != nil {
+	_, isActive := c.activeIntents.Load(source.Key)
+	values, err := c.readRecords(ctx, source.Key, lifecycleSpace+scope)
+	if err != nil || !values[0].IsLive() {
 		return err
 	}
-	return c.deleteVersions(ctx, new(Caller), *source)
+	if (isActive || !c.coordinator.IsOwnVersion(source.Version)) && values[1].Version == intent.rulesVersion {
+		return nil
+	}
+	// A batch can take longer than a client's timeout. It therefore outlasts ctx, and a retry waits for it.
+	result := c.intentCancellations.DoChan(source.Key, func() (any, error) {
+		ctx := context.WithoutCancel(ctx)
+		if err := c.cancelDeletes(ctx, scope, &intent); err != nil {
+			return nil, err
+		}
+		return nil, c.deleteVersions(ctx, new(Caller), *source)
+	})
+	select {
+	case finished := <-result:
+		return finished.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // cancelDeletes commits each remaining object of intent at a version above that of any tombstone in flight.

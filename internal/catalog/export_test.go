@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"time"
 
+	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/wire"
 )
@@ -20,6 +23,28 @@ func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, 
 		return err
 	}
 	return c.writeRecords(ctx, caller, record.Record{Key: getTagKey(&result.value.Record), Metadata: encodeMetadata((*tagMetadata)(&tags))})
+}
+
+// CreateUnmarkedUpload starts an upload as the releases up to commit 993034b did.
+func (c *Catalog) CreateUnmarkedUpload(ctx context.Context, bucket, key string) (*Upload, error) {
+	upload := &uploadState{Upload: Upload{Key: key, ID: fmt.Sprintf("%016x%x", time.Now().UnixMicro(), c.readRandom(16))}, generation: 1}
+	return &upload.Upload, c.writeRecords(ctx, new(Caller), record.Record{Key: getUploadKey(bucket, key, upload.ID), Metadata: encodeMetadata(upload)})
+}
+
+// StoreUnmarkedCompletion is a completion of commit 4560ac0 that ends before it closes the upload.
+func (c *Catalog) StoreUnmarkedCompletion(ctx context.Context, bucket string, upload *Upload, completion Completion) error {
+	uploadKey := getUploadKey(bucket, upload.Key, upload.ID)
+	parts, err := c.listAll(ctx, new(Caller), quorum.ConsistencyQuorum, getPartPrefix(uploadKey))
+	if err != nil {
+		return err
+	}
+	object, blobs, err := assembleObject(&uploadState{Upload: *upload}, uploadKey, parts, &completion)
+	if err != nil {
+		return err
+	}
+	item := NewObjectItem(bucket, object, nil)
+	item.Blobs = blobs
+	return c.writeRecords(ctx, new(Caller), item.Record)
 }
 
 // SweepParts runs that step of the sweeper once.

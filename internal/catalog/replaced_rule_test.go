@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -151,5 +152,31 @@ func TestChangeOfTheRulesWaitsForNoHungDiskDuringAnUpgrade(t *testing.T) {
 		tombstones.Release()
 		time.Sleep(10 * time.Second)
 		f.requireBody("key", tile)
+	})
+}
+
+func TestRemovalOfARuleSucceedsForAClientWhoseTimeoutIsShorterThanOneBatch(t *testing.T) {
+	const objectCount, maxAttempts = 2100, 20
+	runExpiryFixture(t, 3, func(t *testing.T, f *fixture) {
+		f.plantObjects("acquisition/", objectCount)
+		tombstones := f.holdExpiry(2)
+		f.SetAllLinks(testcluster.Link{Delay: 10 * time.Millisecond})
+		removeRule := func(member int) error {
+			ctx, cancel := context.WithTimeout(f.ctx, 500*time.Millisecond)
+			defer cancel()
+			return f.getCatalog(member).SetLifecycle(ctx, newRoot(), bucket, nil)
+		}
+		f.Nodes[1].Pause() // Its sweeper would cancel the batches too.
+		err := removeRule(0)
+		require.Error(t, err)
+		for attempt := 1; err != nil && attempt < maxAttempts; attempt++ {
+			err = removeRule(attempt % 2 * 2)
+		}
+		f.Nodes[1].Resume()
+		require.NoError(t, err)
+		tombstones.Release()
+		time.Sleep(10 * time.Second)
+		f.WaitUntilConverged()
+		require.EqualValues(t, objectCount, f.Nodes[0].GetStatus().ObjectCount)
 	})
 }

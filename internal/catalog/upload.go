@@ -18,7 +18,8 @@ import (
 // MaxPartNumber is the highest number of a part.
 const MaxPartNumber = 10000
 
-// An upload ID is the initiation time in microseconds and 128 random bits.
+// An upload ID is markedUploadPrefix, or 0 if an earlier release has created it, the initiation time in
+// microseconds, and 128 random bits.
 var uploadIDPattern = regexp.MustCompile(`^[0-9a-f]{48}$`)
 
 // uploadState is the record of a multipart upload.
@@ -130,7 +131,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key 
 	if sum.Algorithm != checksum.None && !sum.Composite && !sum.Algorithm.IsCRC() {
 		return nil, fmt.Errorf("%w: a multipart upload cannot have a full-object %s checksum", ErrInvalidRequest, sum.Algorithm)
 	}
-	uploadID := fmt.Sprintf("%016x%s", max(c.options.Now().UnixMicro(), 0), hex.EncodeToString(c.readRandom(16)))
+	uploadID := fmt.Sprintf("%s%015x%s", markedUploadPrefix, max(c.options.Now().UnixMicro(), 0), hex.EncodeToString(c.readRandom(16)))
 	uploadKey, err := parseUploadKey(bucket, key, uploadID)
 	if err != nil {
 		return nil, err
