@@ -14,7 +14,7 @@ With a marker, the Abort learns the floor of a majority without a promise. Any c
 waiting Aborts. The key lock limits the prepares to one for each node.
 
 A promise without a reproposal was rejected on paper: a later read would repropose the failed Complete. So an Abort after a failed Complete
-still waits until a majority has the key's content, as a HEAD of the key does. A Complete through an earlier release stores no marker, so its Abort works as in that release.
+still waits until a majority has the key's content, as a HEAD of the key does. A Complete through an earlier release stores no marker; see [its fix](bug-abort-after-upgrade.md).
 
 **Tests.** `internal/catalog/concurrent_abort_test.go`.
 

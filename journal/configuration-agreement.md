@@ -19,8 +19,8 @@ them. Each node keeps keyed hashes of the values that its peers confirmed, in `S
 that is in no member's history is new, and the members that still have its predecessor count as agreeing. An empty disk
 has no predecessor, so the majority decides. Losing the file therefore only delays a new value.
 
-What remains: a value that was retired before any node kept a history looks new, if it is put on a node that keeps its
-disk. Status reports that difference.
+A value that no history held any more looked new too. So [the exception for new values was later removed](bug-forgotten-root-key-counts-as-new.md),
+and the history now only decides between two halves of an even cluster.
 
 ## Nodes that are cut off
 

@@ -49,10 +49,13 @@ func TestRotationRollsAndRetiredCredentialsStayRefused(t *testing.T) {
 	current.RootSecretAccessKey, current.AdminToken = "the new root secret", "the-new-admin-token"
 
 	nodes[0].restartWithCredentials(nodes, current)
-	for _, node := range nodes {
+	// The new values could be old ones that no member remembers, so they need a majority.
+	nodes[0].requireCredentialStatus(http.StatusForbidden, http.StatusUnauthorized)
+	for _, node := range nodes[1:] {
 		node.requireCredentialStatus(http.StatusOK, http.StatusOK)
 	}
 	nodes[1].restartWithCredentials(nodes, current)
+	nodes[1].requireCredentialStatus(http.StatusOK, http.StatusOK)
 	nodes[2].requireCredentialStatus(http.StatusForbidden, http.StatusUnauthorized)
 	nodes[2].restartWithCredentials(nodes, current)
 	for _, node := range nodes {

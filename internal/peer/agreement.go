@@ -26,9 +26,6 @@ const (
 // ownSetting is this member's value of a setting.
 type ownSetting struct {
 	settingFingerprints
-	// predecessor is the value that the cluster last used, while current is one that it has never used. This member
-	// is then among the first of a rolling change.
-	predecessor string
 	// pairedKey, if set, is the other key under which a member may have this value.
 	pairedKey string
 	verdict   atomic.Int32
@@ -62,11 +59,8 @@ func newAgreement(options *Options, history settingHistory) *agreement {
 	for key, value := range options.Settings {
 		current, used := computeFingerprint(value), history[key]
 		retired := slices.DeleteFunc(slices.Clone(used), func(fingerprint string) bool { return fingerprint == current })
-		setting := &ownSetting{settingFingerprints: settingFingerprints{key: key, current: current, retired: retired}}
-		if len(used) > 0 && len(retired) == len(used) {
-			setting.predecessor = used[len(used)-1]
-		}
-		a.settings[key], a.history[key] = setting, used
+		a.settings[key] = &ownSetting{settingFingerprints: settingFingerprints{key: key, current: current, retired: retired}}
+		a.history[key] = used
 	}
 	for key, secondaryKey := range options.SecondaryKeys {
 		a.settings[key].pairedKey, a.settings[secondaryKey].pairedKey = secondaryKey, key
@@ -118,18 +112,17 @@ func (a *agreement) updateVerdicts() {
 	configuration := cluster.NewConfiguration(len(a.members))
 	majority := configuration.GetMajoritySize()
 	for _, setting := range a.settings {
-		// With this many agreeing members, no majority can have another value.
-		requiredCount, predecessor := configuration.GetCoverSize(), setting.predecessor
-		if slices.ContainsFunc(a.members, func(member memberSettings) bool {
+		// Only a majority introduces a value, because a new one cannot be told from one that every history has lost.
+		// Half of the members keep one in use: no majority can then have another.
+		requiredCount := majority
+		if a.isLatestInHistory(setting) && !slices.ContainsFunc(a.members, func(member memberSettings) bool {
 			return slices.Contains(member.byKey[setting.key].retired, setting.current)
 		}) {
-			requiredCount, predecessor = majority, ""
+			requiredCount = configuration.GetCoverSize()
 		}
-		if equalCount, _ := a.countMembers(setting, ""); equalCount >= requiredCount {
-			a.recordUse(setting)
-		}
-		switch agreeingCount, disagreeingCount := a.countMembers(setting, predecessor); {
+		switch agreeingCount, disagreeingCount := a.countMembers(setting); {
 		case agreeingCount >= requiredCount:
+			a.recordUse(setting)
 			setting.verdict.Store(int32(verdictCurrent))
 		case disagreeingCount >= majority:
 			setting.verdict.Store(int32(verdictRetired))
@@ -141,17 +134,17 @@ func (a *agreement) updateVerdicts() {
 	a.updated = make(chan struct{})
 }
 
-// countMembers counts this member and those that have the value of setting, or predecessor, as agreeing.
+// countMembers counts this member and those that have the value of setting as agreeing.
 //
 // A member that is down may have changed since. Its agreement counts only while no connected member disagrees. So a
 // node that is cut off keeps its verdict, and one that can reach a majority never relies on outdated agreement.
-func (a *agreement) countMembers(setting *ownSetting, predecessor string) (agreeingCount, disagreeingCount int) {
+func (a *agreement) countMembers(setting *ownSetting) (agreeingCount, disagreeingCount int) {
 	disconnectedAgreeingCount, isDisputed := 0, false
 	for _, member := range a.members {
 		other, isKnown := member.byKey[setting.key]
 		switch {
 		case !isKnown:
-		case other.current != setting.current && other.current != predecessor && member.byKey[setting.pairedKey].current != setting.current:
+		case other.current != setting.current && member.byKey[setting.pairedKey].current != setting.current:
 			disagreeingCount++
 			isDisputed = isDisputed || member.isConnected
 		case member.isConnected:
@@ -166,10 +159,15 @@ func (a *agreement) countMembers(setting *ownSetting, predecessor string) (agree
 	return agreeingCount + 1, disagreeingCount
 }
 
+// isLatestInHistory reports whether the value of setting is the last that this member has seen confirmed.
+func (a *agreement) isLatestInHistory(setting *ownSetting) bool {
+	used := a.history[setting.key]
+	return len(used) > 0 && used[len(used)-1] == setting.current
+}
+
 // recordUse makes the value of setting the latest in the history.
 func (a *agreement) recordUse(setting *ownSetting) {
-	setting.predecessor = ""
-	if used := a.history[setting.key]; len(used) > 0 && used[len(used)-1] == setting.current {
+	if a.isLatestInHistory(setting) {
 		return
 	}
 	used := slices.Concat(setting.retired, []string{setting.current})
@@ -180,8 +178,8 @@ func (a *agreement) recordUse(setting *ownSetting) {
 	}
 }
 
-// saveHistory writes each change of the history, until Close. Without the file, this member only refuses a new value
-// until most members have it.
+// saveHistory writes each change of the history, until Close. Without the file, this member only needs a majority
+// where half of the members would suffice.
 func (n *Network) saveHistory() {
 	a := n.agreement
 	for n.ctx.Err() == nil || len(a.historyChanged) > 0 {
@@ -198,7 +196,7 @@ func (n *Network) saveHistory() {
 	}
 }
 
-// IsSettingCurrent reports whether the cluster uses, or is changing to, this member's value of key, which must be in
+// IsSettingCurrent reports whether the cluster uses this member's value of key, which must be in
 // Options.Settings. It returns ErrUndecided if too few members have been heard, after waiting for the first sessions.
 func (n *Network) IsSettingCurrent(ctx context.Context, key string) (bool, error) {
 	a := n.agreement

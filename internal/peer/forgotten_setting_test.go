@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
 func TestValueThatHasLeftEveryHistoryStaysRetired(t *testing.T) {
@@ -25,6 +23,5 @@ func TestValueThatHasLeftEveryHistoryStaysRetired(t *testing.T) {
 		require.Equal(t, verdictCurrent, connectPeers(current, current))
 	}
 	require.Equal(t, verdictRetired, connectPeers(startMember("5", current.history), current))
-	oldest := connectPeers(startMember("0", current.history), current)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, verdictRetired, oldest) })
+	require.Equal(t, verdictRetired, connectPeers(startMember("0", current.history), current))
 }
