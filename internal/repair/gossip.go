@@ -25,8 +25,8 @@ func (r *Repairer) runGossip(ctx context.Context) {
 	defer pushes.Wait()
 	for ctxtime.Sleep(ctx, r.options.StatusInterval) == nil {
 		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
-		var gossip replica.Gossip
 		view := r.getTrackedView()
+		gossip := replica.Gossip{ClusterVersion: chooseClusterVersion(view)}
 		for member := range view.SelectReachable().All() {
 			gossip.Merge(view.States[member].Status.GetGossip())
 		}
@@ -44,6 +44,16 @@ func (r *Repairer) runGossip(ctx context.Context) {
 		}
 		pushes.Go(func() { r.pushCheckpoint(ctx, view) })
 	}
+}
+
+// chooseClusterVersion returns replica.Version5 if all peers in view support that, and otherwise 0.
+func chooseClusterVersion(view *recovery.View) int {
+	for member := range view.GetPeers().All() {
+		if status := view.States[member].Status; status == nil || status.ProtocolVersion < replica.Version5 {
+			return 0
+		}
+	}
+	return replica.Version5
 }
 
 // pushCheckpoint sends this member's checkpoint to the peers in view that lack it, because they may be unable to poll it.

@@ -236,6 +236,7 @@ func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View)
 	}
 	// The donors' vectors may name incarnations that only they had recorded.
 	gossip := &replica.Gossip{Incarnations: c.local.GetHeader().Incarnations, DataLoss: completion.DataLoss}
+	gossip.ClusterVersion = chooseClusterVersion(view)
 	gossip.Forks = view.States[view.Self].Status.Forks
 	if !completion.IsLossless {
 		gossip.Forks.MarkRecovered(view.Self)

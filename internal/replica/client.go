@@ -48,9 +48,6 @@ func (c client) Apply(ctx context.Context, request *ApplyRequest) (*ApplyReply, 
 }
 
 func (c client) EstimateReads(ctx context.Context, request *EstimateRequest) (*EstimateReply, error) {
-	if c.GetProtocolVersion() < estimateVersion {
-		return nil, errUnsupportedVersion
-	}
 	return call[EstimateReply](ctx, c, LaneQuery, methodEstimateReads, request)
 }
 

@@ -18,6 +18,8 @@ type Gossip struct {
 	// Progress has the highest checkpoint of each member, or a later incarnation that it has begun, with Counter 0. Unlike Checkpoints
 	// and Incarnations, which witnesses and reply headers also raise, it only comes from a disk, together with that disk's Forks.
 	Progress record.Epochs
+	// ClusterVersion is described at Version5.
+	ClusterVersion int
 }
 
 // LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter.
@@ -31,6 +33,7 @@ func (g *Gossip) Merge(other *Gossip) {
 	g.Forks.Merge(&other.Forks)
 	g.VoterLossTimes.Merge(&other.VoterLossTimes)
 	g.Progress.Merge(&other.Progress)
+	g.ClusterVersion = max(g.ClusterVersion, other.ClusterVersion)
 }
 
 // Includes reports whether merging other would leave g unchanged.
@@ -49,6 +52,9 @@ func (g *Gossip) Code(c *wire.Codec) {
 		g.Forks.Code(c)
 		g.VoterLossTimes.Code(c)
 		g.Progress.Code(c)
+	}
+	if c.GetVersion() >= Version5 {
+		wire.Int(c, &g.ClusterVersion)
 	}
 }
 

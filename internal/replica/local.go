@@ -56,6 +56,8 @@ type Repairable interface {
 type LocalReader interface {
 	// GetHeader returns the header that a reply would have now.
 	GetHeader() Header
+	// GetClusterVersion returns the cluster version that this member has stored; see Version5. It never blocks.
+	GetClusterVersion() int
 	// GetOperationEpoch returns the epoch for client operations: the disk
 	// epoch, or (incarnation, 0) if BeginIncarnation has been called since.
 	GetOperationEpoch() record.Epoch

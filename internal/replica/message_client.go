@@ -433,9 +433,7 @@ func (r *ReadBlobRequest) Code(c *wire.Codec) {
 	wire.Int(c, &r.Offset)
 	wire.Int(c, &r.Length)
 	c.Flags(&r.Background)
-	if hasEstimates(c) {
-		c.Flags(&r.IsScan)
-	}
+	c.Flags(&r.IsScan)
 }
 
 // DataReply has exactly the requested bytes, verified against their checksums.
@@ -451,9 +449,7 @@ type DataReply struct {
 func (r *DataReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	c.Bytes(&r.Data)
-	if hasEstimates(c) {
-		wire.Int(c, &r.ServiceTime)
-	}
+	wire.Int(c, &r.ServiceTime)
 }
 
 // WriteBlobRequest writes one chunk of a blob. Every chunk but the last has

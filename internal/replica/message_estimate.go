@@ -9,11 +9,6 @@ import (
 // MaxBackgroundReadDelay is how long later reads for clients may pass a copy, a scan or the scrub at a disk.
 const MaxBackgroundReadDelay = 500 * time.Millisecond
 
-// estimateVersion is the first protocol version with EstimateReads, ReadBlobRequest.IsScan and DataReply.ServiceTime.
-const estimateVersion = 3
-
-func hasEstimates(c *wire.Codec) bool { return c.GetVersion() >= estimateVersion }
-
 // PieceBytes is the unit in which members share the read of a range. It is a multiple of the checksummed blocks.
 const PieceBytes = 256 << 10
 

@@ -31,6 +31,8 @@ type StatusReply struct {
 	Forks          Forks
 	VoterLossTimes LossTimes
 	Progress       record.Epochs
+	// ClusterVersion is that of its Gossip too. ProtocolVersion is the highest that it supports, or 0 if that is below Version5.
+	ClusterVersion, ProtocolVersion int
 	// ProposalBound is above the Time of every proposal that the member has answered.
 	ProposalBound uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
@@ -74,7 +76,7 @@ type StatusReply struct {
 func (r *StatusReply) GetGossip() *Gossip {
 	return &Gossip{
 		Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss, Forks: r.Forks, VoterLossTimes: r.VoterLossTimes,
-		Progress: r.Progress,
+		Progress: r.Progress, ClusterVersion: r.ClusterVersion,
 	}
 }
 
@@ -99,6 +101,10 @@ func (r *StatusReply) Code(c *wire.Codec) {
 		r.Forks.Code(c)
 		r.VoterLossTimes.Code(c)
 		r.Progress.Code(c)
+	}
+	if c.GetVersion() >= Version5 {
+		wire.Int(c, &r.ClusterVersion)
+		wire.Int(c, &r.ProtocolVersion)
 	}
 	wire.Int(c, &r.ProposalBound)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)
@@ -242,16 +248,11 @@ type ListDamageRequest struct {
 	MaxScanCount int64
 }
 
-// damageCursorVersion is the first protocol version with MaxScanCount and ListDamageReply.Next.
-const damageCursorVersion = 4
-
 // Code implements wire.Message.
 func (r *ListDamageRequest) Code(c *wire.Codec) {
 	c.String(&r.Start)
 	wire.Int(c, &r.Limit)
-	if c.GetVersion() >= damageCursorVersion {
-		wire.Int(c, &r.MaxScanCount)
-	}
+	wire.Int(c, &r.MaxScanCount)
 }
 
 // ListDamageReply pairs each key, in key order, with Entry.GetHighestVersion.
@@ -267,9 +268,7 @@ type ListDamageReply struct {
 func (r *ListDamageReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	wire.Slice(c, &r.Keys)
-	if c.GetVersion() >= damageCursorVersion {
-		c.String(&r.Next)
-	}
+	c.String(&r.Next)
 }
 
 // ConfirmRequest is the second step of tombstone collection. In one commit the

@@ -6,9 +6,16 @@ import "fmt"
 // wire.Codec.GetVersion or Transport.GetProtocolVersion is at least the new version. Raising MinProtocolVersion
 // ends rolling upgrades from the releases that have no higher version.
 const (
-	ProtocolVersion    = 4
-	MinProtocolVersion = 2
+	ProtocolVersion    = 5
+	MinProtocolVersion = 4
 )
+
+// Version5 is the protocol version, and the cluster version, of the first release with disk format 4.
+//
+// The cluster version is a protocol version that every member supports. It is stored in the gossip, and never falls.
+// It is 0 until an upgrade to Version5 has finished. A behavior or an encoding that an earlier release cannot
+// follow needs LocalReader.GetClusterVersion to be at least the version that introduced it.
+const Version5 = 5
 
 // VersionRange is an inclusive range of protocol versions, which are at most 255.
 type VersionRange struct{ Min, Max int }

@@ -20,7 +20,7 @@ import (
 // FormatVersion changes with the encoding or meaning of any stored byte, unless older
 // programs detect the change and rebuild it from the log. Each
 // version so far only adds flag bits and key spaces, so all older data decodes.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // minSegmentsPerDisk keeps a segment smaller than the default reserve.
 const minSegmentsPerDisk = 64

@@ -133,6 +133,9 @@ func (s *Store) restoreVotingState() error {
 // GetHeader implements replica.LocalReader.
 func (s *Store) GetHeader() replica.Header { return s.getHeaderSince(s.votingState.Load()) }
 
+// GetClusterVersion implements replica.LocalReader.
+func (s *Store) GetClusterVersion() int { return s.votingState.Load().Gossip.ClusterVersion }
+
 // GetOperationEpoch implements replica.LocalReader.
 func (s *Store) GetOperationEpoch() record.Epoch {
 	m := s.votingState.Load()
@@ -275,6 +278,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
 		VoterLossTimes: m.Gossip.VoterLossTimes, Progress: m.Gossip.Progress, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
+		ClusterVersion: m.Gossip.ClusterVersion, ProtocolVersion: replica.ProtocolVersion,
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),
 		DamagedCount:   uint64(contents.Totals.Damaged + s.bodies.GetLostCount()),

@@ -27,8 +27,9 @@ func (m *MemberState) Code(c *wire.Codec) {
 	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
 	hasLossTimes := m.Gossip.VoterLossTimes != replica.LossTimes{}
 	hasProgress, hasVoterMark := m.Gossip.Progress != m.Gossip.Checkpoints, false
+	hasClusterVersion := m.Gossip.ClusterVersion != 0
 	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasProposalBound, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes,
-		&hasProgress, &hasVoterMark)
+		&hasProgress, &hasVoterMark, &hasClusterVersion)
 	if hasProposalBound {
 		wire.Int(c, &m.ProposalBound)
 	}
@@ -52,6 +53,9 @@ func (m *MemberState) Code(c *wire.Codec) {
 	}
 	if hasVoterMark {
 		wire.Int(c, new(uint64)) // Early programs of format 3 stored this field.
+	}
+	if hasClusterVersion {
+		wire.Int(c, &m.Gossip.ClusterVersion)
 	}
 	m.Scrub.Code(c)
 }
