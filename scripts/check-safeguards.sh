@@ -178,6 +178,8 @@ check_safeguard purge-check internal/quorum/writeback.go \
 # Disks and recovery
 check_safeguard fsync internal/store/commitlog/log.go \
 	'l.file.SyncData()' 'error(nil)'
+check_safeguard mirror-history internal/store/commitlog/mirror_restore.go \
+	'end.Advance(m.Frame).History == expectedHistory' 'true'
 check_safeguard old-body-disk-file-number internal/store/bodies/writer.go \
 	'max(d.lastSequence, s.sequenceFloor)' 'd.lastSequence'
 check_safeguard old-body-disk-files-at-start internal/store/bodies/mount.go \

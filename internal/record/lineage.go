@@ -59,8 +59,8 @@ func (r *Record) GetLineage() Lineage {
 	return *r.Lineage
 }
 
-// GetWriteVersion returns the version under which the content of r was written.
-// It identifies that content: unlike r.Version, it survives a reproposal.
+// GetWriteVersion returns the version under which a client wrote r.
+// It identifies that write: unlike r.Version, it survives a reproposal.
 func (r *Record) GetWriteVersion() Version {
 	lineage := r.GetLineage()
 	if count := len(lineage.Applied); count > 0 {

@@ -36,6 +36,9 @@ type Record struct {
 	Lineage *Lineage
 	// Tombstone means that the key is deleted. The fields below are then empty.
 	Tombstone bool
+	// ContentVersion is zero unless the record has the content of an earlier write, as after a tag change: see
+	// GetContentVersion. Protocol versions below 5 cannot decode it, so only an upgraded cluster may set it.
+	ContentVersion Version
 	// Size is the content length: that of the body, or the sum over Blobs.
 	Size int64
 	// Metadata is opaque below package catalog.
@@ -46,6 +49,15 @@ type Record struct {
 
 // IsLive reports whether r is neither absent nor a tombstone.
 func (r *Record) IsLive() bool { return !r.Tombstone && !r.Version.IsZero() }
+
+// GetContentVersion returns the version under which the content of r was first written. It identifies that
+// content and seeds its checksums. It survives a reproposal, and a write that changes only the metadata.
+func (r *Record) GetContentVersion() Version {
+	if r.ContentVersion.IsZero() {
+		return r.GetWriteVersion()
+	}
+	return r.ContentVersion
+}
 
 // BodySize returns the length of the body that accompanies r.
 func (r *Record) BodySize() int64 {
@@ -62,9 +74,12 @@ func (r *Record) KeyVersion() KeyVersion { return KeyVersion{Key: r.Key, Version
 func (r *Record) Code(c *wire.Codec) {
 	c.String(&r.Key)
 	r.Version.Code(c)
-	hasLineage := r.Lineage != nil
-	c.Flags(&r.Tombstone, &hasLineage)
+	hasLineage, hasContentVersion := r.Lineage != nil, !r.ContentVersion.IsZero()
+	c.Flags(&r.Tombstone, &hasLineage, &hasContentVersion)
 	r.CodeLineage(c, hasLineage)
+	if hasContentVersion {
+		r.ContentVersion.Code(c)
+	}
 	wire.Int(c, &r.Size)
 	c.Bytes(&r.Metadata)
 	wire.Slice(c, &r.Blobs)

@@ -91,3 +91,16 @@ func TestPrefixEndBoundsExactlyThePrefixedKeys(t *testing.T) {
 		require.Equal(t, strings.HasPrefix(key, prefix), prefix <= key && key < GetPrefixEnd(prefix))
 	})
 }
+
+func TestContentVersionDefaultsToTheWriteVersionAndSurvivesAReproposal(t *testing.T) {
+	written := Record{Key: "o", Version: Version{Time: 1}}
+	changed := Record{Key: "o", Version: Version{Time: 2}, ContentVersion: written.Version}
+	for _, original := range []Record{written, changed} {
+		reproposed := original.Repropose(Version{Time: 3})
+		var decoded Record
+		require.NoError(t, wire.Decode(wire.Append(nil, &reproposed), &decoded))
+		require.Equal(t, reproposed, decoded)
+		require.Equal(t, written.Version, decoded.GetContentVersion())
+		require.Equal(t, original.Version, decoded.GetWriteVersion())
+	}
+}

@@ -32,7 +32,7 @@ var preparedItemPool recycle.SlicePool[preparedItem]
 
 func (item *preparedItem) computeChecksums() {
 	if item.checksums == nil {
-		item.checksums = extent.AppendChecksums(nil, extent.ComputeBodySeed(item.GetWriteVersion()), item.Body)
+		item.checksums = extent.AppendChecksums(nil, extent.ComputeBodySeed(item.GetContentVersion()), item.Body)
 	}
 }
 
@@ -51,7 +51,7 @@ func checkItem(item *replica.Item, mayOmitBody bool) error {
 	if err := checkKeyVersion(item.KeyVersion()); err != nil {
 		return err
 	}
-	if item.Tombstone && (item.Size != 0 || len(item.Metadata)+len(item.Blobs) > 0) {
+	if item.Tombstone && (item.Size != 0 || len(item.Metadata)+len(item.Blobs) > 0 || !item.ContentVersion.IsZero()) {
 		return fmt.Errorf("the tombstone of key %q has content or metadata", item.Key)
 	}
 	size := int64(len(item.Body))
@@ -78,9 +78,9 @@ func supersedes(item *replica.Item, current *schema.Entry) bool {
 	return current.Version.Less(item.Version) || current.Version == item.Version && current.Damaged
 }
 
-// isReproposalOf reports whether item can refer to the stored content of current.
-func isReproposalOf(item *replica.Item, current *schema.Entry) bool {
-	return current.IsLive() && !current.Damaged && item.GetWriteVersion() == current.GetWriteVersion()
+// hasSameContent reports whether item can refer to the stored content of current.
+func hasSameContent(item *replica.Item, current *schema.Entry) bool {
+	return current.IsLive() && !current.Damaged && item.GetContentVersion() == current.GetContentVersion()
 }
 
 // commitItems validates and prepares items, and then commits decide. The entries
@@ -189,7 +189,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 		}
 		return makeResult(base, false, isVote)
 	}
-	if len(item.missingBlobs) > 0 || item.IsBodyOmitted() && !isReproposalOf(item.Item, base) {
+	if len(item.missingBlobs) > 0 || item.IsBodyOmitted() && !hasSameContent(item.Item, base) {
 		t.store.blobs.MarkNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
@@ -201,7 +201,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 		t.state.ClockFloor = max(t.state.ClockFloor, item.Version.Time)
 	}
 	switch {
-	case isReproposalOf(item.Item, base):
+	case hasSameContent(item.Item, base):
 		next.Location = base.Location
 	case item.isInBodyFile():
 		next.Location = replica.Location{File: uint64(item.written.File), Offset: item.written.Offset}

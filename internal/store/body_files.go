@@ -63,7 +63,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 	for index := range items {
 		item, stored := &items[index], &current[index]
 		isNeeded := item.BodySize() > s.options.MaxInlineBytes && !item.IsBodyOmitted() &&
-			(supersedes(item.Item, stored) && !isReproposalOf(item.Item, stored) || !stored.IsCountable())
+			(supersedes(item.Item, stored) && !hasSameContent(item.Item, stored) || !stored.IsCountable())
 		if !isNeeded {
 			continue
 		}

@@ -128,7 +128,7 @@ func (s *Store) appendDifferences(
 		}
 		e.Key = ""
 		if known == record.MaxVersion {
-			e.Lineage, e.Size, e.Metadata, e.Blobs = nil, 0, nil, nil
+			e.Record = record.Record{Version: e.Version, Tombstone: e.Tombstone}
 		}
 		differences = append(differences, replica.Difference{Index: indexes[position], Entry: e.Entry})
 	})
@@ -181,7 +181,7 @@ func (s *Store) readBody(e *schema.Entry, offset, length int64, buffer *[]byte) 
 		switch err := s.index.GetEntry(e.Key, current); {
 		case err != nil:
 			return nil, err
-		case current.GetWriteVersion() != e.GetWriteVersion():
+		case current.GetContentVersion() != e.GetContentVersion():
 			return nil, fmt.Errorf("key %q, version %s: %w", e.Key, e.Version, replica.ErrGone)
 		case current.HasSameBody(e):
 			if !current.Damaged {

@@ -52,5 +52,5 @@ func (s *Store) findCachedPieces(found *replica.LocalEntry, offset, length int64
 
 func makeTileCacheKey(found *replica.LocalEntry, offset, length int64) tilecache.Key {
 	location := &found.Location
-	return tilecache.Key{Write: found.GetWriteVersion(), File: location.File, Offset: location.Offset + offset, Length: length}
+	return tilecache.Key{Content: found.GetContentVersion(), File: location.File, Offset: location.Offset + offset, Length: length}
 }

@@ -57,7 +57,7 @@ func (r *relocator) commit(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			}
-			checksums[index] = extent.AppendChecksums(nil, extent.ComputeBodySeed(e.GetWriteVersion()), contents[index])
+			checksums[index] = extent.AppendChecksums(nil, extent.ComputeBodySeed(e.GetContentVersion()), contents[index])
 		}
 	}
 	if err := s.markDamaged(ctx, damaged); err != nil {

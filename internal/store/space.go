@@ -88,7 +88,7 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 	// Catalog records are small, and deleting a bucket or an upload takes them.
 	isNewContent := len(item.Blobs) == 0 && (item.Key[0] == record.ObjectKeySpace || size > t.store.options.MaxInlineBytes)
 	switch {
-	case item.written != nil && errors.Is(item.written.Err, bodies.ErrFull) && !isReproposalOf(item.Item, current):
+	case item.written != nil && errors.Is(item.written.Err, bodies.ErrFull) && !hasSameContent(item.Item, current):
 		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size) // It goes to the log.
 	case item.lacksBlobSpace, t.space.IsFull && len(item.missingBlobs) > 0:
 		return request.WriteBack && t.getRemainingSpace().StaysAboveFloor(size)
@@ -98,7 +98,7 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return request.WriteBack && t.admitAtFloor(current, 0) || !t.awaitsSpace && t.admitTombstone(current)
 	case item.Key[0] == record.IntentKeySpace && !item.Tombstone:
 		return !t.awaitsSpace && t.admitRemoval(current, t.space.DeleteBytes, true)
-	case isReproposalOf(item.Item, current):
+	case hasSameContent(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)
 	case item.isInBodyFile():
 		// There was space when the body was written, and it may be what has filled the file system.

@@ -90,7 +90,7 @@ func CheckRange(offset, length, size int64) error {
 	return nil
 }
 
-// ComputeBodySeed returns the seed of the body that the write with version has stored.
+// ComputeBodySeed returns the seed of a body with that content version.
 func ComputeBodySeed(version record.Version) uint32 {
 	var buffer [17]byte
 	binary.BigEndian.PutUint64(buffer[1:], version.Time)
@@ -100,5 +100,5 @@ func ComputeBodySeed(version record.Version) uint32 {
 
 // GetBody returns the extent of the body of e.
 func GetBody(e *schema.Entry) Extent {
-	return Extent{Offset: e.Location.Offset, Size: e.Size, Seed: ComputeBodySeed(e.GetWriteVersion())}
+	return Extent{Offset: e.Location.Offset, Size: e.Size, Seed: ComputeBodySeed(e.GetContentVersion())}
 }

@@ -23,8 +23,8 @@ func (e *ListedEntry) Code(c *wire.Codec) { (*Entry)(e).code(c, true) }
 
 func (e *Entry) code(c *wire.Codec, isListed bool) {
 	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
-	damaged := e.HasDamageMark()
-	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage)
+	damaged, hasContentVersion := e.HasDamageMark(), !e.ContentVersion.IsZero()
+	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage, &hasContentVersion)
 	if c.IsDecoding() {
 		e.Damaged = damaged
 	}
@@ -34,6 +34,9 @@ func (e *Entry) code(c *wire.Codec, isListed bool) {
 		return
 	}
 	e.CodeLineage(c, hasLineage)
+	if hasContentVersion {
+		e.ContentVersion.Code(c)
+	}
 	c.Bytes(&e.Metadata)
 	wire.Int(c, &e.Size)
 	if suspect {
@@ -63,9 +66,9 @@ func (e *Entry) WithoutRecord() Entry {
 }
 
 // HasSameBody reports whether both entries name the same stored copy of a body,
-// which a reproposal shares with its base.
+// which a reproposal or a tag change shares with its base.
 func (e *Entry) HasSameBody(other *Entry) bool {
-	return e.GetWriteVersion() == other.GetWriteVersion() &&
+	return e.GetContentVersion() == other.GetContentVersion() &&
 		e.Location.File == other.Location.File && e.Location.Offset == other.Location.Offset
 }
 

@@ -21,7 +21,7 @@ const (
 
 // Key names a range of one stored copy of a body. Its content never changes.
 type Key struct {
-	Write          record.Version
+	Content        record.Version
 	File           uint64
 	Offset, Length int64
 }

@@ -51,7 +51,7 @@ func TestScanIsNotCachedAndEvictsNoPopularTile(t *testing.T) {
 
 func TestOtherWriteOrRangeAtTheSameLocationIsNoHit(t *testing.T) {
 	rewritten, shorter := makeKey(0), makeKey(0)
-	rewritten.Write, shorter.Length = record.MaxVersion, 8
+	rewritten.Content, shorter.Length = record.MaxVersion, 8
 	for _, other := range []Key{rewritten, shorter} {
 		c := New(1 << 20)
 		for range maxScore {
