@@ -29,9 +29,10 @@ func (c *Catalog) CopyObject(
 	if source.Bucket == bucket && source.Key == key {
 		return c.copyOntoSource(ctx, caller, source, options)
 	}
-	plan := newObjectPlan(key, options.Condition.convert())
-	plan.awaitsContent = true
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key, plan)
+	if err := validateObjectKey(key); err != nil {
+		return nil, err
+	}
+	write, err := c.authorizeWrite(ctx, caller, bucket, newObjectPlan(key, options.Condition.convert()))
 	if err != nil {
 		return nil, err
 	}
@@ -48,9 +49,9 @@ func (c *Catalog) CopyObject(
 func (c *Catalog) copyOntoSource(
 	ctx context.Context, caller *Caller, source Source, options CopyOptions,
 ) (*Object, error) {
-	needed := permissionSelfCopy
+	needed, store := permissionSelfCopy, c.storeObject
 	if options.isTagChange {
-		needed = permissionWrite
+		needed, store = permissionWrite, c.storeDatedObject
 	}
 	for range maxSelfCopyAttempts {
 		copied, err := c.readCopy(ctx, caller, source, needed, options)
@@ -64,10 +65,9 @@ func (c *Catalog) copyOntoSource(
 			return options.Condition.check(current)
 		}}
 		var object *Object
-		write, err := c.beginObjectWrite(ctx, caller, source.Bucket, source.Key, newObjectPlan(source.Key, condition))
+		write, err := c.beginWrite(ctx, caller, source.Bucket, newObjectPlan(source.Key, condition))
 		if err == nil {
-			write.keepsTimestamp = options.isTagChange
-			object, err = c.storeObject(ctx, write, &copied.object, copied.content)
+			object, err = store(ctx, write, &copied.object, copied.content)
 		}
 		copied.content.buffer.Release()
 		if errors.Is(err, quorum.ErrConflict) && options.Condition.isZero() {
@@ -148,7 +148,7 @@ func (c *Catalog) readCopy(
 // CopyPart stores a range of an object as a part; a nil source.Select means all
 // of it. A range that is exactly one blob is read for its digests, and shared.
 func (c *Catalog) CopyPart(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int, source Source) (*Part, error) {
-	write, upload, err := c.beginPartWrite(ctx, caller, bucket, key, uploadID, number)
+	write, upload, err := c.authorizePartWrite(ctx, caller, bucket, key, uploadID, number)
 	if err != nil {
 		return nil, err
 	}

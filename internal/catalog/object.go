@@ -113,9 +113,14 @@ func (o *openedObject) close() {
 func (c *Catalog) PutObject(
 	ctx context.Context, caller *Caller, bucket, key string, attributes Attributes, content Content, condition Condition,
 ) (*Object, error) {
-	plan := newObjectPlan(key, condition.convert())
-	plan.awaitsContent, plan.defersQuery = true, caller.SendsBodyImmediately
-	write, err := c.beginObjectWrite(ctx, caller, bucket, key, plan)
+	if err := validateObjectKey(key); err != nil {
+		return nil, err
+	}
+	authorize := c.authorizeWrite
+	if caller.SendsBodyImmediately {
+		authorize = c.authorizeLocally
+	}
+	write, err := authorize(ctx, caller, bucket, newObjectPlan(key, condition.convert()))
 	if err != nil {
 		return nil, err
 	}
@@ -139,35 +144,21 @@ func (c *Catalog) PutObject(
 	return c.storeObject(ctx, write, object, held)
 }
 
-// beginObjectWrite returns the error of plan.condition if the first query
-// shows that it fails. Authorization is decided first.
-func (c *Catalog) beginObjectWrite(
-	ctx context.Context, caller *Caller, bucket, key string, plan writePlan,
-) (*authorizedWrite, error) {
-	if err := validateObjectKey(key); err != nil {
-		return nil, err
-	}
-	write, err := c.beginWrite(ctx, caller, bucket, plan)
-	if err != nil || plan.defersQuery {
-		return write, err
-	}
-	return write, write.confirmRefusal(ctx, write.GetRefusal())
-}
-
 func newObjectPlan(key string, condition *quorum.Condition) writePlan {
 	return writePlan{needed: permissionWrite.on(key), keySelectors: []keySelector{selectObjectKey(key)}, condition: condition}
 }
 
-// storeObject dates and writes object.
-func (c *Catalog) storeObject(
-	ctx context.Context, write *authorizedWrite, object *Object, content heldContent,
-) (*Object, error) {
-	if err := write.renew(ctx); err != nil {
+// storeObject proposes, dates and commits object.
+func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, object *Object, content heldContent) (*Object, error) {
+	if err := write.propose(ctx); err != nil {
 		return nil, err
 	}
-	if !write.keepsTimestamp {
-		object.Modified = write.getTimestamp()
-	}
+	object.Modified = write.getTimestamp()
+	return c.storeDatedObject(ctx, write, object, content)
+}
+
+// storeDatedObject commits object with the time that it has. It must follow write.propose at once.
+func (c *Catalog) storeDatedObject(ctx context.Context, write *authorizedWrite, object *Object, content heldContent) (*Object, error) {
 	object.Expiration = c.getLifecycles()[write.pending.scope].getObjectExpiration(object)
 	item := NewObjectItem(write.pending.scope, object, content.body)
 	item.Buffer, item.Blobs = content.buffer, content.blobs

@@ -155,7 +155,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key 
 // UploadPart stores a part, replacing any with that number. It calls open once it
 // has authorized the caller. The content must have the upload's checksum, if any.
 func (c *Catalog) UploadPart(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int, open func(*Upload) (Content, error)) (*Part, error) {
-	write, upload, err := c.beginPartWrite(ctx, caller, bucket, key, uploadID, number)
+	write, upload, err := c.authorizePartWrite(ctx, caller, bucket, key, uploadID, number)
 	if err != nil {
 		return nil, err
 	}
@@ -177,8 +177,8 @@ func (c *Catalog) UploadPart(ctx context.Context, caller *Caller, bucket, key, u
 	return c.storePart(ctx, write, part, blobs)
 }
 
-// beginPartWrite begins a write of one part that reads the part's upload.
-func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int) (*authorizedWrite, *Upload, error) {
+// authorizePartWrite authorizes a write of one part that reads the part's upload.
+func (c *Catalog) authorizePartWrite(ctx context.Context, caller *Caller, bucket, key, uploadID string, number int) (*authorizedWrite, *Upload, error) {
 	if number < 1 || number > MaxPartNumber {
 		return nil, nil, fmt.Errorf("%w: part number %d is not between 1 and %d", ErrInvalidRequest, number, MaxPartNumber)
 	}
@@ -186,9 +186,9 @@ func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, ke
 	if err != nil {
 		return nil, nil, err
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, writePlan{
+	write, err := c.authorizeWrite(ctx, caller, bucket, writePlan{
 		needed: permissionWrite.on(key), keySelectors: []keySelector{selectFixedKey(getPartKey(uploadKey, number))},
-		readKeys: []string{uploadKey}, awaitsContent: true,
+		readKeys: []string{uploadKey},
 	})
 	if err != nil {
 		return nil, nil, err
@@ -203,7 +203,7 @@ func (c *Catalog) beginPartWrite(ctx context.Context, caller *Caller, bucket, ke
 // storePart dates and writes part. If the upload closes meanwhile, the sweeper
 // deletes the part.
 func (c *Catalog) storePart(ctx context.Context, write *authorizedWrite, part *Part, blobs []record.Blob) (*Part, error) {
-	if err := write.renew(ctx); err != nil {
+	if err := write.propose(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := decodeOpenUpload(&write.values[0].Record, write.bucket); err != nil {

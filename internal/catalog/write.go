@@ -25,27 +25,28 @@ type writePlan struct {
 	// ignoresMark is for a write that can only make the bucket emptier. Any other cancels
 	// a mark, so that the last write of a failed DeleteBucket cannot undo it.
 	ignoresMark bool
-	// keepsTimestamp leaves the time of the written object as it is.
-	keepsTimestamp bool
-	// awaitsContent means that the content has yet to be received or copied. The first query
-	// then only reads: a version from that time would lose to writes acknowledged meanwhile.
-	awaitsContent bool
-	// defersQuery leaves the first query to renew. It needs awaitsContent.
-	defersQuery bool
 }
 
-// authorizedWrite is a write whose caller has been authorized at quorum.
+// authorizedWrite is a write in a bucket. One with content takes three steps:
+//
+//  1. Authorize, so that no content is received for a write that would be refused.
+//  2. Receive or copy the content.
+//  3. Propose and commit. The proposal authorizes the write again. A version from before step 2 would lose to the writes
+//     that were acknowledged meanwhile.
+//
+// Any other write needs only step 3.
 type authorizedWrite struct {
 	writePlan
 	catalog *Catalog
 	caller  *Caller
 	pending authorization
 
-	// begin sets these. values starts with those of readKeys, and the bucket's follows.
+	// Each query sets these. values starts with those of readKeys, and the bucket's follows.
 	writeKeys   []string
 	values      []quorum.Value
 	bucket      bucketState
 	isOverwrite bool
+	// quorumWrite is nil until propose has succeeded.
 	quorumWrite
 }
 
@@ -63,43 +64,60 @@ func (w *authorizedWrite) getTimestamp() time.Time {
 	return time.Unix(w.GetWallTime().Unix(), 0).UTC()
 }
 
-// beginWrite authorizes an operation, proposes versions for its write keys and reads its
-// read keys, in one round trip. With plan.awaitsContent, renew makes the proposals.
-func (c *Catalog) beginWrite(
-	ctx context.Context, caller *Caller, bucket string, plan writePlan,
-) (*authorizedWrite, error) {
+// authorizeLocally refuses what no stored state could allow. It needs no round trip once the node knows the access key.
+func (c *Catalog) authorizeLocally(ctx context.Context, caller *Caller, bucket string, plan writePlan) (*authorizedWrite, error) {
 	caller = newQuorumCaller(caller)
 	pending, err := c.beginAuthorization(ctx, caller, bucket, plan.needed)
 	if err != nil {
 		return nil, err
 	}
-	write := &authorizedWrite{writePlan: plan, catalog: c, caller: caller, pending: pending}
-	if plan.defersQuery {
-		return write, nil
-	}
-	return write, write.begin(ctx)
+	return &authorizedWrite{writePlan: plan, catalog: c, caller: caller, pending: pending}, nil
 }
 
-func (w *authorizedWrite) begin(ctx context.Context) error {
-	err := retryWhileBucketChanges(func() (err error) {
-		w.writeKeys = make([]string, len(w.keySelectors))
-		for index, selectKey := range w.keySelectors {
-			w.writeKeys[index] = selectKey(w.pending.scope)
-		}
-		if err := w.runQuery(ctx, w.pending.appendKeys(append(make([]string, 0, usualReadKeyCount), w.readKeys...))); err != nil {
-			w.catalog.refreshKnown(w.pending.bucketKey) // The cause may be a damaged record in a wrong scope.
-			return err
-		}
-		w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false)
+// authorizeWrite authorizes a write at quorum and reads its read keys, in one round trip that proposes nothing. It then
+// returns the error of plan.condition, if the query shows that to be the answer.
+func (c *Catalog) authorizeWrite(ctx context.Context, caller *Caller, bucket string, plan writePlan) (*authorizedWrite, error) {
+	w, err := c.authorizeLocally(ctx, caller, bucket, plan)
+	if err != nil {
+		return nil, err
+	}
+	query, err := w.queryAndAuthorize(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	return w, w.confirmRefusal(ctx, query, query.GetRefusal())
+}
+
+// beginWrite authorizes a write, proposes versions for its write keys and reads its read keys, in one round trip.
+func (c *Catalog) beginWrite(ctx context.Context, caller *Caller, bucket string, plan writePlan) (*authorizedWrite, error) {
+	w, err := c.authorizeLocally(ctx, caller, bucket, plan)
+	if err != nil {
+		return nil, err
+	}
+	return w, w.propose(ctx)
+}
+
+// propose gives the write versions above those of all writes acknowledged so far, unless it has some that have not expired.
+// The commit must follow at once. A write that has queried before does not move into a re-created bucket.
+func (w *authorizedWrite) propose(ctx context.Context) error {
+	if w.quorumWrite != nil && !w.IsExpired() {
+		return nil
+	}
+	if err := w.catalog.checkKeyExpiry(w.pending.accessKey); err != nil {
 		return err
-	})
+	}
+	hasQueried, generation := w.hasQueried(), w.bucket.generation
+	query, err := w.queryAndAuthorize(ctx, true)
 	if err != nil {
 		return err
+	} else if hasQueried && w.bucket.generation != generation {
+		return ErrNoSuchBucket
 	}
 	var bucketVersion record.Version
 	if w.bucket.generation > 1 {
 		bucketVersion = w.bucket.writeVersion // The keys of an earlier generation may have been deleted with it.
 	}
+	w.quorumWrite = query
 	w.AbandonIfOvertaken(w.caller.MayHaveTimedOutBefore, w.caller.StartTime, bucketVersion)
 	if w.bucket.phase != phaseDeleting || w.ignoresMark {
 		return nil
@@ -107,62 +125,61 @@ func (w *authorizedWrite) begin(ctx context.Context) error {
 	return w.catalog.cancelBucketDeletion(ctx, w.caller, w.pending.bucket, w.bucket.generation)
 }
 
-func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string) error {
+func (w *authorizedWrite) hasQueried() bool { return w.values != nil }
+
+func (w *authorizedWrite) getBucketValue() *quorum.Value { return &w.values[len(w.readKeys)] }
+
+// queryAndAuthorize asks a majority. Only with isProposal may its result be committed.
+func (w *authorizedWrite) queryAndAuthorize(ctx context.Context, isProposal bool) (query quorumWrite, err error) {
+	err = retryWhileBucketChanges(func() (err error) {
+		w.writeKeys = make([]string, len(w.keySelectors))
+		for index, selectKey := range w.keySelectors {
+			w.writeKeys[index] = selectKey(w.pending.scope)
+		}
+		readKeys := w.pending.appendKeys(append(make([]string, 0, usualReadKeyCount), w.readKeys...))
+		if query, err = w.runQuery(ctx, readKeys, isProposal); err != nil {
+			w.catalog.refreshKnown(w.pending.bucketKey) // The cause may be a damaged record in a wrong scope.
+			return err
+		}
+		w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false)
+		return err
+	})
+	return query, err
+}
+
+func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string, isProposal bool) (quorumWrite, error) {
 	coordinator := w.catalog.coordinator
 	if w.condition != nil && !w.isChecked {
 		condition := *w.condition
-		condition.IsSlow = w.awaitsContent
+		condition.IsSlow = !isProposal
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
-		if err == nil {
-			write.IsDisconnected = w.caller.IsDisconnected
-			w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
+		if err != nil {
+			return nil, err
 		}
-		return err
+		write.IsDisconnected = w.caller.IsDisconnected
+		w.values, w.isOverwrite = write.Values, write.HasFoundLiveRecord
+		return write, nil
 	}
-	proposedKeys := w.writeKeys
-	if w.awaitsContent {
-		proposedKeys = nil
+	var proposedKeys []string
+	if isProposal {
+		proposedKeys = w.writeKeys
 	}
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
-	if err == nil {
-		write.IsDisconnected = w.caller.IsDisconnected
-		w.quorumWrite, w.values, w.isOverwrite = write, write.Values, write.HasFoundLiveRecord
-		if w.isChecked {
-			w.quorumWrite = quorum.CheckedWrite{Write: write, Condition: *w.condition}
-		}
+	if err != nil {
+		return nil, err
 	}
-	return err
+	write.IsDisconnected = w.caller.IsDisconnected
+	w.values, w.isOverwrite = write.Values, write.HasFoundLiveRecord
+	if w.isChecked {
+		return quorum.CheckedWrite{Write: write, Condition: *w.condition}, nil
+	}
+	return write, nil
 }
 
-// renew begins and authorizes the write again if it has awaited its content or has expired. Its
-// version then exceeds that of every write acknowledged so far. The commit must follow at once.
-// A write that has queried before does not move into a re-created bucket.
-func (w *authorizedWrite) renew(ctx context.Context) error {
-	if !w.awaitsContent && !w.IsExpired() {
-		return nil
-	}
-	if err := w.catalog.checkKeyExpiry(w.pending.accessKey); err != nil {
-		return err
-	}
-	w.awaitsContent = false
-	generation := w.bucket.generation
-	if err := w.begin(ctx); err != nil {
-		return err
-	}
-	if w.defersQuery {
-		w.defersQuery = false
-		return w.confirmRefusal(ctx, w.GetRefusal())
-	}
-	if w.bucket.generation != generation {
-		return ErrNoSuchBucket
-	}
-	return nil
-}
-
-// explainContentFailure returns contentError, unless the deferred query finds no majority. Without the deferral,
-// that failure would have come first.
+// explainContentFailure returns contentError, unless the write has not queried and a query finds no majority. With
+// authorizeWrite, that failure would have come first.
 func (w *authorizedWrite) explainContentFailure(ctx context.Context, contentError error) error {
-	if w.defersQuery && ctx.Err() == nil {
+	if !w.hasQueried() && ctx.Err() == nil {
 		if _, err := w.catalog.readRecords(ctx, w.pending.bucketKey); errors.Is(err, quorum.ErrNoQuorum) && ctx.Err() == nil {
 			return err
 		}
@@ -175,14 +192,15 @@ func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, 
 	for index := range items {
 		items[index].Key = w.writeKeys[index]
 	}
-	return w.confirmRefusal(ctx, w.Commit(ctx, guard, items))
+	return w.confirmRefusal(ctx, w.quorumWrite, w.Commit(ctx, guard, items))
 }
 
 // confirmRefusal returns result, but a failed condition only once no DeleteBucket can miss the object that it reports.
-func (w *authorizedWrite) confirmRefusal(ctx context.Context, result error) error {
-	write, isConditional := w.quorumWrite.(*quorum.ConditionalWrite)
-	// begin has canceled any mark that the first query found.
-	if !errors.Is(result, ErrPreconditionFailed) || isConditional && write.IsRefusedBeside(&w.values[len(w.readKeys)]) {
+func (w *authorizedWrite) confirmRefusal(ctx context.Context, query quorumWrite, result error) error {
+	if !errors.Is(result, ErrPreconditionFailed) {
+		return result
+	}
+	if write, isConditional := query.(*quorum.ConditionalWrite); isConditional && w.bucket.phase == phaseActive && write.IsRefusedBeside(w.getBucketValue()) {
 		return result
 	}
 	return cmp.Or(w.catalog.cancelBucketDeletion(ctx, new(Caller), w.pending.bucket, w.bucket.generation), result)
@@ -193,7 +211,7 @@ func (w *authorizedWrite) commitObject(ctx context.Context, item replica.Item) e
 	if w.caller.IsOverwrite != nil {
 		*w.caller.IsOverwrite = w.isOverwrite
 	}
-	guard := w.values[len(w.readKeys)].KeyVersion()
+	guard := w.getBucketValue().KeyVersion()
 	if err := w.commit(ctx, &guard, item); !errors.Is(err, quorum.ErrGuardOutdated) {
 		return err
 	}
