@@ -251,8 +251,8 @@ func (c *http2Call) readRequest() {
 	if source.ContentLength >= 0 {
 		r.QueuedBytes = min(source.ContentLength, http2StreamWindowBytes)
 	}
-	if r.Method == http.MethodPut || r.Method == http.MethodPost {
-		// net/http removes this header, which a signature may cover.
+	// net/http removes this header, which a signature may list. Adding it needlessly costs a small PUT one round trip to the members.
+	if (r.Method == http.MethodPut || r.Method == http.MethodPost) && (strings.Contains(r.Headers.Get("authorization"), "expect") || strings.Contains(r.Target, "expect")) {
 		r.Headers = append(r.Headers, sigv4.Field{Name: "expect", Value: "100-continue"})
 	}
 }
