@@ -7,6 +7,7 @@ import (
 
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 	"plenum/internal/scheduler"
 )
 
@@ -20,6 +21,8 @@ type Caller struct {
 	// PossiblyStale is set by a read, also one that fails, whose answer came
 	// from fewer than a majority.
 	PossiblyStale bool
+	// ContentVersion is set by GetObject before it calls its Selector. Two objects with the same one have the same content.
+	ContentVersion record.Version
 	// IsDisconnected, unless nil, reports whether the client has closed its
 	// connection. A write calls it, from one goroutine at a time, before it stores a
 	// version anywhere, and fails with quorum.ErrAbandoned if it returns true.

@@ -23,7 +23,7 @@
 // # Resume
 //
 // A response to GetObject with a body has a token in ResumeHeader. To continue that body on any node, the gateway repeats
-// the request with FormatResume in ResumeHeader. The answer has the original status and headers, and Content-Length
+// the request with FormatResume in ResumeHeader. The answer has the original status and ETag, and Content-Length
 // counts the remaining bytes. It is 412 if the content has been replaced. One token serves any number of resumes.
 //
 // # Early response
@@ -79,10 +79,6 @@ const (
 	ReleaseByte = 'R'
 	// MaxReleaseDelay is the time from an offer after which the node authorizes the write again before it uses the release.
 	MaxReleaseDelay = 2 * time.Second
-	// MaxAddedHeaderBytes bounds the headers that a gateway adds to a request, and MaxAddedHeaderCount their number.
-	// A node allows them beyond its limits for other requests.
-	MaxAddedHeaderBytes = 512
-	MaxAddedHeaderCount = 3
 )
 
 // IsGatewayHeader reports whether only a gateway may send the request header with that lower-case name. A gateway must

@@ -310,6 +310,7 @@ func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (er
 		TLSCertificateFile: settings.S3.TLSCertificateFile,
 		TLSKeyFile:         settings.S3.TLSKeyFile,
 		SpoolDirectory:     settings.Storage.DataDirectory,
+		TokenSecrets:       []string{settings.Cluster.PeerSecret, settings.Cluster.SecondaryPeerSecret},
 		IsReady:            n.admin.IsReady,
 		IsBehind:           n.repairer.IsAloneBehind,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },

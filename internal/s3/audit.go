@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"plenum/internal/audit"
+	"plenum/internal/gatewayprotocol"
 )
 
 // maxForwardedForBytes keeps the end of X-Forwarded-For, which the nearest proxies have written.
@@ -60,6 +61,9 @@ func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) 
 		if header.Name == "x-forwarded-for" {
 			addresses = append(addresses, header.Value)
 		}
+	}
+	if x.request.IsFromGateway() {
+		addresses = append(addresses, x.Headers.Get(gatewayprotocol.ClientHeader))
 	}
 	forwardedFor := strings.Join(addresses, ", ")
 	x.server.options.Audit.Record(stream, audit.Event{

@@ -41,6 +41,8 @@ type exchange struct {
 	caller                     catalog.Caller
 	audit                      auditState
 	reservation                admission.Reservation
+	// resumption is nil unless the request continues a download.
+	resumption *resumption
 
 	status          int
 	responseHeaders sigv4.Fields
@@ -63,7 +65,7 @@ func (x *exchange) reset(request *transport.Request) {
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
 	s, isDisconnected, mayHaveTimedOutBefore := x.server, x.caller.IsDisconnected, x.caller.MayHaveTimedOutBefore
 	if isDisconnected == nil {
-		isDisconnected = func() bool { return x.reservation.CheckClient(x.request.IsDisconnected) }
+		isDisconnected = x.isClientDisconnected
 		mayHaveTimedOutBefore = func(moment time.Time) bool { return x.request.MayHaveTimedOutBefore(moment) }
 	}
 	*x = exchange{
@@ -85,8 +87,8 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 	return transport.Response{
 		Status: x.status, Headers: x.responseHeaders, ContentLength: x.contentLength, Chunk: x.body,
 		CloseConnection: x.closeConnection,
-		// A proxy leaves by its health checks. Until then it would open a connection, perhaps with TLS, for each request.
-		DrainConnection: x.server.draining.Load() && !x.Headers.Has("x-forwarded-for"),
+		// A proxy or a gateway leaves by its health checks. Until then it would open a connection, perhaps with TLS, for each request.
+		DrainConnection: x.server.draining.Load() && !request.IsFromGateway() && !x.Headers.Has("x-forwarded-for"),
 	}
 }
 

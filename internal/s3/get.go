@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -24,13 +25,20 @@ func (x *exchange) getObject() error {
 	}
 	var selected catalog.Range
 	object, stream, err := x.catalog.GetObject(x.ctx, &x.caller, x.bucket, x.key, func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
-		if selected, err = x.selectBytes(object, partNumber); err != nil || x.Method == http.MethodHead {
+		if x.resumption != nil {
+			selected, err = x.selectRemainingBytes(object, partNumber)
+		} else {
+			selected, err = x.selectBytes(object, partNumber)
+		}
+		if err != nil || x.Method == http.MethodHead {
 			return catalog.Range{}, err
 		}
 		hasBlobs := object.Size > maxTileBytes || object.PartCount > 0
 		return selected, x.admitResponseBody(selected.Length, isUnchunked || hasBlobs && selected.Length <= quorum.MaxTileRangeBytes)
 	})
-	if err != nil {
+	if x.resumption != nil && (errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchBucket)) {
+		return errResumedObjectReplaced
+	} else if err != nil {
 		return err
 	}
 	x.stream, x.contentLength = stream, selected.Length
@@ -41,6 +49,10 @@ func (x *exchange) getObject() error {
 	}
 
 	x.addHeader("ETag", formatETag(object.MD5, object.PartCount))
+	if x.resumption != nil {
+		return nil // The metadata may have changed since the signature expired.
+	}
+	x.addResumeToken(selected)
 	x.addHeader("Last-Modified", transport.FormatDate(object.Modified))
 	x.addHeader("Accept-Ranges", "bytes")
 	x.addExpirationHeader(object)

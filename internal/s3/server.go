@@ -18,6 +18,7 @@ import (
 
 	"plenum/internal/audit"
 	"plenum/internal/catalog"
+	"plenum/internal/gatewayprotocol"
 	"plenum/internal/quorum"
 	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
@@ -43,6 +44,9 @@ type Options struct {
 	TLSCertificateFile, TLSKeyFile string
 	// SpoolDirectory gets an unnamed file for the bodies of slow transfers. The default is os.TempDir.
 	SpoolDirectory string
+	// TokenSecrets authenticate the tokens that a gateway passes between nodes. The first one signs, and an empty one is
+	// ignored. Without any, no other Server accepts a token of this one.
+	TokenSecrets []string
 	// IsReady and IsVoting answer /-/ready and /-/voting. nil means true.
 	IsReady, IsVoting func() bool
 	// IsBehind makes /-/current answer 503 on a node that is ready. nil means false.
@@ -69,6 +73,7 @@ type Server struct {
 	catalog        *catalog.Catalog
 	options        Options
 	verifier       sigv4.Verifier
+	tokens         *tokenSigner
 	budget         *admission.Budget
 	transport      *transport.Server
 	draining       atomic.Bool
@@ -84,6 +89,9 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	s := &Server{catalog: objects, options: options, budget: admission.NewBudget(options.BufferBytes, options.SpoolDirectory)}
 	s.budget.ObserveOverload, s.unavailableLog.Interval = options.Scheduler.ObserveOverload, logInterval
 	var err error
+	if s.tokens, err = newTokenSigner(options.TokenSecrets); err != nil {
+		return nil, err
+	}
 	s.transport, err = transport.NewServer(transport.Options{
 		NewHandler:         func() transport.Handler { return &exchange{server: s} },
 		TLSCertificateFile: options.TLSCertificateFile, TLSKeyFile: options.TLSKeyFile,
@@ -168,7 +176,11 @@ func (s *Server) runRequest(x *exchange) (err error) {
 }
 
 func (x *exchange) authenticate() (err error) {
-	if x.authorization, err = sigv4.Parse(&x.Request, x.startTime); err != nil {
+	signatureTime, err := x.parseResumption()
+	if err != nil {
+		return err
+	}
+	if x.authorization, err = sigv4.Parse(&x.Request, signatureTime); err != nil {
 		return err
 	}
 	if x.caller.Consistency, err = quorum.ParseConsistency(cmp.Or(x.Headers.Get(consistencyHeader), x.Query.Get(consistencyHeader))); err != nil {
@@ -220,6 +232,7 @@ func (x *exchange) checkHealth() error {
 		return codeNoSuchKey.newError("the health checks are /-/live, /-/ready, /-/current and /-/voting")
 	}
 	x.addHeader("Cache-Control", "no-store")
+	x.addHeader(gatewayprotocol.VersionHeader, gatewayprotocol.Version)
 	if isHealthy {
 		x.setBody("text/plain", []byte(x.key+"\n"))
 	} else {

@@ -152,7 +152,7 @@ func (x *exchange) validateHeader(header sigv4.Field) error {
 	case isAmazon:
 		isAccepted = header.Value == "" || x.isAmazonHeaderAccepted(name, header.Value)
 	case strings.HasPrefix(name, extensionPrefix):
-		isAccepted = name == consistencyHeader
+		isAccepted = name == consistencyHeader || x.isGatewayHeaderAccepted(name)
 	case x.isRead():
 		// Other reads have no ETag or date. HTTP lets a server answer their other conditions and ranges in full.
 		isAccepted = routes[x.operation].class == classRead || name != "if-match" && name != "if-unmodified-since"

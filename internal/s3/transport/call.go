@@ -45,6 +45,8 @@ type call struct {
 	early *earlyResponse
 	// isBusy means that the request exempts its connection from eviction.
 	isBusy bool
+	// isFromGateway is the result of Request.IsFromGateway.
+	isFromGateway bool
 	// isDelayedByProxy means that the request has delayedHeader.
 	isDelayedByProxy bool
 	proxyDelay       proxyDelay
@@ -66,7 +68,7 @@ func (c *call) initialize(s *Server, p protocol) {
 func (c *call) begin(socket *socket) {
 	c.socket, c.startTime, c.reader, c.isBusy = socket, time.Now(), bodyReader{call: c}, true
 	c.request.Method, c.request.Target, c.request.Headers, c.request.Err = "", "", c.request.Headers[:0], nil
-	c.proxyDelay = proxyDelay{}
+	c.proxyDelay, c.isFromGateway = proxyDelay{}, false
 	socket.MarkBusy()
 }
 
@@ -83,7 +85,7 @@ func (c *call) runHandler() {
 	}
 }
 
-func (c *call) isProxied() bool { return c.request.Headers.Has("x-forwarded-for") }
+func (c *call) isProxied() bool { return c.isFromGateway || c.request.Headers.Has("x-forwarded-for") }
 
 func (c *call) markIdle() {
 	if c.isBusy {

@@ -73,7 +73,7 @@ func (c *call) isDelayed() bool {
 // body, so the FIN arrives only now, and through a proxy slightly later.
 func (c *call) waitForQueuedClose(bodyBytes int64) {
 	switch {
-	case bodyBytes < minReceiveWindowBytes:
+	case bodyBytes < minReceiveWindowBytes, c.isFromGateway:
 	case c.isDelayedByProxy:
 		time.Sleep(proxyCloseWaitDuration)
 	case c.isDelayed():

@@ -49,6 +49,10 @@ func (r *Request) KeepClientWaiting(headers sigv4.Fields, prefix []byte) {
 	if c.early != nil || c.expectsBody.Load() || !c.protocol.allowsUnknownLength() {
 		return
 	}
+	if c.isFromGateway {
+		c.protocol.(*http1Call).announceEarlyResponse(headers, prefix)
+		return
+	}
 	e := &earlyResponse{headers: headers, prefix: prefix}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

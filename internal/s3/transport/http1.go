@@ -16,6 +16,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"plenum/internal/gatewayprotocol"
 	"plenum/internal/sigv4"
 )
 
@@ -49,6 +50,8 @@ type http1Call struct {
 	isUndici bool
 	// startsWithHost means that the first header is Host, in that spelling.
 	startsWithHost bool
+	// hasAnnouncedEarlyResponse is set by announceEarlyResponse.
+	hasAnnouncedEarlyResponse bool
 	// resetsOnClose means that sendProbe has set SO_LINGER to 0, until the response is written.
 	resetsOnClose bool
 
@@ -119,7 +122,7 @@ func (s *Server) beginCall(ctx *fasthttp.RequestCtx) *http1Call {
 	c := s.http1Calls.Get().(*http1Call)
 	c.connection, c.source, c.hasUnreadInput, c.bodyRequested, c.finished = ctx.Conn(), nil, false, nil, nil
 	c.probeBytes, c.isHTTP10, c.isJavaExpectingContinue = 0, !ctx.Request.Header.IsHTTP11(), hasJavaExpectHeader(&ctx.Request.Header)
-	c.isUndici = hasUndiciHeaders(&ctx.Request.Header)
+	c.isUndici, c.hasAnnouncedEarlyResponse = hasUndiciHeaders(&ctx.Request.Header), false
 	c.startsWithHost = bytes.HasPrefix(ctx.Request.Header.RawHeaders(), []byte("Host:"))
 	c.begin(getSocket(c.connection))
 	ctx.SetUserValue(callKey{}, c)
@@ -233,6 +236,9 @@ func (c *http1Call) readRequest(ctx *fasthttp.RequestCtx) {
 	}
 	c.expectsBody.Store(hasBody(header))
 	r.Err = c.server.admitConnection(c.socket)
+	if c.isFromGateway = !c.isHTTP10 && r.Headers.Has(gatewayprotocol.ClientHeader); c.isFromGateway {
+		return // A release makes the estimates of a proxy's delays unnecessary.
+	}
 	if !header.IsGet() && !header.IsHead() && c.isProxied() {
 		c.trackProxyDelay()
 	} else if strings.HasPrefix(r.Target, healthCheckPrefix) && !c.isProxied() {
