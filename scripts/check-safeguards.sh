@@ -239,7 +239,7 @@ check_safeguard recovering-vote internal/store/promise.go \
 
 # Listings and expiry
 check_safeguard hide-only-committed internal/quorum/tombstones.go \
-	'!tombstone.Confirmed && !c.configuration.IsMajority(votes)' 'false'
+	'!tombstone.Confirmed && !p.IsMajority(votes)' 'false'
 check_safeguard split-gap internal/store/keyindex/gaps.go \
 	't.split(next.Key, &t.writing)' ''
 check_safeguard watch-gap internal/store/keyindex/gaps.go \
@@ -248,14 +248,14 @@ check_safeguard expiry-version internal/quorum/batch_delete.go \
 	'current.GetWriteVersion() != writeVersion' 'writeVersion.IsZero()'
 check_safeguard expiry-guard internal/quorum/batch_delete.go \
 	'values[len(operations)].Version != b.guard.Version' 'false'
-check_safeguard median-clock internal/quorum/wall_time.go \
+check_safeguard median-clock internal/members/wall_time.go \
 	'return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]' 'return now, now'
 
 # Buckets and progress
 check_safeguard bucket-guard internal/quorum/replicate.go \
-	'if p.replies[member].IsGuardOutdated {' 'if member < 0 {'
+	'if p.Responses[member].IsGuardOutdated {' 'if member < 0 {'
 check_safeguard majority-suffices internal/quorum/replicate.go \
-	$'replica.Stored)\n\tif c.configuration.IsMajority(votes) {' $'replica.Stored)\n\tif votes|p.pending == c.configuration.Members {'
+	$'replica.Stored)\n\tif p.IsMajority(votes) {' $'replica.Stored)\n\tif votes|p.Pending == p.Members {'
 
 wait
 if ((${#checked[@]} < ${#selected[@]})); then

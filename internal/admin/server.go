@@ -25,10 +25,10 @@ import (
 	"plenum/internal/audit"
 	"plenum/internal/catalog"
 	"plenum/internal/connections"
+	"plenum/internal/members"
 	"plenum/internal/peer"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
-	"plenum/internal/replica"
 	"plenum/internal/store"
 )
 
@@ -48,7 +48,7 @@ type Options struct {
 	Listen          string
 	MemberAddresses map[string]string
 	Tokens          []Token
-	Cluster         *replica.Cluster
+	Cluster         *members.Cluster
 	Coordinator     *quorum.Coordinator
 	Repairer        *repair.Repairer
 	Catalog         *catalog.Catalog

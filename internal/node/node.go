@@ -16,6 +16,7 @@ import (
 	"plenum/internal/audit"
 	"plenum/internal/catalog"
 	"plenum/internal/config"
+	"plenum/internal/members"
 	"plenum/internal/peer"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
@@ -235,8 +236,8 @@ func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *sche
 	})
 }
 
-func (n *node) connectPeers() (_ *replica.Cluster, err error) {
-	cluster := &replica.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store, Scheduler: n.scheduler}
+func (n *node) connectPeers() (_ *members.Cluster, err error) {
+	cluster := &members.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store, Scheduler: n.scheduler}
 	options := peer.Options{
 		Secret:          []byte(n.settings.Cluster.PeerSecret),
 		SecondarySecret: []byte(n.settings.Cluster.SecondaryPeerSecret),
@@ -266,7 +267,7 @@ func (n *node) connectPeers() (_ *replica.Cluster, err error) {
 	return cluster, nil
 }
 
-func (n *node) buildServices(cluster *replica.Cluster, now func() time.Time) (err error) {
+func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (err error) {
 	settings := n.settings
 	n.catalog = catalog.New(n.coordinator, catalog.Options{
 		RootKeys: []catalog.RootKey{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
@@ -16,7 +17,7 @@ const listedPerRecord = 8
 // cost known, and the caller sends its next request only after the reply.
 type pacedReplica struct {
 	replica.Replica
-	cluster *replica.Cluster
+	cluster *members.Cluster
 	// maxCatchUpDelay is a fraction of the caller's timeout. A reply that costs more at the current rate would
 	// otherwise never arrive. The caller's own scheduler, which has no timeout, still charges all of it.
 	maxCatchUpDelay time.Duration

@@ -40,7 +40,10 @@ func (s *Session) proveItems(ctx context.Context, items []replica.Item, source *
 	candidates := puller.SelectPeers(Peer.IsVoter)
 	position := slices.Index(candidates, s.Member)
 	candidates = puller.SortSlowLast(slices.Concat(candidates[position+1:], candidates[:max(position, 0)]))
-	firstCount := min(puller.cluster.Majority()-1, len(candidates))
+	firstCount, configuration := 0, puller.cluster.GetConfiguration()
+	for firstCount < len(candidates) && !configuration.IsMajority(cluster.NewSet(candidates[:firstCount]...)|cluster.NewSet(s.Member)) {
+		firstCount++
+	}
 	others := cluster.NewSet(candidates[firstCount:]...)
 	abandoned := p.askVoters(ctx, cluster.NewSet(candidates[:firstCount]...), func(voters cluster.Set) bool {
 		return p.isQuorum(voters | others)

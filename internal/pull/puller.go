@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -25,7 +26,7 @@ type Options struct {
 // Puller opens sessions with donors, and tracks their latencies and the progress of the target. Each record is
 // applied under the epoch that its donor had before reading it, so the target fences what predates a purge.
 type Puller struct {
-	cluster *replica.Cluster
+	cluster *members.Cluster
 	target  Target
 	options Options
 	tracker tracker
@@ -35,7 +36,7 @@ type Puller struct {
 }
 
 // New returns a Puller that copies from the peers of cluster.Self to target. All peers are unreachable until SetPeer.
-func New(cluster *replica.Cluster, target Target, options Options) *Puller {
+func New(cluster *members.Cluster, target Target, options Options) *Puller {
 	p := &Puller{cluster: cluster, target: target, options: options}
 	for offset := 1; offset < cluster.Size(); offset++ {
 		p.peers = append(p.peers, (cluster.Self+offset)%cluster.Size())

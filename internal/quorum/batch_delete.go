@@ -151,7 +151,7 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 		request.EncodeOnce()
 	}
 	// A poll asks each member at most twice.
-	b.applied, b.expectedReplyCount = make(chan struct{}, 2*record.MaxMembers), b.coordinator.getVoters().Count()
+	b.applied, b.expectedReplyCount = make(chan struct{}, 2*record.MaxMembers), b.coordinator.members.GetVoters().Count()
 	started := time.Now()
 	results := b.coordinator.applyToMajority(ctx, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
@@ -218,11 +218,11 @@ func (c *Coordinator) IsOwnVersion(version record.Version) bool {
 // vote comes last.
 func (c *Coordinator) CountVotersBetween(previous int) (count int) {
 	size := c.cluster.Size()
-	if !c.isVoting(c.cluster.Self) {
+	if !c.members.IsVoting(c.cluster.Self) {
 		return size
 	}
 	for member := (previous + 1) % size; member != c.cluster.Self; member = (member + 1) % size {
-		if c.isVoting(member) {
+		if c.members.IsVoting(member) {
 			count++
 		}
 	}

@@ -26,7 +26,7 @@ var errBatchDenied = fmt.Errorf("%w: another node is reproposing the same keys",
 // canReproposeInBatch reports whether a majority can store the record of value without receiving content.
 func (c *Coordinator) canReproposeInBatch(value *Value) bool {
 	return record.HasPromises(value.Key) && wire.MeasureEncoding(&value.Record) <= maxBatchedRecordBytes &&
-		(!value.IsLive() || c.configuration.IsMajority(value.holders))
+		(!value.IsLive() || c.cluster.GetConfiguration().IsMajority(value.Holders))
 }
 
 // reproposeIdleValues commits those of values on which no operation is likely to be working, with one prepare
@@ -45,7 +45,7 @@ func (c *Coordinator) reproposeIdleValues(ctx context.Context, values []*Value) 
 	// A query cannot be canceled, so the batch has its own values and may outlast the caller.
 	b := &batchReproposal{writes: writes, values: make([]Value, len(writes))}
 	result := make(chan error, 1)
-	c.pool.start(func() { result <- b.run(c) })
+	c.members.Pool.Start(func() { result <- b.run(c) })
 	select {
 	case err = <-result:
 	case <-ctx.Done():
@@ -86,7 +86,7 @@ func (b *batchReproposal) run(c *Coordinator) error {
 	if b.deniedCount <= maxParallelWriteBacks {
 		return nil
 	}
-	c.sleep(time.Since(b.started)) // The rival needs about as long.
+	c.members.Sleep(time.Since(b.started)) // The rival needs about as long.
 	return errBatchDenied
 }
 
@@ -102,7 +102,7 @@ func (b *batchReproposal) prepareItems() error {
 		for position, index := range pending {
 			keys[position], operations[index].Proposal = b.writes[index].Key, proposals[position]
 		}
-		bases, err := b.queryKeys(c.lifetime, keys, proposals...)
+		bases, err := b.queryKeys(c.members.Lifetime, keys, proposals...)
 		if err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (b *batchReproposal) commitItems() {
 
 // applyWithoutContent applies reproposals, which only the members that hold their content can store.
 func (c *Coordinator) applyWithoutContent(request *replica.ApplyRequest) []error {
-	return c.applyToMajority(c.lifetime, request, nil,
+	return c.applyToMajority(c.members.Lifetime, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			reply, err := target.Apply(ctx, request)
 			if errors.Is(err, replica.ErrUnclassified) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/members"
 	"plenum/internal/quorum"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -29,7 +30,7 @@ func TestOnlyAnUncachedLocalTileNeedsMemoryForItsWholeSize(t *testing.T) {
 		require.True(t, node.GetCoordinator().IsUnchunked(&values[0]))
 
 		view := node.GetView()
-		cached := quorum.New(&replica.Cluster{
+		cached := quorum.New(&members.Cluster{
 			Names: view.Names, Replicas: view.Replicas, Local: cachedStore{view.Local}, Scheduler: view.Scheduler,
 		}, quorum.Options{})
 		defer cached.Close()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/replica"
 )
 
@@ -30,12 +31,12 @@ type pendingWrite struct {
 
 // replicateCombined is replicate, in one request with concurrent small writes.
 func (c *Coordinator) replicateCombined(ctx context.Context, request *replica.ApplyRequest) []error {
-	if err := c.checkSpace(request.Items); err != nil {
+	if err := c.space.CheckSpace(request.Items); err != nil {
 		return slices.Repeat([]error{err}, len(request.Items))
 	}
 	results := c.sendOrCombine(ctx, request)
 	if len(results) == 1 && request.Items[0].Size > 0 { // Only deletes come in batches.
-		results[0] = c.explainRefusal(results[0])
+		results[0] = c.space.ExplainRefusal(results[0])
 	}
 	return results
 }
@@ -52,7 +53,7 @@ func (c *Coordinator) sendOrCombine(ctx context.Context, request *replica.ApplyR
 	if !isCombinable || write.size > maxCombinedWriteSize {
 		return c.replicateInWindow(ctx, request, write.size)
 	}
-	c.writes.add(write)
+	c.writes.Add(write)
 	select {
 	case results := <-write.result:
 		return results
@@ -66,7 +67,7 @@ func (c *Coordinator) sendOrCombine(ctx context.Context, request *replica.ApplyR
 func (c *Coordinator) replicateInWindow(ctx context.Context, request *replica.ApplyRequest, size int) []error {
 	cost := int64(min(size, replica.MaxUnacknowledgedBytes))
 	if !c.sendWindow.TryAcquire(cost) {
-		waitContext, cancel := context.WithTimeout(ctx, transferTimeout)
+		waitContext, cancel := context.WithTimeout(ctx, members.TransferTimeout)
 		defer cancel()
 		if err := c.sendWindow.Acquire(waitContext, cost); err != nil {
 			err = fmt.Errorf("%w (it has %d bytes): %w", ErrSendWindowFull, size, err)
@@ -116,7 +117,7 @@ func (c *Coordinator) replicateGroup(group []*pendingWrite) {
 	if len(group) > 1 && len(c.cluster.Replicas) > 2 {
 		combined.EncodeOnce()
 	}
-	results := c.replicate(c.lifetime, combined)
+	results := c.replicate(c.members.Lifetime, combined)
 	for _, write := range group {
 		itemCount := len(write.request.Items)
 		write.result <- results[:itemCount:itemCount]

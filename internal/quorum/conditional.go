@@ -3,11 +3,12 @@ package quorum
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
+
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"

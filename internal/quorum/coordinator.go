@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,23 +20,26 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"plenum/internal/cluster"
+	"plenum/internal/content"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
 // Errors of quorum operations. A write that fails may still take effect.
 var (
-	ErrNoQuorum    = errors.New("no majority completed the request")
+	ErrNoQuorum    = members.ErrNoQuorum
 	ErrOverloaded  = replica.ErrOverloaded
 	ErrDiskFull    = replica.ErrDiskFull
 	ErrDamaged     = replica.ErrDamaged
 	ErrGuardFailed = replica.ErrGuardFailed
 	// ErrAbandoned means that a write stopped because its client had disconnected.
-	ErrAbandoned = errors.New("the client has disconnected, or may have done so while the node was stalled; repeat the request")
+	ErrAbandoned = members.ErrAbandoned
 	// ErrConflict means that concurrent writes kept a conditional write from being
 	// sent until its timeout. It has not taken effect, and never will.
 	ErrConflict = errors.New("concurrent writes to the key conflict")
+	// ErrDisksBusy refuses a GET before its first byte.
+	ErrDisksBusy = content.ErrDisksBusy
 	// ErrBodyGone means that the version was overwritten. Read the key again.
 	ErrBodyGone = replica.ErrGone
 )
@@ -69,20 +71,8 @@ func ParseConsistency(name string) (Consistency, error) {
 	}
 }
 
-const (
-	// queryTimeout keeps a refusal within 2 s even if peers stay silent.
-	queryTimeout = 1500 * time.Millisecond
-	// availableTimeout is how long an available read waits for a majority.
-	availableTimeout = 250 * time.Millisecond
-	// transferTimeout bounds calls that wait for a disk. The transport reports
-	// an unreachable member much sooner.
-	transferTimeout = 10 * time.Second
-	// These are the busy periods of the two batchers.
-	queryPeriod = 500 * time.Microsecond
-	writePeriod = 4 * time.Millisecond
-	// Unpaced batches are so short that at 600 writes a second only one in ten has two. extraPacedWrites spans the others.
-	extraPacedWrites = 32
-)
+// availableTimeout is how long an available read waits for a majority.
+const availableTimeout = 250 * time.Millisecond
 
 // Options configure a Coordinator. Zero values select the defaults.
 type Options struct {
@@ -117,10 +107,12 @@ type Metrics struct {
 
 // Coordinator runs the client operations of one node.
 type Coordinator struct {
-	cluster       *replica.Cluster
-	configuration cluster.Configuration
-	logger        *slog.Logger
-	now           func() time.Time
+	cluster *members.Cluster
+	members *members.Client
+	content *content.Reader
+	space   *content.Space
+	logger  *slog.Logger
+	now     func() time.Time
 	// writer is that of every version that this process stamps.
 	writer   uint64
 	keyLocks keyLocks
@@ -130,21 +122,15 @@ type Coordinator struct {
 	// minReproposalBatchSize is that of Options.
 	minReproposalBatchSize int
 	tombstoneGrace         time.Duration
-	health                 health
-	// replicas is cluster.Replicas with a boundedReplica for this member.
-	replicas []replica.Replica
-	// A listing may be slow on a healthy disk, so it has its own guard.
-	indexGuard, listGuard diskGuard
-	content               contentReader
 	// remoteQueries have no local vote, and so need one more peer than queries.
-	queries, remoteQueries batcher[*query]
-	writes                 batcher[*pendingWrite]
+	queries, remoteQueries *members.Batcher[*query]
+	writes                 *members.Batcher[*pendingWrite]
 	// sendWindow has replica.MaxUnacknowledgedBytes for the writes that are not combined.
 	sendWindow *semaphore.Weighted
 
-	space       spaceState
-	writeBacks  singleflight.Group
-	readRepairs chan readRepair
+	writeBackWindows writeBackWindows
+	writeBacks       singleflight.Group
+	readRepairs      chan readRepair
 	// unchargedListSteps has an element for each abandoned step of a listing.
 	unchargedListSteps chan struct{}
 
@@ -156,91 +142,64 @@ type Coordinator struct {
 		writeBacks, readRepairs                      atomic.Uint64
 		waitingRounds, retries, reproposals          atomic.Uint64
 	}
-
-	// lifetime ends at Close. Calls that outlive their request derive from it.
-	lifetime context.Context
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
-	pool     workerPool
 }
 
 // New starts a Coordinator.
-func New(view *replica.Cluster, options Options) *Coordinator {
+func New(view *members.Cluster, options Options) *Coordinator {
 	c := &Coordinator{
-		cluster:       view,
-		configuration: view.GetConfiguration(),
-		now:           options.Now,
-		keyLocks:      keyLocks{locks: map[string]*keyLock{}},
-		logger:        cmp.Or(options.Logger, slog.Default()),
-		random:        cmp.Or(options.Random, rand.Reader),
-		sendWindow:    semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
-		readRepairs:   make(chan readRepair, readRepairQueueSize),
+		cluster:          view,
+		writeBackWindows: newWriteBackWindows(),
+		now:              options.Now,
+		keyLocks:         keyLocks{locks: map[string]*keyLock{}},
+		logger:           cmp.Or(options.Logger, slog.Default()),
+		random:           cmp.Or(options.Random, rand.Reader),
+		sendWindow:       semaphore.NewWeighted(replica.MaxUnacknowledgedBytes),
+		readRepairs:      make(chan readRepair, readRepairQueueSize),
 	}
-	c.queries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
-	c.remoteQueries = batcher[*query]{pool: &c.pool, run: c.runRound, busyPeriod: queryPeriod}
-	c.writes = batcher[*pendingWrite]{pool: &c.pool, run: c.runWrites, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites}
-	c.unchargedListSteps = make(chan struct{}, maxUnchargedListSteps)
-	c.replicas = slices.Clone(view.Replicas)
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.pool.tasks, c.pool.closed = make(chan func()), c.lifetime.Done()
-	c.indexGuard.pool, c.listGuard.pool = &c.pool, &c.pool
-	c.content.initialize(c)
-	c.replicas[view.Self] = newBoundedReplica(view.Replicas[view.Self])
-	c.minReproposalBatchSize = cmp.Or(options.MinReproposalBatchSize, maxParallelWriteBacks+1)
-	c.tombstoneGrace = cmp.Or(options.TombstoneGrace, replica.DefaultTombstoneGrace)
 	if c.now == nil {
 		c.now = time.Now
 	}
+	c.members = members.NewClient(view, c.now)
+	c.content, c.space = content.NewReader(c.members), content.NewSpace(c.members)
+	c.queries, c.remoteQueries = members.NewQueryBatcher(c.members, c.runRound), members.NewQueryBatcher(c.members, c.runRound)
+	c.writes = members.NewWriteBatcher(c.members, c.runWrites)
+	c.unchargedListSteps = make(chan struct{}, maxUnchargedListSteps)
+	c.minReproposalBatchSize = cmp.Or(options.MinReproposalBatchSize, maxParallelWriteBacks+1)
+	c.tombstoneGrace = cmp.Or(options.TombstoneGrace, replica.DefaultTombstoneGrace)
 	var writer [8]byte
 	c.readRandom(writer[:])
 	c.writer = record.NewWriter(binary.BigEndian.Uint64(writer[:]), view.Self)
 
 	interval := cmp.Or(options.HeartbeatInterval, 200*time.Millisecond)
-	c.health.gaps.minGapDuration = 2 * interval
-	for member := range c.getPeers().All() {
-		c.workers.Go(func() { c.repeat(interval, func() { c.sendHeartbeat(member) }) })
-	}
-	c.workers.Go(func() { c.repeat(interval, c.observeWallClock) })
-	c.workers.Go(func() { c.repeat(interval, c.recordClock) })
-	c.workers.Go(func() { c.repeat(tentativeInterval, c.sampleClock) })
-	c.workers.Go(func() { c.repeat(tentativeInterval, c.resolveTentative) })
-	c.workers.Go(func() { c.repeat(diskSampleInterval, c.sampleDisks) })
-	c.workers.Go(c.runReadRepairs)
-	c.workers.Go(func() { c.repeat(hideInterval, c.hideTombstones) })
+	c.members.Start(interval, c.content.DecayLinkTime)
+	c.members.StartPeriodicTask(interval, c.recordClock)
+	c.members.StartPeriodicTask(tentativeInterval, c.sampleClock)
+	c.members.StartPeriodicTask(tentativeInterval, c.resolveTentative)
+	c.members.StartTask(c.runReadRepairs)
+	c.members.StartPeriodicTask(hideInterval, c.hideTombstones)
 	return c
 }
 
 // Close fails the operations in progress and stops the background work.
-func (c *Coordinator) Close() {
-	c.cancel()
-	c.workers.Wait()
-}
+func (c *Coordinator) Close() { c.members.Close() }
 
 // IsReady reports whether a majority was voting at the last contact. This member counts unless its disk is hung.
-func (c *Coordinator) IsReady() bool {
-	voters := c.getVoters()
-	if c.indexGuard.isHung() || voters&c.getPeers() == 0 && c.content.stalls.isHung() {
-		voters.Remove(c.cluster.Self)
-	}
-	return c.configuration.IsMajority(voters)
-}
+func (c *Coordinator) IsReady() bool { return c.members.IsReady() }
 
-// getVoters returns the members that were voting at the last contact.
-func (c *Coordinator) getVoters() (voters cluster.Set) {
-	for member := range c.configuration.Members.All() {
-		if c.isVoting(member) {
-			voters.Add(member)
-		}
-	}
-	return voters
-}
+// GetJobStates implements replica.JobReporter.
+func (c *Coordinator) GetJobStates() []replica.JobState { return c.members.GetJobStates() }
 
-func (c *Coordinator) getPeers() cluster.Set {
-	return c.configuration.Members &^ cluster.NewSet(c.cluster.Self)
+// HasWrongClock reports whether this member's wall clock is minutes away from those of a majority.
+func (c *Coordinator) HasWrongClock() bool { return c.members.HasWrongClock() }
+
+// ReadWallTime returns a current time that no single fast clock makes late. It costs a round trip to a majority.
+func (c *Coordinator) ReadWallTime(ctx context.Context) (time.Time, error) {
+	return c.members.ReadWallTime(ctx)
 }
 
 // GetMetrics returns the event counts.
 func (c *Coordinator) GetMetrics() Metrics {
+	reads := c.content.GetMetrics()
 	return Metrics{
 		Queries:           c.counters.queries.Load(),
 		Rounds:            c.counters.rounds.Load(),
@@ -248,31 +207,14 @@ func (c *Coordinator) GetMetrics() Metrics {
 		WidenedRounds:     c.counters.widenedRounds.Load(),
 		WriteBacks:        c.counters.writeBacks.Load(),
 		ReadRepairs:       c.counters.readRepairs.Load(),
-		RemoteBodyReads:   c.content.remoteCount.Load(),
-		BypassedLookups:   c.indexGuard.bypassCount.Load(),
-		BypassedBodyReads: c.content.bypassCount.Load(),
-		EstimatedReads:    c.content.estimateCount.Load(),
-		RepeatedBodyReads: c.content.repetitionCount.Load(),
+		RemoteBodyReads:   reads.RemoteReads,
+		BypassedLookups:   c.members.IndexGuard.GetBypassCount(),
+		BypassedBodyReads: reads.BypassedReads,
+		EstimatedReads:    reads.EstimatedReads,
+		RepeatedBodyReads: reads.RepeatedReads,
 		WaitingRounds:     c.counters.waitingRounds.Load(),
 		Retries:           c.counters.retries.Load(),
 		Reproposals:       c.counters.reproposals.Load(),
-	}
-}
-
-// repeat runs step, with interval between runs, until Close.
-func (c *Coordinator) repeat(interval time.Duration, step func()) {
-	for running := true; running; running = c.sleep(interval) {
-		step()
-	}
-}
-
-// sleep waits for duration, and returns false if Close comes first.
-func (c *Coordinator) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-c.lifetime.Done():
-		return false
 	}
 }
 

@@ -6,7 +6,7 @@ func (c *Coordinator) HaveCommonMajority(object, bucket *Value) bool {
 	if object.isWrittenBack {
 		return object.guard != nil && *object.guard == bucket.KeyVersion()
 	}
-	return !bucket.isWrittenBack && c.configuration.IsMajority(object.holders&bucket.holders)
+	return !bucket.isWrittenBack && c.cluster.GetConfiguration().IsMajority(object.Holders&bucket.Holders)
 }
 
 // IsRefusedBeside reports whether the first query has refused w, with a record for which HaveCommonMajority holds with bucket.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -98,7 +99,7 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 	if err != nil {
 		return nil, err
 	}
-	possiblyStale := !c.configuration.IsMajority(m.voters)
+	possiblyStale := !c.cluster.GetConfiguration().IsMajority(m.voters)
 	for disputed := m.disputed; len(disputed) > 0; {
 		var batch []*candidate
 		batch, disputed = splitDisputed(disputed)
@@ -123,57 +124,57 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 // collectPages returns the merged pages of a majority, or with available of any voters. One member, which
 // is this one unless it is behind, sends its entries. The others send theirs only if they differ.
 func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListRequest, available bool) (*merger, error) {
-	self, started, behind := c.cluster.Self, time.Now(), c.health.getMembersBehind()
+	self, started, behind := c.cluster.Self, time.Now(), c.members.GetMembersBehind()
 	var firstPage *replica.ListReply
 	localError := errDiskSlow
 	if !behind.Contains(self) {
 		firstPage, localError = c.listLocally(ctx, request)
 	}
 	var known knownPage
-	p := newPoll(ctx, c, c.configuration.Members, transferTimeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
+	p := members.NewPoll(ctx, c.members, c.cluster.GetConfiguration().Members, members.TransferTimeout, func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
 		return known.list(ctx, target, *request)
 	})
-	defer p.cancel()
+	defer p.Cancel()
 	if available {
-		p.partialDeadline = time.Now().Add(availableTimeout)
+		p.PartialDeadline = time.Now().Add(availableTimeout)
 	}
 	if behind != 0 {
-		p.askedLast = behind | c.getUnresponsive()
+		p.AskedLast = behind | c.members.GetUnresponsive()
 	}
 	if !errors.Is(localError, errDiskSlow) {
-		p.unasked.Remove(self)
-		p.accept(self, firstPage, localError)
+		p.Unasked.Remove(self)
+		p.Accept(self, firstPage, localError)
 	}
-	majoritySize, hedgeDelay := c.configuration.GetMajoritySize(), listHedgeDelay+c.health.getHedgeDelay()
-	if behind.Contains(self) && p.collect(1, hedgeDelay) {
-		firstPage = p.replies[p.Voters.First()]
+	hedgeDelay := listHedgeDelay + c.members.GetHedgeDelay()
+	if behind.Contains(self) && p.Collect(members.IsAny, hedgeDelay) {
+		firstPage = p.Responses[p.Voters.First()]
 	}
 	known.Store(firstPage)
 	mergeMajority := func() (*merger, error) {
-		if !p.collect(majoritySize, hedgeDelay) && (!available || p.Voters == 0) {
-			return nil, p.explainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
+		if !p.Collect(p.IsMajority, hedgeDelay) && (!available || p.Voters == 0) {
+			return nil, p.ExplainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
 		}
-		pages := &pageSet{voters: cmp.Or(c.findEqualMajority(p), p.Voters), pages: p.replies}
-		return newMerger(request, pages.selectClosest(majoritySize), c.configuration), nil
+		pages := &pageSet{voters: cmp.Or(findEqualMajority(p), p.Voters), pages: p.Responses}
+		return newMerger(request, pages.selectClosest(p.GetMajoritySize()), p.Configuration), nil
 	}
 	m, err := mergeMajority()
-	if err != nil || len(m.disputed) < min(minWideningDisputes, request.Limit) || p.unasked|p.pending == 0 {
+	if err != nil || len(m.disputed) < min(minWideningDisputes, request.Limit) || p.Unasked|p.Pending == 0 {
 		return m, err
 	}
 	// A member that is far behind would cut every step short. A majority without it costs one more round trip.
-	known.Store(p.replies[findLargestGroup(p).First()])
-	wideningTimeout := maxHedgeDelay + 4*time.Since(started)
+	known.Store(p.Responses[findLargestGroup(p).First()])
+	wideningTimeout := members.MaxHedgeDelay + 4*time.Since(started)
 	if available {
-		wideningTimeout = min(wideningTimeout, time.Until(p.partialDeadline))
+		wideningTimeout = min(wideningTimeout, time.Until(p.PartialDeadline))
 	}
 	timer := time.After(wideningTimeout)
-	for p.askAll(); p.isOpen() && c.findEqualMajority(p) == 0; {
-		if !p.receive(timer) {
+	for p.AskAll(); p.IsOpen() && findEqualMajority(p) == 0; {
+		if !p.Receive(timer) {
 			break
 		}
 	}
-	if majority := c.findEqualMajority(p); majority != 0 {
-		c.health.markBehind(m.voters &^ majority)
+	if majority := findEqualMajority(p); majority != 0 {
+		c.members.MarkBehind(m.voters &^ majority)
 	}
 	return mergeMajority()
 }
@@ -199,10 +200,10 @@ func (k *knownPage) list(ctx context.Context, target replica.Replica, request re
 }
 
 // findLargestGroup returns the most voters that have sent the same page.
-func findLargestGroup(p *poll[*replica.ListReply]) (largest cluster.Set) {
+func findLargestGroup(p *members.Poll[*replica.ListReply]) (largest cluster.Set) {
 	groups := map[record.Digest]cluster.Set{}
 	for member := range p.Voters.All() {
-		digest := p.replies[member].Digest
+		digest := p.Responses[member].Digest
 		if groups[digest] |= cluster.NewSet(member); groups[digest].Count() > largest.Count() {
 			largest = groups[digest]
 		}
@@ -211,8 +212,8 @@ func findLargestGroup(p *poll[*replica.ListReply]) (largest cluster.Set) {
 }
 
 // findEqualMajority returns a majority that has sent the same page, or the empty set.
-func (c *Coordinator) findEqualMajority(p *poll[*replica.ListReply]) cluster.Set {
-	if group := findLargestGroup(p); c.configuration.IsMajority(group) {
+func findEqualMajority(p *members.Poll[*replica.ListReply]) cluster.Set {
+	if group := findLargestGroup(p); p.IsMajority(group) {
 		return group
 	}
 	return 0

@@ -3,34 +3,13 @@ package quorum
 import (
 	"context"
 	"errors"
-	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
-const (
-	// diskLookupAllowance extends the timeout of local lookups for each key that is not cached.
-	diskLookupAllowance = 100 * time.Microsecond
-	// neededLookupTimeout applies if the peers alone are no majority. The round then asks this member
-	// again, and three such timeouts and queryTimeout keep a refusal within 2 s.
-	neededLookupTimeout = 100 * time.Millisecond
-)
-
 var errDiskSlow = errors.New("this node's disk has not answered in time")
-
-func (c *Coordinator) hasPeerMajority() bool {
-	return c.configuration.IsMajority(c.getVoters() & c.getPeers())
-}
-
-// getLookupTimeout returns how long a request waits for the local lookups of keyCount keys.
-func (c *Coordinator) getLookupTimeout(keyCount int) time.Duration {
-	timeout := neededLookupTimeout
-	if c.hasPeerMajority() {
-		timeout = c.indexGuard.getHedgeDelay(&c.health)
-	}
-	return timeout + time.Duration(keyCount)*diskLookupAllowance
-}
 
 // lookUpKeys sets each of values to the local entry of the key at the same index. Only keys that
 // are not cached cost a goroutine and a timer. It returns errDiskSlow instead of waiting for the disk.
@@ -59,7 +38,7 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 		missedKeys[position] = keys[index]
 	}
 	var err error
-	isFinished := c.indexGuard.tryCall(c.getLookupTimeout(len(misses)), func() {
+	isFinished := c.members.IndexGuard.TryCall(c.members.GetLookupTimeout(len(misses)), func() {
 		err = local.LookupAll(missedKeys, func(position int, entry *replica.LocalEntry) { entries[position] = *entry })
 	})
 	if !isFinished {
@@ -72,7 +51,7 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 }
 
 // IsLocalDiskVoting reports whether the records of this node's disk count in a majority.
-func (c *Coordinator) IsLocalDiskVoting() bool { return c.isVoting(c.cluster.Self) }
+func (c *Coordinator) IsLocalDiskVoting() bool { return c.members.IsVoting(c.cluster.Self) }
 
 // ReadLocal sets *value from this node's disk, which may be arbitrarily stale. It fails if the disk is slow.
 func (c *Coordinator) ReadLocal(key string, value *Value) error {
@@ -89,14 +68,14 @@ func (c *Coordinator) ReadLocal(key string, value *Value) error {
 // listLocally returns this member's page, or errDiskSlow. The timeout is short even if the peers seem to be
 // no majority, since that knowledge may be outdated. The caller then asks this member beside them.
 func (c *Coordinator) listLocally(ctx context.Context, request *replica.ListRequest) (*replica.ListReply, error) {
-	if !c.isVoting(c.cluster.Self) {
+	if !c.members.IsVoting(c.cluster.Self) {
 		return nil, replica.ErrNotVoting
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var page *replica.ListReply
 	var err error
-	if !c.listGuard.tryCall(maxHedgeDelay, func() { page, err = c.cluster.Local.List(ctx, request) }) {
+	if !c.members.ListGuard.TryCall(members.MaxHedgeDelay, func() { page, err = c.cluster.Local.List(ctx, request) }) {
 		return nil, errDiskSlow
 	}
 	return page, err
@@ -109,20 +88,20 @@ func (c *Coordinator) StoreLocally(value *Value) error {
 	if c.ReadLocal(value.Key, &local) == nil && !local.Version.Less(value.Version) {
 		return nil
 	}
-	request, err := c.fetchForApply(value.KeyVersion(), value.BodySize(), value.holders)
+	request, err := c.content.FetchForApply(value.KeyVersion(), value.BodySize(), value.Holders)
 	if err != nil {
 		return err
 	}
 	request.WriteBack = true
 	timeout := availableTimeout
-	if c.indexGuard.hasOverdueCalls() {
+	if c.members.IndexGuard.HasOverdueCalls() {
 		timeout = 0
 	}
 	var applyError error
-	isFinished := c.indexGuard.runCall(timeout, func() {
-		ctx, cancel := context.WithTimeout(c.lifetime, transferTimeout)
+	isFinished := c.members.IndexGuard.RunCall(timeout, func() {
+		ctx, cancel := context.WithTimeout(c.members.Lifetime, members.TransferTimeout)
 		defer cancel()
-		_, applyError = c.replicas[c.cluster.Self].Apply(ctx, request)
+		_, applyError = c.members.GetReplica(c.cluster.Self).Apply(ctx, request)
 	})
 	if !isFinished {
 		return errDiskSlow

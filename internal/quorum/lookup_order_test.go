@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/members"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -38,7 +39,7 @@ func TestReadLooksUpACachedBucketAfterAnUncachedObject(t *testing.T) {
 			assert.NoError(t, writeItems(t, node, newTombstone(bucketKey)))
 			assert.NoError(t, writeItems(t, node, newItem(objectKey, "late")))
 		})}
-		coordinator := quorum.New(&replica.Cluster{Names: view.Names, Replicas: view.Replicas, Local: local, Scheduler: view.Scheduler}, quorum.Options{})
+		coordinator := quorum.New(&members.Cluster{Names: view.Names, Replicas: view.Replicas, Local: local, Scheduler: view.Scheduler}, quorum.Options{})
 		defer coordinator.Close()
 
 		values := make([]quorum.Value, 2)

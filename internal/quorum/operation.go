@@ -5,10 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
+
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"time"
 )
 
 // operationTimeout ends the retries of an operation that keeps being denied.
@@ -124,8 +125,8 @@ func (o *operation) backOff(ctx context.Context, attempt time.Duration) error {
 	}
 	var random [8]byte
 	c.readRandom(random[:])
-	if !c.sleep(time.Duration(binary.BigEndian.Uint64(random[:]) % uint64(o.Retry(attempt)))) {
-		return fmt.Errorf("%w: %w", ErrNoQuorum, c.lifetime.Err())
+	if !c.members.Sleep(time.Duration(binary.BigEndian.Uint64(random[:]) % uint64(o.Retry(attempt)))) {
+		return fmt.Errorf("%w: %w", ErrNoQuorum, c.members.Lifetime.Err())
 	}
 	return o.checkClient(ctx)
 }
@@ -167,8 +168,8 @@ func (o *operation) reproposeBase(ctx context.Context, base *Value) error {
 // commitBase commits the content of base as committed, and updates base to that.
 func (o *operation) commitBase(ctx context.Context, base *Value, committed record.Record) error {
 	c := o.coordinator
-	return c.content.writeBacks.runInWindow(ctx, &committed, func() error {
-		body, err := c.readWholeBody(ctx, base)
+	return c.writeBackWindows.runInWindow(ctx, &committed, func() error {
+		body, err := c.content.ReadWholeBody(ctx, &base.Handle)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -78,20 +79,20 @@ func (c *Coordinator) runQueryOnce(q *query, keys []string) error {
 		return c.runWaitingQuery(q)
 	}
 	hasBypassedDisk := errors.Is(c.voteLocally(q, keys), errDiskSlow)
-	rounds := &c.queries
+	rounds := c.queries
 	if q.localIncarnation == 0 {
 		q.clearLocalState(keys)
-		rounds = &c.remoteQueries
+		rounds = c.remoteQueries
 	}
 	if hasBypassedDisk {
-		defer c.indexGuard.observeBypass(time.Now())
+		defer c.members.IndexGuard.ObserveBypass(time.Now())
 		for index := range keys {
-			q.values[index].hasBypassedDisk = true
+			q.values[index].HasBypassedDisk = true
 		}
 	}
 	q.done.Add(1)
 	if q.isShared() {
-		rounds.add(q)
+		rounds.Add(q)
 	} else {
 		c.runRound([]*query{q})
 	}
@@ -167,7 +168,7 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 	}
 	request := &replica.QueryRequest{Keys: make([]record.KeyVersion, 0, keyCount), SlotDigests: make([]uint64, 0, keyCount)}
 	indexByKey := keyIndexMaps.Get().(map[record.KeyVersion]int)
-	if keyCount <= maxBatchSize { // Clearing a map costs as much as its highest size.
+	if keyCount <= members.MaxBatchSize { // Clearing a map costs as much as its highest size.
 		defer keyIndexMaps.Put(indexByKey)
 		defer clear(indexByKey)
 	}

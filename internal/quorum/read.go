@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"plenum/internal/cluster"
+	"plenum/internal/content"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
@@ -19,13 +20,9 @@ const maxReadAttempts = 5
 // Value is the result of reading a key. It has the zero Version if the key is
 // absent.
 type Value struct {
-	replica.LocalEntry
-	certainty         register.Certainty
-	holders, outdated cluster.Set
-	// isLocal means that Location is that of this version's undamaged body.
-	isLocal bool
-	// hasBypassedDisk means that the local lookup was too slow for the query.
-	hasBypassedDisk bool
+	content.Handle
+	certainty register.Certainty
+	outdated  cluster.Set
 	// mayBePurged means that an absent entry may stand for a newer tombstone,
 	// which was purged after the holders answered.
 	mayBePurged bool
@@ -53,7 +50,7 @@ type Value struct {
 func (v *Value) setFromTally(t *register.Tally, isLocal bool, clockFloor uint64) {
 	v.mayBePurged = t.HasAbsentEntry && t.Winner.IsLive() && t.Winner.Version.Time <= clockFloor
 	v.hasPendingMark, v.isIrrevocable = t.HasPendingMark, t.IsIrrevocable
-	v.certainty, v.holders, v.outdated, v.isLocal = t.Certainty, t.Holders, t.Outdated, isLocal
+	v.certainty, v.Holders, v.outdated, v.IsLocal = t.Certainty, t.Holders, t.Outdated, isLocal
 	if !isLocal && t.Winner != nil {
 		key := v.Key
 		v.Entry, v.Location = *t.Winner, replica.Location{}
@@ -65,9 +62,9 @@ func (v *Value) setFromTally(t *register.Tally, isLocal bool, clockFloor uint64)
 // saves reading the body again, which on a busy key may be gone by then.
 func (v *Value) setCommitted(item *replica.Item, keepsBody bool) {
 	if keepsBody && len(item.Blobs) == 0 { // The majority that holds the blobs may exclude this member.
-		v.Location, v.isLocal = replica.Location{Inline: item.Body}, true
+		v.Location, v.IsLocal = replica.Location{Inline: item.Body}, true
 	} else if item.Version != v.Version {
-		v.Location, v.isLocal = replica.Location{}, false
+		v.Location, v.IsLocal = replica.Location{}, false
 	}
 	v.Entry, v.certainty, v.isWrittenBack = replica.Entry{Record: item.Record}, register.Committed, true
 }
@@ -121,7 +118,7 @@ func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, o
 			return false, nil
 		case errors.Is(err, ErrBodyGone):
 			continue
-		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.holders == 0 && (!options.allowDamage || !v.Damaged) }):
+		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.Holders == 0 && (!options.allowDamage || !v.Damaged) }):
 			return true, nil
 		case errors.Is(err, ErrDiskFull) && len(options.proposals) == 0:
 			// A read stores nothing new, and succeeds once a missing holder returns or any space is freed.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -26,11 +27,11 @@ type readRepair struct {
 }
 
 func (c *Coordinator) scheduleReadRepair(value *Value) {
-	for member := range (value.outdated & c.getPeers()).All() {
-		c.health.observeLag(member)
+	for member := range (value.outdated & c.members.GetPeers()).All() {
+		c.members.ObserveLag(member)
 	}
 	select {
-	case c.readRepairs <- readRepair{value.KeyVersion(), value.BodySize(), value.holders, value.outdated, time.Now().Add(readRepairDelay)}:
+	case c.readRepairs <- readRepair{value.KeyVersion(), value.BodySize(), value.Holders, value.outdated, time.Now().Add(readRepairDelay)}:
 	default:
 	}
 }
@@ -39,14 +40,14 @@ func (c *Coordinator) runReadRepairs() {
 	for {
 		select {
 		case repair := <-c.readRepairs:
-			if c.sleep(time.Until(repair.due)) {
+			if c.members.Sleep(time.Until(repair.due)) {
 				for member := range repair.outdated.All() {
-					if err := c.repairMember(&repair, c.replicas[member]); err != nil {
+					if err := c.repairMember(&repair, c.members.GetReplica(member)); err != nil {
 						c.logger.Debug("read repair failed", "member", c.cluster.Names[member], "error", err)
 					}
 				}
 			}
-		case <-c.lifetime.Done():
+		case <-c.members.Lifetime.Done():
 			return
 		}
 	}
@@ -55,13 +56,13 @@ func (c *Coordinator) runReadRepairs() {
 // repairMember sends the record to target if that still lacks it. It leaves
 // missing blobs to anti-entropy, which throttles them.
 func (c *Coordinator) repairMember(repair *readRepair, target replica.Replica) error {
-	ctx, cancel := context.WithTimeout(c.lifetime, transferTimeout)
+	ctx, cancel := context.WithTimeout(c.members.Lifetime, members.TransferTimeout)
 	defer cancel()
 	reply, err := target.Query(ctx, &replica.QueryRequest{Keys: []record.KeyVersion{repair.write}})
 	if err != nil || len(reply.Differences) == 0 || repair.write.Version.Less(reply.Differences[0].Entry.Version) {
 		return err
 	}
-	request, err := c.fetchForApply(repair.write, repair.size, repair.holders)
+	request, err := c.content.FetchForApply(repair.write, repair.size, repair.holders)
 	if err != nil {
 		return err
 	}

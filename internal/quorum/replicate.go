@@ -4,18 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"plenum/internal/cluster"
-	"plenum/internal/recycle"
-	"plenum/internal/replica"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"plenum/internal/cluster"
+	"plenum/internal/members"
+	"plenum/internal/recycle"
+	"plenum/internal/replica"
 )
 
 const (
 	// blobCopyTimeout bounds copying blobs to complete a majority.
 	blobCopyTimeout = 15 * time.Minute
-	refusalDelay    = time.Second
 	// copyIdleTimeout bounds the wait for a copy that stores no chunk. It exceeds the timeouts of one chunk's reads
 	// from seven members and of its write.
 	copyIdleTimeout = 2 * time.Minute
@@ -56,7 +57,7 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
 		return results
 	}
-	reader, progress := c.newBlobReader(c.configuration.Members), &copyProgress{idleSince: time.Now()}
+	reader, progress := c.content.NewBlobReader(c.cluster.GetConfiguration().Members), &copyProgress{idleSince: time.Now()}
 	return c.applyToMajority(ctx, request, progress,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			return replica.ApplyWithBlobs(ctx, progressObserver{target, progress}, request, reader)
@@ -108,13 +109,13 @@ func (c *Coordinator) commitItem(ctx context.Context, request *replica.ApplyRequ
 // newApplyPoll returns a poll that has references to the buffers of request until its last call has returned.
 func (c *Coordinator) newApplyPoll(
 	request *replica.ApplyRequest, timeout time.Duration, apply applyFunc,
-) *poll[*replica.ApplyReply] {
+) *members.Poll[*replica.ApplyReply] {
 	visitBuffers := func(visit func(*recycle.Shared)) {
 		for index := range request.Items {
 			visit(request.Items[index].Buffer)
 		}
 	}
-	p := newPoll(c.lifetime, c, c.configuration.Members, timeout,
+	p := members.NewPoll(c.members.Lifetime, c.members, c.cluster.GetConfiguration().Members, timeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 			reply, err := apply(ctx, target)
 			if ctx.Err() != nil {
@@ -124,17 +125,17 @@ func (c *Coordinator) newApplyPoll(
 			return reply, err
 		})
 	visitBuffers((*recycle.Shared).Retain)
-	p.finish = func() { visitBuffers((*recycle.Shared).Release) }
+	p.Finish = func() { visitBuffers((*recycle.Shared).Release) }
 	return p
 }
 
-// retryOnFullQueue returns an applyFunc that repeats apply after ErrOverloaded, for refusalDelay or until decided is
+// retryOnFullQueue returns an applyFunc that repeats apply after ErrOverloaded, for members.RefusalDelay or until decided is
 // closed. So a short queue fails no write, and no body waits for a member that the majority did not need.
 func retryOnFullQueue(apply applyFunc, decided <-chan struct{}) applyFunc {
 	return func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
 		for started := time.Now(); ; {
 			reply, err := apply(ctx, target)
-			if !errors.Is(err, ErrOverloaded) || time.Since(started) >= refusalDelay {
+			if !errors.Is(err, ErrOverloaded) || time.Since(started) >= members.RefusalDelay {
 				return reply, err
 			}
 			select {
@@ -147,31 +148,31 @@ func retryOnFullQueue(apply applyFunc, decided <-chan struct{}) applyFunc {
 }
 
 // applyToMajority runs one round of apply. progress is nil unless apply copies blobs. No round follows that one, so
-// BlobsMissing is a refusal in it, and the other members get transferTimeout, which restarts if a chunk was written.
+// BlobsMissing is a refusal in it, and the other members get members.TransferTimeout, which restarts if a chunk was written.
 func (c *Coordinator) applyToMajority(
 	ctx context.Context, request *replica.ApplyRequest, progress *copyProgress, apply applyFunc,
 ) []error {
-	isCopyRound, timeout, refusalTimeout := progress != nil, transferTimeout, refusalDelay
+	isCopyRound, timeout, refusalTimeout := progress != nil, members.TransferTimeout, members.RefusalDelay
 	if isCopyRound {
-		timeout, refusalTimeout = blobCopyTimeout, transferTimeout
+		timeout, refusalTimeout = blobCopyTimeout, members.TransferTimeout
 	}
 	decided := make(chan struct{})
 	defer close(decided)
 	p, itemCount := c.newApplyPoll(request, timeout, retryOnFullQueue(apply, decided)), len(request.Items)
-	defer p.release()
+	defer p.Release()
 	// ctx cancels the calls only until a majority has answered.
-	defer context.AfterFunc(ctx, p.cancel)()
+	defer context.AfterFunc(ctx, p.Cancel)()
 
 	started := time.Now()
 	var timer <-chan time.Time
 	previous := waitForVotes
-	for p.askAll(); p.isOpen(); {
+	for p.AskAll(); p.IsOpen(); {
 		state := c.assessVotes(p, itemCount, isCopyRound)
 		if state != previous {
 			previous, timer = state, nil
 			switch state {
 			case canRetry:
-				timer = time.After(time.Since(started) + c.health.getHedgeDelay())
+				timer = time.After(time.Since(started) + c.members.GetHedgeDelay())
 			case isRefused:
 				timer = time.After(time.Since(started) + refusalTimeout)
 			default:
@@ -187,7 +188,7 @@ func (c *Coordinator) applyToMajority(
 			continue
 		}
 		if !isCopyRound || state != isRefused {
-			if !p.receive(timer) {
+			if !p.Receive(timer) {
 				break
 			}
 		} else if !c.receiveWithRetries(p, timer) {
@@ -206,12 +207,12 @@ func (c *Coordinator) applyToMajority(
 
 // waitForCopyReply takes one reply, or returns false after copyIdleTimeout without a written chunk. Meanwhile it calls
 // askFailedMembers, since the disks of the pending ones may hang.
-func (c *Coordinator) waitForCopyReply(p *poll[*replica.ApplyReply], progress *copyProgress) bool {
-	for !p.receive(time.After(copyRetryInterval)) {
+func (c *Coordinator) waitForCopyReply(p *members.Poll[*replica.ApplyReply], progress *copyProgress) bool {
+	for !p.Receive(time.After(copyRetryInterval)) {
 		if progress.hasWrittenChunk.Swap(false) {
 			progress.idleSince = time.Now()
 		}
-		if !p.isOpen() || time.Since(progress.idleSince) >= copyIdleTimeout {
+		if !p.IsOpen() || time.Since(progress.idleSince) >= copyIdleTimeout {
 			return false
 		}
 		c.askFailedMembers(p)
@@ -219,13 +220,13 @@ func (c *Coordinator) waitForCopyReply(p *poll[*replica.ApplyReply], progress *c
 	return true
 }
 
-// receiveWithRetries is p.receive, but calls askFailedMembers and checks timer after each copyRetryInterval.
-func (c *Coordinator) receiveWithRetries(p *poll[*replica.ApplyReply], timer <-chan time.Time) bool {
-	for !p.receive(time.After(copyRetryInterval)) {
+// receiveWithRetries is p.Receive, but calls askFailedMembers and checks timer after each copyRetryInterval.
+func (c *Coordinator) receiveWithRetries(p *members.Poll[*replica.ApplyReply], timer <-chan time.Time) bool {
+	for !p.Receive(time.After(copyRetryInterval)) {
 		select {
 		case <-timer:
 			return false
-		case <-p.ctx.Done():
+		case <-p.Context.Done():
 			return false
 		default:
 			c.askFailedMembers(p)
@@ -235,16 +236,16 @@ func (c *Coordinator) receiveWithRetries(p *poll[*replica.ApplyReply], timer <-c
 }
 
 // askFailedMembers asks the members again whose call has failed and that vote now.
-func (c *Coordinator) askFailedMembers(p *poll[*replica.ApplyReply]) {
-	for member := range (c.getVoters() &^ (p.Voters | p.pending)).All() {
-		p.ask(member)
+func (c *Coordinator) askFailedMembers(p *members.Poll[*replica.ApplyReply]) {
+	for member := range (c.members.GetVoters() &^ (p.Voters | p.Pending)).All() {
+		p.Ask(member)
 	}
 }
 
 // selectByOutcome returns the counted members whose result for an item is outcome.
-func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.ApplyOutcome) (members cluster.Set) {
+func selectByOutcome(p *members.Poll[*replica.ApplyReply], index int, outcome replica.ApplyOutcome) (members cluster.Set) {
 	for member := range p.Voters.All() {
-		if p.replies[member].Results[index].Outcome == outcome {
+		if p.Responses[member].Results[index].Outcome == outcome {
 			members.Add(member)
 		}
 	}
@@ -252,8 +253,8 @@ func selectByOutcome(p *poll[*replica.ApplyReply], index int, outcome replica.Ap
 }
 
 // selectByError returns the members whose call has failed with cause.
-func selectByError(p *poll[*replica.ApplyReply], cause error) (members cluster.Set) {
-	for member, err := range p.errors[:] {
+func selectByError(p *members.Poll[*replica.ApplyReply], cause error) (members cluster.Set) {
+	for member, err := range p.Errors[:] {
 		if errors.Is(err, cause) {
 			members.Add(member)
 		}
@@ -277,8 +278,8 @@ const (
 )
 
 // assessVotes returns the highest state of any item.
-func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int, isCopyRound bool) (state voteState) {
-	isMajority, requiringContent := c.configuration.IsMajority, selectByError(p, errContentRequired)
+func (c *Coordinator) assessVotes(p *members.Poll[*replica.ApplyReply], itemCount int, isCopyRound bool) (state voteState) {
+	isMajority, requiringContent := p.IsMajority, selectByError(p, errContentRequired)
 	for index := range itemCount {
 		votes := selectByOutcome(p, index, replica.Stored)
 		retriable := selectByOutcome(p, index, replica.Denied) | requiringContent
@@ -286,7 +287,7 @@ func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int, i
 			retriable |= selectByOutcome(p, index, replica.BlobsMissing)
 		}
 		switch {
-		case isMajority(votes) || !isMajority(votes|p.pending):
+		case isMajority(votes) || !isMajority(votes|p.Pending):
 		case !isMajority(p.Voters | requiringContent):
 			return waitForVotes
 		case isMajority(votes | retriable):
@@ -298,30 +299,30 @@ func (c *Coordinator) assessVotes(p *poll[*replica.ApplyReply], itemCount int, i
 	return state
 }
 
-func (c *Coordinator) getItemResult(p *poll[*replica.ApplyReply], index int, isCopyRound bool) error {
+func (c *Coordinator) getItemResult(p *members.Poll[*replica.ApplyReply], index int, isCopyRound bool) error {
 	votes := selectByOutcome(p, index, replica.Stored)
-	if c.configuration.IsMajority(votes) {
+	if p.IsMajority(votes) {
 		for member := range votes.All() {
-			if p.replies[member].IsGuardOutdated {
+			if p.Responses[member].IsGuardOutdated {
 				return ErrGuardOutdated
 			}
 		}
 		return nil
 	}
-	failures := p.errors
+	failures := p.Errors
 	for member := range p.Voters.All() {
-		failures[member] = outcomeErrors[p.replies[member].Results[index].Outcome]
+		failures[member] = outcomeErrors[p.Responses[member].Results[index].Outcome]
 	}
 	// A denial is the cause only if a higher version could get a majority.
-	cause := findCause(failures[:], errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, errNewerIsDamaged)
+	cause := members.FindCause(failures[:], errBlobsMissing, replica.ErrFenced, ErrDiskFull, ErrOverloaded, errNewerIsDamaged)
 	if errors.Is(cause, ErrDiskFull) {
-		c.space.isShort.Store(true)
+		c.space.MarkShort()
 	}
 	denials := selectByOutcome(p, index, replica.Denied)
-	if denials != 0 && (isCopyRound || !errors.Is(cause, errBlobsMissing)) && c.configuration.IsMajority(votes|denials|p.pending) {
+	if denials != 0 && (isCopyRound || !errors.Is(cause, errBlobsMissing)) && p.IsMajority(votes|denials|p.Pending) {
 		cause = errDenied
-	} else if errors.Is(cause, ErrDiskFull) && c.configuration.IsMajority(votes|p.pending) {
+	} else if errors.Is(cause, ErrDiskFull) && p.IsMajority(votes|p.Pending) {
 		cause = ErrNoQuorum // Enough members may have space, so the client should retry.
 	}
-	return c.describeFailure(cause, votes)
+	return c.members.DescribeFailure(cause, votes)
 }

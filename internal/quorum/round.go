@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/register"
 	"plenum/internal/replica"
 )
@@ -17,7 +18,8 @@ const lookupAllowance = 10 * time.Microsecond
 // round answers a batch of queries with one request to each peer that it asks.
 // Every query in it began before the request was sent.
 type round struct {
-	*poll[*replica.QueryReply]
+	*members.Poll[*replica.QueryReply]
+	coordinator *Coordinator
 	// queries are those not yet answered.
 	queries    []*query
 	hedgeDelay time.Duration
@@ -33,14 +35,15 @@ func (c *Coordinator) newRound(
 	c.counters.queries.Add(uint64(len(queries)))
 	request := buildRequest(queries)
 	r := &round{
-		queries:    queries,
-		hedgeDelay: c.health.getHedgeDelay() + time.Duration(len(request.Keys))*lookupAllowance,
-		started:    time.Now(),
+		coordinator: c,
+		queries:     queries,
+		hedgeDelay:  c.members.GetHedgeDelay() + time.Duration(len(request.Keys))*lookupAllowance,
+		started:     time.Now(),
 	}
-	r.poll = newPoll(c.lifetime, c, candidates, timeout, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
+	r.Poll = members.NewPoll(c.members.Lifetime, c.members, candidates, timeout, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 		return method(target, ctx, request)
 	})
-	request.Clock = r.localHeader.Clock
+	request.Clock = r.LocalHeader.Clock
 	return r
 }
 
@@ -48,7 +51,7 @@ func (c *Coordinator) newRound(
 // this member like any other, so that no one disk can hold it up.
 func (c *Coordinator) runWaitingRound(q *query) {
 	c.counters.waitingRounds.Add(1)
-	c.newRound([]*query{q}, c.configuration.Members, transferTimeout, replica.Replica.Propose).queryAllMembers()
+	c.newRound([]*query{q}, c.cluster.GetConfiguration().Members, members.TransferTimeout, replica.Replica.Propose).queryAllMembers()
 }
 
 // runRound asks the fastest majority. If that is late or divided, the round
@@ -56,56 +59,57 @@ func (c *Coordinator) runWaitingRound(q *query) {
 // Either all of queries have a local vote, or none has.
 func (c *Coordinator) runRound(queries []*query) {
 	isShared, hasLocalVote := queries[0].isShared(), queries[0].localIncarnation != 0
-	method, timeout := replica.Replica.Query, queryTimeout
+	method, timeout := replica.Replica.Query, members.QueryTimeout
 	if !isShared {
 		// Tile queries would wait behind it on their lane. On the others, it may wait behind bodies.
-		method, timeout = replica.Replica.Propose, transferTimeout
+		method, timeout = replica.Replica.Propose, members.TransferTimeout
 	}
-	r := c.newRound(queries, c.configuration.Members, timeout, method)
+	r := c.newRound(queries, c.cluster.GetConfiguration().Members, timeout, method)
 	if !isShared {
-		c.pool.start(r.cancelWithoutMajority)
+		c.members.Pool.Start(r.cancelWithoutMajority)
 	}
-	r.timed, r.unasked = isShared, c.getPeers()
-	peerCount := c.configuration.GetMajoritySize()
-	if hasLocalVote && !c.prefersPeerMajority() {
-		peerCount--
+	r.Timed, r.Unasked = isShared, c.members.GetPeers()
+	var localVote cluster.Set
+	if hasLocalVote && !c.members.PrefersPeerMajority() {
+		localVote.Add(c.cluster.Self)
 	}
+	isEnough := func(peers cluster.Set) bool { return r.IsMajority(peers | localVote) }
 	timer := time.NewTimer(r.hedgeDelay)
 	defer timer.Stop()
 	// Many queries share the cost of one more peer, with which they need not wait for the slowest one.
-	isLarge := len(queries) >= efficientBatchSize
-	if isLarge && (r.unasked&^c.getUnresponsive()).Count() > peerCount {
-		r.askFastest(peerCount + 1)
+	isLarge := len(queries) >= members.EfficientBatchSize
+	if isLarge && members.HasSpares(r.Unasked&^c.members.GetUnresponsive(), isEnough, 1) {
+		r.AskFastest(isEnough, 1)
 	}
-	for r.askFastest(peerCount); r.isOpen() && r.Voters.Count() < peerCount; r.askFastest(peerCount) {
-		if !r.receive(timer.C) {
+	for r.AskFastest(isEnough, 0); r.IsOpen() && !isEnough(r.Voters); r.AskFastest(isEnough, 0) {
+		if !r.Receive(timer.C) {
 			break
 		}
 	}
-	if r.timed {
-		c.health.round.observe(time.Since(r.started), 16)
+	if r.Timed {
+		c.members.ObserveRound(time.Since(r.started))
 	}
-	isLate := r.pending != 0 && r.Voters.Count() < peerCount
+	isLate := r.Pending != 0 && !isEnough(r.Voters)
 	if isLate {
-		r.markStalled()
+		r.markPendingStalled()
 	}
 	if isLarge {
 		// The next round's requests would otherwise wait in the run queue behind all callers of this one.
-		c.pool.start(func() { r.answerOrWiden(hasLocalVote, isLate) })
+		c.members.Pool.Start(func() { r.answerOrWiden(hasLocalVote, isLate) })
 	} else {
 		r.answerOrWiden(hasLocalVote, isLate)
 	}
 }
 
-// cancelWithoutMajority ends a round that has lasted queryTimeout as soon as too few members answer heartbeats.
+// cancelWithoutMajority ends a round that has lasted members.QueryTimeout as soon as too few members answer heartbeats.
 func (r *round) cancelWithoutMajority() {
-	for delay := queryTimeout; ; delay = maxHedgeDelay {
+	for delay := members.QueryTimeout; ; delay = members.MaxHedgeDelay {
 		select {
-		case <-r.ctx.Done():
+		case <-r.Context.Done():
 			return
 		case <-time.After(delay):
 			if !r.coordinator.IsReady() {
-				r.cancel()
+				r.Cancel()
 			}
 		}
 	}
@@ -116,7 +120,7 @@ func (r *round) answerOrWiden(hasLocalVote, isLate bool) {
 	c := r.coordinator
 	r.answer(register.Committed)
 	if len(r.queries) == 0 {
-		r.release()
+		r.Release()
 		return
 	}
 	if isLate {
@@ -124,26 +128,26 @@ func (r *round) answerOrWiden(hasLocalVote, isLate bool) {
 	} else {
 		c.counters.widenedRounds.Add(1)
 	}
-	if !hasLocalVote && r.localHeader.Voting {
-		r.unasked.Add(c.cluster.Self) // A slow disk may be needed for a majority.
+	if !hasLocalVote && r.LocalHeader.Voting {
+		r.Unasked.Add(c.cluster.Self) // A slow disk may be needed for a majority.
 	}
-	c.pool.start(r.queryAllMembers)
+	c.members.Pool.Start(r.queryAllMembers)
 }
 
 // queryAllMembers accepts a winner that needs a write-back only after
 // giving the slower members time to show that a majority agrees already.
 func (r *round) queryAllMembers() {
-	defer r.release()
-	r.askAll()
+	defer r.Release()
+	r.AskAll()
 	r.answer(register.Committed)
-	for timer := time.After(r.hedgeDelay); len(r.queries) > 0 && r.expectsReply(); r.answer(register.Committed) {
-		if !r.receive(timer) {
-			r.markStalled()
+	for timer := time.After(r.hedgeDelay); len(r.queries) > 0 && r.ExpectsReply(); r.answer(register.Committed) {
+		if !r.Receive(timer) {
+			r.markPendingStalled()
 			break
 		}
 	}
 	r.waitForAnswers(register.NeedsWriteBack, time.After(availableTimeout-time.Since(r.started)))
-	for r.answerAvailable(); len(r.queries) > 0 && r.isOpen() && r.receive(nil); r.answerAvailable() {
+	for r.answerAvailable(); len(r.queries) > 0 && r.IsOpen() && r.Receive(nil); r.answerAvailable() {
 		r.answer(register.NeedsWriteBack)
 	}
 	r.answer(register.Undecided)
@@ -152,32 +156,32 @@ func (r *round) queryAllMembers() {
 // answerAvailable answers each query in available mode that has the entries of any voter.
 func (r *round) answerAvailable() {
 	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool {
-		return q.available && (r.Voters != 0 || q.localIncarnation != 0) && r.finish(q, register.Undecided)
+		return q.available && (r.Voters != 0 || q.localIncarnation != 0) && r.finishQuery(q, register.Undecided)
 	})
 }
 
-// markStalled marks the members that have missed the hedge delay.
-func (r *round) markStalled() {
-	if r.timed {
-		r.coordinator.health.markStalled(r.pending)
+// markPendingStalled marks the members that have missed the hedge delay.
+func (r *round) markPendingStalled() {
+	if r.Timed {
+		r.coordinator.members.MarkStalled(r.Pending)
 	}
 }
 
 // waitForAnswers answers each query as it reaches required, until timer fires.
 func (r *round) waitForAnswers(required register.Certainty, timer <-chan time.Time) {
-	for r.answer(required); len(r.queries) > 0 && r.isOpen() && r.receive(timer); {
+	for r.answer(required); len(r.queries) > 0 && r.IsOpen() && r.Receive(timer); {
 		r.answer(required)
 	}
 }
 
 func (r *round) answer(required register.Certainty) {
-	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return r.finish(q, required) })
+	r.queries = slices.DeleteFunc(r.queries, func(q *query) bool { return r.finishQuery(q, required) })
 }
 
-// finish completes q and returns true if all its keys have reached required.
-func (r *round) finish(q *query, required register.Certainty) bool {
+// finishQuery completes q and returns true if all its keys have reached required.
+func (r *round) finishQuery(q *query, required register.Certainty) bool {
 	c := r.coordinator
-	self, isMajority := c.cluster.Self, c.configuration.IsMajority
+	self, isMajority := c.cluster.Self, r.IsMajority
 	answered := r.Voters
 	hasLocalVote := q.localIncarnation != 0 && q.localIncarnation >= r.Known[self]
 	if hasLocalVote {
@@ -201,15 +205,15 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 		}
 		tallies = append(tallies, t)
 	}
-	clockFloor := r.localHeader.ClockFloor
+	clockFloor := r.LocalHeader.ClockFloor
 	for member := range r.Voters.All() {
-		clockFloor = max(clockFloor, r.replies[member].ClockFloor)
+		clockFloor = max(clockFloor, r.Responses[member].ClockFloor)
 	}
 	for position := range tallies {
 		value, t := &q.values[position], &tallies[position]
 		if q.needsRecord(position) {
 			value.setFromTally(t, hasLocalVote && t.Holders.Contains(self), clockFloor)
-			value.hasAllEntries = voters == c.configuration.Members
+			value.hasAllEntries = voters == r.Members
 		}
 		if position < len(q.proposals) {
 			value.highest, value.isWinnerLive = t.Highest, t.Winner != nil && t.Winner.IsLive()
@@ -223,9 +227,9 @@ func (r *round) finish(q *query, required register.Certainty) bool {
 		}
 	}
 	if !isMajority(voters) {
-		q.err = r.explainFailure(voters, replica.ErrFenced, replica.ErrTooLarge, ErrDiskFull, ErrOverloaded)
+		q.err = r.ExplainFailure(voters, replica.ErrFenced, replica.ErrTooLarge, ErrDiskFull, ErrOverloaded)
 	} else if len(q.proposals) > 0 {
-		q.values[0].lowerWallTime, q.values[0].wallTime = c.computeMedianTimes(voters, &r.replies)
+		q.values[0].lowerWallTime, q.values[0].wallTime = c.members.ComputeMedianTimes(voters, &r.Responses)
 	}
 	q.done.Done()
 	return true
@@ -239,7 +243,7 @@ func (r *round) selectProposalVoters(q *query, answered cluster.Set) (voters clu
 	for member := range answered.All() {
 		outcome := q.localOutcome
 		if r.Voters.Contains(member) {
-			outcome = slices.Max(r.replies[member].Outcomes[q.firstProposal:][:len(q.proposals)])
+			outcome = slices.Max(r.Responses[member].Outcomes[q.firstProposal:][:len(q.proposals)])
 		}
 		if outcome != replica.ProposalDeferred {
 			voters.Add(member)
@@ -253,7 +257,7 @@ func (r *round) isBelowFloor(q *query, voters cluster.Set, position int) bool {
 	for member := range voters.All() {
 		outcome := q.localOutcome
 		if r.Voters.Contains(member) {
-			outcome = r.replies[member].Outcomes[q.firstProposal+position]
+			outcome = r.Responses[member].Outcomes[q.firstProposal+position]
 		}
 		if outcome == replica.ProposalBelowFloor {
 			return true
@@ -270,7 +274,7 @@ func (r *round) countEntries(local *replica.Entry, index int, voters cluster.Set
 		if !r.Voters.Contains(member) {
 			continue // It is this member, which was not sent the request.
 		}
-		differences := r.replies[member].Differences
+		differences := r.Responses[member].Differences
 		position, found := slices.BinarySearchFunc(differences, index, func(d replica.Difference, index int) int {
 			return cmp.Compare(d.Index, index)
 		})
@@ -280,5 +284,5 @@ func (r *round) countEntries(local *replica.Entry, index int, voters cluster.Set
 			entries[member] = &replica.Entry{Record: local.Record}
 		}
 	}
-	return entries.Count(voters, r.coordinator.configuration)
+	return entries.Count(voters, r.Configuration)
 }

@@ -22,7 +22,7 @@ const (
 // resolveTentative makes one pass over this member's tentative records. Each of them
 // costs reads of its key a wider round, and keeps its slot from matching a peer's.
 func (c *Coordinator) resolveTentative() {
-	status, err := c.cluster.Local.GetStatus(c.lifetime, &replica.StatusRequest{})
+	status, err := c.cluster.Local.GetStatus(c.members.Lifetime, &replica.StatusRequest{})
 	if err != nil || status.TentativeCount == 0 {
 		return
 	}
@@ -31,7 +31,7 @@ func (c *Coordinator) resolveTentative() {
 	for versions.Start != versions.End && c.IsReady() {
 		started, reproposalCount := time.Now(), c.counters.reproposals.Load()
 		request := &replica.ScanRequest{Range: versions, Limit: tentativeBatchSize, OnlyTentative: true}
-		page, err := c.cluster.Local.Scan(c.lifetime, request)
+		page, err := c.cluster.Local.Scan(c.members.Lifetime, request)
 		if err == nil {
 			versions.Start, err = page.End, c.resolveBatch(page.Keys)
 		}
@@ -42,7 +42,7 @@ func (c *Coordinator) resolveTentative() {
 		if errors.Is(err, errBatchDenied) {
 			pause += otherProposerTimeout
 		} else if c.counters.reproposals.Load() != reproposalCount {
-			wait = c.sleep // This member may still be storing its own batch.
+			wait = c.members.Sleep // This member may still be storing its own batch.
 		}
 		if page == nil || !wait(pause) {
 			return
@@ -53,7 +53,7 @@ func (c *Coordinator) resolveTentative() {
 // waitForOtherProposers sleeps for pause, and then for as long as the batches of others resolve this member's
 // tentative records. All members have them in the same order, and would deny each other. It returns false after Close.
 func (c *Coordinator) waitForOtherProposers(pause time.Duration) bool {
-	for count := c.getTentativeCount(); c.sleep(pause); pause = max(pause, otherProposerTimeout) {
+	for count := c.getTentativeCount(); c.members.Sleep(pause); pause = max(pause, otherProposerTimeout) {
 		previousCount := count
 		if count = c.getTentativeCount(); count+tentativeBatchSize/2 > previousCount {
 			return true
@@ -63,7 +63,7 @@ func (c *Coordinator) waitForOtherProposers(pause time.Duration) bool {
 }
 
 func (c *Coordinator) getTentativeCount() uint64 {
-	status, err := c.cluster.Local.GetStatus(c.lifetime, &replica.StatusRequest{OmitReport: true})
+	status, err := c.cluster.Local.GetStatus(c.members.Lifetime, &replica.StatusRequest{OmitReport: true})
 	if err != nil {
 		return 0
 	}
@@ -112,25 +112,25 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 	if len(committed) == 0 {
 		return err
 	}
-	return errors.Join(err, c.cluster.Local.SetTentative(c.lifetime, committed, false))
+	return errors.Join(err, c.cluster.Local.SetTentative(c.members.Lifetime, committed, false))
 }
 
 // commitIdleValues commits live records only while all members vote: the missing votes may be those of
 // a member that is down, which would have to copy the body of each reproposal again.
 func (c *Coordinator) commitIdleValues(values []*Value) error {
-	if c.getVoters() != c.configuration.Members {
+	if c.members.GetVoters() != c.cluster.GetConfiguration().Members {
 		values = slices.DeleteFunc(values, (*Value).IsLive)
 	}
 	if len(values) >= c.minReproposalBatchSize {
-		if err := c.GetScheduler().Wait(c.lifetime, scheduler.ClassCatchUp, scheduler.Cost{Records: len(values)}); err != nil {
+		if err := c.GetScheduler().Wait(c.members.Lifetime, scheduler.ClassCatchUp, scheduler.Cost{Records: len(values)}); err != nil {
 			return err
 		}
 	}
-	values, err := c.reproposeIdleValues(c.lifetime, values)
+	values, err := c.reproposeIdleValues(c.members.Lifetime, values)
 	if err != nil {
 		return err
 	}
-	return c.writeBackAll(c.lifetime, values)
+	return c.writeBackAll(c.members.Lifetime, values)
 }
 
 // isIdle reports whether version is old enough that no operation is likely to be working

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
@@ -19,10 +20,10 @@ const (
 // hideTombstones removes this member's committed tombstones from its listings. Unlike their
 // collection, that needs only a majority.
 func (c *Coordinator) hideTombstones() {
-	if !c.isVoting(c.cluster.Self) || !c.IsReady() {
+	if !c.members.IsVoting(c.cluster.Self) || !c.IsReady() {
 		return
 	}
-	if err := c.cluster.Local.HideTombstones(c.lifetime, c.findUncommitted); err != nil {
+	if err := c.cluster.Local.HideTombstones(c.members.Lifetime, c.findUncommitted); err != nil {
 		c.logger.Debug("tombstones remain in listings", "error", err)
 	}
 }
@@ -31,7 +32,7 @@ func (c *Coordinator) hideTombstones() {
 // transfers only digests.
 func (c *Coordinator) findUncommitted(tombstones []replica.Entry) (uncommitted []string, err error) {
 	cost := scheduler.Cost{Records: 1 + len(tombstones)/replica.VerifiedPerRecord}
-	if err := c.GetScheduler().Wait(c.lifetime, scheduler.ClassCollection, cost); err != nil {
+	if err := c.GetScheduler().Wait(c.members.Lifetime, scheduler.ClassCollection, cost); err != nil {
 		return nil, err
 	}
 	first, last := tombstones[0].Key, tombstones[len(tombstones)-1].Key
@@ -42,40 +43,40 @@ func (c *Coordinator) findUncommitted(tombstones []replica.Entry) (uncommitted [
 		*request.Known = request.Known.Add(record.HashRecord(tombstones[index].Key, tombstones[index].Version))
 	}
 	// This member is asked like any other, so that its votes count under their incarnation.
-	p := newPoll(c.lifetime, c, c.configuration.Members, transferTimeout,
+	p := members.NewPoll(c.members.Lifetime, c.members, c.cluster.GetConfiguration().Members, members.TransferTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.ListReply, error) {
 			return target.List(ctx, request)
 		})
-	defer p.cancel()
-	if !p.collect(c.configuration.GetMajoritySize(), maxHedgeDelay) {
-		return nil, p.explainFailure(p.Voters)
+	defer p.Cancel()
+	if !p.Collect(p.IsMajority, members.MaxHedgeDelay) {
+		return nil, p.ExplainFailure(p.Voters)
 	}
-	if uncommitted = c.selectUncommitted(p, tombstones); len(uncommitted) > 0 {
-		p.askAll()
-		for timer := time.After(availableTimeout); len(uncommitted) > 0 && p.isOpen() && p.receive(timer); {
-			uncommitted = c.selectUncommitted(p, tombstones)
+	if uncommitted = selectUncommitted(p, tombstones); len(uncommitted) > 0 {
+		p.AskAll()
+		for timer := time.After(availableTimeout); len(uncommitted) > 0 && p.IsOpen() && p.Receive(timer); {
+			uncommitted = selectUncommitted(p, tombstones)
 		}
 	}
 	return uncommitted, nil
 }
 
 // selectUncommitted returns the keys of the tombstones that lack a majority of votes in the pages of p.
-func (c *Coordinator) selectUncommitted(p *poll[*replica.ListReply], tombstones []replica.Entry) (keys []string) {
+func selectUncommitted(p *members.Poll[*replica.ListReply], tombstones []replica.Entry) (keys []string) {
 	var positions [record.MaxMembers]int
 	for index := range tombstones {
 		tombstone := &tombstones[index]
 		var votes cluster.Set
 		for member := range p.Voters.All() {
-			page, position := p.replies[member].Entries, &positions[member]
+			page, position := p.Responses[member].Entries, &positions[member]
 			for *position < len(page) && page[*position].Key < tombstone.Key {
 				*position++
 			}
-			if p.replies[member].Omitted ||
+			if p.Responses[member].Omitted ||
 				*position < len(page) && page[*position].KeyVersion() == tombstone.KeyVersion() && page[*position].IsVote() {
 				votes.Add(member)
 			}
 		}
-		if !tombstone.Confirmed && !c.configuration.IsMajority(votes) {
+		if !tombstone.Confirmed && !p.IsMajority(votes) {
 			keys = append(keys, tombstone.Key)
 		}
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
+
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
-	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -24,13 +26,6 @@ const (
 // ErrGuardOutdated means that a write is committed, and that its guard's key may
 // have had a newer version by then. Read that key again.
 var ErrGuardOutdated = errors.New("the write is committed, but its guard may be outdated")
-
-// abandonedError is ErrAbandoned. It is ErrNoQuorum too, because an earlier version of
-// the write may take effect, but does not claim in a log that nodes are missing.
-type abandonedError struct{}
-
-func (abandonedError) Error() string   { return ErrAbandoned.Error() }
-func (abandonedError) Unwrap() []error { return []error{ErrAbandoned, ErrNoQuorum} }
 
 // pendingCommit is the state between the first query of a write and its commit.
 type pendingCommit struct {
@@ -76,9 +71,9 @@ func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time)
 	majorityEstimate := p.getLastWriteTime(requestStart, time.UnixMicro(p.lowerWallTime).Add(time.Since(p.started)))
 	if !isOvertaken && mayHaveTimedOutBefore(majorityEstimate) {
 		isLate := func(bound time.Time) bool { return bound.After(majorityEstimate) || mayHaveTimedOutBefore(bound) }
-		contactStart := c.health.gaps.getContactStart(c.getPeers(), c.configuration.GetMajoritySize())
+		contactStart := c.members.GetContactStart()
 		// An absence that leaves no gap makes localEstimate early by less than minGapDuration.
-		isOvertaken = isLate(contactStart) || isLate(localEstimate.Add(c.health.gaps.minGapDuration))
+		isOvertaken = isLate(contactStart) || isLate(localEstimate.Add(c.members.GetMinGapDuration()))
 	}
 	if isOvertaken {
 		p.IsDisconnected = func() bool { return true }
@@ -130,7 +125,7 @@ func beginUnfenced[W any](begin func() (*W, error)) (*W, error) {
 // later too, and so gets a higher version for it.
 func (p *pendingCommit) checkClient(ctx context.Context) error {
 	if ctx.Err() != nil || p.IsDisconnected != nil && p.clientCheck.RunShared(p.IsDisconnected) {
-		return abandonedError{}
+		return members.AbandonedError{}
 	}
 	return nil
 }
@@ -291,16 +286,12 @@ func explainWriteFailure(err error) error {
 
 // stampVersions returns a new version. Those with the next count-1 times are new too.
 func (c *Coordinator) stampVersions(count int) record.Version {
-	c.observeWallClock()
+	c.members.ObserveWallClock()
 	return record.Version{Time: c.cluster.Local.ReserveTimes(count), Writer: c.writer}
 }
 
-// observeWallClock advances the logical clock to the wall clock. If that is slow, it follows the clocks of the
-// majority between heartbeats too, because AbandonIfOvertaken dates a write by its version.
-func (c *Coordinator) observeWallClock() {
-	wallTime := max(0, c.now().UnixMicro())
-	if sample := c.health.clocks.majorityTime.Load(); sample != nil {
-		wallTime = max(wallTime, sample.wallTime+min(time.Since(sample.sampled), c.health.gaps.minGapDuration).Microseconds())
-	}
-	c.cluster.Local.ObserveClock(uint64(wallTime))
+// GetWallTime returns a time to date the write with, which no single slow clock makes early.
+// It comes from the replies to the write's first query.
+func (p *pendingCommit) GetWallTime() time.Time {
+	return time.UnixMicro(p.wallTime).Add(time.Since(p.queried))
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
@@ -57,7 +58,7 @@ type guardedItem struct {
 
 // shareWriteBack is writeBack, which concurrent readers of one version run only once.
 func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replica.Item, error) {
-	write, winner, holders, guard := value.KeyVersion(), value.Record, value.holders, value.guard
+	write, winner, holders, guard := value.KeyVersion(), value.Record, value.Holders, value.guard
 	if value.mayBePurged {
 		if err := c.checkStillHeld(ctx, write, holders); err != nil {
 			return nil, err
@@ -94,16 +95,16 @@ func (c *Coordinator) shareWriteBack(ctx context.Context, value *Value) (*replic
 // The write-back proves less: it may be shared, and accepts a newer version.
 func (c *Coordinator) checkStillHeld(ctx context.Context, write record.KeyVersion, holders cluster.Set) error {
 	request := &replica.QueryRequest{Keys: []record.KeyVersion{write}}
-	p := newPoll(ctx, c, holders, transferTimeout, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
+	p := members.NewPoll(ctx, c.members, holders, members.TransferTimeout, func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 		reply, err := target.Query(ctx, request)
 		if err == nil && len(reply.Differences) > 0 && reply.Differences[0].Entry.Version != write.Version {
 			return nil, replica.ErrGone
 		}
 		return reply, err
 	})
-	defer p.cancel()
-	p.collect(1, 2*c.health.getHedgeDelay())
-	_, err := p.getAnyReply()
+	defer p.Cancel()
+	p.Collect(members.IsAny, 2*c.members.GetHedgeDelay())
+	_, err := p.GetAnyReply()
 	return err
 }
 
@@ -116,12 +117,12 @@ func (c *Coordinator) writeBack(
 	c.counters.writeBacks.Add(1)
 	started := time.Now()
 	var request *replica.ApplyRequest
-	err = c.content.writeBacks.runInWindow(c.lifetime, winner, func() (err error) {
-		if request, err = c.fetchForApply(winner.KeyVersion(), winner.BodySize(), holders); err != nil {
+	err = c.writeBackWindows.runInWindow(c.members.Lifetime, winner, func() (err error) {
+		if request, err = c.content.FetchForApply(winner.KeyVersion(), winner.BodySize(), holders); err != nil {
 			return err
 		}
 		request.WriteBack, request.Guard = true, guard
-		return c.commitItem(c.lifetime, request)
+		return c.commitItem(c.members.Lifetime, request)
 	})
 	switch {
 	case request == nil:
@@ -144,47 +145,11 @@ func (c *Coordinator) readUnderContention(denied record.KeyVersion, attempt time
 	o := &operation{pendingCommit: &pendingCommit{}, deadline: time.Now().Add(operationTimeout)}
 	o.Kind, o.own.Key, o.LastOffered = register.Read, denied.Key, denied.Version
 	o.begin(c)
-	value, err := o.retry(c.lifetime, attempt)
+	value, err := o.retry(c.members.Lifetime, attempt)
 	if err != nil {
 		return nil, err
 	}
 	item := &replica.Item{Entry: value.Entry}
-	item.Body, err = c.readWholeBody(c.lifetime, value)
+	item.Body, err = c.content.ReadWholeBody(c.members.Lifetime, &value.Handle)
 	return item, err
-}
-
-// readWholeBody returns the body of exactly value's version, or ErrBodyGone.
-func (c *Coordinator) readWholeBody(ctx context.Context, value *Value) ([]byte, error) {
-	size := value.BodySize()
-	if size == 0 || value.isLocal && value.Location.File == 0 {
-		return value.Location.Inline, nil
-	}
-	read := newWholeRead(value.KeyVersion(), size, value.holders)
-	reply, err := readFromHolder(ctx, c, read, func(ctx context.Context, member int) (*replica.DataReply, error) {
-		return c.replicas[member].ReadBody(ctx, &read.ReadBodyRequest)
-	})
-	if errors.Is(err, ErrDamaged) {
-		return nil, ErrBodyGone // The holders have recorded the damage for the next query.
-	} else if err != nil {
-		return nil, err
-	}
-	return reply.Data, nil
-}
-
-// fetchForApply returns a request that stores write or a newer version.
-func (c *Coordinator) fetchForApply(write record.KeyVersion, size int64, holders cluster.Set) (*replica.ApplyRequest, error) {
-	origin := c.cluster.CaptureOrigin()
-	request := &replica.FetchRequest{Keys: []string{write.Key}, MaxBytes: record.MaxBodySize}
-	read := newWholeRead(write, size, holders)
-	reply, err := readFromHolder(c.lifetime, c, read, func(ctx context.Context, member int) (*replica.FetchReply, error) {
-		reply, err := c.replicas[member].Fetch(ctx, request)
-		if err == nil && (len(reply.Items) != 1 || reply.Items[0].Damaged || reply.Items[0].Version.Less(write.Version)) {
-			return nil, replica.ErrGone
-		}
-		return reply, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &replica.ApplyRequest{Origin: origin, Items: reply.Items}, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -36,7 +37,7 @@ func (w writeBackWindows) runInWindow(ctx context.Context, r *record.Record, com
 	if !isLargeWriteBack(r) {
 		return commit()
 	}
-	window, cost, timeout := w.bodyBytes, r.Size, transferTimeout
+	window, cost, timeout := w.bodyBytes, r.Size, members.TransferTimeout
 	if len(r.Blobs) > 0 {
 		window, cost, timeout = w.shortCopies, 1, blobCopyTimeout
 		if r.Size > maxShortCopyBytes {

@@ -102,7 +102,7 @@ func TestNothingIsRevertedIfEveryCopyIsDamaged(t *testing.T) {
 	runSizes(t, []int{1, 3, 5}, func(t *testing.T, h *harness) {
 		h.StopRepair()
 		older, tile := h.newTile("okey"), h.newTile("okey")
-		holders := h.getMembers()[:h.Nodes[0].GetView().Majority()]
+		holders := h.getMembers()[:h.Nodes[0].GetView().GetConfiguration().GetMajoritySize()]
 		h.write(h.getMembers(), older)
 		h.write(holders, tile)
 		for _, member := range holders {
@@ -220,7 +220,7 @@ func TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted(t *testing.T) {
 			runSizes(t, sizes, func(t *testing.T, h *harness) {
 				h.StopRepair()
 				older, tile := h.newTile("okey"), h.newTile("okey")
-				holders := h.getMembers()[:h.Nodes[0].GetView().Majority()]
+				holders := h.getMembers()[:h.Nodes[0].GetView().GetConfiguration().GetMajoritySize()]
 				h.write(h.getMembers(), older)
 				disk := h.Nodes[0].CopyDisk()
 				h.write(holders, tile)

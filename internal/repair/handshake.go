@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -20,7 +21,7 @@ const discardedDiskRemedy = "erase the disk that was restored from a backup of t
 // HandshakeCheck implements peer.StatusCheck. A machine that was restored with its memory
 // has a matching witness and so votes, but all of its connections are new.
 type HandshakeCheck struct {
-	Cluster *replica.Cluster
+	Cluster *members.Cluster
 	Local   replica.LocalRecovery
 	Logger  *slog.Logger
 

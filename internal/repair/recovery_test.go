@@ -34,7 +34,7 @@ func TestNewClusterFormsWithinOneSecondOfTheLastStart(t *testing.T) {
 func TestMemberVotesOnlyWithEveryMajorityWrite(t *testing.T) {
 	runSizes(t, []int{3, 4, 5, 7}, func(t *testing.T, h *harness) {
 		h.StopRepair()
-		size, majority := len(h.Nodes), h.Nodes[0].GetView().Majority()
+		size, majority := len(h.Nodes), h.Nodes[0].GetView().GetConfiguration().GetMajoritySize()
 		var tiles []replica.Item
 		for first := range size - 1 {
 			holders := []int{0}
@@ -279,7 +279,7 @@ func TestEmptyDisksRecoverFromOneVoterAfterPurges(t *testing.T) {
 func TestOneVouchRestoresTheReachableMajority(t *testing.T) {
 	runSizes(t, []int{3, 4, 5, 7}, func(t *testing.T, h *harness) {
 		h.StopRepair()
-		majority := h.Nodes[0].GetView().Majority()
+		majority := h.Nodes[0].GetView().GetConfiguration().GetMajoritySize()
 		survivors := h.getMembers()[:majority]
 		tile := h.newTile("okey")
 		h.write(h.getMembers()[majority-1:], tile)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"plenum/internal/members"
 	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -20,7 +21,7 @@ import (
 //   - Package recovery decides when the member votes, and what it removes without
 //     a tombstone.
 type Repairer struct {
-	cluster *replica.Cluster
+	cluster *members.Cluster
 	local   replica.Repairable
 	options Options
 	tracker *tracker
@@ -36,7 +37,7 @@ type Repairer struct {
 }
 
 // New returns the Repairer of cluster.Self, whose replica is local. It does nothing until Run.
-func New(cluster *replica.Cluster, local replica.Repairable, options Options) *Repairer {
+func New(cluster *members.Cluster, local replica.Repairable, options Options) *Repairer {
 	options.applyDefaults()
 	r := &Repairer{
 		cluster: cluster, local: local, options: options,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+
 	"plenum/internal/record"
 )
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/wire"
 )
@@ -203,14 +202,6 @@ func TestCommonPrefixEndsAtFirstDelimiterAfterPrefix(t *testing.T) {
 	require.Equal(t, "oa/b::", request.GetCommonPrefix("oa/b:::c"))
 	request.Delimiter = ""
 	require.Empty(t, request.GetCommonPrefix("oa/b/c"))
-}
-
-func TestCoverIsSmallestSetThatIntersectsEveryMajority(t *testing.T) {
-	for size := 1; size <= record.MaxMembers; size++ {
-		cluster := Cluster{Replicas: make([]Replica, size)}
-		require.Contains(t, []int{size + 1, size + 2}, 2*cluster.Majority())
-		require.Equal(t, size+1, cluster.GetConfiguration().GetCoverSize()+cluster.Majority())
-	}
 }
 
 func FuzzServe(f *testing.F) {

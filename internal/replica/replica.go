@@ -6,12 +6,9 @@ package replica
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
-	"plenum/internal/cluster"
 	"plenum/internal/record"
-	"plenum/internal/scheduler"
 )
 
 // DefaultTombstoneGrace is the default wait between the Confirm of a tombstone and its Purge.
@@ -80,37 +77,9 @@ var (
 	ErrUnclassified = errors.New("remote error")
 )
 
-// Cluster is one node's view of all members. Member indexes are the positions
-// of the sorted member names, and so are equal on all nodes.
-type Cluster struct {
-	Self  int
-	Names []string
-	// Replicas has one element for each member. Replicas[Self] is Local.
-	Replicas []Replica
-	Local    Local
-	// Scheduler paces this node's work other than tile reads and plain writes.
-	Scheduler *scheduler.Scheduler
-	// CatchingUp has StatusReply.CatchingUp of each member, as repair last saw it. Queries do not rely on those members.
-	CatchingUp [record.MaxMembers]atomic.Bool
-}
-
-// Size returns the member count.
-func (c *Cluster) Size() int { return len(c.Replicas) }
-
-// GetConfiguration returns the rules for quorums of the members.
-func (c *Cluster) GetConfiguration() cluster.Configuration { return cluster.NewConfiguration(c.Size()) }
-
-// Majority returns the number of members in a quorum.
-func (c *Cluster) Majority() int { return c.GetConfiguration().GetMajoritySize() }
-
 // Origin names the operation that a record comes from.
 type Origin struct {
 	Member int
 	// Epoch is that member's epoch from before it read or stamped the record.
 	Epoch record.Epoch
-}
-
-// CaptureOrigin returns the origin for a client operation that starts now.
-func (c *Cluster) CaptureOrigin() Origin {
-	return Origin{Member: c.Self, Epoch: c.Local.GetOperationEpoch()}
 }

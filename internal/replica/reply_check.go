@@ -2,8 +2,9 @@ package replica
 
 import (
 	"fmt"
-	"plenum/internal/wire"
 	"slices"
+
+	"plenum/internal/wire"
 )
 
 // errMismatchedReply marks a reply that decodes but does not answer its request.

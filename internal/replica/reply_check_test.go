@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"plenum/internal/record"
-	"plenum/internal/wire"
 	"slices"
 	"testing"
+
+	"plenum/internal/record"
+	"plenum/internal/wire"
 
 	"github.com/stretchr/testify/require"
 )

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
+	"plenum/internal/members"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
@@ -46,7 +47,7 @@ func (n *Node) getProcess() *process { return n.process.Load() }
 func (n *Node) GetStore() *store.Store { return n.getProcess().store }
 
 // GetView returns the members as the node sees them over the network.
-func (n *Node) GetView() *replica.Cluster { return n.getProcess().view }
+func (n *Node) GetView() *members.Cluster { return n.getProcess().view }
 
 // GetCoordinator returns the node's quorum coordinator.
 func (n *Node) GetCoordinator() *quorum.Coordinator { return n.getProcess().coordinator }

@@ -16,10 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"plenum/internal/catalog"
+	"plenum/internal/members"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/repair"
-	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 	"plenum/internal/store"
 )
@@ -32,7 +32,7 @@ import (
 type process struct {
 	node        *Node
 	store       *store.Store
-	view        *replica.Cluster
+	view        *members.Cluster
 	coordinator *quorum.Coordinator
 	repairer    *repair.Repairer
 	catalog     *catalog.Catalog
@@ -78,7 +78,7 @@ func startProcess(n *Node) (*process, error) {
 	c.tasks.Go(p.closeStoreWhenDue)
 
 	local := localReplica{p.store, peerReplica{p, n.Member}}
-	p.view = &replica.Cluster{Self: n.Member, Names: c.names, Local: local, Scheduler: nodeScheduler}
+	p.view = &members.Cluster{Self: n.Member, Names: c.names, Local: local, Scheduler: nodeScheduler}
 	for member := range c.Nodes {
 		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
 	}

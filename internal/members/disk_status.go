@@ -1,4 +1,4 @@
-package quorum
+package members
 
 import (
 	"sync/atomic"
@@ -38,7 +38,7 @@ func (m *stallMeter) recordSample(isSlow, isHung bool) {
 
 // isHung reports whether the disk has been hung for as long as a query may take.
 func (m *stallMeter) isHung() bool {
-	return time.Duration(m.hungSampleCount.Load())*diskSampleInterval >= queryTimeout
+	return time.Duration(m.hungSampleCount.Load())*diskSampleInterval >= QueryTimeout
 }
 
 func (m *stallMeter) getJobState(name string) replica.JobState {
@@ -48,14 +48,17 @@ func (m *stallMeter) getJobState(name string) replica.JobState {
 	}
 }
 
-func (c *Coordinator) sampleDisks() {
-	c.indexGuard.takeSample()
-	c.listGuard.takeSample()
-	hasStalled := c.cluster.Local.HasStalledDisk()
-	c.content.stalls.recordSample(c.content.wasLocalDiskSlow.Swap(false) || hasStalled, hasStalled)
+// MarkBodyDiskSlow counts the current sample of body reads as slow.
+func (c *Client) MarkBodyDiskSlow() { c.wasBodyDiskSlow.Store(true) }
+
+func (c *Client) sampleDisks() {
+	c.IndexGuard.takeSample()
+	c.ListGuard.takeSample()
+	hasStalled := c.Local.HasStalledDisk()
+	c.bodyStalls.recordSample(c.wasBodyDiskSlow.Swap(false) || hasStalled, hasStalled)
 }
 
 // GetJobStates implements replica.JobReporter.
-func (c *Coordinator) GetJobStates() []replica.JobState {
-	return []replica.JobState{c.indexGuard.getJobState(replica.JobIndexLookups), c.content.stalls.getJobState(replica.JobBodyReads)}
+func (c *Client) GetJobStates() []replica.JobState {
+	return []replica.JobState{c.IndexGuard.getJobState(replica.JobIndexLookups), c.bodyStalls.getJobState(replica.JobBodyReads)}
 }

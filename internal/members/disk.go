@@ -1,4 +1,4 @@
-package quorum
+package members
 
 import (
 	"context"
@@ -12,24 +12,24 @@ import (
 )
 
 const (
-	// maxOverdueCalls stall a diskGuard. A slow disk thus gets new reads only as fast as it finishes old ones.
+	// maxOverdueCalls stall a DiskGuard. A slow disk thus gets new reads only as fast as it finishes old ones.
 	maxOverdueCalls = 4
 	// A call that is overdue by slowStartLatency begins a slow start. It divides maxDiskCalls by 2^slowStartStepCount, and
 	// doubles that limit after each samplesPerSlowStartStep samples without overdue calls. Otherwise all requests
 	// of one hedge delay would enter a slow disk whenever it has finished the previous ones.
-	slowStartLatency                            = 2 * maxHedgeDelay
+	slowStartLatency                            = 2 * MaxHedgeDelay
 	slowStartStepCount, samplesPerSlowStartStep = 8, 4
-	// maxDiskCalls bounds the threads and buffers in the calls of one diskGuard, and in reads of a boundedReplica.
+	// maxDiskCalls bounds the threads and buffers in the calls of one DiskGuard, and in reads of a boundedReplica.
 	maxDiskCalls = 256
 	// A boundedReplica has the limits of a peer's write lane.
 	maxLocalApplyBytes = 4 * replica.MaxUnacknowledgedBytes
 	maxLocalApplyCount = 4096
 )
 
-// diskGuard runs the calls that may wait for this node's disk, so that their requests can go on without
+// DiskGuard runs the calls that may wait for this node's disk, so that their requests can go on without
 // them. A system call cannot be interrupted, so each call has its own goroutine. See journal/slow-disks.md.
-type diskGuard struct {
-	pool *workerPool
+type DiskGuard struct {
+	pool *WorkerPool
 	// An overdue call has exceeded its timeout and is still running.
 	callCount, overdueCount atomic.Int32
 	// hadOverdueCall means that one has ended since the last sample.
@@ -37,51 +37,51 @@ type diskGuard struct {
 	stallMeter
 	remainingSlowStartSamples atomic.Int32
 	// remoteLatency is how long peers take in place of the disk.
-	remoteLatency estimate
+	remoteLatency Estimate
 	bypassCount   atomic.Uint64
 }
 
-func (g *diskGuard) isStalled() bool {
+func (g *DiskGuard) isStalled() bool {
 	remainingStepCount := (g.remainingSlowStartSamples.Load() + samplesPerSlowStartStep - 1) / samplesPerSlowStartStep
 	return g.overdueCount.Load() >= maxOverdueCalls || g.callCount.Load() >= maxDiskCalls>>remainingStepCount
 }
 
 // isSuspect reports whether the disk has overdue calls or is in a slow start.
-func (g *diskGuard) isSuspect() bool {
-	return g.hasOverdueCalls() || g.remainingSlowStartSamples.Load() > 0
+func (g *DiskGuard) isSuspect() bool {
+	return g.HasOverdueCalls() || g.remainingSlowStartSamples.Load() > 0
 }
 
-func (g *diskGuard) takeSample() {
-	g.recordSample(g.hadOverdueCall.Swap(false) || g.hasOverdueCalls(), g.hasOverdueCalls())
-	if !g.hasOverdueCalls() {
+func (g *DiskGuard) takeSample() {
+	g.recordSample(g.hadOverdueCall.Swap(false) || g.HasOverdueCalls(), g.HasOverdueCalls())
+	if !g.HasOverdueCalls() {
 		g.remainingSlowStartSamples.Store(max(g.remainingSlowStartSamples.Load()-1, 0))
 	}
 }
 
-// getHedgeDelay returns how long to wait for the disk if peers can replace it. It follows their latency,
+// GetHedgeDelay returns how long to wait for the disk if peers can replace it. It follows their latency,
 // so that requests are not repeated on disks that are just as busy.
-func (g *diskGuard) getHedgeDelay(h *health) time.Duration {
-	return max(h.getHedgeDelay(), 2*g.remoteLatency.get())
+func (g *DiskGuard) GetHedgeDelay(queryHedgeDelay time.Duration) time.Duration {
+	return max(queryHedgeDelay, 2*g.remoteLatency.Get())
 }
 
-// observeBypass records that peers have replaced the disk in a call that began at started.
-func (g *diskGuard) observeBypass(started time.Time) {
+// ObserveBypass records that peers have replaced the disk in a call that began at started.
+func (g *DiskGuard) ObserveBypass(started time.Time) {
 	g.bypassCount.Add(1)
-	g.remoteLatency.observe(min(time.Since(started), maxHedgeDelay), 8)
+	g.remoteLatency.Observe(min(time.Since(started), MaxHedgeDelay), 8)
 }
 
-// tryCall is runCall, unless the disk is stalled.
-func (g *diskGuard) tryCall(timeout time.Duration, call func()) bool {
-	return !g.isStalled() && g.runCall(timeout, call)
+// TryCall is RunCall, unless the disk is stalled.
+func (g *DiskGuard) TryCall(timeout time.Duration, call func()) bool {
+	return !g.isStalled() && g.RunCall(timeout, call)
 }
 
-// runCall reports whether call has finished within timeout. If not, call keeps all that it refers to.
-func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
+// RunCall reports whether call has finished within timeout. If not, call keeps all that it refers to.
+func (g *DiskGuard) RunCall(timeout time.Duration, call func()) bool {
 	// Whichever side sets isDecided first decides whether the call is overdue.
 	var isDecided atomic.Bool
 	finished, started := make(chan struct{}), time.Now()
 	g.callCount.Add(1)
-	g.pool.start(func() {
+	g.pool.Start(func() {
 		call()
 		g.callCount.Add(-1)
 		if isDecided.Swap(true) {
@@ -108,9 +108,13 @@ func (g *diskGuard) runCall(timeout time.Duration, call func()) bool {
 	return false
 }
 
-func (g *diskGuard) hasOverdueCalls() bool { return g.overdueCount.Load() > 0 }
+// GetBypassCount returns the number of calls of ObserveBypass.
+func (g *DiskGuard) GetBypassCount() uint64 { return g.bypassCount.Load() }
 
-var errLocalWritesPending = fmt.Errorf("%w: this node's disk has not finished earlier writes", ErrOverloaded)
+// HasOverdueCalls reports whether a call has exceeded its timeout and is still running.
+func (g *DiskGuard) HasOverdueCalls() bool { return g.overdueCount.Load() > 0 }
+
+var errLocalWritesPending = fmt.Errorf("%w: this node's disk has not finished earlier writes", replica.ErrOverloaded)
 
 // boundedReplica is the local replica in a poll. It limits the calls in progress, as the transport does for a peer.
 type boundedReplica struct {

@@ -1,4 +1,4 @@
-package quorum
+package members
 
 import (
 	"math/rand/v2"
@@ -12,9 +12,9 @@ import (
 const batchDuration = 500 * time.Microsecond
 
 // newWriteBatcher returns a batcher with the pacing of writes. It closes each element at the end of its batch.
-func newWriteBatcher(t *testing.T, batchCount *int) *batcher[chan struct{}] {
-	return &batcher[chan struct{}]{
-		pool: &workerPool{closed: t.Context().Done()}, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites,
+func newWriteBatcher(t *testing.T, batchCount *int) *Batcher[chan struct{}] {
+	return &Batcher[chan struct{}]{
+		pool: &WorkerPool{closed: t.Context().Done()}, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites,
 		run: func(batch []chan struct{}) {
 			*batchCount++
 			time.Sleep(batchDuration)
@@ -31,7 +31,7 @@ func TestWritesAtTheLabRateShareBatches(t *testing.T) {
 		var batchCount int
 		b, random := newWriteBatcher(t, &batchCount), rand.New(rand.NewPCG(1, 2))
 		for range writeCount {
-			b.add(make(chan struct{}))
+			b.Add(make(chan struct{}))
 			time.Sleep(time.Duration(random.ExpFloat64() * float64(meanInterval)))
 		}
 		time.Sleep(time.Second)
@@ -47,14 +47,14 @@ func TestLoneWriterIsNotPacedForLong(t *testing.T) {
 			started := time.Now()
 			for range count {
 				finished := make(chan struct{})
-				b.add(finished)
+				b.Add(finished)
 				<-finished
 			}
 			return time.Since(started)
 		}
 		require.Equal(t, 100*batchDuration, timeWrites(100))
 		for range 3 {
-			b.add(make(chan struct{}))
+			b.Add(make(chan struct{}))
 		}
 		timeWrites(extraPacedWrites + 2)
 		require.Equal(t, 100*batchDuration, timeWrites(100))
@@ -64,16 +64,16 @@ func TestLoneWriterIsNotPacedForLong(t *testing.T) {
 func TestEfficientBatchEndsThePeriod(t *testing.T) {
 	// The elements arrive during the first batch, or during its period.
 	for _, arrival := range []time.Duration{batchDuration / 2, 2 * batchDuration} {
-		for count, expectedStart := range map[int]time.Duration{efficientBatchSize - 1: writePeriod, efficientBatchSize: max(arrival, batchDuration)} {
+		for count, expectedStart := range map[int]time.Duration{EfficientBatchSize - 1: writePeriod, EfficientBatchSize: max(arrival, batchDuration)} {
 			synctest.Test(t, func(t *testing.T) {
 				b, started := newWriteBatcher(t, new(int)), time.Now()
 				b.remainingPacedCount = extraPacedWrites
-				b.add(make(chan struct{}))
+				b.Add(make(chan struct{}))
 				time.Sleep(arrival)
 				var finished chan struct{}
 				for range count {
 					finished = make(chan struct{})
-					b.add(finished)
+					b.Add(finished)
 				}
 				<-finished
 				require.Equal(t, expectedStart+batchDuration, time.Since(started), "%d elements at %v", count, arrival)

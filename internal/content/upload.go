@@ -1,4 +1,4 @@
-package quorum
+package content
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
@@ -30,11 +31,20 @@ type blobChunk struct {
 	buffer  *recycle.Shared
 }
 
+// transferResult is the outcome of a chunk or a copy for member.
+type transferResult struct {
+	member int
+	err    error
+}
+
 // upload streams one blob to all members, each at its own pace.
 type upload struct {
-	coordinator *Coordinator
-	queues      [record.MaxMembers]chan blobChunk
-	results     chan result[struct{}]
+	cluster.Configuration
+	client  *members.Client
+	reader  *Reader
+	space   *Space
+	queues  [record.MaxMembers]chan blobChunk
+	results chan transferResult
 	// active members have not failed or been dropped.
 	active cluster.Set
 	// refusing members are overloaded or have no space.
@@ -47,17 +57,19 @@ type upload struct {
 	stragglerTime time.Duration
 }
 
-// UploadBlob stores content as a new blob on a majority. A record must refer to
+// UploadBlob stores content as the new blob id on a majority. A record must refer to
 // the blob soon, or it is deleted. An error from content is returned wrapped.
-func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record.Blob, error) {
-	var blob record.Blob
-	c.readRandom(blob.ID[:])
+func UploadBlob(ctx context.Context, reader *Reader, space *Space, id record.BlobID, content io.Reader) (record.Blob, error) {
+	c, blob := reader.client, record.Blob{ID: id}
 	u := &upload{
-		coordinator: c,
-		results:     make(chan result[struct{}], uploadWindow*c.cluster.Size()),
-		active:      c.configuration.Members,
-		failure:     ErrNoQuorum,
-		started:     time.Now(),
+		Configuration: c.GetConfiguration(),
+		client:        c,
+		reader:        reader,
+		space:         space,
+		results:       make(chan transferResult, uploadWindow*c.Size()),
+		active:        c.GetConfiguration().Members,
+		failure:       members.ErrNoQuorum,
+		started:       time.Now(),
 	}
 	for member := range u.active.All() {
 		u.queues[member] = make(chan blobChunk, uploadWindow)
@@ -90,10 +102,10 @@ func (c *Coordinator) UploadBlob(ctx context.Context, content io.Reader) (record
 	return blob, u.completeMajority(ctx, blob)
 }
 
-// closeQueue gives a straggler refusalDelay for its remaining chunks. A call to a hung disk would keep them forever.
+// closeQueue gives a straggler members.RefusalDelay for its remaining chunks. A call to a hung disk would keep them forever.
 func closeQueue(queue chan blobChunk) {
 	if close(queue); len(queue) > 0 {
-		time.AfterFunc(refusalDelay, func() { discardChunks(queue) })
+		time.AfterFunc(members.RefusalDelay, func() { discardChunks(queue) })
 	}
 }
 
@@ -105,23 +117,23 @@ func discardChunks(queue chan blobChunk) {
 
 // getCandidates returns the members that have left the stream, and could still take a copy of the blob.
 func (u *upload) getCandidates() cluster.Set {
-	return u.coordinator.getVoters() &^ (u.active | u.refusing)
+	return u.client.GetVoters() &^ (u.active | u.refusing)
 }
 
 // completeMajority copies blob from the active members, which hold all of it, until a majority does. That is
 // necessary if a member has failed after the stragglers were dropped.
 func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
-	c := u.coordinator
-	if c.configuration.IsMajority(u.active) {
+	c := u.client
+	if u.IsMajority(u.active) {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader, candidates := c.newBlobReader(u.active), u.getCandidates()
-	results := make(chan result[struct{}], candidates.Count())
+	reader, candidates := u.reader.NewBlobReader(u.active), u.getCandidates()
+	results := make(chan transferResult, candidates.Count())
 	for member := range candidates.All() {
 		go func() {
-			results <- result[struct{}]{member: member, err: reader.CopyBlob(ctx, c.replicas[member], blob)}
+			results <- transferResult{member: member, err: reader.CopyBlob(ctx, c.GetReplica(member), blob)}
 		}()
 	}
 	for range candidates.Count() {
@@ -131,7 +143,7 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 			continue
 		}
 		u.active.Add(received.member)
-		if c.configuration.IsMajority(u.active) {
+		if u.IsMajority(u.active) {
 			return nil
 		}
 	}
@@ -139,12 +151,12 @@ func (u *upload) completeMajority(ctx context.Context, blob record.Blob) error {
 }
 
 func (u *upload) describeFailure() error {
-	c, cause := u.coordinator, u.failure
-	if errors.Is(cause, ErrDiskFull) && c.configuration.IsMajority(u.active|u.getCandidates()) {
-		cause = ErrNoQuorum // Enough voters may have space, so the client should retry.
+	cause := u.failure
+	if errors.Is(cause, replica.ErrDiskFull) && u.IsMajority(u.active|u.getCandidates()) {
+		cause = members.ErrNoQuorum // Enough voters may have space, so the client should retry.
 	}
 	return fmt.Errorf("%w: %d of %d nodes accept the content and %d are required",
-		c.explainRefusal(cause), u.active.Count(), c.cluster.Size(), c.configuration.GetMajoritySize())
+		u.space.ExplainRefusal(cause), u.active.Count(), u.Members.Count(), u.GetMajoritySize())
 }
 
 // readChunk differs from io.ReadFull in keeping io.EOF, the end of verified
@@ -165,15 +177,15 @@ func readChunk(content io.Reader) (buffer *recycle.Shared, data []byte, err erro
 }
 
 func (u *upload) send(member int) {
-	c := u.coordinator
+	c := u.client
 	defer discardChunks(u.queues[member])
 	for chunk := range u.queues[member] {
-		err := replica.WriteChunk(c.lifetime, c.replicas[member], chunk.request)
+		err := replica.WriteChunk(c.Lifetime, c.GetReplica(member), chunk.request)
 		if err == nil {
 			// A call that failed may still be reading the data.
 			chunk.buffer.Release()
 		}
-		if u.results <- (result[struct{}]{member: member, err: err}); err != nil {
+		if u.results <- (transferResult{member: member, err: err}); err != nil {
 			return
 		}
 	}
@@ -182,7 +194,6 @@ func (u *upload) send(member int) {
 // waitForMembers waits until every active member has at most limit chunks in
 // flight, and drops those that fail or straggle.
 func (u *upload) waitForMembers(ctx context.Context, limit int) error {
-	c := u.coordinator
 	for {
 		var ready, idle cluster.Set
 		for member := range u.active.All() {
@@ -193,7 +204,7 @@ func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 				idle.Add(member)
 			}
 		}
-		if u.active == 0 || !c.configuration.IsMajority(u.active|u.getCandidates()) {
+		if u.active == 0 || !u.IsMajority(u.active|u.getCandidates()) {
 			return u.describeFailure()
 		}
 		if ready == u.active {
@@ -201,7 +212,7 @@ func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 		}
 		var deadline <-chan time.Time
 		waitStarted := time.Now()
-		if c.configuration.IsMajority(idle) {
+		if u.IsMajority(idle) {
 			deadline = time.After(stragglerDelay + waitStarted.Sub(u.started)/4 - u.stragglerTime)
 		}
 		select {
@@ -211,7 +222,7 @@ func (u *upload) waitForMembers(ctx context.Context, limit int) error {
 			// The remaining members start with a new allowance.
 			u.active, u.stragglerTime, deadline = ready, 0, nil
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrNoQuorum, ctx.Err())
+			return fmt.Errorf("%w: %w", members.ErrNoQuorum, ctx.Err())
 		}
 		if deadline != nil {
 			u.stragglerTime += time.Since(waitStarted)
@@ -228,7 +239,7 @@ func (u *upload) accept(member int, err error) {
 
 func (u *upload) dropFailedMember(member int, err error) {
 	u.active.Remove(member)
-	if cause := findCause([]error{err}, ErrDiskFull, ErrOverloaded); cause != nil {
+	if cause := members.FindCause([]error{err}, replica.ErrDiskFull, replica.ErrOverloaded); cause != nil {
 		u.failure = cause
 		u.refusing.Add(member)
 	}

@@ -1,4 +1,4 @@
-package quorum
+package content
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/readplan"
 	"plenum/internal/replica"
 )
@@ -33,17 +34,17 @@ type estimateCall struct {
 	done    sync.WaitGroup
 }
 
-func (r *contentReader) newSource(member int, estimate replica.ReadEstimate) readplan.Source {
-	source := readplan.Source{ReadEstimate: estimate, Member: member, IsLocal: member == r.coordinator.cluster.Self}
+func (r *Reader) newSource(member int, estimate replica.ReadEstimate) readplan.Source {
+	source := readplan.Source{ReadEstimate: estimate, Member: member, IsLocal: member == r.client.Self}
 	if !source.IsLocal {
-		source.RoundTrip = r.coordinator.health.latencies[member].get()
-		source.LinkTimePerMiB = r.linkTimesPerMiB[member].get()
+		source.RoundTrip = r.client.GetLatency(member)
+		source.LinkTimePerMiB = r.linkTimesPerMiB[member].Get()
 	}
 	return source
 }
 
-func (r *contentReader) estimateLocally(read *contentRead) readplan.Source {
-	view := r.coordinator.cluster
+func (r *Reader) estimateLocally(read *contentRead) readplan.Source {
+	view := r.client
 	var estimate replica.ReadEstimate
 	if read.entry != nil {
 		estimate = view.Local.EstimateRead(read.entry, read.Offset, read.Length)
@@ -60,7 +61,7 @@ type fastPeers struct {
 }
 
 // recordFastPeers keeps sources, unless their estimates differ by enough to be worth a round trip.
-func (r *contentReader) recordFastPeers(sources []readplan.Source) {
+func (r *Reader) recordFastPeers(sources []readplan.Source) {
 	fast := &fastPeers{receivedAt: time.Now()}
 	for _, source := range sources {
 		if source.Wait+source.GetDiskTime(chunkSize) > readplan.MinGain {
@@ -77,19 +78,19 @@ func (r *contentReader) recordFastPeers(sources []readplan.Source) {
 }
 
 // recallSources is collectSources without a round trip, while the peers are known to be fast. Otherwise it returns nil.
-func (r *contentReader) recallSources(read *contentRead) (sources []readplan.Source) {
+func (r *Reader) recallSources(read *contentRead) (sources []readplan.Source) {
 	fast := r.fastPeers.Load()
 	if fast == nil || time.Since(fast.receivedAt) > fastPeersLifetime {
 		return nil
 	} else if time.Since(fast.receivedAt) > fastPeersLifetime/2 && !fast.isRenewing.Swap(true) {
-		r.coordinator.pool.start(func() { r.collectSources(read) })
+		r.client.Pool.Start(func() { r.collectSources(read) })
 	}
 	// A version that this member has is usually on all others too. Taking turns spreads the reads over the links.
 	members := read.holders
 	if read.entry != nil {
 		members = read.candidates
 	}
-	sources = selectUsable(fast.sources, members&^r.coordinator.getUnresponsive())
+	sources = selectUsable(fast.sources, members&^r.client.GetUnresponsive())
 	fastest := slices.MinFunc(fast.sources, func(a, b readplan.Source) int { return cmp.Compare(a.LinkTimePerMiB, b.LinkTimePerMiB) })
 	sources = slices.DeleteFunc(sources, func(source readplan.Source) bool {
 		return source.LinkTimePerMiB > slowLinkFactor*(fastest.LinkTimePerMiB+readplan.MinGain)
@@ -101,11 +102,11 @@ func (r *contentReader) recallSources(read *contentRead) (sources []readplan.Sou
 }
 
 // collectSources returns the estimates of this member and of the peers that answer promptly.
-func (r *contentReader) collectSources(read *contentRead) []readplan.Source {
+func (r *Reader) collectSources(read *contentRead) []readplan.Source {
 	call := &estimateCall{read: read.ReadBodyRequest}
 	call.done.Add(1)
-	if r.coordinator.getPeers() != 0 {
-		r.estimates.add(call)
+	if r.client.GetPeers() != 0 {
+		r.estimates.Add(call)
 		call.done.Wait()
 		r.recordFastPeers(call.sources)
 	}
@@ -113,40 +114,40 @@ func (r *contentReader) collectSources(read *contentRead) []readplan.Source {
 }
 
 // askForEstimates answers calls with one request to each voting peer. It does not wait for those that have stalled.
-func (r *contentReader) askForEstimates(calls []*estimateCall) {
-	c, request := r.coordinator, &replica.EstimateRequest{}
+func (r *Reader) askForEstimates(calls []*estimateCall) {
+	c, request := r.client, &replica.EstimateRequest{}
 	for _, call := range calls {
 		request.Reads = append(request.Reads, call.read)
 	}
 	ask := func(ctx context.Context, target replica.Replica) (*replica.EstimateReply, error) {
 		return target.EstimateReads(ctx, request)
 	}
-	p := newPoll(c.lifetime, c, c.getPeers()&c.getVoters(), queryTimeout, ask)
-	defer p.release()
-	for member := range p.unasked.All() {
-		if c.health.isSilent(member) {
-			p.unasked.Remove(member)
+	p := members.NewPoll(c.Lifetime, c, c.GetPeers()&c.GetVoters(), members.QueryTimeout, ask)
+	defer p.Release()
+	for member := range p.Unasked.All() {
+		if c.IsSilent(member) {
+			p.Unasked.Remove(member)
 		}
 	}
-	p.timed = true
-	p.askAll()
-	timer := time.NewTimer(c.health.getHedgeDelay() + time.Duration(len(calls))*diskLookupAllowance)
+	p.Timed = true
+	p.AskAll()
+	timer := time.NewTimer(c.GetHedgeDelay() + time.Duration(len(calls))*members.DiskLookupAllowance)
 	defer timer.Stop()
-	for p.expectsReply() {
-		if !p.receive(timer.C) {
-			c.health.markStalled(p.pending)
+	for p.ExpectsReply() {
+		if !p.Receive(timer.C) {
+			c.MarkStalled(p.Pending)
 			break
 		}
 	}
 	// If no peer has answered, it is probably this process that was delayed.
-	timer.Reset(maxHedgeDelay)
-	for hasTime := true; hasTime && p.Voters == 0 && p.isOpen(); {
-		hasTime = p.receive(timer.C)
+	timer.Reset(members.MaxHedgeDelay)
+	for hasTime := true; hasTime && p.Voters == 0 && p.IsOpen(); {
+		hasTime = p.Receive(timer.C)
 	}
 	r.estimateCount.Add(uint64(len(calls)))
 	for index, call := range calls {
 		for member := range p.Voters.All() {
-			call.sources = append(call.sources, r.newSource(member, p.replies[member].Estimates[index]))
+			call.sources = append(call.sources, r.newSource(member, p.Responses[member].Estimates[index]))
 		}
 		call.done.Done()
 	}
@@ -162,9 +163,9 @@ func selectUsable(sources []readplan.Source, members cluster.Set) []readplan.Sou
 }
 
 // findStopped returns the members that are silent, or whose disk has stalled according to sources.
-func (r *contentReader) findStopped(sources []readplan.Source) (members cluster.Set) {
-	for member := range r.coordinator.getPeers().All() {
-		if r.coordinator.health.isSilent(member) {
+func (r *Reader) findStopped(sources []readplan.Source) (members cluster.Set) {
+	for member := range r.client.GetPeers().All() {
+		if r.client.IsSilent(member) {
 			members.Add(member)
 		}
 	}
@@ -178,18 +179,19 @@ func (r *contentReader) findStopped(sources []readplan.Source) (members cluster.
 
 // guessSource returns the most promising of members, none of which has a usable estimate.
 // If members is empty, the result must not be asked.
-func (r *contentReader) guessSource(read *contentRead, sources []readplan.Source, members cluster.Set) readplan.Source {
+func (r *Reader) guessSource(read *contentRead, sources []readplan.Source, members cluster.Set) readplan.Source {
 	members = cmp.Or(members&^r.findStopped(sources), members)
-	member := r.coordinator.selectFastest(cmp.Or(members&read.holders, members))
+	member := r.client.SelectFastest(cmp.Or(members&read.holders, members))
 	return r.newSource(member, replica.ReadEstimate{TimePerMiB: unknownTimePerMiB})
 }
 
 // observeLink records that length bytes from a peer spent duration in the network.
-func (r *contentReader) observeLink(member int, length int64, duration time.Duration) {
-	duration = max(0, duration-r.coordinator.health.latencies[member].get())
-	r.linkTimesPerMiB[member].observe(duration<<20/time.Duration(length), time.Duration(2+linkWindowBytes/length))
+func (r *Reader) observeLink(member int, length int64, duration time.Duration) {
+	duration = max(0, duration-r.client.GetLatency(member))
+	r.linkTimesPerMiB[member].Observe(duration<<20/time.Duration(length), time.Duration(2+linkWindowBytes/length))
 }
 
-func (r *contentReader) decayLinkTime(member int) {
-	r.linkTimesPerMiB[member].observe(0, linkDecayDivisor)
+// DecayLinkTime takes a heartbeat of member.
+func (r *Reader) DecayLinkTime(member int) {
+	r.linkTimesPerMiB[member].Observe(0, linkDecayDivisor)
 }

@@ -1,4 +1,4 @@
-package quorum
+package content
 
 import (
 	"cmp"
@@ -27,10 +27,10 @@ const readAlignment = 32 << 10
 // Body streams a range of one version's content, from this node's memory where it can, and otherwise
 // from the members that are expected to be fastest. Every byte has passed its stored checksum.
 type Body struct {
-	coordinator *Coordinator
-	ctx         context.Context
+	reader *Reader
+	ctx    context.Context
 	// value is the caller's, and is copied before a change.
-	value *Value
+	value *Handle
 	// The range [offset, end) is not loaded yet.
 	offset, end int64
 	// loaded, and then the data of replies[nextReply:], is not consumed yet.
@@ -53,28 +53,28 @@ type Body struct {
 
 // IsUnchunked reports whether a Body of v is expected to hold its whole range in memory instead of one chunk.
 // It does unless v has blobs, or this node's page cache has the body. Of blobs, it holds a range of up to MaxTileRangeBytes.
-func (c *Coordinator) IsUnchunked(v *Value) bool {
+func (r *Reader) IsUnchunked(v *Handle) bool {
 	switch {
-	case len(v.Blobs) > 0 || v.isLocal && v.Size <= chunkSize:
+	case len(v.Blobs) > 0 || v.IsLocal && v.Size <= chunkSize:
 		return false
-	case !v.isLocal || v.Location.File == 0:
+	case !v.IsLocal || v.Location.File == 0:
 		return true
 	default:
-		return !c.cluster.Local.EstimateRead(&v.LocalEntry, 0, v.Size).IsCached
+		return !r.client.Local.EstimateRead(&v.LocalEntry, 0, v.Size).IsCached
 	}
 }
 
 // OpenBody returns the range of value's content with its first chunk loaded, so
 // that errors usually come before any byte is sent. The caller must Close it, and must not change value until then.
-func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length int64) (*Body, error) {
+func (r *Reader) OpenBody(ctx context.Context, value *Handle, offset, length int64) (*Body, error) {
 	if offset < 0 || length < 0 || length > value.Size-offset {
 		return nil, fmt.Errorf("range of %d bytes at offset %d is outside content of %d bytes", length, offset, value.Size)
 	}
-	b := &Body{coordinator: c, ctx: ctx, value: value, offset: offset, end: offset + length}
+	b := &Body{reader: r, ctx: ctx, value: value, offset: offset, end: offset + length}
 	b.isScan = value.IsScanRange(length)
 	if len(value.Blobs) > 0 {
-		b.unpin = c.cluster.Local.PinBlobs(b.selectBlobs())
-	} else if !value.isLocal {
+		b.unpin = r.client.Local.PinBlobs(b.selectBlobs())
+	} else if !value.IsLocal {
 		b.retryLocalLookup()
 	}
 	if err := b.load(); err != nil && !errors.Is(err, io.EOF) {
@@ -90,12 +90,12 @@ func (c *Coordinator) OpenBody(ctx context.Context, value *Value, offset, length
 // pinContent keeps an overwrite from freeing the content before the client has read the remainder. It pins the
 // local copy, or else those of the peers. It returns false if they are gone already.
 func (b *Body) pinContent() bool {
-	if !b.value.isLocal && b.endLease == nil {
-		b.endLease = b.coordinator.leaseContent(b.value)
+	if !b.value.IsLocal && b.endLease == nil {
+		b.endLease = b.reader.leaseContent(b.value)
 		return b.endLease != nil
 	}
-	if b.value.isLocal && b.unpin == nil {
-		b.unpin = b.coordinator.cluster.Local.PinBody(&b.value.LocalEntry)
+	if b.value.IsLocal && b.unpin == nil {
+		b.unpin = b.reader.client.Local.PinBody(&b.value.LocalEntry)
 	}
 	return true
 }
@@ -150,7 +150,7 @@ func (b *Body) LimitChunks(limit, unreadBytes int) (isFreed bool) {
 	original := b.value
 	if len(b.value.Location.Inline) > limit {
 		b.value = new(*b.value)
-		b.value.Location, b.value.isLocal = replica.Location{}, false
+		b.value.Location, b.value.IsLocal = replica.Location{}, false
 		b.retryLocalLookup()
 	}
 	if !b.pinContent() && b.offset == b.end {
@@ -220,7 +220,7 @@ func (b *Body) load() (err error) {
 		return io.EOF
 	case b.isScan && b.hasLoaded:
 		cost := scheduler.Cost{Bytes: min(b.getLoadableLength(0), chunkSize)}
-		if err := b.coordinator.WaitForScheduler(b.ctx, scheduler.ClassScan, cost); err != nil {
+		if err := b.reader.client.WaitForScheduler(b.ctx, scheduler.ClassScan, cost); err != nil {
 			return err
 		}
 	}
@@ -245,28 +245,28 @@ func (b *Body) getLoadableLength(offset int64) int64 {
 // retryLocalLookup finds a version that reached this node during the query, or
 // that a write in flight has replaced here.
 func (b *Body) retryLocalLookup() {
-	c := b.coordinator
-	local, write := c.cluster.Local, b.value.KeyVersion()
-	if !local.GetHeader().Voting || b.value.hasBypassedDisk && !b.value.holders.Contains(c.cluster.Self) {
+	c := b.reader.client
+	local, write := c.Local, b.value.KeyVersion()
+	if !local.GetHeader().Voting || b.value.HasBypassedDisk && !b.value.Holders.Contains(c.Self) {
 		return
 	}
 	var entry replica.LocalEntry
 	var err error
-	if c.indexGuard.tryCall(c.getLookupTimeout(1), func() { err = local.LookupVersion(write, &entry) }) && err == nil {
+	if c.IndexGuard.TryCall(c.GetLookupTimeout(1), func() { err = local.LookupVersion(write, &entry) }) && err == nil {
 		b.value = new(*b.value)
-		b.value.LocalEntry, b.value.isLocal = entry, !entry.Damaged
+		b.value.LocalEntry, b.value.IsLocal = entry, !entry.Damaged
 	}
 }
 
 // readCachedChunk returns the start of the next length bytes if this node has that in memory, and otherwise nil.
 func (b *Body) readCachedChunk(length int64) []byte {
-	if !b.value.isLocal {
+	if !b.value.IsLocal {
 		return nil
 	} else if location := &b.value.Location; location.File == 0 {
 		return location.Inline[b.offset:][:length]
 	}
 	// A wait for a disk must come before the first byte, while a proxy can still repeat the request.
-	if !b.hasLoaded && length > chunkSize && !b.coordinator.cluster.Local.EstimateRead(&b.value.LocalEntry, b.offset, length).IsCached {
+	if !b.hasLoaded && length > chunkSize && !b.reader.client.Local.EstimateRead(&b.value.LocalEntry, b.offset, length).IsCached {
 		return nil
 	}
 	if b.buffer == nil {
@@ -274,13 +274,13 @@ func (b *Body) readCachedChunk(length int64) []byte {
 		alignedLength := alignedEnd - b.offset/readAlignment*readAlignment
 		b.buffer = recycle.GetBuffer(int(min(alignedLength, cmp.Or(b.chunkLimit, chunkSize))))
 	}
-	return b.coordinator.cluster.Local.ReadCachedBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
+	return b.reader.client.Local.ReadCachedBody(&b.value.LocalEntry, b.offset, min(length, chunkSize), b.buffer)
 }
 
 // loadBody loads one chunk from memory, or else all that remains. Several disks can then work on it at once, and
 // an overwrite cannot take it from a peer between two chunks.
 func (b *Body) loadBody() error {
-	c, length := b.coordinator, b.getLoadableLength(b.offset)
+	c, length := b.reader.client, b.getLoadableLength(b.offset)
 	if b.loaded = b.readCachedChunk(length); b.loaded != nil {
 		b.offset += int64(len(b.loaded))
 		return nil
@@ -288,18 +288,18 @@ func (b *Body) loadBody() error {
 	b.releaseBuffer()
 	read := b.newContentRead(length)
 	read.canRestart = !b.hasLoaded
-	return b.loadReplies(c.content.readParts(b.ctx, read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
-		if member == c.cluster.Self && read.entry != nil {
-			return c.cluster.Local.ReadEntryBody(ctx, read.entry, offset, length)
+	return b.loadReplies(b.reader.readParts(b.ctx, read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
+		if member == c.Self && read.entry != nil {
+			return c.Local.ReadEntryBody(ctx, read.entry, offset, length)
 		}
 		request := &replica.ReadBodyRequest{KeyVersion: read.KeyVersion, Offset: offset, Length: length}
-		return c.replicas[member].ReadBody(ctx, request)
+		return c.GetReplica(member).ReadBody(ctx, request)
 	}))
 }
 
 // loadBlobChunk loads one chunk, or at first all chunks of a tile's range, so that no wait follows its first byte.
 func (b *Body) loadBlobChunk() error {
-	c, start := b.coordinator, b.offset
+	c, start := b.reader.client, b.offset
 	isWhole := !b.hasLoaded && b.end-start <= MaxTileRangeBytes
 	var reads []func() ([]*replica.DataReply, error)
 	for len(reads) == 0 || isWhole && b.offset < b.end {
@@ -309,9 +309,9 @@ func (b *Body) loadBlobChunk() error {
 		read := b.newContentRead(min(b.getLoadableLength(offset), blob.Size-offset, chunkSize-offset%chunkSize))
 		b.offset += read.Length
 		reads = append(reads, func() ([]*replica.DataReply, error) {
-			return c.content.readParts(b.ctx, read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
+			return b.reader.readParts(b.ctx, read, func(ctx context.Context, member int, offset, length int64) (*replica.DataReply, error) {
 				request := &replica.ReadBlobRequest{ID: blob.ID, Offset: offset - blobStart, Length: length, IsScan: read.isScan}
-				return c.replicas[member].ReadBlob(ctx, request)
+				return c.GetReplica(member).ReadBlob(ctx, request)
 			})
 		})
 	}
@@ -331,19 +331,19 @@ func (b *Body) loadBlobChunk() error {
 
 // newContentRead describes the next length bytes. The result shares no memory with b, which its calls may outlive.
 func (b *Body) newContentRead(length int64) *contentRead {
-	c := b.coordinator
+	c := b.reader.client
 	read := &contentRead{
 		ReadBodyRequest: replica.ReadBodyRequest{KeyVersion: b.value.KeyVersion(), Offset: b.offset, Length: length},
-		candidates:      c.getPeers(), holders: b.value.holders, isScan: b.isScan, canRefuse: !b.hasLoaded,
+		candidates:      c.GetPeers(), holders: b.value.Holders, isScan: b.isScan, canRefuse: !b.hasLoaded,
 	}
-	if !c.isVoting(c.cluster.Self) {
+	if !c.IsVoting(c.Self) {
 		return read
 	}
-	if b.value.isLocal {
+	if b.value.IsLocal {
 		read.entry = new(b.value.LocalEntry)
 	}
-	if b.value.isLocal || len(b.value.Blobs) > 0 || read.holders.Contains(c.cluster.Self) {
-		read.candidates.Add(c.cluster.Self)
+	if b.value.IsLocal || len(b.value.Blobs) > 0 || read.holders.Contains(c.Self) {
+		read.candidates.Add(c.Self)
 	}
 	return read
 }
@@ -351,8 +351,8 @@ func (b *Body) newContentRead(length int64) *contentRead {
 func (b *Body) loadReplies(replies []*replica.DataReply, err error) error {
 	if err != nil {
 		// A new read tells an overwrite from damage, which replicas have now recorded.
-		if !errors.Is(err, ErrOverloaded) {
-			err = fmt.Errorf("%w: %v", ErrBodyGone, err) //nolint:errorlint // The cause is only text here.
+		if !errors.Is(err, replica.ErrOverloaded) {
+			err = fmt.Errorf("%w: %v", replica.ErrGone, err) //nolint:errorlint // The cause is only text here.
 		}
 		return fmt.Errorf("read version %s at offset %d: %w", b.value.Version, b.offset, err)
 	}

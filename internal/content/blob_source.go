@@ -1,4 +1,4 @@
-package quorum
+package content
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"plenum/internal/cluster"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -22,36 +23,36 @@ const (
 // hedgedBlobSource supplies the chunks of a copy that a request waits for. It measures the members itself, because
 // their estimates need a record, which a new blob lacks. It is safe for concurrent use.
 type hedgedBlobSource struct {
-	coordinator *Coordinator
-	candidates  cluster.Set
+	reader     *Reader
+	candidates cluster.Set
 	// chunkTimes has the duration of each member's latest read, and at least hangTimeout if that failed or was overtaken.
-	chunkTimes [record.MaxMembers]estimate
+	chunkTimes [record.MaxMembers]members.Estimate
 	reads      singleflight.Group
 }
 
-// newBlobReader returns a reader that depends on no single one of candidates. If a hedged read fails, it asks them one
+// NewBlobReader returns a reader that depends on no single one of candidates. If a hedged read fails, it asks them one
 // at a time: a member that does not vote may have the only copy, and hedges do not help if this node's own link is slow.
-func (c *Coordinator) newBlobReader(candidates cluster.Set) *replica.BlobReader {
-	sources := []replica.BlobSource{&hedgedBlobSource{coordinator: c, candidates: candidates}}
+func (r *Reader) NewBlobReader(candidates cluster.Set) *replica.BlobReader {
+	sources := []replica.BlobSource{&hedgedBlobSource{reader: r, candidates: candidates}}
 	for member := range candidates.All() {
-		sources = append(sources, c.replicas[member])
+		sources = append(sources, r.client.GetReplica(member))
 	}
 	return &replica.BlobReader{Sources: sources}
 }
 
 // selectFastMembers returns the preferred candidates. Those that have not been asked are among them.
-func (s *hedgedBlobSource) selectFastMembers() (members cluster.Set) {
-	shortest := transferTimeout
+func (s *hedgedBlobSource) selectFastMembers() (fast cluster.Set) {
+	shortest := members.TransferTimeout
 	for member := range s.candidates.All() {
-		s.chunkTimes[member].observe(0, chunkTimeDecayDivisor)
-		shortest = min(shortest, s.chunkTimes[member].get())
+		s.chunkTimes[member].Observe(0, chunkTimeDecayDivisor)
+		shortest = min(shortest, s.chunkTimes[member].Get())
 	}
 	for member := range s.candidates.All() {
-		if s.chunkTimes[member].get() <= max(maxFastChunkTime, slowLinkFactor*shortest) {
-			members.Add(member)
+		if s.chunkTimes[member].Get() <= max(maxFastChunkTime, slowLinkFactor*shortest) {
+			fast.Add(member)
 		}
 	}
-	return members
+	return fast
 }
 
 // ReadBlob implements replica.BlobSource. Targets that need a chunk at the same time, as they do if this node's link is
@@ -67,20 +68,19 @@ func (s *hedgedBlobSource) ReadBlob(ctx context.Context, request *replica.ReadBl
 }
 
 func (s *hedgedBlobSource) readHedged(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
-	c := s.coordinator
 	read := &contentRead{
 		ReadBodyRequest: replica.ReadBodyRequest{Length: request.Length}, candidates: s.candidates, holders: s.selectFastMembers(),
 	}
-	source := c.content.guessSource(read, nil, s.candidates)
-	source.TimePerRead = s.chunkTimes[source.Member].get()
+	source := s.reader.guessSource(read, nil, s.candidates)
+	source.TimePerRead = s.chunkTimes[source.Member].Get()
 	primarySlot := make(chan struct{}, 1)
-	return readFromSource(ctx, &c.content, read, source, func(ctx context.Context, member int) (*replica.DataReply, error) {
+	return readFromSource(ctx, s.reader, read, source, func(ctx context.Context, member int) (*replica.DataReply, error) {
 		started := time.Now()
 		// ctx ends with the hedged read, whereas a call to a hung local disk may never return.
-		stop := context.AfterFunc(ctx, func() { s.chunkTimes[member].observe(max(time.Since(started), hangTimeout), 1) })
-		reply, err := c.readBlobInSlot(ctx, member, request, primarySlot)
+		stop := context.AfterFunc(ctx, func() { s.chunkTimes[member].Observe(max(time.Since(started), hangTimeout), 1) })
+		reply, err := s.reader.readBlobInSlot(ctx, member, request, primarySlot)
 		if err == nil && stop() {
-			s.chunkTimes[member].observe(time.Since(started), 1)
+			s.chunkTimes[member].Observe(time.Since(started), 1)
 		}
 		return reply, err
 	})
@@ -88,7 +88,7 @@ func (s *hedgedBlobSource) readHedged(ctx context.Context, request *replica.Read
 
 // readBlobInSlot reads from member once it has primarySlot, which the calls for one chunk share and which only a
 // failure frees, or else the member's slot in copyHedgeSlots.
-func (c *Coordinator) readBlobInSlot(
+func (r *Reader) readBlobInSlot(
 	ctx context.Context, member int, request *replica.ReadBlobRequest, primarySlot chan struct{},
 ) (*replica.DataReply, error) {
 	select {
@@ -96,17 +96,17 @@ func (c *Coordinator) readBlobInSlot(
 	default:
 		select {
 		case primarySlot <- struct{}{}:
-		case c.content.copyHedgeSlots[member] <- struct{}{}:
+		case r.copyHedgeSlots[member] <- struct{}{}:
 			// The reply to a canceled call still uses the link, so a hedge keeps its slot until its reply or timeout.
-			hedgeContext, cancel := context.WithTimeout(c.lifetime, transferTimeout)
+			hedgeContext, cancel := context.WithTimeout(r.client.Lifetime, members.TransferTimeout)
 			defer cancel()
-			context.AfterFunc(hedgeContext, func() { <-c.content.copyHedgeSlots[member] })
-			return c.replicas[member].ReadBlob(hedgeContext, request)
+			context.AfterFunc(hedgeContext, func() { <-r.copyHedgeSlots[member] })
+			return r.client.GetReplica(member).ReadBlob(hedgeContext, request)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	reply, err := c.replicas[member].ReadBlob(ctx, request)
+	reply, err := r.client.GetReplica(member).ReadBlob(ctx, request)
 	if err != nil {
 		<-primarySlot
 	}

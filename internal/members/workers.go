@@ -1,4 +1,4 @@
-package quorum
+package members
 
 import (
 	"sync/atomic"
@@ -9,15 +9,16 @@ import (
 // maxIdleWorkers covers the concurrent calls of a busy node's rounds and writes.
 const maxIdleWorkers = 32
 
-// workerPool starts short tasks on goroutines that have run one before. A new goroutine would
+// WorkerPool starts short tasks on goroutines that have run one before. A new goroutine would
 // first have to grow its stack. A task never waits for a worker.
-type workerPool struct {
+type WorkerPool struct {
 	tasks     chan func()
 	closed    <-chan struct{}
 	idleCount atomic.Int32
 }
 
-func (p *workerPool) start(task func()) {
+// Start runs task on another goroutine.
+func (p *WorkerPool) Start(task func()) {
 	select {
 	case p.tasks <- task:
 	default:
@@ -25,7 +26,7 @@ func (p *workerPool) start(task func()) {
 	}
 }
 
-func (p *workerPool) runTasks(task func()) {
+func (p *WorkerPool) runTasks(task func()) {
 	recycle.GrowStack()
 	for task != nil {
 		task()

@@ -1,4 +1,4 @@
-package quorum
+package members
 
 import (
 	"context"
@@ -47,19 +47,19 @@ func (p *peerClocks) observe(member int, offset int64, jumpCount uint64) {
 
 // sampleMajorityTime records the time that the wall clocks of a majority have reached, if this member's has not.
 // peerTime and peerOffset are from a heartbeat that has just ended. They bound it, because a step of this member's clock outdates the other offsets.
-func (c *Coordinator) sampleMajorityTime(peerTime, peerOffset int64) {
+func (c *Client) sampleMajorityTime(peerTime, peerOffset int64) {
 	offsets := make([]int64, 1, record.MaxMembers) // The first element is this member's.
-	for member := range c.getPeers().All() {
+	for member := range c.GetPeers().All() {
 		offset := peerOffset // A peer without a known offset must not count as slow.
-		if c.health.gaps.hasReplied(member) {
-			offset = c.health.clocks.offsets[member].Load()
+		if c.gaps.hasReplied(member) {
+			offset = c.clocks.offsets[member].Load()
 		}
 		offsets = append(offsets, offset)
 	}
 	slices.Sort(offsets)
-	offset := offsets[len(offsets)-c.configuration.GetMajoritySize()]
+	offset := offsets[len(offsets)-c.GetConfiguration().GetMajoritySize()]
 	if offset > 0 && offset <= peerOffset {
-		c.health.clocks.majorityTime.Store(&wallTimeSample{peerTime - peerOffset + offset, time.Now()})
+		c.clocks.majorityTime.Store(&wallTimeSample{peerTime - peerOffset + offset, time.Now()})
 	}
 }
 
@@ -68,38 +68,38 @@ const maxClockError = 5 * time.Minute
 
 // HasWrongClock reports whether, at their last heartbeats, the wall clocks of a majority were all ahead of this member's by
 // more than maxClockError, or all behind it.
-func (c *Coordinator) HasWrongClock() bool {
+func (c *Client) HasWrongClock() bool {
 	var ahead, behind cluster.Set
-	for member := range c.configuration.Members.All() {
-		switch offset := c.health.clocks.offsets[member].Load(); {
+	for member := range c.GetConfiguration().Members.All() {
+		switch offset := c.clocks.offsets[member].Load(); {
 		case offset > maxClockError.Microseconds():
 			ahead |= cluster.NewSet(member)
 		case offset < -maxClockError.Microseconds():
 			behind |= cluster.NewSet(member)
 		}
 	}
-	return c.configuration.IsMajority(ahead) || c.configuration.IsMajority(behind)
+	return c.GetConfiguration().IsMajority(ahead) || c.GetConfiguration().IsMajority(behind)
 }
 
-// computeMedianTimes returns the lower and upper median of the wall clocks of voters, which
+// ComputeMedianTimes returns the lower and upper median of the wall clocks of voters, which
 // is not empty. Whatever one of two or more clocks says, lower is not above every other
 // clock, and upper is not below every other clock. This member may have no element in replies.
-func (c *Coordinator) computeMedianTimes(
+func (c *Client) ComputeMedianTimes(
 	voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply,
 ) (lower, upper int64) {
-	clocks, now, hasJumped := &c.health.clocks, c.now().UnixMicro(), false
+	clocks, now, hasJumped := &c.clocks, c.now().UnixMicro(), false
 	offsets := make([]int64, 0, record.MaxMembers)
 	for member := range voters.All() {
 		var offset int64
-		if member != c.cluster.Self {
+		if member != c.Self {
 			offset = replies[member].WallTime - now
 		}
 		offsets, hasJumped = append(offsets, offset), hasJumped || clocks.hasJumped(member, offset)
 	}
 	// Two clocks cannot show which is wrong, so the heartbeats supply a third.
 	if len(offsets) == 2 && !hasJumped {
-		for member := range (c.getVoters() &^ voters).All() {
-			if member == c.cluster.Self || clocks.jumpCounts[member].Load() == clocks.jumpCount.Load() {
+		for member := range (c.GetVoters() &^ voters).All() {
+			if member == c.Self || clocks.jumpCounts[member].Load() == clocks.jumpCount.Load() {
 				offsets = append(offsets, clocks.offsets[member].Load())
 			}
 		}
@@ -108,23 +108,35 @@ func (c *Coordinator) computeMedianTimes(
 	return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]
 }
 
-// GetWallTime returns a time to date the write with, which no single slow clock makes early.
-// It comes from the replies to the write's first query.
-func (p *pendingCommit) GetWallTime() time.Time {
-	return time.UnixMicro(p.wallTime).Add(time.Since(p.queried))
-}
-
 // ReadWallTime returns a current time that no single fast clock makes late. It costs a
 // round trip to a majority.
-func (c *Coordinator) ReadWallTime(ctx context.Context) (time.Time, error) {
-	p := newPoll(ctx, c, c.configuration.Members, queryTimeout,
+func (c *Client) ReadWallTime(ctx context.Context) (time.Time, error) {
+	p := NewPoll(ctx, c, c.GetConfiguration().Members, QueryTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 			return target.Query(ctx, &replica.QueryRequest{})
 		})
-	defer p.cancel()
-	if !p.collect(c.configuration.GetMajoritySize(), c.health.getHedgeDelay()) {
-		return time.Time{}, p.explainFailure(p.Voters)
+	defer p.Cancel()
+	if !p.Collect(p.IsMajority, c.GetHedgeDelay()) {
+		return time.Time{}, p.ExplainFailure(p.Voters)
 	}
-	lower, _ := c.computeMedianTimes(p.Voters, &p.replies)
+	lower, _ := c.ComputeMedianTimes(p.Voters, &p.Responses)
 	return time.UnixMicro(lower), nil
 }
+
+// ObserveWallClock advances the logical clock to the wall clock. If that is slow, it follows the clocks of the
+// majority between heartbeats too, because AbandonIfOvertaken dates a write by its version.
+func (c *Client) ObserveWallClock() {
+	wallTime := max(0, c.now().UnixMicro())
+	if sample := c.clocks.majorityTime.Load(); sample != nil {
+		wallTime = max(wallTime, sample.wallTime+min(time.Since(sample.sampled), c.gaps.minGapDuration).Microseconds())
+	}
+	c.Local.ObserveClock(uint64(wallTime))
+}
+
+// GetContactStart returns the time since which a majority, with this member, has answered heartbeats without a gap.
+func (c *Client) GetContactStart() time.Time {
+	return c.gaps.getContactStart(c.GetPeers(), c.GetConfiguration().GetMajoritySize())
+}
+
+// GetMinGapDuration returns the shortest time between two heartbeats of a peer that counts as a gap.
+func (c *Client) GetMinGapDuration() time.Duration { return c.gaps.minGapDuration }

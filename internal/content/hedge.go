@@ -1,4 +1,4 @@
-package quorum
+package content
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/readplan"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -19,8 +20,8 @@ const (
 	minReadCostBytes  = 64 << 10
 	// A read that is late by hangTimeout is repeated without regard to the budget.
 	hangTimeout = time.Second
-	// So is one that has taken maxAttemptTime, which leaves another member enough of transferTimeout.
-	maxAttemptTime = transferTimeout * 2 / 5
+	// So is one that has taken maxAttemptTime, which leaves another member enough of members.TransferTimeout.
+	maxAttemptTime = members.TransferTimeout * 2 / 5
 	// overwriteDelayFactor is how many hedge delays other members get once one has lost a version to an overwrite.
 	overwriteDelayFactor = 8
 )
@@ -56,53 +57,53 @@ type contentReply interface {
 
 // readFromHolder is readFromSource without estimates, for reads that are too rare to balance.
 func readFromHolder[R contentReply](
-	ctx context.Context, c *Coordinator, read *contentRead, call func(ctx context.Context, member int) (R, error),
+	ctx context.Context, r *Reader, read *contentRead, call func(ctx context.Context, member int) (R, error),
 ) (R, error) {
-	return readFromSource(ctx, &c.content, read, c.content.guessSource(read, nil, read.candidates), call)
+	return readFromSource(ctx, r, read, r.guessSource(read, nil, read.candidates), call)
 }
 
 // readFromSource returns the reply to call from source, or from another voting candidate if that fails or hangs.
 func readFromSource[R contentReply](
-	ctx context.Context, r *contentReader, read *contentRead, source readplan.Source,
+	ctx context.Context, r *Reader, read *contentRead, source readplan.Source,
 	call func(ctx context.Context, member int) (R, error),
 ) (selected R, err error) {
 	if read.candidates == 0 {
-		return selected, errHoldersUnavailable
+		return selected, members.ErrHoldersUnavailable
 	}
-	c := r.coordinator
+	c := r.client
 	r.hedgeBudget.recordRead(read.Length)
 	a := &attempt[R]{reader: r, read: read}
-	a.poll = newMemberPoll(ctx, c, read.candidates, transferTimeout, func(ctx context.Context, member int) (R, error) {
+	a.Poll = members.NewMemberPoll(ctx, c, read.candidates, members.TransferTimeout, func(ctx context.Context, member int) (R, error) {
 		reply, err := call(ctx, member)
 		if read.canRestart && read.holders.Contains(member) && errors.Is(err, replica.ErrGone) {
 			// After an overwrite, a new read is faster than a member that may have stalled.
-			time.AfterFunc(overwriteDelayFactor*c.health.getHedgeDelay()+2*source.GetTotalTime(read.Length), a.cancel)
+			time.AfterFunc(overwriteDelayFactor*c.GetHedgeDelay()+2*source.GetTotalTime(read.Length), a.Cancel)
 		}
 		return reply, err
 	})
-	a.finish = func() { a.releaseRepliesExcept(selected) }
-	defer a.release()
-	defer a.cancel()
+	a.Finish = func() { a.releaseRepliesExcept(selected) }
+	defer a.Release()
+	defer a.Cancel()
 	a.askSource(source)
 	timer := time.NewTimer(a.getCheckDelay())
 	defer timer.Stop()
-	for a.isOpen() {
-		hasReply := a.receive(timer.C)
-		if a.Voters != 0 || a.ctx.Err() != nil {
+	for a.IsOpen() {
+		hasReply := a.Receive(timer.C)
+		if a.Voters != 0 || a.Context.Err() != nil {
 			break
 		}
-		if a.unasked != 0 {
+		if a.Unasked != 0 {
 			a.askAnotherIfNeeded(hasReply)
 		}
 		timer.Reset(a.getCheckDelay())
 	}
-	return a.getAnyReply()
+	return a.GetAnyReply()
 }
 
 // attempt is the state of readFromSource.
 type attempt[R contentReply] struct {
-	*poll[R]
-	reader *contentReader
+	*members.Poll[R]
+	reader *Reader
 	read   *contentRead
 	// The latest call went to askedMember at askedAt, and was expected to take expectedTime.
 	askedMember  int
@@ -114,13 +115,9 @@ type attempt[R contentReply] struct {
 
 // releaseRepliesExcept recycles the memory of all other replies. No call is in flight.
 func (a *attempt[R]) releaseRepliesExcept(selected R) {
-	for len(a.results) > 0 {
-		if late := <-a.results; late.err == nil {
-			late.reply.Release()
-		}
-	}
+	a.DrainResults(func(late R) { late.Release() })
 	var absent R
-	for _, reply := range a.replies {
+	for _, reply := range a.Responses {
 		if reply != absent && reply != selected {
 			reply.Release()
 		}
@@ -133,12 +130,12 @@ func (a *attempt[R]) askSource(source readplan.Source) {
 	if a.read.isScan {
 		a.expectedTime += replica.MaxBackgroundReadDelay
 	}
-	a.ask(source.Member)
+	a.Ask(source.Member)
 }
 
 // getCheckDelay returns when to ask for new estimates. The intervals grow, so that a long wait costs few of them.
 func (a *attempt[R]) getCheckDelay() time.Duration {
-	elapsed, firstDelay := time.Since(a.askedAt), a.expectedTime*3/2+a.coordinator.health.getHedgeDelay()
+	elapsed, firstDelay := time.Since(a.askedAt), a.expectedTime*3/2+a.reader.client.GetHedgeDelay()
 	if !a.isGuess {
 		firstDelay += readplan.MinGain // A guess has not been compared with any other source yet.
 	}
@@ -163,17 +160,17 @@ func (a *attempt[R]) isWorthRepeating(sources []readplan.Source, otherTime time.
 func (a *attempt[R]) askAnotherIfNeeded(hasFailed bool) {
 	r, length := a.reader, a.read.Length
 	sources := r.collectSources(a.read)
-	if len(a.results) > 0 {
+	if a.HasUnreceivedResults() {
 		return
 	}
-	next, stopped := r.guessSource(a.read, sources, a.unasked), r.findStopped(sources)
-	if usable := selectUsable(sources, a.unasked); len(usable) > 0 {
+	next, stopped := r.guessSource(a.read, sources, a.Unasked), r.findStopped(sources)
+	if usable := selectUsable(sources, a.Unasked); len(usable) > 0 {
 		next = readplan.SelectBest(usable, length)
 	}
 	nextTime := next.GetTotalTime(length)
-	isHung := a.pending&^stopped == 0 || time.Since(a.askedAt) >= min(hangTimeout+2*(a.expectedTime+nextTime), maxAttemptTime)
+	isHung := a.Pending&^stopped == 0 || time.Since(a.askedAt) >= min(hangTimeout+2*(a.expectedTime+nextTime), maxAttemptTime)
 	switch {
-	case a.pending == 0:
+	case a.Pending == 0:
 	case stopped.Contains(next.Member):
 		return
 	case hasFailed, isHung, a.isWorthRepeating(sources, nextTime) && r.hedgeBudget.trySpend(length):

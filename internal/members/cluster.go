@@ -1,0 +1,37 @@
+// Package members is one node's view of the members of its cluster: how to reach them, which of them vote and
+// answer promptly, and what their clocks say. A Poll sends one request to several of them.
+package members
+
+import (
+	"sync/atomic"
+
+	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/scheduler"
+)
+
+// Cluster is one node's view of all members. Member indexes are the positions
+// of the sorted member names, and so are equal on all nodes.
+type Cluster struct {
+	Self  int
+	Names []string
+	// Replicas has one element for each member. Replicas[Self] is Local.
+	Replicas []replica.Replica
+	Local    replica.Local
+	// Scheduler paces this node's work other than tile reads and plain writes.
+	Scheduler *scheduler.Scheduler
+	// CatchingUp has StatusReply.CatchingUp of each member, as repair last saw it. Queries do not rely on those members.
+	CatchingUp [record.MaxMembers]atomic.Bool
+}
+
+// Size returns the member count.
+func (c *Cluster) Size() int { return len(c.Replicas) }
+
+// GetConfiguration returns the rules for quorums of the members. A round keeps the one with which it began.
+func (c *Cluster) GetConfiguration() cluster.Configuration { return cluster.NewConfiguration(c.Size()) }
+
+// CaptureOrigin returns the origin for a client operation that starts now.
+func (c *Cluster) CaptureOrigin() replica.Origin {
+	return replica.Origin{Member: c.Self, Epoch: c.Local.GetOperationEpoch()}
+}
