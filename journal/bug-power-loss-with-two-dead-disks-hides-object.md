@@ -24,7 +24,7 @@ acknowledgment, on a majority and before the reply, would separate the runs. Tha
 
 **Cost.** On seven nodes, an acknowledged write that is damaged on two and rolled back unseen on its other two holders now gives the older version instead of 500.
 That takes a fault on every one of its four copies.
-That is the expected failure `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted`. It leaves the same disks and witnesses as a write that reached only the two damaged nodes
+It leaves the same disks and witnesses as a write that reached only the two damaged nodes
 and failed, after which the other two merely rebooted. There the older version is the last acknowledged one, so no rule on the stored evidence is right for both runs.
 
 **Attempts at the two open cases.** The runs above differ only in the fourth node, so a rule on the stored evidence trades one case for another. All three were built:
@@ -40,3 +40,30 @@ attempt stays unsafe beside it, and three dead disks still give 500, unless read
 sequential 4 KiB PUTs on seven nodes from 4.6 and 5.5 ms to 10.2 and 12.4 ms. A write also failed if one of its voters was cut off after the vote, although a majority
 was left. Five tests failed, `TestAvailableReadServesAConditionalWriteWhoseOutcomeItMissed` for that reason. A complete fix is thus a second durable phase for writes and for reads,
 in a new peer protocol. That was not built.
+
+## One damaged copy and one unseen rollback
+
+**Found by** an independent model tester. An acknowledged write had one damaged copy, one holder was rolled back unseen across a power loss, and any further holders were wiped.
+On 3, 5 and 7 nodes the key returned to its previous version, and nothing reported a loss.
+
+**Cause.** The rule allowed for an unseen rollback only beside *several* damaged copies. That exception dated from the first rule, and kept a failed write whose only copy had rotted from blocking its key on three nodes.
+
+**Fix.** The marks stay whenever the damaged copies, the known losses and one more member are a majority.
+
+| Option | Result |
+|---|---|
+| Keep the exception on two and three nodes | The wrong answer stays there, after one rotted sector and one restored disk. |
+| Always allow for one rollback (chosen) | On two and three nodes, a failed write with a damaged copy blocks its key after a power loss, until the next write. From four nodes on it still clears by itself. |
+
+The two runs on three nodes leave the same disks, so one of them must get the other's answer, and 500 is the one that the fault model allows. Four tests had expected the
+failed write to clear on two or three nodes. They now expect that from four nodes on, and the refusal below.
+`TestWriteWithOneDamagedCopyAndOneUnseenRollbackIsNotReverted` fails without the fix at every size.
+
+## Two damaged copies and two unseen rollbacks
+
+This case is now a limit of the fault model. `TestWriteThatIsDamagedTwiceAndRolledBackTwiceUnseenEqualsAFailedWrite` runs the acknowledged and the failed write, and finds the same digests and no known loss on all seven members in both.
+
+We looked for a rule that refuses only here. In that test three members never reboot, while in the case of two dead disks all do, so a rule could separate the two tests.
+But the same faults followed by a reboot of those three would defeat it, and it would refuse after fewer faults while it answers after more. Allowing for two rollbacks blocks every key that was being overwritten
+when a power loss destroyed two disks, which a tester has seen, to cover faults on all four holders within the second before they are copied. So the count stays at one.
+If either rollback is seen, the key gets 500: `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotRevertedIfARollbackIsSeen`.

@@ -206,6 +206,8 @@ check_safeguard incarnation-check internal/cluster/replies.go \
 	'r.incarnations[member] < r.Known[member]' 'false'
 check_safeguard ascending-pass internal/repair/recovery.go \
 	'Certifying: true' 'Certifying: false'
+check_safeguard unseen-rollback internal/replica/loss.go \
+	'const unseenRollbackCount = 1' 'const unseenRollbackCount = 0'
 check_safeguard suspect-mark internal/pull/session.go \
 	'p.target.MarkSuspect(writes)' 'nil'
 check_safeguard donor-mark internal/repair/recovery.go \

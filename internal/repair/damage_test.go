@@ -119,7 +119,7 @@ func TestNothingIsRevertedIfEveryCopyIsDamaged(t *testing.T) {
 }
 
 func TestSuspectMarksOfMinorityWriteClearAfterPowerLoss(t *testing.T) {
-	runSizes(t, []int{2, 3, 5}, func(t *testing.T, h *harness) {
+	runSizes(t, []int{4, 5, 7}, func(t *testing.T, h *harness) {
 		h.StopRepair()
 		acknowledged, failed := h.newTile("okey"), h.newTile("okey")
 		h.write(h.getMembers(), acknowledged)
@@ -208,13 +208,13 @@ func TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted(t *testing.T) {
 	losses := map[string]func(*testcluster.Node, testcluster.Disk){
 		"wiped":    func(node *testcluster.Node, _ testcluster.Disk) { node.LosePower(); node.WipeDisk() },
 		"restored": (*testcluster.Node).RestoreDisk,
-		// Nothing shows this loss, so it takes two damaged copies to rule out a failed write.
+		// Nothing shows this loss.
 		"restored and rebooted": func(node *testcluster.Node, disk testcluster.Disk) { node.LosePower(); node.RestoreDisk(disk) },
 	}
 	for name, loseWrite := range losses {
 		sizes := []int{2, 3, 5}
 		if name == "restored and rebooted" {
-			sizes = []int{4, 5, 7}
+			sizes = []int{2, 3, 4, 5, 7}
 		}
 		t.Run(name, func(t *testing.T) {
 			runSizes(t, sizes, func(t *testing.T, h *harness) {

@@ -12,10 +12,11 @@ import (
 )
 
 // A failed PUT is only on A, and its body is corrupted. Then every node loses
-// power. No one can supply that body, and nothing may wait for it.
+// power. No one can supply that body, and nothing may wait for it. Of three nodes, A and one
+// that is rolled back unseen could have acknowledged it, so there the key awaits its next write.
 func TestCorruptFailedWriteBlocksNothing(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{3, 5} {
+	for _, size := range []int{3, 4, 5} {
 		runScript(t, size, func(s *script) {
 			s.write(nodeA, key, "acknowledged")
 			s.writeOnly(nodeA, key, "failed", nodeA)
@@ -23,7 +24,16 @@ func TestCorruptFailedWriteBlocksNothing(t *testing.T) {
 			s.requireRead(nodeA, key, "acknowledged")
 			require.Equal(s.t, []string{key}, s.listKeys(nodeA, 10))
 			s.rebootAll()
-			s.requireFinalValue(key, "acknowledged")
+			if size > 3 {
+				s.requireFinalValue(key, "acknowledged")
+				return
+			}
+			s.StartRepair()
+			time.Sleep(settleTime)
+			_, err := s.tryRead(nodeB, key)
+			require.ErrorIs(s.t, err, quorum.ErrDamaged)
+			s.write(nodeB, key, "next")
+			s.requireFinalValue(key, "next")
 		})
 	}
 }

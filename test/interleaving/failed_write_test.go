@@ -202,15 +202,19 @@ func TestRefusedWriteDoesNotWaitLongForAStalledNode(t *testing.T) {
 }
 
 // The only copy of a failed write is damaged, and damage repair has yet to clear the
-// suspect mark that B took for it. The initial value is intact, so this is no 500.
+// suspect marks that B and C took for it. The initial value is intact, so this is no 500.
 func TestReadDuringDamageRepairCanBeRetried(t *testing.T) {
-	runProtocolScript(t, func(s *script) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		s.write(nodeA, key, "initial")
 		s.writeOnly(nodeA, key, "failed", nodeA)
 		s.corruptValue(nodeA, "failed")
 		failed := s.getLocalEntry(nodeA, key)
-		require.NoError(s.t, s.Nodes[nodeB].GetStore().MarkSuspect([]record.KeyVersion{failed.KeyVersion()}))
+		for _, member := range []int{nodeB, nodeC} {
+			require.NoError(s.t, s.Nodes[member].GetStore().MarkSuspect([]record.KeyVersion{failed.KeyVersion()}))
+		}
 		_, err := s.tryRead(nodeC, key)
 		require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
-		s.requireOutcome("initial")
+		s.requireFinalValue(key, "initial")
 	})
 }
