@@ -8,10 +8,15 @@ import (
 	"plenum/internal/record"
 )
 
-// RecordSource has the live records of one disk.
-type RecordSource interface {
+// RecordGetter looks up the live records of one disk.
+type RecordGetter interface {
 	// GetRecord returns nil if key has no live record.
 	GetRecord(key string) (*record.Record, error)
+}
+
+// RecordSource has the live records of one disk.
+type RecordSource interface {
+	RecordGetter
 	// ScanRecords visits the live records whose keys start with prefix, in key order. visit may call GetRecord.
 	ScanRecords(prefix string, visit func(*record.Record) error) error
 }
@@ -35,15 +40,15 @@ func ListStoredBuckets(source RecordSource) (buckets []StoredBucket, err error) 
 			return err
 		}
 		bucket := StoredBucket{Bucket: state.describe(stored.Key[1:])}
-		err = bucket.loadDetails(source, state)
+		err = errors.Join(bucket.loadSettings(source, state), bucket.countUploads(source, state))
 		buckets = append(buckets, bucket)
 		return err
 	})
 	return buckets, err
 }
 
-// loadDetails sets the fields other than Bucket.
-func (b *StoredBucket) loadDetails(source RecordSource, state bucketState) (err error) {
+// loadSettings sets Policy, CORS and Lifecycle.
+func (b *StoredBucket) loadSettings(source RecordGetter, state bucketState) (err error) {
 	settings := map[string]*record.Record{}
 	for _, space := range settingSpaces {
 		setting, err := source.GetRecord(space + state.getScope(b.Name))
@@ -56,9 +61,11 @@ func (b *StoredBucket) loadDetails(source RecordSource, state bucketState) (err 
 	if b.CORS, err = decodeCORS(getSetting(settings[corsSpace], state)); err != nil {
 		return err
 	}
-	if b.Lifecycle, err = describeLifecycle(settings[lifecycleSpace], state); err != nil {
-		return err
-	}
+	b.Lifecycle, err = describeLifecycle(settings[lifecycleSpace], state)
+	return err
+}
+
+func (b *StoredBucket) countUploads(source RecordSource, state bucketState) error {
 	return source.ScanRecords(uploadSpace+b.Name+"/", func(stored *record.Record) error {
 		_, err := decodeOpenUpload(stored, state)
 		if err == nil {
@@ -110,7 +117,7 @@ func WalkStoredObjects(
 	return obsoleteCount, nil
 }
 
-func readStoredState(source RecordSource, bucketKey string) (bucketState, error) {
+func readStoredState(source RecordGetter, bucketKey string) (bucketState, error) {
 	stored, err := source.GetRecord(bucketKey)
 	if stored == nil || err != nil {
 		return bucketState{}, err
@@ -119,7 +126,7 @@ func readStoredState(source RecordSource, bucketKey string) (bucketState, error)
 }
 
 // readStoredObject returns the object in stored with its current tags.
-func readStoredObject(source RecordSource, stored *record.Record) (*Object, error) {
+func readStoredObject(source RecordGetter, stored *record.Record) (*Object, error) {
 	_, object, err := DecodeObject(stored)
 	if err != nil {
 		return nil, err
@@ -129,4 +136,16 @@ func readStoredObject(source RecordSource, stored *record.Record) (*Object, erro
 		return object, err
 	}
 	return object, decodeTags(tags, object)
+}
+
+// ListStoredAccessKeys returns the access keys of source in the order of their IDs, without their secrets.
+func ListStoredAccessKeys(source RecordSource) (keys []AccessKey, err error) {
+	err = source.ScanRecords(accessKeySpace, func(stored *record.Record) error {
+		var key AccessKey
+		err := decodeMetadata(stored, (*accessKeyMetadata)(&key))
+		key.Secret = ""
+		keys = append(keys, key)
+		return err
+	})
+	return keys, err
 }

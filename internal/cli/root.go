@@ -34,7 +34,7 @@ func NewCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newStatusCommand(), newKeyCommand(),
 		newVouchCommand(), newRecoverCommand(), newAcknowledgeLossCommand(),
-		newVerifyCommand(), newExportCommand(), bench.NewCommand(), newVersionCommand(),
+		newVerifyCommand(), newExportCommand(), newImportCommand(), bench.NewCommand(), newVersionCommand(),
 	)
 	return root
 }

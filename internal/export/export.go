@@ -1,4 +1,4 @@
-// Package export writes a stopped node's objects to plain files, one directory per bucket.
+// Package export writes a node's objects to plain files, one directory per bucket, and reads the lists that describe them.
 package export
 
 import (

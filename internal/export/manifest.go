@@ -12,10 +12,13 @@ import (
 const (
 	ManifestName   = "_manifest.jsonl"
 	BucketListName = "_buckets.jsonl"
+	// RecordListName and recordDirectoryName exist only in a quarantine.
+	RecordListName      = "_records.jsonl"
+	recordDirectoryName = "_records"
 )
 
-// manifestEntry is one line of the manifest.
-type manifestEntry struct {
+// ManifestEntry is one line of the manifest. The first release wrote only the fields before ETag, and Headers.
+type ManifestEntry struct {
 	Path     string            `json:"path"`
 	Bucket   string            `json:"bucket"`
 	Key      string            `json:"key"`
@@ -26,31 +29,33 @@ type manifestEntry struct {
 	// BinaryHeaders has the values that a JSON string cannot hold, not being UTF-8.
 	BinaryHeaders map[string][]byte `json:"headers_base64,omitempty"`
 	Tags          map[string]string `json:"tags,omitempty"`
-	Checksum      *checksumEntry    `json:"checksum,omitempty"`
-	Parts         []partEntry       `json:"parts,omitempty"`
+	Checksum      *ChecksumEntry    `json:"checksum,omitempty"`
+	Parts         []PartEntry       `json:"parts,omitempty"`
 }
 
-type checksumEntry struct {
+// ChecksumEntry is an S3 additional checksum.
+type ChecksumEntry struct {
 	Algorithm string `json:"algorithm"`
 	Value     []byte `json:"value"`
 	Composite bool   `json:"composite,omitempty"`
 }
 
-type partEntry struct {
+// PartEntry is one part of a multipart object.
+type PartEntry struct {
 	Number   int            `json:"number"`
 	Size     int64          `json:"size"`
-	Checksum *checksumEntry `json:"checksum,omitempty"`
+	Checksum *ChecksumEntry `json:"checksum,omitempty"`
 }
 
-func newChecksumEntry(sum catalog.Checksum) *checksumEntry {
+func newChecksumEntry(sum catalog.Checksum) *ChecksumEntry {
 	if sum.Algorithm == checksum.None {
 		return nil
 	}
-	return &checksumEntry{sum.Algorithm.String(), sum.Value, sum.Composite}
+	return &ChecksumEntry{sum.Algorithm.String(), sum.Value, sum.Composite}
 }
 
-func newManifestEntry(filePath, bucket string, object *catalog.Object) (manifestEntry, error) {
-	entry := manifestEntry{
+func newManifestEntry(filePath, bucket string, object *catalog.Object) (ManifestEntry, error) {
+	entry := ManifestEntry{
 		Path: filePath, Bucket: bucket, Key: object.Key, Size: object.Size, Modified: object.Modified.UTC(),
 		ETag: object.GetETag(), Checksum: newChecksumEntry(object.Checksum),
 		Headers: map[string]string{}, BinaryHeaders: map[string][]byte{}, Tags: map[string]string{},
@@ -67,47 +72,69 @@ func newManifestEntry(filePath, bucket string, object *catalog.Object) (manifest
 	}
 	parts, err := object.Parts.Decode()
 	for _, part := range parts {
-		entry.Parts = append(entry.Parts, partEntry{part.Number, part.Size, newChecksumEntry(part.Checksum)})
+		entry.Parts = append(entry.Parts, PartEntry{part.Number, part.Size, newChecksumEntry(part.Checksum)})
 	}
 	return entry, err
 }
 
-// bucketEntry is one line of the bucket list.
-type bucketEntry struct {
+// BucketEntry is one line of the bucket list.
+type BucketEntry struct {
 	Bucket    string           `json:"bucket"`
 	Created   time.Time        `json:"created"`
 	Policy    string           `json:"policy,omitempty"`
-	CORS      []corsEntry      `json:"cors,omitempty"`
-	Lifecycle []lifecycleEntry `json:"lifecycle,omitempty"`
+	CORS      []CORSEntry      `json:"cors,omitempty"`
+	Lifecycle []LifecycleEntry `json:"lifecycle,omitempty"`
 }
 
-type lifecycleEntry struct {
+// LifecycleEntry is a catalog.LifecycleRule.
+type LifecycleEntry struct {
 	ID         string    `json:"id"`
 	Prefix     string    `json:"prefix"`
 	IsEnabled  bool      `json:"enabled"`
-	HasFilter  bool      `json:"-"`
 	Days       int       `json:"days,omitempty"`
 	Date       time.Time `json:"date,omitzero"`
 	UploadDays int       `json:"upload_days,omitempty"`
+	// HasNoFilter means that the client sent Prefix outside a Filter element.
+	HasNoFilter bool `json:"no_filter,omitempty"`
 }
 
-// corsEntry has the field names of S3's CORSRule.
-type corsEntry struct {
+// CORSEntry has the field names of S3's CORSRule.
+type CORSEntry struct {
 	ID                                                            string   `json:",omitempty"`
 	AllowedOrigins, AllowedMethods, AllowedHeaders, ExposeHeaders []string `json:",omitempty"`
 	MaxAgeSeconds                                                 int      `json:",omitempty"`
 }
 
-func newBucketEntry(bucket catalog.StoredBucket) bucketEntry {
-	entry := bucketEntry{Bucket: bucket.Name, Created: bucket.Created.UTC()}
+func newBucketEntry(bucket catalog.StoredBucket) BucketEntry {
+	entry := BucketEntry{Bucket: bucket.Name, Created: bucket.Created.UTC()}
 	if bucket.Policy != nil {
 		entry.Policy = string(bucket.Policy.Document)
 	}
 	for _, rule := range bucket.CORS {
-		entry.CORS = append(entry.CORS, corsEntry(rule))
+		entry.CORS = append(entry.CORS, CORSEntry(rule))
 	}
 	for _, rule := range bucket.Lifecycle {
-		entry.Lifecycle = append(entry.Lifecycle, lifecycleEntry(rule))
+		entry.Lifecycle = append(entry.Lifecycle, LifecycleEntry{
+			ID: rule.ID, Prefix: rule.Prefix, IsEnabled: rule.IsEnabled, Days: rule.Days, Date: rule.Date,
+			UploadDays: rule.UploadDays, HasNoFilter: !rule.HasFilter,
+		})
 	}
 	return entry
+}
+
+// RecordEntry is one line of the record list: a record that no manifest line can describe.
+type RecordEntry struct {
+	// Kind is one of the catalog.Kind constants, and Name the record's key without its key space.
+	Kind    string `json:"kind"`
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	// IsDeleted means that the record is a delete. The fields below are then empty.
+	IsDeleted bool `json:"deleted,omitempty"`
+	// Metadata is in the encoding of the disk format.
+	Metadata []byte `json:"metadata_base64,omitempty"`
+	// Path is empty if Size is zero.
+	Path string `json:"path,omitempty"`
+	Size int64  `json:"size,omitempty"`
+	// DamagedRanges has the offset and length of each range that was unreadable. The file has zeros there.
+	DamagedRanges [][2]int64 `json:"damaged_ranges,omitempty"`
 }

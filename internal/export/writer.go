@@ -2,90 +2,132 @@ package export
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path"
+	"strconv"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"plenum/internal/catalog"
 )
 
-// lostAndFoundName is the directory at the root of a new file system. No bucket can have that name.
-const lostAndFoundName = "lost+found"
-
 // ContentError means that an object could not be read. The Writer remains usable.
 type ContentError struct{ error }
 
-// Writer fills one output directory. All its file operations go through an
-// os.Root, so no key can reach outside. It never replaces a file.
+func (e ContentError) Unwrap() error { return e.error }
+
+// Destination is the directory that a Writer fills. Paths are relative to it.
+type Destination interface {
+	MkdirAll(path string) error
+	// Create fails with fs.ErrExist instead of replacing a file or a directory.
+	Create(path string) (io.WriteCloser, error)
+	// IsFile reports whether path exists and is not a directory.
+	IsFile(path string) bool
+	Remove(path string) error
+	SetModificationTime(path string, modified time.Time) error
+	// Close makes all closed files, and all directories, durable.
+	Close() error
+}
+
+// Writer fills one Destination. It never replaces a file.
 type Writer struct {
-	root     *os.Root
-	manifest *os.File
-	buffer   *bufio.Writer
+	destination Destination
+	// lists has the open JSON Lines files by name.
+	lists       map[string]listFile
+	recordCount int
+}
+
+type listFile struct {
+	file   io.Closer
+	buffer *bufio.Writer
 }
 
 // NewWriter creates directory, which must be absent, or empty but for lost+found.
 func NewWriter(directory string) (*Writer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(directory)
+	destination, err := createRootDestination(directory)
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if entry.Name() != lostAndFoundName {
-			return nil, fmt.Errorf("output directory %s is not empty: it has %q", directory, entry.Name())
-		}
+	return NewDestinationWriter(destination)
+}
+
+// NewDestinationWriter creates the manifest in destination, which must be empty. After an error, destination is closed.
+func NewDestinationWriter(destination Destination) (*Writer, error) {
+	w := &Writer{destination: destination, lists: map[string]listFile{}}
+	if err := w.openList(ManifestName); err != nil {
+		return nil, errors.Join(err, destination.Close())
 	}
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return nil, err
+	return w, nil
+}
+
+func (w *Writer) openList(name string) error {
+	if _, isOpen := w.lists[name]; isOpen {
+		return nil
 	}
-	manifest, err := root.Create(ManifestName)
-	if err != nil {
-		return nil, errors.Join(err, root.Close())
+	file, err := w.destination.Create(name)
+	if err == nil {
+		w.lists[name] = listFile{file, bufio.NewWriter(file)}
 	}
-	return &Writer{root: root, manifest: manifest, buffer: bufio.NewWriter(manifest)}, nil
+	return err
+}
+
+func (w *Writer) appendLine(name string, entry any) error {
+	if err := w.openList(name); err != nil {
+		return err
+	}
+	return json.NewEncoder(w.lists[name].buffer).Encode(entry)
 }
 
 // WriteObject stores one object. If it fails, it leaves no partial file.
 func (w *Writer) WriteObject(bucket string, object *catalog.Object, content io.Reader) error {
-	file, filePath, err := w.createFile(encodeKey(bucket + "/" + object.Key))
+	filePath, err := w.writeFile(encodeKey(bucket+"/"+object.Key), content)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, contentReader{content})
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, w.root.Remove(filePath))
-	}
-	if err := w.root.Chtimes(filePath, time.Time{}, object.Modified); err != nil {
+	if err := w.destination.SetModificationTime(filePath, object.Modified); err != nil {
 		return err
 	}
 	entry, err := newManifestEntry(filePath, bucket, object)
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(w.buffer).Encode(entry)
+	return w.appendLine(ManifestName, entry)
+}
+
+// WriteRecord stores the content of entry, sets entry.Path, and then adds entry to the record list.
+// The reads of content may update entry.
+func (w *Writer) WriteRecord(entry *RecordEntry, content io.Reader) (err error) {
+	if w.recordCount++; entry.Size > 0 {
+		if entry.Path, err = w.writeFile([]string{recordDirectoryName, strconv.Itoa(w.recordCount)}, content); err != nil {
+			return err
+		}
+	}
+	return w.appendLine(RecordListName, entry)
 }
 
 // WriteBuckets creates the directory of each bucket, and the list of their settings.
 func (w *Writer) WriteBuckets(buckets []catalog.StoredBucket) error {
-	var list bytes.Buffer
 	for _, bucket := range buckets {
-		err := errors.Join(w.root.Mkdir(bucket.Name, 0o755), json.NewEncoder(&list).Encode(newBucketEntry(bucket)))
-		if err != nil {
+		if err := errors.Join(w.destination.MkdirAll(bucket.Name), w.appendLine(BucketListName, newBucketEntry(bucket))); err != nil {
 			return err
 		}
 	}
-	return w.root.WriteFile(BucketListName, list.Bytes(), 0o644)
+	return w.openList(BucketListName)
+}
+
+// writeFile stores content in the file that names selects, and returns its path. If it fails, it leaves no partial file.
+func (w *Writer) writeFile(names []string, content io.Reader) (string, error) {
+	file, filePath, err := w.createFile(names)
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(file, contentReader{content})
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", errors.Join(err, w.destination.Remove(filePath))
+	}
+	return filePath, nil
 }
 
 // contentReader tells read errors from write errors.
@@ -100,31 +142,33 @@ func (r contentReader) Read(output []byte) (int, error) {
 }
 
 // createFile creates the directories and the file that names lists.
-func (w *Writer) createFile(names []string) (*os.File, string, error) {
+func (w *Writer) createFile(names []string) (io.WriteCloser, string, error) {
 	directory, fileName := path.Join(names[:len(names)-1]...), names[len(names)-1]
-	if w.root.MkdirAll(directory, 0o755) != nil {
+	if w.destination.MkdirAll(directory) != nil {
 		directory = ""
 		for _, name := range names[:len(names)-1] {
 			directory = path.Join(directory, name)
-			if info, err := w.root.Lstat(directory); err == nil && !info.IsDir() {
+			if w.destination.IsFile(directory) {
 				directory += conflictMarker
 			}
 		}
-		if err := w.root.MkdirAll(directory, 0o755); err != nil {
+		if err := w.destination.MkdirAll(directory); err != nil {
 			return nil, "", err
 		}
 	}
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	filePath := path.Join(directory, fileName)
-	file, err := w.root.OpenFile(filePath, flags, 0o644)
+	file, err := w.destination.Create(filePath)
 	if errors.Is(err, fs.ErrExist) {
 		filePath += conflictMarker
-		file, err = w.root.OpenFile(filePath, flags, 0o644)
+		file, err = w.destination.Create(filePath)
 	}
 	return file, filePath, err
 }
 
 // Close makes all written files durable.
-func (w *Writer) Close() error {
-	return errors.Join(w.buffer.Flush(), unix.Syncfs(int(w.manifest.Fd())), w.manifest.Close(), w.root.Close())
+func (w *Writer) Close() (err error) {
+	for _, list := range w.lists {
+		err = errors.Join(err, list.buffer.Flush(), list.file.Close())
+	}
+	return errors.Join(err, w.destination.Close())
 }

@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"plenum/internal/catalog"
+	"plenum/internal/export"
+	"plenum/internal/importer"
+)
+
+const (
+	defaultImportConcurrency = 64
+	maxImportConcurrency     = 1024
+	importProgressInterval   = 5 * time.Second
+)
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import DIRECTORY",
+		Short: "Upload an export or a quarantine, with all headers, tags and checksums",
+		Long: `Upload the objects of an export, or of a quarantine, with their headers, metadata, tags,
+checksums and parts. Their ETags stay, and their modification time becomes now. The
+credentials are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Missing buckets are created.
+
+No existing object is overwritten without --replace, nothing is deleted, and no bucket
+setting is restored without --settings. Run the command again to continue after an
+interruption. The exit status is 1 if a line is invalid, or an object could not be uploaded.`,
+		Example: `  plenum import /mnt/export --endpoint http://node-0:9000 --dry-run
+  plenum import /mnt/export --endpoint http://node-0:9000 --include tiles/run-1/
+  plenum import /var/lib/plenum/data/quarantine --endpoint http://node-0:9000 --include tiles --to-bucket rescued`,
+		Args: cobra.ExactArgs(1),
+	}
+	var options importer.Options
+	flags := command.Flags()
+	endpoint := flags.String("endpoint", "", "the `URL` of a node or gateway (default $AWS_ENDPOINT_URL)")
+	includes := flags.StringArray("include", nil, "import only `BUCKET[/PREFIX]`; repeat it to add more")
+	settings := flags.StringSlice("settings", nil, "also restore these bucket `SETTINGS`: any of cors, policy and lifecycle")
+	flags.StringVar(&options.TargetBucket, "to-bucket", "", "upload to `BUCKET` instead of the one selected bucket")
+	flags.BoolVar(&options.ReplacesExisting, "replace", false, "overwrite the objects and settings that differ")
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list what would be written, and write nothing")
+	flags.IntVar(&options.Concurrency, "concurrency", defaultImportConcurrency, "the most uploads in flight")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		options.Directory = arguments[0]
+		if err := completeImportOptions(&options, *includes, *settings); err != nil {
+			return err
+		}
+		client, err := importer.NewClient(cmp.Or(*endpoint, os.Getenv("AWS_ENDPOINT_URL")), 2*options.Concurrency)
+		if err != nil {
+			return err
+		}
+		ctx, stop := watchSignals(command)
+		defer stop()
+		printer := &importPrinter{output: command.OutOrStdout(), errorOutput: command.ErrOrStderr(), isDryRun: options.IsDryRun}
+		options.Report = printer.printResult
+		return runImport(ctx, importer.New(client, options), printer)
+	}
+	return command
+}
+
+func completeImportOptions(options *importer.Options, includes, settings []string) error {
+	if options.Concurrency < 1 || options.Concurrency > maxImportConcurrency {
+		return fmt.Errorf("--concurrency is %d, expected 1 to %d", options.Concurrency, maxImportConcurrency)
+	}
+	if err := catalog.ValidateBucketName(options.TargetBucket); err != nil && options.TargetBucket != "" {
+		return fmt.Errorf("--to-bucket: %w", err)
+	}
+	for _, include := range includes {
+		options.Include = append(options.Include, importer.ParseSelection(include))
+	}
+	for _, name := range settings {
+		if !slices.Contains(importer.AllSettings, importer.Setting(name)) {
+			return fmt.Errorf("--settings has %q, expected any of %s", name, joinSettings(importer.AllSettings))
+		}
+		options.Settings = append(options.Settings, importer.Setting(name))
+	}
+	return nil
+}
+
+func joinSettings(settings []importer.Setting) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(settings), "[]"), " ", ",")
+}
+
+func runImport(ctx context.Context, run *importer.Importer, printer *importPrinter) (err error) {
+	started, done := time.Now(), make(chan error)
+	go func() { done <- run.Run(ctx) }()
+	ticker := time.NewTicker(importProgressInterval)
+	defer ticker.Stop()
+	for isRunning := true; isRunning; {
+		select {
+		case <-ticker.C:
+			printer.printProgress(run.GetSummary(), time.Since(started))
+		case err = <-done:
+			isRunning = false
+		}
+	}
+	summary := run.GetSummary()
+	if err == nil || summary.GetDoneCount() > 0 {
+		printer.printSummary(&summary)
+	}
+	failedCount := summary.Objects[importer.OutcomeFailed].Count + summary.Objects[importer.OutcomeInvalid].Count + int64(summary.FailedSettingCount)
+	switch {
+	case ctx.Err() != nil:
+		return errors.New("interrupted; run the same command again to continue")
+	case err != nil && summary.GetDoneCount() > 0:
+		return fmt.Errorf("%w; correct that, and run the same command again to continue", err)
+	case err == nil && failedCount > 0:
+		return fmt.Errorf("not imported: %d; the lines above name the causes", failedCount)
+	}
+	return err
+}
+
+// importPrinter is safe for concurrent use.
+type importPrinter struct {
+	mutex               sync.Mutex
+	output, errorOutput io.Writer
+	isDryRun            bool
+}
+
+// printResult omits the ordinary results, of which there can be millions, except in a dry run.
+func (p *importPrinter) printResult(result importer.Result) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	name := result.Name
+	if !result.IsSetting {
+		name = fmt.Sprintf("%q", name)
+	}
+	switch outcome := result.Outcome; {
+	case outcome == importer.OutcomeFailed, outcome == importer.OutcomeInvalid:
+		fmt.Fprintf(p.errorOutput, "Failed %s: %s\n", name, replaceControlCharacters(result.Cause.Error()))
+	case outcome == importer.OutcomeKept:
+		fmt.Fprintf(p.output, "Kept %s: %v\n", name, result.Cause)
+	case outcome == importer.OutcomeReplaced:
+		fmt.Fprintln(p.output, p.chooseText("Replaced", "Would replace"), name)
+	case outcome == importer.OutcomeCreated && (p.isDryRun || result.IsSetting):
+		fmt.Fprintln(p.output, p.chooseText("Created", "Would create"), name)
+	}
+}
+
+// replaceControlCharacters keeps text from a file or a response from reaching the terminal as control codes.
+func replaceControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, text)
+}
+
+func (p *importPrinter) chooseText(done, planned string) string {
+	if p.isDryRun {
+		return planned
+	}
+	return done
+}
+
+func (p *importPrinter) printProgress(summary importer.Summary, elapsed time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !summary.IsUploading {
+		fmt.Fprintf(p.errorOutput, "Checking the manifest: %s objects so far\n", humanize.Comma(summary.Selected.Count))
+		return
+	}
+	doneBytes := summary.SentBytes + summary.Objects[importer.OutcomeIdentical].Bytes + summary.Objects[importer.OutcomeKept].Bytes
+	fmt.Fprintf(p.errorOutput, "%s of %s objects, %s of %s, sending %s/s\n",
+		humanize.Comma(summary.GetDoneCount()), humanize.Comma(summary.Selected.Count),
+		humanize.IBytes(uint64(doneBytes)), humanize.IBytes(uint64(summary.Selected.Bytes)),
+		humanize.IBytes(uint64(float64(summary.SentBytes)/elapsed.Seconds())))
+}
+
+func (p *importPrinter) printSummary(summary *importer.Summary) {
+	created := summary.Objects[importer.OutcomeCreated]
+	fmt.Fprintf(p.output, "%s: %d (%s)\n", p.chooseText("Objects imported", "Objects to import"), created.Count, humanize.IBytes(uint64(created.Bytes)))
+	for _, line := range []struct {
+		label string
+		count int64
+	}{
+		{p.chooseText("Objects replaced", "Objects to replace"), summary.Objects[importer.OutcomeReplaced].Count},
+		{"Objects that were there already", summary.Objects[importer.OutcomeIdentical].Count},
+		{"Existing objects that differ and were kept (--replace overwrites them)", summary.Objects[importer.OutcomeKept].Count},
+		{"Imported objects that a lifecycle rule will expire", summary.ExpiringCount},
+		{"Deletes that were not repeated (see " + export.RecordListName + ")", summary.DeleteCount},
+		{"Other records that were not imported (see " + export.RecordListName + ")", summary.OtherRecordCount},
+	} {
+		if line.count > 0 {
+			fmt.Fprintf(p.output, "%s: %d\n", line.label, line.count)
+		}
+	}
+	if len(summary.OmittedSettings) > 0 {
+		fmt.Fprintf(p.output, "Bucket settings were not restored. Check them in %s, and then add --settings %s.\n",
+			export.BucketListName, joinSettings(summary.OmittedSettings))
+	}
+}

@@ -1,0 +1,66 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// lostAndFoundName is the directory at the root of a new file system. No bucket can have that name.
+const lostAndFoundName = "lost+found"
+
+// rootDestination does all its file operations through an os.Root, so no key can reach outside.
+type rootDestination struct {
+	root *os.Root
+	// directory is opened before the first write, because syncfs reports only the errors since then.
+	directory *os.File
+}
+
+func createRootDestination(path string) (*rootDestination, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if entry.Name() != lostAndFoundName {
+			return nil, fmt.Errorf("output directory %s is not empty: it has %q", path, entry.Name())
+		}
+	}
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := root.Open(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &rootDestination{root, directory}, nil
+}
+
+func (d *rootDestination) MkdirAll(path string) error { return d.root.MkdirAll(path, 0o755) }
+
+func (d *rootDestination) Create(path string) (io.WriteCloser, error) {
+	return d.root.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+}
+
+func (d *rootDestination) IsFile(path string) bool {
+	info, err := d.root.Lstat(path)
+	return err == nil && !info.IsDir()
+}
+
+func (d *rootDestination) Remove(path string) error { return d.root.Remove(path) }
+
+func (d *rootDestination) SetModificationTime(path string, modified time.Time) error {
+	return d.root.Chtimes(path, time.Time{}, modified)
+}
+
+func (d *rootDestination) Close() error {
+	return errors.Join(unix.Syncfs(int(d.directory.Fd())), d.directory.Close(), d.root.Close())
+}

@@ -1,0 +1,168 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"plenum/internal/export"
+)
+
+// Setting is a kind of bucket setting. None is restored by default: a lifecycle rule may be
+// what deleted the objects, and a policy may publish objects that have since become private.
+type Setting string
+
+// The settings.
+const (
+	SettingCORS      Setting = "cors"
+	SettingPolicy    Setting = "policy"
+	SettingLifecycle Setting = "lifecycle"
+)
+
+// AllSettings is in the order in which settings are restored.
+var AllSettings = []Setting{SettingCORS, SettingPolicy, SettingLifecycle}
+
+// createBuckets creates the selected buckets that the endpoint lacks.
+func (r *Importer) createBuckets(ctx context.Context, p *plan) error {
+	for _, name := range slices.Sorted(maps.Keys(p.buckets)) {
+		bucket := r.getTargetBucket(name)
+		// Unlike that of HeadBucket, this response says why a key is refused.
+		_, err := r.client.GetBucketLocation(ctx, &s3.GetBucketLocationInput{Bucket: &bucket}, withQuorum)
+		if getStatusCode(err) == http.StatusNotFound {
+			if err = nil; r.options.IsDryRun {
+				r.absentBuckets[bucket] = true
+			} else {
+				_, err = r.client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &bucket})
+			}
+			if err == nil {
+				r.addResult(Result{Outcome: OutcomeCreated, Name: "bucket " + bucket, IsSetting: true})
+			}
+		}
+		if err != nil && getErrorCode(err) != "BucketAlreadyOwnedByYou" {
+			return fmt.Errorf("bucket %s: %w", bucket, describeRequestError(err))
+		}
+	}
+	return nil
+}
+
+// settingRequests read and write one setting of one bucket.
+type settingRequests struct {
+	// get fails with status 404 if the bucket lacks the setting.
+	get, put func() error
+}
+
+// getSettingRequests returns nil if entry lacks setting.
+func (r *Importer) getSettingRequests(ctx context.Context, entry *export.BucketEntry, setting Setting) *settingRequests {
+	bucket := new(r.getTargetBucket(entry.Bucket))
+	switch {
+	case setting == SettingCORS && len(entry.CORS) > 0:
+		input := &s3.PutBucketCorsInput{Bucket: bucket, CORSConfiguration: convertCORS(entry.CORS)}
+		return &settingRequests{
+			get: func() error { return getError(r.client.GetBucketCors(ctx, &s3.GetBucketCorsInput{Bucket: bucket})) },
+			put: func() error { return getError(r.client.PutBucketCors(ctx, input)) },
+		}
+	case setting == SettingPolicy && entry.Policy != "":
+		input := &s3.PutBucketPolicyInput{Bucket: bucket, Policy: &entry.Policy}
+		return &settingRequests{
+			get: func() error { return getError(r.client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: bucket})) },
+			put: func() error { return getError(r.client.PutBucketPolicy(ctx, input)) },
+		}
+	case setting == SettingLifecycle && len(entry.Lifecycle) > 0:
+		input := &s3.PutBucketLifecycleConfigurationInput{Bucket: bucket, LifecycleConfiguration: convertLifecycle(entry.Lifecycle)}
+		return &settingRequests{
+			get: func() error {
+				return getError(r.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: bucket}))
+			},
+			put: func() error { return getError(r.client.PutBucketLifecycleConfiguration(ctx, input)) },
+		}
+	}
+	return nil
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func (r *Importer) restoreSettings(ctx context.Context, p *plan) error {
+	for _, setting := range AllSettings {
+		for _, name := range slices.Sorted(maps.Keys(p.buckets)) {
+			requests := r.getSettingRequests(ctx, p.buckets[name], setting)
+			if requests == nil {
+				continue
+			}
+			if !slices.Contains(r.options.Settings, setting) {
+				r.updateSummary(func(s *Summary) { s.OmittedSettings = append(s.OmittedSettings, setting) })
+				break
+			}
+			result := r.restoreSetting(requests)
+			result.Name, result.IsSetting = fmt.Sprintf("%s of bucket %s", setting, r.getTargetBucket(name)), true
+			r.addResult(result)
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *Importer) restoreSetting(requests *settingRequests) (result Result) {
+	err := requests.get()
+	switch {
+	case getStatusCode(err) == http.StatusNotFound:
+		result.Outcome, err = OutcomeCreated, nil
+	case err == nil && !r.options.ReplacesExisting:
+		return Result{Outcome: OutcomeKept, Cause: errors.New("the bucket has that setting already")}
+	default:
+		result.Outcome = OutcomeReplaced
+	}
+	if err == nil && !r.options.IsDryRun {
+		err = requests.put()
+	}
+	if err != nil {
+		return Result{Outcome: OutcomeFailed, Cause: describeRequestError(err)}
+	}
+	return result
+}
+
+// omitZero returns nil for the zero value.
+func omitZero[T comparable](value T) *T {
+	if value == *new(T) {
+		return nil
+	}
+	return &value
+}
+
+func convertCORS(entries []export.CORSEntry) *types.CORSConfiguration {
+	configuration := new(types.CORSConfiguration)
+	for _, entry := range entries {
+		configuration.CORSRules = append(configuration.CORSRules, types.CORSRule{
+			ID: omitZero(entry.ID), AllowedOrigins: entry.AllowedOrigins, AllowedMethods: entry.AllowedMethods,
+			AllowedHeaders: entry.AllowedHeaders, ExposeHeaders: entry.ExposeHeaders, MaxAgeSeconds: omitZero(int32(entry.MaxAgeSeconds)),
+		})
+	}
+	return configuration
+}
+
+func convertLifecycle(entries []export.LifecycleEntry) *types.BucketLifecycleConfiguration {
+	configuration := new(types.BucketLifecycleConfiguration)
+	for _, entry := range entries {
+		rule := types.LifecycleRule{ID: omitZero(entry.ID), Status: types.ExpirationStatusDisabled}
+		if entry.IsEnabled {
+			rule.Status = types.ExpirationStatusEnabled
+		}
+		if !entry.HasNoFilter {
+			rule.Filter = &types.LifecycleRuleFilter{Prefix: &entry.Prefix}
+		} else {
+			rule.Prefix = &entry.Prefix //nolint:staticcheck // The rule was stored in this deprecated form.
+		}
+		if entry.Days != 0 || !entry.Date.IsZero() {
+			rule.Expiration = &types.LifecycleExpiration{Days: omitZero(int32(entry.Days)), Date: omitZero(entry.Date)}
+		}
+		if entry.UploadDays != 0 {
+			rule.AbortIncompleteMultipartUpload = &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: new(int32(entry.UploadDays))}
+		}
+		configuration.Rules = append(configuration.Rules, rule)
+	}
+	return configuration
+}

@@ -1,0 +1,118 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"plenum/internal/catalog"
+	"plenum/internal/export"
+)
+
+// plan is the result of the first pass over the lists, which sends no request.
+type plan struct {
+	directories []string
+	// buckets has each selected bucket by its name in the source, with its settings from the last export that lists it.
+	buckets map[string]*export.BucketEntry
+	// matched has the elements of Options.Include that select something.
+	matched map[Selection]bool
+}
+
+// isSelected reports whether Options.Include selects key of bucket.
+func (r *Importer) isSelected(bucket, key string) bool {
+	return len(r.options.Include) == 0 ||
+		slices.ContainsFunc(r.options.Include, func(selection Selection) bool { return selection.includes(bucket, key) })
+}
+
+// makePlan reports each invalid line, and counts what is selected.
+func (r *Importer) makePlan(ctx context.Context) (*plan, error) {
+	directories, err := findExports(r.options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{directories: directories, buckets: map[string]*export.BucketEntry{}, matched: map[Selection]bool{}}
+	for _, directory := range directories {
+		if err := r.planExport(ctx, p, directory); err != nil {
+			return nil, err
+		}
+	}
+	for _, selection := range r.options.Include {
+		if !p.matched[selection] {
+			return nil, fmt.Errorf("--include %q selects no object of %s", selection, r.options.Directory)
+		}
+	}
+	if r.options.TargetBucket != "" && len(p.buckets) > 1 {
+		return nil, fmt.Errorf("--to-bucket needs one source bucket, but there are %s; select one with --include",
+			strings.Join(slices.Sorted(maps.Keys(p.buckets)), ", "))
+	}
+	return p, nil
+}
+
+func (r *Importer) planExport(ctx context.Context, p *plan, directory string) error {
+	// checkLine reports whether a line of the list with name is valid.
+	checkLine := func(name string, invalid *export.LineError) bool {
+		if invalid != nil {
+			r.addResult(Result{Outcome: OutcomeInvalid, Name: filepath.Join(directory, name), Cause: invalid})
+		}
+		return invalid == nil
+	}
+	markSelected := func(bucket, key string) {
+		for _, selection := range r.options.Include {
+			p.matched[selection] = p.matched[selection] || selection.includes(bucket, key)
+		}
+	}
+	err := readListFile(directory, export.ManifestName, func(list io.Reader) error {
+		return export.ReadList(list, func(entry *export.ManifestEntry, invalid *export.LineError) error {
+			if checkLine(export.ManifestName, invalid) && r.isSelected(entry.Bucket, entry.Key) {
+				markSelected(entry.Bucket, entry.Key)
+				if p.buckets[entry.Bucket] == nil {
+					p.buckets[entry.Bucket] = &export.BucketEntry{Bucket: entry.Bucket}
+				}
+				r.updateSummary(func(s *Summary) { s.Selected.add(entry.Size) })
+			}
+			return ctx.Err()
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = readListFile(directory, export.BucketListName, func(list io.Reader) error {
+		return export.ReadList(list, func(entry *export.BucketEntry, invalid *export.LineError) error {
+			if checkLine(export.BucketListName, invalid) && (p.buckets[entry.Bucket] != nil || r.isSelected(entry.Bucket, "")) {
+				markSelected(entry.Bucket, "")
+				p.buckets[entry.Bucket] = entry
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return readListFile(directory, export.RecordListName, func(list io.Reader) error {
+		return export.ReadList(list, func(entry *export.RecordEntry, invalid *export.LineError) error {
+			if !checkLine(export.RecordListName, invalid) {
+				return nil
+			}
+			if bucket, key, _ := strings.Cut(entry.Name, "/"); r.isSelected(bucket, key) {
+				r.countRecord(entry, filepath.Join(directory, entry.Path))
+			}
+			return nil
+		})
+	})
+}
+
+// countRecord accounts for a line of a quarantine's record list, which is not imported. path is that of its content.
+func (r *Importer) countRecord(entry *export.RecordEntry, path string) {
+	switch {
+	case entry.Kind == catalog.KindObject && len(entry.DamagedRanges) > 0:
+		r.addResult(Result{Outcome: OutcomeInvalid, Name: entry.Name, Cause: fmt.Errorf("the node's copy was damaged; %s has what was readable", path)})
+	case entry.Kind == catalog.KindObject && entry.IsDeleted:
+		r.updateSummary(func(s *Summary) { s.DeleteCount++ })
+	default:
+		r.updateSummary(func(s *Summary) { s.OtherRecordCount++ })
+	}
+}
