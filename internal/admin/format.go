@@ -25,6 +25,8 @@ type view struct {
 	// Notices are the conditions, without repetition.
 	Notices    []Condition
 	Collection string
+	// Quarantine is empty unless some node has quarantined records.
+	Quarantine string
 	// DiskTable has no rows if each node has one disk, which NodeTable then describes.
 	NodeTable, DiskTable table
 	BucketTable          table
@@ -61,7 +63,7 @@ type job struct {
 
 func (s *Status) buildView() view {
 	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
-	result.Notices = mergeConditions(s.Conditions)
+	result.Notices, result.Quarantine = mergeConditions(s.Conditions), s.describeQuarantine()
 	result.DiskTable, result.BucketTable = s.buildDiskTable(), buildBucketTable(s.Buckets)
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
@@ -88,6 +90,21 @@ func (s *Status) describeCollection() string {
 		}
 	}
 	return cmp.Or(blocker, "Not blocked.")
+}
+
+// describeQuarantine is no condition, because the cluster is healthy whatever the operator does with those records.
+func (s *Status) describeQuarantine() string {
+	var locations []string
+	for _, node := range s.Nodes {
+		if directory := node.Repair.QuarantineDirectory; directory != "" {
+			locations = append(locations, node.Name+":"+directory)
+		}
+	}
+	if len(locations) == 0 {
+		return ""
+	}
+	return "Recovery saved records that may be last copies in " + strings.Join(locations, ", ") +
+		". List them there with `plenum import DIRECTORY --dry-run`, import what you need, and then delete the directory."
 }
 
 // mergeConditions joins the nodes that have the same recovery blocker or report
@@ -178,6 +195,9 @@ func (s *Status) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n",
 		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection)
+	if v.Quarantine != "" {
+		fmt.Fprintf(&text, "Quarantine:            %s\n", v.Quarantine)
+	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	v.NodeTable.writeText(table)
 	v.DiskTable.writeText(table)

@@ -160,6 +160,7 @@ func (w metricWriter) addNodeStatus(node *NodeStatus) {
 	w.addCounter("repair_pulled_records", "Records from peers that changed a key.", float64(counters.RecordsPulled))
 	w.addCounter("repair_pulled_bytes", "Content bytes pulled from peers.", float64(counters.BytesPulled))
 	w.addCounter("repair_dropped_records", "Records dropped from a stale disk.", float64(counters.RecordsDropped))
+	w.addCounter("repair_quarantined_records", "Records saved in the quarantine.", float64(counters.RecordsQuarantined))
 	w.addCounter("repair_repaired_records", "Damaged records replaced from a peer.", float64(counters.RecordsRepaired))
 	w.addCounter("repair_reverted_records", "Damaged writes, never acknowledged, that were abandoned.", float64(counters.RecordsReverted))
 	w.addCounter("purged_tombstones", "Tombstones collected by this node.", float64(counters.TombstonesPurged))

@@ -34,7 +34,9 @@ func (s *Storage) validateBodyDirectories() *keyError {
 			check(key, !isWithin(s.DataDirectory, path),
 				"%s is or contains storage.data_directory; to store bodies on that disk too, list %s", path, defaultPath),
 			check(key, !isWithin(path, s.DataDirectory) || path == defaultPath,
-				"%s is inside storage.data_directory, where only %s can hold bodies", path, defaultPath))
+				"%s is inside storage.data_directory, where only %s can hold bodies", path, defaultPath),
+			check("storage.quarantine_directory", !isWithin(s.QuarantineDirectory, path),
+				"%s is inside the body directory %s, which is erased when a disk is restored", s.QuarantineDirectory, path))
 		for _, other := range s.BodyDirectories[:index] {
 			invalid = cmp.Or(invalid, check(key, path != other, "%s is listed twice", path),
 				check(key, !isWithin(path, other) && !isWithin(other, path),

@@ -74,10 +74,11 @@ type Admin struct {
 
 // Storage configures the local store.
 type Storage struct {
-	DataDirectory    string   `toml:"data_directory" comment:"Relative paths are relative to this file's directory."`
-	BodyDirectories  []string `toml:"body_directories" comment:"One for each disk. Empty selects data_directory."`
-	WitnessDirectory string   `toml:"witness_directory" comment:"Must be memory-backed. Empty selects /dev/shm/plenum-UID."`
-	IndexCacheSize   Size     `toml:"index_cache_size"`
+	DataDirectory       string   `toml:"data_directory" comment:"Relative paths are relative to this file's directory."`
+	BodyDirectories     []string `toml:"body_directories" comment:"One for each disk. Empty selects data_directory."`
+	WitnessDirectory    string   `toml:"witness_directory" comment:"Must be memory-backed. Empty selects /dev/shm/plenum-UID."`
+	QuarantineDirectory string   `toml:"quarantine_directory,omitempty"`
+	IndexCacheSize      Size     `toml:"index_cache_size"`
 }
 
 // Repair configures background work. A zero value selects the default of
@@ -100,6 +101,11 @@ type Audit struct {
 // GetAuditDirectory returns the directory of the audit log.
 func (c *Config) GetAuditDirectory() string {
 	return cmp.Or(c.Audit.Directory, filepath.Join(c.Storage.DataDirectory, "audit"))
+}
+
+// GetQuarantineDirectory returns where recovery saves the records that it removes.
+func (c *Config) GetQuarantineDirectory() string {
+	return cmp.Or(c.Storage.QuarantineDirectory, filepath.Join(c.Storage.DataDirectory, "quarantine"))
 }
 
 // getDefaults returns the values of the keys that a file may omit.

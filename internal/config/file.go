@@ -58,7 +58,10 @@ func Load(path string) (*Config, error) {
 
 // resolvePaths makes each path that is set clean, and absolute in relation to directory.
 func (c *Config) resolvePaths(directory string) {
-	paths := []*string{&c.Storage.DataDirectory, &c.Storage.WitnessDirectory, &c.S3.TLSCertificateFile, &c.S3.TLSKeyFile, &c.Audit.Directory}
+	paths := []*string{
+		&c.Storage.DataDirectory, &c.Storage.WitnessDirectory, &c.Storage.QuarantineDirectory,
+		&c.S3.TLSCertificateFile, &c.S3.TLSKeyFile, &c.Audit.Directory,
+	}
 	for index := range c.Storage.BodyDirectories {
 		paths = append(paths, &c.Storage.BodyDirectories[index])
 	}

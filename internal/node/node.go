@@ -12,12 +12,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"plenum/internal/admin"
 	"plenum/internal/audit"
 	"plenum/internal/catalog"
 	"plenum/internal/config"
 	"plenum/internal/members"
 	"plenum/internal/peer"
+	"plenum/internal/quarantine"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
@@ -283,7 +286,8 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 	})
 	n.repairer = repair.New(cluster, n.store, repair.Options{
 		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration,
-		Jobs: replica.JobReporters{n.coordinator, n.catalog},
+		Jobs:       replica.JobReporters{n.coordinator, n.catalog},
+		Quarantine: quarantine.New(quarantine.Options{FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), Source: n.store, Now: now}),
 	})
 	n.admin = admin.NewServer(admin.Options{
 		Listen:          settings.Admin.Listen,

@@ -34,7 +34,7 @@ type harness struct {
 func newHarness(t testing.TB, options testcluster.Options) *harness {
 	configure := options.ConfigureRepair
 	options.ConfigureRepair = func(options *repair.Options) {
-		*options = repair.Options{Now: options.Now, Logger: options.Logger}
+		*options = repair.Options{Now: options.Now, Logger: options.Logger, Quarantine: options.Quarantine}
 		if configure != nil {
 			configure(options)
 		}

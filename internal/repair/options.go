@@ -16,6 +16,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Jobs, unless nil, are watched for stalls beside those of the store and of this package.
 	Jobs replica.JobReporter
+	// Quarantine gets the records that recovery removes although they may be last copies. If it is nil, recovery waits instead.
+	Quarantine Quarantine
 
 	// CallTimeout bounds each request to a member.
 	CallTimeout time.Duration

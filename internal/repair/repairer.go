@@ -68,6 +68,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	group.Go(func() { r.runCollection(ctx) })
 	group.Go(func() { r.runScrub(ctx) })
 	group.Go(func() { r.runWatchdog(ctx) })
+	group.Go(func() { r.watchQuarantine(ctx) })
 	for ; ctx.Err() == nil; isVoluntary = false {
 		r.runRecovery(ctx, isVoluntary)
 		r.runAntiEntropy(ctx)

@@ -43,6 +43,8 @@ type Report struct {
 	// PossibleDataLoss, unless empty, says why acknowledged writes may have been
 	// lost, and what the operator can do. It stays until an operator clears it.
 	PossibleDataLoss string `json:"possible_data_loss,omitempty"`
+	// QuarantineDirectory, unless empty, has records that recovery has removed, until an operator deletes them.
+	QuarantineDirectory string `json:"quarantine_directory,omitempty"`
 	// Peers has one element for each other member.
 	Peers []PeerReport `json:"peers"`
 	// CollectionBlocker says why tombstones are not being collected.
@@ -93,14 +95,15 @@ type Counters struct {
 	// includes blobs that are yet to be copied.
 	ContentBytesFetched int64 `json:"content_bytes_fetched"`
 	// BytesPulled counts the bodies and blobs that came from peers.
-	BytesPulled      int64 `json:"bytes_pulled"`
-	RecordsDropped   int64 `json:"records_dropped"`
-	RecordsRepaired  int64 `json:"records_repaired"`
-	RecordsReverted  int64 `json:"records_reverted"`
-	TombstonesPurged int64 `json:"tombstones_purged"`
-	Recoveries       int64 `json:"recoveries"`
-	BytesScrubbed    int64 `json:"bytes_scrubbed"`
-	ScrubPasses      int64 `json:"scrub_passes"`
+	BytesPulled        int64 `json:"bytes_pulled"`
+	RecordsDropped     int64 `json:"records_dropped"`
+	RecordsQuarantined int64 `json:"records_quarantined"`
+	RecordsRepaired    int64 `json:"records_repaired"`
+	RecordsReverted    int64 `json:"records_reverted"`
+	TombstonesPurged   int64 `json:"tombstones_purged"`
+	Recoveries         int64 `json:"recoveries"`
+	BytesScrubbed      int64 `json:"bytes_scrubbed"`
+	ScrubPasses        int64 `json:"scrub_passes"`
 }
 
 // GetReport returns the member's current repair progress.
@@ -117,6 +120,7 @@ func (r *Repairer) GetReport() Report {
 	counters.ContentBytesFetched, counters.BytesPulled = pulled.ContentBytesFetched, pulled.BytesPulled
 	rate, limits := r.cluster.Scheduler.GetRate(scheduler.ClassCatchUp), r.cluster.Scheduler.GetLimits(scheduler.ClassCatchUp)
 	report.ThrottleShare = float64(rate.Bytes) / float64(limits.Ceiling.Bytes)
+	report.QuarantineDirectory = state.quarantineDirectory
 	report.BelowFloorsSeconds = r.cluster.Scheduler.GetState().BelowFloors.Seconds()
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase

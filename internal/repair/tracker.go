@@ -34,6 +34,10 @@ type trackedState struct {
 	// dataLoss is what possibleDataLoss describes.
 	dataLoss replica.DataLoss
 
+	// quarantineDirectory is empty unless the quarantine has records. quarantineProgress rises while it saves some.
+	quarantineDirectory string
+	quarantineProgress  uint64
+
 	// copyBack counts the records of lost body files.
 	copyBack meter.Meter
 
