@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -74,10 +75,13 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check a stopped node's data directory",
 		Long: `Check every checksum and digest in a stopped node's data and body directories, and
-that its index, log, body files and blobs belong together. Nothing is modified. The
-exit status is 1 if anything is damaged or missing, or if the node had not finished
-recovering.`,
+that its index, log, body files and blobs belong together. The exit status is 1 if
+anything is damaged or missing, or if the node had not finished recovering.
+
+No data is modified. Damage that a start would not notice is listed in the file
+` + store.FindingsName + ` of the data directory, so that the next start repairs it.`,
 	}
+	isReadOnly := command.Flags().Bool("read-only", false, "do not write "+store.FindingsName+", as for a backup")
 	return bindDataDirectory(command, func(_ []string, options store.Options) error {
 		report, err := store.Verify(command.Context(), options)
 		if err != nil {
@@ -89,8 +93,7 @@ recovering.`,
 			report.ObjectCount, report.TombstoneCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.Digest)
 		switch {
 		case report.ProblemCount > 0:
-			return fmt.Errorf("problems found: %d; a running node repairs them from its peers, but corrupt content only once a read "+
-				"or the scrub finds it, which can take weeks; raise repair.scrub_bytes_per_second to shorten that", report.ProblemCount)
+			return fmt.Errorf("problems found: %d; %s", report.ProblemCount, saveFindings(&report.Findings, options, *isReadOnly))
 		case report.Stale || report.Incomplete:
 			return errors.New("the data directory is stale or incomplete; run the node until it votes")
 		case report.IsLogIncomplete:
@@ -99,6 +102,35 @@ recovering.`,
 		fmt.Fprintln(output, "No damage found.")
 		return nil
 	})
+}
+
+// saveFindings passes findings to the node's next start unless isReadOnly is set, and returns the advice for the operator.
+func saveFindings(findings *store.Findings, options store.Options, isReadOnly bool) string {
+	const startAdvice = "start the node, which repairs them from its peers"
+	const scrubAdvice = "only once a read or the scrub finds it, which can take weeks"
+	if findings.IsEmpty() {
+		return startAdvice
+	}
+	err := errors.New("--read-only is set")
+	if !isReadOnly {
+		err = cmp.Or(findings.Save(options), copyOwner(options.Directory, filepath.Join(options.Directory, store.FindingsName)))
+	}
+	switch {
+	case err != nil:
+		return fmt.Sprintf("they are not saved for the node (%v), so it repairs corrupt content %s", err, scrubAdvice)
+	case findings.OmittedKeyCount > 0:
+		return fmt.Sprintf("%s, but the content of %d keys %s; run verify again afterwards", startAdvice, findings.OmittedKeyCount, scrubAdvice)
+	}
+	return startAdvice
+}
+
+// copyOwner lets the node read a file that root has created in its directory.
+func copyOwner(directory, path string) error {
+	var status syscall.Stat_t
+	if err := syscall.Stat(directory, &status); err != nil || int(status.Uid) == os.Geteuid() {
+		return err
+	}
+	return os.Lchown(path, int(status.Uid), int(status.Gid))
 }
 
 func newExportCommand() *cobra.Command {

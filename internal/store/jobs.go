@@ -16,7 +16,7 @@ const commitStallTimeout = 10 * time.Second
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter
-	blobCheck, scopeCount, indexAudit                        lifecycle.JobMeter
+	blobCheck, scopeCount, indexAudit, findingsCheck         lifecycle.JobMeter
 }
 
 // GetJobStates implements replica.JobReporter. A stopped store has no jobs.
@@ -46,6 +46,7 @@ func (s *Store) GetJobStates() []replica.JobState {
 		jobs.scopeCount.GetState("bucket usage count", diskCause),
 		jobs.indexAudit.GetState("index audit", diskCause),
 		jobs.blobCheck.GetState("blob check", blobCause),
+		jobs.findingsCheck.GetState("check of the findings of plenum verify", blobCause),
 	}
 	for _, d := range s.bodyDirectories {
 		cause := "A read or write in " + d.path + " has not returned."

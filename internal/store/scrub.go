@@ -103,7 +103,6 @@ func (s *Store) getScrubEnd(isNewPass bool) (uint64, error) {
 // verifyRun checks the digest of the current run, and then its records until the
 // step's limit.
 func (step *scrubStep) verifyRun(ctx context.Context) error {
-	s := step.store
 	entries, end, err := step.readRun(ctx)
 	if err != nil {
 		return err
@@ -115,19 +114,7 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 				return nil
 			}
 		}
-		if len(e.Blobs) == 0 {
-			_, err = s.verifyBody(ctx, e, true, &step.buffer)
-			step.PassBytes += e.Size
-		} else if err = step.verifyBlobs(ctx, e); err == nil && step.Offset < e.Size {
-			return nil
-		}
-		if filesystem.IsTransient(err) {
-			return err
-		}
-		if !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrGone) {
-			step.readError = cmp.Or(step.readError, err)
-		}
-		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
+		if isFinished, err := step.verifyContent(ctx, e); !isFinished {
 			return err
 		}
 		step.PassBytes += scrubRecordBytes
@@ -136,6 +123,25 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 		step.beginLogScrub()
 	}
 	return nil
+}
+
+// verifyContent reads the content of e from step.Offset on, and reports whether it has finished before the step's limit.
+// Damage gets its mark, and another error that a retry would not end becomes step.readError.
+func (step *scrubStep) verifyContent(ctx context.Context, e *schema.Entry) (isFinished bool, err error) {
+	if len(e.Blobs) == 0 {
+		_, err = step.store.verifyBody(ctx, e, true, &step.buffer)
+		step.PassBytes += e.Size
+	} else if err = step.verifyBlobs(ctx, e); err == nil && step.Offset < e.Size {
+		return false, nil
+	}
+	if filesystem.IsTransient(err) {
+		return false, err
+	}
+	if !errors.Is(err, replica.ErrDamaged) && !errors.Is(err, replica.ErrGone) {
+		step.readError = cmp.Or(step.readError, err)
+	}
+	err = cmp.Or(ctx.Err(), step.store.Err())
+	return err == nil, err
 }
 
 // readRun returns the rest of the current run, and where that ends. It corrects

@@ -235,6 +235,7 @@ func (s *Store) start() error {
 	s.goroutines.Go(func() { s.runBlobChecks(mountCount, blobError == nil) })
 	s.goroutines.Go(s.runScopeCount)
 	s.goroutines.Go(s.runIndexAudit)
+	s.goroutines.Go(func() { runFindingsCheck(s) })
 	for _, d := range s.bodyDirectories {
 		s.goroutines.Go(func() { s.runBodyDiskChecks(d) })
 		s.goroutines.Go(func() { s.runBodyReclaims(d) })

@@ -23,6 +23,8 @@ type VerifyReport struct {
 	VerifiedBytes int64
 	// IsLogIncomplete means that the log cannot replace the index until the node has rewritten it.
 	IsLogIncomplete bool
+	// Findings are the problems that a start would not notice, unless the caller saves them.
+	Findings Findings
 	DirectoryReport
 }
 
@@ -50,6 +52,10 @@ func (r *DirectoryReport) addProblem(format string, arguments ...any) {
 // error is for a directory that cannot be checked; damage is in the report.
 // Verify modifies no data, and needs only the FS and Directory of options.
 func Verify(ctx context.Context, options Options) (report VerifyReport, err error) {
+	addIndexProblem := func(format string, arguments ...any) {
+		report.Findings.IsIndexDamaged = true
+		report.addProblem(format, arguments...)
+	}
 	err = ReadDirectory(options, func(r *Reader) (err error) {
 		if report.DirectoryReport, err = r.CheckDirectory(); err != nil {
 			return err
@@ -60,12 +66,12 @@ func Verify(ctx context.Context, options Options) (report VerifyReport, err erro
 			if err != nil {
 				return err
 			}
-			report.IsLogIncomplete = !isComplete
+			report.IsLogIncomplete, report.Findings.IsLogDamaged = !isComplete, report.ProblemCount > 0
 		}
-		return r.store.index.Verify(ctx, func(e *schema.Entry) { r.verifyEntry(e, &report) }, report.addProblem)
+		return r.store.index.Verify(ctx, func(e *schema.Entry) { r.verifyEntry(e, &report) }, addIndexProblem)
 	})
 	if errors.Is(err, ErrReopen) {
-		report.addProblem("%v", err)
+		addIndexProblem("%v", err)
 		return report, nil
 	}
 	return report, err
@@ -128,6 +134,9 @@ func (r *Reader) verifyEntry(e *schema.Entry, report *VerifyReport) {
 	}
 	size, err := io.Copy(io.Discard, r.store.newContentReader(e, &r.buffer))
 	report.VerifiedBytes += size
+	if err != nil && !e.Damaged {
+		report.Findings.addKey(e.Key)
+	}
 	if err != nil {
 		report.addProblem("%v", err)
 	} else if !e.IsCountable() {

@@ -75,10 +75,10 @@ func TestAdviceOfVerifyRepairsACorruptTile(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, bytes.Replace(data, content[200_000:200_016], make([]byte, 16), 1), 0o600))
 	}
-	output, err := node.NewCommand("verify").CombinedOutput()
+	output, err := node.NewCommand("verify", "--read-only").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), `"otiles/tile"`)
-	require.Contains(t, string(output), "raise repair.scrub_bytes_per_second")
+	require.Contains(t, string(output), "they are not saved for the node")
 
 	node.Start()
 	d.WaitUntilConverged()
@@ -86,8 +86,9 @@ func TestAdviceOfVerifyRepairsACorruptTile(t *testing.T) {
 	require.False(t, isRepaired(), "the start or the scrub has found the damage")
 
 	require.NoError(t, node.Stop(syscall.SIGTERM))
-	node.Config.Repair.ScrubBytesPerSecond.Bytes = 1 << 30
-	require.NoError(t, node.Config.Write(node.GetConfigPath()))
+	output, err = node.NewCommand("verify").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "start the node, which repairs them")
 	node.Start()
 	d.WaitUntilVoting()
 	harness.WaitUntil(t, "the node has repaired the tile", isRepaired)

@@ -70,6 +70,11 @@ func (x *Index) SaveOrigin() error {
 	return nil
 }
 
+// ReadAllKeys reads every block of the index, and so requests a rebuild if one is corrupt. An error of visit ends the scan.
+func (x *Index) ReadAllKeys(visit func() error) error {
+	return x.scan(nil, nil, func(_, _ []byte) error { return visit() })
+}
+
 // Audit scans all entries, and requests a rebuild unless they add up to the stored totals and digest.
 // Those follow from the summaries in the log, so an entry that has changed without a commit shows
 // as a difference, which later commits preserve. An error of visit ends the scan.
