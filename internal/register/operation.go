@@ -63,6 +63,8 @@ type Operation struct {
 	// firstSent and lastSent are the versions under which the operation's own write
 	// may have been stored.
 	firstSent, lastSent record.Version
+	// lastBase is the version of the current record in the previous query.
+	lastBase record.Version
 	// hasFloor means that a majority has reported its floor to this operation. Its
 	// later versions exceed that of every write that was sent before it began.
 	hasFloor   bool
@@ -117,6 +119,8 @@ func (o *Operation) Decide(observed *Observation) Decision {
 	}
 
 	needsWrite, result := o.evaluate(observed.Current)
+	isBaseUnverified := o.mayFollowPurge(observed.Current) && observed.Current.Version != o.lastBase
+	o.lastBase = observed.Current.Version
 	// Until a record at or above lastSent is committed, the own write can still win.
 	canAnswer := !needsWrite && !observed.Current.Version.Less(o.MinVersion) && !observed.Current.Version.Less(o.lastSent)
 	switch {
@@ -129,7 +133,7 @@ func (o *Operation) Decide(observed *Observation) Decision {
 	case mode == replica.ModeRead:
 		o.Proposal.Mode = replica.ModePrepare
 		return Decision{Step: Query}
-	case isBelowFloor || isBelowRecord:
+	case isBelowFloor || isBelowRecord, needsWrite && isBaseUnverified:
 		return Decision{Step: Query}
 	case needsWrite:
 		return Decision{Step: Send}
@@ -137,6 +141,13 @@ func (o *Operation) Decide(observed *Observation) Decision {
 		o.LastOffered = o.Proposal.Version
 		return Decision{Repropose, result}
 	}
+}
+
+// mayFollowPurge reports whether current may lack the own write in its lineage only because a purge has removed that
+// lineage. A majority had then fenced this operation before current existed. But one query can count replies from before
+// the purge beside one with current, so only a query that starts after current was seen is sure to meet that fence.
+func (o *Operation) mayFollowPurge(current *record.Record) bool {
+	return o.WasSent() && o.firstSent.Less(current.Version) && current.GetLineage().Root.IsZero()
 }
 
 // evaluate returns the answer that holds once current is committed, unless the

@@ -192,3 +192,21 @@ func TestBackoffOutgrowsASlowAttempt(t *testing.T) {
 	}
 	require.Equal(t, time.Second, operation.Retry(time.Minute))
 }
+
+// The own write was committed and deleted, its tombstone was purged on a majority, and a conditional write created the key
+// again. One query can see that record beside replies from before the purge, none of which is fenced.
+func TestResendOnALineageWithoutRootNeedsASecondQuery(t *testing.T) {
+	base := makePlain(10, "base")
+	for _, kind := range []register.Kind{register.Plain, register.Conditional, register.Checked} {
+		operation := newOperation(kind, replica.ModePrepare)
+		require.Equal(t, register.Send, operation.Decide(observe(base, true)).Step)
+		operation.BeginSend(record.Record{}, base)
+		operation.Proposal.Version = makeVersion(retryTime, ownMember)
+		for _, time := range []uint64{30, 31} {
+			created := makeConditional(new(record.Record), time, otherMember, "base")
+			require.Equal(t, register.Query, operation.Decide(observe(created, false)).Step, "kind %d", kind)
+		}
+		created := makeConditional(new(record.Record), 31, otherMember, "base")
+		require.Equal(t, register.Send, operation.Decide(observe(created, true)).Step, "kind %d", kind)
+	}
+}
