@@ -74,7 +74,12 @@ remove_safeguard() {
 			echo "  PROBLEM: the damage sweep must fail without the safeguard, and pass with it"
 		fi
 	fi
-	run_suites "$directory" -overlay "$directory/overlay.json" -vet off
+	# The S3 server has the node's side of the gateway protocol, and the other suites do not run it.
+	if [[ $name == gateway-* ]]; then
+		go test -overlay "$directory/overlay.json" -vet off ./internal/s3 -run 'Release|Hand(ed)?[Oo]ff|Resume' >"$directory/output" 2>&1 || true
+	else
+		run_suites "$directory" -overlay "$directory/overlay.json" -vet off
+	fi
 	failed_tests=$(sed -n '/TestSeeds/d; s/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$directory/output")
 	failed_seeds=$(sed -n 's|^ *--- FAIL: TestSeeds/\([0-9]*\) .*|\1|p' "$directory/output" | sort -n | xargs)
 	echo "  failed tests: $(wc -w <<<"$failed_tests")${failed_tests:+$'\n'$failed_tests}"
@@ -118,6 +123,28 @@ check_safeguard clock-floor internal/quorum/round.go \
 	'q.proposals[position].Version.Time <= clockFloor' 'false'
 check_safeguard client-check internal/quorum/write.go \
 	'p.IsDisconnected != nil && p.clientCheck.RunShared(p.IsDisconnected)' 'false'
+
+# Release, handoff and resume
+check_safeguard gateway-release internal/s3/transport/release.go \
+	'&& c.receiveRelease(mayWait)' ''
+check_safeguard gateway-late-release internal/s3/release.go \
+	'time.Since(start) >= gatewayprotocol.MaxReleaseDelay' 'start.IsZero()'
+check_safeguard gateway-token-binding internal/s3/token.go \
+	'x.request.Target, x.Headers.Get("authorization")}' '}'
+check_safeguard gateway-handoff-generation internal/catalog/handoff.go \
+	'previous.generation != w.bucket.generation' 'false'
+check_safeguard gateway-resume-version internal/s3/resume.go \
+	'x.caller.ContentVersion != r.version' 'false'
+check_safeguard handoff-release internal/quorum/operation.go \
+	'Origin: o.origin}); err != nil' 'Origin: o.origin}); err != nil && false'
+check_safeguard handoff internal/quorum/handoff.go \
+	'!w.Previous.First.IsZero()' 'false'
+check_safeguard handoff-first-version internal/quorum/handoff.go \
+	'o.AdoptSent(w.Previous.First,' 'o.AdoptSent(w.Previous.Last,'
+check_safeguard handoff-epoch internal/quorum/handoff.go \
+	'o.origin = w.Previous.Origin' ''
+check_safeguard resend-after-purge internal/register/operation.go \
+	'needsWrite && isBaseUnverified' 'needsWrite && isBaseUnverified && false'
 
 # Promises and votes
 check_safeguard promise internal/register/promises.go \

@@ -61,11 +61,16 @@ func (c *Catalog) deleteKeys(
 		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
 		tombstones[index] = newItem(record.Record{Tombstone: true})
 	}
-	write, err := c.beginWrite(ctx, caller, bucket, plan)
-	if err != nil || len(keys) == 0 {
+	write, err := c.authorizeLocally(ctx, caller, bucket, plan)
+	if err != nil {
 		return err
 	}
-	return write.commit(ctx, nil, tombstones...)
+	return repeatAfterLateRelease(func() error {
+		if err := write.propose(ctx); err != nil || len(keys) == 0 {
+			return err
+		}
+		return write.commit(ctx, nil, tombstones...)
+	})
 }
 
 // DeleteObjectsIf deletes each key whose condition holds, and returns the result of each.

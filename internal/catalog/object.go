@@ -142,7 +142,12 @@ func (c *Catalog) PutObject(
 	if object.MD5, object.Checksum, err = getContentDigests(content); err != nil {
 		return nil, err
 	}
-	return c.storeObject(ctx, write, object, held)
+	var stored *Object
+	err = repeatAfterLateRelease(func() (err error) {
+		stored, err = c.storeObject(ctx, write, object, held)
+		return err
+	})
+	return stored, err
 }
 
 func newObjectPlan(key string, condition *quorum.Condition) writePlan {

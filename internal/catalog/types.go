@@ -27,6 +27,8 @@ type Caller struct {
 	// connection. A write calls it, from one goroutine at a time, before it stores a
 	// version anywhere, and fails with quorum.ErrAbandoned if it returns true.
 	IsDisconnected func() bool
+	// Handoff, unless nil, replaces IsDisconnected for the write of the object itself.
+	Handoff *Handoff
 	// MayHaveTimedOutBefore, unless nil, reports whether the client may have given up before a time, although
 	// IsDisconnected is false. A write then fails like an abandoned one if its key was last written at that time.
 	MayHaveTimedOutBefore func(time.Time) bool

@@ -48,6 +48,7 @@ type authorizedWrite struct {
 	isOverwrite bool
 	// quorumWrite is nil until propose has succeeded.
 	quorumWrite
+	hadLateRelease bool
 }
 
 // quorumWrite is a plain or a conditional write between its first query and its commit.
@@ -112,6 +113,11 @@ func (w *authorizedWrite) propose(ctx context.Context) error {
 		return err
 	} else if hasQueried && w.bucket.generation != generation {
 		return ErrNoSuchBucket
+	}
+	if w.caller.Handoff != nil {
+		if query, err = w.enableHandoff(ctx, query); err != nil {
+			return err
+		}
 	}
 	var bucketVersion record.Version
 	if w.bucket.generation > 1 {

@@ -48,7 +48,7 @@ func (o *operation) replaceUndecided(ctx context.Context, undecided *Value) erro
 	if err := o.Check(absent); err != nil {
 		return err
 	}
-	err := o.send(ctx, undecided)
+	err := o.send(ctx, &undecided.Record)
 	if errors.Is(err, errDenied) {
 		_, err = o.retry(ctx, time.Since(started))
 	}

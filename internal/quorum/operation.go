@@ -25,6 +25,8 @@ type operation struct {
 	deadline time.Time
 	// observe, unless nil, is Condition.Observe.
 	observe func(ctx context.Context, current *record.Record) error
+	// release, unless nil, is HandoffWrite.Release.
+	release func(SentWrite) error
 }
 
 func (o *operation) observeRecord(ctx context.Context, current *record.Record) error {
@@ -92,7 +94,7 @@ func (o *operation) advance(ctx context.Context, current *Value) (isFinished boo
 		}
 		return false, nil
 	case register.Send:
-		err = o.send(ctx, current)
+		err = o.send(ctx, &current.Record)
 		return err == nil || errors.Is(err, ErrGuardOutdated), err
 	case register.WriteBack:
 		err = o.commitBase(ctx, current, current.Record)
@@ -140,13 +142,19 @@ func (o *operation) query(ctx context.Context) (*Value, error) {
 	return &values[0], err
 }
 
-// send commits the operation's own write on top of base.
-func (o *operation) send(ctx context.Context, base *Value) error {
+// send commits the operation's own write on top of base, which only a conditional write needs.
+func (o *operation) send(ctx context.Context, base *record.Record) error {
 	if err := o.checkClient(ctx); err != nil {
 		return err
 	}
 	item := o.own
-	item.Record = o.BeginSend(item.Record, &base.Record)
+	item.Record = o.BeginSend(item.Record, base)
+	if o.release != nil {
+		first, last := o.GetSent()
+		if err := o.release(SentWrite{First: first, Last: last, Origin: o.origin}); err != nil {
+			return err
+		}
+	}
 	return o.coordinator.replicateCombined(ctx, newApplyRequest(o.origin, o.guard, item))[0]
 }
 

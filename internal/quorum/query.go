@@ -26,8 +26,9 @@ type query struct {
 	proposals []replica.Proposal
 	origin    replica.Origin
 	available bool
-	// hasLargeRecords means that a reply with these keys has exceeded replica.MaxMessageSize.
-	hasLargeRecords bool
+	// needsOwnRound means that a reply with these keys has exceeded replica.MaxMessageSize, or that origin is another
+	// member's, whose epochs cannot be compared with those of this one.
+	needsOwnRound bool
 
 	// localIncarnation is that of the local vote, or 0 if there is none.
 	localIncarnation uint64
@@ -63,12 +64,12 @@ func (c *Coordinator) runQuery(q *query, keys []string) error {
 func (q *query) selectKeys(start, end int) *query {
 	return &query{
 		values: q.values[start:end], proposals: q.proposals[min(start, len(q.proposals)):min(end, len(q.proposals))],
-		origin: q.origin, available: q.available, hasLargeRecords: true,
+		origin: q.origin, available: q.available, needsOwnRound: true,
 	}
 }
 
 // isShared reports whether q shares its round with other queries.
-func (q *query) isShared() bool { return len(q.values) <= maxSharedKeys && !q.hasLargeRecords }
+func (q *query) isShared() bool { return len(q.values) <= maxSharedKeys && !q.needsOwnRound }
 
 func (c *Coordinator) runQueryOnce(q *query, keys []string) error {
 	if len(q.proposals) > maxSharedKeys && q.proposals[0].Mode == replica.ModePrepare {

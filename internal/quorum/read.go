@@ -109,6 +109,7 @@ type readOptions struct {
 func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, options readOptions) (possiblyStale bool, err error) {
 	for range maxReadAttempts {
 		q := &query{values: values, proposals: options.proposals, origin: options.origin, available: options.available}
+		q.needsOwnRound = len(q.proposals) > 0 && q.origin.Member != c.cluster.Self
 		err = c.runQuery(q, keys)
 		if err == nil {
 			err = c.commitValues(ctx, values[len(options.proposals):], options)

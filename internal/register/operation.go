@@ -187,6 +187,15 @@ func (o *Operation) BeginSend(own record.Record, base *record.Record) record.Rec
 	return own
 }
 
+// GetSent returns the lowest and the highest version under which the operation's own write may be stored.
+func (o *Operation) GetSent() (first, last record.Version) { return o.firstSent, o.lastSent }
+
+// AdoptSent makes a Plain operation the retry of one on another member, for which GetSent returned first and last.
+// That one must send no further version, and the next proposal must exceed last.
+func (o *Operation) AdoptSent(first, last record.Version) {
+	o.firstSent, o.lastSent, o.Proposal.Mode = first, last, replica.ModeRead
+}
+
 // HasFloor reports whether a majority has answered an earlier proposal.
 func (o *Operation) HasFloor() bool { return o.hasFloor }
 

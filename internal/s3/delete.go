@@ -9,7 +9,11 @@ import (
 func (x *exchange) deleteObject() error {
 	condition := x.getWriteCondition()
 	// TensorStore sends the condition of a delete only in a preceding HEAD, and would delete another writer's chunks.
-	if condition.IfMatch == nil && strings.HasPrefix(x.Headers.Get("user-agent"), "tensorstore/") {
+	isGuarded := condition.IfMatch == nil && strings.HasPrefix(x.Headers.Get("user-agent"), "tensorstore/")
+	if err := x.enableHandoff(condition.IfMatch == nil && !isGuarded); err != nil {
+		return err
+	}
+	if isGuarded {
 		return x.setNoContent(x.catalog.DeleteUnlessRecent(x.ctx, &x.caller, x.bucket, x.key))
 	}
 	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition}}

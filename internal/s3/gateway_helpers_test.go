@@ -20,12 +20,12 @@ const gatewayClientAddress = "192.0.2.7:50000"
 
 var gatewayOptions = s3.Options{TokenSecrets: []string{"cluster secret"}}
 
-// startOtherServer returns an endpoint for raw connections to another node of the cluster of e.
-func (e *endpoint) startOtherServer(member int, options s3.Options) *endpoint {
+// startOtherServer returns an endpoint for raw connections to node 1 of the cluster of e.
+func (e *endpoint) startOtherServer(options s3.Options) *endpoint {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(e.t, err)
 	options.Logger, options.IgnorePauses = slog.New(slog.NewTextHandler(e.t.Output(), nil)), true
-	server, err := s3.NewServer(e.cluster.Nodes[member].GetCatalog(), options)
+	server, err := s3.NewServer(e.cluster.Nodes[1].GetCatalog(), options)
 	require.NoError(e.t, err)
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()

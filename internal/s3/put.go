@@ -24,7 +24,11 @@ func (x *exchange) putObject() error {
 	}
 	// The transport receives a small body even after a refusal, to keep the connection.
 	x.caller.SendsBodyImmediately = body.size <= transport.SmallChunkBytes && !x.Headers.Has("expect")
-	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, x.getWriteCondition())
+	condition := x.getWriteCondition()
+	if err := x.enableHandoff(!condition.IfAbsent && condition.IfMatch == nil); err != nil {
+		return err
+	}
+	object, err := x.catalog.PutObject(x.ctx, &x.caller, x.bucket, x.key, attributes, body, condition)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (e *endpoint) resumeDownload(request forwardedRequest, token string, skippe
 func TestDownloadResumesOnAnotherNode(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, gatewayOptions)
-	other := e.startOtherServer(1, s3.Options{TokenSecrets: []string{"next secret", gatewayOptions.TokenSecrets[0]}})
+	other := e.startOtherServer(s3.Options{TokenSecrets: []string{"next secret", gatewayOptions.TokenSecrets[0]}})
 	e.putBytes("tile", makeBody(300<<10))
 	uploadID := e.createUpload("scan", "", "")
 	_, err := e.completeUpload(uploadID, e.uploadPart(uploadID, 1, makeBody(5<<20)), e.uploadPart(uploadID, 2, makeBody(100<<10)))
@@ -88,7 +88,7 @@ func TestResumeTokenGrantsNoOtherBytes(t *testing.T) {
 		replacement := map[bool]string{true: "B", false: "A"}[token[index] == 'A']
 		require.Equal(t, "AccessDenied", e.resumeDownload(request, token[:index]+replacement+token[index+1:], 1).code, index)
 	}
-	foreign := e.startOtherServer(1, s3.Options{TokenSecrets: []string{"secret of another cluster"}})
+	foreign := e.startOtherServer(s3.Options{TokenSecrets: []string{"secret of another cluster"}})
 	require.Equal(t, "AccessDenied", foreign.resumeDownload(request, token, 1).code)
 	for _, value := range []string{token, token + " -1", token + " 1 1", " 1"} {
 		actual := e.forwardRequest(request.withHeader(gatewayprotocol.ResumeHeader, value)).receiveResponse()
