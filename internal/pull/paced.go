@@ -48,10 +48,11 @@ func (p pacedReplica) delayCatchUp(ctx context.Context, recordCount int, byteCou
 	return p.cluster.Scheduler.Delay(ctx, scheduler.ClassCatchUp, scheduler.Cost{Records: recordCount, Bytes: byteCount}, p.maxCatchUpDelay)
 }
 
+// Scan is not delayed on a member that does not vote. Peers scan that only while too few members vote to serve clients.
 func (p pacedReplica) Scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
 	reply, err := p.Replica.Scan(ctx, request)
-	if err != nil {
-		return nil, err
+	if err != nil || !reply.Voting {
+		return reply, err
 	}
 	return reply, p.delayCatchUp(ctx, len(reply.Keys)/listedPerRecord, 0)
 }

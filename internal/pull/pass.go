@@ -124,10 +124,16 @@ func (p *Pass) walk(ctx context.Context, span record.VersionRange, recordCount u
 		return err
 	}
 	var deficit, surplus uint64
+	// A deferrable pass gives up on such a donor, and must find that out after a short listing.
+	isScattered := !p.Deferrable && hasScatteredSurplus(comparisons)
 	steps := planSteps(comparisons, func(c *comparison) action {
 		deficit += c.donor.Count - min(c.donor.Count, c.local.Count)
 		surplus += c.local.Count - min(c.donor.Count, c.local.Count)
-		return choosePullAction(c, recordCount, mayCopy)
+		next := choosePullAction(c, recordCount, mayCopy)
+		if next == actionSplit && isScattered && c.hasDenseSurplus() {
+			return actionList
+		}
+		return next
 	})
 	p.deficit, p.surplus = max(p.deficit, deficit), max(p.surplus, surplus)
 	if !p.Certifying {
@@ -269,13 +275,16 @@ func (p *Pass) pullInGroups(ctx context.Context, writes []record.KeyVersion) (in
 
 // selectMissing returns the writes that are newer than the local record.
 func (p *Puller) selectMissing(writes []record.KeyVersion) ([]record.KeyVersion, error) {
+	isMissing := make([]bool, len(writes))
+	err := p.target.LookupAll(record.GetKeys(writes), func(index int, entry *replica.LocalEntry) {
+		isMissing[index] = entry.Version.Less(writes[index].Version)
+	})
+	if err != nil {
+		return nil, err
+	}
 	var missing []record.KeyVersion
-	var entry replica.LocalEntry
-	for _, write := range writes {
-		if err := p.target.Lookup(write.Key, &entry); err != nil {
-			return nil, err
-		}
-		if entry.Version.Less(write.Version) {
+	for index, write := range writes {
+		if isMissing[index] {
 			missing = append(missing, write)
 		}
 	}

@@ -30,6 +30,7 @@ type Store interface {
 	Summarize(ctx context.Context, request *replica.SummarizeRequest) (*replica.SummarizeReply, error)
 	Scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error)
 	Lookup(key string, entry *replica.LocalEntry) error
+	LookupAll(keys []string, visit func(index int, entry *replica.LocalEntry)) error
 	NeedsProof(write record.KeyVersion) bool
 	SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error
 	MarkSuspect(writes []record.KeyVersion) error

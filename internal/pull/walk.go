@@ -3,7 +3,6 @@ package pull
 import (
 	"context"
 	"math"
-	"slices"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -17,7 +16,8 @@ const (
 	leafSize        = 128
 	denseLeafSize   = 1024
 	denseDifference = 8
-	scanLimit       = 4096
+	// Isolating one difference by splitting takes about as long as listing keysPerDifference keys.
+	keysPerDifference = 1024
 )
 
 // comparison describes one version range on the donor and on this member.
@@ -78,6 +78,24 @@ func (c *comparison) chooseAction(parentCount uint64) action {
 	return actionSplit
 }
 
+// hasDenseSurplus reports whether the donor has so many more records that listing all keys is
+// faster than splitting, provided that those records are scattered.
+func (c *comparison) hasDenseSurplus() bool {
+	return c.donor.Count > c.local.Count && (c.donor.Count-c.local.Count)*keysPerDifference >= c.donor.Count
+}
+
+// hasScatteredSurplus reports whether most parts of a full split have a dense surplus, as
+// when the donor has missed deletes or overwrites of random old objects.
+func hasScatteredSurplus(parts []comparison) bool {
+	denseCount := 0
+	for index := range parts {
+		if parts[index].hasDenseSurplus() {
+			denseCount++
+		}
+	}
+	return denseCount > fanOut/2
+}
+
 // planSteps assigns an action to each range, and merges adjacent ranges with
 // the same action unless that is actionSplit.
 func planSteps(comparisons []comparison, choose func(*comparison) action) []step {
@@ -92,53 +110,6 @@ func planSteps(comparisons []comparison, choose func(*comparison) action) []step
 		steps = append(steps, step{action, next})
 	}
 	return steps
-}
-
-// scanFunc reads one page of a member's version index.
-type scanFunc func(context.Context, *replica.ScanRequest) (*replica.ScanReply, error)
-
-func (s *Session) scan(ctx context.Context, request *replica.ScanRequest) (*replica.ScanReply, error) {
-	reply, err := CallDonor(ctx, s, replica.Replica.Scan, request)
-	if err == nil {
-		s.countIndexRead()
-	}
-	return reply, err
-}
-
-func (s *Session) countIndexRead() {
-	s.puller.tracker.update(func(state *trackedState) { state.indexReadCount++ })
-}
-
-// listDifferences pages through span on source in ascending order. It calls
-// visit with the size of each page and with its keys, less those that one page
-// of filter shows. So visit gets every key that filter lacks, and maybe others.
-func listDifferences(
-	ctx context.Context, source, filter scanFunc, span record.VersionRange, visit func(pageSize int, keys []record.KeyVersion) error,
-) error {
-	for span.Start != span.End {
-		page, err := source(ctx, &replica.ScanRequest{Range: span, Limit: scanLimit})
-		if err != nil {
-			return err
-		}
-		if len(page.Keys) > 0 {
-			covered := record.VersionRange{Start: page.Keys[0].Version, End: page.Keys[len(page.Keys)-1].Version.Next()}
-			held, err := filter(ctx, &replica.ScanRequest{Range: covered, Limit: scanLimit})
-			if err != nil {
-				return err
-			}
-			keys := slices.DeleteFunc(slices.Clone(page.Keys), func(key record.KeyVersion) bool {
-				index, found := slices.BinarySearchFunc(held.Keys, key.Version, func(other record.KeyVersion, version record.Version) int {
-					return other.Version.Compare(version)
-				})
-				return found && held.Keys[index].Key == key.Key
-			})
-			if err := visit(len(page.Keys), keys); err != nil {
-				return err
-			}
-		}
-		span.Start = page.End
-	}
-	return nil
 }
 
 // unknownCount is the record count of a range that has not been summarized.

@@ -76,6 +76,7 @@ func newRootCommand() *cobra.Command {
 	flags.DurationVar(&o.timeLimit, "time-limit", 30*time.Minute, "time after which a catch-up or an expiry is reported as unfinished")
 	flags.StringVar(&o.scanSize, "scan-size", "256MiB", "size of the scan that the day uploads and downloads")
 	flags.StringVar(&o.healthPath, "health-path", "", "a node gets no load while it fails this health check")
+	command.AddCommand(newSeedNodeCommand())
 	return command
 }
 

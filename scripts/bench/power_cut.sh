@@ -1,0 +1,105 @@
+#!/usr/bin/env bash
+# Usage: power_cut.sh OUTPUT_DIRECTORY [LAGGING_COUNT:STARTED_COUNT]...
+# Measures how long a temporary local cluster takes to serve after a power cut. In each case the first STARTED_COUNT
+# nodes start without their witnesses, and the last LAGGING_COUNT of those have missed the latest 44% of the writes, which
+# include overwrites and deletes of random old objects. The default cases are 0:7 0:6 0:5 1:7 2:7. Prints one line for each case,
+# and fails on a wrong answer. cluster.sh lists more environment variables.
+#
+#   OBJECT_COUNT     objects on a current node (default 18000000, which takes about 30 GB under TMPDIR)
+#   TIMEOUT_SECONDS  time after which a cluster counts as refusing (default 60)
+set -euo pipefail
+: "${OBJECT_COUNT:=18000000}" "${TIMEOUT_SECONDS:=60}"
+source "$(dirname "$0")/cluster.sh"
+source "$(dirname "$0")/nodes.sh"
+
+# The recent writes begin after every node's proposal bound, and are 4 microseconds apart.
+readonly BOUND_LEAD_SECONDS=12 OBJECTS_PER_SECOND=560000
+
+# Usage: get_status_code INDEX METHOD PATH
+get_status_code() {
+  curl --silent --max-time 5 --output /dev/null --write-out '%{http_code}' --aws-sigv4 aws:amz:us-east-1:s3 \
+    --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" --header x-amz-content-sha256:UNSIGNED-PAYLOAD \
+    --request "$2" "http://127.0.0.1:$((BASE_PORT + $1))$3" || true
+}
+
+kill_all_nodes() {
+  local node_index
+  for node_index in "${!node_pids[@]}"; do kill_node "$node_index"; done
+}
+
+# Usage: is_lagging INDEX
+is_lagging() { (($1 >= started_count - lagging_count)); }
+
+# Stores the data directory of each node under saved_directory, as current-INDEX and, if a case needs that, as lagging-INDEX.
+seed_nodes() {
+  local node_index bucket kind pid pids=() recent_start scale node_directory
+  scale=$(build_program test/scale)
+  create_cluster "$CLUSTER_SIZE"
+  start_nodes "$CLUSTER_SIZE"
+  for bucket in tiles expiry control; do [[ $(get_status_code 0 PUT "/$bucket") == 200 ]]; done
+  sleep 3 # All nodes store the buckets and each other's checkpoints.
+  kill_all_nodes
+  recent_start=$((EPOCHSECONDS + BOUND_LEAD_SECONDS))
+  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
+    for kind in current lagging; do
+      node_directory=$saved_directory/$kind-$node_index
+      cp -a "$cluster_directory/node-$node_index" "$node_directory"
+      [[ $kind == current || -v "lagging_nodes[$node_index]" ]] || continue
+      taskset -c "$SERVER_CPUS" "$scale" seed-node --config "$node_directory/plenum.toml" --objects "$OBJECT_COUNT" --scattered \
+        --recent-start "$recent_start" --lagging="$([[ $kind == lagging ]] && echo true || echo false)" \
+        >"$node_directory/write-count" 2>>"$output_directory/seed.log" &
+      pids+=($!)
+    done
+  done
+  for pid in "${pids[@]}"; do wait "$pid" || exit_with_error "seeding failed; see $output_directory/seed.log"; done
+  while ((EPOCHSECONDS <= recent_start + OBJECT_COUNT / OBJECTS_PER_SECOND)); do sleep 1; done
+}
+
+is_serving() {
+  local node_index
+  for ((node_index = 0; node_index < started_count; node_index++)); do
+    [[ $(get_status_code "$node_index" GET /tiles/absent) == 404 ]] || return 1
+  done
+}
+
+measure_case() {
+  local node_index start_time kind missed_count=0 write_count result=refused deadline endpoints=
+  write_count=$(<"$saved_directory/current-0/write-count")
+  for ((node_index = 0; node_index < started_count; node_index++)); do
+    kind=current
+    if is_lagging "$node_index"; then
+      kind=lagging missed_count=$((write_count - $(<"$saved_directory/lagging-$node_index/write-count")))
+    fi
+    rm -rf "$cluster_directory/node-$node_index"/{data,witness}
+    cp -a --sparse=always "$saved_directory/$kind-$node_index/data" "$cluster_directory/node-$node_index/data"
+    endpoints+=,http://127.0.0.1:$((BASE_PORT + node_index))
+  done
+  start_time=$EPOCHREALTIME deadline=$((SECONDS + TIMEOUT_SECONDS))
+  for ((node_index = 0; node_index < started_count; node_index++)); do start_node "$node_index"; done
+  until is_serving || ((SECONDS >= deadline)); do sleep "$POLL_SECONDS"; done
+  if ((SECONDS < deadline)); then
+    result=$(calculate %.1f "$EPOCHREALTIME - $start_time")
+    "${generator[@]}" --endpoints "${endpoints#,}" --bucket tiles --prefix live/ --sizes 8 --keys $((OBJECT_COUNT / 1440 * 8 * 140)) \
+      --skew 0 --skip-prefill --mix get --duration 2s --warmup 0s >"$output_directory/reads-$lagging_count-$started_count.txt" ||
+      exit_with_error "the reads failed; see $output_directory"
+  fi
+  echo "started=$started_count lagging=$lagging_count writes=$write_count missed=$missed_count seconds_to_service=$result"
+  kill_all_nodes
+}
+
+prepare_nodes "$@"
+cases=("${@:2}")
+((${#cases[@]} > 0)) || cases=(0:7 0:6 0:5 1:7 2:7)
+declare -A lagging_nodes=()
+for case in "${cases[@]}"; do
+  [[ $case =~ ^[0-9]+:[0-9]+$ ]] || exit_with_error "expected LAGGING_COUNT:STARTED_COUNT, got $case"
+  for ((index = ${case#*:} - ${case%:*}; index < ${case#*:}; index++)); do lagging_nodes[$index]=1; done
+done
+readonly saved_directory=$work_directory/saved
+mkdir "$saved_directory"
+divide_cpus
+seed_nodes
+for case in "${cases[@]}"; do
+  lagging_count=${case%:*} started_count=${case#*:}
+  measure_case
+done
