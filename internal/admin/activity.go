@@ -16,6 +16,7 @@ import (
 type activity struct {
 	AdminListen string        `json:"admin_listen"`
 	Traffic     trafficCounts `json:"traffic"`
+	Version     string        `json:"version"`
 }
 
 // reportingReplica adds the node's activity to its status.
@@ -35,7 +36,7 @@ func (r reportingReplica) GetStatus(ctx context.Context, request *replica.Status
 		return reply, err
 	}
 	extended := *reply
-	extended.Activity, err = json.Marshal(activity{r.options.Listen, r.options.Traffic.readCounts()})
+	extended.Activity, err = json.Marshal(activity{r.options.Listen, r.options.Traffic.readCounts(), r.options.Version})
 	return &extended, err
 }
 

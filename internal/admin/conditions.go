@@ -87,8 +87,11 @@ func (e *evaluation) areSettled(a, b *NodeStatus) bool {
 func (e *evaluation) checkAvailability() {
 	switch v := e.verdict; {
 	case v.VotingCount < v.Majority:
-		e.addCondition("no_majority", SeverityCritical, nil, "No majority votes, so writes and quorum reads are refused.",
-			"Bring back the nodes below. Meanwhile, reads with x-plenum-consistency: available are served by any voting node.")
+		action := "Follow the advice for the nodes below."
+		if voters := selectNames(e.Nodes, (*NodeStatus).isVoting); len(voters) > 0 {
+			action += " Meanwhile, reads with x-plenum-consistency: available are served by " + strings.Join(voters, ", ") + "."
+		}
+		e.addCondition("no_majority", SeverityCritical, nil, "No majority votes, so writes and quorum reads are refused.", action)
 		return
 	case v.needsHungVoter():
 		e.addCondition("no_majority", SeverityCritical, nil, "No majority has a working disk, so writes fail.",

@@ -17,7 +17,7 @@ import (
 	"plenum/internal/repair"
 )
 
-var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects", "Tombstones", "Used", "Free", "Size", "Digest"}
+var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects", "Tombstones", "Used", "Free", "Size", "Digest", "Version"}
 
 // view is a Status formatted for people. The command and the page both show it.
 type view struct {
@@ -138,12 +138,12 @@ func (s *Status) buildNodeRow(node *NodeStatus) row {
 	}
 	result.Cells = []string{node.Name, string(node.State), behind, verified}
 	if node.State == StateUnreachable {
-		result.Cells = append(result.Cells, "-", "-", "-", "-", "-", "-")
+		result.Cells = append(result.Cells, "-", "-", "-", "-", "-", "-", "-")
 		return result
 	}
 	freeBytes, totalBytes := node.getBodySpace()
 	result.Cells = append(result.Cells, humanize.Comma(int64(node.ObjectCount)), humanize.Comma(int64(node.TombstoneCount)),
-		formatBytes(node.UsedBytes), formatBytes(freeBytes), formatBytes(totalBytes), node.Digest[max(0, len(node.Digest)-8):])
+		formatBytes(node.UsedBytes), formatBytes(freeBytes), formatBytes(totalBytes), node.Digest[max(0, len(node.Digest)-8):], node.Version)
 	return result
 }
 
@@ -195,6 +195,9 @@ func (s *Status) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n",
 		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection)
+	if v.Upgrade != "" {
+		fmt.Fprintf(&text, "Upgrade:               %s\n", v.Upgrade)
+	}
 	if v.Quarantine != "" {
 		fmt.Fprintf(&text, "Quarantine:            %s\n", v.Quarantine)
 	}

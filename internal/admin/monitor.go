@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"sync"
@@ -139,5 +140,7 @@ func convertReply(reply *replica.StatusReply) NodeStatus {
 	// During an upgrade, fields of another type stay empty.
 	_ = json.Unmarshal(reply.Report, &node.Repair)
 	_ = json.Unmarshal(reply.Activity, &node.activity)
+	node.Version = cmp.Or(cmp.Or(node.activity, new(activity)).Version, earlierVersion)
+	node.ProtocolVersion, node.ClusterVersion = reply.ProtocolVersion, reply.ClusterVersion
 	return node
 }

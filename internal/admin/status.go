@@ -39,6 +39,11 @@ type Status struct {
 type NodeStatus struct {
 	Name  string `json:"name"`
 	State State  `json:"state"`
+	// Version is the member's release, and ProtocolVersion its highest peer protocol. ClusterVersion is the one that
+	// it knows all members to support. Both are 0 below replica.Version5.
+	Version         string `json:"version,omitempty"`
+	ProtocolVersion int    `json:"protocol_version,omitempty"`
+	ClusterVersion  int    `json:"cluster_version,omitempty"`
 	// Reason says why the member does not vote or cannot be reached.
 	Reason         string `json:"reason,omitempty"`
 	ObjectCount    uint64 `json:"object_count"`

@@ -29,6 +29,8 @@ type Verdict struct {
 	Tolerance   string `json:"tolerance"`
 	VotingCount int    `json:"voting_count"`
 	Majority    int    `json:"majority"`
+	// Upgrade is empty unless a rolling upgrade is in progress.
+	Upgrade string `json:"upgrade,omitempty"`
 	// FailureTolerance is the number of nodes that may fail without stopping any
 	// kind of request. It is negative when no majority both votes and can store new objects.
 	FailureTolerance int `json:"failure_tolerance"`
@@ -82,6 +84,7 @@ func evaluateStatus(status *Status, past *history) Verdict {
 	if len(v.Conditions) > 0 {
 		v.Severity = v.Conditions[0].Severity
 	}
+	v.Upgrade = describeUpgrade(status)
 	v.Headline, v.Safety, v.Tolerance = v.describeState(nodes), v.describeSafety(nodes), v.describeTolerance()
 	return v
 }
@@ -108,6 +111,8 @@ func (v *Verdict) describeState(nodes []NodeStatus) string {
 		return "Possible data loss: " + votes
 	case len(v.Conditions) > 0:
 		return "Degraded: " + votes
+	case v.Upgrade != "":
+		return "Upgrading: " + votes
 	default:
 		return "Healthy: " + votes
 	}
