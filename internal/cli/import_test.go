@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -410,14 +411,32 @@ func TestImportStopsAtARuleThatWouldDeleteItsObjects(t *testing.T) {
 	require.ErrorContains(t, err, `the lifecycle rule "accident" of bucket tiles has been due since`)
 }
 
+func TestImportReportsAnInterruptedExport(t *testing.T) {
+	node, directory := startImportTarget(t), t.TempDir()
+	putTile(t, node.client, "key")
+	node.stop()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	command := NewCommand()
+	command.SetArgs([]string{"export", directory, "--config", node.getConfigPath(0)})
+	require.ErrorIs(t, command.ExecuteContext(ctx), context.Canceled)
+	node.start()
+	output, err := node.runImport(directory)
+	require.Error(t, err)
+	require.Contains(t, output, "the export did not finish")
+}
+
 func TestImportRefusesWrongArguments(t *testing.T) {
 	node, directory := startImportTarget(t), t.TempDir()
 	writeFirstReleaseExport(t, directory, map[string]string{"key": "x"})
+	emptyDirectory := t.TempDir()
+	writeFirstReleaseExport(t, emptyDirectory, nil)
 	t.Setenv("AWS_ENDPOINT_URL", "")
 	for expected, arguments := range map[string][]string{
 		"pass --endpoint":               {directory},
 		"expected a URL":                {directory, "--endpoint", "node-0:9000"},
 		"neither an export nor":         {filepath.Join(directory, "tiles"), "--endpoint", node.endpoint},
+		"nothing to import":             {emptyDirectory, "--endpoint", node.endpoint},
 		"no such file":                  {filepath.Join(directory, "absent"), "--endpoint", node.endpoint},
 		"expected any of cors,policy,l": {directory, "--endpoint", node.endpoint, "--settings", "all"},
 		"--concurrency is 0":            {directory, "--endpoint", node.endpoint, "--concurrency", "0"},

@@ -5,11 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/catalog"
 	"plenum/internal/record"
 	"plenum/internal/store"
+	"plenum/internal/store/filesystem"
 )
 
 // Options select what Run exports, and where to.
@@ -45,6 +50,7 @@ func Run(ctx context.Context, source *store.Reader, options Options) (summary Su
 	}
 	// A disk that is behind can have objects without their bucket's record.
 	var writer *Writer
+	incompletePath := filepath.Join(options.OutputDirectory, IncompleteName)
 	openWriter := func() (err error) {
 		if writer != nil {
 			return nil
@@ -52,7 +58,7 @@ func Run(ctx context.Context, source *store.Reader, options Options) (summary Su
 		if writer, err = NewWriter(options.OutputDirectory); err != nil {
 			return err
 		}
-		return writer.WriteBuckets(buckets)
+		return errors.Join(os.WriteFile(incompletePath, nil, 0o644), writer.WriteBuckets(buckets))
 	}
 	exportObject := func(bucket string, object *catalog.Object, stored *record.Record) error {
 		content, err := source.OpenContent(stored.Key)
@@ -74,7 +80,10 @@ func Run(ctx context.Context, source *store.Reader, options Options) (summary Su
 	}
 	switch {
 	case writer != nil:
-		return summary, errors.Join(err, writer.Close())
+		if err := errors.Join(err, writer.Close()); err != nil {
+			return summary, err
+		}
+		return summary, errors.Join(os.Remove(incompletePath), filesystem.SyncDirectory(vfs.Default, options.OutputDirectory))
 	case err == nil && options.Bucket != "":
 		return summary, fmt.Errorf("the data directory has no bucket %q", options.Bucket)
 	}

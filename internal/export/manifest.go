@@ -12,6 +12,8 @@ import (
 const (
 	ManifestName   = "_manifest.jsonl"
 	BucketListName = "_buckets.jsonl"
+	// IncompleteName is a file that exists until the export has finished.
+	IncompleteName = "_INCOMPLETE"
 	// RecordListName and recordDirectoryName exist only in a quarantine.
 	RecordListName      = "_records.jsonl"
 	recordDirectoryName = "_records"

@@ -2,9 +2,11 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,6 +47,9 @@ func (r *Importer) makePlan(ctx context.Context) (*plan, error) {
 			return nil, fmt.Errorf("--include %q selects no object of %s", selection, r.options.Directory)
 		}
 	}
+	if s := r.GetSummary(); len(p.buckets) == 0 && s.DeleteCount+s.OtherRecordCount+s.Objects[OutcomeInvalid].Count == 0 {
+		return nil, fmt.Errorf("nothing to import: the %s of %s is empty", export.ManifestName, r.options.Directory)
+	}
 	if r.options.TargetBucket != "" && len(p.buckets) > 1 {
 		return nil, fmt.Errorf("--to-bucket needs one source bucket, but there are %s; select one with --include",
 			strings.Join(slices.Sorted(maps.Keys(p.buckets)), ", "))
@@ -59,6 +64,9 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 			r.addResult(Result{Outcome: OutcomeInvalid, Name: filepath.Join(directory, name), Cause: invalid})
 		}
 		return invalid == nil
+	}
+	if _, err := os.Lstat(filepath.Join(directory, export.IncompleteName)); err == nil {
+		r.addResult(Result{Outcome: OutcomeInvalid, Name: directory, Cause: errors.New("the export did not finish, so its manifest lacks objects")})
 	}
 	markSelected := func(bucket, key string) {
 		for _, selection := range r.options.Include {
