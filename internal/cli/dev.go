@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +37,7 @@ func newDevCommand() *cobra.Command {
 		Long: `Create or reopen a cluster on loopback addresses, one process per node.
 
 Node I serves S3 on the base port + I, peers on + 100 + I and admin on + 200 + I.
+A gateway in this process serves all of them on the base port + 90.
 SIGINT or SIGTERM stops the nodes. A node that dies is reported and not restarted.
 If one exits before the cluster is ready, the command stops the others and fails.`,
 		Args: cobra.NoArgs,
@@ -62,10 +64,27 @@ If one exits before the cluster is ready, the command stops the others and fails
 		if address := nodes[0].settings.S3.Listen; flags.Changed("base-port") && !strings.HasSuffix(address, fmt.Sprint(":", options.basePort)) {
 			return fmt.Errorf("%s holds a cluster at %s: omit --base-port or choose another --dir", options.directory, address)
 		}
-		output := command.OutOrStdout()
-		return superviseNodes(ctx, nodes, output, func() error { return options.printSummary(output, nodes) })
+		return options.runCluster(ctx, nodes, command.OutOrStdout())
 	}
 	return command
+}
+
+func (o *devOptions) runCluster(ctx context.Context, nodes []*devNode, output io.Writer) error {
+	firstAddress := nodes[0].settings.S3.Listen
+	router, err := openDevGateway(firstAddress)
+	if err != nil {
+		return err
+	}
+	defer router.close()
+	if err := router.setEndpoint(o.getEnvironmentPath(), firstAddress); err != nil {
+		return err
+	}
+	return superviseNodes(ctx, nodes, output, func() error {
+		if err := router.start(o.directory, nodes); err != nil {
+			return err
+		}
+		return o.printSummary(output, nodes, router.listener.Addr().String())
+	})
 }
 
 func (o *devOptions) getEnvironmentPath() string {
@@ -92,6 +111,11 @@ func (o *devOptions) createCluster() error {
 			return fmt.Errorf("%s: %w; choose another --base-port", settings.Name, err)
 		}
 	}
+	router, err := openDevGateway(configs[0].S3.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another --base-port", err)
+	}
+	router.close()
 	return config.WriteCluster(o.directory, members, configs)
 }
 
@@ -112,19 +136,16 @@ func (o *devOptions) loadCluster() ([]*devNode, error) {
 	return nodes, nil
 }
 
-func (o *devOptions) printSummary(output io.Writer, nodes []*devNode) error {
+func (o *devOptions) printSummary(output io.Writer, nodes []*devNode, gatewayAddress string) error {
 	environment, err := os.ReadFile(o.getEnvironmentPath())
 	if err != nil {
 		return err
 	}
 	var summary strings.Builder
 	fmt.Fprintf(&summary, "Plenum is ready: %d nodes vote.\n\n", len(nodes))
+	fmt.Fprintf(&summary, "  gateway  S3 %s://%s\n", nodes[0].getScheme(), gatewayAddress)
 	for _, member := range nodes {
-		scheme := "http"
-		if member.settings.S3.TLSKeyFile != "" {
-			scheme = "https"
-		}
-		fmt.Fprintf(&summary, "  %-7s  S3 %s://%s  status page http://%s\n", member.settings.Name, scheme, member.settings.S3.Listen, member.settings.Admin.Listen)
+		fmt.Fprintf(&summary, "  %-7s  S3 %s  status page http://%s\n", member.settings.Name, member.getEndpoint(), member.settings.Admin.Listen)
 	}
 	fmt.Fprintf(&summary, "\n%s\nIn another terminal, with the AWS CLI 2.13 or later:\n\n  . %s\n  aws s3 mb s3://tiles\n"+
 		"  echo hello | aws s3 cp - s3://tiles/hello.txt\n"+
@@ -132,6 +153,15 @@ func (o *devOptions) printSummary(output io.Writer, nodes []*devNode) error {
 	_, err = io.WriteString(output, summary.String())
 	return err
 }
+
+func (n *devNode) getScheme() string {
+	if n.settings.S3.TLSKeyFile != "" {
+		return "https"
+	}
+	return "http"
+}
+
+func (n *devNode) getEndpoint() string { return n.getScheme() + "://" + n.settings.S3.Listen }
 
 var plainShellWord = regexp.MustCompile(`^[A-Za-z0-9_./-]+$`)
 

@@ -69,6 +69,13 @@ func (t *Table) IsContended() bool {
 	return time.Since(t.lastFull) < contentionDuration
 }
 
+// GetOpenCount returns the number of open connections.
+func (t *Table) GetOpenCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.open)
+}
+
 // CloseAll closes the open connections.
 func (t *Table) CloseAll() {
 	t.mutex.Lock()

@@ -27,7 +27,7 @@ func TestClientsWorkWithDefaultSettings(t *testing.T) {
 		{"sync", checkSync}, {"metadata", checkMetadata}, {"multipart", checkMultipart}, {"presign", checkPresign},
 		{"pagination", checkPagination}, {"keys", checkUnnormalizedKeys}, {"rights", checkRights},
 	}
-	runForEachScheme(t, func(t *testing.T, d *deployment) {
+	runForEachEndpoint(t, func(t *testing.T, d *deployment) {
 		for _, client := range programs {
 			t.Run(client.name, func(t *testing.T) {
 				t.Parallel()

@@ -31,6 +31,8 @@ type deployment struct {
 	*harness.Cluster
 	// authority is nil over HTTP.
 	authority *authority
+	// gateway, unless nil, gets the requests of scripts.
+	gateway *harness.Gateway
 }
 
 func newDeployment(t *testing.T, scheme string) *deployment { return newDeploymentOfSize(t, scheme, 7) }
@@ -62,6 +64,37 @@ func runForEachScheme(t *testing.T, test func(*testing.T, *deployment)) {
 			test(t, newDeployment(t, scheme))
 		})
 	}
+}
+
+// runForEachEndpoint is runForEachScheme, and also runs test through a gateway for each scheme.
+func runForEachEndpoint(t *testing.T, test func(*testing.T, *deployment)) {
+	runForEachScheme(t, test)
+	for _, scheme := range []string{"http", "https"} {
+		t.Run("gateway-"+scheme, func(t *testing.T) {
+			t.Parallel()
+			d := newDeployment(t, scheme)
+			d.gateway = d.startGateway(d.Nodes)
+			test(t, d)
+		})
+	}
+}
+
+// startGateway returns a gateway in front of nodes. It has the deployment's scheme on both sides.
+func (d *deployment) startGateway(nodes []*harness.Node, arguments ...string) *harness.Gateway {
+	options := harness.GatewayOptions{Endpoints: harness.GetEndpoints(nodes), Arguments: arguments}
+	if ca := d.authority; ca != nil {
+		options.CertificateFile, options.KeyFile = ca.serverCertificatePath, ca.serverKeyPath
+		options.Arguments = append(options.Arguments, "--node-ca", ca.certificatePath)
+	}
+	return d.StartGateway(options)
+}
+
+// getEndpoint returns the URL of the gateway, or else that of the node with index, modulo their count.
+func (d *deployment) getEndpoint(index int) string {
+	if d.gateway != nil {
+		return d.gateway.GetEndpoint()
+	}
+	return d.Nodes[index%len(d.Nodes)].GetEndpoint()
 }
 
 // createBucket creates a bucket through node 0 and opens it through node 1.
@@ -107,7 +140,7 @@ func (s *shell) tryScript(script string, arguments ...string) (string, error) {
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + s.directory, "LANG=C.UTF-8", "TESTDATA=" + testdata,
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=" + s.key.ID, "AWS_SECRET_ACCESS_KEY=" + s.key.Secret,
-		"AWS_ENDPOINT_URL=" + s.deployment.Nodes[s.runCount%len(s.deployment.Nodes)].GetEndpoint(),
+		"AWS_ENDPOINT_URL=" + s.deployment.getEndpoint(s.runCount),
 	}
 	if ca := s.deployment.authority; ca != nil {
 		command.Env = append(command.Env, "AWS_CA_BUNDLE="+ca.certificatePath)

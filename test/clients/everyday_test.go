@@ -13,7 +13,7 @@ func findProgram(name string) program {
 }
 
 func TestEverydayCommands(t *testing.T) {
-	runForEachScheme(t, func(t *testing.T, d *deployment) {
+	runForEachEndpoint(t, func(t *testing.T, d *deployment) {
 		for name, check := range map[string]func(*testing.T, *deployment){
 			"s3cmd renames a large file": checkS3cmdRename, "the JavaScript SDK presigns an upload": checkJavaScriptPresign,
 			"rclone keeps a storage class": checkRcloneStorageClass, "mc publishes a prefix": checkPublicPrefix,

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -39,6 +40,8 @@ func TestDevRunsSevenProcessesAndOutlivesOne(t *testing.T) {
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION", "AWS_ENDPOINT_URL", "PLENUM_ENDPOINTS"} {
 		require.Contains(t, string(environment), "export "+name+"=")
 	}
+	gatewayURL := fmt.Sprint("http://127.0.0.1:", basePort+90)
+	require.Contains(t, string(environment), "export AWS_ENDPOINT_URL="+gatewayURL+"\n")
 	pids := map[int]bool{}
 	var pid int
 	for index := range 7 {
@@ -52,6 +55,10 @@ func TestDevRunsSevenProcessesAndOutlivesOne(t *testing.T) {
 
 	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	waitForLine("node-6")
+	response, err := http.Get(gatewayURL + "/-/ready")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 	status, err := harness.NewCommand("status", "--json", "--config", filepath.Join(directory, "node-0", "plenum.toml")).Output()
 	require.Equal(t, 1, strings.Count(string(status), `"state": "unreachable"`), "%s %v", status, err)
 	for _, field := range []string{"nodes", "name", "object_count", "tombstone_count", "digest"} {

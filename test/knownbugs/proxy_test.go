@@ -31,19 +31,6 @@ import (
 	"plenum/test/xfail"
 )
 
-// closeWithoutFIN closes connection as if the network had lost its FIN.
-func closeWithoutFIN(t *testing.T, connection net.Conn) {
-	defer connection.Close()
-	raw, err := connection.(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
-	}))
-	if err != nil {
-		harness.ReportMissingTool(t, "cannot set TCP_REPAIR: %v", err)
-	}
-}
-
 // startProxy returns a proxy that keeps using node, however slow it is. Its threads and its pause detection are as shipped,
 // except for replacements.
 func startProxy(cluster *harness.Cluster, node *harness.Node, replacements ...string) *harness.Proxy {
@@ -130,7 +117,7 @@ func TestWriteWhoseCloseIsLostBeforeTheProxyStaysAbandoned(t *testing.T) {
 	sendText(t, connection, request)
 	waitForUnreadRequest(t, paused)
 	time.Sleep(300 * time.Millisecond) // The client's timeout.
-	closeWithoutFIN(t, connection)
+	harness.CloseWithoutFIN(t, connection)
 	cluster.WaitUntil("a DELETE is acknowledged", func() bool { return bucket.Delete(t.Context(), "tile") == nil })
 	paused.Signal(syscall.SIGCONT)
 	time.Sleep(3 * time.Second)
@@ -413,7 +400,7 @@ func TestWriteThatIsLateAtTheProxyStaysAbandoned(t *testing.T) {
 	// The client has timed out and deleted the key when the network delivers its request, without its FIN.
 	require.NoError(t, bucket.Delete(t.Context(), "tile"))
 	sendText(t, connection, request)
-	closeWithoutFIN(t, connection)
+	harness.CloseWithoutFIN(t, connection)
 	time.Sleep(3 * time.Second)
 	status := bucket.Get(t.Context(), "tile").Status
 	xfail.AllowFailure(t, func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status, "the deleted object is back") })

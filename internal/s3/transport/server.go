@@ -47,7 +47,7 @@ type Server struct {
 	http1       fasthttp.Server
 	http1Calls  sync.Pool
 	http2       *http2Server
-	// hasProgressed is the result of the next TakeProgress.
+	// hasProgressed is the result of the next takeProgress.
 	hasProgressed atomic.Bool
 	// serving counts the running calls of Serve and the goroutines of their connections.
 	serving sync.WaitGroup
@@ -55,6 +55,9 @@ type Server struct {
 	mutex  sync.Mutex
 	ctx    context.Context
 	cancel context.CancelFunc
+	// accepting ends with ctx, or at Drain.
+	accepting     context.Context
+	stopAccepting context.CancelFunc
 }
 
 // NewServer returns a server that is not yet listening.
@@ -69,19 +72,21 @@ func NewServer(options Options) (*Server, error) {
 		}
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.accepting, s.stopAccepting = context.WithCancel(s.ctx)
 	s.http2 = newHTTP2Server(s)
 	s.configureHTTP1()
 	return s, nil
 }
 
-// Serve accepts TCP connections until Shutdown, and then returns nil.
+// Serve accepts TCP connections until Drain or Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = socketListener{s.connections.LimitListener(listener)}
 	if s.tlsConfig != nil {
 		listener = encryptedListener{listener, s.tlsConfig}
 	}
+	listener = onceClosedListener{listener, sync.OnceValue(listener.Close)}
 	s.mutex.Lock()
-	if s.ctx.Err() != nil {
+	if s.accepting.Err() != nil {
 		s.mutex.Unlock()
 		return listener.Close()
 	}
@@ -89,7 +94,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Unlock()
 	defer s.serving.Done()
 	// fasthttp does not close a listener that it gets during its shutdown.
-	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
+	defer context.AfterFunc(s.accepting, func() { listener.Close() })()
 	if !s.options.IgnorePauses {
 		go s.pauses.detectPauses(s.ctx)
 	}
@@ -112,8 +117,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return err
 }
 
-// TakeProgress reports whether an upload or a download has advanced since the last call.
-func (s *Server) TakeProgress() bool { return s.hasProgressed.Swap(false) }
+// takeProgress reports whether an upload or a download has advanced since the last call.
+func (s *Server) takeProgress() bool { return s.hasProgressed.Swap(false) }
 
 func (s *Server) recordProgress() {
 	// Transfers share the cache line for as long as they only read it.

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"plenum/internal/recycle"
+)
+
+const (
+	// waitCheckInterval is the longest time between two calls of waiter.checkWait.
+	waitCheckInterval = 100 * time.Millisecond
+	// dialTimeout covers the TLS handshake and one retransmitted SYN.
+	dialTimeout = 3 * time.Second
+	// readBufferBytes holds the usual response headers. Larger reads bypass that buffer.
+	readBufferBytes = 2 << 10
+)
+
+// waiter decides how long a request waits for its node.
+type waiter interface {
+	// checkWait ends a wait that has lasted waitedTicks, unless it returns nil.
+	checkWait(waitedTicks int64) error
+}
+
+// socket is a TCP connection to a node. It is below TLS, which does not survive a write deadline.
+type socket struct {
+	net.Conn
+	tick *atomic.Int64
+	// waiter is nil during the TLS handshake and between requests.
+	waiter waiter
+	// waitTick is the start of the running Read or Write, or 0.
+	waitTick atomic.Int64
+}
+
+func (s *socket) Read(buffer []byte) (count int, err error) {
+	startTick := s.tick.Load()
+	s.waitTick.Store(startTick)
+	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
+		count, err = s.Conn.Read(buffer)
+	}
+	s.waitTick.Store(0)
+	return count, err
+}
+
+func (s *socket) Write(data []byte) (written int, err error) {
+	startTick := s.tick.Load()
+	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
+		s.waitTick.Store(startTick)
+		var count int
+		if count, err = s.Conn.Write(data[written:]); count > 0 {
+			written, startTick = written+count, s.tick.Load()
+		}
+	}
+	s.waitTick.Store(0)
+	return written, err
+}
+
+// continueWait takes the error of a system call. The deadline is renewed only when it expires, not for each request.
+func (s *socket) continueWait(err error, startTick int64) (isWaiting bool, _ error) {
+	if err == nil || s.waiter == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false, err
+	}
+	if err := s.SetDeadline(time.Now().Add(waitCheckInterval)); err != nil {
+		return false, err
+	}
+	err = s.waiter.checkWait(s.tick.Load() - startTick)
+	return err == nil, err
+}
+
+func (s *socket) interruptWait() { _ = s.SetDeadline(time.Unix(1, 0)) } // It fails only if the socket is closed.
+
+// connection carries one request at a time to a node.
+type connection struct {
+	socket socket
+	// stream is socket or its TLS layer.
+	stream net.Conn
+	reader *bufio.Reader
+	// idleTick is when the connection entered pool.idle.
+	idleTick int64
+}
+
+func dialNode(n *node) (*connection, error) {
+	recycle.GrowStack()
+	ctx, cancel := context.WithTimeout(n.gateway.ctx, dialTimeout)
+	defer cancel()
+	// Keepalive probes end a connection that a firewall has dropped while the node answers on others.
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second, Count: 5}}
+	tcp, err := dialer.DialContext(ctx, "tcp", n.address)
+	if err != nil {
+		return nil, err
+	}
+	// A reset does not queue behind a body that a paused node has not read, and leaves no port in TIME_WAIT.
+	_ = tcp.(*net.TCPConn).SetLinger(0)
+	c := &connection{socket: socket{Conn: tcp, tick: &n.gateway.tick}}
+	c.stream = &c.socket
+	if n.tlsConfig != nil {
+		encrypted := tls.Client(&c.socket, n.tlsConfig)
+		if err := encrypted.HandshakeContext(ctx); err != nil {
+			c.close()
+			return nil, err
+		}
+		c.stream = encrypted
+	}
+	c.reader = bufio.NewReaderSize(c.stream, readBufferBytes)
+	_ = tcp.SetDeadline(time.Now().Add(waitCheckInterval)) // It fails only if the socket is closed.
+	return c, nil
+}
+
+func (c *connection) write(data []byte) error {
+	_, err := c.stream.Write(data)
+	return err
+}
+
+func (c *connection) close() { c.socket.Close() }

@@ -1,0 +1,77 @@
+#!/usr/bin/env bash
+# Usage: gateway.sh OUTPUT_DIRECTORY [FLAG of plenum bench]...
+# Measures the rate of cached GETs of real tiles through each front end in turn, and that front end's CPU time per GB.
+# The front ends share SERVER_CPUS with the nodes. Needs nginx, curl and jq. cluster.sh lists more variables.
+#
+#   FRONT_ENDS      default "direct gateway nginx"; "haproxy" needs HAPROXY_CONFIG, and a path is another plenum binary
+#   HAPROXY_CONFIG  a configuration that reads PLENUM_BIND and PLENUM_NODE_0 to PLENUM_NODE_6
+#   THREAD_COUNT    threads or processes of a front end (default: one for each of SERVER_CPUS)
+#   ROUND_COUNT     default 3
+set -euo pipefail
+CLUSTER_SIZE=7
+source "$(dirname "$0")/cluster.sh"
+source "$(dirname "$0")/nodes.sh"
+create_output_directory "$@"
+: "${THREAD_COUNT:=$(taskset -c "$SERVER_CPUS" nproc)}"
+address=127.0.0.1:$((BASE_PORT + 90))
+
+start_nginx() {
+  cat >"$work_directory/nginx.conf" <<CONFIG
+daemon off; worker_processes $THREAD_COUNT; pid $work_directory/nginx.pid; events { worker_connections 16384; }
+http {
+  access_log off; keepalive_requests 100000000;
+  upstream nodes { hash \$uri consistent; $(sed -E 's|http://([^,]*),?|server \1; |g' <<<"$PLENUM_ENDPOINTS") keepalive 512; keepalive_requests 100000000; }
+  server {
+    listen $address reuseport;
+    location / {
+      proxy_pass http://nodes; proxy_http_version 1.1; proxy_set_header Connection ""; proxy_set_header Host \$http_host;
+      proxy_buffering off; proxy_buffer_size 256k; proxy_buffers 4 256k;
+    }
+  }
+}
+CONFIG
+  exec taskset -c "$SERVER_CPUS" nginx -e stderr -c "$work_directory/nginx.conf"
+}
+
+start_haproxy() {
+  local index
+  for ((index = 0; index < CLUSTER_SIZE; index++)); do export "PLENUM_NODE_$index=127.0.0.1:$((BASE_PORT + index))"; done
+  printf 'global\n  nbthread %d\n' "$THREAD_COUNT" >"$work_directory/threads.cfg"
+  PLENUM_BIND=$address PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) \
+    exec taskset -c "$SERVER_CPUS" haproxy -db -f "$work_directory/threads.cfg" -f "$HAPROXY_CONFIG"
+}
+
+# Usage: start_gateway [BINARY]
+start_gateway() { GOMAXPROCS=$THREAD_COUNT exec taskset -c "$SERVER_CPUS" "${1:-$PLENUM}" gateway --listen "$address" --nodes "$PLENUM_ENDPOINTS"; }
+
+# Usage: measure_front_end NAME ROUND
+measure_front_end() {
+  local pid flags=() report
+  report=$output_directory/$(basename "$1")-$2.json
+  if [[ $1 != direct ]]; then
+    if [[ $1 == */* ]]; then start_gateway "$1"; else "start_$1"; fi 2>>"$output_directory/front-ends.log" &
+    pid=$!
+    wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$address/-/ready"
+    flags=(--endpoints "http://$address" --server-pids "$( (echo "$pid"; pgrep --parent "$pid" || true) | paste -s -d ,)")
+  fi
+  "${generator[@]}" --skip-prefill "${flags[@]}" --output "$report" >/dev/null 2>>"$output_directory/generator.log"
+  echo "front_end=$(basename "$1") $(summarize_report "$report" get) $(jq --raw-output '.summary[-1] as $total
+    | ($total.megabytes_per_second / $total.rate * $total.count / 1000) as $gigabytes
+    | "gigabytes_per_second=\($total.megabytes_per_second / 10 | round / 100)"
+    + " cpu_seconds_per_gigabyte=\((.server_cpu_seconds // 0) / $gigabytes * 1000 | round / 1000)"
+    + " cpu_us_per_request=\((.server_cpu_seconds // 0) / $total.count * 1e6 | round)"' "$report")"
+  if [[ $1 != direct ]]; then
+    kill "$pid"
+    wait "$pid" || true
+  fi
+}
+
+prepare_nodes "$output_directory"
+create_cluster "$CLUSTER_SIZE"
+divide_cpus
+start_nodes "$CLUSTER_SIZE"
+generator+=(--sizes lab --keys 1000 --skew 0 --mix get --connections 256 --warmup 1s --duration 5s "${@:2}")
+"${generator[@]}" --prefill-only --connections 14 2>"$output_directory/generator.log"
+for ((round = 1; round <= ${ROUND_COUNT:-3}; round++)); do
+  for front_end in ${FRONT_ENDS:-direct gateway nginx}; do measure_front_end "$front_end" "$round"; done
+done
