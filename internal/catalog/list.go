@@ -66,10 +66,30 @@ func (o *ListOptions) getCommonPrefix(key string) string {
 	return (&replica.ListRequest{Prefix: o.Prefix, Delimiter: o.Delimiter}).GetCommonPrefix(key)
 }
 
+// isDirectoryProbe reports whether o only asks if a directory exists, as clients do after a key was not found. With
+// StartAfter, or a Prefix that ends within a name, a series of such answers would spell out a key.
+func (o *ListOptions) isDirectoryProbe() bool {
+	return o.Limit == 1 && o.StartAfter == "" && strings.HasSuffix(o.Prefix, "/")
+}
+
+// confirmListRight follows a read with permissionProbe, and returns nil if caller may list prefix.
+func (c *Catalog) confirmListRight(ctx context.Context, caller *Caller, bucket, prefix string) error {
+	pending, err := c.beginAuthorization(ctx, caller, bucket, permissionList.on(prefix))
+	if err == nil && pending.denial != nil {
+		_, err = c.readAndDecide(ctx, caller, &pending, nil)
+	}
+	return err
+}
+
 // ListObjects returns one page of objects and common prefixes. As in S3, a common
-// prefix is listed only if it sorts after options.StartAfter.
+// prefix is listed only if it sorts after options.StartAfter. The right to read a
+// directory's objects suffices to learn that it has none.
 func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string, options ListOptions) (*Page[Object], error) {
-	result, err := c.readAuthorized(ctx, caller, bucket, permissionList.on(options.Prefix), nil)
+	needed := permissionList
+	if options.isDirectoryProbe() {
+		needed = permissionProbe
+	}
+	result, err := c.readAuthorized(ctx, caller, bucket, needed.on(options.Prefix), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +107,9 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 	})
 	if err == nil && len(listed.Records)+len(listed.CommonPrefixes) > 0 {
 		err = c.confirmObjects(ctx, caller, bucket, result)
+		if err == nil && options.isDirectoryProbe() {
+			err = c.confirmListRight(ctx, caller, bucket, options.Prefix)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -43,6 +43,7 @@ var (
 	permissionRead        = permission{anyOf: RightGet, grants: grantRead}
 	permissionReadTags    = permission{anyOf: RightGet}
 	permissionList        = permission{anyOf: RightList, grants: grantList}
+	permissionProbe       = permission{anyOf: RightRead, grants: grantRead | grantList}
 	permissionListUploads = permission{anyOf: RightList}
 	permissionListParts   = permission{anyOf: RightList | RightPut}
 	permissionWrite       = permission{anyOf: RightPut}

@@ -41,16 +41,21 @@ func parseConditions(headers sigv4.Fields, prefix string) (c conditions) {
 func (c conditions) evaluateConditions(object *catalog.Object) (isNotModified bool, err error) {
 	if c.ifMatch != "" {
 		if !containsETag(c.ifMatch, object, false) {
-			return false, codePreconditionFailed.newError("the If-Match condition does not hold")
+			return false, newPreconditionError("If-Match")
 		}
 	} else if date, isValid := parseHTTPDate(c.ifUnmodifiedSince); isValid && object.Modified.Unix() > date.Unix() {
-		return false, codePreconditionFailed.newError("the If-Unmodified-Since condition does not hold")
+		return false, newPreconditionError("If-Unmodified-Since")
 	}
 	if c.ifNoneMatch != "" {
 		return containsETag(c.ifNoneMatch, object, true), nil
 	}
 	date, isValid := parseHTTPDate(c.ifModifiedSince)
 	return isValid && object.Modified.Unix() <= date.Unix(), nil
+}
+
+// newPreconditionError has the word "pre-conditions", by which s3fs recognizes that an open file has been replaced.
+func newPreconditionError(header string) *apiError {
+	return codePreconditionFailed.newError("one of the pre-conditions does not hold: %s", header).withDetail("Condition", header)
 }
 
 // getWriteCondition returns the precondition of a write, whose form validateHeader has checked.
@@ -146,9 +151,10 @@ func resolveRange(header string, size int64) (selected catalog.Range, isPartial 
 		last = size - 1
 	}
 	if first >= size {
-		failure := codeInvalidRange.newError("the range %q is not satisfiable for an object of %d bytes", header, size)
-		failure.contentRange = "bytes */" + strconv.FormatInt(size, 10)
-		return selected, false, failure
+		// Zarr recognizes the words "not satisfiable", and the AWS Common Runtime an empty object by ActualObjectSize.
+		failure, sizeText := codeInvalidRange.newError("the range %q is not satisfiable for an object of %d bytes", header, size), strconv.FormatInt(size, 10)
+		failure.headers = sigv4.Fields{{Name: "Content-Range", Value: "bytes */" + sizeText}}
+		return selected, false, failure.withDetail("RangeRequested", header).withDetail("ActualObjectSize", sizeText)
 	}
 	return catalog.Range{Offset: first, Length: last - first + 1}, true, nil
 }
@@ -157,7 +163,8 @@ func resolveRange(header string, size int64) (selected catalog.Range, isPartial 
 // An object from a single PUT has one part.
 func resolvePart(number int, object *catalog.Object) (selected catalog.Range, err error) {
 	if partCount := max(1, object.PartCount); number > partCount {
-		return selected, codeInvalidPartNumber.newError("partNumber is %d, but the object has %d parts", number, partCount)
+		return selected, codeInvalidPartNumber.newError("partNumber is %d, but the object has %d parts", number, partCount).
+			withDetail("PartNumberRequested", strconv.Itoa(number)).withDetail("ActualPartCount", strconv.Itoa(partCount))
 	}
 	if object.PartCount == 0 {
 		return catalog.Range{Length: object.Size}, nil

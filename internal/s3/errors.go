@@ -108,14 +108,20 @@ const logInterval = time.Second
 type apiError struct {
 	errorCode
 	message string
-	// contentRange is the Content-Range header of InvalidRange.
-	contentRange string
+	// details are further elements of the error document, and headers those of the response.
+	details, headers sigv4.Fields
 }
 
 func (e *apiError) Error() string { return e.name + ": " + e.message }
 
 func (c errorCode) newError(format string, arguments ...any) *apiError {
 	return &apiError{errorCode: c, message: fmt.Sprintf(format, arguments...)}
+}
+
+// withDetail adds an element that Amazon S3 sends with the error.
+func (e *apiError) withDetail(name, value string) *apiError {
+	e.details = append(e.details, sigv4.Field{Name: name, Value: value})
+	return e
 }
 
 // convertError returns the client's form of err, if it has one.
@@ -152,8 +158,10 @@ func (x *exchange) setError(err error) {
 	converted := x.reportError(err)
 	x.discardBody()
 	x.status, x.responseHeaders = converted.status, x.responseHeaders[:0]
-	if converted.contentRange != "" {
-		x.addHeader("Content-Range", converted.contentRange)
+	x.responseHeaders = append(x.responseHeaders, converted.headers...)
+	if x.scope == scopeBucket && x.isRead() {
+		// Clients discover the region with an unsigned request, which is usually refused.
+		x.addRegionHeader()
 	}
 	if x.Method == http.MethodHead {
 		return
@@ -161,10 +169,10 @@ func (x *exchange) setError(err error) {
 	document := newXMLDocument("Error")
 	document.addText("Code", converted.name)
 	document.addText("Message", converted.message)
-	if errors.Is(err, catalog.ErrPreconditionFailed) {
-		// s3fs raises FileExistsError only with this element.
-		document.addText("Condition", x.getWriteConditionName())
+	for _, detail := range converted.details {
+		document.addText(detail.Name, detail.Value)
 	}
+	x.addRequestDetails(document, converted.name, err)
 	document.addOptionalText("Resource", x.Path)
 	document.addText("RequestId", x.requestID)
 	x.setXML(document)

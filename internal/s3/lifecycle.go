@@ -34,8 +34,14 @@ func (x *exchange) getLifecycle() error {
 	for index := range rules {
 		document.addLifecycleRule(&rules[index])
 	}
+	x.addTransitionSizeHeader()
 	x.setXML(document)
 	return nil
+}
+
+// addTransitionSizeHeader sends Amazon's default. No rule has a transition, but clients compare it with the value that they have sent.
+func (x *exchange) addTransitionSizeHeader() {
+	x.addHeader("x-amz-transition-default-minimum-object-size", "all_storage_classes_128K")
 }
 
 func (d *xmlDocument) addLifecycleRule(rule *catalog.LifecycleRule) {
@@ -76,6 +82,7 @@ func (x *exchange) putLifecycle() error {
 	if err != nil {
 		return err
 	}
+	x.addTransitionSizeHeader()
 	return x.catalog.SetLifecycle(x.ctx, &x.caller, x.bucket, rules)
 }
 

@@ -79,6 +79,7 @@ func (x *exchange) listObjects(format objectListFormat) error {
 	if err != nil {
 		return err
 	}
+	x.addRegionHeader()
 	l.addText("Name", x.bucket)
 	l.addOptions("MaxKeys", page.Truncated)
 	format.addMarkers(l, page)

@@ -10,7 +10,7 @@ import (
 type Operation uint8
 
 // OperationCount is the number of operations.
-const OperationCount = 40
+const OperationCount = 44
 
 // The operations that code refers to by name.
 const (
@@ -97,6 +97,7 @@ func init() {
 		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).uploadPart},
 		{name: "PutObjectTagging", method: put, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).putTags},
+		{name: "PutObjectAcl", method: put, scope: object, subresource: "acl", parameters: versionParameters, run: (*exchange).putObjectACL},
 		{name: "CopyObject", method: put, scope: object, isCopy: true, hasAttributes: true,
 			conditions: writeConditions, class: classWrite, run: (*exchange).copyObject},
 		{name: "CreateMultipartUpload", method: post, scope: object, subresource: "uploads", hasAttributes: true, run: (*exchange).createUpload},
@@ -116,6 +117,7 @@ func init() {
 			parameters: getListParameters("max-uploads", "key-marker", "upload-id-marker")},
 		{name: "GetBucketLocation", method: get, scope: bucket, subresource: "location", run: (*exchange).getLocation},
 		{name: "GetBucketAcl", method: get, scope: bucket, subresource: "acl", run: (*exchange).getBucketACL},
+		{name: "GetBucketOwnershipControls", method: get, scope: bucket, subresource: "ownershipControls", run: (*exchange).getOwnership},
 		{name: "GetBucketVersioning", method: get, scope: bucket, subresource: "versioning", run: (*exchange).getVersioning},
 		{name: "GetBucketPolicy", method: get, scope: bucket, subresource: "policy", run: (*exchange).getPolicy},
 		{name: "GetBucketCors", method: get, scope: bucket, subresource: "cors", run: (*exchange).getCORS},
@@ -123,6 +125,8 @@ func init() {
 			parameters: []string{"withUpdatedAt"}}, // mc sends it to every server, and does not depend on it.
 		{name: "ListObjects", method: get, scope: bucket, parameters: getListParameters("max-keys", "marker"), run: (*exchange).listObjectsV1},
 		{name: "HeadBucket", method: head, scope: bucket, run: (*exchange).headBucket},
+		{name: "PutBucketAcl", method: put, scope: bucket, subresource: "acl", run: (*exchange).putBucketACL},
+		{name: "PutBucketOwnershipControls", method: put, scope: bucket, subresource: "ownershipControls", run: (*exchange).putOwnership},
 		{name: "PutBucketPolicy", method: put, scope: bucket, subresource: "policy", run: (*exchange).putPolicy},
 		{name: "PutBucketCors", method: put, scope: bucket, subresource: "cors", run: (*exchange).putCORS},
 		{name: "PutBucketLifecycleConfiguration", method: put, scope: bucket, subresource: "lifecycle", run: (*exchange).putLifecycle},

@@ -102,7 +102,8 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 		e.cluster.WaitUntilConverged()
 	}
 
-	readOperation := regexp.MustCompile(`^(Get|Head|List|Health$|Preflight$|Unknown$)`)
+	// The last three only confirm a value that cannot change.
+	readOperation := regexp.MustCompile(`^(Get|Head|List|Health$|Preflight$|Unknown$|PutObjectAcl$|PutBucketAcl$|PutBucketOwnershipControls$)`)
 	for operation := range s3.Operation(s3.OperationCount) {
 		_, isCovered := refusedOperations.Load(operation)
 		require.True(t, isCovered || readOperation.MatchString(operation.String()), "this test has no request for %s", operation)

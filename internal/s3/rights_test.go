@@ -61,7 +61,8 @@ func listGuardedRequests(s *subject) []guardedRequest {
 		{s.has(get, "a/key"), "GET", object + "?tagging", "", ""},
 		{s.hasOrIsPublic(get, "a/../b/key"), "GET", "/tiles/a/../b/key", "", ""},
 		{s.has(list|put, "a/scan"), "GET", upload, "", ""},
-		{mayPut, "PUT", object, "other", ""},
+		{mayPut, "PUT", object, "other", ""}, {mayPut, "PUT", object + "?acl", ownerACLXML, ""},
+		{s.isRoot, "PUT", "/tiles?acl", ownerACLXML, ""}, {s.isRoot, "PUT", "/tiles?ownershipControls", ownershipXML, ""},
 		{mayPut, "PUT", object + "?tagging", "<Tagging><TagSet/></Tagging>", ""}, {mayPut, "DELETE", object + "?tagging", "", ""},
 		{mayPut && s.has(get, "a/key"), "PUT", object, "", "tiles/a/key"},
 		{mayScan, "POST", "/tiles/a/scan?uploads", "", ""}, {mayScan, "PUT", upload + "&partNumber=2", "part", ""},
@@ -83,7 +84,13 @@ func listGuardedRequests(s *subject) []guardedRequest {
 		}
 		requests = append(requests, guardedRequest{s.has(list, prefix), "GET", "/tiles?uploads&prefix=" + prefix, "", ""})
 	}
-	for _, name := range []string{"acl", "location", "versioning"} {
+	// Only the first listing is the probe of an empty directory.
+	for index, query := range []string{"a/none/&max-keys=1", "a/&max-keys=1", "a/none&max-keys=1", "a/none/&max-keys=2", "a/&max-keys=1&start-after=a/z"} {
+		isAllowed := s.hasOrIsPublic(list, "a/") || index == 0 && s.hasOrIsPublic(get, "a/")
+		requests = append(requests, guardedRequest{isAllowed, "GET", "/tiles?list-type=2&prefix=" + query, "", ""})
+	}
+	requests = append(requests, guardedRequest{s.hasOrIsPublic(get|list, "c/"), "GET", "/tiles?list-type=2&prefix=c/&max-keys=1", "", ""})
+	for _, name := range []string{"acl", "location", "ownershipControls", "versioning"} {
 		requests = append(requests, guardedRequest{mayProbe, "GET", "/tiles?" + name, "", ""})
 	}
 	for _, setting := range [][2]string{{"cors", viewerCORS}, {"lifecycle", lifecycleXML}, {"policy", publicReadPolicy}} {

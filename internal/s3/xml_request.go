@@ -92,10 +92,12 @@ func (d *xmlDecoder) readContent(name string, readChild func(xml.Name) error) (t
 	}
 }
 
-// refuseAttributes allows only namespace declarations.
+// refuseAttributes allows only namespace declarations, and the type of a Grantee, which its children determine.
 func refuseAttributes(element xml.StartElement) error {
 	for _, attribute := range element.Attr {
-		if name := attribute.Name; name.Space != "xmlns" && name != (xml.Name{Local: "xmlns"}) {
+		name := attribute.Name
+		isGranteeType := element.Name.Local == "Grantee" && name.Local == "type"
+		if name.Space != "xmlns" && name != (xml.Name{Local: "xmlns"}) && !isGranteeType {
 			return codeMalformedXML.newError("%.100s has the attribute %.100s, expected none",
 				element.Name.Local, name.Local)
 		}
