@@ -122,6 +122,8 @@ type RootKey struct {
 func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error) {
 	if root := c.findRootKey(caller); root != nil {
 		return root.getSecret(ctx)
+	} else if IsShareID(caller.AccessKeyID) {
+		return "", ErrNoSuchAccessKey
 	}
 	key, err := c.loadAccessKey(ctx, caller)
 	if err != nil {
@@ -200,12 +202,16 @@ func (c *Catalog) CreateAccessKey(ctx context.Context, template AccessKey) (Acce
 	key := template
 	key.ID = accessKeyIDPrefix + base32.StdEncoding.EncodeToString(c.readRandom(10))
 	key.Secret = base32.StdEncoding.EncodeToString(c.readRandom(25))
-	key.Created = c.options.Now().Truncate(time.Second).UTC()
-	created := record.Record{Key: accessKeySpace + key.ID, Metadata: encodeMetadata((*accessKeyMetadata)(&key))}
-	if err := c.writeRecords(ctx, new(Caller), created); err != nil {
+	if err := c.storeAccessKey(ctx, &key); err != nil {
 		return AccessKey{}, err
 	}
 	return key, nil
+}
+
+// storeAccessKey sets key.Created, and writes the key's record.
+func (c *Catalog) storeAccessKey(ctx context.Context, key *AccessKey) error {
+	key.Created = c.options.Now().Truncate(time.Second).UTC()
+	return c.writeRecords(ctx, new(Caller), record.Record{Key: accessKeySpace + key.ID, Metadata: encodeMetadata((*accessKeyMetadata)(key))})
 }
 
 func (c *Catalog) validateAccessKey(key *AccessKey) error {

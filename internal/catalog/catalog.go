@@ -47,6 +47,7 @@ type Options struct {
 type Catalog struct {
 	coordinator       *quorum.Coordinator
 	options           Options
+	getClusterVersion func() int
 	accessKeys        sync.Map // From ID to *cachedAccessKey.
 	corsRules         sync.Map // From bucket name to *cachedCORS.
 	effectivePolicies sync.Map // From the key of a policy record to *effectivePolicy.
@@ -77,7 +78,7 @@ func New(coordinator *quorum.Coordinator, options Options) *Catalog {
 	if options.Random == nil {
 		options.Random = rand.Reader
 	}
-	return &Catalog{coordinator: coordinator, options: options, lifecycleLock: semaphore.NewWeighted(1)}
+	return &Catalog{coordinator: coordinator, options: options, getClusterVersion: coordinator.GetClusterVersion, lifecycleLock: semaphore.NewWeighted(1)}
 }
 
 func (c *Catalog) readRandom(size int) []byte {

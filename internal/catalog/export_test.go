@@ -54,3 +54,6 @@ func (c *Catalog) SweepParts(ctx context.Context) error {
 
 // GetKnownVersion returns the version of the record that getKnown has for key.
 func (c *Catalog) GetKnownVersion(key string) record.Version { return c.getKnown(key).Version }
+
+// SetClusterVersion makes c behave as during a rolling upgrade.
+func (c *Catalog) SetClusterVersion(version int) { c.getClusterVersion = func() int { return version } }

@@ -40,13 +40,7 @@ func newKeyCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&template.Write, "write", nil, "allow reading, writing and deleting in `BUCKET`; * means all buckets")
 	flags.StringArrayVar(&template.Allow, "allow", nil,
 		"allow `ACTIONS:BUCKET[/PREFIX]`, where ACTIONS is a comma-separated list of get, list, put and delete")
-	var lifetime config.Duration
-	flags.Func("expires", "refuse the key after `DURATION`, such as 12h or 30d (default: never)", func(text string) error {
-		if err := lifetime.UnmarshalText([]byte(text)); err != nil || lifetime.Duration > 0 {
-			return err
-		}
-		return errors.New("expected a positive duration; omit the flag for a key that never expires")
-	})
+	lifetime := addLifetimeFlag(command, "refuse the key after `DURATION`, such as 12h or 30d (default: never)")
 	flags.StringVar(&template.Consistency, "consistency", "quorum", "default for reads: quorum or available")
 	flags.BoolVar(&template.AllowAvailable, "allow-available", false,
 		"let requests select available mode, in which a node without a majority may not know of a revocation")
@@ -54,7 +48,7 @@ func newKeyCreateCommand() *cobra.Command {
 	return bindConfig(command, func(arguments []string, settings *config.Config) error {
 		template.Name = arguments[0]
 		if lifetime.Duration > 0 {
-			template.Expires = time.Now().Add(lifetime.Duration).Add(time.Second).Truncate(time.Second).UTC()
+			template.Expires = computeExpiry(lifetime)
 		}
 		key, err := newAdminClient(settings).CreateAccessKey(command.Context(), template)
 		if err != nil {
@@ -69,6 +63,23 @@ func newKeyCreateCommand() *cobra.Command {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", quoteShell(key.ID), quoteShell(key.Secret))
 		return err
 	})
+}
+
+// addLifetimeFlag gives command the flag --expires, and returns its value.
+func addLifetimeFlag(command *cobra.Command, usage string) *config.Duration {
+	lifetime := new(config.Duration)
+	command.Flags().Func("expires", usage, func(text string) error {
+		if err := lifetime.UnmarshalText([]byte(text)); err != nil || lifetime.Duration > 0 {
+			return err
+		}
+		return errors.New("expected a positive duration, such as 12h or 30d")
+	})
+	return lifetime
+}
+
+// computeExpiry returns the first whole second after lifetime has passed.
+func computeExpiry(lifetime *config.Duration) time.Time {
+	return time.Now().Add(lifetime.Duration).Add(time.Second).Truncate(time.Second).UTC()
 }
 
 func newKeyListCommand() *cobra.Command {
@@ -108,12 +119,13 @@ func joinRights(rights []string, separator string) string {
 }
 
 func newKeyRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke ID", Short: "Revoke an access key on all nodes", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke ID", Short: "Revoke an access key, or a share by its ID or path, on all nodes", Args: cobra.ExactArgs(1)}
 	return bindConfig(command, func(arguments []string, settings *config.Config) error {
-		if err := newAdminClient(settings).RevokeAccessKey(command.Context(), arguments[0]); err != nil {
+		id := resolveAccessKeyID(arguments[0])
+		if err := newAdminClient(settings).RevokeAccessKey(command.Context(), id); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Revoked %s\n", arguments[0])
+		fmt.Fprintf(command.OutOrStdout(), "Revoked %s\n", id)
 		return nil
 	})
 }

@@ -115,16 +115,11 @@ func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 		}
 		x.addHeader(header.Name, header.Value)
 	}
-	if len(object.Tags) > 0 {
+	if len(object.Tags) > 0 && !x.isShare {
 		x.addHeader("x-amz-tagging-count", strconv.Itoa(len(object.Tags)))
 	}
 	if !x.responseHeaders.Has("Content-Type") {
 		x.addHeader("Content-Type", defaultContentType)
-	}
-	// After an overwrite, a browser would reuse its cached response, or resolve a range against that, even with no-cache.
-	// Other clients get no default, because they may store it as metadata of a copy.
-	if strings.HasPrefix(x.Headers.Get("user-agent"), "Mozilla/") && !x.responseHeaders.Has("Cache-Control") {
-		x.addHeader("Cache-Control", "no-store")
 	}
 	for _, parameter := range x.Query {
 		header, isOverride := strings.CutPrefix(parameter.Name, "response-")
@@ -141,5 +136,6 @@ func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 		}
 		x.setHeader(name, parameter.Value)
 	}
+	x.addBrowserCacheHeaders()
 	return nil
 }

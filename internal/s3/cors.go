@@ -124,6 +124,9 @@ func (x *exchange) addCORSHeaders() {
 }
 
 func (x *exchange) answerPreflight() error {
+	if x.isShare {
+		return nil // addShareHeaders answers. The request that follows checks the token.
+	}
 	origin, method := x.Headers.Get("origin"), x.Headers.Get("access-control-request-method")
 	if origin == "" || method == "" {
 		return codeInvalidRequest.newError("an OPTIONS request requires the Origin and Access-Control-Request-Method headers")

@@ -13,16 +13,16 @@ func (x *exchange) addRegionHeader() { x.setHeader("x-amz-bucket-region", x.serv
 
 // addRequestDetails adds the elements with which Amazon S3 names the subject of the error with that code.
 func (x *exchange) addRequestDetails(document *xmlDocument, code string, err error) {
-	// The error of a copy may concern its source.
-	hasOneSubject := !routes[x.operation].isCopy
+	// The error of a copy may concern its source, and a share does not reveal its bucket or prefix.
+	mayNameSubject := !routes[x.operation].isCopy && !x.isShare
 	switch code {
 	case "NoSuchKey":
-		if hasOneSubject {
+		if mayNameSubject {
 			document.addText("Key", x.key)
 		}
 	case "NoSuchBucket", "BucketNotEmpty", "BucketAlreadyOwnedByYou", "InvalidBucketName",
 		"NoSuchBucketPolicy", "NoSuchCORSConfiguration", "NoSuchLifecycleConfiguration":
-		if hasOneSubject {
+		if mayNameSubject {
 			document.addText("BucketName", x.bucket)
 		}
 	case "NoSuchUpload", "InvalidPart", "InvalidPartOrder":

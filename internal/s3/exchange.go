@@ -41,6 +41,9 @@ type exchange struct {
 	caller                     catalog.Caller
 	audit                      auditState
 	reservation                admission.Reservation
+	// isShare means that the path has shareToken. bucket is then empty, and key relative, until that is authenticated.
+	isShare    bool
+	shareToken string
 	// resumption is nil unless the request continues a download.
 	resumption *resumption
 
@@ -141,6 +144,7 @@ func (x *exchange) parseTarget() error {
 	default:
 		x.scope = scopeService
 	}
+	x.parseSharePath()
 	x.Query, err = appendQuery(x.Query, query)
 	return err
 }

@@ -132,7 +132,9 @@ func (s *Server) handleRequest(x *exchange) {
 	if x.isRead() && x.status < http.StatusInternalServerError && routes[x.operation].scope != scopeNone {
 		x.addConsistencyHeaders()
 	}
-	if x.bucket != "" && x.Method != http.MethodOptions {
+	if x.isShare {
+		x.addShareHeaders()
+	} else if x.bucket != "" && x.Method != http.MethodOptions {
 		x.addCORSHeaders()
 	}
 	if s.options.Observe != nil {
@@ -180,11 +182,16 @@ func (x *exchange) authenticate() (err error) {
 	if err != nil {
 		return err
 	}
-	if x.authorization, err = sigv4.Parse(&x.Request, signatureTime); err != nil {
-		return err
+	if !x.isShare {
+		if x.authorization, err = sigv4.Parse(&x.Request, signatureTime); err != nil {
+			return err
+		}
 	}
 	if x.caller.Consistency, err = quorum.ParseConsistency(cmp.Or(x.Headers.Get(consistencyHeader), x.Query.Get(consistencyHeader))); err != nil {
 		return codeInvalidArgument.newError("%s: %v", consistencyHeader, err)
+	}
+	if x.isShare {
+		return x.authenticateShare()
 	}
 	if x.caller.AccessKeyID = x.authorization.AccessKeyID; x.caller.AccessKeyID == "" {
 		if !x.isRead() && x.operation != operationUnknown {

@@ -52,7 +52,7 @@ func TestBrowserCacheHidesNoOverwrite(t *testing.T) {
 
 	var results []string
 	d.readPageOutput(t, origin.URL, &results)
-	require.Equal(t, []string{"206 old. no-store", "200 old. no-store", "206 new. no-store", "206 end. no-store", "200 same max-age=60"}, results)
+	require.Equal(t, []string{"206 old. no-store", "200 old. no-cache", "206 new. no-store", "206 end. no-store", "200 same max-age=60"}, results)
 	head, err := bucket.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: &bucket.Name, Key: new("tile")})
 	require.NoError(t, err)
 	require.Nil(t, head.CacheControl, "a client that copies objects would store the default")

@@ -43,14 +43,8 @@ type browserResponse struct {
 
 // renderInBrowser returns the DOM of a page after its scripts have run for a minute of virtual time.
 func (d *deployment) renderInBrowser(t *testing.T, pageURL string, arguments ...string) string {
-	arguments = append(arguments,
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=profile",
-		"--virtual-time-budget=60000", "--dump-dom", pageURL,
-	)
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
+	arguments = append(append(arguments, getChromiumArguments()...),
+		"--disable-gpu", "--user-data-dir=profile", "--virtual-time-budget=60000", "--dump-dom", pageURL)
 	if d.authority != nil {
 		// Chromium has no option for a CA file, so it trusts this one public key.
 		hash := sha256.Sum256(d.authority.serverCertificate.RawSubjectPublicKeyInfo)
