@@ -36,7 +36,19 @@ type AccessKey struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-func convertAccessKey(key catalog.AccessKey) AccessKey {
+// HasRightIn reports whether the key allows any action in bucket.
+func (k *AccessKey) HasRightIn(bucket string) bool {
+	rights, _ := k.parseRights() // It fails only for a key without valid rights.
+	for resource := range rights {
+		if name, _, _ := strings.Cut(resource, "/"); name == bucket || name == "*" {
+			return true
+		}
+	}
+	return false
+}
+
+// ConvertAccessKey returns the JSON form of key.
+func ConvertAccessKey(key catalog.AccessKey) AccessKey {
 	result := AccessKey{ID: key.ID, Secret: key.Secret, Name: key.Name, Consistency: "quorum", Created: key.Created}
 	result.AllowAvailable, result.Expires, result.IsShare = key.AllowsAvailable, key.Expires, catalog.IsShareID(key.ID)
 	if key.Consistency == quorum.ConsistencyAvailable {
@@ -116,7 +128,7 @@ func (s *Server) createAccessKey(request *http.Request) (reply, subject any, err
 		return nil, nil, err
 	}
 	key, err := s.options.Catalog.CreateAccessKey(request.Context(), template)
-	result := convertAccessKey(key)
+	result := ConvertAccessKey(key)
 	result.Warnings = warnings
 	logged := result
 	logged.Secret = ""
@@ -127,7 +139,7 @@ func (s *Server) listAccessKeys(request *http.Request) (any, error) {
 	keys, err := s.options.Catalog.ListAccessKeys(request.Context())
 	results := []AccessKey{}
 	for _, key := range keys {
-		results = append(results, convertAccessKey(key))
+		results = append(results, ConvertAccessKey(key))
 	}
 	return results, err
 }

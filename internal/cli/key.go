@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -15,14 +18,7 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "key",
-		Short: "Create, list and revoke access keys",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand())
-	return command
+	return newCommandGroup("key", "Create, list and revoke access keys", newKeyCreateCommand(), newKeyListCommand(), newKeyRevokeCommand())
 }
 
 func newKeyCreateCommand() *cobra.Command {
@@ -83,28 +79,50 @@ func computeExpiry(lifetime *config.Duration) time.Time {
 }
 
 func newKeyListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the access keys, without their secrets"}
+	command := &cobra.Command{
+		Use:   "list [TEXT]",
+		Short: "List the access keys by name, without their secrets",
+		Long:  "List the access keys by name, without their secrets. TEXT selects those whose name or ID contains it, in any case.",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	bucket := command.Flags().String("bucket", "", "list only the keys that have a right in `BUCKET`")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	return bindConfig(command, func(_ []string, settings *config.Config) error {
+	return bindConfig(command, func(arguments []string, settings *config.Config) error {
 		keys, err := newAdminClient(settings).ListAccessKeys(command.Context())
 		if err != nil {
 			return err
 		}
+		text := strings.ToLower(strings.Join(arguments, ""))
+		keys = slices.DeleteFunc(keys, func(key admin.AccessKey) bool {
+			hasText := strings.Contains(strings.ToLower(key.Name), text) || strings.Contains(strings.ToLower(key.ID), text)
+			return !hasText || *bucket != "" && !key.HasRightIn(*bucket)
+		})
+		sortAccessKeys(keys)
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), keys)
 		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED\tAVAILABLE\tEXPIRES\tALLOW")
-		for _, key := range keys {
-			expires := "never"
-			if !key.Expires.IsZero() {
-				expires = key.Expires.UTC().Format(time.RFC3339)
-			}
-			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", key.ID, key.Name, joinRights(key.Read, ","), joinRights(key.Write, ","),
-				key.Consistency, key.Created.UTC().Format(time.RFC3339), key.AllowAvailable, expires, joinRights(key.Allow, " "))
-		}
-		return table.Flush()
+		return printAccessKeys(command.OutOrStdout(), keys)
 	})
+}
+
+func sortAccessKeys(keys []admin.AccessKey) {
+	slices.SortStableFunc(keys, func(a, b admin.AccessKey) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Created.Compare(b.Created))
+	})
+}
+
+func printAccessKeys(output io.Writer, keys []admin.AccessKey) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ID\tNAME\tREAD\tWRITE\tCONSISTENCY\tCREATED\tAVAILABLE\tEXPIRES\tALLOW")
+	for _, key := range keys {
+		expires := "never"
+		if !key.Expires.IsZero() {
+			expires = key.Expires.UTC().Format(time.RFC3339)
+		}
+		fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\t%s\t%t\t%s\t%s\n", key.ID, key.Name, joinRights(key.Read, ","), joinRights(key.Write, ","),
+			key.Consistency, key.Created.UTC().Format(time.RFC3339), key.AllowAvailable, expires, joinRights(key.Allow, " "))
+	}
+	return table.Flush()
 }
 
 // joinRights quotes each element that has separator or a character that is not printable.
@@ -119,13 +137,40 @@ func joinRights(rights []string, separator string) string {
 }
 
 func newKeyRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke ID", Short: "Revoke an access key, or a share by its ID or path, on all nodes", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke ID|NAME", Short: "Revoke an access key, or a share also by its path, on all nodes", Args: cobra.ExactArgs(1)}
 	return bindConfig(command, func(arguments []string, settings *config.Config) error {
-		id := resolveAccessKeyID(arguments[0])
-		if err := newAdminClient(settings).RevokeAccessKey(command.Context(), id); err != nil {
+		client := newAdminClient(settings)
+		keys, err := client.ListAccessKeys(command.Context())
+		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Revoked %s\n", id)
-		return nil
+		id, err := findAccessKeyID(keys, arguments[0])
+		if err == nil {
+			err = client.RevokeAccessKey(command.Context(), id)
+		}
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Revoked %s\n", id)
+		}
+		return err
 	})
+}
+
+// findAccessKeyID returns the ID of the one key that has idOrName, which may be the path of a share.
+func findAccessKeyID(keys []admin.AccessKey, idOrName string) (string, error) {
+	var namedIDs []string
+	for _, key := range keys {
+		if key.ID == resolveAccessKeyID(idOrName) {
+			return key.ID, nil
+		} else if key.Name == idOrName {
+			namedIDs = append(namedIDs, key.ID)
+		}
+	}
+	switch len(namedIDs) {
+	case 0:
+		return "", fmt.Errorf("an access key with the ID or name %q does not exist; see plenum key list", idOrName)
+	case 1:
+		return namedIDs[0], nil
+	}
+	return "", fmt.Errorf("%d access keys are named %q, and none was revoked; pass one of their IDs: %s",
+		len(namedIDs), idOrName, strings.Join(namedIDs, ", "))
 }

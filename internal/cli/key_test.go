@@ -73,3 +73,55 @@ func TestKeyCreateParsesRightsAndExpiry(t *testing.T) {
 		require.ErrorContains(t, err, test[0])
 	}
 }
+
+func TestKeysAreListedAndRevokedByName(t *testing.T) {
+	cluster := createDevCluster(t, 1)
+	cluster.start()
+	runKeyCommand := func(arguments ...string) (string, error) {
+		return runCommand(slices.Concat([]string{"key"}, arguments, []string{"--config", cluster.getConfigPath(0)})...)
+	}
+	listKeys := func(arguments ...string) (names, ids []string) {
+		output, err := runKeyCommand(append([]string{"list", "--json"}, arguments...)...)
+		require.NoError(t, err)
+		var keys []admin.AccessKey
+		require.NoError(t, json.Unmarshal([]byte(output), &keys))
+		for _, key := range keys {
+			names, ids = append(names, key.Name), append(ids, key.ID)
+		}
+		return names, ids
+	}
+	for _, key := range [][2]string{{"viewer", "get:*"}, {"rig-3", "put:tiles/3/"}, {"rig-1", "put:scans"}, {"viewer", "get,list:tiles"}, {"rig-2", "put:tiles2"}} {
+		_, err := runKeyCommand("create", key[0], "--allow", key[1])
+		require.NoError(t, err)
+	}
+	names, ids := listKeys()
+	require.Equal(t, []string{"rig-1", "rig-2", "rig-3", "viewer", "viewer"}, names)
+	names, _ = listKeys("--bucket", "tiles")
+	require.Equal(t, []string{"rig-3", "viewer", "viewer"}, names)
+	names, _ = listKeys("RIG-")
+	require.Equal(t, []string{"rig-1", "rig-2", "rig-3"}, names)
+
+	output, err := runKeyCommand("revoke", "rig-2")
+	require.NoError(t, err)
+	require.Equal(t, "Revoked "+ids[1]+"\n", output)
+	_, err = runKeyCommand("revoke", "viewer")
+	require.ErrorContains(t, err, `2 access keys are named "viewer", and none was revoked`)
+	_, err = runKeyCommand("revoke", "rig")
+	require.ErrorContains(t, err, `the ID or name "rig" does not exist`)
+	_, err = runKeyCommand("revoke", ids[3])
+	require.NoError(t, err)
+	_, remainingIDs := listKeys()
+	require.Equal(t, []string{ids[0], ids[2], ids[4]}, remainingIDs)
+}
+
+func TestUnknownSubcommandIsNamedBeforeItsFlags(t *testing.T) {
+	for expected, arguments := range map[string][]string{
+		`unknown command "delete" for "plenum key"; see plenum key --help`: {"key", "delete", "rig", "--config", "absent.toml"},
+		`unknown command "stats" for "plenum"`:                             {"stats", "--config", "absent.toml"},
+		`unknown command "scans" for "plenum bench"`:                       {"bench", "scans", "--size", "1"},
+		`unknown flag: --confg`:                                            {"key", "list", "--confg", "absent.toml"},
+	} {
+		_, err := runCommand(arguments...)
+		require.ErrorContains(t, err, expected)
+	}
+}

@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os/signal"
@@ -29,6 +30,10 @@ func NewCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		// The flags of a misspelled subcommand are unknown to its parent.
+		if command.HasSubCommands() {
+			err = cmp.Or(cobra.NoArgs(command, command.Flags().Args()), err)
+		}
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
 	root.AddCommand(
@@ -37,6 +42,14 @@ func NewCommand() *cobra.Command {
 		newVerifyCommand(), newExportCommand(), newImportCommand(), bench.NewCommand(), newVersionCommand(),
 	)
 	return root
+}
+
+// newCommandGroup returns a command that only has subcommands.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
+	group.RunE = func(*cobra.Command, []string) error { return group.Help() }
+	group.AddCommand(subcommands...)
+	return group
 }
 
 // bindConfig gives command a --config flag and makes it call run with that file's content.
