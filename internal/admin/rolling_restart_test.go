@@ -2,9 +2,7 @@ package admin
 
 import (
 	"encoding/json"
-	"os"
 	"os/exec"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,10 +11,13 @@ import (
 	"plenum/internal/replica"
 )
 
-func TestRollingRestartLoopEndsOnlyIfAnotherNodeMayStop(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/operations.md")
-	require.NoError(t, err)
-	loop := regexp.MustCompile("(?s)## Rolling restart.*?systemctl restart plenum\n(.*?)```").FindSubmatch(manual)[1]
+// statusLoop is a script that administrators use in place of plenum wait. It depends on the wording of the status.
+const statusLoop = `acceptable='unreachable|link_down|unverified|diverged|configuration_differs|throttled|stalled|damaged'
+acceptable+='|disk_low|disk_full|no_space|body_disk_failed|body_disk_missing'
+warnings='"code":|Do not restart|may be unreadable'
+until report=$(plenum status --json) && ! grep -E "$warnings" <<<"$report" | grep -Ev "\"($acceptable)\""; do sleep 1; done`
+
+func TestRollingRestartContinuesOnlyIfAnotherNodeMayStop(t *testing.T) {
 	for name, test := range map[string]struct {
 		change    func(nodes []NodeStatus)
 		isWaiting bool
@@ -50,8 +51,11 @@ func TestRollingRestartLoopEndsOnlyIfAnotherNodeMayStop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			report, err := json.MarshalIndent(newStatus(test.change), "", "  ")
 			require.NoError(t, err)
+			var status Status
+			require.NoError(t, json.Unmarshal(report, &status))
+			require.Equal(t, test.isWaiting, len(status.ListRestartBlockers()) > 0, "blockers: %q", status.ListRestartBlockers())
 			const prelude = `plenum() { printf '%s\n' "$0"; }; sleep() { echo waiting; exit; }; `
-			output, err := exec.Command("bash", "-c", prelude+string(loop), string(report)).CombinedOutput()
+			output, err := exec.Command("bash", "-c", prelude+statusLoop, string(report)).CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			if test.isWaiting {
 				require.Regexp(t, `"(code|tolerance)": .*\nwaiting\n$`, string(output))
@@ -60,6 +64,11 @@ func TestRollingRestartLoopEndsOnlyIfAnotherNodeMayStop(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFullDisksAllowNoRestartOfTheLastMajority(t *testing.T) {
+	status := newStatus(func(n []NodeStatus) { setDisksFull(n[:4]); setUnreachable(n[4:]) })
+	require.Equal(t, []string{"One more failure stops reads too."}, status.ListRestartBlockers())
 }
 
 func TestCopyBackFinishesByItselfOnlyIfEachBodyHasASource(t *testing.T) {

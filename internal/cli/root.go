@@ -38,7 +38,7 @@ func NewCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newGatewayCommand(), newStatusCommand(), newKeyCommand(), newShareCommand(),
-		newVouchCommand(), newRecoverCommand(), newAcknowledgeLossCommand(),
+		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newAcknowledgeLossCommand(),
 		newVerifyCommand(), newExportCommand(), newImportCommand(), bench.NewCommand(), newVersionCommand(),
 	)
 	return root
