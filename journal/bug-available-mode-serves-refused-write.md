@@ -1,6 +1,6 @@
-# Available mode can serve a conditional write that was refused
+# Available mode served a conditional write that was refused
 
-**Open.** Found by comparing two statements of the manual. `TestAvailableReadOmitsARefusedWrite` in `test/interleaving` shows it, as an expected failure.
+Found by comparing two statements of the manual. `TestAvailableReadOmitsARefusedWrite` in `test/interleaving` shows it.
 
 **Cause.** A conditional write passes its condition, and one node stores it and is then cut off. A rival wins among the others, so the write gets 412.
 The node that is cut off serves it as `possibly-stale`. No quorum read does.
@@ -13,7 +13,7 @@ acknowledged. So the node gives one answer in both cases, and it has three choic
 3. It serves the previous record, which it must then keep until it learns the outcome.
 
 Only the third keeps every promise. It needs a second durable message for each conditional write, and two records for each key in the index, the log,
-the digests and the reclaiming of bodies. That is a new disk format and peer protocol, and was not built. The other two were:
+the digests and the reclaiming of bodies. That looked too costly, so the other two were tried first:
 
 | Attempt | Result |
 |---|---|
@@ -31,3 +31,30 @@ anywhere. But it fails requests in a healthy cluster. Seven real nodes each sent
 
 `TestConditionalWritesHaveOneWinnerWithAnyMemberCount` and at least eight other tests failed. It also helps no user of an SDK, which retries the 503 and reports 412, while the node
 that is cut off still serves the first attempt. So it adds a common failure and removes none that such a user sees, and was not kept.
+
+## The fix: provisional records
+
+The third choice is cheap if the previous record is kept only as well as memory allows.
+
+- A member stores a conditional write of an object with a durable *provisional* flag. The flag travels with the record, so a copy on another member has it too.
+- Every 500 ms, each member reads its provisional keys at quorum, up to 1,024 in one query, and clears the flags of the committed ones in one commit.
+- The store keeps the entry that a provisional record has replaced in memory, 16 MiB in all. A read or listing without a majority returns that one.
+- If the process has restarted, or the old body has been reclaimed, that read gets 503. Only keys that were written conditionally in about the last second before the node
+  was cut off are affected.
+
+Digests, votes and the reclaiming of bodies do not change. Plain writes get no flag, nor do the deletes of lifecycle rules, whose outcome no client awaits.
+
+| Alternative | Why not |
+|---|---|
+| The coordinator announces each commit | The message can be lost, so a member needs the query anyway. |
+| The flag alone, with the keys to check in memory | After a crash, the flags of the last second would stay for good. An index key space, as for tentative records, finds them. |
+| One durable time below which all conditional writes are known to be committed | It needs no second write for each record. But one undecided key would hold that time back for all others, and a late copy of an old record would move it back. |
+| Deny the vote to a conditional write below that time | A write whose transfer takes longer than the lag would never succeed. |
+| Store conditional writes as tentative | A tentative record is no vote, so none could commit. |
+| Pin the previous body until the flag is cleared | Clearing needs a commit, so a conditional delete on a full disk could pin the space that it must free. |
+
+**Cost.** Each member looks up and logs the entry of a conditional write a second time, in the background. On three nodes at 2,000 `If-None-Match` PUTs of 4 KiB a second, that was
+below the noise of a busy machine: 830 to 945 µs of CPU for each PUT before, and 766 to 1,003 after, in three alternating runs.
+
+**Limit.** A member of the previous release sends no flag, so during a rolling upgrade its records count as committed. A Complete without a condition that loses to an Abort
+is a plain write, and gets no flag.

@@ -175,6 +175,7 @@ func New(view *members.Cluster, options Options) *Coordinator {
 	c.members.StartPeriodicTask(interval, c.recordClock)
 	c.members.StartPeriodicTask(tentativeInterval, c.sampleClock)
 	c.members.StartPeriodicTask(tentativeInterval, c.resolveTentative)
+	c.members.StartPeriodicTask(tentativeInterval, c.clearProvisional)
 	c.members.StartTask(c.runReadRepairs)
 	c.members.StartPeriodicTask(hideInterval, c.hideTombstones)
 	return c

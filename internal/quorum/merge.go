@@ -42,7 +42,7 @@ func withoutLocalState(entries []replica.Entry) []replica.Entry {
 	}
 	copied := make([]replica.Entry, len(entries))
 	for index := range entries {
-		copied[index].Record = entries[index].Record
+		copied[index] = replica.Entry{Record: entries[index].Record, Provisional: entries[index].Provisional}
 	}
 	return copied
 }
@@ -145,9 +145,9 @@ func newMerger(request *replica.ListRequest, pages *pageSet, configuration clust
 				next.newestLive = &entry.Record
 			}
 		}
-		// Without a majority the newest entry wins, unless an absent one may stand for a hidden tombstone.
+		// Without a majority the newest entry wins, unless it is provisional or an absent one may stand for a hidden tombstone.
 		t := entries.Count(m.voters, configuration)
-		if t.Certainty == register.Committed || !configuration.IsMajority(m.voters) && (!t.HasAbsentEntry || !t.Winner.IsLive()) {
+		if t.Certainty == register.Committed || !configuration.IsMajority(m.voters) && !t.Winner.Provisional && (!t.HasAbsentEntry || !t.Winner.IsLive()) {
 			next.winner = &t.Winner.Record
 		}
 		if next.winner == nil || next.newestLive != nil {

@@ -120,7 +120,7 @@ func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, o
 		case errors.Is(err, ErrBodyGone):
 			continue
 		case options.available && !slices.ContainsFunc(values, func(v Value) bool { return v.Holders == 0 && (!options.allowDamage || !v.Damaged) }):
-			return true, nil
+			return true, c.replaceProvisional(values)
 		case errors.Is(err, ErrDiskFull) && len(options.proposals) == 0:
 			// A read stores nothing new, and succeeds once a missing holder returns or any space is freed.
 			return false, fmt.Errorf("%w: too few nodes hold the newest version, and the others have no space for it", ErrNoQuorum)

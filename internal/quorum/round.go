@@ -281,7 +281,7 @@ func (r *round) countEntries(local *replica.Entry, index int, voters cluster.Set
 		if found {
 			entries[member] = &differences[position].Entry
 		} else if !local.IsVote() {
-			entries[member] = &replica.Entry{Record: local.Record}
+			entries[member] = &replica.Entry{Record: local.Record, Provisional: local.Provisional}
 		}
 	}
 	return entries.Count(voters, r.Configuration)

@@ -60,6 +60,9 @@ type Entry struct {
 	// Tentative means that the replica stored the record without voting for it,
 	// because it had promised a higher version or was recovering.
 	Tentative bool
+	// Provisional means that the record is a conditional write of an object which the replica does not know to be
+	// committed, so its client may get a refusal. Protocol version 4 lacks the flag.
+	Provisional bool
 	// Damaged means that the body or a blob is corrupt or missing.
 	Damaged bool
 	// Suspect, unless zero, is a version above Version that the replica may
@@ -87,8 +90,11 @@ func (e *Entry) GetHighestVersion() record.Version {
 // Code implements wire.Message.
 func (e *Entry) Code(c *wire.Codec) {
 	e.Record.Code(c)
-	suspect := !e.Suspect.IsZero()
-	c.Flags(&e.Confirmed, &e.Damaged, &suspect, &e.SuspectAfterLoss, &e.Tentative)
+	suspect, provisional := !e.Suspect.IsZero(), e.Provisional && c.GetVersion() >= Version5
+	c.Flags(&e.Confirmed, &e.Damaged, &suspect, &e.SuspectAfterLoss, &e.Tentative, &provisional)
+	if c.IsDecoding() {
+		e.Provisional = provisional
+	}
 	if suspect {
 		e.Suspect.Code(c)
 	}
@@ -302,7 +308,7 @@ func (r *ListReply) Code(c *wire.Codec) {
 // The check of Origin (ErrFenced) is atomic with the commit, and refuses the whole
 // request. One that takes several commits is checked in each, so after any error
 // some items may be stored. A voting replica skips a Confirmed tombstone for an absent key, and
-// answers Stored. Apart from Committed, the rest of an item's state describes its
+// answers Stored. Apart from Committed and Provisional, the rest of an item's state describes its
 // sender, and is ignored.
 type ApplyRequest struct {
 	Origin Origin

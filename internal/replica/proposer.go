@@ -22,4 +22,10 @@ type LocalProposer interface {
 	// SetTentative sets the flag of each record that still has that version. Clear it
 	// only on the evidence that Item.Committed needs.
 	SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error
+	// ListProvisional returns up to about limit provisional records of versions, in that order, and where the next page starts.
+	ListProvisional(versions record.VersionRange, limit int) (writes []record.KeyVersion, end record.Version, err error)
+	// ClearProvisional clears the flag of each record that still has that version, which must be committed.
+	ClearProvisional(ctx context.Context, writes []record.KeyVersion) error
+	// LookupNonProvisional returns the last entry of key that was not provisional, or ErrGone. Its body may be gone too.
+	LookupNonProvisional(key string, result *LocalEntry) error
 }

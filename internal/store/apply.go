@@ -23,6 +23,7 @@ type preparedItem struct {
 	checksums      []byte
 	missingBlobs   []record.Blob
 	lacksBlobSpace bool
+	isProvisional  bool
 	blobDisks      []replica.DiskNumber
 	// written is the outcome of writing the body to a body file, if that was tried.
 	written *bodies.Body
@@ -96,7 +97,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		if err := checkItem(item, request.WriteBack); err != nil {
 			return err
 		}
-		items[index].Item = item
+		items[index].Item, items[index].isProvisional = item, isProvisional(request, item)
 		keys, blobs = append(keys, item.Key), append(blobs, item.Blobs...)
 		bodyBytes += int64(len(item.Body))
 	}
@@ -194,6 +195,9 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
 	next := schema.Entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed, Tentative: !isVote}}
+	// A reproposal or a repair of a write that is known to be committed stays so.
+	next.Provisional = item.isProvisional && (base.Provisional || base.GetWriteVersion() != item.GetWriteVersion())
+	t.store.predecessors.observeChange(base, &next)
 	if item.Version.Less(base.Suspect) {
 		next.Suspect, next.SuspectAfterLoss = base.Suspect, base.SuspectAfterLoss
 	}

@@ -37,7 +37,8 @@ func (s *Store) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*
 				reply.Refused = append(reply.Refused, index)
 			case current.Version == version && current.Tombstone && !current.Confirmed && t.admitCollection(current):
 				next := *current
-				next.Confirmed = true
+				next.Confirmed, next.Provisional = true, false
+				s.predecessors.observeChange(current, &next)
 				t.put(current, next)
 			}
 		})

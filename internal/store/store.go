@@ -101,6 +101,8 @@ type Store struct {
 	proposalBoundDue chan struct{}
 	activeGroup      atomic.Pointer[commitGroupState]
 
+	predecessors predecessorTable
+
 	abandoned abandonedBodies
 	queue     commitQueue
 	committer committer

@@ -131,12 +131,12 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 			}
 			return count
 		}
-		rounds := getRoundCount()
+		initialRoundCount, started := getRoundCount(), time.Now()
 		for index := range writeCount {
 			via, value := index%len(s.Nodes), fmt.Sprint(index+1)
 			// No background timer fires at these instants, and a write takes no virtual time.
 			time.Sleep(startDelay + 7*time.Microsecond)
-			commitCount := s.Nodes[nodeD].GetStore().GetMetrics().Commits
+			roundCount, commitCount := getRoundCount(), s.Nodes[nodeD].GetStore().GetMetrics().Commits
 			if index%2 == 0 {
 				require.NoError(s.t, s.tryWriteItems(via, newItem(key, value)))
 			} else {
@@ -146,8 +146,10 @@ func TestUncontendedWritesTakeTwoRoundTripsAndOneSync(t *testing.T) {
 			}
 			synctest.Wait()
 			require.Equal(s.t, commitCount+1, s.Nodes[nodeD].GetStore().GetMetrics().Commits)
+			require.Equal(s.t, roundCount+1, getRoundCount())
 		}
-		require.EqualValues(s.t, writeCount, getRoundCount()-rounds)
+		// Between the writes, each node checks its provisional records twice a second.
+		require.LessOrEqual(s.t, int(getRoundCount()-initialRoundCount), writeCount+len(s.Nodes)*int(time.Since(started)/(500*time.Millisecond)))
 		require.Len(s.t, applies.GetMessages(), writeCount*4/5)
 	})
 }

@@ -13,7 +13,7 @@ func (p lookupFilterPolicy) NewWriter(filterType pebble.FilterType) pebble.Filte
 type lookupFilterWriter struct{ pebble.FilterWriter }
 
 func (w lookupFilterWriter) AddKey(key []byte) {
-	if key[0] != versionSpace && key[0] != tombstoneSpace && key[0] != tentativeSpace {
+	if key[0] != versionSpace && key[0] != tombstoneSpace && key[0] != tentativeSpace && key[0] != provisionalSpace {
 		w.FilterWriter.AddKey(key)
 	}
 }

@@ -20,6 +20,7 @@ const (
 	recordSpace          = 'k' // Key: entry.
 	largeEntrySpace      = 'l' // Key: entry, if that in recordSpace is abridged.
 	tentativeSpace       = 'n' // Version, key: nothing.
+	provisionalSpace     = 'p' // Version, key: nothing.
 	tombstoneSpace       = 't' // Version, key: the tombstone's lineage, if it has one.
 	scopeSpace           = 'u' // Scope: the count and size of its live objects.
 	versionSpace         = 'v' // Version, key: nothing. See isInVersionSpace.

@@ -124,7 +124,7 @@ func (x *Index) PrefetchWrites(writes []record.KeyVersion) (Prefetch, error) {
 }
 
 // readTombstones sets the entry of each of writes that is a current tombstone. It sets none
-// if any may have a suspect mark or a tentative flag, which tombstoneSpace does not show.
+// if any may have a suspect mark, or a tentative or provisional flag, which tombstoneSpace does not show.
 func (v Snapshot) readTombstones(writes []record.KeyVersion, entries []schema.Entry) error {
 	if v.Totals.Tombstones == 0 || v.Totals.Damaged > 0 {
 		return nil
@@ -132,6 +132,9 @@ func (v Snapshot) readTombstones(writes []record.KeyVersion, entries []schema.En
 	order := SortIndexes(len(writes), func(a, b int) int { return writes[a].Version.Compare(writes[b].Version) })
 	versions := record.VersionRange{Start: writes[order[0]].Version, End: writes[order[len(order)-1]].Version.Next()}
 	if tentative, _, err := v.ListTentative(versions, 1); err != nil || len(tentative) > 0 {
+		return err
+	}
+	if provisional, _, err := v.ListProvisional(versions, 1); err != nil || len(provisional) > 0 {
 		return err
 	}
 	lower, upper := getVersionBounds(tombstoneSpace, versions)

@@ -39,13 +39,16 @@ func (n *Overview) Code(c *wire.Codec) {
 	wire.Int(c, &n.Position.Segment)
 	c.Fixed64(&n.Position.History)
 	c.Fixed64(&n.Position.PreviousHistory)
-	hasTentative := n.Totals.Tentative != 0
-	c.Flags(&n.Position.HasGaps, &hasTentative, &n.AreScopesCounted, &n.hasSeparateTombstones)
+	hasTentative, hasProvisional := n.Totals.Tentative != 0, n.Totals.Provisional != 0
+	c.Flags(&n.Position.HasGaps, &hasTentative, &n.AreScopesCounted, &n.hasSeparateTombstones, &hasProvisional)
 	if n.hasSeparateTombstones {
 		n.separateTombstonesFrom.Code(c)
 	}
 	if hasTentative {
 		wire.Int(c, &n.Totals.Tentative)
+	}
+	if hasProvisional {
+		wire.Int(c, &n.Totals.Provisional)
 	}
 	for _, value := range [...]*int64{&n.Position.Offset, &n.Totals.Objects, &n.Totals.Tombstones, &n.Totals.Damaged, &n.Totals.LiveBytes} {
 		wire.Int(c, value)
@@ -282,6 +285,12 @@ func (u *update) writeDerivedData(ch *schema.Change) {
 	if next.Tentative {
 		u.write(1, appendVersionKey(u.key, tentativeSpace, next.Version, key), nil)
 	}
+	if previous.Provisional {
+		u.write(-1, appendVersionKey(u.key, provisionalSpace, previous.Version, key), nil)
+	}
+	if next.Provisional {
+		u.write(1, appendVersionKey(u.key, provisionalSpace, next.Version, key), nil)
+	}
 	u.writeExtents(key, previous, &next)
 	u.addUsage(key, previous, -1)
 	u.addUsage(key, &next, 1)
@@ -401,7 +410,7 @@ func (x *Index) writeBatch(batch *pebble.Batch, next *Overview) (err error) {
 }
 
 // Totals are sums over all entries.
-type Totals struct{ Objects, Tombstones, Damaged, Tentative, LiveBytes int64 }
+type Totals struct{ Objects, Tombstones, Damaged, Tentative, Provisional, LiveBytes int64 }
 
 // add counts a summary with sign 1, or takes it back with sign -1.
 func (t *Totals) add(key string, f *schema.Summary, sign int64) {
@@ -410,6 +419,9 @@ func (t *Totals) add(key string, f *schema.Summary, sign int64) {
 	}
 	if f.Tentative {
 		t.Tentative += sign
+	}
+	if f.Provisional {
+		t.Provisional += sign
 	}
 	if f.Tombstone {
 		t.Tombstones += sign

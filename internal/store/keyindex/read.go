@@ -161,7 +161,7 @@ func (r Reader) ScanEntries(prefix string, visit func(*schema.Entry) error) erro
 	})
 }
 
-// scanVersions visits a range of tentativeSpace or tombstoneSpace, or with versionSpace of all records.
+// scanVersions visits a range of tentativeSpace, provisionalSpace or tombstoneSpace, or with versionSpace of all records.
 func (r Reader) scanVersions(space byte, versions record.VersionRange, visit func(record.Version, []byte) error) error {
 	if space == versionSpace && r.index.separateTombstonesFrom.Less(versions.End) {
 		return r.mergeVersions(versions, visit)
@@ -201,6 +201,14 @@ func (v Snapshot) ListTentative(versions record.VersionRange, limit int) ([]reco
 		return nil, versions.End, nil
 	}
 	return v.listVersions(tentativeSpace, versions, limit)
+}
+
+// ListProvisional is ListVersions for the provisional records.
+func (v Snapshot) ListProvisional(versions record.VersionRange, limit int) ([]record.KeyVersion, record.Version, error) {
+	if v.Totals.Provisional == 0 {
+		return nil, versions.End, nil
+	}
+	return v.listVersions(provisionalSpace, versions, limit)
 }
 
 // FindBlobReferences returns the keys whose records have the blob, and its size.

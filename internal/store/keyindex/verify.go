@@ -28,6 +28,9 @@ func (d derivedSums) addEntry(x *Index, e *schema.Entry) {
 	if e.Tentative {
 		d.add(appendVersionKey(nil, tentativeSpace, e.Version, e.Key))
 	}
+	if e.Provisional {
+		d.add(appendVersionKey(nil, provisionalSpace, e.Version, e.Key))
+	}
 	if e.GetSummary().IsUncountable {
 		d.add(appendRecordKey(nil, damageSpace, e.Key))
 	}
@@ -97,7 +100,7 @@ func (x *Index) Verify(ctx context.Context, visit func(*schema.Entry), addProble
 
 func (x *Index) verifyDerivedKeys(ctx context.Context, expected derivedSums, addProblem func(string, ...any)) error {
 	actual := derivedSums{}
-	for _, space := range []byte{blobSpace, damageSpace, extentSpace, tentativeSpace, tombstoneSpace, versionSpace} {
+	for _, space := range []byte{blobSpace, damageSpace, extentSpace, tentativeSpace, provisionalSpace, tombstoneSpace, versionSpace} {
 		err := x.scanSpace(space, func(key, _ []byte) error {
 			actual.add(bytes.Join([][]byte{{space}, key}, nil))
 			return ctx.Err()

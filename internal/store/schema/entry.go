@@ -24,7 +24,8 @@ func (e *ListedEntry) Code(c *wire.Codec) { (*Entry)(e).code(c, true) }
 func (e *Entry) code(c *wire.Codec, isListed bool) {
 	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
 	damaged, hasContentVersion := e.HasDamageMark(), !e.ContentVersion.IsZero()
-	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage, &hasContentVersion)
+	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage, &hasContentVersion,
+		&e.Provisional)
 	if c.IsDecoding() {
 		e.Damaged = damaged
 	}
@@ -81,9 +82,9 @@ func (e *Entry) GetRecordSize() int64 {
 // Summary is what an entry contributes to derived data. The log has the
 // summary of each replaced entry, so replay needs no lookups.
 type Summary struct {
-	Version                             record.Version
-	Tombstone, IsUncountable, Tentative bool
-	Size                                int64
+	Version                                          record.Version
+	Tombstone, IsUncountable, Tentative, Provisional bool
+	Size                                             int64
 	// The body takes FileBytes of a segment or a body file. Only the latter has Offset.
 	File              uint64
 	FileBytes, Offset int64
@@ -95,7 +96,7 @@ type Summary struct {
 func (e *Entry) GetSummary() Summary {
 	s := Summary{
 		Version: e.Version, Tombstone: e.Tombstone, IsUncountable: e.HasDamageMark() || !e.Suspect.IsZero(),
-		Tentative: e.Tentative, Size: e.Size, Blobs: e.Blobs, File: e.Location.File, BlobDisks: e.Location.BlobDisks,
+		Tentative: e.Tentative, Provisional: e.Provisional, Size: e.Size, Blobs: e.Blobs, File: e.Location.File, BlobDisks: e.Location.BlobDisks,
 	}
 	if bodies.IsFileID(s.File) {
 		s.FileBytes, s.Offset = bodies.AlignUp(GetStoredSize(e.Size)), e.Location.Offset
@@ -107,7 +108,7 @@ func (e *Entry) GetSummary() Summary {
 
 func (s *Summary) Code(c *wire.Codec) {
 	present, hasBlobDisks := !s.Version.IsZero(), len(s.BlobDisks) > 0
-	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative, &hasBlobDisks)
+	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative, &hasBlobDisks, &s.Provisional)
 	if !present {
 		return
 	}
