@@ -122,3 +122,33 @@ groups:
         annotations:
           summary: "GET p99 on {{ $labels.instance }} is above 50 ms."
           action: Check that node's disk, network and CPU.
+
+  # Gateways are scraped as job "plenum-gateway".
+  - name: plenum-gateway
+    rules:
+      - alert: PlenumGatewayNotScraped
+        expr: up{job="plenum-gateway"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer."
+          action: Run systemctl status plenum-gateway on its host.
+
+      - alert: PlenumGatewayErrors
+        expr: |
+          (sum by (instance) (rate(plenum_gateway_responses_total{status_class="5xx"}[5m]))
+            + sum by (instance) (rate(plenum_gateway_aborted_downloads_total[5m])))
+            / sum by (instance) (rate(plenum_gateway_responses_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 0.1% of the requests through {{ $labels.instance }} fail."
+          action: Its log has their causes.
+
+      - alert: PlenumGatewayCannotReachNode
+        expr: plenum_gateway_node_responsive == 0 and on (node) max by (node) (plenum_gateway_node_responsive) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from {{ $labels.node }}, but another gateway does."
+          action: Check the network between them, and the gateway's --node-ca. Its log has the error.

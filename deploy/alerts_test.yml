@@ -89,3 +89,22 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="PlenumIndexRebuilt", alertstate="firing", severity="warning", instance="b"}', value: 1}
       - {expr: ALERTS, eval_time: 80m, exp_samples: []}
+
+  - name: one gateway loses a node and then aborts downloads, while a dead node is left to the cluster's alerts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="plenum-gateway", instance="c"}', values: 1x9 0x30}
+      - {series: 'plenum_gateway_node_responsive{instance="a", node="x"}', values: 1x9 0x30}
+      - {series: 'plenum_gateway_node_responsive{instance="b", node="x"}', values: 1x40}
+      - {series: 'plenum_gateway_node_responsive{instance="a", node="dead"}', values: 0x40}
+      - {series: 'plenum_gateway_responses_total{instance="a", status_class="2xx"}', values: 0+1000x40}
+      - {series: 'plenum_gateway_responses_total{instance="a", status_class="5xx"}', values: 0x40}
+      - {series: 'plenum_gateway_aborted_downloads_total{instance="a"}', values: 0x9 0+10x30}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"PlenumGateway.*"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertname=~"PlenumGateway.*", alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="PlenumGatewayNotScraped", instance="c"}', value: 1}
+          - {labels: '{alertname="PlenumGatewayCannotReachNode", instance="a"}', value: 1}
+          - {labels: '{alertname="PlenumGatewayErrors", instance="a"}', value: 1}

@@ -26,9 +26,9 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
 
     root=$staging_directory/$architecture
     install -D "$output_directory/$binary" "$root/usr/bin/plenum"
-    install -D -m 0644 -t "$root/lib/systemd/system" deploy/plenum.service
+    install -D -m 0644 -t "$root/lib/systemd/system" deploy/*.service
     install -D -m 0644 -t "$root/usr/share/doc/plenum" docs/*.*
-    install -D -m 0644 -t "$root/usr/share/plenum" deploy/haproxy.cfg deploy/alerts.yml deploy/plenum.service
+    install -D -m 0644 -t "$root/usr/share/plenum" deploy/haproxy.cfg deploy/alerts.yml deploy/*.service
     # Links out of docs/ point to the installed file, or else name the file of the source tree.
     sed -i -E -e 's|\]\(\.\./deploy/|](../../plenum/|g' \
         -e 's|!?\[([^]]*)\]\(\.\./([^.][^)]*)\)|\1 (`\2` in the source tree)|g' "$root"/usr/share/doc/plenum/*.md

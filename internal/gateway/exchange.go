@@ -60,9 +60,10 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 		response = x.newErrorResponse(err)
 	}
 	response.DrainConnection = g.isDraining.Load() || g.hasSuccessor.Load()
-	duration := time.Since(x.startTime)
-	g.metrics.observeResponse(request.Method, response.Status, duration)
-	x.logResponse(response.Status, duration, err)
+	if duration := time.Since(x.startTime); !isHealthCheck(request.Target) {
+		g.metrics.observeResponse(request.Method, response.Status, duration)
+		x.logResponse(response.Status, duration, err)
+	}
 	return response
 }
 
@@ -114,6 +115,10 @@ func (x *exchange) validateRequest() error {
 		return newClientError(http.StatusBadRequest, "InvalidRequest", "the request line or a header has a line break")
 	}
 	return nil
+}
+
+func isHealthCheck(target string) bool {
+	return target == "/-/live" || target == "/-/ready" || target == "/-/current" || target == "/-/voting"
 }
 
 // answerHealthCheck answers where the gateway's health differs from that of its best node. Other checks are forwarded,

@@ -34,7 +34,7 @@ func newMetrics(g *Gateway) *metrics {
 		m.registry.MustRegister(counters)
 		return counters
 	}
-	responses := newCounters("responses_total", "Responses to clients.", "method", "status_class")
+	responses := newCounters("responses_total", "Responses to clients, apart from health checks.", "method", "status_class")
 	durations := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: metricPrefix + "response_seconds", Help: "Time from a request's headers to the start of its response, over all attempts.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 16),

@@ -36,16 +36,12 @@ func newRequestLog(logger *slog.Logger) *requestLog {
 // logResponse takes the cause of an error that the gateway itself has sent, or nil.
 func (x *exchange) logResponse(status int, duration time.Duration, cause error) {
 	switch {
-	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented && !isHealthCheck(x.request.Target):
+	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
 		x.logRequest("request failed", status, cause)
 	// The client's speed decides how long a large upload takes.
 	case duration >= slowRequestDuration && x.upload.receivedBytes <= maxTileUploadBytes:
 		x.logRequest("slow request", status, cause)
 	}
-}
-
-func isHealthCheck(target string) bool {
-	return strings.HasPrefix(target, "/-/") && !strings.HasPrefix(target, sharePrefix)
 }
 
 func (x *exchange) logAbortedDownload(cause error) {

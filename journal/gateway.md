@@ -1,0 +1,61 @@
+# The gateway
+
+## Problem
+
+Clients need one URL. It was HAProxy with a configuration of 305 lines, and the weakest part of the system. Tile GETs through it had 0.2 to 0.3 of the direct rate. It caused eleven known
+issues, and one was a wrong answer: a write whose close was lost before the proxy could revive a deleted object. Each round of fixes had added another estimate of the proxy's delays to the
+node, and another hole had been found.
+
+The causes are the same in every stock proxy. It cannot resume a body on another server. It cannot tell whether a write is safe to resend. And it acknowledges TCP segments in place of its
+client, so the node's [proof that the client is still there](late-writes.md) proves nothing.
+
+## Options
+
+A prototype of 540 lines was compared with the alternatives before any product code was written: seven nodes in network namespaces, cached tiles of real sizes, four busy cores for
+everything, medians of three runs.
+
+| Path | GB/s | Proxy core-s/GB | p99, ms | When a node dies or freezes |
+|---|--:|--:|--:|---|
+| Direct, with a virtual address for each node | 1.93 | | 27 | 58 to 94 failed reads. No cache affinity either. |
+| The shipped HAProxy 2.6; 3.0 was the same | 0.86 | 1.23 | 127 | Up to 4 failed downloads and 2 failed PUTs. Worst second up to 606 ms, and one PUT waited 6 s. |
+| HAProxy 3.0 with splice, without the failover rules | 1.49 | 0.38 | 28 | Failed downloads and writes |
+| nginx | 1.39 | 0.53 | 35 | Failed downloads and writes |
+| A node without storage | 0.67 | 1.77 | 57 | Not run: it needs the cluster secret on every workstation. |
+| **The prototype** | 1.32 | 0.54 | 34 | No failure. Worst second 16 to 53 ms, slowest GET 201 ms, slowest PUT 101 ms. |
+
+With TLS the prototype took 1.14 core-s/GB, and 1.82 with HTTP/2. Chromium loaded a screen of 40 tiles over a round trip of 20 ms in 116 ms, against 224 ms through HAProxy. A late write revived a
+deleted key in none of 10 runs, and in all 10 with either HAProxy. Resending released writes without their versions, with a tenth of the responses dropped, gave 1,876 violations in 4,910
+resends; with them, none in 9,170. Envoy was not available.
+
+So the gateway is our own, in the same binary, on the node's `transport` package. That package already had TLS, HTTP/2, the limits on slow clients and the client probe.
+
+## Decisions
+
+**Leave a node for silence, not for slowness.** A cold read can take a second on a healthy node, and hedging after a few milliseconds would read those tiles twice, just when the disks are the limit.
+So a waiting request only triggers a probe, and the node is left if it answers nothing at all. Bytes of a body do not count as an answer: a frozen node's kernel keeps feeding slow downloads from its buffers.
+
+**Count ticks, not time.** After a pause of the gateway every wall-clock timeout would expire at once. One goroutine advances a counter every 10 ms, and a pause costs one tick.
+
+**One monitor wakes the requests.** The prototype gave each waiting request a deadline of 10 ms. With 9,000 waiting requests that would be 900,000 wake-ups a second, in an overload. Now the monitor expires the
+deadlines of a silent node's sockets, and a request otherwise wakes every 100 ms. That happens below TLS, because a TLS connection does not survive a write deadline.
+
+**The silence limit is a decaying peak.** A mean with a variance, as in TCP, forgets a stall after a few of the hundred probes a second, so a node that is descheduled now and then would cause a failover each time.
+A plain peak would remember one freeze of 2 s for too long. So each sample counts for at most the current limit, which it then triples, and the peak halves every 2 s.
+
+**Silence has no budget, and slowness has.** All requests of a frozen node must move, however many they are, and the growing limit is what bounds false verdicts. A retry on a node that still answers adds load, so those share 2% of the requests.
+That is below the 5% of extra disk reads that we allow even if each retry reads its tile again. A node that has lost its peers refuses at the full request rate, which would empty any budget. So a request without
+budget waits for one probe, and moves for free if the node then fails its check.
+
+**Move only to a better node.** With a single node, or after a fault of the gateway's own link, a failover can only fail the request. It waits instead, for 2 s.
+
+**No request waits for memory.** A queue for buffers lets slow clients delay fast ones. Without memory a download uses small chunks, and an upload loses only its ability to move. A body above 64 KiB goes with
+`Expect: 100-continue`, so the node authorizes it before the gateway holds any of it. That costs one round trip to the node, which small tiles are spared.
+
+**Health checks are forwarded.** With virtual-hosted addressing, `-/ready` is a valid key, and only a node knows its domain.
+
+**A restart passes the listener to a child.** `SO_REUSEPORT` resets the connections in the old process's accept queue. Socket activation starts the new process only after the old one has drained. `tableflip` refuses a second
+restart until the first parent has exited, which a long download delays. The old process closes no idle connection before its usual timeout, because a write may be in transit on it: that was a known issue of the proxy's reload.
+
+## Checks
+
+`TestLateWriteWhoseCloseIsLostRevivesNoObject` holds an abandoned PUT in the network, in the gateway and in the node. With the probe before the release removed, the deleted object came back in all three cases.
