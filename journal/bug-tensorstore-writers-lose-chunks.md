@@ -1,4 +1,4 @@
-# Concurrent TensorStore writers lose chunks (partly fixed)
+# Concurrent TensorStore writers lost chunks
 
 **Found by** an independent model tester.
 
@@ -37,6 +37,12 @@ Each of its deletes prepares. Other clients, GETs and PUTs are unchanged. One wr
 **Mitigation of the rest.** The manual's recipe sets `store_data_equal_to_fill_value`, with which TensorStore stores the chunk by a conditional PUT. It costs the space of such chunks.
 `TestTensorStoreWithTheManualsSettingKeepsAChunkBesideAnErasure` runs that snippet.
 
-**What stays.** A DELETE that arrives over 5 s after the other write still removes it, as in `TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure`. No rule excludes every delay.
-Take a second run, in which the erasers die after their HEADs, and another TensorStore process later deletes the key without a condition. The nodes receive the same requests.
-They must let that delete succeed after some number of attempts, and that many erasers can each have a delayed DELETE in the first run.
+**A delayed DELETE.** One that arrived over 5 s after the other write still removed it. The argument for leaving that was that no rule excludes every delay:
+take a second run, in which the erasers die after their HEADs, and another TensorStore process later deletes the key without a condition. The nodes receive the same requests.
+
+That was wrong for a delay in a proxy or the network, because the requests differ in `x-amz-date`. So a DELETE is now also refused if the object was committed after that time, or up to 5 s before.
+A retry has a new signature. A client whose clock is behind waits that much longer, and one whose clock is ahead keeps only the first guard.
+`TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure`, which holds the DELETE for 10 s, was an expected failure, and now passes.
+
+**What no store can tell.** The argument holds for a delay before the signature, as when the client is suspended or the HEAD's response is late. The two runs are then equal in every byte.
+Nodes must let the second one's delete succeed after some number of attempts, and that many erasers can each be delayed in the first. The fault model lists this case.

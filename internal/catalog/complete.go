@@ -111,7 +111,11 @@ func (c *Catalog) storeCompletion(
 	ctx context.Context, write *authorizedWrite, condition *completionCondition, upload *uploadState, object *Object, blobs []record.Blob,
 ) (err error) {
 	object.uploadID, condition.bucket = upload.ID, write.bucket
-	upload.result, err = c.storeObject(ctx, write, object, heldContent{blobs: blobs})
+	if err := write.propose(ctx); err != nil {
+		return err
+	}
+	write.dateObject(object, upload.Initiated)
+	upload.result, err = c.storeDatedObject(ctx, write, object, heldContent{blobs: blobs})
 	condition.wasWritten = err == nil
 	if condition.stored != nil && (err == nil || errors.Is(err, errAlreadyStored)) {
 		upload.result, err = condition.stored, write.protectObject(ctx)

@@ -59,6 +59,7 @@ const (
 	flagParts
 	flagTags
 	flagUploadID
+	flagUploadDuration
 )
 
 func (o *objectMetadata) Code(c *wire.Codec) {
@@ -75,6 +76,9 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if o.uploadID != "" {
 		flags |= flagUploadID
 	}
+	if o.UploadDuration != 0 {
+		flags |= flagUploadDuration
+	}
 	wire.Int(c, &flags)
 	if c.IsDecoding() {
 		o.Checksum = Checksum{Algorithm: checksum.Algorithm(flags % flagComposite), Composite: flags&flagComposite != 0}
@@ -82,6 +86,9 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	codeChecksumValue(c, &o.Checksum)
 	c.Array(o.MD5[:])
 	codeTime(c, &o.Modified)
+	if flags&flagUploadDuration != 0 {
+		codeSeconds(c, &o.UploadDuration)
+	}
 	wire.SliceFunc(c, &o.Headers, codeHeader)
 	if flags&flagTags != 0 {
 		wire.SliceFunc(c, &o.Tags, codePair)
@@ -120,6 +127,13 @@ func codeTime(c *wire.Codec, value *time.Time) {
 	wire.Int(c, &seconds)
 	if c.IsDecoding() {
 		*value = time.Unix(seconds, 0).UTC()
+	}
+}
+
+func codeSeconds(c *wire.Codec, value *time.Duration) {
+	seconds := *value / time.Second
+	if wire.Int(c, &seconds); c.IsDecoding() {
+		*value = seconds * time.Second
 	}
 }
 

@@ -37,6 +37,7 @@ func TestObjectSurvivesEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		object := newTile()
 		object.Key = rapid.StringN(1, -1, -1).Draw(t, "key")
+		object.UploadDuration = time.Duration(rapid.Int64Range(0, 1<<30).Draw(t, "seconds")) * time.Second
 		object.Modified = time.Unix(rapid.Int64Range(-1<<35, 1<<35).Draw(t, "time"), 0).UTC()
 		object.Checksum = computeChecksum(checksum.Algorithm(rapid.IntRange(0, len(checksum.All)).Draw(t, "algorithm")), nil)
 		object.PartCount = rapid.IntRange(0, 3).Draw(t, "part count")

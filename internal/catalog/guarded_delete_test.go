@@ -13,7 +13,7 @@ import (
 const oldWriteAge = quorum.RecentWriteAge + 2*time.Second
 
 func (f *fixture) deleteShard(member int) error {
-	return f.getCatalog(member).DeleteUnlessRecent(f.ctx, newRoot(), bucket, "shard")
+	return f.getCatalog(member).DeleteUnlessRecent(f.ctx, newRoot(), bucket, "shard", time.Now())
 }
 
 func TestGuardedDeleteRefusesOnlyRecentWrites(t *testing.T) {
@@ -56,7 +56,7 @@ func TestGuardedDeleteNeedsTheRightToDelete(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.putObject(0, "shard", tile))
 		time.Sleep(oldWriteAge)
-		require.ErrorIs(t, f.getCatalog(1).DeleteUnlessRecent(f.ctx, new(catalog.Caller), bucket, "shard"), catalog.ErrAccessDenied)
+		require.ErrorIs(t, f.getCatalog(1).DeleteUnlessRecent(f.ctx, new(catalog.Caller), bucket, "shard", time.Now()), catalog.ErrAccessDenied)
 		f.requireBody("shard", tile)
 	})
 }
@@ -67,4 +67,32 @@ func TestGuardedDeleteRemovesAnObjectWhoseCopiesAreAllDamaged(t *testing.T) {
 		require.NoError(t, f.deleteShard(1))
 		f.requireAbsent("shard")
 	})
+}
+
+func TestGuardedDeleteThatWasDelayedAfterItsSignatureRemovesNoLaterWrite(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for _, delay := range []time.Duration{oldWriteAge, 14 * time.Minute} {
+			signedAt := time.Now()
+			require.NoError(t, f.putObject(0, "shard", tile))
+			time.Sleep(delay)
+			require.ErrorIs(t, f.getCatalog(1).DeleteUnlessRecent(f.ctx, newRoot(), bucket, "shard", signedAt), quorum.ErrNoQuorum)
+			f.requireBody("shard", tile)
+			require.NoError(t, f.deleteShard(1))
+		}
+	})
+}
+
+// A client that pauses between its check and its signature sends the same request as one that means to delete the new object.
+func TestGuardedDeleteThatIsSignedAfterAnOldWriteSucceedsWhateverItsDate(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			for _, node := range f.Nodes {
+				node.SetClockOffset(offset)
+			}
+			require.NoError(t, f.putObject(0, "shard", tile))
+			time.Sleep(oldWriteAge)
+			require.NoError(t, f.deleteShard(1))
+			f.requireAbsent("shard")
+		})
+	}
 }

@@ -148,7 +148,7 @@ func (l *lifecycle) getObjectExpiration(object *Object) Expiration {
 		if rule.Days == 0 {
 			return rule.Date
 		}
-		return l.addDays(object.Modified, rule.Days)
+		return l.addDays(object.GetCommitTime(), rule.Days)
 	})
 }
 

@@ -159,7 +159,7 @@ func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, objec
 	if err := write.propose(ctx); err != nil {
 		return nil, err
 	}
-	object.Modified = write.getTimestamp()
+	write.dateObject(object, write.getRequestStart())
 	return c.storeDatedObject(ctx, write, object, content)
 }
 

@@ -32,7 +32,7 @@ type Caller struct {
 	// MayHaveTimedOutBefore, unless nil, reports whether the client may have given up before a time, although
 	// IsDisconnected is false. A write then fails like an abandoned one if its key was last written at that time.
 	MayHaveTimedOutBefore func(time.Time) bool
-	// StartTime is when this node began the request. Set it with MayHaveTimedOutBefore.
+	// StartTime is when this node, or its gateway, began the request. It dates an object. MayHaveTimedOutBefore needs it.
 	StartTime time.Time
 	// IsOverwrite, unless nil, is set by a write, also one that fails, that found an object under its key.
 	IsOverwrite *bool
@@ -141,10 +141,12 @@ type Content interface {
 
 // Object describes one version of an object.
 type Object struct {
-	Key      string
-	Size     int64
-	Modified time.Time
-	MD5      [16]byte
+	Key  string
+	Size int64
+	// Modified is the start of the upload, and UploadDuration the time from then to the commit. Both are in whole seconds.
+	Modified       time.Time
+	UploadDuration time.Duration
+	MD5            [16]byte
 	// Parts is empty unless the object came from a multipart upload, whose
 	// ETag is MD5 followed by the part count. Listings set only PartCount.
 	Parts     PartList

@@ -70,7 +70,7 @@ func (u *uploadState) Code(c *wire.Codec) {
 // getChangeTime returns when the upload was initiated or completed.
 func (u *uploadState) getChangeTime() time.Time {
 	if u.result != nil {
-		return u.result.Modified
+		return u.result.GetCommitTime()
 	}
 	return u.Initiated
 }

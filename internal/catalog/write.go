@@ -55,6 +55,7 @@ type authorizedWrite struct {
 type quorumWrite interface {
 	IsExpired() bool
 	GetWallTime() time.Time
+	GetReplacedWriteTime() time.Time
 	GetRefusal() error
 	AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time) bool, requestStart time.Time, dependency record.Version)
 	Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error

@@ -57,6 +57,8 @@ const (
 	// ResumeHeader has a token in a response, and the result of FormatResume in a request. A gateway omits it from the
 	// response to its client.
 	ResumeHeader = "x-plenum-resume"
+	// AgeHeader has the milliseconds since the gateway received the headers of a write. An object is dated at that moment.
+	AgeHeader = "x-plenum-request-age-ms"
 	// OfferHeader has FinalOffer or a handoff token.
 	OfferHeader = "x-plenum-offer"
 	// EarlyPrefixHeader has the start of the final response's body, in Base64.
@@ -84,7 +86,7 @@ const (
 // IsGatewayHeader reports whether only a gateway may send the request header with that lower-case name. A gateway must
 // refuse a request that has one, and not merely remove it: its sender would take the lack of an offer for the lack of an effect.
 func IsGatewayHeader(name string) bool {
-	return name == ClientHeader || name == HandoffHeader || name == ResumeHeader
+	return name == ClientHeader || name == HandoffHeader || name == ResumeHeader || name == AgeHeader
 }
 
 // FormatResume returns the value of ResumeHeader that omits the first skippedBytes of the body that came with token.

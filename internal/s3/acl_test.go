@@ -57,9 +57,12 @@ func TestOnlyTheACLOfTheOwnerCanBeSet(t *testing.T) {
 
 	for _, target := range []string{"/tiles/key?acl", "/tiles?acl"} {
 		assert.Equal(t, http.StatusOK, e.sendSigned("PUT", target, "", "x-amz-acl", "private").status)
+		assert.Equal(t, http.StatusOK, e.sendSigned("PUT", target, "", "x-amz-grant-full-control", `id="plenum"`, "x-amz-expected-bucket-owner", "plenum").status)
 		for _, refused := range []response{
 			e.sendSigned("PUT", target, "", "x-amz-acl", "public-read"),
 			e.sendSigned("PUT", target, ownerACLXML, "x-amz-acl", "public-read"),
+			e.sendSigned("PUT", target, "", "x-amz-grant-full-control", "id=plenum, id=other"),
+			e.sendSigned("PUT", target, ownerACLXML, "x-amz-expected-bucket-owner", "111122223333"),
 			e.sendSigned("PUT", target, ownerACLXML, "x-amz-grant-read", "id=other"),
 			e.sendSigned("PUT", target, strings.Replace(ownerACLXML, "plenum", "other", 1), "x-amz-acl", "private"),
 			e.sendSigned("PUT", target, strings.Replace(ownerACLXML, "<Grantee><ID>plenum", "<Grantee><ID>other", 1)),

@@ -43,14 +43,14 @@ func (c conditions) evaluateConditions(object *catalog.Object) (isNotModified bo
 		if !containsETag(c.ifMatch, object, false) {
 			return false, newPreconditionError("If-Match")
 		}
-	} else if date, isValid := parseHTTPDate(c.ifUnmodifiedSince); isValid && object.Modified.Unix() > date.Unix() {
+	} else if date, isValid := parseHTTPDate(c.ifUnmodifiedSince); isValid && object.IsModifiedSince(date) {
 		return false, newPreconditionError("If-Unmodified-Since")
 	}
 	if c.ifNoneMatch != "" {
 		return containsETag(c.ifNoneMatch, object, true), nil
 	}
 	date, isValid := parseHTTPDate(c.ifModifiedSince)
-	return isValid && object.Modified.Unix() <= date.Unix(), nil
+	return isValid && !object.IsModifiedSince(date), nil
 }
 
 // newPreconditionError has the word "pre-conditions", by which s3fs recognizes that an open file has been replaced.

@@ -2,8 +2,10 @@ package s3
 
 import (
 	"strings"
+	"time"
 
 	"plenum/internal/catalog"
+	"plenum/internal/sigv4"
 )
 
 func (x *exchange) deleteObject() error {
@@ -14,7 +16,8 @@ func (x *exchange) deleteObject() error {
 		return err
 	}
 	if isGuarded {
-		return x.setNoContent(x.catalog.DeleteUnlessRecent(x.ctx, &x.caller, x.bucket, x.key))
+		signedAt, _ := time.Parse(sigv4.TimeFormat, x.Headers.Get("x-amz-date")) // Without that header, it is zero.
+		return x.setNoContent(x.catalog.DeleteUnlessRecent(x.ctx, &x.caller, x.bucket, x.key, signedAt))
 	}
 	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition}}
 	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)

@@ -49,6 +49,7 @@ type exchange struct {
 
 	status          int
 	responseHeaders sigv4.Fields
+	minDate         time.Time
 	// The response has contentLength bytes: body, then the remainder of stream
 	// unless that is nil. The response to HEAD has only the length.
 	contentLength int64
@@ -88,7 +89,7 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 	x.server.handleRequest(x)
 	x.reduceReservation()
 	return transport.Response{
-		Status: x.status, Headers: x.responseHeaders, ContentLength: x.contentLength, Chunk: x.body,
+		Status: x.status, Headers: x.responseHeaders, ContentLength: x.contentLength, Chunk: x.body, MinDate: x.minDate,
 		CloseConnection: x.closeConnection,
 		// A proxy or a gateway leaves by its health checks. Until then it would open a connection, perhaps with TLS, for each request.
 		DrainConnection: x.server.draining.Load() && !request.IsFromGateway() && !x.Headers.Has("x-forwarded-for"),
@@ -237,5 +238,5 @@ func (x *exchange) setNoContent(err error) error {
 
 func (x *exchange) logError(message string, err error) {
 	x.server.options.Logger.Error(message, "request_id", x.requestID, "operation", x.operation.String(),
-		"bucket", x.bucket, "key", x.key, "error", err)
+		"bucket", x.bucket, "key", redactShareToken(x.key), "error", err)
 }

@@ -8,7 +8,6 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/quorum"
-	"plenum/internal/s3/transport"
 )
 
 // getObject serves GetObject and HeadObject.
@@ -53,7 +52,7 @@ func (x *exchange) getObject() error {
 		return nil // The metadata may have changed since the signature expired.
 	}
 	x.addResumeToken(selected)
-	x.addHeader("Last-Modified", transport.FormatDate(object.Modified))
+	x.addLastModified(object)
 	x.addHeader("Accept-Ranges", "bytes")
 	x.addExpirationHeader(object)
 	if partNumber > 0 && object.PartCount > 0 {

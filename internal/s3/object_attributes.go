@@ -8,7 +8,6 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/checksum"
-	"plenum/internal/s3/transport"
 )
 
 const objectAttributesHeader = "x-amz-object-attributes"
@@ -29,7 +28,7 @@ func (x *exchange) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	x.addHeader("Last-Modified", transport.FormatDate(object.Modified))
+	x.addLastModified(object)
 	document := newXMLDocument("GetObjectAttributesResponse")
 	if selected["ETag"] {
 		document.addText("ETag", object.GetETag())

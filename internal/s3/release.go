@@ -47,7 +47,7 @@ func (x *exchange) enableHandoff(isPlainWrite bool) error {
 // isGatewayHeaderAccepted takes the name of a header with extensionPrefix.
 func (x *exchange) isGatewayHeaderAccepted(name string) bool {
 	switch name {
-	case gatewayprotocol.ClientHeader:
+	case gatewayprotocol.ClientHeader, gatewayprotocol.AgeHeader:
 		return x.request.IsFromGateway()
 	case gatewayprotocol.HandoffHeader:
 		return x.request.IsFromGateway() && (x.operation == OperationPutObject || routes[x.operation].name == "DeleteObject")

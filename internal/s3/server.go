@@ -170,6 +170,9 @@ func (s *Server) runRequest(x *exchange) (err error) {
 	if err := x.validateRequest(); err != nil {
 		return err
 	}
+	if err := x.applyRequestAge(); err != nil {
+		return err
+	}
 	if err := x.admitRequest(); err != nil {
 		return err
 	}

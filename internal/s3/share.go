@@ -58,3 +58,11 @@ func (x *exchange) addShareHeaders() {
 	// A shared page would otherwise send the token to the sites that it links to.
 	x.addHeader("Referrer-Policy", "no-referrer")
 }
+
+// redactShareToken shortens a key that has the path of a share, as after a doubled slash or with the host name of a bucket.
+func redactShareToken(key string) string {
+	if before, _, found := strings.Cut(key, SharePathPrefix[1:]); found {
+		return before + SharePathPrefix[1:] + "REDACTED"
+	}
+	return key
+}

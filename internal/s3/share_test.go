@@ -133,6 +133,8 @@ func TestEveryResponseOfAShareHasCORSHeadersAndLogsNoToken(t *testing.T) {
 	e.cluster.Nodes[1].Kill()
 	e.cluster.Nodes[2].Kill()
 	requireStatus(503, "GET", path+"tile")
+	time.Sleep(time.Second) // At most one 503 is logged in a second.
+	require.Equal(t, http.StatusServiceUnavailable, e.sendUnsigned("GET", "/tiles"+path+"tile").status)
 	c := e.connect()
 	c.sendText("GET " + path + "tile HTTP/1.1\r\nmalformed\r\n\r\n")
 	c.waitUntilClosed()

@@ -173,9 +173,9 @@ func (x *exchange) validateHeader(header sigv4.Field) error {
 
 // unimplementedHeaderPrefixes select the x-amz- headers of features that Plenum lacks.
 var unimplementedHeaderPrefixes = []string{
-	"bucket-object-lock-", "copy-source-server-side-encryption", "expected-bucket-owner", "grant-", "if-match-", "mfa",
+	"bucket-object-lock-", "copy-source-server-side-encryption", "grant-", "if-match-", "mfa",
 	"object-if-match", "object-lock-", "rename-source", "s3session-token", "security-token", "server-side-encryption",
-	"source-expected-bucket-owner", "website-redirect-location", "write-offset-bytes",
+	"website-redirect-location", "write-offset-bytes",
 }
 
 // onlineStorageClasses differ only in price, so Plenum stores them all as storageClass.
@@ -195,14 +195,17 @@ func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 	case "copy-source-range":
 		return !r.isCopy || x.Query.Has("uploadId")
 	case "acl":
-		return value == "private" || value == "bucket-owner-full-control" || value == "bucket-owner-read" ||
-			!r.hasAttributes && x.operation != operationCreateBucket
+		return slices.Contains(ownerCannedACLs, value) || !r.hasAttributes && x.operation != operationCreateBucket
+	case "grant-full-control":
+		return value == "id="+ownerName || value == `id="`+ownerName+`"`
+	case "expected-bucket-owner", "source-expected-bucket-owner":
+		return value == ownerName
 	case "storage-class":
 		return slices.Contains(onlineStorageClasses, value) || !r.hasAttributes
 	case "bucket-namespace":
 		return value == "global"
 	case "object-ownership":
-		return value == "BucketOwnerEnforced"
+		return value == objectOwnership
 	case "bucket-object-lock-enabled":
 		return strings.EqualFold(value, "false")
 	}

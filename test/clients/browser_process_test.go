@@ -46,7 +46,7 @@ func runPage(t *testing.T, browser string, routes *http.ServeMux, path string, r
 	}
 	command := exec.Command(harness.RequireTool(t, browser), append(arguments, origin.URL+path)...)
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + profile, "TMPDIR=" + profile}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, command.Start())
 	defer func() {
 		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // It fails only if the browser has exited.

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
-	"plenum/test/xfail"
 )
 
 func requireTensorStorePython(t *testing.T) string {
@@ -96,6 +95,5 @@ func TestTensorStoreWithDefaultsKeepsAllChunksIn300RacesWithErasures(t *testing.
 
 func TestTensorStoreWithDefaultsKeepsAChunkBesideADelayedErasure(t *testing.T) {
 	t.Parallel()
-	output := runErasingWriters(t, "default", 2*quorum.RecentWriteAge)
-	xfail.AllowFailure(t, func(t require.TestingT) { require.Contains(t, output, "chunk: 7") })
+	require.Contains(t, runErasingWriters(t, "default", 2*quorum.RecentWriteAge), "chunk: 7")
 }

@@ -68,6 +68,8 @@ type Response struct {
 	// The body has ContentLength bytes, and starts with Chunk. The response to HEAD has only the length.
 	ContentLength int64
 	Chunk         []byte
+	// MinDate is sent as the Date header if it is later than this host's clock.
+	MinDate time.Time
 	// CloseConnection ends the connection after its requests in progress.
 	CloseConnection bool
 	// DrainConnection closes an HTTP/1.1 connection. An HTTP/2 connection stays until Server.Shutdown, because each

@@ -62,6 +62,7 @@ type http1Call struct {
 	// text and offsets are scratch space for readRequest. text then holds the response headers.
 	text    []byte
 	offsets []int
+	dates   dateSetter
 }
 
 type callKey struct{}
@@ -83,7 +84,7 @@ func (s *Server) configureHTTP1() {
 		MaxRequestBodySize: 1, StreamRequestBody: true, DisablePreParseMultipartForm: true,
 		// This flushes every response. Otherwise one waits in the buffer for a pipelined request.
 		ReduceMemoryUsage: true, CloseOnShutdown: true,
-		Name: serverName, NoDefaultContentType: true, LazyRequestTime: true, SecureErrorLogMessage: true,
+		Name: serverName, NoDefaultContentType: true, NoDefaultDate: true, LazyRequestTime: true, SecureErrorLogMessage: true,
 		Logger: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	if s.tlsConfig != nil {
@@ -268,6 +269,7 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	}
 	// Clients expose the case of x-amz-meta- names.
 	response.Header.DisableNormalizing()
+	c.dates.setDate(&response.Header, c.response.getDate())
 	response.SetStatusCode(c.response.Status)
 	if c.probeBytes > 0 {
 		response.Header.SetProtocol([]byte(c.finishProbes()))
@@ -393,8 +395,3 @@ func insertHeaders(text []byte, headers sigv4.Fields) []byte {
 }
 
 var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
-
-// FormatDate returns the form of moment in an HTTP header.
-func FormatDate(moment time.Time) string {
-	return string(fasthttp.AppendHTTPDate(make([]byte, 0, len(http.TimeFormat)), moment))
-}

@@ -303,6 +303,7 @@ func (c *http2Call) writeResponse() error {
 	}
 	response, header := &c.response, c.writer.Header()
 	c.addHeaders(response.Headers)
+	header["Date"] = []string{FormatDate(response.getDate())}
 	if response.Status != http.StatusNoContent && response.Status != http.StatusNotModified {
 		header["Content-Length"] = []string{strconv.FormatInt(response.ContentLength, 10)}
 	}
