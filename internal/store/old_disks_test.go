@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -132,6 +134,32 @@ func TestBlobThatAnOldCopyLacksIsNoVoteAfterALaterMount(t *testing.T) {
 					require.True(t, h.lookup(item.Key).IsVote())
 				}
 				require.Len(t, h.listDamage(), len(late))
+			})
+		})
+	}
+}
+
+func TestOpenTakesOneListingOfEachBlobDirectory(t *testing.T) {
+	const listDuration = 5 * time.Second
+	for name, layout := range bodyDiskLayouts {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, layout.options, func(t *testing.T, h *harness) {
+				h.applyScans(5)
+				var directories sync.Map
+				var directoryCount atomic.Int64
+				h.inject(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpList && strings.HasSuffix(operation.Path, "blobs") {
+						if _, isRepeated := directories.LoadOrStore(operation.Path, nil); !isRepeated {
+							directoryCount.Add(1)
+						}
+						time.Sleep(listDuration)
+					}
+					return nil
+				})
+				started := time.Now()
+				h.crash()
+				require.True(t, h.lookup("oscan4").IsVote())
+				require.Less(t, time.Since(started), time.Duration(directoryCount.Load())*listDuration+time.Second)
 			})
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/s3/admission"
 	"plenum/test/harness"
 )
@@ -38,7 +39,7 @@ func TestAdmittedBurstOfLargeTilesIsStored(t *testing.T) {
 		require.NoError(t, writers.Wait())
 		listedKeys, err := buckets[1].ListKeys(t.Context(), prefix)
 		require.NoError(t, err)
-		require.NotEmpty(t, listedKeys)
+		require.Greater(t, len(listedKeys), replica.MaxUnacknowledgedBytes/len(body), "the stored PUTs must exceed the queue for one peer")
 		require.ElementsMatch(t, slices.DeleteFunc(storedKeys, func(key string) bool { return key == "" }), listedKeys)
 		requireBody(t, buckets[1], listedKeys[0], string(body))
 		for index := range storedKeys {

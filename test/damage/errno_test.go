@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,7 +115,14 @@ func (i *injector) interceptCall(operation errorfs.Op) error {
 	return nil
 }
 
+// injectionCounts counts the cases that have run, and those among them that have injected no fault.
+type injectionCounts struct{ all, missed atomic.Int64 }
+
 func TestFailedFileOperation(t *testing.T) {
+	var counts injectionCounts
+	t.Cleanup(func() { // It runs after the parallel cases.
+		require.LessOrEqual(t, counts.missed.Load(), 3+counts.all.Load()/20, "cases without an injected fault, of %d", counts.all.Load())
+	})
 	runSweep(t, func(h *history) (cases []sweepCase) {
 		for _, mode := range []startMode{modeRestart, modeReboot, modeRebuild} {
 			var callCounts map[callSite]int
@@ -124,7 +132,7 @@ func TestFailedFileOperation(t *testing.T) {
 			})
 			for _, site := range sites {
 				require.Contains(t, systemCalls, site.operation)
-				cases = append(cases, h.listFaultCases(site, callCounts[site], mode)...)
+				cases = append(cases, h.listFaultCases(site, callCounts[site], mode, &counts)...)
 			}
 		}
 		return cases
@@ -142,14 +150,17 @@ func TestFailedRebuildNamesItsCause(t *testing.T) {
 }
 
 // listFaultCases returns a case for each errno and duration. Its seed selects one of the callCount calls.
-func (h *history) listFaultCases(site callSite, callCount int, mode startMode) (cases []sweepCase) {
+func (h *history) listFaultCases(site callSite, callCount int, mode startMode, counts *injectionCounts) (cases []sweepCase) {
 	for _, errno := range slices.Concat(commonErrnos, systemCalls[site.operation].errnos) {
 		for _, duration := range []string{"once", "lasting"} {
 			cases = append(cases, sweepCase{
 				class: fmt.Sprint(site.fileKind, " ", site.operation),
 				name:  fmt.Sprintf("%s,%s,%s,%s,%s", site, unix.ErrnoName(errno), duration, h.name, mode),
 				run: func(t *testing.T, seed uint64) {
-					h.checkUntilInjected(t, seed, fault{site, int(seed % uint64(callCount)), errno, duration == "lasting"}, mode)
+					counts.all.Add(1)
+					if !h.checkUntilInjected(t, seed, fault{site, int(seed % uint64(callCount)), errno, duration == "lasting"}, mode) {
+						counts.missed.Add(1)
+					}
 				},
 			})
 		}
@@ -159,15 +170,16 @@ func (h *history) listFaultCases(site callSite, callCount int, mode startMode) (
 
 // checkUntilInjected repeats a run that had too few calls for f, with the seed of the run that counted
 // them and a lower index. Each run is checked in full.
-func (h *history) checkUntilInjected(t *testing.T, runSeed uint64, f fault, mode startMode) {
+func (h *history) checkUntilInjected(t *testing.T, runSeed uint64, f fault, mode startMode) (isInjected bool) {
 	const maxRunCount = 10
 	for range maxRunCount {
 		if h.checkFault(t, runSeed, f, mode).failedPath != "" {
-			return
+			return true
 		}
 		runSeed, f.callIndex = *seed, f.callIndex/2
 	}
 	t.Logf("no fault was injected: whether this call occurs depends on goroutine scheduling, and %d runs lacked it", maxRunCount)
+	return false
 }
 
 // checkFault lets the subject stop or refuse requests while f lasts, and requires that it recovers afterwards.
