@@ -43,14 +43,27 @@ type history struct {
 	olderCopies []testcluster.Files
 }
 
+// makeHistory starts over if purgeAndKeepTables fails. Repeating only that step can leave the index in a shape in which each purge is compacted.
 func makeHistory(t *testing.T, kind historyKind) *history {
-	h := &history{historyKind: kind}
+	const maxAttemptCount = 20
+	for range maxAttemptCount {
+		if h := tryMakeHistory(t, kind); h != nil {
+			return h
+		}
+	}
+	require.FailNow(t, "no purge has ended without an index compaction", "%d attempts", maxAttemptCount)
+	return nil
+}
+
+func tryMakeHistory(t *testing.T, kind historyKind) (h *history) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRun(t, *seed, kind.compacts)
-		h.writeRecords(r)
-		if kind.keepsTables {
-			r.purgeAndKeepTables()
+		candidate := &history{historyKind: kind}
+		candidate.writeRecords(r)
+		if kind.keepsTables && !r.purgeAndKeepTables() {
+			return
 		}
+		h = candidate
 		r.checkSubject(false)
 		if kind.isClosed {
 			require.NoError(t, r.subject.GetStore().Close())
@@ -128,25 +141,23 @@ func (h *history) writeRecords(r *run) {
 	r.writeToAll(r.makeObject("last/frame", "log"))
 }
 
-// purgeAndKeepTables repeats a restart and a purge until the index has deleted no table meanwhile.
+// purgeAndKeepTables runs a restart and a purge, and reports whether the index has deleted no table meanwhile.
 // Pebble can then open any prefix of its manifest without an error.
-func (r *run) purgeAndKeepTables() {
-	r.cluster.WaitUntil("a purge ends without an index compaction", func() bool {
-		r.overwriteKeys("busy", 32, 64)
-		r.putEachKind("purged-last")
-		require.NoError(r.t, r.subject.GetStore().Close())
-		r.restartSubject()
-		before := r.subject.CopyFiles()
-		r.deleteEachKind("purged-last")
-		r.converge(true)
-		// A table of only deletions would be compacted at once.
-		r.overwriteKeys(fmt.Sprint("new-", time.Now().UnixNano()), 32, 32)
-		require.NoError(r.t, r.subject.GetStore().Flush(r.newContext()))
-		synctest.Wait()
-		after := r.subject.CopyFiles()
-		return !slices.ContainsFunc(before.ListPaths(), func(name string) bool {
-			return keyindex.IsTable(name) && after[name] == nil
-		})
+func (r *run) purgeAndKeepTables() bool {
+	r.overwriteKeys("busy", 32, 64)
+	r.putEachKind("purged-last")
+	require.NoError(r.t, r.subject.GetStore().Close())
+	r.restartSubject()
+	before := r.subject.CopyFiles()
+	r.deleteEachKind("purged-last")
+	r.converge(true)
+	// A table of only deletions would be compacted at once.
+	r.overwriteKeys(fmt.Sprint("new-", time.Now().UnixNano()), 32, 32)
+	require.NoError(r.t, r.subject.GetStore().Flush(r.newContext()))
+	synctest.Wait()
+	after := r.subject.CopyFiles()
+	return !slices.ContainsFunc(before.ListPaths(), func(name string) bool {
+		return keyindex.IsTable(name) && after[name] == nil
 	})
 }
 
