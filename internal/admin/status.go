@@ -60,7 +60,7 @@ type NodeStatus struct {
 	TotalBytes  int64  `json:"total_bytes"`
 	DiskFull    bool   `json:"disk_full"`
 	DiskFailed  bool   `json:"disk_failed"`
-	// BodyDisks has each body directory. FreeBytes and TotalBytes are those of the data directory.
+	// BodyDisks has each body directory. FreeBytes and TotalBytes measure the file system of the data directory.
 	BodyDisks []BodyDisk `json:"body_disks,omitempty"`
 	// DiskIncomplete means that the disk was emptied, restored or rebuilt since the member last voted.
 	DiskIncomplete bool `json:"disk_incomplete"`

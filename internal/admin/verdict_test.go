@@ -53,7 +53,7 @@ func TestDamageDoesNotHideAnEmptiedDisk(t *testing.T) {
 func TestStalledDiskLowersTheFailureTolerance(t *testing.T) {
 	for _, test := range []struct {
 		jobs []string
-		// tolerance is that of seven voters, and headline the state of four.
+		// tolerance is expected with seven voters, and headline with four.
 		tolerance int
 		headline  string
 	}{

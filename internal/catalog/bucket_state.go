@@ -107,7 +107,7 @@ func (s bucketState) getScope(bucket string) string {
 	return bucket + generationSeparator + strconv.FormatUint(s.generation, 10)
 }
 
-// isObsolete reports whether scope is that of a deleted generation, and so stays
+// isObsolete reports whether scope belongs to a deleted generation, and so stays
 // obsolete. It is false for a generation that is later than s.
 func (s bucketState) isObsolete(scope string) bool {
 	_, suffix, hasGeneration := strings.Cut(scope, generationSeparator)

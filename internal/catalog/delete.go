@@ -157,7 +157,7 @@ func isKeyResult(result error) bool {
 		errors.Is(result, quorum.ErrConflict) || errors.Is(result, quorum.ErrDamaged)
 }
 
-// isRefusal reports whether result is that of a write that has failed before it sent any record.
+// isRefusal reports whether result means that a write has failed before it sent any record.
 func isRefusal(result error) bool {
 	return errors.Is(result, ErrAccessDenied) || errors.Is(result, ErrNoSuchAccessKey) ||
 		errors.Is(result, ErrNoSuchBucket) || errors.Is(result, ErrInvalidRequest)

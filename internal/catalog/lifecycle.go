@@ -108,7 +108,7 @@ type lifecycle struct {
 	// rules are the enabled ones.
 	rules     []LifecycleRule
 	dayLength time.Duration
-	// suspendedIDs are those of the rules that are suspended.
+	// suspendedIDs identify the suspended rules.
 	suspendedIDs []string
 }
 

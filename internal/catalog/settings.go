@@ -38,7 +38,7 @@ func (c *Catalog) readSetting(ctx context.Context, caller *Caller, bucket, space
 	return getSetting(&result.value.Record, result.bucket), nil
 }
 
-// writeSetting stores payload, or deletes the setting if payload is nil. body is that of the record.
+// writeSetting stores payload, or deletes the setting if payload is nil. body becomes the record's content.
 func (c *Catalog) writeSetting(
 	ctx context.Context, caller *Caller, bucket, space string, payload []byte, body ...byte,
 ) (scope string, err error) {

@@ -32,7 +32,7 @@ var (
 // Share is the part of a bucket that a token can read.
 type Share struct{ Bucket, Prefix string }
 
-// IsShareID reports whether id is that of a share instead of a key that signs requests.
+// IsShareID reports whether id names a share instead of a key that signs requests.
 func IsShareID(id string) bool { return strings.HasPrefix(id, shareIDPrefix) }
 
 // GetShareID returns the access key ID of the share with that token. The ID does not reveal the token.

@@ -74,7 +74,7 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 }
 
 // SetTags replaces the tags of an object, and keeps its time. It is a copy onto the object's
-// own key, so that a GET knows the tags without a further read. source.Select is as in CopyObject.
+// own key, so that a GET knows the tags without a further read. source.Select checks the object and chooses its range.
 func (c *Catalog) SetTags(ctx context.Context, caller *Caller, source Source, tags []Pair) error {
 	_, err := c.copyOntoSource(ctx, caller, source, CopyOptions{Tags: &tags, isTagChange: true})
 	return err

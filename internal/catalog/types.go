@@ -234,7 +234,7 @@ type CopyOptions struct {
 	Headers, Tags *[]Pair
 	// Condition applies to the object that the copy replaces.
 	Condition Condition
-	// Algorithm, unless None, is that of the copy's checksum.
+	// Algorithm, unless None, computes the copy's checksum.
 	Algorithm checksum.Algorithm
 
 	// isTagChange keeps the object's time, and needs no right to read it.

@@ -13,7 +13,7 @@ type Handle struct {
 	replica.LocalEntry
 	// Holders had the version during the query.
 	Holders cluster.Set
-	// IsLocal means that Location is that of this version's undamaged body.
+	// IsLocal means that Location points to an undamaged body of this version.
 	IsLocal bool
 	// HasBypassedDisk means that the local lookup was too slow for the query.
 	HasBypassedDisk bool

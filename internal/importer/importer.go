@@ -60,7 +60,7 @@ type Result struct {
 	Name string
 	// Cause says what failed or differs.
 	Cause error
-	// IsSetting means that the result is that of a bucket or of its setting.
+	// IsSetting means that the result describes a bucket or its setting.
 	IsSetting bool
 
 	size int64

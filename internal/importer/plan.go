@@ -113,7 +113,7 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 	})
 }
 
-// countRecord accounts for a line of a quarantine's record list, which is not imported. path is that of its content.
+// countRecord accounts for a line of a quarantine's record list, which is not imported. path names the file with its content.
 func (r *Importer) countRecord(entry *export.RecordEntry, path string) {
 	switch {
 	case entry.Kind == catalog.KindObject && len(entry.DamagedRanges) > 0:

@@ -35,7 +35,7 @@ type Batcher[T any] struct {
 	mutex   sync.Mutex
 	queue   []T
 	running bool
-	// lastSize is that of the latest batch.
+	// lastSize is the element count of the latest batch.
 	lastSize int
 	// filled, unless nil, is closed when queue reaches EfficientBatchSize.
 	filled chan struct{}

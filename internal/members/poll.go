@@ -22,7 +22,7 @@ type Poll[R replica.Reply] struct {
 	// LocalHeader is this member's at the start.
 	LocalHeader replica.Header
 	call        func(ctx context.Context, member int) (R, error)
-	// Context is that of the calls.
+	// Context bounds the calls, and Cancel ends it.
 	Context context.Context
 	Cancel  context.CancelFunc
 	// references counts the owner and the calls in flight.

@@ -61,7 +61,7 @@ type Pass struct {
 	deficit uint64
 	// surplus estimates how many records the donor lacks.
 	surplus uint64
-	// hasEstimate means that the tracker's pullEstimate is that of this run.
+	// hasEstimate means that the tracker's pullEstimate describes this run.
 	hasEstimate bool
 	// keyFailure fails the run at its end, so that a few keys do not block the rest.
 	keyFailure atomic.Pointer[UnpulledKeysError]

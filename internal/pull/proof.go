@@ -75,7 +75,7 @@ type proof struct {
 	getWrite     func(index int) record.KeyVersion
 	// votes has the members that hold each write as a vote.
 	votes []cluster.Set
-	// summary, unless nil, is that of a range with all writes.
+	// summary, unless nil, is the donor's digest of a range with all writes.
 	summary *replica.Summary
 }
 

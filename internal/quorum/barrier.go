@@ -12,7 +12,7 @@ import (
 
 // ReadWithBarrier returns the record of key, for which record.HasPromises must be true, once it is committed above
 // every version that was sent before the call. A write that failed before the call has then taken effect, or never
-// will. One reproposal serves all concurrent calls. isDisconnected is as in Write.
+// will. One reproposal serves all concurrent calls. isDisconnected, unless nil, reports whether the client has left.
 func (c *Coordinator) ReadWithBarrier(ctx context.Context, key string, isDisconnected func() bool) (*record.Record, error) {
 	o, err := beginUnfenced(func() (*operation, error) { return c.beginBarrier(ctx, key, isDisconnected) })
 	if err != nil {

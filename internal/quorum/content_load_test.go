@@ -149,7 +149,7 @@ func (a *archive) readTile(node *testcluster.Node, index int) error {
 
 type loadResult struct {
 	latencies []time.Duration
-	// idealLatencies are those of the same reads from one queue for the disks of the nodes that got requests.
+	// idealLatencies would result if the same reads came from one queue for the disks of the nodes that got requests.
 	idealLatencies []time.Duration
 	refusedCount   int
 	// amplification is the bytes read per byte served. utilization is the share of all disks' time that was useful.

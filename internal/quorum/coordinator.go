@@ -113,13 +113,13 @@ type Coordinator struct {
 	space   *content.Space
 	logger  *slog.Logger
 	now     func() time.Time
-	// writer is that of every version that this process stamps.
+	// writer is the Writer field of every version that this process stamps.
 	writer   uint64
 	keyLocks keyLocks
 	// passClocks has the clock at each of the latest multiples of tentativeInterval, newest first.
 	passClocks   [minIdlePasses + record.MaxMembers]atomic.Uint64
 	clockHistory clockHistory
-	// minReproposalBatchSize is that of Options.
+	// minReproposalBatchSize is the fewest idle records of one read that are reproposed together.
 	minReproposalBatchSize int
 	tombstoneGrace         time.Duration
 	// remoteQueries have no local vote, and so need one more peer than queries.

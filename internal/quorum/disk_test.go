@@ -25,7 +25,7 @@ import (
 const (
 	tileBucket = "tiles"
 	tileCount  = 200
-	// roundTrip is that of each link in runTileCluster.
+	// roundTrip is the latency of each link in runTileCluster.
 	roundTrip = 500 * time.Microsecond
 )
 

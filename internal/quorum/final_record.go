@@ -21,7 +21,7 @@ type FinalWrite struct {
 	IsFinal func(current *record.Record) bool
 	// WasRead means that a read has returned Record, so the first attempt only checks that.
 	WasRead bool
-	// IsDisconnected is as in Write.
+	// IsDisconnected, unless nil, reports whether the client has disconnected.
 	IsDisconnected func() bool
 }
 

@@ -15,7 +15,7 @@ import (
 type SentWrite struct {
 	// First and Last are the lowest and the highest version under which the write may be stored, or zero.
 	First, Last record.Version
-	// Origin is that of the first attempt. A purge that could hide the write's effect fences it.
+	// Origin names the coordinator and the epoch of the first attempt. A purge that could hide the write's effect fences it.
 	Origin replica.Origin
 }
 

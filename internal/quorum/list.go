@@ -25,7 +25,7 @@ const (
 	minWideningDisputes = 8
 )
 
-// ListOptions select a page. The fields are those of replica.ListRequest.
+// ListOptions select a page. replica.ListRequest documents the fields of the same names.
 type ListOptions struct {
 	Prefix, Start, Delimiter string
 	// Limit counts records and common prefixes.

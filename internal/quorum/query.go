@@ -30,7 +30,7 @@ type query struct {
 	// member's, whose epochs cannot be compared with those of this one.
 	needsOwnRound bool
 
-	// localIncarnation is that of the local vote, or 0 if there is none.
+	// localIncarnation is the incarnation under which this member has voted, or 0 if it has not.
 	localIncarnation uint64
 	localOutcome     replica.ProposalOutcome
 

@@ -29,7 +29,7 @@ var ErrGuardOutdated = errors.New("the write is committed, but its guard may be 
 
 // pendingCommit is the state between the first query of a write and its commit.
 type pendingCommit struct {
-	// Values are those of the read keys.
+	// Values has the state of each read key.
 	Values []Value
 	// IsDisconnected, unless nil, reports whether the client has disconnected. Set it
 	// before the commit, which calls it from one goroutine at a time.
@@ -41,7 +41,7 @@ type pendingCommit struct {
 	origin      replica.Origin
 	started     time.Time
 	clientCheck ClientCheck
-	// wallTime and lowerWallTime are those of the first query, which ended at queried.
+	// wallTime and lowerWallTime are the upper and lower median of the voters' clocks in the first query, which ended at queried.
 	wallTime, lowerWallTime int64
 	queried                 time.Time
 	// lastWrite covers the write keys before the commit.

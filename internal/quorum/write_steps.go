@@ -9,7 +9,7 @@ import (
 // A member deletes one index key for each blob of a record that a write replaces, and takes one commit for each 4 MiB of
 // those. So a write of many keys is sent in steps, each with its own timeout.
 const (
-	// maxStepCost is that of about two commits. Between those, a member waits for its compactions.
+	// maxStepCost fills about two commits. Between those, a member waits for its compactions.
 	maxStepCost = 8 << 20
 	// blobReferenceCost is about what the index key of a blob takes besides the record's key.
 	blobReferenceCost = 88

@@ -50,7 +50,7 @@ func (c *Coordinator) ReadNewer(ctx context.Context, value *Value) error {
 	return c.writeBackAll(ctx, []*Value{value})
 }
 
-// guardedItem is the result of a write-back. guard is as in Value.
+// guardedItem is the result of a write-back. guard, unless nil, is a bucket version with which a majority held item.
 type guardedItem struct {
 	item  *replica.Item
 	guard *record.KeyVersion

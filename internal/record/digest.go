@@ -11,7 +11,7 @@ import (
 )
 
 // Digest summarizes a set of records as their count and the 128-bit sum of
-// their hashes. The zero Digest is that of the empty set.
+// their hashes. The zero Digest stands for the empty set.
 type Digest struct {
 	Count     uint64
 	High, Low uint64

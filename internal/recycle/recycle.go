@@ -14,7 +14,7 @@ const slack = 2 << 10
 // There are four size classes for each power of two, so less than a fifth of a large buffer is unused.
 const (
 	classesPerPower = 4
-	// minStackedClass is that of 128 KiB.
+	// minStackedClass is the size class of 128 KiB.
 	minStackedClass = 17 * classesPerPower
 )
 

@@ -102,7 +102,7 @@ func TestDecideAfterADeniedSend(t *testing.T) {
 	ownPlain := &record.Record{Version: own.Version}
 	successor := makeConditional(own, 30, otherMember, "successor")
 	rival := makeConditional(base, 30, otherMember, "rival")
-	// The member's entry in this lineage is that of an earlier write.
+	// The member's entry in this lineage names an earlier write.
 	earlier := makeConditional(makeConditional(base, 15, ownMember, ""), 30, otherMember, "rival")
 	reproposedBase, reproposedOwn := base.Repropose(rival.Version), own.Repropose(rival.Version)
 	overwrite, older := makePlain(30, "base"), makePlain(5, "older")

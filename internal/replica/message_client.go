@@ -427,7 +427,7 @@ const BlobChunkSize = 1 << 20
 type ReadBlobRequest struct {
 	ID             record.BlobID
 	Offset, Length int64
-	// Background is as in FetchRequest.
+	// Background requests are throttled, and do not share a connection with client operations.
 	Background bool
 	// IsScan lets tile reads go first at the disk, as Background does.
 	IsScan bool

@@ -14,7 +14,7 @@ import (
 // resumeState is the content of a resume token. Its holder can read only bytes that a response has already granted, and
 // only for as long as a slow client could keep that response open.
 type resumeState struct {
-	// version is that of the object's content. It is unique, and so also identifies the bucket's generation.
+	// version identifies the object's content. It is unique, and so also identifies the bucket's generation.
 	version  record.Version
 	selected catalog.Range
 	// The signature was valid at startTime. Both times are in seconds since the Unix epoch.

@@ -85,7 +85,7 @@ func hasSameContent(item *replica.Item, current *schema.Entry) bool {
 }
 
 // commitItems validates and prepares items, and then commits decide. The entries
-// in its prefetch are those of the items and then of extraKey, unless that is "".
+// in its prefetch belong to the items and then to extraKey, unless that is "".
 func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
 	decide func(*transaction, keyindex.Prefetch, []preparedItem) error,
 ) error {

@@ -15,7 +15,7 @@ import (
 // readQueues has a queue for each disk that has been read.
 type readQueues struct {
 	byDisk sync.Map // From replica.DiskNumber to *readqueue.Queue.
-	// leases are those of the downloads that read from these disks in pieces.
+	// leases keep the content of the downloads that read from these disks in pieces.
 	leases readLeases
 }
 

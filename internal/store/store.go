@@ -73,12 +73,12 @@ const openRetryTimeout = 10 * time.Second
 type Store struct {
 	options   Options
 	lifecycle *lifecycle.State
-	// running and fs are those of lifecycle and directory.
+	// running is the context of lifecycle, and fs the file system of directory.
 	running   context.Context
 	directory *datadir.Directory
 	fs        vfs.FS
 	identity  identity
-	// logInode is that of the directory of the segments at Open.
+	// logInode identifies the directory of the segments at Open.
 	logInode filesystem.Inode
 	// isLogAbsent means that the last checkLogInodes did not find that directory.
 	isLogAbsent atomic.Bool

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The scripts are those of docs/expiry.md. Each client also reads the rule that the other has set.
+// The scripts come from docs/expiry.md. Each client also reads the rule that the other has set.
 func TestManualDeletesAnAcquisitionAndSetsAnAgeRule(t *testing.T) {
 	requireClient(t, "aws")
 	requireClient(t, "mc")

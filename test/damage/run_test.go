@@ -24,7 +24,7 @@ const (
 	keyPrefix = "o"
 	// requestTimeout, in virtual time, is longer than any injected fault.
 	requestTimeout = 10 * time.Minute
-	// checkInterval is that of the store's file checks.
+	// checkInterval separates the store's file checks.
 	checkInterval = time.Minute
 	// repairDuration suffices for a recovery, a purge and a scrub.
 	repairDuration = 5 * time.Second

@@ -41,7 +41,7 @@ type schedule struct {
 	// badDisks are the only nodes whose files are damaged. With one more disk
 	// replaced, a majority still includes an intact copy.
 	badDisks []int
-	// damagedNodes are those of badDisks whose files have been damaged.
+	// damagedNodes are the nodes in badDisks whose files have been damaged.
 	damagedNodes []int
 }
 

@@ -36,7 +36,7 @@ const (
 
 	// rigCount is the number of writers, each of which appends to its own key range.
 	rigCount = 8
-	// baseInterval is that of 4,000 writes per second, in microseconds. recentInterval is
+	// baseInterval separates the versions of 4,000 writes per second, in microseconds. recentInterval is
 	// shorter than a write takes to seed, so that no version is ahead of the clock afterwards.
 	baseInterval, recentInterval = 250, 4
 	// scramblePrime is the multiplier of a hash function.

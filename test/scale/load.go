@@ -151,7 +151,7 @@ func (m *machine) startLoad(share float64, arguments ...string) (finish func(isI
 }
 
 // measureUnderLoad starts the lab load, runs work on all machines after warmUp, and returns what they all observed during work.
-// work may return the results of further load. share and arguments are those of startLoad.
+// work may return the results of further load. It passes share and arguments to startLoad.
 func (m *machine) measureUnderLoad(
 	ctx context.Context, warmUp time.Duration, work func() []*report.Result, share float64, arguments ...string,
 ) *measurement {

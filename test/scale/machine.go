@@ -32,7 +32,7 @@ type machine struct {
 	options
 	history history
 	logger  *slog.Logger
-	// settings are those of this server, and on a generator those of the first member.
+	// settings configure this server, or on a generator the first member.
 	settings   *config.Config
 	configPath string
 	// server is nil on a generator.

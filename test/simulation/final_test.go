@@ -77,7 +77,7 @@ func scanReplica(ctx context.Context, local replica.Replica) ([]replica.Item, er
 	return items, err
 }
 
-// checkRecount requires that a store's digest is that of its records, and that
+// checkRecount requires that a store's digest matches its records, and that
 // none of them is a tombstone.
 func checkRecount(items []replica.Item, status *replica.StatusReply) error {
 	var digest record.Digest

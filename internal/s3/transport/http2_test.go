@@ -107,7 +107,7 @@ type frameClient struct {
 	*tls.Conn
 	t      *testing.T
 	server *testServer
-	// streamID is that of the last request.
+	// streamID identifies the last request.
 	streamID uint32
 }
 

@@ -33,7 +33,7 @@ type Options struct {
 	Logger *slog.Logger
 	// Readers are closed when descriptors run out.
 	Readers *filecache.Cache
-	// ReserveBytes is that of store.Options.
+	// ReserveBytes is the free space that new objects must leave.
 	ReserveBytes int64
 	// IsReadOnly means that no file may be modified.
 	IsReadOnly bool

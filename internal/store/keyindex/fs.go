@@ -31,7 +31,7 @@ type guardedFS struct {
 	index *Index
 }
 
-// IsTable reports whether name is that of a Pebble table.
+// IsTable reports whether the file with name is a Pebble table.
 func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // retryWrite returns nil, or the lifecycle's Err if write has not succeeded. A write of a

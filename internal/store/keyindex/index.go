@@ -32,7 +32,7 @@ const (
 // ErrCorrupt marks a stop after which the next Open rebuilds the index.
 var ErrCorrupt = errors.New("index is corrupt and must be rebuilt")
 
-// Options configure an Index. The fields without a comment are those of store.Options.
+// Options configure an Index. store.Options documents the fields without a comment.
 type Options struct {
 	Logger                    *slog.Logger
 	CacheBytes, MemTableBytes int64

@@ -90,7 +90,7 @@ func (r Reader) expand(e *schema.Entry) error {
 type largeCache struct {
 	mutex   sync.Mutex
 	records map[record.KeyVersion]*schema.Entry
-	// queue is in the order of insertion, which is that of eviction.
+	// queue is in the order of insertion, and its first element is evicted first.
 	queue     []*schema.Entry
 	byteCount int64
 }

@@ -71,7 +71,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		options.TargetFileSizes[level] = x.options.scaleToDisk(lowerFileBytes, minTablesPerDisk)
 	}
 	upperBytes := x.options.scaleToDisk(upperFileBytes, minTablesPerDisk)
-	// The indexes are those of the levels in use.
+	// The indexes count only the levels in use.
 	copy(options.TargetFileSizes[:], []int64{maxFlushFileBytes, upperBytes, upperBytes})
 	return options
 }

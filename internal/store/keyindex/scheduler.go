@@ -12,7 +12,7 @@ import (
 
 const (
 	canceledCompactionMessage = "did not find manual compaction with id"
-	// grantInterval is that of Pebble's default scheduler.
+	// grantInterval equals the polling interval of Pebble's default scheduler.
 	grantInterval = 100 * time.Millisecond
 )
 

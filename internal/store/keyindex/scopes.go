@@ -49,7 +49,7 @@ type scopeTable struct {
 	// mutex guards sums, which only writes change.
 	mutex sync.Mutex
 	sums  ScopeSums
-	// changes are those of the current write.
+	// changes has what the current write changes.
 	changes ScopeSums
 }
 

@@ -12,7 +12,7 @@ const slotsPerCopyStep = 4096
 type slotCopy struct {
 	// mutex guards the fields below, and the changes of the sums once the table is built.
 	mutex sync.Mutex
-	// overview is that of the last write that the sums include.
+	// overview describes the index after the last write that the sums include.
 	overview *Overview
 	// image is nil unless a copy is running. From copiedCount on, it has the negated changes since the start.
 	image       slotImage

@@ -86,7 +86,7 @@ func (r Reader) scanSlots(ctx context.Context, recordProgress func()) (slotImage
 }
 
 // loadSlots computes the image at end from the slot file and the frames after that. Its sums are
-// current, and its position is that of the file. It is nil if the file is missing or damaged, or
+// current, and its position equals the file's. It is nil if the file is missing or damaged, or
 // does not lead to end.
 func (x *Index) loadSlots(ctx context.Context, end *Overview, recordProgress func()) (slotImage, error) {
 	data, err := x.directory.ReadFile(SlotFileName)

@@ -32,7 +32,7 @@ type slotTable struct {
 	flagSeed uint64
 	// built is false until the sums include the records from before Open.
 	built atomic.Bool
-	// changes are those of the current write.
+	// changes has what the current write changes.
 	changes []slotChange
 	copy    slotCopy
 }

@@ -61,7 +61,7 @@ type Result struct {
 	Digest string
 }
 
-// RunSeed runs one seed. flags are those of the simulation's test binary.
+// RunSeed runs one seed. flags are passed to the simulation's test binary.
 func (b Binary) RunSeed(ctx context.Context, seed uint64, flags ...string) Result {
 	command := exec.CommandContext(ctx, string(b), append([]string{
 		"-test.run", "^TestSeeds$", "-test.v", "-test.timeout", seedTimeout, "-seeds", "1", "-first-seed", fmt.Sprint(seed),
