@@ -45,6 +45,7 @@ func newHTTPBackend(options Options) *httpBackend {
 	options.Region = cmp.Or(options.Region, "us-east-1")
 	client := &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 64, DisableCompression: true, TLSClientConfig: options.TLS.Clone(), ForceAttemptHTTP2: true,
+		DialContext: options.Dial,
 	}}
 	return &httpBackend{options, client, v4.NewSigner()}
 }

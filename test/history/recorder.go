@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ type Options struct {
 	Region string
 	// TLS, unless nil, applies to the https endpoints. They get HTTP/2 if they offer it.
 	TLS *tls.Config
+	// Dial, unless nil, opens the TCP connections.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Backend, unless nil, replaces HTTP. Then only the number of Endpoints matters.
 	Backend Backend
 	// Bucket is that of a new history. The default is a random name.
