@@ -14,9 +14,10 @@ import (
 
 // activity is the JSON type of replica.StatusReply.Activity.
 type activity struct {
-	AdminListen string        `json:"admin_listen"`
-	Traffic     trafficCounts `json:"traffic"`
-	Version     string        `json:"version"`
+	AdminListen      string        `json:"admin_listen"`
+	Traffic          trafficCounts `json:"traffic"`
+	Version          string        `json:"version"`
+	IsBehindOldProxy bool          `json:"behind_old_proxy,omitempty"`
 }
 
 // reportingReplica adds the node's activity to its status.
@@ -36,7 +37,8 @@ func (r reportingReplica) GetStatus(ctx context.Context, request *replica.Status
 		return reply, err
 	}
 	extended := *reply
-	extended.Activity, err = json.Marshal(activity{r.options.Listen, r.options.Traffic.readCounts(), r.options.Version})
+	isBehindOldProxy := r.options.IsBehindOldProxy != nil && r.options.IsBehindOldProxy()
+	extended.Activity, err = json.Marshal(activity{r.options.Listen, r.options.Traffic.readCounts(), r.options.Version, isBehindOldProxy})
 	return &extended, err
 }
 

@@ -54,6 +54,7 @@ func listConditions(status *Status, verdict *Verdict, past *history) []Condition
 	}
 	e.checkAvailability()
 	e.checkDigests()
+	e.checkOldProxy()
 	for index := range e.Nodes {
 		node := &e.Nodes[index]
 		e.checkState(node)

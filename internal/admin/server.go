@@ -58,7 +58,9 @@ type Options struct {
 	MaxConnections  int
 	GetStoreMetrics func() store.Metrics
 	GetPeerStats    func() []peer.Stats
-	Logger          *slog.Logger
+	// IsBehindOldProxy, unless nil, is that method of s3.Server.
+	IsBehindOldProxy func() bool
+	Logger           *slog.Logger
 }
 
 // Server is the HTTP server of the admin port. Requests without the token share

@@ -289,26 +289,6 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		Jobs:       replica.JobReporters{n.coordinator, n.catalog},
 		Quarantine: quarantine.New(quarantine.Options{FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), Source: n.store, Now: now}),
 	})
-	n.admin = admin.NewServer(admin.Options{
-		Listen:          settings.Admin.Listen,
-		MemberAddresses: settings.Members,
-		Tokens: []admin.Token{
-			{Value: settings.Cluster.AdminToken, IsCurrent: n.newSettingCheck(config.AdminTokenKey)},
-			{Value: settings.Cluster.SecondaryAdminToken, IsCurrent: n.newSettingCheck(config.SecondaryAdminTokenKey)},
-		},
-		ClusterID:       settings.Cluster.ID,
-		Version:         GetVersion(),
-		Cluster:         cluster,
-		Coordinator:     n.coordinator,
-		Repairer:        n.repairer,
-		Catalog:         n.catalog,
-		Traffic:         n.traffic,
-		Audit:           n.audit,
-		MaxConnections:  n.descriptors.adminConnections,
-		GetStoreMetrics: n.store.GetMetrics,
-		GetPeerStats:    n.network.GetStats,
-		Logger:          n.logger,
-	})
 	n.s3, err = s3.NewServer(n.catalog, s3.Options{
 		Region:             settings.S3.Region,
 		Domain:             settings.S3.Domain,
@@ -316,7 +296,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		TLSKeyFile:         settings.S3.TLSKeyFile,
 		SpoolDirectory:     settings.Storage.DataDirectory,
 		TokenSecrets:       []string{settings.Cluster.PeerSecret, settings.Cluster.SecondaryPeerSecret},
-		IsReady:            n.admin.IsReady,
+		IsReady:            func() bool { return n.admin.IsReady() },
 		IsBehind:           n.repairer.IsAloneBehind,
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
@@ -328,7 +308,31 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		},
 		Logger: n.logger,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	n.admin = admin.NewServer(admin.Options{
+		Listen:          settings.Admin.Listen,
+		MemberAddresses: settings.Members,
+		Tokens: []admin.Token{
+			{Value: settings.Cluster.AdminToken, IsCurrent: n.newSettingCheck(config.AdminTokenKey)},
+			{Value: settings.Cluster.SecondaryAdminToken, IsCurrent: n.newSettingCheck(config.SecondaryAdminTokenKey)},
+		},
+		ClusterID:        settings.Cluster.ID,
+		Version:          GetVersion(),
+		Cluster:          cluster,
+		Coordinator:      n.coordinator,
+		Repairer:         n.repairer,
+		Catalog:          n.catalog,
+		Traffic:          n.traffic,
+		Audit:            n.audit,
+		MaxConnections:   n.descriptors.adminConnections,
+		GetStoreMetrics:  n.store.GetMetrics,
+		GetPeerStats:     n.network.GetStats,
+		IsBehindOldProxy: n.s3.IsBehindOldProxy,
+		Logger:           n.logger,
+	})
+	return nil
 }
 
 // newSettingCheck returns a function that reports whether the cluster uses this node's value of key.
