@@ -10,7 +10,6 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // runWithRequiredCopy runs test on five nodes. Nodes 0 to 2 hold the blob of item, node 2 is down, and Apply hangs on
@@ -62,8 +61,7 @@ func TestCopyRoundRepeatsAnInterruptedCopy(t *testing.T) {
 		var restarts sync.WaitGroup
 		defer restarts.Wait()
 		restarts.Go(func() { interruptCopy(cluster) })
-		err := writeItems(t, cluster.Nodes[0], item)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, writeItems(t, cluster.Nodes[0], item))
 	})
 }
 

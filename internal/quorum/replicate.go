@@ -60,8 +60,26 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 	reader, progress := c.content.NewBlobReader(c.cluster.GetConfiguration().Members), &copyProgress{idleSince: time.Now()}
 	return c.applyToMajority(ctx, request, progress,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			return replica.ApplyWithBlobs(ctx, progressObserver{target, progress}, request, reader)
+			observer := &progressObserver{Applier: target, progress: progress}
+			reply, err := replica.ApplyWithBlobs(ctx, observer, request, reader)
+			// One repetition covers a restart. With more, a member that keeps losing its connection would hold the request up.
+			if observer.wasInterrupted.Load() && c.waitUntilVoting(ctx, target) {
+				return replica.ApplyWithBlobs(ctx, observer, request, reader)
+			}
+			return reply, err
 		})
+}
+
+// waitUntilVoting reports whether target has answered as a voter within members.TransferTimeout.
+func (c *Coordinator) waitUntilVoting(ctx context.Context, target replica.Replica) bool {
+	ctx, cancel := context.WithTimeout(ctx, members.TransferTimeout)
+	defer cancel()
+	for c.members.Sleep(copyRetryInterval) && ctx.Err() == nil {
+		if reply, err := target.Query(ctx, new(replica.QueryRequest)); err == nil && reply.Voting {
+			return true
+		}
+	}
+	return false
 }
 
 // copyProgress is shared by the calls of the round that copies blobs.
@@ -75,12 +93,16 @@ type copyProgress struct {
 type progressObserver struct {
 	replica.Applier
 	progress *copyProgress
+	// wasInterrupted means that a chunk has found the target unreachable.
+	wasInterrupted atomic.Bool
 }
 
-func (o progressObserver) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
+func (o *progressObserver) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest) (*replica.Header, error) {
 	header, err := o.Applier.WriteBlob(ctx, request)
 	if err == nil {
 		o.progress.hasWrittenChunk.Store(true)
+	} else if errors.Is(err, replica.ErrUnreachable) {
+		o.wasInterrupted.Store(true)
 	}
 	return header, err
 }
