@@ -253,7 +253,8 @@ func (c *Catalog) readAndDecide(
 		bucketIndex := len(keys)
 		keys = pending.appendKeys(keys)
 		values := slices.Grow(result.valueStorage[:0], len(keys))[:len(keys)]
-		if err := c.readValues(ctx, caller, pending.consistency, keys, values); err != nil {
+		possiblyStale, err := c.coordinator.ReadGuarded(ctx, pending.consistency, keys, bucketIndex, values)
+		if caller.PossiblyStale = caller.PossiblyStale || possiblyStale; err != nil {
 			c.refreshKnown(pending.bucketKey) // The cause may be a damaged record in a wrong scope.
 			return err
 		}

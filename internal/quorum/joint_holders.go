@@ -1,6 +1,6 @@
 package quorum
 
-// HaveCommonMajority reports whether a majority held object before any newer version of bucket, both from one Read.
+// HaveCommonMajority reports whether a majority held object before any newer version of bucket, both from one ReadGuarded.
 // Without a write-back that rests on the order of each member's lookups: buckets follow objects.
 func (c *Coordinator) HaveCommonMajority(object, bucket *Value) bool {
 	if object.isWrittenBack {

@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"plenum/internal/members"
 	"plenum/internal/record"
@@ -14,12 +15,12 @@ var errDiskSlow = errors.New("this node's disk has not answered in time")
 // lookUpKeys sets each of values to the local entry of the key at the same index. Only keys that
 // are not cached cost a goroutine and a timer. It returns errDiskSlow instead of waiting for the disk.
 func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
-	// HaveCommonMajority needs a bucket to be looked up after the object that precedes it, also if only the bucket is cached.
-	if len(keys) > 1 && keys[0][0] == record.ObjectKeySpace && keys[1][0] != record.ObjectKeySpace {
-		if err := c.lookUpKeys(keys[:1], values[:1]); err != nil {
+	// HaveCommonMajority needs a bucket to be looked up after the objects that precede it, also if only the bucket is cached.
+	if index := slices.IndexFunc(keys, func(key string) bool { return key[0] == record.BucketKeySpace }); index > 0 {
+		if err := c.lookUpKeys(keys[:index], values[:index]); err != nil {
 			return err
 		}
-		keys, values = keys[1:], values[1:]
+		keys, values = keys[index:], values[index:]
 	}
 	local := c.cluster.Local
 	var misses []int

@@ -95,7 +95,16 @@ func (c *Coordinator) Read(ctx context.Context, consistency Consistency, keys []
 	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
 }
 
+// ReadGuarded is Read for HaveCommonMajority. keys[guardIndex] is a bucket, and the keys before it are in that bucket.
+func (c *Coordinator) ReadGuarded(
+	ctx context.Context, consistency Consistency, keys []string, guardIndex int, values []Value,
+) (possiblyStale bool, err error) {
+	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable, guardIndex: guardIndex})
+}
+
 type readOptions struct {
+	// guardIndex is that of ReadGuarded. It excludes proposals.
+	guardIndex int
 	// proposals and origin are those of query. A key with a proposal is left to its
 	// operation, and is not written back.
 	proposals []replica.Proposal
@@ -148,8 +157,10 @@ func (c *Coordinator) commitValues(ctx context.Context, values []Value, options 
 	if len(uncommitted) == 0 {
 		return nil
 	}
-	if len(values) > 1 && values[0].Key[0] == record.ObjectKeySpace && values[1].Key[0] == record.BucketKeySpace {
-		values[0].guard = new(values[1].KeyVersion())
+	for index := range options.guardIndex {
+		if values[index].Key[0] == record.ObjectKeySpace {
+			values[index].guard = new(values[options.guardIndex].KeyVersion())
+		}
 	}
 	if options.available {
 		var cancel context.CancelFunc
