@@ -24,7 +24,8 @@ const (
 	maxProbeBytes = 2 << 10
 	// processingLine replaces continueLine for undici.
 	processingLine = responseProtocol + " 102 Processing"
-	// probeSegmentCount segments make a client acknowledge at once. One would wait for its delayed ACK.
+	// Linux acknowledges probeSegmentCount segments as soon as the client has read them, and one only with its delayed ACK.
+	// A client that is not reading always waits for that. See journal/specification-limits.md.
 	probeSegmentCount = 2
 	// HTTP/2 clients send the acknowledgement of a PING ahead of their queued resets. The second one follows them.
 	pingRoundCount = 2
