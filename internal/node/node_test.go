@@ -192,7 +192,8 @@ func TestStatusAndMetricsFollowTheCluster(t *testing.T) {
 	}
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
-	for _, name := range regexp.MustCompile(`plenum_\w+`).FindAllString(string(rules), -1) {
+	nodeRules, _, _ := strings.Cut(string(rules), "- name: plenum-gateway") // Package gateway checks the others.
+	for _, name := range regexp.MustCompile(`plenum_\w+`).FindAllString(nodeRules, -1) {
 		require.Regexp(t, "\n"+name+"[ {]", metrics, "an alert rule uses a metric that does not exist")
 	}
 }
