@@ -1,4 +1,4 @@
-# mc and the SDK for Go did not retry a slow copy that failed (partly fixed)
+# mc and the SDK for Go did not retry a slow copy that failed
 
 **Found by** an independent model tester. The [early response of a copy](bug-long-copy-never-completes.md) caused it.
 
@@ -13,7 +13,7 @@
 | That document, then an abort | **Exit status 0, no retry** | Retry | Retry | Retry |
 | Only `<Error>`, then an abort | Error | Retry | Retry | Retry |
 
-No ending makes mc retry, and with a document `mc mv` would go on to delete the source. The last ending helps one client, and not if the node dies, so it was not built.
+No ending makes mc retry, and with a document `mc mv` would go on to delete the source. The last ending helps one client, and not if the node dies, so at first it was not built.
 
 **Fix.** If `User-Agent` names `minio-go` or `aws-sdk-go-v2`, the early response starts after 50 s. Until then a failure has its real status, and
 a dead node is a connection error. The same `mc mv` now succeeds. Without any early response, a long copy would exceed the 60 s for which minio-go waits for
@@ -23,4 +23,6 @@ headers, or the proxy's 5 minutes, in every attempt.
 
 **Cost.** A program that sets one of these SDKs to a read timeout below 50 s cannot make a copy that takes longer, as in the last release.
 
-**Still open.** A copy that fails after 50 s is reported and not retried. `TestGoSDKRetriesACopyThatIsAbortedAfterItsEarlyResponse` is its expected failure.
+**After 50 s.** The last ending was added later, because it harms no client, and because a gateway can send it when the node has died. `TestGoSDKRetriesACopyThatIsAbortedAfterItsEarlyResponse` was an
+expected failure, and now passes. `TestNoClientTakesACopyThatFailsLateForASuccess` sends that ending to five real clients. Four retry, and mc reports an error. No response can make mc retry once it has
+the status 200, which it needs within 60 s. A node could repeat the copy itself, but a write whose outcome is unknown might then take effect twice.

@@ -12,7 +12,6 @@ import (
 
 	"plenum/internal/s3"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 func TestGoSDKRetriesACopyThatIsAbortedAfterItsEarlyResponse(t *testing.T) {
@@ -40,5 +39,5 @@ func TestGoSDKRetriesACopyThatIsAbortedAfterItsEarlyResponse(t *testing.T) {
 		})
 	})
 	require.Error(t, err)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, attemptCount, 1, "the SDK returned %v", err) })
+	require.Greater(t, attemptCount, 1, "the SDK returned %v", err)
 }

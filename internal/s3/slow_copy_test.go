@@ -84,7 +84,7 @@ func TestSlowCopyThatFailsAbortsItsResponse(t *testing.T) {
 		c.releaseContent()
 		body, err := io.ReadAll(c.response.Body)
 		require.Error(t, err)
-		require.NotContains(t, string(body), "Error")
+		require.Regexp(t, `\?>\n *<Error>$`, string(body), "mc takes a whole error document for a success")
 		require.NotContains(t, string(body), "CopyPartResult")
 		require.Equal(t, http.StatusNotFound, <-c.status)
 	})

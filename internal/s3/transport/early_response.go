@@ -27,6 +27,10 @@ func getEarlyResponseDelay(userAgent string) time.Duration {
 	return keepAliveInterval
 }
 
+// LateFailureMarker ends the body of an early response that is then aborted. The SDK for Go retries only after that
+// start of an error document, and mc takes a whole one for a success, even in an aborted response.
+const LateFailureMarker = "<Error>"
+
 var errFailedAfterEarlyResponse = errors.New("the request has failed after its status 200 was sent")
 
 // earlyResponse sends the status 200 and then spaces while the handler runs, which restarts the client's read timeout.
@@ -87,11 +91,10 @@ func (c *call) stopEarlyResponse() {
 	}
 }
 
-// sendEarlyResult sends the remainder of the body. After an error, the response must not end regularly. Nor may it
-// contain an Error document, which mc takes for a success even in an aborted response.
+// sendEarlyResult sends the remainder of the body. After an error, the response must not end regularly.
 func (c *call) sendEarlyResult() error {
 	if c.response.Status != http.StatusOK {
-		return errFailedAfterEarlyResponse
+		return errors.Join(errFailedAfterEarlyResponse, c.protocol.sendEarlyData([]byte(LateFailureMarker)))
 	}
 	return c.protocol.sendEarlyData(bytes.TrimPrefix(c.response.Chunk, c.early.prefix))
 }
