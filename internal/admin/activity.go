@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"plenum/internal/replica"
+	"plenum/internal/usage"
 )
 
 // activity is the JSON type of replica.StatusReply.Activity.
@@ -18,6 +19,8 @@ type activity struct {
 	Traffic          trafficCounts `json:"traffic"`
 	Version          string        `json:"version"`
 	IsBehindOldProxy bool          `json:"behind_old_proxy,omitempty"`
+	// ClientRates has the busiest clients of the member.
+	ClientRates []usage.Entry `json:"client_rates"`
 }
 
 // reportingReplica adds the node's activity to its status.
@@ -38,7 +41,10 @@ func (r reportingReplica) GetStatus(ctx context.Context, request *replica.Status
 	}
 	extended := *reply
 	isBehindOldProxy := r.options.IsBehindOldProxy != nil && r.options.IsBehindOldProxy()
-	extended.Activity, err = json.Marshal(activity{r.options.Listen, r.options.Traffic.readCounts(), r.options.Version, isBehindOldProxy})
+	extended.Activity, err = json.Marshal(activity{
+		r.options.Listen, r.options.Traffic.readCounts(), r.options.Version, isBehindOldProxy,
+		usage.SelectBusiest(r.options.Traffic.Clients.GetRates(), reportedClientCount),
+	})
 	return &extended, err
 }
 

@@ -57,14 +57,16 @@ func buildBucketTable(buckets []BucketUsage) table {
 	return result
 }
 
-func addBucketMetrics(shared document, buckets []BucketUsage) document {
-	if len(buckets) == 0 || shared.err != nil {
+// addPrivateMetrics adds the metrics that need the admin token, unless buckets is nil.
+func (s *Server) addPrivateMetrics(shared document, buckets []BucketUsage) document {
+	if buckets == nil || shared.err != nil {
 		return shared
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		w := metricWriter(metrics)
+		w.addClients(s.options.Traffic.Clients.GetTotals())
 		for _, bucket := range buckets {
-			w := metricWriter(metrics)
 			w.addGauge("bucket_objects", "Live objects of the bucket on this node.", float64(bucket.ObjectCount), "bucket", bucket.Name)
 			w.addGauge("bucket_bytes", "Their content size.", float64(bucket.Bytes), "bucket", bucket.Name)
 		}

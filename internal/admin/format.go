@@ -28,9 +28,9 @@ type view struct {
 	// Quarantine is empty unless some node has quarantined records.
 	Quarantine string
 	// DiskTable has no rows if each node has one disk, which NodeTable then describes.
-	NodeTable, DiskTable table
-	BucketTable          table
-	Jobs                 []job
+	NodeTable, DiskTable     table
+	BucketTable, ClientTable table
+	Jobs                     []job
 }
 
 type table struct {
@@ -65,6 +65,7 @@ func (s *Status) buildView() view {
 	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
 	result.Notices, result.Quarantine = mergeConditions(s.Conditions), s.describeQuarantine()
 	result.DiskTable, result.BucketTable = s.buildDiskTable(), buildBucketTable(s.Buckets)
+	result.ClientTable = buildClientTable(s.ClientRates)
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.NodeTable.Rows = append(result.NodeTable.Rows, s.buildNodeRow(node))
@@ -205,6 +206,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	v.NodeTable.writeText(table)
 	v.DiskTable.writeText(table)
 	v.BucketTable.writeText(table)
+	v.ClientTable.writeText(table)
 	if len(v.Jobs) > 0 {
 		fmt.Fprintln(table)
 	}

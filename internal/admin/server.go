@@ -132,7 +132,7 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 	})
 	routes.Handle("GET /v1/status", serveShared(s, &s.statuses, "application/json",
 		newStatusRenderer(writeStatusJSON, func(r *renderedStatus) document { return r.getJSON() })))
-	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)), addBucketMetrics))
+	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)), s.addPrivateMetrics))
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /v1/keys":              serveJSON(s.listAccessKeys),
@@ -215,7 +215,7 @@ func newStatusRenderer(
 			return getShared(shared)
 		}
 		status := *shared.Status
-		status.Buckets = buckets
+		status.Buckets, status.ClientRates = buckets, status.selectBusiestClients()
 		return renderStatus(write, &status)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/repair"
 	"plenum/internal/replica"
+	"plenum/internal/usage"
 )
 
 // State is whether a member counts toward quorums.
@@ -33,6 +34,8 @@ type Status struct {
 	Nodes []NodeStatus `json:"nodes"`
 	// Buckets is the reporting node's view, and is set only for a request with the admin token.
 	Buckets []BucketUsage `json:"buckets,omitempty"`
+	// ClientRates has the amounts per second of the busiest clients of all reachable members. It needs the token too.
+	ClientRates []usage.Entry `json:"client_rates,omitempty"`
 }
 
 // NodeStatus describes one member. An unreachable one has no counts and no digest.

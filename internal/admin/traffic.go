@@ -11,6 +11,7 @@ import (
 	model "github.com/prometheus/client_model/go"
 
 	"plenum/internal/s3"
+	"plenum/internal/usage"
 )
 
 // latencyBounds are the upper bounds of the latency buckets in seconds.
@@ -42,6 +43,9 @@ func getCodeClass(status int) int {
 
 // Traffic counts a node's S3 requests, for the metrics and for the plots.
 type Traffic struct {
+	// Clients is s3.Options.Usage.
+	Clients *usage.Table
+
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
 	refusals  *prometheus.CounterVec
@@ -57,7 +61,7 @@ type Traffic struct {
 // NewTraffic returns counters at zero.
 func NewTraffic() *Traffic {
 	t := &Traffic{
-		started: time.Now(),
+		Clients: usage.NewTable(), started: time.Now(),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "plenum_s3_requests_total", Help: "S3 requests answered by this node.",
 		}, []string{"operation", "code"}),

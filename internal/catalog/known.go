@@ -90,3 +90,13 @@ func (c *Catalog) guessScope(bucketKey string) string {
 	}
 	return state.getScope(bucketKey[1:])
 }
+
+// IsBucketCached reports whether this process has seen a record of bucket. It reads only memory.
+func (c *Catalog) IsBucketCached(bucket string) bool { return c.getKnown(bucketSpace+bucket) != nil }
+
+// CacheBucket reads the record of bucket from the local disk, unless it is cached.
+func (c *Catalog) CacheBucket(bucket string) {
+	if len(bucket) <= maxBucketNameSize {
+		c.guessScope(bucketSpace + bucket)
+	}
+}

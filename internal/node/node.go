@@ -301,6 +301,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
 		Scheduler:          n.scheduler,
+		Usage:              n.traffic.Clients,
 		ObserveRefusal:     n.traffic.ObserveRefusal,
 		Audit:              n.audit,
 		Limits: s3.Limits{

@@ -150,5 +150,6 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 	if err != nil {
 		x.logError("response body aborted", err)
 	}
+	x.countSentChunk(chunk)
 	return chunk, err
 }

@@ -19,6 +19,7 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/s3/admission"
 	"plenum/internal/sigv4"
+	"plenum/internal/usage"
 )
 
 // content is a request body that verifies itself: its length, signatures, payload
@@ -30,6 +31,7 @@ type content struct {
 	chunks               *sigv4.ChunkReader
 	size, remainingBytes int64
 	err                  error
+	usage                *usage.Counters
 	// upload reads from the verifier.
 	upload admission.Upload
 
@@ -79,7 +81,7 @@ func (x *exchange) openContent(maxBytes int64, tooLarge errorCode) (*content, er
 	if size > maxBytes {
 		return nil, tooLarge.newError("the body has %d bytes, and the limit is %d", size, maxBytes)
 	}
-	c := &content{source: x.request.Body, size: size, remainingBytes: size, md5Hash: md5.New()}
+	c := &content{source: x.request.Body, size: size, remainingBytes: size, md5Hash: md5.New(), usage: x.getUsage()}
 	x.admitContent(c)
 	switch mode := x.authorization.PayloadHash; {
 	case x.authorization.IsChunked():
@@ -198,6 +200,7 @@ func (v *verifier) Read(buffer []byte) (count int, err error) {
 	if c.remainingBytes > 0 {
 		count, err = c.source.Read(buffer[:min(int64(len(buffer)), c.remainingBytes)])
 		c.remainingBytes -= int64(count)
+		c.usage.ReceivedBytes.Add(int64(count))
 		for _, digest := range [...]hash.Hash{c.md5Hash, c.payloadHash, c.checksumHash} {
 			if digest != nil {
 				digest.Write(buffer[:count])

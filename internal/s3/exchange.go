@@ -18,6 +18,7 @@ import (
 	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
+	"plenum/internal/usage"
 )
 
 // exchange is one request and its response, independent of the HTTP version. It implements transport.Handler. Its
@@ -44,6 +45,9 @@ type exchange struct {
 	// isShare means that the path has shareToken. bucket is then empty, and key relative, until that is authenticated.
 	isShare    bool
 	shareToken string
+	// usage is nil until getUsage. countedBytes is the part of the response body that it has.
+	usage        *usage.Counters
+	countedBytes int64
 	// resumption is nil unless the request continues a download.
 	resumption *resumption
 

@@ -24,6 +24,7 @@ import (
 	"plenum/internal/s3/transport"
 	"plenum/internal/scheduler"
 	"plenum/internal/sigv4"
+	"plenum/internal/usage"
 )
 
 const (
@@ -55,6 +56,8 @@ type Options struct {
 	Observe func(operation Operation, status int, duration time.Duration)
 	// ObserveRefusal is called for each SlowDown, with one of GetLimitNames.
 	ObserveRefusal func(limit string)
+	// Usage counts the requests and bytes of each access key and bucket.
+	Usage *usage.Table
 	// Scheduler, unless nil, is told when requests queue or are refused.
 	Scheduler *scheduler.Scheduler
 	// Audit gets deletes, overwrites and changes of buckets.
@@ -85,6 +88,7 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	options.Region = cmp.Or(options.Region, defaultRegion)
 	options.Domain = strings.ToLower(options.Domain)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Usage = cmp.Or(options.Usage, usage.NewTable())
 	options.setDefaults()
 	s := &Server{catalog: objects, options: options, budget: admission.NewBudget(options.BufferBytes, options.SpoolDirectory)}
 	s.budget.ObserveOverload, s.unavailableLog.Interval = options.Scheduler.ObserveOverload, logInterval
@@ -137,6 +141,7 @@ func (s *Server) handleRequest(x *exchange) {
 	} else if x.bucket != "" && x.Method != http.MethodOptions {
 		x.addCORSHeaders()
 	}
+	x.countRequest()
 	if s.options.Observe != nil {
 		s.options.Observe(x.operation, x.status, time.Since(x.startTime))
 	}
