@@ -15,6 +15,7 @@ import (
 	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
+	"plenum/internal/usage"
 )
 
 // requireClientError fails if err would be reported as InternalError.
@@ -26,7 +27,7 @@ func requireClientError(t *testing.T, err error) {
 }
 
 func newFuzzedExchange(method, target string, headers ...sigv4.Field) *exchange {
-	x := &exchange{server: &Server{options: Options{Domain: "s3.test"}, budget: admission.NewBudget(1<<30, "")}}
+	x := &exchange{server: &Server{options: Options{Domain: "s3.test", Usage: usage.NewTable()}, catalog: new(catalog.Catalog), budget: admission.NewBudget(1<<30, "")}}
 	x.reset(&transport.Request{Method: method, Target: target, Headers: headers})
 	return x
 }
