@@ -46,6 +46,7 @@ Digests, votes and the reclaiming of bodies do not change. Plain writes get no f
 
 | Alternative | Why not |
 |---|---|
+| The store sets the flag from the record's lineage | Built first. It missed a Complete that loses to an Abort, which has the lineage of a plain write. So the coordinator sets it. |
 | The coordinator announces each commit | The message can be lost, so a member needs the query anyway. |
 | The flag alone, with the keys to check in memory | After a crash, the flags of the last second would stay for good. An index key space, as for tentative records, finds them. |
 | One durable time below which all conditional writes are known to be committed | It needs no second write for each record. But one undecided key would hold that time back for all others, and a late copy of an old record would move it back. |
@@ -56,5 +57,4 @@ Digests, votes and the reclaiming of bodies do not change. Plain writes get no f
 **Cost.** Each member looks up and logs the entry of a conditional write a second time, in the background. On three nodes at 2,000 `If-None-Match` PUTs of 4 KiB a second, that was
 below the noise of a busy machine: 830 to 945 µs of CPU for each PUT before, and 766 to 1,003 after, in three alternating runs.
 
-**Limit.** A member of the previous release sends no flag, so during a rolling upgrade its records count as committed. A Complete without a condition that loses to an Abort
-is a plain write, and gets no flag.
+**Limit.** A member of the previous release sends no flag, so during a rolling upgrade its records count as committed.

@@ -76,7 +76,7 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 		if _, opened.object, err = DecodeObject(&value.Record); err != nil || source.Select == nil {
 			return opened, err
 		}
-		caller.ContentVersion = value.GetWriteVersion()
+		caller.ContentVersion = value.GetContentVersion()
 		if opened.selected, err = source.Select(opened.object, c.coordinator.IsUnchunked(value)); err != nil || opened.selected.Length == 0 {
 			return opened, err
 		}

@@ -118,7 +118,7 @@ func (b *batchReproposal) prepareItems() error {
 			}
 			switch o.Decide(base.getObservation()).Step {
 			case register.Repropose:
-				b.items = append(b.items, replica.Item{Entry: replica.Entry{Record: base.Repropose(o.Proposal.Version)}})
+				b.items = append(b.items, base.newItem(base.Repropose(o.Proposal.Version)))
 				b.itemIndexes = append(b.itemIndexes, index)
 			case register.Query:
 				repeated = append(repeated, index)

@@ -149,6 +149,7 @@ func (o *operation) send(ctx context.Context, base *record.Record) error {
 	}
 	item := o.own
 	item.Record = o.BeginSend(item.Record, base)
+	item.Provisional = o.Kind != register.Plain && item.Key[0] == record.ObjectKeySpace
 	if o.release != nil {
 		first, last := o.GetSent()
 		if err := o.release(SentWrite{First: first, Last: last, Origin: o.origin}); err != nil {
@@ -162,7 +163,7 @@ func (o *operation) send(ctx context.Context, base *record.Record) error {
 func (o *operation) reproposeBase(ctx context.Context, base *Value) error {
 	c, reproposal := o.coordinator, base.Repropose(o.Proposal.Version)
 	if !o.MinVersion.IsZero() && base.BodySize() > 0 && c.canReproposeInBatch(base) {
-		request := &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{{Entry: replica.Entry{Record: reproposal}}}}
+		request := &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{base.newItem(reproposal)}}
 		if err := c.applyWithoutContent(request)[0]; err == nil {
 			base.setCommitted(&request.Items[0], false)
 			return nil
@@ -181,7 +182,8 @@ func (o *operation) commitBase(ctx context.Context, base *Value, committed recor
 		if err != nil {
 			return err
 		}
-		item := replica.Item{Entry: replica.Entry{Record: committed}, Body: body}
+		item := base.newItem(committed)
+		item.Body = body
 		err = c.commitItem(ctx, &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{item}})
 		if err == nil {
 			base.setCommitted(&item, true)

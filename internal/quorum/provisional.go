@@ -16,6 +16,11 @@ import (
 
 var errProvisional = fmt.Errorf("%w: the outcome of a conditional write is unknown, and this node lacks the previous version", ErrNoQuorum)
 
+// newItem returns an item without a body for sent, which is the record of v or its reproposal.
+func (v *Value) newItem(sent record.Record) replica.Item {
+	return replica.Item{Entry: replica.Entry{Record: sent, Provisional: v.Provisional}}
+}
+
 // clearProvisional makes one pass over this member's provisional records, and clears the flags of those that are committed.
 // Anti-entropy spreads or replaces the others.
 func (c *Coordinator) clearProvisional() {

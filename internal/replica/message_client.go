@@ -60,8 +60,8 @@ type Entry struct {
 	// Tentative means that the replica stored the record without voting for it,
 	// because it had promised a higher version or was recovering.
 	Tentative bool
-	// Provisional means that the record is a conditional write of an object which the replica does not know to be
-	// committed, so its client may get a refusal. Protocol version 4 lacks the flag.
+	// Provisional means that the record is a write of an object whose client may yet get a refusal, because it has a
+	// condition and the replica does not know it to be committed. Protocol version 4 lacks the flag.
 	Provisional bool
 	// Damaged means that the body or a blob is corrupt or missing.
 	Damaged bool

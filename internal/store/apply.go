@@ -23,7 +23,6 @@ type preparedItem struct {
 	checksums      []byte
 	missingBlobs   []record.Blob
 	lacksBlobSpace bool
-	isProvisional  bool
 	blobDisks      []replica.DiskNumber
 	// written is the outcome of writing the body to a body file, if that was tried.
 	written *bodies.Body
@@ -97,7 +96,7 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 		if err := checkItem(item, request.WriteBack); err != nil {
 			return err
 		}
-		items[index].Item, items[index].isProvisional = item, isProvisional(request, item)
+		items[index].Item = item
 		keys, blobs = append(keys, item.Key), append(blobs, item.Blobs...)
 		bodyBytes += int64(len(item.Body))
 	}
@@ -196,7 +195,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 	}
 	next := schema.Entry{Entry: replica.Entry{Record: item.Record, Confirmed: item.Tombstone && item.Confirmed, Tentative: !isVote}}
 	// A reproposal or a repair of a write that is known to be committed stays so.
-	next.Provisional = item.isProvisional && (base.Provisional || base.GetWriteVersion() != item.GetWriteVersion())
+	next.Provisional = item.Provisional && !item.Committed && !next.Confirmed && (base.Provisional || base.GetWriteVersion() != item.GetWriteVersion())
 	t.store.predecessors.observeChange(base, &next)
 	if item.Version.Less(base.Suspect) {
 		next.Suspect, next.SuspectAfterLoss = base.Suspect, base.SuspectAfterLoss

@@ -7,18 +7,12 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
 // maxPredecessorBytes holds the records that a second of conditional writes replaces, at the highest rates.
 const maxPredecessorBytes = 16 << 20
-
-// isProvisional reports whether item, as a part of request, may be a conditional write that is refused later. A background
-// request either copies the flag from another member, or has the deletes of lifecycle rules, which no client awaits.
-func isProvisional(request *replica.ApplyRequest, item *replica.Item) bool {
-	isConditional := item.Key[0] == record.ObjectKeySpace && item.Lineage != nil && len(item.Lineage.Applied) > 0
-	return isConditional && !item.Committed && !item.Confirmed && (item.Provisional || !request.Background || request.WriteBack)
-}
 
 // predecessorTable has, for keys whose record is provisional, the last entry that was not. It is volatile, may lack any
 // key, and does not keep bodies from being reclaimed.
@@ -53,7 +47,9 @@ func (p *predecessorTable) observeChange(base, next *schema.Entry) {
 	if p.entries == nil {
 		p.entries = map[string]*schema.Entry{}
 	}
-	p.entries[next.Key] = new(*base)
+	// An entry of the same commit group aliases the buffer of its request.
+	predecessor := keyindex.CloneEntry(base)
+	p.entries[predecessor.Key] = &predecessor
 	p.byteCount += getPredecessorSize(base)
 }
 

@@ -160,3 +160,91 @@ func TestAvailableModeServesAConditionalWriteOnceItIsKnownToBeCommitted(t *testi
 		}
 	})
 }
+
+// A CompleteMultipartUpload is such a write. It has the lineage of a plain one.
+func TestAvailableModeOmitsARefusedCheckedWrite(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		condition := quorum.Condition{Check: func(current *record.Record) error {
+			if string(current.Metadata) != "initial" {
+				return errConditionFailed
+			}
+			return nil
+		}}
+		held, refused := s.holdValue(nodeA, "refused", func() <-chan error {
+			result := make(chan error, 1)
+			write, err := s.Nodes[nodeA].GetCoordinator().BeginWrite(s.t.Context(), []string{key}, nil)
+			require.NoError(s.t, err)
+			checked := quorum.CheckedWrite{Write: write, Condition: condition}
+			go func() { result <- checked.Commit(s.t.Context(), nil, []replica.Item{newItem(key, "refused")}) }()
+			time.Sleep(startDelay)
+			return result
+		}, nodeA, nodeC)
+		s.Partition(nodeB)
+		require.NoError(s.t, <-s.startConditional(nodeC, "winner", "initial"))
+		release(held)
+		require.ErrorIs(s.t, <-refused, errConditionFailed)
+		s.requireAvailableValue(nodeB, "initial")
+		s.requireOutcome("winner")
+	})
+}
+
+// A read through C finds the write on B, and reproposes it after its write-back is denied.
+func TestWriteBackOfARefusedWriteIsProvisional(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		held, refused := s.holdConditional(nodeA, "refused", "initial", nodeA, nodeC)
+		s.promise(nodeA, nodeC)
+		s.separateFromC(nodeA)
+		// Only C stores the reproposal.
+		delayed := s.Hold(testcluster.Requests("Apply").From(nodeC).To(nodeB))
+		readResult := make(chan error, 1)
+		go func() {
+			_, err := s.tryRead(nodeC, key)
+			readResult <- err
+		}()
+		time.Sleep(startDelay)
+		require.Equal(s.t, "refused", string(s.getLocalEntry(nodeC, key).Metadata))
+		s.Partition(nodeC)
+		s.requireAvailableValue(nodeC, "initial")
+		s.Heal()
+		release(delayed)
+		release(held)
+		<-refused
+		<-readResult
+	})
+}
+
+func TestReclaimedPredecessorGivesAnErrorAndNoDamage(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		s.refuseAfterStoringOnB("refused", "initial")
+		for round := 0; ; round++ {
+			require.Less(s.t, round, 1000, "the body is never reclaimed")
+			value, err := s.tryAvailableRead(nodeB)
+			if err != nil {
+				require.ErrorIs(s.t, err, quorum.ErrBodyGone)
+				break
+			}
+			require.Equal(s.t, "initial", value)
+			filler := newItem("o/other", "filler")
+			filler.Version = s.getNextVersion()
+			s.applyDirectly(nodeB, filler)
+			time.Sleep(time.Second)
+		}
+		require.Zero(s.t, s.Nodes[nodeB].GetStatus().DamagedCount)
+		s.requireOutcome("winner")
+	})
+}
+
+// A peer's request is decoded in place, and its buffer is reused after the call.
+func TestPredecessorSharesNoMemoryWithItsRequest(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		plain, conditional := newItem(key, "plain"), newItem(key, "conditional")
+		plain.Version = s.getNextVersion()
+		conditional.Version, conditional.Provisional = record.Version{Time: plain.Version.Time + 1, Writer: plain.Version.Writer}, true
+		node := s.Nodes[nodeB]
+		_, err := node.GetStore().Apply(s.t.Context(), &replica.ApplyRequest{Origin: node.GetView().CaptureOrigin(), Items: []replica.Item{plain, conditional}})
+		require.NoError(s.t, err)
+		clear(plain.Metadata)
+		s.Partition(nodeB)
+		s.requireAvailableValue(nodeB, "plain")
+	})
+}
