@@ -1,4 +1,4 @@
-# One hung body disk stops a node's anti-entropy (open)
+# One hung body disk stops a node's anti-entropy
 
 **Found by** an independent model tester.
 
@@ -13,9 +13,9 @@ which went on as after an I/O error. The tester's script passed. But a long free
 
 Three parts stay: [the bounded stop](bug-hung-body-disk-blocks-stop.md), the scrub and the recheck of damage abandon their step at an unmount, and concurrent timeouts spare one disk.
 
-**What a fix needs.** A disk that takes no writes and still serves reads, and a pull that stores a blob on another disk without looking for it on that one. Neither was built.
+**Fix.** A disk that takes no writes and still serves reads, and a pull that stores a blob on another disk without looking for it on that one: see [hung-disks.md](hung-disks.md).
 
 **Remedy.** Once the device returned errors instead of hanging, the disk became `failed` and the node caught up within a second.
 
-**Tests.** `TestBlobWriteLeavesAHungDiskWhoseStatfsResponds`, `TestBodyWriteLeavesAHungDiskWhoseStatfsResponds` and `TestScrubLeavesADiskOnWhichOnlyReadsHang` in `internal/store` are expected to fail.
+**Tests.** `TestBlobWriteLeavesAHungDiskWhoseStatfsResponds`, `TestBodyWriteLeavesAHungDiskWhoseStatfsResponds` and `TestScrubLeavesADiskOnWhichOnlyReadsHang` in `internal/store`.
 Reads of content had no timeout in the attempt either, because a bad sector can take longer and must end as a damage mark.

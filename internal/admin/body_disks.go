@@ -58,6 +58,10 @@ func (e *evaluation) checkBodyDisks(node *NodeStatus) {
 	for _, disk := range node.BodyDisks {
 		summary := fmt.Sprintf("does not use its body directory %s: %s", disk.Path, formatSentence(disk.Problem))
 		switch {
+		case disk.State == replica.DiskStalled:
+			e.addCondition("body_disk_stalled", SeverityCritical, node,
+				fmt.Sprintf("has a stalled body disk at %s: %s", disk.Path, formatSentence(disk.Problem)),
+				"Check the kernel log. Thaw the file system, or disconnect the device so that its requests fail.")
 		case disk.isInUse():
 		case disk.State == replica.DiskFailed:
 			e.addCondition("body_disk_failed", SeverityCritical, node, summary,

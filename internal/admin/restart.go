@@ -5,7 +5,7 @@ import "slices"
 // harmlessCodes are the conditions that waiting does not end, or that Verdict.Tolerance accounts for.
 var harmlessCodes = []string{
 	"unreachable", "link_down", "unverified", "diverged", "configuration_differs", "throttled", "stalled", "damaged",
-	"disk_low", "disk_full", "no_space", "body_disk_failed", "body_disk_missing",
+	"disk_low", "disk_full", "no_space", "body_disk_failed", "body_disk_missing", "body_disk_stalled",
 }
 
 // ListRestartBlockers returns the reasons why no further node should be stopped now. That uploads already

@@ -174,6 +174,9 @@ func TestVerdict(t *testing.T) {
 		{"missing body disk after its copy-back", func(n []NodeStatus) {
 			setBodyDisks(&n[1], BodyDisk{State: replica.DiskMissing, Problem: "the directory is empty"})
 		}, SeverityCritical, 3, "body_disk_missing:n1", "/c: the directory is empty.\n  Next: Mount its disk, or", ""},
+		{"stalled body disk", func(n []NodeStatus) {
+			setBodyDisks(&n[1], BodyDisk{State: replica.DiskStalled, Problem: "a write has not returned"})
+		}, SeverityCritical, 3, "body_disk_stalled:n1", "/c: a write has not returned.\n  Next: Check the kernel log. Thaw", ""},
 		{"missing only body disk", func(n []NodeStatus) {
 			n[1].BodyDisks = []BodyDisk{{Path: "/a", State: replica.DiskMissing, Problem: "the directory is empty", LostRecordCount: 5}}
 			n[1].DiskFull, n[1].lacksBodyDisks = true, true

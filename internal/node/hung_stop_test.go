@@ -29,7 +29,7 @@ func TestStopDoesNotWaitForAPeerRequestOnAHungDisk(t *testing.T) {
 	fifoPath := filepath.Join(blobDirectory, "GENERATION")
 	require.NoError(t, os.MkdirAll(blobDirectory, 0o700))
 	require.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
-	defer func() { // The request resumes in a closed store, which then releases its lock.
+	defer func() { // The request resumes in a closed store, which then releases the lock of its only body disk.
 		writer, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(fifoPath))
@@ -55,5 +55,5 @@ func TestStopDoesNotWaitForAPeerRequestOnAHungDisk(t *testing.T) {
 		t.Fatalf("the node still runs %s after its stop", waitTimeout)
 	}
 	_, err := OpenStore(hung.settings, slog.New(slog.DiscardHandler))
-	require.ErrorContains(t, err, "lock the data directory")
+	require.ErrorContains(t, err, bodyDirectory+": lock the directory")
 }

@@ -51,6 +51,8 @@ type node struct {
 	awaitsMount bool
 	// drained is closed when the S3 server has stopped.
 	drained chan struct{}
+	// closing ends when run no longer waits for the layers above the store.
+	closing context.Context
 
 	scheduler   *scheduler.Scheduler
 	store       *store.Store
@@ -109,6 +111,9 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
+	var beginClosing func()
+	n.closing, beginClosing = context.WithCancel(context.Background())
+	defer beginClosing()
 	result := make(chan error, 1)
 	go func() { result <- n.runServices(ctx, now) }()
 	for _, event := range []<-chan struct{}{n.drained, ctx.Done()} { // Only a stop has a timeout, and a reopening has none.
@@ -122,7 +127,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	case err := <-result:
 		return err
 	case <-time.After(serviceStopTimeout):
-		// The store refuses new calls once it is closed, and keeps its files and its lock until the others have returned.
+		// The store refuses new calls once it is closed, and keeps the lock of a disk until the calls to it have returned.
 		n.logger.Warn("closing the store while requests or background jobs are still running", "timeout", serviceStopTimeout)
 		return nil
 	}
@@ -143,6 +148,8 @@ func (n *node) runServices(ctx context.Context, now func() time.Time) error {
 		return err
 	}
 	defer ports.close()
+	// A thread that hangs on a disk would keep the ports bound even after the exit.
+	defer context.AfterFunc(n.closing, ports.close)()
 
 	// The store's lock guarantees that no running node owns the pid file.
 	pidPath := filepath.Join(filepath.Dir(n.settings.Storage.DataDirectory), "pid")

@@ -14,6 +14,8 @@ const (
 	DiskOK DiskState = "ok"
 	// DiskFull means that the disk serves reads and takes no new bodies.
 	DiskFull DiskState = "full"
+	// DiskStalled means that a call to the disk has not returned. Its content still counts, and new content goes to other disks.
+	DiskStalled DiskState = "stalled"
 	// DiskMissing means that the directory is absent, empty or no longer configured.
 	DiskMissing DiskState = "missing"
 	// DiskFailed means that the disk had an I/O error, or is not this member's.
@@ -33,7 +35,7 @@ const AbsentDataDirectoryProblem = "the data directory has been unmounted or emp
 type DiskStatus struct {
 	Path  string
 	State DiskState
-	// Problem says why the state is DiskMissing or DiskFailed.
+	// Problem says why the state is DiskStalled, DiskMissing or DiskFailed.
 	Problem string
 	// FreeBytes and TotalBytes describe the file system, which directories may share.
 	// UsedBytes is the space of the current bodies in the directory.

@@ -22,11 +22,15 @@ type blobRecords struct {
 
 func (r blobRecords) IsVoting() bool { return r.store.votingState.Load().voting }
 
-func (r blobRecords) MarkBlobDamaged(ctx context.Context, id record.BlobID, keys []string, cause error) error {
+func (r blobRecords) MarkBlobDamaged(
+	ctx context.Context, id record.BlobID, keys []string, unsearched []replica.DiskNumber, cause error,
+) error {
 	s := r.store
 	entries, err := s.index.GetEntries(keys)
 	// A record that is lost with an absent disk needs no mark, since all blobs are checked when that returns.
-	isAbsent := func(number replica.DiskNumber) bool { return !s.bodies.IsMounted(number) }
+	isAbsent := func(number replica.DiskNumber) bool {
+		return !s.bodies.IsMounted(number) || slices.Contains(unsearched, number)
+	}
 	affected := slices.DeleteFunc(entries, func(e schema.Entry) bool {
 		return e.HasDamageMark() || slices.ContainsFunc(e.Location.BlobDisks, isAbsent) ||
 			!slices.ContainsFunc(e.Blobs, func(blob record.Blob) bool { return blob.ID == id })

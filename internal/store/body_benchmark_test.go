@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -23,6 +24,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/schema"
 )
 
 var (
@@ -243,4 +245,23 @@ func BenchmarkRetention(b *testing.B) {
 	b.ReportMetric(time.Since(deleted).Seconds(), "reclaim-s")
 	b.ReportMetric(100-100*float64(getDeadBytes())/float64(deadBytes), "reclaimed-%")
 	b.ReportMetric(float64(s.GetMetrics().BodyFileCount), "files")
+}
+
+// BenchmarkDirectTileReads reads tiles past the page cache from a configured body disk.
+func BenchmarkDirectTileReads(b *testing.B) {
+	const tileCount = 256
+	s := openTileStore(b, Options{Directory: b.TempDir(), BodyDirectories: []string{b.TempDir()}})
+	entries := make([]schema.Entry, tileCount)
+	for number := range entries {
+		item := makeTile(number, tileBytes()[:333_000])
+		_, err := s.Apply(b.Context(), &replica.ApplyRequest{Items: []replica.Item{item}})
+		require.NoError(b, errors.Join(err, s.index.GetEntry(item.Key, &entries[number])))
+	}
+	var buffer []byte
+	cpuTime := measureCPUTime(b)
+	for number := 0; b.Loop(); number++ {
+		_, err := s.readBodyUncached(&entries[number%tileCount], 0, entries[0].Size, &buffer)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64((measureCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "CPU-µs/op")
 }

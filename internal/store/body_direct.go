@@ -47,7 +47,7 @@ func (r uncachedReader) ReadAt(data []byte, offset int64) (int, error) {
 func (s *Store) readBodyUncached(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
 	if extent.CheckRange(offset, length, e.BodySize()) == nil {
 		file := uncachedReader{bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.BufferedRead}}
-		if data, err := extent.GetBody(e).Read(file, offset, length, buffer); err == nil {
+		if data, err := readBodyFile(s, e, file, offset, length, buffer); err == nil {
 			return data, nil
 		}
 	}
@@ -71,13 +71,12 @@ func (s *Store) readBodyDirectly(
 		return s.readStoredBody(e, 0, e.Size, filecache.DirectRead, buffer)
 	}
 	file := bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.DirectRead}
-	data, err := extent.GetBody(e).Read(readqueue.Reader{
+	if isBackground && hasStalledReads(s.bodies, e) {
+		return nil, fmt.Errorf("%s: %w", file.id, bodies.ErrStalled)
+	}
+	return readBodyFile(s, e, readqueue.Reader{
 		Context: ctx, Queue: s.readQueues.getBodyQueue(&e.Location), File: file, IsBackground: isBackground,
 	}, 0, e.Size, buffer)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.id, err)
-	}
-	return data, nil
 }
 
 // verifyBody is readBody past the page cache. If only the cache has an intact body, it returns that

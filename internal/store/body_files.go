@@ -48,7 +48,7 @@ func (s *Store) createFileSets() {
 		reservedDirectories = append(reservedDirectories, s.directory.GetPath(name))
 	}
 	s.bodies = bodies.New(bodies.Options{
-		FS: files, Watcher: s.watcher, Logger: o.Logger, Readers: s.files, IsReadOnly: s.offline,
+		FS: files, Watcher: s.watcher, Logger: o.Logger, Running: s.running, Readers: s.files, IsReadOnly: s.offline,
 		DefaultDirectory: s.directory.GetPath(bodiesName), Directories: o.BodyDirectories, ReservedDirectories: reservedDirectories,
 		FileBytes: o.BodyFileBytes, WritersPerDisk: writersPerDisk, GetReserveBytes: s.directory.GetReserveBytes,
 		GenerationDirectory: o.Directory, SaveSequenceLimit: s.saveSequenceLimit, GetPieceBytes: s.readQueues.getWritePieceBytes,
@@ -156,36 +156,16 @@ func (s *Store) saveMounts() error {
 // mountPollInterval bounds how long the status can show a disk that has been unmounted or replaced.
 const mountPollInterval = time.Second
 
-// runUntilUnmount runs the step of a job that reads from any body disk. It cancels and abandons the step once a disk has been
-// unmounted, as one that hangs is. After an error, the caller must therefore not access what step modifies.
-func (s *Store) runUntilUnmount(ctx context.Context, step func(context.Context) error) error {
-	if err := s.acquireReference(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	disks, result := s.bodies.ListDisks(nil), make(chan error, 1)
-	go func() {
-		defer s.releaseReference()
-		result <- step(ctx)
-	}()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(mountPollInterval):
-		}
-		for _, d := range disks {
-			if !s.bodies.IsMounted(d.GetNumber()) {
-				return fmt.Errorf("the step has not returned, and the body disk at %s is out of use", d.Path)
-			}
-		}
-	}
-}
-
 // runBodyDiskChecks checks d after each Options.CheckInterval, and as soon as its path leads to another directory.
 func (s *Store) runBodyDiskChecks(d *bodyDirectory) {
-	getInode, pollInterval := func() filesystem.Inode { return filesystem.GetDirectoryInode(s.options.FS, d.path) }, mountPollInterval
+	lookup := bodies.Call[filesystem.Inode]{Kind: bodies.CallLookup, Run: func() (filesystem.Inode, error) {
+		return filesystem.GetDirectoryInode(s.options.FS, d.path), nil
+	}}
+	getInode := func() filesystem.Inode {
+		inode, _ := bodies.RunAt(s.bodies, d.path, lookup) // The inode is unknown while lookups hang.
+		return inode
+	}
+	pollInterval := mountPollInterval
 	if vfs.Root(s.options.FS) != vfs.Default { // Only the operating system's has mounts.
 		pollInterval = s.options.CheckInterval
 	}

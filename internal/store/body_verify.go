@@ -35,6 +35,10 @@ func (s *Store) findBodies(id bodies.FileID, isSelected func(stored bodies.Range
 // findAbsentBodies returns the records whose bodies a file lacks. During Open, a disk on which that hangs is unmounted.
 func (s *Store) findAbsentBodies(truncation bodies.Truncation) ([]schema.Entry, error) {
 	verify := func(recordProgress func()) ([]schema.Entry, error) {
+		if err := s.acquireReference(); err != nil { // It may outlast its caller, and uses the index.
+			return nil, err
+		}
+		defer s.releaseReference()
 		return s.verifyBodyFile(truncation, recordProgress)
 	}
 	switch {

@@ -112,18 +112,16 @@ func (c *findingsCheck) checkAll(ctx context.Context) (failure error) {
 	return failure
 }
 
-// checkKey reads the content of key as the scrub does. It must be repeated while a disk with that content is absent.
+// checkKey reads the content of key as the scrub does. It must be repeated while a disk with that content is absent or stalled.
 func (c *findingsCheck) checkKey(ctx context.Context, key string) (isChecked bool, err error) {
 	e := new(schema.Entry)
 	if err := c.store.index.GetEntry(key, e); err != nil || e.Damaged {
 		return err == nil && e.HasDamageMark(), err
 	}
 	step := scrubStep{store: c.store, limit: math.MaxInt64}
-	err = c.store.runUntilUnmount(ctx, func(ctx context.Context) error {
-		_, err := step.verifyContent(ctx, e)
-		return cmp.Or(err, step.readError)
-	})
-	return err == nil, err
+	_, err = step.verifyContent(ctx, e)
+	err = cmp.Or(err, step.readError)
+	return err == nil && !step.hasSkipped, err
 }
 
 func (c *findingsCheck) checkLog(ctx context.Context) error {

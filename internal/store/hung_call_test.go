@@ -17,7 +17,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
-	"plenum/test/xfail"
 )
 
 // hangFromOperation blocks the first operation on /disk0 that isFirst selects, and all later ones except statfs, which
@@ -100,8 +99,14 @@ func TestFreezeOfBodyDisksLeavesTheirContentReadable(t *testing.T) {
 				defer thaw()
 				scanFinished := h.startBlobWrite(scan)
 				added, tilesFinished := h.startTileWrites()
-				requireReadable := func() {
-					h.requireStates(replica.DiskOK, replica.DiskOK, replica.DiskOK)
+				requireReadable := func(isFrozen bool) {
+					for _, disk := range h.getStatus().Disks {
+						expected := replica.DiskOK
+						if isFrozen && strings.HasPrefix(disk.Path+"/", pathPrefix) {
+							expected = replica.DiskStalled
+						}
+						require.Equal(t, expected, disk.State, disk.Path)
+					}
 					require.Zero(t, h.getStatus().DamagedCount)
 					require.Equal(t, lossGeneration, h.bodies.GetLossGeneration())
 					h.requireStored(items...)
@@ -109,13 +114,14 @@ func TestFreezeOfBodyDisksLeavesTheirContentReadable(t *testing.T) {
 				}
 				time.Sleep(5 * time.Minute)
 				require.True(t, isBlocked.Load())
-				requireReadable()
+				requireReadable(true)
 
 				thaw()
+				synctest.Wait()
 				requireClosedWithin(t, scanFinished, time.Minute)
 				requireClosedWithin(t, tilesFinished, time.Minute)
 				items, scans["new"] = append(items, added...), []replica.Item{scan}
-				requireReadable()
+				requireReadable(false)
 			})
 		})
 	}
@@ -127,11 +133,11 @@ func TestBlobWriteLeavesAHungDiskWhoseStatfsResponds(t *testing.T) {
 		isHung, resume := h.hangFromOperation(selectOperation(errorfs.OpStat, bodies.BlobsName))
 		defer resume()
 		finished := h.startBlobWrite(scan)
-		xfail.ExpectFailure(t, func(t require.TestingT) { requireClosedWithin(t, finished, 10*time.Minute) })
+		requireClosedWithin(t, finished, 10*time.Minute)
 		require.True(t, isHung.Load())
 
 		resume()
-		requireClosedWithin(t, finished, time.Minute)
+		synctest.Wait()
 		scans["new"] = []replica.Item{scan}
 		h.requireScans(scans)
 	})
@@ -143,7 +149,7 @@ func TestBodyWriteLeavesAHungDiskWhoseStatfsResponds(t *testing.T) {
 		isHung, resume := h.hangFromOperation(isBodySync)
 		defer resume()
 		added, finished := h.startTileWrites()
-		xfail.ExpectFailure(t, func(t require.TestingT) { requireClosedWithin(t, finished, 10*time.Minute) })
+		requireClosedWithin(t, finished, 10*time.Minute)
 		require.True(t, isHung.Load())
 
 		resume()
@@ -169,12 +175,8 @@ func TestStoreOpensWithoutTheDiskOnWhichItsPredecessorHangs(t *testing.T) {
 		options := h.options
 		options.BodyDirectories = options.BodyDirectories[1:]
 		successor, err := Open(options)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
-		if err == nil {
-			require.NoError(t, successor.Close())
-		} else {
-			require.ErrorContains(t, err, "hung disk")
-		}
+		require.NoError(t, err)
+		require.NoError(t, successor.Close())
 
 		resume()
 		synctest.Wait()
@@ -214,7 +216,9 @@ func TestScrubLeavesAHungDiskThatHasBeenUnmounted(t *testing.T) {
 		defer resume()
 		defer h.blockOperations(func(operation errorfs.Op) bool { return strings.HasPrefix(operation.Path, "/disk0") })()
 		h.bodies.MeasureAllSpace()
+		deadline := time.Now().Add(time.Minute)
 		requireClosedWithin(t, finished, time.Minute)
+		time.Sleep(time.Until(deadline))
 		h.requireStates(replica.DiskMissing, replica.DiskOK, replica.DiskOK)
 	})
 }
@@ -223,7 +227,7 @@ func TestScrubLeavesADiskOnWhichOnlyReadsHang(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		finished, resume := h.startScrubOnHungDisk()
 		h.inject(nil) // Only the running read hangs.
-		xfail.ExpectFailure(t, func(t require.TestingT) { requireClosedWithin(t, finished, 10*time.Minute) })
+		requireClosedWithin(t, finished, 10*time.Minute)
 		resume()
 		requireClosedWithin(t, finished, time.Minute)
 	})

@@ -149,11 +149,7 @@ func (s *Store) readStoredBody(
 		return e.Location.Inline[offset : offset+length : offset+length], nil
 	}
 	if id := bodies.FileID(e.Location.File); bodies.IsFileID(e.Location.File) {
-		data, err := extent.GetBody(e).Read(bodyReader{s.bodies, id, mode}, offset, length, buffer)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", id, err)
-		}
-		return data, nil
+		return readBodyFile(s, e, bodyReader{s.bodies, id, mode}, offset, length, buffer)
 	}
 	file, err := s.log.OpenSegment(e.Location.File)
 	if err != nil {

@@ -18,7 +18,7 @@ func (s *Store) RecheckDamage(ctx context.Context, key string) (missing []record
 	if err := s.index.GetEntry(key, e); err != nil || !e.Damaged {
 		return nil, err
 	}
-	err = s.runUntilUnmount(ctx, func(ctx context.Context) error {
+	_, err = readUnlessStalled(ctx, s, e, struct{}{}, func(ctx context.Context, _ *struct{}) error {
 		if len(e.Blobs) == 0 {
 			return s.unmarkIfReadable(ctx, e)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
@@ -28,6 +29,8 @@ type scrubStep struct {
 	buffer []byte
 	// readError is the first error for which the step has skipped a record.
 	readError error
+	// hasSkipped means that the step has skipped a record because its disk has stalled.
+	hasSkipped bool
 }
 
 // ScrubNext implements replica.LocalMaintenance.
@@ -40,7 +43,7 @@ func (s *Store) ScrubNext(ctx context.Context, maxBytes int64) (progress replica
 	step := scrubStep{store: s, ScrubPosition: start, limit: start.PassBytes + min(max(maxBytes, 1), 1<<60)}
 	endTime, err := s.getScrubEnd(start == schema.ScrubPosition{})
 	if err == nil {
-		err = s.runUntilUnmount(ctx, func(ctx context.Context) error { return step.verifyUntilLimit(ctx, endTime) })
+		err = step.verifyUntilLimit(ctx, endTime)
 	}
 	if err != nil {
 		return progress, err
@@ -126,12 +129,19 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 }
 
 // verifyContent reads the content of e from step.Offset on, and reports whether it has finished before the step's limit.
-// Damage gets its mark, and another error that a retry would not end becomes step.readError.
+// Damage gets its mark, a record on a stalled disk is skipped, and another error that a retry would not end becomes step.readError.
 func (step *scrubStep) verifyContent(ctx context.Context, e *schema.Entry) (isFinished bool, err error) {
-	if len(e.Blobs) == 0 {
+	advanced, err := readUnlessStalled(ctx, step.store, e, *step, func(ctx context.Context, step *scrubStep) (err error) {
+		if len(e.Blobs) > 0 {
+			return step.verifyBlobs(ctx, e)
+		}
 		_, err = step.store.verifyBody(ctx, e, true, &step.buffer)
 		step.PassBytes += e.Size
-	} else if err = step.verifyBlobs(ctx, e); err == nil && step.Offset < e.Size {
+		return err
+	})
+	if errors.Is(err, bodies.ErrStalled) {
+		step.buffer, step.Offset, step.hasSkipped, err = nil, e.Size, true, nil // An abandoned read keeps the buffer.
+	} else if *step = advanced; err == nil && len(e.Blobs) > 0 && step.Offset < e.Size {
 		return false, nil
 	}
 	if filesystem.IsTransient(err) {

@@ -248,7 +248,7 @@ func (s *Store) start() error {
 
 // Close flushes the index, ends all goroutines and releases the directory. It
 // keeps the witness, so the member votes again at the next Open. If a disk hangs, Close returns
-// an error within twice Options.CloseTimeout, and the directory stays locked until that operation ends.
+// an error within twice Options.CloseTimeout. Only the directory on that disk stays locked until the operation ends.
 func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
@@ -280,13 +280,15 @@ func (s *Store) releaseFiles() error {
 		s.blobs.Close()
 	}
 	s.bodies.Close()
-	s.watcher.Close()
-	s.files.EvictAll()
 	var err error
 	if s.log != nil {
 		err = errors.Join(s.log.Close(), s.index.Close())
 	}
-	return errors.Join(err, s.directory.Close())
+	err = errors.Join(err, s.directory.Close())
+	s.bodies.WaitForCalls()
+	s.watcher.Close()
+	s.files.EvictAll()
+	return err
 }
 
 // Stopped is closed when the store has failed or has been closed.
@@ -310,7 +312,7 @@ func (s *Store) acquireReference() error {
 
 func (s *Store) releaseReference() {
 	if s.referenceCount.Add(-1) == closedBias {
-		s.drained <- struct{}{}
+		lifecycle.Notify(s.drained) // A read that has suspended its reference may signal again.
 	}
 }
 

@@ -72,10 +72,15 @@ func TestNodeStartsOnBtrfsThatAnotherProgramHasFilled(t *testing.T) {
 }
 
 func mountBtrfs(t *testing.T) (mountPath string) {
+	return mountImage(t, "mkfs.btrfs -q", "loop,commit=1")
+}
+
+// mountImage mounts a new file system of 2 GiB until the test ends.
+func mountImage(t *testing.T, formatCommand, mountOptions string) (mountPath string) {
 	imagePath, mountPath := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	command := exec.Command("sh", "-ec", `truncate -s 2G "$0"; mkfs.btrfs -q "$0"; mount -o loop,commit=1 "$0" "$1"`, imagePath, mountPath)
+	command := exec.Command("sh", "-ec", `truncate -s 2G "$0"; $2 "$0"; mount -o "$3" "$0" "$1"`, imagePath, mountPath, formatCommand, mountOptions)
 	if output, err := command.CombinedOutput(); err != nil {
-		harness.ReportMissingTool(t, "cannot mount Btrfs: %v: %s", err, output)
+		harness.ReportMissingTool(t, "cannot mount the result of %s: %v: %s", formatCommand, err, output)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(mountPath, syscall.MNT_DETACH)) })
 	return mountPath

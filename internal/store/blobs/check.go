@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/schema"
 )
@@ -18,7 +20,8 @@ import (
 // CheckFiles marks the records of missing and truncated blobs, and hands the unreferenced files to
 // Collect. It skips the files that are known to be unchanged. A disk may be an old copy, so after
 // its mount the records with blobs on it are lost until this has succeeded. It returns the result of
-// bodies.Set.GetMountCount that it has acted on. Only one call may run at a time.
+// bodies.Set.GetMountCount that it has acted on. While the lookups of a disk have stalled, it
+// checks only the changed files of the others, and returns an error. Only one call may run at a time.
 func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
 	if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
 		return 0, err
@@ -26,21 +29,25 @@ func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
 	mountCount, directories := s.bodies.GetMountCount(), s.listBlobDirectories(record.BlobID{})
 	isUnknown, names := mountCount != s.checkedMountCount, []string(nil)
 	allChanges := make([]filesystem.Changes, len(directories))
+	var stall error
 	for index, d := range directories {
-		// After an error the disk is unmounted, and its next mount leads to a check of all blobs.
-		changes, _ := runInDirectory(s, d, func() (filesystem.Changes, error) { return s.options.Watcher.TakeChanges(d.path), nil })
+		// After another error the disk is unmounted, and its next mount leads to a check of all blobs.
+		changes, err := lookUp(s, d, func() (filesystem.Changes, error) { return s.options.Watcher.TakeChanges(d.path), nil })
+		if isStall(err) {
+			stall = err
+		}
 		if mountCount == s.checkedMountCount {
 			allChanges[index] = changes
 		}
 		isUnknown, names = isUnknown || changes.IsUnknown, append(names, changes.Names...)
 	}
-	if isUnknown {
+	if isUnknown && stall == nil {
 		err = s.checkAllBlobs(ctx, directories, allChanges)
 	} else {
 		err = s.checkChangedBlobs(ctx, names)
 	}
-	if err != nil {
-		s.options.Watcher.Invalidate(s.directory.GetPath(DirectoryName)) // One unknown directory suffices.
+	if err := cmp.Or(err, stall); err != nil {
+		s.requestFullCheck()
 		return 0, err
 	}
 	s.bodies.AcceptBlobs(mountCount)
@@ -48,24 +55,40 @@ func (s *Set) CheckFiles(ctx context.Context) (mountCount int, err error) {
 	return mountCount, nil
 }
 
+// requestFullCheck makes the next CheckFiles examine all files. One directory with unknown changes suffices for that.
+func (s *Set) requestFullCheck() { s.options.Watcher.Invalidate(s.directory.GetPath(DirectoryName)) }
+
 // checkChangedBlobs checks the referenced blobs among some file names. Set.entries already has
 // the unreferenced ones that this process has written.
 func (s *Set) checkChangedBlobs(ctx context.Context, names []string) error {
+	var changed []record.Blob
 	for _, name := range names {
 		id, _, isBlob := parseBlobName(name)
 		if !isBlob {
 			continue
 		}
 		keys, size, err := s.options.Records.FindBlobReferences(id)
-		if len(keys) > 0 && err == nil {
-			_, _, err = s.checkBlob(ctx, record.Blob{ID: id, Size: size})
-		}
 		if err != nil {
+			return err
+		} else if len(keys) > 0 {
+			changed = append(changed, record.Blob{ID: id, Size: size})
+		}
+	}
+	return s.checkEachBlob(ctx, changed)
+}
+
+// checkEachBlob runs checkBlob on blobs. It goes on after one that may be on a stalled disk, and then returns ErrStalled.
+func (s *Set) checkEachBlob(ctx context.Context, blobs []record.Blob) (stall error) {
+	for _, blob := range blobs {
+		found, _, err := s.checkBlob(ctx, blob)
+		if isStall(err) || len(found.unsearched) > 0 {
+			stall = fmt.Errorf("check blob %s: %w", blob.ID, bodies.ErrStalled)
+		} else if err != nil {
 			return err
 		}
 		s.options.RecordCheckProgress()
 	}
-	return nil
+	return stall
 }
 
 // parseBlobName returns the blob to which a file belongs, and whether that is partial or damaged.
@@ -87,7 +110,7 @@ type blobFiles struct {
 }
 
 func (s *Set) listBlobFiles(ctx context.Context, d blobDirectory, changes filesystem.Changes, found *blobFiles) error {
-	names, err := runInDirectory(s, d, func() ([]string, error) { return s.fs.List(d.path) })
+	names, err := runInDirectory(s, d, bodies.Call[[]string]{Kind: bodies.CallCheck, Run: func() ([]string, error) { return s.fs.List(d.path) }})
 	if err != nil {
 		if d.isOnBodyDisk() && errors.Is(err, fs.ErrNotExist) {
 			return nil // The disk has never had a blob.
@@ -158,59 +181,57 @@ func (s *Set) checkAllBlobs(ctx context.Context, directories []blobDirectory, ch
 		candidates = append(candidates, record.Blob{ID: id})
 	}
 	s.update(candidates, func(*blobState) {})
-	_, _, err = s.Locate(ctx, suspects)
-	return err
+	return s.checkEachBlob(ctx, suspects)
 }
 
 // quarantineBlob makes a blob count as missing and marks the records that have
 // it. The caller holds the blob's lock.
 func (s *Set) quarantineBlob(ctx context.Context, id record.BlobID, keys []string, cause error) error {
-	d, size, err := s.findBlobFile(id)
+	found, err := s.findBlobFile(id)
 	// A file that was missing and is here now has come back with its disk.
-	if err == nil && size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
-		_, err = runInDirectory(s, d, func() (any, error) { return nil, s.renameBlob(d, id, completeSuffix, damagedSuffix) })
+	if err == nil && found.size >= 0 && !errors.Is(cause, fs.ErrNotExist) {
+		err = s.renameBlob(found.directory, id, completeSuffix, damagedSuffix)
 	}
 	if err != nil && !errors.Is(err, replica.ErrGone) {
 		return err
 	}
-	return s.options.Records.MarkBlobDamaged(ctx, id, keys, cause)
+	return s.options.Records.MarkBlobDamaged(ctx, id, keys, found.unsearched, cause)
 }
 
-// checkBlob reports whether blob is complete on this member, and where. If it is not, that
-// is damage to the records that have it.
-func (s *Set) checkBlob(ctx context.Context, blob record.Blob) (directory blobDirectory, complete bool, err error) {
-	err = s.withBlobLock(ctx, blob.ID, func(*blobState) error {
-		found, fileSize, err := s.findBlobFile(blob.ID)
-		directory, complete = found, fileSize == schema.GetStoredSize(blob.Size)
-		if complete || err != nil {
+// checkBlob reports whether blob is known to be complete on this member, and where. If it is
+// not, that is damage to the records that have it, unless it may be on a stalled disk.
+func (s *Set) checkBlob(ctx context.Context, blob record.Blob) (found searchResult, complete bool, err error) {
+	err = s.withBlobLock(ctx, blob.ID, func(*blobState) (err error) {
+		found, err = s.findBlobFile(blob.ID)
+		if complete = found.size == schema.GetStoredSize(blob.Size); complete || err != nil {
 			return err
 		}
 		keys, size, err := s.options.Records.FindBlobReferences(blob.ID)
 		switch {
-		case err != nil || len(keys) == 0 && fileSize < 0:
+		case err != nil || len(keys) == 0 && found.size < 0:
 			return err
 		case len(keys) > 0 && size != blob.Size:
 			return fmt.Errorf("blob %s has %d bytes, not %d", blob.ID, size, blob.Size)
-		case fileSize < 0:
-			return s.quarantineBlob(ctx, blob.ID, keys, fs.ErrNotExist)
+		case found.size < 0:
+			return s.options.Records.MarkBlobDamaged(ctx, blob.ID, keys, found.unsearched, fs.ErrNotExist)
 		}
-		return s.quarantineBlob(ctx, blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", fileSize))
+		return s.quarantineBlob(ctx, blob.ID, keys, fmt.Errorf("its file has the wrong size, %d bytes", found.size))
 	})
-	return directory, complete && err == nil, err
+	return found, complete && err == nil, err
 }
 
-// Locate returns the body disks that have some of blobs, and the blobs that are absent or damaged.
+// Locate returns the body disks that have some of blobs, and the blobs that are absent, damaged or on a stalled disk.
 func (s *Set) Locate(
 	ctx context.Context, blobs []record.Blob,
 ) (disks []replica.DiskNumber, missing []record.Blob, err error) {
 	for _, blob := range blobs {
-		switch directory, complete, err := s.checkBlob(ctx, blob); {
+		switch found, complete, err := s.checkBlob(ctx, blob); {
 		case err != nil:
 			return nil, nil, err
 		case !complete:
 			missing = append(missing, blob)
-		case directory.isOnBodyDisk():
-			disks = append(disks, directory.disk.GetNumber())
+		case found.directory.isOnBodyDisk():
+			disks = append(disks, found.directory.disk.GetNumber())
 		}
 	}
 	slices.Sort(disks)

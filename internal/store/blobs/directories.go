@@ -54,42 +54,42 @@ func (s *Set) splitBlobDirectories(id record.BlobID) (responsive, unresponsive [
 
 // skipFailedDisk returns err, or nil after failing the body disk of d because of it.
 func (s *Set) skipFailedDisk(d blobDirectory, err error) error {
-	if err == nil || !d.isOnBodyDisk() || filesystem.IsTransient(err) || s.lifecycle.Err() != nil {
+	if err == nil || !d.isOnBodyDisk() || filesystem.IsTransient(err) || isStall(err) || s.lifecycle.Err() != nil {
 		return err
 	}
 	s.bodies.ReportError(d.disk, err)
 	return nil
 }
 
-// runInDirectory returns the results of operation, which accesses d. During Open, a body disk on which it hangs is
-// unmounted instead, and operation may outlast the call.
-func runInDirectory[T any](s *Set, d blobDirectory, operation func() (T, error)) (T, error) {
-	if !d.isOnBodyDisk() || s.lifecycle.IsServing() {
-		return operation()
-	}
-	return bodies.RunUnlessHung(s.bodies, d.disk, func(func()) (T, error) { return operation() })
+// searchResult says where the complete file of a blob is.
+type searchResult struct {
+	directory blobDirectory
+	// size is -1 if no searched directory has the file. It may then be on one of unsearched, which have stalled.
+	size       int64
+	unsearched []replica.DiskNumber
 }
 
-// getFileSize returns the size of the file at path in d, or -1 if it does not exist.
-func (s *Set) getFileSize(d blobDirectory, path string) (int64, error) {
-	return runInDirectory(s, d, func() (int64, error) { return filesystem.GetFileSize(s.fs, path) })
-}
-
-// findBlobFile returns the first directory with the complete file of a blob and its size, or the size -1.
-func (s *Set) findBlobFile(id record.BlobID) (blobDirectory, int64, error) {
+// findBlobFile returns the first directory with the complete file of a blob.
+func (s *Set) findBlobFile(id record.BlobID) (searchResult, error) {
 	return s.findBlobFileIn(slices.Concat(s.splitBlobDirectories(id)), id)
 }
 
-func (s *Set) findBlobFileIn(directories []blobDirectory, id record.BlobID) (blobDirectory, int64, error) {
+func (s *Set) findBlobFileIn(directories []blobDirectory, id record.BlobID) (searchResult, error) {
+	var unsearched []replica.DiskNumber
 	for _, d := range directories {
-		size, err := s.getFileSize(d, s.getBlobPath(d, id, completeSuffix))
+		size, err := int64(0), bodies.ErrStalled
+		if !d.isOnBodyDisk() || !s.hasPendingChange(d, id) {
+			size, err = s.getFileSize(d, s.getBlobPath(d, id, completeSuffix))
+		}
 		if err == nil && size >= 0 {
-			return d, size, nil
+			return searchResult{directory: d, size: size}, nil
+		} else if isStall(err) {
+			unsearched = append(unsearched, d.getDiskNumber())
 		} else if err := s.skipFailedDisk(d, err); err != nil {
-			return d, 0, err
+			return searchResult{}, err
 		}
 	}
-	return blobDirectory{}, -1, nil
+	return searchResult{size: -1, unsearched: unsearched}, nil
 }
 
 // getDiskNumber returns 0 for the data directory.
@@ -104,22 +104,41 @@ func (d blobDirectory) getDiskNumber() replica.DiskNumber {
 type blobFile struct {
 	vfs.File
 	directory blobDirectory
+	// isAbandoned means that an abandoned read closes the file.
+	isAbandoned bool
+}
+
+func (f *blobFile) release() {
+	if !f.isAbandoned {
+		_ = f.Close() // It was only read.
+	}
 }
 
 // openBlobFile opens the complete file of a blob, or else its damaged one.
 func (s *Set) openBlobFile(id record.BlobID) (*blobFile, error) {
 	directories := slices.Concat(s.splitBlobDirectories(id))
+	var stall error
 	for _, suffix := range []string{completeSuffix, damagedSuffix} {
 		for _, d := range directories {
-			file, err := s.options.FS.Open(s.getBlobPath(d, id, suffix))
-			if err == nil {
-				return &blobFile{file, d}, nil
-			} else if !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil {
+			file, err := runInDirectory(s, d, bodies.Call[vfs.File]{
+				Kind: bodies.CallLookup, Run: func() (vfs.File, error) { return s.options.FS.Open(s.getBlobPath(d, id, suffix)) },
+				Discard: func(file vfs.File, err error) {
+					if err == nil {
+						_ = file.Close() // It was only opened.
+					}
+				},
+			})
+			switch {
+			case err == nil:
+				return &blobFile{File: file, directory: d}, nil
+			case isStall(err):
+				stall = err
+			case !errors.Is(err, fs.ErrNotExist) && s.skipFailedDisk(d, err) != nil:
 				return nil, err
 			}
 		}
 	}
-	return nil, fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist)
+	return nil, cmp.Or(stall, fmt.Errorf("no directory has the blob: %w", fs.ErrNotExist))
 }
 
 // removeBlobFiles removes a file from all directories. A disk that has been away may have a second copy.
@@ -127,19 +146,33 @@ func (s *Set) removeBlobFiles(id record.BlobID, suffix string) error {
 	return s.removeBlobFilesIn(s.listBlobDirectories(id), id, suffix)
 }
 
+// removeBlobFilesIn skips a directory that has stalled. A full check then finds what has stayed there.
 func (s *Set) removeBlobFilesIn(directories []blobDirectory, id record.BlobID, suffix string) error {
 	for _, d := range directories {
 		path := s.getBlobPath(d, id, suffix)
-		size, err := filesystem.GetFileSize(s.fs, path)
+		size, err := s.getFileSize(d, path)
 		if err == nil && size >= 0 {
-			s.addStoredBytes(d, -size)
-			err = filesystem.RemoveFile(s.fs, path)
+			err = s.removeFile(d, id, path)
 		}
-		if err := s.skipFailedDisk(d, err); err != nil {
+		if isStall(err) {
+			s.requestFullCheck()
+		} else if err := s.skipFailedDisk(d, err); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeFile removes the file of a blob at path in d, if it exists.
+func (s *Set) removeFile(d blobDirectory, id record.BlobID, path string) error {
+	return s.changeFiles(d, id, func() error {
+		size, err := filesystem.GetFileSize(s.fs, path)
+		if err != nil || size < 0 {
+			return err
+		}
+		s.addStoredBytes(d, -size)
+		return filesystem.RemoveFile(s.fs, path)
+	}, nil)
 }
 
 // selectBlobDirectory returns the directory for a new blob. The data directory takes a
@@ -157,32 +190,37 @@ func (s *Set) selectBlobDirectory(id record.BlobID, isWriteBack bool) (blobDirec
 	slices.SortStableFunc(directories, func(a, b blobDirectory) int {
 		return cmp.Compare(availableBytes[b], availableBytes[a])
 	})
+	refusal := replica.ErrDiskFull
 	for _, d := range directories {
 		if !d.isOnBodyDisk() {
 			if isWriteBack || s.bodies.IsDefaultWritable() {
 				return d, nil
 			}
 		} else if availableBytes[d] > 0 {
-			if err := s.prepareBlobDirectory(d); err == nil {
+			if err := s.prepareBlobDirectory(d, id); err == nil {
 				return d, nil
+			} else if isStall(err) {
+				refusal = err
 			} else if s.skipFailedDisk(d, err) != nil {
 				return d, s.directory.HandleWriteError(err)
 			}
 		}
 	}
-	return blobDirectory{}, replica.ErrDiskFull
+	return blobDirectory{}, refusal
 }
 
-func (s *Set) prepareBlobDirectory(d blobDirectory) error {
+func (s *Set) prepareBlobDirectory(d blobDirectory, id record.BlobID) error {
 	defer s.bodies.BeginWrite(d.disk)()
-	if err := s.bodies.Confirm(d.disk); err != nil {
-		return err
-	}
-	if err := s.options.FS.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	// Another writer or a killed process may have created the directory and not synced it.
-	return filesystem.SyncDirectory(s.options.FS, d.disk.Path)
+	return s.changeFiles(d, id, func() error {
+		if err := s.bodies.Confirm(d.disk); err != nil {
+			return err
+		}
+		if err := s.options.FS.MkdirAll(d.path, 0o700); err != nil {
+			return err
+		}
+		// Another writer or a killed process may have created the directory and not synced it.
+		return filesystem.SyncDirectory(s.options.FS, d.disk.Path)
+	}, nil)
 }
 
 // writeInBlobDirectory runs write, which is no sync, and converts its error.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"plenum/internal/record"
+	"plenum/internal/store/bodies"
 	"plenum/internal/store/filesystem"
 )
 
@@ -57,15 +58,19 @@ func (s *Set) advanceGeneration(d blobDirectory) error {
 
 func (s *Set) writeNextGeneration(d blobDirectory) error {
 	actual, expected := s.getGenerationFiles(d)
-	var next uint64
-	for _, file := range []filesystem.CounterFile{actual, expected} {
-		value, err := file.Read()
-		if filesystem.IsTransient(err) {
-			return s.directory.HandleWriteError(err)
-		}
-		next = max(next, value+1)
+	previous, err := expected.Read()
+	if filesystem.IsTransient(err) {
+		return s.directory.HandleWriteError(err)
 	}
-	if err := s.writeInBlobDirectory(d, func() error { return actual.Write(next) }); err != nil {
+	next, err := runInDirectory(s, d, bodies.Call[uint64]{Kind: bodies.CallWrite, Run: func() (uint64, error) {
+		stored, err := actual.Read()
+		if filesystem.IsTransient(err) {
+			return 0, s.directory.HandleWriteError(err)
+		}
+		next := max(previous, stored) + 1
+		return next, s.writeInBlobDirectory(d, func() error { return actual.Write(next) })
+	}})
+	if err != nil {
 		return err
 	}
 	return s.writeInDataDirectory(func() error { return expected.Write(next) })
@@ -82,8 +87,10 @@ func (s *Set) hasExpectedGeneration(d blobDirectory) bool {
 // CheckAtOpen is the first CheckFiles. It postpones no size if a directory may be an old copy. A copy that was
 // made file by file can have the expected generation and still lack blobs, so it always lists the directories.
 func (s *Set) CheckAtOpen() (mountCount int, err error) {
+	s.isOpening.Store(true)
+	defer s.isOpening.Store(false)
 	outdated := slices.DeleteFunc(s.listBlobDirectories(record.BlobID{}), func(d blobDirectory) bool {
-		isExpected, err := runInDirectory(s, d, func() (bool, error) { return s.hasExpectedGeneration(d), nil })
+		isExpected, err := lookUp(s, d, func() (bool, error) { return s.hasExpectedGeneration(d), nil })
 		return isExpected || err != nil // The disk is unmounted then.
 	})
 	s.checkedMountCount = s.bodies.GetMountCount()
@@ -97,8 +104,7 @@ func (s *Set) CheckAtOpen() (mountCount int, err error) {
 	for _, d := range outdated {
 		// The next Open need not repeat the check. An absent directory gets its generation from the repair.
 		if size, err := s.getFileSize(d, d.path); err == nil && size >= 0 {
-			_, err := runInDirectory(s, d, func() (any, error) { return nil, s.advanceGeneration(d) })
-			s.lifecycle.LogFailure("advancing a blob generation", err)
+			s.lifecycle.LogFailure("advancing a blob generation", s.advanceGeneration(d))
 		}
 	}
 	return mountCount, nil

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -18,18 +17,19 @@ import (
 // fullDiskBlobGrace is how long a full disk keeps an idle, incomplete blob.
 const fullDiskBlobGrace = time.Minute
 
-// unmountPollInterval is how often runUntilUnmount examines the disks.
-const unmountPollInterval = time.Second
-
-type blobState struct {
-	// lock serializes changes to the blob's files, and guards writtenBytes, the
-	// content length of the partial file, and directory, which has that file.
-	lock         chan struct{}
+// partialFile is the state of an incomplete blob.
+type partialFile struct {
+	// writtenBytes is the content length of the file, and directory has that file.
 	writtenBytes int64
 	directory    blobDirectory
-	// file is the partial file, which lock also guards. It stays open while it has unsynced chunks,
-	// because the kernel forgets a failed writeback when it evicts the inode.
+	// file stays open while it has unsynced chunks, because the kernel forgets a failed writeback when it evicts the inode.
 	file vfs.File
+}
+
+type blobState struct {
+	// lock serializes changes to the blob's files, and guards partialFile.
+	lock chan struct{}
+	partialFile
 
 	// Set.mutex guards the rest. users counts pins and lock holders.
 	users int
@@ -46,17 +46,17 @@ type blobState struct {
 	wasNeeded bool
 }
 
-func (state *blobState) closePartialFile() {
-	if state.file != nil {
-		_ = state.file.Close() // Its chunks have been synced or abandoned.
-		state.file = nil
+func (partial *partialFile) closePartialFile() {
+	if partial.file != nil {
+		_ = partial.file.Close() // Its chunks have been synced or abandoned.
+		partial.file = nil
 	}
 }
 
 // resetPartialFile makes the next write start at the first chunk.
-func (state *blobState) resetPartialFile() {
-	state.closePartialFile()
-	state.writtenBytes = 0
+func (partial *partialFile) resetPartialFile() {
+	partial.closePartialFile()
+	partial.writtenBytes = 0
 }
 
 // getState returns the state of a blob, which it adds if necessary. The caller
@@ -170,30 +170,11 @@ func (s *Set) Collect(ctx context.Context, path string, recordProgress func()) e
 		if err := s.bodies.WaitUntilResponsive(ctx); err != nil {
 			return err
 		}
-		if err := s.runUntilUnmount(func() error { return s.collectIdleBlob(ctx, id, isSpaceShort, recordProgress) }); err != nil {
+		if err := s.collectIdleBlob(ctx, id, isSpaceShort, recordProgress); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// runUntilUnmount runs operation, which accesses every disk, and stops waiting for it once one of them is unmounted, as a disk that hangs is.
-func (s *Set) runUntilUnmount(operation func() error) error {
-	disks, result := s.bodies.ListDisks(nil), make(chan error, 1)
-	s.collections.Go(func() { result <- operation() })
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(unmountPollInterval):
-		}
-		s.bodies.MeasureAllSpace() // It detects a hang.
-		for _, d := range disks {
-			if !s.bodies.IsMounted(d.GetNumber()) {
-				return fmt.Errorf("an operation on a blob has not returned, and the body disk at %s is out of use", d.Path)
-			}
-		}
-	}
 }
 
 // collectIdleBlob runs collectBlob under the blob's lock, and forgets the blob if it can.

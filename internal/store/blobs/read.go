@@ -26,20 +26,35 @@ func (s *Set) ReadStored(
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	queue := s.options.GetReadQueue(file.directory.getDiskNumber())
-	isBackground := request.Background || request.IsScan
-	if isBackground && queue.IsShared() {
-		mode = filecache.DirectRead // Read-ahead would bypass the queue, and the page cache is for tiles.
-	}
-	content := mode.GetReader(file.File)
-	if isBackground {
-		content = readqueue.Reader{Context: ctx, Queue: queue, File: content, IsBackground: true}
-		return file.readRange(request, content, buffer)
-	}
-	return readqueue.Read(ctx, queue, request.Length, false, func() ([]byte, error) {
-		return file.readRange(request, content, buffer)
+	defer file.release()
+	read := *request
+	return s.readOpenFile(file, read.Background, func() ([]byte, error) {
+		queue := s.options.GetReadQueue(file.directory.getDiskNumber())
+		isBackground := read.Background || read.IsScan
+		if isBackground && queue.IsShared() {
+			mode = filecache.DirectRead // Read-ahead would bypass the queue, and the page cache is for tiles.
+		}
+		content := mode.GetReader(file.File)
+		if isBackground {
+			content = readqueue.Reader{Context: ctx, Queue: queue, File: content, IsBackground: true}
+			return file.readRange(&read, content, buffer)
+		}
+		return readqueue.Read(ctx, queue, read.Length, false, func() ([]byte, error) {
+			return file.readRange(&read, content, buffer)
+		})
 	})
+}
+
+// readOpenFile returns the results of read, which accesses file. A disk whose reads have stalled refuses background work.
+func (s *Set) readOpenFile(file *blobFile, isBackground bool, read func() ([]byte, error)) ([]byte, error) {
+	if d := file.directory; isBackground && d.isOnBodyDisk() && d.disk.IsStalled(bodies.CallRead) {
+		return nil, fmt.Errorf("%s: %w", d.path, bodies.ErrStalled)
+	}
+	data, err := runInDirectory(s, file.directory, bodies.Call[[]byte]{
+		Kind: bodies.CallRead, Run: read, Discard: func([]byte, error) { _ = file.Close() }, // It was only read.
+	})
+	file.isAbandoned = isStall(err)
+	return data, err
 }
 
 // readRange takes the size of the blob from that of its file, so truncation may show as extent.ErrRange.
@@ -80,7 +95,7 @@ func (s *Set) Read(
 	}
 	s.markUsed(id)
 	data, err := s.ReadStored(ctx, request, mode, buffer)
-	if err == nil || ctx.Err() != nil {
+	if err == nil || ctx.Err() != nil || isStall(err) {
 		return data, err
 	}
 	// The lock excludes a concurrent replacement or deletion as the cause.
@@ -114,14 +129,17 @@ func (s *Set) EstimateRead(disks []replica.DiskNumber) (busiest replica.ReadEsti
 	if len(disks) == 0 {
 		disks = []replica.DiskNumber{0}
 	}
+	hasStalledLookups := false
 	for _, disk := range disks {
 		if estimate := s.options.GetReadQueue(disk).GetEstimate(); estimate.Wait >= busiest.Wait {
 			busiest = estimate
 		}
+		d, isMounted := s.bodies.FindDisk(disk)
+		hasStalledLookups = hasStalledLookups || isMounted && d.IsStalled(bodies.CallLookup)
 	}
 	search := s.searches.GetEstimate()
 	busiest.Wait += search.Wait
-	busiest.HasStalled = busiest.HasStalled || search.HasStalled
+	busiest.HasStalled = busiest.HasStalled || search.HasStalled || hasStalledLookups
 	return busiest
 }
 

@@ -15,7 +15,7 @@ import (
 
 // RestoreIfIntact makes the damaged file of a blob the complete one again, if the device returns all of it intact.
 func (s *Set) RestoreIfIntact(ctx context.Context, blob record.Blob) error {
-	if _, size, err := s.findBlobFile(blob.ID); err != nil || size >= 0 {
+	if found, err := s.findBlobFile(blob.ID); err != nil || found.size >= 0 {
 		return err
 	}
 	// The lock is not held during the reads, because reads of clients that fail wait for it.
@@ -26,7 +26,7 @@ func (s *Set) RestoreIfIntact(ctx context.Context, blob record.Blob) error {
 		return err
 	}
 	return s.withBlobLock(ctx, blob.ID, func(state *blobState) error {
-		if _, size, err := s.findBlobFile(blob.ID); err != nil || size >= 0 {
+		if found, err := s.findBlobFile(blob.ID); err != nil || found.size >= 0 {
 			return err
 		}
 		state.resetPartialFile()
@@ -39,19 +39,22 @@ func (s *Set) verifyBlobFile(ctx context.Context, blob record.Blob) (blobDirecto
 	if err != nil {
 		return blobDirectory{}, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err == nil && info.Size() != schema.GetStoredSize(blob.Size) {
-		err = extent.ErrRange
-	}
+	defer file.release()
 	content := readqueue.Reader{
 		Context: ctx, Queue: s.options.GetReadQueue(file.directory.getDiskNumber()),
 		File: filecache.DirectReader{File: file.File}, IsBackground: true,
 	}
+	_, err = s.readOpenFile(file, true, func() ([]byte, error) {
+		info, err := file.Stat()
+		if err == nil && info.Size() != schema.GetStoredSize(blob.Size) {
+			err = extent.ErrRange
+		}
+		return nil, err
+	})
 	var buffer []byte
 	for index := int64(0); err == nil && index*replica.BlobChunkSize < blob.Size; index++ {
 		chunk := getChunkExtent(blob.ID, index, blob.Size)
-		_, err = chunk.Read(content, 0, chunk.Size, &buffer)
+		_, err = s.readOpenFile(file, true, func() ([]byte, error) { return chunk.Read(content, 0, chunk.Size, &buffer) })
 	}
 	return file.directory, err
 }

@@ -53,8 +53,8 @@ type Records interface {
 	FindBlobReferences(id record.BlobID) (keys []string, size int64, err error)
 	// ScanBlobs visits each referenced blob once.
 	ScanBlobs(visit func(record.Blob)) error
-	// MarkBlobDamaged commits a damage mark for each of keys whose record still has the blob.
-	MarkBlobDamaged(ctx context.Context, id record.BlobID, keys []string, cause error) error
+	// MarkBlobDamaged commits a damage mark for each of keys whose record still has the blob, unless that may be on one of unsearched.
+	MarkBlobDamaged(ctx context.Context, id record.BlobID, keys []string, unsearched []replica.DiskNumber, cause error) error
 	// IsVoting is false while records may be missing that refer to blobs on this member.
 	IsVoting() bool
 }
@@ -99,8 +99,10 @@ type Set struct {
 	lastRefusal atomic.Pointer[time.Time]
 	// generationWriters maps the path of a blob directory to its *generationWriter.
 	generationWriters sync.Map
-	// collections has the goroutines of runUntilUnmount, which may outlast their calls.
-	collections sync.WaitGroup
+	// pendingChanges has the blobCopy of each running call of changeFiles.
+	pendingChanges sync.Map
+	// isOpening is set during CheckAtOpen.
+	isOpening atomic.Bool
 	// searches has the searches for a blob's file, whose disk is known only afterwards.
 	searches readqueue.Queue
 	// checkedMountCount is the result of the last CheckFiles.
@@ -120,7 +122,6 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 
 // Close must follow the end of all other calls.
 func (s *Set) Close() {
-	s.collections.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, state := range s.entries {

@@ -44,7 +44,7 @@ func (s *Set) measureAvailableBytes() (availableBytes []int64) {
 		size := int64(math.MaxInt64) // Only a write can tell.
 		switch {
 		case d.isOnBodyDisk():
-			if measured := s.bodies.MeasureAvailableBytes(d.disk); s.bodies.IsResponsive(d.disk) {
+			if measured := s.bodies.MeasureAvailableBytes(d.disk); s.bodies.IsResponsive(d.disk) && !d.disk.HasStall() {
 				size = measured
 			}
 		case !s.bodies.IsDefaultWritable():

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +30,7 @@ func (s *Set) Write(ctx context.Context, request *replica.WriteBlobRequest) erro
 			// A second copy is better than a wait for a disk that hangs.
 			s.bodies.MeasureAllSpace()
 			responsive, _ := s.splitBlobDirectories(request.ID)
-			if _, size, err := s.findBlobFileIn(responsive, request.ID); err != nil || size >= 0 {
+			if found, err := s.findBlobFileIn(responsive, request.ID); err != nil || found.size >= 0 {
 				return err
 			}
 		}
@@ -43,7 +42,7 @@ func (s *Set) Write(ctx context.Context, request *replica.WriteBlobRequest) erro
 			return fmt.Errorf("blob %s has %d bytes, and its last chunk ends at %d",
 				request.ID, state.writtenBytes, end)
 		case request.Last || end > state.writtenBytes:
-			err := s.writeChunk(state, request)
+			err := s.writeChunkUnlessStalled(state, request)
 			if errors.Is(err, replica.ErrGone) {
 				state.resetPartialFile() // The sender starts again, perhaps on another disk.
 			} else if errors.Is(err, replica.ErrDiskFull) {
@@ -54,6 +53,19 @@ func (s *Set) Write(ctx context.Context, request *replica.WriteBlobRequest) erro
 			return nil
 		}
 	})
+}
+
+// writeChunkUnlessStalled is writeChunk, except that the blob starts again on another disk if its own stalls.
+// Unless that is at the first chunk, the sender gets ErrGone.
+func (s *Set) writeChunkUnlessStalled(state *blobState, request *replica.WriteBlobRequest) error {
+	for remainingCount := len(s.bodies.ListDirectories()); ; remainingCount-- {
+		err := s.writeChunk(state, request)
+		if !isStall(err) || s.lifecycle.Err() != nil {
+			return err
+		} else if state.resetPartialFile(); request.Offset > 0 || remainingCount == 1 {
+			return fmt.Errorf("blob %s must be sent again: %w: %s", request.ID, replica.ErrGone, err.Error())
+		}
+	}
 }
 
 // preparePartialFile selects the directory of a new blob, or checks the file of one that has begun.
@@ -68,14 +80,14 @@ func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack
 			state.directory = blobDirectory{path: s.directory.GetPath(DirectoryName)}
 			return nil
 		}
-		state.directory, err = s.selectBlobDirectory(id, isWriteBack)
-		if err != nil || slices.Contains(responsive, state.directory) {
+		if state.directory, err = s.selectBlobDirectory(id, isWriteBack); err != nil {
 			return err
 		}
-		return s.removeBlobFilesIn([]blobDirectory{state.directory}, id, partialSuffix)
+		// The removal above may have skipped this directory, and an abandoned write may have left any bytes there.
+		return s.skipFailedDisk(state.directory, s.removeFile(state.directory, id, s.getBlobPath(state.directory, id, partialSuffix)))
 	}
 	d := state.directory
-	size, err := filesystem.GetFileSize(s.fs, s.getBlobPath(d, id, partialSuffix))
+	size, err := s.getFileSize(d, s.getBlobPath(d, id, partialSuffix))
 	switch {
 	case s.skipFailedDisk(d, err) != nil:
 		return err
@@ -87,20 +99,15 @@ func (s *Set) preparePartialFile(id record.BlobID, state *blobState, isWriteBack
 	return nil
 }
 
-// openPartialFile returns state.file, which it opens if necessary.
-func (s *Set) openPartialFile(id record.BlobID, state *blobState) (vfs.File, error) {
-	if state.file != nil {
-		return state.file, nil
+// changePartialFile runs change on a copy of the partial file's state, which it keeps unless the disk stalls.
+func (s *Set) changePartialFile(id record.BlobID, state *blobState, change func(*partialFile) error) error {
+	changed := new(state.partialFile)
+	state.partialFile = partialFile{directory: changed.directory}
+	err := s.changeFiles(changed.directory, id, func() error { return change(changed) }, changed.closePartialFile)
+	if !isStall(err) {
+		state.partialFile = *changed
 	}
-	err := s.writeInBlobDirectory(state.directory, func() error {
-		path := s.getBlobPath(state.directory, id, partialSuffix)
-		file, err := s.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			state.file = file
-		}
-		return err
-	})
-	return state.file, err
+	return err
 }
 
 // suspendPartialFile releases the descriptor of an idle upload, which can continue if its chunks are durable.
@@ -108,12 +115,19 @@ func (s *Set) suspendPartialFile(id record.BlobID, state *blobState) error {
 	if state.file == nil {
 		return nil
 	}
-	if err := state.file.SyncData(); err != nil {
-		state.resetPartialFile()
-		return s.handleBlobSyncError(state.directory, fmt.Errorf("sync blob %s: %w", id, err))
+	err := s.changePartialFile(id, state, func(partial *partialFile) error {
+		if err := partial.file.SyncData(); err != nil {
+			partial.resetPartialFile()
+			return s.handleBlobSyncError(partial.directory, fmt.Errorf("sync blob %s: %w", id, err))
+		}
+		partial.closePartialFile()
+		return nil
+	})
+	if isStall(err) {
+		s.requestFullCheck()
+		return nil
 	}
-	state.closePartialFile()
-	return nil
+	return err
 }
 
 // writeChunk appends a chunk that the blob lacks, and completes the blob with
@@ -127,52 +141,72 @@ func (s *Set) writeChunk(state *blobState, request *replica.WriteBlobRequest) er
 	if err := s.preparePartialFile(request.ID, state, isWriteBack); err != nil {
 		return err
 	}
-	d, end := state.directory, request.Offset+int64(len(request.Data))
+	d, chunk := state.directory, *request
 	if d.isOnBodyDisk() {
 		defer s.bodies.BeginWrite(d.disk)()
 	}
-	file, err := s.openPartialFile(request.ID, state)
-	if err != nil {
+	// The rename is a call of its own, because an abandoned write may read its data after the caller has reused that.
+	err := s.changePartialFile(request.ID, state, func(partial *partialFile) error { return s.appendChunk(partial, &chunk) })
+	if err != nil || !request.Last {
 		return err
 	}
-	if end > state.writtenBytes {
-		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
+	if err := s.renameBlob(d, request.ID, partialSuffix, completeSuffix); err != nil {
+		return err
+	}
+	state.resetPartialFile()
+	if err := s.advanceGeneration(d); err != nil && !isStall(err) { // The blob is durable. An outdated generation is as after a crash.
+		return err
+	}
+	responsive, _ := s.splitBlobDirectories(request.ID)
+	return s.removeBlobFilesIn(responsive, request.ID, damagedSuffix)
+}
+
+// appendChunk writes a chunk to partial, which it opens if necessary, and syncs after the last one.
+func (s *Set) appendChunk(partial *partialFile, request *replica.WriteBlobRequest) error {
+	d, end := partial.directory, request.Offset+int64(len(request.Data))
+	if partial.file == nil {
 		err := s.writeInBlobDirectory(d, func() error {
-			if _, err := file.WriteAt(request.Data, chunk.Offset); err != nil {
-				return err
+			file, err := s.options.FS.OpenReadWrite(s.getBlobPath(d, request.ID, partialSuffix), vfs.WriteCategoryUnspecified)
+			if err == nil {
+				partial.file = file
 			}
-			_, err := file.WriteAt(extent.AppendChecksums(nil, chunk.Seed, request.Data), chunk.Offset+int64(len(request.Data)))
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		state.writtenBytes = end
+	}
+	file := partial.file
+	if end > partial.writtenBytes {
+		chunk := getChunkExtent(request.ID, request.Offset/replica.BlobChunkSize, end)
+		checksums := extent.AppendChecksums(nil, chunk.Seed, request.Data)
+		err := s.writeInBlobDirectory(d, func() error {
+			if _, err := file.WriteAt(request.Data, chunk.Offset); err != nil {
+				return err
+			}
+			_, err := file.WriteAt(checksums, chunk.Offset+chunk.Size)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		partial.writtenBytes = end
 		s.addStoredBytes(d, schema.GetStoredSize(chunk.Size))
 		s.writtenBytes.Add(chunk.Size)
 	}
-	err = s.startWriteback(d, file, schema.GetStoredSize(request.Offset), schema.GetStoredSize(end))
+	err := s.startWriteback(d, file, schema.GetStoredSize(request.Offset), schema.GetStoredSize(end))
 	if err == nil && request.Last {
 		err = file.SyncData()
 	}
 	if err != nil {
-		state.resetPartialFile() // Any chunk may be lost, so the sender must start again.
+		partial.resetPartialFile() // Any chunk may be lost, so the sender must start again.
 		return s.handleBlobSyncError(d, fmt.Errorf("sync blob %s: %w", request.ID, err))
 	}
 	if !request.Last {
-		filesystem.EvictRange(file, 0, schema.GetStoredSize(request.Offset))
-		return nil
+		end = request.Offset
 	}
 	filesystem.EvictRange(file, 0, schema.GetStoredSize(end))
-	if err := s.renameBlob(d, request.ID, partialSuffix, completeSuffix); err != nil {
-		return err
-	}
-	state.resetPartialFile()
-	if err := s.advanceGeneration(d); err != nil {
-		return err
-	}
-	responsive, _ := s.splitBlobDirectories(request.ID)
-	return s.removeBlobFilesIn(responsive, request.ID, damagedSuffix)
+	return nil
 }
 
 // startWriteback waits for the writeback of file up to start, and starts it up to end, so that dirty pages do not
@@ -185,7 +219,12 @@ func (s *Set) startWriteback(d blobDirectory, file vfs.File, start, end int64) e
 	return err
 }
 
+// renameBlob durably renames a file of a blob, whose lock the caller holds.
 func (s *Set) renameBlob(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {
+	return s.changeFiles(d, id, func() error { return s.renameAndSync(d, id, oldSuffix, newSuffix) }, nil)
+}
+
+func (s *Set) renameAndSync(d blobDirectory, id record.BlobID, oldSuffix, newSuffix string) error {
 	// The directory is opened first, since nothing may fail between the rename and its sync.
 	var directory vfs.File
 	err := s.writeInBlobDirectory(d, func() (err error) {

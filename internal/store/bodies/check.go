@@ -17,7 +17,7 @@ func (s *Set) listDisksWithMissingBodies() (disks []Disk) {
 	defer s.mutex.RUnlock()
 	for _, r := range s.directories {
 		if r.disk != nil && r.disk.missing.LiveBytes > 0 {
-			disks = append(disks, Disk{r.path, r.disk})
+			disks = append(disks, r.getDisk())
 		}
 	}
 	return disks
@@ -97,7 +97,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	}
 	for index, expected := range expectations {
 		size := sizes[index]
-		truncation := Truncation{Disk: Disk{path, d}, File: expected.file.id}
+		truncation := Truncation{Disk: Disk{path, d, s.findDirectory(path)}, File: expected.file.id}
 		s.mutex.Lock()
 		if expected.file.isUnverified = expected.file.isUnverified && size >= 0; expected.file.isUnverified {
 			truncation.UnverifiedPath = s.getPath(path, truncation.File)

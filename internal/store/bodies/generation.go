@@ -51,8 +51,8 @@ func (s *Set) checkGeneration(d *disk, path string) (err error) {
 }
 
 // advanceGeneration makes all earlier copies of the index mismatch d. Without isReclaim, it does so once for each mount.
-func (s *Set) advanceGeneration(d *disk, path string, isReclaim bool) error {
-	g := &d.generation
+func (s *Set) advanceGeneration(d *disk, r *directory, isReclaim bool) error {
+	g, path := &d.generation, r.path
 	g.lock <- struct{}{}
 	defer func() { <-g.lock }()
 	s.mutex.RLock()
@@ -70,8 +70,9 @@ func (s *Set) advanceGeneration(d *disk, path string, isReclaim bool) error {
 	}
 	// Without the expected value, the next mount only repeats the check.
 	actual, expected := s.getGenerationFiles(d, path)
-	isExpected := isVerified && expected.Write(next) == nil
+	isExpected := isVerified && s.writeInDataDirectory(func() error { return expected.Write(next) }) == nil
 	g.value, g.mountNumber = next, 0
+	defer r.calls.begin(CallWrite)()
 	if err := actual.Write(next); err != nil {
 		return err
 	}
@@ -94,14 +95,24 @@ func (s *Set) hasUnverifiedFiles(d *disk) bool {
 
 // BeginReclaims must succeed before the calls of Reclaim for the candidates of path that exist by then.
 func (s *Set) BeginReclaims(path string) error {
-	d := s.getMountedDisk(s.findDirectory(path))
+	return s.runReclaimCall(s.findDirectory(path), s.beginReclaims)
+}
+
+// runReclaimCall runs operation on r.
+func (s *Set) runReclaimCall(r *directory, operation func(*directory) error) error {
+	_, err := runCall(s, r, Call[any]{Kind: callReclaim, Run: func() (any, error) { return nil, operation(r) }})
+	return err
+}
+
+func (s *Set) beginReclaims(r *directory) error {
+	d := s.getMountedDisk(r)
 	if d == nil {
 		return nil
 	}
-	err := s.advanceGeneration(d, path, true)
+	err := s.advanceGeneration(d, r, true)
 	if filesystem.IsNoSpace(err) {
 		// A full disk must be able to free space, and an absent counter is a mismatch too.
-		err = filesystem.RemoveFile(s.options.FS, s.options.FS.PathJoin(path, generationName))
+		err = filesystem.RemoveFile(s.options.FS, s.options.FS.PathJoin(r.path, generationName))
 	}
 	if err != nil {
 		s.handleWriteError(d, err)

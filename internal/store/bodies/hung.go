@@ -16,7 +16,7 @@ import (
 const (
 	// A disk on which no pending write has ended for writeStallTimeout gets blobs last.
 	writeStallTimeout = 2 * time.Second
-	// A disk counts as missing once an operation at the start, or a measurement, has hung for hangTimeout.
+	// A disk counts as missing once an operation at the start, or a measurement, has hung for hangTimeout. After another call it has stalled.
 	hangTimeout = 20 * time.Second
 )
 

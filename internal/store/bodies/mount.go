@@ -40,7 +40,11 @@ type directory struct {
 	hasHung bool
 	// isMounting means that the mount at the start has not returned.
 	isMounting atomic.Bool
+	calls      callTracker
 }
+
+// getDisk requires the mutex and a mounted disk.
+func (r *directory) getDisk() Disk { return Disk{r.path, r.disk, r} }
 
 func (r *directory) isUsable() bool { return r.isWritable && r.disk != nil }
 
@@ -67,7 +71,7 @@ type disk struct {
 	mountNumber int
 	generation  diskGeneration
 
-	// writerSlots has an element for each writer in use.
+	// writerSlots has an element for each writer that is not in use.
 	writerSlots chan struct{}
 	writers     []*writer
 	// pendingBytes are assigned to the disk and not yet synced.
@@ -161,9 +165,13 @@ func (s *Set) getMountedDisk(r *directory) *disk {
 
 // Check unmounts the disk that has left the directory at path, mounts one that has come, and
 // finds missing and truncated files. It accesses no other directory. Its error is transient
-// or ErrNoDisk.
+// or ErrNoDisk, unless the store has stopped.
 func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
 	r := s.findDirectory(path)
+	return runCall(s, r, Call[[]Truncation]{Kind: CallCheck, Run: func() ([]Truncation, error) { return s.checkDirectory(r, recordProgress) }})
+}
+
+func (s *Set) checkDirectory(r *directory, recordProgress func()) ([]Truncation, error) {
 	if r.isMounting.Load() {
 		return nil, nil
 	}
@@ -174,7 +182,7 @@ func (s *Set) Check(path string, recordProgress func()) ([]Truncation, error) {
 		return nil, err
 	}
 	if d := s.getMountedDisk(r); d != nil {
-		if err := s.advanceGeneration(d, path, false); err != nil {
+		if err := s.advanceGeneration(d, r, false); err != nil {
 			s.handleWriteError(d, err)
 		}
 	}
@@ -358,7 +366,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	case err != nil:
 	case d.isUnresponsive(), d.hungCallCount > 0:
 		err = errHung
-	case len(d.writers) > 0:
+	case len(d.writers) > 0, r.calls.hasDeferredAction():
 		err = fmt.Errorf("%w: it %w, and earlier writes have not returned", errAbsent, errLeft)
 	default:
 		d.mountingDirectory = r
@@ -379,7 +387,7 @@ func (s *Set) mountDisk(r *directory, number uint32, options mountOptions) (err 
 	inode := filesystem.GetDirectoryInode(s.options.FS, r.path)
 	if number != DefaultDiskNumber {
 		if lock, err = s.lockDirectory(r.path); err != nil {
-			return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+			return fmt.Errorf("lock the directory, which another process may be using (a stopped node keeps the lock until its writes return): %w", err)
 		}
 	}
 	names, err := s.options.FS.List(r.path)
@@ -480,5 +488,5 @@ func (s *Set) unmount(d *disk, state replica.DiskState, cause error) {
 		s.updateWriter(w, func() { w.isSealed = true })
 	}
 	s.options.Readers.EvictAll()
-	closeLock(lock)
+	r.calls.runAfterChanges(func() { closeLock(lock) })
 }

@@ -15,8 +15,9 @@ const BlobsName = "disk-blobs"
 
 // Disk is a configured disk that was mounted at Path. The zero value is no disk.
 type Disk struct {
-	Path string
-	disk *disk
+	Path      string
+	disk      *disk
+	directory *directory
 }
 
 // blobsSequence is the sequence number of no file.
@@ -35,7 +36,7 @@ func (s *Set) ListDisks(key []byte) (disks []Disk) {
 	s.mutex.RLock()
 	for _, r := range s.directories {
 		if r.disk != nil && r.disk.number != DefaultDiskNumber {
-			disks = append(disks, Disk{r.path, r.disk})
+			disks = append(disks, r.getDisk())
 		}
 	}
 	s.mutex.RUnlock()
@@ -64,7 +65,7 @@ func (s *Set) MeasureAvailableBytes(d Disk) int64 {
 	switch space := d.disk.space; {
 	case d.disk.directory == nil || !d.disk.directory.isWritable || s.isFullLocked(d.disk):
 		return 0
-	case d.disk.isUnresponsive(), d.disk.hasStalledWrites():
+	case d.disk.isUnresponsive(), d.disk.hasStalledWrites(), d.HasStall():
 		return 1
 	case space.totalBytes == 0:
 		return math.MaxInt64

@@ -109,11 +109,17 @@ func (s *Set) IsReclaimUrgent(path string) bool {
 }
 
 // Reclaim frees what c does not keep: the whole file if it is closed and has no live range.
+// After an ErrStalled error, which means that the store has stopped, the caller must not use c.
 func (s *Set) Reclaim(c *Candidate) error {
 	path, isMounted := s.getDiskPath(c.file.disk)
 	if !isMounted {
 		return nil
 	}
+	return s.runReclaimCall(s.findDirectory(path), func(*directory) error { return s.reclaimFile(c, path) })
+}
+
+// reclaimFile is Reclaim of a file in the directory at path.
+func (s *Set) reclaimFile(c *Candidate, path string) error {
 	err := s.confirmDisk(c.file.disk, path)
 	if err == nil {
 		path = s.getPath(path, c.File)

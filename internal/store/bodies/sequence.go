@@ -42,7 +42,7 @@ func (s *Set) reserveSequence(sequence uint32) error {
 		return nil
 	}
 	next := addSaturating(sequence, reservedSequenceCount)
-	err := s.options.SaveSequenceLimit(next)
+	err := s.writeInDataDirectory(func() error { return s.options.SaveSequenceLimit(next) })
 	if err == nil {
 		limit.value = next
 	}

@@ -5,6 +5,7 @@ package bodies
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -99,6 +100,8 @@ func (u *Usage) add(other Usage, sign int64) {
 type Options struct {
 	FS     vfs.FS
 	Logger *slog.Logger
+	// Running ends when the store stops. From then on, no caller waits for a configured disk.
+	Running context.Context
 	// Readers may be shared with files whose numbers are no FileID.
 	Readers *filecache.Cache
 	// Watcher limits each check to the files that have changed.
@@ -172,7 +175,8 @@ type Set struct {
 	lossGeneration atomic.Uint64
 	// acceptCount rises before a missing file ceases to be so.
 	acceptCount atomic.Uint64
-	goroutines  sync.WaitGroup
+	// goroutines may hang with a disk. dataDirectoryWrites has their writes outside it.
+	goroutines, dataDirectoryWrites sync.WaitGroup
 }
 
 // Counters count since New.
@@ -208,17 +212,29 @@ func New(options Options) *Set {
 	s := &Set{options: options, disks: map[uint32]*disk{}, files: map[FileID]*file{}, dirty: map[FileID]*file{}}
 	s.sequenceLimit.lock, s.pins.ranges = make(chan struct{}, 1), map[FileID][]Range{}
 	s.options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s.options.Running = cmp.Or(options.Running, context.Background())
 	return s
 }
 
-// Close waits for the syncs and closes all files. Only GetStatus may be in progress, or be called later.
+// Close ends all writes to the data directory, and unmounts the disks without waiting for them. A disk stays locked while
+// a call that modifies it is pending. Only GetStatus may be in progress, and only that and WaitForCalls may follow.
 func (s *Set) Close() {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
+	s.dataDirectoryWrites.Wait()
+	s.unmountAll()
+}
+
+// WaitForCalls follows Close, and returns once all calls have returned and all files are closed.
+func (s *Set) WaitForCalls() {
 	s.goroutines.Wait()
+	s.unmountAll() // A mount may have been pending.
+}
+
+func (s *Set) unmountAll() {
 	for _, d := range s.listMounted() {
-		s.unmount(d, "", errors.New("the store is closed"))
+		s.unmount(d, "", errClosed)
 	}
 }
 
@@ -226,6 +242,9 @@ func (s *Set) getDiskLocked(number uint32) *disk {
 	d := s.disks[number]
 	if d == nil {
 		d = &disk{number: number, writerSlots: make(chan struct{}, s.options.WritersPerDisk)}
+		for range s.options.WritersPerDisk {
+			d.writerSlots <- struct{}{}
+		}
 		d.generation.lock = make(chan struct{}, 1)
 		s.disks[number] = d
 	}

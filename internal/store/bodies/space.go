@@ -40,7 +40,7 @@ func (s *Set) selectDiskLocked(size int64, excluded []*disk) (*disk, error) {
 		default:
 			freeLevel := fillLevelCount * d.space.freeBytes / max(d.space.totalBytes, 1)
 			cost := (d.pendingBytes + size) * (2*fillLevelCount - freeLevel)
-			if d.isUnresponsive() {
+			if d.isUnresponsive() || r.hasStall() {
 				cost = math.MaxInt64
 			}
 			if best == nil || cost < bestCost {
@@ -55,7 +55,7 @@ func (s *Set) selectDiskLocked(size int64, excluded []*disk) (*disk, error) {
 }
 
 // assignDisk selects a disk that has just been measured, and adds size to its pending bytes.
-func (s *Set) assignDisk(size int64, excluded []*disk) (*disk, error) {
+func (s *Set) assignDisk(size int64, excluded []*disk) (Disk, error) {
 	s.mutex.RLock()
 	likely, _ := s.selectDiskLocked(size, excluded)
 	s.mutex.RUnlock()
@@ -65,14 +65,15 @@ func (s *Set) assignDisk(size int64, excluded []*disk) (*disk, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pendingBytes >= maxPendingBytes {
-		return nil, fmt.Errorf("%w: %d bytes", ErrOverloaded, s.pendingBytes)
+		return Disk{}, fmt.Errorf("%w: %d bytes", ErrOverloaded, s.pendingBytes)
 	}
 	d, err := s.selectDiskLocked(size, excluded)
-	if err == nil {
-		s.rotation = slices.Index(s.directories, d.directory) + 1
-		s.addPendingLocked(d, size)
+	if err != nil {
+		return Disk{}, err
 	}
-	return d, err
+	s.rotation = slices.Index(s.directories, d.directory) + 1
+	s.addPendingLocked(d, size)
+	return d.directory.getDisk(), nil
 }
 
 func (s *Set) addPendingLocked(d *disk, size int64) {
@@ -142,6 +143,8 @@ func (s *Set) describeDirectoryLocked(r *directory) replica.DiskStatus {
 	}
 	if s.isFullLocked(r.disk) {
 		described.State = replica.DiskFull
+	} else if described.Problem = r.calls.describeStall(); described.Problem != "" {
+		described.State = replica.DiskStalled
 	}
 	return described
 }
@@ -159,7 +162,7 @@ func (s *Set) ListActivity() (activities []Activity) {
 	defer s.mutex.RUnlock()
 	for _, r := range s.directories {
 		if r.isUsable() {
-			activities = append(activities, Activity{r.path, r.disk.pendingBytes > 0, r.disk.syncCount})
+			activities = append(activities, Activity{r.path, r.disk.pendingBytes > 0 || r.calls.isStalled(CallWrite), r.disk.syncCount})
 		}
 	}
 	return activities

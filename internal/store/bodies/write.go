@@ -37,8 +37,8 @@ func (b *Body) getSize() int64 { return int64(len(b.Data) + len(b.Trailer)) }
 // Batch is bodies that share their syncs.
 type Batch []Body
 
-// Write makes each body of batch durable, on another disk if one fails. Its error is
-// ErrNoDisk, ErrOverloaded or that of ctx. In any case the caller must call Release.
+// Write makes each body of batch durable, on another disk if one fails or stalls. Its error is
+// ErrNoDisk, ErrOverloaded, or that of ctx or Options.Running. In any case the caller must call Release.
 func (s *Set) Write(ctx context.Context, batch Batch) error {
 	for isDone := false; !isDone; {
 		var err error
@@ -71,27 +71,54 @@ func (s *Set) appendBody(ctx context.Context, b *Body) error {
 		} else if err != nil {
 			return err
 		}
-		if err = s.appendToDisk(ctx, d, b); err == nil {
+		if err = s.appendUnlessStalled(ctx, d, b); err == nil {
 			return nil
+		} else if err := s.getEndCause(ctx); err != nil {
+			return err
 		}
-		s.mutex.Lock()
-		s.addPendingLocked(d, -b.getSize())
-		s.mutex.Unlock()
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		b.failedDisks = append(b.failedDisks, d)
+		b.failedDisks = append(b.failedDisks, d.disk)
 	}
 	return nil
 }
 
-func (s *Set) appendToDisk(ctx context.Context, d *disk, b *Body) error {
-	select {
-	case d.writerSlots <- struct{}{}:
-		defer func() { <-d.writerSlots }()
-	case <-ctx.Done():
-		return ctx.Err()
+func (s *Set) getEndCause(ctx context.Context) error {
+	return cmp.Or(ctx.Err(), context.Cause(s.options.Running))
+}
+
+// appendUnlessStalled appends b to d, to which assignDisk has assigned it. An abandoned write only fills a range that stays unused.
+func (s *Set) appendUnlessStalled(ctx context.Context, d Disk, b *Body) error {
+	size, written := b.getSize(), &Body{Data: b.Data, Trailer: b.Trailer}
+	finish := func(err error) {
+		if err != nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.addPendingLocked(d.disk, -size)
+		}
 	}
+	if err := waitForDisk(ctx, s, d.directory, CallWrite, d.disk.writerSlots); err != nil {
+		finish(err)
+		return err
+	}
+	_, err := Run(s, d, Call[any]{
+		Kind: CallWrite, Run: func() (any, error) { return nil, s.appendToDisk(d.disk, written) },
+		Discard: func(_ any, err error) {
+			d.disk.writerSlots <- struct{}{}
+			if finish(err); err == nil {
+				s.startSync(written.writer)
+				s.releaseBody(written)
+			}
+		},
+	})
+	if errors.Is(err, ErrStalled) {
+		return err
+	}
+	d.disk.writerSlots <- struct{}{}
+	finish(err)
+	b.writer, b.Offset, b.round = written.writer, written.Offset, written.round
+	return err
+}
+
+func (s *Set) appendToDisk(d *disk, b *Body) error {
 	w, offset, err := s.reserveRange(d, b.getSize())
 	if err != nil {
 		return err
@@ -153,12 +180,11 @@ func (s *Set) waitForSyncs(ctx context.Context, batch Batch) (isDone bool, err e
 		if b.round == nil {
 			continue
 		}
-		select {
-		case <-b.round.done:
-		case <-ctx.Done():
-			return false, ctx.Err()
+		err := waitForDisk(ctx, s, b.writer.directory, CallWrite, b.round.done)
+		if cause := s.getEndCause(ctx); err != nil && cause != nil {
+			return false, cause
 		}
-		if b.round.err == nil {
+		if err == nil && b.round.err == nil {
 			b.File, b.round = b.writer.file.id, nil
 			continue
 		}

@@ -23,8 +23,9 @@ const (
 
 // writer appends to one file. The kernel serializes the writes to a file, so a disk has several.
 type writer struct {
-	file *file
-	path string
+	file      *file
+	directory *directory
+	path      string
 	// These are set by the first body's goroutine, while isBusy.
 	handle           vfs.File
 	inode            filesystem.Inode
@@ -61,7 +62,7 @@ func (s *Set) reserveRange(d *disk, size int64) (w *writer, offset int64, err er
 	}
 	if w = d.selectWriter(); w == nil {
 		f := s.getFileLocked(makeFileID(d.number, lastSequence+1))
-		w = &writer{file: f, path: s.getPath(d.directory.path, f.id)}
+		w = &writer{file: f, directory: d.directory, path: s.getPath(d.directory.path, f.id)}
 		f.writer, d.writers = w, append(d.writers, w)
 	}
 	maxBytes := s.options.FileBytes
@@ -173,6 +174,7 @@ func (s *Set) startSync(w *writer) {
 func (s *Set) runSyncs(w *writer, round *syncRound) {
 	d := w.file.disk
 	for round != nil {
+		endCall := w.directory.calls.begin(CallWrite)
 		// The kernel reports a lost page once, perhaps to the round before that of its body.
 		if w.syncError == nil {
 			if err := w.handle.SyncData(); err != nil {
@@ -188,6 +190,7 @@ func (s *Set) runSyncs(w *writer, round *syncRound) {
 			filesystem.EvictRange(w.handle, w.evictedEnd, end)
 			w.evictedEnd = end
 		}
+		endCall()
 		finished := round
 		s.updateWriter(w, func() {
 			finished.err = w.syncError

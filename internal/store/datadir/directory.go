@@ -74,7 +74,7 @@ func (d *Directory) Open() (err error) {
 	if d.lock, err = d.FS.Lock(d.GetPath(lockName)); errors.Is(err, os.ErrPermission) {
 		return fmt.Errorf("lock the data directory, which must belong to user %d: %w", os.Getuid(), err)
 	} else if err != nil {
-		return fmt.Errorf("lock the data directory, which another process may be using (a stopped node keeps the lock until its calls to a hung disk return): %w", err)
+		return fmt.Errorf("lock the data directory, which another process may be using (a stopped node keeps the lock while this disk hangs, and a killed one while any disk does): %w", err)
 	}
 	if d.options.IsReadOnly {
 		return nil
