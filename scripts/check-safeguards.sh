@@ -244,15 +244,15 @@ check_safeguard old-votes internal/repair/recovery.go \
 check_safeguard announce-checkpoint internal/repair/recovery.go \
 	'c.announceCheckpoint(ctx, view); err' 'error(nil); err'
 check_safeguard revert-checkpoint internal/repair/peer.go \
-	'Self].Counter = 0' 'Self].Incarnation = 0'
+	'gossip.IsRegistration = true' 'gossip.IsRegistration, gossip.Checkpoints[r.cluster.Self].Incarnation = true, 0'
 check_safeguard revert-fences internal/repair/survey.go \
 	'return r.mergeFences(ctx, donor)' 'return donor.Peer, nil'
 check_safeguard reserve-incarnation internal/repair/recovery.go \
 	'c.reserveIncarnation(ctx, view, incarnation); err' 'error(nil); err'
 check_safeguard wait-for-stale internal/recovery/attempt.go \
-	'a.selectSynced(v, DiskStale) == 0 &&' ''
+	'if a.selectSynced(v, DiskStale) != 0 {' 'if false {'
 check_safeguard keep-above-floor internal/recovery/stale.go \
-	'!hasNewer && version.Time > clockFloor' 'false'
+	'!hasNewer && local.Version.Time > clockFloor' 'false'
 check_safeguard checkpoint internal/repair/gossip.go \
 	'err = r.checkpointChanges(ctx, local)' '_ = local'
 check_safeguard stale-peers internal/repair/peer.go \
@@ -260,9 +260,33 @@ check_safeguard stale-peers internal/repair/peer.go \
 check_safeguard older-tombstone internal/recovery/stale.go \
 	'entry.IsLive() && references' '!entry.Version.IsZero() && references'
 check_safeguard forks internal/repair/recovery.go \
-	'gossip.Forks.Add(view.Self, completion.Fork)' ''
-check_safeguard incarnation-clock internal/recovery/attempt.go \
-	'now/1000' 'now*0'
+	'if completion.Fork.ID != 0 {' 'if false {'
+check_safeguard pending-fork internal/repair/recovery.go \
+	'pending, final := gossip, gossip' 'pending, final := gossip, gossip; fork.IsFinal = true'
+check_safeguard late-fork internal/recovery/attempt.go \
+	'&& local.Status.HasNewForks' '&& false'
+check_safeguard closed-checkpoint internal/store/transaction.go \
+	'state.CloseCheckpoint(s.options.Member, frame.Commit-1)' ''
+check_safeguard history-conflict internal/recovery/conflict.go \
+	'case first.History.ID != second.History.ID:' 'case false:'
+check_safeguard fork-conflict internal/recovery/conflict.go \
+	'case missesFork(&first, &second), missesFork(&second, &first):' 'case false:'
+check_safeguard upgrade-conflict internal/recovery/history.go \
+	'rand.Uint64() | 1' 'rand.Uint64() & 0'
+check_safeguard witness-conflict internal/store/membership.go \
+	'm.contradictsWitness = true' ''
+check_safeguard gossip-quorum internal/recovery/view.go \
+	'return v.IsCover(v.Select(DiskVoting)) ||' 'return true ||'
+check_safeguard unadmitted-incarnations internal/store/membership.go \
+	'if s.votingState.Load().isAdmitted {' 'if true {'
+check_safeguard remember-old-disk internal/store/membership.go \
+	't.state.RolledBack || !t.voting' 't.state.RolledBack'
+check_safeguard known-loss internal/recovery/attempt.go \
+	'return v.isLossAccepted()' 'return true'
+check_safeguard joining-refuses-writes internal/store/promise.go \
+	'if state.Joining {' 'if false {'
+check_safeguard quarantine internal/repair/stale.go \
+	'r.quarantineRecords(ctx, undecided)' 'r.local.Drop(undecided)'
 check_safeguard recovering-vote internal/store/promise.go \
 	't.group.number) && t.voting' 't.group.number)'
 

@@ -140,7 +140,7 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 		"DELETE /v1/keys/{id}":      s.serveAction("RevokeAccessKey", s.revokeAccessKey),
 		"POST /v1/shares":           s.serveAction("CreateShare", s.createShare),
 		"POST /v1/vouch":            s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
-		"POST /v1/acknowledge-loss": s.serveAction("AcknowledgeDataLoss", newPlainAction(options.Repairer.AcknowledgeDataLoss)),
+		"POST /v1/acknowledge-loss": s.serveAction("AcknowledgeDataLoss", newPlainAction(options.Repairer.AcceptLoss)),
 		"POST /v1/recover":          s.serveAction("ForceRecovery", newPlainAction(options.Repairer.ForceRecovery)),
 
 		"GET /debug/pprof/":        pprof.Index,

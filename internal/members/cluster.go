@@ -23,6 +23,9 @@ type Cluster struct {
 	Scheduler *scheduler.Scheduler
 	// CatchingUp has StatusReply.CatchingUp of each member, as repair last saw it. Queries do not rely on those members.
 	CatchingUp [record.MaxMembers]atomic.Bool
+	// Excluded has the members whose disks conflict with this one's, or with those of its other peers.
+	// The transport refuses every request to and from them but GetStatus.
+	Excluded [record.MaxMembers]atomic.Bool
 }
 
 // Size returns the member count.

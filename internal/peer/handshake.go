@@ -33,6 +33,8 @@ type StatusCheck interface {
 	// CheckStatus receives the status of member, and this member's from before that was read.
 	// An error refuses the connection.
 	CheckStatus(member int, status, known *replica.StatusReply) error
+	// IsExcluded reports whether all requests to and from member must be refused, except those for the status. It must not block.
+	IsExcluded(member int) bool
 }
 
 // tlsIdentity is what a member derives from a cluster secret.

@@ -46,17 +46,20 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.Int(c, &h.lane)
 	c.Fixed64(&h.sessionID)
 	wire.Slice(c, &h.settings)
-	h.codeStatus(c)
-	if h.status != nil && c.GetVersion() >= replica.ForkVersion {
-		h.status.Forks.Code(c)
+	h.codeStatus(c, wire.Version(h.versions.Min))
+	if h.status != nil {
+		// A sender whose lowest version is 2 has left these out of the status.
+		replica.CodeLegacy(c, &h.status.Legacy, func(legacy *replica.LegacyGossip) { legacy.Forks.Code(c) })
+	}
+	if c.GetVersion() >= replica.Version5 {
+		h.codeStatus(c, replica.Version5)
 	}
 	c.SkipRemainder()
 }
 
-// codeStatus codes status in the sender's lowest version, because a later version may add
-// a field in the middle of it. A receiver that lacks that version refuses the sender anyway.
-func (h *hello) codeStatus(c *wire.Codec) {
-	version := wire.Version(h.versions.Min)
+// codeStatus codes status in version, and not in that of c, because a later version may add
+// a field in the middle of it. A receiver that lacks the sender's lowest version refuses the sender anyway.
+func (h *hello) codeStatus(c *wire.Codec, version wire.Version) {
 	var encoded []byte
 	if h.status != nil {
 		encoded = slices.Concat(version.EncodeBuffers(nil, h.status)...)

@@ -46,12 +46,25 @@ func TestHelloOfLaterVersionMayHaveMoreFields(t *testing.T) {
 	require.Equal(t, sent, received)
 }
 
-func TestHelloHasTheForks(t *testing.T) {
+func TestHelloHasTheAncestry(t *testing.T) {
 	sent := &hello{versions: replica.SupportedVersions, names: testNames, sender: "a", status: &replica.StatusReply{}}
-	sent.status.Forks.Add(1, replica.Fork{Incarnation: 5, Absent: 1})
+	sent.status.Activate(replica.NewHistoryID(), replica.HistoryID{})
+	sent.status.Forks = sent.status.Forks.With(replica.Fork{ID: 5, Member: 1, IsFinal: true})
 	received, err := decodeHello(sent, sent.versions.Max, slices.Concat(sent.encodeFrame().payload...))
 	require.NoError(t, err)
-	require.Equal(t, sent.status.Forks, received.status.Forks)
+	require.Equal(t, sent.status, received.status)
+}
+
+// The last release with protocol 4 has encoded this hello.
+func TestHelloOfProtocolVersion4HasItsForks(t *testing.T) {
+	payload, err := hex.DecodeString("02020161016201610162000000000000000000007e000000000000000000000000000000000000000000000000000000000000000000000000000000" +
+		"00000000000000000000000005020502000000000000000000000000000000000000000000000000000000000000000000087265626f6f7465640000" +
+		"0000000000000000000000000000000000000000000000000000000001000000000500010000000000000000000000000000")
+	require.NoError(t, err)
+	received, err := decodeHello(&hello{versions: replica.SupportedVersions, names: testNames}, 4, payload)
+	require.NoError(t, err)
+	require.Equal(t, []any{4, "rebooted", uint64(2)}, []any{received.version, received.status.Reason, received.status.Checkpoints[0].Counter})
+	require.Equal(t, []replica.LegacyFork{{Incarnation: 5, Absent: 1}}, received.status.Legacy.Forks.Get(1))
 }
 
 func TestNodeWithProtocolVersion1IsRefusedWithUpgradeAdvice(t *testing.T) {

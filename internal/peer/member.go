@@ -71,7 +71,7 @@ func (m *member) RoundTrip(ctx context.Context, lane replica.Lane, request [][]b
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if current == nil {
+	if current == nil || m.isRefused(request[0]) {
 		return nil, m.dropCall(lane, replica.ErrUnreachable)
 	}
 	defer m.network.sealer.forget(m.network.sealer.seal(&f))
@@ -89,10 +89,19 @@ func (m *member) RoundTrip(ctx context.Context, lane replica.Lane, request [][]b
 			reply.connection.cancel(err)
 			return nil, m.dropCall(lane, replica.ErrUnreachable)
 		}
+		if m.isRefused(request[0]) {
+			return nil, m.dropCall(lane, replica.ErrUnreachable)
+		}
 		return reply.data, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// isRefused reports whether a request to or from the member, which starts with prefix, must fail because of StatusCheck.IsExcluded.
+func (m *member) isRefused(prefix []byte) bool {
+	check := m.network.options.StatusCheck
+	return check != nil && check.IsExcluded(m.index) && !replica.IsStatusRequest(prefix)
 }
 
 // dropCall counts a failed call and returns its error.

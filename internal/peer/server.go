@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
+
+var errExcluded = fmt.Errorf("%w: the receiver has excluded the sender because of a conflict", replica.ErrUnreachable)
 
 // inboundSession is the server's state for a member's latest session.
 type inboundSession struct {
@@ -111,7 +114,7 @@ func (n *Network) serveConnection(
 	capacity := sender.handlerCapacity[lane]
 	c.release = capacity.Release
 	s := &server{
-		connection: c, ctx: ctx, cancel: cancel, target: target,
+		connection: c, ctx: ctx, cancel: cancel, target: target, sender: sender,
 		sealer: &n.sealer, limit: laneLimits[lane], capacity: capacity,
 	}
 	s.run()
@@ -129,6 +132,7 @@ type server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	target     replica.Replica
+	sender     *member
 	sealer     *sealer
 	limit      laneLimit
 	capacity   *semaphore.Weighted
@@ -220,7 +224,13 @@ func (s *server) readRequest() (id uint64, request *[]byte, payload sealedPayloa
 
 func (s *server) handleRequest(id uint64, buffer *[]byte) {
 	request, started := *buffer, time.Now()
-	encoded, content := replica.ServeRecyclable(s.ctx, s.target, request)
+	var encoded [][]byte
+	var content replica.ContentBuffers
+	if s.sender.isRefused(request) {
+		encoded = replica.EncodeError(errExcluded)
+	} else {
+		encoded, content = replica.ServeRecyclable(s.ctx, s.target, request)
+	}
 	reply := newFrame(id, encoded)
 	if replica.IsQuery(request) {
 		s.wasLastQuerySlow.Store(time.Since(started) > maxInlineDuration)

@@ -170,6 +170,7 @@ func TestRestoredClusterCommitsItsRecordsInBatches(t *testing.T) {
 			node.Start()
 		}
 		cluster.StartRepair()
+		require.NoError(t, cluster.Nodes[0].GetRepairer().AcceptLoss(t.Context()))
 		cluster.WaitUntilVoting()
 		cluster.WaitUntilConverged()
 		require.NotEmpty(t, writeBacks.GetMessages())

@@ -1,8 +1,8 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
-	"time"
 
 	"plenum/internal/replica"
 )
@@ -13,7 +13,12 @@ import (
 func (v *View) CheckVouch() error {
 	reachable := v.SelectReachable()
 	current, intact := reachable&^v.Select(DiskStale), v.Select(DiskVoting, DiskIntact)
-	switch {
+	switch conflict := FindOwnConflict(v.Self, v.States[v.Self].Status); {
+	case conflict != "":
+		return fmt.Errorf("the disk of %s cannot be vouched for: %s", v.Names[v.Self], conflict)
+	case v.hasLostMajority():
+		return fmt.Errorf("the disks of %s are empty or old, so acknowledged writes may be lost; to accept that, run `%s`",
+			JoinNames(v.Names, v.SelectLost()), acceptLossCommand)
 	case reachable == v.Members:
 		return nil
 	case !v.IsMajority(current):
@@ -27,96 +32,137 @@ func (v *View) CheckVouch() error {
 	return nil
 }
 
-const startMissingMembers = "start the unreachable members, with empty disks if theirs are lost for good"
-
-// Advice explains a recovery that cannot advance.
-type Advice struct{ Blocker, NextAction string }
-
-// newAbandonedDiskAdvice returns the advice for the member with name. The vouch must run on that member, because
-// an earlier release ignores discarded disks, and reports success if a majority votes.
-func newAbandonedDiskAdvice(name string) Advice {
-	return Advice{
-		"This disk is from a history that the cluster discarded when it was restored, emptied or lost a majority of its disks, " +
-			"or is too old to rule that out. " +
-			"It has objects or deletes that the current disks lack, and they are not served.",
-		"Run `plenum vouch --config FILE` on " + name + " to discard those objects and deletes, so that this node copies the current ones. " +
-			"To keep a copy of them, save this node's objects with `plenum export` first. To return the whole cluster " +
-			"to this disk instead, do not vouch, and follow \"Restore a backup\" in docs/operations.md.",
+// CheckAcceptLoss returns why an operator cannot accept a loss, or nil.
+func (v *View) CheckAcceptLoss() error {
+	switch conflicting, unreachable := v.SelectConflicting(), v.Select(DiskUnreachable); {
+	case v.IsMajority(v.Select(DiskVoting)):
+	case conflicting != 0:
+		return fmt.Errorf("accepting a loss needs all members in one history, and %s is in conflict with %s; see `plenum status`",
+			v.Names[v.Self], JoinNames(v.Names, conflicting))
+	case unreachable != 0:
+		return fmt.Errorf("accepting a loss needs all members (unreachable: %s); %s", JoinNames(v.Names, unreachable), startMissingMembers)
+	case FindOwnConflict(v.Self, v.States[v.Self].Status) != "":
+		return v.CheckVouch()
 	}
+	return nil
 }
+
+const (
+	startMissingMembers = "start the unreachable members, with empty disks if theirs are lost for good"
+	vouchCommand        = "plenum vouch"
+	acceptLossCommand   = "plenum vouch --accept-loss"
+	resetCommand        = "plenum history reset"
+)
+
+func formatJoinCommand(id replica.HistoryID) string { return "plenum history join " + id.String() }
+
+// Advice explains a recovery that cannot advance. Command is the one that NextAction asks for, unless the operator must choose.
+type Advice struct{ Blocker, NextAction, Command string }
 
 // Advise returns what the recovering member Self waits for. It names `plenum vouch`
 // only if CheckVouch accepts that.
 func (v *View) Advise() Advice {
-	if v.SelectAbandoned().Contains(v.Self) && v.CheckVouch() == nil &&
-		(v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectReferences() != 0) {
-		advice := newAbandonedDiskAdvice(v.Names[v.Self])
-		if v.hasLostMajority() {
-			advice.Blocker += " A majority of the disks is empty or old, so they may be the last copies of acknowledged writes."
-		}
-		return advice
+	local := v.States[v.Self]
+	if FindOwnConflict(v.Self, local.Status) != "" || v.SelectConflicting() != 0 && !v.HasGossipQuorum() {
+		return v.AdviseOnConflict()
 	}
 	advice := v.adviseOnPeers()
-	if local := v.States[v.Self]; local.Disk == DiskStale && local.Status.IndexRebuilt {
+	switch {
+	case local.Status.Joining:
+		advice.Blocker = "This disk has joined a history, and must be compared with the current disks. " + advice.Blocker
+	case local.Disk == DiskStale && local.Status.IndexRebuilt:
 		advice.Blocker = "This disk is stale: its index was rebuilt from an incomplete log, " +
 			"so it may hold deleted objects and lack others. " + advice.Blocker
-	} else if local.Disk == DiskStale {
+	case local.Disk == DiskStale:
 		advice.Blocker = "This disk is stale: it may hold deleted objects. " + advice.Blocker
+	case local.Disk == DiskRolledBack:
+		advice.Blocker = "This disk is empty or an old copy. " + advice.Blocker
+	}
+	return advice
+}
+
+// AdviseOnConflict returns the advice for Self if a conflict keeps it from serving.
+func (v *View) AdviseOnConflict() Advice {
+	local, conflicting, voters := v.States[v.Self].Status, v.SelectConflicting(), v.SelectConflictingVoters()
+	ownConflict := FindOwnConflict(v.Self, local)
+	if conflicting == 0 {
+		return Advice{Blocker: fmt.Sprintf("This disk cannot be used: %s.", ownConflict), NextAction: fmt.Sprintf(
+			"Start the other members. To return the whole cluster to this disk instead, stop this node and run `%s`.", resetCommand)}
+	}
+	other := v.Excluded[cmp.Or(voters, conflicting).First()]
+	names, otherID := JoinNames(v.Names, conflicting), other.Status.History.ID
+	advice := Advice{Blocker: fmt.Sprintf("This node exchanges no data with %s: %s.", names, other.Conflict)}
+	const quarantineNote = "What only a joining disk holds is moved to its quarantine."
+	switch {
+	case v.IsMajority(voters) && otherID.IsZero():
+		advice.NextAction = fmt.Sprintf("The others serve, and their upgrade is unfinished. Upgrade them, run `plenum history upgrade --without %s` "+
+			"on one of them, and then follow the advice here.", v.Names[v.Self])
+	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID:
+		advice.NextAction = "This disk fits both sides. Follow the advice for those members."
+	case v.IsMajority(voters):
+		advice.Command = formatJoinCommand(otherID)
+		advice.NextAction = fmt.Sprintf("The others serve. Stop this node, run `%s` on it, and start it. %s", advice.Command, quarantineNote)
+	default:
+		keepOwn := fmt.Sprintf("stop all nodes, run `%s` on this one, and let all others join that history", resetCommand)
+		if ownConflict == "" && !local.History.ID.IsZero() {
+			keepOwn = fmt.Sprintf("stop %s and run `%s` there", names, formatJoinCommand(local.History.ID))
+		}
+		keepOther := "follow the advice there"
+		if !otherID.IsZero() {
+			keepOther = fmt.Sprintf("stop this node and run `%s` on it", formatJoinCommand(otherID))
+		}
+		advice.NextAction = fmt.Sprintf("No side has a voting majority, so decide which disks have the data that counts. "+
+			"To keep that of this node, %s. To keep that of %s, %s. %s", keepOwn, names, keepOther, quarantineNote)
 	}
 	return advice
 }
 
 func (v *View) adviseOnPeers() Advice {
-	unreachable, stale := v.Select(DiskUnreachable), v.Select(DiskStale)
-	isMissingPeers := unreachable != 0 && v.selectVouched() == 0
-	lostNames := JoinNames(v.Names, v.Select(DiskRolledBack, DiskStale))
+	unreachable := v.Select(DiskUnreachable)
+	hasNoReference := v.Select(DiskStale).Contains(v.Self) && v.selectReferences() == 0
 	switch {
-	case isMissingPeers:
+	case unreachable != 0 && v.selectVouched() == 0:
 		names := JoinNames(v.Names, unreachable)
-		alternative := "If a member's disk is lost for good, start it with an empty one."
+		advice := Advice{
+			Blocker: fmt.Sprintf("Recovery needs %d voting peers, or all members in any state. Voting peers: %d. Unreachable: %s.",
+				v.GetCoverSize(), v.SelectVoters().Count(), names),
+			NextAction: fmt.Sprintf("Start or reconnect %s. If a member's disk is lost for good, start it with an empty one.", names),
+		}
 		if v.CheckVouch() == nil {
-			alternative = "If that is impossible and no reachable member's disk was replaced or restored from a copy, " +
-				"run `plenum vouch --config FILE` on one of them."
+			advice.Command, advice.NextAction = vouchCommand, fmt.Sprintf("Start or reconnect %s. If that is impossible and no reachable "+
+				"member's disk was replaced or restored from a copy, run `plenum vouch --config FILE` on one of them.", names)
 		}
-		return Advice{
-			fmt.Sprintf("Recovery needs %d voting peers, or all members in any state. Voting peers: %d. Unreachable: %s.",
-				v.GetCoverSize(), v.SelectVoters().Count(), names),
-			fmt.Sprintf("Start or reconnect %s. %s", names, alternative),
+		return advice
+	case v.hasLostMajority() && !v.isLossAccepted():
+		advice := Advice{
+			Blocker: fmt.Sprintf("The disks of %s are empty or old, so writes and deletes that only they held may be lost.",
+				JoinNames(v.Names, v.SelectLost())),
+			NextAction: fmt.Sprintf("If the right disks exist, put them back. Otherwise run `%s` on any node to serve what is left. "+
+				"Objects that may have been deleted are moved to the quarantine.", acceptLossCommand),
+			Command: acceptLossCommand,
 		}
-	case !v.hasLostMajority() || stale == 0:
-		names := JoinNames(v.Names, v.Select(DiskIntact, DiskNew, DiskRolledBack)&v.GetPeers())
-		return Advice{
-			fmt.Sprintf("Recovery needs %d voting peers, and there are %d. Still recovering: %s.",
-				v.GetCoverSize(), v.SelectVoters().Count(), names),
-			"If this persists, follow the advice for those members.",
+		if hasNoReference {
+			advice.Blocker += " No member has a complete disk with which to compare this one, so objects whose deletes were lost will return."
 		}
-	case !stale.Contains(v.Self):
+		return advice
+	case unreachable == 0 && hasNoReference && v.States[v.Self].Status.Joining:
 		return Advice{
-			fmt.Sprintf("The disks of %s are empty or old, so the stale ones may have the last copies of some objects.",
-				lostNames),
-			fmt.Sprintf("If this persists, follow the advice for %s.", JoinNames(v.Names, stale)),
-		}
-	case v.selectReferences() == 0:
-		return Advice{
-			"No member has a complete disk with which to compare it.",
-			"Start this node from a backup of its data directory, or run `plenum vouch --config FILE` " +
-				"to serve what is left. Objects whose deletes were lost then return.",
+			Blocker:    "No member has a current disk of this history.",
+			NextAction: fmt.Sprintf("Stop all nodes, run `%s` on the one whose data counts, and let all others join that history.", resetCommand),
 		}
 	}
 	return Advice{
-		fmt.Sprintf("It has objects that no current disk holds. They were probably deleted, but may be last copies, "+
-			"because the disks of %s are all empty or old.", lostNames),
-		"Run `plenum vouch --config FILE` on any node to discard those objects and resume service. " +
-			"To keep a copy of them, save this node's objects with `plenum export` first.",
+		Blocker: fmt.Sprintf("Recovery needs %d voting peers, and there are %d. Still recovering: %s.",
+			v.GetCoverSize(), v.SelectVoters().Count(), JoinNames(v.Names, v.SelectReachable()&v.GetPeers()&^v.SelectVoters())),
+		NextAction: "If this persists, follow the advice for those members.",
 	}
 }
 
-// DescribeDataLoss returns the report of loss for an operator, or "" unless it is pending.
-func DescribeDataLoss(names []string, loss replica.DataLoss) string {
-	if !loss.IsPending() {
+// DescribeKnownLoss returns the report of loss for an operator, or "" unless HasKnownLoss holds and no operator has accepted that.
+func (v *View) DescribeKnownLoss() string {
+	if !v.HasKnownLoss() || v.isLossAccepted() {
 		return ""
 	}
-	return fmt.Sprintf("The disks of %s were empty or old at the same time (found at %s). Writes and deletes that only "+
-		"they held are lost. Check the data, upload what is missing, and then run `plenum acknowledge-loss`.",
-		JoinNames(names, loss.Members), time.UnixMicro(int64(loss.DetectedAt)).UTC().Format(time.RFC3339))
+	return fmt.Sprintf("The disks of %s are empty or old at the same time. Writes and deletes that only they held may be lost. "+
+		"Put the right disks back, or start all members and run `%s`.", JoinNames(v.Names, v.SelectLost()), acceptLossCommand)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -14,8 +13,9 @@ func TestCheckVouch(t *testing.T) {
 	for disks, expectedError := range map[string]string{
 		"IIII---": "",
 		"IIIIRS-": "",
-		"SSSSVVV": "",
-		"S":       "",
+		"SSSVVVV": "",
+		"SSSSVVV": "--accept-loss",
+		"S":       "--accept-loss",
 		"III----": "needs 4 reachable members whose disks are not stale, and there are 3",
 		"IIIS---": "needs 4 reachable members whose disks are not stale, and there are 3",
 		"IIIRN--": "have lost no data, and there are 3 (emptied or restored: node3, node4)",
@@ -34,34 +34,27 @@ func TestAdvise(t *testing.T) {
 		"IR-": "Start or reconnect node2. If a member's disk is lost for good",
 		"SV-": "Start or reconnect node2. If a member's disk is lost for good",
 		"RII": "follow the advice for those members",
-		"RSV": "follow the advice for node1",
-		"SSV": "to discard those objects",
+		"RSV": "--accept-loss",
+		"SSV": "moved to the quarantine",
 		"S":   "to serve what is left",
 	} {
 		require.Contains(t, newView(disks).Advise().NextAction, expected, disks)
 	}
 }
 
-func TestAdviceForADiscardedDiskNamesPossibleLastCopies(t *testing.T) {
-	for disks, expectsWarning := range map[string]bool{"SVV": false, "SRV": true} {
-		v := newView(disks)
-		local := v.States[0].Status
-		local.Checkpoint = record.Epoch{Incarnation: 2}
-		local.Forks.Add(0, replica.Fork{Incarnation: testIncarnation})
-		blocker := v.Advise().Blocker
-		require.Contains(t, blocker, "history that the cluster discarded", disks)
-		require.Equal(t, expectsWarning, strings.Contains(blocker, "last copies"), disks)
+func TestAdviceOnAConflictNamesACommandOnlyIfOneSideServes(t *testing.T) {
+	for _, isVoting := range []bool{false, true} {
+		v := newView("I--")
+		other := &replica.StatusReply{Header: replica.Header{Voting: isVoting}}
+		other.Activate(otherHistory, replica.HistoryID{})
+		v.Excluded[1], v.Excluded[2] = Exclusion{ConflictHistory, other}, Exclusion{ConflictHistory, other}
+		advice := v.Advise()
+		require.Contains(t, advice.Blocker, "node1, node2")
+		require.Contains(t, advice.NextAction, "quarantine")
+		require.Contains(t, advice.NextAction, formatJoinCommand(otherHistory))
+		require.Equal(t, !isVoting, strings.Contains(advice.NextAction, formatJoinCommand(testHistory)))
+		require.Equal(t, map[bool]string{true: formatJoinCommand(otherHistory)}[isVoting], advice.Command)
 	}
-}
-
-// Every node shows this advice, and a vouch on a node of an earlier release returns without effect while a majority votes.
-func TestAdviceForADiscardedDiskNamesTheNodeForTheVouch(t *testing.T) {
-	v := newView("VSV")
-	v.Self = 1
-	local := v.States[v.Self].Status
-	local.Checkpoint = record.Epoch{Incarnation: 2}
-	local.Forks.Add(v.Self, replica.Fork{Incarnation: testIncarnation})
-	require.Contains(t, v.Advise().NextAction, "Run `plenum vouch --config FILE` on node1 to discard those objects and deletes")
 }
 
 // Where the advice names vouch, that command is accepted. Either it lets this member
@@ -69,10 +62,15 @@ func TestAdviceForADiscardedDiskNamesTheNodeForTheVouch(t *testing.T) {
 func TestAdviceToVouchIsAlwaysUsable(t *testing.T) {
 	forEachCluster(func(disks string) {
 		v := newView(disks)
-		if !strings.Contains(v.Advise().NextAction, "plenum vouch") {
+		switch advice := v.Advise(); advice.Command {
+		case vouchCommand:
+			require.NoError(t, v.CheckVouch(), disks)
+		case acceptLossCommand:
+			require.NoError(t, v.acceptLoss().CheckAcceptLoss(), disks)
+		default:
+			require.NotContains(t, advice.NextAction, vouchCommand, disks)
 			return
 		}
-		require.NoError(t, v.CheckVouch(), disks)
 		_, isComplete := runAttempt(v.vouch())
 		_, isDropUnneeded := v.PlanDropPass()
 		waitsForIntactPeers := v.IsCover(v.Select(DiskVoting, DiskIntact) & v.GetPeers())

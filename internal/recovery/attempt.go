@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"math/rand/v2"
+
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -14,11 +16,8 @@ type Attempt struct {
 	surveyed    cluster.Set
 	// Syncs were all completed under Incarnation, after the last drop pass.
 	Syncs [record.MaxMembers]CompletedSync
-	// InitialForks are those that this member knew when the recovery began.
-	InitialForks replica.Forks
-	// IsVoluntary means that this process has stopped voting only to take another incarnation. It has
-	// forgotten no vote and no promise, so it needs no sync unless a peer shows that its disk is old.
-	IsVoluntary bool
+	// fork is the last result of planFork, which a repeated completion uses again.
+	fork replica.Fork
 }
 
 // CompletedSync says that this member holds each record that a donor had when it
@@ -47,16 +46,15 @@ func (a *Attempt) HasValidIncarnation(v *View) bool {
 }
 
 // ChooseIncarnation returns one above all that this member has used, provided that it
-// has merged the gossip of a cover of its peers. After a restore of all disks no peer
-// remembers the latest ones, so it is also at least now, converted from microseconds to milliseconds.
-func ChooseIncarnation(v *View, now uint64) uint64 {
+// has merged the gossip of a cover of its peers.
+func ChooseIncarnation(v *View) uint64 {
 	self, local := v.Self, v.States[v.Self].Status
-	return max(now/1000, 2+max(local.Incarnation, v.Known[self], local.MinEpochs[self].Incarnation, local.Checkpoints[self].Incarnation))
+	return 2 + max(local.Incarnation, v.Known[self], local.MinEpochs[self].Incarnation, local.Checkpoints[self].Incarnation)
 }
 
 // BeginIncarnation starts over under incarnation, which was chosen for v.
 func (a *Attempt) BeginIncarnation(v *View, incarnation uint64) {
-	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable(), InitialForks: a.InitialForks, IsVoluntary: a.IsVoluntary}
+	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable(), fork: a.fork}
 }
 
 // selectSynced returns the donors that had one of states, and have kept their incarnation.
@@ -112,10 +110,10 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 	switch {
 	case !a.HasValidIncarnation(v) || v.States[v.Self].Disk == DiskStale:
 		return false
-	case a.isLossless(v):
-		return true
 	case v.IsCover(a.selectSynced(v, DiskVoting) & donors):
 		return true
+	case v.NeedsNewHistory(): // Its forks need a history ID.
+		return false
 	case v.selectRequiredPeers()&^(a.SelectDonors(v)&donors) != 0:
 		return false
 	case v.IsCover(a.selectCompared(v, DiskVoting, DiskIntact)):
@@ -123,19 +121,18 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 	}
 	// A stale disk may have the last copy of a write. Voting without it would also make
 	// this member part of the cover on whose evidence that copy is dropped.
-	return a.selectSynced(v, DiskStale) == 0 && (v.States[v.Self].Disk != DiskRolledBack || a.selectLostMajority(v) != 0)
-}
-
-func (a *Attempt) isLossless(v *View) bool {
-	return a.IsVoluntary && v.States[v.Self].Disk == DiskIntact
-}
-
-// selectLostMajority returns the members that had lost data if they are a majority.
-func (a *Attempt) selectLostMajority(v *View) cluster.Set {
-	if lost := a.selectCompared(v, DiskRolledBack, DiskStale); v.IsMajority(lost) {
-		return lost
+	if a.selectSynced(v, DiskStale) != 0 {
+		return false
 	}
-	return 0
+	if a.hasFoundLoss(v) {
+		return v.isLossAccepted()
+	}
+	return v.States[v.Self].Disk != DiskRolledBack
+}
+
+// hasFoundLoss is View.isLoss for the disks as the syncs found them.
+func (a *Attempt) hasFoundLoss(v *View) bool {
+	return v.isLoss(a.selectCompared(v, DiskRolledBack, DiskStale), a.selectCompared(v, DiskVoting, DiskIntact))
 }
 
 // Completion is what a member must do between its last sync and its first vote.
@@ -144,30 +141,44 @@ type Completion struct {
 	ProposalBound uint64
 	// NeedsProof means that the disk may have votes from before a promise that the member
 	// has forgotten. Each stays a vote only if a cover of the voters holds it as one.
+	// After an accepted loss no cover is left to prove anything.
 	NeedsProof bool
-	// DataLoss is to be merged into the gossip. It is zero unless a majority has lost
-	// data, in which case no cover is left to prove anything.
-	DataLoss replica.DataLoss
-	// Fork and RepeatedUpgradeFork, unless zero, are to be merged into the gossip too.
-	Fork, RepeatedUpgradeFork replica.Fork
-	// IsLossless means that the recovery needed no sync, so it must not count in replica.Fork.Recovered.
-	IsLossless bool
+	// Fork, unless its ID is 0, is to be stored on the donors, and then as final on the member, before the checkpoint rises.
+	Fork replica.Fork
 }
 
-// PlanCompletion returns the steps that follow IsComplete. now is in microseconds.
-func (a *Attempt) PlanCompletion(v *View, now uint64) (completion Completion) {
+// PlanCompletion returns the steps that follow IsComplete.
+func (a *Attempt) PlanCompletion(v *View) (completion Completion) {
 	local := v.States[v.Self]
 	completion.ProposalBound = local.Status.ProposalBound
 	for _, sync := range a.Syncs {
 		completion.ProposalBound = max(completion.ProposalBound, sync.ProposalBound)
 	}
-	if lost := a.selectLostMajority(v); lost != 0 {
-		completion.DataLoss = newDataLoss(lost, local.Status.DataLoss, now)
-	} else {
-		completion.NeedsProof = local.Disk == DiskRolledBack
+	completion.NeedsProof = local.Disk == DiskRolledBack && !a.hasFoundLoss(v)
+	if a.needsFork(v) {
+		completion.Fork = a.planFork(v)
 	}
-	completion.Fork = a.planFork(v, &completion)
-	completion.RepeatedUpgradeFork = a.planRepeatedUpgradeFork(v, completion.Fork)
-	completion.IsLossless = a.isLossless(v)
 	return completion
+}
+
+// needsFork reports whether the history may now continue from an old copy of the disk of Self, which nothing has exposed.
+func (a *Attempt) needsFork(v *View) bool {
+	local := v.States[v.Self]
+	// An earlier release would relay the checkpoints without the fork.
+	if local.Status.History.ID.IsZero() {
+		return false
+	}
+	// The voters may themselves have resumed from old copies. A later copy of this disk is then exposed by its own checkpoint.
+	return !v.IsCover(a.selectSynced(v, DiskVoting)) || local.Disk == DiskIntact && local.Status.HasNewForks
+}
+
+// planFork returns a pending fork from the highest known checkpoint of Self.
+func (a *Attempt) planFork(v *View) replica.Fork {
+	local := v.States[v.Self].Status
+	fork := replica.Fork{ID: a.fork.ID, Member: v.Self, Start: local.Checkpoints[v.Self], Round: local.History.GetRound()}
+	if fork != a.fork || fork.ID == 0 {
+		fork.ID = rand.Uint64() | 1
+	}
+	a.fork = fork
+	return fork
 }

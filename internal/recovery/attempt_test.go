@@ -26,7 +26,7 @@ func runAttempt(v *View) (attempt *Attempt, isComplete bool) {
 }
 
 func TestAttemptOutcomes(t *testing.T) {
-	const waits, votes, provesVotes, reportsLoss = "waits", "votes", "proves its votes", "reports a loss"
+	const waits, votes, provesVotes, needsAcceptance = "waits", "votes", "proves its votes", "votes once the loss is accepted"
 	for _, test := range []struct {
 		disks     string
 		isVouched bool
@@ -48,10 +48,12 @@ func TestAttemptOutcomes(t *testing.T) {
 		{"SVVVVVV", false, waits},
 		{"RSSSVVV", false, waits},
 		{"IIISSSS", false, waits},
-		{"RRRRVVV", false, reportsLoss},
-		{"IIIRRRR", false, reportsLoss},
+		{"RRRRVVV", false, needsAcceptance},
+		{"IIIRRRR", false, needsAcceptance},
 		{"RRRRVV-", false, waits},
-		{"R", false, reportsLoss},
+		{"R", false, needsAcceptance},
+		{"RRV", true, needsAcceptance},
+		{"NRN", false, needsAcceptance},
 		{"RV", false, provesVotes},
 		{"RRVV", false, provesVotes},
 	} {
@@ -59,34 +61,32 @@ func TestAttemptOutcomes(t *testing.T) {
 		if test.isVouched {
 			v.vouch()
 		}
-		if attempt, isComplete := runAttempt(v); isComplete {
-			switch completion := attempt.PlanCompletion(v, 1); {
-			case completion.DataLoss.IsPending():
-				outcome = reportsLoss
-			case completion.NeedsProof:
-				outcome = provesVotes
-			default:
-				outcome = votes
-			}
+		if attempt, isComplete := runAttempt(v); isComplete && attempt.PlanCompletion(v).NeedsProof {
+			outcome = provesVotes
+		} else if isComplete {
+			outcome = votes
+		} else if attempt, isComplete = runAttempt(v.acceptLoss()); isComplete && v.HasKnownLoss() {
+			require.False(t, attempt.PlanCompletion(v).NeedsProof)
+			outcome = needsAcceptance
 		}
 		require.Equal(t, test.expected, outcome, "%+v", test)
 	}
 }
 
 // Any majority may have acknowledged a write. A member that votes has read a disk with
-// that write, or has read all disks and reports a loss.
+// that write, or has read all disks after an operator has accepted the loss.
 func TestNoAttemptMissesAWriteSilently(t *testing.T) {
 	forEachCluster(func(disks string) {
 		v := newView(disks)
-		attempt, isComplete := runAttempt(v)
-		if !isComplete {
-			return
+		selectRead := func(attempt *Attempt) cluster.Set {
+			return attempt.SelectDonors(v)&^v.Select(DiskStale) | cluster.NewSet(v.Self)
 		}
-		read := attempt.SelectDonors(v)&^v.Select(DiskStale) | cluster.NewSet(v.Self)
-		if attempt.PlanCompletion(v, 1).DataLoss.IsPending() {
-			require.Equal(t, v.Members, read, disks)
-		} else {
-			require.True(t, v.IsCover(read&^v.Select(DiskRolledBack)), disks)
+		if attempt, isComplete := runAttempt(v); isComplete {
+			require.True(t, v.IsCover(selectRead(attempt)&^v.Select(DiskRolledBack)), disks)
+		} else if v.hasLostMajority() {
+			if attempt, isComplete := runAttempt(v.acceptLoss()); isComplete {
+				require.Equal(t, v.Members, selectRead(attempt), disks)
+			}
 		}
 	})
 }
@@ -150,16 +150,48 @@ func TestIncarnationExceedsEveryTraceByTwo(t *testing.T) {
 	} {
 		v := newView("IVV")
 		leaveTrace(v, v.States[0].Status)
-		require.EqualValues(t, 11, ChooseIncarnation(v, 10_000), name)
-		require.EqualValues(t, 12, ChooseIncarnation(v, 12_000), name)
+		require.EqualValues(t, 11, ChooseIncarnation(v), name)
 	}
 }
 
-func TestCompletionHasTheHighestProposalBoundAndALossAfterTheAcknowledgedOne(t *testing.T) {
-	v := newView("RRV")
-	v.States[0].Status.DataLoss.AcknowledgedAt = 100
+func TestCompletionHasTheHighestProposalBound(t *testing.T) {
+	v := newView("RRV").acceptLoss()
 	attempt, _ := runAttempt(v)
-	expected := Completion{ProposalBound: 2, DataLoss: replica.DataLoss{DetectedAt: 101, Members: cluster.NewSet(0, 1)}}
-	expected.Fork = replica.Fork{DiskEpoch: record.Epoch{Incarnation: 2}, Incarnation: testIncarnation, ProposalBound: 2}
-	require.Equal(t, expected, attempt.PlanCompletion(v, 50))
+	require.EqualValues(t, 2, attempt.PlanCompletion(v).ProposalBound)
+}
+
+func TestRecoveryForksUnlessACoverOfVotersProvesIt(t *testing.T) {
+	keep, learnFork := func(*replica.StatusReply) {}, func(local *replica.StatusReply) { local.HasNewForks = true }
+	for name, test := range map[string]struct {
+		disks       string
+		change      func(local *replica.StatusReply)
+		expectsFork bool
+	}{
+		"reboot":                   {"IVV", keep, false},
+		"power loss":               {"IVI", keep, true},
+		"last after a power loss":  {"IVV", learnFork, true},
+		"old disk after that":      {"RVV", learnFork, false},
+		"power loss in an upgrade": {"III", func(local *replica.StatusReply) { local.History.ID, local.ProtocolVersion = replica.HistoryID{}, 0 }, false},
+	} {
+		v := newView(test.disks)
+		local := v.States[0].Status
+		local.Checkpoints[0] = record.Epoch{Incarnation: 2, Counter: 7}
+		test.change(local)
+		attempt, isComplete := runAttempt(v)
+		require.True(t, isComplete, name)
+		fork := attempt.PlanCompletion(v).Fork
+		require.Equal(t, test.expectsFork, fork.ID != 0, name)
+		if test.expectsFork {
+			require.Equal(t, replica.Fork{ID: fork.ID, Start: local.Checkpoints[0]}, fork, name)
+			require.Equal(t, fork, attempt.PlanCompletion(v).Fork, "%s: a repeated completion adds a fork", name)
+		}
+	}
+}
+
+func TestNewClusterWaitsForItsHistory(t *testing.T) {
+	v := newView("NNN")
+	v.States[0].Status.Ancestry = replica.Ancestry{}
+	require.True(t, v.NeedsNewHistory())
+	_, isComplete := runAttempt(v)
+	require.False(t, isComplete)
 }

@@ -13,6 +13,10 @@ type Entries [record.MaxMembers]*replica.Entry
 // of a record is therefore evidence of a delete.
 func (v *View) selectReferences() cluster.Set {
 	if !v.hasLostMajority() {
+		// After a reset no member votes before the others have joined.
+		if v.States[v.Self].Status.Joining && v.SelectReachable() == v.Members && !v.IsCover(v.SelectVoters()) {
+			return v.Select(DiskVoting, DiskIntact)
+		}
 		return v.SelectVoters()
 	}
 	references := v.Select(DiskVoting, DiskIntact)
@@ -27,6 +31,13 @@ func (v *View) selectReferences() cluster.Set {
 // PlanDropPass returns the peers with which the stale disk of Self can be compared.
 // If there are none, isUnneeded says whether the disk may be used as it is.
 func (v *View) PlanDropPass() (donors []int, isUnneeded bool) {
+	// Joining disks alone must not form a cluster, even if they are empty.
+	if v.States[v.Self].Status.Joining {
+		if !v.CanDropRecords() {
+			return nil, false
+		}
+		return v.orderPeers(v.selectReferences()), false
+	}
 	// A rebuild may have lost every record, which must not pass for an empty store.
 	if local := v.States[v.Self].Status; local.Digest.Count+local.DamagedCount == 0 && !local.IndexRebuilt {
 		return nil, true
@@ -34,15 +45,15 @@ func (v *View) PlanDropPass() (donors []int, isUnneeded bool) {
 	if references := v.selectReferences(); references != 0 {
 		return v.orderPeers(references), false
 	}
-	return nil, v.hasLostMajority() && v.selectVouched() == v.Members
+	return nil, v.hasLostMajority() && v.isLossAccepted()
 }
 
 // CanDropRecords reports whether a drop pass can decide about every record.
 func (v *View) CanDropRecords() bool {
-	if v.SelectAbandoned().Contains(v.Self) && v.selectVouched() == 0 {
-		return false
+	if v.hasLostMajority() {
+		return v.isLossAccepted()
 	}
-	return v.IsCover(v.SelectVoters()) || v.hasLostMajority() && v.selectVouched() == v.Members
+	return v.IsCover(v.SelectVoters()) || v.States[v.Self].Status.Joining && v.SelectReachable() == v.Members
 }
 
 // RecordAction is what becomes of one record on a stale disk.
@@ -50,9 +61,10 @@ type RecordAction uint8
 
 // The verdicts.
 const (
-	RecordKeep RecordAction = iota // No purged tombstone has replaced it, or no read can return it.
-	RecordDrop                     // It is not the last copy of an acknowledged write.
-	RecordWait                     // It may be either.
+	RecordKeep       RecordAction = iota // No purged tombstone has replaced it, or no read can return it.
+	RecordDrop                           // It is not the last copy of an acknowledged write.
+	RecordWait                           // It may be either.
+	RecordQuarantine                     // It may be the last copy of a write that an operator has given up.
 )
 
 // ClassifyRecord decides about local, a record on the stale disk of Self. The statuses in
@@ -66,24 +78,15 @@ func (v *View) ClassifyRecord(local *replica.Entry, entries *Entries) RecordActi
 	if isMajorityLost {
 		holders = v.GetPeers() &^ v.Select(DiskStale)
 	}
-	self := v.States[v.Self].Status
-	bound, isPurgeUndone := FindUndonePurge(self.GetGossip(), &self.MinEpochs)
-	isPurgeUndone = isPurgeUndone && self.DiskEpoch == record.Epoch{}
-	version := local.Version
-	if written := local.GetWriteVersion(); isPurgeUndone && written.Time < bound && bound <= version.Time {
-		version = written // A reproposal since the fork supersedes no write that the fork has hidden.
-	}
-	var isHeld, hasNewer, hasIntactNewer, hasOlder bool
-	var clockFloor, referenceIncarnation uint64
+	var hasNewer, hasIntactNewer, hasOlder bool
+	var clockFloor uint64
 	uncountable := cluster.NewSet(v.Self)
 	for member := range holders.All() {
 		entry := entries[member]
 		switch {
 		case entry.Version == local.Version || entry.Suspect == local.Version:
 			return RecordKeep
-		case !version.IsZero() && (entry.Version == version || entry.Suspect == version):
-			isHeld = true // Another holder may have the overwrite, which the reproposal would replace.
-		case version.Less(entry.Version):
+		case local.Version.Less(entry.Version):
 			hasNewer, hasIntactNewer = true, hasIntactNewer || !entry.Damaged
 			if entry.Damaged {
 				uncountable.Add(member)
@@ -93,34 +96,22 @@ func (v *View) ClassifyRecord(local *replica.Entry, entries *Entries) RecordActi
 			hasOlder = true
 		}
 		clockFloor = max(clockFloor, v.States[member].Status.ClockFloor)
-		if references.Contains(member) {
-			referenceIncarnation = max(referenceIncarnation, v.States[member].Status.Checkpoint.Incarnation)
-		}
 	}
-	// A purge that a fork has undone says nothing about the writes after that fork.
-	if isPurgeUndone {
-		clockFloor = min(clockFloor, bound-1)
-	}
-	isDiscarded := isDiscarded(v.Self, self, &self.Forks)
-	// An earlier release leaves no fork, so a majority of its disks may instead have discarded the history of the references.
-	mayBeCurrent := isMajorityLost && IsCounterIncarnation(self.Checkpoint.Incarnation) && version.Time/1000 > referenceIncarnation
-	switch {
-	case version != local.Version && !isMajorityLost && !v.CanDropRecords():
-		return RecordWait // An unreachable member may have the only overwrite.
-	case isHeld && !hasNewer:
-		return RecordKeep
-	case references == 0, isDiscarded && !v.CanDropRecords():
+	switch isJoining := v.States[v.Self].Status.Joining; {
+	case references == 0, isJoining && !v.CanDropRecords():
 		return RecordWait
-	case isDiscarded && !mayBeCurrent:
-		return RecordDrop
-	case !hasNewer && version.Time > clockFloor:
+	case isJoining:
+		return RecordQuarantine // The versions of two histories say nothing about each other.
+	case !hasNewer && local.Version.Time > clockFloor:
 		return RecordKeep // It is newer than every purged tombstone.
 	case isMajorityLost && !hasNewer && (hasOlder || local.Tombstone):
 		return RecordKeep // A purge would have removed the older record, and a tombstone revives nothing.
 	case !isMajorityLost && hasNewer && !hasIntactNewer && v.IsMajority(uncountable):
 		return RecordKeep // The overwrite may have failed. Its suspect mark, which is never cleared, hides the record.
-	case isMajorityLost && hasIntactNewer, v.CanDropRecords():
+	case isMajorityLost && hasIntactNewer, v.IsCover(v.SelectVoters()):
 		return RecordDrop
+	case v.CanDropRecords():
+		return RecordQuarantine
 	}
 	return RecordWait
 }

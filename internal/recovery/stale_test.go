@@ -49,7 +49,7 @@ func TestClassifyRecord(t *testing.T) {
 
 		"lost majority: newer than all purges":  {disks: "SSV", entries: "==.", isAbovePurges: true, expected: RecordKeep},
 		"lost majority: in doubt":               {disks: "SSV", entries: "==.", expected: RecordWait},
-		"lost majority: in doubt and vouched":   {disks: "SSV", entries: "==.", isVouched: true, expected: RecordDrop},
+		"lost majority: in doubt and vouched":   {disks: "SSV", entries: "==.", isVouched: true, expected: RecordQuarantine},
 		"lost majority: overwritten":            {disks: "SSI", entries: "==>", expected: RecordDrop},
 		"lost majority: overwrite is damaged":   {disks: "SSV", entries: "==D", expected: RecordWait},
 		"lost majority: older record was kept":  {disks: "SSV", entries: "==<", isVouched: true, expected: RecordKeep},
@@ -65,7 +65,7 @@ func TestClassifyRecord(t *testing.T) {
 			}
 		}
 		if test.isVouched {
-			v.vouch()
+			v.acceptLoss()
 		}
 		require.Equal(t, test.expected, v.ClassifyRecord(local, newEntries(test.entries)), name)
 	}
@@ -85,7 +85,7 @@ func TestPlanDropPass(t *testing.T) {
 		"cleared peer":       {"SRS", func(v *View) { v.States[1].Status.Cleared = true }, nil, false},
 		"empty peer":         {"SRS", func(v *View) { v.States[1].Status.DiskEpoch = record.Epoch{} }, nil, false},
 		"all stale":          {"SS", keep, nil, false},
-		"all stale, vouched": {"SS", func(v *View) { v.vouch() }, nil, true},
+		"all stale, vouched": {"SS", func(v *View) { v.acceptLoss() }, nil, true},
 		"no records":         {"S--", func(v *View) { v.States[0].Status.Digest.Count = 0 }, nil, true},
 		"no records left":    {"S", func(v *View) { *v.States[0].Status = emptyRebuild }, nil, false},
 	} {
@@ -94,5 +94,31 @@ func TestPlanDropPass(t *testing.T) {
 		donors, isUnneeded := v.PlanDropPass()
 		require.Equal(t, test.donors, donors, name)
 		require.Equal(t, test.isUnneeded, isUnneeded, name)
+	}
+}
+
+func TestJoiningDiskKeepsOnlyWhatACurrentDiskHolds(t *testing.T) {
+	for name, test := range map[string]struct {
+		disks, entries string
+		expected       RecordAction
+	}{
+		"held by one voter":            {"SVV", "=.=", RecordKeep},
+		"newer than all purges":        {"SVV", "=..", RecordQuarantine},
+		"overwritten":                  {"SVV", "=>>", RecordQuarantine},
+		"too few voters":               {"SV-", "=..", RecordWait},
+		"held by the reset disk":       {"SIS", "==.", RecordKeep},
+		"held by a joining disk":       {"SIS", "=.=", RecordQuarantine},
+		"a member is absent at reset":  {"SI-", "=..", RecordWait},
+		"every member joins a history": {"SSS", "===", RecordWait},
+	} {
+		v := newView(test.disks)
+		for member := range v.Select(DiskStale).All() {
+			v.States[member].Status.Joining = true
+		}
+		require.Equal(t, test.expected, v.ClassifyRecord(newEntry(localTime), newEntries(test.entries)), name)
+		v.States[0].Status.Digest.Count = 0
+		donors, isUnneeded := v.PlanDropPass()
+		require.Equal(t, test.expected == RecordWait, len(donors) == 0, name)
+		require.False(t, isUnneeded, name)
 	}
 }

@@ -6,14 +6,14 @@
 //
 //   - A member starts to vote only under an incarnation that its donors recorded
 //     before their passes, and with a checkpoint that they have recorded since.
-//     A process that has forgotten nothing needs no donor; see Attempt.IsVoluntary.
 //   - A recovering member begins an incarnation only once a majority knows it, and a
 //     voting member adds one only once a cover of its peers knows the current one. Two
 //     more than the highest known incarnation therefore exceeds all that were used.
 //   - A record is removed without a tombstone only if a peer has a newer one, a
 //     cover of the voters lacks it, or an operator has vouched for that.
-//   - No one copies from a disk whose state a replica.Fork has discarded, and only an
-//     operator's assertion removes its records.
+//   - Members whose disks conflict exchange nothing but their statuses, and no disk
+//     relays between them. Histories are never ordered: an operator says which one counts.
+//   - If a majority is known to have lost data, no member starts to vote until an operator accepts that.
 package recovery
 
 import (
@@ -37,21 +37,24 @@ type State struct {
 	// RolledBack means that the disk was found to be old, and Cleared that a drop
 	// pass has ended. Both last until the member has recovered.
 	RolledBack, Cleared bool
+	// Joining means that the records are from another history. It lasts until a drop pass has ended.
+	Joining bool
+	// HasNewForks means that the member has learned of a fork since it last voted.
+	HasNewForks bool
+	// IsCheckpointOpen means that the member may have voted in commits after Checkpoint; see CloseCheckpoint.
+	IsCheckpointOpen bool
+	// NeedsMigration means that a release before disk format 4 has stored this state.
+	NeedsMigration bool
 }
 
-// IsStale reports whether the disk may hold records whose tombstones are purged, or
-// that a fork of member self has discarded.
-func (s *State) IsStale(self int, minimum record.Epoch) bool {
-	return s.IndexRebuilt || s.DiskEpoch.Less(minimum) || s.isDiscarded(self)
-}
-
-func (s *State) isDiscarded(self int) bool {
-	return !s.Cleared && s.Gossip.Forks.IsDiscarded(self, s.Checkpoint)
+// IsStale reports whether the disk may hold records whose tombstones are purged, or that are from another history.
+func (s *State) IsStale(minimum record.Epoch) bool {
+	return s.IndexRebuilt || s.Joining || s.DiskEpoch.Less(minimum)
 }
 
 // IsRolledBack reports whether the disk is known to lack commits of member self.
 func (s *State) IsRolledBack(self int, minimum record.Epoch) bool {
-	return s.RolledBack || s.IsStale(self, minimum) || s.Checkpoint.Less(s.Gossip.Checkpoints[self])
+	return s.RolledBack || s.IsStale(minimum) || s.Checkpoint.Less(s.Gossip.Checkpoints[self])
 }
 
 // HasLostData is replica.StatusReply.DataLost. A disk without an epoch has never voted.
@@ -65,9 +68,9 @@ func (s *State) FindVotingBlocker(self int, minimum record.Epoch, observed uint6
 	switch {
 	case s.IndexRebuilt:
 		return "the index was rebuilt"
-	case s.isDiscarded(self):
-		return "the disk is from a history that the cluster has discarded"
-	case s.IsStale(self, minimum):
+	case s.Joining:
+		return "the disk has joined another history"
+	case s.IsStale(minimum):
 		return fmt.Sprintf("disk epoch %s is below the minimum %s", s.DiskEpoch, minimum)
 	case observed > s.Incarnation:
 		return fmt.Sprintf("incarnation %d is superseded by %d", s.Incarnation, observed)
@@ -85,7 +88,6 @@ func (s *State) BeginIncarnation(self int, incarnation uint64, isVoting bool) er
 	}
 	s.Incarnation = incarnation
 	s.Gossip.Incarnations[self] = max(s.Gossip.Incarnations[self], incarnation)
-	s.Gossip.Progress[self] = s.Gossip.Progress[self].Max(record.Epoch{Incarnation: incarnation})
 	if isVoting {
 		s.adoptIncarnation(self)
 	}
@@ -99,21 +101,32 @@ func (s *State) adoptIncarnation(self int) {
 	s.raiseCheckpoint(self, epoch)
 }
 
-// AdvanceCheckpoint implements the method of replica.LocalRecovery.
-func (s *State) AdvanceCheckpoint(self int) {
-	s.raiseCheckpoint(self, record.Epoch{Incarnation: s.Checkpoint.Incarnation, Counter: s.Checkpoint.Counter + 1})
+// AdvanceCheckpoint implements the method of replica.LocalRecovery. commit is the number of the commit that does so.
+func (s *State) AdvanceCheckpoint(self int, commit uint64) {
+	s.raiseCheckpoint(self, record.Epoch{Incarnation: s.Checkpoint.Incarnation, Counter: max(s.Checkpoint.Counter+1, commit)})
+	s.IsCheckpointOpen = true
+}
+
+// CloseCheckpoint makes the checkpoint of a member that has stopped voting cover all commits up to lastCommit. Of two copies
+// of a disk, the one with more votes then has the higher checkpoint, however little time lies between them.
+func (s *State) CloseCheckpoint(self int, lastCommit uint64) {
+	if s.IsCheckpointOpen && !s.Checkpoint.Less(s.Gossip.Checkpoints[self]) {
+		s.raiseCheckpoint(self, record.Epoch{Incarnation: s.Checkpoint.Incarnation, Counter: lastCommit})
+	}
+	s.IsCheckpointOpen = false
 }
 
 func (s *State) raiseCheckpoint(self int, checkpoint record.Epoch) {
 	s.Checkpoint = s.Checkpoint.Max(checkpoint)
 	s.Gossip.Checkpoints[self] = s.Gossip.Checkpoints[self].Max(checkpoint)
-	s.Gossip.Progress[self] = s.Gossip.Progress[self].Max(checkpoint)
 }
 
 // ClearStale implements the method of replica.LocalRecovery.
 func (s *State) ClearStale(epoch record.Epoch) {
 	s.DiskEpoch = s.DiskEpoch.Max(epoch)
-	s.IndexRebuilt, s.RolledBack, s.Cleared = false, true, true
+	// A joining disk has lost data only if its member has voted in this history, which its checkpoints show.
+	s.RolledBack = s.RolledBack || !s.Joining
+	s.IndexRebuilt, s.Joining, s.Cleared = false, false, true
 }
 
 // CommitRecovery implements the method of replica.LocalRecovery. After an error s
@@ -129,7 +142,7 @@ func (s *State) CommitRecovery(self int, incarnation uint64, minimum record.Epoc
 		return fmt.Errorf("end recovery: %s", blocker)
 	}
 	s.adoptIncarnation(self)
-	s.RolledBack, s.Cleared = false, false
+	s.RolledBack, s.Cleared, s.HasNewForks, s.IsCheckpointOpen = false, false, false, true
 	return nil
 }
 

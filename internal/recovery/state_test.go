@@ -38,7 +38,7 @@ func TestEachChangeOfAVoterMakesEarlierCopiesOld(t *testing.T) {
 		func() error {
 			return errors.Join(state.BeginIncarnation(0, 2, false), state.CommitRecovery(0, 2, noMinimum, 2))
 		},
-		func() error { state.AdvanceCheckpoint(0); return nil },
+		func() error { state.AdvanceCheckpoint(0, 1); return nil },
 		func() error { return state.BeginIncarnation(0, 3, true) },
 	} {
 		copied := state
@@ -47,7 +47,7 @@ func TestEachChangeOfAVoterMakesEarlierCopiesOld(t *testing.T) {
 		require.Empty(t, state.FindVotingBlocker(0, noMinimum, 0))
 		copied.Gossip.Merge(&state.Gossip)
 		require.True(t, copied.IsRolledBack(0, noMinimum))
-		require.False(t, copied.IsStale(0, noMinimum))
+		require.False(t, copied.IsStale(noMinimum))
 		require.Contains(t, copied.FindVotingBlocker(0, noMinimum, 0), "old copy")
 	}
 }
@@ -66,4 +66,21 @@ func TestRecoveryOfStaleDiskEndsOnlyAfterItsDropPass(t *testing.T) {
 	require.True(t, state.HasLostData(0, minimum))
 	require.NoError(t, state.CommitRecovery(0, 4, minimum, 4))
 	require.False(t, state.HasLostData(0, minimum) || state.Cleared)
+}
+
+func TestClosedCheckpointOrdersCopiesBetweenTwoCheckpoints(t *testing.T) {
+	var state State
+	require.NoError(t, errors.Join(state.BeginIncarnation(0, 2, false), state.CommitRecovery(0, 2, record.Epoch{}, 2)))
+	state.AdvanceCheckpoint(0, 10)
+	earlier, later, advanced := state, state, state
+	earlier.CloseCheckpoint(0, 11)
+	earlier.CloseCheckpoint(0, 20) // Commits without a vote do not count.
+	later.CloseCheckpoint(0, 12)
+	advanced.AdvanceCheckpoint(0, 13)
+	require.True(t, earlier.Checkpoint.Less(later.Checkpoint))
+	require.True(t, later.Checkpoint.Less(advanced.Checkpoint))
+
+	state.Gossip.Merge(&advanced.Gossip)
+	state.CloseCheckpoint(0, 20)
+	require.True(t, state.IsRolledBack(0, record.Epoch{}), "an old disk has caught up with its checkpoint")
 }

@@ -19,7 +19,7 @@ const (
 	DiskIntact                // No loss is known, as after a reboot.
 	DiskNew                   // It is empty, and no one knows the member to have voted.
 	DiskRolledBack            // It is known to be old or emptied.
-	DiskStale                 // It may hold records whose tombstones are purged, or that a fork has discarded.
+	DiskStale                 // It may hold records whose tombstones are purged, or that are from another history.
 )
 
 // ClassifyDisk returns the state of the disk of member. known is the caller's own
@@ -32,8 +32,6 @@ func ClassifyDisk(member int, status, known *replica.StatusReply) DiskState {
 	switch {
 	// A voter with an old disk was restored with its memory, and has yet to notice.
 	case status.Stale, status.DiskEpoch.Less(known.MinEpochs[member]), status.Voting && isOld:
-		return DiskStale
-	case isDiscarded(member, status, &known.Forks), RevealsUndonePurge(status.GetGossip(), &status.MinEpochs, &known.MinEpochs):
 		return DiskStale
 	case status.Voting:
 		return DiskVoting
@@ -56,12 +54,76 @@ type View struct {
 	cluster.Configuration
 	Self  int
 	Names []string
-	// States is indexed by member.
+	// States is indexed by member. An excluded peer is unreachable in it.
 	States [record.MaxMembers]Member
+	// Excluded has the peers that conflicted with Self, or with its other peers, when they last answered.
+	Excluded [record.MaxMembers]Exclusion
 	// Known has the highest incarnation of each member that Self has observed.
 	Known record.Incarnations
 	// Vouched is from the last replica.VouchRequest that Self received.
-	Vouched record.Incarnations
+	Vouched replica.Assertion
+}
+
+// Exclusion is a conflict, with the last status of the peer. The zero value is none.
+type Exclusion struct {
+	Conflict Conflict
+	Status   *replica.StatusReply
+}
+
+// SelectConflicting returns the excluded peers, also if they have since become unreachable.
+func (v *View) SelectConflicting() (members cluster.Set) {
+	for member := range v.Members.All() {
+		if v.Excluded[member].Conflict != "" {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// SelectConflictingVoters returns those of SelectConflicting that voted.
+func (v *View) SelectConflictingVoters() (members cluster.Set) {
+	for member := range v.SelectConflicting().All() {
+		if v.Excluded[member].Status.Voting {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// SelectOutdated returns the reachable members that run a release before replica.Version5.
+func (v *View) SelectOutdated() (members cluster.Set) {
+	for member := range v.SelectReachable().All() {
+		if v.States[member].Status.ProtocolVersion < replica.Version5 {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// HasGossipQuorum reports whether the reachable members suffice to resume service. Without that, gossip and records pass
+// only between voters. A disk that is compatible with two histories would otherwise adopt the one that it meets first, and relay it.
+func (v *View) HasGossipQuorum() bool {
+	reachable := v.SelectReachable()
+	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" {
+		return false
+	}
+	return v.IsCover(v.Select(DiskVoting)) || reachable == v.Members || v.Vouched.Members.Contains(v.Self) && v.Vouched.Members&^reachable == 0
+}
+
+// SelectGossipPeers returns the peers with which Self may exchange gossip.
+func (v *View) SelectGossipPeers() cluster.Set {
+	switch {
+	case v.HasGossipQuorum():
+		return v.SelectReachable() & v.GetPeers()
+	case v.States[v.Self].Disk == DiskVoting:
+		return v.SelectVoters()
+	}
+	return 0
+}
+
+// SetSelf sets the state of Self, which has status.
+func (v *View) SetSelf(status *replica.StatusReply) {
+	v.States[v.Self] = Member{Status: status, Disk: ClassifyDisk(v.Self, status, status)}
 }
 
 // Select returns the members whose disks have one of states.
@@ -94,29 +156,48 @@ func (v *View) SelectReachable() cluster.Set { return v.Members &^ v.Select(Disk
 // SelectVoters returns the voting peers.
 func (v *View) SelectVoters() cluster.Set { return v.Select(DiskVoting) & v.GetPeers() }
 
-// hasLostMajority reports whether all members are reachable, and a majority of them
-// has lost data. No cover of intact disks can then tell which writes were acknowledged.
-func (v *View) hasLostMajority() bool {
-	return v.SelectReachable() == v.Members && v.IsMajority(v.Select(DiskRolledBack, DiskStale))
+// SelectLost returns the members that are known to have lost data. A joining disk has not, unless its member has voted in this history.
+func (v *View) SelectLost() cluster.Set {
+	lost := v.Select(DiskRolledBack, DiskStale)
+	for member := range lost.All() {
+		if v.States[member].Status.Joining && v.States[v.Self].Status.Checkpoints[member] == (record.Epoch{}) {
+			lost.Remove(member)
+		}
+	}
+	return lost
 }
 
+// isLoss reports whether acknowledged writes may be gone, if all members are present, lost have lost data, and intact have not.
+// The remaining members have never voted. The data with which a history began may be on a single disk.
+func (v *View) isLoss(lost, intact cluster.Set) bool {
+	return v.IsMajority(lost) || lost != 0 && intact == 0
+}
+
+// hasLostMajority reports whether all members are reachable, and isLoss holds.
+// No cover of intact disks can then tell which writes were acknowledged.
+func (v *View) hasLostMajority() bool {
+	return v.SelectReachable() == v.Members && v.isLoss(v.SelectLost(), v.Select(DiskVoting, DiskIntact))
+}
+
+// isLossAccepted reports whether an assertion with replica.Assertion.AcceptsLoss is in force.
+func (v *View) isLossAccepted() bool { return v.Vouched.AcceptsLoss && v.selectVouched() == v.Members }
+
+// HasKnownLoss reports whether acknowledged writes may be gone, whatever the unreachable members hold.
+func (v *View) HasKnownLoss() bool { return v.IsMajority(v.SelectLost()) || v.hasLostMajority() }
+
 // selectVouched returns the members of an operator's assertion that is in force.
-func (v *View) selectVouched() (members cluster.Set) {
-	for member := range v.Members.All() {
-		if v.Vouched[member] == 0 {
-			continue
-		}
+func (v *View) selectVouched() cluster.Set {
+	for member := range v.Vouched.Members.All() {
 		// A member that has restarted since may have another disk.
-		state := v.States[member]
-		if state.Disk == DiskUnreachable || state.Disk != DiskVoting && state.Status.Incarnation != v.Vouched[member] {
+		state, incarnation := v.States[member], v.Vouched.Incarnations[member]
+		if state.Disk == DiskUnreachable || state.Disk != DiskVoting && (incarnation == 0 || state.Status.Incarnation != incarnation) {
 			return 0
 		}
-		members.Add(member)
 	}
-	if !members.Contains(v.Self) {
+	if !v.Vouched.Members.Contains(v.Self) {
 		return 0
 	}
-	return members
+	return v.Vouched.Members
 }
 
 // selectRequiredPeers returns the peers whose disks, in any state, together hold all

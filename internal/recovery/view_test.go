@@ -14,6 +14,8 @@ import (
 
 const testIncarnation = 4
 
+var testHistory, otherHistory = replica.HistoryID{1}, replica.HistoryID{2}
+
 // diskLetters has one letter for each DiskState, in the order of their values.
 const diskLetters = "-VINRS"
 
@@ -24,7 +26,8 @@ func newView(disks string) *View {
 		v.Names, v.Known[member] = append(v.Names, fmt.Sprint("node", member)), testIncarnation
 		if disk := DiskState(strings.IndexRune(diskLetters, letter)); disk != DiskUnreachable {
 			header := replica.Header{Incarnation: testIncarnation, DiskEpoch: record.Epoch{Incarnation: 2}}
-			status := &replica.StatusReply{Header: header, Digest: record.Digest{Count: 1}}
+			status := &replica.StatusReply{Header: header, Digest: record.Digest{Count: 1}, ProtocolVersion: replica.ProtocolVersion}
+			status.Activate(testHistory, replica.HistoryID{})
 			v.States[member] = Member{Disk: disk, Status: status}
 		}
 	}
@@ -34,9 +37,16 @@ func newView(disks string) *View {
 // vouch puts an assertion for the reachable members into force.
 func (v *View) vouch() *View {
 	for member := range v.SelectReachable().All() {
-		v.Vouched[member] = testIncarnation
+		v.Vouched.Members.Add(member)
+		v.Vouched.Incarnations[member] = testIncarnation
 	}
 	return v
+}
+
+// acceptLoss is vouch with replica.Assertion.AcceptsLoss.
+func (v *View) acceptLoss() *View {
+	v.Vouched.AcceptsLoss = true
+	return v.vouch()
 }
 
 // forEachCluster calls visit with the disks of every cluster of up to five members in
@@ -60,7 +70,7 @@ func TestClassifyDisk(t *testing.T) {
 	low, high := record.Epoch{Incarnation: 2, Counter: 1}, record.Epoch{Incarnation: 2, Counter: 2}
 	type status = replica.StatusReply
 	voting, purged := replica.Header{Voting: true}, status{MinEpochs: record.Epochs{high}}
-	sawLow, sawHigh := status{Checkpoints: record.Epochs{low}}, status{Checkpoints: record.Epochs{high}}
+	sawLow, sawHigh := status{Ancestry: replica.Ancestry{Checkpoints: record.Epochs{low}}}, status{Ancestry: replica.Ancestry{Checkpoints: record.Epochs{high}}}
 	for name, test := range map[string]struct {
 		status   *status
 		known    status
@@ -80,4 +90,18 @@ func TestClassifyDisk(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, ClassifyDisk(0, test.status, &test.known), name)
 	}
+}
+
+func TestGossipPassesOnlyAmongVotersOrWithinAQuorum(t *testing.T) {
+	for disks, expected := range map[string]cluster.Set{
+		"NVVV-": cluster.NewSet(1, 2, 3),
+		"NVVI-": 0,
+		"NVNNS": cluster.NewSet(1, 2, 3, 4),
+		"RVIR-": 0,
+		"VVIR-": cluster.NewSet(1),
+		"VVVN-": cluster.NewSet(1, 2, 3),
+	} {
+		require.Equal(t, expected, newView(disks).SelectGossipPeers(), disks)
+	}
+	require.Equal(t, cluster.NewSet(1, 2), newView("III--").vouch().SelectGossipPeers())
 }

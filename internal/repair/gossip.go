@@ -25,16 +25,11 @@ func (r *Repairer) runGossip(ctx context.Context) {
 	defer pushes.Wait()
 	for ctxtime.Sleep(ctx, r.options.StatusInterval) == nil {
 		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
-		view := r.getTrackedView()
-		gossip := replica.Gossip{ClusterVersion: chooseClusterVersion(view)}
-		for member := range view.SelectReachable().All() {
-			gossip.Merge(view.States[member].Status.GetGossip())
+		view, err := r.getCurrentView(ctx)
+		if err != nil {
+			continue
 		}
-		local, err := r.mergeGossip(ctx, &gossip)
-		if err == nil && local.VoterLossTimes[view.Self] < local.DataLoss.DetectedAt && local.Voting {
-			gossip.VoterLossTimes[view.Self] = local.DataLoss.DetectedAt
-			local, err = r.mergeGossip(ctx, &gossip)
-		}
+		local, err := r.mergePeerGossip(ctx, view)
 		if err == nil {
 			err = r.checkpointChanges(ctx, local)
 		}
@@ -46,14 +41,20 @@ func (r *Repairer) runGossip(ctx context.Context) {
 	}
 }
 
-// chooseClusterVersion returns replica.Version5 if all peers in view support that, and otherwise 0.
-func chooseClusterVersion(view *recovery.View) int {
-	for member := range view.GetPeers().All() {
-		if status := view.States[member].Status; status == nil || status.ProtocolVersion < replica.Version5 {
-			return 0
+// mergePeerGossip stores, in one commit, the gossip of the peers in view with which this member may exchange it, and returns this member's status.
+func (r *Repairer) mergePeerGossip(ctx context.Context, view *recovery.View) (*replica.StatusReply, error) {
+	local, peers := view.States[view.Self].Status, view.SelectGossipPeers()
+	if peers == 0 && !local.Voting {
+		return local, nil
+	}
+	gossip := local.GetGossip()
+	for member := range peers.All() {
+		// The monitor excludes a peer only at its next poll.
+		if peer := view.States[member].Status; recovery.FindAncestryConflict(gossip.Ancestry, peer.Ancestry) == "" {
+			gossip.Merge(peer.GetGossip())
 		}
 	}
-	return replica.Version5
+	return r.mergeGossip(ctx, gossip)
 }
 
 // pushCheckpoint sends this member's checkpoint to the peers in view that lack it, because they may be unable to poll it.
@@ -63,47 +64,22 @@ func (r *Repairer) pushCheckpoint(ctx context.Context, view *recovery.View) {
 		return
 	}
 	var uninformed cluster.Set
-	for member := range view.SelectReachable().All() {
+	for member := range view.SelectGossipPeers().All() {
 		if view.States[member].Status.Checkpoints[view.Self].Less(local.Checkpoint) {
 			uninformed.Add(member)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
 	defer cancel()
-	gossip := r.newCheckpointGossip(local)
-	gossip.Progress[view.Self] = local.Checkpoint
 	// The next interval repeats a call that fails.
-	_, _ = r.sendGossip(ctx, uninformed, gossip, func(cluster.Set) bool { return false })
-}
-
-// newCheckpointGossip returns the gossip in local, this member's status, with no other checkpoint than its own.
-// Without the rest, it would replace a peer's evidence against a fork, or against that peer's own disk.
-func (r *Repairer) newCheckpointGossip(local *replica.StatusReply) *replica.Gossip {
-	gossip := local.GetGossip()
-	clear(gossip.Checkpoints[:])
-	gossip.Checkpoints[r.cluster.Self] = local.Checkpoint
-	for member := range gossip.Progress {
-		gossip.Progress[member].Counter = min(gossip.Progress[member].Counter, 1) // The receiver then rarely needs a commit for it.
-	}
-	return gossip
+	_, _ = r.sendGossip(ctx, uninformed, local.GetGossip(), waitForAll)
 }
 
 // mergeGossip makes gossip durable on this member, and returns its status.
 func (r *Repairer) mergeGossip(ctx context.Context, gossip *replica.Gossip) (*replica.StatusReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.options.CallTimeout)
 	defer cancel()
-	local, err := r.local.MergeGossip(ctx, gossip)
-	if err == nil {
-		r.trackDataLoss(local.DataLoss)
-	}
-	return local, err
-}
-
-func (r *Repairer) trackDataLoss(loss replica.DataLoss) {
-	r.tracker.update(func(state *trackedState) {
-		state.dataLoss.Merge(loss)
-		state.possibleDataLoss = recovery.DescribeDataLoss(r.cluster.Names, state.dataLoss)
-	})
+	return r.local.MergeGossip(ctx, gossip)
 }
 
 // MergeGossip completes the status as GetStatus does.
@@ -129,9 +105,17 @@ func (r *Repairer) mergeStatus(ctx context.Context, peer *replica.StatusReply) e
 	return r.local.MergeFences(&peer.MinEpochs, peer.ClockFloor)
 }
 
-// mergeView merges the status of each reachable peer in view, and then refreshes view.
+// mergeView merges the statuses of the peers in view with which this member may exchange gossip, and refreshes view.
 func (r *Repairer) mergeView(ctx context.Context, view *recovery.View) error {
-	for member := range view.SelectReachable().All() {
+	if err := r.refreshView(ctx, view); err != nil {
+		return err
+	}
+	return r.mergeStatuses(ctx, view, view.SelectGossipPeers())
+}
+
+// mergeStatuses merges the statuses of peers in view, and then refreshes view.
+func (r *Repairer) mergeStatuses(ctx context.Context, view *recovery.View, peers cluster.Set) error {
+	for member := range (peers & view.GetPeers()).All() {
 		if err := r.mergeStatus(ctx, view.States[member].Status); err != nil {
 			return fmt.Errorf("store the state of member %s: %w", r.cluster.Names[member], err)
 		}
@@ -157,6 +141,15 @@ func (r *Repairer) mergeFences(ctx context.Context, donor *pull.Session) (pull.P
 func (r *Repairer) sendGossip(
 	ctx context.Context, peers cluster.Set, gossip *replica.Gossip, isEnough func(cluster.Set) bool,
 ) (informed cluster.Set, failures error) {
+	return r.sendCheckedGossip(ctx, peers, gossip, func(*replica.StatusReply) bool { return true }, isEnough)
+}
+
+func waitForAll(cluster.Set) bool { return false }
+
+// sendCheckedGossip is sendGossip, but counts only the peers whose resulting statuses satisfy isStored.
+func (r *Repairer) sendCheckedGossip(
+	ctx context.Context, peers cluster.Set, gossip *replica.Gossip, isStored func(*replica.StatusReply) bool, isEnough func(cluster.Set) bool,
+) (informed cluster.Set, failures error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -166,7 +159,10 @@ func (r *Repairer) sendGossip(
 	results := make(chan result)
 	for member := range peers.All() {
 		go func() {
-			_, err := pull.Call(ctx, r.puller, member, replica.Replica.MergeGossip, gossip)
+			status, err := pull.Call(ctx, r.puller, member, replica.Replica.MergeGossip, gossip)
+			if err == nil && !isStored(status) {
+				err = fmt.Errorf("member %s knows a later state: %w", r.cluster.Names[member], pull.ErrDonorChanged)
+			}
 			results <- result{member, err}
 		}()
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"plenum/internal/cluster"
 	"plenum/internal/ctxtime"
 	"plenum/internal/pull"
 	"plenum/internal/recovery"
@@ -23,74 +22,114 @@ const (
 	unreachableTimeout = 250 * time.Millisecond
 )
 
-// Vouch asserts that the current disks among the reachable members hold every
-// acknowledged write. Each recovering member then votes once it has synced with the
-// others, as if there were no further members. If all members are reachable, stale
-// disks drop the records that no current one holds. Disks from a discarded history do so too.
+// Vouch asserts that the current disks among the reachable members hold every acknowledged write. Each recovering member
+// then votes once it has synced with the others, as if there were no further members. During an upgrade, Vouch first finishes
+// that without the unreachable members.
 //
 // Vouch fails as recovery.View.CheckVouch does, or if a member keeps refusing the assertion. That lapses when
-// one of the members restarts. Vouch returns when a majority votes and no such disk is left, or after a few
+// one of the members restarts. Vouch returns when a majority votes, or after a few
 // seconds if the members have accepted the assertion and are still copying records.
 func (r *Repairer) Vouch(ctx context.Context) error {
-	var previous replica.VouchRequest
-	failedRounds := 0
-	// The first round merges what the members know about each other's disks.
-	if _, err := r.pollMembers(ctx); err != nil {
+	view, err := r.pollAndCheck(ctx, (*recovery.View).CheckVouch)
+	if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) {
 		return err
 	}
-	for settledRounds := 0; settledRounds < vouchSettleRounds; settledRounds++ {
-		view, err := r.pollMembers(ctx)
-		if err == nil {
-			err = view.CheckVouch()
-		}
-		if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) && view.SelectAbandoned() == 0 {
+	if view.States[view.Self].Status.History.ID.IsZero() && view.SelectReachable() != view.Members {
+		if err := r.finishUpgrade(ctx, view); err != nil {
 			return err
 		}
-		reachable := slices.Collect(view.SelectReachable().All())
-		var request replica.VouchRequest
-		for _, member := range reachable {
-			request.Incarnations[member] = view.States[member].Status.Incarnation
+	}
+	return r.spreadAssertion(ctx, (*recovery.View).CheckVouch, false)
+}
+
+// AcceptLoss lets the members resume although a majority of their disks is known to have lost data. They merge what is
+// left under a new history ID, and quarantine each record that may have been deleted. It needs all members, and does
+// nothing unless there is such a loss. Otherwise it behaves as Vouch does.
+func (r *Repairer) AcceptLoss(ctx context.Context) error {
+	view, err := r.pollAndCheck(ctx, (*recovery.View).CheckAcceptLoss)
+	if err != nil || !view.HasKnownLoss() {
+		return err
+	}
+	r.options.Logger.Error("an operator accepted that acknowledged writes may have been lost", "empty_or_old_disks", r.joinNames(view.SelectLost()))
+	if err := r.changeHistory(ctx, view, false); err != nil {
+		return err
+	}
+	return r.spreadAssertion(ctx, (*recovery.View).CheckAcceptLoss, true)
+}
+
+// spreadAssertion sends an assertion for the reachable members to each of them, and again whenever their incarnations change.
+func (r *Repairer) spreadAssertion(ctx context.Context, check func(*recovery.View) error, acceptsLoss bool) error {
+	var previous replica.Assertion
+	failedRounds := 0
+	for settledRounds := 0; settledRounds < vouchSettleRounds; settledRounds++ {
+		view, err := r.pollAndCheck(ctx, check)
+		if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) {
+			return err
 		}
-		// A member without an incarnation could not be told from an unreachable one.
-		isAccepted := !slices.ContainsFunc(reachable, func(member int) bool { return request.Incarnations[member] == 0 })
-		if isAccepted {
-			_, errs := pull.CallEach(reachable, func(member int) (*replica.Header, error) {
-				return pull.Call(ctx, r.puller, member, replica.Replica.Vouch, &request)
-			})
-			if failure := errors.Join(errs...); failure != nil {
-				if isAccepted, failedRounds = false, failedRounds+1; failedRounds == vouchSettleRounds {
-					return fmt.Errorf("vouch for %s: %w", r.joinNames(view.SelectReachable()), failure)
-				}
+		assertion := replica.Assertion{Members: view.SelectReachable(), AcceptsLoss: acceptsLoss}
+		reachable := slices.Collect(assertion.Members.All())
+		for _, member := range reachable {
+			assertion.Incarnations[member] = view.States[member].Status.Incarnation
+		}
+		_, errs := pull.CallEach(reachable, func(member int) (*replica.Header, error) {
+			return pull.Call(ctx, r.puller, member, replica.Replica.Vouch, &replica.VouchRequest{Assertion: assertion})
+		})
+		failure := errors.Join(errs...)
+		if failure != nil {
+			if failedRounds++; failedRounds == vouchSettleRounds {
+				return fmt.Errorf("vouch for %s: %w", r.joinNames(assertion.Members), failure)
 			}
 		}
-		if !isAccepted || request != previous {
-			settledRounds, previous = 0, request
+		lacksIncarnation := slices.ContainsFunc(reachable, func(member int) bool { return assertion.Incarnations[member] == 0 })
+		if failure != nil || lacksIncarnation || assertion != previous {
+			settledRounds, previous = 0, assertion
 		}
 		if err := ctxtime.Sleep(ctx, r.options.RecoveryInterval); err != nil {
-			return fmt.Errorf("vouch for %s: %w", r.joinNames(view.SelectReachable()), err)
+			return fmt.Errorf("vouch for %s: %w", r.joinNames(assertion.Members), err)
 		}
 	}
 	return nil
 }
 
-// Vouch refuses an assertion that this member needs but cannot use, because it names an unreachable peer.
+// Vouch refuses an assertion that this member needs but cannot use, because it names an unreachable peer or comes from an earlier release.
 func (p reportingReplica) Vouch(ctx context.Context, request *replica.VouchRequest) (*replica.Header, error) {
 	view := p.repairer.getTrackedView()
-	for member := range (view.GetPeers() &^ view.SelectReachable()).All() {
-		if request.Incarnations[member] != 0 && !p.repairer.isVoting() {
-			return nil, fmt.Errorf("%[1]s cannot reach %[2]s: reconnect them, or run `plenum vouch` on %[1]s",
-				view.Names[view.Self], view.Names[member])
-		}
+	switch unreachable := request.Members & view.GetPeers() &^ view.SelectReachable(); {
+	case p.repairer.isVoting():
+	case request.Members == 0:
+		return nil, fmt.Errorf("%s has been upgraded: upgrade the other running members, and then run `plenum vouch` again", view.Names[view.Self])
+	case unreachable != 0:
+		return nil, fmt.Errorf("%[1]s cannot reach %[2]s: reconnect them, or run `plenum vouch` on %[1]s",
+			view.Names[view.Self], view.Names[unreachable.First()])
 	}
 	return p.Replica.Vouch(ctx, request)
 }
 
-// pollMembers reads and merges the state of all members now.
-func (r *Repairer) pollMembers(ctx context.Context) (*recovery.View, error) {
-	tracked, view := r.puller.GetPeers(), r.newView()
-	peers, _ := pull.CallEach(r.peers, func(member int) (pull.Peer, error) {
+// pollAndCheck returns the state of all members now, if check accepts it. An operator's command lets
+// this member merge the gossip of all of them, which can expose old disks, so check runs again after that.
+func (r *Repairer) pollAndCheck(ctx context.Context, check func(*recovery.View) error) (*recovery.View, error) {
+	view, err := r.pollAndMerge(ctx)
+	if err == nil {
+		err = check(view)
+	}
+	if err == nil {
+		err = r.mergeStatuses(ctx, view, view.SelectReachable())
+	}
+	if err == nil {
+		view, err = r.pollAndMerge(ctx)
+	}
+	if err == nil {
+		err = check(view)
+	}
+	return view, err
+}
+
+// pollAndMerge reads the state of all members now, and calls mergeView.
+func (r *Repairer) pollAndMerge(ctx context.Context) (*recovery.View, error) {
+	polls, view := r.tracker.getState().polls, r.newView()
+	peers, errs := pull.CallEach(r.peers, func(member int) (pull.Peer, error) {
 		timeout := pull.StatusTimeout
-		if !tracked[member].IsReachable() {
+		if !polls.peers[member].IsReachable() {
 			timeout = unreachableTimeout
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -98,30 +137,18 @@ func (r *Repairer) pollMembers(ctx context.Context) (*recovery.View, error) {
 		return r.readPeerState(ctx, member, false)
 	})
 	for _, member := range r.peers {
-		view.States[member] = recovery.Member(peers[member])
+		polls.add(member, peers[member], errs[member])
 	}
-	return view, r.mergeView(ctx, view)
-}
-
-// AcknowledgeDataLoss clears Report.PossibleDataLoss on all members. Those that are
-// unreachable learn of that from their peers.
-func (r *Repairer) AcknowledgeDataLoss(ctx context.Context) error {
-	view, err := r.pollMembers(ctx)
+	local, err := r.getLocalStatus(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	gossip := &replica.Gossip{DataLoss: view.States[view.Self].Status.DataLoss}
-	if !gossip.DataLoss.IsPending() {
-		return nil
+	usable, excluded := polls.selectUsable(local)
+	for _, member := range r.peers {
+		view.States[member] = recovery.Member(usable[member])
 	}
-	gossip.DataLoss.AcknowledgedAt = gossip.DataLoss.DetectedAt
-	if _, err := r.mergeGossip(ctx, gossip); err != nil {
-		return fmt.Errorf("store the acknowledgment: %w", err)
-	}
-	r.options.Logger.Warn("an operator acknowledged the possible data loss")
-	_, err = r.sendGossip(ctx, view.SelectReachable()&view.GetPeers(), gossip, func(cluster.Set) bool { return false })
-	r.logFailure(ctx, "some members will learn of the acknowledgment later", err)
-	return nil
+	view.Excluded = excluded
+	return view, r.mergeView(ctx, view)
 }
 
 // ForceRecovery makes the member stop voting and recover as after a reboot. It

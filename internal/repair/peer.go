@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"plenum/internal/cluster"
@@ -18,7 +19,7 @@ func (r *Repairer) isSuperseded(member int, incarnation uint64) bool {
 	return replies.Observe(new(r.local.GetHeader().Incarnations)) != 0
 }
 
-// readPeerState returns the status of member and the state of its disk. If
+// readPeerState returns the status of member and the state of its disk, or a conflictError. If
 // recordIncarnation is set, member first stores this member's incarnation vector, and
 // the incarnation of its checkpoint.
 func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnation bool) (pull.Peer, error) {
@@ -30,9 +31,7 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 	defer cancel()
 	var status *replica.StatusReply
 	if recordIncarnation {
-		gossip := r.newCheckpointGossip(local)
-		gossip.Checkpoints[r.cluster.Self].Counter = 0 // Most sessions then need no commit.
-		status, err = r.cluster.Replicas[member].MergeGossip(ctx, gossip)
+		status, err = r.registerWithPeer(ctx, member, local)
 	} else {
 		status, err = r.cluster.Replicas[member].GetStatus(ctx, &replica.StatusRequest{OmitReport: true})
 	}
@@ -42,25 +41,55 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 	if err != nil {
 		return pull.Peer{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
 	}
-	r.local.ObserveIncarnations(&status.Incarnations)
-	return pull.Peer{Status: status, Disk: recovery.ClassifyDisk(member, status, recovery.PredictFences(r.cluster.Self, local, status))}, nil
+	after, err := r.getLocalStatus(ctx)
+	if err != nil {
+		return pull.Peer{}, err
+	}
+	if conflict := findConflictDuring(r.cluster.Self, local, after, member, status); conflict != "" {
+		return pull.Peer{}, conflictError{recovery.Exclusion{Conflict: conflict, Status: status}, r.cluster.Names[member]}
+	}
+	if !r.cluster.Excluded[member].Load() {
+		r.local.ObserveIncarnations(&status.Incarnations)
+	}
+	return pull.Peer{Status: status, Disk: recovery.ClassifyDisk(member, status, local)}, nil
+}
+
+// registerWithPeer sends the gossip in local, this member's status, to member. Most calls need no commit there.
+func (r *Repairer) registerWithPeer(ctx context.Context, member int, local *replica.StatusReply) (*replica.StatusReply, error) {
+	view := r.getTrackedView()
+	view.SetSelf(local)
+	if !view.SelectGossipPeers().Contains(member) {
+		return nil, fmt.Errorf("too few members are reachable to exchange gossip: %w", pull.ErrDonorChanged)
+	}
+	gossip := local.GetGossip()
+	gossip.IsRegistration = true
+	return r.cluster.Replicas[member].MergeGossip(ctx, gossip)
 }
 
 // newView returns a view in which all members are unreachable.
 func (r *Repairer) newView() *recovery.View {
 	return &recovery.View{
 		Configuration: r.cluster.GetConfiguration(), Self: r.cluster.Self, Names: r.cluster.Names,
-		Known: r.local.GetHeader().Incarnations,
+		Known: r.local.GetHeader().Incarnations, Vouched: r.local.GetAssertion(),
 	}
 }
 
 // getTrackedView returns a view of the peers as the monitor last saw them.
 func (r *Repairer) getTrackedView() *recovery.View {
-	view, peers := r.newView(), r.puller.GetPeers()
-	for _, member := range r.peers {
-		view.States[member] = recovery.Member(peers[member])
-	}
+	view := r.newView()
+	r.tracker.update(func(state *trackedState) {
+		for member, peer := range r.puller.GetPeers() {
+			view.States[member] = recovery.Member(peer)
+		}
+		view.Excluded = state.excluded
+	})
 	return view
+}
+
+// getCurrentView is getTrackedView and refreshView.
+func (r *Repairer) getCurrentView(ctx context.Context) (*recovery.View, error) {
+	view := r.getTrackedView()
+	return view, r.refreshView(ctx, view)
 }
 
 // refreshView sets the parts of view that come from this member's store.
@@ -72,8 +101,8 @@ func (r *Repairer) refreshView(ctx context.Context, view *recovery.View) error {
 	if local.Failed {
 		return fmt.Errorf("%w: %s", replica.ErrFailed, local.Reason)
 	}
-	view.States[view.Self] = recovery.Member{Status: local, Disk: recovery.ClassifyDisk(view.Self, local, local)}
-	view.Known, view.Vouched = local.Incarnations, r.local.GetVouched()
+	view.SetSelf(local)
+	view.Known, view.Vouched = local.Incarnations, r.local.GetAssertion()
 	view.MarkStalePeers()
 	return nil
 }
@@ -86,13 +115,15 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 		statusContext, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
 		peer, err := r.readPeerState(statusContext, member, false)
 		cancel()
+		local, _ := r.getLocalStatus(ctx) // A store never fails this call.
 		if err == nil {
-			r.checkOwnDisk(ctx, member, peer.Status)
+			r.checkOwnDisk(ctx, local, member, peer.Status)
 		}
 		r.cluster.CatchingUp[member].Store(err == nil && peer.Status.CatchingUp)
 		r.tracker.update(func(state *trackedState) {
 			if state.generation == generation {
-				r.puller.SetPeer(member, peer)
+				state.polls.add(member, peer, err)
+				r.publishPoll(state, member, err == nil || errors.As(err, new(conflictError)), local)
 			}
 			if !peer.IsVoter() || peer.Status.CatchingUp {
 				state.peers[member].markBehind(r.options.Now())
@@ -108,14 +139,20 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	}
 }
 
-// checkOwnDisk stops voting if a peer has seen an epoch or a checkpoint that this disk
-// never had, which happens when the witness is restored with the disk.
-func (r *Repairer) checkOwnDisk(ctx context.Context, member int, peer *replica.StatusReply) {
-	local, err := r.getLocalStatus(ctx)
-	if err == nil && local.Voting && recovery.ClassifyDisk(r.cluster.Self, local, peer) != recovery.DiskVoting {
+// checkOwnDisk acts if a peer has seen an epoch or a checkpoint that this disk, with the later status local, never had. A voter stops
+// voting: its witness was restored with the disk. Any other member stores that fact, because the peer may be gone before its gossip may be merged.
+func (r *Repairer) checkOwnDisk(ctx context.Context, local *replica.StatusReply, member int, peer *replica.StatusReply) {
+	disk := recovery.ClassifyDisk(r.cluster.Self, local, peer)
+	switch {
+	case local.Failed || local.Stale || local.DataLost || disk == recovery.DiskVoting || disk == recovery.DiskIntact:
+	case local.Voting:
 		reason := fmt.Sprintf("the disk is an old copy: member %s has seen a later state of it", r.cluster.Names[member])
 		r.options.Logger.Error("stopped voting", "reason", reason)
 		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(reason))
+	default:
+		ctx, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
+		defer cancel()
+		r.logFailure(ctx, "cannot record that the disk is old", r.local.MarkRolledBack(ctx))
 	}
 }
 

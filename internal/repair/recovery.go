@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,15 +24,12 @@ type recoveryRun struct {
 	dropAttempts int
 }
 
-// runRecovery returns when the member votes, ctx ends or recovery is restarted. isVoluntary is that of recovery.Attempt.
-func (r *Repairer) runRecovery(ctx context.Context, isVoluntary bool) {
+// runRecovery returns when the member votes, ctx ends or recovery is restarted.
+func (r *Repairer) runRecovery(ctx context.Context) {
 	if r.isVoting() {
 		return
 	}
-	run := &recoveryRun{Repairer: r, Attempt: recovery.Attempt{IsVoluntary: isVoluntary}, generation: r.restartRecovery()}
-	if local, err := r.getLocalStatus(ctx); err == nil {
-		run.InitialForks = local.Forks
-	}
+	run := &recoveryRun{Repairer: r, generation: r.restartRecovery()}
 	for lastFailure := ""; ctx.Err() == nil && !run.isRestarted(); {
 		voted, err := run.advance(ctx)
 		if voted {
@@ -61,13 +59,12 @@ func (r *Repairer) restartRecovery() (generation uint64) {
 		state.generation++
 		generation = state.generation
 		r.puller.ClearPeers()
+		clear(state.polls.peers[:])
 	})
 	return generation
 }
 
 func (c *recoveryRun) isRestarted() bool { return c.tracker.getState().generation != c.generation }
-
-func (c *recoveryRun) getMicroseconds() uint64 { return uint64(max(0, c.options.Now().UnixMicro())) }
 
 // advance does all that the reachable peers allow, and reports whether the
 // member now votes.
@@ -76,7 +73,7 @@ func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case !c.HasValidIncarnation(view):
+	case !view.HasGossipQuorum() || !c.HasValidIncarnation(view):
 		c.setAdvice(view.Advise())
 		return false, nil
 	case view.States[view.Self].Disk == recovery.DiskStale:
@@ -114,10 +111,10 @@ func (c *recoveryRun) planSyncs(view *recovery.View) []int {
 func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
 	view := c.getTrackedView()
 	err := c.mergeView(ctx, view)
-	if err != nil || !c.NeedsIncarnation(view) {
+	if err != nil || !view.HasGossipQuorum() || !c.NeedsIncarnation(view) {
 		return view, err
 	}
-	incarnation := recovery.ChooseIncarnation(view, c.getMicroseconds())
+	incarnation := recovery.ChooseIncarnation(view)
 	if err := c.reserveIncarnation(ctx, view, incarnation); err != nil {
 		return nil, fmt.Errorf("reserve a new incarnation: %w", err)
 	}
@@ -131,7 +128,7 @@ func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
 // reserveIncarnation makes a majority know incarnation. Client writes carry it as
 // soon as it has begun, and only a higher one can fence them after this disk is lost.
 func (c *recoveryRun) reserveIncarnation(ctx context.Context, view *recovery.View, incarnation uint64) error {
-	request := &replica.Gossip{}
+	request := view.States[view.Self].Status.GetGossip()
 	request.Incarnations[view.Self] = incarnation
 	informed, err := c.sendGossip(ctx, view.SelectReachable()&view.GetPeers(), request, view.IsMajority)
 	if view.IsMajority(informed) {
@@ -224,25 +221,20 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *pull.Session) 
 
 // completeRecovery takes the steps from the last sync to the first vote.
 func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View) error {
-	completion := c.PlanCompletion(view, c.getMicroseconds())
+	completion := c.PlanCompletion(view)
 	if completion.NeedsProof {
 		if err := c.puller.ProveVotes(ctx); err != nil {
 			return fmt.Errorf("check the votes on an old disk: %w", err)
 		}
 	}
-	if completion.DataLoss.IsPending() {
-		c.options.Logger.Error("acknowledged writes may have been lost",
-			"empty_or_old_disks", c.joinNames(completion.DataLoss.Members))
-	}
+	gossip := view.States[view.Self].Status.GetGossip()
 	// The donors' vectors may name incarnations that only they had recorded.
-	gossip := &replica.Gossip{Incarnations: c.local.GetHeader().Incarnations, DataLoss: completion.DataLoss}
-	gossip.ClusterVersion = chooseClusterVersion(view)
-	gossip.Forks = view.States[view.Self].Status.Forks
-	if !completion.IsLossless {
-		gossip.Forks.MarkRecovered(view.Self)
+	gossip.Incarnations = c.local.GetHeader().Incarnations
+	if completion.Fork.ID != 0 {
+		if err := c.storeFork(ctx, view, *gossip, completion.Fork); err != nil {
+			return err
+		}
 	}
-	gossip.Forks.Add(view.Self, completion.Fork)
-	gossip.Forks.Add(view.Self, completion.RepeatedUpgradeFork)
 	if _, err := c.mergeGossip(ctx, gossip); err != nil {
 		return err
 	}
@@ -265,26 +257,49 @@ func (c *recoveryRun) announceCheckpoint(ctx context.Context, view *recovery.Vie
 	if err != nil {
 		return err
 	}
+	if err := c.informDonors(ctx, view, local.GetGossip(), func(*replica.StatusReply) bool { return true }); err != nil {
+		return fmt.Errorf("announce the end of recovery: %w", err)
+	}
+	return nil
+}
+
+// storeFork adds fork to gossip, and stores it first on the donors as pending, and then on this member as final.
+// A recovery after a loss of this disk thus finds every fork that has become final.
+func (c *recoveryRun) storeFork(ctx context.Context, view *recovery.View, gossip replica.Gossip, fork replica.Fork) error {
+	hasFork := func(status *replica.StatusReply) bool {
+		return status.Forks.Contains(fork.ID) && !fork.Start.Less(status.Checkpoints[fork.Member])
+	}
+	pending, final := gossip, gossip
+	pending.Forks = gossip.Forks.With(fork)
+	if err := c.informDonors(ctx, view, &pending, hasFork); err != nil {
+		return fmt.Errorf("store a fork: %w", err)
+	}
+	fork.IsFinal = true
+	final.Forks = gossip.Forks.With(fork)
+	local, err := c.mergeGossip(ctx, &final)
+	if err == nil && !hasFork(local) {
+		return pull.ErrLocalChanged // The history has changed.
+	}
+	return err
+}
+
+// informDonors is sendCheckedGossip to so many donors that their syncs alone complete the recovery.
+func (c *recoveryRun) informDonors(ctx context.Context, view *recovery.View, gossip *replica.Gossip, isStored func(*replica.StatusReply) bool) error {
 	isEnough := func(informed cluster.Set) bool {
 		view.Known = c.local.GetHeader().Incarnations
 		return c.IsComplete(view, informed)
 	}
-	informed, err := c.sendGossip(ctx, c.SelectDonors(view), local.GetGossip(), isEnough)
-	switch {
-	case isEnough(informed):
+	informed, err := c.sendCheckedGossip(ctx, c.SelectDonors(view), gossip, isStored, isEnough)
+	if isEnough(informed) {
 		return nil
-	case err == nil:
-		return pull.ErrDonorChanged
 	}
-	return fmt.Errorf("announce the end of recovery: %w", err)
+	return cmp.Or(err, pull.ErrDonorChanged)
 }
 
 func (c *recoveryRun) setPhase(phase Phase) {
-	c.tracker.update(func(state *trackedState) { state.recoveryPhase, state.blocker, state.nextAction = phase, "", "" })
+	c.tracker.update(func(state *trackedState) { state.recoveryPhase, state.advice = phase, recovery.Advice{} })
 }
 
 func (c *recoveryRun) setAdvice(advice recovery.Advice) {
-	c.tracker.update(func(state *trackedState) {
-		state.recoveryPhase, state.blocker, state.nextAction = PhaseWaiting, advice.Blocker, advice.NextAction
-	})
+	c.tracker.update(func(state *trackedState) { state.recoveryPhase, state.advice = PhaseWaiting, advice })
 }

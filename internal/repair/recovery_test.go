@@ -20,6 +20,7 @@ func TestNewClusterFormsWithinOneSecondOfTheLastStart(t *testing.T) {
 		h.SetAllLinks(testcluster.Link{Delay: time.Millisecond, Jitter: time.Millisecond})
 		for _, node := range h.Nodes {
 			node.WipeDisk()
+			node.LosePower() // A witness would show that the member has lost its data.
 		}
 		for _, node := range h.Nodes {
 			time.Sleep(730 * time.Millisecond)
@@ -61,15 +62,18 @@ func TestRecoveryWaitsForEnoughVoters(t *testing.T) {
 		h.Nodes[3].Kill()
 		h.Nodes[4].Kill()
 		h.reboot(0)
-		time.Sleep(time.Second)
-		require.True(t, previous.Less(h.Nodes[0].GetStore().GetOperationEpoch()), "client writes have a new epoch")
 		time.Sleep(time.Minute)
 		report := h.getReport(0)
 		require.Equal(t, "recovering", report.State)
 		require.Equal(t, repair.PhaseWaiting, report.Phase)
 		require.Contains(t, report.Blocker, "node03, node04")
 
+		certification := h.Hold(testcluster.Requests("ListDamage").From(0))
 		h.Nodes[3].Start()
+		time.Sleep(time.Second)
+		require.False(t, h.Nodes[0].IsVoting())
+		require.True(t, previous.Less(h.Nodes[0].GetStore().GetOperationEpoch()), "client writes have a new epoch")
+		certification.Release()
 		h.WaitUntilVoting()
 		require.Empty(t, h.getReport(0).Blocker)
 	})
@@ -242,7 +246,7 @@ func TestStaleDiskDropsNothingWithoutEnoughVoters(t *testing.T) {
 		time.Sleep(time.Minute)
 		h.requireHeld(0, tile)
 		require.False(t, h.Nodes[0].IsVoting())
-		require.Contains(t, h.getReport(0).Blocker, "stale")
+		require.Contains(t, h.getReport(0).Blocker, "old copy")
 		require.ErrorContains(t, h.Nodes[1].GetRepairer().Vouch(t.Context()), "not stale")
 
 		h.Nodes[2].Start()
@@ -271,6 +275,7 @@ func TestEmptyDisksRecoverFromOneVoterAfterPurges(t *testing.T) {
 		h.Nodes[0].WipeDisk()
 		h.Nodes[1].WipeDisk()
 		h.reboot(0, 1)
+		require.NoError(t, h.Nodes[2].GetRepairer().AcceptLoss(t.Context()))
 		h.WaitUntilConverged()
 		h.requireHeld(0, tile)
 	})

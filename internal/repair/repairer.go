@@ -48,29 +48,25 @@ func New(cluster *members.Cluster, local replica.Repairable, options Options) *R
 		Logger: options.Logger, CallTimeout: options.CallTimeout, PassInterval: options.PassInterval, SettleDelay: options.SettleDelay,
 	})
 	r.peers = r.puller.SelectPeers(func(pull.Peer) bool { return true })
-	// The first report must already show a loss from before a restart.
-	if local, err := r.getLocalStatus(context.Background()); err == nil {
-		r.trackDataLoss(local.DataLoss)
-	}
 	return r
 }
 
 // Run works until ctx ends, and returns once all its goroutines have. It may
 // then be called again.
 func (r *Repairer) Run(ctx context.Context) {
-	isVoluntary := r.stopVotingForUpgrade(ctx)
 	var group sync.WaitGroup
 	for _, member := range r.peers {
 		group.Go(func() { r.monitorPeer(ctx, member) })
 	}
 	group.Go(func() { r.runGossip(ctx) })
+	group.Go(func() { r.runHistoryChanges(ctx) })
 	group.Go(func() { r.runDamageRepair(ctx) })
 	group.Go(func() { r.runCollection(ctx) })
 	group.Go(func() { r.runScrub(ctx) })
 	group.Go(func() { r.runWatchdog(ctx) })
 	group.Go(func() { r.watchQuarantine(ctx) })
-	for ; ctx.Err() == nil; isVoluntary = false {
-		r.runRecovery(ctx, isVoluntary)
+	for ctx.Err() == nil {
+		r.runRecovery(ctx)
 		r.runAntiEntropy(ctx)
 	}
 	group.Wait()

@@ -1,9 +1,12 @@
 package repair
 
 import (
+	"context"
 	"time"
 
 	"plenum/internal/meter"
+	"plenum/internal/recovery"
+	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
 
@@ -30,6 +33,13 @@ type Report struct {
 	// can do about it. Both are empty while recovery advances.
 	Blocker    string `json:"blocker,omitempty"`
 	NextAction string `json:"next_action,omitempty"`
+	// NextCommand is the command that NextAction asks for, without its --config. It is empty unless there is exactly one.
+	NextCommand string `json:"next_command,omitempty"`
+	// History is the ID of the member's history. It is empty on an empty disk, and until an upgrade has finished.
+	History        string `json:"history,omitempty"`
+	ClusterVersion int    `json:"cluster_version"`
+	// Conflicts has the peers with which the member exchanges only its status.
+	Conflicts []Conflict `json:"conflicts,omitempty"`
 	// UptimeSeconds is how long a peer without VerifiedAgeSeconds has gone unverified.
 	UptimeSeconds float64 `json:"uptime_seconds"`
 	// CatchUp counts records. It is nil unless Phase is PhaseCatchingUp.
@@ -41,7 +51,7 @@ type Report struct {
 	// Stalls has the background jobs that have work to do and make no progress.
 	Stalls []Stall `json:"stalls,omitempty"`
 	// PossibleDataLoss, unless empty, says why acknowledged writes may have been
-	// lost, and what the operator can do. It stays until an operator clears it.
+	// lost, and what the operator can do. It stays until an operator has accepted that and the members vote.
 	PossibleDataLoss string `json:"possible_data_loss,omitempty"`
 	// QuarantineDirectory, unless empty, has records that recovery has removed, until an operator deletes them.
 	QuarantineDirectory string `json:"quarantine_directory,omitempty"`
@@ -56,6 +66,14 @@ type Report struct {
 	// ThrottleShare is the fraction of the maximum repair rate now allowed.
 	ThrottleShare float64  `json:"throttle_share"`
 	Counters      Counters `json:"counters"`
+}
+
+// Conflict describes an excluded peer as it last answered.
+type Conflict struct {
+	Name    string `json:"name"`
+	History string `json:"history,omitempty"`
+	Cause   string `json:"cause"`
+	Voting  bool   `json:"voting"`
 }
 
 // Stall is a background job that has made no progress for Seconds.
@@ -112,8 +130,8 @@ func (r *Repairer) GetReport() Report {
 	report := Report{
 		State: "voting", Phase: PhaseVerifying, Peers: []PeerReport{}, UptimeSeconds: getAgeSeconds(now, state.startedAt),
 		Scrub: state.scrub.GetProgress(now), CopyBack: state.copyBack.GetProgress(time.Now()),
-		CollectionBlocker: state.collectionBlocker, PossibleDataLoss: state.possibleDataLoss,
-		Stalls: r.tracker.watchdog.getStalls(), Counters: state.counters,
+		CollectionBlocker: state.collectionBlocker,
+		Stalls:            r.tracker.watchdog.getStalls(), Counters: state.counters,
 	}
 	counters, pulled, peers := &report.Counters, r.puller.GetActivity(), r.puller.GetPeers()
 	counters.RecordsFetched, counters.RecordsPulled = pulled.RecordsFetched, pulled.RecordsPulled
@@ -124,8 +142,9 @@ func (r *Repairer) GetReport() Report {
 	report.BelowFloorsSeconds = r.cluster.Scheduler.GetState().BelowFloors.Seconds()
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase
-		report.Blocker, report.NextAction = state.blocker, state.nextAction
+		report.setAdvice(state.advice)
 	}
+	r.describeHistory(&report)
 	report.CatchUp, report.CatchUpBytes = r.puller.GetCatchUpProgress()
 	if report.CatchUp != nil {
 		report.Phase = PhaseCatchingUp
@@ -145,6 +164,36 @@ func (r *Repairer) GetReport() Report {
 		report.Peers = append(report.Peers, entry)
 	}
 	return report
+}
+
+func (r *Report) setAdvice(advice recovery.Advice) {
+	r.Blocker, r.NextAction, r.NextCommand = advice.Blocker, advice.NextAction, advice.Command
+}
+
+// describeHistory sets the fields of report that follow from the disks of all members.
+func (r *Repairer) describeHistory(report *Report) {
+	view, err := r.getCurrentView(context.Background())
+	if err != nil {
+		return
+	}
+	local := view.States[view.Self].Status
+	report.History, report.ClusterVersion, report.PossibleDataLoss = formatHistory(local), local.ClusterVersion, view.DescribeKnownLoss()
+	for member := range view.SelectConflicting().All() {
+		peer := view.Excluded[member]
+		report.Conflicts = append(report.Conflicts,
+			Conflict{Name: view.Names[member], History: formatHistory(peer.Status), Cause: string(peer.Conflict), Voting: peer.Status.Voting})
+	}
+	// A voter has no recovery that would give this advice.
+	if local.Voting && len(report.Conflicts) > 0 && !view.IsMajority(view.Select(recovery.DiskVoting)) {
+		report.setAdvice(view.AdviseOnConflict())
+	}
+}
+
+func formatHistory(status *replica.StatusReply) string {
+	if status.History.ID.IsZero() {
+		return ""
+	}
+	return status.History.ID.String()
 }
 
 func getAgeSeconds(now, then time.Time) float64 {

@@ -58,8 +58,8 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 	if c.dropAttempts == 0 || view.CanDropRecords() {
 		c.setPhase(PhaseDropping)
 	}
-	// Until the operator vouches, a pull must not replace the records that an export of a discarded history needs.
-	mayPull := view.CanDropRecords() || !view.SelectAbandoned().Contains(view.Self)
+	// A pull must not replace a record that has yet to be quarantined.
+	mayPull := !view.States[view.Self].Status.Joining
 	if mayPull && view.States[view.Self].Status.Digest.Count > pullFirstThreshold {
 		// The pull only saves queries, and on a full disk only the drop makes room for it.
 		c.logFailure(ctx, "the pull before a drop pass failed", c.pullOnce(ctx, donor))
@@ -161,7 +161,7 @@ func (r *Repairer) classifyRecords(
 	if err != nil {
 		return overwritten, err
 	}
-	var unheld []record.KeyVersion
+	var unheld, undecided []record.KeyVersion
 	slow := r.puller.SelectSlowPeers()
 	for index, candidate := range candidates {
 		var local replica.LocalEntry
@@ -181,12 +181,14 @@ func (r *Repairer) classifyRecords(
 			} else {
 				unheld = append(unheld, candidate)
 			}
+		case recovery.RecordQuarantine:
+			undecided = append(undecided, candidate)
 		case recovery.RecordWait:
 			return overwritten, undecidedError{peers.Advise()}
 		}
 	}
-	if len(unheld) == 0 {
-		return overwritten, nil
+	if err := r.quarantineRecords(ctx, undecided); err != nil || len(unheld) == 0 {
+		return overwritten, err
 	}
 	if err := r.local.Drop(unheld); err != nil {
 		return overwritten, err

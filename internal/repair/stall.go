@@ -144,7 +144,7 @@ func (r *Repairer) getJobStates(local *replica.StatusReply) []replica.JobState {
 	catchingUp := activity.IsCatchingUp
 	pullCause := cmp.Or(describeFailure(state.pullFailure), "A call to this node's store has not returned.")
 	jobs := []replica.JobState{{
-		Name: "recovery", HasWork: !local.Voting, Cause: cmp.Or(state.blocker, pullCause),
+		Name: "recovery", HasWork: !local.Voting, Cause: cmp.Or(state.advice.Blocker, pullCause),
 		Progress: activity.Progress + uint64(counters.RecordsDropped) + state.quarantineProgress,
 	}, {
 		Name: catchUpJob, HasWork: local.Voting && catchingUp, Progress: activity.Progress, Cause: pullCause,

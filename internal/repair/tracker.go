@@ -6,7 +6,7 @@ import (
 
 	"plenum/internal/meter"
 	"plenum/internal/record"
-	"plenum/internal/replica"
+	"plenum/internal/recovery"
 )
 
 // tracker holds the state that the Repairer's goroutines share.
@@ -22,17 +22,17 @@ type trackedState struct {
 	// an earlier generation is discarded.
 	generation uint64
 	peers      [record.MaxMembers]peerState
+	// polls has the monitor's results, and excluded is what follows from them.
+	polls    pollResults
+	excluded [record.MaxMembers]recovery.Exclusion
 
-	startedAt           time.Time
-	recoveryPhase       Phase
-	blocker, nextAction string
-	collectionBlocker   string
-	possibleDataLoss    string
-	scrub               meter.Meter
+	startedAt         time.Time
+	recoveryPhase     Phase
+	advice            recovery.Advice
+	collectionBlocker string
+	scrub             meter.Meter
 	// counters lacks the fields of pull.Counters.
 	counters Counters
-	// dataLoss is what possibleDataLoss describes.
-	dataLoss replica.DataLoss
 
 	// quarantineDirectory is empty unless the quarantine has records. quarantineProgress rises while it saves some.
 	quarantineDirectory string

@@ -16,7 +16,7 @@ func selectLane(lane Lane, background bool) Lane {
 }
 
 // GetStatus repeats a call that was encoded before the connection had its version. That reply
-// has the member's checkpoints without the forks that qualify them.
+// has the member's checkpoints without the history and the forks that qualify them.
 func (c client) GetStatus(ctx context.Context, request *StatusRequest) (*StatusReply, error) {
 	for {
 		version := c.GetProtocolVersion()

@@ -1,131 +1,92 @@
 package replica
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
-	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/wire"
 )
 
-const (
-	// ForkVersion is the first protocol version whose gossip has forks.
-	ForkVersion = 4
-	// maxForkCount is the number of forks that the gossip keeps for each member.
-	maxForkCount = 8
-	// UpgradeBound is the Fork.ProposalBound of a current disk's first recovery under this release. Its peers knew no later state of the member.
-	UpgradeBound = math.MaxUint64
-	// DiscardedDiskBound is the Fork.ProposalBound with which a member records that its own disk may be from a discarded history.
-	// Such a fork is no recovery, and also skips states that are part of the cluster's history.
-	DiscardedDiskBound = UpgradeBound - 1
-)
-
-// Fork is a recovery that may have discarded a later state of the member's disk. No state between
-// Checkpoint and Incarnation is part of the cluster's history.
+// Fork is a recovery after which a member may have continued from an old copy of its disk, because no cover of voters could tell.
+// A disk that lacks a final fork, and knows a checkpoint of Member above Start, has seen another continuation.
 type Fork struct {
-	// Checkpoint and DiskEpoch are those of the disk from which the member recovered.
-	Checkpoint, DiskEpoch record.Epoch
-	// Incarnation is the one under which it then voted. It is 0 in an unused element of Forks.
-	Incarnation uint64
-	// ProposalBound is above the Time of each write from before the fork, and not above that of a later one.
-	// See also UpgradeBound and DiscardedDiskBound.
-	ProposalBound uint64
-	// Absent has the members that an operator's assertion left out of the recovery.
-	Absent cluster.Set
-	// Recovered has the members of Absent that have recovered since. Only this field changes.
-	Recovered cluster.Set
-}
-
-// SkipsCheckpoint reports whether checkpoint is one of the discarded states.
-func (f *Fork) SkipsCheckpoint(checkpoint record.Epoch) bool {
-	return f.Checkpoint.Less(checkpoint) && checkpoint.Incarnation < f.Incarnation
-}
-
-// SkipsPurge reports whether one of the discarded states confirmed a purge with the epoch minimum.
-func (f *Fork) SkipsPurge(minimum record.Epoch) bool {
-	return f.DiskEpoch.Less(minimum) && minimum.Incarnation < f.Incarnation
+	// ID is random.
+	ID     uint64
+	Member int
+	// Start is the highest checkpoint of Member that the recovery found.
+	Start record.Epoch
+	// Round is History.GetRound at that time. The fork cancels the proposals up to it.
+	Round uint64
+	// IsFinal is set once the donors of the recovery have stored the fork, and before Member raises its checkpoint. Until
+	// then the fork is pending and proves nothing, because Member may yet lose its disk and recover without it.
+	IsFinal bool
 }
 
 // Code implements wire.Message.
 func (f *Fork) Code(c *wire.Codec) {
-	f.Checkpoint.Code(c)
-	f.DiskEpoch.Code(c)
-	wire.Int(c, &f.Incarnation)
-	wire.Int(c, &f.ProposalBound)
-	codeMembers(c, &f.Absent)
-	codeMembers(c, &f.Recovered)
-}
-
-// Forks has the latest forks of each member, by descending Incarnation.
-type Forks [record.MaxMembers][maxForkCount]Fork
-
-// Get returns the forks of member. The result aliases f.
-func (f *Forks) Get(member int) []Fork {
-	if count := slices.Index(f[member][:], Fork{}); count >= 0 {
-		return f[member][:count]
-	}
-	return f[member][:]
-}
-
-// Contains reports whether member has a fork with incarnation.
-func (f *Forks) Contains(member int, incarnation uint64) bool {
-	return slices.ContainsFunc(f.Get(member), func(fork Fork) bool { return fork.Incarnation == incarnation })
-}
-
-// IsMissing reports whether member has no fork with incarnation, and cannot have had one that was evicted.
-func (f *Forks) IsMissing(member int, incarnation uint64) bool {
-	return !f.Contains(member, incarnation) && f[member][maxForkCount-1].Incarnation < incarnation
-}
-
-// MarkRecovered adds recovered to Fork.Recovered in each fork from which it was absent.
-func (f *Forks) MarkRecovered(recovered int) {
-	for member := range f {
-		for index, fork := range f.Get(member) {
-			f[member][index].Recovered |= fork.Absent & cluster.NewSet(recovered)
-		}
+	c.Fixed64(&f.ID)
+	wire.Int(c, &f.Member)
+	f.Start.Code(c)
+	wire.Int(c, &f.Round)
+	c.Flags(&f.IsFinal)
+	if f.Member < 0 || f.Member >= record.MaxMembers {
+		c.Fail("fork of member %d", f.Member)
 	}
 }
 
-// Add inserts fork, or merges it into the one of member with that Incarnation.
-func (f *Forks) Add(member int, fork Fork) {
-	forks := f[member][:]
-	index := slices.IndexFunc(forks, func(other Fork) bool { return other.Incarnation <= fork.Incarnation })
-	switch {
-	case index < 0:
-	case forks[index].Incarnation == fork.Incarnation:
-		forks[index].Recovered |= fork.Recovered
-	default:
-		copy(forks[index+1:], forks[index:])
-		forks[index] = fork
-	}
+// Forks is an immutable set of forks. Two values are equal under == if one is a copy of the other, or both are empty.
+type Forks struct {
+	// sorted is ordered by ID. It is nil if the set is empty.
+	sorted *[]Fork
 }
 
-// Merge adds each fork of other.
-func (f *Forks) Merge(other *Forks) {
-	for member := range other {
-		for _, fork := range other.Get(member) {
-			f.Add(member, fork)
-		}
+// List returns the forks, which the caller must not modify.
+func (f Forks) List() []Fork {
+	if f.sorted == nil {
+		return nil
 	}
+	return *f.sorted
 }
 
-// IsDiscarded reports whether a fork of member has discarded its disk with checkpoint,
-// or an evicted one may have.
-func (f *Forks) IsDiscarded(member int, checkpoint record.Epoch) bool {
-	if checkpoint != (record.Epoch{}) && checkpoint != f[member][0].Checkpoint && checkpoint.Less(f[member][maxForkCount-1].Checkpoint) {
-		return true
+func (f Forks) search(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(f.List(), id, func(fork Fork, id uint64) int { return cmp.Compare(fork.ID, id) })
+}
+
+// Contains reports whether f has the fork with id, be it pending or final.
+func (f Forks) Contains(id uint64) bool {
+	_, found := f.search(id)
+	return found
+}
+
+// With returns the set that also has fork. A final fork replaces the pending one with its ID.
+func (f Forks) With(fork Fork) Forks {
+	index, found := f.search(fork.ID)
+	if found && (f.List()[index].IsFinal || !fork.IsFinal) {
+		return f
 	}
-	return slices.ContainsFunc(f.Get(member), func(fork Fork) bool { return fork.SkipsCheckpoint(checkpoint) })
+	sorted := slices.Clone(f.List())
+	if found {
+		sorted[index] = fork
+	} else {
+		sorted = slices.Insert(sorted, index, fork)
+	}
+	return Forks{&sorted}
 }
 
 // Code implements wire.Message.
 func (f *Forks) Code(c *wire.Codec) {
-	for member := range f {
-		forks := f.Get(member)
-		wire.Slice(c, &forks)
-		if c.IsDecoding() {
-			clear(f[member][copy(f[member][:], forks):])
+	sorted := f.List()
+	wire.Slice(c, &sorted)
+	if !c.IsDecoding() {
+		return
+	}
+	for index := 1; index < len(sorted); index++ {
+		if sorted[index-1].ID >= sorted[index].ID {
+			c.Fail("fork %d is out of order", index)
 		}
+	}
+	if *f = (Forks{}); len(sorted) > 0 {
+		f.sorted = &sorted
 	}
 }

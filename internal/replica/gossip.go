@@ -1,90 +1,113 @@
 package replica
 
 import (
+	"slices"
+
 	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/wire"
 )
 
-// Gossip is what members store about each other. Every field only rises, so
-// copies can be merged in any order.
+// Gossip is what members store about each other. Copies that do not conflict (see package recovery) can be merged in any order.
 type Gossip struct {
 	Incarnations record.Incarnations
+	Ancestry
+	// IsRegistration lets the receiver of a MergeGossip skip the commit if only counters of checkpoints would rise. It is not stored.
+	IsRegistration bool
+}
+
+// Ancestry tells from which states of the members a disk derives. Its fields never travel without each other.
+type Ancestry struct {
+	History History
 	// Checkpoints has the highest known StatusReply.Checkpoint of each member.
-	Checkpoints    record.Epochs
-	DataLoss       DataLoss
-	Forks          Forks
-	VoterLossTimes LossTimes
-	// Progress has the highest checkpoint of each member, or a later incarnation that it has begun, with Counter 0. Unlike Checkpoints
-	// and Incarnations, which witnesses and reply headers also raise, it only comes from a disk, together with that disk's Forks.
-	Progress record.Epochs
+	Checkpoints record.Epochs
+	// Forks has all forks of History.ID.
+	Forks Forks
 	// ClusterVersion is described at Version5.
 	ClusterVersion int
+	// Legacy is nil unless History.ID is zero.
+	Legacy *LegacyGossip
 }
 
-// LossTimes has, for each member, the highest DataLoss.DetectedAt that it has known as a voter.
-type LossTimes = record.Incarnations
+// IsEmpty reports whether the disk belongs to no history yet, not even to that from before the upgrade.
+func (a *Ancestry) IsEmpty() bool { return a.History.ID.IsZero() && a.Checkpoints == record.Epochs{} }
 
-// Merge raises each field of g to that of other.
+// IsPending reports whether id is proposed, and no final fork has canceled that. A disk that was copied during the change,
+// and has been restored and used since, must not follow it.
+func (a *Ancestry) IsPending(id HistoryID) bool {
+	return !id.IsZero() && slices.ContainsFunc(a.History.Pending[:], func(pending PendingHistory) bool {
+		return pending.ID == id && !slices.ContainsFunc(a.Forks.List(), func(fork Fork) bool { return fork.IsFinal && fork.Round >= pending.Round })
+	})
+}
+
+// Activate changes to the history id, which has no forks yet.
+func (a *Ancestry) Activate(id, predecessor HistoryID) {
+	*a = Ancestry{History: History{ID: id, Predecessor: predecessor}, Checkpoints: a.Checkpoints, ClusterVersion: max(a.ClusterVersion, Version5)}
+}
+
+// Follow activates the history of other if a is empty or has it pending.
+func (a *Ancestry) Follow(other *Ancestry) {
+	if id := other.History.ID; !id.IsZero() && (a.IsEmpty() || a.IsPending(id)) {
+		a.Activate(id, other.History.Predecessor)
+	}
+}
+
+// Merge adds other, which must not conflict with g.
 func (g *Gossip) Merge(other *Gossip) {
+	source := other.Ancestry
+	g.Follow(&source)
+	source.Follow(&g.Ancestry)
+	for _, fork := range source.Forks.List() {
+		// Storing such a fork would hide the conflict that arises if it becomes final.
+		if fork.IsFinal || !fork.Start.Less(g.Checkpoints[fork.Member]) {
+			g.Forks = g.Forks.With(fork)
+		}
+	}
 	g.Incarnations.Merge(&other.Incarnations)
-	g.Checkpoints.Merge(&other.Checkpoints)
-	g.DataLoss.Merge(other.DataLoss)
-	g.Forks.Merge(&other.Forks)
-	g.VoterLossTimes.Merge(&other.VoterLossTimes)
-	g.Progress.Merge(&other.Progress)
-	g.ClusterVersion = max(g.ClusterVersion, other.ClusterVersion)
+	g.Checkpoints.Merge(&source.Checkpoints)
+	g.History.mergePending(&source.History)
+	g.ClusterVersion = max(g.ClusterVersion, source.ClusterVersion)
+	g.Legacy = g.Legacy.merge(source.Legacy)
 }
 
-// Includes reports whether merging other would leave g unchanged.
+// Includes reports whether g can do without merging other, which must not conflict with it.
 func (g Gossip) Includes(other *Gossip) bool {
 	merged := g
 	merged.Merge(other)
+	for member, checkpoint := range g.Checkpoints {
+		if other.IsRegistration && merged.Checkpoints[member].Incarnation == checkpoint.Incarnation {
+			merged.Checkpoints[member] = checkpoint
+		}
+	}
 	return merged == g
 }
 
 // Code implements wire.Message.
 func (g *Gossip) Code(c *wire.Codec) {
 	g.Incarnations.Code(c)
-	g.Checkpoints.Code(c)
-	g.DataLoss.Code(c)
-	if c.GetVersion() >= ForkVersion {
-		g.Forks.Code(c)
-		g.VoterLossTimes.Code(c)
-		g.Progress.Code(c)
-	}
+	g.Ancestry.Code(c)
 	if c.GetVersion() >= Version5 {
-		wire.Int(c, &g.ClusterVersion)
+		c.Flags(&g.IsRegistration)
 	}
 }
 
-// DataLoss is the last recovery in which a majority of the disks had lost data.
-type DataLoss struct {
-	// DetectedAt is its time in microseconds, and AcknowledgedAt is the highest
-	// DetectedAt that an operator has acknowledged.
-	DetectedAt, AcknowledgedAt uint64
-	// Members had those disks.
-	Members cluster.Set
-}
-
-// IsPending reports whether an operator has yet to acknowledge l.
-func (l DataLoss) IsPending() bool { return l.DetectedAt > l.AcknowledgedAt }
-
-// Merge keeps the later detection and the later acknowledgment.
-func (l *DataLoss) Merge(other DataLoss) {
-	if other.DetectedAt > l.DetectedAt {
-		l.DetectedAt, l.Members = other.DetectedAt, other.Members
-	} else if other.DetectedAt == l.DetectedAt {
-		l.Members |= other.Members
+// Code implements wire.Message for peer messages and the witness.
+func (a *Ancestry) Code(c *wire.Codec) {
+	a.Checkpoints.Code(c)
+	if c.GetVersion() < Version5 {
+		CodeLegacy(c, &a.Legacy, func(legacy *LegacyGossip) { legacy.codeMessage(c) })
+		return
 	}
-	l.AcknowledgedAt = max(l.AcknowledgedAt, other.AcknowledgedAt)
-}
-
-// Code implements wire.Message.
-func (l *DataLoss) Code(c *wire.Codec) {
-	wire.Int(c, &l.DetectedAt)
-	wire.Int(c, &l.AcknowledgedAt)
-	codeMembers(c, &l.Members)
+	a.History.Code(c)
+	a.Forks.Code(c)
+	wire.Int(c, &a.ClusterVersion)
+	hasLegacy := a.Legacy != nil
+	if c.Flags(&hasLegacy); hasLegacy {
+		CodeLegacy(c, &a.Legacy, func(legacy *LegacyGossip) {
+			legacy.codeMessage(c)
+			legacy.CodeUpgradeIDs(c)
+		})
+	}
 }
 
 func codeMembers(c *wire.Codec, members *cluster.Set) {
@@ -95,13 +118,24 @@ func codeMembers(c *wire.Codec, members *cluster.Set) {
 	}
 }
 
-// VouchRequest is an operator's assertion that the current disks among some
-// members hold every acknowledged write.
-type VouchRequest struct {
-	// Incarnations has the incarnation of each of those members, and 0 for the
-	// others. The assertion lapses when one of them takes another.
+// Assertion is an operator's statement that the current disks among some members hold every acknowledged write that is left.
+type Assertion struct {
+	Members cluster.Set
+	// Incarnations has the incarnation of each of Members, or 0 if it has yet to begin one. The assertion is in force while
+	// all have theirs. Before that it only lets them exchange gossip.
 	Incarnations record.Incarnations
+	// AcceptsLoss lets the members vote although a majority of the disks has lost data.
+	AcceptsLoss bool
 }
 
+// VouchRequest carries an Assertion.
+type VouchRequest struct{ Assertion }
+
 // Code implements wire.Message.
-func (r *VouchRequest) Code(c *wire.Codec) { r.Incarnations.Code(c) }
+func (r *VouchRequest) Code(c *wire.Codec) {
+	r.Incarnations.Code(c)
+	if c.GetVersion() >= Version5 {
+		codeMembers(c, &r.Members)
+		c.Flags(&r.AcceptsLoss)
+	}
+}

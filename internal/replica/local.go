@@ -63,6 +63,7 @@ type LocalReader interface {
 	GetOperationEpoch() record.Epoch
 	// ObserveIncarnations merges a peer's vector in memory. If it names a
 	// higher incarnation of this member than its own, the member stops voting.
+	// It does nothing until the process has voted or merged gossip, because the peer may be from another history.
 	ObserveIncarnations(incarnations *record.Incarnations)
 
 	// LookupAll visits the state of each of keys, in any order. Each visit overwrites *entry.
@@ -92,9 +93,15 @@ type LocalReader interface {
 type LocalRecovery interface {
 	// StopVoting removes the witness and makes the member recovering.
 	StopVoting(reason string) error
-	// SuspendVoting makes a voter recovering, but maintains the witness until StopVoting or until the disk is known to be old.
-	// A restart in between therefore votes. It returns ErrNotVoting unless the member votes.
-	SuspendVoting(reason string) error
+	// SupersedeIncarnations is ObserveIncarnations for a vector that the member has chosen itself, and always takes effect.
+	SupersedeIncarnations(incarnations *record.Incarnations)
+	// MarkRolledBack durably records that the disk of a recovering member is old.
+	MarkRolledBack(ctx context.Context) error
+	// SetOutvoted says whether a cover of voters conflicts with the member. Its headers then have Stale set.
+	SetOutvoted(isOutvoted bool)
+	// ActivateHistory changes to the history id, which this member has proposed and all members have stored.
+	// It fails if there is a later proposal. isLossless sets History.Predecessor.
+	ActivateHistory(ctx context.Context, id HistoryID, isLossless bool) error
 	// BeginIncarnation sets the member's incarnation, which must be above the
 	// current one. A voting member keeps voting, and its disk epoch and checkpoint
 	// take the incarnation in the same commit. On a recovering member only the
@@ -116,8 +123,8 @@ type LocalRecovery interface {
 	StartVoting(incarnation uint64) error
 	// AdvanceCheckpoint raises the checkpoint of a voting member.
 	AdvanceCheckpoint(ctx context.Context) error
-	// GetVouched returns the incarnations of the last VouchRequest.
-	GetVouched() record.Incarnations
+	// GetAssertion returns that of the last VouchRequest since the member began to vote.
+	GetAssertion() Assertion
 	// Drop removes each record that still has that version, leaving no
 	// tombstone. It fails on a voting member.
 	Drop(records []record.KeyVersion) error

@@ -24,15 +24,17 @@ type StatusReply struct {
 	// MinEpochs has, for each member, the lowest epoch that this one accepts.
 	MinEpochs record.Epochs
 	// Checkpoint rises after each change that the member makes as a voter.
-	// Checkpoints, DataLoss, Forks, VoterLossTimes and Progress are those of its Gossip.
-	Checkpoint     record.Epoch
-	Checkpoints    record.Epochs
-	DataLoss       DataLoss
-	Forks          Forks
-	VoterLossTimes LossTimes
-	Progress       record.Epochs
-	// ClusterVersion is that of its Gossip too. ProtocolVersion is the highest that it supports, or 0 if that is below Version5.
-	ClusterVersion, ProtocolVersion int
+	Checkpoint record.Epoch
+	// Ancestry is that of its Gossip.
+	Ancestry
+	// ProtocolVersion is the highest that the member supports, or 0 if that is below Version5.
+	ProtocolVersion int
+	// Joining means that the disk is stale because of JoinHistory.
+	Joining bool
+	// HasNewForks means that the member has learned of a fork since it last voted.
+	HasNewForks bool
+	// ContradictsWitness means that the disk conflicts with the one that the host had before, since its last boot.
+	ContradictsWitness bool
 	// ProposalBound is above the Time of every proposal that the member has answered.
 	ProposalBound uint64
 	// IndexRebuilt makes the disk stale until a drop pass.
@@ -74,10 +76,7 @@ type StatusReply struct {
 
 // GetGossip returns what the member knows about all members.
 func (r *StatusReply) GetGossip() *Gossip {
-	return &Gossip{
-		Incarnations: r.Incarnations, Checkpoints: r.Checkpoints, DataLoss: r.DataLoss, Forks: r.Forks, VoterLossTimes: r.VoterLossTimes,
-		Progress: r.Progress, ClusterVersion: r.ClusterVersion,
-	}
+	return &Gossip{Incarnations: r.Incarnations, Ancestry: r.Ancestry}
 }
 
 // HasSpaceFor reports whether the member accepts a new object whose body has size bytes.
@@ -95,16 +94,10 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	r.MinEpochs.Code(c)
 	r.Checkpoint.Code(c)
-	r.Checkpoints.Code(c)
-	r.DataLoss.Code(c)
-	if c.GetVersion() >= ForkVersion {
-		r.Forks.Code(c)
-		r.VoterLossTimes.Code(c)
-		r.Progress.Code(c)
-	}
+	r.Ancestry.Code(c)
 	if c.GetVersion() >= Version5 {
-		wire.Int(c, &r.ClusterVersion)
 		wire.Int(c, &r.ProtocolVersion)
+		c.Flags(&r.Joining, &r.HasNewForks, &r.ContradictsWitness)
 	}
 	wire.Int(c, &r.ProposalBound)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)

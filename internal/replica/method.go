@@ -33,6 +33,9 @@ func IsQuery(request []byte) bool {
 	return len(request) > 0 && (request[0] == methodQuery || request[0] == methodEstimateReads)
 }
 
+// IsStatusRequest reports whether an encoded request, or its first buffer, is a GetStatus.
+func IsStatusRequest(request []byte) bool { return len(request) > 0 && request[0] == methodGetStatus }
+
 func dispatch(ctx context.Context, target Replica, request []byte) (wire.Message, error) {
 	if len(request) == 0 {
 		return nil, fmt.Errorf("%w: empty request", wire.ErrMalformed)

@@ -76,27 +76,28 @@ func Serve(ctx context.Context, target Replica, request []byte) [][]byte {
 // ServeRecyclable is Serve. Releasing content recycles those buffers of encoded that have at least MinRecycledSize bytes.
 func ServeRecyclable(ctx context.Context, target Replica, request []byte) (encoded [][]byte, content ContentBuffers) {
 	if len(request) < 2 {
-		return encodeError(fmt.Errorf("%w: request of %d bytes", wire.ErrMalformed, len(request))), content
+		return EncodeError(fmt.Errorf("%w: request of %d bytes", wire.ErrMalformed, len(request))), content
 	}
 	version := int(request[1])
 	if !SupportedVersions.Contains(version) {
-		return encodeError(fmt.Errorf("%w %d, expected %v", errUnsupportedVersion, version, SupportedVersions)), content
+		return EncodeError(fmt.Errorf("%w %d, expected %v", errUnsupportedVersion, version, SupportedVersions)), content
 	}
 	reply, err := dispatch(ctx, target, request)
 	if err != nil {
-		return encodeError(err), content
+		return EncodeError(err), content
 	}
 	if owner, ok := reply.(contentOwner); ok {
 		content = *owner.getContentBuffers()
 	}
 	encoded = wire.Version(version).EncodeBuffers([]byte{0}, reply)
 	if size := wire.GetSize(encoded); size > MaxMessageSize {
-		return encodeError(fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size)), content
+		return EncodeError(fmt.Errorf("%w: reply has %d bytes", ErrTooLarge, size)), content
 	}
 	return encoded, content
 }
 
-func encodeError(err error) [][]byte {
+// EncodeError returns the reply to a request that has failed with err.
+func EncodeError(err error) [][]byte {
 	index := max(0, slices.IndexFunc(remoteErrors, func(cause error) bool { return errors.Is(err, cause) }))
 	return [][]byte{append([]byte{byte(index + 1)}, err.Error()...)}
 }

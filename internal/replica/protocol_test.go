@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/wire"
 )
@@ -47,6 +48,15 @@ func recordCall[R any](r *recorder, request any) (*R, error) {
 
 // fillRandomly reaches every field, so a field that Code omits fails a round trip.
 func fillRandomly(random *rand.Rand, value reflect.Value) {
+	if forks, isForks := value.Addr().Interface().(*Forks); isForks {
+		for range random.IntN(3) {
+			var fork Fork
+			fillRandomly(random, reflect.ValueOf(&fork).Elem())
+			fork.Member = random.IntN(record.MaxMembers)
+			*forks = forks.With(fork)
+		}
+		return
+	}
 	switch value.Kind() {
 	case reflect.Bool:
 		value.SetBool(random.IntN(2) == 0)

@@ -231,7 +231,7 @@ func (s *Store) publish(f *commitlog.Frame, position commitlog.Position) error {
 	if f.State != nil {
 		// Whoever sees a purge must see its clock floor, and whoever sees an epoch
 		// must see the records before it.
-		s.updateVotingState(func(m *votingState) { m.MergeFences(s.options.Member, &f.State.MinEpochs, f.State.ClockFloor) })
+		s.updateVotingState(func(m *votingState) { m.MergeFences(&f.State.MinEpochs, f.State.ClockFloor) })
 	}
 	if err := s.index.Publish(f, position); err != nil {
 		return err

@@ -16,21 +16,17 @@ type votingState struct {
 	schema.MemberState
 	// observed includes the incarnations that are not yet durable.
 	observed record.Incarnations
-	// witnessed has the checkpoints in the witness of a member that started without a vote.
-	witnessed record.Epochs
 	// vouched is from the last replica.VouchRequest.
-	vouched       record.Incarnations
+	vouched       replica.Assertion
 	voting, stale bool
-	// isSuspended means that the member has a witness although it does not vote.
-	isSuspended bool
-	reason      string
+	// isAdmitted means that the process has voted or merged gossip, so that its peers share its history.
+	isAdmitted bool
+	// contradictsWitness is that of replica.StatusReply, and isOutvoted is set by SetOutvoted.
+	contradictsWitness, isOutvoted bool
+	reason                         string
 }
 
-func (m *votingState) stopVoting(reason string) {
-	m.voting, m.isSuspended, m.reason = false, false, reason
-}
-
-func (m *votingState) hasWitness() bool { return m.voting || m.isSuspended }
+func (m *votingState) stopVoting(reason string) { m.voting, m.reason = false, reason }
 
 // findVotingBlocker returns why the member must not vote, or "".
 func (m *votingState) findVotingBlocker(self int) string {
@@ -49,7 +45,7 @@ func (s *Store) getHeaderSince(before *votingState) replica.Header {
 }
 
 // updateVotingState publishes a changed snapshot, and keeps the witness present
-// exactly while the member votes or is suspended.
+// exactly while the member votes.
 func (s *Store) updateVotingState(update func(*votingState)) {
 	s.votingMutex.Lock()
 	defer s.votingMutex.Unlock()
@@ -57,17 +53,19 @@ func (s *Store) updateVotingState(update func(*votingState)) {
 	next := *previous
 	update(&next)
 	next.observed.Merge(&next.Gossip.Incarnations)
-	next.stale = next.IsStale(s.options.Member, next.MinEpochs[s.options.Member])
+	next.stale = next.IsStale(next.MinEpochs[s.options.Member]) || next.isOutvoted || next.contradictsWitness
 	if blocker := next.findVotingBlocker(s.options.Member); next.voting && blocker != "" {
 		next.stopVoting(blocker)
 	}
-	next.isSuspended = next.isSuspended && !next.voting && !next.HasLostData(s.options.Member)
-	if next.hasWitness() {
+	if next.voting {
+		next.isAdmitted = true
 		s.lifecycle.SetWitness(s.history)
-	} else if previous.hasWitness() {
+	} else if previous.voting {
 		s.lifecycle.SetWitness(0)
 	}
-	s.options.Witness.MergeCheckpoints(&next.Gossip.Checkpoints)
+	if next.isAdmitted && (!previous.isAdmitted || next.Gossip != previous.Gossip) {
+		s.options.Witness.StoreGossip(encodeWitnessedGossip(&next.Gossip))
+	}
 	s.votingState.Store(&next)
 }
 
@@ -76,7 +74,7 @@ func (s *Store) advanceWitness(history uint64) {
 	s.votingMutex.Lock()
 	defer s.votingMutex.Unlock()
 	s.history = history
-	if s.votingState.Load().hasWitness() {
+	if s.votingState.Load().voting {
 		s.lifecycle.SetWitness(history)
 	}
 }
@@ -108,26 +106,40 @@ func (s *Store) restoreVotingState() error {
 	s.updateVotingState(func(m *votingState) {
 		m.voting, m.reason = reason == "", reason
 	})
-	if s.votingState.Load().voting {
-		return nil
-	}
-	// If all disks were restored, only a witness knows that those of the rebooted members are old too.
-	witnessed, self := s.options.Witness.GetCheckpoints(), s.options.Member
-	s.updateVotingState(func(m *votingState) { m.witnessed = witnessed })
-	if isRolledBack || s.votingState.Load().Checkpoint.Less(witnessed[self]) {
-		err := s.update(func(t *transaction) error {
-			t.state.Gossip.Checkpoints[self] = t.state.Gossip.Checkpoints[self].Max(witnessed[self])
-			t.state.IndexRebuilt = t.state.IndexRebuilt || isStale
-			t.state.RolledBack, t.mustLog = true, true
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	isVoting := s.votingState.Load().voting
+	if err := s.commitStart(isVoting, isRolledBack, isStale); err != nil || isVoting {
+		return err
 	}
 	s.lifecycle.SetWitness(0)
 	// After a failed sync the replayed frames may exist only in the page cache.
 	return s.Flush(s.running)
+}
+
+// commitStart stores what a start has found out about the disk, in one commit at most.
+func (s *Store) commitStart(isVoting, isRolledBack, isStale bool) error {
+	self, witnessed := s.options.Member, decodeWitnessedGossip(s.options.Witness.LoadGossip())
+	return s.update(func(t *transaction) error {
+		if s.options.SkipsMigration {
+			t.state.NeedsMigration = t.state.Gossip.History.ID.IsZero()
+		} else if t.state.NeedsMigration {
+			if legacy := t.state.Gossip.Legacy; legacy != nil && legacy.DataLoss.IsPending() {
+				s.options.Logger.Error("the earlier release reported a possible data loss, which no operator has acknowledged")
+			}
+			t.state.Migrate(self)
+		}
+		if isVoting {
+			return nil
+		}
+		// If all disks were restored, only a witness knows that those of the rebooted members are old too.
+		if t.state.MergeGossip(witnessed, false) != nil {
+			s.updateVotingState(func(m *votingState) { m.contradictsWitness = true })
+		}
+		if isRolledBack {
+			t.state.IndexRebuilt = t.state.IndexRebuilt || isStale
+			t.state.RolledBack, t.mustLog = true, true
+		}
+		return nil
+	})
 }
 
 // GetHeader implements replica.LocalReader.
@@ -144,6 +156,13 @@ func (s *Store) GetOperationEpoch() record.Epoch {
 
 // ObserveIncarnations implements replica.LocalReader.
 func (s *Store) ObserveIncarnations(incarnations *record.Incarnations) {
+	if s.votingState.Load().isAdmitted {
+		s.SupersedeIncarnations(incarnations)
+	}
+}
+
+// SupersedeIncarnations implements replica.LocalRecovery.
+func (s *Store) SupersedeIncarnations(incarnations *record.Incarnations) {
 	m := s.votingState.Load()
 	merged := m.observed
 	merged.Merge(incarnations)
@@ -161,15 +180,12 @@ func (s *Store) StopVoting(reason string) error {
 	return nil
 }
 
-// SuspendVoting implements replica.LocalRecovery.
-func (s *Store) SuspendVoting(reason string) error {
-	err := replica.ErrNotVoting
-	s.updateVotingState(func(m *votingState) {
-		if m.voting {
-			m.voting, m.isSuspended, m.reason, err = false, true, reason, nil
-		}
-	})
-	return cmp.Or(s.Err(), err)
+// MarkRolledBack implements replica.LocalRecovery.
+func (s *Store) MarkRolledBack(ctx context.Context) error {
+	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
+		t.state.RolledBack = t.state.RolledBack || !t.voting
+		return nil
+	}})
 }
 
 // BeginIncarnation implements replica.LocalRecovery.
@@ -182,7 +198,7 @@ func (s *Store) BeginIncarnation(incarnation uint64) error {
 // MergeFences implements replica.LocalRecovery.
 func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 	return s.update(func(t *transaction) error {
-		t.state.MergeFences(s.options.Member, minEpochs, clockFloor)
+		t.state.MergeFences(minEpochs, clockFloor)
 		return nil
 	})
 }
@@ -215,7 +231,7 @@ func (s *Store) StartVoting(incarnation uint64) error {
 		self, state := s.options.Member, m.State
 		err = cmp.Or(state.CommitRecovery(self, incarnation, m.MinEpochs[self], m.observed[self]), s.Err())
 		if err == nil {
-			m.voting, m.reason = true, ""
+			m.voting, m.reason, m.vouched = true, "", replica.Assertion{}
 		}
 	})
 	return err
@@ -228,7 +244,7 @@ func (s *Store) AdvanceCheckpoint(ctx context.Context) error {
 		if self := s.options.Member; !t.voting || t.state.HasLostData(self) {
 			return replica.ErrNotVoting
 		}
-		t.state.AdvanceCheckpoint(s.options.Member)
+		t.state.AdvanceCheckpoint(s.options.Member, t.Commit)
 		return nil
 	}})
 }
@@ -238,32 +254,17 @@ func (s *Store) Vouch(_ context.Context, request *replica.VouchRequest) (*replic
 	return serve(s, &replica.Header{}, func(*replica.Header) error {
 		s.updateVotingState(func(m *votingState) {
 			if request.Incarnations[s.options.Member] == m.Incarnation {
-				m.vouched = request.Incarnations
+				m.vouched = request.Assertion
+			} else if m.vouched.Members == 0 {
+				m.vouched.Members = request.Members
 			}
 		})
 		return nil
 	})
 }
 
-// GetVouched implements replica.LocalRecovery.
-func (s *Store) GetVouched() record.Incarnations { return s.votingState.Load().vouched }
-
-// MergeGossip implements replica.Replica.
-func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
-	before := s.votingState.Load()
-	if !before.Gossip.Includes(request) {
-		gossip := *request // The commit may outlast the call.
-		s.ObserveIncarnations(&gossip.Incarnations)
-		err := s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
-			t.state.MergeGossip(s.options.Member, &gossip, uint64(max(0, s.options.Now().UnixMicro())))
-			return nil
-		}})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return s.getStatusSince(before), nil
-}
+// GetAssertion implements replica.LocalRecovery.
+func (s *Store) GetAssertion() replica.Assertion { return s.votingState.Load().vouched }
 
 // GetStatus implements replica.Replica. It also works on a stopped store.
 func (s *Store) GetStatus(context.Context, *replica.StatusRequest) (*replica.StatusReply, error) {
@@ -275,17 +276,18 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 	blobUsage := s.blobs.GetUsage()
 	reply := &replica.StatusReply{
 		Header: s.getHeaderSince(before), MinEpochs: m.MinEpochs, ProposalBound: m.ProposalBound,
-		Checkpoint: m.Checkpoint, Checkpoints: m.Gossip.Checkpoints, DataLoss: m.Gossip.DataLoss, Forks: m.Gossip.Forks,
-		VoterLossTimes: m.Gossip.VoterLossTimes, Progress: m.Gossip.Progress, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
+		Checkpoint: m.Checkpoint, Ancestry: m.Gossip.Ancestry, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
+		Joining: m.Joining, HasNewForks: m.HasNewForks, ContradictsWitness: m.contradictsWitness,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
-		ClusterVersion: m.Gossip.ClusterVersion, ProtocolVersion: replica.ProtocolVersion,
 		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),
 		DamagedCount:   uint64(contents.Totals.Damaged + s.bodies.GetLostCount()),
 		TentativeCount: uint64(contents.Totals.Tentative), LiveBytes: contents.Totals.LiveBytes,
 		UsedBytes: s.log.Segments.GetTotalBytes() + blobUsage.StoredBytes + s.indexBytes.Load(),
 	}
-	reply.Checkpoints.Merge(&m.witnessed)
+	if !m.NeedsMigration {
+		reply.ProtocolVersion = replica.ProtocolVersion
+	}
 	if failure := s.lifecycle.GetFailure(); failure != nil {
 		reply.Reason = "the store has stopped: " + failure.Error()
 	}

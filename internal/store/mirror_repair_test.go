@@ -407,7 +407,8 @@ func TestStaleMirrorOfADiscardedFrameFillsNoGap(t *testing.T) {
 		tail := h.writeLogTail(0, makeObject("oc", 3, 1000), makeObject("od", 4, 1000))
 		discarded, nextSegment := h.readFile(f.path)[:f.end], bytes.Clone(tail.frames[0].segment)
 		nextSegment[5] ^= 1
-		h.prepareReboot(tail.disk, map[string][]byte{tail.frames[0].path: nextSegment})
+		// The index is that from before the start, which has since flushed its own commit.
+		h.prepareReboot(stale.disk, map[string][]byte{tail.frames[0].path: nextSegment})
 		h.requireSegmentKept(h.cloneDisk(), f, discarded, stale.mirrors, "")
 		require.True(t, h.getStatus().Stale)
 		require.True(t, h.lookup("ob").Version.IsZero())

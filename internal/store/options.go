@@ -20,6 +20,8 @@ type Options struct {
 	// Witness tells a process restart from a rollback of the disk. Without one
 	// the member is recovering after every Open.
 	Witness Witness
+	// SkipsMigration is for tests. It leaves the member state as a release before disk format 4 would.
+	SkipsMigration bool
 	// ClusterID, Member and MemberCount must equal those of the first Open.
 	ClusterID           string
 	Member, MemberCount int

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -139,6 +140,10 @@ func (s *Store) checkOrigin(origin replica.Origin, state *schema.MemberState) er
 	if origin.Member < 0 || origin.Member >= s.options.MemberCount {
 		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, s.options.MemberCount)
 	}
+	// A write could replace a record that has yet to be quarantined.
+	if state.Joining {
+		return fmt.Errorf("the disk is joining a history: %w", replica.ErrNotVoting)
+	}
 	if minimum := state.MinEpochs[origin.Member]; origin.Epoch.Less(minimum) {
 		return fmt.Errorf("member %d sent epoch %s, and the minimum is %s: %w",
 			origin.Member, origin.Epoch, minimum, replica.ErrFenced)
@@ -154,7 +159,7 @@ func (s *Store) RecordProposal(key string, proposal replica.Proposal) replica.Pr
 
 // IsFenced implements replica.LocalProposer.
 func (s *Store) IsFenced(origin replica.Origin) bool {
-	return s.checkOrigin(origin, &s.votingState.Load().MemberState) != nil
+	return errors.Is(s.checkOrigin(origin, &s.votingState.Load().MemberState), replica.ErrFenced)
 }
 
 // NeedsProof implements replica.LocalMaintenance.

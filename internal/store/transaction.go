@@ -47,9 +47,13 @@ func (s *Store) beginTransaction(frame commitlog.Frame) *transaction {
 	frame.Changes = c.changes
 	group := &commitGroupState{number: c.groupCount, finished: make(chan struct{})}
 	s.activeGroup.Store(group)
+	state := m.MemberState
+	if !m.voting {
+		state.CloseCheckpoint(s.options.Member, frame.Commit-1)
+	}
 	return &transaction{
 		Frame: frame,
-		store: s, group: group, state: m.MemberState, voting: m.voting, space: s.measureSpaceForGroup(),
+		store: s, group: group, state: state, voting: m.voting, space: s.measureSpaceForGroup(),
 		buffer: append(c.buffer, make([]byte, commitlog.FrameHeaderSize)...),
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"plenum/internal/record"
+	"plenum/internal/replica"
+	"plenum/internal/wire"
 )
 
 // Witness remembers, outside the data directory, the hash of the log up to the
@@ -20,58 +22,60 @@ import (
 type Witness interface {
 	Load() uint64
 	Store(history uint64)
-	// MergeCheckpoints raises the highest known checkpoint of each member, which is kept
-	// also while the member does not vote. Its calls must not overlap.
-	MergeCheckpoints(checkpoints *record.Epochs)
-	GetCheckpoints() record.Epochs
+	// StoreGossip replaces the encoded gossip, which is kept also while the member does not vote. Its calls must not overlap.
+	StoreGossip(encoded []byte)
+	// LoadGossip returns nil if there is none.
+	LoadGossip() []byte
 }
 
-// checkpointWords implements the methods of Witness for checkpoints.
-type checkpointWords [record.MaxMembers]struct{ incarnation, counter atomic.Uint64 }
-
-func (w *checkpointWords) GetCheckpoints() (checkpoints record.Epochs) {
-	for member := range w {
-		checkpoints[member] = record.Epoch{Incarnation: w[member].incarnation.Load(), Counter: w[member].counter.Load()}
-	}
-	return checkpoints
+func encodeWitnessedGossip(gossip *replica.Gossip) []byte {
+	return slices.Concat(wire.Version(replica.Version5).EncodeBuffers(nil, gossip)...)
 }
 
-func (w *checkpointWords) MergeCheckpoints(checkpoints *record.Epochs) {
-	for member, stored := range w.GetCheckpoints() {
-		if next := checkpoints[member]; stored.Less(next) {
-			// In this order, a killed process leaves no value above next.
-			w[member].counter.Store(0)
-			w[member].incarnation.Store(next.Incarnation)
-			w[member].counter.Store(next.Counter)
-		}
+// decodeWitnessedGossip returns empty gossip unless encoded is valid.
+func decodeWitnessedGossip(encoded []byte) *replica.Gossip {
+	if gossip := new(replica.Gossip); wire.Version(replica.Version5).Decode(encoded, gossip) == nil {
+		return gossip
 	}
+	return new(replica.Gossip)
 }
 
 // MemoryWitness is a Witness for stores that are reopened within one process.
 // A new one stands for a reboot.
 type MemoryWitness struct {
 	atomic.Uint64
-	checkpointWords
+	gossip atomic.Value
+}
+
+// StoreGossip implements Witness.
+func (w *MemoryWitness) StoreGossip(encoded []byte) { w.gossip.Store(encoded) }
+
+// LoadGossip implements Witness.
+func (w *MemoryWitness) LoadGossip() []byte {
+	encoded, _ := w.gossip.Load().([]byte)
+	return encoded
 }
 
 // NewMemoryWitness returns an empty witness.
 func NewMemoryWitness() *MemoryWitness { return new(MemoryWitness) }
 
 const (
-	bootIDPath        = "/proc/sys/kernel/random/boot_id"
-	witnessMagic      = "plenum witness 1\n"
-	historyCopyOffset = 120
-	checkpointsOffset = 128
-	witnessFileSize   = checkpointsOffset + 16*record.MaxMembers
+	bootIDPath   = "/proc/sys/kernel/random/boot_id"
+	witnessMagic = "plenum witness 1\n"
+	// gossipOffset is beyond the bytes that earlier releases use.
+	gossipOffset = 512
+	// gossipSlotSize suffices for any gossip that fits into a handshake.
+	gossipSlotSize  = 64 << 10
+	witnessFileSize = gossipOffset + 8 + 2*gossipSlotSize
 )
 
-// fileWitness is a shared mapping of the history word, then witnessMagic and
-// the boot ID, and the checkpoints. An update of a word is one store instruction, so it cannot be torn.
+// fileWitness is a shared mapping of the history word, then witnessMagic and the boot ID, and from gossipOffset on the selector
+// and two slots for gossip. An update of a word is one store instruction, so it cannot be torn.
 type fileWitness struct {
 	history *atomic.Uint64
-	// historyCopy differs from history after a release that does not maintain checkpoints has used the file.
-	historyCopy *atomic.Uint64
-	checkpoints *checkpointWords
+	// selector is twice the size of the gossip, plus the index of its slot.
+	selector *atomic.Uint64
+	slots    []byte
 }
 
 // NewFileWitness opens or creates the witness file name in directory, which
@@ -86,18 +90,14 @@ func NewFileWitness(directory, name string) (Witness, error) {
 		return nil, fmt.Errorf("open witness %q in %s: %w", name, directory, err)
 	}
 	witness := &fileWitness{
-		history:     (*atomic.Uint64)(unsafe.Pointer(&mapping[0])),
-		historyCopy: (*atomic.Uint64)(unsafe.Pointer(&mapping[historyCopyOffset])),
-		checkpoints: (*checkpointWords)(unsafe.Pointer(&mapping[checkpointsOffset])),
+		history:  (*atomic.Uint64)(unsafe.Pointer(&mapping[0])),
+		selector: (*atomic.Uint64)(unsafe.Pointer(&mapping[gossipOffset])),
+		slots:    mapping[gossipOffset+8:],
 	}
 	runtime.AddCleanup(witness, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	if label := append([]byte(witnessMagic), bootID...); !bytes.HasPrefix(mapping[8:], label) {
 		clear(mapping)
 		copy(mapping[8:], label)
-	}
-	if history := witness.Load(); history != witness.historyCopy.Load() {
-		clear(mapping[checkpointsOffset:])
-		witness.Store(history)
 	}
 	return witness, nil
 }
@@ -111,9 +111,8 @@ func mapWitnessFile(directory, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	// A write allocates the page, so a full file system is an error here and not
-	// a SIGBUS later.
-	if _, err := file.WriteAt([]byte{0}, witnessFileSize-1); err != nil {
+	// A full file system is thus an error here, and not a SIGBUS later.
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, witnessFileSize); err != nil {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, witnessFileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -126,16 +125,22 @@ func (w *fileWitness) Load() uint64 {
 
 func (w *fileWitness) Store(history uint64) {
 	w.history.Store(history)
-	w.historyCopy.Store(history)
 	runtime.KeepAlive(w)
 }
 
-func (w *fileWitness) GetCheckpoints() record.Epochs {
-	defer runtime.KeepAlive(w)
-	return w.checkpoints.GetCheckpoints()
+func (w *fileWitness) getSlot(index uint64) []byte {
+	return w.slots[index*gossipSlotSize:][:gossipSlotSize]
 }
 
-func (w *fileWitness) MergeCheckpoints(checkpoints *record.Epochs) {
-	w.checkpoints.MergeCheckpoints(checkpoints)
+func (w *fileWitness) LoadGossip() []byte {
+	defer runtime.KeepAlive(w)
+	selector := w.selector.Load()
+	return append([]byte(nil), w.getSlot(selector % 2)[:min(selector/2, gossipSlotSize)]...)
+}
+
+// StoreGossip fills the unused slot first, so a killed process leaves the old or the new gossip.
+func (w *fileWitness) StoreGossip(encoded []byte) {
+	index := 1 - w.selector.Load()%2
+	w.selector.Store(2*uint64(copy(w.getSlot(index), encoded)) + index)
 	runtime.KeepAlive(w)
 }

@@ -5,24 +5,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
-func TestFileWitnessDropsCheckpointsAfterAnEarlierReleaseUsedIt(t *testing.T) {
-	directory, checkpoints := t.TempDir(), record.Epochs{{Incarnation: 5, Counter: 1}}
-	openWitness := func() *fileWitness {
+func TestFileWitnessKeepsTheLastGossipAlsoWithoutAVote(t *testing.T) {
+	directory := t.TempDir()
+	openWitness := func() Witness {
 		witness, err := NewFileWitness(directory, "node")
 		require.NoError(t, err)
-		return witness.(*fileWitness)
+		return witness
 	}
-	openWitness().MergeCheckpoints(&checkpoints)
-	for _, history := range []uint64{0, 7} {
-		openWitness().Store(history)
-		require.Equal(t, checkpoints, openWitness().GetCheckpoints())
+	require.Nil(t, openWitness().LoadGossip())
+	var gossip replica.Gossip
+	gossip.Activate(replica.NewHistoryID(), replica.HistoryID{})
+	for id := range uint64(3) {
+		gossip.Forks = gossip.Forks.With(replica.Fork{ID: id})
+		openWitness().StoreGossip(encodeWitnessedGossip(&gossip))
+		openWitness().Store(id % 2)
+		require.Equal(t, &gossip, decodeWitnessedGossip(openWitness().LoadGossip()))
 	}
-
-	earlier := openWitness()
-	earlier.history.Store(8) // An earlier release writes only this word.
-	require.Zero(t, openWitness().GetCheckpoints())
-	require.EqualValues(t, 8, earlier.Load())
+	openWitness().StoreGossip(make([]byte, 2*gossipSlotSize))
+	require.Zero(t, *decodeWitnessedGossip(openWitness().LoadGossip()))
+	openWitness().StoreGossip(nil)
+	require.Nil(t, openWitness().LoadGossip())
 }

@@ -198,7 +198,10 @@ func (n *Network) exchange(caller *process, request Message, handle handler) (re
 }
 
 // serveTransport is the replica.Transport that ends at a replica in this process.
-type serveTransport struct{ target replica.Replica }
+type serveTransport struct {
+	target  replica.Replica
+	version int
+}
 
 func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [][]byte) ([]byte, error) {
 	buffer := recycle.GetBuffer(wire.GetSize(request))
@@ -217,4 +220,4 @@ func (t serveTransport) RoundTrip(ctx context.Context, _ replica.Lane, request [
 	return bytes.Join(reply, nil), nil
 }
 
-func (serveTransport) GetProtocolVersion() int { return replica.ProtocolVersion }
+func (t serveTransport) GetProtocolVersion() int { return t.version }

@@ -27,6 +27,9 @@ type Node struct {
 	Member int
 	// BodyDisks has Options.BodyDiskCount elements.
 	BodyDisks []*BodyDisk
+	// IsEarlierRelease makes the node's next processes imitate the last release with disk format 3: they use
+	// protocol 4, check no handshake, and leave a state that needs a migration. Unlike that release, they store no fork.
+	IsEarlierRelease bool
 
 	cluster     *Cluster
 	process     atomic.Pointer[process]

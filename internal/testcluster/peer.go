@@ -2,9 +2,9 @@ package testcluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 
-	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -25,20 +25,20 @@ func callPeer[Q any, R replica.Reply](
 		if p.callee == node.Member {
 			return method(target.store, target.ctx, request)
 		}
-		return method(replica.NewClient(serveTransport{target.repairer.GetReplica()}), target.ctx, request)
+		if err := p.caller.connect(target); err != nil {
+			return nil, err
+		}
+		if name != "GetStatus" && (p.caller.handshake.IsExcluded(p.callee) || target.handshake.IsExcluded(node.Member)) {
+			return nil, replica.ErrUnreachable
+		}
+		return method(replica.NewClient(serveTransport{target.repairer.GetReplica(), p.caller.selectVersion(target)}), target.ctx, request)
 	})
-	if status, ok := reply.(*replica.StatusReply); ok && status != nil && node.imitatesEarlierRelease() {
-		withoutForks := *status
-		withoutForks.Forks = replica.Forks{}
-		reply = &withoutForks
+	if errors.Is(err, replica.ErrUnreachable) {
+		p.caller.disconnect(p.callee)
 	}
 	typed, _ := reply.(R)
 	return typed, err
 }
-
-// imitatesEarlierRelease reports whether the node's clock is before 1970, which makes its incarnations counters.
-// Like a release before disk format 3, the node then receives and stores no fork.
-func (n *Node) imitatesEarlierRelease() bool { return n.getTime().Unix() < 0 }
 
 // localReplica routes a node's writes to its own store through the
 // network, so that rules and pauses affect them, and so that a crashed process
@@ -58,17 +58,6 @@ func (l localReplica) Apply(ctx context.Context, request *replica.ApplyRequest) 
 		}
 	}
 	return reply, err
-}
-
-// MergeGossip omits what an earlier release does not know, if the node imitates one.
-func (l localReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
-	if node := l.self.caller.node; node.imitatesEarlierRelease() {
-		request = &replica.Gossip{
-			Incarnations: request.Incarnations, Checkpoints: request.Checkpoints, DataLoss: request.DataLoss, Progress: request.Checkpoints,
-		}
-		request.Progress[node.Member] = record.Epoch{}
-	}
-	return l.Repairable.MergeGossip(ctx, request)
 }
 
 func (l localReplica) Confirm(ctx context.Context, request *replica.ConfirmRequest) (*replica.ConfirmReply, error) {

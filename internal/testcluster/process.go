@@ -37,6 +37,11 @@ type process struct {
 	coordinator *quorum.Coordinator
 	repairer    *repair.Repairer
 	catalog     *catalog.Catalog
+	handshake   *repair.HandshakeCheck
+	// connections has, for each member, the process with which the last handshake succeeded, or nil.
+	connections [record.MaxMembers]atomic.Pointer[process]
+	// isEarlierRelease is Node.IsEarlierRelease at the start.
+	isEarlierRelease bool
 
 	// ctx ends at the crash.
 	ctx    context.Context
@@ -57,7 +62,7 @@ type process struct {
 
 func startProcess(n *Node) (*process, error) {
 	c := n.cluster
-	p := &process{node: n, shutDown: make(chan struct{})}
+	p := &process{node: n, isEarlierRelease: n.IsEarlierRelease, shutDown: make(chan struct{})}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	logger := c.options.Logger.With("node", n.Member)
 
@@ -67,7 +72,7 @@ func startProcess(n *Node) (*process, error) {
 		BodyDirectories: n.listBodyDirectories(),
 		Witness:         processWitness{n.witness, p}, ClusterID: "test",
 		Member: n.Member, MemberCount: len(c.Nodes), Logger: logger, Now: n.getTime,
-		AbridgeMetadata: catalog.AbridgeMetadata, Scheduler: nodeScheduler,
+		AbridgeMetadata: catalog.AbridgeMetadata, Scheduler: nodeScheduler, SkipsMigration: p.isEarlierRelease,
 		CloseTimeout: 24 * time.Hour, // The next process needs the directory's lock.
 	}.WithSmallSizes()
 	var err error
@@ -84,6 +89,7 @@ func startProcess(n *Node) (*process, error) {
 		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
 	}
 	p.view.Replicas[n.Member] = p.view.Local
+	p.handshake = &repair.HandshakeCheck{Cluster: p.view, Local: p.store, Logger: logger}
 	p.coordinator = quorum.New(p.view, configure(quorum.Options{
 		Now: n.getTime, Random: n.newRandom("quorum"), Logger: logger,
 	}, c.options.ConfigureQuorum))
@@ -147,11 +153,11 @@ func (w processWitness) Store(history uint64) {
 	}
 }
 
-func (w processWitness) MergeCheckpoints(checkpoints *record.Epochs) {
+func (w processWitness) StoreGossip(encoded []byte) {
 	w.process.crashMutex.RLock()
 	defer w.process.crashMutex.RUnlock()
 	if w.process.ctx.Err() == nil {
-		w.Witness.MergeCheckpoints(checkpoints)
+		w.Witness.StoreGossip(encoded)
 	}
 }
 

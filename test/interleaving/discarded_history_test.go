@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // restoreClusterWithClockOffset returns the cluster to a backup while the clocks are off by offset, and writes o/new.
@@ -47,7 +46,7 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 				}, nodeA)
 
 				s.Nodes[nodeA].RestoreDisk(second[nodeA])
-				if s.enforceHandshakes(); hasPowerLoss {
+				if hasPowerLoss {
 					s.rebootAll()
 				} else {
 					s.rebootFrom(nodeA, second[nodeA])
@@ -63,7 +62,7 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 				s.Nodes[nodeA].WipeDisk()
 				s.Nodes[nodeA].Start()
 				s.StartRepair()
-				require.False(s.t, s.followAdvice())
+				require.Equal(s.t, noCommand, s.followAdvice())
 				s.requireFinalValue("o/new", "new")
 				require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 			})
@@ -71,8 +70,8 @@ func TestDiscardedHistoryStaysDiscardedAfterARestoreWithSlowClocks(t *testing.T)
 	}
 }
 
-// Only the peers of A were rebooted in the discarded history. After a power loss they advise a vouch, which raises their
-// incarnations above all that A knows. A is either refused at that time, or starts after the vouch.
+// Only the peers of A were rebooted in the discarded history. After a power loss the operator vouches for them, which raises
+// their incarnations. A is either refused at that time, or starts after the vouch.
 func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 	t.Parallel()
 	for _, isRunningAtVouch := range []bool{true, false} {
@@ -83,14 +82,13 @@ func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 				}
 			}, nodeA)
 			s.Nodes[nodeA].RestoreDisk(second[nodeA])
-			s.enforceHandshakes()
 			s.rebootAll()
 			if !isRunningAtVouch {
 				s.Nodes[nodeA].Kill()
 			}
 			s.StartRepair()
 			time.Sleep(settleTime)
-			require.True(s.t, asksForVouch(s.Nodes[nodeB]))
+			require.Equal(s.t, !isRunningAtVouch, asksForVouch(s.Nodes[nodeB]))
 			require.NoError(s.t, s.Nodes[nodeB].GetRepairer().Vouch(s.t.Context()))
 			if !isRunningAtVouch {
 				s.Nodes[nodeA].Start()
@@ -101,15 +99,13 @@ func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
 			require.False(s.t, s.Nodes[nodeA].IsVoting())
 			require.Positive(s.t, s.getLocalEntry(nodeA, "o/discarded").Size, "a possible last copy was dropped")
-			check := newHandshakeCheck(s.Nodes[nodeB])
-			err := check.CheckStatus(nodeA, s.Nodes[nodeA].GetStatus(), check.GetStatus())
-			require.ErrorContains(s.t, err, "docs/operations.md#disks-from-different-histories")
+			s.requireExcluded(nodeB, nodeA)
 
 			s.Nodes[nodeA].WipeDisk()
 			s.Nodes[nodeA].LosePower()
 			s.Nodes[nodeA].Start()
 			s.StartRepair()
-			require.False(s.t, s.followAdvice())
+			require.Equal(s.t, noCommand, s.followAdvice())
 			s.requireFinalValue("o/new", "new")
 			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 		})
@@ -119,19 +115,24 @@ func TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 // After a restore with slow clocks, the emptied E connects to the discarded disk of A before any other, and relays its gossip.
 func TestEmptyDiskRelaysNoDiscardedHistoryAfterARestoreWithSlowClocks(t *testing.T) {
 	t.Parallel()
-	runScript(t, 5, func(s *script) {
-		second := s.restoreClusterWithClockOffset(-24*time.Hour, s.rebootAll, nodeA)
-		s.enforceHandshakes()
-		others := s.Drop(func(m *testcluster.Message) bool { return max(m.From, m.To) == nodeE && min(m.From, m.To) != nodeA })
-		s.Nodes[nodeE].WipeDisk()
-		s.rebootFrom(nodeA, second[nodeA])
-		s.Nodes[nodeE].Start()
-		s.StartRepair()
-		time.Sleep(checkpointTime)
-		others.Disable()
-		time.Sleep(settleTime)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, s.Nodes[nodeB].IsVoting()) })
-	})
+	for _, hasWitness := range []bool{true, false} {
+		runScript(t, 5, func(s *script) {
+			second := s.restoreClusterWithClockOffset(-24*time.Hour, s.rebootAll, nodeA)
+			others := s.Drop(func(m *testcluster.Message) bool { return max(m.From, m.To) == nodeE && min(m.From, m.To) != nodeA })
+			if s.Nodes[nodeE].WipeDisk(); !hasWitness {
+				s.Nodes[nodeE].LosePower()
+			}
+			s.rebootFrom(nodeA, second[nodeA])
+			s.Nodes[nodeE].Start()
+			s.StartRepair()
+			time.Sleep(checkpointTime)
+			others.Disable()
+			time.Sleep(settleTime)
+			require.True(s.t, s.Nodes[nodeB].IsVoting())
+			require.True(s.t, s.Nodes[nodeE].IsVoting())
+			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeE, 10))
+		})
+	}
 }
 
 // A discarded disk has left its forks in the gossip. A valid backup from before that lacks them.
@@ -140,24 +141,21 @@ func TestHandshakeAcceptsAValidBackupWithoutTheForksOfADiscardedDisk(t *testing.
 	runScript(t, 3, func(s *script) {
 		second := s.restoreClusterWithClockOffset(0, s.rebootAll, nodeA)
 		valid := s.Nodes[nodeB].CopyDisk()
-		s.enforceHandshakes()
 		s.rebootFromCopies(second)
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, join, s.followAdvice())
 		s.rebootFrom(nodeB, valid)
 		s.StartRepair()
-		require.False(s.t, s.followAdvice())
+		require.Equal(s.t, noCommand, s.followAdvice())
 		s.requireFinalValue("o/new", "new")
 	})
 }
 
-// With correct clocks the restored disks are the ones that see a history with higher incarnations. They accept it
-// from a voter, or from a majority that has rebooted.
-func TestHandshakeAcceptsTheCurrentHistoryAfterARestore(t *testing.T) {
+// The current history has only a voter, or only a majority that has rebooted.
+func TestOperatorKeepsTheCurrentHistoryBesideRestoredDisks(t *testing.T) {
 	t.Parallel()
 	for _, restored := range [][]int{{nodeA}, {nodeA, nodeB}} {
 		runScript(t, 3, func(s *script) {
 			second := s.restoreClusterWithClockOffset(0, s.rebootAll, restored...)
-			s.enforceHandshakes()
 			if len(restored) == 1 {
 				s.rebootAll()
 			}
@@ -165,16 +163,16 @@ func TestHandshakeAcceptsTheCurrentHistoryAfterARestore(t *testing.T) {
 				s.Nodes[member].Kill()
 			}
 			s.rebootFromCopies(second)
-			require.True(s.t, s.followAdvice())
+			s.keepHistoryOf(nodeC)
 			s.requireFinalValue("o/new", "new")
 			require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 		})
 	}
 }
 
-// discardHistoryWithCounters returns a cluster of the earlier release to a backup. It returns a disk of A in which key has a later value.
-func (s *script) discardHistoryWithCounters() testcluster.Disk {
-	s.formClusterWithCounters()
+// discardHistoryUnderEarlierRelease returns a cluster of the earlier release to a backup. It returns a disk of A in which key has a later value.
+func (s *script) discardHistoryUnderEarlierRelease() testcluster.Disk {
+	s.formClusterUnderEarlierRelease()
 	first := s.copyDisks([]int{nodeA})
 	s.write(nodeA, key, "discarded")
 	s.requireFinalValue(key, "discarded")
@@ -185,43 +183,42 @@ func (s *script) discardHistoryWithCounters() testcluster.Disk {
 }
 
 // TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded while C is down during the upgrade of the others.
-// If B is down too at first, that delays the recovery of A.
+// B may be down too at first.
 func TestDiscardedHistoryStaysDiscardedWhileAnUpgradeWaitsForAMember(t *testing.T) {
 	t.Parallel()
 	for _, isDelayed := range []bool{false, true} {
 		runScript(t, 3, func(s *script) {
-			discarded := s.discardHistoryWithCounters()
+			discarded := s.discardHistoryUnderEarlierRelease()
 			s.Nodes[nodeC].Kill()
 			time.Sleep(settleTime)
 			if isDelayed {
 				s.Nodes[nodeB].Kill()
 				beginUpgrades(s.Nodes[nodeA])
 				time.Sleep(settleTime)
-				require.False(s.t, s.Nodes[nodeA].IsVoting())
-				s.Nodes[nodeB].Start()
 				beginUpgrades(s.Nodes[nodeB])
 			} else {
 				s.upgradeNodes(s.Nodes[:nodeC]...)
 			}
-			s.setClockOffsets(0)
+			s.setEarlierRelease(false)
 			time.Sleep(settleTime)
 			s.rebootFrom(nodeA, discarded)
 			s.Nodes[nodeC].Start()
 			s.StartRepair()
-			require.True(s.t, s.followAdvice())
+			require.Equal(s.t, finishUpgrade|join, s.followAdvice())
 			s.requireFinalValue(key, absent)
 		})
 	}
 }
 
-// A is restored before it has completed the recovery of its upgrade. No disk can tell its backup from a valid one.
-func TestHistoryThatAnEarlierReleaseDiscardedReturnsBeforeItsNodeIsUpgraded(t *testing.T) {
+// A and B have only been started under this release when A is restored. Nothing but its upgrade ID tells that backup from a valid one.
+func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscardedBeforeTheUpgradeHasFinished(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		discarded := s.discardHistoryWithCounters()
+		discarded := s.discardHistoryUnderEarlierRelease()
 		s.Nodes[nodeC].Kill()
 		time.Sleep(settleTime)
-		s.setClockOffsets(0)
+		s.setEarlierRelease(false)
+		beginUpgrades(s.Nodes[:nodeC]...)
 		time.Sleep(settleTime)
 		s.rebootFrom(nodeA, discarded)
 		s.Nodes[nodeC].Start()
@@ -230,7 +227,7 @@ func TestHistoryThatAnEarlierReleaseDiscardedReturnsBeforeItsNodeIsUpgraded(t *t
 		time.Sleep(settleTime)
 		value, err := s.tryRead(nodeA, key)
 		require.NoError(s.t, err)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.Equal(t, absent, value) })
+		require.Equal(s.t, absent, value)
 	})
 }
 
@@ -246,13 +243,12 @@ func TestEmptyDisksAcceptTheCurrentHistoryAfterAPowerLoss(t *testing.T) {
 		s.Nodes[nodeA].RestoreDisk(second[nodeA])
 		s.Nodes[nodeB].WipeDisk()
 		s.Nodes[nodeC].WipeDisk()
-		s.enforceHandshakes()
 		for _, node := range s.Nodes {
 			node.Start()
 			node.StartRepair()
 			time.Sleep(checkpointTime)
 		}
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, join|acceptLoss, s.keepHistoryOf(nodeD))
 		s.requireFinalValue("o/new", "new")
 		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 	})
@@ -263,7 +259,6 @@ func TestEmptyDiskBesideCurrentDisksRefusesADiscardedHistory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 5, func(s *script) {
 		second := s.restoreClusterWithClockOffset(-24*time.Hour, s.rebootAll, nodeA)
-		s.enforceHandshakes()
 		s.Drop(testcluster.Requests("ListDamage").From(nodeE))
 		s.Nodes[nodeE].WipeDisk()
 		s.Nodes[nodeE].Start()
@@ -277,10 +272,10 @@ func TestEmptyDiskBesideCurrentDisksRefusesADiscardedHistory(t *testing.T) {
 }
 
 // Only A and B hold key. After the upgrade, A is restored from a valid backup of the earlier release, and the disk of B is lost.
-func TestVouchKeepsTheLastCopyOnABackupThatCountsAsDiscarded(t *testing.T) {
+func TestJoinKeepsTheLastCopyOnABackupThatCountsAsDiscarded(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.StopRepair()
 		s.writeOnly(nodeA, key, "acknowledged", nodeA, nodeB)
 		backup := s.Nodes[nodeA].CopyDisk()
@@ -290,7 +285,7 @@ func TestVouchKeepsTheLastCopyOnABackupThatCountsAsDiscarded(t *testing.T) {
 		time.Sleep(checkpointTime)
 		s.StopRepair()
 		// C learns of the upgrade, but copies nothing.
-		s.Nodes[nodeC].SetClockOffset(0)
+		s.Nodes[nodeC].IsEarlierRelease = false
 		s.Nodes[nodeC].Start()
 		_, err := s.Nodes[nodeC].GetStore().MergeGossip(s.t.Context(), s.Nodes[nodeA].GetStatus().GetGossip())
 		require.NoError(s.t, err)
@@ -299,16 +294,15 @@ func TestVouchKeepsTheLastCopyOnABackupThatCountsAsDiscarded(t *testing.T) {
 		s.Nodes[nodeB].Start()
 		s.rebootFromCopies([]testcluster.Disk{backup})
 		time.Sleep(settleTime)
-		require.Contains(s.t, s.Nodes[nodeA].GetRepairer().GetReport().Blocker, "last copies")
+		require.Contains(s.t, s.Nodes[nodeA].GetRepairer().GetReport().NextAction, "quarantine")
 		require.Positive(s.t, s.getLocalEntry(nodeA, key).Size, "the last copy was dropped without a vouch")
-		require.True(s.t, s.followAdvice())
-		s.requireDataLossReport(true)
-		entry := s.getLocalEntry(nodeA, key)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, entry.IsLive()) })
+		s.keepHistoryOf(nodeC)
+		s.importFromQuarantine(nodeA, key)
+		s.requireFinalValue(key, "acknowledged")
 	})
 }
 
-// A and B are restored from the discarded history, and C reboots. The operator follows "Disks from different histories".
+// A and B are restored from the discarded history, and C reboots. The operator erases A and B.
 func TestErasingARestoredMajorityEndsTheRefusal(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -318,7 +312,6 @@ func TestErasingARestoredMajorityEndsTheRefusal(t *testing.T) {
 			s.Nodes[member].RestoreDisk(disk)
 		}
 		s.rebootAll()
-		s.enforceHandshakes()
 		s.StartRepair()
 		time.Sleep(settleTime)
 		for _, node := range s.Nodes {
@@ -333,8 +326,7 @@ func TestErasingARestoredMajorityEndsTheRefusal(t *testing.T) {
 			s.Nodes[member].Start()
 		}
 		s.StartRepair()
-		require.False(s.t, s.followAdvice())
-		s.requireDataLossReport(true)
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue("o/new", "new")
 		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 	})

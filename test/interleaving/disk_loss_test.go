@@ -3,7 +3,6 @@ package interleaving
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -66,31 +65,6 @@ func (s *script) corruptIndexes(members []int, hasGap bool) {
 	}
 }
 
-// followAdvice vouches if a node asks for that, and waits until all vote.
-func (s *script) followAdvice() (hasVouched bool) {
-	s.t.Helper()
-	time.Sleep(settleTime)
-	hasVouched = slices.ContainsFunc(s.Nodes, asksForVouch)
-	if hasVouched {
-		require.NoError(s.t, s.Nodes[len(s.Nodes)-1].GetRepairer().Vouch(s.t.Context()))
-	}
-	s.WaitUntilVoting()
-	return hasVouched
-}
-
-func asksForVouch(node *testcluster.Node) bool {
-	return strings.Contains(node.GetRepairer().GetReport().NextAction, "`plenum vouch")
-}
-
-func (s *script) requireDataLossReport(isExpected bool) {
-	s.t.Helper()
-	time.Sleep(checkpointTime)
-	for _, node := range s.Nodes {
-		report := node.GetRepairer().GetReport().PossibleDataLoss
-		require.Equal(s.t, isExpected, report != "", "report of node %d: %q", node.Member, report)
-	}
-}
-
 // Only a majority has a write. One of its disks is wiped, and the others lose their
 // indexes, but not that write's frame.
 func TestLastCopiesOnRebuiltDisksSurvive(t *testing.T) {
@@ -107,7 +81,7 @@ func TestLastCopiesOnRebuiltDisksSurvive(t *testing.T) {
 				s.Nodes[nodeA].WipeDisk()
 				s.Nodes[nodeA].Start()
 				s.StartRepair()
-				require.False(s.t, s.followAdvice())
+				require.Equal(s.t, map[bool]commands{true: acceptLoss}[hasGap], s.followAdvice())
 				s.requireFinalValue(key, "value")
 			})
 		})
@@ -141,11 +115,9 @@ func TestServiceResumesAfterMajorityRebuildsItsIndexes(t *testing.T) {
 				s.write(nodeA, "o/kept", "kept")
 				s.corruptIndexes(majority, hasGap)
 				s.StartRepair()
-				hasVouched := s.followAdvice()
-				require.False(s.t, hasVouched && !hasGap, "an intact log needed an operator")
+				require.Equal(s.t, map[bool]commands{true: acceptLoss}[hasGap], s.followAdvice())
 				s.requireFinalValue(key, absent)
 				s.requireFinalValue("o/kept", "kept")
-				s.requireDataLossReport(hasGap)
 			})
 		})
 	}
@@ -170,16 +142,15 @@ func TestMajorityOfStaleBackupsWaitsForOneVouch(t *testing.T) {
 			require.True(s.t, asksForVouch(s.Nodes[member]))
 			s.requireReadOrRefusal(key, absent, member)
 		}
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/kept", "kept")
 		s.requireFinalValue("o/later", "later")
-		s.requireDataLossReport(true)
 	})
 }
 
 // As above, but the purged key is in no backup, so there is nothing to decide.
-func TestMajorityOfStaleBackupsResumesByItselfIfNoRecordIsInDoubt(t *testing.T) {
+func TestMajorityOfStaleBackupsQuarantinesNothingIfNoRecordIsInDoubt(t *testing.T) {
 	forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
 		s.write(nodeA, "o/kept", "overwritten")
 		disks := s.copyDisks(majority)
@@ -188,7 +159,10 @@ func TestMajorityOfStaleBackupsResumesByItselfIfNoRecordIsInDoubt(t *testing.T) 
 		s.requireFinalValue(key, absent)
 
 		s.rebootFromCopies(disks)
-		require.False(s.t, s.followAdvice())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
+		for _, member := range majority {
+			require.Empty(s.t, s.Nodes[member].ReadQuarantine())
+		}
 		s.requireFinalValue("o/kept", "kept")
 	})
 }
@@ -215,39 +189,50 @@ func TestWipedNodeDoesNotOutvoteStaleDisks(t *testing.T) {
 	})
 }
 
-func TestDataLossIsReportedUntilItIsAcknowledged(t *testing.T) {
+func TestKnownLossStopsServiceUntilItIsAccepted(t *testing.T) {
 	forEachSize(t, []int{3, 7}, func(s *script, majority []int) {
 		wipe := func(members []int) {
 			for _, member := range members {
 				s.Nodes[member].WipeDisk()
 			}
 			s.rebootAll()
-			s.requireFinalValue(key, "value")
+			s.StartRepair()
+		}
+		requireRefusal := func() {
+			s.t.Helper()
+			time.Sleep(settleTime)
+			s.requireDataLossReport(true)
+			for member := range s.Nodes {
+				_, err := s.tryRead(member, key)
+				require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+			}
 		}
 		s.write(nodeA, key, "value")
 		s.StartRepair()
 		s.requireDataLossReport(false)
 		wipe(majority[1:])
+		s.requireFinalValue(key, "value")
 		s.requireDataLossReport(false)
 
 		wipe(majority)
-		s.requireDataLossReport(true)
+		requireRefusal()
 		s.rebootAll()
+		s.StartRepair()
+		requireRefusal()
 		require.Contains(s.t, s.Nodes[nodeB].GetRepairer().GetReport().PossibleDataLoss, "node00, node01")
-		s.requireFinalValue(key, "value")
-		s.requireDataLossReport(true)
 
 		s.Nodes[nodeA].Kill()
-		require.NoError(s.t, s.Nodes[nodeB].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
+		require.ErrorContains(s.t, s.Nodes[nodeB].GetRepairer().AcceptLoss(s.t.Context()), "unreachable: node00")
 		s.Nodes[nodeA].Start()
 		s.StartRepair()
-		s.requireDataLossReport(false)
+		require.Equal(s.t, acceptLoss, s.followAdvice())
+		s.requireFinalValue(key, "value")
 
-		for _, node := range s.Nodes {
-			node.SetClockOffset(-24 * time.Hour)
-		}
+		s.setClockOffsets(-24 * time.Hour)
 		wipe(majority)
-		s.requireDataLossReport(true)
+		requireRefusal()
+		require.Equal(s.t, acceptLoss, s.followAdvice())
+		s.requireFinalValue(key, "value")
 	})
 }
 
@@ -322,7 +307,7 @@ func TestNodeRestoredWithItsMemoryStopsVoting(t *testing.T) {
 	})
 }
 
-// The test cluster has no connections, so the script runs B's side of the handshake.
+// No repair runs, so only the handshake can expose the old disk.
 func TestHandshakeVoidsVotesOfNodeRestoredWithItsMemory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -392,10 +377,9 @@ func TestOneCurrentDiskRestoresTheCluster(t *testing.T) {
 					s.rebootAll()
 				}
 				s.StartRepair()
-				s.followAdvice()
+				require.Equal(s.t, map[bool]commands{false: acceptLoss}[slices.Contains(chosen, "reboot")], s.followAdvice())
 				s.requireFinalValue(key, "latest")
 				require.Equal(s.t, []string{gapKey, "o/kept", key}, s.listKeys(nodeA, 10))
-				s.requireDataLossReport(!slices.Contains(chosen, "reboot"))
 			})
 		})
 	}

@@ -7,11 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"plenum/internal/quorum"
-	"plenum/internal/recovery"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // A keeps its disk in a loss of B and C. Replacing a disk afterwards discards nothing.
@@ -26,8 +23,9 @@ func TestReplacedDiskAfterPastLossKeepsBackupValid(t *testing.T) {
 			s.Nodes[nodeC].WipeDisk()
 			s.Nodes[nodeB].Start()
 			s.Nodes[nodeC].Start()
+			s.StartRepair()
+			require.Equal(s.t, acceptLoss, s.followAdvice())
 			s.requireFinalValue(key, "old")
-			require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
 			time.Sleep(checkpointTime)
 			backup := s.Nodes[member].CopyDisk()
 			s.Nodes[member].WipeDisk()
@@ -37,13 +35,13 @@ func TestReplacedDiskAfterPastLossKeepsBackupValid(t *testing.T) {
 
 			s.rebootFrom(member, backup)
 			s.StartRepair()
-			require.False(s.t, s.followAdvice())
+			require.Equal(s.t, noCommand, s.followAdvice())
 			s.requireFinalValue(key, "new")
 		})
 	}
 }
 
-func TestDiscardedHistoryStaysDiscardedAfterItsForkIsEvicted(t *testing.T) {
+func TestDiscardedHistoryStaysDiscardedAfterManyPowerLosses(t *testing.T) {
 	t.Parallel()
 	for _, restored := range [][]int{{nodeA}, {nodeA, nodeB, nodeC}} {
 		runScript(t, 3, func(s *script) {
@@ -59,7 +57,7 @@ func TestDiscardedHistoryStaysDiscardedAfterItsForkIsEvicted(t *testing.T) {
 			}
 
 			s.rebootFromCopies([]testcluster.Disk{second})
-			require.True(s.t, s.followAdvice())
+			require.Equal(s.t, join, s.followAdvice())
 			s.requireFinalValue(key, absent)
 		})
 	}
@@ -81,7 +79,7 @@ func TestCurrentDiskOverrulesVouchWithSlowClocks(t *testing.T) {
 
 		s.Nodes[nodeC].Start()
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/after-vouch", "after")
 	})
@@ -108,7 +106,7 @@ func TestCurrentDiskOverrulesReproposalsAfterVouch(t *testing.T) {
 
 		s.Nodes[nodeC].Start()
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/overwritten", "new")
 		s.requireFinalValue("o/unchanged", "old")
@@ -132,12 +130,12 @@ func TestReadAfterVouchWritesNoDeletedObjectToCurrentDisk(t *testing.T) {
 		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
 		s.checkHandshake(nodeC, nodeB)
-		require.Greater(s.t, s.Nodes[nodeC].GetStatus().Incarnations[nodeA], s.Nodes[nodeA].GetStatus().Incarnation)
+		s.requireExcluded(nodeC, nodeB)
 		time.Sleep(startDelay)
 		s.requireReadOrRefusal(key, absent, nodeC)
 		require.Zero(s.t, s.getLocalEntry(nodeC, key).Version)
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/after-vouch", "after")
 	})
@@ -158,8 +156,7 @@ func (s *script) vouchForOverwrittenCopies(value string) (current testcluster.Sn
 	return current
 }
 
-// requireReproposed requires that A holds a reproposal of key. It then waits for the requests in flight, because
-// this network has no handshake that would fence them.
+// requireReproposed requires that A holds a reproposal of key. It first waits for the requests in flight.
 func (s *script) requireReproposed(key string) {
 	s.t.Helper()
 	time.Sleep(checkpointTime)
@@ -182,8 +179,7 @@ func TestReproposalAfterVouchWithoutPurgeReplacesNoWrite(t *testing.T) {
 				}
 				s.Nodes[nodeC].Start()
 				s.StartRepair()
-				require.False(s.t, s.followAdvice())
-				s.requireDataLossReport(true)
+				s.overruleVouch(nodeC)
 				s.requireRead(nodeC, key, value)
 				s.requireRead(nodeC, "o/unchanged", "old")
 				s.requireRead(nodeC, "o/after-vouch", "after")
@@ -212,10 +208,14 @@ func TestReproposalInFlightAfterVouchReplacesNoWrite(t *testing.T) {
 		s.WaitForMessages(reproposal, 1)
 
 		s.checkHandshake(nodeC, nodeA)
-		s.requireFenced(reproposal, "old")
+		replies := s.Observe(testcluster.Replies("Apply").From(nodeA).To(nodeC))
+		reproposal.Release()
+		s.WaitForMessages(replies, 1)
+		require.ErrorIs(s.t, replies.GetMessages()[0].Err, replica.ErrUnreachable)
+		require.Equal(s.t, overwrite, s.getLocalEntry(nodeC, key).Version)
 		others.Release()
 		s.StartRepair()
-		s.followAdvice()
+		s.overruleVouch(nodeC)
 		s.requireRead(nodeC, key, "new")
 	})
 }
@@ -244,7 +244,7 @@ func TestReproposalAfterVouchWaitsForEveryAbsentMember(t *testing.T) {
 		s.Nodes[nodeE].Start()
 		time.Sleep(settleTime)
 		s.StartRepair()
-		require.False(s.t, s.followAdvice())
+		s.overruleVouch(nodeD)
 		s.requireFinalValue(key, "new")
 		s.requireFinalValue("o/after-vouch", "after")
 	})
@@ -256,39 +256,49 @@ func (s *script) setClockOffsets(offset time.Duration) {
 	}
 }
 
-// beginUpgrades ends the imitation of an earlier release on all nodes at once.
+// beginUpgrades restarts nodes under this release, all at once.
 func beginUpgrades(nodes ...*testcluster.Node) {
 	for _, node := range nodes {
-		node.StopRepair()
-		node.SetClockOffset(0)
+		node.Kill()
+		node.IsEarlierRelease = false
 	}
 	for _, node := range nodes {
+		node.Start()
 		node.StartRepair()
 	}
 }
 
-// upgradeNodes upgrades nodes one at a time.
+// upgradeNodes upgrades nodes one at a time. If that completes the upgrade, it waits for the cluster version.
 func (s *script) upgradeNodes(nodes ...*testcluster.Node) {
 	for _, node := range nodes {
 		beginUpgrades(node)
-		s.WaitUntil("the upgraded node votes", func() bool {
-			status := node.GetStatus()
-			return status.Voting && !recovery.NeedsUpgradeFork(node.Member, status)
+		s.WaitUntil("the upgraded node votes", node.IsVoting)
+	}
+	if !slices.ContainsFunc(s.Nodes, func(node *testcluster.Node) bool { return node.IsEarlierRelease || !node.IsRunning() }) {
+		s.WaitUntil("the upgrade has finished", func() bool {
+			return !slices.ContainsFunc(s.Nodes, func(node *testcluster.Node) bool { return node.GetStore().GetClusterVersion() == 0 })
 		})
 	}
 }
 
-// formClusterWithCounters imitates an earlier release: while the clocks are before 1970, the incarnations are counters, and no fork is stored.
-func (s *script) formClusterWithCounters(disks ...testcluster.Disk) {
-	s.setClockOffsets(-40 * 365 * 24 * time.Hour)
+// setEarlierRelease selects the release of the next process on every node.
+func (s *script) setEarlierRelease(isEarlier bool) {
+	for _, node := range s.Nodes {
+		node.IsEarlierRelease = isEarlier
+	}
+}
+
+// formClusterUnderEarlierRelease is returnClusterTo under the earlier release.
+func (s *script) formClusterUnderEarlierRelease(disks ...testcluster.Disk) {
+	s.setEarlierRelease(true)
 	s.returnClusterTo(disks)
 }
 
 // The witnesses know the checkpoints from after the upgrade.
-func TestClusterReturnsToBackupFromBeforeUpgradeWithoutVouch(t *testing.T) {
+func TestClusterReturnsToBackupFromBeforeUpgradeWithAReset(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.write(nodeA, key, "restored")
 		backup := s.Nodes[nodeA].CopyDisk()
 		s.upgradeNodes(s.Nodes...)
@@ -299,19 +309,17 @@ func TestClusterReturnsToBackupFromBeforeUpgradeWithoutVouch(t *testing.T) {
 			node.WipeDisk()
 		}
 		s.Nodes[nodeA].RestoreDisk(backup)
-		for _, node := range s.Nodes {
-			node.Start()
-		}
+		s.resetClusterTo(nodeA)
 		s.requireFinalValue(key, "restored")
 	})
 }
 
-// The discarded history has the higher counters. The writes continue while the members take new ones, in turn or all at once.
+// The discarded history has the higher counters. The writes continue while the members are upgraded, in turn or all at once.
 func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 	t.Parallel()
 	for _, batchSize := range []int{1, 3} {
 		runScript(t, 3, func(s *script) {
-			s.formClusterWithCounters()
+			s.formClusterUnderEarlierRelease()
 			first := s.copyDisks([]int{nodeA})
 			for range 3 {
 				s.rebootAll()
@@ -327,12 +335,6 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 
 			for batch := range slices.Chunk(s.Nodes, batchSize) {
 				beginUpgrades(batch...)
-				// No majority votes until the first two nodes of a simultaneous upgrade have recorded their incarnations.
-				if err := <-s.startWrite(nodeB, "o/new", "new"); err != nil && batchSize > 1 {
-					require.ErrorIs(s.t, err, quorum.ErrNoQuorum) // See TestSimultaneousUpgradeFailsNoWrite.
-				} else {
-					require.NoError(s.t, err)
-				}
 				for range 100 * batchSize {
 					s.write(nodeB, "o/new", "new")
 				}
@@ -340,7 +342,7 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 			s.rebootFromCopies(second)
 			time.Sleep(checkpointTime)
 			s.requireRead(nodeB, key, absent)
-			require.True(s.t, s.followAdvice())
+			require.Equal(s.t, join, s.followAdvice())
 			s.requireFinalValue(key, absent)
 			s.requireFinalValue("o/new", "new")
 		})
@@ -348,10 +350,10 @@ func TestHistoryThatAnEarlierReleaseDiscardedStaysDiscarded(t *testing.T) {
 }
 
 // A is backed up after its upgrade, and before those of B and C. The witnesses know the checkpoints since then.
-func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
+func TestClusterReturnsToBackupFromDuringUpgradeWithAReset(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		older := s.Nodes[nodeB].CopyDisk()
 		s.write(nodeA, key, "restored")
 		s.upgradeNodes(s.Nodes[nodeA])
@@ -365,19 +367,7 @@ func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
 		}
 		s.Nodes[nodeA].RestoreDisk(newer)
 		s.Nodes[nodeB].RestoreDisk(older)
-		passes := s.Drop(testcluster.Requests("ListDamage")) // The recoveries last until the peers have returned all gossip.
-		for _, node := range s.Nodes {
-			node.Start()
-			node.StartRepair()
-			time.Sleep(checkpointTime)
-		}
-		// A store ignores gossip without news, so whether a poll delivers the checkpoints of a witness is a race.
-		echoed := s.Nodes[nodeC].GetStatus().GetGossip()
-		echoed.Incarnations[nodeC]++
-		_, err := s.Nodes[nodeA].GetStore().MergeGossip(s.t.Context(), echoed)
-		require.NoError(s.t, err)
-		passes.Disable()
-		require.False(s.t, s.followAdvice())
+		s.resetClusterTo(nodeA)
 		s.requireFinalValue(key, "restored")
 	})
 }
@@ -385,7 +375,7 @@ func TestBackupFromDuringUpgradeStaysValid(t *testing.T) {
 func TestUpgradeNeedsOnlyAMajority(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.write(nodeA, key, "kept")
 		s.Nodes[nodeC].Kill()
 		s.upgradeNodes(s.Nodes[:nodeC]...)
@@ -393,16 +383,16 @@ func TestUpgradeNeedsOnlyAMajority(t *testing.T) {
 	})
 }
 
-// returnFromUpgrade upgrades the cluster, and returns it to a backup from before that and to counters. It returns a disk of C from in between.
+// returnFromUpgrade upgrades the cluster, and returns it to a backup from before that and to the earlier release. It returns a disk of C from in between.
 func (s *script) returnFromUpgrade() (discarded testcluster.Disk) {
-	s.formClusterWithCounters()
+	s.formClusterUnderEarlierRelease()
 	s.write(nodeA, key, "restored")
 	first := s.Nodes[nodeA].CopyDisk()
 	s.upgradeNodes(s.Nodes...)
 	s.write(nodeA, "o/discarded", "discarded")
 	time.Sleep(checkpointTime)
 	discarded = s.Nodes[nodeC].CopyDisk()
-	s.formClusterWithCounters(first)
+	s.formClusterUnderEarlierRelease(first)
 	time.Sleep(settleTime)
 	return discarded
 }
@@ -417,12 +407,12 @@ func TestHistoryOfEarlierUpgradeStaysDiscarded(t *testing.T) {
 			s.upgradeNodes(s.Nodes[:upgradedCount]...)
 			time.Sleep(checkpointTime)
 
-			s.setClockOffsets(0)
+			s.setEarlierRelease(false)
 			s.rebootFrom(nodeC, discarded)
 			s.StartRepair()
 			time.Sleep(checkpointTime)
 			s.requireRead(nodeA, "o/new", "new")
-			require.True(s.t, s.followAdvice())
+			require.NotZero(s.t, s.followAdvice()&join)
 			s.requireFinalValue(key, "restored")
 			s.requireFinalValue("o/discarded", absent)
 			s.requireFinalValue("o/new", "new")
@@ -437,8 +427,7 @@ func TestHistoryOfEarlierUpgradeReachesNoVoterOfTheEarlierRelease(t *testing.T) 
 		discarded := s.returnFromUpgrade()
 		s.write(nodeA, "o/new", "new")
 		time.Sleep(checkpointTime)
-		s.enforceHandshakes()
-		s.Nodes[nodeC].SetClockOffset(0)
+		s.Nodes[nodeC].IsEarlierRelease = false
 		s.rebootFrom(nodeC, discarded)
 		s.StartRepair()
 		time.Sleep(settleTime)
@@ -448,23 +437,23 @@ func TestHistoryOfEarlierUpgradeReachesNoVoterOfTheEarlierRelease(t *testing.T) 
 	})
 }
 
-// C is restored from the first upgrade while A and B have only counters, under which they have acknowledged a later write. All reboot.
-func TestHistoryOfEarlierUpgradeReturnsBeforeAnyNodeIsUpgraded(t *testing.T) {
+// C is restored from the first upgrade while A and B run the earlier release, under which they have acknowledged a later write. All reboot.
+func TestHistoryOfEarlierUpgradeStaysDiscardedBeforeAnyNodeIsUpgraded(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		discarded := s.returnFromUpgrade()
-		s.setClockOffsets(0)
+		s.setEarlierRelease(false)
 		s.write(nodeA, "o/new", "new")
 		time.Sleep(checkpointTime)
 		s.Nodes[nodeC].RestoreDisk(discarded)
 		s.rebootAll()
-		s.enforceHandshakes()
 		s.StartRepair()
-		s.followAdvice()
-		s.requireDataLossReport(true)
+		time.Sleep(settleTime)
+		s.requireReadOrRefusal("o/discarded", absent, nodeA, nodeB, nodeC)
+		require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue("o/new", "new")
-		entry := s.getLocalEntry(nodeA, "o/discarded")
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, entry.IsLive()) })
+		s.requireFinalValue("o/discarded", absent)
 	})
 }
 
@@ -484,11 +473,11 @@ func TestGossipWithoutForksHidesNoDiscardedBackup(t *testing.T) {
 
 		s.rebootFrom(nodeC, second)
 		current := s.Nodes[nodeA].GetStatus()
-		relayed := &replica.Gossip{Incarnations: current.Incarnations, Checkpoints: current.Checkpoints}
+		relayed := &replica.Gossip{Incarnations: current.Incarnations, Ancestry: replica.Ancestry{Checkpoints: current.Checkpoints}}
 		_, err := s.Nodes[nodeC].GetStore().MergeGossip(s.t.Context(), relayed)
-		require.NoError(s.t, err)
+		require.ErrorContains(s.t, err, "conflicts")
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, "restored")
 	})
 }
@@ -513,7 +502,7 @@ func TestRejoinedMemberKeepsNoReproposalAfterVouch(t *testing.T) {
 
 		s.Nodes[nodeE].Start()
 		s.StartRepair()
-		s.followAdvice()
+		s.overruleVouch(nodeE)
 		s.requireFinalValue(key, "new")
 		s.requireFinalValue("o/after-vouch", "after")
 	})

@@ -7,34 +7,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // C gets an empty disk at its upgrade, and does not restart before the backup. At the restore the clocks are between the upgrade
-// and the discarded reboot. That of C is the latest, so an upgrade fork from that time would follow the restore fork of A.
+// and the discarded reboot. That of C is the latest.
 func TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.write(nodeA, key, "restored")
 		time.Sleep(checkpointTime)
 		s.upgradeNodes(s.Nodes[:nodeC]...)
 		s.Nodes[nodeC].WipeDisk()
-		s.Nodes[nodeC].SetClockOffset(0)
+		s.Nodes[nodeC].IsEarlierRelease = false
 		s.Nodes[nodeC].Start()
 		s.requireFinalValue(key, "restored")
 		time.Sleep(checkpointTime)
 		s.restoreDiscardedBackupAfterSlowRestore(s.copyDisks([]int{nodeA}))
-		s.requireDiscardedBackupIsRefused(s.t)
+		s.requireDiscardedBackupIsRefused()
 	})
 }
 
-// The backup of A is from after the upgrades of B and C and before its own, so it has their checkpoints and none of their forks.
-// Both record another upgrade at the restore, and that of C follows the restore fork of A.
+// The backup of A is from after the upgrades of B and C and before its own.
 func TestDiscardedBackupIsRefusedAfterARestoreToABackupFromDuringTheUpgrade(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.write(nodeA, key, "restored")
 		time.Sleep(checkpointTime)
 		s.upgradeNodes(s.Nodes[nodeB:]...)
@@ -43,7 +41,7 @@ func TestDiscardedBackupIsRefusedAfterARestoreToABackupFromDuringTheUpgrade(t *t
 		s.upgradeNodes(s.Nodes[nodeA])
 		time.Sleep(checkpointTime)
 		s.restoreDiscardedBackupAfterSlowRestore(backup)
-		xfail.ExpectFailure(s.t, s.requireDiscardedBackupIsRefused)
+		s.requireDiscardedBackupIsRefused()
 	})
 }
 
@@ -64,22 +62,21 @@ func (s *script) restoreDiscardedBackupAfterSlowRestore(first []testcluster.Disk
 	s.requireFinalValue("o/new", "new")
 	time.Sleep(checkpointTime)
 
-	s.enforceHandshakes()
 	s.rebootFromCopies(second)
 	time.Sleep(settleTime)
 }
 
-func (s *script) requireDiscardedBackupIsRefused(t require.TestingT) {
+func (s *script) requireDiscardedBackupIsRefused() {
 	value, err := s.tryRead(nodeB, "o/new")
-	require.NoError(t, err)
-	require.Equal(t, "new", value)
-	require.ElementsMatch(t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
-	require.False(t, s.Nodes[nodeA].IsVoting())
+	require.NoError(s.t, err)
+	require.Equal(s.t, "new", value)
+	require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeB, 10))
+	require.False(s.t, s.Nodes[nodeA].IsVoting())
 }
 
-// After a power loss, A is restored from the discarded history, and B to D from valid backups, which merge its forks. The operator
-// follows "Disks from different histories", which erases A and restores B to D again. They then start before the three current disks.
-func TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks(t *testing.T) {
+// After a power loss, A is restored from the discarded history, and B to D from backups from before it began. The operator
+// erases A and restores B to D again. They then start before the three current disks.
+func TestJoinEndsTheRefusalBesideBackupsFromBeforeARestore(t *testing.T) {
 	t.Parallel()
 	runScript(t, 7, func(s *script) {
 		restored, current := s.Nodes[:nodeE], s.Nodes[nodeE:]
@@ -102,7 +99,6 @@ func TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks(t *testing
 		for member, node := range restored {
 			node.RestoreDisk(backups[member])
 		}
-		s.enforceHandshakes()
 		startInOrder()
 
 		for member, node := range restored {
@@ -117,7 +113,7 @@ func TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks(t *testing
 			node.Kill()
 		}
 		startInOrder()
-		s.followAdvice()
+		s.keepHistoryOf(nodeE)
 		s.requireFinalValue("o/new", "new")
 		require.ElementsMatch(s.t, []string{key, "o/new"}, s.listKeys(nodeA, 10))
 	})
@@ -147,9 +143,8 @@ func TestHandshakeAcceptsValidBackupsOfDifferentAges(t *testing.T) {
 		s.rebootFrom(nodeB, lateBackups[nodeB])
 		s.rebootFrom(nodeC, lateBackups[nodeC])
 		s.Nodes[nodeA].Start()
-		s.enforceHandshakes()
 		s.StartRepair()
-		require.False(s.t, s.followAdvice())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue(key, "restored")
 	})
 }

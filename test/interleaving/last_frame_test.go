@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/store"
-	"plenum/test/xfail"
 )
 
 func storeBodiesInLog(options *store.Options) { options.MaxLogBodyBytes = bodySize }
@@ -44,6 +43,7 @@ func TestCorruptKeyInAnUnflushedFrameOfAllHoldersHidesNoWrite(t *testing.T) {
 	t.Parallel()
 	runScriptWithStore(t, 3, storeBodiesInLog, func(s *script) {
 		value, err := s.readAfterKeyCorruption(2)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, err != nil || value == "new", "read %q", value) })
+		require.True(s.t, err != nil || value == "new", "read %q", value)
+		s.requireDataLossReport(true)
 	})
 }

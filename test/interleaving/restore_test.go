@@ -2,12 +2,15 @@ package interleaving
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/testcluster"
 )
 
@@ -31,7 +34,7 @@ func TestStaleDiskIsNoReferenceForAnother(t *testing.T) {
 		time.Sleep(checkpointTime)
 		require.True(s.t, s.Nodes[nodeA].GetStatus().Stale)
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue(key, absent)
 	})
 }
@@ -55,7 +58,7 @@ func TestRestoredTombstoneIsNoEvidenceAgainstAPurge(t *testing.T) {
 		s.Nodes[nodeC].StartRepair()
 		time.Sleep(checkpointTime)
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue(key, absent)
 	})
 }
@@ -88,8 +91,31 @@ func (s *script) returnClusterTo(disks []testcluster.Disk) {
 	}
 	s.rebootAll()
 	s.StartRepair()
-	s.WaitUntilVoting()
-	require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
+	s.resumeAfterRestore()
+}
+
+// resumeAfterRestore accepts a loss if one is reported, and waits until all vote.
+func (s *script) resumeAfterRestore() {
+	s.WaitUntil("all nodes vote", func() bool {
+		if s.Nodes[nodeA].GetRepairer().GetReport().PossibleDataLoss == "" {
+			return !slices.ContainsFunc(s.Nodes, func(node *testcluster.Node) bool { return !node.IsVoting() })
+		}
+		if !s.Nodes[nodeA].IsEarlierRelease {
+			require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcceptLoss(s.t.Context()))
+			return false
+		}
+		// The earlier release resumes by itself, and keeps its history.
+		time.Sleep(checkpointTime)
+		request := &replica.VouchRequest{Assertion: replica.Assertion{Members: s.Nodes[nodeA].GetView().GetConfiguration().Members, AcceptsLoss: true}}
+		for member, node := range s.Nodes {
+			request.Incarnations[member] = node.GetStatus().Incarnation
+		}
+		for _, node := range s.Nodes {
+			_, err := node.GetStore().Vouch(s.t.Context(), request)
+			require.NoError(s.t, err)
+		}
+		return false
+	})
 }
 
 // The whole cluster returns to an earlier state. A alone is then restored from a backup of the
@@ -118,12 +144,14 @@ func TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster(t *testing.T) {
 
 				s.rebootFromCopies([]testcluster.Disk{second})
 				time.Sleep(settleTime)
-				for via := range s.Nodes {
+				_, err := s.tryRead(nodeA, "o/discarded")
+				require.ErrorIs(s.t, err, quorum.ErrNoQuorum)
+				for _, via := range []int{nodeB, nodeC} {
 					require.Equal(s.t, []string{"o/new"}, s.listKeys(via, 10))
 					s.requireRead(via, "o/discarded", absent)
 				}
 				require.Positive(s.t, s.getLocalEntry(nodeA, "o/discarded").Size, "a possible last copy was dropped")
-				require.True(s.t, s.followAdvice())
+				require.Equal(s.t, join, s.followAdvice())
 				s.requireFinalValue("o/new", "new")
 				require.Equal(s.t, []string{"o/new"}, s.listKeys(nodeA, 10))
 				s.requireDataLossReport(false)
@@ -164,6 +192,10 @@ func TestDiscardedBackupOfMemberWithoutForkStaysDiscarded(t *testing.T) {
 					copies := s.Drop(testcluster.Requests("Fetch").From(nodeC).And(func(*testcluster.Message) bool { return isCopying }))
 					s.rebootAll()
 					s.StartRepair()
+					if isCopying {
+						time.Sleep(checkpointTime)
+						require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcceptLoss(s.t.Context()))
+					}
 					s.WaitUntil("A and B vote", func() bool { return s.Nodes[nodeA].IsVoting() && s.Nodes[nodeB].IsVoting() })
 					time.Sleep(checkpointTime)
 					require.Equal(s.t, !isCopying, s.Nodes[nodeC].IsVoting())
@@ -175,7 +207,7 @@ func TestDiscardedBackupOfMemberWithoutForkStaysDiscarded(t *testing.T) {
 					s.Nodes[nodeC].Start()
 					time.Sleep(checkpointTime) // The peers push their checkpoints before C polls them.
 					s.StartRepair()
-					require.True(s.t, s.followAdvice())
+					require.Equal(s.t, join, s.followAdvice())
 					s.requireFinalValue(key, "restored")
 					s.requireFinalValue("o/discarded", absent)
 				})
@@ -204,8 +236,9 @@ func TestOneWitnessRevealsTheLossOfAllDisks(t *testing.T) {
 			for _, node := range s.Nodes {
 				node.Start()
 			}
+			s.StartRepair()
+			require.Equal(s.t, acceptLoss, s.followAdvice())
 			s.requireFinalValue(key, absent)
-			s.requireDataLossReport(true)
 		})
 	}
 }
@@ -220,6 +253,13 @@ func (s *script) vouchForCopies(disks []testcluster.Disk) {
 	require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
 	s.WaitUntilVoting()
 	s.write(nodeA, "o/after-vouch", "after")
+}
+
+// overruleVouch decides for the history of member, which vouchForCopies has left out, and imports the write since then.
+func (s *script) overruleVouch(member int) {
+	s.t.Helper()
+	s.keepHistoryOf(member)
+	s.importFromQuarantine(nodeA, "o/after-vouch")
 }
 
 // The clocks are fast during the delete, so that its tombstone is above the write after the vouch.
@@ -239,17 +279,17 @@ func TestCurrentDiskOverrulesVouchForStaleDisks(t *testing.T) {
 		s.Nodes[nodeC].Start()
 		s.StartRepair()
 		time.Sleep(settleTime)
-		s.requireDataLossReport(true)
-		s.requireReadOrRefusal(key, absent, nodeA, nodeB, nodeC)
+		s.requireExcluded(nodeA, nodeC)
+		s.requireReadOrRefusal(key, absent, nodeC)
 		require.Positive(s.t, s.getLocalEntry(nodeA, key).Size, "a possible last copy was dropped")
-		require.True(s.t, s.followAdvice())
+		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/before-vouch", "before")
 		s.requireFinalValue("o/after-vouch", "after")
 	})
 }
 
-func TestReturningMemberReportsLossOnlyAfterVouchForOldDisks(t *testing.T) {
+func TestReturningMemberConflictsOnlyAfterVouchForOldDisks(t *testing.T) {
 	t.Parallel()
 	for _, isOld := range []bool{false, true} {
 		runScript(t, 3, func(s *script) {
@@ -263,8 +303,11 @@ func TestReturningMemberReportsLossOnlyAfterVouchForOldDisks(t *testing.T) {
 			}
 			s.vouchForCopies(disks)
 			s.Nodes[nodeC].Start()
+			if s.StartRepair(); isOld {
+				s.overruleVouch(nodeC)
+			}
+			require.Equal(s.t, noCommand, s.followAdvice())
 			s.requireFinalValue(key, "value")
-			s.requireDataLossReport(isOld)
 		})
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/store"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // B cannot call A, so it learns the checkpoints of A only from the requests of A.
@@ -77,8 +76,9 @@ func TestStaleDiskKeepsRecordWhoseOverwriteIsDamaged(t *testing.T) {
 }
 
 // B is down while A and C acknowledge a write, and C is unreachable when A is rolled back.
-// A and B then have exactly the state that they would have if the write had never been sent.
-func TestRollbackThatNoReachablePeerHasSeenHidesNoWrite(t *testing.T) {
+// A and B then have exactly the state that they would have if the write had never been sent, so no store
+// can return it. A restored disk must not serve without a vouch, and the write must come back with C.
+func TestRollbackThatNoReachablePeerHasSeenLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	for _, hasMemory := range []bool{false, true} {
 		runScript(t, 3, func(s *script) {
@@ -97,11 +97,18 @@ func TestRollbackThatNoReachablePeerHasSeenHidesNoWrite(t *testing.T) {
 			s.Nodes[nodeB].Start()
 			s.StartRepair()
 			time.Sleep(settleTime)
-			if asksForVouch(s.Nodes[nodeA]) {
+			if !hasMemory {
+				s.requireNoQuorum()
+				require.Contains(s.t, s.Nodes[nodeA].GetRepairer().GetReport().NextAction, "no reachable member's disk was replaced or restored")
 				require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
 			}
-			value, err := s.tryRead(nodeB, key)
-			xfail.ExpectFailure(s.t, func(t require.TestingT) { require.True(t, err != nil || value == "value", "read %q", value) })
+			s.write(nodeA, "o/after-vouch", "after")
+
+			if s.Heal(); !hasMemory {
+				s.overruleVouch(nodeC)
+			}
+			s.requireFinalValue(key, "value")
+			s.requireFinalValue("o/after-vouch", "after")
 		})
 	}
 }

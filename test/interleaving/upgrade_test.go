@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // vouchForUpgradedCopies upgrades A and B, and vouches for their copies from before key was deleted and purged.
 // It returns the state of C from before the power loss.
 func (s *script) vouchForUpgradedCopies() (current testcluster.Snapshot) {
-	s.formClusterWithCounters()
+	s.formClusterUnderEarlierRelease()
 	s.upgradeNodes(s.Nodes[:nodeC]...)
 	s.write(nodeA, key, "deleted")
 	time.Sleep(checkpointTime)
@@ -27,7 +26,7 @@ func (s *script) vouchForUpgradedCopies() (current testcluster.Snapshot) {
 	return current
 }
 
-// C has kept its witness, and returns with its upgrade, so its recovery has no sync.
+// C has kept its witness, and returns with its upgrade.
 func TestUpgradeOfAbsentMemberMakesNoVouchFinal(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -36,18 +35,18 @@ func TestUpgradeOfAbsentMemberMakesNoVouchFinal(t *testing.T) {
 		// The vouched members learn the minimum epochs of C only after its recovery.
 		polls := s.Drop(testcluster.Requests("GetStatus").To(nodeC))
 		s.Nodes[nodeC].RestoreSnapshot(current)
-		s.Nodes[nodeC].SetClockOffset(0)
+		s.Nodes[nodeC].IsEarlierRelease = false
 		s.Nodes[nodeC].Start()
 		s.StartRepair()
 		time.Sleep(checkpointTime)
 		polls.Disable()
-		require.True(s.t, s.followAdvice())
+		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/after-vouch", "after")
 	})
 }
 
-// C returns at an earlier release, which knows no forks. It pulls from the vouched members before they poll its status.
+// C returns at an earlier release, which knows no forks. It tries to pull from the vouched members before they poll its status.
 func TestMemberAtEarlierReleaseOverrulesVouch(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
@@ -55,23 +54,21 @@ func TestMemberAtEarlierReleaseOverrulesVouch(t *testing.T) {
 		s.StopRepair()
 		s.Nodes[nodeC].RestoreSnapshot(current)
 		s.Nodes[nodeC].Start()
-		// The side of C receives no forks in that release, so it concludes nothing.
-		s.checkHandshake(nodeA, nodeC)
-		s.checkHandshake(nodeB, nodeC)
 		s.Nodes[nodeC].StartRepair()
 		time.Sleep(settleTime)
-		s.StartRepair()
-		s.followAdvice()
+		require.Zero(s.t, s.getLocalEntry(nodeC, key).Version)
+		beginUpgrades(s.Nodes[nodeC])
+		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
 		s.requireFinalValue("o/after-vouch", "after")
 	})
 }
 
 // The backup of C predates the upgrade, and that of A is from during it.
-func TestRestoreFromBeforeUpgradeKeepsOtherBackupValid(t *testing.T) {
+func TestBackupsFromBeforeTheEndOfAnUpgradeJoinTheHistory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.write(nodeA, key, "old")
 		time.Sleep(checkpointTime)
 		older := s.Nodes[nodeC].CopyDisk()
@@ -87,11 +84,11 @@ func TestRestoreFromBeforeUpgradeKeepsOtherBackupValid(t *testing.T) {
 
 		s.rebootFrom(nodeC, older)
 		s.StartRepair()
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, join, s.followAdvice())
 		time.Sleep(checkpointTime)
 		s.rebootFrom(nodeA, newer)
 		s.StartRepair()
-		require.False(s.t, s.followAdvice())
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, "new")
 	})
 }
@@ -100,7 +97,7 @@ func TestRestoreFromBeforeUpgradeKeepsOtherBackupValid(t *testing.T) {
 func TestProposalBoundAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		first := s.copyDisks([]int{nodeA})
 		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeProposalBound(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
 		s.write(nodeA, key, "discarded")
@@ -112,7 +109,7 @@ func TestProposalBoundAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
 		time.Sleep(checkpointTime)
 
 		s.rebootFromCopies(second)
-		require.True(s.t, s.followAdvice())
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, absent)
 	})
 }
@@ -121,7 +118,7 @@ func TestProposalBoundAheadOfTheClockHidesNoDiscardedBackup(t *testing.T) {
 func TestRestoreSoonAfterUpgradeRevivesNoHistory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		require.NoError(s.t, s.Nodes[nodeA].GetStore().MergeProposalBound(uint64(time.Now().Add(24*time.Hour).UnixMicro())))
 		s.write(nodeA, key, "restored")
 		time.Sleep(checkpointTime)
@@ -143,18 +140,18 @@ func TestRestoreSoonAfterUpgradeRevivesNoHistory(t *testing.T) {
 	})
 }
 
-// A is restarted while it waits for a majority to record its incarnation. C is dead.
+// A is restarted again before a majority is back. C is dead.
 func TestSecondRestartDuringUpgradeNeedsOnlyAMajority(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		s.write(nodeA, key, "kept")
 		time.Sleep(checkpointTime)
 		s.StopRepair()
 		for _, node := range s.Nodes {
 			node.Kill()
 		}
-		s.setClockOffsets(0)
+		s.setEarlierRelease(false)
 		s.Nodes[nodeA].Start()
 		s.Nodes[nodeA].StartRepair()
 		time.Sleep(checkpointTime)
@@ -174,7 +171,7 @@ func TestWaitingUpgradeKeepsNoWitnessForAnOldDisk(t *testing.T) {
 	t.Parallel()
 	for _, isRestored := range []bool{false, true} {
 		runScript(t, 3, func(s *script) {
-			s.formClusterWithCounters()
+			s.formClusterUnderEarlierRelease()
 			backup := s.Nodes[nodeA].CopyDisk()
 			s.writeOnly(nodeA, key, "kept", nodeA, nodeC)
 			time.Sleep(checkpointTime)
@@ -196,13 +193,13 @@ func TestWaitingUpgradeKeepsNoWitnessForAnOldDisk(t *testing.T) {
 	}
 }
 
-// The backup of C knows the clock incarnation of A, so the earlier release gives A one that looks like a clock value.
+// The cluster returns to the earlier release, with a backup of C that has seen the upgraded A.
 // The second upgrade rolls, follows a reboot of all hosts, or gives A an empty disk.
 func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []string{"rolling", "reboot", "empty disk"} {
 		runScript(t, 3, func(s *script) {
-			s.formClusterWithCounters()
+			s.formClusterUnderEarlierRelease()
 			s.write(nodeA, key, "restored")
 			s.upgradeNodes(s.Nodes[nodeA])
 			time.Sleep(checkpointTime)
@@ -210,14 +207,14 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 			s.write(nodeA, "o/discarded", "discarded")
 			time.Sleep(checkpointTime)
 			discarded := s.Nodes[nodeA].CopyDisk()
-			s.setClockOffsets(-40 * 365 * 24 * time.Hour)
+			s.setEarlierRelease(true)
 			for _, node := range s.Nodes {
 				node.WipeDisk()
 			}
 			s.Nodes[nodeC].RestoreDisk(restored)
 			s.rebootAll()
 			s.StartRepair()
-			s.WaitUntilVoting()
+			s.resumeAfterRestore()
 			time.Sleep(settleTime)
 			switch mode {
 			case "rolling":
@@ -228,7 +225,7 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 				s.WaitUntilVoting()
 			case "empty disk":
 				s.Nodes[nodeA].Kill()
-				s.Nodes[nodeA].SetClockOffset(0)
+				s.Nodes[nodeA].IsEarlierRelease = false
 				s.replaceDiskOfNodeA()
 				s.upgradeNodes(s.Nodes[nodeB:]...)
 			}
@@ -236,7 +233,7 @@ func TestHistoryOfUndonePartialUpgradeStaysDiscarded(t *testing.T) {
 
 			s.rebootFrom(nodeA, discarded)
 			s.StartRepair()
-			require.True(s.t, s.followAdvice())
+			require.Equal(s.t, join, s.followAdvice())
 			s.requireFinalValue("o/discarded", absent)
 			s.requireFinalValue(key, "restored")
 		})
@@ -258,7 +255,7 @@ func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) 
 	t.Parallel()
 	for _, isRestored := range []bool{false, true} {
 		runScript(t, 5, func(s *script) {
-			s.formClusterWithCounters()
+			s.formClusterUnderEarlierRelease()
 			s.upgradeNodes(s.Nodes[:nodeC]...)
 			s.write(nodeA, key, "kept")
 			time.Sleep(checkpointTime)
@@ -281,7 +278,6 @@ func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) 
 			for _, node := range s.Nodes {
 				node.LosePower()
 			}
-			s.enforceHandshakes()
 			for _, node := range s.Nodes[nodeB:] {
 				node.Start()
 				node.StartRepair()
@@ -289,7 +285,7 @@ func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) 
 			time.Sleep(checkpointTime)
 			s.Nodes[nodeA].Start()
 			s.StartRepair()
-			require.False(s.t, s.followAdvice())
+			require.Equal(s.t, noCommand, s.followAdvice())
 			s.requireFinalValue(key, "kept")
 		})
 	}
@@ -297,7 +293,7 @@ func TestDiskReplacedDuringUpgradeIsAcceptedWithoutItsEarlierFork(t *testing.T) 
 
 // backUpBeforeDiskReplacement upgrades A, and returns its disk. It calls afterBackup, replaces that disk, upgrades the others and overwrites key.
 func (s *script) backUpBeforeDiskReplacement(afterBackup func()) testcluster.Disk {
-	s.formClusterWithCounters()
+	s.formClusterUnderEarlierRelease()
 	time.Sleep(settleTime)
 	s.upgradeNodes(s.Nodes[nodeA])
 	s.write(nodeA, key, "old")
@@ -311,19 +307,17 @@ func (s *script) backUpBeforeDiskReplacement(afterBackup func()) testcluster.Dis
 	return backup
 }
 
-func TestDiskReplacedDuringUpgradeKeepsItsBackupValid(t *testing.T) {
+func TestDiskReplacedDuringUpgradeAcceptsItsBackupAfterAJoin(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		backup := s.backUpBeforeDiskReplacement(func() {})
-		s.enforceHandshakes()
 		s.rebootFromCopies([]testcluster.Disk{backup})
-		require.False(s.t, s.followAdvice())
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, "new")
 	})
 }
 
-// The peers know a later incarnation of A and none of its forks, as they do after an upgrade that was undone.
-func TestRebootAndDiskReplacementDuringUpgradeKeepTheBackupValid(t *testing.T) {
+func TestBackupFromBeforeARebootAndDiskReplacementDuringUpgradeJoinsTheHistory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		backup := s.backUpBeforeDiskReplacement(func() {
@@ -331,20 +325,19 @@ func TestRebootAndDiskReplacementDuringUpgradeKeepTheBackupValid(t *testing.T) {
 			s.WaitUntilVoting()
 		})
 		s.rebootFromCopies([]testcluster.Disk{backup})
-		hasVouched := s.followAdvice()
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, "new")
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, hasVouched) })
 	})
 }
 
-// A gets an empty disk at its upgrade, so its backup has a repeated upgrade fork. It then reboots, and loses that disk too.
-func TestBackupOfDiskReplacedAtTheUpgradeStaysValidAfterARebootAndDiskLoss(t *testing.T) {
+// A gets an empty disk at its upgrade. It then reboots, and loses that disk too.
+func TestBackupOfDiskReplacedAtTheUpgradeJoinsTheHistoryAfterARebootAndDiskLoss(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		time.Sleep(settleTime)
 		s.Nodes[nodeA].Kill()
-		s.Nodes[nodeA].SetClockOffset(0)
+		s.Nodes[nodeA].IsEarlierRelease = false
 		s.replaceDiskOfNodeA()
 		s.write(nodeA, key, "old")
 		time.Sleep(checkpointTime)
@@ -358,17 +351,16 @@ func TestBackupOfDiskReplacedAtTheUpgradeStaysValidAfterARebootAndDiskLoss(t *te
 		time.Sleep(checkpointTime)
 
 		s.rebootFromCopies(backup)
-		hasVouched := s.followAdvice()
+		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, "new")
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.False(t, hasVouched) })
 	})
 }
 
-// All members have kept their witnesses. The write arrives before the peers have recorded the new incarnations.
+// All members have kept their witnesses. The write arrives before any gossip.
 func TestSimultaneousUpgradeFailsNoWrite(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
-		s.formClusterWithCounters()
+		s.formClusterUnderEarlierRelease()
 		gossip := s.Hold(testcluster.Requests("MergeGossip"))
 		beginUpgrades(s.Nodes...)
 		time.Sleep(startDelay)
@@ -377,17 +369,16 @@ func TestSimultaneousUpgradeFailsNoWrite(t *testing.T) {
 		err := <-result
 		s.WaitUntilVoting()
 		s.write(nodeB, key, "second")
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(s.t, err)
 	})
 }
 
-// C is restored from an upgrade that was undone, and refuses A and B. A is then upgraded again, and relays the gossip of C to B.
+// C is restored from an upgrade that was undone, and refuses A and B. A is then upgraded again, and so could relay the gossip of C to B.
 func TestRepeatedUpgradeRelaysNoRefusedHistory(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
 		discarded := s.returnFromUpgrade()
-		s.enforceHandshakes()
-		s.Nodes[nodeC].SetClockOffset(0)
+		s.Nodes[nodeC].IsEarlierRelease = false
 		s.rebootFrom(nodeC, discarded)
 		s.StartRepair()
 		time.Sleep(checkpointTime)
@@ -397,9 +388,8 @@ func TestRepeatedUpgradeRelaysNoRefusedHistory(t *testing.T) {
 		beginUpgrades(s.Nodes[nodeA])
 		time.Sleep(settleTime)
 		status := s.Nodes[nodeB].GetStatus()
-		xfail.ExpectFailure(s.t, func(t require.TestingT) {
-			require.True(t, status.Voting)
-			require.Equal(t, incarnation, status.Incarnation)
-		})
+		require.True(s.t, status.Voting)
+		require.Equal(s.t, incarnation, status.Incarnation)
+		s.requireRead(nodeB, "o/discarded", absent)
 	})
 }

@@ -23,13 +23,19 @@ func (m *MemberState) Code(c *wire.Codec) {
 	m.Gossip.Incarnations.Code(c)
 	m.MinEpochs.Code(c)
 	wire.Int(c, &m.ClockFloor)
+	replica.CodeLegacy(c, &m.Gossip.Legacy, func(legacy *replica.LegacyGossip) { m.codeOptionalFields(c, legacy) })
+	m.Scrub.Code(c)
+}
+
+// codeOptionalFields codes the flags and the fields that they announce. legacy stands for m.Gossip.Legacy.
+func (m *MemberState) codeOptionalFields(c *wire.Codec, legacy *replica.LegacyGossip) {
 	hasProposalBound, hasCheckpoints := m.ProposalBound != 0, m.Gossip.Checkpoints != record.Epochs{}
-	hasDataLoss, hasForks := m.Gossip.DataLoss != replica.DataLoss{}, m.Gossip.Forks != replica.Forks{}
-	hasLossTimes := m.Gossip.VoterLossTimes != replica.LossTimes{}
-	hasProgress, hasVoterMark := m.Gossip.Progress != m.Gossip.Checkpoints, false
-	hasClusterVersion := m.Gossip.ClusterVersion != 0
-	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasProposalBound, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasForks, &hasLossTimes,
-		&hasProgress, &hasVoterMark, &hasClusterVersion)
+	hasDataLoss, hasLegacyForks := legacy.DataLoss != replica.LegacyDataLoss{}, legacy.Forks != replica.LegacyForks{}
+	hasLossTimes, hasProgress, hasVoterMark := legacy.VoterLossTimes != record.Incarnations{}, m.Gossip.History.ID.IsZero(), false
+	hasClusterVersion, isMigrated, hasHistory := m.Gossip.ClusterVersion != 0, !m.NeedsMigration, m.Gossip.History != replica.History{}
+	hasUpgradeIDs := legacy.UpgradeIDs != [record.MaxMembers]uint64{}
+	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasProposalBound, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasLegacyForks, &hasLossTimes,
+		&hasProgress, &hasVoterMark, &hasClusterVersion, &isMigrated, &hasHistory, &hasUpgradeIDs, &m.Joining, &m.HasNewForks, &m.IsCheckpointOpen)
 	if hasProposalBound {
 		wire.Int(c, &m.ProposalBound)
 	}
@@ -38,18 +44,18 @@ func (m *MemberState) Code(c *wire.Codec) {
 		m.Gossip.Checkpoints.Code(c)
 	}
 	if hasDataLoss {
-		m.Gossip.DataLoss.Code(c)
+		legacy.DataLoss.Code(c)
 	}
-	if hasForks {
-		m.Gossip.Forks.Code(c)
+	if hasLegacyForks {
+		legacy.Forks.Code(c)
 	}
 	if hasLossTimes {
-		m.Gossip.VoterLossTimes.Code(c)
+		legacy.VoterLossTimes.Code(c)
 	}
 	if hasProgress {
-		m.Gossip.Progress.Code(c)
-	} else if c.IsDecoding() {
-		m.Gossip.Progress = m.Gossip.Checkpoints
+		legacy.Progress.Code(c)
+	} else if !hasHistory {
+		legacy.Progress = m.Gossip.Checkpoints
 	}
 	if hasVoterMark {
 		wire.Int(c, new(uint64)) // Early programs of format 3 stored this field.
@@ -57,23 +63,22 @@ func (m *MemberState) Code(c *wire.Codec) {
 	if hasClusterVersion {
 		wire.Int(c, &m.Gossip.ClusterVersion)
 	}
-	m.Scrub.Code(c)
+	if hasHistory {
+		m.Gossip.History.Code(c)
+		m.Gossip.Forks.Code(c)
+	}
+	if hasUpgradeIDs {
+		legacy.CodeUpgradeIDs(c)
+	}
+	if c.IsDecoding() {
+		m.NeedsMigration = !isMigrated
+	}
 }
 
-// MergeFences raises the minimum epochs and the clock floor. If they show that an operator
-// has vouched for a stale disk, the disk of member self becomes stale too.
-func (m *MemberState) MergeFences(self int, minEpochs *record.Epochs, clockFloor uint64) {
-	if recovery.RevealsUndonePurge(&m.Gossip, &m.MinEpochs, minEpochs) {
-		// The minimum of self is still zero if no tombstone was ever purged.
-		m.DiskEpoch, m.MinEpochs[self] = record.Epoch{}, m.MinEpochs[self].Max(record.Epoch{Counter: 1})
-	}
+// MergeFences raises the minimum epochs and the clock floor.
+func (m *MemberState) MergeFences(minEpochs *record.Epochs, clockFloor uint64) {
 	m.MinEpochs.Merge(minEpochs)
 	m.ClockFloor = max(m.ClockFloor, clockFloor)
-}
-
-// MergeGossip is recovery.State.MergeGossip. The resulting minimum epochs do not make this disk stale, because it has copied nothing yet.
-func (m *MemberState) MergeGossip(self int, other *replica.Gossip, now uint64) {
-	m.MinEpochs.Merge(new(m.State.MergeGossip(self, other, now)))
 }
 
 // HasLostData reports whether the disk of member self is known to have lost data.

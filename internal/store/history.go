@@ -1,0 +1,77 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"plenum/internal/record"
+	"plenum/internal/recovery"
+	"plenum/internal/replica"
+)
+
+// MergeGossip implements replica.Replica.
+func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
+	before := s.votingState.Load()
+	if before.contradictsWitness {
+		return nil, fmt.Errorf("the gossip conflicts: %s", recovery.ConflictWitness)
+	}
+	if err := before.CheckGossip(request); err != nil {
+		return nil, err
+	}
+	if !before.Gossip.Includes(request) {
+		gossip := *request // The commit may outlast the call.
+		s.ObserveIncarnations(&gossip.Incarnations)
+		err := s.commit(ctx, &commitRequest{decide: func(t *transaction) error { return t.state.MergeGossip(&gossip, t.voting) }})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !before.isAdmitted {
+		s.updateVotingState(func(m *votingState) { m.isAdmitted = true })
+	}
+	return s.getStatusSince(before), nil
+}
+
+// SetOutvoted implements replica.LocalRecovery.
+func (s *Store) SetOutvoted(isOutvoted bool) {
+	if s.votingState.Load().isOutvoted != isOutvoted {
+		s.updateVotingState(func(m *votingState) { m.isOutvoted = isOutvoted })
+	}
+}
+
+// ActivateHistory implements replica.LocalRecovery.
+func (s *Store) ActivateHistory(ctx context.Context, id replica.HistoryID, isLossless bool) error {
+	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error { return t.state.ActivateHistory(s.options.Member, id, isLossless) }})
+}
+
+// ResetHistory begins a new history whose only content is that of this disk, and returns its ID. All other members
+// must join it. The store must serve no one, and be closed afterwards.
+func (s *Store) ResetHistory() (replica.HistoryID, error) {
+	id := replica.NewHistoryID()
+	return id, s.replaceHistory(func(state *recovery.State) error {
+		state.ResetHistory(s.options.Member, id)
+		return nil
+	})
+}
+
+// JoinHistory makes the disk part of the history id. Its next recovery keeps the records that the current disks hold
+// too, and quarantines the others. The store must serve no one, and be closed afterwards.
+func (s *Store) JoinHistory(id replica.HistoryID) error {
+	return s.replaceHistory(func(state *recovery.State) error { return state.JoinHistory(s.options.Member, id) })
+}
+
+// replaceHistory clears the witness and the minimum epochs, and applies replace. It changes nothing if replace fails.
+func (s *Store) replaceHistory(replace func(*recovery.State) error) error {
+	if err := replace(new(s.votingState.Load().State)); err != nil {
+		return err
+	}
+	s.updateVotingState(func(m *votingState) {
+		m.stopVoting("the history was replaced")
+		m.isAdmitted = false
+	})
+	s.options.Witness.StoreGossip(nil)
+	return s.update(func(t *transaction) error {
+		t.state.MinEpochs = record.Epochs{}
+		return replace(&t.state.State)
+	})
+}
