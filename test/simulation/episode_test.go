@@ -165,10 +165,15 @@ func (f *injector) checkProgress() {
 	}
 }
 
-// requireProgress runs check while purges wait. Most seeds have a grace period that
-// is shorter than a write, so that purges fence writes as they never do in production.
+// holdPurges makes purges wait. Most seeds have a grace period that is shorter
+// than a write, so that purges fence writes as they never do in production.
+func (f *injector) holdPurges() *testcluster.Rule {
+	return f.cluster.Hold(testcluster.Requests("Purge"))
+}
+
+// requireProgress runs check while purges wait.
 func (f *injector) requireProgress(check func() error) {
-	defer f.cluster.Hold(testcluster.Requests("Purge")).Release()
+	defer f.holdPurges().Release()
 	if err := check(); err != nil {
 		require.FailNow(f.t, "no progress", "%v\n%s", err, f.cluster.DescribeNodes())
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +38,10 @@ type restoreRun struct {
 	values     map[string]string
 	backups    []clusterBackup
 	writeCount int
+	// current is a member whose disk is from the history that counts, and mayNeedJoin has those whose disks or witnesses may be from another.
+	current      int
+	mayNeedJoin  []int
+	mayNeedReset bool
 }
 
 func (r *run) simulateRestores(seed uint64) {
@@ -112,10 +115,13 @@ func (s *restoreRun) rebootSomeNodes() {
 
 // restoreSomeNodes leaves at least one current disk, so no value may change.
 func (s *restoreRun) restoreSomeNodes() {
-	for _, index := range s.random.Perm(len(s.members))[:1+s.random.IntN(len(s.members)-1)] {
+	order := s.random.Perm(len(s.members))
+	s.current, s.mayNeedJoin, s.mayNeedReset = order[len(order)-1], nil, false
+	for _, index := range order[:1+s.random.IntN(len(s.members)-1)] {
 		if backup := s.random.IntN(len(s.backups) + 1); backup < len(s.backups) {
 			s.addNote("FAULT restore node %d from backup %d", index, backup)
 			s.members[index].RestoreDisk(s.backups[backup].disks[index])
+			s.mayNeedJoin = append(s.mayNeedJoin, index)
 		} else {
 			s.addNote("FAULT wipe node %d", index)
 			s.members[index].WipeDisk()
@@ -129,6 +135,7 @@ func (s *restoreRun) restoreCluster() {
 	if s.random.IntN(3) > 0 {
 		restored = restored[:1]
 	}
+	s.current, s.mayNeedJoin, s.mayNeedReset = restored[0], s.getOtherMembers(restored[:1]), true
 	s.addNote("FAULT return the cluster to backup %d of %v", backup, restored)
 	for index, m := range s.members {
 		if m.WipeDisk(); slices.Contains(restored, index) {
@@ -159,19 +166,34 @@ func (s *restoreRun) finishRecovery() {
 		}
 	}
 	s.waitUntil("all nodes vote", func() bool {
-		if slices.ContainsFunc(s.members, (*member).asksToDiscardObjects) {
-			s.addNote("VOUCH")
-			require.NoError(s.t, s.members[s.drawEndpoint(s.random)].GetRepairer().Vouch(s.t.Context()))
+		for _, index := range s.selectNaming(joinCommand) {
+			if slices.Contains(s.mayNeedJoin, index) {
+				s.joinHistory(index, s.current)
+			}
+		}
+		if s.mayNeedReset && slices.Contains(s.selectNaming(resetCommand), s.current) {
+			s.resetHistory()
+		}
+		if len(s.selectAdvised(acceptLossCommand)) > 0 {
+			s.addNote("OPERATOR vouch --accept-loss")
+			require.NoError(s.t, s.members[s.drawEndpoint(s.random)].GetRepairer().AcceptLoss(s.t.Context()))
 		}
 		return len(s.selectMembers((*member).IsVoting)) == len(s.members)
 	})
-	require.NoError(s.t, s.members[0].GetRepairer().AcknowledgeDataLoss(s.t.Context()))
 	s.cluster.WaitUntilConverged()
 	s.checkValues()
 }
 
-func (m *member) asksToDiscardObjects() bool {
-	return strings.Contains(m.GetRepairer().GetReport().NextAction, "to discard those objects")
+// resetHistory is for a restore of the cluster to another history than that in its witnesses.
+func (s *restoreRun) resetHistory() {
+	s.addNote("OPERATOR history reset on node %d", s.current)
+	for _, m := range s.members {
+		m.Kill()
+	}
+	historyID := s.members[s.current].ResetHistory()
+	for _, index := range s.getOtherMembers([]int{s.current}) {
+		s.members[index].JoinHistory(historyID)
+	}
 }
 
 func (s *restoreRun) checkValues() {

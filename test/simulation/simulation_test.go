@@ -127,6 +127,9 @@ func runSeeds(t *testing.T, first, count uint64) {
 				defer time.AfterFunc(time.Until(deadline)-2*time.Second, func() { r.printNotes(seed) }).Stop()
 			}
 			synctest.Test(t, func(t *testing.T) { r.simulate(t, seed) })
+			if seed >= firstRecoverySeed {
+				return // The restore of a cluster is not linearizable.
+			}
 			// The search runs outside the bubble, where its timeout is in real time.
 			report := history.Check(r.expiry.AddTo(r.recorder.GetHistory()))
 			require.True(t, len(report.Violations) == 0, "%s", report)
@@ -134,7 +137,12 @@ func runSeeds(t *testing.T, first, count uint64) {
 	}
 }
 
-func getClusterSize(seed uint64) int { return 3 + 2*int(seed%3) }
+func getClusterSize(seed uint64) int {
+	if seed >= firstRecoverySeed {
+		return getRecoveryClusterSize(seed)
+	}
+	return 3 + 2*int(seed%3)
+}
 
 // drawOptions varies the timing of the background work between seeds. A slow
 // anti-entropy leaves divergence for reads to meet, and a short grace period
@@ -163,7 +171,7 @@ func drawOptions(seed uint64) testcluster.Options {
 		ConfigureRepair: func(options *repair.Options) {
 			if hasProductionIntervals {
 				// The five minutes of convergence are promised for these.
-				*options = repair.Options{Now: options.Now, Logger: options.Logger}
+				*options = repair.Options{Now: options.Now, Logger: options.Logger, Quarantine: options.Quarantine}
 				return
 			}
 			options.TombstoneGrace, options.PassInterval, options.CallTimeout = grace, passInterval, 5*time.Second
@@ -208,6 +216,10 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	t.Cleanup(r.recorder.Close) // It runs after the cluster has stopped, which ends every handler.
 	r.cluster = testcluster.New(t, options)
 	b.cluster = r.cluster
+	if seed >= firstRecoverySeed {
+		r.simulateRecoveries(seed)
+		return
+	}
 	if seed >= firstRestoreSeed {
 		r.simulateRestores(seed)
 		return
