@@ -304,6 +304,14 @@ check_safeguard expiry-guard internal/quorum/batch_delete.go \
 check_safeguard median-clock internal/members/wall_time.go \
 	'return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]' 'return now, now'
 
+# The quarantine
+check_safeguard quarantine-before-drop internal/repair/quarantine.go \
+	$'r.saveToQuarantine(ctx, records)\n' $'len(records), ctx.Err()\n'
+check_safeguard quarantine-file-sync internal/quarantine/destination.go \
+	'errors.Join(f.file.Sync(), f.file.Close())' 'f.file.Close()'
+check_safeguard quarantine-batch-sync internal/quarantine/quarantine.go \
+	'return filesystem.SyncDirectory(files, q.options.Directory)' 'return nil'
+
 # Buckets and progress
 check_safeguard bucket-guard internal/quorum/replicate.go \
 	'if p.Responses[member].IsGuardOutdated {' 'if member < 0 {'

@@ -38,11 +38,6 @@ func (c *Client) Vouch(ctx context.Context) error {
 	return c.call(ctx, http.MethodPost, "vouch", nil, new(any))
 }
 
-// AcknowledgeDataLoss clears the cluster's report of possible data loss.
-func (c *Client) AcknowledgeDataLoss(ctx context.Context) error {
-	return c.call(ctx, http.MethodPost, "acknowledge-loss", nil, new(any))
-}
-
 // ForceRecovery makes the node stop voting and recover.
 func (c *Client) ForceRecovery(ctx context.Context) error {
 	return c.call(ctx, http.MethodPost, "recover", nil, new(any))

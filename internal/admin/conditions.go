@@ -103,7 +103,7 @@ func (e *evaluation) checkAvailability() {
 		e.addCondition("no_space", SeverityCritical, nil, "No majority has free space, so uploads are refused.",
 			"Delete objects, enlarge the disks, or mount those that are missing.")
 	}
-	if !e.Ready {
+	if !e.Ready && e.getSelf().Repair.NextCommand == "" {
 		e.addCondition("not_ready", SeverityWarning, e.getSelf(),
 			"gets no timely answers from a majority, and refuses requests.",
 			"If this lasts, check its network and the load on the other nodes.")
@@ -144,6 +144,8 @@ func (e *evaluation) checkState(node *NodeStatus) {
 	case node.State == StateRecovering && node.Repair.Blocker != "":
 		e.addCondition(codeRecoveryBlocked, SeverityWarning, node, "cannot finish recovering. "+node.Repair.Blocker,
 			node.Repair.NextAction)
+	case node.Repair.Blocker != "":
+		e.addCondition(codeRecoveryBlocked, SeverityWarning, node, "votes, but is in a conflict. "+node.Repair.Blocker, node.Repair.NextAction)
 	case node.State == StateRecovering:
 		e.addCondition("recovering", SeverityWarning, node, fmt.Sprintf("is recovering%s: %s.", since, node.Reason),
 			e.chooseCatchUpAction(node))
@@ -243,7 +245,7 @@ func (e *evaluation) checkDisk(node *NodeStatus) {
 		e.addCondition("damaged", SeverityWarning, node,
 			fmt.Sprintf("has %s.", english.Plural(markedCount, "damaged record", "")),
 			"Repair is automatic. If the count grows, replace the disk. "+
-				"If it stays, no reachable node has an intact copy: upload or delete those objects.")
+				"If it stays, no reachable node has an intact copy: list those objects with `"+revertPreviewCommand+"`.")
 	}
 }
 

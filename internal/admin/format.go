@@ -63,7 +63,7 @@ type job struct {
 
 func (s *Status) buildView() view {
 	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
-	result.Notices, result.Quarantine = mergeConditions(s.Conditions), s.describeQuarantine()
+	result.Notices, result.Quarantine = mergeConditions(slices.DeleteFunc(slices.Clone(s.Conditions), s.repeatsBlocker)), s.describeQuarantine()
 	result.DiskTable, result.BucketTable = s.buildDiskTable(), buildBucketTable(s.Buckets)
 	result.ClientTable = buildClientTable(s.ClientRates)
 	for index := range s.Nodes {
@@ -106,6 +106,13 @@ func (s *Status) describeQuarantine() string {
 	}
 	return "Recovery saved records that may be last copies in " + strings.Join(locations, ", ") +
 		". List them there with `plenum import DIRECTORY --dry-run`, import what you need, and then delete the directory."
+}
+
+// repeatsBlocker reports whether condition is a stall whose cause is why its node cannot finish recovering.
+func (s *Status) repeatsBlocker(condition Condition) bool {
+	return condition.Code == "stalled" && slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool {
+		return node.Name == condition.Node && node.Repair.Blocker != "" && strings.HasSuffix(condition.Summary, formatSentence(node.Repair.Blocker))
+	})
 }
 
 // mergeConditions joins the nodes that have the same recovery blocker or report
@@ -196,6 +203,9 @@ func (s *Status) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n",
 		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection)
+	if v.NextCommand != nil {
+		fmt.Fprintf(&text, "Next command:          %s\n", v.NextCommand)
+	}
 	if v.Upgrade != "" {
 		fmt.Fprintf(&text, "Upgrade:               %s\n", v.Upgrade)
 	}

@@ -135,13 +135,16 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)), s.addPrivateMetrics))
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /v1/keys":              serveJSON(s.listAccessKeys),
-		"POST /v1/keys":             s.serveAction("CreateAccessKey", s.createAccessKey),
-		"DELETE /v1/keys/{id}":      s.serveAction("RevokeAccessKey", s.revokeAccessKey),
-		"POST /v1/shares":           s.serveAction("CreateShare", s.createShare),
-		"POST /v1/vouch":            s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
-		"POST /v1/acknowledge-loss": s.serveAction("AcknowledgeDataLoss", newPlainAction(options.Repairer.AcceptLoss)),
-		"POST /v1/recover":          s.serveAction("ForceRecovery", newPlainAction(options.Repairer.ForceRecovery)),
+		"GET /v1/keys":            serveJSON(s.listAccessKeys),
+		"POST /v1/keys":           s.serveAction("CreateAccessKey", s.createAccessKey),
+		"DELETE /v1/keys/{id}":    s.serveAction("RevokeAccessKey", s.revokeAccessKey),
+		"POST /v1/shares":         s.serveAction("CreateShare", s.createShare),
+		"POST /v1/vouch":          s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
+		"POST /v1/accept-loss":    s.serveAction("AcceptLoss", newPlainAction(options.Repairer.AcceptLoss)),
+		"POST /v1/finish-upgrade": s.serveAction("FinishUpgrade", s.finishUpgrade),
+		"GET /v1/revert-damaged":  serveJSON(s.listDamagedWrites),
+		"POST /v1/revert-damaged": s.serveAction("RevertDamaged", s.revertDamagedWrites),
+		"POST /v1/recover":        s.serveAction("ForceRecovery", newPlainAction(options.Repairer.ForceRecovery)),
 
 		"GET /debug/pprof/":        pprof.Index,
 		"GET /debug/pprof/profile": pprof.Profile,

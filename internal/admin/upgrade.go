@@ -34,5 +34,6 @@ func describeUpgrade(status *Status) string {
 	case len(absentNames) == 0:
 		return "All nodes run the new release. The upgrade finishes by itself once they vote."
 	}
-	return fmt.Sprintf("It finishes when all nodes run the new release. Start %s with it.", strings.Join(absentNames, ", "))
+	return fmt.Sprintf("It finishes when all nodes run the new release. Start %s with it, or if that is impossible, "+
+		"run `plenum history upgrade --without %s` on any node.", strings.Join(absentNames, ", "), strings.Join(absentNames, ","))
 }

@@ -31,7 +31,7 @@ func TestStatusShowsVersionsAndTheNextStepOfAnUpgrade(t *testing.T) {
 	require.Equal(t, SeverityOK, status.Severity, "a script that waits for that before each node must continue")
 
 	status = newStatus(func(n []NodeStatus) { setVersions(n, "v2", 0); setUnreachable(n[6:]) })
-	require.Contains(t, formatStatus(t, status), "Start n6 with it.")
+	require.Contains(t, formatStatus(t, status), "Start n6 with it, or if that is impossible, run `plenum history upgrade --without n6`")
 	status = newStatus(func(n []NodeStatus) { setVersions(n, "v2", replica.Version5); setUnreachable(n[6:]) })
 	require.Empty(t, status.Upgrade)
 }

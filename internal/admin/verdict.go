@@ -31,6 +31,8 @@ type Verdict struct {
 	Majority    int    `json:"majority"`
 	// Upgrade is empty unless a rolling upgrade is in progress.
 	Upgrade string `json:"upgrade,omitempty"`
+	// NextCommand is nil unless the cluster waits for exactly one command.
+	NextCommand *NextCommand `json:"next_command,omitempty"`
 	// FailureTolerance is the number of nodes that may fail without stopping any
 	// kind of request. It is negative when no majority both votes and can store new objects.
 	FailureTolerance int `json:"failure_tolerance"`
@@ -84,7 +86,7 @@ func evaluateStatus(status *Status, past *history) Verdict {
 	if len(v.Conditions) > 0 {
 		v.Severity = v.Conditions[0].Severity
 	}
-	v.Upgrade = describeUpgrade(status)
+	v.Upgrade, v.NextCommand = describeUpgrade(status), chooseNextCommand(status, v.Majority)
 	v.Headline, v.Safety, v.Tolerance = v.describeState(nodes), v.describeSafety(nodes), v.describeTolerance()
 	return v
 }
@@ -101,14 +103,14 @@ func (v *Verdict) needsHungVoter() bool {
 func (v *Verdict) describeState(nodes []NodeStatus) string {
 	votes := fmt.Sprintf("%d of %d nodes vote", v.VotingCount, len(nodes))
 	switch {
+	case v.hasCondition(codePossibleDataLoss):
+		return "Possible data loss: " + votes
 	case v.VotingCount < v.Majority:
 		return "Unavailable: " + votes
 	case v.needsHungVoter():
 		return fmt.Sprintf("Unavailable: %s, but a disk hangs on %d of them", votes, v.hungCount)
 	case v.FailureTolerance < 0:
 		return "Read-only: too many disks are full or missing"
-	case v.hasCondition(codePossibleDataLoss):
-		return "Possible data loss: " + votes
 	case len(v.Conditions) > 0:
 		return "Degraded: " + votes
 	case v.Upgrade != "":

@@ -92,6 +92,11 @@ func (c *devCluster) loadConfig(index int) *config.Config {
 }
 
 func (c *devCluster) start() {
+	c.startProcess()
+	c.waitForOutput("Plenum is ready")
+}
+
+func (c *devCluster) startProcess() {
 	output, err := os.Create(c.outputPath)
 	require.NoError(c.t, err)
 	defer output.Close()
@@ -104,7 +109,6 @@ func (c *devCluster) start() {
 			require.NoError(c.t, process.Wait())
 		}
 	})
-	c.waitForOutput("Plenum is ready")
 }
 
 func (c *devCluster) stop() {

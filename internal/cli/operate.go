@@ -36,25 +36,6 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-func newVouchCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "vouch",
-		Short: "Let the reachable nodes vote again although other members or their data are lost",
-		Long: `Declare that the reachable members' current disks hold every acknowledged write, so
-that recovery stops waiting for other disks.
-
-Run it once, on any of them, and only when plenum status asks for it. If the
-declaration is false, acknowledged writes can be missing.`,
-	}
-	return bindConfig(command, func(_ []string, settings *config.Config) error {
-		if err := newAdminClient(settings).Vouch(command.Context()); err != nil {
-			return err
-		}
-		fmt.Fprintln(command.OutOrStdout(), "Vouched for the reachable nodes' disks. Check with: plenum status")
-		return nil
-	})
-}
-
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
@@ -69,23 +50,6 @@ that a node cannot detect.`,
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s is recovering. Check with: plenum status\n", settings.Name)
-		return nil
-	})
-}
-
-func newAcknowledgeLossCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "acknowledge-loss",
-		Short: "Clear the report of possible data loss",
-		Long: `Clear the report of possible data loss on all members. It changes no data.
-
-Run it once, on any node, after you have uploaded again or given up what may be missing.`,
-	}
-	return bindConfig(command, func(_ []string, settings *config.Config) error {
-		if err := newAdminClient(settings).AcknowledgeDataLoss(command.Context()); err != nil {
-			return err
-		}
-		fmt.Fprintln(command.OutOrStdout(), "No data loss is reported any more. Check with: plenum status")
 		return nil
 	})
 }

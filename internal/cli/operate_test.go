@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStatusReportsEmptiedMajorityUntilLossIsAcknowledged(t *testing.T) {
+func TestStatusReportsEmptiedMajorityUntilLossIsAccepted(t *testing.T) {
 	cluster := createDevCluster(t, 3)
 	cluster.start()
 	putTile(t, cluster.newClient(), "tile")
@@ -18,7 +18,7 @@ func TestStatusReportsEmptiedMajorityUntilLossIsAcknowledged(t *testing.T) {
 	for index := range 2 {
 		require.NoError(t, os.RemoveAll(cluster.loadConfig(index).Storage.DataDirectory))
 	}
-	cluster.start()
+	cluster.startProcess()
 	waitForStatus := func(isExpected func(output string) bool) (output string) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			output, _ = runCommand("status", "--config", cluster.getConfigPath(2))
@@ -27,10 +27,13 @@ func TestStatusReportsEmptiedMajorityUntilLossIsAcknowledged(t *testing.T) {
 		return output
 	}
 	require.NotContains(t, waitForStatus(func(output string) bool {
-		return strings.HasPrefix(output, "Possible data loss: 3 of 3 nodes vote")
+		return strings.HasPrefix(output, "Possible data loss: ") && strings.Contains(output, "Next command:          plenum vouch --accept-loss")
 	}), "Safe")
 	_, err := runCommand("acknowledge-loss", "--config", cluster.getConfigPath(0))
+	require.ErrorContains(t, err, "Did you mean this?\n\tvouch")
+	_, err = runCommand("vouch", "--accept-loss", "--config", cluster.getConfigPath(0))
 	require.NoError(t, err)
+	cluster.waitForOutput("Plenum is ready")
 	require.Contains(t, waitForStatus(func(output string) bool {
 		// The disk of the machine that runs this test may be nearly full.
 		var disk syscall.Statfs_t

@@ -38,7 +38,7 @@ func NewCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newGatewayCommand(), newStatusCommand(), newKeyCommand(), newShareCommand(),
-		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newAcknowledgeLossCommand(),
+		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newHistoryCommand(),
 		newVerifyCommand(), newExportCommand(), newImportCommand(), bench.NewCommand(), newVersionCommand(),
 	)
 	return root

@@ -20,7 +20,7 @@ import (
 	"plenum/internal/checksum"
 )
 
-// decodePath follows the rule in docs/operations.md.
+// decodePath follows the rule in docs/export.md.
 func decodePath(t require.TestingT, path string) string {
 	path = strings.ReplaceAll(path, "%=", "")
 	key, err := url.PathUnescape(strings.NewReplacer("%+/", "", "%-", "").Replace(path))

@@ -249,6 +249,7 @@ func TestActionsAndProfilesNeedTheToken(t *testing.T) {
 	address := nodes[0].settings.Admin.Listen
 	for _, route := range []string{
 		"GET /v1/keys", "POST /v1/keys", "DELETE /v1/keys/x", "POST /v1/vouch", "POST /v1/recover",
+		"POST /v1/accept-loss", "POST /v1/finish-upgrade", "GET /v1/revert-damaged", "POST /v1/revert-damaged",
 		"GET /debug/pprof/heap", "GET /debug/pprof/profile", "GET /debug/pprof/trace",
 	} {
 		method, path, _ := strings.Cut(route, " ")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"plenum/internal/cluster"
 	"plenum/internal/replica"
 )
 
@@ -18,7 +19,7 @@ func (v *View) CheckVouch() error {
 		return fmt.Errorf("the disk of %s cannot be vouched for: %s", v.Names[v.Self], conflict)
 	case v.hasLostMajority():
 		return fmt.Errorf("the disks of %s are empty or old, so acknowledged writes may be lost; to accept that, run `%s`",
-			JoinNames(v.Names, v.SelectLost()), acceptLossCommand)
+			JoinNames(v.Names, v.SelectLost()), AcceptLossCommand)
 	case reachable == v.Members:
 		return nil
 	case !v.IsMajority(current):
@@ -47,14 +48,19 @@ func (v *View) CheckAcceptLoss() error {
 	return nil
 }
 
+// The values of Advice.Command.
+const (
+	VouchCommand      = "plenum vouch"
+	AcceptLossCommand = "plenum vouch --accept-loss"
+	JoinCommandPrefix = "plenum history join "
+)
+
 const (
 	startMissingMembers = "start the unreachable members, with empty disks if theirs are lost for good"
-	vouchCommand        = "plenum vouch"
-	acceptLossCommand   = "plenum vouch --accept-loss"
 	resetCommand        = "plenum history reset"
 )
 
-func formatJoinCommand(id replica.HistoryID) string { return "plenum history join " + id.String() }
+func formatJoinCommand(id replica.HistoryID) string { return JoinCommandPrefix + id.String() }
 
 // Advice explains a recovery that cannot advance. Command is the one that NextAction asks for, unless the operator must choose.
 type Advice struct{ Blocker, NextAction, Command string }
@@ -81,38 +87,49 @@ func (v *View) Advise() Advice {
 	return advice
 }
 
-// AdviseOnConflict returns the advice for Self if a conflict keeps it from serving.
+// AdviseOnConflict returns the advice for Self if a conflict keeps it from serving. It names each
+// node instead of calling it this one, because the operator may read it on another host.
 func (v *View) AdviseOnConflict() Advice {
 	local, conflicting, voters := v.States[v.Self].Status, v.SelectConflicting(), v.SelectConflictingVoters()
-	ownConflict := FindOwnConflict(v.Self, local)
+	ownConflict, ownName := FindOwnConflict(v.Self, local), v.Names[v.Self]
 	if conflicting == 0 {
 		return Advice{Blocker: fmt.Sprintf("This disk cannot be used: %s.", ownConflict), NextAction: fmt.Sprintf(
-			"Start the other members. To return the whole cluster to this disk instead, stop this node and run `%s`.", resetCommand)}
+			"Start the other members. To return the whole cluster to this disk instead, stop %s and run `%s` on it.", ownName, resetCommand)}
 	}
-	other := v.Excluded[cmp.Or(voters, conflicting).First()]
+	// An empty or joining disk has no data whose history this node could follow.
+	var established cluster.Set
+	for member := range conflicting.All() {
+		if status := v.Excluded[member].Status; !status.History.ID.IsZero() && !status.Joining {
+			established.Add(member)
+		}
+	}
+	other := v.Excluded[cmp.Or(voters, established, conflicting).First()]
 	names, otherID := JoinNames(v.Names, conflicting), other.Status.History.ID
-	advice := Advice{Blocker: fmt.Sprintf("This node exchanges no data with %s: %s.", names, other.Conflict)}
+	advice := Advice{Blocker: fmt.Sprintf("No data is exchanged with %s: %s.", names, other.Conflict)}
 	const quarantineNote = "What only a joining disk holds is moved to its quarantine."
 	switch {
 	case v.IsMajority(voters) && otherID.IsZero():
 		advice.NextAction = fmt.Sprintf("The others serve, and their upgrade is unfinished. Upgrade them, run `plenum history upgrade --without %s` "+
-			"on one of them, and then follow the advice here.", v.Names[v.Self])
+			"on one of them, and then follow the advice here.", ownName)
 	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID:
 		advice.NextAction = "This disk fits both sides. Follow the advice for those members."
 	case v.IsMajority(voters):
 		advice.Command = formatJoinCommand(otherID)
-		advice.NextAction = fmt.Sprintf("The others serve. Stop this node, run `%s` on it, and start it. %s", advice.Command, quarantineNote)
+		advice.NextAction = fmt.Sprintf("The others serve. Stop %s, run `%s` on it, and start it. %s", ownName, advice.Command, quarantineNote)
 	default:
-		keepOwn := fmt.Sprintf("stop all nodes, run `%s` on this one, and let all others join that history", resetCommand)
+		ownSide, otherSide := JoinNames(v.Names, v.SelectReachable()), names
+		keepOwn := fmt.Sprintf("stop all nodes, run `%s` on %s, and let all others join that history", resetCommand, ownName)
 		if ownConflict == "" && !local.History.ID.IsZero() {
-			keepOwn = fmt.Sprintf("stop %s and run `%s` there", names, formatJoinCommand(local.History.ID))
+			keepOwn = fmt.Sprintf("stop %s and run `%s` there", otherSide, formatJoinCommand(local.History.ID))
+		} else {
+			ownSide = ownName
 		}
 		keepOther := "follow the advice there"
 		if !otherID.IsZero() {
-			keepOther = fmt.Sprintf("stop this node and run `%s` on it", formatJoinCommand(otherID))
+			keepOther = fmt.Sprintf("stop %s and run `%s` there", ownSide, formatJoinCommand(otherID))
 		}
-		advice.NextAction = fmt.Sprintf("No side has a voting majority, so decide which disks have the data that counts. "+
-			"To keep that of this node, %s. To keep that of %s, %s. %s", keepOwn, names, keepOther, quarantineNote)
+		advice.NextAction = fmt.Sprintf("No side has a voting majority, so decide which disks have the data that counts; after a reset, "+
+			"those with the ID that it printed. To keep the data of %s, %s. To keep that of %s, %s. %s", ownSide, keepOwn, otherSide, keepOther, quarantineNote)
 	}
 	return advice
 }
@@ -129,7 +146,7 @@ func (v *View) adviseOnPeers() Advice {
 			NextAction: fmt.Sprintf("Start or reconnect %s. If a member's disk is lost for good, start it with an empty one.", names),
 		}
 		if v.CheckVouch() == nil {
-			advice.Command, advice.NextAction = vouchCommand, fmt.Sprintf("Start or reconnect %s. If that is impossible and no reachable "+
+			advice.Command, advice.NextAction = VouchCommand, fmt.Sprintf("Start or reconnect %s. If that is impossible and no reachable "+
 				"member's disk was replaced or restored from a copy, run `plenum vouch --config FILE` on one of them.", names)
 		}
 		return advice
@@ -138,8 +155,8 @@ func (v *View) adviseOnPeers() Advice {
 			Blocker: fmt.Sprintf("The disks of %s are empty or old, so writes and deletes that only they held may be lost.",
 				JoinNames(v.Names, v.SelectLost())),
 			NextAction: fmt.Sprintf("If the right disks exist, put them back. Otherwise run `%s` on any node to serve what is left. "+
-				"Objects that may have been deleted are moved to the quarantine.", acceptLossCommand),
-			Command: acceptLossCommand,
+				"Objects that may have been deleted are moved to the quarantine.", AcceptLossCommand),
+			Command: AcceptLossCommand,
 		}
 		if hasNoReference {
 			advice.Blocker += " No member has a complete disk with which to compare this one, so objects whose deletes were lost will return."
@@ -164,5 +181,5 @@ func (v *View) DescribeKnownLoss() string {
 		return ""
 	}
 	return fmt.Sprintf("The disks of %s are empty or old at the same time. Writes and deletes that only they held may be lost. "+
-		"Put the right disks back, or start all members and run `%s`.", JoinNames(v.Names, v.SelectLost()), acceptLossCommand)
+		"Put the right disks back, or start all members and run `%s`.", JoinNames(v.Names, v.SelectLost()), AcceptLossCommand)
 }

@@ -63,12 +63,12 @@ func TestAdviceToVouchIsAlwaysUsable(t *testing.T) {
 	forEachCluster(func(disks string) {
 		v := newView(disks)
 		switch advice := v.Advise(); advice.Command {
-		case vouchCommand:
+		case VouchCommand:
 			require.NoError(t, v.CheckVouch(), disks)
-		case acceptLossCommand:
+		case AcceptLossCommand:
 			require.NoError(t, v.acceptLoss().CheckAcceptLoss(), disks)
 		default:
-			require.NotContains(t, advice.NextAction, vouchCommand, disks)
+			require.NotContains(t, advice.NextAction, VouchCommand, disks)
 			return
 		}
 		_, isComplete := runAttempt(v.vouch())

@@ -9,7 +9,6 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 func TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss(t *testing.T) {
@@ -26,17 +25,16 @@ func TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss(t *testing.T) {
 				h.reboot(h.getMembers()...)
 				time.Sleep(time.Minute)
 				h.WaitUntilVoting()
+				// The disks equal those after an acknowledged write and one unseen rollback, so an operator must decide.
+				if deadCount == 3 {
+					h.requireDamagedEverywhere(failed.Key)
+					writes, _ := h.listDamagedWrites()
+					h.revertWrites(writes...)
+				}
 				values := make([]quorum.Value, 1)
 				_, err := h.Nodes[6].GetCoordinator().Read(t.Context(), quorum.ConsistencyQuorum, []string{failed.Key}, values)
-				requireAcknowledged := func(t require.TestingT) {
-					require.NoError(t, err)
-					require.Equal(t, acknowledged.Version, values[0].GetWriteVersion())
-				}
-				if deadCount == 2 {
-					requireAcknowledged(t)
-				} else {
-					xfail.ExpectFailure(t, requireAcknowledged)
-				}
+				require.NoError(t, err)
+				require.Equal(t, acknowledged.Version, values[0].GetWriteVersion())
 			})
 		})
 	}

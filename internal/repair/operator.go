@@ -93,6 +93,9 @@ func (r *Repairer) spreadAssertion(ctx context.Context, check func(*recovery.Vie
 
 // Vouch refuses an assertion that this member needs but cannot use, because it names an unreachable peer or comes from an earlier release.
 func (p reportingReplica) Vouch(ctx context.Context, request *replica.VouchRequest) (*replica.Header, error) {
+	if len(request.FailedWrites) > 0 {
+		return p.repairer.applyFailedWrites(ctx, request)
+	}
 	view := p.repairer.getTrackedView()
 	switch unreachable := request.Members & view.GetPeers() &^ view.SelectReachable(); {
 	case p.repairer.isVoting():

@@ -51,6 +51,12 @@ func (h *harness) putObject(key string, body []byte) {
 	require.NoError(h.t, err)
 }
 
+func (h *harness) getFullestBodyDisk(member int) *testcluster.BodyDisk {
+	return slices.MaxFunc(h.Nodes[member].BodyDisks, func(a, b *testcluster.BodyDisk) int {
+		return cmp.Compare(a.GetStatus().UsedBytes, b.GetStatus().UsedBytes)
+	})
+}
+
 func TestQuarantineKeepsEveryKindOfRecord(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 1, ManualRepair: true}, func(t *testing.T, h *harness) {
 		objects, ctx := h.Nodes[0].GetCatalog(), t.Context()
@@ -131,9 +137,7 @@ func TestQuarantineWaitsForABodyDiskThatCanReturn(t *testing.T) {
 	runCluster(t, testcluster.Options{Size: 1, ManualRepair: true, BodyDiskCount: 2}, func(t *testing.T, h *harness) {
 		tile := bytes.Repeat([]byte("tile"), 50_000)
 		h.putObject("tile", tile)
-		disk := slices.MaxFunc(h.Nodes[0].BodyDisks, func(a, b *testcluster.BodyDisk) int {
-			return cmp.Compare(a.GetStatus().UsedBytes, b.GetStatus().UsedBytes)
-		})
+		disk := h.getFullestBodyDisk(0)
 		disk.SetFailed(true)
 		time.Sleep(time.Minute)
 		require.ErrorContains(t, h.quarantineAll(), "mount that disk")

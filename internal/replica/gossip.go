@@ -128,14 +128,21 @@ type Assertion struct {
 	AcceptsLoss bool
 }
 
-// VouchRequest carries an Assertion.
-type VouchRequest struct{ Assertion }
+// VouchRequest carries an Assertion, or FailedWrites.
+type VouchRequest struct {
+	Assertion
+	// FailedWrites have no intact copy, and an operator has declared that they failed. The receiver saves
+	// its damaged copies of them, or with ClearsMarks, clears its suspect marks. Package repair serves that.
+	FailedWrites []record.KeyVersion
+	ClearsMarks  bool
+}
 
 // Code implements wire.Message.
 func (r *VouchRequest) Code(c *wire.Codec) {
 	r.Incarnations.Code(c)
 	if c.GetVersion() >= Version5 {
 		codeMembers(c, &r.Members)
-		c.Flags(&r.AcceptsLoss)
+		c.Flags(&r.AcceptsLoss, &r.ClearsMarks)
+		wire.Slice(c, &r.FailedWrites)
 	}
 }

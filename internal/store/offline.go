@@ -94,6 +94,9 @@ func (r *Reader) ListSuspectKeys() (keys []string, err error) {
 	return keys, err
 }
 
+// GetObjectCount returns the number of live objects.
+func (r *Reader) GetObjectCount() int64 { return r.store.index.GetOverview().Totals.Objects }
+
 // GetTentativeCount returns how many records the node does not know to be committed.
 func (r *Reader) GetTentativeCount() int64 { return r.store.index.GetOverview().Totals.Tentative }
 

@@ -42,20 +42,20 @@ func TestLinksOfTheInstalledManualResolve(t *testing.T) {
 }
 
 // runProcedure runs a snippet of docs/operations.md on node, with its paths in place of a host's.
-// It returns the output of the commands after the last systemctl.
+// It returns the output of its commands.
 func (d *deployment) runProcedure(t *testing.T, node *harness.Node, backupDirectory string, procedure snippet) string {
 	paths := strings.NewReplacer("/var/lib/plenum", node.Directory, "/etc/plenum", node.Directory,
 		"/srv/plenum", filepath.Join(node.Directory, "srv"), "/mnt/backup", backupDirectory,
 		"/mnt/export", filepath.Join(backupDirectory, "export"), " plenum: ", fmt.Sprintf(" %d ", os.Getuid()))
 	s := d.newShell(t)
-	s.prelude = fmt.Sprintf(`plenum() { if [[ $* == *--data-dir* ]]; then %[1]q "$@"; else %[1]q "$@" --config %[2]q; fi; }`,
+	s.prelude = fmt.Sprintf(`plenum() { if [[ $* == *--data-dir* || $1 == import ]]; then %[1]q "$@"; else %[1]q "$@" --config %[2]q; fi; }`,
 		harness.Binary, node.GetConfigPath())
-	var script string
+	var script, output string
 	for line := range strings.Lines(procedure.code) {
 		switch words := strings.Fields(line); words[0] {
 		case "apt": // The binary stays the same.
 		case "systemctl":
-			s.runScript(script)
+			output += s.runScript(script)
 			script = ""
 			if words[1] != "start" && node.IsRunning() {
 				require.NoError(t, node.Stop(syscall.SIGTERM))
@@ -71,7 +71,7 @@ func (d *deployment) runProcedure(t *testing.T, node *harness.Node, backupDirect
 			script += paths.Replace(line)
 		}
 	}
-	return s.runScript(script)
+	return output + s.runScript(script)
 }
 
 func TestRollingRestartWaitsForTheCatchUp(t *testing.T) {
@@ -162,27 +162,18 @@ func TestBackupOfOneNodeRestoresThatNodeAndTheWholeCluster(t *testing.T) {
 	}
 	key := d.createAccessKey(t, "--allow", "get:tiles/ti")
 	d.WaitUntilConverged()
-	backUp, restore := readSnippets(t, "operations.md", "Back up a node")[0], readSnippets(t, "operations.md", "Restore a backup")
+	backUp, restore := readSnippets(t, "operations.md", "Back up a node")[0], readProcedure(t, "One node must return to its backup")[0]
 	source, backupDirectory := d.Nodes[0], t.TempDir()
 	d.runProcedure(t, source, backupDirectory, backUp)
 	d.WaitUntilVoting()
 	require.NoError(t, bucket.Delete(t.Context(), "deleted"))
 	require.NoError(t, bucket.Put(t.Context(), "later", saved["tile"]))
 
-	// A deleted object is exported from the backup alone.
-	source.Kill()
-	require.NoError(t, os.Rename(filepath.Join(source.Directory, "srv"), filepath.Join(source.Directory, "unmounted")))
-	d.runProcedure(t, source, backupDirectory, restore[2])
-	exported, err := os.ReadFile(filepath.Join(backupDirectory, "export", "tiles", "deleted"))
-	require.NoError(t, err)
-	requireContent(t, "deleted", saved["deleted"], exported)
-	require.NoError(t, os.Rename(filepath.Join(source.Directory, "unmounted"), filepath.Join(source.Directory, "srv")))
-
 	// One node rejoins with the changes since the backup.
 	if os.Getuid() == 0 { // The backup's owner has another ID, as on a reinstalled host.
 		d.newShell(t).runScript(`chown -R 998 "$1"`, backupDirectory)
 	}
-	d.runProcedure(t, source, backupDirectory, restore[0])
+	d.runProcedure(t, source, backupDirectory, restore)
 	require.Empty(t, d.newShell(t).runScript(`find "$1"/data "$1"/srv/* -maxdepth 0 ! -uid "$UID"`, source.Directory))
 	d.WaitUntilConverged()
 	require.Equal(t, []string{"later", "metadata", "scan", "tile"}, listKeys(t, source.OpenBucket("tiles"), ""))
@@ -191,17 +182,12 @@ func TestBackupOfOneNodeRestoresThatNodeAndTheWholeCluster(t *testing.T) {
 	for _, node := range d.Nodes {
 		node.Kill()
 	}
-	d.runProcedure(t, source, backupDirectory, restore[0])
 	for _, node := range d.Nodes[1:] {
-		d.runProcedure(t, node, backupDirectory, restore[1])
+		d.runProcedure(t, node, backupDirectory, snippet{code: "rm -rf /var/lib/plenum/data /srv/plenum/*/*\n"})
 	}
+	d.returnToBackup(t, backupDirectory)
 	client := admin.NewClient(source.Config.Admin.Listen, source.Config.Cluster.AdminToken)
-	harness.WaitUntil(t, "all nodes vote", func() bool {
-		status, err := client.GetStatus(t.Context())
-		return err == nil && status.VotingCount == len(d.Nodes)
-	})
 	d.WaitUntilConverged()
-	require.NoError(t, client.AcknowledgeDataLoss(t.Context()))
 	harness.WaitUntil(t, "the cluster is healthy", func() bool {
 		status, err := client.GetStatus(t.Context())
 		return err == nil && status.Severity == admin.SeverityOK

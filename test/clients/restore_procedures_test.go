@@ -40,7 +40,7 @@ func TestBackupFromBeforeAnEmptiedDataDiskIsRestored(t *testing.T) {
 	require.NoError(t, d.createBucket(t, "tiles").Put(t.Context(), "tile", generateContent(1, 300_000)))
 	d.WaitUntilConverged()
 	d.runProcedure(t, node, backupDirectory, readSnippets(t, "operations.md", "Back up a node")[0])
-	replacement := readSnippets(t, "operations.md", "Replace the data disk")[0]
+	replacement := readSnippets(t, "operations.md", "The data disk has failed")[0]
 	replacement.code = regexp.MustCompile(`# Mount .*`).ReplaceAllString(replacement.code, "rm -rf /var/lib/plenum/data")
 	d.runProcedure(t, node, backupDirectory, replacement)
 	d.WaitUntilConverged()
@@ -54,7 +54,7 @@ func TestBackupFromBeforeAnEmptiedDataDiskIsRestored(t *testing.T) {
 	d.WaitUntilConverged()
 	requireIntactDirectories(t, node, 1)
 
-	d.runProcedure(t, node, backupDirectory, readSnippets(t, "operations.md", "Restore a backup")[0])
+	d.runProcedure(t, node, backupDirectory, readSnippets(t, "operations.md", "One node must return to its backup")[0])
 	d.WaitUntilConverged()
 	requireIntactDirectories(t, node, 1)
 }
@@ -111,9 +111,8 @@ func TestRestoresKeepTheAuditLog(t *testing.T) {
 		require.NoError(t, node.Stop(syscall.SIGTERM))
 	}
 
-	restore := readSnippets(t, "operations.md", "Restore a backup")
+	d.returnToBackup(t, backupDirectory)
 	for _, node := range d.Nodes {
-		d.runProcedure(t, node, backupDirectory, restore[min(node.Index, 1)])
 		log, err := os.ReadFile(filepath.Join(node.GetDataDirectory(), "audit", "objects.log"))
 		require.NoError(t, err)
 		require.Contains(t, string(log), "after the backup", "node %d", node.Index)
@@ -123,7 +122,7 @@ func TestRestoresKeepTheAuditLog(t *testing.T) {
 	// A new host has no data directory, and gets the audit log of the backup.
 	d.Nodes[0].Kill()
 	require.NoError(t, os.RemoveAll(d.Nodes[0].GetDataDirectory()))
-	d.runProcedure(t, d.Nodes[0], backupDirectory, restore[0])
+	d.runProcedure(t, d.Nodes[0], backupDirectory, readProcedure(t, "One node must return to its backup")[0])
 	log, err := os.ReadFile(filepath.Join(d.Nodes[0].GetDataDirectory(), "audit", "objects.log"))
 	require.NoError(t, err)
 	require.Contains(t, string(log), "before the backup")
