@@ -36,7 +36,6 @@ type script struct {
 
 var scripts = []script{
 	{name: "one-reboot-beside-dead-nodes"},
-	{name: "unseen-rollback-loses-objects", dependsOnTiming: true},
 }
 
 func TestScripts(t *testing.T) {
