@@ -34,6 +34,7 @@ A second model looked for counterexamples before the code existed, and reading t
 
 - **Two proposers.** "Any member can draw the new ID" splits the cluster if two do. One slot for the pending ID strands the first proposer's
   followers, and reusing a pending ID gives two timelines the same one. Each member has its own slot, and activates only the latest proposal.
+  I then missed that one member can propose twice at once, by itself and for an operator. One of four runs of the suite found that, and a lock ended it.
 - **A pending ID is a bridge.** An image taken during a change could follow that ID months after a restore. A final fork cancels it.
 - **A pending fork is a shield.** A disk that knew a later checkpoint, and copied the fork while it was pending, never conflicted. It does not copy it.
 - **Not merging forgets.** A node that may not merge gossip also forgot that a peer had shown its disk to be old. It stores that one fact.

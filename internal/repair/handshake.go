@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -28,9 +29,14 @@ func (h *HandshakeCheck) GetStatus() *replica.StatusReply {
 // IsExcluded reports whether member and this one must exchange nothing but their statuses.
 func (h *HandshakeCheck) IsExcluded(member int) bool { return h.Cluster.Excluded[member].Load() }
 
-// CheckStatus excludes member if it conflicts with this one. It returns an error if member runs a release that would then merge this one's status.
+// CheckStatus excludes member if it conflicts with this one. It returns an error if member runs a release that would then merge
+// this one's status, or if status may predate a change of the history.
 func (h *HandshakeCheck) CheckStatus(member int, status, known *replica.StatusReply) error {
-	conflict := findConflictDuring(h.Cluster.Self, known, h.GetStatus(), member, status)
+	local := h.GetStatus()
+	conflict := recovery.FindConflict(h.Cluster.Self, local, member, status)
+	if conflict != "" && local.History.ID != known.History.ID {
+		return errors.New("the history has changed during the handshake")
+	}
 	h.Cluster.Excluded[member].Store(conflict != "")
 	switch {
 	case conflict == "":
@@ -40,15 +46,6 @@ func (h *HandshakeCheck) CheckStatus(member int, status, known *replica.StatusRe
 			h.Cluster.Names[member], h.Cluster.Names[h.Cluster.Self], conflict)
 	}
 	return nil
-}
-
-// findConflictDuring returns the conflict between member and self, whose statuses before and after enclose the time of status.
-// A change of the history in between is thus no conflict.
-func findConflictDuring(self int, before, after *replica.StatusReply, member int, status *replica.StatusReply) recovery.Conflict {
-	if before.History.ID != after.History.ID && !before.IsEmpty() && recovery.FindConflict(self, before, member, status) == "" {
-		return ""
-	}
-	return recovery.FindConflict(self, after, member, status)
 }
 
 // supersedeOldVoter supersedes the incarnation of a voter whose disk is older than one that

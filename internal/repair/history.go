@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,15 +40,27 @@ func (r *Repairer) runHistoryChanges(ctx context.Context) {
 }
 
 func (r *Repairer) changeHistoryIfNeeded(ctx context.Context) error {
-	view, err := r.pollAndMerge(ctx)
-	if err != nil || !view.NeedsNewHistory() {
+	return r.withHistoryLock(ctx, func() error {
+		view, err := r.pollAndMerge(ctx)
+		if err != nil || !view.NeedsNewHistory() {
+			return err
+		}
+		return r.changeHistory(ctx, view, true)
+	})
+}
+
+// withHistoryLock runs step, which polls the members and may call changeHistory. A proposal replaces this member's
+// previous one on its peers, which is safe only if the poll has shown that this one was not activated, or all have followed it.
+func (r *Repairer) withHistoryLock(ctx context.Context, step func() error) error {
+	if err := r.historyLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	return r.changeHistory(ctx, view, true)
+	defer r.historyLock.Release(1)
+	return step()
 }
 
 // changeHistory gives the reachable members in view, whose gossip this member has merged, a new history ID.
-// Every disk that takes no part conflicts with them afterwards. isLossless sets replica.History.Predecessor.
+// Every disk that takes no part conflicts with them afterwards. isLossless sets replica.History.Predecessor. The caller holds historyLock.
 func (r *Repairer) changeHistory(ctx context.Context, view *recovery.View, isLossless bool) error {
 	if outdated := view.SelectOutdated(); outdated != 0 {
 		return fmt.Errorf("this needs the current release on all running members: upgrade %s first", r.joinNames(outdated))
@@ -55,8 +68,10 @@ func (r *Repairer) changeHistory(ctx context.Context, view *recovery.View, isLos
 	gossip, participants := view.States[view.Self].Status.GetGossip(), view.SelectReachable()
 	proposal := replica.PendingHistory{Round: gossip.History.GetRound() + 1, ID: replica.NewHistoryID()}
 	gossip.History.Pending[view.Self] = proposal
-	if _, err := r.mergeGossip(ctx, gossip); err != nil {
+	if local, err := r.mergeGossip(ctx, gossip); err != nil {
 		return fmt.Errorf("store the proposal of a new history: %w", err)
+	} else if !local.IsPending(proposal.ID) {
+		return errors.New("the history has just changed")
 	}
 	isStored := func(status *replica.StatusReply) bool { return status.IsPending(proposal.ID) }
 	informed, err := r.sendCheckedGossip(ctx, participants&view.GetPeers(), gossip, isStored, waitForAll)
@@ -87,6 +102,11 @@ func (r *Repairer) FinishUpgrade(ctx context.Context, absentNames []string) erro
 		}
 		absent.Add(member)
 	}
+	return r.withHistoryLock(ctx, func() error { return r.finishUpgrade(ctx, absent) })
+}
+
+// finishUpgrade gives the reachable members their first history ID, if all others are among absent and an operator may vouch for that.
+func (r *Repairer) finishUpgrade(ctx context.Context, absent cluster.Set) error {
 	view, err := r.pollAndMerge(ctx)
 	if err != nil || !view.States[view.Self].Status.History.ID.IsZero() {
 		return err
@@ -94,11 +114,6 @@ func (r *Repairer) FinishUpgrade(ctx context.Context, absentNames []string) erro
 	if unnamed := view.Members &^ view.SelectReachable() &^ absent; unnamed != 0 {
 		return fmt.Errorf("the upgrade also needs %s: start those members under this release, or name them as absent", r.joinNames(unnamed))
 	}
-	return r.finishUpgrade(ctx, view)
-}
-
-// finishUpgrade changes the history of the reachable members in view, if an operator may vouch for them.
-func (r *Repairer) finishUpgrade(ctx context.Context, view *recovery.View) error {
 	if err := view.CheckVouch(); err != nil && view.SelectReachable() != view.Members {
 		return fmt.Errorf("finishing the upgrade without some members counts as a vouch: %w", err)
 	}

@@ -34,8 +34,8 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 	if err != nil || view.IsMajority(view.Select(recovery.DiskVoting)) {
 		return err
 	}
-	if view.States[view.Self].Status.History.ID.IsZero() && view.SelectReachable() != view.Members {
-		if err := r.finishUpgrade(ctx, view); err != nil {
+	if absent := view.Members &^ view.SelectReachable(); absent != 0 && view.States[view.Self].Status.History.ID.IsZero() {
+		if err := r.withHistoryLock(ctx, func() error { return r.finishUpgrade(ctx, absent) }); err != nil {
 			return err
 		}
 	}
@@ -46,12 +46,16 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 // left under a new history ID, and quarantine each record that may have been deleted. It needs all members, and does
 // nothing unless there is such a loss. Otherwise it behaves as Vouch does.
 func (r *Repairer) AcceptLoss(ctx context.Context) error {
-	view, err := r.pollAndCheck(ctx, (*recovery.View).CheckAcceptLoss)
-	if err != nil || !view.HasKnownLoss() {
-		return err
-	}
-	r.options.Logger.Error("an operator accepted that acknowledged writes may have been lost", "empty_or_old_disks", r.joinNames(view.SelectLost()))
-	if err := r.changeHistory(ctx, view, false); err != nil {
+	hasLoss := false
+	err := r.withHistoryLock(ctx, func() error {
+		view, err := r.pollAndCheck(ctx, (*recovery.View).CheckAcceptLoss)
+		if hasLoss = err == nil && view.HasKnownLoss(); !hasLoss {
+			return err
+		}
+		r.options.Logger.Error("an operator accepted that acknowledged writes may have been lost", "empty_or_old_disks", r.joinNames(view.SelectLost()))
+		return r.changeHistory(ctx, view, false)
+	})
+	if err != nil || !hasLoss {
 		return err
 	}
 	return r.spreadAssertion(ctx, (*recovery.View).CheckAcceptLoss, true)

@@ -45,7 +45,10 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 	if err != nil {
 		return pull.Peer{}, err
 	}
-	if conflict := findConflictDuring(r.cluster.Self, local, after, member, status); conflict != "" {
+	if conflict := recovery.FindConflict(r.cluster.Self, after, member, status); conflict != "" {
+		if after.History.ID != local.History.ID {
+			return r.readPeerState(ctx, member, recordIncarnation) // The status may predate that change.
+		}
 		return pull.Peer{}, conflictError{recovery.Exclusion{Conflict: conflict, Status: status}, r.cluster.Names[member]}
 	}
 	if !r.cluster.Excluded[member].Load() {

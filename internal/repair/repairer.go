@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"plenum/internal/members"
 	"plenum/internal/pull"
 	"plenum/internal/record"
@@ -32,6 +34,8 @@ type Repairer struct {
 	// incarnationLock makes the check and the start of an incarnation one
 	// step. It is a channel because its holder waits for a commit.
 	incarnationLock chan struct{}
+	// historyLock admits one change of the history at a time.
+	historyLock *semaphore.Weighted
 	// checkpointedDigest is that of the records from before the last checkpoint of this process, or nil.
 	checkpointedDigest atomic.Pointer[record.Digest]
 }
@@ -43,6 +47,7 @@ func New(cluster *members.Cluster, local replica.Repairable, options Options) *R
 		cluster: cluster, local: local, options: options,
 		tracker:         &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
 		incarnationLock: make(chan struct{}, 1),
+		historyLock:     semaphore.NewWeighted(1),
 	}
 	r.puller = pull.New(cluster, pullTarget{local, r}, pull.Options{
 		Logger: options.Logger, CallTimeout: options.CallTimeout, PassInterval: options.PassInterval, SettleDelay: options.SettleDelay,

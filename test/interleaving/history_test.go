@@ -2,6 +2,7 @@ package interleaving
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -274,4 +275,33 @@ func TestUpgradeFinishesWithoutNamedDeadMembers(t *testing.T) {
 		require.Equal(s.t, join, s.followAdvice())
 		s.requireFinalValue(key, "new")
 	})
+}
+
+// A is held at each step of finishing an upgrade, while an operator accepts a loss there or on B.
+func TestLossIsAcceptedDuringAnotherChangeOfTheHistory(t *testing.T) {
+	t.Parallel()
+	for _, via := range []int{nodeA, nodeB} {
+		for step := range int64(8) {
+			runScript(t, 3, func(s *script) {
+				s.formClusterUnderEarlierRelease()
+				s.write(nodeA, key, "value")
+				s.Nodes[nodeB].WipeDisk()
+				s.Nodes[nodeC].WipeDisk()
+				var count atomic.Int64
+				held := s.Hold(testcluster.Requests("MergeGossip").From(nodeA).And(func(m *testcluster.Message) bool {
+					history := m.Request.(*replica.Gossip).History
+					return history != replica.History{} && count.Add(1) > step
+				}))
+				beginUpgrades(s.Nodes...)
+				time.Sleep(startDelay)
+				result := make(chan error)
+				go func() { result <- s.Nodes[via].GetRepairer().AcceptLoss(s.t.Context()) }()
+				time.Sleep(startDelay)
+				held.Release()
+				require.NoError(s.t, <-result)
+				require.Equal(s.t, noCommand, s.followAdvice())
+				s.requireFinalValue(key, "value")
+			})
+		}
+	}
 }
