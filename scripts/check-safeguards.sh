@@ -207,6 +207,10 @@ check_safeguard fsync internal/store/commitlog/log.go \
 	'l.file.SyncData()' 'error(nil)'
 check_safeguard mirror-history internal/store/commitlog/mirror_restore.go \
 	'end.Advance(m.Frame).History == expectedHistory' 'true'
+check_safeguard abandoned-blob-change internal/store/blobs/directories.go \
+	'!d.isOnBodyDisk() || !s.hasPendingChange(d, id)' 'true'
+check_safeguard hung-disk-lock internal/store/bodies/mount.go \
+	'r.calls.runAfterChanges(func() { closeLock(lock) })' 'closeLock(lock)'
 check_safeguard old-body-disk-file-number internal/store/bodies/writer.go \
 	'max(d.lastSequence, s.sequenceFloor)' 'd.lastSequence'
 check_safeguard old-body-disk-files-at-start internal/store/bodies/mount.go \
