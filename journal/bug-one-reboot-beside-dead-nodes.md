@@ -1,6 +1,6 @@
 # One reboot beside three dead nodes stops the cluster
 
-**Found by** an independent model tester, on real processes. **Open.**
+**Found by** an independent model tester, on real processes. **No store can fix it; it is in the fault model.**
 
 **Symptom.** With three of seven nodes dead, a fourth reboots. No request succeeds until `plenum vouch`.
 
@@ -23,4 +23,8 @@ in which only one disk has lost data. That breaks P2 and P7.
 | While D is unreachable, let X and S agree that every write needs a member of S | The same: if S then dies as D returns, four healthy nodes must refuse all writes |
 | A counter outside the disk that survives a reboot and no restore, such as a TPM's | Safe on hardware that has one. A virtual machine's snapshot includes it. Not built |
 
-**Test.** The row `one-reboot-beside-dead-nodes` in `test/knownbugs` is the expected failure.
+The [resume quorum](resume-quorum.md) does not change this: three voters and one rebooted node tolerate no unseen rollback. With
+`cluster.max_unseen_rollbacks = 0` they resume. The safe remedy is to remove dead members from the cluster, which Plenum cannot do yet.
+
+**Test.** `TestRebootBesideThreeDeadNodesCannotBeToldFromARollback` runs both cases. With the default, both refuse and lose nothing. With 0, both return the
+same value, which is wrong in the second.

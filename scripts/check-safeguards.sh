@@ -251,6 +251,12 @@ check_safeguard revert-checkpoint internal/repair/peer.go \
 	'gossip.IsRegistration = true' 'gossip.IsRegistration, gossip.Checkpoints[r.cluster.Self].Incarnation = true, 0'
 check_safeguard revert-fences internal/repair/survey.go \
 	'return r.mergeFences(ctx, donor)' 'return donor.Peer, nil'
+check_safeguard resume-rollbacks internal/recovery/resume.go \
+	'min(v.getRollbackTolerance(), rebooted.Count())' 'min(v.getRollbackTolerance(), rebooted.Count(), 1)'
+check_safeguard resume-conflict internal/recovery/resume.go \
+	'v.SelectConflicting() == 0' 'true'
+check_safeguard resume-certified internal/recovery/resume.go \
+	'a.selectSynced(v, DiskIntact)&donors|' 'v.Select(DiskIntact)|'
 check_safeguard reserve-incarnation internal/repair/recovery.go \
 	'c.reserveIncarnation(ctx, view, incarnation); err' 'error(nil); err'
 check_safeguard wait-for-stale internal/recovery/attempt.go \

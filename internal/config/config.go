@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"plenum/internal/recovery"
 )
 
 // FileName is the name that generated configuration files have.
@@ -42,6 +44,10 @@ type Cluster struct {
 	AdminToken          string `toml:"admin_token"`
 	RootAccessKeyID     string `toml:"root_access_key_id"`
 	RootSecretAccessKey string `toml:"root_secret_access_key"`
+
+	// MaxUnseenRollbacks is the number of rebooted nodes whose disks may be unrecognized old copies when service resumes
+	// without all members. It is nil unless the file has that key.
+	MaxUnseenRollbacks *int `toml:"max_unseen_rollbacks,omitempty"`
 
 	// A secondary credential is accepted beside the one above during a rotation.
 	SecondaryPeerSecret          string `toml:"secondary_peer_secret,omitempty"`
@@ -96,6 +102,11 @@ type Repair struct {
 type Audit struct {
 	Directory string `toml:"directory" comment:"Empty selects audit in storage.data_directory."`
 	MaxSize   Size   `toml:"max_size" comment:"Of all its files. The oldest are deleted."`
+}
+
+// GetMaxUnseenRollbacks returns cluster.max_unseen_rollbacks or its default.
+func (c *Config) GetMaxUnseenRollbacks() int {
+	return *cmp.Or(c.Cluster.MaxUnseenRollbacks, new(recovery.DefaultMaxUnseenRollbacks))
 }
 
 // GetAuditDirectory returns the directory of the audit log.
@@ -165,6 +176,7 @@ func (c *Config) GetClusterSettings() map[string]string {
 		SecondaryRootSecretKey:          c.Cluster.SecondaryRootAccessKeyID + " " + c.Cluster.SecondaryRootSecretAccessKey,
 		SecondaryAdminTokenKey:          c.Cluster.SecondaryAdminToken,
 		"cluster.secondary_peer_secret": c.Cluster.SecondaryPeerSecret,
+		"cluster.max_unseen_rollbacks":  fmt.Sprint(c.GetMaxUnseenRollbacks()),
 		"s3.region":                     c.S3.Region,
 		"s3.domain":                     c.S3.Domain,
 		"s3.upload_expiry":              c.S3.UploadExpiry.String(),

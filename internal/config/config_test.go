@@ -190,3 +190,18 @@ func TestGenerateRefusesBadMembersAndWritesNothing(t *testing.T) {
 		require.NoDirExists(t, directory)
 	}
 }
+
+func TestMaxUnseenRollbacksDefaultsToTwoAndMayBeZero(t *testing.T) {
+	load := func(line string) (*Config, error) {
+		return Load(writeDocument(t, strings.Replace(minimalDocument, "[cluster]\n", "[cluster]\n"+line+"\n", 1)))
+	}
+	for line, expected := range map[string]string{"": "2", "max_unseen_rollbacks = 0": "0", "max_unseen_rollbacks = 3": "3"} {
+		config, err := load(line)
+		require.NoError(t, err)
+		require.Equal(t, expected, config.GetClusterSettings()["cluster.max_unseen_rollbacks"])
+	}
+	_, err := load("max_unseen_rollbacks = -1")
+	require.ErrorContains(t, err, ":3: cluster.max_unseen_rollbacks: expected at least 0, got -1")
+	_, err = load("max_unseen_rollbacks = 'two'")
+	require.ErrorContains(t, err, ":3: cluster.max_unseen_rollbacks: ")
+}

@@ -68,6 +68,7 @@ func (c *Config) validate() *keyError {
 		checkName("cluster.root_access_key_id", c.Cluster.RootAccessKeyID),
 		checkSecret("cluster.root_secret_access_key", c.Cluster.RootSecretAccessKey),
 		c.Cluster.validateSecondaryCredentials(),
+		check("cluster.max_unseen_rollbacks", c.GetMaxUnseenRollbacks() >= 0, "expected at least 0, got %d", c.GetMaxUnseenRollbacks()),
 		check("audit.max_size", c.Audit.MaxSize.Bytes >= audit.MinSize, "expected at least %dMiB", audit.MinSize>>20),
 		checkAddress("s3.listen", c.S3.Listen, false),
 		checkAddress("peer.listen", c.Peer.Listen, false),

@@ -292,7 +292,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		Logger:       n.logger,
 	})
 	n.repairer = repair.New(cluster, n.store, repair.Options{
-		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration,
+		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration, MaxUnseenRollbacks: new(settings.GetMaxUnseenRollbacks()),
 		Jobs:       replica.JobReporters{n.coordinator, n.catalog},
 		Quarantine: quarantine.New(quarantine.Options{FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), Source: n.store, Now: now}),
 	})

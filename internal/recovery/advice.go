@@ -140,9 +140,12 @@ func (v *View) adviseOnPeers() Advice {
 	switch {
 	case unreachable != 0 && v.selectVouched() == 0:
 		names := JoinNames(v.Names, unreachable)
+		if v.hasResumeQuorum() && !v.IsCover(v.SelectVoters()) {
+			return adviseOnResume(names)
+		}
 		advice := Advice{
-			Blocker: fmt.Sprintf("Recovery needs %d voting peers, or all members in any state. Voting peers: %d. Unreachable: %s.",
-				v.GetCoverSize(), v.SelectVoters().Count(), names),
+			Blocker: fmt.Sprintf("Recovery needs %d voting peers, or all members in any state.%s Voting peers: %d. Unreachable: %s.",
+				v.GetCoverSize(), v.describeResumeQuorum(), v.SelectVoters().Count(), names),
 			NextAction: fmt.Sprintf("Start or reconnect %s. If a member's disk is lost for good, start it with an empty one.", names),
 		}
 		if v.CheckVouch() == nil {

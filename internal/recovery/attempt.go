@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -18,6 +19,9 @@ type Attempt struct {
 	Syncs [record.MaxMembers]CompletedSync
 	// fork is the last result of planFork, which a repeated completion uses again.
 	fork replica.Fork
+	// resumeWait is the time from resumeStart to the last MeasureResumeWait.
+	resumeStart time.Time
+	resumeWait  time.Duration
 }
 
 // CompletedSync says that this member holds each record that a donor had when it
@@ -93,13 +97,13 @@ func (a *Attempt) PlanSyncs(v *View) []int {
 			needed.Add(member)
 		}
 	}
-	voters, required := v.SelectVoters(), v.selectRequiredPeers()
+	voters := v.SelectVoters()
 	donors := v.orderPeers(voters & needed)
 	// A disk that has lost data leaves it to the intact ones to vote first, because
 	// only voters can prove its records.
 	mayLead := v.States[v.Self].Disk != DiskRolledBack || v.hasLostMajority()
-	if !v.IsCover(voters) && required&^v.SelectReachable() == 0 && mayLead {
-		donors = append(donors, v.orderPeers(required&needed&^voters)...)
+	if !v.IsCover(voters) && mayLead {
+		donors = append(donors, a.planColdSyncs(v, needed)...)
 	}
 	return donors
 }
@@ -114,6 +118,8 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 		return true
 	case v.NeedsNewHistory(): // Its forks need a history ID.
 		return false
+	case a.hasCertifiedResumeQuorum(v, donors):
+		return true
 	case v.selectRequiredPeers()&^(a.SelectDonors(v)&donors) != 0:
 		return false
 	case v.IsCover(a.selectCompared(v, DiskVoting, DiskIntact)):

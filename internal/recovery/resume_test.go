@@ -6,13 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/cluster"
+	"plenum/internal/replica"
 )
 
 // newResumeView returns the view of member 0, in which the first members have rebooted and the next ones vote.
-func newResumeView(memberCount, rebootedCount, voterCount int) *View {
-	v := &View{Configuration: cluster.NewConfiguration(memberCount)}
+func newResumeView(memberCount, rebootedCount, voterCount, maxUnseenRollbacks int) *View {
+	v := &View{Configuration: cluster.NewConfiguration(memberCount), MaxUnseenRollbacks: maxUnseenRollbacks}
 	for member := range rebootedCount + voterCount {
-		v.States[member].Disk = DiskVoting
+		v.States[member] = Member{Status: &replica.StatusReply{}, Disk: DiskVoting}
+		v.States[member].Status.History.ID = replica.HistoryID{1}
 		if member < rebootedCount {
 			v.States[member].Disk = DiskIntact
 		}
@@ -28,8 +30,8 @@ func TestSmallestResumeQuorumOfRebootedMembers(t *testing.T) {
 	for index, row := range expectedCounts {
 		for maxUnseenRollbacks, expectedCount := range row {
 			for rebootedCount := 1; rebootedCount <= index+1; rebootedCount++ {
-				v := newResumeView(index+1, rebootedCount, 0)
-				require.Equal(t, rebootedCount >= expectedCount, v.IsResumeQuorum(v.Members, maxUnseenRollbacks),
+				v := newResumeView(index+1, rebootedCount, 0, maxUnseenRollbacks)
+				require.Equal(t, rebootedCount >= expectedCount, v.mayResume(),
 					"%d of %d members, maxUnseenRollbacks %d", rebootedCount, index+1, maxUnseenRollbacks)
 			}
 		}
@@ -53,9 +55,9 @@ func TestResumeQuorumIsExactlyAMajorityThatCannotLoseAWrite(t *testing.T) {
 		for rebootedCount := 1; rebootedCount <= memberCount; rebootedCount++ {
 			for voterCount := range memberCount - rebootedCount + 1 {
 				for maxUnseenRollbacks := range 8 {
-					v := newResumeView(memberCount, rebootedCount, voterCount)
+					v := newResumeView(memberCount, rebootedCount, voterCount, maxUnseenRollbacks)
 					expected := v.IsMajority(v.SelectReachable()) && !mayLoseWrite(v, min(maxUnseenRollbacks, v.GetMajoritySize()-1))
-					require.Equal(t, expected, v.IsResumeQuorum(v.Members, maxUnseenRollbacks),
+					require.Equal(t, expected, v.mayResume(),
 						"%d rebooted and %d voting of %d members, maxUnseenRollbacks %d", rebootedCount, voterCount, memberCount, maxUnseenRollbacks)
 				}
 			}
@@ -65,13 +67,24 @@ func TestResumeQuorumIsExactlyAMajorityThatCannotLoseAWrite(t *testing.T) {
 
 func TestResumeQuorumCountsNoDiskWithAKnownLoss(t *testing.T) {
 	for _, disk := range []DiskState{DiskNew, DiskRolledBack, DiskStale} {
-		v := newResumeView(7, 7, 0)
+		v := newResumeView(7, 7, 0, DefaultMaxUnseenRollbacks)
 		v.States[6].Disk = disk
-		require.True(t, v.IsResumeQuorum(v.Members, DefaultMaxUnseenRollbacks), "one peer in state %d", disk)
+		require.True(t, v.mayResume(), "one peer in state %d", disk)
 		v.States[5].Disk = disk
-		require.False(t, v.IsResumeQuorum(v.Members, DefaultMaxUnseenRollbacks), "two peers in state %d", disk)
-		v = newResumeView(7, 7, 0)
+		require.False(t, v.mayResume(), "two peers in state %d", disk)
+		v = newResumeView(7, 7, 0, 0)
 		v.States[v.Self].Disk = disk
-		require.False(t, v.IsResumeQuorum(v.Members, 0), "this member in state %d", disk)
+		require.False(t, v.mayResume(), "this member in state %d", disk)
 	}
+}
+
+func TestResumeQuorumNeedsAHistoryWithoutConflicts(t *testing.T) {
+	v := newResumeView(7, 6, 0, DefaultMaxUnseenRollbacks)
+	require.True(t, v.mayResume())
+	v.Excluded[6].Conflict = ConflictFork
+	require.False(t, v.mayResume())
+
+	v = newResumeView(7, 6, 0, DefaultMaxUnseenRollbacks)
+	v.States[v.Self].Status.History.ID = replica.HistoryID{}
+	require.False(t, v.mayResume())
 }

@@ -62,6 +62,8 @@ type View struct {
 	Known record.Incarnations
 	// Vouched is from the last replica.VouchRequest that Self received.
 	Vouched replica.Assertion
+	// MaxUnseenRollbacks is the number of rebooted members in a resume quorum that may have unrecognized old disks.
+	MaxUnseenRollbacks int
 }
 
 // Exclusion is a conflict, with the last status of the peer. The zero value is none.
@@ -107,7 +109,8 @@ func (v *View) HasGossipQuorum() bool {
 	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" {
 		return false
 	}
-	return v.IsCover(v.Select(DiskVoting)) || reachable == v.Members || v.Vouched.Members.Contains(v.Self) && v.Vouched.Members&^reachable == 0
+	return v.IsCover(v.Select(DiskVoting)) || reachable == v.Members || v.hasResumeQuorum() ||
+		v.Vouched.Members.Contains(v.Self) && v.Vouched.Members&^reachable == 0
 }
 
 // SelectGossipPeers returns the peers with which Self may exchange gossip.

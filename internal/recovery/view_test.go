@@ -21,7 +21,7 @@ const diskLetters = "-VINRS"
 
 // newView returns the view of member 0. disks has one of diskLetters for each member.
 func newView(disks string) *View {
-	v := &View{Configuration: cluster.NewConfiguration(len(disks))}
+	v := &View{Configuration: cluster.NewConfiguration(len(disks)), MaxUnseenRollbacks: DefaultMaxUnseenRollbacks}
 	for member, letter := range disks {
 		v.Names, v.Known[member] = append(v.Names, fmt.Sprint("node", member)), testIncarnation
 		if disk := DiskState(strings.IndexRune(diskLetters, letter)); disk != DiskUnreachable {

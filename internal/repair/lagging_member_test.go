@@ -42,3 +42,19 @@ func TestCertificationOfALaggingMemberListsInFullPages(t *testing.T) {
 		require.Less(t, len(calls.GetMessages()), oldCount/500)
 	})
 }
+
+func TestLaggingMembersCopyOnlyOnceTheOthersVote(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 7, ManualRepair: true}, func(t *testing.T, h *harness) {
+		h.writeBacklog(11_000, 1, 2)
+		h.reboot(h.getMembers()...)
+		h.SetAllLinks(testcluster.Link{Delay: time.Millisecond})
+		earlyFetches := h.Observe(testcluster.Requests("Fetch").And(func(message *testcluster.Message) bool { return !h.Nodes[message.To].IsVoting() }))
+		started := time.Now()
+		h.StartRepair()
+		h.WaitUntil("member 0 votes", h.Nodes[0].IsVoting)
+		require.Less(t, time.Since(started), 2*time.Second)
+		h.WaitUntilVoting()
+		require.Zero(t, len(earlyFetches.GetMessages()))
+		require.Equal(t, h.Nodes[0].GetStatus().ObjectCount, h.Nodes[1].GetStatus().ObjectCount)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"plenum/internal/recovery"
 	"plenum/internal/replica"
 )
 
@@ -18,6 +19,8 @@ type Options struct {
 	Jobs replica.JobReporter
 	// Quarantine gets the records that recovery removes although they may be last copies. If it is nil, recovery waits instead.
 	Quarantine Quarantine
+	// MaxUnseenRollbacks is recovery.View.MaxUnseenRollbacks. It is a pointer because 0 is not the default.
+	MaxUnseenRollbacks *int
 
 	// CallTimeout bounds each request to a member.
 	CallTimeout time.Duration
@@ -54,6 +57,7 @@ func (o *Options) applyDefaults() {
 		o.Now = time.Now
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.MaxUnseenRollbacks = cmp.Or(o.MaxUnseenRollbacks, new(recovery.DefaultMaxUnseenRollbacks))
 	o.CallTimeout = cmp.Or(o.CallTimeout, 15*time.Second)
 	o.StatusInterval = cmp.Or(o.StatusInterval, time.Second)
 	o.RecoveryInterval = cmp.Or(o.RecoveryInterval, 100*time.Millisecond)

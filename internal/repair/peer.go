@@ -73,7 +73,7 @@ func (r *Repairer) registerWithPeer(ctx context.Context, member int, local *repl
 func (r *Repairer) newView() *recovery.View {
 	return &recovery.View{
 		Configuration: r.cluster.GetConfiguration(), Self: r.cluster.Self, Names: r.cluster.Names,
-		Known: r.local.GetHeader().Incarnations, Vouched: r.local.GetAssertion(),
+		Known: r.local.GetHeader().Incarnations, Vouched: r.local.GetAssertion(), MaxUnseenRollbacks: *r.options.MaxUnseenRollbacks,
 	}
 }
 

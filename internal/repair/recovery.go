@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"plenum/internal/cluster"
 	"plenum/internal/ctxtime"
@@ -20,8 +22,9 @@ type recoveryRun struct {
 	recovery.Attempt
 	generation uint64
 	// pulled means that an ordinary pass has finished.
-	pulled       bool
+	pulled       atomic.Bool
 	dropAttempts int
+	syncs        syncGroup
 }
 
 // runRecovery returns when the member votes, ctx ends or recovery is restarted.
@@ -30,6 +33,7 @@ func (r *Repairer) runRecovery(ctx context.Context) {
 		return
 	}
 	run := &recoveryRun{Repairer: r, generation: r.restartRecovery()}
+	defer run.syncs.stop()
 	for lastFailure := ""; ctx.Err() == nil && !run.isRestarted(); {
 		voted, err := run.advance(ctx)
 		if voted {
@@ -69,32 +73,36 @@ func (c *recoveryRun) isRestarted() bool { return c.tracker.getState().generatio
 // advance does all that the reachable peers allow, and reports whether the
 // member now votes.
 func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
+	failures := c.collectSyncs() // The view must be from after the gossip that they have merged.
 	view, err := c.prepareView(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return false, err
+	}
+	c.MeasureResumeWait(view, time.Now())
+	switch {
 	case !view.HasGossipQuorum() || !c.HasValidIncarnation(view):
 		c.setAdvice(view.Advise())
 		return false, nil
 	case view.States[view.Self].Disk == recovery.DiskStale:
+		c.syncs.stop()
 		return false, c.clearStale(ctx, view)
 	}
-	var failures error
 	for _, member := range c.planSyncs(view) {
 		if c.IsComplete(view, view.Members) {
 			break
 		}
-		failures = errors.Join(failures, c.syncWithPeer(ctx, member, view.States[member]))
+		failures = errors.Join(failures, c.runSync(ctx, view, member))
 		if err := c.refreshView(ctx, view); err != nil {
 			return false, err
 		}
 	}
 	if !c.IsComplete(view, view.Members) {
-		if failures == nil && view.States[view.Self].Disk != recovery.DiskStale {
+		if failures == nil && c.syncs.running == 0 && view.States[view.Self].Disk != recovery.DiskStale {
 			c.setAdvice(view.Advise())
 		}
 		return false, failures
 	}
+	c.syncs.stop()
 	err = c.completeRecovery(ctx, view)
 	return err == nil, err
 }
@@ -114,6 +122,7 @@ func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
 	if err != nil || !view.HasGossipQuorum() || !c.NeedsIncarnation(view) {
 		return view, err
 	}
+	c.syncs.stop()
 	incarnation := recovery.ChooseIncarnation(view)
 	if err := c.reserveIncarnation(ctx, view, incarnation); err != nil {
 		return nil, fmt.Errorf("reserve a new incarnation: %w", err)
@@ -162,34 +171,15 @@ func (c *recoveryRun) openDonor(ctx context.Context, member int, selected recove
 
 // pullOnce makes an ordinary pass, unless this recovery has made one.
 func (c *recoveryRun) pullOnce(ctx context.Context, donor *pull.Session) error {
-	if c.pulled {
+	if c.pulled.Load() {
 		return nil
 	}
 	err := (&pull.Pass{Session: donor}).Run(ctx, record.AllVersions)
 	if errors.As(err, new(pull.UnpulledKeysError)) {
 		err = nil // A certifying pass pulls or marks those keys.
 	}
-	c.pulled = err == nil
+	c.pulled.CompareAndSwap(false, err == nil)
 	return err
-}
-
-// syncWithPeer establishes the recovery.CompletedSync of member.
-func (c *recoveryRun) syncWithPeer(ctx context.Context, member int, selected recovery.Member) error {
-	donor, err := c.openDonor(ctx, member, selected)
-	if err != nil {
-		return err
-	}
-	if !donor.IsStale() {
-		c.setPhase(PhaseCertifying)
-		err = c.pullAllFromPeer(ctx, donor)
-		c.recordPass(member, err)
-		if err != nil {
-			return err
-		}
-	}
-	status := donor.Status
-	c.Syncs[member] = recovery.CompletedSync{Disk: donor.Disk, Incarnation: status.Incarnation, ProposalBound: status.ProposalBound}
-	return nil
 }
 
 // pullAllFromPeer makes the passes that a completed sync stands for.

@@ -5,7 +5,7 @@
 # include overwrites and deletes of random old objects. The default cases are 0:7 0:6 0:5 1:7 2:7. Prints one line for each case,
 # and fails on a wrong answer. cluster.sh lists more environment variables.
 #
-#   OBJECT_COUNT     objects on a current node (default 18000000, which takes about 30 GB under TMPDIR)
+#   OBJECT_COUNT     objects on a current node (default 18000000, which takes about 35 GB under TMPDIR and 20 GB of other memory)
 #   TIMEOUT_SECONDS  time after which a cluster counts as refusing (default 60)
 set -euo pipefail
 : "${OBJECT_COUNT:=18000000}" "${TIMEOUT_SECONDS:=60}"
@@ -27,13 +27,9 @@ kill_all_nodes() {
   for node_index in "${!node_pids[@]}"; do kill_node "$node_index"; done
 }
 
-# Usage: is_lagging INDEX
-is_lagging() { (($1 >= started_count - lagging_count)); }
-
-# Stores the data directory of each node under saved_directory, as current-INDEX and, if a case needs that, as lagging-INDEX.
-seed_nodes() {
-  local node_index bucket kind pid pids=() recent_start scale node_directory
-  scale=$(build_program test/scale)
+# Replaces the cluster by a stopped one for the current case. Sets write_count and missed_count.
+seed_cluster() {
+  local node_index bucket pid pids=() recent_start is_lagging
   create_cluster "$CLUSTER_SIZE"
   start_nodes "$CLUSTER_SIZE"
   for bucket in tiles expiry control; do [[ $(get_status_code 0 PUT "/$bucket") == 200 ]]; done
@@ -41,18 +37,15 @@ seed_nodes() {
   kill_all_nodes
   recent_start=$((EPOCHSECONDS + BOUND_LEAD_SECONDS))
   for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
-    for kind in current lagging; do
-      node_directory=$saved_directory/$kind-$node_index
-      cp -a "$cluster_directory/node-$node_index" "$node_directory"
-      [[ $kind == current || -v "lagging_nodes[$node_index]" ]] || continue
-      taskset -c "$SERVER_CPUS" "$scale" seed-node --config "$node_directory/plenum.toml" --objects "$OBJECT_COUNT" --scattered \
-        --recent-start "$recent_start" --lagging="$([[ $kind == lagging ]] && echo true || echo false)" \
-        >"$node_directory/write-count" 2>>"$output_directory/seed.log" &
-      pids+=($!)
-    done
+    is_lagging=$((node_index >= started_count - lagging_count && node_index < started_count))
+    taskset -c "$SERVER_CPUS" "$scale" seed-node --config "$cluster_directory/node-$node_index/plenum.toml" --objects "$OBJECT_COUNT" \
+      --scattered --recent-start "$recent_start" --lagging=$is_lagging >"$work_directory/write-count-$node_index" 2>>"$output_directory/seed.log" &
+    pids+=($!)
   done
   for pid in "${pids[@]}"; do wait "$pid" || exit_with_error "seeding failed; see $output_directory/seed.log"; done
   while ((EPOCHSECONDS <= recent_start + OBJECT_COUNT / OBJECTS_PER_SECOND)); do sleep 1; done
+  write_count=$(<"$work_directory/write-count-0")
+  missed_count=$((write_count - $(<"$work_directory/write-count-$((started_count - 1))")))
 }
 
 is_serving() {
@@ -63,15 +56,9 @@ is_serving() {
 }
 
 measure_case() {
-  local node_index start_time kind missed_count=0 write_count result=refused deadline endpoints=
-  write_count=$(<"$saved_directory/current-0/write-count")
+  local node_index start_time result=refused deadline endpoints=
+  rm -rf "$cluster_directory"/node-*/witness
   for ((node_index = 0; node_index < started_count; node_index++)); do
-    kind=current
-    if is_lagging "$node_index"; then
-      kind=lagging missed_count=$((write_count - $(<"$saved_directory/lagging-$node_index/write-count")))
-    fi
-    rm -rf "$cluster_directory/node-$node_index"/{data,witness}
-    cp -a --sparse=always "$saved_directory/$kind-$node_index/data" "$cluster_directory/node-$node_index/data"
     endpoints+=,http://127.0.0.1:$((BASE_PORT + node_index))
   done
   start_time=$EPOCHREALTIME deadline=$((SECONDS + TIMEOUT_SECONDS))
@@ -90,16 +77,12 @@ measure_case() {
 prepare_nodes "$@"
 cases=("${@:2}")
 ((${#cases[@]} > 0)) || cases=(0:7 0:6 0:5 1:7 2:7)
-declare -A lagging_nodes=()
-for case in "${cases[@]}"; do
-  [[ $case =~ ^[0-9]+:[0-9]+$ ]] || exit_with_error "expected LAGGING_COUNT:STARTED_COUNT, got $case"
-  for ((index = ${case#*:} - ${case%:*}; index < ${case#*:}; index++)); do lagging_nodes[$index]=1; done
-done
-readonly saved_directory=$work_directory/saved
-mkdir "$saved_directory"
+scale=$(build_program test/scale)
 divide_cpus
-seed_nodes
 for case in "${cases[@]}"; do
+  [[ $case =~ ^[0-9]+:[1-9][0-9]*$ ]] || exit_with_error "expected LAGGING_COUNT:STARTED_COUNT, got $case"
   lagging_count=${case%:*} started_count=${case#*:}
+  # Cases without lagging nodes share their data.
+  ((lagging_count == 0 && ${missed_count:-1} == 0)) || seed_cluster
   measure_case
 done
