@@ -33,6 +33,9 @@ func getRecoveryClusterSize(seed uint64) int {
 	return []int{7, 3, 5, 7, 4, 7, 6, 3, 7, 2, 5, 7, 1}[seed%13]
 }
 
+// getMaxUnseenRollbacks returns cluster.max_unseen_rollbacks for a seed.
+func getMaxUnseenRollbacks(seed uint64) int { return []int{2, 2, 0, 2, 1, 2, 3}[seed%7] }
+
 // backup has a copy of each member's disk, from a converged cluster.
 type backup struct {
 	images   []*diskImage
@@ -55,7 +58,7 @@ type recoveryRun struct {
 func (r *run) simulateRecoveries(seed uint64) {
 	s := &recoveryRun{
 		injector: newInjector(r, rand.New(rand.NewPCG(seed, 1<<32))), timeline: newTimeline(), puts: map[uint64]*history.Operation{},
-		liveImages: make([][]*diskImage, len(r.cluster.Nodes)), maxUnseenRollbacks: 3,
+		liveImages: make([][]*diskImage, len(r.cluster.Nodes)), maxUnseenRollbacks: getMaxUnseenRollbacks(seed),
 	}
 	for range incidentCount {
 		s.incident = &incident{writtenKeys: map[string]bool{}}

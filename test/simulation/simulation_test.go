@@ -169,13 +169,15 @@ func drawOptions(seed uint64) testcluster.Options {
 			}
 		},
 		ConfigureRepair: func(options *repair.Options) {
+			options.TombstoneGrace, options.PassInterval, options.CallTimeout = grace, passInterval, 5*time.Second
+			options.StatusInterval, options.RecoveryInterval = time.Second, 300*time.Millisecond
 			if hasProductionIntervals {
 				// The five minutes of convergence are promised for these.
 				*options = repair.Options{Now: options.Now, Logger: options.Logger, Quarantine: options.Quarantine}
-				return
 			}
-			options.TombstoneGrace, options.PassInterval, options.CallTimeout = grace, passInterval, 5*time.Second
-			options.StatusInterval, options.RecoveryInterval = time.Second, 300*time.Millisecond
+			if seed >= firstRecoverySeed {
+				options.MaxUnseenRollbacks = new(getMaxUnseenRollbacks(seed))
+			}
 		},
 	}
 }
