@@ -31,7 +31,7 @@ type incident struct {
 	current, absent []int
 	// unaffected has the members that have kept running with their disks. A majority of them must serve.
 	unaffected []int
-	// mayNeedJoin has the members whose disks may be from another history. No other may need `history join`.
+	// mayNeedJoin has the members whose disks may be from another history. No other may need `history join`, and none twice.
 	mayNeedJoin []int
 	// mayNeedReset means that a witness may be from another history than any disk.
 	mayNeedReset bool
@@ -201,6 +201,7 @@ func (s *recoveryRun) joinAdvisedMembers() {
 	for _, index := range s.selectNaming(joinCommand) {
 		if slices.Contains(s.incident.mayNeedJoin, index) && s.random.IntN(3) > 0 {
 			s.joinHistory(index, s.incident.current[0])
+			s.incident.mayNeedJoin = slices.DeleteFunc(slices.Clone(s.incident.mayNeedJoin), func(other int) bool { return other == index })
 			s.incident.mustRefuse = s.incident.mustRefuse && !s.incident.mayNeedReset // The command clears the witness.
 		}
 	}

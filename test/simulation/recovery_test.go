@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/testcluster"
 	"plenum/test/history"
 )
 
@@ -172,8 +173,14 @@ func (s *recoveryRun) isolateMinority() (majority []int) {
 func (s *recoveryRun) beginIncident() (holders []int) {
 	holders, converged := s.drawSubset(len(s.members)), maps.Clone(s.minIndexes)
 	if s.random.IntN(2) == 0 {
+		// A duplicate would restore a write to a member that has since lost it.
+		s.cluster.SetAllLinks(testcluster.Link{Delay: s.baseLink.Delay, Jitter: s.baseLink.Jitter})
 		holders = s.isolateMinority()
 		s.writeKeys(holders, 1+s.random.IntN(3))
+		s.cluster.WaitUntil("the majority has all writes", func() bool {
+			digest := s.members[holders[0]].GetStatus().Digest
+			return !slices.ContainsFunc(holders, func(index int) bool { return s.members[index].GetStatus().Digest != digest })
+		})
 		s.sleepBetween(time.Millisecond, checkpointDelay)
 	}
 	s.incident = &incident{writtenKeys: map[string]bool{}, minIndexesAfterLoss: converged}
