@@ -182,7 +182,7 @@ func (f *injector) requireProgress(check func() error) {
 // checkRefusal requires the members, which certainly have no majority, to say so in time.
 func (f *injector) checkRefusal(indexes []int) {
 	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return f.members[index].isPaused })
-	if len(indexes) == 0 || f.random.IntN(2) == 0 {
+	if len(indexes) == 0 || f.hasGateway || f.random.IntN(2) == 0 {
 		return
 	}
 	f.addNote("CHECK refusal through %v", indexes)

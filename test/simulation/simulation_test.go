@@ -48,6 +48,8 @@ type run struct {
 	t        *testing.T
 	cluster  *testcluster.Cluster
 	recorder *history.Recorder
+	// hasGateway means that another node than an operation's endpoint may answer it.
+	hasGateway bool
 
 	mutex  sync.Mutex
 	notes  []note
@@ -205,9 +207,11 @@ func drawSize(random *rand.Rand) int64 {
 // checks the final state.
 func (r *run) simulate(t *testing.T, seed uint64) {
 	options, b := drawOptions(seed), &backend{}
-	r.t, r.recorder = t, history.NewRecorder(history.Options{
-		Endpoints: make([]string, options.Size), Backend: b, Bucket: mainBucket, Timeout: requestTimeout,
-	})
+	clientOptions := history.Options{Endpoints: make([]string, options.Size), Backend: b, Bucket: mainBucket, Timeout: requestTimeout}
+	if isHandoffSeed(seed) {
+		clientOptions.Backend, r.hasGateway = gatewayBackend{b, seed}, true
+	}
+	r.t, r.recorder = t, history.NewRecorder(clientOptions)
 	if seed >= firstExpirySeed {
 		r.expiry = history.ExpiryModel{DayLength: expiryDay, Tolerance: expiryTolerance}
 		options.ConfigureCatalog = func(options *catalog.Options) { options.LifecycleDay = expiryDay }
