@@ -295,12 +295,18 @@ func (f *injector) startNodes() {
 		m.isPaused = false
 		m.Restart()
 	}
+	f.detectUndecidableWrites()
 }
 
-// waitUntil fails unless condition holds within five minutes, with no operator.
+// waitUntil fails unless condition holds within five minutes. Only undecidable writes get an operator.
 func (f *injector) waitUntil(description string, condition func() bool) {
+	revertTime := time.Now().Add(revertDelay)
 	f.cluster.WaitUntil(description, func() bool {
 		f.startNodes()
+		if f.undecidableSince != 0 && time.Now().After(revertTime) {
+			f.revertDamagedWrites()
+			revertTime = time.Now().Add(revertDelay)
+		}
 		return condition()
 	})
 }

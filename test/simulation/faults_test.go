@@ -244,6 +244,7 @@ func (f *injector) restartAfterDiskChange(m *member, c corruption) {
 		m.LosePower()
 	}
 	m.Start()
+	f.detectUndecidableWrites()
 }
 
 func (f *injector) wipeDisk() {

@@ -50,6 +50,8 @@ type run struct {
 	recorder *history.Recorder
 	// hasGateway means that another node than an operation's endpoint may answer it.
 	hasGateway bool
+	// undecidableSince, unless 0, is the time in the history from which a damaged failed write may block its key.
+	undecidableSince time.Duration
 
 	mutex  sync.Mutex
 	notes  []note
@@ -133,7 +135,7 @@ func runSeeds(t *testing.T, first, count uint64) {
 				return // The restore of a cluster is not linearizable.
 			}
 			// The search runs outside the bubble, where its timeout is in real time.
-			report := history.Check(r.expiry.AddTo(r.recorder.GetHistory()))
+			report := history.Check(r.expiry.AddTo(r.excuseUndecidableWrites(r.recorder.GetHistory())))
 			require.True(t, len(report.Violations) == 0, "%s", report)
 		})
 	}
