@@ -20,7 +20,7 @@ P2 in the second, in which one disk was restored. The fault model lets a request
 `TestAcknowledgedWriteWithLostAndDamagedCopiesIsNotReverted`; it fails when the rule is relaxed for the first run. Only a durable note of each
 acknowledgment, on a majority and before the reply, would separate the runs. That doubles the round trips and syncs of a write.
 
-**Test.** `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` in `internal/repair`; its case of three disks is expected to fail.
+**Test.** `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` in `internal/repair`; its case of three disks needs the operator's [revert](revert-damaged.md).
 
 **Cost.** On seven nodes, an acknowledged write that is damaged on two and rolled back unseen on its other two holders now gives the older version instead of 500.
 That takes a fault on every one of its four copies.
