@@ -293,8 +293,10 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 	})
 	n.repairer = repair.New(cluster, n.store, repair.Options{
 		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration, MaxUnseenRollbacks: new(settings.GetMaxUnseenRollbacks()),
-		Jobs:       replica.JobReporters{n.coordinator, n.catalog},
-		Quarantine: quarantine.New(quarantine.Options{FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), Source: n.store, Now: now}),
+		Jobs: replica.JobReporters{n.coordinator, n.catalog},
+		Quarantine: quarantine.New(quarantine.Options{
+			FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), NodeName: settings.Name, Source: n.store, Now: now,
+		}),
 	})
 	n.s3, err = s3.NewServer(n.catalog, s3.Options{
 		Region:             settings.S3.Region,

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// partialName is the batch that is being written. The store still has its records, so it can be deleted.
-	partialName     = ".partial"
+	// partialPrefix starts the name of the batch that is being written. The store still has its records, so it can be deleted.
+	partialPrefix   = ".partial-"
 	batchTimeFormat = "20060102T150405.000000Z"
 
 	// maxBatchBytes bounds the space that a record takes twice, unless it is larger itself.
@@ -48,8 +48,10 @@ type Options struct {
 	FS vfs.FS
 	// Directory is created when the first record is saved. Its parent must exist.
 	Directory string
-	Source    Source
-	Now       func() time.Time
+	// NodeName keeps apart the partial batches of nodes that share Directory.
+	NodeName string
+	Source   Source
+	Now      func() time.Time
 }
 
 // Quarantine writes batches. It is safe for concurrent use.
@@ -98,6 +100,8 @@ func (q *Quarantine) getPath(name string) string {
 	return q.options.FS.PathJoin(q.options.Directory, name)
 }
 
+func (q *Quarantine) getPartialPath() string { return q.getPath(partialPrefix + q.options.NodeName) }
+
 // prepareDirectory creates the directory, removes a partial batch, and returns the space that a batch may take.
 // That leaves the reserve of a store on the same file system, which it needs in order to drop the records.
 func (q *Quarantine) prepareDirectory() (freeBytes int64, err error) {
@@ -108,7 +112,7 @@ func (q *Quarantine) prepareDirectory() (freeBytes int64, err error) {
 	if err := files.MkdirAll(q.options.Directory, directoryMode); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(filesystem.SyncDirectory(files, parent), files.RemoveAll(q.getPath(partialName))); err != nil {
+	if err := errors.Join(filesystem.SyncDirectory(files, parent), files.RemoveAll(q.getPartialPath())); err != nil {
 		return 0, err
 	}
 	usage, err := files.GetDiskUsage(q.options.Directory)
@@ -140,7 +144,7 @@ func (q *Quarantine) selectEntries(records []record.KeyVersion, freeBytes int64)
 func (q *Quarantine) writeBatch(
 	ctx context.Context, entries []*replica.LocalEntry, waitForTurn func(context.Context, int64) error,
 ) error {
-	files, partialPath := q.options.FS, q.getPath(partialName)
+	files, partialPath := q.options.FS, q.getPartialPath()
 	destination, err := createDestination(files, partialPath)
 	if err != nil {
 		return err

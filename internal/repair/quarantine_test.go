@@ -3,9 +3,11 @@ package repair_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/catalog"
+	"plenum/internal/quarantine"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -195,6 +198,24 @@ func TestQuarantineLosesNoRecordToAnErrorOrAPowerLoss(t *testing.T) {
 			require.Len(t, h.readQuarantine()["object tiles/a/b"].Body, 4000, "step %d", step)
 		})
 	}
+}
+
+// The second node saves a batch while the first is in the middle of its own.
+func TestNodesThatShareAQuarantineKeepEachOthersBatches(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 1, ManualRepair: true}, func(t *testing.T, h *harness) {
+		h.putObject("first", []byte("first"))
+		h.putObject("second", []byte("second"))
+		node, records := h.Nodes[0], h.listVersions()
+		save := func(nodeName string, records []record.KeyVersion, beforeRead func()) {
+			options := quarantine.Options{FS: node.GetFS(), Directory: testcluster.QuarantineDirectory, NodeName: nodeName, Source: node.GetStore(), Now: time.Now}
+			_, err := quarantine.New(options).Save(t.Context(), records, func(context.Context, int64) error { beforeRead(); return nil })
+			require.NoError(t, err)
+		}
+		last := len(records) - 1
+		save("a", records[:last], sync.OnceFunc(func() { save("b", records[last:], func() {}) }))
+		saved := h.readQuarantine()
+		require.Equal(t, "first second", string(saved["object tiles/first"].Body)+" "+string(saved["object tiles/second"].Body))
+	})
 }
 
 func TestReportNamesTheQuarantineUntilItIsDeleted(t *testing.T) {

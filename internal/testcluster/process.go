@@ -97,7 +97,9 @@ func startProcess(n *Node) (*process, error) {
 	// that a slow machine does not get operations fenced.
 	p.repairer = repair.New(p.view, local, configure(repair.Options{
 		Now: n.getTime, Logger: logger, Jobs: p.coordinator,
-		Quarantine:     quarantine.New(quarantine.Options{FS: storeOptions.FS, Directory: QuarantineDirectory, Source: p.store, Now: n.getTime}),
+		Quarantine: quarantine.New(quarantine.Options{
+			FS: storeOptions.FS, Directory: QuarantineDirectory, NodeName: c.names[n.Member], Source: p.store, Now: n.getTime,
+		}),
 		StatusInterval: 500 * time.Millisecond, RecoveryInterval: 50 * time.Millisecond,
 		PassInterval: time.Second, SettleDelay: 50 * time.Millisecond, DamageInterval: 200 * time.Millisecond,
 		CollectInterval: 200 * time.Millisecond, TakeoverDelay: time.Second, ScrubInterval: 20 * time.Second,
