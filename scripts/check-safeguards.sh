@@ -167,6 +167,12 @@ check_safeguard proof internal/pull/proof.go \
 # Answers and retries
 check_safeguard write-back internal/quorum/read.go \
 	'return c.writeBackAll(ctx, uncommitted)' 'return nil'
+check_safeguard provisional internal/quorum/provisional.go \
+	'!value.Provisional || value.certainty == register.Committed' 'true'
+check_safeguard provisional-write-back internal/quorum/provisional.go \
+	'Provisional: v.Provisional' ''
+check_safeguard provisional-listing internal/quorum/merge.go \
+	'&& !t.Winner.Provisional' ''
 check_safeguard commit-before-refusal internal/register/operation.go \
 	'canAnswer && observed.IsCommitted' 'canAnswer && (observed.IsCommitted || o.Kind != Read)'
 check_safeguard lineage internal/record/lineage.go \
