@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -206,6 +207,7 @@ func TestNodesThatShareAQuarantineKeepEachOthersBatches(t *testing.T) {
 		h.putObject("first", []byte("first"))
 		h.putObject("second", []byte("second"))
 		node, records := h.Nodes[0], h.listVersions()
+		node.GetFS().TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
 		save := func(nodeName string, records []record.KeyVersion, beforeRead func()) {
 			options := quarantine.Options{FS: node.GetFS(), Directory: testcluster.QuarantineDirectory, NodeName: nodeName, Source: node.GetStore(), Now: time.Now}
 			_, err := quarantine.New(options).Save(t.Context(), records, func(context.Context, int64) error { beforeRead(); return nil })
