@@ -49,6 +49,9 @@ var patches = []patch{
 	{"runtime/rand.go", `globalRand\.state\.Init\(\*seed\)`, `globalRand.state.Init([32]byte{})`},
 	// Map seeds, map iteration order and the top-level functions of math/rand.
 	{"runtime/rand.go", `func rand\(\) uint64 \{`, `$0 if getg().bubble != nil { return replayRand() };`},
+	// History IDs.
+	{"crypto/rand/rand.go", `(?m)^import \(`, `$0 seeded "math/rand/v2";`},
+	{"crypto/rand/rand.go", `(?m)^func Read\(b .*\{`, `$0 for i := range b { b[i] = byte(seeded.Uint32()) }; return len(b), nil;`},
 	// The choice between ready cases of a select, and the order of simultaneous timers.
 	{"runtime/select.go", `cheaprandn\(`, `randn(`},
 	{"runtime/time.go", `t\.rand = cheaprand\(\)`, `t.rand = uint32(replayRand())`},
