@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"plenum/internal/ctxtime"
 	"plenum/internal/record"
@@ -19,6 +20,12 @@ type Quarantine interface {
 	// HasBatches reports whether an operator has yet to remove saved records. It accesses the disk.
 	HasBatches() bool
 	GetDirectory() string
+}
+
+const quarantineBlockerPrefix = "It has records that may be last copies, and cannot save them"
+
+func isQuarantineAdvice(advice recovery.Advice) bool {
+	return strings.HasPrefix(advice.Blocker, quarantineBlockerPrefix)
 }
 
 // quarantineRecords drops records, each only once the quarantine has it. If that fails, the error is an undecidedError.
@@ -49,7 +56,7 @@ func (r *Repairer) saveToQuarantine(ctx context.Context, records []record.KeyVer
 	})
 	if err != nil {
 		return 0, undecidedError{recovery.Advice{
-			Blocker: fmt.Sprintf("It has records that may be last copies, and cannot save them in %s: %v.", quarantine.GetDirectory(), err),
+			Blocker: fmt.Sprintf("%s in %s: %v.", quarantineBlockerPrefix, quarantine.GetDirectory(), err),
 			NextAction: "Remove that cause; the node retries by itself. For more space, move the subdirectories of the quarantine " +
 				"to another disk, or set storage.quarantine_directory and restart the node.",
 		}}
@@ -58,6 +65,9 @@ func (r *Repairer) saveToQuarantine(ctx context.Context, records []record.KeyVer
 	r.tracker.update(func(state *trackedState) {
 		state.counters.RecordsQuarantined += int64(savedCount)
 		state.quarantineDirectory = quarantine.GetDirectory()
+		if isQuarantineAdvice(state.advice) {
+			state.recoveryPhase, state.advice = PhaseDropping, recovery.Advice{}
+		}
 	})
 	return savedCount, nil
 }

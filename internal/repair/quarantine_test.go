@@ -174,6 +174,39 @@ func TestQuarantineWithoutSpaceDropsOnlyWhatItHasSaved(t *testing.T) {
 	})
 }
 
+func TestJoinWithoutSpaceStallsVisiblyAndThenContinues(t *testing.T) {
+	const diskBytes = 400 << 20
+	runCluster(t, testcluster.Options{Size: 3, DiskBytes: diskBytes}, func(t *testing.T, h *harness) {
+		h.putObject("kept", []byte("kept"))
+		h.WaitUntilConverged()
+		backup, tile := h.Nodes[1].CopyDisk(), bytes.Repeat([]byte("tile"), 1<<18)
+		h.putObject("later", tile)
+		h.WaitUntilConverged()
+		h.Nodes[1].RestoreDisk(backup)
+		id := h.Nodes[1].ResetHistory()
+		h.Nodes[0].JoinHistory(id)
+		h.Nodes[2].JoinHistory(id)
+		for _, node := range h.Nodes {
+			node.Start()
+		}
+		h.Nodes[0].FillDisk(diskBytes / 40)
+		time.Sleep(time.Minute)
+		// The cause stays visible during the next attempt.
+		held := h.Hold(testcluster.Requests("Summarize", "Scan").From(0))
+		h.WaitForMessages(held, 1)
+		require.Contains(t, h.getReport(0).Blocker, "cannot save them in "+testcluster.QuarantineDirectory)
+		held.Release()
+		require.Contains(t, h.getReport(0).NextAction, "storage.quarantine_directory")
+		require.True(t, h.getEntry(0, "otiles/later").IsLive())
+
+		h.Nodes[0].FreeDisk()
+		h.WaitUntilConverged()
+		require.False(t, h.getEntry(0, "otiles/later").IsLive())
+		require.True(t, bytes.Equal(tile, h.readQuarantine()["object tiles/later"].Body))
+		require.NotContains(t, h.readQuarantine(), "object tiles/kept")
+	})
+}
+
 // Each file operation of the quarantine fails in turn, and the power fails right after the attempt.
 func TestQuarantineLosesNoRecordToAnErrorOrAPowerLoss(t *testing.T) {
 	t.Parallel()

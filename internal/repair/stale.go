@@ -55,7 +55,7 @@ func (c *recoveryRun) makeDropPass(ctx context.Context, view *recovery.View, mem
 		return pull.ErrDonorChanged
 	}
 	// The advice must stay while this pass only finds the same undecided record again.
-	if c.dropAttempts == 0 || view.CanDropRecords() {
+	if (c.dropAttempts == 0 || view.CanDropRecords()) && !isQuarantineAdvice(c.tracker.getState().advice) {
 		c.setPhase(PhaseDropping)
 	}
 	// A pull must not replace a record that has yet to be quarantined.
