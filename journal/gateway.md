@@ -59,3 +59,18 @@ restart until the first parent has exited, which a long download delays. The old
 ## Checks
 
 `TestLateWriteWhoseCloseIsLostRevivesNoObject` holds an abandoned PUT in the network, in the gateway and in the node. With the probe before the release removed, the deleted object came back in all three cases.
+
+## What the tests of the HAProxy configuration found
+
+Porting them showed four gaps in the first version.
+
+- **A node can refuse everything and still pass its check.** The test has three such nodes of seven, and allows no failure among 600 requests. One retry within a budget of 2% cannot do that. Now three refusals in a row
+  make requests avoid a node for a second, and any success ends that, so an overloaded node is not avoided. A request may also retry three times.
+- **A tile's body can stall on a node that answers probes.** The gateway waited a minute, where the proxy gave up after 5 s. It now resumes the tile like an overdue read. Scans still wait, since nodes pace them.
+- **TCP keepalive does not run while data is unacknowledged,** so an upload on a connection whose packets were lost would have waited for 15 minutes. The connections have `TCP_USER_TIMEOUT` too.
+- **Three descriptors for each client were too many.** Each node's pool had its own idle limit, so a limit of 20,000 open files allowed 6,600 clients, and a burst evicted the connections of steady viewers: 852 of their 53,610 GETs
+  failed. One limit for all pools allows 9,800 clients, and none failed.
+
+That burst still delays the steady viewers for seconds: 5,900 new TLS connections, and as many to the nodes, saturate four cores. Their slowest GET took 6.0 s.
+
+The configuration stays in `test/harness/testdata`, because a rolling upgrade runs behind it, and the node's estimates of its delays need their tests.

@@ -26,9 +26,10 @@ import (
 )
 
 const (
-	// A client connection needs one descriptor, and about two for the busy and the idle connections to nodes.
-	descriptorsPerConnection = 3
-	reservedDescriptorCount  = 128
+	// A client connection needs a second descriptor for its connection to a node. The reserve covers the probes, the dials
+	// in progress, the admin port and the runtime.
+	descriptorsPerConnection = 2
+	reservedDescriptorCount  = 256
 	// The gateway's live heap is small, so the default of 100 would collect many times a second. The memory limit allows
 	// memoryPerConnection beyond --buffer-size.
 	gatewayGCPercent    = 400

@@ -5,13 +5,18 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"plenum/internal/gatewayprotocol"
 )
 
-const continueExpectation = "100-continue"
+const (
+	continueExpectation = "100-continue"
+	// minReportedAge spares the usual write a header. Last-Modified has a precision of one second.
+	minReportedAge = 50 * time.Millisecond
+)
 
 // runAttempt sends the request to n, and reads its final response into x.head.
 func (x *exchange) runAttempt(n *node) (err error) {
@@ -42,9 +47,7 @@ func (x *exchange) runAttempt(n *node) (err error) {
 		n.storeTick(&n.responseTick)
 		switch status := x.head.status; {
 		case status >= http.StatusOK:
-			if status < http.StatusInternalServerError {
-				n.storeTick(&n.successTick)
-			}
+			n.recordResponse(status)
 			x.isReusable = isWhole && !x.head.closesConnection
 			return nil
 		case status == http.StatusContinue:
@@ -113,6 +116,9 @@ func (x *exchange) appendRequestHead(text []byte, awaitsContinue bool) []byte {
 	}
 	if token := x.write.BeginAttempt(); token != "" {
 		text = appendHeader(text, gatewayprotocol.HandoffHeader, token)
+	}
+	if age := time.Since(x.startTime); x.isWrite && age >= minReportedAge {
+		text = appendHeader(text, gatewayprotocol.AgeHeader, strconv.FormatInt(age.Milliseconds(), 10))
 	}
 	if d := &x.download; d.hasStarted {
 		text = appendHeader(text, gatewayprotocol.ResumeHeader, gatewayprotocol.FormatResume(d.resumeToken, d.length-d.unreadBytes))

@@ -8,7 +8,10 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"plenum/internal/recycle"
 )
@@ -18,6 +21,8 @@ const (
 	waitCheckInterval = 100 * time.Millisecond
 	// dialTimeout covers the TLS handshake and one retransmitted SYN.
 	dialTimeout = 3 * time.Second
+	// lostConnectionTimeout ends a connection whose packets are lost, as in a firewall, while the node answers on others.
+	lostConnectionTimeout = 15 * time.Second
 	// readBufferBytes holds the usual response headers. Larger reads bypass that buffer.
 	readBufferBytes = 2 << 10
 )
@@ -89,8 +94,15 @@ func dialNode(n *node) (*connection, error) {
 	recycle.GrowStack()
 	ctx, cancel := context.WithTimeout(n.gateway.ctx, dialTimeout)
 	defer cancel()
-	// Keepalive probes end a connection that a firewall has dropped while the node answers on others.
-	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second, Count: 5}}
+	dialer := net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: lostConnectionTimeout / 3, Interval: lostConnectionTimeout / 15},
+		Control: func(_, _ string, raw syscall.RawConn) (err error) {
+			controlError := raw.Control(func(descriptor uintptr) {
+				err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(lostConnectionTimeout.Milliseconds()))
+			})
+			return errors.Join(controlError, err)
+		},
+	}
 	tcp, err := dialer.DialContext(ctx, "tcp", n.address)
 	if err != nil {
 		return nil, err

@@ -40,11 +40,15 @@ func convertTransportError(err error) *clientError {
 
 func (x *exchange) newErrorResponse(cause error) transport.Response {
 	document, isClientError := errors.AsType[*clientError](cause)
-	switch {
-	case x.write.IsReleased():
-		document = newClientError(http.StatusServiceUnavailable, "ServiceUnavailable", "the write may or may not take effect: %v", cause)
-	case !isClientError:
-		document = newClientError(http.StatusServiceUnavailable, "ServiceUnavailable", "the gateway got no answer: %v", cause)
+	if !isClientError || x.write.IsReleased() {
+		// Any web page can read this message, so it does not have the addresses of the nodes.
+		message := "no node has answered"
+		if x.write.IsReleased() {
+			message = "the write may or may not take effect, because its node has failed"
+		} else if errors.Is(cause, errDisconnected) {
+			message = errDisconnected.Error()
+		}
+		document = newClientError(http.StatusServiceUnavailable, "ServiceUnavailable", "%s; the gateway's log has the cause under this request ID", message)
 	}
 	x.requestID = fmt.Sprintf("%016x", rand.Uint64())
 	document.RequestID = x.requestID

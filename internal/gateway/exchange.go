@@ -37,9 +37,9 @@ type exchange struct {
 	isReusable bool
 
 	// triedNodes has the node of each attempt since the download last advanced.
-	triedNodes                         []*node
-	attemptCount, silentNodeCount      int
-	hasLeftSlowNode, hasRetriedRefusal bool
+	triedNodes                                       []*node
+	attemptCount, silentNodeCount, refusalRetryCount int
+	hasLeftSlowNode                                  bool
 	// failure is why the last failed attempt ended.
 	failure   error
 	requestID string
@@ -50,7 +50,7 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 	g := x.gateway
 	*x = exchange{
 		gateway: g, request: request, startTime: time.Now(), text: x.text, triedNodes: x.triedNodes[:0],
-		head: responseHead{headers: x.head.headers[:0], text: x.head.text}, upload: upload{pieces: x.upload.pieces},
+		head: x.head, upload: upload{pieces: x.upload.pieces},
 		isWrite: request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions,
 	}
 	response, err := x.serveRequest()
@@ -95,7 +95,8 @@ func (x *exchange) serveRequest() (transport.Response, error) {
 		return transport.Response{}, fmt.Errorf("its first node failed, and the next answered %d", x.head.status)
 	}
 	x.download.hasStarted = true
-	return transport.Response{Status: x.head.status, Headers: x.head.headers, ContentLength: max(0, x.head.contentLength), Chunk: chunk}, nil
+	head := &x.head
+	return transport.Response{Status: head.status, Headers: head.headers, ContentLength: max(0, head.contentLength), Chunk: chunk, MinDate: head.date}, nil
 }
 
 // validateRequest refuses only what a node must not or could not receive.
@@ -174,7 +175,7 @@ func (x *exchange) checkSelection(n *node) error {
 	case x.failure != nil:
 		return x.failure
 	case slices.ContainsFunc(x.gateway.getNodes(), (*node).isResponsive):
-		return errors.New("the reachable nodes run a release that takes no writes from a gateway; upgrade them")
+		return newClientError(http.StatusServiceUnavailable, "ServiceUnavailable", "the reachable nodes run a release that takes no writes from a gateway; upgrade them")
 	}
 	return errors.New("no node is reachable")
 }

@@ -20,6 +20,10 @@ const (
 	overdueDelay = 160 * time.Millisecond
 	// busyNodeFactor multiplies that time while the node answers other requests.
 	busyNodeFactor = 5
+	// A request retries after maxRefusalRetryCount refusals of current nodes, which is a minority of seven. After
+	// refusalRetryDuration it retries only the first, so that a cluster without a majority is reported in time.
+	maxRefusalRetryCount = 3
+	refusalRetryDuration = time.Second
 	// readTimeout bounds each wait of a read for a node that answers its probes.
 	readTimeout = time.Minute
 	// clientWatchDelay is the wait from which a request checks whether its client has disconnected.
@@ -90,7 +94,7 @@ func (x *exchange) mustLeaveSlowNode(waitedTicks int64) bool {
 		return false
 	case n.getState() != stateCurrent:
 		return true
-	case x.hasLeftSlowNode || x.download.hasStarted || x.isWrite && !x.isTileWrite():
+	case x.hasLeftSlowNode || x.download.hasStarted && x.download.length > record.MaxBodySize || x.isWrite && !x.isTileWrite():
 		// A node paces scans, and a copy takes as long on any other.
 		return false
 	case x.gateway.tick.Load()-n.successTick.Load() < overdueTicks && waitedTicks < busyNodeFactor*overdueTicks:
@@ -121,8 +125,9 @@ func (x *exchange) mustRetryRefusal() bool {
 		return true
 	}
 	n.requestProbe()
-	if !x.hasRetriedRefusal && x.gateway.retryBudget.tryWithdraw() {
-		x.hasRetriedRefusal = true
+	mayRetry := x.refusalRetryCount == 0 || x.refusalRetryCount < maxRefusalRetryCount && time.Since(x.startTime) < refusalRetryDuration
+	if mayRetry && x.gateway.retryBudget.tryWithdraw() {
+		x.refusalRetryCount++
 		return true
 	}
 	// The probe's answer arrives within the silence limit.

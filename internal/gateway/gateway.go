@@ -51,7 +51,7 @@ type Gateway struct {
 	// nodeTLS is the template for the connections to nodes with HTTPS.
 	nodeTLS *tls.Config
 
-	// nodesMutex orders the calls of SetNodes.
+	// nodesMutex orders SetNodes and Shutdown.
 	nodesMutex sync.Mutex
 	nodes      atomic.Pointer[[]*node]
 	// tick counts the runs of the monitor. Waits are measured in ticks, so that a pause of this process does not look like
@@ -123,6 +123,8 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	defer context.AfterFunc(ctx, g.cancel)()
 	err := g.transport.Shutdown(ctx)
 	g.cancel()
+	g.nodesMutex.Lock()
+	defer g.nodesMutex.Unlock()
 	g.background.Wait()
 	return err
 }

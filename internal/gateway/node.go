@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -21,6 +22,9 @@ import (
 const (
 	// maxNodeCount leaves room for the old and the new address of each member.
 	maxNodeCount = 64
+	// After minRefusalCount refusals in a row, requests avoid a node for refusingDuration.
+	minRefusalCount  = 3
+	refusingDuration = time.Second
 	// startTimeout bounds the wait for the first probe of a new node.
 	startTimeout = 500 * time.Millisecond
 )
@@ -59,6 +63,8 @@ type node struct {
 	probeTick atomic.Int64
 	// responseTick is the time of the last response headers, and successTick that of the last ones below 500 that a client got.
 	responseTick, successTick atomic.Int64
+	// refusalCount is the number of responses with 503 since the last success, and refusalTick the time of the last one.
+	refusalCount, refusalTick atomic.Int64
 	probeRequests             chan struct{}
 
 	_ cpu.CacheLinePad
@@ -110,6 +116,9 @@ func (g *Gateway) SetNodes(texts []string) error {
 	}
 	g.nodesMutex.Lock()
 	defer g.nodesMutex.Unlock()
+	if g.ctx.Err() != nil {
+		return errStopped
+	}
 	previous := g.getNodes()
 	var nodes []*node
 	var firstProbes []chan struct{}
@@ -164,6 +173,24 @@ func (n *node) getSilentTicks() int64 {
 
 func (n *node) isResponsive() bool {
 	return n.getState() != stateDown && n.getSilentTicks() < n.silenceLimit.Load()
+}
+
+// recordResponse takes the status of a final response to a request.
+func (n *node) recordResponse(status int) {
+	if status == http.StatusServiceUnavailable {
+		n.refusalCount.Add(1)
+		n.storeTick(&n.refusalTick)
+	} else if status < http.StatusInternalServerError {
+		if n.storeTick(&n.successTick); n.refusalCount.Load() > 0 {
+			n.refusalCount.Store(0)
+		}
+	}
+}
+
+// isRefusing is true for a node that serves nothing, whatever its health check says. One that is only overloaded also
+// finishes requests, each of which ends that state.
+func (n *node) isRefusing() bool {
+	return n.refusalCount.Load() >= minRefusalCount && n.gateway.tick.Load()-n.refusalTick.Load() < countTicks(refusingDuration)
 }
 
 // storeTick leaves the cache line shared while the value does not change.

@@ -12,8 +12,6 @@ const (
 	// maxDialCount bounds the connections that are being opened to one node. The other requests of a burst wait for whichever
 	// connection is free first, so that TLS handshakes do not take all CPU time.
 	maxDialCount = 16
-	// minIdleLimit is the least number of idle connections that a pool keeps.
-	minIdleLimit = 16
 )
 
 // pool has the connections to one node.
@@ -96,6 +94,7 @@ func (p *pool) startDials() {
 }
 
 func (p *pool) dial() {
+	p.node.gateway.limitNodeConnections()
 	c, err := dialNode(p.node)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -107,6 +106,24 @@ func (p *pool) dial() {
 		p.takeWaiter() <- dialResult{err: err}
 	}
 	p.startDials()
+}
+
+// limitNodeConnections closes an idle connection if those to all nodes have reached Options.MaxConnections. So the gateway
+// needs two file descriptors for each client connection, however the load moves between the nodes.
+func (g *Gateway) limitNodeConnections() {
+	var fullest *pool
+	totalCount, maxIdleCount := 0, 0
+	for _, n := range g.getNodes() {
+		p := &n.pool
+		p.mutex.Lock()
+		if totalCount += len(p.open) + p.dialCount; len(p.idle) > maxIdleCount {
+			fullest, maxIdleCount = p, len(p.idle)
+		}
+		p.mutex.Unlock()
+	}
+	if totalCount > g.options.MaxConnections && fullest != nil {
+		fullest.closeOldestConnections(func(index int) bool { return index == 0 })
+	}
 }
 
 // takeWaiter requires the mutex.
@@ -125,15 +142,14 @@ func (p *pool) putConnection(c *connection) {
 
 // offerConnection requires the mutex.
 func (p *pool) offerConnection(c *connection) {
-	g := p.node.gateway
 	switch {
 	case len(p.waiters) > 0:
 		p.takeWaiter() <- dialResult{connection: c}
-	case p.isClosed || len(p.idle) >= max(minIdleLimit, g.options.MaxConnections/max(1, len(g.getNodes()))):
+	case p.isClosed:
 		delete(p.open, c)
 		c.close()
 	default:
-		c.idleTick, p.idle = g.tick.Load(), append(p.idle, c)
+		c.idleTick, p.idle = p.node.gateway.tick.Load(), append(p.idle, c)
 	}
 }
 
@@ -148,9 +164,14 @@ func (p *pool) closeConnection(c *connection) {
 // closeIdleConnections closes those that are older than maxIdleDuration, or all with includesRecent.
 func (p *pool) closeIdleConnections(includesRecent bool) {
 	oldestTick := p.node.gateway.tick.Load() - countTicks(maxIdleDuration)
+	p.closeOldestConnections(func(index int) bool { return includesRecent || p.idle[index].idleTick < oldestTick })
+}
+
+// closeOldestConnections closes idle connections, up to the first index for which mustClose is false.
+func (p *pool) closeOldestConnections(mustClose func(index int) bool) {
 	p.mutex.Lock()
 	count := 0
-	for count < len(p.idle) && (includesRecent || p.idle[count].idleTick < oldestTick) {
+	for count < len(p.idle) && mustClose(count) {
 		count++
 	}
 	expired := slices.Clone(p.idle[:count])

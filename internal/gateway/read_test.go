@@ -191,10 +191,11 @@ func TestRefusalOfACurrentNodeIsRetriedOnlyWithinTheBudget(t *testing.T) {
 		a.sendResponse(http.StatusServiceUnavailable, "<Code>SlowDown</Code>")
 	})
 	requireError(t, http.StatusServiceUnavailable, "SlowDown", c.getTile())
-	require.EqualValues(t, 2, c.attemptCount.Load())
+	attemptCount := c.attemptCount.Load()
+	require.True(t, attemptCount > 1 && attemptCount <= 1+maxRefusalRetryCount, "%d attempts", attemptCount)
 	c.emptyRetryBudget()
 	requireError(t, http.StatusServiceUnavailable, "SlowDown", c.getTile())
-	require.EqualValues(t, 3, c.attemptCount.Load())
+	require.Equal(t, attemptCount+1, c.attemptCount.Load())
 }
 
 func TestWithoutAMajorityEachRequestGetsOneNodesAnswer(t *testing.T) {
@@ -228,6 +229,7 @@ func TestWithoutANodeRequestsGetAnErrorThatABrowserCanRead(t *testing.T) {
 			}
 			for _, actual := range []result{c.getTile(), c.putTile([]byte("tile"))} {
 				requireError(t, http.StatusServiceUnavailable, "ServiceUnavailable", actual)
+				require.NotContains(t, string(actual.body), "127.0.0.1")
 				require.Equal(t, "*", actual.headers.Get("Access-Control-Allow-Origin"))
 				require.Contains(t, c.log.String(), `"request_id":"`+actual.headers.Get(requestIDHeader))
 			}
@@ -315,4 +317,11 @@ func TestUnreadDownloadsStayWithinTheBudgetAndDelayNoOther(t *testing.T) {
 	requireContent(t, content, c.getTile())
 	require.LessOrEqual(t, c.gateway.downloadMemory.usedBytes.Load(), int64(bufferBytes/2))
 	requireContent(t, content, readResult(t, first))
+}
+
+func TestDateIsNotBeforeThatOfTheNode(t *testing.T) {
+	t.Parallel()
+	date := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
+	c := startCluster(t, 1, Options{}, func(a *fakeAttempt) { a.sendResponse(http.StatusOK, "tile", "Date: "+date) })
+	require.Equal(t, []string{date}, c.getTile().headers.Values("Date"))
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"plenum/internal/gatewayprotocol"
 	"plenum/internal/sigv4"
@@ -26,13 +27,16 @@ type responseHead struct {
 	contentLength    int64
 	resumeToken      string
 	closesConnection bool
+	// date is the value of dateText, which is the last Date header. Most responses repeat that of the previous one.
+	date     time.Time
+	dateText string
 	// text is scratch space.
 	text []byte
 }
 
 // read replaces h. It allocates one string, to which all fields refer.
 func (h *responseHead) read(reader *bufio.Reader) error {
-	*h = responseHead{headers: h.headers[:0], contentLength: -1, text: h.text[:0]}
+	*h = responseHead{headers: h.headers[:0], contentLength: -1, text: h.text[:0], date: h.date, dateText: h.dateText}
 	for lineStart := 0; ; {
 		fragment, err := reader.ReadSlice('\n')
 		if h.text = append(h.text, fragment...); len(h.text) > maxResponseHeaderBytes {
@@ -86,6 +90,9 @@ func (h *responseHead) addHeader(name, value string) error {
 		h.closesConnection = h.closesConnection || strings.EqualFold(value, "close")
 	case hasName(gatewayprotocol.ResumeHeader):
 		h.resumeToken = value
+	case hasName("date") && value != h.dateText:
+		h.date, _ = http.ParseTime(value) // Without a valid date, the client gets that of this host.
+		h.dateText = value
 	case hasName("date"), hasName("server"), hasName(gatewayprotocol.VersionHeader):
 	default:
 		h.headers = append(h.headers, sigv4.Field{Name: name, Value: value})

@@ -40,7 +40,7 @@ func (x *exchange) selectNode() (best *node) {
 	nodes := x.gateway.getNodes()
 	var totalCount, currentCount int64
 	for _, n := range nodes {
-		if n.getState() == stateCurrent {
+		if n.getState() == stateCurrent && !n.isRefusing() {
 			totalCount, currentCount = totalCount+n.pendingCount.Load(), currentCount+1
 		}
 	}
@@ -54,6 +54,7 @@ func (x *exchange) selectNode() (best *node) {
 			n.isResponsive(),
 			n.getState() == stateCurrent,
 			!slices.Contains(x.triedNodes, n),
+			!n.isRefusing(),
 			// After one silent node, a late probe of another is reason enough to avoid it.
 			x.silentNodeCount == 0 || n.getSilentTicks() <= 1,
 			n.pendingCount.Load() <= maxPendingCount,

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -15,7 +16,7 @@ import (
 
 // newRouter returns an exchange whose gateway has nodeCount current nodes, and runs nothing.
 func newRouter(t *testing.T, nodeCount int) *exchange {
-	g := &Gateway{ctx: t.Context()}
+	g := &Gateway{ctx: t.Context(), nodeTLS: new(tls.Config)}
 	var nodes []*node
 	for index := range nodeCount {
 		nodes = append(nodes, g.newNode(&url.URL{Scheme: "http", Host: fmt.Sprintf("node-%d:9000", index)}))

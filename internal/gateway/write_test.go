@@ -252,3 +252,19 @@ func TestSlowCopyGetsAnEarlyResponse(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeLearnsHowLongTheGatewayHasHeldAWrite(t *testing.T) {
+	t.Parallel()
+	const delay = 200 * time.Millisecond
+	c := startCluster(t, 2, Options{}, func(a *fakeAttempt) {
+		if a.index == 0 {
+			time.Sleep(delay)
+			a.closeConnection()
+		} else {
+			a.sendResponse(http.StatusOK, a.getHeader(gatewayprotocol.AgeHeader))
+		}
+	})
+	age, err := time.ParseDuration(string(c.putTile([]byte("tile")).body) + "ms")
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, age, delay)
+}

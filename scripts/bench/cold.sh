@@ -11,7 +11,7 @@
 #   PUT_PERCENT   PUTs for every 100 GETs (default 0). Every disk writes every PUT, which counts towards LOAD.
 #   FAULT         none (default), kill, pause, slow or hang: of node 0 or its disk, in the second half of the run.
 #                 control has the clients and the figures of kill, and no fault.
-#   PROXY         none (default), or HAProxy configurations such as deploy/haproxy.cfg, which all requests then pass
+#   PROXY         none (default), or gateway, which all requests then pass
 #   WORKING_SET   data that is read, in multiples of one node's memory (default DATA_RATIO)
 #
 #   REPEAT_COUNT  runs of each combination (default 3). Runs with equal numbers send equal requests.

@@ -119,11 +119,9 @@ gather_counters() {
   fi >"$output_directory/$1.txt"
 }
 
-# Starts HAProxy beside the generator, and makes it the only endpoint.
+# Starts a gateway beside the generator, and makes it the only endpoint.
 start_proxy() {
-  local endpoint node_index=0 settings=("PLENUM_BIND=127.0.0.1:$((BASE_PORT + 80))" PLENUM_USER=root PLENUM_GROUP=root)
-  for endpoint in ${PLENUM_ENDPOINTS//,/ }; do settings+=("PLENUM_NODE_$((node_index++))=${endpoint#http://}"); done
-  env "${settings[@]}" haproxy -f "$PROXY" >"$output_directory/proxy.log" 2>&1 &
+  "$PLENUM" gateway --listen "127.0.0.1:$((BASE_PORT + 80))" --nodes "$PLENUM_ENDPOINTS" >"$output_directory/gateway.log" 2>&1 &
   PLENUM_ENDPOINTS=http://127.0.0.1:$((BASE_PORT + 80))
   wait_until curl --silent --fail --noproxy '*' --output /dev/null "$PLENUM_ENDPOINTS/-/ready"
 }
@@ -175,7 +173,7 @@ limit_flags=(--disk-bytes $((DISK_MBPS * 1000000)))
 validate_case
 case_name=images
 [[ $RUN == prefill ]] || case_name=$DISK-load$LOAD-skew$SKEW-put$PUT_PERCENT-set$WORKING_SET-$FAULT
-[[ ${PROXY:-none} == none ]] || case_name+=-$(basename "$PROXY" .cfg)
+[[ ${PROXY:-none} == none ]] || case_name+=-$PROXY
 [[ $RUN != prefill || ! -d $kept_directory/cluster ]] || exit 0
 
 PLENUM=$PROGRAM

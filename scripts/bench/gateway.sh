@@ -3,8 +3,7 @@
 # Measures the rate of cached GETs of real tiles through each front end in turn, and that front end's CPU time per GB.
 # The front ends share SERVER_CPUS with the nodes. Needs nginx, curl and jq. cluster.sh lists more variables.
 #
-#   FRONT_ENDS      default "direct gateway nginx"; "haproxy" needs HAPROXY_CONFIG, and a path is another plenum binary
-#   HAPROXY_CONFIG  a configuration that reads PLENUM_BIND and PLENUM_NODE_0 to PLENUM_NODE_6
+#   FRONT_ENDS      default "direct gateway nginx"; also "haproxy", as earlier releases configured it, or the path of another plenum binary
 #   THREAD_COUNT    threads or processes of a front end (default: one for each of SERVER_CPUS)
 #   ROUND_COUNT     default 3
 set -euo pipefail
@@ -38,7 +37,7 @@ start_haproxy() {
   for ((index = 0; index < CLUSTER_SIZE; index++)); do export "PLENUM_NODE_$index=127.0.0.1:$((BASE_PORT + index))"; done
   printf 'global\n  nbthread %d\n' "$THREAD_COUNT" >"$work_directory/threads.cfg"
   PLENUM_BIND=$address PLENUM_USER=$(id -un) PLENUM_GROUP=$(id -gn) \
-    exec taskset -c "$SERVER_CPUS" haproxy -db -f "$work_directory/threads.cfg" -f "$HAPROXY_CONFIG"
+    exec taskset -c "$SERVER_CPUS" haproxy -db -f "$work_directory/threads.cfg" -f "$(dirname "$0")/../../test/harness/testdata/haproxy.cfg"
 }
 
 # Usage: start_gateway [BINARY]

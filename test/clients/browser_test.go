@@ -143,16 +143,16 @@ func TestBrowserDrawsTiledImageOverHTTP2WhileANodeIsKilled(t *testing.T) {
 	requireClient(t, "aws")
 	t.Parallel()
 	const screenCount, screenBytes, killedScreen = 8, 48 * 128 * 128 * 4, 3
-	for _, path := range []string{"direct", "proxy"} {
+	for _, path := range []string{"direct", "gateway"} {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
 			d := newDeployment(t, "https")
 			bucket := d.createBucket(t, "tiles")
 			d.newShell(t).runScript(readSnippets(t, "s3-api.md", "Anonymous access and CORS")[0].code)
-			// Directly, the browser loses one of its node's peers. Behind the proxy, it loses a node that serves it.
+			// Directly, the browser loses one of its node's peers. Behind the gateway, it loses a node that serves it.
 			endpoint := d.Nodes[0].GetEndpoint()
-			if path == "proxy" {
-				endpoint = "https://" + d.startProxy(t, d.Nodes).HTTP2Address
+			if path == "gateway" {
+				endpoint = d.startGateway(nil).GetEndpoint()
 			}
 			var screenURLs []string
 			var expectedDigests []uint32
@@ -195,9 +195,8 @@ func TestBrowserDrawsTiledImageOverHTTP2WhileANodeIsKilled(t *testing.T) {
 			require.Equal(t, expectedDigests, result.Digests)
 			networkLog, err := os.ReadFile(logPath)
 			require.NoError(t, err)
-			// The log has this pseudo-header only for requests over HTTP/2, which the proxy must not offer.
-			expectedLine := map[string]string{"direct": ":path: /tiles/screen-", "proxy": "GET /tiles/screen-"}[path]
-			require.GreaterOrEqual(t, strings.Count(string(networkLog), expectedLine), screenCount*48)
+			// The log has this pseudo-header only for requests over HTTP/2.
+			require.GreaterOrEqual(t, strings.Count(string(networkLog), ":path: /tiles/screen-"), screenCount*48)
 		})
 	}
 }

@@ -64,12 +64,12 @@ func (k *contendedKey) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	k.next.ServeHTTP(writer, request)
 }
 
-// checkConcurrentWriters runs script through the shipped proxy, with $1 as the bucket.
+// checkConcurrentWriters runs script through a gateway, with $1 as the bucket.
 // Two nodes fail just as the writers collide.
 func checkConcurrentWriters(t *testing.T, key *contendedKey, script string, arguments ...string) {
 	d := newDeployment(t, "http")
 	bucket := d.createBucket(t, "arrays")
-	target := &url.URL{Scheme: "http", Host: d.StartProxy(d.Nodes).Address}
+	target := &url.URL{Scheme: "http", Host: d.startGateway(nil).Address}
 	key.next, key.allArrived = httputil.NewSingleHostReverseProxy(target), make(chan struct{})
 	server := httptest.NewServer(key)
 	defer server.Close()

@@ -73,15 +73,15 @@ func runForEachEndpoint(t *testing.T, test func(*testing.T, *deployment)) {
 		t.Run("gateway-"+scheme, func(t *testing.T) {
 			t.Parallel()
 			d := newDeployment(t, scheme)
-			d.gateway = d.startGateway(d.Nodes)
+			d.gateway = d.startGateway(nil)
 			test(t, d)
 		})
 	}
 }
 
-// startGateway returns a gateway in front of nodes. It has the deployment's scheme on both sides.
-func (d *deployment) startGateway(nodes []*harness.Node, arguments ...string) *harness.Gateway {
-	options := harness.GatewayOptions{Endpoints: harness.GetEndpoints(nodes), Arguments: arguments}
+// startGateway returns a gateway in front of endpoints. It has the deployment's scheme on both sides. nil selects all nodes.
+func (d *deployment) startGateway(endpoints []string, arguments ...string) *harness.Gateway {
+	options := harness.GatewayOptions{Endpoints: endpoints, Arguments: arguments}
 	if ca := d.authority; ca != nil {
 		options.CertificateFile, options.KeyFile = ca.serverCertificatePath, ca.serverKeyPath
 		options.Arguments = append(options.Arguments, "--node-ca", ca.certificatePath)

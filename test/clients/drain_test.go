@@ -32,17 +32,17 @@ func TestDrainWaitsForADownloadThatAdvances(t *testing.T) {
 	}
 }
 
-// The buffers of the proxy make the node see the progress of a download only at intervals.
-func TestDrainWaitsForASlowScanBehindTheProxy(t *testing.T) {
+// The buffers of the gateway make the node see the progress of a download only at intervals.
+func TestDrainWaitsForASlowScanBehindTheGateway(t *testing.T) {
 	t.Parallel()
 	const scanBytes, stepBytes, bytesPerSecond = 128 << 20, 64 << 10, 2_000_000
 	d := newDeploymentOfSize(t, "https", 1)
-	proxy := d.startProxy(t, d.Nodes)
-	bucket := proxy.OpenBucket("tiles")
+	gateway := d.startGateway(nil)
+	bucket := gateway.OpenBucket("tiles")
 	require.NoError(t, bucket.Create(t.Context()))
 	require.NoError(t, bucket.Put(t.Context(), "scan", make([]byte, scanBytes)))
 	client := http.Client{Transport: d.HTTPClient.Transport, Timeout: scriptTimeout}
-	response, err := client.Get(proxy.GetEndpoint() + presignTarget(t, bucket, "GET", "scan"))
+	response, err := client.Get(gateway.GetEndpoint() + presignTarget(t, bucket, "GET", "scan"))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)

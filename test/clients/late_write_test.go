@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -178,7 +179,7 @@ func abandonWrites(writes []abandonedWrite) bool {
 func TestAbandonedWritesDoNotReplaceLaterWrites(t *testing.T) {
 	t.Parallel()
 	for _, path := range []string{
-		"http", "https", "http-pipelined", "https-pipelined", "h2", "h2-starved", "proxy", "proxy-timeout",
+		"http", "https", "http-pipelined", "https-pipelined", "h2", "h2-starved", "proxy", "proxy-timeout", "gateway", "h2-gateway",
 	} {
 		// Peers end their sessions with a node that is silent for 1 s, and its connections after 10 s.
 		for _, pause := range []time.Duration{0, 11 * time.Second} {
@@ -215,6 +216,10 @@ func checkAbandonedWrites(t *testing.T, path string, pause time.Duration) {
 		}
 		proxy := d.StartProxy(d.Nodes[:1], replacements...)
 		address, bucket = proxy.Address, proxy.OpenBucket(healthy.Name)
+	}
+	if strings.HasSuffix(path, "gateway") {
+		gateway := d.startGateway([]string{paused.GetEndpoint()})
+		address, bucket = gateway.Address, gateway.OpenBucket(healthy.Name)
 	}
 
 	var writes []abandonedWrite
@@ -315,23 +320,51 @@ func TestHTTP2WriteOfConnectedClientSucceedsAfterPause(t *testing.T) {
 	}
 }
 
+// startProxy uses TLS on both sides of the proxy if the nodes do.
+func (d *deployment) startProxy(t *testing.T, nodes []*harness.Node, replacements ...string) *harness.Proxy {
+	var files harness.ProxyTLS
+	if ca := d.authority; ca != nil {
+		files = harness.ProxyTLS{CertificateAndKeyFile: filepath.Join(t.TempDir(), "proxy.pem"), NodeCAFile: ca.certificatePath}
+		var combined []byte
+		for _, path := range []string{ca.serverCertificatePath, ca.serverKeyPath} {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			combined = append(combined, content...)
+		}
+		require.NoError(t, os.WriteFile(files.CertificateAndKeyFile, combined, 0o600))
+	}
+	return d.StartTLSProxy(files, nodes, replacements...)
+}
+
 func TestWritesAbandonedAtAPausedProxyAreDropped(t *testing.T) {
 	t.Parallel()
 	d := newDeploymentOfSize(t, "https", 1)
 	proxy := d.startProxy(t, d.Nodes, "timeout http-request 10s", "timeout http-request 5m")
-	bucket, content := d.Nodes[0].OpenBucket("tiles"), []byte("acknowledged")
+	d.checkWritesAbandonedInAPause(t, proxy.Address, proxy.OpenBucket("tiles"), proxy.PID)
+}
+
+func TestWritesAbandonedAtAPausedGatewayAreDropped(t *testing.T) {
+	t.Parallel()
+	d := newDeploymentOfSize(t, "https", 1)
+	gateway := d.startGateway(nil)
+	d.checkWritesAbandonedInAPause(t, gateway.Address, gateway.OpenBucket("tiles"), gateway.GetPID())
+}
+
+// checkWritesAbandonedInAPause pauses the process group of the proxy or gateway at address, through which proxied goes.
+func (d *deployment) checkWritesAbandonedInAPause(t *testing.T, address string, proxied harness.Bucket, groupID int) {
+	bucket, content := d.Nodes[0].OpenBucket(proxied.Name), []byte("acknowledged")
 	require.NoError(t, bucket.Create(t.Context()))
-	writes := d.beginWrites(t, proxy.Address, proxy.OpenBucket(bucket.Name), rawWrite.abandonAtClient)
+	writes := d.beginWrites(t, address, proxied, rawWrite.abandonAtClient)
 	// Concurrent writes fill the proxy's pool. It would see the close during a new handshake.
 	var group errgroup.Group
 	for _, write := range writes {
 		group.Go(func() error {
-			harness.WaitUntil(t, "the proxy passes a write", func() bool { return proxy.OpenBucket(bucket.Name).Put(t.Context(), write.key, nil) == nil })
+			harness.WaitUntil(t, "the proxy passes a write", func() bool { return proxied.Put(t.Context(), write.key, nil) == nil })
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(-groupID, syscall.SIGSTOP))
 	time.Sleep(time.Second)
 	require.True(t, abandonWrites(writes))
 	for _, write := range writes {
@@ -339,9 +372,9 @@ func TestWritesAbandonedAtAPausedProxyAreDropped(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 
-	require.NoError(t, syscall.Kill(-proxy.PID, syscall.SIGCONT))
+	require.NoError(t, syscall.Kill(-groupID, syscall.SIGCONT))
 	time.Sleep(2 * time.Second)
-	require.NoError(t, proxy.OpenBucket(bucket.Name).Put(t.Context(), "connected", content))
+	require.NoError(t, proxied.Put(t.Context(), "connected", content))
 	for _, write := range writes {
 		requireObject(t, bucket, write.key, content)
 	}

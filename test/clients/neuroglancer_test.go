@@ -21,7 +21,7 @@ func TestNeuroglancerRendersAPrivateImageThroughAShare(t *testing.T) {
 	t.Parallel()
 	d := newDeploymentOfSize(t, "http", 3)
 	d.createBucket(t, "tiles")
-	s, endpoint := d.newShell(t), d.startGateway(d.Nodes).GetEndpoint()
+	s, endpoint := d.newShell(t), d.startGateway(nil).GetEndpoint()
 	s.runScript(`node "$TESTDATA/bundle_neuroglancer.js" "$1" . && cp "$TESTDATA/neuroglancer.html" index.html`, npmPrefix)
 	renderImage := func(path string) (result struct {
 		Levels []int

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -135,22 +136,21 @@ func TestStatusKeepsDowntimeWhenReportingNodeRestarts(t *testing.T) {
 	require.Greater(t, nodes[2].BehindSeconds, 5.0)
 }
 
-func TestHAProxyRetriesReadsOnAnotherNode(t *testing.T) {
+func TestGatewayRetriesReadsOnAnotherNode(t *testing.T) {
 	t.Parallel()
-	harness.RequireTool(t, "haproxy")
 	d := newDeployment(t, "http")
 	bucket, content := d.createBucket(t, "tiles"), generateContent(7, 50_000)
 	require.NoError(t, bucket.Put(t.Context(), "tile", content))
 	d.WaitUntilConverged()
 
-	bucket = d.StartProxy(d.Nodes).OpenBucket("tiles")
+	bucket = d.startGateway(nil).OpenBucket("tiles")
 
-	// The client never retries, and round robin reaches the failed node before
-	// the health checks exclude it. A paused node stays paused, so a read that
-	// waits for it cannot succeed.
+	// The client never retries, and the listings reach the failed node before the health checks exclude it. A paused
+	// node stays paused, so a read that waits for it cannot succeed.
 	for _, injectFault := range []func(){d.Nodes[3].Kill, func() { d.Nodes[5].Signal(syscall.SIGSTOP) }} {
 		injectFault()
-		for range 2 * len(d.Nodes) {
+		for index := range 4 * len(d.Nodes) {
+			require.Empty(t, listKeys(t, bucket, strconv.Itoa(index)))
 			requireObject(t, bucket, "tile", content)
 		}
 	}

@@ -31,7 +31,7 @@ func runErasingWriters(t *testing.T, mode string, delay time.Duration) string {
 	python := requireTensorStorePython(t)
 	d := newDeployment(t, "http")
 	d.createBucket(t, "tiles")
-	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.StartProxy(d.Nodes).Address})
+	next := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.startGateway(nil).Address})
 	var writeCount atomic.Int64
 	held, released := make(chan struct{}), make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"bytes"
 	"net"
 	"net/http"
@@ -24,9 +25,7 @@ func TestLateWriteWhoseCloseIsLostRevivesNoObject(t *testing.T) {
 			node, bucket := cluster.Nodes[0], cluster.Nodes[1].OpenBucket("tiles")
 			require.NoError(t, bucket.Create(t.Context()))
 			gateway := cluster.StartGateway(harness.GatewayOptions{Endpoints: []string{node.GetEndpoint()}})
-			request := formatPut(t, gateway)
-			connection, err := net.Dial("tcp", gateway.Address)
-			require.NoError(t, err)
+			connection, request := preparePut(t, gateway, "tile")
 			deleteTile := func() {
 				cluster.WaitUntil("a DELETE is acknowledged", func() bool { return bucket.Delete(t.Context(), "tile") == nil })
 			}
@@ -41,8 +40,7 @@ func TestLateWriteWhoseCloseIsLostRevivesNoObject(t *testing.T) {
 			case "node":
 				node.Pause()
 			}
-			_, err = connection.Write(request)
-			require.NoError(t, err)
+			sendText(t, connection, request)
 			harness.CloseWithoutFIN(t, connection)
 			if location != "network" {
 				time.Sleep(100 * time.Millisecond) // A client timeout below the pauses that a process can detect.
@@ -59,13 +57,56 @@ func TestLateWriteWhoseCloseIsLostRevivesNoObject(t *testing.T) {
 	}
 }
 
-// formatPut returns the text of a presigned PUT.
-func formatPut(t *testing.T, gateway *harness.Gateway) []byte {
-	presigned, err := s3.NewPresignClient(gateway.NewClient()).PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: new("tiles"), Key: new("tile")})
+func TestOverwriteSucceedsAfterAPauseOfABusyGateway(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, harness.Options{Size: 3})
+	reused, request := preparePut(t, d.gateway, "tile")
+	sendText(t, reused, request)
+	require.Equal(t, http.StatusOK, readStatus(t, reused))
+	clients := d.startLoad(t, 2)
+	clients.waitForRounds()
+
+	d.gateway.Pause()
+	waiting, _ := preparePut(t, d.gateway, "tile")
+	sendText(t, waiting, request)
+	time.Sleep(time.Second)
+	require.NoError(t, d.Nodes[0].OpenBucket("tiles").Put(t.Context(), "tile", nil))
+	d.gateway.Signal(syscall.SIGCONT)
+	fresh, _ := preparePut(t, d.gateway, "tile")
+	sendText(t, fresh, request)
+	sendText(t, reused, request)
+	for name, connection := range map[string]net.Conn{"waiting": waiting, "new": fresh, "reused": reused} {
+		require.Equal(t, http.StatusOK, readStatus(t, connection), "the %s connection", name)
+	}
+	clients.waitForRounds()
+	clients.stop()
+}
+
+const putContent = "abandoned"
+
+func sendText(t *testing.T, connection net.Conn, text []byte) {
+	_, err := connection.Write(text)
 	require.NoError(t, err)
-	request, err := http.NewRequest(http.MethodPut, presigned.URL, bytes.NewReader([]byte("abandoned")))
+}
+
+func readStatus(t *testing.T, connection net.Conn) int {
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)))
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+// preparePut returns a new connection to gateway, and the text of a presigned PUT of putContent.
+func preparePut(t *testing.T, gateway *harness.Gateway, key string) (net.Conn, []byte) {
+	presigned, err := s3.NewPresignClient(gateway.NewClient()).PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: new("tiles"), Key: &key})
+	require.NoError(t, err)
+	request, err := http.NewRequest(http.MethodPut, presigned.URL, bytes.NewReader([]byte(putContent)))
 	require.NoError(t, err)
 	var text bytes.Buffer
 	require.NoError(t, request.Write(&text))
-	return text.Bytes()
+	connection, err := net.Dial("tcp", gateway.Address)
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection, text.Bytes()
 }

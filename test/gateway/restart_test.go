@@ -3,8 +3,10 @@ package gateway_test
 import (
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,6 +35,41 @@ func TestRestartsFailNoRequest(t *testing.T) {
 	d.HTTPClient.CloseIdleConnections()
 	for _, pid := range previousPIDs {
 		harness.WaitUntil(t, "a previous process has exited", func() bool { return harness.HasExited(pid) })
+	}
+}
+
+func TestRestartFailsNoWriteOnAnIdleConnectionOrInProgress(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 1})
+	gateway := cluster.StartGateway(harness.GatewayOptions{})
+	require.NoError(t, gateway.OpenBucket("tiles").Create(t.Context()))
+	idle, request := preparePut(t, gateway, "tile")
+	sendText(t, idle, request)
+	require.Equal(t, http.StatusOK, readStatus(t, idle))
+	uploading, _ := preparePut(t, gateway, "tile")
+	sendText(t, uploading, append(slices.Clone(request[:len(request)-len("\r\n"+putContent)]), "Expect: 100-continue\r\n\r\n"...))
+	require.Equal(t, http.StatusContinue, readStatus(t, uploading))
+
+	gateway.Restart()
+	time.Sleep(time.Second)
+	require.NoError(t, cluster.Nodes[0].OpenBucket("tiles").Put(t.Context(), "tile", []byte("other writer")))
+	sendText(t, uploading, []byte(putContent))
+	require.Equal(t, http.StatusOK, readStatus(t, uploading))
+	sendText(t, idle, request)
+	require.Equal(t, http.StatusOK, readStatus(t, idle))
+}
+
+func TestRestartedGatewaySendsNoWriteToAFrozenNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{Size: 3})
+	gateway := cluster.StartGateway(harness.GatewayOptions{})
+	require.NoError(t, gateway.OpenBucket("tiles").Create(t.Context()))
+	cluster.Nodes[2].Pause()
+	gateway.Restart()
+	for index := range 20 {
+		connection, request := preparePut(t, gateway, fmt.Sprint("tile-", index))
+		sendText(t, connection, request)
+		require.Equal(t, http.StatusOK, readStatus(t, connection))
 	}
 }
 

@@ -14,15 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Proxy is HAProxy with deploy/haproxy.cfg in front of a cluster.
+// Proxy is HAProxy in front of a cluster, with testdata/haproxy.cfg, which earlier releases shipped.
 type Proxy struct {
 	// Address is HOST:PORT. PID is that of the master process, whose child serves it.
 	Address string
 	PID     int
-	// HTTP2Address is served only with TLS.
-	HTTP2Address string
-	scheme       string
-	cluster      *Cluster
+	scheme  string
+	cluster *Cluster
 }
 
 // ProxyTLS has the files with which a proxy serves HTTPS, and verifies the nodes. The zero value selects HTTP.
@@ -40,7 +38,7 @@ func (c *Cluster) StartTLSProxy(files ProxyTLS, nodes []*Node, replacements ...s
 	const serverCount = 7
 	t := c.t
 	_, thisFile, _, _ := runtime.Caller(0)
-	shipped, err := os.ReadFile(filepath.Join(filepath.Dir(thisFile), "..", "..", "deploy", "haproxy.cfg"))
+	shipped, err := os.ReadFile(filepath.Join(filepath.Dir(thisFile), "testdata", "haproxy.cfg"))
 	require.NoError(t, err)
 	configPath := filepath.Join(t.TempDir(), "haproxy.cfg")
 	text := strings.NewReplacer(replacements...).Replace(string(shipped))
@@ -48,8 +46,8 @@ func (c *Cluster) StartTLSProxy(files ProxyTLS, nodes []*Node, replacements ...s
 	// A change of user clears Pdeathsig. The master process keeps its user, and its child ends with it.
 	command := exec.Command(RequireTool(t, "haproxy"), "-W", "-db", "-f", configPath)
 	port := ReservePorts(t)
-	proxy := &Proxy{Address: fmt.Sprint("127.0.0.1:", port), HTTP2Address: fmt.Sprint("127.0.0.1:", port+1), scheme: "http", cluster: c}
-	command.Env = append(os.Environ(), "PLENUM_BIND="+proxy.Address, "PLENUM_HTTP2_BIND="+proxy.HTTP2Address)
+	proxy := &Proxy{Address: fmt.Sprint("127.0.0.1:", port), scheme: "http", cluster: c}
+	command.Env = append(os.Environ(), "PLENUM_BIND="+proxy.Address, fmt.Sprint("PLENUM_HTTP2_BIND=127.0.0.1:", port+1))
 	if files != (ProxyTLS{}) {
 		proxy.scheme = "https"
 		command.Env = append(command.Env, "PLENUM_CERTIFICATE="+files.CertificateAndKeyFile, "PLENUM_NODE_CA="+files.NodeCAFile)

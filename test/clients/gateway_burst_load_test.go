@@ -13,17 +13,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/test/harness"
-	"plenum/test/xfail"
 )
 
-// The test is not parallel, because it saturates the CPUs. The proxy has the shipped configuration.
-func TestBurstFailsNoReadBehindTheProxyWithNodeTLS(t *testing.T) {
+// The test is not parallel, because it saturates the CPUs.
+func TestBurstFailsNoReadBehindTheGatewayWithNodeTLS(t *testing.T) {
 	const tilesPerScreen, connectionsPerViewer, loadFraction = 30, 6, 0.4
 	d := newDeployment(t, "https")
-	proxy, cluster := d.startProxy(t, d.Nodes), d.Nodes[0].Config.Cluster
+	gateway, cluster := d.startGateway(nil), d.Nodes[0].Config.Cluster
 	newBench := func(arguments string) *exec.Cmd {
 		return harness.NewCommand(append([]string{
-			"bench", "--endpoints", proxy.GetEndpoint(), "--ca-file", d.authority.certificatePath, "--bucket", "tiles",
+			"bench", "--endpoints", gateway.GetEndpoint(), "--ca-file", d.authority.certificatePath, "--bucket", "tiles",
 			"--access-key", cluster.RootAccessKeyID, "--secret-key", cluster.RootSecretAccessKey,
 			"--sizes", "16KiB-64KiB", "--keys", "1000", "--skip-etags",
 		}, strings.Fields(arguments)...)...)
@@ -43,14 +42,13 @@ func TestBurstFailsNoReadBehindTheProxyWithNodeTLS(t *testing.T) {
 	steadyViewers.Stdout, steadyViewers.Stderr = &report, &report
 	require.NoError(t, steadyViewers.Start())
 	time.Sleep(4 * time.Second)
-	// The burst opens as many connections as the cluster serves reads in one second.
-	output, burstErr := newBench(fmt.Sprintf("%s --duration 1s --connections %.0f", viewerArguments, max(1, readsPerSecond/connectionsPerViewer))).CombinedOutput()
+	// The burst opens as many connections as the cluster serves reads in one second, up to 9,000 with the steady viewers.
+	const maxBurstViewerCount = 9000/connectionsPerViewer - 300
+	output, burstErr := newBench(fmt.Sprintf("%s --duration 1s --connections %.0f", viewerArguments, min(max(1, readsPerSecond/connectionsPerViewer), maxBurstViewerCount))).CombinedOutput()
 	err = steadyViewers.Wait()
 	getRow := regexp.MustCompile(`(?m)^ +get +\d+ .*`).FindString(report.String())
 	t.Logf("capacity %.0f GET/s; steady viewers: %s", readsPerSecond, getRow)
-	xfail.AllowFailure(t, func(t require.TestingT) {
-		require.NotEmpty(t, getRow, "%v: %s", err, &report)
-		require.NotContains(t, getRow, ":", "the row counts errors by their kind")
-		require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
-	})
+	require.NotEmpty(t, getRow, "%v: %s", err, &report)
+	require.NotContains(t, getRow, ":", "the row counts errors by their kind")
+	require.Contains(t, string(output), "total", "the burst did not finish: %v", burstErr)
 }
