@@ -216,7 +216,7 @@ const usualReadKeyCount = 3
 
 // readResult is the result of an authorized read.
 type readResult struct {
-	// value is that of the key that was selected, if there was a selector.
+	// value is the record of the selected key, if there was a selector.
 	value       *quorum.Value
 	bucketValue *quorum.Value
 	bucket      bucketState

@@ -25,7 +25,7 @@ type member struct {
 
 	// session is nil while the member is down. It changes under mutex.
 	session atomic.Pointer[session]
-	// protocolVersion is that of the latest session, and at first the lowest supported.
+	// protocolVersion was negotiated in the latest session, and is at first the lowest supported.
 	protocolVersion atomic.Int32
 	// resolvedAddresses has the result of the latest successful lookup of address.
 	resolvedAddresses atomic.Pointer[[]string]

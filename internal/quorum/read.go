@@ -28,9 +28,9 @@ type Value struct {
 	mayBePurged bool
 	// hasAllEntries means that no member can hold a copy that the read did not see.
 	hasAllEntries bool
-	// hasPendingMark and isIrrevocable are as in register.Tally.
+	// hasPendingMark means that repair may yet clear a suspect mark, and isIrrevocable that it will not revert the winner.
 	hasPendingMark, isIrrevocable bool
-	// isBelowFloor and highest are as in register.Observation, if the key had a proposal.
+	// If the key had a proposal, isBelowFloor means that a voter had seen a higher one, and highest is the highest version held.
 	isBelowFloor bool
 	highest      record.Version
 	// wallTime and lowerWallTime are the upper and the lower median of the voters' clocks, if the key is the first with a proposal.
@@ -76,7 +76,7 @@ func (v *Value) getObservation() *register.Observation {
 }
 
 // checkDecided returns an error if damage may hide the key's newest committed
-// version. allowDamage is that of readOptions.
+// version. allowDamage accepts a version that no later reply can change.
 func (v *Value) checkDecided(allowDamage bool) error {
 	switch {
 	case v.certainty != register.Undecided, allowDamage && (v.isIrrevocable || v.hasAllEntries && !v.hasPendingMark):
@@ -103,9 +103,9 @@ func (c *Coordinator) ReadGuarded(
 }
 
 type readOptions struct {
-	// guardIndex is that of ReadGuarded. It excludes proposals.
+	// guardIndex, unless 0, is the index of the bucket of the keys before it. It excludes proposals.
 	guardIndex int
-	// proposals and origin are those of query. A key with a proposal is left to its
+	// proposals belong to the first keys, and origin fences them. A key with a proposal is left to its
 	// operation, and is not written back.
 	proposals []replica.Proposal
 	origin    replica.Origin

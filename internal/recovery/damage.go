@@ -79,7 +79,7 @@ func (v *View) isFailedWrite(local *replica.Entry, entries *Entries, intact reco
 	return !evidence.MayBeAcknowledged(v.GetMajoritySize())
 }
 
-// mayHaveUnavailableCopy reports whether entry, which is that of member, is above intact and may be
+// mayHaveUnavailableCopy reports whether entry, which member holds, is above intact and may be
 // on a body disk that can return. The marks are then all that protects it from an unseen rollback.
 func (v *View) mayHaveUnavailableCopy(member int, entry *replica.Entry, intact record.Version) bool {
 	return entry.Damaged && intact.Less(entry.Version) &&

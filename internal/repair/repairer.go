@@ -36,7 +36,7 @@ type Repairer struct {
 	incarnationLock chan struct{}
 	// historyLock admits one change of the history at a time.
 	historyLock *semaphore.Weighted
-	// checkpointedDigest is that of the records from before the last checkpoint of this process, or nil.
+	// checkpointedDigest covers the records from before the last checkpoint of this process, or nil.
 	checkpointedDigest atomic.Pointer[record.Digest]
 }
 

@@ -117,7 +117,7 @@ func (l *LegacyDataLoss) Code(c *wire.Codec) {
 // LegacyFork is a recovery under disk format 3 that may have discarded a later state of the member's disk.
 // No state between Checkpoint and Incarnation is part of the cluster's history.
 type LegacyFork struct {
-	// Checkpoint and DiskEpoch are those of the disk from which the member recovered.
+	// Checkpoint and DiskEpoch describe the disk from which the member recovered.
 	Checkpoint, DiskEpoch record.Epoch
 	// Incarnation is the one under which it then voted. It is 0 in an unused element of LegacyForks.
 	Incarnation   uint64

@@ -25,7 +25,7 @@ type StatusReply struct {
 	MinEpochs record.Epochs
 	// Checkpoint rises after each change that the member makes as a voter.
 	Checkpoint record.Epoch
-	// Ancestry is that of its Gossip.
+	// Ancestry has the history, the forks and the checkpoints that it knows.
 	Ancestry
 	// ProtocolVersion is the highest that the member supports, or 0 if that is below Version5.
 	ProtocolVersion int
@@ -222,7 +222,7 @@ type FetchReply struct {
 	Header
 	ContentBuffers
 	Items []Item
-	// End is as in ScanReply, if the request had a Range.
+	// End is the version below which Items is complete, if the request had a Range.
 	End record.Version
 }
 

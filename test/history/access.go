@@ -58,7 +58,7 @@ const (
 // and may then replace it.
 type access struct {
 	operation *Operation
-	// start is that of the operation, or of an earlier attempt that may have done its work.
+	// start is when the operation began, or an earlier attempt that may have done its work.
 	start    time.Duration
 	expected expectation
 	effect   effect

@@ -16,7 +16,7 @@ type bucket struct {
 	name              string
 	existence, policy *register
 	objects           map[string]*register
-	// keys are those of objects that were written, sorted.
+	// keys name the objects that were written, sorted.
 	keys []string
 	// deletions are the acknowledged ones.
 	deletions []deletion

@@ -38,7 +38,7 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Backend, unless nil, replaces HTTP. Then only the number of Endpoints matters.
 	Backend Backend
-	// Bucket is that of a new history. The default is a random name.
+	// Bucket names the bucket of a new history. The default is a random name.
 	Bucket string
 	// Timeout bounds each request. Default 15 s.
 	Timeout time.Duration

@@ -98,7 +98,7 @@ func (r *register) buildIndexes() {
 	}
 }
 
-// hasWriteID reports whether the write ID that read returned is that of a write of
+// hasWriteID reports whether the write ID that read returned identifies a write of
 // its content, or of a self-copy.
 func (r *register) hasWriteID(read *Operation) bool {
 	if selfCopy := r.selfCopies[read.Value.WriteID]; selfCopy != nil {

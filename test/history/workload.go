@@ -29,7 +29,7 @@ var (
 	// skewedKeys are written the more rarely the later they are listed, so that some
 	// stay unchanged across several faults. Their names are hard cases for listings.
 	skewedKeys = []string{"b", "d/1", "e/1", "a", "d/2", "f", "d", "g/x/1", "h", "i", "j", "k"}
-	// volatileKeys are those of a bucket that is emptied, deleted and created again.
+	// volatileKeys are the keys of a bucket that is emptied, deleted and created again.
 	volatileKeys = []string{"a", "b"}
 )
 

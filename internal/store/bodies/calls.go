@@ -178,7 +178,7 @@ func runCall[T any](s *Set, r *directory, call Call[T]) (value T, err error) {
 	return result, resultError
 }
 
-// waitForDisk receives from channel, which depends on calls of that kind to r. Its error is that of ctx or of checkStall.
+// waitForDisk receives from channel, which depends on calls of that kind to r. Its error comes from ctx or from checkStall.
 func waitForDisk(ctx context.Context, s *Set, r *directory, kind CallKind, channel <-chan struct{}) error {
 	select {
 	case <-channel:

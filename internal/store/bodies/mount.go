@@ -16,7 +16,7 @@ import (
 	"plenum/internal/store/filesystem"
 )
 
-// DefaultDiskNumber is that of Options.DefaultDirectory, which needs no identity file.
+// DefaultDiskNumber identifies Options.DefaultDirectory, which needs no identity file.
 const DefaultDiskNumber = 1
 
 // MountRecord says that a disk has been at a path. The caller stores the records, so that
@@ -54,7 +54,7 @@ type disk struct {
 	// directory is nil unless the disk is mounted, and mountingDirectory unless it is being mounted.
 	directory, mountingDirectory *directory
 	lock                         io.Closer
-	// inode is that of the directory at the last mount. A copy of the disk has its identity, but another inode.
+	// inode identifies the directory at the last mount. A copy of the disk has its identity, but another inode.
 	inode filesystem.Inode
 	// hungCallCount counts the operations of RunUnlessHung that have timed out and not returned.
 	hungCallCount int
