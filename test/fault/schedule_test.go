@@ -209,18 +209,25 @@ var processFaults = []fault{
 		s.holdFault(nodes[3:], nil)
 		s.startNodes(nodes[:3]...)
 	}},
-	{"reboot all with one dead member, and vouch", func(s *schedule, nodes []int) {
+	{"reboot all with one dead member and vouch, then again without an operator", func(s *schedule, nodes []int) {
 		s.shutDownHosts(nodes...)
 		s.startNodes(nodes[1:]...)
 		s.holdFault(nil, nodes[1:])
-		s.WaitUntil("status names plenum vouch, and that succeeds", func() bool {
+		s.WaitUntil("status reports the wait, and a vouch ends it", func() bool {
 			status, _ := runCommand(s.Nodes[nodes[1]], "status")
-			if !strings.Contains(status, "plenum vouch") {
+			if !strings.Contains(status, "resumes by itself") && !strings.Contains(status, "plenum vouch") {
 				return false
 			}
 			_, err := runCommand(s.Nodes[nodes[1]], "vouch")
 			return err == nil
 		})
+		s.waitUntilVoting()
+		s.holdFault(nodes[1:], nil)
+
+		s.shutDownHosts(nodes[1:]...)
+		for _, index := range nodes[1:] {
+			s.Nodes[index].Start()
+		}
 		s.waitUntilVoting()
 		s.holdFault(nodes[1:], nil)
 		s.startNodes(nodes[0])
