@@ -2,10 +2,10 @@ package admin
 
 import "slices"
 
-// harmlessCodes are the conditions that waiting does not end, or that Verdict.Tolerance accounts for.
+// harmlessCodes are the conditions that waiting does not end, or that Verdict.Tolerance accounts for. Any other blocks a restart.
 var harmlessCodes = []string{
 	"unreachable", "link_down", "unverified", "diverged", "configuration_differs", "throttled", "stalled", "damaged",
-	"disk_low", "disk_full", "no_space", "body_disk_failed", "body_disk_missing", "body_disk_stalled",
+	"disk_low", "disk_full", "no_space", "body_disk_failed", "body_disk_missing", "body_disk_stalled", "old_proxy",
 }
 
 // ListRestartBlockers returns the reasons why no further node should be stopped now. That uploads already

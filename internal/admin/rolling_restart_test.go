@@ -2,7 +2,10 @@ package admin
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +84,19 @@ func TestCopyBackFinishesByItselfOnlyIfEachBodyHasASource(t *testing.T) {
 		require.Equal(t, "copying_back", condition.Code)
 		require.Contains(t, condition.Action, expected)
 	}
+}
+
+// A new condition must be added to one of the lists, or plenum wait could wait for one that never ends.
+func TestEachDocumentedConditionIsKnownToBlockARestartOrNot(t *testing.T) {
+	blockingCodes := []string{
+		"no_majority", "not_ready", "possible_data_loss", "recovering", "recovery_blocked", "catching_up", "copying_back",
+		"disk_failed", "data_disk_missing",
+	}
+	manual, err := os.ReadFile("../../docs/monitoring.md")
+	require.NoError(t, err)
+	var documentedCodes []string
+	for _, row := range regexp.MustCompile(`(?m)^\| (.*?) \| (warning|critical)`).FindAllStringSubmatch(string(manual), -1) {
+		documentedCodes = append(documentedCodes, regexp.MustCompile(`\w+`).FindAllString(row[1], -1)...)
+	}
+	require.ElementsMatch(t, slices.Concat(blockingCodes, harmlessCodes), documentedCodes)
 }
