@@ -113,6 +113,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		addGauge("node_connections", "Open connections to the node.", float64(n.pool.getOpenCount()), labels)
 	}
 	addGauge("client_connections", "Open connections of clients.", float64(g.transport.GetConnectionCount()), nil)
+	addGauge("client_connection_limit", "Their limit, after any reduction for the limit on open files.", float64(g.options.MaxConnections), nil)
 	for direction, memory := range map[string]*memoryBudget{"upload": &g.uploadMemory, "download": &g.downloadMemory} {
 		labels := prometheus.Labels{"direction": direction}
 		addGauge("buffer_bytes", "Memory that bodies occupy.", float64(memory.usedBytes.Load()), labels)

@@ -3,6 +3,7 @@ package clients_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os/exec"
 	"regexp"
 	"strconv"
@@ -17,7 +18,7 @@ import (
 
 // The test is not parallel, because it saturates the CPUs.
 func TestBurstFailsNoReadBehindTheGatewayWithNodeTLS(t *testing.T) {
-	const tilesPerScreen, connectionsPerViewer, loadFraction = 30, 6, 0.4
+	const tilesPerScreen, connectionsPerViewer, steadyViewerCount, loadFraction = 30, 6, 300, 0.4
 	d := newDeployment(t, "https")
 	gateway, cluster := d.startGateway(nil), d.Nodes[0].Config.Cluster
 	newBench := func(arguments string) *exec.Cmd {
@@ -37,13 +38,14 @@ func TestBurstFailsNoReadBehindTheGatewayWithNodeTLS(t *testing.T) {
 	require.NoError(t, err)
 
 	viewerArguments := fmt.Sprintf("%s --burst %d", readArguments, tilesPerScreen)
-	steadyViewers := newBench(fmt.Sprintf("%s --duration 20s --connections 300 --rate %f", viewerArguments, loadFraction*readsPerSecond/tilesPerScreen))
+	steadyViewers := newBench(fmt.Sprintf("%s --duration 20s --connections %d --rate %f", viewerArguments, steadyViewerCount, loadFraction*readsPerSecond/tilesPerScreen))
 	var report bytes.Buffer
 	steadyViewers.Stdout, steadyViewers.Stderr = &report, &report
 	require.NoError(t, steadyViewers.Start())
 	time.Sleep(4 * time.Second)
-	// The burst opens as many connections as the cluster serves reads in one second, up to 9,000 with the steady viewers.
-	const maxBurstViewerCount = 9000/connectionsPerViewer - 300
+	// The burst opens as many connections as the cluster serves reads in one second, up to the gateway's limit. Above that,
+	// it would close the idle connections of the steady viewers, which do not reconnect before a request as a browser does.
+	maxBurstViewerCount := math.Floor(gateway.SumMetric("client_connection_limit")/connectionsPerViewer) - steadyViewerCount - 1
 	output, burstErr := newBench(fmt.Sprintf("%s --duration 1s --connections %.0f", viewerArguments, min(max(1, readsPerSecond/connectionsPerViewer), maxBurstViewerCount))).CombinedOutput()
 	err = steadyViewers.Wait()
 	getRow := regexp.MustCompile(`(?m)^ +get +\d+ .*`).FindString(report.String())
