@@ -113,7 +113,7 @@ func (v *View) AdviseOnConflict() Advice {
 			"on one of them, and then follow the advice here.", ownName)
 	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID:
 		advice.NextAction = "This disk fits both sides. Follow the advice for those members."
-	case v.IsMajority(voters):
+	case v.IsMajority(voters) && v.selectRolledBackPeers() == 0:
 		advice.Command = formatJoinCommand(otherID)
 		advice.NextAction = fmt.Sprintf("The others serve. Stop %s, run `%s` on it, and start it. %s", ownName, advice.Command, quarantineNote)
 	default:
@@ -178,8 +178,18 @@ func (v *View) adviseOnPeers() Advice {
 	}
 }
 
-// DescribeKnownLoss returns the report of loss for an operator, or "" unless HasKnownLoss holds and no operator has accepted that.
+// DescribeKnownLoss returns the report of loss for an operator, or "" if none is known or an operator has accepted it.
 func (v *View) DescribeKnownLoss() string {
+	describeRollback := func(resumed, absent cluster.Set) string {
+		return fmt.Sprintf("%s resumed from old copies of disks without %s, which has seen later states. They may lack acknowledged writes and deletes, "+
+			"and stay stopped until one side has joined the history of the other.", JoinNames(v.Names, resumed), JoinNames(v.Names, absent))
+	}
+	if absent := v.SelectPeersWithRollbackProof(); absent != 0 {
+		return describeRollback(v.SelectReachable(), absent)
+	}
+	if resumed := v.selectRolledBackPeers(); resumed != 0 {
+		return describeRollback(resumed, cluster.NewSet(v.Self))
+	}
 	if !v.HasKnownLoss() || v.isLossAccepted() {
 		return ""
 	}

@@ -182,6 +182,7 @@ func (a *Attempt) needsFork(v *View) bool {
 func (a *Attempt) planFork(v *View) replica.Fork {
 	local := v.States[v.Self].Status
 	fork := replica.Fork{ID: a.fork.ID, Member: v.Self, Start: local.Checkpoints[v.Self], Round: local.History.GetRound()}
+	fork.Trusted, fork.Absent = a.selectCompared(v, DiskVoting, DiskIntact), v.Select(DiskUnreachable)&^v.SelectConflicting()
 	if fork != a.fork || fork.ID == 0 {
 		fork.ID = rand.Uint64() | 1
 	}

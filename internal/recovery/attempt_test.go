@@ -182,7 +182,7 @@ func TestRecoveryForksUnlessACoverOfVotersProvesIt(t *testing.T) {
 		fork := attempt.PlanCompletion(v).Fork
 		require.Equal(t, test.expectsFork, fork.ID != 0, name)
 		if test.expectsFork {
-			require.Equal(t, replica.Fork{ID: fork.ID, Start: local.Checkpoints[0]}, fork, name)
+			require.Equal(t, replica.Fork{ID: fork.ID, Start: local.Checkpoints[0], Trusted: v.Members}, fork, name)
 			require.Equal(t, fork, attempt.PlanCompletion(v).Fork, "%s: a repeated completion adds a fork", name)
 		}
 	}

@@ -95,6 +95,48 @@ func FindConflict(firstMember int, first *replica.StatusReply, secondMember int,
 	return FindAncestryConflict(first.Ancestry, second.Ancestry)
 }
 
+// provesRollback reports whether the disk of member shows that the side of resumed may have lost writes. That side has resumed without
+// member, and so many of the disks on which it relied were old copies that the others are no cover.
+//
+// A disk from a discarded history differs from that in one respect only: its member has since merged those forks with another disk.
+func (v *View) provesRollback(member int, disk, resumed *replica.StatusReply) bool {
+	// A vouch during an upgrade leaves the absent members without a history ID.
+	if !disk.History.ID.IsZero() && disk.History.ID != resumed.History.ID {
+		return false
+	}
+	missed := slices.DeleteFunc(slices.Clone(resumed.Forks.List()), func(fork replica.Fork) bool { return !fork.IsFinal || disk.Forks.Contains(fork.ID) })
+	var old cluster.Set
+	for _, fork := range missed {
+		if fork.Start.Less(disk.Checkpoints[fork.Member]) {
+			old.Add(fork.Member)
+		}
+	}
+	return slices.ContainsFunc(missed, func(fork replica.Fork) bool {
+		return fork.Absent.Contains(member) && fork.Trusted&old != 0 && !v.IsCover(fork.Trusted&^old)
+	})
+}
+
+// SelectPeersWithRollbackProof returns the conflicting peers that prove that the side of Self has resumed from old disks.
+// That is a known loss, so Self must not vote until an operator has chosen a side.
+func (v *View) SelectPeersWithRollbackProof() (members cluster.Set) {
+	for member := range v.SelectConflicting().All() {
+		if v.provesRollback(member, v.Excluded[member].Status, v.States[v.Self].Status) {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
+// selectRolledBackPeers returns the conflicting peers against which Self has such a proof.
+func (v *View) selectRolledBackPeers() (members cluster.Set) {
+	for member := range v.SelectConflicting().All() {
+		if v.provesRollback(v.Self, v.States[v.Self].Status, v.Excluded[member].Status) {
+			members.Add(member)
+		}
+	}
+	return members
+}
+
 // FindMutualConflicts returns the peers that a member must exclude so that no two of the others conflict. That arises if its own
 // disk is empty, or from before a fork. statuses is nil for the member itself, and for the peers that it cannot use anyway.
 //

@@ -103,7 +103,7 @@ func TestAtMostOneOfTwoProposalsIsActivated(t *testing.T) {
 			case 0:
 				own.Gossip.History.Pending[member] = replica.PendingHistory{Round: own.Gossip.History.GetRound() + 1, ID: ids[member]}
 			case 1:
-				if other.MergeGossip(&own.Gossip, true) != nil || !other.Gossip.IsPending(ids[member]) {
+				if other.MergeGossip(1-member, &own.Gossip, true) != nil || !other.Gossip.IsPending(ids[member]) {
 					nextSteps[member] = stepCount
 				}
 			case 2:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 )
@@ -22,13 +23,14 @@ func (v *View) NeedsNewHistory() bool {
 	return local.History.ID.IsZero() || len(local.Forks.List()) >= MaxForkCount && v.Select(DiskVoting) == v.Members
 }
 
-// MergeGossip merges other unless it conflicts.
-func (s *State) MergeGossip(other *replica.Gossip, isVoting bool) error {
+// MergeGossip merges other into the gossip of member self, unless it conflicts.
+func (s *State) MergeGossip(self int, other *replica.Gossip, isVoting bool) error {
 	if err := s.CheckGossip(other); err != nil {
 		return err
 	}
 	forks := s.Gossip.Forks
 	s.Gossip.Merge(other)
+	s.Gossip.Forks = s.Gossip.Forks.WithoutAbsent(cluster.NewSet(self))
 	s.HasNewForks = s.HasNewForks || !isVoting && len(s.Gossip.Forks.List()) > len(forks.List())
 	return nil
 }

@@ -106,7 +106,7 @@ func (v *View) SelectOutdated() (members cluster.Set) {
 // only between voters. A disk that is compatible with two histories would otherwise adopt the one that it meets first, and relay it.
 func (v *View) HasGossipQuorum() bool {
 	reachable := v.SelectReachable()
-	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" {
+	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" || v.SelectPeersWithRollbackProof() != 0 {
 		return false
 	}
 	return v.IsCover(v.Select(DiskVoting)) || reachable == v.Members || v.hasResumeQuorum() ||

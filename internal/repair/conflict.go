@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -49,6 +50,19 @@ func (p *pollResults) selectUsable(local *replica.StatusReply) (usable [record.M
 		}
 	}
 	return usable, excluded
+}
+
+// stopVotingAfterRollback stops voting if a member that was absent proves that the others have resumed from old disks.
+func (r *Repairer) stopVotingAfterRollback(ctx context.Context) {
+	view, err := r.getCurrentView(ctx)
+	if err != nil || !view.States[view.Self].Status.Voting {
+		return
+	}
+	if absent := view.SelectPeersWithRollbackProof(); absent != 0 {
+		reason := fmt.Sprintf("the cluster has resumed from old disks: %s has seen later states of them", r.joinNames(absent))
+		r.options.Logger.Error("stopped voting", "reason", reason)
+		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(reason))
+	}
 }
 
 // publishPoll makes the puller, the transport and the store follow state.polls, in which the result of polled is new.

@@ -39,7 +39,25 @@ func (r *Repairer) Vouch(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.overruleConflicts(ctx, view); err != nil {
+		return err
+	}
 	return r.spreadAssertion(ctx, (*recovery.View).CheckVouch, false)
+}
+
+// overruleConflicts makes the reachable members in view disregard the proofs of a rollback that conflicting ones have.
+func (r *Repairer) overruleConflicts(ctx context.Context, view *recovery.View) error {
+	overruled := view.SelectPeersWithRollbackProof()
+	if overruled == 0 {
+		return nil
+	}
+	gossip := view.States[view.Self].Status.GetGossip()
+	gossip.Forks = gossip.Forks.WithoutAbsent(overruled)
+	if _, err := r.mergeGossip(ctx, gossip); err != nil {
+		return err
+	}
+	_, err := r.sendGossip(ctx, view.SelectReachable()&view.GetPeers(), gossip, waitForAll)
+	return err
 }
 
 // AcceptLoss lets the members resume although a majority of their disks is known to have lost data. They merge what is

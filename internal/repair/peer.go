@@ -122,16 +122,20 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 		if err == nil {
 			r.checkOwnDisk(ctx, local, member, peer.Status)
 		}
+		isConflict := errors.As(err, new(conflictError))
 		r.cluster.CatchingUp[member].Store(err == nil && peer.Status.CatchingUp)
 		r.tracker.update(func(state *trackedState) {
 			if state.generation == generation {
 				state.polls.add(member, peer, err)
-				r.publishPoll(state, member, err == nil || errors.As(err, new(conflictError)), local)
+				r.publishPoll(state, member, err == nil || isConflict, local)
 			}
 			if !peer.IsVoter() || peer.Status.CatchingUp {
 				state.peers[member].markBehind(r.options.Now())
 			}
 		})
+		if isConflict {
+			r.stopVotingAfterRollback(ctx)
+		}
 		interval := r.options.RecoveryInterval
 		if r.isVoting() {
 			interval = r.options.StatusInterval

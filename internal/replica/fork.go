@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/wire"
 )
@@ -18,6 +19,9 @@ type Fork struct {
 	Start record.Epoch
 	// Round is History.GetRound at that time. The fork cancels the proposals up to it.
 	Round uint64
+	// Trusted has the members on whose disks the recovery relied. Absent has those that it could not reach,
+	// until they have merged the fork or an operator has overruled them.
+	Trusted, Absent cluster.Set
 	// IsFinal is set once the donors of the recovery have stored the fork, and before Member raises its checkpoint. Until
 	// then the fork is pending and proves nothing, because Member may yet lose its disk and recover without it.
 	IsFinal bool
@@ -29,6 +33,8 @@ func (f *Fork) Code(c *wire.Codec) {
 	wire.Int(c, &f.Member)
 	f.Start.Code(c)
 	wire.Int(c, &f.Round)
+	codeMembers(c, &f.Trusted)
+	codeMembers(c, &f.Absent)
 	c.Flags(&f.IsFinal)
 	if f.Member < 0 || f.Member >= record.MaxMembers {
 		c.Fail("fork of member %d", f.Member)
@@ -59,11 +65,14 @@ func (f Forks) Contains(id uint64) bool {
 	return found
 }
 
-// With returns the set that also has fork. A final fork replaces the pending one with its ID.
+// With returns the set that also has fork. Two forks with one ID merge into one that is final if either is, and has their common Absent.
 func (f Forks) With(fork Fork) Forks {
 	index, found := f.search(fork.ID)
-	if found && (f.List()[index].IsFinal || !fork.IsFinal) {
-		return f
+	if found {
+		known := f.List()[index]
+		if fork.IsFinal, fork.Absent = fork.IsFinal || known.IsFinal, fork.Absent&known.Absent; fork == known {
+			return f
+		}
 	}
 	sorted := slices.Clone(f.List())
 	if found {
@@ -72,6 +81,15 @@ func (f Forks) With(fork Fork) Forks {
 		sorted = slices.Insert(sorted, index, fork)
 	}
 	return Forks{&sorted}
+}
+
+// WithoutAbsent returns the set in which no fork has one of members in Absent.
+func (f Forks) WithoutAbsent(members cluster.Set) Forks {
+	for _, fork := range f.List() {
+		fork.Absent &^= members
+		f = f.With(fork)
+	}
+	return f
 }
 
 // Code implements wire.Message.

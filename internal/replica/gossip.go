@@ -59,7 +59,7 @@ func (g *Gossip) Merge(other *Gossip) {
 	source.Follow(&g.Ancestry)
 	for _, fork := range source.Forks.List() {
 		// Storing such a fork would hide the conflict that arises if it becomes final.
-		if fork.IsFinal || !fork.Start.Less(g.Checkpoints[fork.Member]) {
+		if fork.IsFinal || g.Forks.Contains(fork.ID) || !fork.Start.Less(g.Checkpoints[fork.Member]) {
 			g.Forks = g.Forks.With(fork)
 		}
 	}

@@ -131,7 +131,7 @@ func (s *Store) commitStart(isVoting, isRolledBack, isStale bool) error {
 			return nil
 		}
 		// If all disks were restored, only a witness knows that those of the rebooted members are old too.
-		if t.state.MergeGossip(witnessed, false) != nil {
+		if t.state.MergeGossip(self, witnessed, false) != nil {
 			s.updateVotingState(func(m *votingState) { m.contradictsWitness = true })
 		}
 		if isRolledBack {

@@ -305,3 +305,76 @@ func TestLossIsAcceptedDuringAnotherChangeOfTheHistory(t *testing.T) {
 		}
 	}
 }
+
+// resumeFromOldDisks lets six of seven members resume after a power loss, the first oldCount with disks that
+// lack the last write. It then starts the seventh, which alone has seen their later checkpoints.
+func (s *script) resumeFromOldDisks(oldCount int) (absentMember int) {
+	absentMember = len(s.Nodes) - 1
+	s.write(nodeA, key, "old")
+	s.StartRepair()
+	time.Sleep(checkpointTime)
+	disks := s.copyDisks([]int{0, 1, 2, 3, 4, 5}[:oldCount])
+	// The members with current disks learn no checkpoint of the others.
+	gossip := s.Drop(testcluster.Requests("GetStatus", "MergeGossip").And(func(m *testcluster.Message) bool {
+		return max(m.From, m.To) >= oldCount && min(m.From, m.To) < oldCount && max(m.From, m.To) != absentMember ||
+			max(m.From, m.To) == absentMember && min(m.From, m.To) >= oldCount
+	}))
+	s.write(nodeA, key, "new")
+	time.Sleep(checkpointTime)
+	for _, node := range s.Nodes {
+		node.LosePower()
+	}
+	gossip.Release()
+	for member, node := range s.Nodes[:absentMember] {
+		if member < oldCount {
+			node.RestoreDisk(disks[member])
+		}
+		node.Start()
+	}
+	s.StartRepair()
+	s.WaitUntilVoting()
+	s.write(nodeA, "o/after-vouch", "after")
+	s.Nodes[absentMember].Start()
+	s.StartRepair()
+	time.Sleep(checkpointTime)
+	return absentMember
+}
+
+func TestAbsentMemberStopsMembersThatResumedFromOldDisks(t *testing.T) {
+	t.Parallel()
+	for _, decision := range []string{"keep the absent member", "keep the others", "vouch again"} {
+		runScript(t, 7, func(s *script) {
+			absentMember := s.resumeFromOldDisks(6)
+			s.Nodes[nodeB].Restart()
+			s.StartRepair()
+			time.Sleep(settleTime)
+			s.requireNoQuorum()
+			s.requireDataLossReport(true)
+			require.Equal(s.t, noCommand, s.runAdvisedCommand())
+			expected := "old"
+			switch decision {
+			case "keep the absent member":
+				s.overruleVouch(absentMember)
+				expected = "new"
+			case "keep the others":
+				require.Equal(s.t, join, s.keepHistoryOf(nodeA))
+			default:
+				require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
+				require.Equal(s.t, join, s.followAdvice())
+			}
+			s.requireFinalValue(key, expected)
+			s.requireFinalValue("o/after-vouch", "after")
+		})
+	}
+}
+
+func TestAbsentMemberStopsNoOneIfTheOldDisksWereTolerated(t *testing.T) {
+	t.Parallel()
+	runScript(t, 7, func(s *script) {
+		s.resumeFromOldDisks(recovery.DefaultMaxUnseenRollbacks)
+		s.requireRead(nodeA, key, "new")
+		s.requireDataLossReport(false)
+		require.Equal(s.t, join, s.followAdvice())
+		s.requireFinalValue(key, "new")
+	})
+}

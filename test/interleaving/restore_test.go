@@ -258,6 +258,9 @@ func (s *script) vouchForCopies(disks []testcluster.Disk) {
 // overruleVouch decides for the history of member, which vouchForCopies has left out, and imports the write since then.
 func (s *script) overruleVouch(member int) {
 	s.t.Helper()
+	s.StartRepair()
+	s.requireDataLossReport(true)
+	s.requireNoQuorum()
 	s.keepHistoryOf(member)
 	s.importFromQuarantine(nodeA, "o/after-vouch")
 }
@@ -279,8 +282,8 @@ func TestCurrentDiskOverrulesVouchForStaleDisks(t *testing.T) {
 		s.Nodes[nodeC].Start()
 		s.StartRepair()
 		time.Sleep(settleTime)
-		s.requireExcluded(nodeA, nodeC)
-		s.requireReadOrRefusal(key, absent, nodeC)
+		s.requireDataLossReport(true)
+		s.requireReadOrRefusal(key, absent, nodeA, nodeB, nodeC)
 		require.Positive(s.t, s.getLocalEntry(nodeA, key).Size, "a possible last copy was dropped")
 		s.overruleVouch(nodeC)
 		s.requireFinalValue(key, absent)
@@ -289,7 +292,7 @@ func TestCurrentDiskOverrulesVouchForStaleDisks(t *testing.T) {
 	})
 }
 
-func TestReturningMemberConflictsOnlyAfterVouchForOldDisks(t *testing.T) {
+func TestReturningMemberReportsLossOnlyAfterVouchForOldDisks(t *testing.T) {
 	t.Parallel()
 	for _, isOld := range []bool{false, true} {
 		runScript(t, 3, func(s *script) {
