@@ -49,12 +49,17 @@ A second model looked for counterexamples before the code existed, and reading t
 One lead from reading was real. Format 3 stored the fork of an upgrade one commit before the checkpoint after it. A node that was killed in between, and
 then voted under this release, would have raised its checkpoint into its own fork and counted as discarded. The migration completes that step.
 
+The first version treated a member that returns after a mistaken vouch like a disk from a discarded history. The others kept serving revived objects, and
+status advised the only current disk to join them. I had ported those tests to that behavior, and the review of the ports found the weaker check. The two cases do differ:
+such a member was absent at the fork, and has not merged it since. A fork therefore names the absent members and the disks on which it relied. Stopping at
+every such conflict would end the service after a rollback that the resume quorum is built to tolerate, so the voters stop only if the unexposed disks are no cover.
+
 My first rule for a disk that fits both sides excluded the recovering peers first. One discarded voter then also cut off a rebooted
 current member. It now excludes the peers that conflict with the most voters.
 
 ## What it costs
 
-- A mistaken vouch is no longer overruled by the returning member. The operator chooses a side, and imports the other one's writes from the quarantine.
+- A mistaken vouch is no longer overruled by the returning member. Service stops until the operator chooses a side, and imports the other one's writes from the quarantine.
 - A node with a discarded disk answers 503, where it used to serve through its peers.
 - Every image from before an upgrade, an accepted loss or the renewal after 128 forks needs `plenum history join`. That keeps the shared records, so it copies no more than a catch-up.
 

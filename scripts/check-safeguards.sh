@@ -297,6 +297,8 @@ check_safeguard unadmitted-incarnations internal/store/membership.go \
 	'if s.votingState.Load().isAdmitted {' 'if true {'
 check_safeguard remember-old-disk internal/store/membership.go \
 	't.state.RolledBack || !t.voting' 't.state.RolledBack'
+check_safeguard rollback-proof internal/recovery/conflict.go \
+	'return fork.Absent.Contains(member) &&' 'return false &&'
 check_safeguard known-loss internal/recovery/attempt.go \
 	'return v.isLossAccepted()' 'return true'
 check_safeguard joining-refuses-writes internal/store/promise.go \

@@ -13,8 +13,6 @@ const (
 	maxHelloSize = 64 << 10
 	// laneProbe names a connection that ends after its handshake. Later versions can add lanes below it.
 	laneProbe replica.Lane = 255
-	// minNegotiatingVersion is the first protocol version whose hello has a version range.
-	minNegotiatingVersion = 2
 )
 
 // hello is the first frame in each direction. Its frame ID is versions.Max. The receiver decodes it in the lower of
@@ -102,7 +100,7 @@ func (c *connection) exchangeHello(own *hello) (*hello, error) {
 }
 
 func decodeHello(own *hello, maxVersion int, payload []byte) (*hello, error) {
-	if maxVersion < minNegotiatingVersion {
+	if maxVersion < replica.MinProtocolVersion {
 		return nil, fmt.Errorf("%w: the other side has protocol version %d and this node has %v: "+
 			"stop all nodes, upgrade them together and start them again", ErrRefused, maxVersion, own.versions)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -67,13 +68,15 @@ func TestHelloOfProtocolVersion4HasItsForks(t *testing.T) {
 	require.Equal(t, []replica.LegacyFork{{Incarnation: 5, Absent: 1}}, received.status.Legacy.Forks.Get(1))
 }
 
-func TestNodeWithProtocolVersion1IsRefusedWithUpgradeAdvice(t *testing.T) {
+func TestNodeBelowTheLowestProtocolVersionIsRefusedWithUpgradeAdvice(t *testing.T) {
 	server, address := startServer(t, newOptions(1, ""), &stubReplica{})
 	// The hello of version 1: the names "a" and "b", sender "a", recipient "b" and lane 0.
 	payload, err := hex.DecodeString("02016101620161016200")
 	require.NoError(t, err)
-	sendFrames(t, newConnection(dialAddress(t, address), server.tlsConfig, tls.Client), newFrame(1, [][]byte{payload}))
-	server.waitForError(t, 1, "stop all nodes, upgrade them together")
+	for version := uint64(1); version < replica.MinProtocolVersion; version++ {
+		sendFrames(t, newConnection(dialAddress(t, address), server.tlsConfig, tls.Client), newFrame(version, [][]byte{payload}))
+		server.waitForError(t, 1, fmt.Sprintf("protocol version %d and this node has %v: stop all nodes, upgrade them together", version, replica.SupportedVersions))
+	}
 }
 
 // interceptedTransport calls beforeSend with each encoded request.

@@ -46,7 +46,7 @@ func (e *ReadEstimate) Code(c *wire.Codec) {
 const ReadLeaseDuration = 20 * time.Second
 
 // EstimateRequest asks how long each of Reads would take. A record with blobs may be named too.
-// A read of length 0 starts or renews a lease on its version instead. Earlier releases grant none.
+// A read of length 0 starts or renews a lease on its version instead.
 type EstimateRequest struct{ Reads []ReadBodyRequest }
 
 // Code implements wire.Message.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -111,8 +112,12 @@ func mapWitnessFile(directory, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	// A full file system is thus an error here, and not a SIGBUS later.
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, witnessFileSize); err != nil {
+	// A write allocates the pages, so a full file system is an error here and not a SIGBUS later.
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = file.Write(make([]byte, max(0, witnessFileSize-size)))
+	}
+	if err != nil {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, witnessFileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

@@ -131,6 +131,7 @@ func TestWriteReplacesNoRecordBeforeItsQuarantine(t *testing.T) {
 		s.Nodes[nodeC].Start()
 		s.write(nodeA, key, "new")
 		s.requireFinalValue(key, "new")
+		require.Equal(s.t, []string{key}, s.listQuarantine(nodeC))
 		require.Equal(s.t, encodeValue("last copy"), s.Nodes[nodeC].ReadQuarantine()[0].Body)
 	})
 }
