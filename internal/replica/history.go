@@ -1,9 +1,10 @@
 package replica
 
 import (
-	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 
 	"plenum/internal/record"
 	"plenum/internal/wire"
@@ -12,9 +13,10 @@ import (
 // HistoryID names one history of the cluster. It is random, and zero on an empty disk and until the upgrade to Version5 has finished.
 type HistoryID [16]byte
 
-// NewHistoryID returns a random ID.
+// NewHistoryID returns a random ID. It is no secret, and the simulation replays a seed only if it comes from the runtime's generator.
 func NewHistoryID() (id HistoryID) {
-	_, _ = rand.Read(id[:]) // It never fails.
+	binary.BigEndian.PutUint64(id[:8], rand.Uint64())
+	binary.BigEndian.PutUint64(id[8:], rand.Uint64())
 	return id
 }
 
