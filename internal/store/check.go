@@ -40,7 +40,7 @@ func (s *Store) newSegmentCheck() func(context.Context) error {
 // runChecks runs check after each Options.CheckInterval, and when due delivers.
 func (s *Store) runChecks(name string, job *lifecycle.JobMeter, due <-chan struct{}, check func(context.Context) error) {
 	for running := true; running; running = s.Err() == nil {
-		s.lifecycle.LogFailure(name, job.RunStep(func() error { return check(s.running) }))
+		s.lifecycle.LogFailure(name, job.RunStep(func() error { return check(lifecycle.WithJob(s.running, job)) }))
 		select {
 		case <-due:
 		case <-time.After(s.options.CheckInterval):

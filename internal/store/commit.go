@@ -116,6 +116,9 @@ func (s *Store) commit(ctx context.Context, request *commitRequest) error {
 		request.complete(err)
 		return err
 	}
+	if request.background {
+		defer lifecycle.BeginWait(ctx, commitCause)()
+	}
 	select {
 	case <-request.done:
 		return request.err

@@ -13,6 +13,7 @@ import (
 	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
+	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
@@ -31,9 +32,10 @@ const (
 
 // runCompactions reclaims space until the store stops.
 func (s *Store) runCompactions() {
-	for s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
+	ctx := lifecycle.WithJob(s.running, &s.counters.jobs.segmentCompaction)
+	for s.lifecycle.Sleep(ctx, s.options.CompactionInterval) == nil {
 		s.lifecycle.LogFailure("compaction", s.counters.jobs.segmentCompaction.RunStep(func() error {
-			return s.reclaimSpace(s.running, s.options.SegmentBytes/16)
+			return s.reclaimSpace(ctx, s.options.SegmentBytes/16)
 		}))
 	}
 }
@@ -53,7 +55,9 @@ func (s *Store) Compact(ctx context.Context) error {
 // withMaintenanceSlot runs operation as the only one that moves bodies or
 // deletes segments.
 func (s *Store) withMaintenanceSlot(ctx context.Context, operation func() error) error {
-	if err := s.lifecycle.Acquire(ctx, s.maintenanceSlot); err != nil {
+	endWait := lifecycle.BeginWait(ctx, maintenanceSlotCause)
+	err := s.lifecycle.Acquire(ctx, s.maintenanceSlot)
+	if endWait(); err != nil {
 		return err
 	}
 	defer func() { <-s.maintenanceSlot }()
@@ -193,6 +197,7 @@ func (s *Store) pace(ctx context.Context, started time.Time, cost scheduler.Cost
 	if !s.lifecycle.IsServing() || space.IsFull || space.FreeBytes < minFreePerDeadByte*s.compactionBacklog.Load() {
 		return errors.Join(ctx.Err(), s.Err())
 	}
+	defer lifecycle.BeginWait(ctx, pacingCause)()
 	earliest := time.Now().Add(2 * time.Since(started))
 	if err := s.options.Scheduler.Wait(ctx, scheduler.ClassCompaction, cost); err != nil {
 		return errors.Join(err, s.Err())

@@ -14,6 +14,7 @@ import (
 	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/keyindex"
+	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
@@ -31,9 +32,10 @@ const (
 // runDecisionCompactions runs beside runCompactions, which must not wait for a pass
 // over the whole log.
 func (s *Store) runDecisionCompactions() {
+	ctx := lifecycle.WithJob(s.running, &s.counters.jobs.decisionCompaction)
 	for running := true; running; running = s.lifecycle.Sleep(s.running, s.options.CompactionInterval) == nil {
 		s.lifecycle.LogFailure("decision compaction", s.counters.jobs.decisionCompaction.RunStep(func() error {
-			return s.maintainDecisions(s.running, s.options.SegmentBytes/16)
+			return s.maintainDecisions(ctx, s.options.SegmentBytes/16)
 		}))
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"plenum/internal/scheduler"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/lifecycle"
 	"plenum/internal/store/schema"
 	"plenum/internal/wire"
 )
@@ -77,7 +78,8 @@ func runFindingsCheck(s *Store) {
 		return
 	}
 	for {
-		err := s.counters.jobs.findingsCheck.RunStep(func() error { return c.checkAll(s.running) })
+		job := &s.counters.jobs.findingsCheck
+		err := job.RunStep(func() error { return c.checkAll(lifecycle.WithJob(s.running, job)) })
 		if s.lifecycle.LogFailure("checking the findings of plenum verify", err); c.IsEmpty() {
 			break
 		} else if s.lifecycle.Sleep(s.running, s.options.CheckInterval) != nil {

@@ -6,6 +6,7 @@ import (
 
 	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
+	"plenum/internal/store/lifecycle"
 )
 
 // This file ties the index to the log (journal/index-proof.md).
@@ -62,7 +63,7 @@ func (s *Store) auditIndex() error {
 		}
 		defer func() { started = time.Now() }()
 		s.counters.jobs.indexAudit.RecordProgress()
-		return s.pace(s.running, started, scheduler.Cost{Records: maxDecisionBatch})
+		return s.pace(lifecycle.WithJob(s.running, &s.counters.jobs.indexAudit), started, scheduler.Cost{Records: maxDecisionBatch})
 	})
 	if err != nil {
 		return err

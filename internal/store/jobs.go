@@ -13,6 +13,13 @@ import (
 // commitStallTimeout is short because clients wait for commits.
 const commitStallTimeout = 10 * time.Second
 
+// These are the causes of waits that are not for the disk.
+const (
+	pacingCause          = "It is pausing in favor of client requests, because the node is busy."
+	maintenanceSlotCause = "It waits for another compaction or file check to finish."
+	commitCause          = "It waits for a commit of the log, in which client writes go first."
+)
+
 // jobMeters has the meter of each job in GetJobStates.
 type jobMeters struct {
 	commit, segmentCompaction, decisionCompaction, fileCheck lifecycle.JobMeter

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"context"
 	"sync/atomic"
 
 	"plenum/internal/replica"
@@ -12,6 +13,25 @@ type JobMeter struct {
 	progress    atomic.Uint64
 	// failure is the error of the last step. A job that failed still has work.
 	failure atomic.Pointer[error]
+	// waitCause is nil outside BeginWait.
+	waitCause atomic.Pointer[string]
+}
+
+type jobKey struct{}
+
+// WithJob returns a context for the steps of m, in which BeginWait finds it.
+func WithJob(ctx context.Context, m *JobMeter) context.Context {
+	return context.WithValue(ctx, jobKey{}, m)
+}
+
+// BeginWait makes cause, a sentence, what the job of ctx waits for until end. A context may have no job.
+func BeginWait(ctx context.Context, cause string) (end func()) {
+	m, hasJob := ctx.Value(jobKey{}).(*JobMeter)
+	if !hasJob {
+		return func() {}
+	}
+	m.waitCause.Store(&cause)
+	return func() { m.waitCause.Store(nil) }
 }
 
 // BeginStep shows that the job has work until EndStep.
@@ -39,10 +59,13 @@ func (m *JobMeter) RunStep(step func() error) error {
 	return err
 }
 
-// GetState uses waitCause unless the last step failed.
+// GetState uses waitCause, unless BeginWait has named another or the last step failed.
 func (m *JobMeter) GetState(name, waitCause string) replica.JobState {
 	state := replica.JobState{
 		Name: name, HasWork: m.activeCount.Load() > 0, Progress: m.progress.Load(), Cause: waitCause,
+	}
+	if cause := m.waitCause.Load(); cause != nil {
+		state.Cause = *cause
 	}
 	if failure := m.failure.Load(); failure != nil {
 		state.HasWork, state.Cause = true, "The last attempt failed: "+(*failure).Error()
