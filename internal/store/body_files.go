@@ -32,9 +32,10 @@ func (s *Store) createFileSets() {
 	o := &s.options
 	diskCount := max(1, len(o.BodyDirectories))
 	writersPerDisk := min(maxWritersPerDisk, max(1, o.MaxOpenFiles/8/diskCount))
-	s.files = filecache.New(o.FS, o.MaxOpenFiles/2-diskCount*writersPerDisk-len(o.BodyDirectories))
+	dataFS := newDataFS(s)
+	s.files = filecache.New(dataFS, o.MaxOpenFiles/2-diskCount*writersPerDisk-len(o.BodyDirectories))
 	s.directory = datadir.New(datadir.Options{
-		FS: o.FS, Path: o.Directory, Logger: o.Logger, Readers: s.files, ReserveBytes: o.ReserveBytes, IsReadOnly: s.offline,
+		FS: dataFS, Path: o.Directory, Logger: o.Logger, Readers: s.files, ReserveBytes: o.ReserveBytes, IsReadOnly: s.offline,
 	}, s.lifecycle)
 	s.fs = s.directory.FS
 	files := o.FS

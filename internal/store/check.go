@@ -30,7 +30,7 @@ func (s *Store) newSegmentCheck() func(context.Context) error {
 			return s.checkSegments(ctx)
 		}
 		err := fmt.Errorf("%s: %s", s.options.Directory, replica.AbsentDataDirectoryProblem)
-		if absenceCount++; absenceCount > 1 {
+		if absenceCount++; absenceCount >= maxAbsentCheckCount {
 			return s.lifecycle.Fail(err)
 		}
 		return err

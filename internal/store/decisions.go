@@ -66,6 +66,7 @@ func (s *Store) maintainDecisions(ctx context.Context, minBytes int64) error {
 
 // saveManifest describes the log as it is now. The caller holds maintenanceSlot.
 func (s *Store) saveManifest() error {
+	waitForDataDirectory(s) // The file would otherwise be created in the mount point.
 	return s.log.SaveManifest(s.index.GetOverview().Position, s.rewrite)
 }
 

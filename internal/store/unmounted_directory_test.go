@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,14 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/commitlog"
 	"plenum/internal/store/filesystem"
 	"plenum/test/prerequisite"
-	"plenum/test/xfail"
 )
 
 // simulateUnmount replaces the directory at path with an empty mount point, until remount.
@@ -41,7 +42,7 @@ func (h *harness) waitForDiskState(t *testing.T, expected replica.DiskState) {
 	}, time.Minute, time.Millisecond)
 }
 
-// waitForFirstFileCheck must precede an unmount of the data directory, because one in the middle of that check would stop the store.
+// waitForFirstFileCheck must precede an unmount of the data directory, because that check would count it or wait for its end.
 func (h *harness) waitForFirstFileCheck(t *testing.T) {
 	require.Eventually(t, func() bool {
 		state := h.counters.jobs.fileCheck.GetState("", "")
@@ -196,14 +197,51 @@ func TestStoreOutlastsAnIndexFlushDuringAnUnmountOfItsDataDisk(t *testing.T) {
 	h.applyObjects(2, tileSize)
 	remount := simulateUnmount(t, options.Directory)
 	require.Eventually(t, func() bool { return len(h.getStatus().Disks) == 2 }, time.Minute, time.Millisecond)
-	ctx, cancel := context.WithTimeout(background, 30*time.Second)
+	ctx, cancel := context.WithTimeout(background, 3*time.Second)
 	defer cancel()
-	_ = h.Flush(ctx) // A store that continues may wait for the disk.
+	require.ErrorIs(t, h.Flush(ctx), context.DeadlineExceeded)
 	remount()
 	require.Eventually(t, func() bool { return len(h.getStatus().Disks) == 1 }, time.Minute, time.Millisecond)
-	xfail.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, h.Err() == nil || errors.Is(h.Err(), ErrReopen), "%v", h.Err())
-	})
+	require.NoError(t, h.Flush(background))
+}
+
+func TestLogAndIndexOutlastRepeatedUnmountsOfTheirDisk(t *testing.T) {
+	t.Parallel()
+	h, options := openWithBodyDisks(t, 1)
+	h.waitForFirstFileCheck(t)
+	var items []replica.Item
+	for index := range uint64(5) {
+		items = append(items, makeObject(fmt.Sprint("o", index), 1+index, 1000))
+		h.apply(items[index])
+		h.files.EvictAll()
+		remount := simulateUnmount(t, options.Directory)
+		var group errgroup.Group
+		group.Go(func() error { return h.sealSegment(background) })
+		group.Go(func() error { return h.checkSegmentSizes(background, h.log.Segments.List()) })
+		group.Go(func() error { return h.withMaintenanceSlot(background, h.saveManifest) })
+		group.Go(func() error {
+			_, err := h.read(items[0].Key)
+			return err
+		})
+		time.Sleep(100 * time.Millisecond)
+		names, err := os.ReadDir(options.Directory)
+		require.NoError(t, err)
+		require.NotContains(t, fmt.Sprint(names), commitlog.ManifestName)
+		remount()
+		require.NoError(t, group.Wait())
+	}
+	h.requireStored(items...)
+	require.NoError(t, h.Close())
+	openRealDirectory(t, options).requireStored(items...)
+}
+
+func TestStoreStopsIfTheDiskThatItWaitsForDoesNotReturn(t *testing.T) {
+	t.Parallel()
+	options, _ := makeLinkedOptions(t)
+	options.CheckInterval = 100 * time.Millisecond
+	h := openRealDirectory(t, options)
+	defer simulateUnmount(t, options.Directory)()
+	require.ErrorContains(t, h.sealSegment(background), replica.AbsentDataDirectoryProblem)
 }
 
 func TestOnlyTheSecondFileCheckWithoutTheDataDiskStopsTheStore(t *testing.T) {
