@@ -62,8 +62,7 @@ func TestIndexReadOnAFailedDiskRequestsNoReopening(t *testing.T) {
 	})
 }
 
-// singleDeletePrefixes has a prefix in each key space with single deletes. Only the verifying scan and compactions
-// read the tombstones above every version; the start may read the versions first.
+// singleDeletePrefixes has a prefix in each key space with single deletes. No lookup reads those keys.
 var singleDeletePrefixes = map[string]string{"tombstones": "t" + strings.Repeat("\xff", 16), "versions": "v" + strings.Repeat("\x00", 16)}
 
 // writeSingleDeletes gives a closed store two tables of keys with prefix, as 0.2.0 wrote them, and returns the path of the second.
@@ -99,12 +98,7 @@ func TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics(t *testing.T) {
 					}
 					h.open(h.disk)
 					time.Sleep(time.Minute)
-					if isCorrupt {
-						if keySpace == "tombstones" {
-							require.ErrorIs(t, h.Err(), ErrReopen)
-						}
-						h.restart()
-					}
+					require.Equal(t, isCorrupt, h.counters.rebuildUnixTime.Load() != 0)
 					require.NoError(t, h.Err())
 					require.NotContains(t, h.listFiles(keyindex.DirectoryName, ".sst"), path)
 					h.requireStored(items...)

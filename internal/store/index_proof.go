@@ -33,26 +33,14 @@ func (s *Store) proveIndex(indexed commitlog.Position) error {
 	return s.index.FailCorrupt(fmt.Errorf("the index does not match the log: %s", problem))
 }
 
-// runIndexAudit upgrades and audits the index of an earlier release, and then ends.
+// runIndexAudit audits the index of an earlier release, and then ends.
 func (s *Store) runIndexAudit() {
-	retryWhile := func(isNeeded func() bool, step func() error) {
-		for s.Err() == nil && isNeeded() {
-			if err := s.counters.jobs.indexAudit.RunStep(step); err != nil {
-				s.lifecycle.LogFailure("auditing the index", err)
-				_ = s.lifecycle.Sleep(s.running, s.options.CheckInterval)
-			}
+	for s.Err() == nil && s.index.NeedsAudit() {
+		if err := s.counters.jobs.indexAudit.RunStep(s.auditIndex); err != nil {
+			s.lifecycle.LogFailure("auditing the index", err)
+			_ = s.lifecycle.Sleep(s.running, s.options.CheckInterval)
 		}
 	}
-	// A compaction may wait for space, and must not delay the audit.
-	s.goroutines.Go(func() { retryWhile(s.index.MayHaveSingleDeletes, s.removeSingleDeletes) })
-	retryWhile(s.index.NeedsAudit, s.auditIndex)
-}
-
-func (s *Store) removeSingleDeletes() error {
-	if err := s.index.RemoveSingleDeletes(s.running, s.counters.jobs.indexAudit.RecordProgress); err != nil {
-		return err
-	}
-	return s.runInCommitter(s.running, s.index.SaveSingleDeleteRemoval)
 }
 
 func (s *Store) auditIndex() error {

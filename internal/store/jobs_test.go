@@ -24,6 +24,8 @@ func (h *harness) listJobCauses() (causes []string) {
 // A step of compaction takes 90 s, as on busy CPUs, so a pause of three minutes follows.
 func TestJobsThatWaitForAPauseDoNotBlameTheDisk(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		h.kill()
+		h.openOnSmallDisk() // Without a known amount of free space, compaction is not paced.
 		h.apply(makeObject("olive", 1, 1000), makeObject("odead", 2, 100_000))
 		location := h.lookup("olive").Location
 		var hasDelayed atomic.Bool

@@ -72,8 +72,6 @@ func getTableBytes(metrics *pebble.Metrics) int64 { return metrics.Total().Table
 func (x *Index) tryCompactionWrite(write func() error) (mayRetry bool, err error) {
 	d := x.directory
 	switch isGranted, revokedAt := x.spare.isGranted(), x.spare.revokedAt.Load(); {
-	case x.areCompactionsHeld.Load():
-		return false, pebble.ErrCancelledCompaction
 	case isGranted && d.MeasureSpace().StaysAboveMinimum(0):
 		return false, d.HandleWriteError(d.WriteWithSpare(write))
 	case isGranted:
@@ -115,6 +113,12 @@ func (x *Index) ReclaimSpace(ctx context.Context, neededBytes int64, afterStep f
 		}
 	}
 	return nil
+}
+
+// compactAtKey merges the table with key in each level into the next. A range would select many times more in each lower level.
+func (x *Index) compactAtKey(ctx context.Context, key []byte) error {
+	err := x.db.Compact(ctx, key, append(slices.Clone(key), 0), false)
+	return cmp.Or(x.lifecycle.Err(), context.Cause(ctx), err)
 }
 
 // selectReclaimKey returns a key of the next table to merge into the level below it, or nil if all are in the last level.

@@ -109,7 +109,8 @@ type Index struct {
 	flushingBytes atomic.Int64
 	spare         spareAccess
 
-	mayHaveSingleDeletes, areCompactionsHeld atomic.Bool
+	// pebbleOptions are those of db.
+	pebbleOptions *pebble.Options
 
 	listingDeletions, backgroundDeletions deletionRanges
 	compactionCount, skippedKeyCount      atomic.Uint64
@@ -135,7 +136,6 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 	x := &Index{options: options, directory: directory, lifecycle: state, closing: make(chan struct{})}
 	x.slotFileLock, x.slots.flagSeed = make(chan struct{}, 1), uint64(options.Member)+1
 	x.lostKeysDue, x.scopes.changes = make(chan struct{}, 1), ScopeSums{}
-	x.areCompactionsHeld.Store(true) // pebble.Open starts them before checkSingleDeletes.
 	x.gaps.minLength, x.failureLock = options.MinHiddenTombstones, make(chan struct{}, 1)
 	x.listingDeletions.ready, x.backgroundDeletions.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x

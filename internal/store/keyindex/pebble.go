@@ -29,7 +29,7 @@ const (
 	maxManifestBytes = 128 << 20
 )
 
-func (x *Index) makePebbleOptions() *pebble.Options {
+func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Options {
 	memTableBytes := x.options.MemTableBytes
 	options := &pebble.Options{
 		FS: flushLimitFS{FS: &guardedFS{FS: x.directory.FS, index: x}, index: x}, Logger: pebbleLogger{x},
@@ -53,7 +53,7 @@ func (x *Index) makePebbleOptions() *pebble.Options {
 		EventListener:               x.makeListener(),
 	}
 	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = levelMultiplier, findTableSpan
-	options.Experimental.CompactionScheduler = newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+x.options.CacheBytes>>26))
 	// Pebble's defaults start a second compaction only at a depth that bulk applies
@@ -169,7 +169,11 @@ func (x *Index) openPebble() (err error) {
 			return fmt.Errorf("open index: %w", err)
 		}
 	}
-	if x.db, err = pebble.Open(x.directory.GetPath(DirectoryName), x.makePebbleOptions()); err != nil {
+	scheduler := newCompactionScheduler()
+	scheduler.isPaused.Store(true)
+	x.pebbleOptions = x.makePebbleOptions(scheduler)
+	x.pebbleOptions.EnsureDefaults()
+	if x.db, err = pebble.Open(x.directory.GetPath(DirectoryName), x.pebbleOptions); err != nil {
 		// Pebble does not mark all corruption as such, so every error but that of
 		// a system call counts.
 		if errno, ok := errors.AsType[syscall.Errno](err); x.lifecycle.Err() == nil && (!ok || filesystem.IsDamage(errno)) {
@@ -182,11 +186,12 @@ func (x *Index) openPebble() (err error) {
 		x.overlay = x.db.NewIndexedBatch()
 		x.source = x.overlay
 	}
-	for _, step := range []func() error{x.checkTablesAreVisible, x.loadOverview, x.checkOrigin, x.checkSingleDeletes} {
+	for _, step := range []func() error{x.checkTablesAreVisible, x.loadOverview, x.checkOrigin, x.removeSingleDeletes} {
 		if err := cmp.Or(x.lifecycle.Err(), step()); err != nil {
 			return err
 		}
 	}
+	scheduler.isPaused.Store(false)
 	return nil
 }
 

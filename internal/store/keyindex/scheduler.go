@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,15 +17,33 @@ const (
 	grantInterval = 100 * time.Millisecond
 )
 
-// compactionScheduler is Pebble's default scheduler, except that it discards a canceled compaction.
+// compactionScheduler is Pebble's default scheduler, except that it discards a canceled compaction, and can be paused.
 type compactionScheduler struct {
 	*pebble.ConcurrencyLimitScheduler
 	unregistered chan struct{}
+	// isPaused denies all grants. runGrants starts the waiting compactions once it is cleared.
+	isPaused atomic.Bool
 }
 
 func newCompactionScheduler() *compactionScheduler {
 	// Pebble exports no other constructor. runGrants replaces the goroutine that this one omits.
-	return &compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), make(chan struct{})}
+	return &compactionScheduler{
+		ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), unregistered: make(chan struct{}),
+	}
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if s.isPaused.Load() {
+		return false, nil
+	}
+	return s.ConcurrencyLimitScheduler.TrySchedule()
+}
+
+// UpdateGetAllowedWithoutPermission would grant compactions.
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
+	if !s.isPaused.Load() {
+		s.ConcurrencyLimitScheduler.UpdateGetAllowedWithoutPermission()
+	}
 }
 
 func (s *compactionScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {

@@ -1,81 +1,73 @@
 package keyindex
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"errors"
-	"slices"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// 0.2.0 wrote single deletes to versionSpace and tombstoneSpace. Pebble panics if a read fails while a compaction
-// drops one, so an upgraded index verifies those key spaces and then compacts them (journal/bug-index-panic-after-upgrade.md).
+// 0.2.0 wrote single deletes to versionSpace and tombstoneSpace. Pebble panics if a read fails while a compaction drops one, so
+// an upgraded index replaces those key spaces with copies before its first compaction (journal/bug-index-panic-after-upgrade.md).
 
-// checkSingleDeletes allows compactions if the index is new or has been through RemoveSingleDeletes.
-func (x *Index) checkSingleDeletes() error {
-	defer func() { x.areCompactionsHeld.Store(x.MayHaveSingleDeletes()) }()
+// copiedTableName is the file in the index's directory from which Pebble ingests each copy.
+const copiedTableName = "COPIED-TABLE"
+
+// removeSingleDeletes must precede the first compaction. It does nothing after its result has been flushed once.
+func (x *Index) removeSingleDeletes() error {
 	_, closer, err := x.db.Get([]byte{noSingleDeletesSpace})
 	switch {
 	case err == nil:
 		return closer.Close()
 	case !errors.Is(err, pebble.ErrNotFound):
 		return x.handleReadError(err)
-	case x.GetOverview().Position.Commit == 0:
-		return x.SaveSingleDeleteRemoval()
-	}
-	x.mayHaveSingleDeletes.Store(true)
-	return nil
-}
-
-// MayHaveSingleDeletes is true until RemoveSingleDeletes and then SaveSingleDeleteRemoval have succeeded.
-func (x *Index) MayHaveSingleDeletes() bool { return x.mayHaveSingleDeletes.Load() }
-
-// RemoveSingleDeletes merges the tables that may have single deletes into the last level.
-func (x *Index) RemoveSingleDeletes(ctx context.Context, recordProgress func()) error {
-	visit := func(_, _ []byte) error {
-		recordProgress()
-		return ctx.Err()
-	}
-	err := x.scan([]byte{tombstoneSpace}, []byte{versionSpace + 1}, visit)
-	if x.areCompactionsHeld.Store(false); err != nil {
-		return err
-	}
-	var lastSequenceNumber pebble.SeqNum
-	for isFirst := true; ; isFirst = false {
-		levels, err := x.db.SSTables()
-		if err != nil {
-			return x.handleReadError(err)
-		}
-		var key []byte
-		for _, table := range slices.Concat(levels[:len(levels)-1]...) {
-			if isFirst {
-				lastSequenceNumber = max(lastSequenceNumber, table.LargestSeqNum)
-			}
-			if table.SmallestSeqNum <= lastSequenceNumber && table.Largest.UserKey[0] >= tombstoneSpace && table.Smallest.UserKey[0] <= versionSpace {
-				key = table.Smallest.UserKey
+	case x.directory.IsReadOnly():
+		return nil
+	case x.GetOverview().Position.Commit > 0:
+		x.options.Logger.Info("copying the version index of an earlier release")
+		for keys := (pebble.KeyRange{Start: []byte{tombstoneSpace}, End: []byte{versionSpace + 1}}); !bytes.Equal(keys.Start, keys.End); {
+			if keys.Start, err = x.replaceFirstTable(keys); err != nil {
+				return fmt.Errorf("copy the version index: %w", err)
 			}
 		}
-		if key == nil {
-			return nil
-		}
-		if err := x.compactAtKey(ctx, key); err != nil {
-			return err
-		}
-		recordProgress()
 	}
-}
-
-// compactAtKey merges the table with key in each level into the next. A range would select many times more in each lower level.
-func (x *Index) compactAtKey(ctx context.Context, key []byte) error {
-	err := x.db.Compact(ctx, key, append(slices.Clone(key), 0), false)
-	return cmp.Or(x.lifecycle.Err(), context.Cause(ctx), err)
-}
-
-// SaveSingleDeleteRemoval is a write.
-func (x *Index) SaveSingleDeleteRemoval() error {
 	u := x.beginUpdate()
 	u.write(1, []byte{noSingleDeletesSpace}, nil)
-	x.mayHaveSingleDeletes.Store(false)
 	return x.writeBatch(u.batch, &u.Overview)
+}
+
+// replaceFirstTable atomically replaces as much of keys as fills one table with its live keys, and returns the end of that part.
+func (x *Index) replaceFirstTable(keys pebble.KeyRange) (end []byte, err error) {
+	var table objstorage.MemObj
+	writer := sstable.NewWriter(&table, x.pebbleOptions.MakeWriterOptions(len(x.pebbleOptions.Levels)-1, x.db.TableFormat()))
+	keyCount, maxBytes := 0, uint64(x.options.scaleToDisk(lowerFileBytes, minTablesPerDisk))
+	err = x.iterate(keys.Start, keys.End, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			if writer.Raw().EstimatedSize() >= maxBytes {
+				keys.End = bytes.Clone(iterator.Key())
+				break
+			}
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return x.handleReadError(err)
+			} else if err := writer.Set(iterator.Key(), value); err != nil {
+				return err
+			}
+			keyCount++
+		}
+		return nil
+	})
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return nil, err
+	}
+	if name := x.directory.FS.PathJoin(DirectoryName, copiedTableName); keyCount == 0 {
+		err = x.db.Excise(x.lifecycle.Context(), keys)
+	} else if err = x.directory.WriteFile(name, table.Data()); err == nil {
+		_, err = x.db.IngestAndExcise(x.lifecycle.Context(), []string{x.directory.GetPath(name)}, nil, nil, keys)
+	}
+	return keys.End, cmp.Or(x.lifecycle.Err(), err)
 }
