@@ -12,6 +12,7 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
 )
 
@@ -250,7 +251,7 @@ func (s *Set) handleBlobSyncError(d blobDirectory, err error) error {
 		return nil
 	case d.isOnBodyDisk():
 		return s.handleBodyDiskError(d, err)
-	case filesystem.IsTransient(err):
+	case datadir.IsRewritable(err):
 		return s.directory.HandleWriteError(err)
 	default:
 		return s.lifecycle.Fail(err)

@@ -46,7 +46,7 @@ type Options struct {
 // Append and Close. All other methods are safe for concurrent use, and take no lock but
 // that of Segments, which is a leaf.
 //
-// A failed sync is never just repeated. After a transient error the frame is written
+// A failed sync is never just repeated. After a transient error or a lack of space the frame is written
 // again, and any other stops the store.
 type Log struct {
 	Segments SegmentTable
@@ -155,7 +155,7 @@ func (l *Log) syncFrame(end Position, f *Frame, data []byte) error {
 	started := time.Now()
 	var mirrorWrite sync.WaitGroup
 	mayHaveCopy := false
-	err := l.directory.RetryTransient(func() error {
+	writeAndSync := func() error {
 		if err := l.writeFrame(data); err != nil {
 			return err
 		}
@@ -164,7 +164,11 @@ func (l *Log) syncFrame(end Position, f *Frame, data []byte) error {
 			mirrorWrite.Go(func() { l.writeMirror(end, f, data) })
 		}
 		return l.syncSegment()
-	})
+	}
+	err := l.directory.RetryTransient(writeAndSync)
+	for mayHaveCopy && filesystem.IsNoSpace(err) && l.directory.WaitToRewrite(err) == nil {
+		err = l.directory.RetryTransient(writeAndSync)
+	}
 	mirrorWrite.Wait()
 	if mayHaveCopy && err != nil { // Such a frame can no longer be refused.
 		return l.lifecycle.Fail(err)
@@ -182,13 +186,13 @@ func (l *Log) syncFrame(end Position, f *Frame, data []byte) error {
 	return nil
 }
 
-// syncSegment stops the store unless the error is transient.
+// syncSegment stops the store unless the error is transient or ErrDiskFull.
 func (l *Log) syncSegment() error {
 	err := l.file.SyncData()
-	if err != nil && !filesystem.IsTransient(err) {
-		return l.lifecycle.Fail(fmt.Errorf("sync segment %d: %w", l.segment, err))
+	if err == nil || filesystem.IsTransient(err) {
+		return err
 	}
-	return err
+	return l.directory.HandleWriteError(fmt.Errorf("sync segment %d: %w", l.segment, err))
 }
 
 // writeFrame writes data at the end of the log. If that takes spare space, it keeps

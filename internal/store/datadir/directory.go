@@ -119,6 +119,21 @@ func (d *Directory) WaitForResources(cause error) error {
 	return d.lifecycle.Sleep(d.lifecycle.Context(), RetryInterval)
 }
 
+// IsRewritable reports whether data can be made durable after err, the error of its sync, by writing it again.
+// A copy-on-write file system may report a lack of space only in the sync.
+func IsRewritable(err error) bool { return filesystem.IsTransient(err) || filesystem.IsNoSpace(err) }
+
+// WaitToRewrite pauses after an IsRewritable error. For a lack of space it releases a spare file.
+func (d *Directory) WaitToRewrite(cause error) error {
+	if filesystem.IsTransient(cause) {
+		return d.WaitForResources(cause)
+	}
+	if err := d.HandleWriteError(cause); !d.ReleaseSpareFile() && d.lifecycle.AbortOpenOrClose(err) {
+		return d.lifecycle.Err()
+	}
+	return d.lifecycle.Sleep(d.lifecycle.Context(), NoSpaceBackoff)
+}
+
 // OpenWithOneRetry opens path for reading, and waits only briefly for a descriptor.
 func (d *Directory) OpenWithOneRetry(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.options.FS.Open(path, options...)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/replica"
+	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
 )
 
@@ -188,25 +189,25 @@ func (f *guardedFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// runSync handles a transient failure of sync by having the data written again: Pebble
+// runSync handles a transient failure of sync, or a lack of space, by having the data written again: Pebble
 // replaces a table whose sync fails, and any other file is rewritten from unsynced.
 func (f *guardedFile) runSync(sync func() error) (tableError error) {
 	x := f.fs.index
 	f.fs.tryOnce(func() error {
 		err := sync()
-		if !filesystem.IsTransient(err) {
+		if !datadir.IsRewritable(err) || filesystem.IsNoSpace(err) && !f.table && len(f.unsynced) == 0 {
 			return err
 		}
 		if f.table {
 			tableError = err
-			return x.directory.WaitForResources(err)
+			return x.directory.WaitToRewrite(err)
 		}
-		return x.directory.RetryTransient(func() error {
-			if _, err := f.WriteAt(bytes.Clone(f.unsynced), f.syncedSize); err != nil {
-				return err
+		for datadir.IsRewritable(err) && x.directory.WaitToRewrite(err) == nil {
+			if _, err = f.WriteAt(bytes.Clone(f.unsynced), f.syncedSize); err == nil {
+				err = sync()
 			}
-			return sync()
-		})
+		}
+		return err
 	})
 	return tableError
 }
