@@ -91,7 +91,8 @@ func TestStartRewritesTheLogThatVerifyHasFoundDamaged(t *testing.T) {
 }
 
 func TestStartRebuildsTheIndexThatVerifyHasFoundDamaged(t *testing.T) {
-	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+	// With these sizes the records share one table, which no compaction reads.
+	runStoreTest(t, Options{MemTableBytes: 4 << 20, CacheBytes: 16 << 20, SegmentBytes: 4 << 20}, func(t *testing.T, h *harness) {
 		var items []replica.Item
 		for index := range uint64(300) {
 			items = append(items, makeObject("o"+string(makeBytes(index, 8)), 1+index, 200))
