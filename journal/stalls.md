@@ -66,3 +66,9 @@ The bytes left are the donor's excess of live bytes, plus the overwrites at the 
 longer of two estimates, by records and by bytes, is wrong whenever the mix changes: while tiny records are copied, the
 byte rate says nothing about the large objects behind them. Both are converted to seconds at the throttle's floor and
 added, which gives one rate and one estimate.
+
+## A pause that was reported as a hung disk
+
+After an expiry of a million objects on busy CPUs, an independent model tester saw "A read or write ... has not returned" for a healthy disk. A compaction pauses for twice the time of its last step, and other jobs
+wait for it, so a slow step made all of them look stalled. Each job had one fixed cause. Its context now carries its meter, and a pause, a wait for another job and a wait for a background commit each name themselves.
+We kept such a wait a stall, since a job that is starved for good must show. The test is `TestJobsThatWaitForAPauseDoNotBlameTheDisk`.
