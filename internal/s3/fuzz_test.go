@@ -35,6 +35,7 @@ func newFuzzedExchange(method, target string, headers ...sigv4.Field) *exchange 
 func FuzzParseRequest(f *testing.F) {
 	f.Add("PUT", "/tiles/a%2F..//b?x-amz-meta-a=1&x-amz-tagging=a%3Db", "host", "tiles.s3.test:9000")
 	f.Add("PUT", "/tiles/key?uploadId=1&partNumber=2", "x-amz-copy-source", "/a/b%20c?versionId=null")
+	f.Add("GET", "/-/share/TOKEN/a%2F../b?v=1", "range", "bytes=0-1")
 	f.Add("POST", "/tiles/key?uploads", "x-amz-checksum-crc32", "AAAAAA==-2")
 	f.Fuzz(func(t *testing.T, method, target, name, value string) {
 		x := newFuzzedExchange(method, target, sigv4.Field{Name: name, Value: value})
@@ -42,7 +43,13 @@ func FuzzParseRequest(f *testing.F) {
 			requireClientError(t, err)
 			return
 		}
-		if x.scope == scopeObject && x.virtualBucket == "" {
+		if x.isShare {
+			path, _, _ := strings.Cut(target, "?")
+			path, _ = url.PathUnescape(path)
+			require.True(t, strings.HasSuffix(path, SharePathPrefix+x.shareToken+"/"+x.key) || x.key == "" && strings.HasSuffix(path, SharePathPrefix+x.shareToken))
+			require.Empty(t, x.bucket+x.Path)
+			require.NotContains(t, x.shareToken, "/")
+		} else if x.scope == scopeObject && x.virtualBucket == "" {
 			path, _ := url.PathUnescape(x.Path)
 			require.Equal(t, path, "/"+x.bucket+"/"+x.key)
 		}
