@@ -77,6 +77,9 @@ remove_safeguard() {
 	# The S3 server has the node's side of the gateway protocol, and the other suites do not run it.
 	if [[ $name == gateway-* ]]; then
 		go test -overlay "$directory/overlay.json" -vet off ./internal/s3 -run 'Release|Hand(ed)?[Oo]ff|Resume' >"$directory/output" 2>&1 || true
+	elif [[ $name == s3-* ]]; then
+		go test -overlay "$directory/overlay.json" -vet off ./internal/{catalog,s3} -run 'Share|Earlier|Dated|SlowUpload|Guarded|PreviousRelease' \
+			>"$directory/output" 2>&1 || true
 	else
 		run_suites "$directory" -overlay "$directory/overlay.json" -vet off
 	fi
@@ -329,6 +332,18 @@ check_safeguard quarantine-file-sync internal/quarantine/destination.go \
 	'errors.Join(f.file.Sync(), f.file.Close())' 'f.file.Close()'
 check_safeguard quarantine-batch-sync internal/quarantine/quarantine.go \
 	'return filesystem.SyncDirectory(files, q.options.Directory)' 'return nil'
+
+# Uploads, dates and shares
+check_safeguard s3-unmarked-upload internal/catalog/completion_marker.go \
+	'isMarked := strings.HasPrefix(uploadID, markedUploadPrefix)' 'isMarked := strings.HasPrefix(uploadID, "")'
+check_safeguard s3-date-after-replaced-object internal/catalog/object_time.go \
+	'if w.GetReplacedWriteTime().Unix() >= seconds {' 'if seconds < 0 {'
+check_safeguard s3-date-needs-cluster-version internal/catalog/object_time.go \
+	'getClusterVersion() < replica.Version5' 'getClusterVersion() < -replica.Version5'
+check_safeguard s3-expiry-from-commit internal/catalog/lifecycle.go 'object.GetCommitTime()' 'object.Modified'
+check_safeguard s3-delete-signed-before-write internal/catalog/guarded_delete.go 'lead <= maxRequestDelay' 'lead <= -maxRequestDelay'
+check_safeguard s3-share-signs-nothing internal/catalog/access_key.go 'if IsShareID(caller.AccessKeyID) {' 'if IsShareID("") {'
+check_safeguard s3-share-reads-only-objects internal/s3/share.go 'routes[x.operation].class != classRead || ' ''
 
 # Buckets and progress
 check_safeguard bucket-guard internal/quorum/replicate.go \
