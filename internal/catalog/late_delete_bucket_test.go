@@ -80,7 +80,7 @@ func TestDeleteBucketWithSlowListingsSucceedsInItsFirstRetry(t *testing.T) {
 func TestDeleteBucketWithSlowListingsSucceedsAtOnce(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
 		err := f.deleteBucketWithDelayedListings(2 * clientTimeout)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		xfail.ExpectFailure(t, quorum.ErrAbandoned.Error(), func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

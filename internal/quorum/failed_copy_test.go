@@ -57,7 +57,7 @@ func TestWriteWaitsForASlowVoteAfterAFailedCopy(t *testing.T) {
 			delayMessages(cluster, testcluster.Replies("Apply").To(1), delay)
 			err := writeItems(t, cluster.Nodes[0], item)
 			if delay > time.Second && strings.Contains(t.Name(), "full_disk") {
-				xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+				xfail.ExpectFailure(t, quorum.ErrNoQuorum.Error(), func(t require.TestingT) { require.NoError(t, err) })
 				return
 			}
 			require.NoError(t, err)
@@ -112,7 +112,7 @@ func TestWriteBesideAFullDiskWaitsOnlyForAMemberThatAnswersHeartbeats(t *testing
 		time.Sleep(3 * time.Second)
 		time.AfterFunc(3*time.Second, cluster.Hold(testcluster.Requests("Apply").To(1)).Release)
 		err := writeItems(t, cluster.Nodes[0], newItem("okey", content))
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		xfail.ExpectFailure(t, quorum.ErrNoQuorum.Error(), func(t require.TestingT) { require.NoError(t, err) })
 
 		defer cluster.Hold(testcluster.Requests().To(1)).Release()
 		time.Sleep(5 * time.Second)

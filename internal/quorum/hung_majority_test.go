@@ -36,6 +36,6 @@ func TestWriteIsRefusedWithinTwoSecondsIfAMajorityOfDisksHangs(t *testing.T) {
 		require.ErrorIs(t, putTile(t, cluster.Nodes[0], "tile", makeTile(2)), quorum.ErrNoQuorum)
 		duration := time.Since(startTime)
 		require.LessOrEqual(t, duration, 12*time.Second)
-		xfail.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, duration, 2*time.Second) })
+		xfail.ExpectFailure(t, `is not less than or equal to "2s"`, func(t require.TestingT) { require.LessOrEqual(t, duration, 2*time.Second) })
 	})
 }

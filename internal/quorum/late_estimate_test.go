@@ -33,5 +33,5 @@ func TestDownloadAvoidsASlowLinkAlthoughTheOtherPeerEstimatesLate(t *testing.T) 
 	const maxDuration = 5 * time.Second
 	require.Less(t, measureDownloadBesideASlowLink(t, 0), maxDuration, "without the delay")
 	duration := measureDownloadBesideASlowLink(t, 60*time.Millisecond)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Less(t, duration, maxDuration) })
+	xfail.ExpectFailure(t, `is not less than "5s"`, func(t require.TestingT) { require.Less(t, duration, maxDuration) })
 }

@@ -18,5 +18,5 @@ func TestCatchUpAtItsFloorLeavesReadLatencyUnharmed(t *testing.T) {
 		class: ClassCatchUp, idleSpeed: 50, readRate: 1000, idleDuration: 10 * time.Second, duration: time.Minute,
 		getLatency: func(speed float64) time.Duration { return scale(baseline, (1+0.6*speed)*drawNoise()) },
 	}.run(t)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Less(t, result.p99, scale(baseline, 1.15)) })
+	xfail.ExpectFailure(t, "is not less than", func(t require.TestingT) { require.Less(t, result.p99, scale(baseline, 1.15)) })
 }

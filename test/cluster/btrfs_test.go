@@ -35,7 +35,7 @@ func TestDeletesFreeSpaceInCopiedBodyFilesOnBtrfs(t *testing.T) {
 		node.Start()
 		require.Eventually(t, func() bool { return node.Probe("/-/ready") }, time.Minute, 50*time.Millisecond)
 	})
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, freedBytes, expectedBytes) })
+	xfail.ExpectFailure(t, "is not greater than or equal to", func(t require.TestingT) { require.GreaterOrEqual(t, freedBytes, expectedBytes) })
 }
 
 // On Btrfs every commit needs new space, so a running node releases all its spare files to the other program.
@@ -65,7 +65,7 @@ func TestNodeStartsOnBtrfsThatAnotherProgramHasFilled(t *testing.T) {
 	}
 	node.Kill()
 	node.Start()
-	xfail.AllowFailure(t, func(t require.TestingT) {
+	xfail.AllowFailure(t, "Condition never satisfied", func(t require.TestingT) {
 		require.Eventually(t, func() bool { return node.Probe("/-/ready") }, 10*time.Second, 50*time.Millisecond)
 	})
 	_ = node.Stop(syscall.SIGKILL) // It may have exited.

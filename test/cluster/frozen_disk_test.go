@@ -116,5 +116,5 @@ func TestKilledNodeStartsBesideAFrozenBodyDisk(t *testing.T) {
 	isRefused := func() bool { return strings.Contains(c.node.ReadLog(), "a stopped node keeps the lock") }
 	// A probe would hang, because the killed process also keeps its ports.
 	harness.WaitUntil(t, "the start has ended", func() bool { return isRefused() || strings.Count(c.node.ReadLog(), "msg=serving") > 1 })
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.False(t, isRefused()) })
+	xfail.ExpectFailure(t, "Should be false", func(t require.TestingT) { require.False(t, isRefused()) })
 }

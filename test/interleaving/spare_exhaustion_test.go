@@ -31,7 +31,7 @@ func TestNodeKeepsStartingBesideAProgramThatFillsTheDisk(t *testing.T) {
 			err = node.TryStart()
 		}
 		node.SetDiskHook(nil)
-		xfail.ExpectFailure(s.t, func(t require.TestingT) { require.NoError(t, err, "start %d", startCount) })
+		xfail.ExpectFailure(s.t, "disk is full", func(t require.TestingT) { require.NoError(t, err, "start %d", startCount) })
 		if err != nil {
 			require.ErrorContains(s.t, err, "free 1 GiB on that file system")
 			require.Zero(s.t, s.countSpareFiles())

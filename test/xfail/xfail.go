@@ -6,23 +6,25 @@ package xfail
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// ExpectFailure runs assertions, logs their failures, and fails t if there is none.
-func ExpectFailure(t testing.TB, assertions func(t require.TestingT)) {
+// ExpectFailure runs assertions, and logs the failures whose messages contain symptom. It fails t for any other
+// failure, and if there is none.
+func ExpectFailure(t testing.TB, symptom string, assertions func(t require.TestingT)) {
 	t.Helper()
-	if !runAssertions(t, assertions) {
+	if !runAssertions(t, symptom, assertions) {
 		t.Errorf("unexpected pass: if the bug is fixed, remove this mark and its line under Known issues in README.md")
 	}
 }
 
 // AllowFailure is ExpectFailure for a race or a bug that depends on timing. A pass is only logged.
-func AllowFailure(t testing.TB, assertions func(t require.TestingT)) {
+func AllowFailure(t testing.TB, symptom string, assertions func(t require.TestingT)) {
 	t.Helper()
-	if !runAssertions(t, assertions) {
+	if !runAssertions(t, symptom, assertions) {
 		t.Logf("unexpected pass: the bug depends on timing, and did not occur in this run")
 	}
 }
@@ -30,12 +32,17 @@ func AllowFailure(t testing.TB, assertions func(t require.TestingT)) {
 // recorder is the require.TestingT of marked assertions. Only their goroutine may use it.
 type recorder struct {
 	test      testing.TB
+	symptom   string
 	hasFailed bool
 }
 
 func (r *recorder) Errorf(format string, arguments ...any) {
 	r.hasFailed = true
-	r.test.Logf("expected failure: %s", fmt.Sprintf(format, arguments...))
+	if message := fmt.Sprintf(format, arguments...); r.symptom != "" && strings.Contains(message, r.symptom) {
+		r.test.Logf("expected failure: %s", message)
+	} else {
+		r.test.Errorf("unexpected failure, which lacks the symptom %q: %s", r.symptom, message)
+	}
 }
 
 func (r *recorder) FailNow() {
@@ -43,8 +50,8 @@ func (r *recorder) FailNow() {
 	panic(r)
 }
 
-func runAssertions(t testing.TB, assertions func(t require.TestingT)) (hasFailed bool) {
-	r := &recorder{test: t}
+func runAssertions(t testing.TB, symptom string, assertions func(t require.TestingT)) (hasFailed bool) {
+	r := &recorder{test: t, symptom: symptom}
 	defer func() {
 		if value := recover(); value != nil && value != r {
 			panic(value)

@@ -13,5 +13,5 @@ func TestOverloadedReadEndsAfterOneSecond(t *testing.T) {
 	reads := workload{class: ClassRead, cost: 2 * time.Millisecond}
 	simulateNode(t, func(n *simulatedNode) { n.startOpenLoop(&reads, reads.cost/2) })
 	require.Positive(t, reads.refusedCount)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Less(t, reads.maxDuration, 1100*time.Millisecond) })
+	xfail.ExpectFailure(t, `is not less than "1.1s"`, func(t require.TestingT) { require.Less(t, reads.maxDuration, 1100*time.Millisecond) })
 }

@@ -164,7 +164,7 @@ func TestJavaClientThatReadsLateGetsAValidStatusLine(t *testing.T) {
 	require.True(t, c.sendAhead(c.finishProbes()+" 200 OK\r\n"))
 	statusLine, err := bufio.NewReader(client).ReadString('\n')
 	require.NoError(t, err)
-	xfail.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "HTTP/1.1 200 OK\r\n", statusLine) })
+	xfail.ExpectFailure(t, ".1 200 OK", func(t require.TestingT) { require.Equal(t, "HTTP/1.1 200 OK\r\n", statusLine) })
 }
 
 func TestUrgentProbeDetectsALostClose(t *testing.T) {
