@@ -12,7 +12,7 @@ import (
 // DiskState says what a member's disk proves about the writes that it acknowledged.
 type DiskState uint8
 
-// The states of a disk. Only DiskVoting is that of a voter.
+// The states of a disk. Only a voter has DiskVoting.
 const (
 	DiskUnreachable DiskState = iota
 	DiskVoting                // It holds all of them.

@@ -21,7 +21,7 @@ type votingState struct {
 	voting, stale bool
 	// isAdmitted means that the process has voted or merged gossip, so that its peers share its history.
 	isAdmitted bool
-	// contradictsWitness is that of replica.StatusReply, and isOutvoted is set by SetOutvoted.
+	// contradictsWitness means that the disk is from another history than the witness, and isOutvoted is set by SetOutvoted.
 	contradictsWitness, isOutvoted bool
 	reason                         string
 }

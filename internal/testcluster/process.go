@@ -93,7 +93,7 @@ func startProcess(n *Node) (*process, error) {
 	p.coordinator = quorum.New(p.view, configure(quorum.Options{
 		Now: n.getTime, Random: n.newRandom("quorum"), Logger: logger,
 	}, c.options.ConfigureQuorum))
-	// The intervals are short, but the tombstone grace is that of production, so
+	// The intervals are short, but the tombstone grace has its production value, so
 	// that a slow machine does not get operations fenced.
 	p.repairer = repair.New(p.view, local, configure(repair.Options{
 		Now: n.getTime, Logger: logger, Jobs: p.coordinator,

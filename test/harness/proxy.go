@@ -16,7 +16,7 @@ import (
 
 // Proxy is HAProxy in front of a cluster, with testdata/haproxy.cfg, which earlier releases shipped.
 type Proxy struct {
-	// Address is HOST:PORT. PID is that of the master process, whose child serves it.
+	// Address is HOST:PORT. PID identifies the master process, whose child serves it.
 	Address string
 	PID     int
 	scheme  string
