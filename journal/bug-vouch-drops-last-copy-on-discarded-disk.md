@@ -1,6 +1,6 @@
 # A vouch drops the last copy on a valid backup that counts as discarded
 
-**Open. Found by** a model developer, from the code.
+**Found by** a model developer, from the code.
 
 **Symptom.** Two of three nodes hold a write. After the upgrade, one is restored from a valid backup of the earlier release, and the other's disk is lost before the third has the write.
 The backup counts as discarded. Until `plenum vouch` the record is kept, not served, and reported as a possible last copy, and can be exported. The vouch drops it.
@@ -11,4 +11,6 @@ The backup counts as discarded. Until `plenum vouch` the record is kept, not ser
 votes, so discarded objects returned in `TestHandshakeAcceptsTheCurrentHistoryAfterARestore` and `TestEmptyDisksAcceptTheCurrentHistoryAfterAPowerLoss`. The change was left out.
 Keeping a record without serving it after the vouch needs a new kind of record in the disk format.
 
-**Test.** `TestVouchKeepsTheLastCopyOnABackupThatCountsAsDiscarded` in `test/interleaving`. Its last assertion is an expected failure.
+**Fix.** Such a disk now joins the current history, and saves those records in its [quarantine](quarantine-and-import.md), from which an operator imports them.
+
+**Test.** `TestJoinKeepsTheLastCopyOnABackupThatCountsAsDiscarded` in `test/interleaving`.

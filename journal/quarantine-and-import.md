@@ -20,6 +20,11 @@ Two bugs had one cause: nothing could bring records from outside the store back 
 A batch also ends at 1 GiB or at the free space, and is dropped before the next is written. The first interface saved 512 records at once, which
 for scans could have needed terabytes beside their originals. The files are synced one by one, 16 at a time, because `syncfs` would also wait for the store's bodies.
 
+On a loaded machine, two of three nodes on one disk joined at once. From their start until all voted took 8.9 s with 30,000 objects of 4 KiB to save, and 2.0 s with 150 of 4 MiB, in one run each.
+
+Two mistakes were found by reading afterwards. The partial batch had one fixed name, so nodes that shared a directory would have deleted each other's. And each retry cleared the
+reported cause of a full quarantine, so the status mostly said that the recovery would finish by itself.
+
 Tombstones, parts and bucket settings have no place in a manifest, so they go to a second list. A damaged scan goes there too, with zeros in its
 unreadable chunks: stalling for ever and dropping it silently were both wrong. Content on a body disk that may return does stall the recovery. An export skips the objects
 of deleted buckets; the quarantine must not, because the bucket's record may be from the other history, or may have been dropped one batch earlier.
