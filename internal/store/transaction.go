@@ -48,7 +48,9 @@ func (s *Store) beginTransaction(frame commitlog.Frame) *transaction {
 	group := &commitGroupState{number: c.groupCount, finished: make(chan struct{})}
 	s.activeGroup.Store(group)
 	state := m.MemberState
-	if !m.voting {
+	if m.voting {
+		state.IsCheckpointOpen = true // A commit between the end of a recovery and the first vote has closed it.
+	} else {
 		state.CloseCheckpoint(s.options.Member, frame.Commit-1)
 	}
 	return &transaction{

@@ -229,11 +229,14 @@ func TestWriteThatAMistakenVouchHidesReturnsFromTheQuarantine(t *testing.T) {
 	require.NoError(t, bucket.Put(t.Context(), "after the vouch", content))
 
 	holder.Start()
-	status := d.waitForVerdict(outdated, "the status asks for a join", func(status *admin.Status) bool {
-		return status.NextCommand != nil && len(status.NextCommand.Nodes) > 0
+	status := d.waitForVerdict(outdated, "the vouched nodes stop and name both sides", func(status *admin.Status) bool {
+		return !outdated.Probe("/-/voting") && !restored.Probe("/-/voting") && status.Nodes[outdated.Index].Repair.NextAction != ""
 	})
-	require.Equal(t, []string{holder.Config.Name}, status.NextCommand.Nodes)
-	historyID := strings.TrimPrefix(status.NextCommand.Command, "plenum history join ")
+	report := status.Nodes[outdated.Index].Repair
+	require.Contains(t, report.PossibleDataLoss, holder.Config.Name)
+	require.Empty(t, report.NextCommand)
+	historyID := report.History
+	require.Contains(t, formatStatus(t, status), "plenum history join "+historyID)
 	d.runProcedure(t, holder, backupDirectory, readProcedure(t, "Status reports a conflict")[0].withHistoryID(historyID))
 	d.WaitUntilConverged()
 	d.runProcedure(t, holder, backupDirectory, readProcedure(t, "Status names a quarantine")[0])
