@@ -134,3 +134,44 @@ An independent model tester checked these changes too.
 | `TestAdvisedVouchRevivesNoHistoryAfterARestoreWithSlowClocks`, `TestDiscardedBackupIsRefusedAfterADiskWasReplacedAtTheUpgrade` | Stricter. Both fail with `internal/recovery` reverted. |
 | `TestProcedureEndsTheRefusalAfterValidBackupsMergedDiscardedForks` | It also passes on the old code, since that fix changed only the manual. Its final checks are stronger. |
 | `fork_test.go` | Equivalent. |
+
+## A fifth review, from 993034b
+
+A model that wrote no product code read the diff of each test that was changed or deleted for the recovery by histories and for the gateway.
+It asked of each whether its faults and its check of the answers were unchanged. The store's owner reviewed that tester's own change.
+
+### Less strict than before
+
+| Test | Finding | Result |
+|---|---|---|
+| `TestCurrentDiskOverrulesVouchForStaleDisks`, `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`, and the test of the returning member's report | They no longer required that service stops when an absent member proves a rollback. The code had lost that too: the others kept serving deleted objects, and status told the only current disk to join them. | Fixed in the product: a fork names the absent members. The checks are back, and the recovery seeds draw the case. |
+| `TestBurstFailsNoReadBehindTheGatewayWithNodeTLS` | Its burst was capped at 9,000 connections in the commit that removed its expected failure. | BURST |
+| `TestCorruptFailedWriteBlocksNothing`, `TestSuspectMarksOfMinorityWriteClearAfterPowerLoss`, `TestResolveDamage`, `TestReadDuringDamageRepairCanBeRetried` | With two or three nodes, a damaged failed write now blocks its key after a power loss. | Accepted. Those disks equal the disks after an acknowledged write and [one unseen rollback](bug-unseen-rollback-loses-objects.md), and the fault model says so. |
+| `TestSeeds` (run) | The same change made 3 of 45 runs of seed 28 wait for convergence. | Only after a cold start beside one faulty disk less than a majority, a key with a failed write may get 500, and an operator reverts it. The checker still fails if that loses an acknowledged write. The excuse does not end with the revert. |
+| Three tests that a backup from during an upgrade stays valid, two of them expected failures | They now require `history join`. | Accepted, but that is a withdrawn promise and no fix. No answer is wrong, and nothing is deleted. |
+| `TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster` | The refused node answers 503, where it served through its peers. | Accepted: conflicting nodes exchange nothing. |
+| `TestGatewayWaitsForSlowResponses` | A slow listing may be sent twice instead of once. The other reads may be sent twice instead of three times. | Accepted |
+
+### The same faults and checks
+
+| Tests | What changed |
+|---|---|
+| The restores, forks, upgrades and lost majorities in `test/interleaving`, `internal/repair` and `test/clients`, and `TestRestoreSeeds` | Only the operator's commands. Most now require the exact set of commands, and the real handshake always runs. A known loss needs `vouch --accept-loss` before service, and a write after a mistaken vouch needs an import from the quarantine. |
+| The expected failures for a rotten key, a mirror, slow clocks, earlier releases, a vouch that drops a copy, a refused write in available mode, a delayed erasure and hung disks | The mark is gone. The test of the dropped copy reads it back after an import. One test of an earlier release now starts two nodes under this release, where it had only corrected their clocks, which was the earlier way to imitate that. |
+| `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` | With three dead disks it requires 500 first, and the old check after the revert. |
+| The other tests of the HAProxy configuration | They run through the gateway. Those that expected an aborted body or a 502 require success. Those of HAProxy's own queue, clock and worker account went with it. |
+| The fault "reboot all with one dead member" | It waits for the new advice, keeps its refusal check and its vouch, and adds a resumption without an operator. |
+| Two tests of a rotation of the root key | They had required the cause of a bug: that one node accepts a new value alone. |
+| `TestUncontendedWritesTakeTwoRoundTripsAndOneSync` | It counts the rounds of each write instead of their total, and bounds the new background rounds. |
+
+### Moved to the fault model
+
+In each of these the disks equal those of a run in which the other answer is right, so no store can pass the old test. The new one keeps the faults.
+
+| Old test | The new one requires |
+|---|---|
+| `TestRollbackThatNoReachablePeerHasSeenHidesNoWrite`, and its script | Refusal without a vouch, and the write's return with its holder |
+| `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted` | 500 if one of the rollbacks is seen |
+| The script with one reboot beside three dead nodes | Refusal, since that reboot can hide a rollback |
+
+The unit tests of clock incarnations, evicted forks and the acknowledgment of a loss were deleted with their code.
