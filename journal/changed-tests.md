@@ -145,7 +145,7 @@ It asked of each whether its faults and its check of the answers were unchanged.
 | Test | Finding | Result |
 |---|---|---|
 | `TestCurrentDiskOverrulesVouchForStaleDisks`, `TestReproposalAfterVouchWithoutPurgeReplacesNoWrite`, and the test of the returning member's report | They no longer required that service stops when an absent member proves a rollback. The code had lost that too: the others kept serving deleted objects, and status told the only current disk to join them. | Fixed in the product: a fork names the absent members. The checks are back, and the recovery seeds draw the case. |
-| `TestBurstFailsNoReadBehindTheGatewayWithNodeTLS` | Its burst was capped at 9,000 connections in the commit that removed its expected failure. | BURST |
+| `TestBurstFailsNoReadBehindTheGatewayWithNodeTLS` | Its burst was capped at 9,000 connections in the commit that removed its expected failure. | The cap is now the gateway's own connection limit, and the manual says what happens above it. Its owner's runs stayed below that limit. |
 | `TestCorruptFailedWriteBlocksNothing`, `TestSuspectMarksOfMinorityWriteClearAfterPowerLoss`, `TestResolveDamage`, `TestReadDuringDamageRepairCanBeRetried` | With two or three nodes, a damaged failed write now blocks its key after a power loss. | Accepted. Those disks equal the disks after an acknowledged write and [one unseen rollback](bug-unseen-rollback-loses-objects.md), and the fault model says so. |
 | `TestSeeds` (run) | The same change made 3 of 45 runs of seed 28 wait for convergence. | Only after a cold start beside one faulty disk less than a majority, a key with a failed write may get 500, and an operator reverts it. The checker still fails if that loses an acknowledged write. The excuse does not end with the revert. |
 | Three tests that a backup from during an upgrade stays valid, two of them expected failures | They now require `history join`. | Accepted, but that is a withdrawn promise and no fix. No answer is wrong, and nothing is deleted. |
@@ -156,7 +156,7 @@ It asked of each whether its faults and its check of the answers were unchanged.
 
 | Tests | What changed |
 |---|---|
-| The restores, forks, upgrades and lost majorities in `test/interleaving`, `internal/repair` and `test/clients`, and `TestRestoreSeeds` | Only the operator's commands. Most now require the exact set of commands, and the real handshake always runs. A known loss needs `vouch --accept-loss` before service, and a write after a mistaken vouch needs an import from the quarantine. |
+| The restores, forks, upgrades and lost majorities in `test/interleaving`, `internal/repair` and `test/clients` | Only the operator's commands. Most now require the exact set of commands, and the real handshake always runs. A known loss needs `vouch --accept-loss` before service, and a write after a mistaken vouch needs an import from the quarantine. |
 | The expected failures for a rotten key, a mirror, slow clocks, earlier releases, a vouch that drops a copy, a refused write in available mode, a delayed erasure and hung disks | The mark is gone. The test of the dropped copy reads it back after an import. One test of an earlier release now starts two nodes under this release, where it had only corrected their clocks, which was the earlier way to imitate that. |
 | `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` | With three dead disks it requires 500 first, and the old check after the revert. |
 | The other tests of the HAProxy configuration | They run through the gateway. Those that expected an aborted body or a 502 require success. Those of HAProxy's own queue, clock and worker account went with it. |

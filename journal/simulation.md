@@ -247,13 +247,65 @@ their scripted tests.
   the injector took it as recovered and restored the only holder too. The marks rightly stayed. A node now counts as having
   lost data until it has no mark.
 
+## Recovery seeds
+
+The restore seeds read only after a recovery had ended, with correct clocks and all members present, and accepted whatever the status asked for.
+They could not have found a cluster that serves old data for a while, a wrong advice or a deleted last copy.
+
+**The oracle is a timeline, not the history checker.** A restore of the cluster is not linearizable. One client writes in sequence, so each key
+has a list of writes and the lowest index that a read may return. A backup stores that model, and the restore of a cluster returns to it. The injector
+also knows which disks are from another history, and whether a majority has lost data. That says which commands the operator may need, and when
+no node may answer. Nothing in it reads the nodes' conflicts or checkpoints.
+
+**A last copy is defined by what the disks can prove.** The exact case, an acknowledged write that only a stale disk holds, needs a purge while a minority misses
+one write, which chance would rarely produce. But after a lost majority, a deleted object on a stale disk looks the same. So every object that no
+disk has a newer record for must be served or quarantined, and the check compares bytes in the quarantine's files.
+
+On the old recovery, with its commands and without the new requirements, 3 of 60 seeds returned a discarded write. On the new one, each rule was removed in turn:
+
+| Removed | Failing seeds of 20 | First symptom |
+|---|--:|---|
+| Forks | 2 | A discarded write is returned. |
+| The conflict of history IDs | 4 | No recovery, or a wrong advice |
+| The quorum for gossip | 2 | No recovery |
+| The stop after a known loss | 6 | The cluster serves without an operator. |
+| The quarantine after a join | 12 | A last copy is deleted, or no recovery |
+| The quarantine after an accepted loss | 5 | A last copy is deleted. |
+| The tolerance of the resume quorum | 4 | Too few members serve. |
+| The pending step of a fork; a conflict that blocks the resume quorum; the stored mark of an old disk | 0 each | Only scripted tests cover them at this size. |
+
+The seeds found two faults in the new code, neither of them a wrong answer. A refused node took its advice from an empty peer, and the two then referred the operator to each other.
+And a node that had joined the absent member's side merged the forks of the side that it was to leave, and was refused again.
+
+**Most failures were in the test.** A duplicated message brought a "lost" write back to a wiped disk, so that a legitimate overwrite looked like a deleted last copy.
+The operator expected an emptied disk to need no command, although its host's witness had another history. It also ran a command 125 ms after a restart.
+The seeds did not find the worst regression, that the nodes kept serving after an absent member had proved a rollback: the
+[review of changed tests](changed-tests.md#a-fifth-review-from-993034b) did. The injector had never let a majority resume from old disks, because no promise holds until that member returns.
+
+History IDs from `crypto/rand` made 71 of 100 seeds differ between two replays. The replay build now seeds that package too.
+
+## Handoffs
+
+`test/fault` runs gateways on real processes. A relay between gateway and node delays requests and releases beyond the end of their connection, and drops responses. A relay for the clients would have
+acknowledged the gateway's probes, so their sockets drop incoming packets instead, and never send a close. One run of about 25 s, with one rule removed from the product:
+
+| Removed | Violations |
+|---|--:|
+| The node's wait for its release | 1,638 |
+| The gateway's probe of its client | 691 |
+| The refusal to resend a conditional write or a copy after its release | 59 |
+| The handoff | 1 with the mixed workload; 4 with a phase of three writers for each key |
+
+A write that takes effect twice shows only if another client overwrites and reads the key between the two attempts, which explains the last row. The simulation's model
+of a gateway gives up after as little as 1 ms, and 7 of its 15 seeds fail without the handoff.
+
 ## Not simulated
 
 - The peer transport and the HTTP layer. Messages pass through the wire encoding, but no queue ever fills.
 - A true pause. A paused node's messages, requests and writes wait, but its timers run.
 - A hung disk: a goroutine that waits for a mutex stops virtual time.
 - A failed sync that loses the page: the data stays in the page cache until a power loss.
-- Corruption of log headers, and a loss of data on a majority. The store's and the scripted tests cover them.
+- Corruption of log headers, memory snapshots, upgrades, and the renewal of a history after 128 forks. The store's and the scripted tests cover them.
 - Large data. A run has a few hundred keys, and an upload has one small part, so bulk copy and multi-chunk blobs do not occur.
 
 ## The race detector
