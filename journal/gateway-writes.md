@@ -18,6 +18,7 @@ fixed before the probe, so a pause of the gateway or the node after it makes no 
 | What if a release does not come? | One offer is open at a time, for up to the transfer timeout. An unanswered one ends its connection. | A new offer every 2 s needs numbered releases, and a release that crosses the final response becomes the start of the next request. |
 | What if it comes after 2 s? | A plain write is authorized and proposed again, once. After that, and for any other write, the node checks the access key at quorum and uses the version that it has. | Proposing again every time never finishes for an HTTP/2 client whose PING waits 2 s behind its own uploads. Using the release unchecked lets a client that acts as a gateway write after its key was revoked. |
 | Why propose again at all? | A version that waited for the grace period of a tombstone collection is fenced. A pause of the gateway would then fail each PUT in progress, on a cluster that deletes anything. | |
+| Does a retry check the client? | Only before it sends. A backoff ends with the request's context. | Each backoff used to probe. That is a final release of a conditional write that has sent nothing, and one more round trip to the client. |
 | The early `200` of a slow copy | The node announces it in a `102`, and the gateway sends it. | No offer can follow a status 200. |
 | An effect before the body | There is none. The first query of a PUT used to cancel a bucket's deletion, with a check of the client. The proposal does that anyway. | A release cannot arrive before the body has ended. |
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
@@ -130,7 +131,11 @@ func (o *operation) backOff(ctx context.Context, attempt time.Duration) error {
 	if !c.members.Sleep(time.Duration(binary.BigEndian.Uint64(random[:]) % uint64(o.Retry(attempt)))) {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, c.members.Lifetime.Err())
 	}
-	return o.checkClient(ctx)
+	// Only a send needs checkClient. That costs a round trip, and after it a gateway cannot resend a conditional write.
+	if ctx.Err() != nil {
+		return members.AbandonedError{}
+	}
+	return nil
 }
 
 // query asks a majority about the key, with a new version unless it only reads.

@@ -119,6 +119,23 @@ func TestSecondHandoffRecognizesTheFirstAttempt(t *testing.T) {
 	})
 }
 
+// Each check of the client is a gateway's release. A conditional write that has none may still be resent.
+func TestConditionalWriteThatIsNeverSentNeedsNoRelease(t *testing.T) {
+	runProtocolScript(t, func(s *script) {
+		s.writeOnly(nodeA, key, "other", nodeA)
+		s.separateFromC(nodeA)
+		s.promise(nodeB)
+		write, err := s.beginConditional(nodeA, "initial")
+		require.NoError(s.t, err)
+		checkCount, retryCount := 0, s.Nodes[nodeA].GetCoordinator().GetMetrics().Retries
+		write.IsDisconnected = func() bool { checkCount++; return false }
+		require.ErrorIs(s.t, write.Commit(s.t.Context(), nil, []replica.Item{newItem(key, "refused")}), errConditionFailed)
+		require.Greater(s.t, s.Nodes[nodeA].GetCoordinator().GetMetrics().Retries, retryCount)
+		require.Zero(s.t, checkCount)
+		s.requireOutcome("other")
+	})
+}
+
 func TestHandoffDoesNotReviveAPurgedObject(t *testing.T) {
 	t.Parallel()
 	runScript(t, 3, func(s *script) {
