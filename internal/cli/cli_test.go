@@ -58,12 +58,13 @@ type devCluster struct {
 }
 
 func createDevCluster(t *testing.T, nodeCount int) *devCluster {
-	const nodeLimit = 4
+	// A block of 300 ports fits three clusters, since a gateway listens on base port + 90 and the peers from + 100.
+	const nodeLimit, firstPort, blockCount, blockSize, clustersPerBlock = 4, 20000, 11, 300, 3
 	require.LessOrEqual(t, nodeCount, nodeLimit)
 	cluster := &devCluster{t: t, directory: filepath.Join(t.TempDir(), "my cluster"), outputPath: filepath.Join(t.TempDir(), "output")}
 	options := devOptions{directory: cluster.directory, nodeCount: nodeCount}
 	require.Eventually(t, func() bool {
-		options.basePort = 23400 + nodeLimit*rand.N(100/nodeLimit)
+		options.basePort = firstPort + blockSize*rand.N(blockCount) + nodeLimit*rand.N(clustersPerBlock)
 		// Tests in other processes may select the same ports while these nodes are not running.
 		reservation, err := net.Listen("unix", "@plenum-cli-test-"+strconv.Itoa(options.basePort))
 		if err != nil {
