@@ -294,10 +294,16 @@ func TestCurrentDiskThatReturnsAfterAVouchForOldOnesServesNoDeletedObject(t *tes
 	r.WaitUntilVoting()
 
 	current.Start()
+	r.WaitUntil("no node votes", func() bool {
+		return !slices.ContainsFunc(r.Nodes, func(node *harness.Node) bool { return node.Probe("/-/voting") })
+	})
 	for _, node := range r.Nodes {
-		require.Equal(t, []string{current.Config.Name}, r.waitForCommand(node, recovery.JoinCommandPrefix).NextCommand.Nodes)
+		r.WaitUntil("the status reports a loss", func() bool {
+			status, err := node.TryGetStatus()
+			return err == nil && strings.HasPrefix(status.Headline, "Possible data loss")
+		})
+		require.Equal(t, http.StatusServiceUnavailable, node.OpenBucket("tiles").Get(t.Context(), "old-0").Status)
 	}
-	require.Equal(t, http.StatusServiceUnavailable, current.OpenBucket("tiles").Get(t.Context(), "old-0").Status)
 	r.resetHistory(current)
 	r.requireStatus("old-", http.StatusNotFound, r.Nodes...)
 }
