@@ -11,6 +11,7 @@ import (
 
 	"plenum/internal/peer"
 	"plenum/internal/repair"
+	"plenum/internal/replica"
 )
 
 const (
@@ -137,6 +138,9 @@ func (e *evaluation) checkState(node *NodeStatus) {
 	case node.State == StateUnreachable:
 		e.addCondition("unreachable", SeverityWarning, node, fmt.Sprintf("is unreachable%s: %s.", since, node.Reason),
 			e.chooseUnreachableAction(node))
+	case node.Reason == replica.RebuildingReason:
+		e.addCondition("rebuilding_index", SeverityWarning, node, "is rebuilding its index from its log.",
+			"Wait, and do not restart it. Until then it serves clients through its peers.")
 	case node.DiskFailed:
 		e.addCondition("disk_failed", SeverityCritical, node, fmt.Sprintf("stopped using its disk: %s.", node.Reason),
 			"Check the kernel log, repair or replace the disk, and restart the node. "+

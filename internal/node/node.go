@@ -49,6 +49,8 @@ type node struct {
 	stoppedStore *store.Store
 	// awaitsMount means that stoppedStore is kept because a disk is not mounted.
 	awaitsMount bool
+	// opening is nil unless store is a substitute, or that of the previous node was.
+	opening *opening
 	// drained is closed when the S3 server has stopped.
 	drained chan struct{}
 	// closing ends when run no longer waits for the layers above the store.
@@ -82,13 +84,20 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger) erro
 	defer auditLog.Close()
 	auditLog.SetMountCheck(func() bool { return isAuditDiskMounted(settings) })
 	var stoppedStore *store.Store
+	var pending *opening
 	for {
 		n := &node{
 			settings: settings, logger: logger, descriptors: descriptors, traffic: traffic, audit: auditLog,
-			scheduler: newScheduler(settings.Repair), stoppedStore: stoppedStore, drained: make(chan struct{}),
+			scheduler: newScheduler(settings.Repair), stoppedStore: stoppedStore, opening: pending, drained: make(chan struct{}),
 		}
 		err := n.run(ctx)
-		if !errors.Is(err, store.ErrReopen) {
+		mustReopen := errors.Is(err, store.ErrReopen)
+		if pending = n.opening; pending != nil && mustReopen && ctx.Err() == nil {
+			continue
+		} else if pending != nil {
+			pending.abandon()
+		}
+		if !mustReopen {
 			return err
 		}
 		stoppedStore = n.store
@@ -173,11 +182,26 @@ func (n *node) runServices(ctx context.Context, now func() time.Time) error {
 	return n.serve(ctx, ports)
 }
 
-// openOrKeepStore falls back to stoppedStore, with which the node serves through its peers.
-func (n *node) openOrKeepStore() error {
-	err := checkDataMount(n.settings, n.logger)
-	if n.awaitsMount = err != nil; err == nil {
-		n.store, err = openStore(n.settings, n.logger, n.scheduler, n.stoppedStore != nil)
+// openOrKeepStore falls back to stoppedStore, or during a rebuild to a substitute. With either, the node serves through its peers.
+func (n *node) openOrKeepStore() (err error) {
+	if n.opening == nil {
+		err = checkDataMount(n.settings, n.logger)
+		n.awaitsMount = err != nil
+	}
+	if n.opening == nil && err == nil {
+		n.opening, n.store = beginOpening(n.scheduler, func(onRebuild func(*store.Store)) (*store.Store, error) {
+			if len(n.settings.Members) == 1 {
+				onRebuild = nil
+			}
+			return openStore(n.settings, n.logger, n.scheduler, n.stoppedStore != nil, onRebuild)
+		})
+		if n.store != nil {
+			n.logger.Warn("serving through peers until the index has been rebuilt")
+			return nil
+		}
+	}
+	if o := n.opening; o != nil {
+		n.store, n.scheduler, n.opening, err = o.store, o.scheduler, nil, o.err
 	}
 	if err == nil || n.stoppedStore == nil {
 		return err
@@ -188,12 +212,17 @@ func (n *node) openOrKeepStore() error {
 }
 
 func (n *node) mustReopenStore() bool {
+	if n.opening != nil {
+		return n.opening.isDone()
+	}
 	return (n.store != n.stoppedStore || n.awaitsMount) && errors.Is(n.store.Err(), store.ErrReopen)
 }
 
-// watchStore returns a channel that is closed when the store has stopped, or if n.awaitsMount when the disk is back.
+// watchStore returns a channel that is closed when the store has stopped, or when the rebuild or the unmount that the node awaits has ended.
 func (n *node) watchStore(ctx context.Context) <-chan struct{} {
-	if !n.awaitsMount {
+	if n.opening != nil {
+		return n.opening.done
+	} else if !n.awaitsMount {
 		return n.store.Stopped()
 	}
 	mounted := make(chan struct{})
@@ -212,10 +241,12 @@ func (n *node) watchStore(ctx context.Context) <-chan struct{} {
 
 // OpenStore opens a node's store with its witness. It fails while the node runs.
 func OpenStore(settings *config.Config, logger *slog.Logger) (*store.Store, error) {
-	return openStore(settings, logger, nil, false)
+	return openStore(settings, logger, nil, false, nil)
 }
 
-func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *scheduler.Scheduler, isReopening bool) (*store.Store, error) {
+func openStore(
+	settings *config.Config, logger *slog.Logger, nodeScheduler *scheduler.Scheduler, isReopening bool, onRebuild func(*store.Store),
+) (*store.Store, error) {
 	descriptors, err := getDescriptorBudget(len(settings.Members))
 	if err != nil {
 		return nil, err
@@ -235,6 +266,7 @@ func openStore(settings *config.Config, logger *slog.Logger, nodeScheduler *sche
 		Directory:        settings.Storage.DataDirectory,
 		BodyDirectories:  settings.Storage.BodyDirectories,
 		MayLackBodyDisks: isReopening,
+		OnRebuild:        onRebuild,
 		Witness:          witness,
 		ClusterID:        settings.Cluster.ID,
 		Member:           settings.GetMemberIndex(),

@@ -31,6 +31,9 @@ const RetiredDiskProblem = "it is in none of the configured body directories"
 // AbsentDataDirectoryProblem is the DiskStatus.Problem of the data directory, which is listed only while it is absent.
 const AbsentDataDirectoryProblem = "the data directory has been unmounted or emptied"
 
+// RebuildingReason is the StatusReply.Reason of a member that counts as failed until its index has been rebuilt.
+const RebuildingReason = "the index is being rebuilt from the log"
+
 // DiskStatus describes one body directory.
 type DiskStatus struct {
 	Path  string

@@ -36,6 +36,9 @@ type Options struct {
 	BodyDirectories []string
 	// MayLackBodyDisks lets Open succeed while all body disks are missing, a state in which a running store continues.
 	MayLackBodyDisks bool
+	// OnRebuild, unless nil, is called by Open before it replays the whole log. It gets a stopped and closed store
+	// whose Err matches ErrReopen, with which the node can serve through its peers.
+	OnRebuild func(substitute *Store)
 	// CacheBytes is the size of the index's block cache, memtables included.
 	// Default 1 GiB.
 	CacheBytes int64

@@ -43,9 +43,13 @@ func (s *Store) restoreIndex() (indexed commitlog.Position, err error) {
 			return indexed, err
 		}
 	}
+	indexFiles, _ := s.fs.List(s.directory.GetPath(keyindex.DirectoryName)) // Open reports the error.
 	isRebuild, err := s.index.Open()
 	if err != nil {
 		return indexed, err
+	}
+	if isRebuild || len(indexFiles) == 0 {
+		offerSubstitute(s)
 	}
 	state, err := s.index.ReadMemberState()
 	s.updateVotingState(func(m *votingState) { m.MemberState = state })

@@ -2,10 +2,12 @@ package commitlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/schema"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -60,6 +62,18 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 	}
 	err = l.restoreEnd(end, last, visit)
 	return last, err
+}
+
+// FindLastMemberState returns the state in the last readable frame that has one, or nil. It usually reads one segment.
+func (l *Log) FindLastMemberState() (state *schema.MemberState, err error) {
+	numbers, err := l.listSegmentFiles()
+	for index := len(numbers) - 1; index >= 0 && state == nil && err == nil; index-- {
+		err = l.ScanFrames(numbers[index], 0, func(f *Frame) error {
+			state = cmp.Or(f.State, state)
+			return nil
+		})
+	}
+	return state, err
 }
 
 // Rewrite makes the last frame durable although its sync may have failed. It returns a
