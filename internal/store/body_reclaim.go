@@ -19,6 +19,8 @@ const (
 	reclaimsPerCompaction = 10
 	// maxReclaimHoles bounds the memory of the waiting candidates of one disk, at 16 bytes each.
 	maxReclaimHoles = 1 << 18
+	// separationStepBytes share one sync.
+	separationStepBytes = 8 << 20
 )
 
 // bodyDirectory has the background work on one body disk. Each has goroutines of its own, so a
@@ -135,6 +137,9 @@ func (s *Store) reclaimFiles(ctx context.Context, d *bodyDirectory, candidates [
 			return err
 		}
 		err := s.directory.RetryTransient(func() error { return s.bodies.Reclaim(c) })
+		if err == nil && c.NeedsSeparation() {
+			err = separateExtents(ctx, s, d, c)
+		}
 		if err == nil {
 			d.reclaimJob.RecordProgress()
 		}
@@ -144,4 +149,24 @@ func (s *Store) reclaimFiles(ctx context.Context, d *bodyDirectory, candidates [
 		}
 	}
 	return failure
+}
+
+// separateExtents rewrites the current bodies of c, in steps of about separationStepBytes.
+func separateExtents(ctx context.Context, s *Store, d *bodyDirectory, c *bodies.Candidate) error {
+	var remaining []bodies.Range
+	err := s.index.ScanExtents(c.File, func(stored bodies.Range, _ []byte) error {
+		remaining = append(remaining, stored)
+		return nil
+	})
+	for err == nil && len(remaining) > 0 {
+		count, size := 0, int64(0)
+		for ; count < len(remaining) && size < separationStepBytes; count++ {
+			size += remaining[count].End - remaining[count].Start
+		}
+		err, remaining = s.bodies.SeparateExtents(c, remaining[:count], count == len(remaining)), remaining[count:]
+		if d.reclaimJob.RecordProgress(); err == nil && !s.isSpaceShort(d) {
+			err = s.options.Scheduler.Wait(ctx, scheduler.ClassCompaction, scheduler.Cost{Records: count, Bytes: size})
+		}
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -24,18 +25,18 @@ func TestDeletesFreeSpaceOnBtrfs(t *testing.T) {
 	require.GreaterOrEqual(t, freedBytes, expectedBytes)
 }
 
-// A copy puts many bodies in one extent, as earlier releases did.
+// A copy puts many bodies in one extent, as earlier releases did. This one also has the extended attributes of its original.
 func TestDeletesFreeSpaceInCopiedBodyFilesOnBtrfs(t *testing.T) {
 	t.Parallel()
 	freedBytes, expectedBytes := deleteTilesOnBtrfs(t, func(node *harness.Node, mountPath string) {
 		require.NoError(t, node.Stop(syscall.SIGTERM))
-		const script = `for file in "$0"/*.body; do cp -p --reflink=never --sparse=never "$file" "$0/copy"; mv "$0/copy" "$file"; done`
+		const script = `for file in "$0"/*.body; do cp -a --reflink=never --sparse=never "$file" "$0/copy"; mv "$0/copy" "$file"; done`
 		output, err := exec.Command("sh", "-ec", script, mountPath).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		node.Start()
 		require.Eventually(t, func() bool { return node.Probe("/-/ready") }, time.Minute, 50*time.Millisecond)
 	})
-	xfail.ExpectFailure(t, "is not greater than or equal to", func(t require.TestingT) { require.GreaterOrEqual(t, freedBytes, expectedBytes) })
+	require.GreaterOrEqual(t, freedBytes, expectedBytes)
 }
 
 // On Btrfs every commit needs new space, so a running node releases all its spare files to the other program.
@@ -120,6 +121,9 @@ func deleteTilesOnBtrfs(t *testing.T, afterWrites func(node *harness.Node, mount
 		time.Sleep(time.Second)
 	}
 	freedBytes = getFreeBytes() - initialBytes
+	for index := 1; index < tileCount; index += 2 {
+		require.True(t, bytes.Equal(body, bucket.Get(t.Context(), fmt.Sprint(index)).Body), "tile %d", index)
+	}
 	t.Logf("deleting %d bytes freed %d", tileCount/2*tileBytes, freedBytes)
 	return freedBytes, expectedBytes
 }

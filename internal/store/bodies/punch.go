@@ -35,18 +35,6 @@ func punchHole(files vfs.FS, path string, file vfs.File, hole Range) error {
 	return err
 }
 
-// freesOnlyWholeExtents reports whether file is on Btrfs, where a hole frees nothing while another body shares its extent.
-func freesOnlyWholeExtents(file vfs.File) bool {
-	var status unix.Statfs_t
-	return file.Fd() != vfs.InvalidFd && unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.BTRFS_SUPER_MAGIC
-}
-
-// allocateExtent starts the writeback of a range, which then shares no extent with later writes. It does not
-// wait, and so leaves the report of a failed writeback to the next sync.
-func allocateExtent(file vfs.File, written Range) error {
-	return unix.SyncFileRange(int(file.Fd()), written.Start, written.End-written.Start, unix.SYNC_FILE_RANGE_WRITE)
-}
-
 func punchDescriptor(descriptor int, path string, hole Range) error {
 	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
 	for {

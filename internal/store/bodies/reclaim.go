@@ -33,7 +33,8 @@ type Candidate struct {
 	liveEnd int64
 	isDone  bool
 	// isPinned means that a reader has kept a dead range, so the file stays a candidate.
-	isPinned bool
+	isPinned        bool
+	needsSeparation bool
 }
 
 func (c *Candidate) isClosed() bool { return c.limit == math.MaxInt64 }
@@ -181,7 +182,9 @@ func (s *Set) punchHoles(c *Candidate, path string) error {
 	if !c.isClosed() {
 		return nil // The next start reclaims the file again.
 	}
-	if info.Size() < s.GetUsage(c.File).End {
+	usage := s.GetUsage(c.File)
+	c.needsSeparation = usage.LiveBytes <= info.Size()-info.Size()/minDeadDivisor && mayShareExtents(file)
+	if info.Size() < usage.End {
 		return file.Sync() // A larger size could hide the truncation.
 	}
 	return errors.Join(markPunched(file, info.Size()), file.Sync())

@@ -99,6 +99,9 @@ func (s *Set) createFile(w *writer) error {
 		return err
 	}
 	w.handle, w.separatesExtents = handle, freesOnlyWholeExtents(handle)
+	if w.separatesExtents {
+		_ = markSeparated(handle) // Without the mark, the file is rewritten once.
+	}
 	// An unmount since confirmDisk would have put the file in the mount point.
 	if err := s.confirmInode(w.file.disk, files.PathDir(w.path)); err != nil {
 		return err
