@@ -19,6 +19,8 @@ type heldContent struct {
 	// buffer, unless nil, holds body. Release it after the write.
 	buffer *recycle.Shared
 	blobs  []record.Blob
+	// version is the Record.ContentVersion of the write.
+	version record.Version
 }
 
 // readBody reads content of size bytes and requires io.EOF after them. io.ReadFull

@@ -9,6 +9,7 @@ import (
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
 // maxSelfCopyAttempts bounds how often a copy onto its own key loses to another write.
@@ -57,6 +58,9 @@ func (c *Catalog) copyOntoSource(
 		copied, err := c.readCopy(ctx, caller, source, needed, options)
 		if err != nil {
 			return nil, err
+		}
+		if options.isTagChange && c.getClusterVersion() >= replica.Version5 {
+			copied.content.version = copied.source.GetContentVersion()
 		}
 		condition := &quorum.Condition{Check: func(current *record.Record) error {
 			if current.GetWriteVersion() != copied.source.GetWriteVersion() {

@@ -167,7 +167,7 @@ func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, objec
 func (c *Catalog) storeDatedObject(ctx context.Context, write *authorizedWrite, object *Object, content heldContent) (*Object, error) {
 	object.Expiration = c.getLifecycles()[write.pending.scope].getObjectExpiration(object)
 	item := NewObjectItem(write.pending.scope, object, content.body)
-	item.Buffer, item.Blobs = content.buffer, content.blobs
+	item.Buffer, item.Blobs, item.ContentVersion = content.buffer, content.blobs, content.version
 	if err := write.commitObject(ctx, item); err != nil {
 		return nil, err
 	}

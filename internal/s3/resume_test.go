@@ -52,6 +52,19 @@ func TestDownloadResumesOnAnotherNode(t *testing.T) {
 	require.Empty(t, e.sendSigned("GET", "/tiles/tile", "").header.Get(gatewayprotocol.ResumeHeader), "only a gateway gets a token")
 }
 
+func TestDownloadResumesAfterATagChange(t *testing.T) {
+	t.Parallel()
+	e := startEndpoint(t, gatewayOptions)
+	e.putBytes("key", makeBody(300<<10))
+	request := e.newForwardedRequest(rootCredentials, "GET", "/tiles/key", "")
+	token, original := e.getResumeToken(request)
+	const tagging = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+	for range 2 {
+		require.Equal(t, http.StatusOK, e.sendSigned("PUT", "/tiles/key?tagging", tagging).status)
+		require.True(t, original.body[1000:] == e.resumeDownload(request, token, 1000).body)
+	}
+}
+
 func TestResumeNeverMixesVersions(t *testing.T) {
 	t.Parallel()
 	e := startEndpoint(t, gatewayOptions)
