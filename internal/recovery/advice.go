@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"plenum/internal/cluster"
+	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -111,7 +112,7 @@ func (v *View) AdviseOnConflict() Advice {
 	case v.IsMajority(voters) && otherID.IsZero():
 		advice.NextAction = fmt.Sprintf("The others serve, and their upgrade is unfinished. Upgrade them, run `plenum history upgrade --without %s` "+
 			"on one of them, and then follow the advice here.", ownName)
-	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID:
+	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID && local.Checkpoints == record.Epochs{}:
 		advice.NextAction = "This disk fits both sides. Follow the advice for those members."
 	case v.IsMajority(voters) && v.selectRolledBackPeers() == 0:
 		advice.Command = formatJoinCommand(otherID)

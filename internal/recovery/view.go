@@ -109,7 +109,8 @@ func (v *View) HasGossipQuorum() bool {
 	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" || v.SelectPeersWithRollbackProof() != 0 {
 		return false
 	}
-	return v.IsCover(v.Select(DiskVoting)) || reachable == v.Members || v.hasResumeQuorum() ||
+	// The sides of a fork share a history ID, so a joining disk could meet a resume quorum of the side that it is to leave.
+	return v.IsCover(v.Select(DiskVoting)) || reachable == v.Members || v.hasResumeQuorum() && !v.States[v.Self].Status.Joining ||
 		v.Vouched.Members.Contains(v.Self) && v.Vouched.Members&^reachable == 0
 }
 

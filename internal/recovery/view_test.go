@@ -105,3 +105,11 @@ func TestGossipPassesOnlyAmongVotersOrWithinAQuorum(t *testing.T) {
 	}
 	require.Equal(t, cluster.NewSet(1, 2), newView("III--").vouch().SelectGossipPeers())
 }
+
+func TestJoiningDiskTakesNoGossipFromAResumeQuorum(t *testing.T) {
+	v := newView("SIII-")
+	v.MaxUnseenRollbacks = 0
+	require.True(t, v.HasGossipQuorum())
+	v.States[0].Status.Joining = true
+	require.False(t, v.HasGossipQuorum())
+}

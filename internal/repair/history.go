@@ -13,6 +13,10 @@ import (
 	"plenum/internal/replica"
 )
 
+const maxProposalAttempts = 5
+
+var errProposalFailed = errors.New("the proposal of a new history has failed")
+
 // runHistoryChanges changes the history whenever recovery.View.NeedsNewHistory holds. Any member can,
 // but each one leaves that to the lower ones for a while, because concurrent proposals cancel each other.
 func (r *Repairer) runHistoryChanges(ctx context.Context) {
@@ -51,12 +55,19 @@ func (r *Repairer) changeHistoryIfNeeded(ctx context.Context) error {
 
 // withHistoryLock runs step, which polls the members and may call changeHistory. A proposal replaces this member's
 // previous one on its peers, which is safe only if the poll has shown that this one was not activated, or all have followed it.
+//
+// It repeats step for a few seconds after errProposalFailed. A peer may still exclude a member that has just joined, or be proposing too.
 func (r *Repairer) withHistoryLock(ctx context.Context, step func() error) error {
 	if err := r.historyLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.historyLock.Release(1)
-	return step()
+	for attempt := 1; ; attempt++ {
+		err := step()
+		if !errors.Is(err, errProposalFailed) || attempt == maxProposalAttempts || ctxtime.Sleep(ctx, r.options.StatusInterval) != nil {
+			return err
+		}
+	}
 }
 
 // changeHistory gives the reachable members in view, whose gossip this member has merged, a new history ID.
@@ -71,15 +82,15 @@ func (r *Repairer) changeHistory(ctx context.Context, view *recovery.View, isLos
 	if local, err := r.mergeGossip(ctx, gossip); err != nil {
 		return fmt.Errorf("store the proposal of a new history: %w", err)
 	} else if !local.IsPending(proposal.ID) {
-		return errors.New("the history has just changed")
+		return fmt.Errorf("%w: the history has just changed", errProposalFailed)
 	}
 	isStored := func(status *replica.StatusReply) bool { return status.IsPending(proposal.ID) }
 	informed, err := r.sendCheckedGossip(ctx, participants&view.GetPeers(), gossip, isStored, waitForAll)
 	if informed != participants {
-		return fmt.Errorf("propose a new history to %s: %w", r.joinNames(participants&^informed), err)
+		return fmt.Errorf("%w on %s: %w", errProposalFailed, r.joinNames(participants&^informed), err)
 	}
 	if err := r.local.ActivateHistory(ctx, proposal.ID, isLossless); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errProposalFailed, err)
 	}
 	r.options.Logger.Info("began a new history", "history", proposal.ID.String(), "previous", gossip.History.ID.String(),
 		"members", r.joinNames(participants))

@@ -1,10 +1,9 @@
 package replica
 
 import (
-	"encoding/binary"
+	"crypto/rand"
 	"encoding/hex"
 	"fmt"
-	"math/rand/v2"
 
 	"plenum/internal/record"
 	"plenum/internal/wire"
@@ -13,10 +12,9 @@ import (
 // HistoryID names one history of the cluster. It is random, and zero on an empty disk and until the upgrade to Version5 has finished.
 type HistoryID [16]byte
 
-// NewHistoryID returns a random ID. It is no secret, and the simulation replays a seed only if it comes from the runtime's generator.
+// NewHistoryID returns a random ID.
 func NewHistoryID() (id HistoryID) {
-	binary.BigEndian.PutUint64(id[:8], rand.Uint64())
-	binary.BigEndian.PutUint64(id[8:], rand.Uint64())
+	_, _ = rand.Read(id[:]) // It never fails.
 	return id
 }
 

@@ -379,3 +379,21 @@ func TestAbsentMemberStopsNoOneIfTheOldDisksWereTolerated(t *testing.T) {
 		s.requireFinalValue(key, "new")
 	})
 }
+
+func TestAcceptLossOutlastsAFailedProposal(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.write(nodeA, key, "value")
+		for _, node := range s.Nodes[nodeB:] {
+			node.WipeDisk()
+			node.Start()
+		}
+		s.StartRepair()
+		time.Sleep(checkpointTime)
+		proposals := s.Drop(testcluster.Requests("MergeGossip").From(nodeA).To(nodeB))
+		time.AfterFunc(time.Second, proposals.Release)
+		require.NoError(s.t, s.Nodes[nodeA].GetRepairer().AcceptLoss(s.t.Context()))
+		require.NotEmpty(s.t, proposals.GetMessages())
+		s.requireFinalValue(key, "value")
+	})
+}

@@ -175,7 +175,6 @@ func (s *restoreRun) finishRecovery() {
 			s.resetHistory()
 		}
 		if len(s.selectAdvised(acceptLossCommand)) > 0 {
-			time.Sleep(checkpointDelay) // A peer excludes a member that has just joined until it polls that member again.
 			s.addNote("OPERATOR vouch --accept-loss")
 			require.NoError(s.t, s.members[s.drawEndpoint(s.random)].GetRepairer().AcceptLoss(s.t.Context()))
 		}
