@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
+	"plenum/internal/recovery"
 	"plenum/internal/testcluster"
 )
 
@@ -200,7 +201,7 @@ func TestKnownLossStopsServiceUntilItIsAccepted(t *testing.T) {
 		}
 		requireRefusal := func() {
 			s.t.Helper()
-			time.Sleep(settleTime)
+			time.Sleep(recovery.AbsentMemberTimeout)
 			s.requireDataLossReport(true)
 			for member := range s.Nodes {
 				_, err := s.tryRead(member, key)
@@ -225,14 +226,17 @@ func TestKnownLossStopsServiceUntilItIsAccepted(t *testing.T) {
 		require.ErrorContains(s.t, s.Nodes[nodeB].GetRepairer().AcceptLoss(s.t.Context()), "unreachable: node00")
 		s.Nodes[nodeA].Start()
 		s.StartRepair()
-		require.Equal(s.t, acceptLoss, s.followAdvice())
+		time.Sleep(checkpointTime)
+		require.Equal(s.t, acceptLoss, s.runAdvisedCommand())
 		s.requireFinalValue(key, "value")
+		s.requireDataLossReport(false)
 
 		s.setClockOffsets(-24 * time.Hour)
 		wipe(majority)
 		requireRefusal()
-		require.Equal(s.t, acceptLoss, s.followAdvice())
+		require.Equal(s.t, acceptLoss, s.runAdvisedCommand())
 		s.requireFinalValue(key, "value")
+		s.requireDataLossReport(false)
 	})
 }
 

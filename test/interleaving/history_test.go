@@ -348,20 +348,25 @@ func TestAbsentMemberStopsMembersThatResumedFromOldDisks(t *testing.T) {
 			absentMember := s.resumeFromOldDisks(6)
 			s.Nodes[nodeB].Restart()
 			s.StartRepair()
-			time.Sleep(settleTime)
-			s.requireNoQuorum()
+			time.Sleep(recovery.AbsentMemberTimeout)
 			s.requireDataLossReport(true)
+			s.requireNoQuorum()
 			require.Equal(s.t, noCommand, s.runAdvisedCommand())
 			expected := "old"
 			switch decision {
 			case "keep the absent member":
-				s.overruleVouch(absentMember)
+				s.joinHistory(s.Nodes[absentMember].GetHistoryID(), s.Nodes[:absentMember]...)
+				time.Sleep(checkpointTime)
+				require.Equal(s.t, acceptLoss, s.runAdvisedCommand())
+				s.WaitUntilVoting()
+				s.importFromQuarantine(nodeA, "o/after-vouch")
 				expected = "new"
 			case "keep the others":
-				require.Equal(s.t, join, s.keepHistoryOf(nodeA))
+				s.joinHistory(s.Nodes[nodeA].GetHistoryID(), s.Nodes[absentMember])
 			default:
 				require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
-				require.Equal(s.t, join, s.followAdvice())
+				time.Sleep(checkpointTime)
+				require.Equal(s.t, join, s.runAdvisedCommand())
 			}
 			s.requireFinalValue(key, expected)
 			s.requireFinalValue("o/after-vouch", "after")
