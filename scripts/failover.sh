@@ -7,13 +7,20 @@
 #   SCALE          share of the lab load (default 0.1)
 #   BENCH_FLAGS    further flags of plenum bench, such as "--sizes lab --keys 1000"
 #   OLD_PLENUM     older binary that creates and first runs the cluster
-#   SCENARIOS      default "healthy restart kill pause gateway_restart", or "upgrade" with OLD_PLENUM. Also "three_faults".
+#   SCENARIOS      default "healthy restart kill pause gateway_restart", or "upgrade" with OLD_PLENUM.
+#                  Also "three_faults", and as root with nft "host_loss" and "cut_off", which move the run into a network namespace.
+#   SLOW_CLIENTS   1 adds slow downloads of 8 MB tiles and of a scan, none of which may fail
 #   NODE_TLS       1 makes the gateways reach the nodes over TLS
 #   GATEWAY_CPUS   taskset list for the gateways (default: GENERATOR_CPUS)
 #   GATEWAY_COUNT  number of gateways, which divide the clients (default 1)
 set -euo pipefail
 : "${BASE_PORT:=19000}" "${GATEWAY_COUNT:=1}" "${SCENARIOS:=${OLD_PLENUM:+upgrade}}"
 CLUSTER_SIZE=7
+if [[ $SCENARIOS =~ host_loss|cut_off && -z ${HAS_OWN_NETWORK:-} ]]; then
+  HAS_OWN_NETWORK=1 exec unshare --net sh -c 'ip link set lo up && exec "$@"' sh "$0" "$@"
+fi
+# The packets of the node that loses its network are recognized by the group of its sockets.
+LOST_NODE=6 LOST_GROUP_ID=64000
 source "$(dirname "$0")/bench/cluster.sh"
 source "$(dirname "$0")/bench/nodes.sh"
 
@@ -25,7 +32,7 @@ start_gateways() {
     taskset -c "${GATEWAY_CPUS:-$GENERATOR_CPUS}" "$PLENUM" gateway --listen "$address" --nodes "$PLENUM_ENDPOINTS" \
       --admin-listen "127.0.0.1:$((BASE_PORT + 250 + index))" --pid-file "$work_directory/gateway-$index.pid" \
       ${AWS_CA_BUNDLE:+--node-ca "$AWS_CA_BUNDLE"} 2>"$output_directory/gateway-$index.log" &
-    generator+=(--endpoints "http://$address")
+    generator+=(--endpoints "http://$address") slow_generator+=(--endpoints "http://$address")
     wait_until curl --silent --fail --noproxy '*' --max-time 1 --output /dev/null "http://$address/-/ready"
   done
 }
@@ -93,6 +100,37 @@ inject_three_faults() {
   restart_node 4
 }
 
+# Usage: drop_packets SECONDS NFT_MATCH...
+drop_packets() {
+  local match
+  nft "add table ip fault; add chain ip fault output { type filter hook output priority 0; };
+    add chain ip fault input { type filter hook input priority 0; }; add rule ip fault input meta mark 1 drop"
+  nft "$(for match in "${@:2}"; do echo "add rule ip fault output $match meta mark set 1;"; done)"
+  sleep "$1"
+  nft delete table ip fault
+  wait_until is_ready "$LOST_NODE"
+}
+
+inject_host_loss() {
+  drop_packets 5 "meta skgid $LOST_GROUP_ID" "tcp dport { $((BASE_PORT + LOST_NODE)), $((BASE_PORT + 100 + LOST_NODE)) }"
+}
+
+inject_cut_off() {
+  local peer_port=$((BASE_PORT + 100 + LOST_NODE))
+  drop_packets 5 "meta skgid $LOST_GROUP_ID tcp dport $((BASE_PORT + 100))-$peer_port" "tcp dport $peer_port" "tcp sport $peer_port"
+}
+
+# Usage: start_slow_clients FLAG...
+start_slow_clients() {
+  local size
+  slow_pids=()
+  for size in "8000000 --keys 21 --connections 21 --link-rate 2MB" "48MiB --keys 3 --connections 3 --link-rate 8MB"; do
+    # shellcheck disable=SC2086
+    "${slow_generator[@]}" --mix get --skew 0 --timeout 60s --sizes $size "$@" --output "$output_directory/slow-${#slow_pids[@]}.json" >/dev/null 2>&1 &
+    slow_pids+=($!)
+  done
+}
+
 inject_gateway_restart() {
   signal_gateways HUP
   sleep 5
@@ -100,27 +138,43 @@ inject_gateway_restart() {
 
 prepare_nodes "${1:-.}"
 output_directory=${1:-$work_directory}
+slow_generator=("${generator[@]}") slow_pids=()
 read -ra bench_flags <<<"${BENCH_FLAGS:-}"
 generator+=(--lab --scale "${SCALE:-0.1}" "${bench_flags[@]}")
 PLENUM=${OLD_PLENUM:-$PLENUM} create_cluster "$CLUSTER_SIZE"
 [[ ${NODE_TLS:-0} == 0 ]] || enable_tls "$CLUSTER_SIZE"
+divide_cpus
+[[ -z ${HAS_OWN_NETWORK:-} ]] || node_wrappers[LOST_NODE]+=" setpriv --regid $LOST_GROUP_ID --clear-groups"
 PLENUM=${OLD_PLENUM:-$PLENUM} start_nodes "$CLUSTER_SIZE"
 # Nodes of a release before the gateway take no writes from it, so one node must be upgraded first.
 [[ -z ${OLD_PLENUM:-} ]] || stop_and_restart_node 0
 trap 'signal_gateways TERM || true; clean_up' EXIT
 start_gateways
 "${generator[@]}" --prefill-only 2>"$output_directory/generator.log"
+if [[ ${SLOW_CLIENTS:-0} == 1 ]]; then
+  start_slow_clients --prefill-only --link-rate 10GB
+  wait "${slow_pids[@]}"
+fi
 
 exit_status=0
 for scenario in ${SCENARIOS:-healthy restart kill pause gateway_restart}; do
   report=$output_directory/$scenario.json
   "${generator[@]}" --skip-prefill --warmup 2s --duration 1h --output "$report" >"$output_directory/$scenario.txt" &
   load_pid=$! earlier_failover_count=$(count_failovers)
+  [[ ${SLOW_CLIENTS:-0} == 0 ]] || start_slow_clients --skip-prefill --warmup 0s --duration 1h
   sleep 4
   "inject_$scenario"
   sleep 3
-  kill "$load_pid"
+  kill "$load_pid" "${slow_pids[@]}"
   wait "$load_pid" || exit_status=1
+  if ((${#slow_pids[@]} > 0)); then
+    wait "${slow_pids[@]}" || exit_status=1
+    echo "slow_downloads=$(jq --slurp 'map(.summary[-1].count) | add' "$output_directory"/slow-?.json)"
+    if ! jq --slurp --exit-status 'all(.summary[-1].errors == null)' "$output_directory"/slow-?.json >/dev/null; then
+      echo "FAILED: a slow download failed"
+      exit_status=1
+    fi
+  fi
   failover_count=$(count_failovers)
   # The counter starts again with the process.
   [[ $scenario == gateway_restart ]] || ((failover_count -= earlier_failover_count, 1))
