@@ -60,6 +60,7 @@ type Gateway struct {
 
 	retryBudget                  retryBudget
 	uploadMemory, downloadMemory memoryBudget
+	pipes                        pipePool
 	metrics                      *metrics
 	requestLog                   *requestLog
 
@@ -126,6 +127,7 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.nodesMutex.Lock()
 	defer g.nodesMutex.Unlock()
 	g.background.Wait()
+	g.pipes.close()
 	return err
 }
 
