@@ -36,7 +36,6 @@ type waiter interface {
 // socket is a TCP connection to a node. It is below TLS, which does not survive a write deadline.
 type socket struct {
 	net.Conn
-	raw  syscall.RawConn
 	tick *atomic.Int64
 	// waiter is nil during the TLS handshake and between requests.
 	waiter waiter
@@ -65,17 +64,6 @@ func (s *socket) Write(data []byte) (written int, err error) {
 	}
 	s.waitTick.Store(0)
 	return written, err
-}
-
-// waitAndCall is Read for a callback that makes the system call, and returns false to wait for input.
-func (s *socket) waitAndCall(callback func(descriptor uintptr) (isDone bool)) (err error) {
-	startTick := s.tick.Load()
-	s.waitTick.Store(startTick)
-	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
-		err = s.raw.Read(callback)
-	}
-	s.waitTick.Store(0)
-	return err
 }
 
 // continueWait takes the error of a system call. The deadline is renewed only when it expires, not for each request.
@@ -123,7 +111,6 @@ func dialNode(n *node) (*connection, error) {
 	_ = tcp.(*net.TCPConn).SetLinger(0)
 	c := &connection{socket: socket{Conn: tcp, tick: &n.gateway.tick}}
 	c.stream = &c.socket
-	c.socket.raw, _ = tcp.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
 	if n.tlsConfig != nil {
 		encrypted := tls.Client(&c.socket, n.tlsConfig)
 		if err := encrypted.HandshakeContext(ctx); err != nil {

@@ -27,10 +27,6 @@ type download struct {
 	// isSlow follows ReleaseBuffer.
 	isSlow bool
 	buffer buffer
-	// pipe, unless nil, has the pipedBytes that precede the unread ones.
-	pipe        *pipe
-	pipedBytes  int
-	spliceError error
 }
 
 // beginDownload reads the first chunk of the response in x.head.
@@ -46,14 +42,6 @@ func (x *exchange) beginDownload() ([]byte, error) {
 		x.releaseConnection()
 		return nil, nil
 	}
-	if x.maySplice() {
-		// The first chunk is what has arrived with the headers.
-		if _, err := x.connection.reader.Peek(1); err != nil {
-			return nil, err
-		}
-		d.buffer = getSmallBuffer(int64(x.connection.reader.Buffered()))
-		return x.readChunk()
-	}
 	if d.resumeToken == "" && length > chunkBytes && length <= maxWholeBodyBytes {
 		d.buffer = memory.tryGetBuffer(length, priorityLow)
 	}
@@ -66,33 +54,20 @@ func (x *exchange) beginDownload() ([]byte, error) {
 	return x.readChunk()
 }
 
-// readChunk may return bytes together with an error.
+// readChunk may return bytes together with an error. It frees the connection at the end of the body.
 func (x *exchange) readChunk() ([]byte, error) {
 	d := &x.download
 	chunk := (*d.buffer.bytes)[:min(int64(len(*d.buffer.bytes)), d.unreadBytes)]
 	count, err := io.ReadFull(x.connection.reader, chunk)
-	x.recordRead(count)
-	return chunk[:count], err
-}
-
-// recordRead frees the connection at the end of the body.
-func (x *exchange) recordRead(byteCount int) {
-	d := &x.download
-	if d.unreadBytes -= int64(byteCount); d.unreadBytes == 0 {
+	if d.unreadBytes -= int64(count); d.unreadBytes == 0 {
 		x.releaseConnection()
 	}
-	if byteCount > 0 && d.hasStarted {
-		// A long download may outlast any number of failures.
-		x.triedNodes, x.silentNodeCount = append(x.triedNodes[:0], x.node), 0
-	}
+	return chunk[:count], err
 }
 
 // GetNextChunk implements transport.Handler.
 func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 	x.resizeBuffer()
-	if x.download.pipe != nil {
-		return x.readPipe()
-	}
 	for len(chunk) == 0 {
 		if x.connection == nil {
 			if err := x.resumeDownload(); err != nil {
@@ -101,7 +76,11 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 				return nil, err
 			}
 		}
-		if chunk, err = x.readChunk(); err != nil {
+		if chunk, err = x.readChunk(); len(chunk) > 0 {
+			// A long download may outlast any number of failures.
+			x.triedNodes, x.silentNodeCount = append(x.triedNodes[:0], x.node), 0
+		}
+		if err != nil {
 			x.failAttempt(err)
 		}
 	}
@@ -130,16 +109,15 @@ func (x *exchange) resumeDownload() error {
 // resizeBuffer moves a slow client to a small buffer while memory is scarce, and any client back afterwards.
 func (x *exchange) resizeBuffer() {
 	d, memory := &x.download, &x.gateway.downloadMemory
-	if d.buffer.budget != nil && (!d.isSlow || memory.hasRoom(0, priorityLow)) {
-		return
-	}
-	d.buffer.release()
-	size := min(d.unreadBytes+int64(d.pipedBytes), chunkBytes)
-	if size > smallBufferBytes {
-		d.buffer = memory.tryGetBuffer(size, priorityLow)
-	}
-	if d.buffer.bytes == nil {
-		d.buffer = getSmallBuffer(size)
+	switch {
+	case d.buffer.budget != nil && d.isSlow && !memory.hasRoom(0, priorityLow):
+		d.buffer.release()
+		d.buffer = getSmallBuffer(d.unreadBytes)
+	case d.buffer.budget == nil && d.unreadBytes > chunkBytes:
+		if larger := memory.tryGetBuffer(chunkBytes, priorityLow); larger.bytes != nil {
+			d.buffer.release()
+			d.buffer = larger
+		}
 	}
 }
 

@@ -29,8 +29,6 @@ type exchange struct {
 	// head is the last response of a node, and text is scratch space for the request.
 	head responseHead
 	text []byte
-	// spliceCallback is the method value of trySplice, which would be allocated for each call.
-	spliceCallback func(uintptr) bool
 
 	// node has the current or last attempt. connection is nil between attempts.
 	node       *node
@@ -51,7 +49,7 @@ type exchange struct {
 func (x *exchange) HandleRequest(request *transport.Request) transport.Response {
 	g := x.gateway
 	*x = exchange{
-		gateway: g, request: request, startTime: time.Now(), text: x.text, spliceCallback: x.spliceCallback, triedNodes: x.triedNodes[:0],
+		gateway: g, request: request, startTime: time.Now(), text: x.text, triedNodes: x.triedNodes[:0],
 		head: x.head, upload: upload{pieces: x.upload.pieces},
 		isWrite: request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions,
 	}
@@ -207,6 +205,5 @@ func (x *exchange) releaseConnection() {
 // Release implements transport.Handler.
 func (x *exchange) Release() {
 	x.releaseConnection()
-	x.discardPipe()
 	x.download.buffer.release()
 }

@@ -60,7 +60,6 @@ type Gateway struct {
 
 	retryBudget                  retryBudget
 	uploadMemory, downloadMemory memoryBudget
-	pipes                        pipePool
 	metrics                      *metrics
 	requestLog                   *requestLog
 
@@ -127,7 +126,6 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.nodesMutex.Lock()
 	defer g.nodesMutex.Unlock()
 	g.background.Wait()
-	g.pipes.close()
 	return err
 }
 

@@ -94,7 +94,7 @@ func TestReadOutlastsFailedNodes(t *testing.T) {
 			a.waitForClose()
 		}},
 		// The whole read is repeated, so a replaced object does no harm.
-		"after the headers":          {"connection", func(a *fakeAttempt) { a.sendContent(make([]byte, len(content)), "old", 0) }},
+		"within the first chunk":     {"connection", func(a *fakeAttempt) { a.sendContent(make([]byte, len(content)), "old", chunkBytes-1) }},
 		"late in a body of no token": {"connection", func(a *fakeAttempt) { a.sendContent(make([]byte, len(content)), "", len(content)-1) }},
 	} {
 		t.Run(name, func(t *testing.T) {

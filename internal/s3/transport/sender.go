@@ -31,7 +31,6 @@ type sender struct {
 	// vector and buffers are the storage of a vectored write.
 	vector  [2][]byte
 	buffers net.Buffers
-	splicer splicer
 
 	// mutex guards the handler and the following fields against the timer.
 	mutex sync.Mutex
@@ -61,10 +60,6 @@ func (s *sender) sendDirectly(headers []byte) error {
 		headerBytes := min(int(written), len(headers))
 		headers, unsent = headers[headerBytes:], unsent[int(written)-headerBytes:]
 		remainingBytes -= written - int64(headerBytes)
-		if source, hasPipes := c.handler.(PipeSource); hasPipes && hasReleaseDeadline && err == nil {
-			written, err = s.spliceBody(source, remainingBytes)
-			remainingBytes -= written
-		}
 		if hasReleaseDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
 			_ = c.socket.SetWriteDeadline(time.Time{})
 			s.startWatching(s.releaseBuffer(unsent), false)
