@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"errors"
-	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,7 +36,7 @@ func (x *exchange) runAttempt(n *node) (err error) {
 		if isBodyDue && !awaitsContinue {
 			err := x.sendBody()
 			// A node that refuses a body closes the connection, and its response is still readable.
-			if _, isWriteError := errors.AsType[*net.OpError](err); err != nil && !isWriteError {
+			if _, isWriteError := errors.AsType[*os.SyscallError](err); err != nil && !isWriteError {
 				return err
 			}
 			isBodyDue, isWhole = false, err == nil

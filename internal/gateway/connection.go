@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"plenum/internal/nonblocking"
 	"plenum/internal/recycle"
 )
 
@@ -36,7 +37,9 @@ type waiter interface {
 // socket is a TCP connection to a node. It is below TLS, which does not survive a write deadline.
 type socket struct {
 	net.Conn
-	tick *atomic.Int64
+	reader *nonblocking.Reader
+	writer *nonblocking.Writer
+	tick   *atomic.Int64
 	// waiter is nil during the TLS handshake and between requests.
 	waiter waiter
 	// waitTick is the start of the running Read or Write, or 0.
@@ -47,7 +50,7 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	startTick := s.tick.Load()
 	s.waitTick.Store(startTick)
 	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
-		count, err = s.Conn.Read(buffer)
+		count, err = s.reader.Read(buffer)
 	}
 	s.waitTick.Store(0)
 	return count, err
@@ -58,7 +61,7 @@ func (s *socket) Write(data []byte) (written int, err error) {
 	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
 		s.waitTick.Store(startTick)
 		var count int
-		if count, err = s.Conn.Write(data[written:]); count > 0 {
+		if count, err = s.writer.WriteBuffers(data[written:], nil); count > 0 {
 			written, startTick = written+count, s.tick.Load()
 		}
 	}
@@ -109,7 +112,8 @@ func dialNode(n *node) (*connection, error) {
 	}
 	// A reset does not queue behind a body that a paused node has not read, and leaves no port in TIME_WAIT.
 	_ = tcp.(*net.TCPConn).SetLinger(0)
-	c := &connection{socket: socket{Conn: tcp, tick: &n.gateway.tick}}
+	raw, _ := tcp.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	c := &connection{socket: socket{Conn: tcp, reader: nonblocking.NewReader(raw), writer: nonblocking.NewWriter(raw), tick: &n.gateway.tick}}
 	c.stream = &c.socket
 	if n.tlsConfig != nil {
 		encrypted := tls.Client(&c.socket, n.tlsConfig)

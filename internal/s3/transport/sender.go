@@ -53,10 +53,7 @@ func (s *sender) sendDirectly(headers []byte) error {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(releaseDelay)) // Write fails too on a closed socket.
 	}
 	for {
-		s.vector = [2][]byte{headers, unsent}
-		s.buffers = s.vector[:]
-		written, err := s.buffers.WriteTo(c.socket.tcp)
-		s.vector = [2][]byte{}
+		written, err := s.writeBuffers(headers, unsent)
 		headerBytes := min(int(written), len(headers))
 		headers, unsent = headers[headerBytes:], unsent[int(written)-headerBytes:]
 		remainingBytes -= written - int64(headerBytes)
@@ -77,6 +74,19 @@ func (s *sender) sendDirectly(headers []byte) error {
 			return err
 		}
 	}
+}
+
+func (s *sender) writeBuffers(first, second []byte) (int64, error) {
+	socket := s.call.socket
+	if socket.writer != nil {
+		written, err := socket.writer.WriteBuffers(first, second)
+		return int64(written), err
+	}
+	s.vector = [2][]byte{first, second}
+	s.buffers = s.vector[:]
+	written, err := s.buffers.WriteTo(socket.tcp)
+	s.vector = [2][]byte{}
+	return written, err
 }
 
 // sendEncrypted writes the body through TLS or HTTP/2, where a write cannot be interrupted and resumed. It writes

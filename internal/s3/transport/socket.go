@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/connections"
+	"plenum/internal/nonblocking"
 )
 
 // readAheadBytes holds the headers of a usual request. fasthttp waits for a request by reading one byte,
@@ -27,6 +28,9 @@ type socket struct {
 	*connections.Connection
 	tcp *net.TCPConn
 	raw syscall.RawConn
+	// reader and writer are nil unless Options.BypassScheduler is set.
+	reader *nonblocking.Reader
+	writer *nonblocking.Writer
 	// heldOutput, unless nil, receives what is written instead of the network.
 	heldOutput *[]byte
 	// http2 is nil for HTTP/1.1.
@@ -57,6 +61,17 @@ func (l socketListener) Accept() (net.Conn, error) {
 	return s, nil
 }
 
+// nonblockingListener wraps a socketListener.
+type nonblockingListener struct{ net.Listener }
+
+func (l nonblockingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if s, isAccepted := connection.(*socket); isAccepted {
+		s.reader, s.writer = nonblocking.NewReader(s.raw), nonblocking.NewWriter(s.raw)
+	}
+	return connection, err
+}
+
 // getSocket returns the socket of a connection of socketListener, with or without TLS.
 func getSocket(connection net.Conn) *socket {
 	if encrypted, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
@@ -72,10 +87,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.readAvailable(buffer)
 	}
 	if len(s.unread) == 0 && len(buffer) == 1 && s.http2 == nil {
-		count, err = s.tcp.Read(s.readAhead[:])
+		count, err = s.readTCP(s.readAhead[:])
 		s.unread = s.readAhead[:count]
 	} else if len(s.unread) == 0 {
-		count, err = s.tcp.Read(buffer)
+		count, err = s.readTCP(buffer)
 	}
 	if len(s.unread) > 0 {
 		count = copy(buffer, s.unread)
@@ -85,6 +100,13 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.http2.observeRead(count)
 	}
 	return count, err
+}
+
+func (s *socket) readTCP(buffer []byte) (int, error) {
+	if s.reader != nil {
+		return s.reader.Read(buffer)
+	}
+	return s.tcp.Read(buffer)
 }
 
 func (s *socket) readAvailable(buffer []byte) (count int, err error) {

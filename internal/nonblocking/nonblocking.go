@@ -1,0 +1,103 @@
+// Package nonblocking reads and writes TCP sockets without telling the Go scheduler about the system calls.
+//
+// Such a call never sleeps, but does the work of TCP, and so often takes longer than the 20 µs after which the scheduler
+// passes its processor to another thread. journal/gateway-byte-path.md has the cost of that. Deadlines and waits for the
+// socket work as with net.Conn. The race detector does not see that a write precedes the read of its bytes.
+package nonblocking
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Reader is an io.Reader for one goroutine at a time.
+type Reader struct {
+	socket syscall.RawConn
+	// callback is the method value of tryRead, which would be allocated for each call. The other fields are its argument and results.
+	callback func(uintptr) bool
+	buffer   []byte
+	count    int
+	errno    unix.Errno
+}
+
+// NewReader returns a reader of socket.
+func NewReader(socket syscall.RawConn) *Reader {
+	r := &Reader{socket: socket}
+	r.callback = r.tryRead
+	return r
+}
+
+func (r *Reader) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	r.buffer = buffer
+	err := r.socket.Read(r.callback)
+	r.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case r.errno != 0:
+		return 0, os.NewSyscallError("recv", r.errno)
+	case r.count == 0:
+		return 0, io.EOF
+	}
+	return r.count, nil
+}
+
+func (r *Reader) tryRead(descriptor uintptr) (isDone bool) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&r.buffer[0])), uintptr(len(r.buffer)), 0, 0, 0)
+	r.count, r.errno = int(count), errno
+	return errno != unix.EAGAIN
+}
+
+// Writer is for one goroutine at a time.
+type Writer struct {
+	socket syscall.RawConn
+	// callback is the method value of tryWrite. The other fields are its argument and result.
+	callback func(uintptr) bool
+	unsent   [2][]byte
+	errno    unix.Errno
+}
+
+// NewWriter returns a writer to socket.
+func NewWriter(socket syscall.RawConn) *Writer {
+	w := &Writer{socket: socket}
+	w.callback = w.tryWrite
+	return w
+}
+
+// WriteBuffers writes first and then second, in one system call if the socket has room.
+func (w *Writer) WriteBuffers(first, second []byte) (written int, err error) {
+	w.unsent, w.errno = [2][]byte{first, second}, 0
+	if err = w.socket.Write(w.callback); err == nil && w.errno != 0 {
+		err = os.NewSyscallError("sendmsg", w.errno)
+	}
+	written = len(first) + len(second) - len(w.unsent[0]) - len(w.unsent[1])
+	w.unsent = [2][]byte{}
+	return written, err
+}
+
+func (w *Writer) tryWrite(descriptor uintptr) (isDone bool) {
+	for len(w.unsent[0])+len(w.unsent[1]) > 0 {
+		var vector [2]unix.Iovec
+		for index, data := range w.unsent {
+			vector[index].Base = unsafe.SliceData(data)
+			vector[index].SetLen(len(data))
+		}
+		message := unix.Msghdr{Iov: &vector[0], Iovlen: 2}
+		count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+		if errno == unix.EAGAIN {
+			return false
+		} else if w.errno = errno; errno != 0 {
+			break
+		}
+		firstCount := min(int(count), len(w.unsent[0]))
+		w.unsent = [2][]byte{w.unsent[0][firstCount:], w.unsent[1][int(count)-firstCount:]}
+	}
+	return true
+}
