@@ -77,6 +77,8 @@ remove_safeguard() {
 	# The S3 server has the node's side of the gateway protocol, and the other suites do not run it.
 	if [[ $name == gateway-* ]]; then
 		go test -overlay "$directory/overlay.json" -vet off ./internal/s3 -run 'Release|Hand(ed)?[Oo]ff|Resume' >"$directory/output" 2>&1 || true
+	elif [[ $name == router-* ]]; then
+		go test -overlay "$directory/overlay.json" -vet off ./internal/gateway >"$directory/output" 2>&1 || true
 	elif [[ $name == s3-* ]]; then
 		go test -overlay "$directory/overlay.json" -vet off ./internal/{catalog,s3} -run 'Share|Earlier|Dated|SlowUpload|Guarded|PreviousRelease' \
 			>"$directory/output" 2>&1 || true
@@ -138,6 +140,18 @@ check_safeguard gateway-handoff-generation internal/catalog/handoff.go \
 	'previous.generation != w.bucket.generation' 'false'
 check_safeguard gateway-resume-version internal/s3/resume.go \
 	'x.caller.ContentVersion != r.version' 'false'
+check_safeguard router-client-probe internal/gateway/attempt.go \
+	'if x.request.IsDisconnected(' 'if false && x.request.IsDisconnected('
+check_safeguard router-final-write internal/gateway/failover.go \
+	'x.write.MayResend() && ' ''
+check_safeguard router-handoff-token internal/gateway/attempt.go \
+	'x.write.BeginAttempt(); token != ""' 'x.write.BeginAttempt(); false'
+check_safeguard router-client-error internal/gateway/exchange.go \
+	'!x.write.MayForward(x.head.status)' 'false'
+check_safeguard router-whole-body internal/gateway/failover.go \
+	' && !x.upload.isPartlyDiscarded' ''
+check_safeguard router-resume-length internal/gateway/download.go \
+	' && x.head.contentLength == d.unreadBytes' ''
 check_safeguard handoff-release internal/quorum/operation.go \
 	'Origin: o.origin}); err != nil' 'Origin: o.origin}); err != nil && false'
 check_safeguard handoff internal/quorum/handoff.go \
