@@ -33,10 +33,14 @@ type incident struct {
 	unaffected []int
 	// mayNeedJoin has the members whose disks may be from another history. No other may need `history join`, and none twice.
 	mayNeedJoin []int
+	// resumedSide has members that have resumed from old disks, and that the operator gives up. The advice is to stop all
+	// of them before the first `history join`, because their history has the same ID as that of the others.
+	resumedSide []int
 	// mayNeedReset means that a witness may be from another history than any disk.
 	mayNeedReset bool
-	// mustRefuse means that no request may be answered before the operator vouches or resets the history.
-	mustRefuse bool
+	// mustRefuse means that no request may be answered before the operator vouches or resets the
+	// history, or with isResolvedByJoin, runs `history join`.
+	mustRefuse, isResolvedByJoin bool
 	// mayAcceptLoss means that a majority may be known to have lost data. Nothing else may need `vouch --accept-loss`.
 	mayAcceptLoss, isLossAccepted bool
 	// minIndexesAfterLoss replaces timeline.minIndexes when the loss is accepted.
@@ -141,6 +145,8 @@ func (s *recoveryRun) interruptRecovery() {
 			s.probeUntil(s.drawDuration(100*time.Millisecond, 2*time.Second), func() bool { return false })
 		default:
 			s.cutRunningPower(targets)
+			// No disk stores that its witness was from another history, so this now equals a restore after a reboot.
+			s.incident.mustRefuse = s.incident.mustRefuse && !s.incident.mayNeedReset
 		}
 		if s.incident.mayWipe && len(s.incident.current) > 1 && s.random.IntN(3) == 0 {
 			s.incident.mayWipe = false
@@ -202,7 +208,7 @@ func (s *recoveryRun) joinAdvisedMembers() {
 		if slices.Contains(s.incident.mayNeedJoin, index) && s.random.IntN(3) > 0 {
 			s.joinHistory(index, s.incident.current[0])
 			s.incident.mayNeedJoin = slices.DeleteFunc(slices.Clone(s.incident.mayNeedJoin), func(other int) bool { return other == index })
-			s.incident.mustRefuse = s.incident.mustRefuse && !s.incident.mayNeedReset // The command clears the witness.
+			s.incident.mustRefuse = s.incident.mustRefuse && !s.incident.isResolvedByJoin
 		}
 	}
 }
@@ -238,6 +244,13 @@ func (s *recoveryRun) followAdvice() {
 		s.incident.mayAcceptLoss = false
 		s.runResetProcedure(append(s.incident.current[:1:1], s.getOtherMembers(s.incident.current[:1])...))
 		return
+	}
+	if side := s.incident.resumedSide; len(side) > 0 && len(s.selectNaming(joinCommand)) > 0 {
+		s.stopMembers(side)
+		for _, index := range side {
+			s.joinHistory(index, s.incident.current[0])
+		}
+		s.incident.resumedSide = nil
 	}
 	advised := s.selectAdvised(acceptLossCommand)
 	if s.joinAdvisedMembers(); len(advised) > 0 {

@@ -74,6 +74,9 @@ func (r *run) simulateRecoveries(seed uint64) {
 		if len(s.members) > 1 {
 			faults = append(faults, s.restoreSomeDisks, s.restoreSomeDisks, s.restoreSomeDisks, s.restoreSomeDisks)
 		}
+		if s.getCoverSize() > 1 {
+			faults = append(faults, s.resumeWithoutCurrentDisks)
+		}
 		if s.random.IntN(4) == 0 {
 			faults = append(faults, s.wipeAllDisks)
 		}
@@ -228,10 +231,12 @@ func (s *recoveryRun) rebootOrStopMembers() (withWitness []int) {
 	return withWitness
 }
 
-// stopCluster stops all members for long enough that no duplicate of a message is left, as no connection would be.
-func (s *recoveryRun) stopCluster() {
-	for _, m := range s.members {
-		m.Kill()
+func (s *recoveryRun) stopCluster() { s.stopMembers(s.getOtherMembers(nil)) }
+
+// stopMembers stops members for long enough that no duplicate of their messages is left, as no connection would be.
+func (s *recoveryRun) stopMembers(indexes []int) {
+	for _, index := range indexes {
+		s.members[index].Kill()
 	}
 	time.Sleep(s.baseLink.DuplicateDelay + time.Second)
 }
@@ -316,10 +321,50 @@ func (s *recoveryRun) restoreAllDisks() {
 	if isOtherHistory {
 		s.incident.mayNeedJoin = slices.DeleteFunc(slices.Clone(withWitness), func(index int) bool { return index == restored[0] })
 	}
+	s.incident.isResolvedByJoin = isOtherHistory // The command clears the witness.
 	s.incident.mayAcceptLoss = len(withWitness) > 0 || len(s.members)-len(restored) >= s.getMajority()
 	s.incident.mustRefuse = emptyCount >= s.getMajority() || len(withWitness) >= s.getMajority() ||
 		slices.ContainsFunc(withWitness, func(index int) bool { return slices.Contains(restored, index) })
 	s.startMembers()
+}
+
+// resumeWithoutCurrentDisks restores all members but a minority, which is off. Nothing can show that rollback, so they
+// resume, if need be after a mistaken vouch. When the minority returns, service must stop until the operator chooses a side.
+func (s *recoveryRun) resumeWithoutCurrentDisks() {
+	s.incident = &incident{writtenKeys: map[string]bool{}, contents: make([]diskContent, len(s.members))}
+	absent := s.drawSubset(1 + s.random.IntN(2)*s.random.IntN(s.getCoverSize()-1))
+	present, target, original := s.getOtherMembers(absent), s.backups[len(s.backups)-1], s.clone()
+	for _, index := range absent {
+		s.incident.contents[index].records = s.scanRecords(s.members[index])
+	}
+	s.stopCluster()
+	s.returnTo(target.timeline)
+	for _, index := range present {
+		s.replaceDisk(index, target.images[index])
+	}
+	s.cutRunningPower(slices.Concat(present, absent[:s.random.IntN(len(absent)+1)]))
+	s.addNote("FAULT nodes %v stay off", absent)
+	s.incident.absent = absent
+	s.startMembers()
+	require.True(s.t, s.probeUntil(resumeTimeout, s.isServing) || s.vouchForPresentMembers(), "no resume\n%s", s.describeMembers())
+	s.writeKeys(present, 1+s.random.IntN(3))
+	time.Sleep(checkpointDelay + s.baseLink.DuplicateDelay)
+	for _, index := range present {
+		s.incident.contents[index].records = s.scanRecords(s.members[index])
+		s.incident.contents[index].image = target.images[index]
+	}
+
+	s.incident.absent, s.incident.current, s.incident.mayNeedJoin = nil, present, absent
+	if s.random.IntN(2) == 0 {
+		s.addNote("OPERATOR keeps the history of %v", absent)
+		s.returnTo(original)
+		s.incident.current, s.incident.mayNeedJoin, s.incident.resumedSide = absent, nil, present
+		s.incident.mayAcceptLoss = true
+		clear(s.incident.writtenKeys)
+	}
+	s.startMembers()
+	time.Sleep(checkpointDelay)
+	s.incident.mustRefuse, s.incident.isResolvedByJoin = true, !s.incident.mayAcceptLoss
 }
 
 // wipeAllDisks starts a new cluster with the same configuration.
