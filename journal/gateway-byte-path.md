@@ -26,7 +26,7 @@ Medians of three, in core-seconds per GB. Only the figures of one column are com
 
 **Splice was the wrong guess.** HAProxy 3.0 with splice had taken 0.72 of nginx's time in [an earlier comparison](gateway.md), and the two copies are a fifth of the gateway's profile. But the splicing gateway started 17,000 high-resolution
 timers a second instead of 11,700, for BBR's pacing, and each is expensive in a virtual machine. The saving vanished, for HAProxy too. Splice also sends the client its first bytes at once, so a node that fails within
-the first chunk can no longer be covered by repeating the whole read. It was removed; commit SPLICE has it. It is worth another trial on hardware with CUBIC, which could not be selected on this machine.
+the first chunk can no longer be covered by repeating the whole read. It was removed; commit 175ea5b has it. It is worth another trial on hardware with CUBIC, which could not be selected on this machine.
 
 **The Go scheduler took about 9%.** A write of 256 KiB on loopback runs the receiver's TCP too, and takes longer than the 20 µs after which the runtime's monitor thread passes the processor on. The monitor then polls at its highest rate:
 5.7% of the profile was that thread, and about 3% the handoffs. These calls never sleep, so package `nonblocking` makes them without telling the scheduler. That alone saves 3 to 7% in the table.

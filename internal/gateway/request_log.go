@@ -73,7 +73,8 @@ func (x *exchange) logRequest(message string, status int, cause error) {
 	l.logger.Warn(message, attributes...)
 }
 
-var shareToken = regexp.MustCompile(`(?i)(-/+share/+)[^/]*`)
+// shareToken matches whatever follows sharePrefix, and anything else of the form of a token.
+var shareToken = regexp.MustCompile(`(?i:(-/+share/+))[^/]*|[A-Z2-7]{32,}`)
 
 // redactTarget returns the decoded path. It omits the query, which may have a signature, and the token of a share.
 func redactTarget(target string) string {
@@ -82,7 +83,7 @@ func redactTarget(target string) string {
 	if err != nil {
 		return "(invalid percent-encoding)"
 	}
-	// A mistyped URL must not reveal its token either, so the prefix may be anywhere.
+	// A mistyped URL must not reveal its token either.
 	path = shareToken.ReplaceAllString(path, "${1}REDACTED")
 	return path[:min(len(path), maxLoggedPathBytes)]
 }

@@ -24,6 +24,7 @@ func TestLogHasSlowAndFailedRequestsWithoutCredentials(t *testing.T) {
 	for _, target := range []string{
 		"/-/share/SECRET/0/1", "/-/share/SECRET", "/%2D/shar%65/SECRET/a", "/-/share%2FSECRET/a", "//-/share//SECRET/a", "http://a/-/share/SECRET/a",
 		"/-/share/SECRET/%zz", "/tiles/-/share/SECRET/a", "/-/share/SECRET/-/share/SECRET/a",
+		"/share/SECRETAAAAAAAAAAAAAAAAAAAAAAAA27/a",
 	} {
 		readResult(t, c.sendText("GET %s HTTP/1.1\r\nHost: a\r\nReferer: http://a/-/share/SECRET/\r\n\r\n", target))
 	}
