@@ -150,6 +150,8 @@ It asked of each whether its faults and its check of the answers were unchanged.
 | `TestSeeds` (run) | The same change made 3 of 45 runs of seed 28 wait for convergence. | Only after a cold start beside one faulty disk less than a majority, a key with a failed write may get 500, and an operator reverts it. The checker still fails if that loses an acknowledged write. The excuse does not end with the revert. |
 | Three tests that a backup from during an upgrade stays valid, two of them expected failures | They now require `history join`. | Accepted, but that is a withdrawn promise and no fix. No answer is wrong, and nothing is deleted. |
 | `TestBackupOfDiscardedHistoryDoesNotOverruleTheCluster` | The refused node answers 503, where it served through its peers. | Accepted: conflicting nodes exchange nothing. |
+| `test/cluster/restore_test.go`, which replaces six reproductions that used the old commands | Each keeps the faults and the answers of its script's default mode, with fewer keys, and the raced one makes one attempt. Two modes have no process test: a discarded backup without a purge, and four of seven nodes restored together. | Accepted. The recovery seeds draw both. |
+| `TestSlowCopyThatFailsAbortsItsResponse` | It allows the start of an error document, but fixes the end of the body and still requires the aborted read. | Accepted by a second tester, who also read the changes to the tests of the root key, the browser cache, the release of each operation and `FuzzParseRequest`. |
 | `TestGatewayWaitsForSlowResponses` | A slow listing may be sent twice instead of once. The other reads may be sent twice instead of three times. | Accepted |
 
 ### The same faults and checks
@@ -161,6 +163,12 @@ It asked of each whether its faults and its check of the answers were unchanged.
 | `TestFailedWriteOnDeadDisksHidesNoObjectAfterAPowerLoss` | With three dead disks it requires 500 first, and the old check after the revert. |
 | The other tests of the HAProxy configuration | They run through the gateway. Those that expected an aborted body or a 502 require success. Those of HAProxy's own queue, clock and worker account went with it. |
 | The fault "reboot all with one dead member" | It waits for the new advice, keeps its refusal check and its vouch, and adds a resumption without an operator. |
+| Two tests of corrupt tables in the upgrade from 0.2.0 | No compaction reads those tables any more, so the old fault cannot occur. The test asserts that, and flips the bit for any other reader instead. |
+| The tests of a log sync without space, an unmounted data disk and copied body files on Btrfs | The mark is gone, and they check more. Two tests of a hung disk had required the lock that was the bug. |
+| Tests that build log frames, the purged history of the damage sweep, and the test of a rebuild after `verify` | Only their set-up |
+| The test of the rolling restart | It checks `plenum wait` and the earlier shell loop on the same cases. |
+| Two new tests of a refusal | They watch it for 33 s instead of 63 s, which still exceeds the longest timeout of a recovery. |
+| Every remaining expected failure | It must now show its symptom. |
 | Two tests of a rotation of the root key | They had required the cause of a bug: that one node accepts a new value alone. |
 | `TestUncontendedWritesTakeTwoRoundTripsAndOneSync` | It counts the rounds of each write instead of their total, and bounds the new background rounds. |
 
@@ -173,5 +181,8 @@ In each of these the disks equal those of a run in which the other answer is rig
 | `TestRollbackThatNoReachablePeerHasSeenHidesNoWrite`, and its script | Refusal without a vouch, and the write's return with its holder |
 | `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted` | 500 if one of the rollbacks is seen |
 | The script with one reboot beside three dead nodes | Refusal, since that reboot can hide a rollback |
+
+Two changes have no verdict from a second reader. `TestRestoreSeeds` was ported by this reviewer: it keeps its faults and its model, and its operator has the new commands.
+The ten HAProxy reproductions outside the repository were ported and run only by the gateway's owner.
 
 The unit tests of clock incarnations, evicted forks and the acknowledgment of a loss were deleted with their code.
