@@ -37,6 +37,7 @@ that is cut off still serves the first attempt. So it adds a common failure and 
 The third choice is cheap if the previous record is kept only as well as memory allows.
 
 - A member stores a conditional write of an object with a durable *provisional* flag. The flag travels with the record, so a copy on another member has it too.
+  The tombstone collector at first sent its copies without the flag, so a member could answer 404 for a delete that got 412 (`TestRefusedDeleteStaysProvisionalWhenTheCollectorSendsIt`).
 - Every 500 ms, each member reads its provisional keys at quorum, up to 1,024 in one query, and clears the flags of the committed ones in one commit.
 - The store keeps the entry that a provisional record has replaced in memory, 16 MiB in all. A read or listing without a majority returns that one.
 - If the process has restarted, or the old body has been reclaimed, that read gets 503. Only keys that were written conditionally in about the last second before the node

@@ -62,7 +62,7 @@ func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVer
 	origin := c.cluster.CaptureOrigin()
 	items := make([]replica.Item, 0, len(tombstones))
 	err := c.visitCurrent(tombstones, func(entry *replica.LocalEntry) {
-		items = append(items, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed}})
+		items = append(items, replica.Item{Entry: replica.Entry{Record: entry.Record, Confirmed: entry.Confirmed, Provisional: entry.Provisional}})
 	})
 	if err != nil {
 		return nil, err

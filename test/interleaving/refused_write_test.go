@@ -248,3 +248,25 @@ func TestPredecessorSharesNoMemoryWithItsRequest(t *testing.T) {
 		s.requireAvailableValue(nodeB, "plain")
 	})
 }
+
+// The collector on A sends the tombstone of an undecided conditional delete to B. B is then cut off, and the delete loses.
+func TestRefusedDeleteStaysProvisionalWhenTheCollectorSendsIt(t *testing.T) {
+	t.Parallel()
+	runScript(t, 5, func(s *script) {
+		s.write(nodeC, key, "initial")
+		s.Nodes[nodeA].StartRepair()
+		time.Sleep(10 * time.Second)
+		held, refused := s.holdConditional(nodeA, absent, "initial", nodeB, nodeC, nodeD, nodeE)
+		dropped := s.Drop(testcluster.Requests("Apply").From(nodeA).To(nodeC, nodeD, nodeE))
+		s.WaitUntil("B has the tombstone", func() bool { return s.getLocalEntry(nodeB, key).Tombstone })
+		s.Partition(nodeB)
+		separated := s.Drop(testcluster.Requests().From(nodeD).To(nodeA))
+		require.NoError(s.t, <-s.startConditional(nodeD, "winner", "initial"))
+		separated.Release()
+		dropped.Release()
+		release(held)
+		require.ErrorIs(s.t, <-refused, errConditionFailed)
+		s.requireAvailableValue(nodeB, "initial")
+		s.requireFinalValue(key, "winner")
+	})
+}
