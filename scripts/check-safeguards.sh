@@ -188,6 +188,8 @@ check_safeguard provisional internal/quorum/provisional.go \
 	'!value.Provisional || value.certainty == register.Committed' 'true'
 check_safeguard provisional-write-back internal/quorum/provisional.go \
 	'Provisional: v.Provisional' ''
+check_safeguard provisional-collection internal/repair/collect_votes.go \
+	', Provisional: entry.Provisional' ''
 check_safeguard provisional-listing internal/quorum/merge.go \
 	'&& !t.Winner.Provisional' ''
 check_safeguard commit-before-refusal internal/register/operation.go \
