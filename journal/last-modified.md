@@ -18,6 +18,10 @@ query did not see. Two objects can still have the same second, as before.
 The first implementation took the replaced object's date from its version. Its tests failed by 9 s: versions run up to 10 s ahead after a node has started. It now reads the date from the local record
 if that is the replaced one, and falls back to the version otherwise.
 
+**Still open.** A node remembers purged tombstones only in bounded memory. If it has forgotten one, an upload can get the date of the deleted object, however long it took
+(`TestUploadIsDatedAfterAPurgedObjectOfItsFirstSecond`). Using the commit time whenever a tombstone may have been forgotten would prevent that 304. But a sync would then miss a change
+in any upload of a new key that spans a restart and a purge, which is more likely and worse, so it was not built.
+
 A gateway reads a small body before it forwards it, and may send one twice, so it passes the request's age.
 
 **Cost.** A sync from a bucket to another bucket compares the same dates. If it copies the old object during the upload of a new one of the same size, it takes its copy for the newer one, as on Amazon S3.

@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/replica"
+	"plenum/test/xfail"
 )
 
 // runSlowUploads runs test with each kind of write. writeSlowly calls wait after the write's start and before its commit.
@@ -101,5 +102,26 @@ func TestObjectHasTheEncodingOfThePreviousReleaseDuringAnUpgrade(t *testing.T) {
 		object := writeSlowly(func() { time.Sleep(10 * time.Second) })
 		require.Equal(t, getCurrentSecond(), object.Modified)
 		require.Zero(t, object.UploadDuration)
+	})
+}
+
+// A restart makes node 0 forget the purged tombstone, so it cannot date the upload after the deleted object.
+func TestUploadIsDatedAfterAPurgedObjectOfItsFirstSecond(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Until(getCurrentSecond().Add(time.Second)))
+		require.NoError(t, f.putObject(1, "scan", []byte("other")))
+		deleted := f.requireBody("scan", []byte("other"))
+		upload := f.createUpload("scan", catalog.Checksum{})
+		completion := f.uploadParts(upload, tile)
+		require.NoError(t, f.deleteObjects(1, "scan"))
+		f.StartRepair()
+		time.Sleep(time.Minute)
+		f.WaitUntilCollected()
+		f.Nodes[0].Restart()
+		f.WaitUntilVoting()
+		object, err := f.completeUpload(0, upload, completion)
+		require.NoError(t, err)
+		const symptom = "the date of the deleted object counts as current"
+		xfail.ExpectFailure(t, symptom, func(t require.TestingT) { require.True(t, object.IsModifiedSince(deleted.Modified), symptom) })
 	})
 }
