@@ -100,6 +100,9 @@ go test ./test/model/versioning -run Promises -seeds 3000000 -v
 go test ./test/model/versioning -run Removing/deriveMarkers -log-traces -v
 ```
 
+The complete protocol passed 3 million seeds, in 188 s on one core. They had 16.3 million acknowledged writes, 9.7 million crashes, 366,000 promotions, 292,000 purges in `o` and 636,000 in `h`.
+Of 937,000 handoffs, 182,000 found an earlier attempt's version.
+
 **Wrong guesses.** My first scheduler resumed a preempted request soon, and had no sequential setup. It passed the protocol, but it also passed `skipFenceOfHistoryRead` for 200,000 seeds.
 Long suspensions and narrow request mixes fixed that. A pass is therefore evidence only for races about as deep as those in the table: V11's was never found at random, and needs a script.
 I also expected `finishPendingBeforeCommit` to remove a locked version. That is rare, since a later lock outranks the tombstone. Its usual symptom is a version that returns.
@@ -123,7 +126,7 @@ These points come from reading the code, and are not checked.
 | `record` | Add key space `h`, without promises. `Record.ContentVersion` is the version ID, and a history record must always set it, since its own version is another. Add the pending entry to `Record`, not to `Metadata`: the collector needs it, and `store.checkItem` refuses a tombstone with metadata or a content version. A reproposal must keep it. A marker is a live record in `h` without content. |
 | `register` | `Operation.Decide` returns `Send` on a base that is not committed. A versioned write needs `Repropose` and another prepare there (V2). V11 is already its `lastSent` test. `AdoptSent` serves only `Plain`. |
 | `quorum`, writes | Steps 2 and 3 go between the prepare and the send of *every* attempt. `Condition.Observe` runs too early, before the base is known to be committed. `DeleteUnchanged` and batch deletes need those steps too. |
-| `quorum`, versions | The model archives one below the ballot. Here that is `stampVersions(2)`, and the *lower* version must exceed the base's (V4): two members can stamp the same time. A pending entry takes exactly the version of its record in `o`, so two keys share that version. |
+| `quorum`, versions | The model archives one below the ballot. Here that is `stampVersions(2)`, and the *lower* version must exceed the base's (V4): two members can stamp the same time. A pending entry takes exactly the version of its record in `o`, so two keys share that version. The version index has the key beside the version, and its pages never split one. |
 | `replica`, `quorum` | `QueryRequest.Origin` fences only proposals, and listings have none. V12 and V14 need a fenced read of `h` that returns tombstones. |
 | `members` | `ReadWallTime` gives the lower median of a majority, which resists one fast clock. Three of seven can move it. V10 needs the minimum, from the prepare's replies. |
 | `store` | `hasSameContent` shares a body only within one key. An archive shares from `o` to `h`, a promotion from `h` to `o`, and the body lives until both are gone. Without it, answer `BlobsMissing`, as now. |
