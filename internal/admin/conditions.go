@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"plenum/internal/peer"
+	"plenum/internal/recovery"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 )
@@ -174,6 +175,11 @@ func (e *evaluation) chooseUnreachableAction(node *NodeStatus) string {
 		return fmt.Sprintf("It is running, and answers %s. Check the network between it and %s, and its address in [members].",
 			strings.Join(observers, ", "), e.Node)
 	}
+	if slices.ContainsFunc(e.Nodes, func(other NodeStatus) bool {
+		return strings.Contains(other.Repair.NextAction, recovery.JoinCommandPrefix)
+	}) {
+		return "Start it, but first let it join a history if the advice for another node says so."
+	}
 	return "Start it, or check its host and network. It catches up by itself."
 }
 
@@ -300,7 +306,8 @@ func (e *evaluation) checkBackgroundWork(node *NodeStatus) {
 func (e *evaluation) checkLinks(node *NodeStatus) {
 	for _, peer := range e.Nodes {
 		report := node.getPeerReport(peer.Name)
-		if report == nil || report.Reachable || peer.State == StateUnreachable || peer.DiskFailed {
+		if report == nil || report.Reachable || peer.State == StateUnreachable || peer.DiskFailed ||
+			slices.ContainsFunc(node.Repair.Conflicts, func(conflict repair.Conflict) bool { return conflict.Name == peer.Name }) {
 			continue
 		}
 		isLasting := e.past.observeLasting("link "+node.Name+" "+peer.Name, reportLag)

@@ -23,6 +23,8 @@ func (v *View) CheckVouch() error {
 			JoinNames(v.Names, v.SelectLost()), AcceptLossCommand)
 	case reachable == v.Members:
 		return nil
+	case v.needsUpgradeBeforeVouch():
+		return fmt.Errorf("vouch needs the current release on all running members: upgrade %s first", JoinNames(v.Names, v.SelectOutdated()))
 	case !v.IsMajority(current):
 		return fmt.Errorf("vouch needs %d reachable members whose disks are not stale, and there are %d (reachable: %s); %s",
 			v.GetMajoritySize(), current.Count(), JoinNames(v.Names, reachable), startMissingMembers)
@@ -32,6 +34,11 @@ func (v *View) CheckVouch() error {
 			v.GetCoverSize(), intact.Count(), JoinNames(v.Names, reachable&^intact), startMissingMembers)
 	}
 	return nil
+}
+
+// needsUpgradeBeforeVouch reports whether a vouch would have to finish the upgrade, and a reachable member prevents that.
+func (v *View) needsUpgradeBeforeVouch() bool {
+	return v.SelectOutdated() != 0 && !v.IsMajority(v.Select(DiskVoting))
 }
 
 // CheckAcceptLoss returns why an operator cannot accept a loss, or nil.
@@ -72,6 +79,14 @@ func (v *View) Advise() Advice {
 	local := v.States[v.Self]
 	if FindOwnConflict(v.Self, local.Status) != "" || v.SelectConflicting() != 0 && !v.HasGossipQuorum() {
 		return v.AdviseOnConflict()
+	}
+	if unreachable := v.Select(DiskUnreachable); unreachable != 0 && isResetDisk(v.Self, local.Status.Checkpoint, &local.Status.Ancestry) {
+		names := JoinNames(v.Names, unreachable)
+		return Advice{
+			Blocker: fmt.Sprintf("Its history was reset, so it needs all members. Unreachable: %s.", names),
+			NextAction: fmt.Sprintf("Run `%s` on each of %s that has not joined yet, and only then start it.",
+				formatJoinCommand(local.Status.History.ID), names),
+		}
 	}
 	advice := v.adviseOnPeers()
 	switch {
@@ -114,7 +129,7 @@ func (v *View) AdviseOnConflict() Advice {
 			"on one of them, and then follow the advice here.", ownName)
 	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID && local.Checkpoints == record.Epochs{}:
 		advice.NextAction = "This disk fits both sides. Follow the advice for those members."
-	case v.IsMajority(voters) && v.selectRolledBackPeers() == 0:
+	case v.IsMajority(voters) && v.selectRolledBackPeers() == 0 && !isResetDisk(v.Self, local.Checkpoint, &local.Ancestry):
 		advice.Command = formatJoinCommand(otherID)
 		advice.NextAction = fmt.Sprintf("The others serve. Stop %s, run `%s` on it, and start it. %s", ownName, advice.Command, quarantineNote)
 	default:
@@ -129,7 +144,7 @@ func (v *View) AdviseOnConflict() Advice {
 		if !otherID.IsZero() {
 			keepOther = fmt.Sprintf("stop %s and run `%s` there", ownSide, formatJoinCommand(otherID))
 		}
-		advice.NextAction = fmt.Sprintf("No side has a voting majority, so decide which disks have the data that counts; after a reset, "+
+		advice.NextAction = fmt.Sprintf("Decide which disks have the data that counts; after a reset, "+
 			"those with the ID that it printed. To keep the data of %s, %s. To keep that of %s, %s. %s", ownSide, keepOwn, otherSide, keepOther, quarantineNote)
 	}
 	return advice
@@ -151,7 +166,9 @@ func (v *View) adviseOnPeers() Advice {
 		}
 		if v.CheckVouch() == nil {
 			advice.Command, advice.NextAction = VouchCommand, fmt.Sprintf("Start or reconnect %s. If that is impossible and no reachable "+
-				"member's disk was replaced or restored from a copy, run `plenum vouch --config FILE` on one of them.", names)
+				"member's disk was replaced or restored from a copy, run `plenum vouch --config FILE` on any running node.", names)
+		} else if v.needsUpgradeBeforeVouch() {
+			advice.NextAction += fmt.Sprintf(" If it cannot be started at all, upgrade %s, and then follow the advice here.", JoinNames(v.Names, v.SelectOutdated()))
 		}
 		return advice
 	case v.hasLostMajority() && !v.isLossAccepted():

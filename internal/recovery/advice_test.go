@@ -77,3 +77,24 @@ func TestAdviceToVouchIsAlwaysUsable(t *testing.T) {
 		require.True(t, isComplete || isDropUnneeded || v.CanDropRecords() || waitsForIntactPeers, disks)
 	})
 }
+
+func TestAdviceAfterAResetNeverUndoesIt(t *testing.T) {
+	v := newView("I--")
+	local := v.States[0].Status
+	local.Checkpoint.Incarnation, local.Checkpoints[0].Incarnation = 1, 1
+	require.Contains(t, v.Advise().NextAction, "`"+formatJoinCommand(testHistory)+"` on each of node1, node2")
+
+	other := &replica.StatusReply{Header: replica.Header{Voting: true}}
+	other.Activate(otherHistory, replica.HistoryID{})
+	v.Excluded[1], v.Excluded[2] = Exclusion{ConflictHistory, other}, Exclusion{ConflictHistory, other}
+	require.Contains(t, v.Advise().NextAction, formatJoinCommand(testHistory))
+	require.Empty(t, v.Advise().Command)
+}
+
+func TestAdviceNamesNoVouchBesideAMemberAtTheEarlierRelease(t *testing.T) {
+	v := newView("II-")
+	v.States[1].Status.ProtocolVersion = 0
+	require.ErrorContains(t, v.CheckVouch(), "upgrade node1 first")
+	require.Contains(t, v.Advise().NextAction, "upgrade node1")
+	require.Empty(t, v.Advise().Command)
+}

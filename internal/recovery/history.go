@@ -68,15 +68,20 @@ func (s *State) ResetHistory(self int, id replica.HistoryID) {
 	s.adoptIncarnation(self)
 }
 
+// isResetDisk reports whether the disk of member, with checkpoint and ancestry, has been reset, and no member has voted since.
+func isResetDisk(member int, checkpoint record.Epoch, ancestry *replica.Ancestry) bool {
+	var onlyOwn record.Epochs
+	onlyOwn[member] = checkpoint
+	return !ancestry.History.ID.IsZero() && checkpoint != record.Epoch{} && ancestry.Checkpoints == onlyOwn && len(ancestry.Forks.List()) == 0
+}
+
 // JoinHistory makes the disk of member self part of the history id, in which none of its records counts until a current
 // disk has confirmed it. The caller clears the minimum epochs.
 func (s *State) JoinHistory(self int, id replica.HistoryID) error {
-	var onlyOwn record.Epochs
-	onlyOwn[self] = s.Checkpoint
 	switch {
 	case id.IsZero():
 		return errors.New("the history ID is zero")
-	case id == s.Gossip.History.ID && s.Checkpoint != record.Epoch{} && s.Gossip.Checkpoints == onlyOwn && len(s.Gossip.Forks.List()) == 0:
+	case id == s.Gossip.History.ID && isResetDisk(self, s.Checkpoint, &s.Gossip.Ancestry):
 		return fmt.Errorf("history %s began on this disk, and no other member has voted in it: only the other members must join it", id)
 	}
 	*s = State{Joining: true}
