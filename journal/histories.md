@@ -39,7 +39,8 @@ A second model looked for counterexamples before the code existed, and reading t
 - **A pending fork is a shield.** A disk that knew a later checkpoint, and copied the fork while it was pending, never conflicted. It does not copy it.
 - **Not merging forgets.** A node that may not merge gossip also forgot that a peer had shown its disk to be old. It stores that one fact.
 - **Gossip is not the only relay.** Every reply header has the incarnations, and an empty disk passed those of a discarded timeline on to
-  all voters. A process ignores them until it has voted or merged gossip.
+  all voters. At first a process ignored them until it had merged gossip. That failed once in about a dozen runs of its test: an empty disk that had just
+  adopted the current history still had its link to the other one, until its next poll. A node now ignores them until it votes, and by then has excluded that peer.
 - **A refused connection hides the evidence,** and does not end one that was open before the conflict arose. Conflicting nodes stay connected,
   and the transport refuses each request but that for the status.
 - **Joining disks look new.** All of them would have formed an empty cluster, so a joining disk needs a current one to compare with.

@@ -312,8 +312,8 @@ check_safeguard witness-conflict internal/store/membership.go \
 	'm.contradictsWitness = true' ''
 check_safeguard gossip-quorum internal/recovery/view.go \
 	'return v.IsCover(v.Select(DiskVoting)) ||' 'return true ||'
-check_safeguard unadmitted-incarnations internal/store/membership.go \
-	'if s.votingState.Load().isAdmitted {' 'if true {'
+check_safeguard unchecked-incarnations internal/store/membership.go \
+	$'if s.votingState.Load().voting {\n\t\ts.Supersede' $'if true {\n\t\ts.Supersede'
 check_safeguard remember-old-disk internal/store/membership.go \
 	't.state.RolledBack || !t.voting' 't.state.RolledBack'
 check_safeguard rollback-proof internal/recovery/conflict.go \

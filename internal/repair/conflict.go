@@ -28,10 +28,15 @@ type pollResults struct {
 	// conflicts keeps an element until that peer answers without a conflict. Its becoming
 	// unreachable must not let the other members resume without an operator.
 	conflicts [record.MaxMembers]recovery.Exclusion
+	// polledWhileEmpty has the peers whose history IDs this member could not compare with its own, because it had none yet.
+	polledWhileEmpty cluster.Set
 }
 
-func (p *pollResults) add(member int, peer pull.Peer, err error) {
+func (p *pollResults) add(member int, peer pull.Peer, err error, wasEmpty bool) {
 	p.peers[member] = peer
+	if p.polledWhileEmpty.Remove(member); wasEmpty && err == nil {
+		p.polledWhileEmpty.Add(member)
+	}
 	if conflict, isConflict := errors.AsType[conflictError](err); isConflict || err == nil {
 		p.conflicts[member] = conflict.Exclusion
 	}
@@ -44,7 +49,7 @@ func (p *pollResults) selectUsable(local *replica.StatusReply) (usable [record.M
 		statuses[member] = peer.Status
 	}
 	usable, excluded = p.peers, p.conflicts
-	for member, conflict := range recovery.FindMutualConflicts(&statuses, local.IsEmpty()) {
+	for member, conflict := range recovery.FindMutualConflicts(&statuses, local.IsEmpty() || p.polledWhileEmpty != 0) {
 		if conflict != "" {
 			usable[member], excluded[member] = pull.Peer{}, recovery.Exclusion{Conflict: conflict, Status: statuses[member]}
 		}

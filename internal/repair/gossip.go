@@ -82,8 +82,15 @@ func (r *Repairer) mergeGossip(ctx context.Context, gossip *replica.Gossip) (*re
 	return r.local.MergeGossip(ctx, gossip)
 }
 
-// MergeGossip completes the status as GetStatus does.
+// MergeGossip completes the status as GetStatus does. A disk that has just joined a history takes gossip only
+// within a quorum that it sees itself, because the sender may be from the other side of a fork.
 func (p reportingReplica) MergeGossip(ctx context.Context, request *replica.Gossip) (*replica.StatusReply, error) {
+	if p.repairer.local.GetHeader().Stale {
+		view, err := p.repairer.getCurrentView(ctx)
+		if err == nil && view.States[view.Self].Status.Joining && !view.HasGossipQuorum() {
+			return nil, errors.New("the disk has joined a history, and too few members are reachable to exchange gossip")
+		}
+	}
 	status, err := p.repairer.mergeGossip(ctx, request)
 	if err == nil {
 		status.CatchingUp = p.repairer.isCatchingUp()

@@ -152,6 +152,10 @@ func (r *Repairer) pollAndCheck(ctx context.Context, check func(*recovery.View) 
 // pollAndMerge reads the state of all members now, and calls mergeView.
 func (r *Repairer) pollAndMerge(ctx context.Context) (*recovery.View, error) {
 	polls, view := r.tracker.getState().polls, r.newView()
+	local, err := r.getLocalStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
 	peers, errs := pull.CallEach(r.peers, func(member int) (pull.Peer, error) {
 		timeout := pull.StatusTimeout
 		if !polls.peers[member].IsReachable() {
@@ -162,11 +166,7 @@ func (r *Repairer) pollAndMerge(ctx context.Context) (*recovery.View, error) {
 		return r.readPeerState(ctx, member, false)
 	})
 	for _, member := range r.peers {
-		polls.add(member, peers[member], errs[member])
-	}
-	local, err := r.getLocalStatus(ctx)
-	if err != nil {
-		return nil, err
+		polls.add(member, peers[member], errs[member], local.IsEmpty())
 	}
 	usable, excluded := polls.selectUsable(local)
 	for _, member := range r.peers {

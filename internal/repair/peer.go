@@ -51,7 +51,9 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		}
 		return pull.Peer{}, conflictError{recovery.Exclusion{Conflict: conflict, Status: status}, r.cluster.Names[member]}
 	}
-	if !r.cluster.Excluded[member].Load() {
+	if recordIncarnation {
+		r.local.SupersedeIncarnations(&status.Incarnations)
+	} else if !r.cluster.Excluded[member].Load() {
 		r.local.ObserveIncarnations(&status.Incarnations)
 	}
 	return pull.Peer{Status: status, Disk: recovery.ClassifyDisk(member, status, local)}, nil
@@ -116,9 +118,10 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	for {
 		generation := r.tracker.getState().generation
 		statusContext, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
+		before, _ := r.getLocalStatus(ctx) // A store never fails this call.
 		peer, err := r.readPeerState(statusContext, member, false)
 		cancel()
-		local, _ := r.getLocalStatus(ctx) // A store never fails this call.
+		local, _ := r.getLocalStatus(ctx)
 		if err == nil {
 			r.checkOwnDisk(ctx, local, member, peer.Status)
 		}
@@ -126,7 +129,7 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 		r.cluster.CatchingUp[member].Store(err == nil && peer.Status.CatchingUp)
 		r.tracker.update(func(state *trackedState) {
 			if state.generation == generation {
-				state.polls.add(member, peer, err)
+				state.polls.add(member, peer, err, before.IsEmpty())
 				r.publishPoll(state, member, err == nil || isConflict, local)
 			}
 			if !peer.IsVoter() || peer.Status.CatchingUp {

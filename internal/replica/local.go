@@ -63,7 +63,7 @@ type LocalReader interface {
 	GetOperationEpoch() record.Epoch
 	// ObserveIncarnations merges a peer's vector in memory. If it names a
 	// higher incarnation of this member than its own, the member stops voting.
-	// It does nothing until the process has voted or merged gossip, because the peer may be from another history.
+	// It does nothing unless the member votes, because the peer may be from another history, and not yet excluded.
 	ObserveIncarnations(incarnations *record.Incarnations)
 
 	// LookupAll visits the state of each of keys, in any order. Each visit overwrites *entry.
@@ -93,7 +93,7 @@ type LocalReader interface {
 type LocalRecovery interface {
 	// StopVoting removes the witness and makes the member recovering.
 	StopVoting(reason string) error
-	// SupersedeIncarnations is ObserveIncarnations for a vector that the member has chosen itself, and always takes effect.
+	// SupersedeIncarnations is ObserveIncarnations for a vector that is known to be from the history of the member, and always takes effect.
 	SupersedeIncarnations(incarnations *record.Incarnations)
 	// MarkRolledBack durably records that the disk of a recovering member is old.
 	MarkRolledBack(ctx context.Context) error

@@ -20,7 +20,7 @@ func (s *Store) MergeGossip(ctx context.Context, request *replica.Gossip) (*repl
 	}
 	if !before.Gossip.Includes(request) {
 		gossip := *request // The commit may outlast the call.
-		s.ObserveIncarnations(&gossip.Incarnations)
+		s.SupersedeIncarnations(&gossip.Incarnations)
 		err := s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
 			return t.state.MergeGossip(s.options.Member, &gossip, t.voting)
 		}})

@@ -156,7 +156,7 @@ func (s *Store) GetOperationEpoch() record.Epoch {
 
 // ObserveIncarnations implements replica.LocalReader.
 func (s *Store) ObserveIncarnations(incarnations *record.Incarnations) {
-	if s.votingState.Load().isAdmitted {
+	if s.votingState.Load().voting {
 		s.SupersedeIncarnations(incarnations)
 	}
 }

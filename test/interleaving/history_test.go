@@ -402,3 +402,24 @@ func TestAcceptLossOutlastsAFailedProposal(t *testing.T) {
 		s.requireFinalValue(key, "value")
 	})
 }
+
+// A joins the history of the absent C, and then gets the gossip of B, which has yet to join.
+func TestJoiningDiskTakesNoForkOfTheSideThatItLeaves(t *testing.T) {
+	t.Parallel()
+	runScript(t, 3, func(s *script) {
+		s.Nodes[nodeC].RestoreSnapshot(s.vouchForOverwrittenCopies("new"))
+		s.Nodes[nodeC].Start()
+		id := s.Nodes[nodeC].GetHistoryID()
+		s.StartRepair()
+		time.Sleep(checkpointTime)
+		s.Nodes[nodeA].JoinHistory(id)
+		s.Nodes[nodeA].Start()
+		_, err := s.Nodes[nodeB].GetView().Replicas[nodeA].MergeGossip(s.t.Context(), s.Nodes[nodeB].GetStatus().GetGossip())
+		require.Error(s.t, err)
+
+		s.joinHistory(id, s.Nodes[nodeB])
+		s.StartRepair()
+		require.Equal(s.t, acceptLoss, s.followAdvice())
+		s.requireRead(nodeA, key, "new")
+	})
+}
