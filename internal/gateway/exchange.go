@@ -54,7 +54,9 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 		isWrite: request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions,
 	}
 	response, err := x.serveRequest()
-	x.upload.discardPieces()
+	if x.isWrite {
+		x.upload.discardPieces() // A resume repeats the body of a read, whose length may be signed.
+	}
 	if err != nil {
 		x.Release()
 		response = x.newErrorResponse(err)
@@ -205,5 +207,6 @@ func (x *exchange) releaseConnection() {
 // Release implements transport.Handler.
 func (x *exchange) Release() {
 	x.releaseConnection()
+	x.upload.discardPieces()
 	x.download.buffer.release()
 }

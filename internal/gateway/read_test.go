@@ -325,3 +325,15 @@ func TestDateIsNotBeforeThatOfTheNode(t *testing.T) {
 	c := startCluster(t, 1, Options{}, func(a *fakeAttempt) { a.sendResponse(http.StatusOK, "tile", "Date: "+date) })
 	require.Equal(t, []string{date}, c.getTile().headers.Values("Date"))
 }
+
+func TestResumeRepeatsTheBodyOfItsRequest(t *testing.T) {
+	t.Parallel()
+	content := generateContent(3 * chunkBytes)
+	c := startCluster(t, 2, Options{}, func(a *fakeAttempt) {
+		_ = http.NewResponseController(a.ResponseWriter).SetReadDeadline(time.Now().Add(testTimeout / 6))
+		body, _ := io.ReadAll(a.Body)
+		assert.Equal(t, "ignored", string(body))
+		a.sendContent(content, "token", (a.index+2)*chunkBytes)
+	})
+	requireContent(t, content, c.sendRequest(http.MethodGet, "/tiles/a", strings.NewReader("ignored")))
+}
