@@ -38,6 +38,10 @@ Each of these ended with the expected objects.
 | Several members are dead | To vouch "on one of them" | The last nodes that the sentence named were the dead ones. |
 | A conflict that has lasted for minutes | Also to check the network | The network was sound. |
 
+Commit c84b888 corrects all four. On 94c0993 each state was produced again, and the restores, the mistaken vouch and the power cut during an upgrade ended with the expected objects.
+Some text still misleads. After a reset, the join is in the advice for the restored node, with no `Next command` line, and a node that has joined only asks to start the others.
+If the old majority serves, status names both sides, but also tells the operator to check the restored node's network.
+
 ### Gaps in the manual, now filled
 
 - A vouch during an upgrade finishes it, so the absent member must join. Until it does, `plenum wait` does not return.
@@ -67,8 +71,9 @@ Raw HTTP/1.1 requests went to the nodes and the gateway of a cluster of three.
 | A false request age | It dates an object up to 15 minutes early, but not before the version that it replaces. |
 | A listing with only `get` | 200 only for an empty directory within the key's prefix, with `max-keys=1` and no marker |
 
-Two things remain, and neither is a bug. A client that sends the gateway's header to a node can read the same bytes of the same version again after its presigned URL
-has expired, as it could by keeping the response open. And the gateway logs a token in a failed request for `/share/TOKEN/`, which is a key in a bucket named `share`.
+By design, a client that sends the gateway's header to a node can read the same bytes of the same version again after its presigned URL
+has expired, as it could by keeping the response open.
+The gateway logged the token of a failed request for the mistyped path `/share/TOKEN/`. Commit 313b80a redacts anything of that form; that fix was read, not run.
 
 ## Wrong guesses
 
