@@ -1,0 +1,20 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"plenum/test/xfail"
+)
+
+func TestJoinIsTheNextCommandAfterAReset(t *testing.T) {
+	v := newView("I--")
+	local := v.States[0].Status
+	local.Checkpoint.Incarnation, local.Checkpoints[0].Incarnation = 1, 1
+	advice := v.Advise()
+	require.Contains(t, advice.NextAction, formatJoinCommand(testHistory))
+	xfail.ExpectFailure(t, "no next command", func(t require.TestingT) {
+		require.Equal(t, formatJoinCommand(testHistory), advice.Command, "no next command")
+	})
+}
