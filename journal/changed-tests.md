@@ -167,7 +167,7 @@ It asked of each whether its faults and its check of the answers were unchanged.
 | The tests of a log sync without space, an unmounted data disk and copied body files on Btrfs | The mark is gone, and they check more. Two tests of a hung disk had required the lock that was the bug. |
 | Tests that build log frames, the purged history of the damage sweep, and the test of a rebuild after `verify` | Only their set-up |
 | The test of the rolling restart | It checks `plenum wait` and the earlier shell loop on the same cases. |
-| Two new tests of a refusal | They watch it for 33 s instead of 63 s, which still exceeds the longest timeout of a recovery. |
+| Two new tests of a refusal | They watch it for 33 s instead of 63 s. The sixth review found that less strict. |
 | Every remaining expected failure | It must now show its symptom. |
 | Two tests of a rotation of the root key | They had required the cause of a bug: that one node accepts a new value alone. |
 | `TestUncontendedWritesTakeTwoRoundTripsAndOneSync` | It counts the rounds of each write instead of their total, and bounds the new background rounds. |
@@ -182,7 +182,41 @@ In each of these the disks equal those of a run in which the other answer is rig
 | `TestWriteThatIsDamagedTwiceAndRolledBackTwiceIsNotReverted` | 500 if one of the rollbacks is seen |
 | The script with one reboot beside three dead nodes | Refusal, since that reboot can hide a rollback |
 
-Two changes have no verdict from a second reader. `TestRestoreSeeds` was ported by this reviewer: it keeps its faults and its model, and its operator has the new commands.
-The ten HAProxy reproductions outside the repository were ported and run only by the gateway's owner.
-
 The unit tests of clock incarnations, evicted forks and the acknowledgment of a loss were deleted with their code.
+
+## A sixth review, to 9fce324
+
+A model that wrote none of these changes read those that the fifth review had left out or had written itself, and every change to an
+existing test since 9c5a096. It ran nothing and changed no test, so each gap below is open.
+
+### Less strict than before
+
+| Test | Finding | Other coverage |
+|---|---|---|
+| `TestRestoreSeeds` | Its faults and its check of the values are unchanged, but its operator now knows the right history. It joins any restored node whose advice mentions the command, any number of times, even if the backup is from the same history. It may reset after any restore of the cluster. A needless conflict therefore passes. | The recovery seeds join only disks that may be from another history, and each once. |
+| `TestRecoverySeeds`, after 4f13b86 | If a witness is from another history, a power loss during the recovery ends the requirement to refuse. That applies to any subset of the hosts, even beside a majority of empty disks, whereas the documented limit needs every host to reboot. The excuse should end only the refusal that rests on the lost witnesses. | Every answer is still compared with the timeline. |
+| `TestRecoverySeeds`, after 5a81ed7 | The writes to a bare majority before a restore or a wipe have no duplicated messages, and that majority converges first. This narrows the faults, and is justified, since a duplicate falsified the model of the disks. | The power cut of the cluster keeps both. |
+| The reproduction script of a host's hard reboot | It always reboots node 3, which HAProxy's round robin gave requests of each kind. The gateway hashes the script's three paths, so that node may have no request of a kind, or none at all. Its pass proves little until it reboots each node or uses many keys. | `TestGatewayMovesEveryKindOfReadOffAFrozenNode` and `TestGatewayResumesAScanWhosePacketsAreLost`, neither of which reboots a host |
+| The reproduction script of a stop during a download | It has 28 hashed downloads instead of one for each node, and does not check that the stopped node serves one. A given set of node addresses misses it with a probability of about 1%. It also no longer downloads the plain URL. | |
+| `TestTableCorruptedDuringTheUpgradeCompactionCausesNoPanic` and `TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics`, as replacements of the script that upgraded one node from 0.2.0 | They are stricter about the cause: the table with single deletes must be gone, no compaction may have read its middle blocks, and the records must survive. But their tables are synthetic, and the bit flips before or during the start. The script had tables from the real 0.2.0, and flipped the bit in a serving process before further compactions. The first test also recognizes a compaction by a function's name, and would now pass if Pebble renamed it. | The fixture of 0.2.0 opens, without a flipped bit. The script could upgrade all nodes together. |
+| `TestAbsentMemberStopsMembersThatResumedFromOldDisks`, after 67572c2 | It no longer requires that the report of a loss ends after the decision, or that the kept node lists a conflict. It does require the exact command after the absent member is kept. The final values are unchanged. | The tests that call `overruleVouch` check both. |
+| That test and `TestKnownLossStopsServiceUntilItIsAccepted` | They watch a refusal for 33 s instead of 63 s. The longest timeout of a recovery is not 30 s, but the 60 s of a lagging member. | No member in these tests lags by the necessary 10,000 records. |
+
+### As strict or stricter
+
+| Tests | What changed |
+|---|---|
+| `TestRecoverySeeds`, otherwise | It varies `max_unseen_rollbacks`, allows one join for each member, and has one more kind of incident. In that one the operator stops a whole side before the first join; `TestJoiningDiskTakesNoForkOfTheSideThatItLeaves` has the other order. |
+| `TestRestoreSeeds`, after 6a71866 | That commit added a wait before `vouch --accept-loss`. 9a57dc6 fixed the product and removed the wait. |
+| The other eight reproduction scripts | They start the gateway, with the same faults and checks. Those with one key now concentrate their load on one node. The script of a pause still pauses every node. The browser's script lost `--http1`, which was a control. |
+| `TestEmptyDiskRelaysNoDiscardedHistoryAfterARestoreWithSlowClocks` | It forces the order in which it once failed. Its checks are unchanged, and its safeguard's patch follows the fix. |
+| `TestWriteThatAMistakenVouchHidesReturnsFromTheQuarantine`, `TestCurrentDiskThatReturnsAfterAVouchForOldOnesServesNoDeletedObject` | They require that the vouched nodes stop and report the loss, instead of advice for one side. |
+| `TestAdmittedBurstOfLargeTilesIsStored`, `TestFailedFileOperation` | They have a lower bound for the stored PUTs, and an upper bound for the cases without a fault. |
+| `TestStatusAndMetricsFollowTheCluster` | It leaves the gateway's alert rules to `TestAlertRulesAndManualMatchTheMetrics`. |
+| `TestFreezeOfBodyDisksLeavesTheirContentReadable`, `TestScrubLeavesAHungDiskThatHasBeenUnmounted`, `TestBlobWriteLeavesAHungDiskWhoseStatfsResponds` | A frozen disk must be reported as stalled. The limits and the checks of content are unchanged. |
+| `TestRecoveryWaitsForEnoughVoters` | It requires the new epoch once enough voters are reachable, and still before the node votes. |
+| `TestEachDocumentedConditionIsKnownToBlockARestartOrNot` | It lists one more condition. |
+| The ports of the test clusters of `internal/cli` (0ca13a2), `TestStartRebuildsTheIndexThatVerifyHasFoundDamaged`, `TestJobsThatWaitForAPauseDoNotBlameTheDisk`, `TestStaleMirrorOfADiscardedFrameFillsNoGap`, `TestNewClusterFormsWithinOneSecondOfTheLastStart` | Only their set-up |
+| The fixture of format 4 | It was written again with more encodings, before any release of that format. The expected objects are unchanged. |
+
+The other changes since 9c5a096 only add tests, two of them expected failures.
