@@ -220,3 +220,5 @@ existing test since 9c5a096. It ran nothing and changed no test, so each gap bel
 | The fixture of format 4 | It was written again with more encodings, before any release of that format. The expected objects are unchanged. |
 
 The other changes since 9c5a096 only add tests, two of them expected failures.
+
+Commit 67572c2 was then reverted, so `TestAbsentMemberStopsMembersThatResumedFromOldDisks` and `TestKnownLossStopsServiceUntilItIsAccepted` have their earlier checks and durations again.

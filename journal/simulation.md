@@ -276,7 +276,7 @@ On the old recovery, with its commands and without the new requirements, 3 of 60
 
 The seeds found two faults in the new code, neither of them a wrong answer. A refused node took its advice from an empty peer, and the two then referred the operator to each other.
 And a node that had joined the absent member's side merged the forks of the side that it was to leave, and was refused again, with an advice that was false. A joining disk now
-pulls no gossip from a resume quorum. It still accepts gossip that the other side pushes, so an operator who does not stop that whole side first, as the status says, may have to join it twice.
+pulls no gossip from a resume quorum. Until 71c9d80 it still accepted gossip that the other side pushed, so an operator who did not stop that whole side first, as the status says, could have to join it twice.
 
 About 850 recovery seeds ran during development, on several commits, and 120 seeds of handoffs. None returned a wrong answer or lost a write. A seed costs about 3 s of CPU, and the machine
 was shared, so the planned 10,000 on the final code have not run.

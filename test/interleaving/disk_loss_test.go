@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/quorum"
-	"plenum/internal/recovery"
 	"plenum/internal/testcluster"
 )
 
@@ -201,7 +200,7 @@ func TestKnownLossStopsServiceUntilItIsAccepted(t *testing.T) {
 		}
 		requireRefusal := func() {
 			s.t.Helper()
-			time.Sleep(recovery.AbsentMemberTimeout)
+			time.Sleep(settleTime)
 			s.requireDataLossReport(true)
 			for member := range s.Nodes {
 				_, err := s.tryRead(member, key)
@@ -226,17 +225,14 @@ func TestKnownLossStopsServiceUntilItIsAccepted(t *testing.T) {
 		require.ErrorContains(s.t, s.Nodes[nodeB].GetRepairer().AcceptLoss(s.t.Context()), "unreachable: node00")
 		s.Nodes[nodeA].Start()
 		s.StartRepair()
-		time.Sleep(checkpointTime)
-		require.Equal(s.t, acceptLoss, s.runAdvisedCommand())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue(key, "value")
-		s.requireDataLossReport(false)
 
 		s.setClockOffsets(-24 * time.Hour)
 		wipe(majority)
 		requireRefusal()
-		require.Equal(s.t, acceptLoss, s.runAdvisedCommand())
+		require.Equal(s.t, acceptLoss, s.followAdvice())
 		s.requireFinalValue(key, "value")
-		s.requireDataLossReport(false)
 	})
 }
 

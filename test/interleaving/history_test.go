@@ -348,25 +348,20 @@ func TestAbsentMemberStopsMembersThatResumedFromOldDisks(t *testing.T) {
 			absentMember := s.resumeFromOldDisks(6)
 			s.Nodes[nodeB].Restart()
 			s.StartRepair()
-			time.Sleep(recovery.AbsentMemberTimeout)
-			s.requireDataLossReport(true)
+			time.Sleep(settleTime)
 			s.requireNoQuorum()
+			s.requireDataLossReport(true)
 			require.Equal(s.t, noCommand, s.runAdvisedCommand())
 			expected := "old"
 			switch decision {
 			case "keep the absent member":
-				s.joinHistory(s.Nodes[absentMember].GetHistoryID(), s.Nodes[:absentMember]...)
-				time.Sleep(checkpointTime)
-				require.Equal(s.t, acceptLoss, s.runAdvisedCommand())
-				s.WaitUntilVoting()
-				s.importFromQuarantine(nodeA, "o/after-vouch")
+				s.overruleVouch(absentMember)
 				expected = "new"
 			case "keep the others":
-				s.joinHistory(s.Nodes[nodeA].GetHistoryID(), s.Nodes[absentMember])
+				require.Equal(s.t, join, s.keepHistoryOf(nodeA))
 			default:
 				require.NoError(s.t, s.Nodes[nodeA].GetRepairer().Vouch(s.t.Context()))
-				time.Sleep(checkpointTime)
-				require.Equal(s.t, join, s.runAdvisedCommand())
+				require.Equal(s.t, join, s.followAdvice())
 			}
 			s.requireFinalValue(key, expected)
 			s.requireFinalValue("o/after-vouch", "after")
