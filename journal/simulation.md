@@ -323,3 +323,10 @@ of a gateway gives up after as little as 1 ms, and 7 of its 15 seeds fail withou
 | `MemFS` grows a file byte by byte in `WriteAt`, and each byte is instrumented. | The test cluster appends with `Write`. Its gain alone was not measured. |
 
 It reported no data race. Its random scheduling and its delays exposed five tests that depended on timing.
+
+## A listed write that an operator reverts
+
+Seed 300234, on three nodes at 34b8a3a, fails the check of linearizability, and replays. A conditional PUT of `swapped/1` gets 503 at 40.38 s. A body disk is then restored, and the other two
+nodes lose power. At 41.52 s a listing with a delimiter shows `swapped/`, just after the delete of `swapped/0` was acknowledged. No node has an intact copy, so the operator reverts
+the write at 105 s, and the final listing lacks the key. No acknowledged write is lost. That the earlier listing is the contradicted answer comes from reading the history.
+It is open whether that listing should have got 503, or whether the checker must treat a revert as a delete by the operator.
