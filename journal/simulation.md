@@ -330,3 +330,9 @@ Seed 300234, on three nodes at 34b8a3a, fails the check of linearizability, and 
 nodes lose power. At 41.52 s a listing with a delimiter shows `swapped/`, just after the delete of `swapped/0` was acknowledged. No node has an intact copy, so the operator reverts
 the write at 105 s, and the final listing lacks the key. No acknowledged write is lost. That the earlier listing is the contradicted answer comes from reading the history.
 It is open whether that listing should have got 503, or whether the checker must treat a revert as a delete by the operator.
+
+## 3,500 seeds at 34b8a3a
+
+The ranges from 300,000 and 2,002,000 ran 500 seeds each, and that from 3,002,000 ran 2,500. Two failed: 300234, above, and 3003723.
+In the latter, six of seven nodes are restored from older copies, and the operator accepts the loss. One object from a restored disk is then in no quarantine. Clients had overwritten and
+deleted it before the restores, so no live object is lost. It is open whether the check of last copies overlooks a purged tombstone, or whether recovery dropped a record that it could not decide.
