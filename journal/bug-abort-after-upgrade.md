@@ -17,7 +17,9 @@ If that object had reached only a minority, it appeared after the Abort.
 | Recognize the object by its ETag | Rejected on paper. A client that gives up one upload and completes another of the same file would get 404 for its Abort. |
 | **Recognize it by a blob of one of the parts** | Chosen. Blob IDs are random. UploadPartCopy shares blobs too, so the part must be older than the object. |
 
-If every part was replaced after the interrupted Complete, nothing links the object to the upload, and the Abort still gets 204.
+If every part was replaced after the interrupted Complete, nothing links the object to the upload, and the Abort still gets 204. The records then equal those beside the object of another upload, where 204 is required.
+That is harmless: the Complete never answered, so it overlaps the Abort, and both may then succeed. The object was readable before, stays whole, and nothing takes effect afterwards
+(`TestAbortAfterTheReplacementOfAllPartsLeavesTheObjectOfAnEarlierReleaseWhole`).
 
 **Tests.** `internal/catalog/earlier_upload_test.go`.
 

@@ -18,9 +18,21 @@ query did not see. Two objects can still have the same second, as before.
 The first implementation took the replaced object's date from its version. Its tests failed by 9 s: versions run up to 10 s ahead after a node has started. It now reads the date from the local record
 if that is the replaced one, and falls back to the version otherwise.
 
-**Still open.** A node remembers purged tombstones only in bounded memory. If it has forgotten one, an upload can get the date of the deleted object, however long it took
-(`TestUploadIsDatedAfterAPurgedObjectOfItsFirstSecond`). Using the commit time whenever a tombstone may have been forgotten would prevent that 304. But a sync would then miss a change
-in any upload of a new key that spans a restart and a purge, which is more likely and worse, so it was not built.
+**A forgotten tombstone.** A node remembers purged tombstones only in bounded memory. If it had forgotten one, an upload could get the date of the deleted object, however long it took,
+and `If-Modified-Since` with that date got 304. No date during the upload is safe, because the deleted object may have had any of them.
+
+| Option | Verdict |
+|---|---|
+| Use the commit time whenever a tombstone may have been forgotten | A sync would miss a change in any upload of a new key that spans a restart and a purge, which is more likely and worse. |
+| Purge no tombstone while its key has an open upload | A lookup for each tombstone, and no help for a slow PUT beside 131,072 other purges |
+| **Keep the date, and flag the object** | Chosen. The store reports the highest time that it may have forgotten. If that is not before the object's date, only a date from the commit on gets 304. |
+
+The flag is the sign of the stored duration, because the flags byte is full. A flagged object is sent whole to a client that revalidates with its date alone; browsers also send the ETag.
+`If-Unmodified-Since` with the object's own date still passes, as RFC 9110 requires. It cannot tell two uploads that began in one second apart, flagged or not.
+
+**A retried write.** A reviewer suspected that a write which retries keeps its first date. It did: with its first attempt held for 3 s behind a conditional write, it replaced an object that was
+dated 2 s later than itself, and that date then got 304. A retry that is about to replace a later write than before now dates the object again. The versions of one write can therefore have different metadata,
+which is safe because the retry is sent only once the earlier version can no longer take effect. Taking the commit time from the version at the read was rejected: beside a fast clock, `If-Unmodified-Since` with the current time would fail.
 
 A gateway reads a small body before it forwards it, and may send one twice, so it passes the request's age.
 

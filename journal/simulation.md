@@ -329,10 +329,20 @@ It reported no data race. Its random scheduling and its delays exposed five test
 Seed 300234, on three nodes at 34b8a3a, fails the check of linearizability, and replays. A conditional PUT of `swapped/1` gets 503 at 40.38 s. A body disk is then restored, and the other two
 nodes lose power. At 41.52 s a listing with a delimiter shows `swapped/`, just after the delete of `swapped/0` was acknowledged. No node has an intact copy, so the operator reverts
 the write at 105 s, and the final listing lacks the key. No acknowledged write is lost. That the earlier listing is the contradicted answer comes from reading the history.
-It is open whether that listing should have got 503, or whether the checker must treat a revert as a delete by the operator.
+
+The checker could have treated a revert as the operator's delete. But the write had really failed, so the revert was right, and the listing had shown a write that never took effect.
+The rule that had fixed seed 6042 counted suspect marks as copies, and accepted any undecided key once all members had answered. That was older than the revert command.
+A client's listing now shows such a key only with a version that a majority has stored, which the command refuses to revert, and otherwise gets 503. Expiry, sweeps and DeleteBucket keep the old rule, so that they do not wait for an operator.
+
+The first attempt required the *newest* version on a majority, and failed `TestExpiryReportsAndRetriesAnUndecidedKey`. There a majority has an acknowledged write and one node a later failed one, all damaged. That exposed a second
+wrong answer: the old listing showed the failed write, which repair reverts once the acknowledged one is readable again. It now shows the acknowledged one.
 
 ## 3,500 seeds at 34b8a3a
 
 The ranges from 300,000 and 2,002,000 ran 500 seeds each, and that from 3,002,000 ran 2,500. Two failed: 300234, above, and 3003723.
-In the latter, six of seven nodes are restored from older copies, and the operator accepts the loss. One object from a restored disk is then in no quarantine. Clients had overwritten and
-deleted it before the restores, so no live object is lost. It is open whether the check of last copies overlooks a purged tombstone, or whether recovery dropped a record that it could not decide.
+In the latter, six of seven nodes are restored from older copies, and the operator accepts the loss. One object from a restored disk is then in no quarantine.
+
+**The oracle was wrong.** A client had deleted that object at 106.8 s, and all members had purged the tombstone. After the restores at 111.1 s, node 5 held that tombstone again, with the version of the client's delete,
+although its image was from 56.9 s. Only a delayed duplicate of the delete can have brought it, which the old disk had no fence against. Nodes 1 and 2 then dropped the object because an intact newer record existed, which is what the oracle itself allows.
+But the oracle knew only the records that the disks had when the incident began. It now also counts those on the disks when the loss is accepted, if their versions are from before the incident, and only against writes of the current timeline.
+So a record that recovery creates still excuses nothing. Waiting for the duplicates before each restore would have narrowed the faults instead. `TestRestoredObjectIsQuarantinedUnlessADelayedDeleteArrives` has both outcomes.

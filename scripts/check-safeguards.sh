@@ -80,7 +80,7 @@ remove_safeguard() {
 	elif [[ $name == router-* ]]; then
 		go test -overlay "$directory/overlay.json" -vet off ./internal/gateway >"$directory/output" 2>&1 || true
 	elif [[ $name == s3-* ]]; then
-		go test -overlay "$directory/overlay.json" -vet off ./internal/{catalog,s3} -run 'Share|Earlier|Dated|SlowUpload|Guarded|PreviousRelease' \
+		go test -overlay "$directory/overlay.json" -vet off ./internal/{catalog,s3} -run 'Share|Earlier|Date|Damaged|SlowUpload|Guarded|PreviousRelease' \
 			>"$directory/output" 2>&1 || true
 	else
 		run_suites "$directory" -overlay "$directory/overlay.json" -vet off
@@ -356,6 +356,9 @@ check_safeguard s3-date-after-replaced-object internal/catalog/object_time.go \
 	'if w.GetReplacedWriteTime().Unix() >= seconds {' 'if seconds < 0 {'
 check_safeguard s3-date-needs-cluster-version internal/catalog/object_time.go \
 	'getClusterVersion() < replica.Version5' 'getClusterVersion() < -replica.Version5'
+check_safeguard s3-date-of-retry internal/quorum/operation.go 'o.followBase(current)' ''
+check_safeguard s3-date-of-forgotten-object internal/catalog/object_time.go 'if o.MayShareDate {' 'if false {'
+check_safeguard s3-listing-of-stored-version internal/quorum/read.go 'if options.needsFinalRecords &&' 'if false &&'
 check_safeguard s3-expiry-from-commit internal/catalog/lifecycle.go 'object.GetCommitTime()' 'object.Modified'
 check_safeguard s3-delete-signed-before-write internal/catalog/guarded_delete.go 'lead <= maxRequestDelay' 'lead <= -maxRequestDelay'
 check_safeguard s3-share-signs-nothing internal/catalog/access_key.go 'if IsShareID(caller.AccessKeyID) {' 'if IsShareID("") {'

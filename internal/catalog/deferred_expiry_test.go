@@ -97,3 +97,22 @@ func TestExpiryReportsAndRetriesAnUndecidedKey(t *testing.T) {
 		})
 	}
 }
+
+// Repair reverts the later write as soon as the acknowledged one is readable again, for example from a body disk that returns.
+func TestListingShowsTheAcknowledgedObjectBesideADamagedFailedWrite(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		acknowledged := generateBody(4096)
+		require.NoError(t, f.putObject(0, "key", acknowledged))
+		f.waitForReplicas()
+		dropped := f.Drop(selectWrites("o").To(0, 1))
+		require.ErrorIs(t, f.putObject(2, "key", acknowledged[:4000]), quorum.ErrNoQuorum)
+		time.Sleep(100 * time.Millisecond)
+		dropped.Disable()
+		f.damageObject("key", acknowledged)
+		for member := range f.Nodes {
+			page, err := f.getCatalog(member).ListObjects(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 10})
+			require.NoError(t, err)
+			require.EqualValues(t, len(acknowledged), page.Items[0].Size, "listing through node %d", member)
+		}
+	})
+}

@@ -67,3 +67,19 @@ func TestAbortOfAnEarlierUploadSucceedsBesideTheObjectOfAnotherUpload(t *testing
 		f.requireBody("scan", tile)
 	})
 }
+
+// Nothing links the object to the upload any more, so the Abort succeeds, as it may beside a Complete that has not answered.
+func TestAbortAfterTheReplacementOfAllPartsLeavesTheObjectOfAnEarlierReleaseWhole(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		upload := f.createUnmarkedUpload()
+		require.NoError(t, f.getCatalog(0).StoreUnmarkedCompletion(f.ctx, bucket, upload, f.uploadParts(upload, tile)))
+		completion := f.uploadParts(upload, []byte("replacement"))
+		f.requireBody("scan", tile)
+
+		require.NoError(t, f.abortUpload(1, upload))
+		require.ErrorIs(t, getError(f.completeUpload(2, upload, completion)), catalog.ErrNoSuchUpload)
+		time.Sleep(blobCleanupTime)
+		f.requireBody("scan", tile)
+		require.Empty(t, f.listLocalRecords(0, "m"))
+	})
+}

@@ -87,7 +87,7 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	c.Array(o.MD5[:])
 	codeTime(c, &o.Modified)
 	if flags&flagUploadDuration != 0 {
-		codeSeconds(c, &o.UploadDuration)
+		o.codeUploadDuration(c)
 	}
 	wire.SliceFunc(c, &o.Headers, codeHeader)
 	if flags&flagTags != 0 {
@@ -99,6 +99,17 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if flags&flagParts != 0 {
 		wire.Int(c, &o.PartCount)
 		o.Parts.code(c)
+	}
+}
+
+// codeUploadDuration codes MayShareDate as the sign of the duration, which is not 0.
+func (o *objectMetadata) codeUploadDuration(c *wire.Codec) {
+	signed := o.UploadDuration
+	if o.MayShareDate {
+		signed = -signed
+	}
+	if codeSeconds(c, &signed); c.IsDecoding() {
+		o.UploadDuration, o.MayShareDate = signed.Abs(), signed < 0
 	}
 }
 

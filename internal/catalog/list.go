@@ -103,7 +103,7 @@ func (c *Catalog) ListObjects(ctx context.Context, caller *Caller, bucket string
 		start = record.GetPrefixEnd(root + commonPrefix)
 	}
 	listed, err := c.listPage(ctx, caller, result.consistency, quorum.ListOptions{
-		Prefix: root + options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: min(options.Limit, batchSize),
+		Prefix: root + options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: min(options.Limit, batchSize), NeedsFinalRecords: true,
 	})
 	if err == nil && len(listed.Records)+len(listed.CommonPrefixes) > 0 {
 		err = c.confirmObjects(ctx, caller, bucket, result)
@@ -198,7 +198,7 @@ func (c *Catalog) ListParts(ctx context.Context, caller *Caller, bucket, key, up
 		return &upload.Upload, page, nil
 	}
 	listed, err := c.listPage(ctx, caller, result.consistency, quorum.ListOptions{
-		Prefix: getPartPrefix(uploadKey), Start: getPartKey(uploadKey, max(afterNumber, 0)+1), Limit: min(limit, batchSize),
+		Prefix: getPartPrefix(uploadKey), Start: getPartKey(uploadKey, max(afterNumber, 0)+1), Limit: min(limit, batchSize), NeedsFinalRecords: true,
 	})
 	if err != nil {
 		return nil, nil, err

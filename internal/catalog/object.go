@@ -165,11 +165,11 @@ func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, objec
 
 // storeDatedObject commits object with the time that it has. It must follow write.propose at once.
 func (c *Catalog) storeDatedObject(ctx context.Context, write *authorizedWrite, object *Object, content heldContent) (*Object, error) {
-	object.Expiration = c.getLifecycles()[write.pending.scope].getObjectExpiration(object)
 	item := NewObjectItem(write.pending.scope, object, content.body)
 	item.Buffer, item.Blobs, item.ContentVersion = content.buffer, content.blobs, content.version
 	if err := write.commitObject(ctx, item); err != nil {
 		return nil, err
 	}
+	object.Expiration = c.getLifecycles()[write.pending.scope].getObjectExpiration(object)
 	return object, nil
 }

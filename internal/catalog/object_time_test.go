@@ -8,7 +8,6 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/replica"
-	"plenum/test/xfail"
 )
 
 // runSlowUploads runs test with each kind of write. writeSlowly calls wait after the write's start and before its commit.
@@ -105,8 +104,8 @@ func TestObjectHasTheEncodingOfThePreviousReleaseDuringAnUpgrade(t *testing.T) {
 	})
 }
 
-// A restart makes node 0 forget the purged tombstone, so it cannot date the upload after the deleted object.
-func TestUploadIsDatedAfterAPurgedObjectOfItsFirstSecond(t *testing.T) {
+// A restart makes node 0 forget the purged tombstone, so it cannot tell whether the upload has the date of a deleted object.
+func TestDateOfAPurgedObjectFromTheFirstSecondOfAnUploadIsNotCurrent(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Until(getCurrentSecond().Add(time.Second)))
 		require.NoError(t, f.putObject(1, "scan", []byte("other")))
@@ -121,7 +120,48 @@ func TestUploadIsDatedAfterAPurgedObjectOfItsFirstSecond(t *testing.T) {
 		f.WaitUntilVoting()
 		object, err := f.completeUpload(0, upload, completion)
 		require.NoError(t, err)
-		const symptom = "the date of the deleted object counts as current"
-		xfail.ExpectFailure(t, symptom, func(t require.TestingT) { require.True(t, object.IsModifiedSince(deleted.Modified), symptom) })
+		require.False(t, object.IsCurrentAt(deleted.Modified), "the date of the deleted object counts as current")
+
+		stored := f.requireBody("scan", tile)
+		require.Equal(t, upload.Initiated, stored.Modified, "a sync would miss a change during the upload")
+		require.False(t, stored.IsCurrentAt(deleted.Modified))
+		require.True(t, stored.IsCurrentAt(stored.GetCommitTime()))
+		require.False(t, stored.IsModifiedSince(stored.Modified), "If-Unmodified-Since fails for the object's own date")
 	})
+}
+
+func TestOwnDateIsCurrentAfterThePurgeOfAnotherKey(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		upload := f.createUpload("scan", catalog.Checksum{})
+		completion := f.uploadParts(upload, tile)
+		require.NoError(t, f.deleteObjects(1, "other"))
+		f.StartRepair()
+		time.Sleep(time.Minute)
+		f.WaitUntilCollected()
+		object, err := f.completeUpload(0, upload, completion)
+		require.NoError(t, err)
+		require.True(t, object.IsCurrentAt(upload.Initiated))
+	})
+}
+
+// A conditional write overtakes the first attempt of another write, whose retry then replaces it.
+func TestRetriedWriteIsNotDatedBeforeTheWriteThatItReplaces(t *testing.T) {
+	always := catalog.Condition{IfMatch: func(*catalog.Object) bool { return true }}
+	for name, condition := range map[string]catalog.Condition{"put": {}, "conditional put": always} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.putObject(1, "scan", nil))
+				resume := f.holdCall(selectWrites("o"), func() error { return f.putObjectIf(0, "scan", tile, condition) })
+				time.Sleep(2 * time.Second)
+				require.NoError(t, f.putObjectIf(1, "scan", []byte("other"), always))
+				replaced := f.requireBody("scan", []byte("other"))
+				time.Sleep(time.Second)
+				require.NoError(t, resume())
+
+				object := f.requireBody("scan", tile)
+				require.True(t, object.Modified.After(replaced.Modified), "Modified is %v, and was %v", object.Modified, replaced.Modified)
+				require.False(t, object.IsCurrentAt(replaced.Modified))
+			})
+		})
+	}
 }

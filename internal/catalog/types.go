@@ -146,7 +146,9 @@ type Object struct {
 	// Modified is the start of the upload, and UploadDuration the time from then to the commit. Both are in whole seconds.
 	Modified       time.Time
 	UploadDuration time.Duration
-	MD5            [16]byte
+	// MayShareDate means that an object with the same Modified may have been written and deleted during the upload.
+	MayShareDate bool
+	MD5          [16]byte
 	// Parts is empty unless the object came from a multipart upload, whose
 	// ETag is MD5 followed by the part count. Listings set only PartCount.
 	Parts     PartList

@@ -56,6 +56,8 @@ type quorumWrite interface {
 	IsExpired() bool
 	GetWallTime() time.Time
 	GetReplacedWriteTime() time.Time
+	GetForgottenDeleteTime() time.Time
+	SetMetadataUpdate(update func() []byte)
 	GetRefusal() error
 	AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time) bool, requestStart time.Time, dependency record.Version)
 	Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error

@@ -34,6 +34,10 @@ type ListOptions struct {
 	// one. The page then has every write that such a member stored earlier,
 	// acknowledged or not.
 	Guard *record.KeyVersion
+	// NeedsFinalRecords lists a key without an intact copy only with the version that a majority has stored, and otherwise
+	// fails with ErrNoQuorum, because an operator can revert any other. Set it if a client sees the page.
+	// Background work must not wait for that operator.
+	NeedsFinalRecords bool
 }
 
 // Page is one page of live keys, in key order.
@@ -57,7 +61,9 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 	}
 	lastPrefix := ""
 	for request := grouping; ; {
-		step, err := c.runPacedListStep(ctx, request, consistency == ConsistencyAvailable)
+		step, err := c.runPacedListStep(ctx, request, readOptions{
+			available: consistency == ConsistencyAvailable, allowDamage: true, needsFinalRecords: options.NeedsFinalRecords,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -94,8 +100,8 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 }
 
 // listStep merges one page from each member of a majority.
-func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest, available bool) (*step, error) {
-	m, err := c.collectPages(ctx, &request, available)
+func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest, options readOptions) (*step, error) {
+	m, err := c.collectPages(ctx, &request, options.available)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +113,7 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 		for index, next := range batch {
 			keys[index] = next.key
 		}
-		isStale, err := c.read(ctx, keys, values, readOptions{available: available, allowDamage: true})
+		isStale, err := c.read(ctx, keys, values, options)
 		if err != nil {
 			return nil, err
 		}

@@ -95,6 +95,7 @@ func (o *operation) advance(ctx context.Context, current *Value) (isFinished boo
 		}
 		return false, nil
 	case register.Send:
+		o.followBase(current)
 		err = o.send(ctx, &current.Record)
 		return err == nil || errors.Is(err, ErrGuardOutdated), err
 	case register.WriteBack:

@@ -17,6 +17,9 @@ import (
 // can be written back.
 const maxReadAttempts = 5
 
+var errRevertibleRecord = fmt.Errorf("%w: the last write of a key in this page has no intact copy, and may have failed; "+
+	"`plenum vouch --revert-damaged --dry-run` lists such keys", ErrNoQuorum)
+
 // Value is the result of reading a key. It has the zero Version if the key is
 // absent.
 type Value struct {
@@ -30,6 +33,8 @@ type Value struct {
 	hasAllEntries bool
 	// hasPendingMark means that repair may yet clear a suspect mark, and isIrrevocable that it will not revert the winner.
 	hasPendingMark, isIrrevocable bool
+	// stored is register.Tally.Stored.
+	stored *record.Record
 	// If the key had a proposal, isBelowFloor means that a voter had seen a higher one, and highest is the highest version held.
 	isBelowFloor bool
 	highest      record.Version
@@ -49,7 +54,7 @@ type Value struct {
 // that it is the winner. clockFloor is at least that of each voter.
 func (v *Value) setFromTally(t *register.Tally, isLocal bool, clockFloor uint64) {
 	v.mayBePurged = t.HasAbsentEntry && t.Winner.IsLive() && t.Winner.Version.Time <= clockFloor
-	v.hasPendingMark, v.isIrrevocable = t.HasPendingMark, t.IsIrrevocable
+	v.hasPendingMark, v.isIrrevocable, v.stored = t.HasPendingMark, t.IsIrrevocable, t.Stored
 	v.certainty, v.Holders, v.outdated, v.IsLocal = t.Certainty, t.Holders, t.Outdated, isLocal
 	if !isLocal && t.Winner != nil {
 		key := v.Key
@@ -113,6 +118,8 @@ type readOptions struct {
 	// allowDamage accepts the newest record of a key that damage leaves undecided,
 	// unless a missing vote or a pending suspect mark may yet change the outcome.
 	allowDamage bool
+	// needsFinalRecords is ListOptions.NeedsFinalRecords.
+	needsFinalRecords bool
 }
 
 func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, options readOptions) (possiblyStale bool, err error) {
@@ -147,6 +154,13 @@ func (c *Coordinator) commitValues(ctx context.Context, values []Value, options 
 		value := &values[index]
 		if err := value.checkDecided(options.allowDamage); err != nil {
 			return err
+		}
+		if options.needsFinalRecords && value.certainty == register.Undecided {
+			if value.stored == nil {
+				return errRevertibleRecord
+			}
+			value.stored.Key = value.Key
+			value.Record = *value.stored
 		}
 		if value.certainty == register.NeedsWriteBack {
 			uncommitted = append(uncommitted, value)

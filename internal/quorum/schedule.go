@@ -21,9 +21,9 @@ func (c *Coordinator) WaitForScheduler(ctx context.Context, class scheduler.Clas
 
 // runPacedListStep is listStep, and pays afterwards, when the number of records is known. A client that leaves before that
 // would list for free, so one later step pays for it in advance.
-func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.ListRequest, available bool) (*step, error) {
+func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.ListRequest, options readOptions) (*step, error) {
 	if request.Limit <= maxInteractiveRecords {
-		return c.listStep(ctx, request, available)
+		return c.listStep(ctx, request, options)
 	}
 	select {
 	case <-c.unchargedListSteps:
@@ -33,7 +33,7 @@ func (c *Coordinator) runPacedListStep(ctx context.Context, request replica.List
 		}
 	default:
 	}
-	result, err := c.listStep(ctx, request, available)
+	result, err := c.listStep(ctx, request, options)
 	if err == nil && len(result.records) > maxInteractiveRecords {
 		err = c.WaitForScheduler(ctx, scheduler.ClassListing, scheduler.Cost{Records: len(result.records)})
 	}

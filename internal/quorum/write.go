@@ -46,6 +46,8 @@ type pendingCommit struct {
 	queried                 time.Time
 	// lastWrite covers the write keys before the commit.
 	lastWrite lastWrite
+	// updateMetadata, unless nil, is from SetMetadataUpdate.
+	updateMetadata func() []byte
 }
 
 // lastWrite has the highest Time of the winners' write versions. A key without a record counts with a tombstone that this

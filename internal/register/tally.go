@@ -34,10 +34,12 @@ type Tally struct {
 	Highest record.Version
 	// HasAbsentEntry means that some voter holds no record of the key.
 	HasAbsentEntry bool
-	// HasPendingMark and IsIrrevocable are set only while the key is Undecided. The
-	// first means that damage repair may yet clear a suspect mark, and the second
-	// that it will not revert the winner.
+	// The remaining fields are set only while the key is Undecided. HasPendingMark means that damage
+	// repair may yet clear a suspect mark, and IsIrrevocable that it will not revert the winner.
 	HasPendingMark, IsIrrevocable bool
+	// Stored, unless nil, is the current version on a majority, which neither repair nor an operator can revert.
+	// It is below the winner if that is on too few members to have been committed.
+	Stored *record.Record
 }
 
 // Count tallies the entries of voters.
@@ -115,7 +117,21 @@ func (e *Entries) assessDamage(t *Tally, voters cluster.Set, configuration clust
 			copies.Add(member)
 		}
 	}
-	t.IsIrrevocable = configuration.IsMajority(copies)
+	t.IsIrrevocable, t.Stored = configuration.IsMajority(copies), e.findStored(t.Winner.Version, voters, configuration)
+}
+
+// findStored returns a copy of the record that a majority holds, intact or not, or nil. A suspect mark may stand
+// for a later vote. Below highest, only votes show that the record was committed.
+func (e *Entries) findStored(highest record.Version, voters cluster.Set, configuration cluster.Configuration) *record.Record {
+	holders := map[record.Version]cluster.Set{}
+	for member := range voters.All() {
+		if entry := e[member]; entry.Suspect.IsZero() && (!entry.Tentative || entry.Version == highest) {
+			if holders[entry.Version] |= cluster.NewSet(member); configuration.IsMajority(holders[entry.Version]) {
+				return new(entry.Record)
+			}
+		}
+	}
+	return nil
 }
 
 // isPreferred orders entries: undamaged first, then newer, then confirmed.

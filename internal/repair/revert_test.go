@@ -143,3 +143,36 @@ func TestRevertWaitsForEveryMemberAndBodyDisk(t *testing.T) {
 		h.requireHeld(2, tile)
 	})
 }
+
+// listFinalKeys lists as a client does, through the last member.
+func (h *harness) listFinalKeys() (keys []string, err error) {
+	options := quorum.ListOptions{Prefix: "o", Limit: 10, NeedsFinalRecords: true}
+	page, err := h.Nodes[len(h.Nodes)-1].GetCoordinator().List(h.t.Context(), quorum.ConsistencyQuorum, options)
+	for index := 0; err == nil && index < len(page.Records); index++ {
+		keys = append(keys, page.Records[index].Key)
+	}
+	return keys, err
+}
+
+func TestListingShowsNoWriteThatAnOperatorCanRevert(t *testing.T) {
+	runSizes(t, []int{2, 3, 5, 7}, func(t *testing.T, h *harness) {
+		h.StopRepair()
+		acknowledged, failed := h.newTile("oacknowledged"), h.newTile("ofailed")
+		majority := h.getMembers()[:len(h.Nodes)/2+1]
+		h.write(majority, acknowledged)
+		for _, member := range majority {
+			h.damage(member, acknowledged)
+		}
+		h.damageOnMinority(failed)
+		h.rebootAllAndSettle()
+		_, err := h.listFinalKeys()
+		require.ErrorIs(t, err, quorum.ErrNoQuorum)
+		require.ErrorContains(t, err, "plenum vouch --revert-damaged")
+
+		h.revertWrites(acknowledged.KeyVersion(), failed.KeyVersion())
+		time.Sleep(time.Minute)
+		keys, err := h.listFinalKeys()
+		require.NoError(t, err)
+		require.Equal(t, []string{acknowledged.Key}, keys)
+	})
+}

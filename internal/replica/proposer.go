@@ -19,6 +19,9 @@ type LocalProposer interface {
 	IsFenced(origin Origin) bool
 	// GetCollectedTime returns the Time of a tombstone of key that this process has recently confirmed or purged, or 0.
 	GetCollectedTime(key string) uint64
+	// GetForgottenTime, called after GetCollectedTime, bounds the Time of any purged tombstone that this has missed.
+	// clockFloor is the highest of a majority.
+	GetForgottenTime(clockFloor uint64) uint64
 	// SetTentative sets the flag of each record that still has that version. Clear it
 	// only on the evidence that Item.Committed needs.
 	SetTentative(ctx context.Context, writes []record.KeyVersion, isTentative bool) error

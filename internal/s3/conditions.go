@@ -50,7 +50,7 @@ func (c conditions) evaluateConditions(object *catalog.Object) (isNotModified bo
 		return containsETag(c.ifNoneMatch, object, true), nil
 	}
 	date, isValid := parseHTTPDate(c.ifModifiedSince)
-	return isValid && !object.IsModifiedSince(date), nil
+	return isValid && object.IsCurrentAt(date), nil
 }
 
 // newPreconditionError has the word "pre-conditions", by which s3fs recognizes that an open file has been replaced.

@@ -15,8 +15,8 @@ func (t *transaction) beginCollection(tombstones []record.KeyVersion) error {
 		return replica.ErrNotVoting
 	}
 	for _, tombstone := range tombstones {
+		t.store.committer.collected.add(tombstone.Key, tombstone.Version.Time, t.state.ClockFloor)
 		t.state.ClockFloor = max(t.state.ClockFloor, tombstone.Version.Time)
-		t.store.committer.collected.add(tombstone.Key, tombstone.Version.Time)
 	}
 	return nil
 }

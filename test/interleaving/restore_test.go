@@ -314,3 +314,31 @@ func TestReturningMemberReportsLossOnlyAfterVouchForOldDisks(t *testing.T) {
 		})
 	}
 }
+
+// A and B return to a time before a delete, whose tombstone C has purged. Only a copy of that tombstone
+// proves that the object is no last copy.
+func TestRestoredObjectIsQuarantinedUnlessADelayedDeleteArrives(t *testing.T) {
+	t.Parallel()
+	for _, isDelivered := range []bool{false, true} {
+		t.Run(fmt.Sprint("delivered ", isDelivered), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, 3, func(s *script) {
+				s.write(nodeA, key, "deleted")
+				disks := s.copyDisks([]int{nodeA, nodeB})
+				s.write(nodeC, key, absent)
+				tombstone := replica.Item{Entry: s.getLocalEntry(nodeC, key)}
+				s.requireFinalValue(key, absent)
+
+				s.rebootFromCopies(disks)
+				s.StopRepair()
+				if isDelivered {
+					s.applyDirectly(nodeA, tombstone)
+				}
+				s.StartRepair()
+				require.Equal(s.t, acceptLoss, s.followAdvice())
+				s.requireFinalValue(key, absent)
+				require.Equal(s.t, isDelivered, len(s.Nodes[nodeB].ReadQuarantine()) == 0)
+			})
+		})
+	}
+}

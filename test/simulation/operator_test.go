@@ -45,6 +45,11 @@ type incident struct {
 	mayAcceptLoss, isLossAccepted bool
 	// minIndexesAfterLoss replaces timeline.minIndexes when the loss is accepted.
 	minIndexesAfterLoss map[string]int
+	// clock is the highest logical clock when the incident began.
+	clock uint64
+	// delayedRecords are from before then, and were on the disks when the loss was accepted. contents lacks
+	// those that a delayed duplicate of a message has brought to a restored disk.
+	delayedRecords []storedRecord
 	// mayWipe means that one more disk may be lost without a loss of the majority.
 	mayWipe       bool
 	isNewTimeline bool
@@ -263,6 +268,7 @@ func (s *recoveryRun) acceptLoss(index int) {
 	s.addNote("OPERATOR vouch --accept-loss on node %d", index)
 	if !s.incident.isLossAccepted {
 		s.minIndexes, s.images = s.incident.minIndexesAfterLoss, nil
+		s.scanDelayedRecords()
 	}
 	s.incident.isLossAccepted, s.incident.mustRefuse = true, false
 	server, repairer := s.members[index].GetServer(), s.members[index].GetRepairer()

@@ -189,6 +189,7 @@ func (s *recoveryRun) beginIncident() (holders []int) {
 	s.incident = &incident{writtenKeys: map[string]bool{}, minIndexesAfterLoss: converged}
 	for _, m := range s.members {
 		s.incident.contents = append(s.incident.contents, diskContent{records: s.scanRecords(m)})
+		s.incident.clock = max(s.incident.clock, m.GetStore().GetHeader().Clock)
 	}
 	return holders
 }

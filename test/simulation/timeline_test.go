@@ -123,16 +123,23 @@ func (s *recoveryRun) mayBeLastCopy(content diskContent, stored storedRecord) bo
 	if !isDiscarded && (!s.incident.isLossAccepted || s.incident.writtenKeys[stored.put.Key]) {
 		return false // A cover of current disks shows what has become of it.
 	}
+	isNewer := func(r storedRecord) bool { return r.key == stored.key && stored.version.Less(r.version) }
 	for _, other := range s.incident.contents {
 		// A write from another history replaces nothing.
 		isComparable := !isDiscarded || other.image == nil && content.image == nil
-		if isComparable && slices.ContainsFunc(other.records, func(r storedRecord) bool {
-			return r.key == stored.key && stored.version.Less(r.version)
-		}) {
+		if isComparable && slices.ContainsFunc(other.records, isNewer) {
 			return false
 		}
 	}
-	return true
+	return isDiscarded || !slices.ContainsFunc(s.incident.delayedRecords, isNewer)
+}
+
+// scanDelayedRecords sets incident.delayedRecords. It leaves out the versions that the recovery may have created.
+func (s *recoveryRun) scanDelayedRecords() {
+	for _, index := range s.selectMembers((*member).IsRunning) {
+		isLater := func(r storedRecord) bool { return r.version.Time > s.incident.clock }
+		s.incident.delayedRecords = append(s.incident.delayedRecords, slices.DeleteFunc(s.scanRecords(s.members[index]), isLater)...)
+	}
 }
 
 // checkLastCopies requires that each possible last copy is served, or is durable in a quarantine.
