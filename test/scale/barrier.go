@@ -120,6 +120,9 @@ func (m *machine) joinCluster(ctx context.Context) {
 	if m.startOwnNode(ctx); m.isCoordinator() {
 		m.createBucket(ctx, barrierBucket)
 	}
+	if m.server == nil && m.gatewayPort != 0 {
+		m.startGateway(ctx)
+	}
 	m.waitForMachines(ctx)
 }
 
@@ -127,7 +130,7 @@ func (m *machine) joinCluster(ctx context.Context) {
 func (m *machine) startOwnNode(ctx context.Context) {
 	if m.server != nil {
 		m.startNode()
-		m.waitForProbe(ctx, "/-/ready")
+		m.waitForProbe(ctx, m.addresses[m.index], "/-/ready")
 	}
 }
 

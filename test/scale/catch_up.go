@@ -46,7 +46,9 @@ func (m *machine) runCatchUp(ctx context.Context) {
 		healthy := m.measureHealthyLoad(ctx)
 		v := judgeCopy(fmt.Sprintf("catch-up %d", run), m.history.getLength()-m.history.getBaseLength(), minCatchUpRate, result, load)
 		v.addLatencyRatio(-1, load, healthy)
-		v.addLatencyRatio(m.getVictimIndex(), load, healthy)
+		if m.gatewayPort == 0 {
+			v.addLatencyRatio(m.getVictimIndex(), load, healthy)
+		}
 		v.addFailures(healthy)
 		m.printVerdict(v)
 	}

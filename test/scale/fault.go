@@ -33,9 +33,9 @@ func (m *machine) injectFault(ctx context.Context, kind fault, duration time.Dur
 		time.Sleep(duration)
 		m.startNode()
 	}
-	m.waitForProbe(ctx, "/-/ready")
+	m.waitForProbe(ctx, m.addresses[m.index], "/-/ready")
 	m.server.downtimes = append(m.server.downtimes, interval{started, time.Now()})
-	m.waitForProbe(ctx, "/-/voting")
+	m.waitForProbe(ctx, m.addresses[m.index], "/-/voting")
 	m.logger.Info("voting again", "seconds", (time.Since(started) - duration).Seconds())
 	return time.Since(started)
 }

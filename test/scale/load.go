@@ -52,7 +52,7 @@ func (w *measurement) addLatency(member int, latency *report.Histogram) {
 }
 
 // addResult adds the seconds of result that overlap the window, and all earlier failures.
-// endpoints and downtimes are in member order.
+// endpoints and downtimes are in member order. Any other endpoint is a gateway.
 func (w *measurement) addResult(result *report.Result, endpoints []string, downtimes [][]interval) {
 	w.PacerMilliseconds = max(w.PacerMilliseconds, result.PacerDelay.GetQuantile(0.99))
 	if result.WrongAnswerCount > 0 {
@@ -61,14 +61,17 @@ func (w *measurement) addResult(result *report.Result, endpoints []string, downt
 	}
 	for _, s := range result.Samples {
 		member, start := slices.Index(endpoints, s.Endpoint), result.Start.Add(time.Duration(s.Second)*time.Second)
-		isDown := slices.ContainsFunc(downtimes[member], func(down interval) bool {
+		if member < 0 {
+			member = gatewayMember
+		}
+		isDown := member != gatewayMember && slices.ContainsFunc(downtimes[member], func(down interval) bool {
 			return interval{down.Start.Add(-downtimeMargin), down.End.Add(downtimeMargin)}.contains(start)
 		})
 		if isDown || !(interval{result.Start, w.Window.End}).contains(start) {
 			continue
 		}
 		for kind, count := range s.Errors {
-			w.Failures[fmt.Sprintf("%s on member %d: %s", s.Operation, member, kind)] += count
+			w.Failures[fmt.Sprintf("%s on %s: %s", s.Operation, describeMember(member), kind)] += count
 		}
 		if start.Before(w.Window.Start.Add(-time.Second)) {
 			continue
@@ -78,6 +81,13 @@ func (w *measurement) addResult(result *report.Result, endpoints []string, downt
 			w.addLatency(member, &s.Latency)
 		}
 	}
+}
+
+func describeMember(member int) string {
+	if member == gatewayMember {
+		return "a gateway"
+	}
+	return fmt.Sprintf("member %d", member)
 }
 
 func mergeMeasurements(parts []*measurement) *measurement {
@@ -124,7 +134,7 @@ func (w *measurement) getPeak(field func(sample) float64) (peak float64) {
 func (m *machine) startLoad(share float64, arguments ...string) (finish func(isInterrupted bool) *report.Result) {
 	path := filepath.Join(m.outputDirectory, fmt.Sprintf("load-%d", m.barrierCount))
 	command := m.newPlenumCommand(append([]string{
-		"bench", "--lab", "--skip-prefill", "--scale", fmt.Sprint(share * m.loadScale), "--endpoints", strings.Join(m.getEndpoints(-1), ","),
+		"bench", "--lab", "--skip-prefill", "--scale", fmt.Sprint(share * m.loadScale), "--endpoints", strings.Join(m.getLoadEndpoints(), ","),
 		"--bucket", tileBucket, "--prefix", tilePrefix, "--sizes", bodySize, "--keys", fmt.Sprint(m.history.cycleCount * tileCount),
 		"--generator-count", strconv.Itoa(m.generatorCount), "--generator-index", strconv.Itoa(m.index - len(m.addresses)),
 		"--warmup", "0s", "--duration", "24h", "--output", path + ".json", "--per-endpoint", "--health-path", m.healthPath,

@@ -17,7 +17,7 @@ import (
 // options are equal on all machines, apart from index and the paths.
 type options struct {
 	clusterDirectory, outputDirectory, plenumPath string
-	index, generatorCount, runCount               int
+	index, generatorCount, runCount, gatewayPort  int
 	objectCount                                   uint64
 	loadScale                                     float64
 	phaseDuration, periodDuration, timeLimit      time.Duration
@@ -76,6 +76,7 @@ func newRootCommand() *cobra.Command {
 	flags.DurationVar(&o.timeLimit, "time-limit", 30*time.Minute, "time after which a catch-up or an expiry is reported as unfinished")
 	flags.StringVar(&o.scanSize, "scan-size", "256MiB", "size of the scan that the day uploads and downloads")
 	flags.StringVar(&o.healthPath, "health-path", "", "a node gets no load while it fails this health check")
+	flags.IntVar(&o.gatewayPort, "gateway-port", 0, "each generator sends the load through a gateway of its own, on the loopback ports from this one")
 	command.AddCommand(newSeedNodeCommand())
 	return command
 }

@@ -81,10 +81,10 @@ func (m *machine) stopNode(signal syscall.Signal) {
 	<-m.server.exited
 }
 
-// waitForProbe waits until the node answers a GET of path with 200.
-func (m *machine) waitForProbe(ctx context.Context, path string) {
+// waitForProbe waits until the server at address answers a GET of path with 200.
+func (m *machine) waitForProbe(ctx context.Context, address, path string) {
 	m.exitOnError(pollUntil(ctx, waitTimeout, func() error {
-		response, err := localClient.Get("http://" + m.addresses[m.index] + path)
+		response, err := localClient.Get("http://" + address + path)
 		if err != nil {
 			return err
 		}
