@@ -32,6 +32,8 @@ func (m *machine) startGateway(ctx context.Context) {
 	process := m.newPlenumCommand("gateway", "--listen", m.getGatewayAddress(), "--nodes", strings.Join(m.getEndpoints(-1), ","))
 	process.Stderr = log
 	m.exitOnError(process.Start())
-	go func() { m.exitOnError(errors.Join(fmt.Errorf("the gateway has ended; see %s", log.Name()), process.Wait())) }()
+	go func() {
+		m.exitOnError(errors.Join(fmt.Errorf("the gateway has ended; see %s", log.Name()), process.Wait()))
+	}()
 	m.waitForProbe(ctx, m.getGatewayAddress(), "/-/ready")
 }
