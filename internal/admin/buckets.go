@@ -6,11 +6,13 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"plenum/internal/catalog"
+	"plenum/internal/replica"
 	"plenum/internal/store"
 )
 
@@ -19,6 +21,9 @@ type BucketUsage struct {
 	Name        string `json:"name"`
 	ObjectCount int64  `json:"object_count"`
 	Bytes       int64  `json:"bytes"`
+	// NoncurrentCount includes the delete markers.
+	NoncurrentCount int64 `json:"noncurrent_count"`
+	NoncurrentBytes int64 `json:"noncurrent_bytes"`
 }
 
 // sumBuckets returns the buckets that have objects, in name order.
@@ -28,8 +33,15 @@ func sumBuckets(metrics store.Metrics) (buckets []BucketUsage) {
 	}
 	sums := map[string]BucketUsage{}
 	for _, scope := range metrics.Scopes {
-		name := catalog.GetBucketName(scope.Scope)
-		sums[name] = BucketUsage{name, sums[name].ObjectCount + scope.ObjectCount, sums[name].Bytes + scope.Bytes}
+		scopeName, isHistory := strings.CutSuffix(scope.Scope, replica.HistoryScopeSuffix)
+		name := catalog.GetBucketName(scopeName)
+		sum := sums[name]
+		if sum.Name = name; isHistory {
+			sum.NoncurrentCount, sum.NoncurrentBytes = sum.NoncurrentCount+scope.ObjectCount, sum.NoncurrentBytes+scope.Bytes
+		} else {
+			sum.ObjectCount, sum.Bytes = sum.ObjectCount+scope.ObjectCount, sum.Bytes+scope.Bytes
+		}
+		sums[name] = sum
 	}
 	for _, name := range slices.Sorted(maps.Keys(sums)) {
 		buckets = append(buckets, sums[name])
@@ -51,8 +63,16 @@ func (s *Server) getBuckets(request *http.Request) []BucketUsage {
 
 func buildBucketTable(buckets []BucketUsage) table {
 	result := table{Columns: []string{"Bucket", "Objects", "Size"}}
+	hasVersions := slices.ContainsFunc(buckets, func(bucket BucketUsage) bool { return bucket.NoncurrentCount > 0 })
+	if hasVersions {
+		result.Columns = append(result.Columns, "Noncurrent", "Noncurrent size")
+	}
 	for _, bucket := range buckets {
-		result.Rows = append(result.Rows, row{Cells: []string{bucket.Name, humanize.Comma(bucket.ObjectCount), formatBytes(bucket.Bytes)}})
+		cells := []string{bucket.Name, humanize.Comma(bucket.ObjectCount), formatBytes(bucket.Bytes)}
+		if hasVersions {
+			cells = append(cells, humanize.Comma(bucket.NoncurrentCount), formatBytes(bucket.NoncurrentBytes))
+		}
+		result.Rows = append(result.Rows, row{Cells: cells})
 	}
 	return result
 }
@@ -69,6 +89,9 @@ func (s *Server) addPrivateMetrics(shared document, buckets []BucketUsage) docum
 		for _, bucket := range buckets {
 			w.addGauge("bucket_objects", "Live objects of the bucket on this node.", float64(bucket.ObjectCount), "bucket", bucket.Name)
 			w.addGauge("bucket_bytes", "Their content size.", float64(bucket.Bytes), "bucket", bucket.Name)
+			w.addGauge("bucket_noncurrent_versions", "Noncurrent versions and delete markers of the bucket on this node.",
+				float64(bucket.NoncurrentCount), "bucket", bucket.Name)
+			w.addGauge("bucket_noncurrent_bytes", "Their content size.", float64(bucket.NoncurrentBytes), "bucket", bucket.Name)
 		}
 	}))
 	added := renderDocument(func(output io.Writer) error { return writeMetrics(output, registry) })

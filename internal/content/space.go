@@ -40,7 +40,8 @@ func (s *Space) CheckSpace(items []replica.Item) error {
 		return nil
 	}
 	index := slices.IndexFunc(items, func(item replica.Item) bool {
-		return !item.Tombstone && len(item.Blobs) == 0 && item.Key[0] == record.ObjectKeySpace
+		return !item.Tombstone && len(item.Blobs) == 0 && item.Key[0] == record.ObjectKeySpace &&
+			!item.IsBodyOmitted() && len(item.GetPending()) == 0
 	})
 	if index < 0 {
 		return nil

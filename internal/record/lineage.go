@@ -14,7 +14,25 @@ type Lineage struct {
 	Root Version
 	// Applied has each member's last conditional write since Root, oldest first.
 	Applied []Version
+
+	// The fields below describe only the last write, and need cluster version 5.
+
+	// IsVersioned marks a write in a versioned bucket. HasVersionID means that its object is not the null version.
+	IsVersioned, HasVersionID bool
+	// IsPromoted means that the object has come back from the history, which keeps its record.
+	IsPromoted bool
+	// Pending has the changes of the key's history that the write has decided. Readers apply them to the history records.
+	// They are stored there before the record is replaced or purged.
+	Pending []HistoryChange
 }
+
+// These flags share a byte with the length of Lineage.Applied.
+const (
+	flagVersioned = (MaxMembers + 1) << iota
+	flagVersionID
+	flagPending
+	flagPromoted
+)
 
 // GetApplied returns the last conditional write of member since Root, or zero.
 func (l Lineage) GetApplied(member int) Version {
@@ -37,7 +55,32 @@ func (l Lineage) WithApplied(version Version) *Lineage {
 // Code implements wire.Message.
 func (l *Lineage) Code(c *wire.Codec) {
 	l.Root.Code(c)
-	wire.Slice(c, &l.Applied)
+	header := uint8(len(l.Applied))
+	if l.IsVersioned {
+		header |= flagVersioned
+	}
+	if l.HasVersionID {
+		header |= flagVersionID
+	}
+	if len(l.Pending) > 0 {
+		header |= flagPending
+	}
+	if l.IsPromoted {
+		header |= flagPromoted
+	}
+	if wire.Int(c, &header); c.IsDecoding() {
+		l.Applied, l.Pending = nil, nil
+		if count := header % flagVersioned; count > 0 {
+			l.Applied = make([]Version, count)
+		}
+		l.IsVersioned, l.HasVersionID, l.IsPromoted = header&flagVersioned != 0, header&flagVersionID != 0, header&flagPromoted != 0
+	}
+	for index := range l.Applied {
+		l.Applied[index].Code(c)
+	}
+	if header&flagPending != 0 {
+		wire.Slice(c, &l.Pending)
+	}
 }
 
 // CodeLineage codes r.Lineage if a preceding flag says that it is present.

@@ -10,14 +10,16 @@ const (
 	// MaxBodySize is the largest body that travels and is stored with its
 	// record. Larger content is a list of blobs.
 	MaxBodySize = 8 << 20
-	// MaxKeySize bounds a key, including its key space and bucket prefixes.
-	MaxKeySize = 1200
+	// MaxKeySize bounds a key, including its key space and bucket prefixes, and the escapes of a history key.
+	MaxKeySize = 2304
 )
 
 // The first byte of a key is its key space. Package catalog defines the others.
 const (
 	// ObjectKeySpace has the records that a node reports as its object count.
 	ObjectKeySpace = 'o'
+	// HistoryKeySpace has the noncurrent versions and the delete markers of versioned buckets.
+	HistoryKeySpace = 'h'
 	// IntentKeySpace has small records that precede batches of deletes, so a full disk admits them like deletes.
 	IntentKeySpace = 'i'
 	BucketKeySpace = 'b'

@@ -263,6 +263,9 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 			return 0, err
 		}
 	}
+	if err := c.finishPending(ctx, votes); err != nil {
+		return 0, err
+	}
 	purge, err := c.confirmBatch(ctx, votes)
 	if err != nil {
 		return 0, err

@@ -18,6 +18,9 @@ type batchVotes struct {
 	incarnations record.Incarnations
 	// currentCount counts the tombstones of the batch that this member still holds.
 	currentCount int
+	// withPending has those of unanimous with pending history records, which were read after origin.
+	withPending []record.Record
+	origin      replica.Origin
 }
 
 // visitCurrent visits the local entries of those tombstones that have not been replaced or purged.
@@ -36,7 +39,9 @@ func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersi
 		Background: true, Keys: make([]record.KeyVersion, 0, len(tombstones)), SlotDigests: make([]uint64, 0, len(tombstones)),
 	}
 	areLocalVotes := true // This member's own slot digest would pass any entry as a vote.
+	votes := &batchVotes{origin: c.cluster.CaptureOrigin()}
 	err := c.visitCurrent(tombstones, func(entry *replica.LocalEntry) {
+		votes.addPending(&entry.Entry)
 		request.Keys, request.SlotDigests = append(request.Keys, entry.KeyVersion()), append(request.SlotDigests, entry.SlotDigest)
 		areLocalVotes = areLocalVotes && entry.IsVote()
 	})
@@ -47,7 +52,7 @@ func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersi
 	if err != nil {
 		return nil
 	}
-	votes := &batchVotes{unanimous: request.Keys, currentCount: len(request.Keys)}
+	votes.unanimous, votes.currentCount = request.Keys, len(request.Keys)
 	for member := range c.cluster.GetConfiguration().Members.All() {
 		if len(replies[member].Differences) > 0 {
 			return nil
@@ -71,13 +76,14 @@ func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVer
 	if err != nil {
 		return nil, fmt.Errorf("apply: %w", err)
 	}
-	votes, members := &batchVotes{currentCount: len(items)}, slices.Collect(c.cluster.GetConfiguration().Members.All())
+	votes, members := &batchVotes{currentCount: len(items), origin: origin}, slices.Collect(c.cluster.GetConfiguration().Members.All())
 	for _, member := range members {
 		votes.incarnations[member] = applied[member].Incarnation
 	}
 	for index := range items {
 		if !slices.ContainsFunc(members, func(member int) bool { return applied[member].Results[index].Outcome != replica.Stored }) {
 			votes.unanimous = append(votes.unanimous, items[index].KeyVersion())
+			votes.addPending(&items[index].Entry)
 		}
 	}
 	return votes, nil

@@ -114,7 +114,7 @@ type Item struct {
 }
 
 // IsBodyOmitted reports whether i refers to the body that its receiver stores for the same write. Only an
-// ApplyRequest with WriteBack may have such an item, and protocol versions below 4 refuse that whole request.
+// ApplyRequest with WriteBack may have such an item, unless it has a sibling (record.Record.GetSiblingKey).
 func (i *Item) IsBodyOmitted() bool { return len(i.Body) == 0 && i.BodySize() > 0 }
 
 // Code implements wire.Message.
@@ -256,6 +256,8 @@ type ListRequest struct {
 	Known *record.Digest
 	// VerifiedEnd, if not empty, ends the page before that key, and includes all tombstones.
 	VerifiedEnd string
+	// IncludesTombstones adds all tombstones, with their lineages. They count toward Limit. It needs cluster version 5.
+	IncludesTombstones bool
 }
 
 // GetCommonPrefix returns key up to and including the first Delimiter after
@@ -277,6 +279,9 @@ func (r *ListRequest) Code(c *wire.Codec) {
 	wire.Optional(c, &r.Guard)
 	wire.Optional(c, &r.Known)
 	c.String(&r.VerifiedEnd)
+	if c.GetVersion() >= Version5 {
+		c.Flags(&r.IncludesTombstones)
+	}
 }
 
 // ListReply is one page.

@@ -70,3 +70,6 @@ type ScopeUsage struct {
 	Scope              string
 	ObjectCount, Bytes int64
 }
+
+// HistoryScopeSuffix ends a ScopeUsage.Scope that counts the noncurrent versions and delete markers of a scope.
+const HistoryScopeSuffix = "/history"

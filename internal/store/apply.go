@@ -26,6 +26,10 @@ type preparedItem struct {
 	blobDisks      []replica.DiskNumber
 	// written is the outcome of writing the body to a body file, if that was tried.
 	written *bodies.Body
+	// siblingIndex, unless 0, is the index of the item's sibling in the prefetch. sharedBody, unless nil, is that one's body.
+	siblingIndex        int
+	sharedBody          *replica.Location
+	isCopiedFromSibling bool
 }
 
 var preparedItemPool recycle.SlicePool[preparedItem]
@@ -55,7 +59,7 @@ func checkItem(item *replica.Item, mayOmitBody bool) error {
 		return fmt.Errorf("the tombstone of key %q has content or metadata", item.Key)
 	}
 	size := int64(len(item.Body))
-	if mayOmitBody && item.IsBodyOmitted() {
+	if item.IsBodyOmitted() && (mayOmitBody || item.GetSiblingKey() != "") {
 		size = item.BodySize()
 	}
 	if size != item.BodySize() || size > record.MaxBodySize {
@@ -84,7 +88,7 @@ func hasSameContent(item *replica.Item, current *schema.Entry) bool {
 }
 
 // commitItems validates and prepares items, and then commits decide. The entries
-// in its prefetch belong to the items and then to extraKey, unless that is "".
+// in its prefetch belong to the items, then to extraKey, unless that is "", and then to siblings.
 func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, extraKey string,
 	decide func(*transaction, keyindex.Prefetch, []preparedItem) error,
 ) error {
@@ -109,13 +113,14 @@ func (s *Store) commitItems(ctx context.Context, request *replica.ApplyRequest, 
 	// The pins last until the references are visible, so no blob is deleted
 	// between its check and the commit.
 	unpin := s.PinBlobs(blobs)
-	p, err := s.index.PrefetchAbridged(keys)
+	p, err := s.index.PrefetchAbridged(appendSiblingKeys(keys, items))
 	for index := 0; index < len(items) && err == nil; index++ {
 		items[index].blobDisks, items[index].missingBlobs, err = s.blobs.Locate(ctx, items[index].Blobs)
 		items[index].lacksBlobSpace = !s.blobs.HasSpaceFor(ctx, items[index].missingBlobs)
 	}
 	var batch bodies.Batch
 	if err == nil {
+		s.copySiblingBodies(items, p.Entries)
 		batch, err = s.writeBodies(ctx, items, p.Entries)
 	}
 	charge := &abandonedCharge{total: &s.abandoned, byteCount: bodyBytes}
@@ -164,7 +169,8 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p keyindex.Prefetch, items []preparedItem) error {
 			reply.IsGuardOutdated = reply.IsGuardOutdated || guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
 			return t.decideEach(p, &nextIndex, len(items), func(index int, current *schema.Entry) {
-				switch item := &items[index]; {
+				item := &items[index]
+				switch t.findSharedBody(p, item, current); {
 				case item.Tombstone && item.Confirmed && t.voting && current.IsEmpty():
 					reply.Results[index].Outcome = replica.Stored
 				case supersedes(item.Item, current) && !t.hasSpaceFor(request, item, current):
@@ -189,7 +195,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 		}
 		return makeResult(base, false, isVote)
 	}
-	if len(item.missingBlobs) > 0 || item.IsBodyOmitted() && !hasSameContent(item.Item, base) {
+	if len(item.missingBlobs) > 0 || item.IsBodyOmitted() && !hasSameContent(item.Item, base) && item.sharedBody == nil {
 		t.store.blobs.MarkNeeded(item.Blobs)
 		return replica.ApplyResult{Outcome: replica.BlobsMissing, MissingBlobs: item.missingBlobs}
 	}
@@ -206,6 +212,8 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 	switch {
 	case hasSameContent(item.Item, base):
 		next.Location = base.Location
+	case item.sharedBody != nil:
+		next.Location = *item.sharedBody
 	case item.isInBodyFile():
 		next.Location = replica.Location{File: uint64(item.written.File), Offset: item.written.Offset}
 		item.written.IsUsed = true

@@ -63,7 +63,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 	var batch bodies.Batch
 	for index := range items {
 		item, stored := &items[index], &current[index]
-		isNeeded := item.BodySize() > s.options.MaxInlineBytes && !item.IsBodyOmitted() &&
+		isNeeded := item.BodySize() > s.options.MaxInlineBytes && !item.IsBodyOmitted() && !item.isSharedWithSibling(stored, current) &&
 			(supersedes(item.Item, stored) && !hasSameContent(item.Item, stored) || !stored.IsCountable())
 		if !isNeeded {
 			continue

@@ -96,14 +96,16 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return true
 	case item.Tombstone && (current.IsLive() || !request.Background):
 		return request.WriteBack && t.admitAtFloor(current, 0) || !t.awaitsSpace && t.admitTombstone(current)
-	case item.Key[0] == record.IntentKeySpace && !item.Tombstone:
+	case !item.Tombstone && (item.Key[0] == record.IntentKeySpace || item.precedesRemoval()):
 		return !t.awaitsSpace && t.admitRemoval(current, t.space.DeleteBytes, true)
 	case hasSameContent(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)
+	case item.sharedBody != nil:
+		return t.admitAtFloor(current, 0)
 	case item.isInBodyFile():
 		// There was space when the body was written, and it may be what has filled the file system.
 		return t.getRemainingSpace().StaysAboveFloor(0)
-	case item.Tombstone, request.WriteBack, !isNewContent:
+	case item.Tombstone, request.WriteBack, !isNewContent, item.isCopiedFromSibling, item.IsBodyOmitted():
 		return t.admitAtFloor(current, size)
 	}
 	return false

@@ -119,7 +119,7 @@ func (x *Index) readRun(h hint, lower, upper string, run *tombstoneRun) error {
 			if !iterator.Valid() || err != nil {
 				return false
 			}
-			err = x.decodeListed(iterator.Key()[1:], iterator.Value(), &e)
+			err = x.decodeListed(iterator.Key()[1:], iterator.Value(), &e, false)
 			return err == nil && isHideable(&e)
 		}
 		isInHint := func() bool { return iterator.Valid() && string(iterator.Key()[1:]) <= h.last }

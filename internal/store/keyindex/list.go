@@ -47,11 +47,15 @@ func getRecordPrefixEnd(prefix string) []byte {
 	return []byte(record.GetPrefixEnd(string(recordSpace) + prefix))
 }
 
-// decodeListed sets *e to an entry that aliases key and value, as a page has it.
-func (x *Index) decodeListed(key, value []byte, e *schema.Entry) error {
+// decodeListed sets *e to an entry that aliases key and value, as a page has it. A tombstone has its lineage only with isWhole.
+func (x *Index) decodeListed(key, value []byte, e *schema.Entry, isWhole bool) error {
 	*e = schema.Entry{}
 	e.Key = unsafe.String(unsafe.SliceData(key), len(key))
-	if err := wire.Decode(value, (*schema.ListedEntry)(e)); err != nil {
+	var message wire.Message = (*schema.ListedEntry)(e)
+	if isWhole {
+		message = e
+	}
+	if err := wire.Decode(value, message); err != nil {
 		return x.FailCorrupt(fmt.Errorf("decode the entry of key %q: %w", key, err))
 	}
 	if isLarge(e.Blobs) { // Format 1 has no abridged entries.
@@ -81,7 +85,7 @@ func cloneListed(borrowed *schema.Entry) replica.Entry {
 // entries. It reports whether all entries are votes.
 func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest, reply *replica.ListReply, materialize bool) (bool, error) {
 	*reply = replica.ListReply{}
-	areVotes, usesGaps := true, request.VerifiedEnd == ""
+	areVotes, usesGaps := true, request.VerifiedEnd == "" && !request.IncludesTombstones
 	// A step stops at the next gap, whose deletion markers Pebble would otherwise read.
 	var nextGap []byte
 	seek := func(key string) pebble.IterValidityState {
@@ -99,7 +103,7 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 			state = seek(string(nextGap[1:]))
 			continue
 		}
-		if err := x.decodeListed(iterator.Key()[1:], iterator.Value(), &e); err != nil {
+		if err := x.decodeListed(iterator.Key()[1:], iterator.Value(), &e, request.IncludesTombstones); err != nil {
 			return false, err
 		}
 		if !usesGaps || !isHideable(&e) {
@@ -122,6 +126,9 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 		var group string
 		if e.IsLive() {
 			liveCount, group = liveCount+1, request.GetCommonPrefix(e.Key)
+		}
+		if request.IncludesTombstones {
+			liveCount = entryCount
 		}
 		switch {
 		case liveCount >= max(request.Limit, 1) || entryCount >= MaxPageEntries || size >= maxPageBytes:

@@ -38,9 +38,16 @@ func (sums ScopeSums) add(scope string, usage scopeUsage, sign int64) {
 
 // addEntry counts the state of key with sign 1, or takes it back with sign -1.
 func (sums ScopeSums) addEntry(key string, f *schema.Summary, sign int64) {
-	if key[0] == record.ObjectKeySpace && !f.Version.IsZero() && !f.Tombstone {
-		scope, _, _ := strings.Cut(key[1:], "/")
-		sums.add(scope, scopeUsage{1, f.Size}, sign)
+	if f.Version.IsZero() || f.Tombstone {
+		return
+	}
+	switch scope, _, _ := strings.Cut(key[1:], "/"); key[0] {
+	case record.ObjectKeySpace:
+		if sums.add(scope, scopeUsage{1, f.Size}, sign); f.IsPromoted {
+			sums.add(scope+replica.HistoryScopeSuffix, scopeUsage{1, f.Size}, -sign)
+		}
+	case record.HistoryKeySpace:
+		sums.add(scope+replica.HistoryScopeSuffix, scopeUsage{1, f.Size}, sign)
 	}
 }
 
@@ -107,11 +114,15 @@ func (x *Index) CountScopes(ctx context.Context, recordProgress func()) (ScopeSu
 	for scope, usage := range stored {
 		missing.add(scope, usage, -1)
 	}
-	return missing, view.ScanEntries(string(record.ObjectKeySpace), func(e *schema.Entry) error {
+	count := func(e *schema.Entry) error {
 		missing.addEntry(e.Key, new(e.GetSummary()), 1)
 		recordProgress()
 		return ctx.Err()
-	})
+	}
+	if err := view.ScanEntries(string(record.HistoryKeySpace), count); err != nil {
+		return nil, err
+	}
+	return missing, view.ScanEntries(string(record.ObjectKeySpace), count)
 }
 
 // CompleteScopes adds the result of CountScopes, and sets Overview.AreScopesCounted. It is a write.

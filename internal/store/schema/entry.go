@@ -76,7 +76,11 @@ func (e *Entry) HasSameBody(other *Entry) bool {
 // GetRecordSize estimates the encoded size of the record without its body.
 func (e *Entry) GetRecordSize() int64 {
 	const fixedSize, blobSize = 32, 24
-	return int64(fixedSize + len(e.Key) + len(e.Metadata) + blobSize*len(e.Blobs))
+	size := fixedSize + len(e.Key) + len(e.Metadata) + blobSize*len(e.Blobs)
+	for _, change := range e.GetPending() {
+		size += fixedSize + len(change.Metadata) + blobSize*len(change.Blobs)
+	}
+	return int64(size)
 }
 
 // Summary is what an entry contributes to derived data. The log has the
@@ -84,6 +88,7 @@ func (e *Entry) GetRecordSize() int64 {
 type Summary struct {
 	Version                                          record.Version
 	Tombstone, IsUncountable, Tentative, Provisional bool
+	IsPromoted                                       bool
 	Size                                             int64
 	// The body takes FileBytes of a segment or a body file. Only the latter has Offset.
 	File              uint64
@@ -98,6 +103,7 @@ func (e *Entry) GetSummary() Summary {
 		Version: e.Version, Tombstone: e.Tombstone, IsUncountable: e.HasDamageMark() || !e.Suspect.IsZero(),
 		Tentative: e.Tentative, Provisional: e.Provisional, Size: e.Size, Blobs: e.Blobs, File: e.Location.File, BlobDisks: e.Location.BlobDisks,
 	}
+	s.IsPromoted = e.Lineage != nil && e.Lineage.IsPromoted
 	if bodies.IsFileID(s.File) {
 		s.FileBytes, s.Offset = bodies.AlignUp(GetStoredSize(e.Size)), e.Location.Offset
 	} else if s.File != 0 {
@@ -108,7 +114,7 @@ func (e *Entry) GetSummary() Summary {
 
 func (s *Summary) Code(c *wire.Codec) {
 	present, hasBlobDisks := !s.Version.IsZero(), len(s.BlobDisks) > 0
-	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative, &hasBlobDisks, &s.Provisional)
+	c.Flags(&present, &s.Tombstone, &s.IsUncountable, &s.Tentative, &hasBlobDisks, &s.Provisional, &s.IsPromoted)
 	if !present {
 		return
 	}
