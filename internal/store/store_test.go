@@ -163,7 +163,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
 		for text, change := range map[string]func(*replica.Item){
 			"key has 0 bytes":    func(item *replica.Item) { item.Key = "" },
-			"key has 1201 bytes": func(item *replica.Item) { item.Key = strings.Repeat("o", 1201) },
+			"key has 2305 bytes": func(item *replica.Item) { item.Key = strings.Repeat("o", 2305) },
 			"reserved version":   func(item *replica.Item) { item.Version = record.Version{} },
 			"expected 11":        func(item *replica.Item) { item.Size++ },
 			"blobs have 3 bytes": func(item *replica.Item) { item.Body, item.Blobs = nil, []record.Blob{{Size: 3}} },
