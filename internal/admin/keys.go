@@ -22,6 +22,8 @@ type AccessKey struct {
 	Name   string `json:"name"`
 	// IsShare marks a share, which has a token instead of a secret.
 	IsShare bool `json:"is_share,omitempty"`
+	// IsFollower marks the credential of a backup follower, which reads all objects and signs no request.
+	IsFollower bool `json:"is_follower,omitempty"`
 	// Read and Write list BUCKET[/PREFIX], where the bucket may be "*". Read allows get and list, and Write all actions.
 	Read  []string `json:"read,omitempty"`
 	Write []string `json:"write,omitempty"`
@@ -51,6 +53,9 @@ func (k *AccessKey) HasRightIn(bucket string) bool {
 func ConvertAccessKey(key catalog.AccessKey) AccessKey {
 	result := AccessKey{ID: key.ID, Secret: key.Secret, Name: key.Name, Consistency: "quorum", Created: key.Created}
 	result.AllowAvailable, result.Expires, result.IsShare = key.AllowsAvailable, key.Expires, catalog.IsShareID(key.ID)
+	if result.IsFollower = catalog.IsFollowerID(key.ID); result.IsFollower {
+		result.Read = []string{"*"}
+	}
 	if key.Consistency == quorum.ConsistencyAvailable {
 		result.Consistency, result.AllowAvailable = "available", true
 	}
@@ -107,8 +112,8 @@ func (s *Server) createAccessKey(request *http.Request) (reply, subject any, err
 	if err := json.UnmarshalRead(request.Body, &input, json.RejectUnknownMembers(true)); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", catalog.ErrInvalidRequest, err)
 	}
-	if input.ID != "" || input.Secret != "" || input.IsShare || !input.Created.IsZero() || len(input.Warnings) > 0 {
-		return nil, nil, fmt.Errorf("%w: a request cannot set access_key_id, secret_access_key, is_share, created or warnings",
+	if input.ID != "" || input.Secret != "" || input.IsShare || input.IsFollower || !input.Created.IsZero() || len(input.Warnings) > 0 {
+		return nil, nil, fmt.Errorf("%w: a request cannot set access_key_id, secret_access_key, is_share, is_follower, created or warnings",
 			catalog.ErrInvalidRequest)
 	}
 	consistency, err := quorum.ParseConsistency(input.Consistency)

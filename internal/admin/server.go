@@ -139,6 +139,7 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 		"POST /v1/keys":           s.serveAction("CreateAccessKey", s.createAccessKey),
 		"DELETE /v1/keys/{id}":    s.serveAction("RevokeAccessKey", s.revokeAccessKey),
 		"POST /v1/shares":         s.serveAction("CreateShare", s.createShare),
+		"POST /v1/followers":      s.serveAction("CreateFollower", s.createFollower),
 		"POST /v1/vouch":          s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
 		"POST /v1/accept-loss":    s.serveAction("AcceptLoss", newPlainAction(options.Repairer.AcceptLoss)),
 		"POST /v1/finish-upgrade": s.serveAction("FinishUpgrade", s.finishUpgrade),

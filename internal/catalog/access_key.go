@@ -122,7 +122,7 @@ type RootKey struct {
 func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error) {
 	if root := c.findRootKey(caller); root != nil {
 		return root.getSecret(ctx)
-	} else if IsShareID(caller.AccessKeyID) {
+	} else if IsShareID(caller.AccessKeyID) || IsFollowerID(caller.AccessKeyID) {
 		return "", ErrNoSuchAccessKey
 	}
 	key, err := c.loadAccessKey(ctx, caller)
@@ -302,5 +302,9 @@ func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
 	if !values[0].IsLive() {
 		return ErrNoSuchAccessKey
 	}
-	return c.writeRecords(ctx, new(Caller), record.Record{Key: accessKeySpace + id, Tombstone: true})
+	tombstones := []record.Record{{Key: accessKeySpace + id, Tombstone: true}}
+	if IsFollowerID(id) {
+		tombstones = append(tombstones, record.Record{Key: followerSpace + id, Tombstone: true})
+	}
+	return c.writeRecords(ctx, new(Caller), tombstones...)
 }

@@ -17,6 +17,7 @@ var recordKinds = map[string]string{
 	objectSpace: KindObject, tagSpace: "tags", uploadSpace: "upload", uploadAgeSpace: "upload_age", partSpace: "part",
 	bucketSpace: "bucket", policySpace: "policy", corsSpace: "cors", lifecycleSpace: "lifecycle",
 	progressSpace: "expiry_progress", deferredSpace: "deferred_expiry", intentSpace: "intent", accessKeySpace: KindAccessKey,
+	followerSpace: "backup_progress",
 }
 
 // DescribeRecordKey returns what the record with recordKey stores, and its name for an operator,

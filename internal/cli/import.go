@@ -19,6 +19,7 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/export"
 	"plenum/internal/importer"
+	"plenum/internal/s3client"
 )
 
 const (
@@ -43,44 +44,64 @@ interruption. The exit status is 1 if a line is invalid, or an object could not 
   plenum import /var/lib/plenum/data/quarantine --endpoint http://node-0:9000 --include tiles --to-bucket rescued`,
 		Args: cobra.ExactArgs(1),
 	}
-	var options importer.Options
-	flags := command.Flags()
-	endpoint := flags.String("endpoint", "", "the `URL` of a node or gateway (default $AWS_ENDPOINT_URL)")
-	includes := flags.StringArray("include", nil, "import only `BUCKET[/PREFIX]`; repeat it to add more")
-	settings := flags.StringSlice("settings", nil, "also restore these bucket `SETTINGS`: any of cors, policy and lifecycle")
-	flags.StringVar(&options.TargetBucket, "to-bucket", "", "upload to `BUCKET` instead of the one selected bucket")
-	flags.BoolVar(&options.ReplacesExisting, "replace", false, "overwrite the objects and settings that differ")
-	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list what would be written, and write nothing")
-	flags.IntVar(&options.Concurrency, "concurrency", defaultImportConcurrency, "the most uploads in flight")
+	includes := command.Flags().StringArray("include", nil, "import only `BUCKET[/PREFIX]`; repeat it to add more")
+	upload := addUploadFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		options.Directory = arguments[0]
-		if err := completeImportOptions(&options, *includes, *settings); err != nil {
-			return err
+		for _, include := range *includes {
+			upload.options.Include = append(upload.options.Include, export.ParseSelection(include))
 		}
-		client, err := importer.NewClient(cmp.Or(*endpoint, os.Getenv("AWS_ENDPOINT_URL")), 2*options.Concurrency)
+		printer := newImportPrinter(command, "import", "imported")
+		printer.settingsAdvice = "Check them in " + export.BucketListName + ", and then add"
+		run, err := upload.newImporter(printer)
 		if err != nil {
 			return err
 		}
 		ctx, stop := watchSignals(command)
 		defer stop()
-		printer := &importPrinter{output: command.OutOrStdout(), errorOutput: command.ErrOrStderr(), isDryRun: options.IsDryRun}
-		options.Report = printer.printResult
-		return runImport(ctx, importer.New(client, options), printer)
+		return printer.runWithProgress(ctx, run.GetSummary, func() error { return run.RunDirectory(ctx, arguments[0]) })
 	}
 	return command
 }
 
-func completeImportOptions(options *importer.Options, includes, settings []string) error {
+// uploadFlags are those of the commands that write to a cluster through package importer.
+type uploadFlags struct {
+	options  importer.Options
+	endpoint string
+	settings []string
+}
+
+func addUploadFlags(command *cobra.Command) *uploadFlags {
+	u, flags := new(uploadFlags), command.Flags()
+	flags.StringVar(&u.endpoint, "endpoint", "", "the `URL` of a node or gateway (default $AWS_ENDPOINT_URL)")
+	flags.StringSliceVar(&u.settings, "settings", nil, "also restore these bucket `SETTINGS`: any of "+strings.ReplaceAll(joinSettings(importer.AllSettings), ",", ", "))
+	flags.StringVar(&u.options.TargetBucket, "to-bucket", "", "upload to `BUCKET` instead of the one selected bucket")
+	flags.BoolVar(&u.options.ReplacesExisting, "replace", false, "overwrite the objects and settings that differ")
+	flags.BoolVar(&u.options.IsDryRun, "dry-run", false, "list what would be written, and write nothing")
+	flags.IntVar(&u.options.Concurrency, "concurrency", defaultImportConcurrency, "the most objects in flight")
+	return u
+}
+
+func (u *uploadFlags) newImporter(printer *importPrinter) (*importer.Importer, error) {
+	if err := u.completeOptions(); err != nil {
+		return nil, err
+	}
+	client, err := s3client.NewFromEnvironment(cmp.Or(u.endpoint, os.Getenv("AWS_ENDPOINT_URL")), 2*u.options.Concurrency)
+	if err != nil {
+		return nil, err
+	}
+	u.options.Report, printer.isDryRun = printer.printResult, u.options.IsDryRun
+	return importer.New(client, u.options), nil
+}
+
+func (u *uploadFlags) completeOptions() error {
+	options := &u.options
 	if options.Concurrency < 1 || options.Concurrency > maxImportConcurrency {
 		return fmt.Errorf("--concurrency is %d, expected 1 to %d", options.Concurrency, maxImportConcurrency)
 	}
 	if err := catalog.ValidateBucketName(options.TargetBucket); err != nil && options.TargetBucket != "" {
 		return fmt.Errorf("--to-bucket: %w", err)
 	}
-	for _, include := range includes {
-		options.Include = append(options.Include, importer.ParseSelection(include))
-	}
-	for _, name := range settings {
+	for _, name := range u.settings {
 		if !slices.Contains(importer.AllSettings, importer.Setting(name)) {
 			return fmt.Errorf("--settings has %q, expected any of %s", name, joinSettings(importer.AllSettings))
 		}
@@ -93,31 +114,38 @@ func joinSettings(settings []importer.Setting) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(settings), "[]"), " ", ",")
 }
 
-func runImport(ctx context.Context, run *importer.Importer, printer *importPrinter) (err error) {
-	started, done := time.Now(), make(chan error)
-	go func() { done <- run.Run(ctx) }()
+// runWithTicks calls tick at each importProgressInterval until run returns.
+func runWithTicks(run func() error, tick func()) error {
+	done := make(chan error)
+	go func() { done <- run() }()
 	ticker := time.NewTicker(importProgressInterval)
 	defer ticker.Stop()
-	for isRunning := true; isRunning; {
+	for {
 		select {
 		case <-ticker.C:
-			printer.printProgress(run.GetSummary(), time.Since(started))
-		case err = <-done:
-			isRunning = false
+			tick()
+		case err := <-done:
+			return err
 		}
 	}
-	summary := run.GetSummary()
+}
+
+// runWithProgress prints the progress of run, and then its summary.
+func (p *importPrinter) runWithProgress(ctx context.Context, getSummary func() importer.Summary, run func() error) error {
+	started := time.Now()
+	err := runWithTicks(run, func() { p.printProgress(getSummary(), time.Since(started)) })
+	summary := getSummary()
 	if err == nil || summary.GetDoneCount() > 0 {
-		printer.printSummary(&summary)
+		p.printSummary(&summary)
 	}
-	failedCount := summary.Objects[importer.OutcomeFailed].Count + summary.Objects[importer.OutcomeInvalid].Count + int64(summary.FailedSettingCount)
+	failedCount := summary.GetFailedCount()
 	switch {
 	case ctx.Err() != nil:
-		return errors.New("interrupted; run the same command again to continue")
+		return errors.New("interrupted; " + p.resumeAdvice)
 	case err != nil && summary.GetDoneCount() > 0:
-		return fmt.Errorf("%w; correct that, and run the same command again to continue", err)
+		return fmt.Errorf("%w; correct that, and %s", err, p.resumeAdvice)
 	case err == nil && failedCount > 0:
-		return fmt.Errorf("not imported: %d; the lines above name the causes", failedCount)
+		return fmt.Errorf("not %s: %d; the lines above name the causes", p.participle, failedCount)
 	}
 	return err
 }
@@ -127,6 +155,16 @@ type importPrinter struct {
 	mutex               sync.Mutex
 	output, errorOutput io.Writer
 	isDryRun            bool
+	// verb and participle name the action.
+	verb, participle             string
+	resumeAdvice, settingsAdvice string
+}
+
+func newImportPrinter(command *cobra.Command, verb, participle string) *importPrinter {
+	return &importPrinter{
+		output: command.OutOrStdout(), errorOutput: command.ErrOrStderr(), verb: verb, participle: participle,
+		resumeAdvice: "run the same command again to continue",
+	}
 }
 
 // printResult omits the ordinary results, of which there can be millions, except in a dry run.
@@ -174,7 +212,7 @@ func (p *importPrinter) printProgress(summary importer.Summary, elapsed time.Dur
 		return
 	}
 	doneBytes := summary.SentBytes + summary.Objects[importer.OutcomeIdentical].Bytes + summary.Objects[importer.OutcomeKept].Bytes
-	fmt.Fprintf(p.errorOutput, "%s of %s objects, %s of %s, sending %s/s\n",
+	fmt.Fprintf(p.errorOutput, "%s of %s objects, %s of %s, at %s/s\n",
 		humanize.Comma(summary.GetDoneCount()), humanize.Comma(summary.Selected.Count),
 		humanize.IBytes(uint64(doneBytes)), humanize.IBytes(uint64(summary.Selected.Bytes)),
 		humanize.IBytes(uint64(float64(summary.SentBytes)/elapsed.Seconds())))
@@ -182,7 +220,7 @@ func (p *importPrinter) printProgress(summary importer.Summary, elapsed time.Dur
 
 func (p *importPrinter) printSummary(summary *importer.Summary) {
 	created := summary.Objects[importer.OutcomeCreated]
-	fmt.Fprintf(p.output, "%s: %d (%s)\n", p.chooseText("Objects imported", "Objects to import"), created.Count, humanize.IBytes(uint64(created.Bytes)))
+	fmt.Fprintf(p.output, "%s: %d (%s)\n", p.chooseText("Objects "+p.participle, "Objects to "+p.verb), created.Count, humanize.IBytes(uint64(created.Bytes)))
 	for _, line := range []struct {
 		label string
 		count int64
@@ -190,7 +228,7 @@ func (p *importPrinter) printSummary(summary *importer.Summary) {
 		{p.chooseText("Objects replaced", "Objects to replace"), summary.Objects[importer.OutcomeReplaced].Count},
 		{"Objects that were there already", summary.Objects[importer.OutcomeIdentical].Count},
 		{"Existing objects that differ and were kept (--replace overwrites them)", summary.Objects[importer.OutcomeKept].Count},
-		{"Imported objects that a lifecycle rule will expire", summary.ExpiringCount},
+		{strings.ToUpper(p.participle[:1]) + p.participle[1:] + " objects that a lifecycle rule will expire", summary.ExpiringCount},
 		{"Deletes that were not repeated (see " + export.RecordListName + ")", summary.DeleteCount},
 		{"Other records that were not imported (see " + export.RecordListName + ")", summary.OtherRecordCount},
 	} {
@@ -199,7 +237,6 @@ func (p *importPrinter) printSummary(summary *importer.Summary) {
 		}
 	}
 	if len(summary.OmittedSettings) > 0 {
-		fmt.Fprintf(p.output, "Bucket settings were not restored. Check them in %s, and then add --settings %s.\n",
-			export.BucketListName, joinSettings(summary.OmittedSettings))
+		fmt.Fprintf(p.output, "Bucket settings were not restored. %s --settings %s.\n", p.settingsAdvice, joinSettings(summary.OmittedSettings))
 	}
 }

@@ -39,7 +39,7 @@ func NewCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newGatewayCommand(), newStatusCommand(), newKeyCommand(), newShareCommand(),
 		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newHistoryCommand(),
-		newVerifyCommand(), newExportCommand(), newImportCommand(), bench.NewCommand(), newVersionCommand(),
+		newVerifyCommand(), newExportCommand(), newImportCommand(), newBackupCommand(), bench.NewCommand(), newVersionCommand(),
 	)
 	return root
 }

@@ -26,9 +26,9 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := decodeDocument(document)
+	config, err := decodeInto(document, getDefaults)
 	if err != nil {
-		return nil, describeDecodeError(path, document, err)
+		return nil, describeDecodeError(path, document, err, getDefaults)
 	}
 	if len(listKeys(document)) == 0 {
 		return nil, fmt.Errorf("%s is empty: copy this node's file from the output of plenum init", path)
@@ -65,6 +65,10 @@ func (c *Config) resolvePaths(directory string) {
 	for index := range c.Storage.BodyDirectories {
 		paths = append(paths, &c.Storage.BodyDirectories[index])
 	}
+	resolvePaths(directory, paths)
+}
+
+func resolvePaths(directory string, paths []*string) {
 	for _, path := range paths {
 		if filepath.IsAbs(*path) {
 			*path = filepath.Clean(*path)
@@ -102,14 +106,14 @@ func readPrivateFile(path string) ([]byte, error) {
 	return io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 }
 
-func decodeDocument(document []byte) (*Config, error) {
-	config := getDefaults()
+func decodeInto[T any](document []byte, newDefaults func() *T) (*T, error) {
+	config := newDefaults()
 	return config, toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(config)
 }
 
 // describeDecodeError avoids DecodeError.String, which quotes the neighboring
 // lines and so could reveal a secret.
-func describeDecodeError(path string, document []byte, err error) error {
+func describeDecodeError[T any](path string, document []byte, err error, newDefaults func() *T) error {
 	var line int
 	name, message := "", err.Error()
 	if cause, ok := errors.AsType[*toml.DecodeError](err); ok {
@@ -120,7 +124,7 @@ func describeDecodeError(path string, document []byte, err error) error {
 		// shortest prefix that fails in the same way.
 		lines := bytes.SplitAfter(document, []byte("\n"))
 		line = sort.Search(len(lines), func(lineCount int) bool {
-			_, err := decodeDocument(bytes.Join(lines[:lineCount], nil))
+			_, err := decodeInto(bytes.Join(lines[:lineCount], nil), newDefaults)
 			return err != nil && err.Error() == message
 		})
 	}

@@ -20,19 +20,20 @@ type rootDestination struct {
 	directory *os.File
 }
 
-func createRootDestination(path string) (*rootDestination, error) {
+func createEmptyDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
+		return err
 	}
 	entries, err := os.ReadDir(path)
-	if err != nil {
-		return nil, err
-	}
 	for _, entry := range entries {
 		if entry.Name() != lostAndFoundName {
-			return nil, fmt.Errorf("output directory %s is not empty: it has %q", path, entry.Name())
+			return fmt.Errorf("output directory %s is not empty: it has %q", path, entry.Name())
 		}
 	}
+	return err
+}
+
+func openRootDestination(path string) (*rootDestination, error) {
 	root, err := os.OpenRoot(path)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,8 @@ func newChecksumEntry(sum catalog.Checksum) *ChecksumEntry {
 	return &ChecksumEntry{sum.Algorithm.String(), sum.Value, sum.Composite}
 }
 
-func newManifestEntry(filePath, bucket string, object *catalog.Object) (ManifestEntry, error) {
+// NewManifestEntry describes object, whose content is in the file at filePath.
+func NewManifestEntry(filePath, bucket string, object *catalog.Object) (ManifestEntry, error) {
 	entry := ManifestEntry{
 		Path: filePath, Bucket: bucket, Key: object.Key, Size: object.Size, Modified: object.Modified.UTC(),
 		ETag: object.GetETag(), Checksum: newChecksumEntry(object.Checksum),
@@ -107,7 +108,8 @@ type CORSEntry struct {
 	MaxAgeSeconds                                                 int      `json:",omitempty"`
 }
 
-func newBucketEntry(bucket catalog.StoredBucket) BucketEntry {
+// NewBucketEntry describes bucket.
+func NewBucketEntry(bucket catalog.StoredBucket) BucketEntry {
 	entry := BucketEntry{Bucket: bucket.Name, Created: bucket.Created.UTC()}
 	if bucket.Policy != nil {
 		entry.Policy = string(bucket.Policy.Document)

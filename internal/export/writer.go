@@ -2,12 +2,14 @@ package export
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"path"
 	"strconv"
+	"sync"
 	"time"
 
 	"plenum/internal/catalog"
@@ -31,9 +33,10 @@ type Destination interface {
 	Close() error
 }
 
-// Writer fills one Destination. It never replaces a file.
+// Writer fills one Destination. It never replaces a file. Calls of WriteObject may overlap.
 type Writer struct {
 	destination Destination
+	mutex       sync.Mutex
 	// lists has the open JSON Lines files by name.
 	lists       map[string]listFile
 	recordCount int
@@ -46,7 +49,10 @@ type listFile struct {
 
 // NewWriter creates directory, which must be absent, or empty but for lost+found.
 func NewWriter(directory string) (*Writer, error) {
-	destination, err := createRootDestination(directory)
+	if err := createEmptyDirectory(directory); err != nil {
+		return nil, err
+	}
+	destination, err := openRootDestination(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +80,17 @@ func (w *Writer) openList(name string) error {
 }
 
 func (w *Writer) appendLine(name string, entry any) error {
+	line, err := json.Marshal(entry)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if err := w.openList(name); err != nil {
 		return err
 	}
-	return json.NewEncoder(w.lists[name].buffer).Encode(entry)
+	_, err = w.lists[name].buffer.Write(append(line, '\n'))
+	return err
 }
 
 // WriteObject stores one object. If it fails, it leaves no partial file.
@@ -86,10 +99,15 @@ func (w *Writer) WriteObject(bucket string, object *catalog.Object, content io.R
 	if err != nil {
 		return err
 	}
+	return w.listObject(filePath, bucket, object)
+}
+
+// listObject completes the file at filePath, which has the content of object.
+func (w *Writer) listObject(filePath, bucket string, object *catalog.Object) error {
 	if err := w.destination.SetModificationTime(filePath, object.Modified); err != nil {
 		return err
 	}
-	entry, err := newManifestEntry(filePath, bucket, object)
+	entry, err := NewManifestEntry(filePath, bucket, object)
 	if err != nil {
 		return err
 	}
@@ -110,7 +128,7 @@ func (w *Writer) WriteRecord(entry *RecordEntry, content io.Reader) (err error) 
 // WriteBuckets creates the directory of each bucket, and the list of their settings.
 func (w *Writer) WriteBuckets(buckets []catalog.StoredBucket) error {
 	for _, bucket := range buckets {
-		if err := errors.Join(w.destination.MkdirAll(bucket.Name), w.appendLine(BucketListName, newBucketEntry(bucket))); err != nil {
+		if err := errors.Join(w.destination.MkdirAll(bucket.Name), w.appendLine(BucketListName, NewBucketEntry(bucket))); err != nil {
 			return err
 		}
 	}
@@ -123,7 +141,10 @@ func (w *Writer) writeFile(names []string, content io.Reader) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	_, err = io.Copy(file, contentReader{content})
+	if _, isInMemory := content.(*bytes.Reader); !isInMemory {
+		content = contentReader{content}
+	}
+	_, err = io.Copy(file, content)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return "", errors.Join(err, w.destination.Remove(filePath))
 	}
@@ -141,23 +162,33 @@ func (r contentReader) Read(output []byte) (int, error) {
 	return count, err
 }
 
+// resolveDirectory returns the path of the directory with names, each marked if a file has taken it.
+func (w *Writer) resolveDirectory(names []string) (directory string) {
+	for _, name := range names {
+		if directory = path.Join(directory, name); w.destination.IsFile(directory) {
+			directory += conflictMarker
+		}
+	}
+	return directory
+}
+
 // createFile creates the directories and the file that names lists.
 func (w *Writer) createFile(names []string) (io.WriteCloser, string, error) {
 	directory, fileName := path.Join(names[:len(names)-1]...), names[len(names)-1]
-	if w.destination.MkdirAll(directory) != nil {
-		directory = ""
-		for _, name := range names[:len(names)-1] {
-			directory = path.Join(directory, name)
-			if w.destination.IsFile(directory) {
-				directory += conflictMarker
-			}
-		}
-		if err := w.destination.MkdirAll(directory); err != nil {
-			return nil, "", err
-		}
-	}
 	filePath := path.Join(directory, fileName)
 	file, err := w.destination.Create(filePath)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		// A concurrent call may take a name after it has been resolved.
+		for err = w.destination.MkdirAll(directory); err != nil; err = w.destination.MkdirAll(directory) {
+			resolved := w.resolveDirectory(names[:len(names)-1])
+			if resolved == directory {
+				return nil, "", err
+			}
+			directory = resolved
+		}
+		filePath = path.Join(directory, fileName)
+		file, err = w.destination.Create(filePath)
+	}
 	if errors.Is(err, fs.ErrExist) {
 		filePath += conflictMarker
 		file, err = w.destination.Create(filePath)

@@ -21,20 +21,11 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"plenum/internal/export"
+	"plenum/internal/s3client"
 )
 
-const (
-	userMetadataPrefix = "X-Amz-Meta-"
-	// defaultContentType is what S3 returns for an object that has none.
-	defaultContentType = "binary/octet-stream"
-)
-
-var contentHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
-
-// isStoredHeader takes a canonical name.
-func isStoredHeader(name string) bool {
-	return strings.HasPrefix(name, userMetadataPrefix) || slices.Contains(contentHeaderNames, name)
-}
+// defaultContentType is what S3 returns for an object that has none.
+const defaultContentType = "binary/octet-stream"
 
 // getStoredHeaders returns the headers of entry. It refuses any other than those that an
 // object can have, because one such as x-amz-copy-source would change the meaning of the request.
@@ -48,8 +39,8 @@ func getStoredHeaders(entry *export.ManifestEntry) (http.Header, error) {
 	headers := http.Header{}
 	for name, value := range values {
 		switch canonicalName := http.CanonicalHeaderKey(name); {
-		case !isStoredHeader(canonicalName):
-			return nil, fmt.Errorf(`"headers" has %.100q, expected %s or x-amz-meta-NAME`, name, strings.Join(contentHeaderNames, ", "))
+		case !s3client.IsStoredHeader(canonicalName):
+			return nil, fmt.Errorf(`"headers" has %.100q, expected %s or x-amz-meta-NAME`, name, strings.Join(s3client.ContentHeaderNames, ", "))
 		case headers[canonicalName] != nil:
 			return nil, fmt.Errorf(`"headers" has %s twice`, canonicalName)
 		case strings.ContainsFunc(value, isControl):
@@ -89,7 +80,7 @@ func (u *objectUpload) compareExisting(ctx context.Context) (existing existingOb
 		return existing, nil
 	}
 	head, err := u.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &u.bucket, Key: &u.entry.Key, ChecksumMode: types.ChecksumModeEnabled}, withQuorum)
-	if getStatusCode(err) == http.StatusNotFound {
+	if s3client.GetStatusCode(err) == http.StatusNotFound {
 		return existing, nil
 	} else if err != nil {
 		return existing, err
@@ -106,7 +97,7 @@ func (u *objectUpload) compareExisting(ctx context.Context) (existing existingOb
 	tags := map[string]string{}
 	if len(u.entry.Tags) > 0 || aws.ToInt32(head.TagCount) > 0 {
 		tagging, err := u.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &u.bucket, Key: &u.entry.Key}, withQuorum)
-		if getStatusCode(err) == http.StatusNotFound {
+		if s3client.GetStatusCode(err) == http.StatusNotFound {
 			return existingObject{}, nil
 		} else if err != nil {
 			return existing, err
@@ -128,7 +119,7 @@ func (u *objectUpload) compareHeaders(response http.Header) error {
 		if name == "Content-Type" {
 			expected = cmp.Or(expected, defaultContentType)
 		}
-		if isStoredHeader(name) && expected != actual && decodeHeaderValue(expected) != decodeHeaderValue(actual) {
+		if s3client.IsStoredHeader(name) && expected != actual && decodeHeaderValue(expected) != decodeHeaderValue(actual) {
 			return fmt.Errorf("the existing object has the same content, but another %s", name)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"plenum/internal/export"
+	"plenum/internal/s3client"
 )
 
 // Setting is a kind of bucket setting. None is restored by default: a lifecycle rule may be
@@ -29,12 +30,12 @@ const (
 var AllSettings = []Setting{SettingCORS, SettingPolicy, SettingLifecycle}
 
 // createBuckets creates the selected buckets that the endpoint lacks.
-func (r *Importer) createBuckets(ctx context.Context, p *plan) error {
-	for _, name := range slices.Sorted(maps.Keys(p.buckets)) {
+func (r *Importer) createBuckets(ctx context.Context, source *Source) error {
+	for _, name := range slices.Sorted(maps.Keys(source.Buckets)) {
 		bucket := r.getTargetBucket(name)
 		// Unlike that of HeadBucket, this response says why a key is refused.
 		_, err := r.client.GetBucketLocation(ctx, &s3.GetBucketLocationInput{Bucket: &bucket}, withQuorum)
-		if getStatusCode(err) == http.StatusNotFound {
+		if s3client.GetStatusCode(err) == http.StatusNotFound {
 			if err = nil; r.options.IsDryRun {
 				r.absentBuckets[bucket] = true
 			} else {
@@ -44,8 +45,8 @@ func (r *Importer) createBuckets(ctx context.Context, p *plan) error {
 				r.addResult(Result{Outcome: OutcomeCreated, Name: "bucket " + bucket, IsSetting: true})
 			}
 		}
-		if err != nil && getErrorCode(err) != "BucketAlreadyOwnedByYou" {
-			return fmt.Errorf("bucket %s: %w", bucket, describeRequestError(err))
+		if err != nil && s3client.GetErrorCode(err) != "BucketAlreadyOwnedByYou" {
+			return fmt.Errorf("bucket %s: %w", bucket, s3client.DescribeError(err))
 		}
 	}
 	return nil
@@ -87,10 +88,10 @@ func (r *Importer) getSettingRequests(ctx context.Context, entry *export.BucketE
 
 func getError[T any](_ T, err error) error { return err }
 
-func (r *Importer) restoreSettings(ctx context.Context, p *plan) error {
+func (r *Importer) restoreSettings(ctx context.Context, source *Source) error {
 	for _, setting := range AllSettings {
-		for _, name := range slices.Sorted(maps.Keys(p.buckets)) {
-			requests := r.getSettingRequests(ctx, p.buckets[name], setting)
+		for _, name := range slices.Sorted(maps.Keys(source.Buckets)) {
+			requests := r.getSettingRequests(ctx, source.Buckets[name], setting)
 			if requests == nil {
 				continue
 			}
@@ -109,7 +110,7 @@ func (r *Importer) restoreSettings(ctx context.Context, p *plan) error {
 func (r *Importer) restoreSetting(requests *settingRequests) (result Result) {
 	err := requests.get()
 	switch {
-	case getStatusCode(err) == http.StatusNotFound:
+	case s3client.GetStatusCode(err) == http.StatusNotFound:
 		result.Outcome, err = OutcomeCreated, nil
 	case err == nil && !r.options.ReplacesExisting:
 		return Result{Outcome: OutcomeKept, Cause: errors.New("the bucket has that setting already")}
@@ -120,7 +121,7 @@ func (r *Importer) restoreSetting(requests *settingRequests) (result Result) {
 		err = requests.put()
 	}
 	if err != nil {
-		return Result{Outcome: OutcomeFailed, Cause: describeRequestError(err)}
+		return Result{Outcome: OutcomeFailed, Cause: s3client.DescribeError(err)}
 	}
 	return result
 }

@@ -1,4 +1,4 @@
-// Package importer uploads an export or a quarantine to an S3 endpoint.
+// Package importer uploads an export, a quarantine or a backup to an S3 endpoint.
 //
 // It keeps no state. Each upload is conditional, and an object that the endpoint already has is skipped,
 // so a second run continues an interrupted one, and no concurrent write is overwritten.
@@ -9,7 +9,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -17,14 +19,36 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/export"
+	"plenum/internal/s3client"
 )
 
-// Options select what Run uploads.
+// Object is one object to upload.
+type Object struct {
+	Entry *export.ManifestEntry
+	// Open may complete Entry. Its error, and a *fs.PathError from a read of the content, fail only this object.
+	Open func() (Content, error)
+}
+
+// Content has the bytes of an Object.
+type Content interface {
+	// OpenRange may be called concurrently. An error fails only this object.
+	OpenRange(offset, length int64) (io.ReadSeeker, error)
+	io.Closer
+}
+
+// Source is what Run uploads.
+type Source struct {
+	// Buckets has each bucket of the objects by its name in the source.
+	Buckets  map[string]*export.BucketEntry
+	Selected Amount
+	// Walk calls start with each object, until that fails. Objects of one name are uploaded in that order.
+	Walk func(start func(Object) error) error
+}
+
+// Options select what is uploaded, and how.
 type Options struct {
-	// Directory is an export, or has exports as its subdirectories.
-	Directory string
-	// Include selects everything if it is empty.
-	Include []Selection
+	// Include applies to RunDirectory, and selects everything if it is empty.
+	Include []export.Selection
 	// TargetBucket, unless empty, receives the objects of the one selected bucket.
 	TargetBucket string
 	// Settings are the bucket settings to restore after the objects.
@@ -62,8 +86,8 @@ type Result struct {
 	Cause error
 	// IsSetting means that the result describes a bucket or its setting.
 	IsSetting bool
-
-	size int64
+	// Size is that of an object.
+	Size int64
 }
 
 // Amount counts objects and their content.
@@ -88,6 +112,20 @@ type Summary struct {
 	FailedSettingCount int
 	// OmittedSettings are those that the selected buckets have, and Options.Settings lacks.
 	OmittedSettings []Setting
+}
+
+// AddResult counts result.
+func (s *Summary) AddResult(result Result) {
+	if !result.IsSetting {
+		s.Objects[result.Outcome].add(result.Size)
+	} else if result.Outcome == OutcomeFailed {
+		s.FailedSettingCount++
+	}
+}
+
+// GetFailedCount returns how many objects, lines and settings have failed.
+func (s *Summary) GetFailedCount() int64 {
+	return s.Objects[OutcomeFailed].Count + s.Objects[OutcomeInvalid].Count + int64(s.FailedSettingCount)
 }
 
 // GetDoneCount returns how many of the selected objects have an outcome.
@@ -133,11 +171,7 @@ func (r *Importer) updateSummary(update func(*Summary)) {
 
 func (r *Importer) addResult(result Result) {
 	r.updateSummary(func(s *Summary) {
-		if !result.IsSetting {
-			s.Objects[result.Outcome].add(result.size)
-		} else if result.Outcome == OutcomeFailed {
-			s.FailedSettingCount++
-		}
+		s.AddResult(result)
 		r.options.Report(result)
 	})
 }
@@ -148,34 +182,29 @@ func (r *Importer) getTargetBucket(sourceBucket string) string {
 
 // Run does the import. An object that fails by itself is only reported. An error that
 // would recur for the others, such as an unreachable endpoint or a refused key, ends the run.
-func (r *Importer) Run(ctx context.Context) error {
-	p, err := r.makePlan(ctx)
-	if err != nil {
+func (r *Importer) Run(ctx context.Context, source *Source) error {
+	if r.options.TargetBucket != "" && len(source.Buckets) > 1 {
+		return fmt.Errorf("--to-bucket needs one source bucket, but there are %s; select one with --include",
+			strings.Join(slices.Sorted(maps.Keys(source.Buckets)), ", "))
+	}
+	r.updateSummary(func(s *Summary) { s.IsUploading, s.Selected = true, source.Selected })
+	if err := r.createBuckets(ctx, source); err != nil {
 		return err
 	}
-	r.updateSummary(func(s *Summary) { s.IsUploading = true })
-	if err := r.createBuckets(ctx, p); err != nil {
+	if err := r.importObjects(ctx, source); err != nil {
 		return err
 	}
-	if err := r.importObjects(ctx, p); err != nil {
-		return err
-	}
-	return r.restoreSettings(ctx, p)
+	return r.restoreSettings(ctx, source)
 }
 
-// importObjects makes the object of the last export win if several have its key.
-func (r *Importer) importObjects(ctx context.Context, p *plan) error {
-	directories := slices.Clone(p.directories)
-	if !r.options.ReplacesExisting {
-		slices.Reverse(directories)
-	}
+func (r *Importer) importObjects(ctx context.Context, source *Source) error {
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(r.options.Concurrency)
 	// inFlight has a channel for each name, which is closed when its upload ends.
 	var inFlight sync.Map
-	startUpload := func(directory string, entry *export.ManifestEntry) {
-		upload := &objectUpload{Importer: r, directory: directory, entry: entry, bucket: r.getTargetBucket(entry.Bucket)}
-		name, done := upload.bucket+"/"+entry.Key, make(chan struct{})
+	walkError := source.Walk(func(object Object) error {
+		upload := &objectUpload{Importer: r, entry: object.Entry, open: object.Open, bucket: r.getTargetBucket(object.Entry.Bucket)}
+		name, done := upload.bucket+"/"+object.Entry.Key, make(chan struct{})
 		previous, hasPrevious := inFlight.Swap(name, done)
 		uploads.Go(func() error {
 			defer close(done)
@@ -185,23 +214,13 @@ func (r *Importer) importObjects(ctx context.Context, p *plan) error {
 			}
 			result, err := upload.run(uploadContext)
 			if err != nil {
-				return fmt.Errorf("%q: %w", name, describeRequestError(err))
+				return fmt.Errorf("%q: %w", name, s3client.DescribeError(err))
 			}
-			result.Name, result.size = name, entry.Size
+			result.Name, result.Size = name, object.Entry.Size
 			r.addResult(result)
 			return nil
 		})
-	}
-	var readError error
-	for index := 0; index < len(directories) && readError == nil; index++ {
-		readError = readListFile(directories[index], export.ManifestName, func(list io.Reader) error {
-			return export.ReadList(list, func(entry *export.ManifestEntry, _ *export.LineError) error {
-				if entry != nil && r.isSelected(entry.Bucket, entry.Key) {
-					startUpload(directories[index], entry)
-				}
-				return uploadContext.Err()
-			})
-		})
-	}
-	return cmp.Or(uploads.Wait(), readError)
+		return uploadContext.Err()
+	})
+	return cmp.Or(uploads.Wait(), walkError)
 }

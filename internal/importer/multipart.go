@@ -17,6 +17,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/export"
+	"plenum/internal/s3client"
 )
 
 const (
@@ -29,16 +30,14 @@ const (
 	abortTimeout = 10 * time.Second
 )
 
-// computeETag sets the ETag of the entry from its file, and its parts if it has none and is too large for one request.
-func (u *objectUpload) computeETag() error {
-	entry := u.entry
+// computeETag sets the ETag of entry from its content, and its parts if it has none and is too large for one request.
+func computeETag(entry *export.ManifestEntry, content io.Reader) error {
 	if len(entry.Parts) == 0 && entry.Size > maxPutBytes {
 		partBytes := max(minChosenPartBytes, entry.Size/maxPartCount+1)
 		for offset := int64(0); offset < entry.Size; offset += partBytes {
 			entry.Parts = append(entry.Parts, export.PartEntry{Number: len(entry.Parts) + 1, Size: min(partBytes, entry.Size-offset)})
 		}
 	}
-	content := io.NewSectionReader(u.file, 0, entry.Size)
 	hashNext := func(size int64) ([]byte, error) {
 		digest := md5.New()
 		_, err := io.CopyN(digest, content, size)
@@ -80,7 +79,7 @@ func (u *objectUpload) uploadMultipart(ctx context.Context, condition writeCondi
 		}
 		setChecksumHeader(completionHeaders, sum)
 	}
-	created, err := u.client.CreateMultipartUpload(ctx, creation, withHeaders(u.headers))
+	created, err := u.client.CreateMultipartUpload(ctx, creation, s3client.WithHeaders(u.headers))
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +89,7 @@ func (u *objectUpload) uploadMultipart(ctx context.Context, condition writeCondi
 		output, err = u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &u.bucket, Key: &u.entry.Key, UploadId: created.UploadId, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 			ChecksumType: creation.ChecksumType, IfMatch: condition.ifMatch, IfNoneMatch: condition.ifNoneMatch,
-		}, withHeaders(completionHeaders))
+		}, s3client.WithHeaders(completionHeaders))
 		if err == nil {
 			return output.Expiration, nil
 		}
@@ -115,7 +114,7 @@ func (u *objectUpload) uploadParts(ctx context.Context, uploadID *string) ([]typ
 			number := new(int32(part.Number))
 			output, err := u.client.UploadPart(partContext, &s3.UploadPartInput{
 				Bucket: &u.bucket, Key: &u.entry.Key, UploadId: uploadID, PartNumber: number, Body: body, ContentLength: &part.Size,
-			}, withHeaders(headers), withUnsignedPayload)
+			}, s3client.WithHeaders(headers), s3client.WithUnsignedPayload)
 			if err != nil {
 				return err
 			}

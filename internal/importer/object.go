@@ -14,10 +14,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"plenum/internal/export"
+	"plenum/internal/s3client"
 )
 
-// maxBlindPutBytes is the size up to which a refused upload costs about as much as a HEAD.
-const maxBlindPutBytes = 1 << 20
+const (
+	// maxBlindPutBytes is the size up to which a refused upload costs about as much as a HEAD.
+	maxBlindPutBytes     = 1 << 20
+	maxConditionFailures = 12
+)
 
 // objectError is a failure that concerns only one object.
 type objectError struct{ error }
@@ -25,27 +29,28 @@ type objectError struct{ error }
 // objectUpload imports one line of a manifest.
 type objectUpload struct {
 	*Importer
-	directory, bucket string
-	entry             *export.ManifestEntry
+	bucket string
+	entry  *export.ManifestEntry
+	open   func() (Content, error)
 	// headers are those to store with the object.
 	headers http.Header
-	file    *os.File
+	content Content
 }
 
 // run returns an error only if the import cannot continue.
 func (u *objectUpload) run(ctx context.Context) (Result, error) {
 	result, err := u.importObject(ctx)
-	if u.file != nil {
-		_ = u.file.Close() // It was only read.
+	if u.content != nil {
+		_ = u.content.Close() // It was only read.
 	}
-	switch code := getErrorCode(err); {
+	switch code := s3client.GetErrorCode(err); {
 	case err == nil:
 		u.expectsExisting.Store(result.Outcome != OutcomeCreated)
 		return result, nil
 	case code == "BadDigest":
 		return Result{Outcome: OutcomeFailed, Cause: u.newMismatchError()}, nil
-	case errors.As(err, new(objectError)), getStatusCode(err) == http.StatusBadRequest, getStatusCode(err) == http.StatusNotImplemented:
-		return Result{Outcome: OutcomeFailed, Cause: describeRequestError(err)}, nil
+	case errors.As(err, new(objectError)), s3client.GetStatusCode(err) == http.StatusBadRequest, s3client.GetStatusCode(err) == http.StatusNotImplemented:
+		return Result{Outcome: OutcomeFailed, Cause: s3client.DescribeError(err)}, nil
 	}
 	return result, err
 }
@@ -59,7 +64,7 @@ func (u *objectUpload) importObject(ctx context.Context) (result Result, err err
 	if u.headers, err = getStoredHeaders(u.entry); err != nil {
 		return result, objectError{err}
 	}
-	if err := u.openFile(); err != nil {
+	if u.content, err = u.open(); err != nil {
 		return result, objectError{err}
 	}
 	var existing existingObject
@@ -76,7 +81,7 @@ func (u *objectUpload) importObject(ctx context.Context) (result Result, err err
 			return Result{Outcome: OutcomeIdentical}, nil
 		case existing.etag != "" && !mayReplace:
 			return Result{Outcome: OutcomeKept, Cause: existing.difference}, nil
-		case attemptCount == maxAttemptCount:
+		case attemptCount == maxConditionFailures:
 			return result, objectError{errors.New("another client keeps writing and deleting the key")}
 		case existing.etag != "":
 			result.Outcome, mayReplace = OutcomeReplaced, false
@@ -87,27 +92,13 @@ func (u *objectUpload) importObject(ctx context.Context) (result Result, err err
 			return result, nil
 		}
 		err = u.upload(ctx, existing.etag)
-		if getStatusCode(err) != http.StatusPreconditionFailed && getErrorCode(err) != "NoSuchKey" {
+		if s3client.GetStatusCode(err) != http.StatusPreconditionFailed && s3client.GetErrorCode(err) != "NoSuchKey" {
 			return result, err
 		}
 		if existing, err = u.compareExisting(ctx); err != nil {
 			return result, err
 		}
 	}
-}
-
-// openFile sets u.file. It also completes a manifest line of the first release, which has no ETag.
-func (u *objectUpload) openFile() (err error) {
-	var size int64
-	if u.file, size, err = openRegularFile(u.directory, u.entry.Path); err != nil {
-		return err
-	} else if size != u.entry.Size {
-		return fmt.Errorf(`%q has %d bytes, but "size" in the manifest is %d`, u.entry.Path, size, u.entry.Size)
-	}
-	if u.entry.ETag == "" {
-		return u.computeETag()
-	}
-	return nil
 }
 
 // writeCondition has the values of If-Match and If-None-Match, of which one is set.
@@ -142,7 +133,7 @@ func (u *objectUpload) uploadWhole(ctx context.Context, condition writeCondition
 		output, err := u.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &u.bucket, Key: &u.entry.Key, Body: body, ContentLength: &u.entry.Size, Tagging: encodeTags(u.entry.Tags),
 			ContentMD5: new(base64.StdEncoding.EncodeToString(digest)), IfMatch: condition.ifMatch, IfNoneMatch: condition.ifNoneMatch,
-		}, withHeaders(headers), withUnsignedPayload)
+		}, s3client.WithHeaders(headers), s3client.WithUnsignedPayload)
 		if err == nil {
 			expiration = output.Expiration
 		}
@@ -151,7 +142,7 @@ func (u *objectUpload) uploadWhole(ctx context.Context, condition writeCondition
 	return expiration, err
 }
 
-// sendBody calls send with a range of the file, once fewer than Options.Concurrency bodies are in flight.
+// sendBody calls send with a range of the content, once fewer than Options.Concurrency bodies are in flight.
 func (u *objectUpload) sendBody(ctx context.Context, offset, length int64, send func(body io.ReadSeeker) error) error {
 	select {
 	case u.bodySlots <- struct{}{}:
@@ -159,8 +150,11 @@ func (u *objectUpload) sendBody(ctx context.Context, offset, length int64, send 
 		return ctx.Err()
 	}
 	defer func() { <-u.bodySlots }()
-	err := send(io.NewSectionReader(u.file, offset, length))
-	if err == nil {
+	body, err := u.content.OpenRange(offset, length)
+	if err != nil {
+		return objectError{err}
+	}
+	if err = send(body); err == nil {
 		u.updateSummary(func(s *Summary) { s.SentBytes += length })
 	} else if readError, isRead := errors.AsType[*os.PathError](err); isRead {
 		return objectError{readError}

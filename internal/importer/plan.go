@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,22 +20,53 @@ type plan struct {
 	// buckets has each selected bucket by its name in the source, with its settings from the last export that lists it.
 	buckets map[string]*export.BucketEntry
 	// matched has the elements of Options.Include that select something.
-	matched map[Selection]bool
+	matched map[export.Selection]bool
 }
 
 // isSelected reports whether Options.Include selects key of bucket.
 func (r *Importer) isSelected(bucket, key string) bool {
 	return len(r.options.Include) == 0 ||
-		slices.ContainsFunc(r.options.Include, func(selection Selection) bool { return selection.includes(bucket, key) })
+		slices.ContainsFunc(r.options.Include, func(selection export.Selection) bool { return selection.Includes(bucket, key) })
+}
+
+// RunDirectory is Run for root, which is an export, or has exports as its subdirectories.
+func (r *Importer) RunDirectory(ctx context.Context, root string) error {
+	p, err := r.makePlan(ctx, root)
+	if err != nil {
+		return err
+	}
+	// The object of the last export wins if several have its key.
+	if !r.options.ReplacesExisting {
+		slices.Reverse(p.directories)
+	}
+	return r.Run(ctx, &Source{Buckets: p.buckets, Selected: r.GetSummary().Selected, Walk: func(start func(Object) error) error {
+		for _, directory := range p.directories {
+			if err := r.walkExport(ctx, directory, start); err != nil {
+				return err
+			}
+		}
+		return nil
+	}})
+}
+
+func (r *Importer) walkExport(ctx context.Context, directory string, start func(Object) error) error {
+	return readListFile(directory, export.ManifestName, func(list io.Reader) error {
+		return export.ReadList(list, func(entry *export.ManifestEntry, _ *export.LineError) error {
+			if entry == nil || !r.isSelected(entry.Bucket, entry.Key) {
+				return ctx.Err()
+			}
+			return start(Object{Entry: entry, Open: func() (Content, error) { return openContent(directory, entry) }})
+		})
+	})
 }
 
 // makePlan reports each invalid line, and counts what is selected.
-func (r *Importer) makePlan(ctx context.Context) (*plan, error) {
-	directories, err := findExports(r.options.Directory)
+func (r *Importer) makePlan(ctx context.Context, root string) (*plan, error) {
+	directories, err := findExports(root)
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{directories: directories, buckets: map[string]*export.BucketEntry{}, matched: map[Selection]bool{}}
+	p := &plan{directories: directories, buckets: map[string]*export.BucketEntry{}, matched: map[export.Selection]bool{}}
 	for _, directory := range directories {
 		if err := r.planExport(ctx, p, directory); err != nil {
 			return nil, err
@@ -44,15 +74,11 @@ func (r *Importer) makePlan(ctx context.Context) (*plan, error) {
 	}
 	for _, selection := range r.options.Include {
 		if !p.matched[selection] {
-			return nil, fmt.Errorf("--include %q selects no object of %s", selection, r.options.Directory)
+			return nil, fmt.Errorf("--include %q selects no object of %s", selection, root)
 		}
 	}
 	if s := r.GetSummary(); len(p.buckets) == 0 && s.DeleteCount+s.OtherRecordCount+s.Objects[OutcomeInvalid].Count == 0 {
-		return nil, fmt.Errorf("nothing to import: the %s of %s is empty", export.ManifestName, r.options.Directory)
-	}
-	if r.options.TargetBucket != "" && len(p.buckets) > 1 {
-		return nil, fmt.Errorf("--to-bucket needs one source bucket, but there are %s; select one with --include",
-			strings.Join(slices.Sorted(maps.Keys(p.buckets)), ", "))
+		return nil, fmt.Errorf("nothing to import: the %s of %s is empty", export.ManifestName, root)
 	}
 	return p, nil
 }
@@ -70,7 +96,7 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 	}
 	markSelected := func(bucket, key string) {
 		for _, selection := range r.options.Include {
-			p.matched[selection] = p.matched[selection] || selection.includes(bucket, key)
+			p.matched[selection] = p.matched[selection] || selection.Includes(bucket, key)
 		}
 	}
 	err := readListFile(directory, export.ManifestName, func(list io.Reader) error {

@@ -75,6 +75,29 @@ func openRegularFile(directory, path string) (*os.File, int64, error) {
 	return file, info.Size(), nil
 }
 
+// fileContent is the content of an object of an export.
+type fileContent struct{ *os.File }
+
+func (c fileContent) OpenRange(offset, length int64) (io.ReadSeeker, error) {
+	return io.NewSectionReader(c.File, offset, length), nil
+}
+
+// openContent also completes a manifest line of the first release, which has no ETag.
+func openContent(directory string, entry *export.ManifestEntry) (Content, error) {
+	file, size, err := openRegularFile(directory, entry.Path)
+	if err != nil {
+		return nil, err
+	} else if size != entry.Size {
+		err = fmt.Errorf(`%q has %d bytes, but "size" in the manifest is %d`, entry.Path, size, entry.Size)
+	} else if entry.ETag == "" {
+		err = computeETag(entry, file)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return fileContent{file}, nil
+}
+
 // readListFile calls read with the list that has name in directory, unless there is none.
 func readListFile(directory, name string, read func(list io.Reader) error) error {
 	file, _, err := openRegularFile(directory, name)
@@ -87,19 +110,4 @@ func readListFile(directory, name string, read func(list io.Reader) error) error
 		return fmt.Errorf("%s: %w", filepath.Join(directory, name), err)
 	}
 	return nil
-}
-
-// Selection is a bucket, and a prefix of its keys.
-type Selection struct{ Bucket, KeyPrefix string }
-
-// ParseSelection parses BUCKET[/PREFIX].
-func ParseSelection(text string) Selection {
-	bucket, keyPrefix, _ := strings.Cut(strings.TrimPrefix(text, "s3://"), "/")
-	return Selection{bucket, keyPrefix}
-}
-
-func (s Selection) String() string { return s.Bucket + "/" + s.KeyPrefix }
-
-func (s Selection) includes(bucket, key string) bool {
-	return s.Bucket == bucket && strings.HasPrefix(key, s.KeyPrefix)
 }

@@ -16,6 +16,7 @@ import (
 
 	"plenum/internal/admin"
 	"plenum/internal/audit"
+	"plenum/internal/backup/feed"
 	"plenum/internal/catalog"
 	"plenum/internal/config"
 	"plenum/internal/members"
@@ -329,6 +330,9 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		Quarantine: quarantine.New(quarantine.Options{
 			FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), NodeName: settings.Name, Source: n.store, Now: now,
 		}),
+	})
+	n.network.SetGuestServer(&feed.Server{
+		Service: &feed.Service{Cluster: cluster, Store: n.store, Coordinator: n.coordinator, Catalog: n.catalog, Donor: n.repairer.GetReplica()},
 	})
 	n.s3, err = s3.NewServer(n.catalog, s3.Options{
 		Region:             settings.S3.Region,

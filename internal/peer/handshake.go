@@ -163,6 +163,8 @@ func (n *Network) runHandshake(ctx context.Context, c *connection, own *hello) (
 	}
 	if err := c.secure.Handshake(); err != nil {
 		return nil, translateAlert(err)
+	} else if c.socket.isGuest {
+		return nil, errGuest
 	}
 	if check != nil {
 		own.status = check.GetStatus()

@@ -86,6 +86,7 @@ type Network struct {
 	tlsConfig *tls.Config
 	agreement *agreement
 	sealer    sealer
+	guests    GuestServer
 	// startup ends when the first dial attempts are overdue.
 	startup    context.Context
 	endStartup context.CancelFunc

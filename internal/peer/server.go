@@ -65,11 +65,11 @@ func (n *Network) Serve(listener net.Listener, target replica.Replica) error {
 	if err := deferAccept(listener); err != nil {
 		n.options.Logger.Warn("cannot set TCP_DEFER_ACCEPT on the peer listener", "error", err)
 	}
-	handshakes := &handshakeTable{capacity: n.options.MaxHandshakes}
+	handshakes, tlsConfig := &handshakeTable{capacity: n.options.MaxHandshakes}, n.getServerTLSConfig(ctx)
 	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			c := newConnection(conn, n.tlsConfig, tls.Server)
+			c := newConnection(conn, tlsConfig, tls.Server)
 			handshakes.addSocket(ctx, c.socket)
 			goroutines.Go(func() { n.serveConnection(ctx, c, target, handshakes) })
 			continue
@@ -95,8 +95,11 @@ func (n *Network) serveConnection(
 	c.socket.writeTimeout = replyWriteTimeout
 	sender, other, err := n.accept(ctx, c)
 	handshakes.removeSocket(c.socket)
-	if err != nil {
-		if n.logRefusal(err, c.socket.RemoteAddr().String()) {
+	if errors.Is(err, errGuest) {
+		n.serveGuest(ctx, c)
+		return
+	} else if err != nil {
+		if !c.socket.isGuest && n.logRefusal(err, c.socket.RemoteAddr().String()) {
 			n.members[n.options.Self].setLastError(err)
 		}
 		return

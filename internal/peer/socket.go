@@ -43,6 +43,8 @@ type socket struct {
 	hasReceived, isReading atomic.Bool
 	// hasServerName means that the client's ClientHello had the members' server name.
 	hasServerName atomic.Bool
+	// isGuest means that the ClientHello was that of a GuestServer's client.
+	isGuest bool
 	// readBytes and writtenBytes count ciphertext after the handshake. That includes segments, so
 	// that the TLS key which protects their secrets is renewed after a fixed amount of content.
 	readBytes, writtenBytes atomic.Uint64

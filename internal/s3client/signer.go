@@ -1,4 +1,4 @@
-package importer
+package s3client
 
 import (
 	"cmp"
@@ -14,6 +14,14 @@ import (
 
 	"plenum/internal/sigv4"
 )
+
+// ContentHeaderNames are the headers that an object stores besides its user metadata.
+var ContentHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
+
+// IsStoredHeader takes a canonical name.
+func IsStoredHeader(name string) bool {
+	return strings.HasPrefix(name, "X-Amz-Meta-") || slices.Contains(ContentHeaderNames, name)
+}
 
 // requestSigner replaces the SDK's signer, whose signature of a header with a tab in its value is wrong.
 // It serves one access key in one region.
@@ -44,7 +52,7 @@ func (s *requestSigner) SignHTTP(
 	}
 	names := []string{"host"}
 	for name, values := range request.Header {
-		if isStoredHeader(name) || name == "Content-Md5" || strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-") {
+		if IsStoredHeader(name) || name == "Content-Md5" || strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "If-") {
 			names = append(names, strings.ToLower(name))
 			signed.Headers = append(signed.Headers, sigv4.Field{Name: names[len(names)-1], Value: strings.Join(values, ",")})
 		}
