@@ -87,7 +87,8 @@ func openContent(directory string, entry *export.ManifestEntry) (Content, error)
 	file, size, err := openRegularFile(directory, entry.Path)
 	if err != nil {
 		return nil, err
-	} else if size != entry.Size {
+	}
+	if size != entry.Size {
 		err = fmt.Errorf(`%q has %d bytes, but "size" in the manifest is %d`, entry.Path, size, entry.Size)
 	} else if entry.ETag == "" {
 		err = computeETag(entry, file)

@@ -206,21 +206,12 @@ func (c *copier) planChange(ctx context.Context, key string, result feed.Result,
 	if planned.entry.IsRemoval || planned.entry.Size == 0 {
 		return nil
 	}
-	if !mustCopy {
-		if planned.entry.Extents, err = c.findContent(planned); err != nil || planned.entry.Extents != nil {
-			return err
-		}
+	if !mustCopy && planned.stored != nil && hasSameContent(planned.stored, &planned.entry) {
+		planned.entry.Extents = planned.stored.Extents
+		return nil
 	}
 	c.planContent(ctx, planned, result.Record.Blobs)
 	return ctx.Err()
-}
-
-// findContent returns the extents with the content of planned, if the backup has them already.
-func (c *copier) findContent(planned *change) ([]archive.Extent, error) {
-	if stored := planned.stored; stored != nil && hasSameContent(stored, &planned.entry) {
-		return stored.Extents, nil
-	}
-	return nil, nil
 }
 
 func hasSameContent(a, b *archive.Entry) bool {
