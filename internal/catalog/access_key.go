@@ -122,7 +122,9 @@ type RootKey struct {
 func (c *Catalog) GetSecret(ctx context.Context, caller *Caller) (string, error) {
 	if root := c.findRootKey(caller); root != nil {
 		return root.getSecret(ctx)
-	} else if IsShareID(caller.AccessKeyID) || IsFollowerID(caller.AccessKeyID) {
+	} else if IsShareID(caller.AccessKeyID) {
+		return "", ErrNoSuchAccessKey
+	} else if IsFollowerID(caller.AccessKeyID) {
 		return "", ErrNoSuchAccessKey
 	}
 	key, err := c.loadAccessKey(ctx, caller)
