@@ -11,7 +11,7 @@
 #
 # exchange.sh lists those for separate machines.
 
-READY_TIMEOUT_SECONDS=120 POLL_SECONDS=0.1
+READY_TIMEOUT_SECONDS=120 POLL_SECONDS=0.1 DISTANT_ADDRESS=127.0.9.1
 cpu_count=$(nproc)
 : "${SERVER_CPUS:=0-$(((cpu_count - 1) / 2))}" "${GENERATOR_CPUS:=$((cpu_count / 2))-$((cpu_count - 1))}" "${BASE_PORT:=9000}"
 : "${CLUSTER_SIZE:=7}"
@@ -77,6 +77,14 @@ build_program() {
   path=$(realpath -m "$work_directory/$(basename "$1")")
   go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$path" "./$1" && echo "$path"
 }
+
+# Usage: start_delay ROUND_TRIP_MS [FLAG]... Makes DISTANT_ADDRESS a distant alias of 127.0.0.1. Needs a network namespace of its own.
+start_delay() {
+  "${DELAY_PROGRAM:-$(build_program scripts/bench/delay)}" --round-trip "$1ms" "${@:2}" &
+  wait_until has_distant_address
+}
+
+has_distant_address() { [[ -n $(ip route show table local "$DISTANT_ADDRESS") ]]; }
 
 # Sets work_directory, cluster_directory, PLENUM, GENERATOR and generator, which does nothing on a host that runs a node.
 prepare_work_directory() {

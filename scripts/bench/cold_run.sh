@@ -13,6 +13,8 @@
 #   SIZES            lab-sparse (default), whose images are small, or lab for a store that compresses
 #   PREFILL_PROGRAM  binary whose images all programs start from (default: each program's own)
 #   PROBE_COMMAND    shell command that starts with the measurement, such as a profiler, in the run's output directory
+#   ROUND_TRIP_MS    between the gateway and the nodes, on one machine (default 0)
+#   DELAY_PROGRAM    binary of ./delay, which adds that round trip (default: built)
 #   DISK_EMULATOR    binary of ./disk (default: built)
 set -euo pipefail
 : "${MEMORY_MIB:=512}" "${DISK_MBPS:=30}" "${DISK_IOPS:=200}" "${READ_AHEAD_KIB:=128}" "${SIZES:=lab-sparse}"
@@ -121,7 +123,12 @@ gather_counters() {
 
 # Starts a gateway beside the generator, and makes it the only endpoint.
 start_proxy() {
-  "$PLENUM" gateway --listen "127.0.0.1:$((BASE_PORT + 80))" --nodes "$PLENUM_ENDPOINTS" >"$output_directory/gateway.log" 2>&1 &
+  if ((${ROUND_TRIP_MS:-0} > 0)); then
+    start_delay "$ROUND_TRIP_MS"
+    PLENUM_ENDPOINTS=${PLENUM_ENDPOINTS//127.0.0.1/$DISTANT_ADDRESS}
+  fi
+  "$PLENUM" gateway --listen "127.0.0.1:$((BASE_PORT + 80))" --admin-listen "127.0.0.1:$((BASE_PORT + 280))" \
+    --nodes "$PLENUM_ENDPOINTS" >"$output_directory/gateway.log" 2>&1 &
   PLENUM_ENDPOINTS=http://127.0.0.1:$((BASE_PORT + 80))
   wait_until curl --silent --fail --noproxy '*' --output /dev/null "$PLENUM_ENDPOINTS/-/ready"
 }
@@ -153,6 +160,7 @@ measure_load() {
   run_for_nodes signal_disk CONT
   run_for_nodes signal_node CONT
   run_for_nodes save_diagnostics
+  [[ $PROXY == none ]] || ! is_generator || get_metrics 80 >"$output_directory/gateway.metrics"
 }
 
 print_figures() {
