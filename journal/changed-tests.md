@@ -222,3 +222,14 @@ existing test since 9c5a096. It ran nothing and changed no test, so each gap bel
 The other changes since 9c5a096 only add tests, two of them expected failures.
 
 Commit 67572c2 was then reverted, so `TestAbsentMemberStopsMembersThatResumedFromOldDisks` and `TestKnownLossStopsServiceUntilItIsAccepted` have their earlier checks and durations again.
+
+## A seventh review, from aa2ada8
+
+A model that wrote none of these changes read each diff that removed lines from a test or a checker.
+
+| Tests | Verdict |
+|---|---|
+| `mayBeLastCopy` in the simulation (efa87ec) | The earlier form was wrong, and the new one applies the same rule to more records. It already excused a record if any disk had a newer one when the incident began. Now a newer record that a delayed duplicate brought afterwards counts too. Its version must not exceed the highest clock of any member at that start, so recovery cannot have created it, and discarded histories are judged as before. |
+| `TestDateOfAPurgedObjectFromTheFirstSecondOfAnUploadIsNotCurrent` (efa87ec) | As strict. It has the faults of the expected failure that it replaces, and asserts the function that `If-Modified-Since` now uses. |
+| `test/scale` with `--gateway-port` (6a58abd) | Unchanged without the flag. With it, a node's downtime excuses no failure, and the limit for the returning node's own clients is not checked, since it has none. |
+| `TestCollectedTombstonesAreRememberedInBoundedMemory`, `TestInvalidRequestsAreRefused` | As strict: a new argument, and a key that is one byte above the new limit |
