@@ -19,6 +19,6 @@ Its ports are closed for a few milliseconds then. A rebuild that takes less than
 ## Result
 
 With 600,000 objects in a log of 98 MB, on four cores of a busy machine, the node was ready 1.3 s after its start and voted after 6.8 s (one run). The scan for the member state took 0.7 s of that, and grows only up to one segment of 256 MiB.
-The 500 ms then still followed the scan, and now include it. The rebuild itself is no faster than before.
+The 500 ms then still followed the scan, and now include it. The scan has since stopped decoding the changes, and the rebuild has [its own entry](index-rebuild.md).
 
 The tests are in `internal/node/rebuild_test.go`.

@@ -38,7 +38,9 @@ func (h *harness) failFile(filePath string, errno syscall.Errno) {
 		// errorfs omits the target of a rename, which is filePath at the first attempt.
 		isRenamedOnto := operation.Kind == errorfs.OpRename &&
 			(operation.Path == filePath+".partial" || operation.Path == filePath+".tmp")
-		if operation.Path == filePath || isRenamedOnto && renameCount.Add(1)%2 == 1 {
+		// It omits the target of a link too, so the links of all ingested tables fail.
+		isLinkedOnto := operation.Kind == errorfs.OpLink && strings.HasSuffix(filePath, ".sst")
+		if operation.Path == filePath || isLinkedOnto || isRenamedOnto && renameCount.Add(1)%2 == 1 {
 			return &fs.PathError{Op: "access", Path: filePath, Err: errno}
 		}
 		return nil

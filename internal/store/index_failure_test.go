@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"syscall"
@@ -85,6 +86,13 @@ func (h *harness) writeSingleDeletes(prefix string) string {
 	return tables[len(tables)-1]
 }
 
+// requireTableRemoved compares the footers of the tables, because a rebuilt index reuses their names.
+func (h *harness) requireTableRemoved(table []byte) {
+	for _, path := range h.listFiles(keyindex.DirectoryName, ".sst") {
+		require.False(h.t, bytes.HasSuffix(h.readFile(path), table[len(table)-1024:]), path)
+	}
+}
+
 func TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics(t *testing.T) {
 	for keySpace, prefix := range singleDeletePrefixes {
 		for _, isCorrupt := range []bool{false, true} {
@@ -96,11 +104,12 @@ func TestUpgradeRemovesTheSingleDeletesOnWhichPebblePanics(t *testing.T) {
 					if isCorrupt {
 						h.flipBit(path, 30_000)
 					}
+					table := h.readFile(path)
 					h.open(h.disk)
 					time.Sleep(time.Minute)
 					require.Equal(t, isCorrupt, h.counters.rebuildUnixTime.Load() != 0)
 					require.NoError(t, h.Err())
-					require.NotContains(t, h.listFiles(keyindex.DirectoryName, ".sst"), path)
+					h.requireTableRemoved(table)
 					h.requireStored(items...)
 				})
 			})

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"plenum/internal/store/blobs"
 	"plenum/internal/store/bodies"
@@ -37,83 +36,46 @@ func (s *Store) createLogIndexAndBlobs() {
 // restoreIndex opens the index, rebuilds it if that has been requested, and brings it to the end
 // of the log. It returns the position of the index files before that replay.
 func (s *Store) restoreIndex() (indexed commitlog.Position, err error) {
-	// An interrupted rebuild may have left no space to open the index.
-	if !s.offline && s.directory.IsFull() {
-		if err := s.removeNeedlessIndexCopy(); err != nil {
+	indexFiles, listError := s.fs.List(s.directory.GetPath(keyindex.DirectoryName)) // Open reports the error.
+	if !s.offline {
+		if err = s.freeSpaceForIndex(); err == nil && listError == nil && len(indexFiles) == 0 {
+			err = s.requestRebuildOfMissingIndex()
+		}
+		if err != nil {
 			return indexed, err
 		}
 	}
-	indexFiles, _ := s.fs.List(s.directory.GetPath(keyindex.DirectoryName)) // Open reports the error.
 	isRebuild, err := s.index.Open()
 	if err != nil {
 		return indexed, err
 	}
-	if isRebuild || len(indexFiles) == 0 {
-		offerSubstitute(s)
-	}
-	state, err := s.index.ReadMemberState()
-	s.updateVotingState(func(m *votingState) { m.MemberState = state })
-	if err == nil && isRebuild {
-		err = s.completeRebuild()
-	}
-	if err != nil {
-		return indexed, err
-	}
 	indexed = s.index.GetOverview().Position
+	if indexed.Commit == 0 && !s.offline {
+		offerSubstitute(s)
+		err = s.buildIndex(isRebuild)
+	} else if err = s.loadMemberState(); err == nil {
+		err = s.replayLog()
+	}
 	// Offline, CheckDirectory reports the same problems.
-	if err := s.replayLog(); err != nil || isRebuild || s.offline {
+	if err != nil || isRebuild || s.offline {
 		return indexed, err
 	}
 	return indexed, s.proveIndex(indexed)
 }
 
-func (s *Store) completeRebuild() error {
-	if err := s.replayListedSegments(); err != nil {
-		return err
-	}
-	s.counters.rebuildUnixTime.Store(time.Now().Unix())
-	return s.index.FinishRebuild()
+func (s *Store) loadMemberState() error {
+	state, err := s.index.ReadMemberState()
+	s.updateVotingState(func(m *votingState) { m.MemberState = state })
+	return err
 }
 
 // replayLog publishes the frames after the index's position.
 func (s *Store) replayLog() error {
 	last, err := s.log.Replay(s.index.GetOverview().Position, s.replayFrame)
-	if err != nil || last == nil {
-		return err
-	}
-	return s.replayLastFrame(last)
-}
-
-// replayListedSegments brings an empty index that is marked as having gaps to the position
-// of the manifest, and clears that mark. If listed frames are lost, it does neither.
-func (s *Store) replayListedSegments() error {
-	listing, err := s.log.CheckListedSegments()
-	if listing == nil {
-		return err
-	}
-	if listing.End.Commit > 0 {
-		err = s.index.RemoveCorruptCopy()
-	} else {
-		err = s.removeNeedlessIndexCopy() // The manifest stays empty until a segment is deleted.
-	}
 	if err != nil {
 		return err
 	}
-	if err := listing.Replay(s.replayFrame); err != nil {
-		return err
-	}
-	return s.index.SetPosition(listing.End)
-}
-
-// removeNeedlessIndexCopy deletes the corrupt index if the log is complete. Its rebuild may need that space.
-func (s *Store) removeNeedlessIndexCopy() error {
-	if !s.index.HasCorruptCopy() {
-		return nil
-	}
-	if end, err := s.log.FindRebuildEnd(); err != nil || end.HasGaps || end.Commit == 0 {
-		return err
-	}
-	return s.index.RemoveCorruptCopy()
+	return s.replayLastFrame(last)
 }
 
 func (s *Store) restoreManifest() (err error) {
@@ -121,10 +83,12 @@ func (s *Store) restoreManifest() (err error) {
 	return err
 }
 
-// replayLastFrame discards f if it is torn. Any other bad body, and one of a frame
+// replayLastFrame discards f, which may be nil, if it is torn. Any other bad body, and one of a frame
 // that the witness proves to be synced, is damage like any other.
 func (s *Store) replayLastFrame(f *commitlog.Frame) error {
-	if s.options.Witness.Load() == s.index.GetOverview().Position.Advance(f).History {
+	if f == nil {
+		return nil
+	} else if s.options.Witness.Load() == s.index.GetOverview().Position.Advance(f).History {
 		return s.replayFrame(f)
 	}
 	// The sync of f may have failed, which leaves it in the page cache but not on the disk.
@@ -158,12 +122,17 @@ func (s *Store) checkLastBodies(f *commitlog.Frame) (err error) {
 	return err
 }
 
-func (s *Store) replayFrame(f *commitlog.Frame) error {
-	previous := s.index.GetOverview().Position
+// advancePosition returns the position after f, and logs the first gap.
+func (s *Store) advancePosition(previous commitlog.Position, f *commitlog.Frame) commitlog.Position {
 	position := previous.Advance(f)
 	if position.HasGaps && !previous.HasGaps {
 		s.options.Logger.Error("commits are missing from the log", "after_commit", previous.Commit, "next_commit", f.Commit)
 	}
+	return position
+}
+
+func (s *Store) replayFrame(f *commitlog.Frame) error {
+	position := s.advancePosition(s.index.GetOverview().Position, f)
 	if position.HasGaps {
 		if err := s.recomputeSummaries(f); err != nil {
 			return err

@@ -24,6 +24,7 @@ func TestTableCorruptedDuringTheUpgradeCompactionCausesNoPanic(t *testing.T) {
 				items := h.applyObjects(20, 100)
 				require.NoError(t, h.Close())
 				path := h.writeSingleDeletes(singleDeletePrefixes["tombstones"])
+				table := h.readFile(path)
 				var isCorrupt atomic.Bool
 				h.inject(func(operation errorfs.Op) error {
 					isMiddleBlock := operation.Path == path && operation.Offset > 30_000 && operation.Offset < 60_000
@@ -36,7 +37,7 @@ func TestTableCorruptedDuringTheUpgradeCompactionCausesNoPanic(t *testing.T) {
 				h.open(h.disk)
 				time.Sleep(time.Minute)
 				require.Equal(t, reader == "", isCorrupt.Load(), "no compaction may read a single delete")
-				require.NotContains(t, h.listFiles("index", ".sst"), path)
+				h.requireTableRemoved(table)
 				h.restart()
 				h.requireStored(items...)
 			})

@@ -107,6 +107,19 @@ func (l *Log) decodeHeader(f *Frame, header []byte) bool {
 
 // readFrame reads the frame at offset, without its bodies.
 func (l *Log) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int64) (*Frame, error) {
+	return l.readFrameParts(file, segment, offset, fileSize, true)
+}
+
+// frameState decodes only the state of a frame.
+type frameState Frame
+
+func (f *frameState) Code(c *wire.Codec) {
+	wire.Optional(c, &f.State)
+	c.SkipRemainder()
+}
+
+// readFrameParts is readFrame, but only verifies the changes and the trailer unless decodesChanges is set.
+func (l *Log) readFrameParts(file io.ReaderAt, segment uint64, offset, fileSize int64, decodesChanges bool) (*Frame, error) {
 	f, header := &Frame{Segment: segment, Offset: offset}, make([]byte, FrameHeaderSize)
 	if _, err := file.ReadAt(header, offset); err != nil {
 		return nil, err
@@ -123,6 +136,8 @@ func (l *Log) readFrame(file io.ReaderAt, segment uint64, offset, fileSize int64
 	}
 	if xxh3.Hash(decisions) != f.checksum {
 		return nil, filesystem.ErrChecksum
+	} else if !decodesChanges {
+		return f, wire.Decode(decisions, (*frameState)(f))
 	}
 	return f, wire.Decode(decisions, f)
 }
@@ -133,6 +148,10 @@ var ErrStopScan = errors.New("stop scan")
 // ScanFrames visits the intact frames of a segment from offset on, and skips
 // everything else. A skipped commit shows as a gap in the commit numbers.
 func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error) error {
+	return l.scanFrames(segment, offset, true, visit)
+}
+
+func (l *Log) scanFrames(segment uint64, offset int64, decodesChanges bool, visit func(*Frame) error) error {
 	file, err := l.directory.FS.Open(l.GetSegmentPath(segment))
 	if err != nil {
 		return err
@@ -144,7 +163,7 @@ func (l *Log) ScanFrames(segment uint64, offset int64, visit func(*Frame) error)
 	}
 	reader := &scannedSegment{ReaderAt: file, log: l, number: segment}
 	for offset < info.Size() && reader.failure == nil {
-		f, err := l.readFrame(reader, segment, offset, info.Size())
+		f, err := l.readFrameParts(reader, segment, offset, info.Size(), decodesChanges)
 		switch {
 		case err == nil:
 			offset, err = f.End, visit(f)

@@ -140,14 +140,16 @@ func (l *Log) measureSegments(end uint64) error {
 }
 
 // ScanListedFrames visits the readable frames in the first size bytes of a segment,
-// and reports whether they fill those.
+// and reports whether they fill those. If visit is nil, it verifies them without decoding.
 func (l *Log) ScanListedFrames(number uint64, size int64, visit func(*Frame) error) (isIntact bool, err error) {
 	var intactBytes int64
-	err = l.ScanFrames(number, 0, func(f *Frame) error {
+	err = l.scanFrames(number, 0, visit != nil, func(f *Frame) error {
 		if f.End > size {
 			return ErrStopScan
 		}
-		intactBytes += f.End - f.Offset
+		if intactBytes += f.End - f.Offset; visit == nil {
+			return nil
+		}
 		return visit(f)
 	})
 	if errors.Is(err, fs.ErrNotExist) && l.lifecycle.Err() == nil {
@@ -163,6 +165,12 @@ type Listing struct {
 	segments []listedSegment
 }
 
+// HasListing reports whether a rebuild would begin at the position of the manifest, and not at the first commit.
+func (l *Log) HasListing() (bool, error) {
+	m, err := l.readManifest()
+	return err == nil && m != nil && !m.rewrite.IsLogIncomplete && m.position.Commit > 0, err
+}
+
 // CheckListedSegments reads every frame that the manifest lists. It returns nil if one is lost.
 func (l *Log) CheckListedSegments() (*Listing, error) {
 	m, err := l.readManifest()
@@ -174,7 +182,7 @@ func (l *Log) CheckListedSegments() (*Listing, error) {
 		m = &manifest{position: l.GetStart()}
 	}
 	for _, g := range m.segments {
-		if isIntact, err := l.ScanListedFrames(g.number, g.size, func(*Frame) error { return nil }); err != nil {
+		if isIntact, err := l.ScanListedFrames(g.number, g.size, nil); err != nil {
 			return nil, err
 		} else if !isIntact {
 			l.options.Logger.Error("a segment is damaged, so a rebuilt index is incomplete", "segment", g.number)
@@ -197,7 +205,7 @@ func (l *Log) FindRebuildEnd() (Position, error) {
 	if listing == nil {
 		return Position{HasGaps: true}, err
 	}
-	return l.scanAfter(listing.End, math.MaxUint64, func(*Frame) error { return nil })
+	return l.scanAfter(listing.End, math.MaxUint64, nil)
 }
 
 // Replay passes each listed frame to publish.

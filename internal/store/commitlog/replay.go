@@ -68,7 +68,7 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 func (l *Log) FindLastMemberState() (state *schema.MemberState, err error) {
 	numbers, err := l.listSegmentFiles()
 	for index := len(numbers) - 1; index >= 0 && state == nil && err == nil; index-- {
-		err = l.ScanFrames(numbers[index], 0, func(f *Frame) error {
+		err = l.scanFrames(numbers[index], 0, false, func(f *Frame) error {
 			state = cmp.Or(f.State, state)
 			return nil
 		})
@@ -128,7 +128,7 @@ func (l *Log) ScanBetween(start, end Position, visit func(*Frame) error) (isComp
 	return err == nil && !position.HasGaps && position.Commit == end.Commit && position.History == end.History, err
 }
 
-// scanAfter visits the frames after start, up to lastCommit or the first gap, and returns where it ended.
+// scanAfter visits the frames after start, up to lastCommit or the first gap, and returns where it ended. visit may be nil.
 func (l *Log) scanAfter(start Position, lastCommit uint64, visit func(*Frame) error) (Position, error) {
 	position := start
 	isDone := func() bool { return position.HasGaps || position.Commit >= lastCommit }
@@ -136,9 +136,11 @@ func (l *Log) scanAfter(start Position, lastCommit uint64, visit func(*Frame) er
 		if g.Number < start.Segment || isDone() {
 			continue
 		}
-		err := l.ScanFrames(g.Number, start.getOffsetIn(g.Number), func(f *Frame) error {
-			position = position.Advance(f)
-			if err := visit(f); err != nil || !isDone() {
+		err := l.scanFrames(g.Number, start.getOffsetIn(g.Number), visit != nil, func(f *Frame) (err error) {
+			if position = position.Advance(f); visit != nil {
+				err = visit(f)
+			}
+			if err != nil || !isDone() {
 				return err
 			}
 			return ErrStopScan

@@ -128,6 +128,13 @@ func (f *guardedFS) Rename(oldName, newName string) error {
 	return nil
 }
 
+func (f *guardedFS) Link(oldName, newName string) error {
+	if err := f.index.lifecycle.Err(); err != nil {
+		return err
+	}
+	return f.FS.Link(oldName, newName) // Pebble copies the file if this fails.
+}
+
 func (f *guardedFS) Remove(name string) error {
 	f.tryOnce(func() error { return filesystem.RemoveFile(f.index.directory.FS, name) })
 	return nil

@@ -27,6 +27,7 @@ const (
 	// RebuildName requests a rebuild at the next Open.
 	RebuildName = "REBUILD"
 	corruptName = "index.corrupt"
+	buildName   = "index.build"
 )
 
 // ErrCorrupt marks a stop after which the next Open rebuilds the index.
@@ -142,7 +143,7 @@ func New(directory *datadir.Directory, state *lifecycle.State, options Options) 
 }
 
 // Open opens the index. If a rebuild has been requested, the index is empty and its position
-// has gaps, and the caller must replay the log into it and then call FinishRebuild.
+// has gaps, and the caller must fill it with a Builder and call FinishRebuild.
 func (x *Index) Open() (isRebuild bool, err error) {
 	size, err := filesystem.GetFileSize(x.directory.FS, x.directory.GetPath(RebuildName))
 	isRebuild = size >= 0
@@ -177,10 +178,7 @@ func (x *Index) RemoveCorruptCopy() error {
 
 // FinishRebuild removes the request for a rebuild, which from then on resumes as a replay. It is a write.
 func (x *Index) FinishRebuild() error {
-	if _, err := x.StartFlush(); err != nil {
-		return err
-	}
-	if err := x.waitForFlush(); err != nil {
+	if err := x.flush(); err != nil {
 		return err
 	}
 	files := x.directory.FS
@@ -223,6 +221,13 @@ func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 		x.flushed, err = x.db.AsyncFlush()
 	}
 	return x.flushed, err
+}
+
+func (x *Index) flush() error {
+	if _, err := x.StartFlush(); err != nil {
+		return err
+	}
+	return x.waitForFlush()
 }
 
 func (x *Index) waitForFlush() error {

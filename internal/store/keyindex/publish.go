@@ -112,8 +112,10 @@ func (x *Index) loadOverview() error {
 // Writes to a batch without an index cannot fail.
 type update struct {
 	Overview
-	index      *Index
-	batch      *pebble.Batch
+	index *Index
+	batch *pebble.Batch
+	// writer is batch, except during a build.
+	writer     keyWriter
 	key, value []byte
 	// runChanges and segmentChanges are differences, by run start and number.
 	runChanges     map[record.Version]record.Digest
@@ -125,10 +127,16 @@ type update struct {
 	lowestTombstone record.Version
 }
 
+// keyWriter may modify key.
+type keyWriter interface {
+	Set(key, value []byte, _ *pebble.WriteOptions) error
+	Delete(key []byte, _ *pebble.WriteOptions) error
+}
+
 func (x *Index) beginUpdate() *update {
+	batch := x.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchBytes))
 	return &update{
-		Overview: *x.overview.Load(), index: x, bodyChanges: map[bodies.FileID]*usageChange{},
-		batch:      x.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchBytes)),
+		Overview: *x.overview.Load(), index: x, batch: batch, writer: batch, bodyChanges: map[bodies.FileID]*usageChange{},
 		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{}, lowestTombstone: record.MaxVersion,
 	}
 }
@@ -137,9 +145,9 @@ func (x *Index) beginUpdate() *update {
 // Pebble panics if a read fails while a compaction drops one.
 func (u *update) write(sign int64, key, value []byte) {
 	if u.key = key[:0]; sign > 0 {
-		_ = u.batch.Set(key, value, nil)
+		_ = u.writer.Set(key, value, nil)
 	} else {
-		_ = u.batch.Delete(key, nil)
+		_ = u.writer.Delete(key, nil)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // 0.2.0 wrote single deletes to versionSpace and tombstoneSpace. Pebble panics if a read fails while a compaction drops one, so
@@ -43,7 +42,7 @@ func (x *Index) removeSingleDeletes() error {
 // replaceFirstTable atomically replaces as much of keys as fills one table with its live keys, and returns the end of that part.
 func (x *Index) replaceFirstTable(keys pebble.KeyRange) (end []byte, err error) {
 	var table objstorage.MemObj
-	writer := sstable.NewWriter(&table, x.pebbleOptions.MakeWriterOptions(len(x.pebbleOptions.Levels)-1, x.db.TableFormat()))
+	writer := x.newTableWriter(&table)
 	keyCount, maxBytes := 0, uint64(x.options.scaleToDisk(lowerFileBytes, minTablesPerDisk))
 	err = x.iterate(keys.Start, keys.End, func(iterator *pebble.Iterator) error {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
