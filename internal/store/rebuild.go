@@ -18,11 +18,14 @@ func (s *Store) freeSpaceForIndex() error {
 }
 
 // requestRebuildOfMissingIndex saves a replay from the first commit if that would find gaps, and so be followed by a rebuild.
-func (s *Store) requestRebuildOfMissingIndex() error {
+func (s *Store) requestRebuildOfMissingIndex() (isRequested bool, err error) {
 	if hasListing, err := s.log.HasListing(); !hasListing {
-		return err
+		return false, err
 	}
-	return s.directory.WriteFile(keyindex.RebuildName, nil)
+	if err := s.directory.WriteFile(keyindex.RebuildName, nil); err != nil {
+		return false, err
+	}
+	return true, s.index.BeginRebuild()
 }
 
 // buildIndex is replayLog for an index without a commit. If isRebuild is set, that is marked as having gaps, and

@@ -36,12 +36,9 @@ func (s *Store) createLogIndexAndBlobs() {
 // restoreIndex opens the index, rebuilds it if that has been requested, and brings it to the end
 // of the log. It returns the position of the index files before that replay.
 func (s *Store) restoreIndex() (indexed commitlog.Position, err error) {
-	indexFiles, listError := s.fs.List(s.directory.GetPath(keyindex.DirectoryName)) // Open reports the error.
+	indexFiles, _ := s.fs.List(s.directory.GetPath(keyindex.DirectoryName)) // Open reports the error.
 	if !s.offline {
-		if err = s.freeSpaceForIndex(); err == nil && listError == nil && len(indexFiles) == 0 {
-			err = s.requestRebuildOfMissingIndex()
-		}
-		if err != nil {
+		if err := s.freeSpaceForIndex(); err != nil {
 			return indexed, err
 		}
 	}
@@ -51,8 +48,12 @@ func (s *Store) restoreIndex() (indexed commitlog.Position, err error) {
 	}
 	indexed = s.index.GetOverview().Position
 	if indexed.Commit == 0 && !s.offline {
-		offerSubstitute(s)
-		err = s.buildIndex(isRebuild)
+		if offerSubstitute(s); !isRebuild && len(indexFiles) == 0 {
+			isRebuild, err = s.requestRebuildOfMissingIndex()
+		}
+		if err == nil {
+			err = s.buildIndex(isRebuild)
+		}
 	} else if err = s.loadMemberState(); err == nil {
 		err = s.replayLog()
 	}

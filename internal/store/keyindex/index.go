@@ -160,9 +160,15 @@ func (x *Index) Open() (isRebuild bool, err error) {
 	if err := x.openPebble(); err != nil || !isRebuild {
 		return false, err
 	}
+	return true, x.BeginRebuild()
+}
+
+// BeginRebuild marks an empty index as having gaps, and removes the witness. It is a write.
+func (x *Index) BeginRebuild() error {
+	x.lifecycle.SetWitness(0)
 	position := x.options.Start
 	position.HasGaps = true
-	return true, x.SetPosition(position)
+	return x.SetPosition(position)
 }
 
 // HasCorruptCopy reports whether this or an earlier Open has set an index aside.
