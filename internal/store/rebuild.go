@@ -11,8 +11,8 @@ import (
 
 // freeSpaceForIndex deletes what an interrupted rebuild has left, which may be all the space that is needed to open the index.
 func (s *Store) freeSpaceForIndex() error {
-	if err := s.index.RemoveBuildFiles(); err != nil || !s.directory.IsFull() {
-		return err
+	if s.index.RemoveBuildFiles(); !s.directory.IsFull() {
+		return nil
 	}
 	return s.removeNeedlessIndexCopy()
 }

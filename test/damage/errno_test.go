@@ -44,6 +44,7 @@ var systemCalls = map[errorfs.OpKind]systemCall{
 	errorfs.OpRemove:          {"unlink", slices.Concat(lookupErrnos, changeErrnos, []unix.Errno{unix.EBUSY})},
 	errorfs.OpRemoveAll:       {"rmdir", slices.Concat(lookupErrnos, changeErrnos, []unix.Errno{unix.EBUSY})},
 	errorfs.OpRename:          {"rename", slices.Concat(lookupErrnos, changeErrnos, []unix.Errno{unix.EBUSY})},
+	errorfs.OpLink:            {"link", slices.Concat(lookupErrnos, changeErrnos, []unix.Errno{unix.EMLINK})},
 	errorfs.OpMkdirAll:        {"mkdir", slices.Concat(lookupErrnos, changeErrnos, []unix.Errno{unix.EMLINK})},
 	errorfs.OpLock:            {"lock", slices.Concat(lookupErrnos, openErrnos, []unix.Errno{unix.ENOLCK, unix.EAGAIN})},
 	errorfs.OpStat:            {"stat", lookupErrnos},

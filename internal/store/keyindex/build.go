@@ -180,11 +180,11 @@ func (b *Builder) Close() {
 	_, _, _ = b.entries.workers.wait(), b.derived.workers.wait(), b.tables.workers.wait() // AddFrame or Finish has failed already.
 	b.update.discard()
 	if b.files.fileCount.Load() > 0 {
-		b.index.lifecycle.LogFailure("deleting the temporary files of the index", b.index.RemoveBuildFiles())
+		b.index.RemoveBuildFiles()
 	}
 }
 
 // RemoveBuildFiles deletes what an interrupted Builder has left.
-func (x *Index) RemoveBuildFiles() error {
-	return x.directory.FS.RemoveAll(x.directory.GetPath(buildName))
+func (x *Index) RemoveBuildFiles() {
+	x.lifecycle.LogFailure("deleting the temporary files of the index", x.directory.FS.RemoveAll(x.directory.GetPath(buildName)))
 }
