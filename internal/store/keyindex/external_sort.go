@@ -175,7 +175,7 @@ func (s *externalSorter) drain(visit func(key, value []byte) error) error {
 	if err := cmp.Or(s.sortBuffer(s.buffer, last, true), s.workers.wait()); err != nil {
 		return err
 	}
-	runs := append(s.runs, last)
+	runs := append(slices.Clip(s.runs), last)
 	s.buffer, s.runs = nil, nil
 	return s.mergeRuns(runs, visit)
 }
