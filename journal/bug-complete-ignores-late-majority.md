@@ -16,6 +16,7 @@ Write-backs and single reproposals use `replicate` too. Batches of reproposals a
 The first round still gives the others 1 s beside a full disk. A longer wait was built and undone, because `TestRefusedWriteDoesNotWaitLongForAStalledNode` requires that refusal within 2 s.
 After 2 s a vote that takes 3 s looks like one that never comes, so that test contradicts `TestWriteBesideAFullDiskWaitsOnlyForAMemberThatAnswersHeartbeats`, which is an expected failure.
 So is the full-disk case of `TestWriteWaitsForASlowVoteAfterAFailedCopy` with a delay of 3 s. A longer wait only for records with blobs passes it, but helps no tile, and was not kept. No rule about what counts as a vote changes.
+That contradiction was [settled later](bug-stalled-disks-delay-refusal.md) in favor of the slow vote, and both tests pass.
 Beside a member whose newer version is damaged, the first round still waits only 1 s: a read then queries again, and a write gets 503.
 
 **Tests.** Those in `internal/quorum/failed_copy_test.go` fail without the fix, except the one that bounds the wait for a hung member.

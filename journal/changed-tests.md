@@ -233,3 +233,16 @@ A model that wrote none of these changes read each diff that removed lines from 
 | `TestDateOfAPurgedObjectFromTheFirstSecondOfAnUploadIsNotCurrent` (efa87ec) | As strict. It has the faults of the expected failure that it replaces, and asserts the function that `If-Modified-Since` now uses. |
 | `test/scale` with `--gateway-port` (6a58abd) | Unchanged without the flag. With it, a node's downtime excuses no failure, and the limit for the returning node's own clients is not checked, since it has none. |
 | `TestCollectedTombstonesAreRememberedInBoundedMemory`, `TestInvalidRequestsAreRefused` | As strict: a new argument, and a key that is one byte above the new limit |
+
+## Changes after the sixth review
+
+| Test | Change |
+|---|---|
+| `TestSeeds` | Stricter. A 500 is excused only until all members vote without damage or marks, and not after an acknowledged PUT or DELETE has replaced the failed write. |
+| `TestRestoreSeeds` | Stricter. It knows which backups lead to the current state. Only the others may need a join, each node once, and only a restore of the cluster to one of them a reset. |
+| `TestRecoverySeeds` | Stricter. A power loss ends the requirement to refuse only if the remaining witnesses and empty disks no longer expose the restore. |
+| Its check of last copies | It also counts a newer record that [a delayed duplicate](simulation.md#3500-seeds-at-34b8a3a) has brought to a restored disk. |
+| `TestUploadIsDatedAfterAPurgedObjectOfItsFirstSecond` | Renamed, with the same faults. The object keeps its date, and the test asserts the function that decides about a 304. |
+| `TestWriteIsRefusedWithinTwoSecondsIfAMajorityOfDisksHangs`, `TestRefusedWriteDoesNotWaitLongForAStalledNode` | Each contradicted another test. They keep their 2 s for the cases that [the chosen promise](bug-stalled-disks-delay-refusal.md) covers; the first write to a disk that has just hung takes 10 s. |
+| `TestAdviceAfterAResetNeverUndoesIt` | It required no command. It now requires the join of the other members to the reset history. |
+| Two tests of the store | Their store votes before it is written to, since one without a history refuses writes. |

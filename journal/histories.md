@@ -58,6 +58,18 @@ every such conflict would end the service after a rollback that the resume quoru
 My first rule for a disk that fits both sides excluded the recovering peers first. One discarded voter then also cut off a rebooted
 current member. It now excludes the peers that conflict with the most voters.
 
+## Two windows before the first poll
+
+Both were found by reading, and both were real.
+
+**A voter from before a fork counted both sides.** Its handshakes compared each peer only with itself, and the comparison of peers waited for the monitor. With its polls held, a read through it
+counted two vouched members and the member that they had left out, and wrote that one's hidden write back to them. The handshake now also compares a peer with the last handshakes of the others. If they conflict,
+the later one is suspended until the monitor has excluded its opponents, or for 5 s. Refusing that connection was simpler, but would have blocked the polls too, so the first side would always win, even a single discarded node.
+Merging gossip in the handshake has the same defect. (`TestVoterFromBeforeAForkCountsOnlyOneSide`)
+
+**An empty disk took writes before it had a history.** If the cluster then returned to a backup, and no one ran `history join` on that seemingly empty node, it passed the discarded write to all others.
+It now refuses writes until it has merged gossip, about 1 s after it reaches a quorum. Its votes never counted, and its catch-up copies those writes. (`TestDiskWithoutAHistoryRelaysNoDiscardedWrite`)
+
 ## What it costs
 
 - A mistaken vouch is no longer overruled by the returning member. Service stops until the operator chooses a side, and imports the other one's writes from the quarantine.

@@ -38,7 +38,7 @@ count_sweep_failures() {
 run_suites() {
 	local output=$1/output
 	shift
-	if go test "$@" -timeout 3m ./test/interleaving ./internal/{store,quorum,register,recovery} >"$output" 2>&1 || ((seed_count > 0)); then
+	if go test "$@" -timeout 20m ./test/interleaving ./internal/{store,quorum,register,recovery} >"$output" 2>&1 || ((seed_count > 0)); then
 		go test "$@" ./test/simulation -run Seeds -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
 	fi
 }
@@ -85,8 +85,8 @@ remove_safeguard() {
 	else
 		run_suites "$directory" -overlay "$directory/overlay.json" -vet off
 	fi
-	failed_tests=$(sed -n '/TestSeeds/d; s/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$directory/output")
-	failed_seeds=$(sed -n 's|^ *--- FAIL: TestSeeds/\([0-9]*\) .*|\1|p' "$directory/output" | sort -n | xargs)
+	failed_tests=$(sed -n '/Test[A-Za-z]*Seeds/d; s/^--- FAIL: \(Test[A-Za-z]*\) .*/    \1/p' "$directory/output")
+	failed_seeds=$(sed -n 's|^ *--- FAIL: Test[A-Za-z]*Seeds/\([0-9]*\) .*|\1|p' "$directory/output" | sort -n | xargs)
 	echo "  failed tests: $(wc -w <<<"$failed_tests")${failed_tests:+$'\n'$failed_tests}"
 	echo "  failed seeds: $(wc -w <<<"$failed_seeds")${failed_seeds:+ ($failed_seeds)}"
 	if [[ -z $failed_tests$failed_seeds ]]; then
@@ -322,6 +322,10 @@ check_safeguard known-loss internal/recovery/attempt.go \
 	'return v.isLossAccepted()' 'return true'
 check_safeguard joining-refuses-writes internal/store/promise.go \
 	'if state.Joining {' 'if false {'
+check_safeguard empty-refuses-writes internal/store/promise.go \
+	'&& state.Gossip.IsEmpty()' '&& false'
+check_safeguard suspend-second-side internal/repair/handshake.go \
+	'opponents.Add(peer)' '_ = peer'
 check_safeguard quarantine internal/repair/stale.go \
 	'r.quarantineRecords(ctx, undecided)' 'r.local.Drop(undecided)'
 check_safeguard recovering-vote internal/store/promise.go \

@@ -105,7 +105,8 @@ func (e *evaluation) checkAvailability() {
 		e.addCondition("no_space", SeverityCritical, nil, "No majority has free space, so uploads are refused.",
 			"Delete objects, enlarge the disks, or mount those that are missing.")
 	}
-	if !e.Ready && e.getSelf().Repair.NextCommand == "" {
+	// A command or a conflict has its own condition, which names the cause.
+	if report := &e.getSelf().Repair; !e.Ready && report.NextCommand == "" && report.PeerCommand == nil && (report.Blocker == "" || len(report.Conflicts) == 0) {
 		e.addCondition("not_ready", SeverityWarning, e.getSelf(),
 			"gets no timely answers from a majority, and refuses requests.",
 			"If this lasts, check its network and the load on the other nodes.")

@@ -51,7 +51,16 @@ func chooseNextCommand(status *Status, majority int) *NextCommand {
 		return len(node.Repair.Conflicts) > 0 && node.Repair.Blocker != ""
 	})
 	unreachable := selectNames(status.Nodes, func(node *NodeStatus) bool { return node.State == StateUnreachable })
+	resetNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node NodeStatus) bool { return node.Repair.PeerCommand == nil })
 	switch {
+	case len(resetNodes) > 0 && len(resetNodes)+len(joins) > 1:
+		return nil
+	case len(resetNodes) == 1:
+		join := resetNodes[0].Repair.PeerCommand
+		return &NextCommand{
+			Command: join.Command, Nodes: join.Peers,
+			Condition: "unless one has already joined, and only to return the cluster to the data of " + resetNodes[0].Name,
+		}
 	case len(joins) == 1:
 		return &NextCommand{Command: joins[0], Nodes: selectAsking(joins[0])}
 	case len(joins) > 1, hasOpenConflict:

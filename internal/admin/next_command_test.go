@@ -25,6 +25,9 @@ func TestStatusNamesOneNextCommand(t *testing.T) {
 			nodes[index].DamagedCount, nodes[index].Repair.Stalls = 1, []repair.Stall{{Job: damageRepairJob}}
 		}
 	}
+	setReset := func(node *NodeStatus, peers ...string) {
+		node.State, node.Repair.Blocker, node.Repair.PeerCommand = StateRecovering, "It waits.", &repair.PeerCommand{Command: join, Peers: peers}
+	}
 	for name, test := range map[string]struct {
 		change   func(nodes []NodeStatus)
 		expected string
@@ -38,7 +41,9 @@ func TestStatusNamesOneNextCommand(t *testing.T) {
 			setBlocked(n[:1], join)
 			setUnreachable(n[6:])
 		}, join + "  (on n0,"},
-		"two joins": {func(n []NodeStatus) { setBlocked(n[2:3], join); setBlocked(n[3:4], join+"cd") }, ""},
+		"reset":      {func(n []NodeStatus) { setReset(&n[0], "n5", "n6"); setUnreachable(n[5:]) }, join + "  (on n5, n6, between a stop and a start, unless"},
+		"two resets": {func(n []NodeStatus) { setReset(&n[0], "n1"); setReset(&n[1], "n0") }, ""},
+		"two joins":  {func(n []NodeStatus) { setBlocked(n[2:3], join); setBlocked(n[3:4], join+"cd") }, ""},
 		"choice": {func(n []NodeStatus) {
 			setBlocked(n[:3], recovery.VouchCommand)
 			setBlocked(n[3:4], "")
@@ -69,4 +74,13 @@ func TestStatusShowsEachBlockerOnce(t *testing.T) {
 	require.Equal(t, 1, strings.Count(text, "It waits."), text)
 	require.Contains(t, text, "n0 votes, but is in a conflict. No data is exchanged with n1.\n  Next: Decide.")
 	require.Contains(t, formatConditions(status), "stalled:n1")
+}
+
+func TestStatusOfANodeInAConflictDoesNotBlameTheNetwork(t *testing.T) {
+	status := newStatus(func(n []NodeStatus) {
+		setBlocked(n[:1], "")
+		n[0].Repair.Conflicts = []repair.Conflict{{Name: "n1", Voting: true}}
+	})
+	status.Ready = false
+	require.NotContains(t, formatStatus(t, status), "network")
 }

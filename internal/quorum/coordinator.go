@@ -114,8 +114,9 @@ type Coordinator struct {
 	logger  *slog.Logger
 	now     func() time.Time
 	// writer is the Writer field of every version that this process stamps.
-	writer   uint64
-	keyLocks keyLocks
+	writer      uint64
+	keyLocks    keyLocks
+	hungMembers hungMembers
 	// passClocks has the clock at each of the latest multiples of tentativeInterval, newest first.
 	passClocks   [minIdlePasses + record.MaxMembers]atomic.Uint64
 	clockHistory clockHistory

@@ -11,7 +11,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // runWithFailingCopy runs test on three nodes, once for each reason for which a copy to node 2 fails at once.
@@ -55,12 +54,7 @@ func TestWriteWaitsForASlowVoteAfterAFailedCopy(t *testing.T) {
 		runWithFailingCopy(t, func(t *testing.T, cluster *testcluster.Cluster, item replica.Item) {
 			defer time.Sleep(delay) // The delayed calls must end before the test.
 			delayMessages(cluster, testcluster.Replies("Apply").To(1), delay)
-			err := writeItems(t, cluster.Nodes[0], item)
-			if delay > time.Second && strings.Contains(t.Name(), "full_disk") {
-				xfail.ExpectFailure(t, quorum.ErrNoQuorum.Error(), func(t require.TestingT) { require.NoError(t, err) })
-				return
-			}
-			require.NoError(t, err)
+			require.NoError(t, writeItems(t, cluster.Nodes[0], item))
 		})
 	}
 }
@@ -104,15 +98,13 @@ func TestWriteIsRefusedIfAVoteHangsAfterAFailedCopy(t *testing.T) {
 	})
 }
 
-// TestRefusedWriteDoesNotWaitLongForAStalledNode requires a refusal within 2 s of a write whose first 3 s look the same.
 func TestWriteBesideAFullDiskWaitsOnlyForAMemberThatAnswersHeartbeats(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 		content := generateContent(1 << 20)
 		cluster.Nodes[2].FillDisk(1 << 19)
 		time.Sleep(3 * time.Second)
 		time.AfterFunc(3*time.Second, cluster.Hold(testcluster.Requests("Apply").To(1)).Release)
-		err := writeItems(t, cluster.Nodes[0], newItem("okey", content))
-		xfail.ExpectFailure(t, quorum.ErrNoQuorum.Error(), func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, writeItems(t, cluster.Nodes[0], newItem("okey", content)))
 
 		defer cluster.Hold(testcluster.Requests().To(1)).Release()
 		time.Sleep(5 * time.Second)

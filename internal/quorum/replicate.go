@@ -137,9 +137,10 @@ func (c *Coordinator) newApplyPoll(
 			visit(request.Items[index].Buffer)
 		}
 	}
-	p := members.NewPoll(c.members.Lifetime, c.members, c.cluster.GetConfiguration().Members, timeout,
-		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {
-			reply, err := apply(ctx, target)
+	p := members.NewMemberPoll(c.members.Lifetime, c.members, c.cluster.GetConfiguration().Members, timeout,
+		func(ctx context.Context, member int) (*replica.ApplyReply, error) {
+			reply, err := apply(ctx, c.members.GetReplica(member))
+			c.hungMembers.observe(ctx, member, err)
 			if ctx.Err() != nil {
 				// The local store may still be committing, so these references are never released.
 				visitBuffers((*recycle.Shared).Retain)
@@ -187,6 +188,9 @@ func (c *Coordinator) applyToMajority(
 
 	started := time.Now()
 	var timer <-chan time.Time
+	if !isCopyRound && c.needsHungMember(p.Configuration) {
+		timer = time.After(refusalTimeout)
+	}
 	previous := waitForVotes
 	for p.AskAll(); p.IsOpen(); {
 		state := c.assessVotes(p, itemCount, isCopyRound)
@@ -210,9 +214,12 @@ func (c *Coordinator) applyToMajority(
 			continue
 		}
 		if !isCopyRound || state != isRefused {
-			if !p.Receive(timer) {
+			if p.Receive(timer) {
+				continue
+			} else if state == canRetry || !c.expectsSlowVotes(p, itemCount) {
 				break
 			}
+			timer = time.After(slowVoteInterval)
 		} else if !c.receiveWithRetries(p, timer) {
 			if !progress.hasWrittenChunk.Swap(false) {
 				break

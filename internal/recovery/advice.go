@@ -71,7 +71,11 @@ const (
 func formatJoinCommand(id replica.HistoryID) string { return JoinCommandPrefix + id.String() }
 
 // Advice explains a recovery that cannot advance. Command is the one that NextAction asks for, unless the operator must choose.
-type Advice struct{ Blocker, NextAction, Command string }
+type Advice struct {
+	Blocker, NextAction, Command string
+	// CommandPeers, unless empty, must run Command instead of this member, to finish the reset of its history.
+	CommandPeers cluster.Set
+}
 
 // Advise returns what the recovering member Self waits for. It names `plenum vouch`
 // only if CheckVouch accepts that.
@@ -80,12 +84,13 @@ func (v *View) Advise() Advice {
 	if FindOwnConflict(v.Self, local.Status) != "" || v.SelectConflicting() != 0 && !v.HasGossipQuorum() {
 		return v.AdviseOnConflict()
 	}
-	if unreachable := v.Select(DiskUnreachable); unreachable != 0 && isResetDisk(v.Self, local.Status.Checkpoint, &local.Status.Ancestry) {
+	if unreachable := v.Select(DiskUnreachable); unreachable != 0 && v.selectResetDisks().Contains(v.Self) {
 		names := JoinNames(v.Names, unreachable)
 		return Advice{
 			Blocker: fmt.Sprintf("Its history was reset, so it needs all members. Unreachable: %s.", names),
 			NextAction: fmt.Sprintf("Run `%s` on each of %s that has not joined yet, and only then start it.",
 				formatJoinCommand(local.Status.History.ID), names),
+			Command: formatJoinCommand(local.Status.History.ID), CommandPeers: unreachable,
 		}
 	}
 	advice := v.adviseOnPeers()
@@ -129,7 +134,7 @@ func (v *View) AdviseOnConflict() Advice {
 			"on one of them, and then follow the advice here.", ownName)
 	case local.IsEmpty() || local.Joining && ownConflict == "" && local.History.ID == otherID && local.Checkpoints == record.Epochs{}:
 		advice.NextAction = "This disk fits both sides. Follow the advice for those members."
-	case v.IsMajority(voters) && v.selectRolledBackPeers() == 0 && !isResetDisk(v.Self, local.Checkpoint, &local.Ancestry):
+	case v.IsMajority(voters) && v.selectRolledBackPeers() == 0 && v.selectResetDisks() == 0:
 		advice.Command = formatJoinCommand(otherID)
 		advice.NextAction = fmt.Sprintf("The others serve. Stop %s, run `%s` on it, and start it. %s", ownName, advice.Command, quarantineNote)
 	default:
@@ -146,8 +151,21 @@ func (v *View) AdviseOnConflict() Advice {
 		}
 		advice.NextAction = fmt.Sprintf("Decide which disks have the data that counts; after a reset, "+
 			"those with the ID that it printed. To keep the data of %s, %s. To keep that of %s, %s. %s", ownSide, keepOwn, otherSide, keepOther, quarantineNote)
+		if ownConflict == "" && v.selectResetDisks().Contains(v.Self) {
+			advice.Command, advice.CommandPeers = formatJoinCommand(local.History.ID), v.Select(DiskUnreachable)
+		}
 	}
 	return advice
+}
+
+// selectResetDisks returns the reachable members whose reset is unfinished.
+func (v *View) selectResetDisks() (members cluster.Set) {
+	for member := range v.SelectReachable().All() {
+		if status := v.States[member].Status; isResetDisk(member, status.Checkpoint, &status.Ancestry) {
+			members.Add(member)
+		}
+	}
+	return members
 }
 
 func (v *View) adviseOnPeers() Advice {

@@ -88,7 +88,8 @@ func TestAdviceAfterAResetNeverUndoesIt(t *testing.T) {
 	other.Activate(otherHistory, replica.HistoryID{})
 	v.Excluded[1], v.Excluded[2] = Exclusion{ConflictHistory, other}, Exclusion{ConflictHistory, other}
 	require.Contains(t, v.Advise().NextAction, formatJoinCommand(testHistory))
-	require.Empty(t, v.Advise().Command)
+	require.Equal(t, formatJoinCommand(testHistory), v.Advise().Command)
+	require.Equal(t, v.GetPeers(), v.Advise().CommandPeers)
 }
 
 func TestAdviceNamesNoVouchBesideAMemberAtTheEarlierRelease(t *testing.T) {

@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
@@ -18,6 +22,20 @@ type HandshakeCheck struct {
 	Cluster *members.Cluster
 	Local   replica.LocalRecovery
 	Logger  *slog.Logger
+
+	mutex sync.Mutex
+	// ancestries has each peer's from its last handshake, unless that found a conflict.
+	ancestries  [record.MaxMembers]*replica.Ancestry
+	suspensions [record.MaxMembers]atomic.Pointer[suspension]
+}
+
+// suspensionTimeout exceeds the time in which the monitor polls every peer once.
+const suspensionTimeout = 5 * time.Second
+
+// suspension excludes a peer that conflicts only with other peers, until the monitor has excluded those or the deadline has passed.
+type suspension struct {
+	opponents cluster.Set
+	deadline  time.Time
 }
 
 // GetStatus returns this member's status.
@@ -27,7 +45,36 @@ func (h *HandshakeCheck) GetStatus() *replica.StatusReply {
 }
 
 // IsExcluded reports whether member and this one must exchange nothing but their statuses.
-func (h *HandshakeCheck) IsExcluded(member int) bool { return h.Cluster.Excluded[member].Load() }
+func (h *HandshakeCheck) IsExcluded(member int) bool {
+	if suspended := h.suspensions[member].Load(); suspended != nil && time.Now().Before(suspended.deadline) {
+		for opponent := range suspended.opponents.All() {
+			if !h.Cluster.Excluded[opponent].Load() {
+				return true
+			}
+		}
+	}
+	return h.Cluster.Excluded[member].Load()
+}
+
+// compareWithPeers suspends member if ancestry, which may be nil, conflicts with that of another peer. A disk that is empty or from
+// before a fork fits both sides, and its quorums would otherwise mix them. isEmpty is as in recovery.FindMutualConflicts.
+func (h *HandshakeCheck) compareWithPeers(member int, ancestry *replica.Ancestry, isEmpty bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ancestries[member] = nil
+	var opponents cluster.Set
+	for peer, other := range h.ancestries {
+		if ancestry != nil && other != nil && (isEmpty || other.History.ID == ancestry.History.ID) && recovery.FindAncestryConflict(*ancestry, *other) != "" {
+			opponents.Add(peer)
+		}
+	}
+	h.ancestries[member] = ancestry
+	if opponents == 0 {
+		h.suspensions[member].Store(nil)
+	} else {
+		h.suspensions[member].Store(&suspension{opponents, time.Now().Add(suspensionTimeout)})
+	}
+}
 
 // CheckStatus excludes member if it conflicts with this one. It returns an error if member runs a release that would then merge
 // this one's status, or if status may predate a change of the history.
@@ -37,6 +84,11 @@ func (h *HandshakeCheck) CheckStatus(member int, status, known *replica.StatusRe
 	if conflict != "" && local.History.ID != known.History.ID {
 		return errors.New("the history has changed during the handshake")
 	}
+	var ancestry *replica.Ancestry
+	if conflict == "" {
+		ancestry = new(status.Ancestry)
+	}
+	h.compareWithPeers(member, ancestry, local.IsEmpty())
 	h.Cluster.Excluded[member].Store(conflict != "")
 	switch {
 	case conflict == "":

@@ -35,6 +35,8 @@ type Report struct {
 	NextAction string `json:"next_action,omitempty"`
 	// NextCommand is the command that NextAction asks for, without its --config. It is empty unless there is exactly one.
 	NextCommand string `json:"next_command,omitempty"`
+	// PeerCommand replaces NextCommand after a reset of this member's history.
+	PeerCommand *PeerCommand `json:"peer_command,omitempty"`
 	// History is the ID of the member's history. It is empty on an empty disk, and until an upgrade has finished.
 	History        string `json:"history,omitempty"`
 	ClusterVersion int    `json:"cluster_version"`
@@ -66,6 +68,12 @@ type Report struct {
 	// ThrottleShare is the fraction of the maximum repair rate now allowed.
 	ThrottleShare float64  `json:"throttle_share"`
 	Counters      Counters `json:"counters"`
+}
+
+// PeerCommand is a command that other members must run while they are stopped.
+type PeerCommand struct {
+	Command string   `json:"command"`
+	Peers   []string `json:"peers"`
 }
 
 // Conflict describes an excluded peer as it last answered.
@@ -142,7 +150,7 @@ func (r *Repairer) GetReport() Report {
 	report.BelowFloorsSeconds = r.cluster.Scheduler.GetState().BelowFloors.Seconds()
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase
-		report.setAdvice(state.advice)
+		report.setAdvice(state.advice, r.cluster.Names)
 	}
 	r.describeHistory(&report)
 	report.CatchUp, report.CatchUpBytes = r.puller.GetCatchUpProgress()
@@ -166,8 +174,14 @@ func (r *Repairer) GetReport() Report {
 	return report
 }
 
-func (r *Report) setAdvice(advice recovery.Advice) {
+func (r *Report) setAdvice(advice recovery.Advice, names []string) {
 	r.Blocker, r.NextAction, r.NextCommand = advice.Blocker, advice.NextAction, advice.Command
+	if r.PeerCommand = nil; advice.CommandPeers != 0 {
+		r.NextCommand, r.PeerCommand = "", &PeerCommand{Command: advice.Command}
+		for member := range advice.CommandPeers.All() {
+			r.PeerCommand.Peers = append(r.PeerCommand.Peers, names[member])
+		}
+	}
 }
 
 // describeHistory sets the fields of report that follow from the disks of all members.
@@ -185,7 +199,7 @@ func (r *Repairer) describeHistory(report *Report) {
 	}
 	// A voter has no recovery that would give this advice.
 	if local.Voting && len(report.Conflicts) > 0 && !view.IsMajority(view.Select(recovery.DiskVoting)) {
-		report.setAdvice(view.AdviseOnConflict())
+		report.setAdvice(view.AdviseOnConflict(), view.Names)
 	}
 }
 

@@ -307,6 +307,7 @@ func TestMissingFileIsFoundByTheFirstRead(t *testing.T) {
 func TestDiskOfAnotherStoreIsLeftUntouched(t *testing.T) {
 	runStoreTest(t, threeDisks, func(t *testing.T, h *harness) {
 		other := newHarness(t, vfs.NewCrashableMem(), threeDisks)
+		other.vote()
 		other.applyObjects(30, tileSize+1)
 		require.NoError(t, other.Close())
 		lost, intact := h.splitByDirectory(h.applyObjects(6, tileSize), "/disk1")

@@ -144,6 +144,10 @@ func (s *Store) checkOrigin(origin replica.Origin, state *schema.MemberState) er
 	if state.Joining {
 		return fmt.Errorf("the disk is joining a history: %w", replica.ErrNotVoting)
 	}
+	// Nothing would show which history the record is from, so it could reach the peers of any other.
+	if s.options.MemberCount > 1 && state.Gossip.IsEmpty() {
+		return fmt.Errorf("the disk is empty, and has no history yet: %w", replica.ErrNotVoting)
+	}
 	if minimum := state.MinEpochs[origin.Member]; origin.Epoch.Less(minimum) {
 		return fmt.Errorf("member %d sent epoch %s, and the minimum is %s: %w",
 			origin.Member, origin.Epoch, minimum, replica.ErrFenced)

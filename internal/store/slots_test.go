@@ -71,6 +71,7 @@ func TestQuerySkipsTheIndexOnlyForAnEqualSlot(t *testing.T) {
 func TestLookupsPairEachVersionWithItsSlotDigestAndNeverGoBack(t *testing.T) {
 	h := newHarness(t, vfs.NewCrashableMem(), Options{SlotCount: 1})
 	defer h.Close()
+	h.vote()
 	const lastTime = 3000
 	var readers sync.WaitGroup
 	defer readers.Wait()

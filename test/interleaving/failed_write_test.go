@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/members"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -197,9 +198,18 @@ func TestRefusedWriteDoesNotWaitLongForAStalledNode(t *testing.T) {
 		s.Nodes[nodeB].SetDiskBytes(256 << 20)
 		s.Nodes[nodeB].FillDisk(0)
 		s.Hold(testcluster.Requests("Apply").To(nodeC))
-		started := time.Now()
-		require.ErrorIs(s.t, s.tryWriteItems(nodeA, newItem(key, "value")), quorum.ErrNoQuorum)
-		require.Less(s.t, time.Since(started), 2*time.Second)
+		heartbeats := s.Hold(testcluster.Requests("Query").To(nodeC).And(isHeartbeat))
+		requireRefusal := func() {
+			started := time.Now()
+			require.ErrorIs(s.t, s.tryWriteItems(nodeA, newItem(key, "value")), quorum.ErrNoQuorum)
+			require.Less(s.t, time.Since(started), 2*time.Second)
+		}
+		requireRefusal()
+
+		// That write has timed out meanwhile, so the heartbeats no longer make C count as merely slow.
+		heartbeats.Release()
+		time.Sleep(members.TransferTimeout)
+		requireRefusal()
 	})
 }
 

@@ -303,7 +303,7 @@ func (f *injector) waitUntil(description string, condition func() bool) {
 	revertTime := time.Now().Add(revertDelay)
 	f.cluster.WaitUntil(description, func() bool {
 		f.startNodes()
-		if f.undecidableSince != 0 && time.Now().After(revertTime) {
+		if f.mayHaveUndecidableWrites() && time.Now().After(revertTime) {
 			f.revertDamagedWrites()
 			revertTime = time.Now().Add(revertDelay)
 		}

@@ -41,6 +41,9 @@ type incident struct {
 	// mustRefuse means that no request may be answered before the operator vouches or resets the
 	// history, or with isResolvedByJoin, runs `history join`.
 	mustRefuse, isResolvedByJoin bool
+	// witnesses has the hosts that have not rebooted since the restore of all disks, and needsRefusal says whether they expose it.
+	witnesses    []int
+	needsRefusal func(witnesses []int) bool
 	// mayAcceptLoss means that a majority may be known to have lost data. Nothing else may need `vouch --accept-loss`.
 	mayAcceptLoss, isLossAccepted bool
 	// minIndexesAfterLoss replaces timeline.minIndexes when the loss is accepted.
@@ -150,8 +153,11 @@ func (s *recoveryRun) interruptRecovery() {
 			s.probeUntil(s.drawDuration(100*time.Millisecond, 2*time.Second), func() bool { return false })
 		default:
 			s.cutRunningPower(targets)
-			// No disk stores that its witness was from another history, so this now equals a restore after a reboot.
-			s.incident.mustRefuse = s.incident.mustRefuse && !s.incident.mayNeedReset
+			// No disk stores that its witness was from another history, so this now equals a restore after the reboot of targets.
+			if in := s.incident; in.mayNeedReset {
+				in.witnesses = slices.DeleteFunc(in.witnesses, func(index int) bool { return slices.Contains(targets, index) })
+				in.mustRefuse = in.mustRefuse && in.needsRefusal(in.witnesses)
+			}
 		}
 		if s.incident.mayWipe && len(s.incident.current) > 1 && s.random.IntN(3) == 0 {
 			s.incident.mayWipe = false

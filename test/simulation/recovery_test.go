@@ -324,8 +324,11 @@ func (s *recoveryRun) restoreAllDisks() {
 	}
 	s.incident.isResolvedByJoin = isOtherHistory // The command clears the witness.
 	s.incident.mayAcceptLoss = len(withWitness) > 0 || len(s.members)-len(restored) >= s.getMajority()
-	s.incident.mustRefuse = emptyCount >= s.getMajority() || len(withWitness) >= s.getMajority() ||
-		slices.ContainsFunc(withWitness, func(index int) bool { return slices.Contains(restored, index) })
+	s.incident.needsRefusal = func(witnesses []int) bool {
+		return emptyCount >= s.getMajority() || len(witnesses) >= s.getMajority() ||
+			slices.ContainsFunc(witnesses, func(index int) bool { return slices.Contains(restored, index) })
+	}
+	s.incident.witnesses, s.incident.mustRefuse = withWitness, s.incident.needsRefusal(withWitness)
 	s.startMembers()
 }
 

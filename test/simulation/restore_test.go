@@ -30,6 +30,8 @@ func TestRestoreSeeds(t *testing.T) { runSeeds(t, firstRestoreSeed, *seedCount/2
 type clusterBackup struct {
 	disks  []testcluster.Disk
 	values map[string]string
+	// validBackups is that of restoreRun just after the backup.
+	validBackups []int
 }
 
 // restoreRun follows the procedures of docs/operations.md, and the advice in the status.
@@ -38,7 +40,10 @@ type restoreRun struct {
 	values     map[string]string
 	backups    []clusterBackup
 	writeCount int
+	// validBackups has the indexes of the backups that lead to the current state within its history. They need no command.
+	validBackups []int
 	// current is a member whose disk is from the history that counts, and mayNeedJoin has those whose disks or witnesses may be from another.
+	// No other member may need `history join`, and none twice.
 	current      int
 	mayNeedJoin  []int
 	mayNeedReset bool
@@ -95,7 +100,8 @@ func (s *restoreRun) writeKeys() {
 
 func (s *restoreRun) takeBackup() {
 	s.addNote("BACKUP %d", len(s.backups))
-	backup := clusterBackup{values: maps.Clone(s.values)}
+	s.validBackups = append(slices.Clip(s.validBackups), len(s.backups))
+	backup := clusterBackup{values: maps.Clone(s.values), validBackups: s.validBackups}
 	for _, m := range s.members {
 		m.Kill()
 		backup.disks = append(backup.disks, m.CopyDisk())
@@ -121,7 +127,9 @@ func (s *restoreRun) restoreSomeNodes() {
 		if backup := s.random.IntN(len(s.backups) + 1); backup < len(s.backups) {
 			s.addNote("FAULT restore node %d from backup %d", index, backup)
 			s.members[index].RestoreDisk(s.backups[backup].disks[index])
-			s.mayNeedJoin = append(s.mayNeedJoin, index)
+			if !slices.Contains(s.validBackups, backup) {
+				s.mayNeedJoin = append(s.mayNeedJoin, index)
+			}
 		} else {
 			s.addNote("FAULT wipe node %d", index)
 			s.members[index].WipeDisk()
@@ -135,7 +143,10 @@ func (s *restoreRun) restoreCluster() {
 	if s.random.IntN(3) > 0 {
 		restored = restored[:1]
 	}
-	s.current, s.mayNeedJoin, s.mayNeedReset = restored[0], s.getOtherMembers(restored[:1]), true
+	s.current, s.mayNeedJoin, s.mayNeedReset = restored[0], nil, !slices.Contains(s.validBackups, backup)
+	if s.validBackups = s.backups[backup].validBackups; s.mayNeedReset {
+		s.mayNeedJoin = s.getOtherMembers(restored[:1])
+	}
 	s.addNote("FAULT return the cluster to backup %d of %v", backup, restored)
 	for index, m := range s.members {
 		if m.WipeDisk(); slices.Contains(restored, index) {
@@ -169,6 +180,7 @@ func (s *restoreRun) finishRecovery() {
 		for _, index := range s.selectNaming(joinCommand) {
 			if slices.Contains(s.mayNeedJoin, index) {
 				s.joinHistory(index, s.current)
+				s.mayNeedJoin = slices.DeleteFunc(s.mayNeedJoin, func(other int) bool { return other == index })
 			}
 		}
 		if s.mayNeedReset && slices.Contains(s.selectNaming(resetCommand), s.current) {
@@ -176,6 +188,7 @@ func (s *restoreRun) finishRecovery() {
 		}
 		if len(s.selectAdvised(acceptLossCommand)) > 0 {
 			s.addNote("OPERATOR vouch --accept-loss")
+			s.validBackups = nil
 			require.NoError(s.t, s.members[s.drawEndpoint(s.random)].GetRepairer().AcceptLoss(s.t.Context()))
 		}
 		return len(s.selectMembers((*member).IsVoting)) == len(s.members)
@@ -190,6 +203,7 @@ func (s *restoreRun) resetHistory() {
 	for _, m := range s.members {
 		m.Kill()
 	}
+	s.validBackups, s.mayNeedJoin, s.mayNeedReset = nil, nil, false
 	historyID := s.members[s.current].ResetHistory()
 	for _, index := range s.getOtherMembers([]int{s.current}) {
 		s.members[index].JoinHistory(historyID)

@@ -50,8 +50,8 @@ type run struct {
 	recorder *history.Recorder
 	// hasGateway means that another node than an operation's endpoint may answer it.
 	hasGateway bool
-	// undecidableSince, unless 0, is the time in the history from which a damaged failed write may block its key.
-	undecidableSince time.Duration
+	// undecidablePeriods are the times in the history during which a damaged failed write may block its key.
+	undecidablePeriods []period
 
 	mutex  sync.Mutex
 	notes  []note

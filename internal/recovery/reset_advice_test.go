@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
 func TestJoinIsTheNextCommandAfterAReset(t *testing.T) {
@@ -14,7 +12,6 @@ func TestJoinIsTheNextCommandAfterAReset(t *testing.T) {
 	local.Checkpoint.Incarnation, local.Checkpoints[0].Incarnation = 1, 1
 	advice := v.Advise()
 	require.Contains(t, advice.NextAction, formatJoinCommand(testHistory))
-	xfail.ExpectFailure(t, "no next command", func(t require.TestingT) {
-		require.Equal(t, formatJoinCommand(testHistory), advice.Command, "no next command")
-	})
+	require.Equal(t, formatJoinCommand(testHistory), advice.Command, "no next command")
+	require.Equal(t, v.GetPeers(), advice.CommandPeers)
 }
