@@ -6,6 +6,7 @@
 # --compile-only runs no test, and requires only that each patch applies and compiles.
 # SEEDS sets the number of simulation seeds for each safeguard (default 60). With
 # SEEDS=0 the simulation runs, with 60 seeds, only if no other test has failed.
+# TESTS restricts the scripted tests and the simulation to those that match it, as go test -run does.
 # JOBS sets how many safeguards are checked at once (default: one for 8 cores).
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -38,8 +39,8 @@ count_sweep_failures() {
 run_suites() {
 	local output=$1/output
 	shift
-	if go test "$@" -timeout 20m ./test/interleaving ./internal/{store,quorum,register,recovery} >"$output" 2>&1 || ((seed_count > 0)); then
-		go test "$@" ./test/simulation -run Seeds -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
+	if go test "$@" -timeout 20m -run "${TESTS:-.}" ./test/interleaving ./internal/{store,quorum,register,recovery} >"$output" 2>&1 || ((seed_count > 0)); then
+		go test "$@" ./test/simulation -run "${TESTS:-Seeds}" -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
 	fi
 }
 
