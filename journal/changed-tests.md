@@ -232,6 +232,10 @@ A model that wrote none of these changes read each diff that removed lines from 
 | `mayBeLastCopy` in the simulation (efa87ec) | The earlier form was wrong, and the new one applies the same rule to more records. It already excused a record if any disk had a newer one when the incident began. Now a newer record that a delayed duplicate brought afterwards counts too. Its version must not exceed the highest clock of any member at that start, so recovery cannot have created it, and discarded histories are judged as before. |
 | `TestDateOfAPurgedObjectFromTheFirstSecondOfAnUploadIsNotCurrent` (efa87ec) | As strict. It has the faults of the expected failure that it replaces, and asserts the function that `If-Modified-Since` now uses. |
 | `test/scale` with `--gateway-port` (6a58abd) | Unchanged without the flag. With it, a node's downtime excuses no failure, and the limit for the returning node's own clients is not checked, since it has none. |
+| `TestRefusedWriteDoesNotWaitLongForAStalledNode` (39ed7c3) | **Less strict, on purpose.** Its old case, the first write beside a full disk and a node that answers heartbeats but no write, may now take 10 s instead of 2 s. Two other tests require a success after the same messages, so no product could pass all three. The manual states the new limit. |
+| `TestWriteIsRefusedWithinTwoSecondsOnceAMajorityOfDisksIsKnownToHang` (39ed7c3) | Stricter than what passed before: the first write keeps its 12 s, and later ones have 2 s. The expected failure for the first write is withdrawn, not fixed. |
+| The oracles of `TestSeeds`, `TestRestoreSeeds` and `TestRecoverySeeds`, and the tests of the advice after a reset (39ed7c3) | Stricter: each excuses a subset of what it excused before. |
+| `requireTableRemoved` and `failFile` in the store (72c4145) | As strict. A rebuilt index reuses file names, so the test looks for the table's footer in every table. One more operation fails. |
 | `TestCollectedTombstonesAreRememberedInBoundedMemory`, `TestInvalidRequestsAreRefused` | As strict: a new argument, and a key that is one byte above the new limit |
 
 ## Changes after the sixth review

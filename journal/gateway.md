@@ -74,3 +74,14 @@ Porting them showed four gaps in the first version.
 That burst still delays the steady viewers for seconds: 5,900 new TLS connections, and as many to the nodes, saturate four cores. Their slowest GET took 6.0 s.
 
 The configuration stays in `test/harness/testdata`, because a rolling upgrade runs behind it, and the node's estimates of its delays need their tests.
+
+## What an independent measurement found
+
+A model that had not written the gateway measured aa2ada8. [Performance](../docs/performance.md#gateway) has the runs.
+
+- **The lead over HAProxy does not carry over to more cores.** On four busy cores the gateway had served 6,265 GET/s and HAProxy 2,376, at 0.63 and 2.31 core-s/GB. On 22 cores the ratio is 1.4 instead of 2.6, because the cost
+  per GB of the gateway and of nginx doubles, and that of HAProxy does not. The target of 2.5 times would be the direct rate.
+- **A cold run needs idle cores.** With everything on three contended cores, 4 to 29% of the GETs timed out, up to 1,828 failovers blamed a silent node, and the disks read 1.4 to 2.1 bytes per byte served. There was no control
+  without the gateway. On ten idle cores the same run had no failure.
+- **keepalived alone misses the 2 s.** With advertisements every 100 ms, Chromium waited for the page's timeout of 30 s in four of nine runs. In the others the slowest screen took about 0.5 s, and up to 31 tiles failed.
+- The kernel had no netem, so `scripts/bench/delay` delays packets through a TUN device. A TCP relay would have hidden the handshakes and the congestion window.
