@@ -39,7 +39,7 @@ count_sweep_failures() {
 run_suites() {
 	local output=$1/output
 	shift
-	if go test "$@" -timeout 20m -run "${TESTS:-.}" ./test/interleaving ./internal/{store,quorum,register,recovery} >"$output" 2>&1 || ((seed_count > 0)); then
+	if go test "$@" -timeout 20m -run "${TESTS:-.}" ./test/interleaving ./internal/{store,quorum,register,recovery,repair} >"$output" 2>&1 || ((seed_count > 0)); then
 		go test "$@" ./test/simulation -run "${TESTS:-Seeds}" -seeds $((seed_count > 0 ? seed_count : 60)) >>"$output" 2>&1 || true
 	fi
 }
