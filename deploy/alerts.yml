@@ -51,12 +51,21 @@ groups:
           action: Do what plenum status says.
 
       - alert: PlenumWarningCondition
-        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up|copying_back|stalled"})
+        expr: max by (code, member) (plenum_condition{severity="warning", code!~"recovering|catching_up|copying_back|stalled|backup_lagging"})
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Condition {{ $labels.code }} {{ $labels.member }}"
           action: Do what plenum status says.
+
+      # A node that is behind has an old report, so the lowest lag counts.
+      - alert: PlenumBackupLagging
+        expr: min by (backup, credential) (plenum_backup_lag_seconds) > max by (backup, credential) (plenum_backup_max_lag_seconds)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup {{ $labels.backup }} lacks the last {{ $value | humanizeDuration }}."
+          action: plenum status has the follower's last failure. Run systemctl status plenum-backup on its host.
 
       - alert: PlenumStalled
         expr: max by (member) (plenum_condition{code="stalled"})

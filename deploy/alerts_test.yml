@@ -24,6 +24,21 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="PlenumUnavailable", alertstate="firing", severity="critical"}', value: 1}
 
+  - name: one backup stops, a nightly one does not alert, and a node that is behind has an old report
+    interval: 1m
+    input_series:
+      - {series: 'plenum_backup_lag_seconds{instance="a", backup="offsite", credential="PLNB1"}', values: 5x19 65+60x30}
+      - {series: 'plenum_backup_lag_seconds{instance="b", backup="offsite", credential="PLNB1"}', values: 5000+60x50}
+      - {series: 'plenum_backup_max_lag_seconds{instance="a", backup="offsite", credential="PLNB1"}', values: 900x50}
+      - {series: 'plenum_backup_lag_seconds{instance="a", backup="nightly", credential="PLNB2"}', values: 40000+60x50}
+      - {series: 'plenum_backup_max_lag_seconds{instance="a", backup="nightly", credential="PLNB2"}', values: 93600x50}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PlenumBackupLagging"}', eval_time: 30m, exp_samples: []}
+      - expr: ALERTS{alertname="PlenumBackupLagging"}
+        eval_time: 40m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="PlenumBackupLagging", alertstate="firing", severity="warning", backup="offsite", credential="PLNB1"}', value: 1}
+
   - name: failed requests alert, and failed health checks do not
     interval: 1m
     input_series:

@@ -70,6 +70,7 @@ func listConditions(status *Status, verdict *Verdict, past *history) []Condition
 			e.checkAntiEntropy(node)
 		}
 	}
+	e.checkBackups()
 	return e.conditions
 }
 

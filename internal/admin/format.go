@@ -30,6 +30,7 @@ type view struct {
 	// DiskTable has no rows if each node has one disk, which NodeTable then describes.
 	NodeTable, DiskTable     table
 	BucketTable, ClientTable table
+	BackupTable              table
 	Jobs                     []job
 }
 
@@ -65,7 +66,7 @@ func (s *Status) buildView() view {
 	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
 	result.Notices, result.Quarantine = mergeConditions(slices.DeleteFunc(slices.Clone(s.Conditions), s.repeatsBlocker)), s.describeQuarantine()
 	result.DiskTable, result.BucketTable = s.buildDiskTable(), buildBucketTable(s.Buckets)
-	result.ClientTable = buildClientTable(s.ClientRates)
+	result.ClientTable, result.BackupTable = buildClientTable(s.ClientRates), buildBackupTable(s.Backups)
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		result.NodeTable.Rows = append(result.NodeTable.Rows, s.buildNodeRow(node))
@@ -215,6 +216,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	v.NodeTable.writeText(table)
 	v.DiskTable.writeText(table)
+	v.BackupTable.writeText(table)
 	v.BucketTable.writeText(table)
 	v.ClientTable.writeText(table)
 	if len(v.Jobs) > 0 {

@@ -108,6 +108,7 @@ func (w metricWriter) addClusterStatus(status *Status) {
 				float64(len(node.ConfigurationDifferences)), "peer", node.Name)
 		}
 	}
+	w.addBackups(status.Backups)
 	type conditionKey struct{ code, node string }
 	seen := map[conditionKey]bool{}
 	for _, condition := range status.Conditions {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"plenum/internal/catalog"
 	"plenum/internal/peer"
 	"plenum/internal/replica"
 )
@@ -23,6 +24,7 @@ type monitor struct {
 	isReady      func() bool
 	getPeerStats func() []peer.Stats
 	history      history
+	followers    followerList
 	// latest is nil before the first poll.
 	latest atomic.Pointer[Status]
 }
@@ -47,6 +49,9 @@ func newMonitor(options Options) *monitor {
 		isReady:      func() bool { return options.Coordinator.IsReady() && options.Repairer.IsEpochAccepted() },
 		getPeerStats: options.GetPeerStats,
 	}
+	m.followers.read = func(ctx context.Context) ([]catalog.Follower, error) {
+		return catalog.ListLocalFollowers(ctx, cluster.Local)
+	}
 	for member, target := range cluster.Replicas {
 		if member == cluster.Self {
 			target = reportingReplica{options.Repairer.GetReplica(), &options}
@@ -68,6 +73,7 @@ func (m *monitor) poll() *Status {
 	for member := range m.members {
 		calls.Go(func() { status.Nodes[member] = m.pollMember(ctx, member) })
 	}
+	status.Backups = m.followers.listBackups(started)
 	calls.Wait()
 	status.mergePeerReports()
 	status.Ready = m.isReady()

@@ -30,6 +30,12 @@ func (s *Status) redactNames() *Status {
 			redactText(&report.Stalls[index].Cause)
 		}
 	}
+	result.Backups = slices.Clone(s.Backups)
+	for index := range result.Backups {
+		if result.Backups[index].Failure != "" { // It may name the target.
+			result.Backups[index].Failure = "[needs the admin token]"
+		}
+	}
 	// The conditions quote those texts.
 	replacer := strings.NewReplacer(replacements...)
 	for index := range result.Conditions {

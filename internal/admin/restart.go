@@ -6,6 +6,7 @@ import "slices"
 var harmlessCodes = []string{
 	"unreachable", "link_down", "unverified", "diverged", "configuration_differs", "throttled", "stalled", "damaged",
 	"disk_low", "disk_full", "no_space", "body_disk_failed", "body_disk_missing", "body_disk_stalled", "old_proxy",
+	"backup_lagging", "backup_failing", "backup_incomplete",
 }
 
 // ListRestartBlockers returns the reasons why no further node should be stopped now. That uploads already

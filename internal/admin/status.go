@@ -31,7 +31,8 @@ type Status struct {
 	// Ready means that quorum requests through the reporting node can succeed.
 	Ready bool `json:"ready"`
 	Verdict
-	Nodes []NodeStatus `json:"nodes"`
+	Nodes   []NodeStatus   `json:"nodes"`
+	Backups []BackupStatus `json:"backups,omitempty"`
 	// Buckets is the reporting node's view, and is set only for a request with the admin token.
 	Buckets []BucketUsage `json:"buckets,omitempty"`
 	// ClientRates has the amounts per second of the busiest clients of all reachable members. It needs the token too.

@@ -21,6 +21,8 @@ const (
 	followerSpace = "f"
 	// MaxFollowerFailureSize bounds FollowerProgress.Failure.
 	MaxFollowerFailureSize = 1000
+	// DefaultMaxFollowerLag also applies until a follower has reported.
+	DefaultMaxFollowerLag = 15 * time.Minute
 )
 
 // IsFollowerID reports whether id names the credential of a backup follower.
@@ -69,6 +71,8 @@ type FollowerProgress struct {
 	CheckpointTime time.Time
 	// UnreadableCount counts the objects that this pass could not read.
 	UnreadableCount int
+	// MaxLag is the age of the checkpoint from which the status warns.
+	MaxLag time.Duration
 	// Failure says why its last pass or cleanup failed.
 	Failure string
 }
@@ -80,8 +84,9 @@ func (p *FollowerProgress) Code(c *wire.Codec) {
 		codeTime(c, &p.CheckpointTime)
 	}
 	wire.Int(c, &p.UnreadableCount)
+	codeSeconds(c, &p.MaxLag)
 	c.String(&p.Failure)
-	if len(p.Failure) > MaxFollowerFailureSize || p.UnreadableCount < 0 || p.CheckpointTime.After(maxExpiryTime) || hasCheckpoint && p.CheckpointTime.Unix() < 0 {
+	if len(p.Failure) > MaxFollowerFailureSize || p.UnreadableCount < 0 || p.MaxLag < 0 || p.CheckpointTime.After(maxExpiryTime) || hasCheckpoint && p.CheckpointTime.Unix() < 0 {
 		c.Fail("progress at %d s with %d unreadable objects and a failure of %d bytes", p.CheckpointTime.Unix(), p.UnreadableCount, len(p.Failure))
 	}
 }

@@ -172,7 +172,7 @@ func newFollowerOptions(settings *config.Backup, overrides *followerFlags) (opti
 		return options, errors.New(`no target: set "to", or pass --to`)
 	}
 	options.Retention, options.Interval, options.Concurrency = settings.Retention.Duration, settings.Interval.Duration, settings.Concurrency
-	options.IndexDirectory, options.AcceptedCheckpoint = settings.IndexDirectory, settings.AcceptHistoryAfter
+	options.IndexDirectory, options.AcceptedCheckpoint, options.MaxLag = settings.IndexDirectory, settings.AcceptHistoryAfter, settings.MaxLag.Duration
 	for _, name := range slices.Sorted(maps.Keys(settings.Members)) {
 		options.Nodes = append(options.Nodes, follower.Node{Name: name, Dial: func(ctx context.Context) (feed.Transport, error) {
 			return feed.Dial(ctx, settings.Members[name], feed.Credential(settings.Credential))

@@ -32,6 +32,7 @@ type Backup struct {
 	Exclude            []string `toml:"exclude" comment:"Overrides include."`
 	Retention          Duration `toml:"retention" comment:"How far back any moment stays restorable."`
 	Interval           Duration `toml:"interval" comment:"Between the starts of two passes."`
+	MaxLag             Duration `toml:"max_lag" comment:"Age of the last checkpoint from which plenum status and the alert warn."`
 	Concurrency        int      `toml:"concurrency" comment:"Packs of 32 MiB in memory and in flight."`
 	IndexDirectory     string   `toml:"index_directory" comment:"Needs about 200 bytes for each object. Relative paths are relative to this file's directory."`
 	AcceptHistoryAfter uint64   `toml:"accept_history_after,omitempty"`
@@ -60,7 +61,7 @@ type BackupCredential struct {
 func NewBackup() *Backup {
 	return &Backup{
 		Include: []string{}, Exclude: []string{}, Retention: Duration{30 * 24 * time.Hour}, Interval: Duration{5 * time.Second},
-		Concurrency: 8, IndexDirectory: "index", S3: BackupS3{Region: "us-east-1"},
+		MaxLag: Duration{15 * time.Minute}, Concurrency: 8, IndexDirectory: "index", S3: BackupS3{Region: "us-east-1"},
 	}
 }
 
@@ -90,6 +91,7 @@ func (b *Backup) Validate() error {
 	invalid := cmp.Or(
 		check("retention", b.Retention.Duration >= MinBackupRetention, "expected at least %s, got %s", MinBackupRetention, b.Retention),
 		check("interval", b.Interval.Duration >= 100*time.Millisecond, "expected at least 100ms, got %s", b.Interval),
+		check("max_lag", b.MaxLag.Duration >= max(b.Interval.Duration, time.Second), "expected at least 1s and the interval, %s, got %s", b.Interval, b.MaxLag),
 		check("concurrency", b.Concurrency >= 1 && b.Concurrency <= MaxBackupConcurrency, "expected 1 to %d, got %d", MaxBackupConcurrency, b.Concurrency),
 		check("index_directory", b.IndexDirectory != "", "expected a path"),
 	)

@@ -172,6 +172,8 @@ func TestStatusAndMetricsFollowTheCluster(t *testing.T) {
 	startNodes(nodes)
 	nodes[0].putTile()
 	require.NoError(t, checkTile(nodes[1].newRootClient()))
+	_, err := nodes[0].admin.CreateFollower(t.Context(), "offsite")
+	require.NoError(t, err)
 	nodes[1].waitForStatus(func(status *admin.Status) bool {
 		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
 			return node.ObjectCount != 1 || node.Digest != status.Nodes[0].Digest

@@ -53,6 +53,9 @@ type run struct {
 	// undecidablePeriods are the times in the history during which a damaged failed write may block its key.
 	undecidablePeriods []period
 
+	// backupReads stand for the checkpoints of a backup.
+	backupReads []history.Operation
+
 	mutex  sync.Mutex
 	notes  []note
 	expiry history.ExpiryModel
@@ -93,7 +96,7 @@ func (r *run) printNotes(seed uint64) {
 // formatHistory returns one line for each note and operation, in the order of their starts.
 func (r *run) formatHistory() string {
 	lines := slices.Clone(r.notes)
-	for _, operation := range r.recorder.GetHistory().Operations {
+	for _, operation := range slices.Concat(r.recorder.GetHistory().Operations, r.backupReads) {
 		lines = append(lines, note{operation.Start, operation.String()})
 	}
 	slices.SortStableFunc(lines, func(a, b note) int { return cmp.Compare(a.time, b.time) })
@@ -135,7 +138,7 @@ func runSeeds(t *testing.T, first, count uint64) {
 				return // The restore of a cluster is not linearizable.
 			}
 			// The search runs outside the bubble, where its timeout is in real time.
-			report := history.Check(r.expiry.AddTo(r.excuseUndecidableWrites(r.recorder.GetHistory())))
+			report := history.Check(r.expiry.AddTo(r.excuseUndecidableWrites(addBackupReads(r.recorder.GetHistory(), r.backupReads))))
 			require.True(t, len(report.Violations) == 0, "%s", report)
 		})
 	}
@@ -245,6 +248,11 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stopClients()
+	var backup *backupRun
+	if isBackupSeed(seed) {
+		backup = newBackupRun(r, seed, options.Logger)
+		clients.Go(func() { backup.runProcesses(ctx) })
+	}
 	if seed >= firstExpirySeed {
 		clients.Go(func() { r.runExpiryClients(ctx, seed) })
 		faults.runExpiryEpisodes()
@@ -263,4 +271,7 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	}
 	faults.endAllFaults()
 	faults.checkFinalState()
+	if backup != nil {
+		r.backupReads = backup.finish()
+	}
 }

@@ -26,6 +26,7 @@ var copyPrefixes = [...]string{"", copyDirectory}
 // Archive is the backup in one target. It is safe for concurrent use.
 type Archive struct {
 	store target.Store
+	codec envelopeCodec
 	// ChecksCopies makes each read of metadata verify both copies, and pass the fault of one to ReportRedundancyLoss.
 	ChecksCopies         bool
 	ReportRedundancyLoss func(error)
@@ -38,7 +39,7 @@ type marker struct {
 
 // Open returns the backup in store, or ErrNoBackup.
 func Open(ctx context.Context, store target.Store) (*Archive, error) {
-	a := &Archive{store: store, ReportRedundancyLoss: func(error) {}}
+	a := &Archive{store: store, codec: newEnvelopeCodec(), ReportRedundancyLoss: func(error) {}}
 	var found marker
 	err := a.readEitherCopy(markerName, func(name string) error {
 		data, err := store.Read(ctx, name)
@@ -136,7 +137,7 @@ func (a *Archive) readEnvelope(ctx context.Context, name string, header *Header,
 		data, err := a.store.Read(ctx, copyName)
 		if err != nil {
 			return err
-		} else if err := decodeEnvelope(name, data, header, body); err != nil {
+		} else if err := a.codec.decodeEnvelope(name, data, header, body); err != nil {
 			return contentError{err}
 		}
 		return nil
@@ -154,7 +155,7 @@ func (a *Archive) createBothCopies(ctx context.Context, name string, data []byte
 }
 
 func (a *Archive) createEnvelope(ctx context.Context, name string, header *Header, body wire.Message) error {
-	data, err := encodeEnvelope(name, header, body)
+	data, err := a.codec.encodeEnvelope(name, header, body)
 	if err != nil {
 		return err
 	}

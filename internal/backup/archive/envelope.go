@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
@@ -28,17 +27,18 @@ var ErrDamaged = errors.New("the backup is damaged")
 
 var errChecksum = errors.New("wrong checksum")
 
-// The constructors fail only for invalid options.
-var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
-		return encoder
-	})
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes))
-		return decoder
-	})
-)
+// envelopeCodec is safe for concurrent use.
+type envelopeCodec struct {
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+func newEnvelopeCodec() (c envelopeCodec) {
+	// The constructors fail only for invalid options.
+	c.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
+	c.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes))
+	return c
+}
 
 func appendChecksum(name string, data []byte) []byte {
 	return binary.BigEndian.AppendUint64(data, xxh3.HashSeed(data, xxh3.HashString(name)))
@@ -50,13 +50,13 @@ func hasChecksum(name string, data []byte) bool {
 	return end >= 0 && binary.BigEndian.Uint64(data[end:]) == xxh3.HashSeed(data[:end], xxh3.HashString(name))
 }
 
-func encodeEnvelope(name string, header *Header, body wire.Message) ([]byte, error) {
+func (c envelopeCodec) encodeEnvelope(name string, header *Header, body wire.Message) ([]byte, error) {
 	encodedHeader, encodedBody := wire.Append(nil, header), wire.Append(nil, body)
 	if len(encodedBody) > maxBodyBytes {
 		return nil, fmt.Errorf("%s would have %d bytes; the limit is %d", name, len(encodedBody), maxBodyBytes)
 	}
 	data := append(append([]byte(magic), FormatVersion, byte(len(encodedHeader))), encodedHeader...)
-	return appendChecksum(name, getEncoder().EncodeAll(encodedBody, appendChecksum(name, data))), nil
+	return appendChecksum(name, c.encoder.EncodeAll(encodedBody, appendChecksum(name, data))), nil
 }
 
 // decodePreamble needs only the first maxPreambleBytes of a file. It returns the offset of the body.
@@ -73,14 +73,14 @@ func decodePreamble(name string, data []byte, header *Header) (int, error) {
 	return end, wire.Decode(data[headerOffset:end-checksumSize], header)
 }
 
-func decodeEnvelope(name string, data []byte, header *Header, body wire.Message) error {
+func (c envelopeCodec) decodeEnvelope(name string, data []byte, header *Header, body wire.Message) error {
 	offset, err := decodePreamble(name, data, header)
 	if err != nil {
 		return err
 	} else if len(data) < offset+checksumSize || !hasChecksum(name, data) {
 		return errChecksum
 	}
-	decoded, err := getDecoder().DecodeAll(data[offset:len(data)-checksumSize], nil)
+	decoded, err := c.decoder.DecodeAll(data[offset:len(data)-checksumSize], nil)
 	if err != nil {
 		return err
 	}

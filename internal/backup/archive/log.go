@@ -19,7 +19,7 @@ func (e *TakenError) Error() string {
 // AppendSegment creates segment, or returns a *TakenError. After any other error the segment may exist.
 func (a *Archive) AppendSegment(ctx context.Context, segment *Segment) error {
 	name := getNumberedName(logDirectory, segment.Header.Number)
-	data, err := encodeEnvelope(name, &segment.Header, segment)
+	data, err := a.codec.encodeEnvelope(name, &segment.Header, segment)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ type Options struct {
 	Retention time.Duration
 	// Interval separates the starts of two passes.
 	Interval time.Duration
+	// MaxLag is only reported to the cluster.
+	MaxLag time.Duration
 	// Concurrency is the most packs in memory and in flight.
 	Concurrency int
 	// IndexDirectory belongs to this follower.
@@ -104,7 +106,7 @@ func Open(ctx context.Context, options Options) (_ *Follower, err error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	f := &Follower{options: options, writer: archive.NewID()}
+	f := &Follower{options: options, writer: archive.NewID(), progress: feed.Progress{MaxLag: options.MaxLag}}
 	for _, node := range options.Nodes {
 		f.members = append(f.members, &member{Node: node})
 	}
