@@ -26,7 +26,7 @@ func (c *Catalog) Expire(ctx context.Context, cutoff time.Time, packs PackSizes)
 	}
 	// The files to delete may be all that can replace a damaged part.
 	ignoreEntries := func([]Entry) error { return nil }
-	if err := c.ReadManifestEntries(ctx, base, Visitor{Apply: ignoreEntries, ReportLoss: func(err error) error { return err }}); err != nil {
+	if err := c.ReadManifestEntries(ctx, base, Visitor{Apply: ignoreEntries, ReportLoss: FailAtLoss}); err != nil {
 		return nil, fmt.Errorf("expire checkpoints: %w", err)
 	}
 	// In this order, an interruption leaves no checkpoint that LoadCatalog lists but that is incomplete.

@@ -3,10 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
-	"plenum/internal/catalog"
 	"plenum/internal/wire"
 )
 
@@ -81,69 +78,4 @@ func (w *ManifestWriter) Finish(ctx context.Context) error {
 		w.manifest.Packs = append(w.manifest.Packs, PackUsage{id, liveBytes})
 	}
 	return w.archive.createEnvelope(ctx, getNumberedName(manifestDirectory, w.manifest.Header.Number), &w.manifest.Header, &w.manifest)
-}
-
-// Visitor receives the entries of a replay.
-type Visitor struct {
-	// NeedsRange, unless nil, selects the manifest parts to read, by their first and last key.
-	NeedsRange func(firstKey, lastKey string) bool
-	// Apply gets the entries in the order in which they take effect.
-	Apply func(entries []Entry) error
-	// ReportLoss gets the error of a manifest part that is lost. The replay goes on without its entries if that returns nil.
-	ReportLoss func(error) error
-}
-
-// ReadManifestEntries passes the entries of manifest to visitor.
-func (a *Archive) ReadManifestEntries(ctx context.Context, manifest *Manifest, visitor Visitor) error {
-	parts := slices.DeleteFunc(slices.Clone(manifest.Parts), func(part ManifestPart) bool {
-		return visitor.NeedsRange != nil && !visitor.NeedsRange(part.FirstKey, part.LastKey)
-	})
-	readPart := func(ctx context.Context, index int) ([]Entry, error) {
-		var content Segment
-		part := &parts[index]
-		err := a.readEnvelope(ctx, part.getName(manifest.Header.Number), &content.Header, &content)
-		if errors.Is(err, ErrDamaged) {
-			firstKind, firstName := catalog.DescribeRecordKey(part.FirstKey)
-			lastKind, lastName := catalog.DescribeRecordKey(part.LastKey)
-			err = fmt.Errorf("%w; the manifest of %s lacks everything from %s %q to %s %q",
-				err, FormatTime(manifest.Header.Time), firstKind, firstName, lastKind, lastName)
-		}
-		return content.Entries, err
-	}
-	return loadInOrder(ctx, len(parts), readPart, func(entries []Entry, err error) error {
-		if errors.Is(err, ErrDamaged) {
-			return visitor.ReportLoss(err)
-		} else if err != nil {
-			return err
-		}
-		return visitor.Apply(entries)
-	})
-}
-
-// findBase returns the last intact manifest up to the segment last. An empty one stands for the start of the log.
-func (c *Catalog) findBase(ctx context.Context, last uint64) (*Manifest, error) {
-	for _, number := range slices.Backward(c.Manifests) {
-		if number > last {
-			continue
-		}
-		manifest, err := c.ReadManifest(ctx, number)
-		if !errors.Is(err, ErrDamaged) {
-			return manifest, err
-		} else if c.Segments[0] > 1 && number == c.Manifests[0] {
-			return nil, &GapError{Cause: err}
-		}
-		c.ReportRedundancyLoss(err)
-	}
-	return new(Manifest), nil
-}
-
-// Replay passes to visitor the entries that lead to the state after the segment last.
-func (c *Catalog) Replay(ctx context.Context, last uint64, visitor Visitor) error {
-	base, err := c.findBase(ctx, last)
-	if err != nil {
-		return err
-	} else if err := c.ReadManifestEntries(ctx, base, visitor); err != nil {
-		return err
-	}
-	return c.ReadSegments(ctx, base.Header, last, func(segment *Segment) error { return visitor.Apply(segment.Entries) })
 }

@@ -180,7 +180,7 @@ func (f *Follower) rebuildIndex(ctx context.Context) error {
 			u.applyEntries(entries)
 			return u.commit()
 		},
-		ReportLoss: func(err error) error { return err },
+		ReportLoss: archive.FailAtLoss,
 	})
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ func NewPlan(ctx context.Context, files *archive.Catalog, checkpoint archive.Hea
 	err := files.Replay(ctx, checkpoint.Number, archive.Visitor{
 		NeedsRange: filter.MaySelectRange,
 		Apply:      p.applyEntries,
-		ReportLoss: func(loss error) error {
+		ReportLoss: func(loss *archive.PartError) error {
 			p.Losses = append(p.Losses, loss)
 			return nil
 		},

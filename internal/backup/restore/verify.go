@@ -130,7 +130,15 @@ func (v *Verification) checkMetadata(ctx context.Context) error {
 		} else if err := cmp.Or(err, readLog(number)); err != nil {
 			return err
 		}
-		visitor := archive.Visitor{NeedsRange: v.Filter.MaySelectRange, Apply: v.planEntries, ReportLoss: v.reportLoss}
+		if !hasPrevious {
+			if last, err = files.ReadSegment(ctx, number); errors.Is(err, archive.ErrDamaged) {
+				last, _ = nil, v.reportLoss(fmt.Errorf("%w; that is the checkpoint of %s", err, archive.FormatTime(manifest.Header.Time)))
+			} else if err != nil {
+				return err
+			}
+		}
+		visitor := archive.Visitor{NeedsRange: v.Filter.MaySelectRange, Apply: v.planEntries}
+		visitor.ReportLoss = func(loss *archive.PartError) error { return v.reportLoss(loss) }
 		if hasPrevious {
 			visitor.Apply = func([]archive.Entry) error { return nil } // The log has led to the same entries.
 		}
