@@ -6,3 +6,53 @@ One machine with 32 cores holds a tenth of the lab's objects: seven copies of 18
 and all nodes share one disk, one page cache and a loopback without delay. So these runs cannot say what limits the main job with 180 million
 objects, the lab's request rate and a real round trip: the returning node's CPU, its disk, its donors, or waiting for one another.
 The smallest cluster that can has seven servers and two generators, with eight cores each.
+
+## Method
+
+The machines were virtual: AMD EPYC without AVX-512, 8 vCPUs and 32 GiB each, with the data on Btrfs with zstd in a loop device, so that it fits ([scale.md](scale.md)).
+Their network is a user-space tunnel, which takes one of each server's cores at the lab's load and carries 320 to 520 MB/s into one machine.
+Each generator sent its half of the load through a gateway of its own. Every figure is from one run.
+
+```sh
+scripts/bench/sample_machine.py http://127.0.0.1:9200/metrics > machine.jsonl &      # on each machine
+scale --plenum plenum --cluster cluster --output run --generators 2 --index $INDEX --runs 1 --phase 40s --gateway-port 8080 catch-up
+scripts/bench/time_table.py $START $END */machine.jsonl.gz
+```
+
+The object count and the request rate were the lab's, with bodies of 8 bytes. **The lab's bytes were not:** 40,000 real tiles a second are 13 GB/s, 15 times what these
+generators can receive. The last row has real tiles at the rate that fit. The later phases ran `plenum bench --lab` on the same data, after a restart of all nodes.
+
+## The table at aa2ada8
+
+No request failed and no answer was wrong in any phase. The shares of time are those of all eight vCPUs, and *computing* includes the kernel and the tunnel.
+
+| Phase | Took | Limit | Half / 90% / last | Computing, on disk, idle | Why the last were last |
+|---|---|---|---|---|---|
+| Seeding 183 million writes on each of six machines | 1,059 s | 73 s (a) | 772 / 1,059 / 1,059 s; five had finished at 809 | In spot checks 24 to 60%, 2 to 5%, 35 to 73% | A slower machine: its host stole 13% of its time |
+| One node copies 80 million missed writes, under the lab's load | 599 s | 32 s (a) | Of the records: 313 / 542 / 599 s | The returning node: 59%, 7%, 31%. Donors: 48 to 53%, 5 to 6%, 39 to 44% | No tail: the rate was level |
+| GET in the healthy cluster, 44,000 requests/s | p50 9.0 ms, p99 18.9 | 6.8 ms, 16 (b) | Worst second's p99 28 ms | 45 to 49%, 5 to 7%, 42 to 49% | Waiting for the network |
+| GET during that catch-up | p50 9.0 ms, p99 23.6 | The same | Worst second 1,442 ms at the start of the load, then 78 | As above | The start: see below. In 11 of the 14 next worst seconds a host stole 15 to 33% of one machine. |
+| GET while one node is killed for 15 s, and another paused for 10 s | p50 10.5 ms, p99 32 | The same | Worst second 30 ms at the kill, 31 in the pause, 135 after it; 59 before any fault | | Not attributed |
+| PUT in the healthy cluster | p50 24 ms, p99 40 | 13 ms (c) | | The committer is in `fsync` for 88% of the time | Waiting for the sync in flight, and then for its own |
+| Highest rate, directly to the nodes | 133,000 requests/s | 210,000 (d) | Nodes served 11,400 to 20,900 GET/s | 69 to 83%, 2 to 9%, 12 to 21% | Three of the four nodes whose index had left the page cache. They read 77 to 131 MB/s, probably because Btrfs reads a whole compressed extent for one block. |
+| Real tiles from memory, 10 GETs for each PUT, one generator | 597 MB/s | 520 MB/s by `iperf3` | p50 39 ms, p99 475 in a closed loop; 10 and 82 at 60% of that rate | 18 to 24%, 0%, 67 to 81% | The generator's tunnel |
+
+(a) A record takes 167 bytes of log and index, or 80 compressed, and these disks wrote 200 MB/s. The other resources need less for the catch-up: 18 s for its 9 GB on the network, 18 s for
+4.5 µs a record on the donors' idle cores, and 21 s for the 1.8 µs a record of a sorted index build on seven cores.
+(b) A bare HTTP handler answered the same load at p50 3.4 ms and p99 7.8 ms, the means of the two generators. A quorum read needs two such round trips.
+(c) Three such round trips and one sync of 2.7 ms.
+(d) An estimate: all 56 cores busy, and no index lookups. A request took 337 µs of the servers' CPU time, and 266 without those.
+
+## What it says
+
+- **The typical request is within 1.4 times the limit, and mostly waits.** Of a GET's 9 ms, 4.5 are inside the node: 1.6 quorum rounds of 2.8 ms, since a query waits for the round
+  in flight.
+- **The catch-up meets its target with no margin, and is 19 times its limit.** The throttle delayed the returning node for only 2% of the time. That node spends 28 µs of CPU on a
+  record, 55% of it in index compaction, and writes 80 MB/s for 11 MB/s of compressed records. Its committer is in `fsync` for 68% of the time, with 1,100 records in each commit.
+  So it needs less to do, and larger commits.
+- **Donors are hardly affected:** they use 0.3 cores more than in the healthy cluster. The ratio of the p99s, 1.18 against a control of 20.0 ms in the test's own window, says little, since
+  this network hides 5 ms.
+- **The worst second is the start of the load.** 9,000 clients connected through two gateways to nodes that had run for 20 s, and GETs took up to 1.7 s. It was over within 2 s. A later start, after all nodes had restarted, had 121 ms.
+  Cold indexes and the gateways' first connections to the nodes are both suspects.
+- **At the highest rate the index lookups are the largest cost,** with 27% of a node's CPU time. Each GET is looked up on four nodes.
+- **Real tiles cannot be judged on these machines.** Their cost is measured as CPU time per GB on one machine ([byte-path.md](byte-path.md)).
