@@ -120,7 +120,7 @@ fi
 check_safeguard proposed-floor internal/register/promises.go \
 	'version.Less(slot.proposed) ||' 'false ||'
 check_safeguard second-proposal internal/quorum/write.go \
-	'_, _, err = w.propose(ctx, writeKeys)' 'for i := range w.operations { w.operations[i].Proposal.Version = c.stampVersions(1) }'
+	'values, _, err = w.propose(ctx, keys)' 'for i := range w.operations { w.operations[i].Proposal.Version = c.stampVersions(1) }'
 check_safeguard mark-at-start internal/store/promise.go \
 	$'maxPromiseSlots))\n\ts.raisePromises(bound)' 'maxPromiseSlots))'
 check_safeguard durable-mark internal/store/promise.go \

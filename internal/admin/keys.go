@@ -72,13 +72,24 @@ func ConvertAccessKey(key catalog.AccessKey) AccessKey {
 	return result
 }
 
-var actionRights = map[string]catalog.Right{
-	"get": catalog.RightGet, "list": catalog.RightList, "put": catalog.RightPut, "delete": catalog.RightDelete,
+func formatActions(right catalog.Right) string {
+	var names []string
+	for _, action := range slices.Sorted(maps.Keys(catalog.RightNames)) {
+		if right&action != 0 {
+			names = append(names, catalog.RightNames[action])
+		}
+	}
+	return strings.Join(names, ",")
 }
 
-func formatActions(right catalog.Right) string {
-	names := slices.SortedFunc(maps.Keys(actionRights), func(a, b string) int { return int(actionRights[a]) - int(actionRights[b]) })
-	return strings.Join(slices.DeleteFunc(names, func(name string) bool { return right&actionRights[name] == 0 }), ",")
+// findRight returns the right with that name, or catalog.RightNone.
+func findRight(name string) catalog.Right {
+	for right, rightName := range catalog.RightNames {
+		if rightName == name {
+			return right
+		}
+	}
+	return catalog.RightNone
 }
 
 // parseRights returns the union of Read, Write and Allow.
@@ -93,10 +104,10 @@ func (k *AccessKey) parseRights() (map[string]catalog.Right, error) {
 	for _, grant := range k.Allow {
 		actions, resource, _ := strings.Cut(grant, ":")
 		for action := range strings.SplitSeq(actions, ",") {
-			right, isKnown := actionRights[strings.TrimSpace(action)]
-			if !isKnown || resource == "" {
+			right := findRight(strings.TrimSpace(action))
+			if right == catalog.RightNone || resource == "" {
 				return nil, fmt.Errorf("%w: allow: expected ACTIONS:BUCKET[/PREFIX] with actions from %s, got %q",
-					catalog.ErrInvalidRequest, formatActions(catalog.RightWrite), grant)
+					catalog.ErrInvalidRequest, formatActions(catalog.RightAll), grant)
 			}
 			rights[resource] |= right
 		}

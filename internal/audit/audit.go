@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +66,9 @@ type Event struct {
 	Bucket       string `json:"bucket,omitempty"`
 	// Keys are the objects to which Status applies.
 	Keys []string `json:"keys,omitempty"`
+	// In a versioned bucket, these have for each key the version that was removed or changed, and the one that was added, or "".
+	VersionIDs    []string `json:"version_ids,omitempty"`
+	NewVersionIDs []string `json:"new_version_ids,omitempty"`
 	// Detail is the subject of an administrative action. It must have no secret.
 	Detail any `json:"detail,omitempty"`
 	// DroppedCount is set in the line that stands for lost lines.
@@ -165,7 +167,9 @@ func (l *Log) Record(selected Stream, event Event) {
 	if len(event.Keys) == 0 {
 		l.appendLine(&l.streams[selected], &event)
 	}
-	for event.Keys = range slices.Chunk(event.Keys, maxKeysPerLine) {
+	for whole, start := event, 0; start < len(whole.Keys); start += maxKeysPerLine {
+		getLine := func(list []string) []string { return list[min(start, len(list)):min(start+maxKeysPerLine, len(list))] }
+		event.Keys, event.VersionIDs, event.NewVersionIDs = getLine(whole.Keys), getLine(whole.VersionIDs), getLine(whole.NewVersionIDs)
 		l.appendLine(&l.streams[selected], &event)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
 
@@ -236,8 +237,10 @@ func (c *Catalog) validateAccessKey(key *AccessKey) error {
 		switch err := ValidateBucketName(bucket); {
 		case err != nil && bucket != allBuckets:
 			return err
-		case key.Rights[resource] > RightWrite:
+		case key.Rights[resource]&^RightAll != 0:
 			return fmt.Errorf("%w: unknown right %d for %q", ErrInvalidRequest, key.Rights[resource], resource)
+		case key.Rights[resource] > RightWrite && c.getClusterVersion() < replica.Version5:
+			return errVersioningDuringUpgrade
 		case len(prefix) > MaxObjectKeySize || !utf8.ValidString(prefix):
 			return fmt.Errorf("%w: a prefix is at most %d bytes of UTF-8, got %.100q", ErrInvalidRequest, MaxObjectKeySize, prefix)
 		case strings.Contains(prefix, "*"):

@@ -28,7 +28,7 @@ const (
 // a request before it reads the body. The operation itself authorizes again.
 func (c *Catalog) Authorize(ctx context.Context, caller *Caller, bucket, key string, action Action) error {
 	needed := [...]permission{
-		ActionWrite: permissionWrite.on(key), ActionDelete: permissionDelete.anywhere(), ActionConfigure: permissionConfigure,
+		ActionWrite: permissionWrite.on(key), ActionDelete: permissionAnyDelete.anywhere(), ActionConfigure: permissionConfigure,
 	}[action]
 	_, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, needed, nil)
 	return err

@@ -205,6 +205,12 @@ func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket st
 		options.Guard, next = new(read.bucketValue.KeyVersion()), phaseDeleted
 	}
 	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
+	if err == nil && len(page.Records) == 0 && read.bucket.isVersioned() {
+		options.Prefix = record.GetHistoryPrefix(options.Prefix)
+		if page, err = c.coordinator.List(ctx, quorum.ConsistencyQuorum, options); err == nil && len(page.Records) > 0 {
+			return fmt.Errorf("%w: it has noncurrent versions or delete markers", ErrBucketNotEmpty)
+		}
+	}
 	if err != nil {
 		return err
 	} else if len(page.Records) > 0 {

@@ -31,13 +31,14 @@ type bucketState struct {
 	// format 1 created.
 	hasGenerationInKeys bool
 	// created is in seconds since the Unix epoch.
-	created uint64
+	created    uint64
+	versioning versioningState
 	// writeVersion identifies the write that produced this state.
 	writeVersion record.Version
 }
 
 // A bucket's metadata is bucketFormat, the phase, hasGenerationInKeys, and the
-// generation and the creation time as 8 bytes each. Every request decodes it.
+// generation and the creation time as 8 bytes each. A versioned bucket adds its versioningState. Every request decodes it.
 const (
 	bucketFormat       = 2
 	bucketMetadataSize = 19
@@ -55,9 +56,12 @@ func decodeBucket(source *record.Record) (bucketState, error) {
 	state, metadata := bucketState{writeVersion: source.GetWriteVersion()}, source.Metadata
 	switch {
 	case !source.IsLive():
-	case len(metadata) == bucketMetadataSize && metadata[0] == bucketFormat:
+	case len(metadata) >= bucketMetadataSize && metadata[0] == bucketFormat:
 		state.phase, state.hasGenerationInKeys = bucketPhase(metadata[1]), metadata[2] != 0
 		state.generation, state.created = binary.BigEndian.Uint64(metadata[3:]), binary.BigEndian.Uint64(metadata[11:])
+		if len(metadata) > bucketMetadataSize {
+			state.versioning = versioningState(metadata[bucketMetadataSize])
+		}
 	default:
 		if err := checkMetadataFormat(source); err != nil {
 			return state, err
@@ -84,7 +88,11 @@ func (s bucketState) encode() []byte {
 	if s.hasGenerationInKeys {
 		metadata[2] = 1
 	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(metadata, s.generation), s.created)
+	metadata = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(metadata, s.generation), s.created)
+	if s.isVersioned() {
+		metadata = append(metadata, byte(s.versioning))
+	}
+	return metadata
 }
 
 func (s bucketState) isLive() bool { return s.phase != phaseDeleted }
@@ -95,7 +103,7 @@ func (s bucketState) withPhase(phase bucketPhase) bucketState {
 }
 
 func (s bucketState) describe(bucket string) Bucket {
-	return Bucket{Name: bucket, Created: time.Unix(int64(s.created), 0).UTC()}
+	return Bucket{Name: bucket, Created: time.Unix(int64(s.created), 0).UTC(), IsVersioned: s.isVersioned()}
 }
 
 // getScope returns what stands for this generation of bucket in the keys of its objects,

@@ -27,8 +27,14 @@ var (
 func (c *Catalog) CopyObject(
 	ctx context.Context, caller *Caller, bucket, key string, source Source, options CopyOptions,
 ) (*Object, error) {
-	if source.Bucket == bucket && source.Key == key {
+	if isSameKey := source.Bucket == bucket && source.Key == key; isSameKey && source.Version.IsZero() {
 		return c.copyOntoSource(ctx, caller, source, options)
+	} else if isSameKey && source.Version == NullVersion {
+		if isVersioned, err := c.IsVersioned(ctx, newQuorumCaller(caller), bucket); err != nil {
+			return nil, err
+		} else if !isVersioned {
+			return c.copyOntoSource(ctx, caller, Source{Bucket: bucket, Key: key, Select: source.Select}, options)
+		}
 	}
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
@@ -70,7 +76,9 @@ func (c *Catalog) copyOntoSource(
 		}}
 		var object *Object
 		write, err := c.beginWrite(ctx, caller, source.Bucket, newObjectPlan(source.Key, condition))
-		if err == nil {
+		if err == nil && options.isTagChange && write.isVersioned {
+			err = errBucketChanged // This write would add a version.
+		} else if err == nil {
 			object, err = store(ctx, write, &copied.object, copied.content)
 		}
 		copied.content.buffer.Release()

@@ -18,9 +18,12 @@ const (
 
 var errUndecided = errors.New("damage hides its newest version, or writes keep replacing it")
 
-// deleteExpired deletes objects that rules have expired, and returns the keys that must be judged again.
-func (c *Catalog) deleteExpired(ctx context.Context, rules *lifecycle, expired []record.Record) ([]string, error) {
-	deletedCount, undecidedKeys, err := c.deleteWithIntent(ctx, rules, expired)
+// deleteExpired deletes objects that rules have expired, and returns the keys that must be judged again. bucket is from readVersionedBucket.
+func (c *Catalog) deleteExpired(ctx context.Context, rules *lifecycle, bucket bucketState, expired []record.Record) ([]string, error) {
+	if len(expired) == 0 {
+		return nil, nil
+	}
+	deletedCount, undecidedKeys, err := c.deleteWithIntent(ctx, rules, bucket, expired)
 	c.expiredCount.Add(uint64(deletedCount))
 	if err != nil || deletedCount+len(undecidedKeys) == len(expired) {
 		return undecidedKeys, err
@@ -121,7 +124,11 @@ func (c *Catalog) expireObject(ctx context.Context, rules *lifecycle, objectKey 
 	if err != nil || !rules.getObjectExpiration(object).isDue(now) {
 		return err
 	}
-	undecidedKeys, err := c.deleteExpired(ctx, rules, page.Records)
+	bucket, err := c.readVersionedBucket(ctx, rules.getScope())
+	if err != nil {
+		return err
+	}
+	undecidedKeys, err := c.deleteExpired(ctx, rules, bucket, page.Records)
 	if len(undecidedKeys) > 0 {
 		return errUndecided
 	}

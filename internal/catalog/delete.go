@@ -24,7 +24,8 @@ func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket stri
 	if err := validateDeletedKeys(keys); err != nil {
 		return err
 	}
-	return c.deleteKeys(ctx, caller, bucket, slices.Compact(slices.Sorted(slices.Values(keys))), Condition{})
+	_, err := c.deleteKeys(ctx, caller, bucket, slices.Compact(slices.Sorted(slices.Values(keys))), Condition{})
+	return err
 }
 
 func validateDeletedKeys(keys []string) error {
@@ -39,23 +40,28 @@ func validateDeletedKeys(keys []string) error {
 	return nil
 }
 
+// waitForMassDelete lets tile reads go before a client's delete of keyCount keys.
+func (c *Catalog) waitForMassDelete(ctx context.Context, caller *Caller, keyCount int) error {
+	if keyCount < scheduler.MinMassDeleteKeys {
+		return nil
+	}
+	return c.coordinator.WaitForScheduler(caller.labelContext(ctx), scheduler.ClassMassDelete, scheduler.Cost{Records: keyCount})
+}
+
 // deleteKeys deletes distinct keys in one write. condition must be zero unless there is one key.
-// Without keys it only authorizes the caller.
+// Without keys it only authorizes the caller. In a versioned bucket, it returns the new marker of each key.
 func (c *Catalog) deleteKeys(
 	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
-) error {
+) (markers []VersionID, err error) {
 	for _, key := range keys {
 		if err := c.CheckDeleteRight(ctx, caller, bucket, key); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if len(keys) >= scheduler.MinMassDeleteKeys {
-		cost := scheduler.Cost{Records: len(keys)}
-		if err := c.coordinator.WaitForScheduler(caller.labelContext(ctx), scheduler.ClassMassDelete, cost); err != nil {
-			return err
-		}
+	if err := c.waitForMassDelete(ctx, caller, len(keys)); err != nil {
+		return nil, err
 	}
-	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(), ignoresMark: condition.isZero()}
+	plan := writePlan{needed: permissionDelete.anywhere(), condition: condition.convert(), ignoresMark: condition.isZero(), writesObjects: true}
 	tombstones := make([]replica.Item, len(keys))
 	for index, key := range keys {
 		plan.keySelectors = append(plan.keySelectors, selectObjectKey(key))
@@ -63,58 +69,123 @@ func (c *Catalog) deleteKeys(
 	}
 	write, err := c.authorizeLocally(ctx, caller, bucket, plan)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return repeatAfterLateRelease(func() error {
+	err = repeatAfterLateRelease(func() (err error) {
 		if err := write.propose(ctx); err != nil || len(keys) == 0 {
 			return err
+		} else if write.isVersioned && len(keys) > 1 {
+			markers, err = write.addMarkers(ctx)
+			return err
 		}
-		return write.commit(ctx, nil, tombstones...)
+		if err = write.commit(ctx, nil, tombstones...); err == nil && write.isVersioned {
+			markers = []VersionID{write.getMarkerID()}
+		}
+		return err
 	})
+	return markers, err
 }
 
-// DeleteObjectsIf deletes each key whose condition holds, and returns the result of each.
-// The keys without a condition share one result. A failure that is not specific to a key,
+// DeleteObjectsIf deletes each key or version whose condition holds, and returns the result of each.
+// The keys without a condition or version share one result. A failure that is not specific to a key,
 // such as a denial or the lack of a majority, is the result of all keys that have not been
 // started. It is returned as err only if it describes every key: a refusal as err means that
 // no key is ever deleted.
 func (c *Catalog) DeleteObjectsIf(
 	ctx context.Context, caller *Caller, bucket string, deletes []ConditionalDelete,
 ) (results []error, err error) {
-	var allKeys, plainKeys []string
-	for _, deleted := range deletes {
-		allKeys = append(allKeys, deleted.Key)
-		if deleted.Condition.isZero() {
-			plainKeys = append(plainKeys, deleted.Key)
+	keys := make([]string, len(deletes))
+	var currentIndexes, versionIndexes []int
+	for index, deleted := range deletes {
+		if keys[index] = deleted.Key; deleted.Version.IsZero() {
+			currentIndexes = append(currentIndexes, index)
+		} else {
+			versionIndexes = append(versionIndexes, index)
 		}
 	}
-	if err := validateDeletedKeys(allKeys); err != nil {
+	if err := validateDeletedKeys(keys); err != nil {
 		return nil, err
 	}
-	caller = newConcurrentCaller(caller)
+	caller, results = newConcurrentCaller(caller), make([]error, len(deletes))
+	if len(versionIndexes) > 0 {
+		nullIndexes, err := c.deleteByID(ctx, caller, bucket, deletes, versionIndexes, results)
+		if err != nil {
+			return nil, err
+		} else if currentIndexes = append(currentIndexes, nullIndexes...); len(currentIndexes) == 0 {
+			return results, nil
+		}
+		versionIndexes = versionIndexes[len(nullIndexes):]
+	}
+	if failure := c.deleteCurrent(ctx, caller, bucket, deletes, currentIndexes, results); len(versionIndexes) == 0 && failure != nil {
+		return nil, failure
+	}
+	return results, nil
+}
+
+// deleteByID runs those of deletes at indexes, which have version IDs. It returns those that name the current object of an
+// unversioned bucket instead.
+func (c *Catalog) deleteByID(
+	ctx context.Context, caller *Caller, bucket string, deletes []ConditionalDelete, indexes []int, results []error,
+) (nullIndexes []int, err error) {
+	result, err := c.readForVersionChange(ctx, caller, bucket, permissionAnyDelete.anywhere())
+	if err != nil {
+		return nil, err
+	} else if result.bucket.isVersioned() {
+		return nil, c.removeVersions(ctx, caller, bucket, result, deletes, indexes, results)
+	}
+	for _, index := range indexes {
+		if results[index] = c.CheckDeleteRight(ctx, caller, bucket, deletes[index].Key); results[index] == nil && deletes[index].Version == NullVersion {
+			nullIndexes = append(nullIndexes, index)
+		}
+	}
+	return nullIndexes, nil
+}
+
+// deleteCurrent runs those of deletes at indexes as deletes of their keys, and sets their results. It returns an error
+// if that describes them all.
+func (c *Catalog) deleteCurrent(ctx context.Context, caller *Caller, bucket string, deletes []ConditionalDelete, indexes []int, results []error) error {
+	var plainKeys []string
+	for _, index := range indexes {
+		if deletes[index].Condition.isZero() {
+			plainKeys = append(plainKeys, deletes[index].Key)
+		}
+	}
+	slices.Sort(plainKeys)
+	plainKeys = slices.Compact(plainKeys)
 	var group deleteGroup
 	group.SetLimit(maxParallelDeletes)
 	var plainResult error
-	if len(plainKeys) > 0 || len(deletes) == 0 {
-		group.start(&plainResult, func() error { return c.DeleteObjects(ctx, caller, bucket, plainKeys) })
+	var plainMarkers []VersionID
+	if len(plainKeys) > 0 || len(indexes) == 0 {
+		group.start(&plainResult, func() (err error) {
+			plainMarkers, err = c.deleteKeys(ctx, caller, bucket, plainKeys, Condition{})
+			return err
+		})
 	}
-	results = make([]error, len(deletes))
-	for index, deleted := range deletes {
-		if !deleted.Condition.isZero() {
+	for _, index := range indexes {
+		if deleted := &deletes[index]; !deleted.Condition.isZero() {
 			group.start(&results[index], func() error {
-				return c.deleteKeys(ctx, caller, bucket, []string{deleted.Key}, deleted.Condition)
+				markers, err := c.deleteKeys(ctx, caller, bucket, []string{deleted.Key}, deleted.Condition)
+				if len(markers) > 0 {
+					deleted.MarkerID = markers[0]
+				}
+				return err
 			})
 		}
 	}
-	if failure := group.Wait(); !group.hasDistinctResults() {
-		return nil, failure
-	}
-	for index, deleted := range deletes {
-		if deleted.Condition.isZero() {
-			results[index] = plainResult
+	failure := group.Wait()
+	for _, index := range indexes {
+		if deleted := &deletes[index]; deleted.Condition.isZero() {
+			if results[index] = plainResult; plainMarkers != nil {
+				position, _ := slices.BinarySearch(plainKeys, deleted.Key)
+				deleted.MarkerID = plainMarkers[position]
+			}
 		}
 	}
-	return results, nil
+	if group.hasDistinctResults() {
+		return nil
+	}
+	return failure
 }
 
 // deleteGroup runs the writes of one DeleteObjectsIf.

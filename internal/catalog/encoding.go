@@ -43,27 +43,36 @@ func NewObjectItem(bucket string, object *Object, body []byte) replica.Item {
 	return item
 }
 
-// DecodeObject decodes a live record in record.ObjectKeySpace.
+// DecodeObject decodes a live record in record.ObjectKeySpace or record.HistoryKeySpace. It leaves the ID of a null version zero.
 func DecodeObject(source *record.Record) (bucket string, object *Object, err error) {
-	scope, key := splitObjectKey(source.Key)
-	object = &Object{Key: key, Size: source.Size}
+	var id record.Version
+	objectKey := source.Key
+	if objectKey[0] == record.HistoryKeySpace {
+		objectKey, id = record.SplitHistoryKey(objectKey)
+	} else {
+		id = source.GetVersionID()
+	}
+	scope, key := splitObjectKey(objectKey)
+	object = &Object{Key: key, Size: source.Size, VersionID: VersionID{version: id, isSet: !id.IsZero()}}
 	return GetBucketName(scope), object, decodeMetadata(source, (*objectMetadata)(object))
 }
 
 // objectMetadata codes an Object but for its Key and Size, which the record has.
 type objectMetadata Object
 
-// An object's flags byte has the checksum algorithm below these bits.
+// An object's flags have the checksum algorithm below these bits.
 const (
-	flagComposite uint8 = 8 << iota
+	flagComposite uint32 = 8 << iota
 	flagParts
 	flagTags
 	flagUploadID
 	flagUploadDuration
+	flagMilliseconds
+	flagDeleteMarker
 )
 
 func (o *objectMetadata) Code(c *wire.Codec) {
-	flags := uint8(o.Checksum.Algorithm)
+	flags := uint32(o.Checksum.Algorithm)
 	if o.Checksum.Composite {
 		flags |= flagComposite
 	}
@@ -79,13 +88,26 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if o.UploadDuration != 0 {
 		flags |= flagUploadDuration
 	}
+	milliseconds := o.Modified.Nanosecond() / int(time.Millisecond)
+	if milliseconds != 0 && !o.VersionID.version.IsZero() {
+		flags |= flagMilliseconds
+	}
+	if o.IsDeleteMarker {
+		flags |= flagDeleteMarker
+	}
 	wire.Int(c, &flags)
 	if c.IsDecoding() {
+		o.IsDeleteMarker = flags&flagDeleteMarker != 0
 		o.Checksum = Checksum{Algorithm: checksum.Algorithm(flags % flagComposite), Composite: flags&flagComposite != 0}
 	}
 	codeChecksumValue(c, &o.Checksum)
 	c.Array(o.MD5[:])
 	codeTime(c, &o.Modified)
+	if flags&flagMilliseconds != 0 {
+		if wire.Int(c, &milliseconds); c.IsDecoding() {
+			o.Modified = o.Modified.Add(time.Duration(milliseconds) * time.Millisecond)
+		}
+	}
 	if flags&flagUploadDuration != 0 {
 		o.codeUploadDuration(c)
 	}

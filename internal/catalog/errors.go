@@ -10,6 +10,8 @@ var (
 	ErrNoSuchBucket       = errors.New("the bucket does not exist")
 	ErrBucketNotEmpty     = errors.New("the bucket is not empty")
 	ErrNoSuchKey          = errors.New("the key does not exist")
+	ErrNoSuchVersion      = errors.New("the version does not exist")
+	ErrConditionOnVersion = errors.New("a delete cannot have both a version ID and a condition")
 	ErrNoSuchUpload       = errors.New("the upload does not exist")
 	ErrInvalidPart        = errors.New("invalid part")
 	ErrInvalidPartOrder   = errors.New("the parts are not in ascending order")

@@ -8,9 +8,9 @@ import (
 	"plenum/internal/quorum"
 )
 
-// CheckObjectExists returns nil if caller may write key and that has an object. It changes nothing.
-func (c *Catalog) CheckObjectExists(ctx context.Context, caller *Caller, bucket, key string) error {
-	_, err := c.readObject(ctx, newQuorumCaller(caller), bucket, key, permissionWrite)
+// CheckObjectExists returns nil if caller may write the key of source and that has the object. It changes nothing.
+func (c *Catalog) CheckObjectExists(ctx context.Context, caller *Caller, source Source) error {
+	_, err := c.readObject(ctx, newQuorumCaller(caller), source, permissionWrite)
 	return err
 }
 

@@ -56,7 +56,7 @@ func (p *expiryProgress) Code(c *wire.Codec) {
 func (l *lifecycle) listDuePrefixes(day int64) []string {
 	var byDate, byAge []string
 	for _, rule := range l.rules {
-		if rule.Days > 0 {
+		if rule.Days > 0 || rule.hasVersionAction() {
 			byAge = append(byAge, rule.Prefix)
 		} else if (Expiration{Date: rule.Date}).isDue(l.getDayStart(day)) {
 			byDate = append(byDate, rule.Prefix)
@@ -204,16 +204,25 @@ func (e *expirer) runTurn(
 	var batches []*batch
 	deletes, untilFailure := errgroup.WithContext(ctx)
 	deletes.SetLimit(maxExpiryBatches)
-	var err error
+	bucket, err := e.readVersionedBucket(ctx, rules.getScope())
 	for started := time.Now(); err == nil && progress.prefixIndex < len(prefixes) && time.Since(started) < expiryTurnDuration; {
 		next := &batch{position: progress}
 		var expired []record.Record
-		if expired, err = e.scanPage(untilFailure, rules, now, prefixes, &progress); len(expired) == 0 {
+		var removals []*keyEdit
+		if bucket.isVersioned() {
+			expired, removals, err = e.scanVersionPage(untilFailure, rules, now, prefixes[progress.prefixIndex], &progress)
+		} else {
+			expired, err = e.scanPage(untilFailure, rules, now, prefixes, &progress)
+		}
+		if len(expired)+len(removals) == 0 {
 			continue
 		}
 		batches = append(batches, next)
 		deletes.Go(func() error {
-			undecidedKeys, err := e.deleteExpired(ctx, rules, expired)
+			if err := e.removeExpiredVersions(ctx, rules, bucket, removals); err != nil {
+				return err
+			}
+			undecidedKeys, err := e.deleteExpired(ctx, rules, bucket, expired)
 			if err == nil {
 				err = e.deferExpiry(ctx, undecidedKeys)
 			}
@@ -221,7 +230,7 @@ func (e *expirer) runTurn(
 			return err
 		})
 		// Only one member works at a pass. It charges the share that its peers do, so all keep the same speed across turns.
-		err = cmp.Or(untilFailure.Err(), e.waitToDelete(untilFailure, 1+len(expired)/e.coordinator.GetMemberCount()))
+		err = cmp.Or(untilFailure.Err(), e.waitToDelete(untilFailure, 1+(len(expired)+len(removals))/e.coordinator.GetMemberCount()))
 	}
 	err = cmp.Or(deletes.Wait(), err)
 	if index := slices.IndexFunc(batches, func(b *batch) bool { return !b.isFinished }); index >= 0 {

@@ -25,7 +25,8 @@ const (
 // sees the new rules and sends nothing, or the change sees the intent and cancels the batch.
 type expiryIntent struct {
 	rulesVersion record.Version
-	// The batch deletes only records from firstKey to lastKey with a write version up to maxWriteVersion.
+	// The batch deletes only records from firstKey to lastKey with a write version up to maxWriteVersion. In a
+	// versioned bucket, it may change any key in that range.
 	firstKey, lastKey string
 	maxWriteVersion   record.Version
 }
@@ -39,25 +40,39 @@ func (i *expiryIntent) Code(c *wire.Codec) {
 
 func getIntentPrefix(scope string) string { return intentSpace + scope + "/" }
 
-// deleteWithIntent is quorum.Coordinator.DeleteUnchanged for expired, which is in key order. The intent remains after an error.
+// deleteWithIntent is quorum.Coordinator.DeleteUnchanged for expired, which is in key order.
 func (c *Catalog) deleteWithIntent(
-	ctx context.Context, rules *lifecycle, expired []record.Record,
+	ctx context.Context, rules *lifecycle, bucket bucketState, expired []record.Record,
 ) (deletedCount int, undecidedKeys []string, err error) {
-	intent := expiryIntent{rulesVersion: rules.source.Version, firstKey: expired[0].Key, lastKey: expired[len(expired)-1].Key}
+	intent := expiryIntent{firstKey: expired[0].Key, lastKey: expired[len(expired)-1].Key}
 	for index := range expired {
 		intent.maxWriteVersion = intent.maxWriteVersion.Max(expired[index].GetWriteVersion())
 	}
+	err = c.runWithIntent(ctx, rules, intent, func() (err error) {
+		if bucket.isVersioned() {
+			deletedCount, undecidedKeys, err = c.markExpired(ctx, rules, bucket, expired)
+		} else {
+			deletedCount, undecidedKeys, err = c.coordinator.DeleteUnchanged(ctx, rules.source, describeUnversioned(getBucketKey(intent.firstKey)), expired)
+		}
+		return err
+	})
+	return deletedCount, undecidedKeys, err
+}
+
+// runWithIntent stores intent for rules while runBatch runs. The intent remains after an error.
+func (c *Catalog) runWithIntent(ctx context.Context, rules *lifecycle, intent expiryIntent, runBatch func() error) error {
+	intent.rulesVersion = rules.source.Version
 	key := getIntentPrefix(rules.getScope()) + hex.EncodeToString(c.readRandom(intentIDSize))
 	c.activeIntents.Store(key, nil)
 	defer c.activeIntents.Delete(key)
 	if err := c.writeRecords(ctx, new(Caller), record.Record{Key: key, Metadata: encodeMetadata(&intent)}); err != nil {
-		return 0, nil, err
+		return err
 	}
-	deletedCount, undecidedKeys, err = c.coordinator.DeleteUnchanged(ctx, rules.source, expired)
-	if err == nil {
-		_ = c.writeRecords(ctx, new(Caller), record.Record{Key: key, Tombstone: true}) // sweepAll repeats it.
+	if err := runBatch(); err != nil {
+		return err
 	}
-	return deletedCount, undecidedKeys, err
+	_ = c.writeRecords(ctx, new(Caller), record.Record{Key: key, Tombstone: true}) // sweepAll repeats it.
+	return nil
 }
 
 // cancelIntents cancels and removes each intent under prefix whose batch can prepare no further delete: its rules have
@@ -115,6 +130,24 @@ func (c *Catalog) cancelDeletes(ctx context.Context, scope string, intent *expir
 	barriers, ctx := errgroup.WithContext(ctx)
 	barriers.SetLimit(maxParallelBarriers)
 	defer func() { err = cmp.Or(barriers.Wait(), err) }()
+	startBarrier := func(key string) {
+		barriers.Go(func() error {
+			_, err := c.coordinator.ReadWithBarrier(ctx, key, nil)
+			if errors.Is(err, quorum.ErrDamaged) {
+				return nil // No node has content to repropose.
+			}
+			return err
+		})
+	}
+	if bucket, err := c.readVersionedBucket(ctx, scope); err != nil {
+		return err
+	} else if bucket.isVersioned() {
+		keys, err := c.listVersionedKeys(ctx, scope, intent)
+		for _, key := range keys {
+			startBarrier(key)
+		}
+		return err
+	}
 	for records, err := range c.scanPages(ctx, new(Caller), quorum.ConsistencyQuorum, getObjectKey(scope, ""), intent.firstKey) {
 		if err != nil {
 			return err
@@ -125,13 +158,7 @@ func (c *Catalog) cancelDeletes(ctx context.Context, scope string, intent *expir
 			} else if intent.maxWriteVersion.Less(object.GetWriteVersion()) {
 				continue
 			}
-			barriers.Go(func() error {
-				_, err := c.coordinator.ReadWithBarrier(ctx, object.Key, nil)
-				if errors.Is(err, quorum.ErrDamaged) {
-					return nil // No node has content to repropose.
-				}
-				return err
-			})
+			startBarrier(object.Key)
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ func (c *Catalog) SetUnverifiedLifecycle(ctx context.Context, caller *Caller, bu
 
 // SetFormatOneTags changes the tags of an object as release 0.1.0 did, in a record of their own.
 func (c *Catalog) SetFormatOneTags(ctx context.Context, caller *Caller, bucket, key string, tags []Pair) error {
-	result, err := c.readObject(ctx, caller, bucket, key, permissionWrite)
+	result, err := c.readObject(ctx, caller, Source{Bucket: bucket, Key: key}, permissionWrite)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,8 @@ func (c *Catalog) DeleteUnlessRecent(ctx context.Context, caller *Caller, bucket
 		}
 		return nil
 	}}
-	plan := writePlan{needed: permissionDelete.on(key), keySelectors: []keySelector{selectObjectKey(key)}, condition: condition, ignoresMark: true}
+	plan := newObjectPlan(key, condition)
+	plan.needed, plan.ignoresMark = permissionDelete.on(key), true
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err == nil {
 		err = write.commit(ctx, nil, newItem(record.Record{Tombstone: true}))

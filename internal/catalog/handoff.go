@@ -40,7 +40,7 @@ var errReleaseLate = errors.New("the gateway's release came late")
 // enableHandoff follows the query of a proposal, whose result is write.
 func (w *authorizedWrite) enableHandoff(ctx context.Context, write quorumWrite) (quorumWrite, error) {
 	plain, isPlain := write.(*quorum.Write)
-	if !isPlain {
+	if !isPlain && (w.version == nil || w.condition != nil) {
 		return nil, errors.New("a write with a condition cannot be handed off")
 	}
 	previous := &w.caller.Handoff.Previous
@@ -51,6 +51,9 @@ func (w *authorizedWrite) enableHandoff(ctx context.Context, write quorumWrite) 
 		w.isOverwrite = previous.isOverwrite
 	}
 	release := func(sent quorum.SentWrite) error { return w.releaseVersion(ctx, sent) }
+	if w.version != nil {
+		return write, w.version.write.EnableHandoff(previous.SentWrite, release)
+	}
 	return quorum.HandoffWrite{Write: plain, Previous: previous.SentWrite, Release: release}, nil
 }
 

@@ -12,19 +12,20 @@ import (
 // The key spaces and what follows them. They are part of the disk format. A scope
 // names one generation of a bucket; see bucketState.getScope.
 const (
-	objectSpace    = string(record.ObjectKeySpace) // scope "/" key
-	tagSpace       = "t"                           // scope "/" key NUL write version
-	uploadSpace    = "u"                           // bucket "/" key NUL upload ID
-	uploadAgeSpace = "a"                           // as in uploadSpace
-	partSpace      = "m"                           // bucket "/" key NUL upload ID NUL part number
-	bucketSpace    = string(record.BucketKeySpace) // bucket
-	policySpace    = "p"                           // scope
-	corsSpace      = "c"                           // scope
-	lifecycleSpace = "l"                           // scope
-	progressSpace  = "e"                           // scope
-	deferredSpace  = "x"                           // scope "/" key
-	intentSpace    = string(record.IntentKeySpace) // scope "/" random ID
-	accessKeySpace = "k"                           // access key ID
+	objectSpace    = string(record.ObjectKeySpace)  // scope "/" key
+	historySpace   = string(record.HistoryKeySpace) // see record.GetHistoryKey
+	tagSpace       = "t"                            // scope "/" key NUL write version
+	uploadSpace    = "u"                            // bucket "/" key NUL upload ID
+	uploadAgeSpace = "a"                            // as in uploadSpace
+	partSpace      = "m"                            // bucket "/" key NUL upload ID NUL part number
+	bucketSpace    = string(record.BucketKeySpace)  // bucket
+	policySpace    = "p"                            // scope
+	corsSpace      = "c"                            // scope
+	lifecycleSpace = "l"                            // scope
+	progressSpace  = "e"                            // scope
+	deferredSpace  = "x"                            // scope "/" key
+	intentSpace    = string(record.IntentKeySpace)  // scope "/" random ID
+	accessKeySpace = "k"                            // access key ID
 
 	separator           = "\x00"
 	generationSeparator = ":"

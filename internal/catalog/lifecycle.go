@@ -10,6 +10,7 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
 
@@ -24,6 +25,11 @@ type LifecycleRule struct {
 	Date time.Time
 	// UploadDays, unless zero, is like Days for unfinished multipart uploads.
 	UploadDays int
+	// In a versioned bucket, expiry adds a delete marker. NoncurrentDays, unless zero, is like Days from the time at which a version
+	// was replaced, and removes it for good, unless it has fewer than NewerNoncurrentVersions newer noncurrent versions.
+	NoncurrentDays, NewerNoncurrentVersions int
+	// ExpiresLoneMarkers removes a delete marker that is the only version of its key. Days does so once the marker is that old.
+	ExpiresLoneMarkers bool
 }
 
 // Expiration is the earliest time at which a rule deletes an object. The zero value means never.
@@ -40,12 +46,16 @@ func (p *lifecyclePayload) Code(c *wire.Codec) {
 	wire.SliceFunc(c, (*[]LifecycleRule)(p), func(c *wire.Codec, rule *LifecycleRule) {
 		c.String(&rule.ID)
 		c.String(&rule.Prefix)
-		hasDate := !rule.Date.IsZero()
-		c.Flags(&rule.IsEnabled, &rule.HasFilter, &hasDate)
+		hasDate, hasNoncurrentDays := !rule.Date.IsZero(), rule.NoncurrentDays > 0
+		c.Flags(&rule.IsEnabled, &rule.HasFilter, &hasDate, &hasNoncurrentDays, &rule.ExpiresLoneMarkers)
 		wire.Int(c, &rule.Days)
 		wire.Int(c, &rule.UploadDays)
 		if hasDate {
 			codeTime(c, &rule.Date)
+		}
+		if hasNoncurrentDays {
+			wire.Int(c, &rule.NoncurrentDays)
+			wire.Int(c, &rule.NewerNoncurrentVersions)
 		}
 	})
 }
@@ -90,6 +100,9 @@ func (c *Catalog) GetLifecycle(ctx context.Context, caller *Caller, bucket strin
 
 // SetLifecycle replaces the bucket's lifecycle rules. After a nil result, earlier rules delete no further object or upload.
 func (c *Catalog) SetLifecycle(ctx context.Context, caller *Caller, bucket string, rules []LifecycleRule) error {
+	if c.getClusterVersion() < replica.Version5 && slices.ContainsFunc(rules, func(rule LifecycleRule) bool { return rule.hasVersionAction() }) {
+		return errVersioningDuringUpgrade
+	}
 	var payload []byte
 	if len(rules) > 0 {
 		payload = wire.Append(nil, (*lifecyclePayload)(&rules))

@@ -19,13 +19,20 @@ var errObjectContended = fmt.Errorf("%w: the object was replaced during %d attem
 // GetObject returns an object and the bytes that selectRange chooses. The body is
 // nil if selectRange is nil or chooses none; otherwise the caller must close it.
 func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key string, selectRange Selector) (*Object, *quorum.Body, error) {
+	return c.GetVersion(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange})
+}
+
+// GetVersion is GetObject for any version.
+func (c *Catalog) GetVersion(ctx context.Context, caller *Caller, source Source) (*Object, *quorum.Body, error) {
 	started := time.Now()
-	opened, err := c.openObject(ctx, caller, Source{Bucket: bucket, Key: key, Select: selectRange}, permissionRead)
+	opened, err := c.openObject(ctx, caller, source, permissionRead)
 	if opened.body != nil && !opened.result.value.IsScanRange(opened.selected.Length) {
 		c.coordinator.GetScheduler().ObserveRead(started, opened.selected.Length)
 	}
 	if err == nil {
-		opened.object.Expiration = c.getLifecycles()[opened.result.scope].getObjectExpiration(opened.object)
+		if opened.result.value.Key[0] == record.ObjectKeySpace {
+			opened.object.Expiration = c.getLifecycles()[opened.result.scope].getObjectExpiration(opened.object)
+		}
 		if opened.result.isPublic {
 			opened.object.Tags = nil // A bucket policy does not grant access to tags.
 		}
@@ -34,15 +41,18 @@ func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key str
 }
 
 // readObject authorizes an operation on an object, which must be live.
-func (c *Catalog) readObject(ctx context.Context, caller *Caller, bucket, key string, needed permission) (*readResult, error) {
+func (c *Catalog) readObject(ctx context.Context, caller *Caller, source Source, needed permission) (*readResult, error) {
+	bucket, key := source.Bucket, source.Key
 	if err := validateObjectKey(key); err != nil {
 		return nil, err
+	} else if !source.Version.IsZero() {
+		return c.readVersion(ctx, caller, source, needed)
 	}
 	result, err := c.readAuthorized(ctx, caller, bucket, needed.on(key), selectObjectKey(key))
 	if err != nil {
 		return nil, err
 	} else if !result.value.IsLive() {
-		return nil, ErrNoSuchKey
+		return nil, c.explainAbsence(ctx, caller, result)
 	}
 	return result, c.confirmObjects(ctx, caller, bucket, result)
 }
@@ -60,8 +70,8 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 	for attempt := range maxReadAttempts {
 		opened = openedObject{result: opened.result}
 		// The first repetition is an ordinary read, which writes nothing.
-		if attempt < 2 || c.coordinator.ReadNewer(ctx, opened.result.value) != nil {
-			if opened.result, err = c.readObject(ctx, caller, source.Bucket, source.Key, needed); err != nil {
+		if attempt < 2 || !source.Version.IsZero() || c.coordinator.ReadNewer(ctx, opened.result.value) != nil {
+			if opened.result, err = c.readObject(ctx, caller, source, needed); err != nil {
 				return opened, err
 			}
 		} else if opened.result.value.IsLive() {
@@ -73,7 +83,8 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 		if !value.IsLive() {
 			return opened, ErrNoSuchKey
 		}
-		if _, opened.object, err = DecodeObject(&value.Record); err != nil || source.Select == nil {
+		_, opened.object, err = DecodeObject(&value.Record)
+		if opened.object.VersionID.isSet = opened.result.bucket.isVersioned(); err != nil || source.Select == nil {
 			return opened, err
 		}
 		caller.ContentVersion = value.GetContentVersion()
@@ -151,7 +162,7 @@ func (c *Catalog) PutObject(
 }
 
 func newObjectPlan(key string, condition *quorum.Condition) writePlan {
-	return writePlan{needed: permissionWrite.on(key), keySelectors: []keySelector{selectObjectKey(key)}, condition: condition}
+	return writePlan{needed: permissionWrite.on(key), keySelectors: []keySelector{selectObjectKey(key)}, condition: condition, writesObjects: true}
 }
 
 // storeObject proposes, dates and commits object.

@@ -37,6 +37,9 @@ func (w *authorizedWrite) getRequestStart() time.Time {
 // A program that syncs files takes one that is older than its object for unchanged, so the object must not be newer than
 // its first byte. It is dated after the write that it replaces, if that is earlier than the commit.
 func (w *authorizedWrite) dateObject(object *Object, start time.Time) {
+	if object.VersionID = (VersionID{}); w.version != nil {
+		w.version.object, w.version.start = object, start
+	}
 	w.setObjectTimes(object, start)
 	w.SetMetadataUpdate(func() []byte {
 		w.setObjectTimes(object, start)

@@ -7,7 +7,7 @@ import (
 )
 
 // Right is a set of actions on objects. Only a root key creates, deletes and configures buckets.
-type Right uint8
+type Right uint32
 
 // The rights. Their values are part of the disk format.
 const (
@@ -20,11 +20,18 @@ const (
 	RightDelete
 	// rightConfigure is held by the root keys alone.
 	rightConfigure
+	// The rights below apply in versioned buckets. RightGetVersion reads noncurrent versions, and with RightPut changes their tags.
+	RightGetVersion
+	RightListVersions
+	// RightDeleteVersion removes versions and delete markers for good.
+	RightDeleteVersion
 
 	RightNone  Right = 0
 	RightRead        = RightGet | RightList
 	RightWrite       = RightRead | RightPut | RightDelete
-	rightRoot        = RightWrite | rightConfigure
+	// RightAll has every right that an access key can have.
+	RightAll  = RightWrite | RightGetVersion | RightListVersions | RightDeleteVersion
+	rightRoot = RightAll | rightConfigure
 )
 
 // permission is what an operation needs: rights, or any of some policy grants. Without a
@@ -49,9 +56,20 @@ var (
 	permissionWrite       = permission{anyOf: RightPut}
 	permissionSelfCopy    = permission{anyOf: RightPut, allOf: RightGet}
 	permissionDelete      = permission{anyOf: RightDelete}
-	permissionHead        = permission{anyOf: RightWrite, grants: grantRead | grantList, isAnywhere: true}
+	permissionHead        = permission{anyOf: RightAll, grants: grantRead | grantList, isAnywhere: true}
 	permissionConfigure   = permission{anyOf: rightConfigure}
+
+	permissionReadVersion   = permission{anyOf: RightGetVersion}
+	permissionListVersions  = permission{anyOf: RightListVersions}
+	permissionDeleteVersion = permission{anyOf: RightDeleteVersion}
+	permissionAnyDelete     = permission{anyOf: RightDelete | RightDeleteVersion}
 )
+
+// RightNames has the name by which an administrator grants each right.
+var RightNames = map[Right]string{
+	RightGet: "get", RightList: "list", RightPut: "put", RightDelete: "delete",
+	RightGetVersion: "get-version", RightListVersions: "list-versions", RightDeleteVersion: "delete-version",
+}
 
 // on returns p for one key, or for a listing of that prefix.
 func (p permission) on(key string) permission {

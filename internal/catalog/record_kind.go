@@ -10,11 +10,12 @@ import (
 // The results of DescribeRecordKey that other packages act on.
 const (
 	KindObject    = "object"
+	KindVersion   = "version"
 	KindAccessKey = "access_key"
 )
 
 var recordKinds = map[string]string{
-	objectSpace: KindObject, tagSpace: "tags", uploadSpace: "upload", uploadAgeSpace: "upload_age", partSpace: "part",
+	objectSpace: KindObject, historySpace: KindVersion, tagSpace: "tags", uploadSpace: "upload", uploadAgeSpace: "upload_age", partSpace: "part",
 	bucketSpace: "bucket", policySpace: "policy", corsSpace: "cors", lifecycleSpace: "lifecycle",
 	progressSpace: "expiry_progress", deferredSpace: "deferred_expiry", intentSpace: "intent", accessKeySpace: KindAccessKey,
 	followerSpace: "backup_progress",
@@ -24,6 +25,11 @@ var recordKinds = map[string]string{
 // which for an object is BUCKET/KEY. The kind of an unknown key space is its letter.
 func DescribeRecordKey(recordKey string) (kind, name string) {
 	kind = cmp.Or(recordKinds[recordKey[:1]], recordKey[:1])
+	if kind == KindVersion {
+		objectKey, id := record.SplitHistoryKey(recordKey)
+		_, name = DescribeRecordKey(objectKey)
+		return kind, name + "?versionId=" + newVersionID(id).String()
+	}
 	scope, key, hasKey := strings.Cut(recordKey[1:], "/")
 	if name = GetBucketName(scope); hasKey {
 		name += "/" + key

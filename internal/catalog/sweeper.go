@@ -100,11 +100,15 @@ func (s *sweeper) sweepBucket(ctx context.Context, listed *record.Record) error 
 	if err != nil {
 		return err
 	}
-	bucket := listed.Key[1:]
-	roots := []string{getObjectKey(bucket, "")}
+	return errors.Join(s.sweepGenerations(ctx, objectSpace, listed.Key[1:], state), s.sweepGenerations(ctx, historySpace, listed.Key[1:], state))
+}
+
+// sweepGenerations deletes the records in space that belong to deleted generations of bucket.
+func (s *sweeper) sweepGenerations(ctx context.Context, space, bucket string, state bucketState) (err error) {
+	roots := []string{space + bucket + "/"}
 	if state.hasGenerationInKeys {
 		// Each generation with an object is one common prefix.
-		prefix := objectSpace + bucket + generationSeparator
+		prefix := space + bucket + generationSeparator
 		options := quorum.ListOptions{Prefix: prefix, Delimiter: "/", Limit: batchSize}
 		page, err := s.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
 		if err != nil {

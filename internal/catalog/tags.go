@@ -27,11 +27,17 @@ func decodeTags(source *record.Record, object *Object) error {
 
 // GetTags returns the current tags of an object. A bucket policy does not grant it.
 func (c *Catalog) GetTags(ctx context.Context, caller *Caller, bucket, key string) ([]Pair, error) {
-	opened, err := c.openTaggedObject(ctx, caller, Source{Bucket: bucket, Key: key}, permissionReadTags)
+	object, err := c.GetTaggedVersion(ctx, caller, Source{Bucket: bucket, Key: key})
 	if err != nil {
 		return nil, err
 	}
-	return opened.object.Tags, nil
+	return object.Tags, nil
+}
+
+// GetTaggedVersion is GetTags for any version, and returns that with its tags.
+func (c *Catalog) GetTaggedVersion(ctx context.Context, caller *Caller, source Source) (*Object, error) {
+	opened, err := c.openTaggedObject(ctx, caller, source, permissionReadTags)
+	return opened.object, err
 }
 
 // openTaggedObject is openObject with the current tags in the object.
@@ -58,6 +64,8 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 	if opened.result.isPublic {
 		opened.object.Tags = nil // A bucket policy does not grant access to tags.
 		return true, nil
+	} else if opened.result.bucket.isVersioned() {
+		return true, nil // See mergeTagRecords.
 	}
 	value, consistency, values := opened.result.value, opened.result.consistency, make([]quorum.Value, 1)
 	tagKey := getTagKey(&value.Record)
@@ -76,6 +84,40 @@ func (c *Catalog) loadTags(ctx context.Context, caller *Caller, opened *openedOb
 // SetTags replaces the tags of an object, and keeps its time. It is a copy onto the object's
 // own key, so that a GET knows the tags without a further read. source.Select checks the object and chooses its range.
 func (c *Catalog) SetTags(ctx context.Context, caller *Caller, source Source, tags []Pair) error {
-	_, err := c.copyOntoSource(ctx, caller, source, CopyOptions{Tags: &tags, isTagChange: true})
+	_, err := c.SetVersionTags(ctx, caller, source, tags)
 	return err
+}
+
+// SetVersionTags is SetTags, and returns the version, which keeps its ID.
+func (c *Catalog) SetVersionTags(ctx context.Context, caller *Caller, source Source, tags []Pair) (object *Object, err error) {
+	if err := validateObjectKey(source.Key); err != nil {
+		return nil, err
+	}
+	err = retryWhileBucketChanges(func() (err error) {
+		if c.guessVersioning(bucketSpace+source.Bucket) || !source.Version.IsZero() {
+			result, err := c.readForVersionChange(ctx, caller, source.Bucket, permissionWrite.on(source.Key))
+			switch {
+			case err != nil:
+				return err
+			case result.bucket.isVersioned():
+				object, err = c.changeVersionTags(ctx, caller, source, result, tags)
+				return err
+			case !source.Version.version.IsZero():
+				return ErrNoSuchVersion
+			}
+		}
+		current := Source{Bucket: source.Bucket, Key: source.Key, Select: source.Select}
+		object, err = c.copyOntoSource(ctx, caller, current, CopyOptions{Tags: &tags, isTagChange: true})
+		return err
+	})
+	return object, err
+}
+
+func (c *Catalog) changeVersionTags(ctx context.Context, caller *Caller, source Source, result *readResult, tags []Pair) (*Object, error) {
+	return c.modifyVersion(ctx, caller, source, result, func(ctx context.Context, object *Object, isCurrent bool) error {
+		if object.Tags = tags; isCurrent {
+			return nil
+		}
+		return c.checkRight(ctx, caller, source.Bucket, permissionReadVersion.on(source.Key))
+	})
 }

@@ -65,6 +65,10 @@ type Condition struct {
 type ConditionalDelete struct {
 	Key       string
 	Condition Condition
+	// Version, unless zero, is removed for good. Otherwise a versioned bucket gets a delete marker.
+	Version VersionID
+	// MarkerID is set to the delete marker that the delete has added or removed, if any.
+	MarkerID VersionID
 }
 
 // AccessKey is a credential other than the root key.
@@ -84,8 +88,9 @@ type AccessKey struct {
 
 // Bucket describes a live bucket.
 type Bucket struct {
-	Name    string
-	Created time.Time
+	Name        string
+	Created     time.Time
+	IsVersioned bool
 }
 
 // Policy is a bucket's anonymous access.
@@ -143,7 +148,8 @@ type Content interface {
 type Object struct {
 	Key  string
 	Size int64
-	// Modified is the start of the upload, and UploadDuration the time from then to the commit. Both are in whole seconds.
+	// Modified is the start of the upload, and UploadDuration the time from then to the commit. Both are in whole seconds,
+	// except that Modified has milliseconds in a version other than the null version.
 	Modified       time.Time
 	UploadDuration time.Duration
 	// MayShareDate means that an object with the same Modified may have been written and deleted during the upload.
@@ -159,6 +165,10 @@ type Object struct {
 	Attributes
 	// Expiration is not stored. GetObject and writes set it, from rules that may be a second old.
 	Expiration Expiration
+
+	// VersionID is zero in an unversioned bucket. A delete marker has only that, Key and Modified.
+	VersionID      VersionID
+	IsDeleteMarker bool
 
 	// uploadID names the upload whose completion wrote the object. It is empty in a copy.
 	uploadID string
@@ -184,6 +194,7 @@ type Selector func(object *Object, isUnchunked bool) (Range, error)
 // Source names the object and bytes to copy.
 type Source struct {
 	Bucket, Key string
+	Version     VersionID
 	Select      Selector
 }
 

@@ -44,7 +44,8 @@ func (u *uploadState) Code(c *wire.Codec) {
 	codeTime(c, &u.Initiated)
 	wire.Int(c, &u.Checksum.Algorithm)
 	completed := u.result != nil
-	c.Flags(&u.Checksum.Composite, &completed)
+	hasVersionID := completed && !u.result.VersionID.IsZero()
+	c.Flags(&u.Checksum.Composite, &completed, &hasVersionID)
 	if !completed {
 		wire.SliceFunc(c, &u.attributes.Headers, codeHeader)
 		wire.SliceFunc(c, &u.attributes.Tags, codePair)
@@ -54,6 +55,11 @@ func (u *uploadState) Code(c *wire.Codec) {
 		u.result = &Object{Key: u.Key}
 	}
 	wire.Int(c, &u.result.Size)
+	if hasVersionID {
+		if u.result.VersionID.version.Code(c); c.IsDecoding() {
+			u.result.VersionID.isSet = true
+		}
+	}
 	// The digest is coded as the result's only header, which earlier releases decode and ignore.
 	coded := *u.result
 	if u.partNumbersDigest != "" {

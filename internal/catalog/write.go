@@ -25,6 +25,8 @@ type writePlan struct {
 	// ignoresMark is for a write that can only make the bucket emptier. Any other cancels
 	// a mark, so that the last write of a failed DeleteBucket cannot undo it.
 	ignoresMark bool
+	// writesObjects means that the write keys are those of objects, which may be versioned.
+	writesObjects bool
 }
 
 // authorizedWrite is a write in a bucket. One with content takes three steps:
@@ -49,6 +51,9 @@ type authorizedWrite struct {
 	// quorumWrite is nil until propose has succeeded.
 	quorumWrite
 	hadLateRelease bool
+	// isVersioned is a guess until a query has verified it. version is nil unless that is set and there is one write key.
+	isVersioned bool
+	version     *newVersion
 }
 
 // quorumWrite is a plain or a conditional write between its first query and its commit.
@@ -58,6 +63,7 @@ type quorumWrite interface {
 	GetReplacedWriteTime() time.Time
 	GetForgottenDeleteTime() time.Time
 	SetMetadataUpdate(update func() []byte)
+	RequireUnversioned(bucket quorum.UnversionedBucket)
 	GetRefusal() error
 	AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time) bool, requestStart time.Time, dependency record.Version)
 	Commit(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error
@@ -75,7 +81,8 @@ func (c *Catalog) authorizeLocally(ctx context.Context, caller *Caller, bucket s
 	if err != nil {
 		return nil, err
 	}
-	return &authorizedWrite{writePlan: plan, catalog: c, caller: caller, pending: pending}, nil
+	isVersioned := plan.writesObjects && c.guessVersioning(pending.bucketKey)
+	return &authorizedWrite{writePlan: plan, catalog: c, caller: caller, pending: pending, isVersioned: isVersioned}, nil
 }
 
 // authorizeWrite authorizes a write at quorum and reads its read keys, in one round trip that proposes nothing. It then
@@ -126,7 +133,9 @@ func (w *authorizedWrite) propose(ctx context.Context) error {
 	if w.bucket.generation > 1 {
 		bucketVersion = w.bucket.writeVersion // The keys of an earlier generation may have been deleted with it.
 	}
-	w.quorumWrite = query
+	if w.quorumWrite = query; w.writesObjects && !w.isVersioned {
+		w.RequireUnversioned(describeUnversioned(w.pending.bucketKey))
+	}
 	w.AbandonIfOvertaken(w.caller.MayHaveTimedOutBefore, w.caller.StartTime, bucketVersion)
 	if w.bucket.phase != phaseDeleting || w.ignoresMark {
 		return nil
@@ -150,15 +159,26 @@ func (w *authorizedWrite) queryAndAuthorize(ctx context.Context, isProposal bool
 			w.catalog.refreshKnown(w.pending.bucketKey) // The cause may be a damaged record in a wrong scope.
 			return err
 		}
-		w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false)
-		return err
+		switch w.bucket, err = w.catalog.decide(&w.pending, w.values[len(w.readKeys):], false); {
+		case err != nil || !w.writesObjects:
+			return err
+		case w.bucket.versioning == versioningStarted:
+			return w.catalog.advanceVersioning(ctx, new(Caller), w.pending.bucket, w.bucket)
+		case w.bucket.isVersioned() != w.isVersioned:
+			w.isVersioned = !w.isVersioned
+			return errBucketChanged
+		default:
+			return nil
+		}
 	})
 	return query, err
 }
 
 func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string, isProposal bool) (quorumWrite, error) {
 	coordinator := w.catalog.coordinator
-	if w.condition != nil && !w.isChecked {
+	if w.version = nil; w.isVersioned && len(w.writeKeys) == 1 {
+		return w.beginVersionedWrite(ctx, readKeys, isProposal)
+	} else if w.condition != nil && !w.isChecked {
 		condition := *w.condition
 		condition.IsSlow = !isProposal
 		write, err := coordinator.BeginConditionalWrite(ctx, w.writeKeys[0], readKeys, condition)
@@ -170,7 +190,7 @@ func (w *authorizedWrite) runQuery(ctx context.Context, readKeys []string, isPro
 		return write, nil
 	}
 	var proposedKeys []string
-	if isProposal {
+	if isProposal && !w.isVersioned { // addMarkers proposes by itself.
 		proposedKeys = w.writeKeys
 	}
 	write, err := coordinator.BeginWrite(ctx, proposedKeys, readKeys)
@@ -200,6 +220,9 @@ func (w *authorizedWrite) explainContentFailure(ctx context.Context, contentErro
 func (w *authorizedWrite) commit(ctx context.Context, guard *record.KeyVersion, items ...replica.Item) error {
 	for index := range items {
 		items[index].Key = w.writeKeys[index]
+	}
+	if w.version != nil {
+		return w.confirmRefusal(ctx, w.quorumWrite, w.commitVersion(ctx, guard, items))
 	}
 	return w.confirmRefusal(ctx, w.quorumWrite, w.Commit(ctx, guard, items))
 }

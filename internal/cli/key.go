@@ -35,7 +35,8 @@ func newKeyCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&template.Read, "read", nil, "allow reading and listing `BUCKET`; * means all buckets")
 	flags.StringSliceVar(&template.Write, "write", nil, "allow reading, writing and deleting in `BUCKET`; * means all buckets")
 	flags.StringArrayVar(&template.Allow, "allow", nil,
-		"allow `ACTIONS:BUCKET[/PREFIX]`, where ACTIONS is a comma-separated list of get, list, put and delete")
+		"allow `ACTIONS:BUCKET[/PREFIX]`, where ACTIONS is a comma-separated list of get, list, put, delete, "+
+			"get-version, list-versions and delete-version")
 	lifetime := addLifetimeFlag(command, "refuse the key after `DURATION`, such as 12h or 30d (default: never)")
 	flags.StringVar(&template.Consistency, "consistency", "quorum", "default for reads: quorum or available")
 	flags.BoolVar(&template.AllowAvailable, "allow-available", false,

@@ -38,13 +38,14 @@ type batchDelete struct {
 // Without contention the whole batch costs what one conditional write does.
 //
 // It sends a tombstone only if a quorum read after its prepare finds exactly guard, and otherwise returns
-// ErrGuardFailed. It sends none later than operationTimeout after its start. After any
+// ErrGuardFailed. The same applies if bucket, unless zero, is versioned. It sends none later than operationTimeout after its start. After any
 // error, more than deletedCount deletes may take effect.
 func (c *Coordinator) DeleteUnchanged(
-	ctx context.Context, guard record.KeyVersion, records []record.Record,
+	ctx context.Context, guard record.KeyVersion, bucket UnversionedBucket, records []record.Record,
 ) (deletedCount int, undecidedKeys []string, err error) {
 	b := &batchDelete{guard: guard}
 	b.begin(c)
+	b.RequireUnversioned(bucket)
 	defer b.waitForTrailingMembers(ctx)
 	deadline := b.started.Add(operationTimeout)
 	b.IsDisconnected = func() bool { return time.Now().After(deadline) }
@@ -130,11 +131,11 @@ func (b *batchDelete) prepare(ctx context.Context, operations []*operation) ([]V
 	for index, o := range operations {
 		keys[index], o.Proposal = o.own.Key, proposals[index]
 	}
-	values, err := b.queryKeys(ctx, append(keys, b.guard.Key), proposals...)
+	values, err := b.queryKeys(ctx, b.unversioned.appendKey(append(keys, b.guard.Key)), proposals...)
 	switch {
 	case err != nil:
 		return nil, err
-	case values[len(operations)].Version != b.guard.Version:
+	case values[len(operations)].Version != b.guard.Version, b.unversioned.isVersionedIn(values):
 		return nil, fmt.Errorf("key %q: %w", b.guard.Key, ErrGuardFailed)
 	case b.checkClient(ctx) != nil:
 		return nil, fmt.Errorf("%w: the prepare was canceled or took over %v", ErrNoQuorum, operationTimeout)

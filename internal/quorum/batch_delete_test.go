@@ -32,7 +32,7 @@ func TestBatchDeleteRepeatsOnlyThePrepareThatWasTooLow(t *testing.T) {
 			return len(message.Request.(*replica.QueryRequest).Proposals) > 0
 		}))
 		deletedCount, _, err := cluster.Nodes[0].GetCoordinator().DeleteUnchanged(
-			t.Context(), record.KeyVersion{Key: "oguard"}, page.Records)
+			t.Context(), record.KeyVersion{Key: "oguard"}, quorum.UnversionedBucket{}, page.Records)
 		require.NoError(t, err)
 		require.Equal(t, len(items), deletedCount)
 		proposalCounts := map[int]bool{}
@@ -54,7 +54,7 @@ func TestBatchDeleteWaitsBrieflyForATrailingMember(t *testing.T) {
 			require.NoError(t, err)
 			time.AfterFunc(delay, cluster.Hold(testcluster.Requests("Apply").To(2)).Release)
 			started := time.Now()
-			deletedCount, _, err := coordinator.DeleteUnchanged(t.Context(), record.KeyVersion{Key: "oguard"}, page.Records)
+			deletedCount, _, err := coordinator.DeleteUnchanged(t.Context(), record.KeyVersion{Key: "oguard"}, quorum.UnversionedBucket{}, page.Records)
 			require.NoError(t, err)
 			require.Equal(t, 1, deletedCount)
 			require.Equal(t, expected, time.Since(started))

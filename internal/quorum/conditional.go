@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -21,7 +22,7 @@ const conditionalSlotCount = 1 << 14
 // Condition makes a write conditional.
 type Condition struct {
 	// Check returns nil if the write may replace current, which is not live if the
-	// key is absent or deleted. It runs more than once, and must not block.
+	// key is absent or deleted. It runs more than once, and must not block. A nil Check always passes.
 	Check func(current *record.Record) error
 	// Observe, unless nil, runs in Commit after each query, and before Check gets its result. It may
 	// block, to read other keys on which Check depends. Its error leaves the outcome of the write unknown.
@@ -34,6 +35,11 @@ type Condition struct {
 type ConditionalWrite struct {
 	pendingCommit
 	operation register.Operation
+	// Versioning must be set before the commit if the key's bucket is versioned. Applied is then the version of the send
+	// that has taken effect.
+	Versioning *Versioning
+	Applied    record.Version
+	handoff    *versionedHandoff
 	// current is the result of the first query.
 	current Value
 	observe func(ctx context.Context, current *record.Record) error
@@ -54,7 +60,10 @@ func (c *Coordinator) beginConditionalWrite(ctx context.Context, key string, rea
 	// A prepare denies the votes of concurrent writes, so one that is likely to
 	// fail its condition starts with a read.
 	var local Value
-	if !condition.IsSlow && !c.keyLocks.isLocked(key) && c.ReadLocal(key, &local) == nil && condition.Check(&local.Record) == nil {
+	if condition.Check == nil {
+		w.operation.Check = func(*record.Record) error { return nil }
+	}
+	if !condition.IsSlow && !c.keyLocks.isLocked(key) && (condition.Check == nil || c.ReadLocal(key, &local) == nil && condition.Check(&local.Record) == nil) {
 		w.operation.Proposal = replica.Proposal{Mode: replica.ModePrepare, Version: c.stampVersions(1)}
 	}
 	values, err := w.queryKeys(ctx, append([]string{key}, readKeys...), w.operation.Proposal)
@@ -89,7 +98,7 @@ func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion,
 	locks := &w.coordinator.keyLocks
 	o := &operation{
 		Operation: w.operation, pendingCommit: &w.pendingCommit, own: item, guard: guard, deadline: time.Now().Add(operationTimeout),
-		observe: w.observe,
+		observe: w.observe, versioning: w.Versioning, handoff: w.handoff,
 	}
 	hasWaited, err := locks.lock(ctx, item.Key, o.deadline)
 	if err != nil {
@@ -98,13 +107,27 @@ func (w *ConditionalWrite) Commit(ctx context.Context, guard *record.KeyVersion,
 	defer func() { locks.unlock(item.Key, o.Proposal.Version, o.WasSent()) }()
 
 	first := &w.current
-	if hasWaited {
+	if w.handoff != nil {
+		w.IsDisconnected = nil // The release replaces it.
+	}
+	switch {
+	case o.isHandedOff():
+		first = nil
+		o.adoptHandoff()
+	case hasWaited:
 		first, o.Proposal.Mode = nil, replica.ModeRead
-	} else if o.Proposal.Mode == replica.ModePrepare && o.Proposal.Version.Time <= locks.getLastSent(item.Key) {
+	case o.Proposal.Mode == replica.ModePrepare && o.Proposal.Version.Time <= locks.getLastSent(item.Key):
 		// This member's entry in the lineage could be that of the other write.
 		first = nil
 	}
-	_, err = o.run(ctx, first)
+	committed, err := o.run(ctx, first)
+	if errors.Is(err, errAlreadyApplied) {
+		if w.Applied, err = w.handoff.appliedID, nil; guard != nil {
+			err = ErrGuardOutdated // The member that has committed the write may not have seen the guard.
+		}
+	} else if w.Versioning != nil && (err == nil || errors.Is(err, ErrGuardOutdated)) {
+		w.Applied = committed.GetLineage().GetApplied(w.coordinator.cluster.Self)
+	}
 	return explainWriteFailure(err)
 }
 

@@ -17,6 +17,10 @@ type SentWrite struct {
 	First, Last record.Version
 	// Origin names the coordinator and the epoch of the first attempt. A purge that could hide the write's effect fences it.
 	Origin replica.Origin
+	// VersionIDs has all of those versions if the bucket is versioned. IsFinal, which is not coded, means that
+	// they are too many, so that no other member may continue.
+	VersionIDs []record.Version
+	IsFinal    bool
 }
 
 // Code implements wire.Message.
@@ -24,6 +28,7 @@ func (s *SentWrite) Code(c *wire.Codec) {
 	s.First.Code(c)
 	s.Last.Code(c)
 	s.Origin.Code(c)
+	wire.Slice(c, &s.VersionIDs)
 }
 
 // HandoffWrite is a plain write of one key that takes effect at most once, although several members may attempt it in turn.

@@ -38,6 +38,8 @@ type ListOptions struct {
 	// fails with ErrNoQuorum, because an operator can revert any other. Set it if a client sees the page.
 	// Background work must not wait for that operator.
 	NeedsFinalRecords bool
+	// IncludesPending adds the tombstones with pending history records to Page.Records, unless they have a common prefix.
+	IncludesPending bool
 }
 
 // Page is one page of live keys, in key order.
@@ -57,7 +59,7 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 	// One key beyond the limit shows whether the page is truncated.
 	grouping := replica.ListRequest{
 		Prefix: options.Prefix, Start: max(options.Start, options.Prefix), Delimiter: options.Delimiter,
-		Limit: options.Limit + 1, Guard: options.Guard,
+		Limit: options.Limit + 1, Guard: options.Guard, IncludesTombstones: options.IncludesPending,
 	}
 	lastPrefix := ""
 	for request := grouping; ; {
@@ -74,7 +76,7 @@ func (c *Coordinator) List(ctx context.Context, consistency Consistency, options
 		for _, live := range step.records {
 			prefix := grouping.GetCommonPrefix(live.Key)
 			switch {
-			case prefix != "" && prefix == lastPrefix:
+			case prefix != "" && (prefix == lastPrefix || live.Tombstone):
 			case len(page.Records)+len(page.CommonPrefixes) == options.Limit:
 				page.Truncated = true
 				return page, nil

@@ -19,7 +19,7 @@ const (
 
 // step is the verified stretch of a listing that one round of pages yields.
 type step struct {
-	// records are live. Several may share a common prefix.
+	// records are live, except as in ListOptions.IncludesPending. Several may share a common prefix.
 	records []*record.Record
 	// next is the smallest key not covered, or "" at the end of the listing.
 	next string
@@ -150,7 +150,7 @@ func newMerger(request *replica.ListRequest, pages *pageSet, configuration clust
 		if t.Certainty == register.Committed || !configuration.IsMajority(m.voters) && !t.Winner.Provisional && (!t.HasAbsentEntry || !t.Winner.IsLive()) {
 			next.winner = &t.Winner.Record
 		}
-		if next.winner == nil || next.newestLive != nil {
+		if next.winner == nil || next.newestLive != nil || m.isListedTombstone(next.winner) {
 			m.candidates = append(m.candidates, next)
 		}
 	}
@@ -160,6 +160,10 @@ func newMerger(request *replica.ListRequest, pages *pageSet, configuration clust
 		}
 	}
 	return m
+}
+
+func (m *merger) isListedTombstone(winner *record.Record) bool {
+	return m.request.IncludesTombstones && winner.Tombstone && len(winner.GetPending()) > 0
 }
 
 // splitDisputed returns as many of disputed as one read may hold in memory, and the others.
@@ -185,6 +189,9 @@ func (m *merger) resolve() *step {
 		// A write that a guarded member stored may still gain a majority.
 		if m.request.Guard != nil && next.newestLive != nil && winner.Version.Less(next.newestLive.Version) {
 			winner = next.newestLive
+		}
+		if m.isListedTombstone(winner) {
+			result.records = append(result.records, winner)
 		}
 		if winner.IsLive() {
 			result.records, livePrefix = append(result.records, winner), m.request.GetCommonPrefix(winner.Key)

@@ -28,6 +28,11 @@ type operation struct {
 	observe func(ctx context.Context, current *record.Record) error
 	// release, unless nil, is HandoffWrite.Release.
 	release func(SentWrite) error
+	// versioning is nil outside a versioned bucket, and handoff also without a gateway.
+	versioning *Versioning
+	handoff    *versionedHandoff
+	// isBucketVersioned means that a proposal has found the bucket of RequireUnversioned versioned.
+	isBucketVersioned bool
 }
 
 func (o *operation) observeRecord(ctx context.Context, current *record.Record) error {
@@ -61,7 +66,7 @@ func (o *operation) run(ctx context.Context, first *Value) (*Value, error) {
 			}
 		}
 		isConflict := errors.Is(err, errDenied) || errors.Is(err, ErrBodyGone)
-		if errors.Is(err, replica.ErrFenced) && !o.WasSent() {
+		if errors.Is(err, replica.ErrFenced) && !o.WasSent() && !o.isHandedOff() {
 			// Only what has been sent ties an operation to its first epoch.
 			o.Operation = register.Operation{Kind: o.Kind, Check: o.Check, MinVersion: o.MinVersion}
 			o.origin, isConflict = o.coordinator.cluster.CaptureOrigin(), true
@@ -79,6 +84,7 @@ func (o *operation) run(ctx context.Context, first *Value) (*Value, error) {
 // advance takes the step that follows a query. If that finishes the operation, the
 // error is its answer. Otherwise a nil error asks for the next query at once.
 func (o *operation) advance(ctx context.Context, current *Value) (isFinished bool, err error) {
+	o.versioning.acceptDamage(current)
 	if err := current.checkDecided(false); err != nil {
 		return false, err
 	}
@@ -95,7 +101,9 @@ func (o *operation) advance(ctx context.Context, current *Value) (isFinished boo
 		}
 		return false, nil
 	case register.Send:
-		o.followBase(current)
+		if o.followBase(current); o.versioning != nil {
+			return o.advanceVersioned(ctx, current)
+		}
 		err = o.send(ctx, &current.Record)
 		return err == nil || errors.Is(err, ErrGuardOutdated), err
 	case register.WriteBack:
@@ -144,12 +152,16 @@ func (o *operation) query(ctx context.Context) (*Value, error) {
 	if o.Proposal.Mode != replica.ModeRead {
 		o.Proposal.Version = o.coordinator.stampVersions(1)
 	}
-	values, err := o.queryKeys(ctx, []string{o.own.Key}, o.Proposal)
+	values, err := o.queryKeys(ctx, o.unversioned.appendKey([]string{o.own.Key}), o.Proposal)
+	o.isBucketVersioned = err == nil && o.unversioned.isVersionedIn(values)
 	return &values[0], err
 }
 
 // send commits the operation's own write on top of base, which only a conditional write needs.
 func (o *operation) send(ctx context.Context, base *record.Record) error {
+	if o.isBucketVersioned {
+		return errVersioningEnabled
+	}
 	if err := o.checkClient(ctx); err != nil {
 		return err
 	}
@@ -165,10 +177,10 @@ func (o *operation) send(ctx context.Context, base *record.Record) error {
 	return o.coordinator.replicateCombined(ctx, newApplyRequest(o.origin, o.guard, item))[0]
 }
 
-// reproposeBase commits base at the prepared version. A barrier, whose caller needs no body, first tries without sending it.
+// reproposeBase commits base at the prepared version. A barrier or a versioned write, which need no body, first try without sending it.
 func (o *operation) reproposeBase(ctx context.Context, base *Value) error {
 	c, reproposal := o.coordinator, base.Repropose(o.Proposal.Version)
-	if !o.MinVersion.IsZero() && base.BodySize() > 0 && c.canReproposeInBatch(base) {
+	if (!o.MinVersion.IsZero() || o.versioning != nil) && base.BodySize() > 0 && c.canReproposeInBatch(base) {
 		request := &replica.ApplyRequest{Origin: o.origin, WriteBack: true, Items: []replica.Item{base.newItem(reproposal)}}
 		if err := c.applyWithoutContent(request)[0]; err == nil {
 			base.setCommitted(&request.Items[0], false)

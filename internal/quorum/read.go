@@ -100,6 +100,16 @@ func (c *Coordinator) Read(ctx context.Context, consistency Consistency, keys []
 	return c.read(ctx, keys, values[:len(keys)], readOptions{available: consistency == ConsistencyAvailable})
 }
 
+// ReadAllowingDamage returns the records of keys as a listing would, but not abridged.
+func (c *Coordinator) ReadAllowingDamage(ctx context.Context, keys []string) ([]record.Record, error) {
+	values, records := make([]Value, len(keys)), make([]record.Record, len(keys))
+	_, err := c.read(ctx, keys, values, readOptions{allowDamage: true})
+	for index := range values {
+		records[index] = values[index].Record
+	}
+	return records, err
+}
+
 // ReadGuarded is Read for HaveCommonMajority. keys[guardIndex] is a bucket, and the keys before it are in that bucket.
 func (c *Coordinator) ReadGuarded(
 	ctx context.Context, consistency Consistency, keys []string, guardIndex int, values []Value,

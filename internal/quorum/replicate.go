@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,11 @@ func (c *Coordinator) replicate(ctx context.Context, request *replica.ApplyReque
 			}
 			return target.Apply(ctx, request)
 		})
-	if !slices.ContainsFunc(results, func(result error) bool { return errors.Is(result, errBlobsMissing) }) {
+	needsBlobs := false
+	for index, result := range results {
+		needsBlobs = needsBlobs || errors.Is(result, errBlobsMissing) && len(request.Items[index].Blobs) > 0
+	}
+	if !needsBlobs {
 		return results
 	}
 	reader, progress := c.content.NewBlobReader(c.cluster.GetConfiguration().Members), &copyProgress{idleSince: time.Now()}

@@ -48,6 +48,7 @@ type pendingCommit struct {
 	lastWrite lastWrite
 	// updateMetadata, unless nil, is from SetMetadataUpdate.
 	updateMetadata func() []byte
+	unversioned    UnversionedBucket
 }
 
 // lastWrite has the highest Time of the winners' write versions. A key without a record counts with a tombstone that this
@@ -154,9 +155,10 @@ func (c *Coordinator) beginWrite(ctx context.Context, writeKeys, readKeys []stri
 	for index := range w.operations {
 		w.operations[index] = register.Operation{Kind: register.Plain, Proposal: replica.Proposal{Mode: replica.ModePropose}}
 	}
-	values, isProposed, err := w.propose(ctx, slices.Concat(writeKeys, readKeys))
+	keys := slices.Concat(writeKeys, readKeys)
+	values, isProposed, err := w.propose(ctx, keys)
 	if err == nil && !isProposed {
-		_, _, err = w.propose(ctx, writeKeys)
+		values, _, err = w.propose(ctx, keys) // The bucket may have become versioned before these versions.
 	}
 	if err != nil {
 		return nil, err

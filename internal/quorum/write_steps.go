@@ -64,10 +64,12 @@ func (w *Write) beginStep(ctx context.Context, items []replica.Item) (*Write, er
 			keys = append(keys, items[index].Key)
 		}
 	}
-	step, err := w.coordinator.BeginWrite(ctx, keys, nil)
+	step, err := w.coordinator.BeginWrite(ctx, keys, w.unversioned.appendKey(nil))
 	if err != nil {
 		return nil, err
+	} else if w.unversioned.isVersionedIn(step.Values) {
+		return nil, errVersioningEnabled
 	}
-	step.IsDisconnected = w.IsDisconnected
+	step.IsDisconnected, step.unversioned = w.IsDisconnected, w.unversioned
 	return step, step.checkClient(ctx)
 }

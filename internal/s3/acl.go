@@ -25,7 +25,7 @@ func (x *exchange) getBucketACL() error {
 
 func (x *exchange) getObjectACL() error {
 	x.setOwnerACL()
-	_, _, err := x.catalog.GetObject(x.ctx, &x.caller, x.bucket, x.key, nil)
+	_, _, err := x.catalog.GetVersion(x.ctx, &x.caller, x.getSource(nil))
 	return err
 }
 
@@ -52,7 +52,7 @@ func (x *exchange) putObjectACL() error {
 	if err := x.requireOwnerACL(catalog.ActionWrite); err != nil {
 		return err
 	}
-	return x.catalog.CheckObjectExists(x.ctx, &x.caller, x.bucket, x.key)
+	return x.catalog.CheckObjectExists(x.ctx, &x.caller, x.getSource(nil))
 }
 
 // requireOwnerACL authorizes action, and returns nil if the headers or the body name the ACL of setOwnerACL and no other.

@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
 	"plenum/internal/audit"
+	"plenum/internal/catalog"
 	"plenum/internal/gatewayprotocol"
 )
 
@@ -27,6 +29,8 @@ type auditState struct {
 	isAdmitted bool
 	// hasKeyEvents means that the operation has logged each key's own result.
 	hasKeyEvents bool
+	// versionID is the one in the response.
+	versionID string
 }
 
 // auditRequest logs a request that deletes, overwrites or configures, once it has its status.
@@ -41,17 +45,41 @@ func (x *exchange) auditRequest() {
 		// A denied write is not told whether its key has an object.
 		isRefusedWrite := routes[x.operation].conditions != nil && slices.Contains(refusedWriteStatuses, x.status)
 		if x.audit.isOverwrite || isRefusedWrite || x.Method == http.MethodDelete || subresource == "tagging" {
-			x.recordEvent(audit.StreamObjects, x.status, x.key[:min(len(x.key), maxKeyBytes)])
+			var subjects auditSubjects
+			if subresource == "tagging" { // It adds no version.
+				subjects.add(x.key, cmp.Or(x.audit.versionID, x.version.String()), "")
+			} else {
+				subjects.add(x.key, x.version.String(), x.audit.versionID)
+			}
+			x.recordEvent(audit.StreamObjects, x.status, subjects)
 		}
 	case subresource != "delete" && x.catalog.IsRoot(&x.caller):
-		x.recordEvent(audit.StreamAdmin, x.status)
+		x.recordEvent(audit.StreamAdmin, x.status, auditSubjects{})
 	case x.status >= http.StatusBadRequest:
 		// The only other success is a CreateBucket of an existing bucket, which changes nothing.
-		x.recordEvent(audit.StreamObjects, x.status)
+		x.recordEvent(audit.StreamObjects, x.status, auditSubjects{})
 	}
 }
 
-func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) {
+// auditSubjects has the fields of the same names in an audit.Event.
+type auditSubjects struct{ keys, versionIDs, newVersionIDs []string }
+
+// add appends a key with the version that the request has named, and the one that its response has. Both may be "".
+func (s *auditSubjects) add(key, namedID, responseID string) {
+	if namedID != "" {
+		responseID = ""
+	}
+	appendID := func(ids []string, id string) []string {
+		if id == "" && ids == nil {
+			return nil
+		}
+		return append(append(ids, make([]string, len(s.keys)-len(ids))...), id[:min(len(id), maxKeyBytes)])
+	}
+	s.versionIDs, s.newVersionIDs = appendID(s.versionIDs, namedID), appendID(s.newVersionIDs, responseID)
+	s.keys = append(s.keys, key[:min(len(key), maxKeyBytes)])
+}
+
+func (x *exchange) recordEvent(stream audit.Stream, status int, subjects auditSubjects) {
 	isClientError := status >= http.StatusBadRequest && status < http.StatusInternalServerError
 	if stream == audit.StreamObjects && (isClientError || !x.audit.isAdmitted) {
 		stream = audit.StreamRefused
@@ -67,7 +95,8 @@ func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) 
 	}
 	forwardedFor := strings.Join(addresses, ", ")
 	x.server.options.Audit.Record(stream, audit.Event{
-		Operation: x.operation.String(), Status: status, RequestID: x.requestID, Keys: keys,
+		Operation: x.operation.String(), Status: status, RequestID: x.requestID,
+		Keys: subjects.keys, VersionIDs: subjects.versionIDs, NewVersionIDs: subjects.newVersionIDs,
 		Bucket:      x.bucket[:min(len(x.bucket), maxBucketNameBytes)],
 		AccessKeyID: x.caller.AccessKeyID, KeyName: x.catalog.GetAccessKeyName(&x.caller),
 		Client: x.request.GetClientAddress(), ForwardedFor: forwardedFor[max(0, len(forwardedFor)-maxForwardedForBytes):],
@@ -75,18 +104,20 @@ func (x *exchange) recordEvent(stream audit.Stream, status int, keys ...string) 
 }
 
 // auditDeletes logs the keys of a DeleteObjects, grouped by the status that each would have had alone.
-func (x *exchange) auditDeletes(objects []deletedObject, results []error) {
-	keysByStatus := map[int][]string{}
+func (x *exchange) auditDeletes(objects []deletedObject, markerIDs []catalog.VersionID, results []error) {
+	subjectsByStatus := map[int]auditSubjects{}
 	for index, object := range objects {
 		status := http.StatusNoContent
 		if results[index] != nil {
 			converted, _ := convertError(results[index])
 			status = converted.status
 		}
-		keysByStatus[status] = append(keysByStatus[status], object.Key[:min(len(object.Key), maxKeyBytes)])
+		subjects := subjectsByStatus[status]
+		subjects.add(object.Key, object.VersionID, markerIDs[index].String())
+		subjectsByStatus[status] = subjects
 	}
-	for _, status := range slices.Sorted(maps.Keys(keysByStatus)) {
-		x.recordEvent(audit.StreamObjects, status, keysByStatus[status]...)
+	for _, status := range slices.Sorted(maps.Keys(subjectsByStatus)) {
+		x.recordEvent(audit.StreamObjects, status, subjectsByStatus[status])
 	}
 	x.audit.hasKeyEvents = true
 }

@@ -53,12 +53,6 @@ func (x *exchange) getLocation() error {
 	return x.headBucket()
 }
 
-// getVersioning answers as S3 does for a bucket that never had versioning.
-func (x *exchange) getVersioning() error {
-	x.setXML(newXMLDocument("VersioningConfiguration"))
-	return x.headBucket()
-}
-
 func (x *exchange) listBuckets() error {
 	limit, err := x.getIntegerParameter("max-buckets", maxBucketPageSize)
 	if err != nil || limit < 1 || limit > maxBucketPageSize {

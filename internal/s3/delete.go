@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -11,19 +12,24 @@ import (
 func (x *exchange) deleteObject() error {
 	condition := x.getWriteCondition()
 	// TensorStore sends the condition of a delete only in a preceding HEAD, and would delete another writer's chunks.
-	isGuarded := condition.IfMatch == nil && strings.HasPrefix(x.Headers.Get("user-agent"), "tensorstore/")
-	if err := x.enableHandoff(condition.IfMatch == nil && !isGuarded); err != nil {
+	isPlain := condition.IfMatch == nil && x.version.IsZero()
+	isGuarded := isPlain && strings.HasPrefix(x.Headers.Get("user-agent"), "tensorstore/")
+	if err := x.enableHandoff(isPlain && !isGuarded); err != nil {
 		return err
 	}
 	if isGuarded {
 		signedAt, _ := time.Parse(sigv4.TimeFormat, x.Headers.Get("x-amz-date")) // Without that header, it is zero.
 		return x.setNoContent(x.catalog.DeleteUnlessRecent(x.ctx, &x.caller, x.bucket, x.key, signedAt))
 	}
-	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition}}
+	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition, Version: x.version}}
 	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
 	if err != nil {
 		return err
 	}
+	if !deletes[0].MarkerID.IsZero() {
+		x.addHeader(deleteMarkerHeader, "true")
+	}
+	x.addVersionHeader(cmp.Or(deletes[0].MarkerID, x.version))
 	return x.setNoContent(results[0])
 }
 
@@ -45,7 +51,7 @@ func (o *deletedObject) parseDelete() (parsed catalog.ConditionalDelete, err err
 		parsed.Condition = newMatchCondition(*o.ETag)
 	}
 	if err = validateKey(o.Key); err == nil && o.VersionID != "" {
-		err = validateVersionID(o.VersionID)
+		parsed.Version, err = catalog.ParseVersionID(o.VersionID)
 	}
 	return parsed, err
 }
@@ -62,7 +68,7 @@ func (x *exchange) deleteObjects() error {
 	keyResults := make([]error, len(request.Objects))
 	for index, object := range request.Objects {
 		parsed, err := object.parseDelete()
-		if err == nil {
+		if err == nil && parsed.Version.IsZero() {
 			err = x.catalog.CheckDeleteRight(x.ctx, &x.caller, x.bucket, object.Key)
 		}
 		if err == nil {
@@ -71,28 +77,30 @@ func (x *exchange) deleteObjects() error {
 		keyResults[index] = err
 	}
 	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
+	markerIDs := make([]catalog.VersionID, len(keyResults))
 	for index := range keyResults {
 		if keyResults[index] == nil && err != nil {
 			keyResults[index] = err
 		} else if keyResults[index] == nil {
 			keyResults[index], results = results[0], results[1:]
+			markerIDs[index], deletes = deletes[0].MarkerID, deletes[1:]
 		}
 	}
-	x.auditDeletes(request.Objects, keyResults)
+	x.auditDeletes(request.Objects, markerIDs, keyResults)
 	if err != nil {
 		return err
 	}
 	document := newXMLDocument("DeleteResult")
 	for index, result := range keyResults {
 		if result != nil || !request.Quiet {
-			x.addDeleteResult(document, &request.Objects[index], result)
+			x.addDeleteResult(document, &request.Objects[index], markerIDs[index], result)
 		}
 	}
 	x.setXML(document)
 	return nil
 }
 
-func (x *exchange) addDeleteResult(document *xmlDocument, object *deletedObject, result error) {
+func (x *exchange) addDeleteResult(document *xmlDocument, object *deletedObject, markerID catalog.VersionID, result error) {
 	element := "Deleted"
 	if result != nil {
 		element = "Error"
@@ -100,6 +108,10 @@ func (x *exchange) addDeleteResult(document *xmlDocument, object *deletedObject,
 	document.openElement(element)
 	document.addText("Key", object.Key)
 	document.addOptionalText("VersionId", object.VersionID)
+	if !markerID.IsZero() {
+		document.addBoolean("DeleteMarker", true)
+		document.addText("DeleteMarkerVersionId", markerID.String())
+	}
 	if result != nil {
 		converted := x.reportError(result)
 		document.addText("Code", converted.name)

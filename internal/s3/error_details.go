@@ -20,6 +20,11 @@ func (x *exchange) addRequestDetails(document *xmlDocument, code string, err err
 		if mayNameSubject {
 			document.addText("Key", x.key)
 		}
+	case "NoSuchVersion":
+		if mayNameSubject {
+			document.addText("Key", x.key)
+			document.addText("VersionId", x.version.String())
+		}
 	case "NoSuchBucket", "BucketNotEmpty", "BucketAlreadyOwnedByYou", "InvalidBucketName",
 		"NoSuchBucketPolicy", "NoSuchCORSConfiguration", "NoSuchLifecycleConfiguration":
 		if mayNameSubject {

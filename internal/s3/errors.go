@@ -67,6 +67,9 @@ var sentinelCodes = []struct {
 	{catalog.ErrNoSuchAccessKey, errorCode{"InvalidAccessKeyId", 403}},
 	{catalog.ErrNoSuchBucket, errorCode{"NoSuchBucket", 404}},
 	{catalog.ErrBucketNotEmpty, errorCode{"BucketNotEmpty", 409}},
+	{catalog.ErrNoSuchVersion, errorCode{"NoSuchVersion", 404}},
+	{catalog.ErrMalformedVersionID, codeInvalidArgument},
+	{catalog.ErrConditionOnVersion, codeNotImplemented},
 	{catalog.ErrNoSuchUpload, errorCode{"NoSuchUpload", 404}},
 	{catalog.ErrInvalidPart, codeInvalidPart},
 	{catalog.ErrInvalidPartOrder, errorCode{"InvalidPartOrder", 400}},
@@ -134,6 +137,9 @@ func convertError(err error) (converted apiError, isKnown bool) {
 			return apiError{errorCode: sentinel.code, message: err.Error()}, true
 		}
 	}
+	if _, isMarker := errors.AsType[*catalog.DeleteMarkerError](err); isMarker {
+		return apiError{errorCode: codeMethodNotAllowed, message: err.Error()}, true
+	}
 	return apiError{errorCode: codeInternalError, message: "internal error; the node's log has the cause under this request ID"}, false
 }
 
@@ -159,6 +165,7 @@ func (x *exchange) setError(err error) {
 	x.discardBody()
 	x.status, x.responseHeaders = converted.status, x.responseHeaders[:0]
 	x.responseHeaders = append(x.responseHeaders, converted.headers...)
+	x.addMarkerHeaders(err)
 	if x.scope == scopeBucket && x.isRead() {
 		// Clients discover the region with an unsigned request, which is usually refused.
 		x.addRegionHeader()

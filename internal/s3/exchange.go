@@ -37,6 +37,7 @@ type exchange struct {
 	requestID                  string
 	scope                      scope
 	bucket, key, virtualBucket string
+	version                    catalog.VersionID
 	operation                  Operation
 	authorization              sigv4.Authorization
 	caller                     catalog.Caller

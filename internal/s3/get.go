@@ -23,7 +23,7 @@ func (x *exchange) getObject() error {
 		}
 	}
 	var selected catalog.Range
-	object, stream, err := x.catalog.GetObject(x.ctx, &x.caller, x.bucket, x.key, func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
+	object, stream, err := x.catalog.GetVersion(x.ctx, &x.caller, x.getSource(func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
 		if x.resumption != nil {
 			selected, err = x.selectRemainingBytes(object, partNumber)
 		} else {
@@ -34,8 +34,8 @@ func (x *exchange) getObject() error {
 		}
 		hasBlobs := object.Size > maxTileBytes || object.PartCount > 0
 		return selected, x.admitResponseBody(selected.Length, isUnchunked || hasBlobs && selected.Length <= quorum.MaxTileRangeBytes)
-	})
-	if x.resumption != nil && (errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchBucket)) {
+	}))
+	if x.resumption != nil && (errors.Is(err, catalog.ErrNoSuchKey) || errors.Is(err, catalog.ErrNoSuchVersion) || errors.Is(err, catalog.ErrNoSuchBucket)) {
 		return errResumedObjectReplaced
 	} else if err != nil {
 		return err
@@ -53,6 +53,7 @@ func (x *exchange) getObject() error {
 	}
 	x.addResumeToken(selected)
 	x.addLastModified(object)
+	x.addVersionHeader(object.VersionID)
 	x.addHeader("Accept-Ranges", "bytes")
 	x.addExpirationHeader(object)
 	if partNumber > 0 && object.PartCount > 0 {

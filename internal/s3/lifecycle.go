@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	maxLifecycleRuleCount = 1000
-	maxLifecycleBytes     = 1 << 20
-	maxRuleIDCharacters   = 255
-	statusEnabled         = "Enabled"
-	statusDisabled        = "Disabled"
+	maxLifecycleRuleCount      = 1000
+	maxLifecycleBytes          = 1 << 20
+	maxRuleIDCharacters        = 255
+	maxNewerNoncurrentVersions = 100
+	statusEnabled              = "Enabled"
+	statusDisabled             = "Disabled"
 )
 
 var codeNoSuchLifecycle = errorCode{"NoSuchLifecycleConfiguration", 404}
@@ -62,10 +63,21 @@ func (d *xmlDocument) addLifecycleRule(rule *catalog.LifecycleRule) {
 		} else {
 			d.addText("Status", statusDisabled)
 		}
-		if rule.Days > 0 {
+		switch {
+		case rule.Days > 0:
 			addParent("Expiration", func() { d.addInteger("Days", int64(rule.Days)) })
-		} else if !rule.Date.IsZero() {
+		case !rule.Date.IsZero():
 			addParent("Expiration", func() { d.addTime("Date", rule.Date) })
+		case rule.ExpiresLoneMarkers:
+			addParent("Expiration", func() { d.addBoolean("ExpiredObjectDeleteMarker", true) })
+		}
+		if rule.NoncurrentDays > 0 {
+			addParent("NoncurrentVersionExpiration", func() {
+				d.addInteger("NoncurrentDays", int64(rule.NoncurrentDays))
+				if rule.NewerNoncurrentVersions > 0 {
+					d.addInteger("NewerNoncurrentVersions", int64(rule.NewerNoncurrentVersions))
+				}
+			})
 		}
 		if rule.UploadDays > 0 {
 			addParent("AbortIncompleteMultipartUpload", func() { d.addInteger("DaysAfterInitiation", int64(rule.UploadDays)) })
@@ -102,6 +114,7 @@ type lifecycleRuleElement struct {
 		Date                      *time.Time
 		ExpiredObjectDeleteMarker bool
 	}
+	NoncurrentVersionExpiration    *struct{ NoncurrentDays, NewerNoncurrentVersions int }
 	AbortIncompleteMultipartUpload *struct{ DaysAfterInitiation int }
 }
 
@@ -162,18 +175,32 @@ func (e *lifecycleRuleElement) convertFilter(rule *catalog.LifecycleRule) error 
 }
 
 func (e *lifecycleRuleElement) convertActions(rule *catalog.LifecycleRule) (err error) {
-	abort, expiration := e.AbortIncompleteMultipartUpload, e.Expiration
+	abort, noncurrent, expiration := e.AbortIncompleteMultipartUpload, e.NoncurrentVersionExpiration, e.Expiration
 	if abort != nil {
-		rule.UploadDays, err = convertDays("DaysAfterInitiation", abort.DaysAfterInitiation)
-		if err != nil || expiration == nil {
+		if rule.UploadDays, err = convertDays("DaysAfterInitiation", abort.DaysAfterInitiation); err != nil {
 			return err
 		}
 	}
+	if noncurrent != nil {
+		if rule.NoncurrentDays, err = convertDays("NoncurrentDays", noncurrent.NoncurrentDays); err != nil {
+			return err
+		}
+		if rule.NewerNoncurrentVersions = noncurrent.NewerNoncurrentVersions; uint(rule.NewerNoncurrentVersions) > maxNewerNoncurrentVersions {
+			return codeInvalidArgument.newError("NewerNoncurrentVersions is %d, expected 1 to %d", rule.NewerNoncurrentVersions, maxNewerNoncurrentVersions)
+		}
+	}
 	switch {
+	case expiration == nil && abort == nil && noncurrent == nil:
+		return codeInvalidRequest.newError("a rule must have an Expiration, a NoncurrentVersionExpiration or an AbortIncompleteMultipartUpload")
 	case expiration == nil:
-		return codeInvalidRequest.newError("a rule must have an Expiration or an AbortIncompleteMultipartUpload")
+		return nil
+	case expiration.ExpiredObjectDeleteMarker && (expiration.Days != nil || expiration.Date != nil):
+		return codeMalformedXML.newError("an Expiration cannot have ExpiredObjectDeleteMarker beside Days or Date")
 	case expiration.ExpiredObjectDeleteMarker:
-		return codeNotImplemented.newError("ExpiredObjectDeleteMarker is not implemented")
+		rule.ExpiresLoneMarkers = true
+		return nil
+	case expiration.Days == nil && expiration.Date == nil && noncurrent != nil:
+		return nil // Tools send an Expiration with ExpiredObjectDeleteMarker set to false.
 	case (expiration.Days == nil) == (expiration.Date == nil):
 		return codeMalformedXML.newError("an Expiration must have either Days or Date")
 	case expiration.Days != nil:

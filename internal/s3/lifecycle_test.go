@@ -62,13 +62,14 @@ func TestInvalidAndUnimplementedLifecycleRulesAreRefused(t *testing.T) {
 	expiration := func(content string) string { return enabled + "<Expiration>" + content + "</Expiration>" }
 	for rule, code := range map[string]string{
 		enabled + days + "<Transition><Days>1</Days></Transition>":                             "NotImplemented",
-		enabled + "<NoncurrentVersionExpiration/>":                                             "NotImplemented",
+		enabled + "<NoncurrentVersionExpiration/>":                                             "InvalidArgument",
+		enabled + days + "<NoncurrentVersionTransition/>":                                      "NotImplemented",
 		enabled + days + "<Filter><Tag><Key>a</Key></Tag></Filter>":                            "NotImplemented",
 		enabled + days + "<Filter><And><Prefix>a</Prefix><ObjectSizeLessThan/></And></Filter>": "NotImplemented",
 		enabled + days + "<Filter><prefix>a</prefix></Filter>":                                 "NotImplemented",
 		enabled + days + "<Filter>a</Filter>":                                                  "MalformedXML",
 		enabled + days + "<Filter><Prefix><Value>a</Value></Prefix></Filter>":                  "MalformedXML",
-		expiration("<ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>"):              "NotImplemented",
+		expiration("<Days>1</Days><ExpiredObjectDeleteMarker>1</ExpiredObjectDeleteMarker>"):   "MalformedXML",
 		enabled + days + "<Prefix>a</Prefix><Filter><Prefix/></Filter>":                        "MalformedXML",
 		enabled + days + days:                                                              "MalformedXML",
 		"<Status>enabled</Status>" + days:                                                  "MalformedXML",

@@ -64,14 +64,14 @@ const usualListedObjectBytes = 320
 
 // objectListFormat is how one operation's listing of objects differs from the others.
 type objectListFormat struct {
-	root, element, startAfter string
-	hasOwner                  bool
+	startAfter string
+	hasOwner   bool
 	// addMarkers writes the elements that describe the position of the page.
 	addMarkers func(l *listing, page *catalog.Page[catalog.Object])
 }
 
 func (x *exchange) listObjects(format objectListFormat) error {
-	l, err := x.beginListing(format.root, "max-keys", format.startAfter)
+	l, err := x.beginListing("ListBucketResult", "max-keys", format.startAfter)
 	if err != nil {
 		return err
 	}
@@ -86,30 +86,30 @@ func (x *exchange) listObjects(format objectListFormat) error {
 	l.buffer = slices.Grow(l.buffer, len(page.Items)*usualListedObjectBytes)
 	for index := range page.Items {
 		object := &page.Items[index]
-		l.openElement(format.element)
+		l.openElement("Contents")
 		l.addKey("Key", object.Key)
-		if format.element == "Version" {
-			l.addText("VersionId", nullVersion)
-			l.addBoolean("IsLatest", true)
-		}
 		l.addTime("LastModified", object.Modified)
-		l.addText("ETag", formatETag(object.MD5, object.PartCount))
-		l.addChecksumAlgorithm(object.Checksum)
-		l.addInteger("Size", object.Size)
-		if format.hasOwner {
-			l.addOwner("Owner")
-		}
-		l.addText("StorageClass", storageClass)
-		l.closeElement(format.element)
+		l.addContent(object, format.hasOwner)
+		l.closeElement("Contents")
 	}
 	l.addCommonPrefixes(page.CommonPrefixes)
 	x.setXML(l.xmlDocument)
 	return nil
 }
 
+func (l *listing) addContent(object *catalog.Object, hasOwner bool) {
+	l.addText("ETag", formatETag(object.MD5, object.PartCount))
+	l.addChecksumAlgorithm(object.Checksum)
+	l.addInteger("Size", object.Size)
+	if hasOwner {
+		l.addOwner("Owner")
+	}
+	l.addText("StorageClass", storageClass)
+}
+
 func (x *exchange) listObjectsV1() error {
 	marker := x.Query.Get("marker")
-	return x.listObjects(objectListFormat{"ListBucketResult", "Contents", marker, true, func(l *listing, page *catalog.Page[catalog.Object]) {
+	return x.listObjects(objectListFormat{marker, true, func(l *listing, page *catalog.Page[catalog.Object]) {
 		l.addKey("Marker", marker)
 		if page.Truncated {
 			l.addKey("NextMarker", page.Last)
@@ -132,7 +132,7 @@ func (x *exchange) listObjectsV2() error {
 		position = string(decoded)
 	}
 	hasOwner := x.Query.Get("fetch-owner") == "true"
-	return x.listObjects(objectListFormat{"ListBucketResult", "Contents", position, hasOwner, func(l *listing, page *catalog.Page[catalog.Object]) {
+	return x.listObjects(objectListFormat{position, hasOwner, func(l *listing, page *catalog.Page[catalog.Object]) {
 		l.addInteger("KeyCount", int64(len(page.Items)+len(page.CommonPrefixes)))
 		if startAfter != "" {
 			l.addKey("StartAfter", startAfter)
@@ -142,23 +142,6 @@ func (x *exchange) listObjectsV2() error {
 		}
 		if page.Truncated {
 			l.addText("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.Last)))
-		}
-	}})
-}
-
-func (x *exchange) listVersions() error {
-	marker, versionMarker := x.Query.Get("key-marker"), x.Query.Get("version-id-marker")
-	if versionMarker != "" {
-		if err := validateVersionID(versionMarker); err != nil {
-			return err
-		}
-	}
-	return x.listObjects(objectListFormat{"ListVersionsResult", "Version", marker, true, func(l *listing, page *catalog.Page[catalog.Object]) {
-		l.addKey("KeyMarker", marker)
-		l.addText("VersionIdMarker", versionMarker)
-		if page.Truncated {
-			l.addKey("NextKeyMarker", page.Last)
-			l.addText("NextVersionIdMarker", nullVersion)
 		}
 	}})
 }

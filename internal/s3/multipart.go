@@ -92,7 +92,7 @@ func (x *exchange) copyPart() error {
 	}
 	part, err := x.catalog.CopyPart(x.ctx, &x.caller, x.bucket, x.key, x.Query.Get("uploadId"), number, source)
 	if err != nil {
-		return err
+		return explainCopyError(err)
 	}
 	document := newXMLDocument("CopyPartResult")
 	document.addPart(part)
@@ -145,6 +145,7 @@ func (x *exchange) completeUpload() error {
 	if x.server.options.TLSCertificateFile != "" {
 		scheme = "https://"
 	}
+	x.addVersionHeader(object.VersionID)
 	x.addExpirationHeader(object)
 	document := newXMLDocument("CompleteMultipartUploadResult")
 	document.addText("Location", scheme+x.Headers.Get("host")+x.Path)

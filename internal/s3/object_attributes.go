@@ -24,11 +24,12 @@ func (x *exchange) getObjectAttributes() error {
 	if limitErr != nil || markerErr != nil {
 		return codeInvalidArgument.newError("x-amz-max-parts and x-amz-part-number-marker must be integers from 0 to 2147483647")
 	}
-	object, _, err := x.catalog.GetObject(x.ctx, &x.caller, x.bucket, x.key, nil)
+	object, _, err := x.catalog.GetVersion(x.ctx, &x.caller, x.getSource(nil))
 	if err != nil {
 		return err
 	}
 	x.addLastModified(object)
+	x.addVersionHeader(object.VersionID)
 	document := newXMLDocument("GetObjectAttributesResponse")
 	if selected["ETag"] {
 		document.addText("ETag", object.GetETag())

@@ -271,7 +271,7 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	e := startEndpoint(t, s3.Options{})
 	etag := e.putBytes("key", []byte("content"))
 	for _, test := range [][]string{
-		{"PUT", "/tiles/key?acl"}, {"PUT", "/tiles/key?partNumber=1"}, {"PUT", "/tiles/key?unknown"}, {"PUT", "/tiles?versioning"},
+		{"PUT", "/tiles/key?acl"}, {"PUT", "/tiles/key?partNumber=1"}, {"PUT", "/tiles/key?unknown"}, {"PUT", "/tiles?website"},
 		{"DELETE", "/tiles/key?retention"}, {"DELETE", "/tiles?replication"}, {"DELETE", "/tiles/key?tagging&uploadId=1"},
 		{"GET", "/tiles/key?torrent"}, {"GET", "/tiles?object-lock"}, {"POST", "/tiles/key?restore"}, {"POST", "/tiles"},
 		{"PUT", "/tiles/key", "If-None-Match", etag}, {"PUT", "/tiles/key", "If-None-Match", ""},

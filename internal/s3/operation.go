@@ -10,7 +10,7 @@ import (
 type Operation uint8
 
 // OperationCount is the number of operations.
-const OperationCount = 44
+const OperationCount = 45
 
 // The operations that code refers to by name.
 const (
@@ -112,7 +112,7 @@ func init() {
 			// mc sends MinIO's metadata parameter to every server, and does not depend on it.
 			parameters: getListParameters("max-keys", "continuation-token", "start-after", "fetch-owner", "metadata")},
 		{name: "ListObjectVersions", method: get, scope: bucket, subresource: "versions", run: (*exchange).listVersions,
-			parameters: getListParameters("max-keys", "key-marker", "version-id-marker")},
+			parameters: getListParameters("max-keys", "key-marker", "version-id-marker", "metadata")},
 		{name: "ListMultipartUploads", method: get, scope: bucket, subresource: "uploads", run: (*exchange).listUploads,
 			parameters: getListParameters("max-uploads", "key-marker", "upload-id-marker")},
 		{name: "GetBucketLocation", method: get, scope: bucket, subresource: "location", run: (*exchange).getLocation},
@@ -127,6 +127,7 @@ func init() {
 		{name: "HeadBucket", method: head, scope: bucket, run: (*exchange).headBucket},
 		{name: "PutBucketAcl", method: put, scope: bucket, subresource: "acl", run: (*exchange).putBucketACL},
 		{name: "PutBucketOwnershipControls", method: put, scope: bucket, subresource: "ownershipControls", run: (*exchange).putOwnership},
+		{name: "PutBucketVersioning", method: put, scope: bucket, subresource: "versioning", run: (*exchange).putVersioning},
 		{name: "PutBucketPolicy", method: put, scope: bucket, subresource: "policy", run: (*exchange).putPolicy},
 		{name: "PutBucketCors", method: put, scope: bucket, subresource: "cors", run: (*exchange).putCORS},
 		{name: "PutBucketLifecycleConfiguration", method: put, scope: bucket, subresource: "lifecycle", run: (*exchange).putLifecycle},

@@ -33,6 +33,7 @@ func (x *exchange) putObject() error {
 		return err
 	}
 	x.addHeader("ETag", formatETag(object.MD5, 0))
+	x.addVersionHeader(object.VersionID)
 	x.addObjectChecksumHeaders(object)
 	x.addExpirationHeader(object)
 	return nil
@@ -47,14 +48,15 @@ func (x *exchange) copyObject() error {
 	if err != nil {
 		return err
 	}
-	changesNothing := options.Headers == nil && options.Tags == nil && options.Algorithm == checksum.None
+	changesNothing := source.Version.IsZero() && options.Headers == nil && options.Tags == nil && options.Algorithm == checksum.None
 	if source.Bucket == x.bucket && source.Key == x.key && changesNothing && !x.Headers.Has("x-amz-storage-class") {
 		return codeInvalidRequest.newError("a copy of an object to itself must replace its metadata, tags or checksum")
 	}
 	object, err := x.catalog.CopyObject(x.ctx, &x.caller, x.bucket, x.key, source, options)
 	if err != nil {
-		return err
+		return explainCopyError(err)
 	}
+	x.addVersionHeader(object.VersionID)
 	x.addExpirationHeader(object)
 	document := newXMLDocument("CopyObjectResult")
 	document.addTime("LastModified", object.Modified)
@@ -96,7 +98,7 @@ func (x *exchange) parseCopySource() (source catalog.Source, err error) {
 	header := x.Headers.Get(copySourceHeader)
 	encodedPath, version, hasVersion := strings.Cut(header, "?versionId=")
 	if hasVersion {
-		if err := validateVersionID(version); err != nil {
+		if source.Version, err = catalog.ParseVersionID(version); err != nil {
 			return source, err
 		}
 	}
@@ -111,6 +113,9 @@ func (x *exchange) parseCopySource() (source catalog.Source, err error) {
 }
 
 func (x *exchange) selectCopyBytes(object *catalog.Object, _ bool) (catalog.Range, error) {
+	if !object.VersionID.IsZero() {
+		x.setHeader("x-amz-copy-source-version-id", object.VersionID.String())
+	}
 	selected := catalog.Range{Length: object.Size}
 	isNotModified, err := parseConditions(x.Headers, copySourceHeader+"-").evaluateConditions(object)
 	if err != nil {

@@ -37,6 +37,9 @@ func (x *exchange) enableHandoff(isPlainWrite bool) error {
 	}
 	if isPlainWrite {
 		handoff.Release = func(state catalog.HandoffState) (isReleased, isLate bool) {
+			if state.IsFinal {
+				return x.requestRelease(gatewayprotocol.FinalOffer)
+			}
 			return x.requestRelease(x.server.tokens.signToken(binding, &state))
 		}
 		x.caller.Handoff = handoff

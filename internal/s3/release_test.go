@@ -36,6 +36,7 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 	readState := func() (state []string) {
 		for _, target := range []string{
 			"/", "/tiles", "/tiles/key", "/tiles/key?tagging", "/tiles?policy", "/tiles?cors", "/tiles?lifecycle", "/tiles?uploads", upload,
+			"/tiles?versioning", "/tiles?versions",
 		} {
 			if actual := e.sendSigned("GET", target, ""); actual.status == http.StatusOK {
 				state = append(state, target, actual.header.Get("Cache-Control"), actual.body)
@@ -73,6 +74,11 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 		{"DELETE", "/tiles?lifecycle", ""},
 		{"PUT", "/new", ""},
 		{"DELETE", "/new", ""},
+		{"PUT", "/tiles?versioning", enableVersioningXML},
+		{"PUT", "/tiles/key?tagging", "<Tagging><TagSet><Tag><Key>b</Key><Value>2</Value></Tag></TagSet></Tagging>"},
+		{"PUT", "/tiles/key", "a version"},
+		{"DELETE", "/tiles/key?versionId=null", ""},
+		{"POST", "/tiles?delete", "<Delete><Object><Key>key</Key></Object><Object><Key>absent</Key></Object></Delete>"},
 	} {
 		name, request := fields[0]+" "+fields[1], e.newForwardedRequest(rootCredentials, fields[0], fields[1], fields[2], fields[3:]...)
 		expected := readState()

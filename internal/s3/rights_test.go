@@ -93,6 +93,9 @@ func listGuardedRequests(s *subject) []guardedRequest {
 	for _, name := range []string{"acl", "location", "ownershipControls", "versioning"} {
 		requests = append(requests, guardedRequest{mayProbe, "GET", "/tiles?" + name, "", ""})
 	}
+	if !s.isRoot { // It cannot be undone.
+		requests = append(requests, guardedRequest{false, "PUT", "/tiles?versioning", enableVersioningXML, ""})
+	}
 	for _, setting := range [][2]string{{"cors", viewerCORS}, {"lifecycle", lifecycleXML}, {"policy", publicReadPolicy}} {
 		target := "/tiles?" + setting[0]
 		requests = append(requests, guardedRequest{s.isRoot, "PUT", target, setting[1], ""},

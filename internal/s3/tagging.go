@@ -10,13 +10,14 @@ import (
 )
 
 func (x *exchange) getTags() error {
-	tags, err := x.catalog.GetTags(x.ctx, &x.caller, x.bucket, x.key)
+	object, err := x.catalog.GetTaggedVersion(x.ctx, &x.caller, x.getSource(nil))
 	if err != nil {
 		return err
 	}
+	x.addVersionHeader(object.VersionID)
 	document := newXMLDocument("Tagging")
 	document.openElement("TagSet")
-	for _, tag := range tags {
+	for _, tag := range object.Tags {
 		document.openElement("Tag")
 		document.addText("Key", tag.Name)
 		document.addText("Value", tag.Value)
@@ -55,7 +56,11 @@ func (x *exchange) setTags(tags []catalog.Pair) error {
 	admitCopy := func(object *catalog.Object, _ bool) (catalog.Range, error) {
 		return catalog.Range{}, x.admitCopy(min(object.Size, maxTileBytes))
 	}
-	return x.catalog.SetTags(x.ctx, &x.caller, catalog.Source{Bucket: x.bucket, Key: x.key, Select: admitCopy}, tags)
+	object, err := x.catalog.SetVersionTags(x.ctx, &x.caller, x.getSource(admitCopy), tags)
+	if err == nil {
+		x.addVersionHeader(object.VersionID)
+	}
+	return err
 }
 
 // parseTagHeader decodes x-amz-tagging, which has the form of a query string.

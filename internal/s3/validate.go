@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"plenum/internal/catalog"
 	"plenum/internal/checksum"
 	"plenum/internal/quorum"
 	"plenum/internal/sigv4"
@@ -51,7 +52,8 @@ func (x *exchange) validateRequest() error {
 		return err
 	}
 	if version, found := x.Query.Lookup("versionId"); found {
-		if err := validateVersionID(version); err != nil {
+		var err error
+		if x.version, err = catalog.ParseVersionID(version); err != nil {
 			return err
 		}
 	}
@@ -222,14 +224,6 @@ func validateKey(key string) error {
 		return codeKeyTooLong.newError("the key has %d bytes, and the limit is %d", len(key), maxKeyBytes)
 	case key == "" || !utf8.ValidString(key):
 		return codeInvalidArgument.newError("a key must be valid UTF-8 and not empty")
-	}
-	return nil
-}
-
-// validateVersionID accepts the one version of an object in an unversioned bucket.
-func validateVersionID(version string) error {
-	if version != nullVersion {
-		return codeInvalidArgument.newError("the version ID is %q, but buckets are unversioned and the only version is %q", version, nullVersion)
 	}
 	return nil
 }

@@ -13,7 +13,6 @@ const (
 	xmlContentType = "application/xml"
 	ownerName      = "plenum"
 	storageClass   = "STANDARD"
-	nullVersion    = "null"
 )
 
 // xmlDocument builds a response. encoding/xml is unsuitable because it replaces

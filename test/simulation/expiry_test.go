@@ -30,7 +30,7 @@ func (h *handler) expireObject() error {
 		return quorum.ErrAbandoned
 	}
 	absentGuard := record.KeyVersion{Key: key + "/guard"}
-	deletedCount, _, err := h.coordinator.DeleteUnchanged(h.ctx, absentGuard, []record.Record{values[0].Record})
+	deletedCount, _, err := h.coordinator.DeleteUnchanged(h.ctx, absentGuard, quorum.UnversionedBucket{}, []record.Record{values[0].Record})
 	if err == nil && deletedCount == 0 {
 		return fmt.Errorf("%w: the object has changed or is damaged", quorum.ErrConflict)
 	}
