@@ -215,8 +215,7 @@ func (s *Set) startWriteback(d blobDirectory, file vfs.File, start, end int64) e
 	if err := s.options.GetReadQueue(d.getDiskNumber()).WriteBack(file, start, end); err != nil {
 		return err
 	}
-	_, err := file.SyncTo(end)
-	return err
+	return filesystem.StartWriteback(file, end)
 }
 
 // renameBlob durably renames a file of a blob, whose lock the caller holds.

@@ -15,11 +15,25 @@ func EvictRange(file vfs.File, start, end int64) {
 	}
 }
 
+// StartWriteback waits for the pages of file before end that are on their way to the device, and sends the dirty ones. A later
+// sync through file does not repeat an error. Pebble's SyncTo would run a whole sync on any file system but ext4.
+func StartWriteback(file vfs.File, end int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		_, err := file.SyncTo(end)
+		return err
+	}
+	return syncRange(file, 0, end, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+}
+
 // WaitForWriteback returns when the device has received the pages from start to end of file. They are not durable
 // then. A later sync through file does not repeat an error.
 func WaitForWriteback(file vfs.File, start, end int64) error {
+	return syncRange(file, start, end, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
+func syncRange(file vfs.File, start, end int64, flags int) error {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		err := unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		err := unix.SyncFileRange(int(descriptor), start, end-start, flags)
 		if !errors.Is(err, unix.ENOSYS) {
 			return err
 		}
