@@ -425,14 +425,17 @@ func TestBodyOfCommitThatStoppedTheStoreStays(t *testing.T) {
 	})
 }
 
-func TestFailedBodySyncAlsoFailsTheBodiesWrittenMeanwhile(t *testing.T) {
+func TestFileWhoseSyncFailedHoldsNoLaterBody(t *testing.T) {
 	options := oneDisk
 	options.MaxOpenFiles = 15 // One writer.
 	runStoreTest(t, options, func(t *testing.T, h *harness) {
-		var syncCount atomic.Int64
+		var syncedPaths []string
 		resume := make(chan struct{})
 		h.inject(func(operation errorfs.Op) error {
-			if isBodySync(operation) && syncCount.Add(1) == 1 {
+			if !isBodySync(operation) {
+				return nil
+			}
+			if syncedPaths = append(syncedPaths, operation.Path); len(syncedPaths) == 1 {
 				<-resume
 				return syscall.ENOMEM
 			}
@@ -445,7 +448,12 @@ func TestFailedBodySyncAlsoFailsTheBodiesWrittenMeanwhile(t *testing.T) {
 		}
 		close(resume)
 		synctest.Wait()
-		require.EqualValues(t, 1, syncCount.Load())
+		require.NotContains(t, syncedPaths[1:], syncedPaths[0])
+		for _, item := range items {
+			if location := h.lookup(item.Key).Location; bodies.IsFileID(location.File) {
+				require.NotEqual(t, syncedPaths[0], h.getBodyPath(location))
+			}
+		}
 		h.crash()
 		h.requireStored(items...)
 	})

@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +17,7 @@ import (
 	"plenum/test/prerequisite"
 )
 
-// loopDevice is an ext4 file system in an image file, which a test can change below the page cache.
+// loopDevice is a file system in an image file, which a test can change below the page cache.
 type loopDevice struct {
 	t                    *testing.T
 	imagePath, mountPath string
@@ -28,6 +30,11 @@ func runProgram(t *testing.T, name string, arguments ...string) {
 }
 
 func createLoopDevice(t *testing.T) *loopDevice {
+	return createLoopDeviceWith(t, 64<<20, deviceFormats["ext4"]...)
+}
+
+// createLoopDeviceWith formats an image of size bytes with formatCommand.
+func createLoopDeviceWith(t *testing.T, size int64, formatCommand ...string) *loopDevice {
 	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
 	if err != nil {
 		prerequisite.ReportMissing(t, "loop devices are unavailable: %v", err)
@@ -35,7 +42,8 @@ func createLoopDevice(t *testing.T) *loopDevice {
 	require.NoError(t, control.Close())
 	d := &loopDevice{t: t, imagePath: filepath.Join(t.TempDir(), "image"), mountPath: t.TempDir()}
 	d.options = Options{Directory: filepath.Join(d.mountPath, "data"), MemberCount: 1, Witness: NewMemoryWitness()}
-	runProgram(t, "mkfs.ext4", "-q", "-b", "4096", d.imagePath, "64M")
+	runProgram(t, "truncate", "--size", fmt.Sprint(size), d.imagePath)
+	runProgram(t, formatCommand[0], slices.Concat(formatCommand[1:], []string{d.imagePath})...)
 	d.mount()
 	t.Cleanup(d.unmount)
 	return d

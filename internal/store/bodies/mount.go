@@ -71,9 +71,12 @@ type disk struct {
 	mountNumber int
 	generation  diskGeneration
 
-	// writerSlots has an element for each writer that is not in use.
-	writerSlots chan struct{}
-	writers     []*writer
+	writers []*writer
+	// queue has the attempts that no round has taken, and queuedBytes is their size.
+	queue       []*attempt
+	queuedBytes int64
+	// Of roundCount running rounds, smallRoundCount have less than largeRoundBytes.
+	roundCount, smallRoundCount int
 	// pendingBytes are assigned to the disk and not yet synced.
 	pendingBytes int64
 	syncCount    uint64

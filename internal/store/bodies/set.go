@@ -241,10 +241,7 @@ func (s *Set) unmountAll() {
 func (s *Set) getDiskLocked(number uint32) *disk {
 	d := s.disks[number]
 	if d == nil {
-		d = &disk{number: number, writerSlots: make(chan struct{}, s.options.WritersPerDisk)}
-		for range s.options.WritersPerDisk {
-			d.writerSlots <- struct{}{}
-		}
+		d = &disk{number: number}
 		d.generation.lock = make(chan struct{}, 1)
 		s.disks[number] = d
 	}

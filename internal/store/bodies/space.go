@@ -54,16 +54,18 @@ func (s *Set) selectDiskLocked(size int64, excluded []*disk) (*disk, error) {
 	return best, nil
 }
 
-// assignDisk selects a disk that has just been measured, and adds size to its pending bytes.
-func (s *Set) assignDisk(size int64, excluded []*disk) (Disk, error) {
+// measureCandidates measures the disk that will probably take the next body, and those whose free space is outdated.
+func (s *Set) measureCandidates() {
 	s.mutex.RLock()
-	likely, _ := s.selectDiskLocked(size, excluded)
+	likely, _ := s.selectDiskLocked(Alignment, nil)
 	s.mutex.RUnlock()
 	s.measureSpace(func(d *disk) bool {
 		return likely == nil || d == likely || time.Since(d.space.measured) > maxSpaceAge
 	})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+}
+
+// assignDiskLocked selects a disk, and adds size to its pending bytes.
+func (s *Set) assignDiskLocked(size int64, excluded []*disk) (Disk, error) {
 	if s.pendingBytes >= maxPendingBytes {
 		return Disk{}, fmt.Errorf("%w: %d bytes", ErrOverloaded, s.pendingBytes)
 	}

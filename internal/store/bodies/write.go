@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-
-	"plenum/internal/store/filesystem"
 )
 
 // maxPendingBytes bounds the bodies that are being written or synced.
@@ -26,169 +23,100 @@ type Body struct {
 	// IsUsed is for the caller to set, once a committed record refers to the body.
 	IsUsed bool
 
-	writer *writer
-	round  *syncRound
+	// attempt is nil unless the body has been queued for a disk that has not failed it.
+	attempt *attempt
 	// failedDisks are not tried again.
 	failedDisks []*disk
 }
 
 func (b *Body) getSize() int64 { return int64(len(b.Data) + len(b.Trailer)) }
 
+// attempt is the write of one body to one disk. It waits in the disk's queue, and then belongs to a round.
+// The mutex of the Set guards the fields that change.
+type attempt struct {
+	data, trailer []byte
+	target        Disk
+	// writer and offset are set when a round begins. The range is pending from then on.
+	writer *writer
+	offset int64
+	// isAbandoned means that the round releases the range.
+	isFinished, isAbandoned bool
+	// err is set before done is closed.
+	err  error
+	done chan struct{}
+}
+
+func (a *attempt) getSize() int64 { return int64(len(a.data) + len(a.trailer)) }
+
 // Batch is bodies that share their syncs.
 type Batch []Body
 
 // Write makes each body of batch durable, on another disk if one fails or stalls. Its error is
 // ErrNoDisk, ErrOverloaded, or that of ctx or Options.Running. In any case the caller must call Release.
+// A write that Write has stopped waiting for may still read its body, into a range that stays unused.
 func (s *Set) Write(ctx context.Context, batch Batch) error {
-	for isDone := false; !isDone; {
-		var err error
-		for index := 0; index < len(batch) && err == nil; index++ {
-			err = s.appendBody(ctx, &batch[index])
-		}
-		// Even after an error, since bytes are pending until their sync.
-		for index := range batch {
-			if b := &batch[index]; b.round != nil {
-				s.startSync(b.writer)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		if isDone, err = s.waitForSyncs(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// appendBody writes b unless it has an outcome, and assigns it to a sync round.
-func (s *Set) appendBody(ctx context.Context, b *Body) error {
-	for len(b.Data) > 0 && b.writer == nil && b.Err == nil {
-		d, err := s.assignDisk(b.getSize(), b.failedDisks)
-		if errors.Is(err, ErrFull) || errors.Is(err, ErrUnavailable) {
-			b.Err = err
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err = s.appendUnlessStalled(ctx, d, b); err == nil {
-			return nil
-		} else if err := s.getEndCause(ctx); err != nil {
-			return err
-		}
-		b.failedDisks = append(b.failedDisks, d.disk)
-	}
-	return nil
-}
-
-func (s *Set) getEndCause(ctx context.Context) error {
-	return cmp.Or(ctx.Err(), context.Cause(s.options.Running))
-}
-
-// appendUnlessStalled appends b to d, to which assignDisk has assigned it. An abandoned write only fills a range that stays unused.
-func (s *Set) appendUnlessStalled(ctx context.Context, d Disk, b *Body) error {
-	size, written := b.getSize(), &Body{Data: b.Data, Trailer: b.Trailer}
-	finish := func(err error) {
-		if err != nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.addPendingLocked(d.disk, -size)
-		}
-	}
-	if err := waitForDisk(ctx, s, d.directory, CallWrite, d.disk.writerSlots); err != nil {
-		finish(err)
-		return err
-	}
-	_, err := Run(s, d, Call[any]{
-		Kind: CallWrite, Run: func() (any, error) { return nil, s.appendToDisk(d.disk, written) },
-		Discard: func(_ any, err error) {
-			d.disk.writerSlots <- struct{}{}
-			if finish(err); err == nil {
-				s.startSync(written.writer)
-				s.releaseBody(written)
-			}
-		},
-	})
-	if errors.Is(err, ErrStalled) {
-		return err
-	}
-	d.disk.writerSlots <- struct{}{}
-	finish(err)
-	b.writer, b.Offset, b.round = written.writer, written.Offset, written.round
-	return err
-}
-
-func (s *Set) appendToDisk(d *disk, b *Body) error {
-	w, offset, err := s.reserveRange(d, b.getSize())
-	if err != nil {
-		return err
-	}
-	if w.handle == nil {
-		err = s.createFile(w)
-	}
-	if err == nil {
-		err = s.writeInPieces(w, b.Data, offset)
-	}
-	if err == nil {
-		_, err = w.handle.WriteAt(b.Trailer, offset+int64(len(b.Data)))
-	}
-	if err == nil && w.separatesExtents {
-		err = allocateExtent(w.handle, Range{offset, AlignUp(offset + b.getSize())})
-	}
-	if err != nil {
-		s.handleWriteError(d, fmt.Errorf("write %s: %w", w.file.id, err))
-	}
-	b.writer, b.Offset = w, offset
-	s.updateWriter(w, func() {
-		w.isBusy, w.isSealed = false, w.isSealed || err != nil
-		if err == nil {
-			b.round = w.joinSync(b.getSize())
-			s.counters.WrittenBytes += uint64(b.getSize())
-		}
-	})
-	if err != nil {
-		s.releaseBody(b)
-	}
-	return err
-}
-
-// writeInPieces lets reads reach the disk between the pieces of data. All members write a body at the same time,
-// so no choice among the copies avoids the wait behind a large one (journal/cold-reads.md).
-func (s *Set) writeInPieces(w *writer, data []byte, offset int64) error {
+	s.measureCandidates()
 	for {
-		length := int64(len(data))
-		if s.options.GetPieceBytes != nil {
-			length = min(length, cmp.Or(s.options.GetPieceBytes(w.file.disk.number), length))
-		}
-		if _, err := w.handle.WriteAt(data[:length], offset); err != nil || length == int64(len(data)) {
+		if isDone, err := s.queueBodies(batch); isDone || err != nil {
 			return err
 		}
-		// The kernel reports a lost page once to each descriptor, and w.handle needs that report for its sync.
-		if reader, _, err := s.openReader(w.file.id); err == nil {
-			_ = filesystem.WaitForWriteback(reader, offset, offset+length)
-			reader.Release()
+		if isDone, err := s.waitForAttempts(ctx, batch); isDone || err != nil {
+			return err
 		}
-		data, offset = data[length:], offset+length
+		s.MeasureAllSpace()
 	}
 }
 
-// waitForSyncs reports whether all bodies have an outcome. The others must be written again.
-func (s *Set) waitForSyncs(ctx context.Context, batch Batch) (isDone bool, err error) {
-	isDone = true
+// queueBodies gives an attempt to each body that lacks an outcome. isDone means that there was none.
+func (s *Set) queueBodies(batch Batch) (isDone bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var targets []*disk
+	// The rounds begin last, so that they take whole batches.
+	defer func() {
+		for _, d := range targets {
+			s.startRoundsLocked(d)
+		}
+	}()
 	for index := range batch {
 		b := &batch[index]
-		if b.round == nil {
+		if len(b.Data) == 0 || b.attempt != nil || b.Err != nil {
 			continue
 		}
-		err := waitForDisk(ctx, s, b.writer.directory, CallWrite, b.round.done)
-		if cause := s.getEndCause(ctx); err != nil && cause != nil {
+		switch target, err := s.assignDiskLocked(b.getSize(), b.failedDisks); {
+		case errors.Is(err, ErrFull), errors.Is(err, ErrUnavailable):
+			b.Err = err
+		case err != nil:
+			return false, err
+		default:
+			d := target.disk
+			b.attempt = &attempt{data: b.Data, trailer: b.Trailer, target: target, done: make(chan struct{})}
+			d.queue, d.queuedBytes = append(d.queue, b.attempt), d.queuedBytes+b.getSize()
+			if !slices.Contains(targets, d) {
+				targets = append(targets, d)
+			}
+		}
+	}
+	return len(targets) == 0, nil
+}
+
+// waitForAttempts reports whether all bodies have an outcome. The others must be queued again.
+func (s *Set) waitForAttempts(ctx context.Context, batch Batch) (isDone bool, err error) {
+	isDone = true
+	for index := range batch {
+		b, a := &batch[index], batch[index].attempt
+		if a == nil {
+			continue
+		}
+		err := waitForDisk(ctx, s, a.target.directory, CallWrite, a.done)
+		if err == nil && a.err == nil {
+			b.File, b.Offset = a.writer.file.id, a.offset
+			continue
+		}
+		if cause := cmp.Or(ctx.Err(), context.Cause(s.options.Running)); cause != nil {
 			return false, cause
 		}
-		if err == nil && b.round.err == nil {
-			b.File, b.round = b.writer.file.id, nil
-			continue
-		}
-		isDone, b.failedDisks = false, append(b.failedDisks, b.writer.file.disk)
+		isDone, b.failedDisks = false, append(b.failedDisks, a.target.disk)
 		s.releaseBody(b)
 	}
 	return isDone, nil
@@ -199,20 +127,35 @@ func (s *Set) waitForSyncs(ctx context.Context, batch Batch) (isDone bool, err e
 // may yet be found in the log.
 func (s *Set) Release(batch Batch) {
 	for index := range batch {
-		if b := &batch[index]; b.writer != nil {
+		if b := &batch[index]; b.attempt != nil {
 			s.releaseBody(b)
 		}
 	}
 }
 
 func (s *Set) releaseBody(b *Body) {
-	w := b.writer
-	s.updateWriter(w, func() {
-		index := slices.Index(w.pendingOffsets, b.Offset)
-		w.pendingOffsets = slices.Delete(w.pendingOffsets, index, index+1)
-		if !b.IsUsed {
-			s.markDirtyLocked(w.file, Range{b.Offset, AlignUp(b.Offset + b.getSize())})
-		}
-	})
-	b.writer, b.round = nil, nil
+	a, d := b.attempt, b.attempt.target.disk
+	b.attempt = nil
+	s.mutex.Lock()
+	w, isFinished := a.writer, a.isFinished
+	a.isAbandoned = !isFinished
+	if w == nil && !isFinished {
+		index := slices.Index(d.queue, a)
+		d.queue, d.queuedBytes = slices.Delete(d.queue, index, index+1), d.queuedBytes-a.getSize()
+		s.addPendingLocked(d, -a.getSize())
+	}
+	s.mutex.Unlock()
+	if w != nil && isFinished {
+		s.updateWriter(w, func() { s.releaseRangeLocked(a, b.IsUsed) })
+	}
+}
+
+// releaseRangeLocked ends the time in which the range of a is pending.
+func (s *Set) releaseRangeLocked(a *attempt, isUsed bool) {
+	w := a.writer
+	index := slices.Index(w.pendingOffsets, a.offset)
+	w.pendingOffsets = slices.Delete(w.pendingOffsets, index, index+1)
+	if !isUsed {
+		s.markDirtyLocked(w.file, Range{a.offset, AlignUp(a.offset + a.getSize())})
+	}
 }
