@@ -66,7 +66,9 @@ type disk struct {
 	unreadableRanges []unreadableRange
 	// usage is the sum over all files, and missing that over the missing ones.
 	usage, missing Usage
-	lastSequence   uint32
+	// deadBytes sums file.getDeadBytes.
+	deadBytes    int64
+	lastSequence uint32
 	// mountNumber is the value of Set.mountCount after the disk's last mount.
 	mountNumber int
 	generation  diskGeneration

@@ -11,8 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// minFreePerDeadByte is the ratio of free to dead space below which reclaiming is urgent.
-const minFreePerDeadByte = 8
+const (
+	// minFreePerDeadByte is the ratio of free to dead space below which reclaiming is urgent.
+	minFreePerDeadByte = 8
+	// maxVisitedFiles bounds how long ListCandidates delays commits and reads. After a rebuild of the index all files are
+	// dirty. Each iteration of a map begins at random, so later calls find the others.
+	maxVisitedFiles = 1 << 14
+)
 
 // Candidate is a file that may hold dead bytes. The caller passes each body that its
 // index has in the file, after ListCandidates has returned, to AddLiveRange. No
@@ -63,8 +68,12 @@ func (s *Set) ListCandidates(path string, includesInherited bool, queued []*Cand
 		generations[c.file] = c.generation
 	}
 	deadBytes := map[*file]int64{}
+	visitedCount := 0
 	s.mutex.RLock()
 	for _, f := range s.dirty {
+		if visitedCount++; visitedCount > maxVisitedFiles {
+			break
+		}
 		if f.isLost() || f.disk.directory.path != path || f.isInherited && !includesInherited || generations[f] == f.generation {
 			continue
 		}
@@ -99,14 +108,8 @@ func (s *Set) IsReclaimUrgent(path string) bool {
 	s.measureSpace(func(other *disk) bool { return other == d })
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	var deadBytes int64
-	for _, f := range s.dirty {
-		if f.disk == d {
-			deadBytes += f.getDeadBytes()
-		}
-	}
 	return s.isFullLocked(d) || d.space.totalBytes > 0 &&
-		d.space.freeBytes < s.options.GetReserveBytes(d.space.totalBytes)+minFreePerDeadByte*deadBytes
+		d.space.freeBytes < s.options.GetReserveBytes(d.space.totalBytes)+minFreePerDeadByte*d.deadBytes
 }
 
 // Reclaim frees what c does not keep: the whole file if it is closed and has no live range.
@@ -199,7 +202,8 @@ func (s *Set) FinishReclaim(c *Candidate) (isChanged bool) {
 	if !c.isDone || s.files[f.id] != f {
 		return false
 	}
-	f.reclaimedBytes, f.isInherited = max(f.reclaimedBytes, c.freedBytes), f.isInherited && !c.isInherited
+	f.setReclaimedBytes(max(f.reclaimedBytes, c.freedBytes))
+	f.isInherited = f.isInherited && !c.isInherited
 	if f.generation != c.generation || c.limit < c.dirtyRange.End {
 		return false
 	}

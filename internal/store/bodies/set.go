@@ -205,6 +205,11 @@ type file struct {
 
 func (f *file) getDeadBytes() int64 { return f.freedBytes - f.reclaimedBytes }
 
+func (f *file) setReclaimedBytes(size int64) {
+	f.disk.deadBytes -= size - f.reclaimedBytes
+	f.reclaimedBytes = size
+}
+
 func (f *file) isLost() bool { return f.isMissing || f.disk.directory == nil }
 
 // New returns a set without disks. The caller reports the usage of each file, and then calls Mount.
@@ -280,6 +285,7 @@ func (s *Set) updateFileLocked(f *file, update func()) {
 }
 
 func (s *Set) forgetLocked(f *file) {
+	f.setReclaimedBytes(f.freedBytes)
 	delete(s.files, f.id)
 	delete(s.dirty, f.id)
 }
@@ -288,6 +294,7 @@ func (s *Set) forgetLocked(f *file) {
 func (s *Set) markDirtyLocked(f *file, dirty Range) {
 	if dirty != wholeFile {
 		f.freedBytes += dirty.End - dirty.Start
+		f.disk.deadBytes += dirty.End - dirty.Start
 	}
 	if s.dirty[f.id] != nil {
 		dirty = Range{min(dirty.Start, f.dirtyRange.Start), max(dirty.End, f.dirtyRange.End)}
