@@ -7,10 +7,13 @@ import (
 
 	"plenum/internal/members"
 	"plenum/internal/record"
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 )
 
 var errDiskSlow = errors.New("this node's disk has not answered in time")
+
+var localEntryPool recycle.SlicePool[replica.LocalEntry]
 
 // lookUpKeys sets each of values to the local entry of the key at the same index. Only keys that
 // are not cached cost a goroutine and a timer. It returns errDiskSlow instead of waiting for the disk.
@@ -34,7 +37,7 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 		return nil
 	}
 	// The call may outlast keys and values.
-	missedKeys, entries := make([]string, len(misses)), make([]replica.LocalEntry, len(misses))
+	missedKeys, entries := make([]string, len(misses)), localEntryPool.Get(len(misses))
 	for position, index := range misses {
 		missedKeys[position] = keys[index]
 	}
@@ -48,6 +51,7 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 	for position, index := range misses {
 		values[index].LocalEntry = entries[position]
 	}
+	localEntryPool.Put(entries)
 	return err
 }
 

@@ -138,6 +138,9 @@ func (c *candidate) setWinner(winner record.Record) {
 
 func newMerger(request *replica.ListRequest, pages *pageSet, configuration cluster.Configuration) *merger {
 	m := &merger{pageSet: pages, request: request}
+	if pages.voters != 0 {
+		m.candidates = make([]candidate, 0, len(pages.pages[pages.voters.First()].Entries))
+	}
 	for key, entries := range pages.walkKeys() {
 		next := candidate{key: key}
 		for member := range m.voters.All() {

@@ -184,7 +184,9 @@ func buildRequest(queries []*query) *replica.QueryRequest {
 			index, found := indexByKey[key]
 			if !found {
 				index = len(request.Keys)
-				indexByKey[key] = index
+				if keyCount <= members.MaxBatchSize || len(queries) > 1 { // One large query rarely repeats a key.
+					indexByKey[key] = index
+				}
 				request.Keys = append(request.Keys, key)
 				request.SlotDigests = append(request.SlotDigests, q.values[position].SlotDigest)
 			}

@@ -197,7 +197,7 @@ func (r *round) finishQuery(q *query, required register.Certainty) bool {
 		return true
 	}
 	var storage [4]register.Tally
-	tallies := storage[:0]
+	tallies := slices.Grow(storage[:0], len(q.values))
 	for position := range q.values {
 		t := r.countEntries(&q.values[position].Entry, q.indexes[position], voters)
 		if t.Certainty < required && q.needsRecord(position) {

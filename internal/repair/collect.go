@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -156,14 +157,15 @@ func (c *collector) isOverwritten(tombstone record.KeyVersion) bool {
 // findSweepStart updates c.first. While purges advance that, no takeover is urgent, and a sweep lists only the new tombstones.
 func (c *collector) findSweepStart() (record.Version, error) {
 	c.firstUnseen = c.firstUnseen.Min(c.local.TakeLowestNewTombstone())
-	tombstones, err := c.local.ListTombstones(c.first.Version.Min(c.firstUnseen), 1)
+	first := record.KeyVersion{Version: record.MaxVersion}
+	err := c.local.ScanTombstones(c.first.Version.Min(c.firstUnseen), 1, func(version record.Version, key []byte) {
+		first = record.KeyVersion{Key: string(key), Version: version}
+	})
 	if err != nil {
 		return record.Version{}, err
 	}
 	previousFirst := c.first
-	if c.first = (record.KeyVersion{Version: record.MaxVersion}); len(tombstones) > 0 {
-		c.first = tombstones[0]
-	}
+	c.first = first
 	if !previousFirst.Version.Less(c.first.Version) || c.isOverwritten(previousFirst) {
 		return c.first.Version, nil
 	}
@@ -182,8 +184,8 @@ func (c *collector) sweep(ctx context.Context) error {
 	var refusedCount atomic.Int64
 	var due []record.KeyVersion
 	startBatch := func() {
-		batch := due
-		due = nil
+		batch := slices.Clone(due[:min(len(due), collectBatchSize)])
+		due = slices.Delete(due, 0, len(batch))
 		c.observeDeletes(batch)
 		group.Go(func() error {
 			count, err := c.collectBatch(ctx, batch)
@@ -202,25 +204,24 @@ func (c *collector) sweep(ctx context.Context) error {
 		if ctx.Err() != nil || c.findBlocker() != "" {
 			return group.Wait()
 		}
-		listedAt := time.Now()
-		tombstones, err := c.local.ListTombstones(start, collectBatchSize)
+		listedAt, listedCount := time.Now(), 0
+		err := c.local.ScanTombstones(start, collectBatchSize, func(version record.Version, key []byte) {
+			writer := version.Member() % c.cluster.Size()
+			if schedule := &c.writers[writer]; listsAll && last[writer].IsZero() {
+				first := record.KeyVersion{Key: string(key), Version: version}
+				overdueEnd[writer] = schedule.beginSweep(first, c.isOverwritten(schedule.lowest), c.getTakeoverDelay(writer))
+			}
+			last[writer], start, listedCount = version, version.Next(), listedCount+1
+			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {
+				due = append(due, record.KeyVersion{Key: string(key), Version: version})
+			}
+		})
 		c.listingTime += time.Since(listedAt)
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		more = len(tombstones) == collectBatchSize
-		for _, tombstone := range tombstones {
-			version, writer := tombstone.Version, tombstone.Version.Member()%c.cluster.Size()
-			if listsAll && last[writer].IsZero() {
-				schedule := &c.writers[writer]
-				overdueEnd[writer] = schedule.beginSweep(tombstone, c.isOverwritten(schedule.lowest), c.getTakeoverDelay(writer))
-			}
-			last[writer], start = version, version.Next()
-			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {
-				if due = append(due, tombstone); len(due) >= collectBatchSize {
-					startBatch()
-				}
-			}
+		if more = listedCount == collectBatchSize; len(due) >= collectBatchSize {
+			startBatch()
 		}
 	}
 	if len(due) > 0 {

@@ -149,9 +149,9 @@ type LocalMaintenance interface {
 	// RecheckDamage reads the damaged content of key from its device again, and clears the
 	// mark if all of it is intact. Otherwise it returns the blobs that are not.
 	RecheckDamage(ctx context.Context, key string) (missing []record.Blob, err error)
-	// ListTombstones returns up to limit tombstones from version start on, in
-	// version order.
-	ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error)
+	// ScanTombstones visits up to limit tombstones from version start on, in version order. key is
+	// valid only during the visit, which must not wait for other members or for a commit.
+	ScanTombstones(start record.Version, limit int, visit func(version record.Version, key []byte)) error
 	// TakeLowestNewTombstone returns the lowest version of the tombstones that have become visible since its
 	// last call, or record.MaxVersion. The first call returns the zero Version.
 	TakeLowestNewTombstone() record.Version

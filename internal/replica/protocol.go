@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"plenum/internal/recycle"
 	"plenum/internal/wire"
 )
 
@@ -129,7 +130,11 @@ func call[R any, P wire.Pointer[R]](
 func callInVersion[R any, P wire.Pointer[R]](
 	ctx context.Context, c client, lane Lane, method byte, version wire.Version, request wire.Message,
 ) (*R, error) {
-	data, err := c.RoundTrip(ctx, lane, version.EncodeBuffers([]byte{method, byte(version)}, request))
+	encoded, recyclable := version.EncodeRecyclable([]byte{method, byte(version)}, request, MinRecycledSize)
+	data, err := c.RoundTrip(ctx, lane, encoded)
+	if recyclable != nil {
+		recycle.PutBuffer(recyclable)
+	}
 	switch {
 	case err != nil:
 		return nil, err

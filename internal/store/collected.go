@@ -29,7 +29,10 @@ func (c *collectedTombstones) add(key string, versionTime, clockFloor uint64) {
 	defer c.mutex.Unlock()
 	c.forgottenTime = c.getForgottenTime(clockFloor)
 	if c.current == nil || len(c.current) == collectedGenerationSize {
-		c.current, c.previous = make(map[uint64]uint64), c.current
+		if c.current, c.previous = c.previous, c.current; c.current == nil {
+			c.current = map[uint64]uint64{}
+		}
+		clear(c.current)
 		c.forgottenTime, c.maxPreviousTime = max(c.forgottenTime, c.maxPreviousTime), c.maxTime
 	}
 	c.current[hash], c.maxTime = max(c.current[hash], versionTime), max(c.maxTime, versionTime)

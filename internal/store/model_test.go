@@ -80,7 +80,10 @@ func (m *model) Purge(t *rapid.T) {
 			expected = append(expected, key)
 		}
 	}
-	tombstones, err := m.h.ListTombstones(versions.Start, 100)
+	var tombstones []record.KeyVersion
+	err := m.h.ScanTombstones(versions.Start, 100, func(version record.Version, key []byte) {
+		tombstones = append(tombstones, record.KeyVersion{Key: string(key), Version: version})
+	})
 	require.NoError(t, err)
 	require.Len(t, tombstones, len(expected))
 	for index, key := range expected {

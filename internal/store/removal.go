@@ -82,14 +82,13 @@ func (s *Store) Drop(records []record.KeyVersion) error {
 	})
 }
 
-// ListTombstones implements replica.LocalMaintenance.
-func (s *Store) ListTombstones(start record.Version, limit int) ([]record.KeyVersion, error) {
+// ScanTombstones implements replica.LocalMaintenance.
+func (s *Store) ScanTombstones(start record.Version, limit int, visit func(version record.Version, key []byte)) error {
 	if err := s.acquireReference(); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.releaseReference()
-	keys, _, err := s.index.ListTombstones(record.VersionRange{Start: start, End: record.MaxVersion}, limit)
-	return keys[:min(len(keys), max(limit, 0))], err
+	return s.index.ScanTombstones(start, limit, visit)
 }
 
 // TakeLowestNewTombstone implements replica.LocalMaintenance.

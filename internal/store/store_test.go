@@ -286,7 +286,7 @@ func TestListingDoesNotWaitForThePauseAfterASlowCompaction(t *testing.T) {
 			return nil
 		})
 		scanTombstones := func() {
-			_, err := h.ListTombstones(record.Version{}, 1)
+			err := h.ScanTombstones(record.Version{}, 1, func(record.Version, []byte) {})
 			require.NoError(t, err)
 		}
 		scanTombstones()

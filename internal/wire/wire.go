@@ -10,8 +10,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+
+	"plenum/internal/recycle"
 )
 
 // ErrMalformed marks input that no encoder produces.
@@ -85,15 +88,26 @@ func EncodeBuffers(prefix []byte, message Message) [][]byte {
 // EncodeBuffers returns prefix and the encoding of message as a list of
 // buffers, which reference the large byte slices of message.
 func (v Version) EncodeBuffers(prefix []byte, message Message) [][]byte {
+	buffers, _ := v.EncodeRecyclable(prefix, message, math.MaxInt)
+	return buffers
+}
+
+// EncodeRecyclable is EncodeBuffers. If the result is one buffer of at least minSize bytes, recyclable is that buffer, for recycle.PutBuffer.
+func (v Version) EncodeRecyclable(prefix []byte, message Message, minSize int) (_ [][]byte, recyclable *[]byte) {
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
 	references := v.encodeInto(scratch, prefix, message)
+	if len(references) == 0 && len(*scratch) >= minSize {
+		recyclable = recycle.GetBuffer(len(*scratch))
+		copy(*recyclable, *scratch)
+		return [][]byte{*recyclable}, recyclable
+	}
 	encoded, start := slices.Clone(*scratch), 0
 	buffers := make([][]byte, 0, 2*len(references)+1)
 	for _, reference := range references {
 		buffers, start = append(buffers, encoded[start:reference.offset], reference.data), reference.offset
 	}
-	return append(buffers, encoded[start:])
+	return append(buffers, encoded[start:]), nil
 }
 
 // MeasureEncoding returns the length of the stored encoding of message, without keeping a copy.

@@ -60,8 +60,8 @@ func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Option
 	// never reach (journal/scale.md).
 	options.Experimental.L0CompactionConcurrency = 2
 	options.Experimental.CompactionDebtConcurrency = uint64(2 * memTableBytes)
-	// Overwrites scatter deletions over the version keys, for which the default of 0.1 rewrites all of those again and again.
-	options.Experimental.TombstoneDenseCompactionThreshold = 0.9
+	// Deletes and overwrites scatter deletions over the version keys. A table of those would rewrite 15 times its size (journal/expiry.md).
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{

@@ -102,3 +102,14 @@ func (r Reader) findLastVersion(space byte, minimum record.Version) (highest rec
 	})
 	return highest.Max(minimum), err
 }
+
+// ScanTombstones implements replica.LocalMaintenance.
+func (r Reader) ScanTombstones(start record.Version, limit int, visit func(version record.Version, key []byte)) error {
+	return r.scanVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, func(version record.Version, key []byte) error {
+		visit(version, key)
+		if limit--; limit <= 0 {
+			return ErrStopScan
+		}
+		return nil
+	})
+}
