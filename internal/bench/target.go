@@ -48,6 +48,7 @@ func (flags *targetFlags) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&flags.caFile, "ca-file", "", "PEM certificates that HTTPS endpoints are verified with (default $AWS_CA_BUNDLE, else the system's)")
 	set.StringVar(&flags.bucket, "bucket", "plenum-bench", "bucket, created if absent")
 	set.BoolVar(&flags.options.SignPayload, "signed-payload", false, "sign each request body's SHA-256 instead of UNSIGNED-PAYLOAD")
+	set.BoolVar(&flags.options.ChunkPayload, "chunked-payload", false, "send PUT bodies as aws-chunked: with a CRC32 trailer, or signed with --signed-payload")
 	set.DurationVar(&flags.options.Timeout, "timeout", 20*time.Second, "timeout of each request, and of its wait for a free connection")
 	set.BoolVar(&flags.options.UseHTTP2, "http2", false, "use HTTP/2: by ALPN for HTTPS, and by prior knowledge otherwise")
 	set.StringVar(&flags.linkRate, "link-rate", "", "bytes per second of each connection in each direction, such as 1.5MB (default unlimited)")
@@ -74,6 +75,8 @@ func (flags *targetFlags) buildTarget() (*target, error) {
 		return nil, fmt.Errorf("--bucket %q: expected 3 to 63 lowercase letters, digits, '.' and '-'", built.bucket)
 	case !credentialPattern.MatchString(accessKey) || !credentialPattern.MatchString(region):
 		return nil, fmt.Errorf("access key %q or region %q does not match %s", accessKey, region, credentialPattern)
+	case options.ChunkPayload && (options.UseHTTP2 || options.Credentials == nil):
+		return nil, errors.New("--chunked-payload requires credentials, and excludes --http2")
 	case options.Timeout <= 0:
 		return nil, fmt.Errorf("--timeout %v: expected a positive duration", options.Timeout)
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	chunkAlgorithm   = Algorithm + "-PAYLOAD"
 	maxLineBytes     = 512
 	maxTrailerLines  = 8
 	trailerSignature = "x-amz-trailer-signature"
@@ -105,7 +106,7 @@ func (r *ChunkReader) advanceChunk() error {
 }
 
 func (r *ChunkReader) verifyChunk() error {
-	return r.verifyDigest(Algorithm+"-PAYLOAD", r.previousSignature, EmptyPayloadHash)
+	return r.verifyDigest(chunkAlgorithm, r.previousSignature, EmptyPayloadHash)
 }
 
 // verifyDigest compares r.signature with the signature of the bytes in r.digest.

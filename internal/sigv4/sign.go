@@ -111,6 +111,11 @@ func (k *Key) SignCanonicalRequest(timestamp string, canonicalRequest []byte) Si
 	return k.signDigest(Algorithm, timestamp, sha256.Sum256(canonicalRequest))
 }
 
+// SignChunk signs one chunk of an aws-chunked body. previous is the signature of the chunk before it, or of the request.
+func (k *Key) SignChunk(timestamp string, previous Signature, data []byte) Signature {
+	return k.signDigest(chunkAlgorithm, timestamp, sha256.Sum256(data), string(previous[:]), EmptyPayloadHash)
+}
+
 // signDigest signs the lines algorithm, timestamp, scope, extraLines and digest.
 func (k *Key) signDigest(algorithm, timestamp string, digest [sha256.Size]byte, extraLines ...string) (signature Signature) {
 	state := k.signers.Get().(*signer)

@@ -21,6 +21,8 @@ type Options struct {
 	Credentials *Credentials
 	// SignPayload includes the body's SHA-256 in the signature instead of UNSIGNED-PAYLOAD.
 	SignPayload bool
+	// ChunkPayload sends the body of a PUT as aws-chunked. It requires Credentials and HTTP/1.1.
+	ChunkPayload bool
 	// Timeout bounds connecting, and each request with its response.
 	Timeout time.Duration
 	// UseHTTP2 selects HTTP/2: by ALPN for HTTPS, and by prior knowledge otherwise.

@@ -113,6 +113,9 @@ func (connection *http1Connection) writeRequest(request *Request, now time.Time)
 	for _, header := range signer.headers {
 		message = append(append(append(append(message, header.Name...), ": "...), header.Value...), "\r\n"...)
 	}
+	if isChunked(request, connection.options) {
+		return signer.writeChunks(connection.socket, message, request.Body, connection.options.SignPayload)
+	}
 	var bodySize int64
 	if request.Body != nil {
 		bodySize = request.Body.Size()

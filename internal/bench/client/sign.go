@@ -27,6 +27,9 @@ type signer struct {
 	signedNames   []byte
 	authorization []byte
 	scratch       []byte
+	// state and signature are those of the latest request.
+	state     *signingState
+	signature sigv4.Signature
 }
 
 // signingState is what all connections sign with during one second.
@@ -67,7 +70,9 @@ func (signer *signer) signRequest(headers []Header, request *Request, host strin
 	state := options.Credentials.getState(now)
 	signer.timestamp = append(signer.timestamp[:0], state.timestamp...)
 	signer.payloadHash = append(signer.payloadHash[:0], sigv4.UnsignedPayload...)
-	if options.SignPayload && request.Body != nil {
+	if isChunked(request, options) {
+		headers = signer.declareChunks(headers, request.Body.Size(), options.SignPayload)
+	} else if options.SignPayload && request.Body != nil {
 		if signer.payloadDigest == nil {
 			signer.payloadDigest = sha256.New()
 		}
@@ -87,10 +92,10 @@ func (signer *signer) signRequest(headers []Header, request *Request, host strin
 	}
 	canonical = append(append(append(append(canonical, '\n'), signer.signedNames[1:]...), '\n'), signer.payloadHash...)
 	signer.scratch = canonical
-	signature := state.key.SignCanonicalRequest(state.timestamp, canonical)
+	signer.state, signer.signature = state, state.key.SignCanonicalRequest(state.timestamp, canonical)
 
 	value := append(append(signer.authorization[:0], sigv4.Algorithm+" Credential="...), options.Credentials.accessKey...)
 	value = append(append(append(append(value, '/'), state.key.GetScope()...), ", SignedHeaders="...), signer.signedNames[1:]...)
-	signer.authorization = append(append(value, ", Signature="...), signature[:]...)
+	signer.authorization = append(append(value, ", Signature="...), signer.signature[:]...)
 	return append(headers, Header{"authorization", signer.authorization})
 }
