@@ -350,6 +350,8 @@ func (b *Body) newContentRead(length int64) *contentRead {
 
 func (b *Body) loadReplies(replies []*replica.DataReply, err error) error {
 	if err != nil {
+		b.replies = slices.DeleteFunc(replies, func(reply *replica.DataReply) bool { return reply == nil })
+		b.releaseReplies()
 		// A new read tells an overwrite from damage, which replicas have now recorded.
 		if !errors.Is(err, replica.ErrOverloaded) {
 			err = fmt.Errorf("%w: %v", replica.ErrGone, err) //nolint:errorlint // The cause is only text here.

@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"plenum/internal/cluster"
 	"plenum/internal/record"
@@ -24,7 +25,8 @@ func (r *Reader) ReadWholeBody(ctx context.Context, value *Handle) ([]byte, erro
 	} else if err != nil {
 		return nil, err
 	}
-	return reply.Data, nil
+	defer reply.Release()
+	return slices.Clone(reply.Data), nil
 }
 
 // FetchForApply returns a request that stores write or a newer version.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"plenum/internal/config"
-	"plenum/internal/store/filecache"
+	"plenum/internal/recycle"
 )
 
 const (
@@ -38,7 +38,7 @@ func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) i
 func TuneGarbageCollector(ctx context.Context, settings *config.Config) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		limit := settings.MemoryLimit.Bytes
-		debug.SetMemoryLimit(limit - min(filecache.HugePageBytes, limit/garbageLimitDivisor))
+		debug.SetMemoryLimit(limit - min(recycle.ArenaBytes, limit/garbageLimitDivisor))
 	}
 	if os.Getenv("GOGC") != "" {
 		return

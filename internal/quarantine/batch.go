@@ -166,7 +166,8 @@ func (r *contentReader) readChunk() (data []byte, err error) {
 	}
 	switch {
 	case err == nil:
-		return reply.Data, nil
+		defer reply.Release()
+		return slices.Clone(reply.Data), nil
 	case !errors.Is(err, replica.ErrDamaged):
 		return nil, fmt.Errorf("read %d bytes at offset %d: %w", length, r.offset, err)
 	case r.damagedRanges == nil:

@@ -5,7 +5,6 @@ package recycle
 import (
 	"math/bits"
 	"sync"
-	"weak"
 )
 
 // slack keeps a power of two plus its header or checksums in that power's pool.
@@ -34,31 +33,6 @@ func getClassSize(class int) int {
 	return (classesPerPower + class%classesPerPower) << (class / classesPerPower) / classesPerPower
 }
 
-// stack is a pool of large buffers. A sync.Pool would keep one for each processor that no other processor can take. The
-// pointers are weak, so a garbage collection frees the buffers that are idle.
-type stack struct {
-	mutex   sync.Mutex
-	buffers []weak.Pointer[[]byte]
-}
-
-func (s *stack) push(buffer *[]byte) {
-	pointer := weak.Make(buffer)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.buffers = append(s.buffers, pointer)
-}
-
-// pop returns the most recently used buffer, or nil.
-func (s *stack) pop() (buffer *[]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for buffer == nil && len(s.buffers) > 0 {
-		last := len(s.buffers) - 1
-		buffer, s.buffers = s.buffers[last].Value(), s.buffers[:last]
-	}
-	return buffer
-}
-
 // GetBuffer returns a buffer of size bytes with arbitrary content.
 func GetBuffer(size int) (buffer *[]byte) {
 	class := getClass(max(size-slack, slack)-1) + 1
@@ -74,11 +48,15 @@ func GetBuffer(size int) (buffer *[]byte) {
 	return buffer
 }
 
-// PutBuffer recycles a buffer from GetBuffer, which may have been replaced by a
+// PutBuffer recycles a buffer from GetHugeBuffer, or one from GetBuffer, which may have been replaced by a
 // larger one. Nothing may refer to its bytes any more. Builds with the tag race
 // or testhooks overwrite them.
 func PutBuffer(buffer *[]byte) {
 	poisonBuffer(*buffer)
+	if hugePages.tryRelease(*buffer) {
+		*buffer = nil
+		return
+	}
 	class := getClass(cap(*buffer) - slack)
 	if class < minStackedClass {
 		pools[class].Put(buffer)

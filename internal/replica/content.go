@@ -22,7 +22,11 @@ func (c *ContentBuffers) NewBuffer(contentSize, size int64) *[]byte {
 	if contentSize < MinRecycledSize || size > MaxMessageSize {
 		return new([]byte)
 	}
-	buffer := recycle.GetBuffer(int(size))
+	return c.AddBuffer(recycle.GetBuffer(int(size)))
+}
+
+// AddBuffer returns buffer, which Release will recycle.
+func (c *ContentBuffers) AddBuffer(buffer *[]byte) *[]byte {
 	c.buffers = append(c.buffers, buffer)
 	return buffer
 }

@@ -75,6 +75,7 @@ type LocalReader interface {
 	LookupVersion(write record.KeyVersion, entry *LocalEntry) error
 	// ReadEntryBody is ReadBody for an entry from a lookup. It follows a relocation, and keeps reading an
 	// overwritten body while that exists. It returns ErrGone, or records the damage and returns ErrDamaged.
+	// The caller must release the reply of either, because its memory may be outside the Go heap.
 	ReadEntryBody(ctx context.Context, entry *LocalEntry, offset, length int64) (*DataReply, error)
 	// ReadCachedBody returns the same range if that is in memory, and otherwise nil. The result aliases *buffer,
 	// which is grown as needed, or memory that never changes.

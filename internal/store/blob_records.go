@@ -49,8 +49,8 @@ func (s *Store) WriteBlob(ctx context.Context, request *replica.WriteBlobRequest
 
 // ReadBlob implements replica.Replica.
 func (s *Store) ReadBlob(ctx context.Context, request *replica.ReadBlobRequest) (*replica.DataReply, error) {
-	return s.serveData(request.Length, func(buffer *[]byte) ([]byte, error) {
-		return s.blobs.Read(ctx, request, filecache.BufferedRead, buffer)
+	return s.serveData(func(buffers *replica.ContentBuffers) ([]byte, error) {
+		return s.blobs.Read(ctx, request, filecache.BufferedRead, newReadBuffer(buffers, request.Length))
 	})
 }
 

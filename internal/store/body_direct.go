@@ -10,7 +10,6 @@ import (
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
-	"plenum/internal/store/extent"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/readqueue"
@@ -38,18 +37,16 @@ type uncachedReader struct{ bodyReader }
 
 func (r uncachedReader) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) >= minDirectBytes {
-		r.mode = filecache.DirectRead
+		r.mode = filecache.InPlaceRead
 	}
 	return r.bodyReader.ReadAt(data, offset)
 }
 
-// readBodyUncached is readBody of a body file past the page cache. It leaves every failure for readBody to diagnose.
+// readBodyUncached is readBody of a body file past the page cache, for a valid range. It leaves every failure for readBody to diagnose.
 func (s *Store) readBodyUncached(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
-	if extent.CheckRange(offset, length, e.BodySize()) == nil {
-		file := uncachedReader{bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.BufferedRead}}
-		if data, err := readBodyFile(s, e, file, offset, length, buffer); err == nil {
-			return data, nil
-		}
+	file := uncachedReader{bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.BufferedRead}}
+	if data, err := readBodyFile(s, e, file, offset, length, buffer); err == nil {
+		return data, nil
 	}
 	return s.readBody(e, offset, length, buffer)
 }

@@ -107,14 +107,14 @@ type bodyReader struct {
 }
 
 func (r bodyReader) Preload(offset, length int64) {
-	if r.mode != filecache.DirectRead {
+	if r.mode == filecache.BufferedRead {
 		r.bodies.Preload(r.id, offset, length)
 	}
 }
 
 func (r bodyReader) ReadAt(data []byte, offset int64) (int, error) {
-	if r.mode == filecache.DirectRead {
-		return r.bodies.ReadDirectly(r.id, data, offset)
+	if r.mode != filecache.BufferedRead {
+		return r.bodies.ReadDirectly(r.id, r.mode, data, offset)
 	}
 	return r.bodies.ReadAt(r.id, data, offset)
 }

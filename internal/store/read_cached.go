@@ -19,22 +19,22 @@ func (s *Store) ReadCachedBody(found *replica.LocalEntry, offset, length int64, 
 		return nil
 	}
 	return s.tiles.Load(makeTileCacheKey(found, offset, length), func() []byte {
-		return s.readPageCache((*schema.Entry)(found), offset, length, buffer)
+		data, _ := s.readPageCache((*schema.Entry)(found), offset, length, buffer)
+		return data
 	})
 }
 
-// readPageCache returns a verified range of e's body, or nil if that needs the disk or fails.
-func (s *Store) readPageCache(e *schema.Entry, offset, length int64, buffer *[]byte) []byte {
-	if extent.CheckRange(offset, length, e.BodySize()) != nil {
-		return nil
+// readPageCache returns a verified range of e's body. It fails if that needs the disk.
+func (s *Store) readPageCache(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
+	if err := extent.CheckRange(offset, length, e.BodySize()); err != nil {
+		return nil, err
 	}
 	file := s.files.GetIfOpen(e.Location.File)
 	if file == nil {
-		return nil
+		return nil, filecache.ErrNotCached
 	}
 	defer file.Release()
-	data, _ := extent.GetBody(e).Read(filecache.CachedReader{File: file}, offset, length, buffer)
-	return data
+	return extent.GetBody(e).Read(filecache.CachedReader{File: file}, offset, length, buffer)
 }
 
 // findCachedPieces returns the fields IsCached and CachedPieces of a replica.ReadEstimate.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/extent"
@@ -84,11 +85,11 @@ func (s *Store) EstimateReads(_ context.Context, request *replica.EstimateReques
 	})
 }
 
-// serveData returns the result of read, which gets a buffer for length bytes.
-func (s *Store) serveData(length int64, read func(buffer *[]byte) ([]byte, error)) (*replica.DataReply, error) {
+// serveData returns the result of read, which takes its buffers from the reply.
+func (s *Store) serveData(read func(buffers *replica.ContentBuffers) ([]byte, error)) (*replica.DataReply, error) {
 	return serve(s, &replica.DataReply{}, func(reply *replica.DataReply) (err error) {
 		started := time.Now()
-		reply.Data, err = read(newReadBuffer(&reply.ContentBuffers, length))
+		reply.Data, err = read(&reply.ContentBuffers)
 		reply.ServiceTime = time.Since(started)
 		return err
 	})
@@ -96,12 +97,15 @@ func (s *Store) serveData(length int64, read func(buffer *[]byte) ([]byte, error
 
 // ReadBody implements replica.Replica.
 func (s *Store) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) (*replica.DataReply, error) {
-	return s.serveData(request.Length, func(buffer *[]byte) ([]byte, error) {
+	return s.serveData(func(buffers *replica.ContentBuffers) ([]byte, error) {
 		var e schema.Entry
 		if err := s.lookUpReadable(request.KeyVersion, &e); err != nil {
 			return nil, err
 		}
-		return s.readBodyInTurn(ctx, &e, request.Offset, request.Length, buffer)
+		if request.Length < replica.MinRecycledSize {
+			buffers = nil
+		}
+		return s.readBodyInTurn(ctx, &e, request.Offset, request.Length, buffers)
 	})
 }
 
@@ -109,24 +113,45 @@ func (s *Store) ReadBody(ctx context.Context, request *replica.ReadBodyRequest) 
 func (s *Store) ReadEntryBody(
 	ctx context.Context, found *replica.LocalEntry, offset, length int64,
 ) (*replica.DataReply, error) {
-	return s.serveData(length, func(buffer *[]byte) ([]byte, error) {
-		return s.readBodyInTurn(ctx, (*schema.Entry)(found), offset, length, buffer)
+	return s.serveData(func(buffers *replica.ContentBuffers) ([]byte, error) {
+		return s.readBodyInTurn(ctx, (*schema.Entry)(found), offset, length, buffers)
 	})
 }
 
-// readBodyInTurn calls readBody from the queue of the body's disk, unless the range is in memory.
+// readBodyInTurn calls readBody from the queue of the body's disk, unless the range is in memory. It holds no buffer
+// while it waits. It adds that of the result to buffers, or leaves it to the garbage collector if buffers is nil.
 func (s *Store) readBodyInTurn(
-	ctx context.Context, e *schema.Entry, offset, length int64, buffer *[]byte,
+	ctx context.Context, e *schema.Entry, offset, length int64, buffers *replica.ContentBuffers,
 ) ([]byte, error) {
-	read := func() ([]byte, error) { return s.readBody(e, offset, length, buffer) }
-	if e.Location.File == 0 {
-		return read()
-	} else if data := s.readPageCache(e, offset, length, buffer); data != nil {
+	if e.Location.File == 0 || extent.CheckRange(offset, length, e.BodySize()) != nil {
+		return s.readBody(e, offset, length, nil)
+	}
+	size := int(extent.GetBody(e).GetReadSize(offset, length))
+	readInto := func(buffer *[]byte, read func(*schema.Entry, int64, int64, *[]byte) ([]byte, error)) ([]byte, error) {
+		if buffer == nil {
+			buffer = recycle.GetBuffer(size)
+		}
+		data, err := read(e, offset, length, buffer)
+		if err != nil {
+			recycle.PutBuffer(buffer)
+		} else if buffers != nil {
+			buffers.AddBuffer(buffer)
+		}
+		return data, err
+	}
+	if data, err := readInto(nil, s.readPageCache); err == nil {
 		return data, nil
 	}
 	queue := s.readQueues.getBodyQueue(&e.Location)
-	if bodies.IsFileID(e.Location.File) && shouldBypassPageCache(queue.GetEstimate()) {
-		read = func() ([]byte, error) { return s.readBodyUncached(e, offset, length, buffer) }
-	}
-	return readqueue.Read(ctx, queue, length, false, read)
+	isDirect := bodies.IsFileID(e.Location.File) && shouldBypassPageCache(queue.GetEstimate())
+	return readqueue.Read(ctx, queue, length, false, func() ([]byte, error) {
+		switch {
+		case !isDirect:
+			return readInto(nil, s.readBody)
+		case buffers == nil:
+			return readInto(nil, s.readBodyUncached)
+		default:
+			return readInto(recycle.GetHugeBuffer(size), s.readBodyUncached)
+		}
+	})
 }

@@ -87,13 +87,13 @@ func (s *Set) Preload(id FileID, offset, length int64) {
 }
 
 // ReadDirectly is ReadAt past the page cache. It leaves the diagnosis of any error to ReadAt.
-func (s *Set) ReadDirectly(id FileID, data []byte, offset int64) (int, error) {
+func (s *Set) ReadDirectly(id FileID, mode filecache.ReadMode, data []byte, offset int64) (int, error) {
 	reader, _, err := s.openReader(id)
 	if err != nil {
 		return 0, err
 	}
 	defer reader.Release()
-	return filecache.DirectReader{File: reader}.ReadAt(data, offset)
+	return mode.GetReader(reader).ReadAt(data, offset)
 }
 
 func (s *Set) openReader(id FileID) (*filecache.File, *disk, error) {

@@ -44,12 +44,18 @@ func AppendChecksums(buffer []byte, seed uint32, data []byte) []byte {
 // Preloader is a file that can start to load a range without waiting for it.
 type Preloader interface{ Preload(offset, length int64) }
 
+// GetReadSize returns the size of the buffer that Read needs for a range: its blocks, and the checksums up to its last block.
+func (x Extent) GetReadSize(offset, length int64) int64 {
+	endBlock := schema.CountBlocks(offset + length)
+	return min(endBlock*schema.BlockSize, x.Size) - offset/schema.BlockSize*schema.BlockSize + endBlock*schema.ChecksumSize
+}
+
 // Read returns a verified range of the extent, in *buffer. A range that reaches
 // the last block takes one system call, and any other takes two.
 func (x Extent) Read(file io.ReaderAt, offset, length int64, buffer *[]byte) ([]byte, error) {
 	firstBlock, endBlock := offset/schema.BlockSize, schema.CountBlocks(offset+length)
 	start, end := firstBlock*schema.BlockSize, min(endBlock*schema.BlockSize, x.Size)
-	stored := GrowBuffer(buffer, end-start+endBlock*schema.ChecksumSize)
+	stored := GrowBuffer(buffer, x.GetReadSize(offset, length))
 	data, checksums := stored[:end-start], stored[end-start:]
 	var err error
 	if end == x.Size {

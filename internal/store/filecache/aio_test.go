@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"plenum/internal/recycle"
 	"plenum/test/prerequisite"
 )
 
@@ -25,19 +26,18 @@ func TestConcurrentReadsEqualPreadWithAndWithoutAIO(t *testing.T) {
 		prerequisite.ReportMissing(t, "the file system of TMPDIR does not support O_DIRECT: %v", err)
 	}
 	defer unix.Close(descriptor)
-	page, err := getHugePage()
-	require.NoError(t, err)
-	defer page.release()
-	_, misalignedError := unix.Pread(descriptor, page.data[:length], 1)
+	blocks, buffer := getAlignedBuffer(readerCount * length)
+	defer recycle.PutBuffer(buffer)
+	_, misalignedError := unix.Pread(descriptor, blocks[:length], 1)
 
 	for _, queue := range []*aioQueue{getAIOQueue(), {}} {
 		freeCount := len(queue.freeIndexes)
-		_, isSubmitted := queue.tryRead(descriptor, page.data[:length], 0)
+		_, isSubmitted := queue.tryRead(descriptor, blocks[:length], 0)
 		require.Equal(t, freeCount > 0, isSubmitted)
 		var readers sync.WaitGroup
 		for index := range readerCount {
 			readers.Go(func() {
-				data := page.data[index*length:][:length]
+				data := blocks[index*length:][:length]
 				for _, offset := range []int{index * length, readerCount * length, 0} {
 					if count, err := queue.readBlocks(descriptor, data, int64(offset)); assert.NoError(t, err) {
 						assert.True(t, bytes.Equal(content[offset:min(offset+length, len(content))], data[:count]), "offset %d", offset)
@@ -52,17 +52,4 @@ func TestConcurrentReadsEqualPreadWithAndWithoutAIO(t *testing.T) {
 		readers.Wait()
 		require.Len(t, queue.freeIndexes, freeCount)
 	}
-}
-
-func TestIdleHugePagesAreBounded(t *testing.T) {
-	var pages []*hugePage
-	for range maxIdlePages + 1 {
-		page, err := getHugePage()
-		require.NoError(t, err)
-		pages = append(pages, page)
-	}
-	for _, page := range pages {
-		page.release()
-	}
-	require.Len(t, idlePages.stack, maxIdlePages)
 }

@@ -1,0 +1,104 @@
+package recycle
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// ArenaBytes is the most memory that GetHugeBuffer takes outside the Go heap. It suffices for the reads of a saturated disk.
+	ArenaBytes = 64 << 20
+	// HugeBufferAlignment divides the address and the capacity of a result of GetHugeBuffer.
+	HugeBufferAlignment = 4 << 10
+	hugePageSize        = 2 << 20
+)
+
+// span is a range of offsets in an arena.
+type span struct{ start, end int }
+
+// arena allocates the lowest free range, so that only as many pages become resident as are in use at once.
+type arena struct {
+	memory []byte
+	mutex  sync.Mutex
+	// free is ascending, and none of its elements are adjacent.
+	free []span
+}
+
+// hugePages has no memory if the kernel refuses the mapping.
+var hugePages = newArena(ArenaBytes)
+
+func newArena(size int) *arena {
+	mapping, err := unix.Mmap(-1, 0, size+hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return new(arena)
+	}
+	memory := mapping[-getAddress(mapping)%hugePageSize:][:size]
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // It is only advice.
+	return &arena{memory: memory, free: []span{{0, size}}}
+}
+
+func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
+
+// allocate returns nil if no free range has size bytes.
+func (a *arena) allocate(size int) []byte {
+	capacity := max(size+HugeBufferAlignment-1, HugeBufferAlignment) &^ (HugeBufferAlignment - 1)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index, free := range a.free {
+		if end := free.start + capacity; end <= free.end {
+			if a.free[index].start = end; end == free.end {
+				a.free = slices.Delete(a.free, index, index+1)
+			}
+			return a.memory[free.start : free.start+size : end]
+		}
+	}
+	return nil
+}
+
+// tryRelease returns false unless buffer is a result of allocate.
+func (a *arena) tryRelease(buffer []byte) bool {
+	offset := getAddress(buffer) - getAddress(a.memory)
+	if offset >= uintptr(len(a.memory)) {
+		return false
+	}
+	released := span{int(offset), int(offset) + cap(buffer)}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// The elements from first up to last touch released.
+	first, _ := slices.BinarySearchFunc(a.free, released.start, func(free span, start int) int { return cmp.Compare(free.end, start) })
+	last, merged := first, released
+	for ; last < len(a.free) && a.free[last].start <= released.end; last++ {
+		free := a.free[last]
+		if free.start < released.end && free.end > released.start {
+			panic("recycle: PutBuffer of a huge buffer that is not in use")
+		}
+		merged = span{min(merged.start, free.start), max(merged.end, free.end)}
+	}
+	a.free = slices.Replace(a.free, first, last, merged)
+	return true
+}
+
+// GetHugeBuffer is GetBuffer for direct I/O, or nil while ArenaBytes are in use. The memory is physically contiguous if the kernel
+// grants huge pages, which a virtual disk fills twice as fast (journal/real-disks.md). The garbage collector does not free it,
+// so the caller must pass it to PutBuffer, and must not replace it.
+func GetHugeBuffer(size int) *[]byte {
+	if buffer := hugePages.allocate(size); buffer != nil {
+		return &buffer
+	}
+	return nil
+}
+
+// GetUsedArenaBytes returns the capacity of the results of GetHugeBuffer that have not been recycled.
+func GetUsedArenaBytes() int {
+	hugePages.mutex.Lock()
+	defer hugePages.mutex.Unlock()
+	usedBytes := len(hugePages.memory)
+	for _, free := range hugePages.free {
+		usedBytes -= free.end - free.start
+	}
+	return usedBytes
+}
