@@ -89,7 +89,7 @@ func New(options Options) (*Gateway, error) {
 		TLSCertificateFile: options.TLSCertificateFile, TLSKeyFile: options.TLSKeyFile,
 		MaxConnections: options.MaxConnections, HeaderTimeout: cmp.Or(options.HeaderTimeout, 10*time.Second),
 		IdleTimeout: cmp.Or(options.IdleTimeout, DefaultIdleTimeout), TransferTimeout: cmp.Or(options.TransferTimeout, 20*time.Second),
-		Logger: options.Logger, IgnorePauses: options.IgnorePauses, BypassScheduler: true,
+		Logger: options.Logger, IgnorePauses: options.IgnorePauses,
 	})
 	if err != nil {
 		return nil, err

@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"plenum/internal/immutable"
 )
 
 // Reader is an io.Reader for one goroutine at a time.
@@ -62,6 +64,8 @@ type Writer struct {
 	callback func(uintptr) bool
 	unsent   [2][]byte
 	errno    unix.Errno
+	// isImmutable means that unsent[1] is sent by reference.
+	isImmutable bool
 }
 
 // NewWriter returns a writer to socket.
@@ -71,9 +75,10 @@ func NewWriter(socket syscall.RawConn) *Writer {
 	return w
 }
 
-// WriteBuffers writes first and then second, in one system call if the socket has room.
+// WriteBuffers writes first and then second, in one system call if the socket has room. A second buffer from package
+// immutable is not copied.
 func (w *Writer) WriteBuffers(first, second []byte) (written int, err error) {
-	w.unsent, w.errno = [2][]byte{first, second}, 0
+	w.unsent, w.errno, w.isImmutable = [2][]byte{first, second}, 0, immutable.IsImmutable(second)
 	if err = w.socket.Write(w.callback); err == nil && w.errno != 0 {
 		err = os.NewSyscallError("sendmsg", w.errno)
 	}
@@ -84,20 +89,37 @@ func (w *Writer) WriteBuffers(first, second []byte) (written int, err error) {
 
 func (w *Writer) tryWrite(descriptor uintptr) (isDone bool) {
 	for len(w.unsent[0])+len(w.unsent[1]) > 0 {
-		var vector [2]unix.Iovec
-		for index, data := range w.unsent {
-			vector[index].Base = unsafe.SliceData(data)
-			vector[index].SetLen(len(data))
-		}
-		message := unix.Msghdr{Iov: &vector[0], Iovlen: 2}
-		count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+		count, errno := w.sendPrefix(descriptor)
 		if errno == unix.EAGAIN {
 			return false
-		} else if w.errno = errno; errno != 0 {
+		} else if errno != 0 && errno != unix.EINTR { // A signal can interrupt splice, although it does not wait.
+			w.errno = errno
 			break
 		}
-		firstCount := min(int(count), len(w.unsent[0]))
-		w.unsent = [2][]byte{w.unsent[0][firstCount:], w.unsent[1][int(count)-firstCount:]}
+		firstCount := min(count, len(w.unsent[0]))
+		w.unsent = [2][]byte{w.unsent[0][firstCount:], w.unsent[1][count-firstCount:]}
 	}
 	return true
+}
+
+func (w *Writer) sendPrefix(descriptor uintptr) (count int, errno unix.Errno) {
+	if w.isImmutable && len(w.unsent[0]) > 0 {
+		return sendCopy(descriptor, [2][]byte{w.unsent[0]}, unix.MSG_MORE)
+	} else if w.isImmutable {
+		if count, errno, w.isImmutable = sendPages(descriptor, w.unsent[1]); w.isImmutable {
+			return count, errno
+		}
+	}
+	return sendCopy(descriptor, w.unsent, 0)
+}
+
+func sendCopy(descriptor uintptr, buffers [2][]byte, flags uintptr) (int, unix.Errno) {
+	var vector [2]unix.Iovec
+	for index, data := range buffers {
+		vector[index].Base = unsafe.SliceData(data)
+		vector[index].SetLen(len(data))
+	}
+	message := unix.Msghdr{Iov: &vector[0], Iovlen: 2}
+	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), flags|unix.MSG_NOSIGNAL)
+	return max(int(count), 0), errno
 }

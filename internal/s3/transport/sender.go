@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"io"
-	"net"
 	"os"
 	"sync"
 	"time"
@@ -28,9 +27,6 @@ const (
 // sender writes a response body. It calls Handler.ReleaseBuffer, and aborts a response whose client makes no progress.
 type sender struct {
 	call *call
-	// vector and buffers are the storage of a vectored write.
-	vector  [2][]byte
-	buffers net.Buffers
 
 	// mutex guards the handler and the following fields against the timer.
 	mutex sync.Mutex
@@ -53,10 +49,10 @@ func (s *sender) sendDirectly(headers []byte) error {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(releaseDelay)) // Write fails too on a closed socket.
 	}
 	for {
-		written, err := s.writeBuffers(headers, unsent)
-		headerBytes := min(int(written), len(headers))
-		headers, unsent = headers[headerBytes:], unsent[int(written)-headerBytes:]
-		remainingBytes -= written - int64(headerBytes)
+		written, err := c.socket.writer.WriteBuffers(headers, unsent)
+		headerBytes := min(written, len(headers))
+		headers, unsent = headers[headerBytes:], unsent[written-headerBytes:]
+		remainingBytes -= int64(written - headerBytes)
 		if hasReleaseDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
 			_ = c.socket.SetWriteDeadline(time.Time{})
 			s.startWatching(s.releaseBuffer(unsent), false)
@@ -74,19 +70,6 @@ func (s *sender) sendDirectly(headers []byte) error {
 			return err
 		}
 	}
-}
-
-func (s *sender) writeBuffers(first, second []byte) (int64, error) {
-	socket := s.call.socket
-	if socket.writer != nil {
-		written, err := socket.writer.WriteBuffers(first, second)
-		return int64(written), err
-	}
-	s.vector = [2][]byte{first, second}
-	s.buffers = s.vector[:]
-	written, err := s.buffers.WriteTo(socket.tcp)
-	s.vector = [2][]byte{}
-	return written, err
 }
 
 // sendEncrypted writes the body through TLS or HTTP/2, where a write cannot be interrupted and resumed. It writes

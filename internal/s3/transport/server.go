@@ -34,10 +34,6 @@ type Options struct {
 	Logger                                      *slog.Logger
 	// s3.Options documents IgnorePauses.
 	IgnorePauses bool
-	// BypassScheduler reads requests and writes plain bodies with package nonblocking, which saves a gateway about 5% of its
-	// CPU time. A node leaves it off: its gain is not measured, and its tests order their steps through sockets, which the race
-	// detector then cannot see. Turn it on once both are settled. See journal/gateway-byte-path.md.
-	BypassScheduler bool
 }
 
 // Server accepts every connection with fasthttp, and passes those that negotiate HTTP/2 on to net/http.
@@ -85,9 +81,6 @@ func NewServer(options Options) (*Server, error) {
 // Serve accepts TCP connections until Drain or Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = socketListener{s.connections.LimitListener(listener)}
-	if s.options.BypassScheduler {
-		listener = nonblockingListener{listener}
-	}
 	if s.tlsConfig != nil {
 		listener = encryptedListener{listener, s.tlsConfig}
 	}

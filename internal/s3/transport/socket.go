@@ -28,7 +28,6 @@ type socket struct {
 	*connections.Connection
 	tcp *net.TCPConn
 	raw syscall.RawConn
-	// reader and writer are nil unless Options.BypassScheduler is set.
 	reader *nonblocking.Reader
 	writer *nonblocking.Writer
 	// heldOutput, unless nil, receives what is written instead of the network.
@@ -54,22 +53,12 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if s.raw, err = s.tcp.SyscallConn(); err != nil {
 		return nil, err
 	}
+	s.reader, s.writer = nonblocking.NewReader(s.raw), nonblocking.NewWriter(s.raw)
 	// If this fails, the connection only uses more of the kernel's memory.
 	_ = s.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	})
 	return s, nil
-}
-
-// nonblockingListener wraps a socketListener.
-type nonblockingListener struct{ net.Listener }
-
-func (l nonblockingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if s, isAccepted := connection.(*socket); isAccepted {
-		s.reader, s.writer = nonblocking.NewReader(s.raw), nonblocking.NewWriter(s.raw)
-	}
-	return connection, err
 }
 
 // getSocket returns the socket of a connection of socketListener, with or without TLS.
@@ -87,10 +76,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.readAvailable(buffer)
 	}
 	if len(s.unread) == 0 && len(buffer) == 1 && s.http2 == nil {
-		count, err = s.readTCP(s.readAhead[:])
+		count, err = s.reader.Read(s.readAhead[:])
 		s.unread = s.readAhead[:count]
 	} else if len(s.unread) == 0 {
-		count, err = s.readTCP(buffer)
+		count, err = s.reader.Read(buffer)
 	}
 	if len(s.unread) > 0 {
 		count = copy(buffer, s.unread)
@@ -100,13 +89,6 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.http2.observeRead(count)
 	}
 	return count, err
-}
-
-func (s *socket) readTCP(buffer []byte) (int, error) {
-	if s.reader != nil {
-		return s.reader.Read(buffer)
-	}
-	return s.tcp.Read(buffer)
 }
 
 func (s *socket) readAvailable(buffer []byte) (count int, err error) {

@@ -5,10 +5,10 @@ package tilecache
 
 import (
 	"math/bits"
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"plenum/internal/immutable"
 	"plenum/internal/record"
 )
 
@@ -68,7 +68,7 @@ func (c *Cache) Load(key Key, read func() []byte) []byte {
 	}
 	c.misses.Add(1)
 	if data = read(); isAdmitted && len(data) > 0 {
-		c.store(key, slices.Clip(slices.Clone(data)))
+		c.store(key, immutable.Clone(data))
 	}
 	return data
 }
