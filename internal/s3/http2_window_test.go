@@ -10,8 +10,7 @@ import (
 	"plenum/internal/s3"
 )
 
-// net/http documents a connection window below 4 MiB, but accepts a larger one. If a release of Go enforced that limit, it would
-// fall back to 1 MiB without an error, and four uploads that wait for memory would block all others on their connection.
+// With a smaller window, uploads that wait for memory could block all others on their connection.
 func TestHTTP2ConnectionWindowHasRoomForAllStreams(t *testing.T) {
 	t.Parallel()
 	const (

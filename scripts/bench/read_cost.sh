@@ -47,7 +47,7 @@ evict_continuously() { while sleep 0.25; do evict_files "$cluster_directory"; do
 
 # Usage: measure_case PROGRAM CASE RUN [FLAG]...
 measure_case() {
-  local name flags=(--sizes lab --keys "${KEY_COUNT:-3000}") warmup=2 pids eviction_pid=
+  local name flags=(--sizes lab --keys "${KEY_COUNT:-3000}") warmup=3 pids eviction_pid=
   name=$(basename "$1")-$2-$3 cluster_directory=$work_directory/cluster PLENUM=$1
   case $2 in
     tile-cache) flags=(--sizes lab --keys 500) ;;

@@ -61,7 +61,7 @@ func (c *http2Connection) beginBacklog() {
 	}()
 }
 
-func (c *http2Call) isClientGone() bool { return c.httpRequest.Context().Err() != nil }
+func (c *http2Call) isClientGone() bool { return c.stream.isAbandoned() }
 
 // isDelayed reports whether the request may be old enough for its client to have timed out.
 func (c *call) isDelayed() bool {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"plenum/internal/sigv4"
 )
 
@@ -146,15 +148,11 @@ func (c *http1Call) finishEarlyResponse() {
 func (*http2Call) allowsUnknownLength() bool { return true }
 
 func (c *http2Call) sendEarlyHeaders(headers sigv4.Fields) {
-	c.addHeaders(headers)
-	c.writer.WriteHeader(http.StatusOK)
+	c.setHeaders(http.StatusOK, time.Now(), headers)
 }
 
 func (c *http2Call) sendEarlyData(data []byte) error {
-	// HTTP/2 supports deadlines. One that stayed set would reset the stream even without a blocked write.
-	controller := http.NewResponseController(c.writer)
-	_ = controller.SetWriteDeadline(time.Now().Add(c.server.options.TransferTimeout))
-	_, err := flushingWriter{c}.Write(data)
-	_ = controller.SetWriteDeadline(time.Time{})
-	return err
+	stream := c.stream
+	defer time.AfterFunc(c.server.options.TransferTimeout, func() { stream.reset(http2.ErrCodeInternal) }).Stop()
+	return c.writer.sendData(data, false)
 }

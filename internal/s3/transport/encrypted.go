@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -28,6 +29,8 @@ func (l encryptedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	socket := connection.(*socket)
+	socket.records = &recordWriter{tcp: directSocket{socket}}
 	return &encryptedConnection{Conn: tls.Server(connection, l.config)}, nil
 }
 
@@ -38,6 +41,39 @@ func (c *encryptedConnection) Read(buffer []byte) (int, error) {
 	count := copy(buffer, c.unread)
 	c.unread = c.unread[count:]
 	return count, nil
+}
+
+func (c *encryptedConnection) Write(data []byte) (int, error) {
+	return getSocket(c).writeUnlessHeld(c.Conn, data)
+}
+
+// Close does not wait for a blocked write, behind which TLS would queue its closing alert.
+func (c *encryptedConnection) Close() error {
+	getSocket(c).records.abortWrite()
+	return c.Conn.Close()
+}
+
+// responseWriter is the pieceWriter of HTTP/1.1.
+type responseWriter struct {
+	connection *encryptedConnection
+	// headers precedes the next piece.
+	headers []byte
+	batch   *bufio.Writer
+}
+
+func (*responseWriter) beginPiece(length int) (int, error) { return length, nil }
+
+func (w *responseWriter) addPiece(data []byte, _ bool) {
+	w.batch = getSocket(w.connection).records.beginBatch(w.connection.Conn, len(w.headers)+len(data))
+	_, _ = w.batch.Write(w.headers)
+	_, _ = w.batch.Write(data)
+	w.headers = nil
+}
+
+func (w *responseWriter) sendPiece() error {
+	batch := w.batch
+	w.batch = nil
+	return getSocket(w.connection).records.sendBatch(batch)
 }
 
 // hasEnded reports whether a close_notify alert has arrived. Python's asyncio sends that when it gives up, and keeps

@@ -19,7 +19,7 @@ const (
 	// SmallChunkBytes is the largest body that is sent without a call of Handler.ReleaseBuffer.
 	SmallChunkBytes = 64 << 10
 	// SmallBufferBytes is the memory of a response that is sent in such chunks.
-	SmallBufferBytes = SmallChunkBytes + maxPieceBytes
+	SmallBufferBytes = SmallChunkBytes + smallPieceBytes
 )
 
 // The values of Request.Err wrap these errors.

@@ -40,7 +40,6 @@ type http1Call struct {
 	source io.Reader
 	// hasUnreadInput means that the client may be sending when the connection closes.
 	hasUnreadInput bool
-	isFlushWatched bool
 	// probeBytes is what sendProbe has sent of the next response. With isHTTP10, that must be the final one.
 	probeBytes int
 	isHTTP10   bool
@@ -63,6 +62,7 @@ type http1Call struct {
 	text    []byte
 	offsets []int
 	dates   dateSetter
+	writer  responseWriter
 }
 
 type callKey struct{}
@@ -88,10 +88,9 @@ func (s *Server) configureHTTP1() {
 		Logger: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	if s.tlsConfig != nil {
-		// TLS has no vectored write. This puts the headers and a small tile in one record.
-		s.http1.WriteBufferSize = 16 << 10
 		s.http1.NextProto(protocolHTTP2, func(connection net.Conn) error {
-			return s.http2.serveConnection(connection.(*encryptedConnection).Conn)
+			s.http2.serveConnection(connection.(*encryptedConnection))
+			return nil
 		})
 	}
 }
@@ -274,20 +273,15 @@ func (c *http1Call) writeResponse(ctx *fasthttp.RequestCtx) {
 	if c.probeBytes > 0 {
 		response.Header.SetProtocol([]byte(c.finishProbes()))
 	}
-	headers := c.response.Headers
-	switch {
-	case len(c.response.Chunk) == 0 || ctx.IsHead():
+	if len(c.response.Chunk) == 0 || ctx.IsHead() {
 		response.Header.SetContentLength(int(c.response.ContentLength))
-	case c.server.tlsConfig == nil:
+		for _, header := range c.response.Headers {
+			response.Header.Add(header.Name, header.Value)
+		}
+	} else {
 		// fasthttp flushes its own headers into c.text. WriteTo adds the handler's, and sends all with the first chunk.
-		c.text, headers = c.text[:0], nil
-		c.socket.heldOutput, response.ImmediateHeaderFlush = &c.text, true
-		fallthrough
-	default:
+		c.text, c.socket.heldOutput, response.ImmediateHeaderFlush = c.text[:0], &c.text, true
 		response.SetBodyStream(streamedBody{c}, int(c.response.ContentLength))
-	}
-	for _, header := range headers {
-		response.Header.Add(header.Name, header.Value)
 	}
 	if c.response.ContentLength <= SmallChunkBytes {
 		// Such a response needs no resource but the socket.
@@ -316,14 +310,7 @@ func (c *http1Call) Close() error {
 		close(c.bodyStreams)
 		<-c.finished
 	}
-	if c.isFlushWatched {
-		c.isFlushWatched = false
-		c.sender.stopWatching()
-	}
-	// A shutdown may be writing a TLS alert by now, so this must not assign needlessly.
-	if c.socket.heldOutput != nil {
-		c.socket.heldOutput = nil
-	}
+	c.socket.heldOutput = nil
 	if c.resetsOnClose {
 		c.resetsOnClose = false
 		_ = c.socket.tcp.SetLinger(-1) // This fails only if the socket is closed.
@@ -357,21 +344,17 @@ type streamedBody struct{ call *http1Call }
 func (streamedBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
 // WriteTo implements io.WriterTo.
-func (b streamedBody) WriteTo(writer io.Writer) (_ int64, err error) {
+func (b streamedBody) WriteTo(io.Writer) (_ int64, err error) {
 	c := b.call
 	length := c.response.ContentLength
-	switch {
-	case c.server.tlsConfig == nil:
-		c.socket.heldOutput, c.text = nil, insertHeaders(c.text, c.response.Headers)
+	c.socket.heldOutput, c.text = nil, insertHeaders(c.text, c.response.Headers)
+	if encrypted, isEncrypted := c.connection.(*encryptedConnection); isEncrypted {
+		_ = c.socket.SetWriteDeadline(time.Time{}) // The sender's timer replaces it.
+		c.writer = responseWriter{connection: encrypted, headers: c.text}
+		err = c.sender.sendEncrypted(&c.writer)
+		c.writer.connection = nil
+	} else {
 		err = c.sender.sendDirectly(c.text)
-	case length <= SmallChunkBytes && int64(len(c.response.Chunk)) == length:
-		_, err = writer.Write(c.response.Chunk)
-	default:
-		_ = c.socket.SetWriteDeadline(time.Time{})
-		err = c.sender.sendEncrypted(writer, maxPieceBytes)
-		// fasthttp has yet to flush its buffer. Close ends this watch.
-		c.isFlushWatched = true
-		defer c.sender.startWatching(nil, false)
 	}
 	// fasthttp may go on to wait for an unread request body.
 	c.end()

@@ -1,13 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"log/slog"
-	"net"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,21 +12,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
 
+	"plenum/internal/ctxtime"
 	"plenum/internal/recycle"
 	"plenum/internal/sigv4"
 )
 
 const (
 	protocolHTTP2 = "h2"
-	// http2StreamWindowBytes bounds the request body that net/http buffers before a handler reads it. The connection's
+	// http2StreamWindowBytes bounds the request body that is buffered before a handler reads it. The connection's
 	// window has room for all streams, so that uploads which wait cannot block the others.
 	http2StreamWindowBytes     = 256 << 10
 	http2ConnectionWindowBytes = maxStreamsPerConnection * http2StreamWindowBytes
-	// maxLargePieceCount bounds the responses that copy their body in pieces of largeFrameBytes, which exceed the
-	// maxPieceBytes that the memory budget reserves. Further responses use pieces of maxFrameBytes.
-	maxLargePieceCount      = 512
+	// A window is updated when the client has used this much of it.
+	streamUpdateBytes, connectionUpdateBytes = http2StreamWindowBytes / 8, http2ConnectionWindowBytes / 32
+	// maxHeaderListBytes counts 32 more bytes for each header. readRequest applies the exact limit.
+	maxHeaderListBytes      = 2 * MaxHeaderBytes
 	maxStreamsPerConnection = 128
 	// maxStreamCount bounds the streams of all connections, apart from the first of each.
 	maxStreamCount = 8192
@@ -37,303 +37,203 @@ const (
 	maxRefusedStreamCount = 8192
 	// streamHeadroom makes a connection with many streams leave the last free ones to connections with few.
 	streamHeadroom = 8
+	// drainSilence lets a client send the requests that earlier responses have caused.
+	drainSilence = 200 * time.Millisecond
 	// goAwayInterval is the least time before the final GOAWAY of a shutdown. It exceeds drainSilence and a round trip.
 	goAwayInterval = 500 * time.Millisecond
+	// closePollInterval is how often a shutdown counts the connections after that.
+	closePollInterval = 10 * time.Millisecond
 )
 
-// http2Server serves the connections that have negotiated HTTP/2. It is the listener of its own http.Server.
+// http2Server serves the connections that have negotiated HTTP/2. journal/http2.md says why net/http does not.
 type http2Server struct {
-	http.Server
-	server   *Server
-	accepted chan net.Conn
-	// listening ends when the http.Server stops accepting.
-	listening     context.Context
-	stopListening context.CancelFunc
-	// draining ends when the shutdown begins.
-	draining          context.Context
-	beginDrain        context.CancelFunc
-	connectionCount   atomic.Int64
-	calls             sync.Pool
-	streamCount       atomic.Int64
-	endingStreamCount atomic.Int64
-	largePieces       *semaphore.Weighted
-
-	// Each handler holds running for reading. net/http may start one after its connection has closed.
-	running   sync.RWMutex
-	isStopped bool
+	server *Server
+	// draining ends when the shutdown begins, and stopping at its final GOAWAY.
+	draining, stopping    context.Context
+	beginDrain, beginStop context.CancelFunc
+	connectionCount       atomic.Int64
+	calls                 sync.Pool
+	streamCount           atomic.Int64
+	endingStreamCount     atomic.Int64
 }
-
-// http2Connection is what net/http gets, and is in the context of each request.
-type http2Connection struct {
-	*frameConnection
-	socket      *socket
-	streamCount atomic.Int64
-	closed      chan struct{}
-
-	// nextPing, unless nil, is for a PING that has not been sent. With isPinging, a goroutine will send it.
-	pingMutex sync.Mutex
-	nextPing  chan struct{}
-	isPinging bool
-
-	pauses       *pauseDetector
-	lastReadTime time.Time
-	// backlogEnd is nil unless the client may have resets that it could not send.
-	backlogEnd atomic.Pointer[chan struct{}]
-}
-
-type connectionKey struct{}
 
 func newHTTP2Server(s *Server) *http2Server {
-	h := &http2Server{server: s, accepted: make(chan net.Conn), largePieces: semaphore.NewWeighted(maxLargePieceCount)}
-	h.listening, h.stopListening = context.WithCancel(context.Background())
+	h := &http2Server{server: s}
 	h.draining, h.beginDrain = context.WithCancel(context.Background())
+	h.stopping, h.beginStop = context.WithCancel(context.Background())
 	h.calls.New = func() any {
 		c := new(http2Call)
 		c.initialize(s, c)
 		return c
 	}
-	h.Server = http.Server{
-		Handler: http.HandlerFunc(h.handleStream), ReadHeaderTimeout: s.options.HeaderTimeout, IdleTimeout: s.options.IdleTimeout,
-		// HTTP/2 counts 32 more bytes for each header. readRequest applies the exact limit.
-		MaxHeaderBytes: 2 * MaxHeaderBytes, DisableGeneralOptionsHandler: true,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: SmallChunkBytes,
-			MaxReceiveBufferPerStream: http2StreamWindowBytes, MaxReceiveBufferPerConnection: http2ConnectionWindowBytes,
-		},
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connection)
-		},
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			c := connection.(*http2Connection)
-			if state != http.StateActive {
-				c.ending.reset(state == http.StateClosed)
-			}
-			if state == http.StateClosed {
-				c.pongs.end()
-				close(c.closed)
-			}
-		},
-		ErrorLog:  slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
-		Protocols: new(http.Protocols),
-	}
-	// frameConnection hides the TLS layer.
-	h.Protocols.SetUnencryptedHTTP2(true)
 	return h
 }
 
-// serve returns at Shutdown.
-func (h *http2Server) serve() { _ = h.Serve(http2Listener{h}) }
-
-// drain is the graceful shutdown of RFC 9113, section 6.8. The GOAWAY of net/http refuses the streams in transit, and
-// a client cannot repeat an upload whose source it has consumed. So that frame follows drainFrame and all streams.
+// drain is the graceful shutdown of RFC 9113, section 6.8. The final GOAWAY refuses the streams in transit, and
+// a client cannot repeat an upload whose source it has consumed. So that frame follows announceDrain and all streams.
 func (h *http2Server) drain(ctx context.Context) error {
 	h.beginDrain()
 	for isBusy := true; isBusy && h.connectionCount.Load() > 0 && ctx.Err() == nil; isBusy = h.streamCount.Load() > 0 {
-		select {
-		case <-time.After(goAwayInterval):
-		case <-ctx.Done():
+		_ = ctxtime.Sleep(ctx, goAwayInterval)
+	}
+	h.beginStop()
+	for h.connectionCount.Load() > 0 {
+		if err := ctxtime.Sleep(ctx, closePollInterval); err != nil {
+			return err
 		}
 	}
-	return h.Shutdown(ctx)
+	return nil
 }
 
-// serveConnection returns when the connection has closed.
-func (h *http2Server) serveConnection(connection net.Conn) error {
-	socket := getSocket(connection)
-	c := &http2Connection{
-		frameConnection: newFrameConnection(connection, new(recordWriter)), socket: socket,
-		closed: make(chan struct{}), pauses: &h.server.pauses, lastReadTime: time.Now(),
-	}
-	c.ending.total = &h.endingStreamCount
-	c.records.tcp = watchedSocket{socket, h.server.options.TransferTimeout, &c.ending}
-	c.socket.http2 = c
+// serveConnection returns when the connection has closed, and its handlers have returned.
+func (h *http2Server) serveConnection(encrypted *encryptedConnection) {
+	c := newHTTP2Connection(h, encrypted)
+	defer c.handlers.Wait()
 	h.connectionCount.Add(1)
 	defer h.connectionCount.Add(-1)
 	defer context.AfterFunc(h.draining, c.announceDrain)()
-	select {
-	case h.accepted <- c:
-		<-c.closed
-	case <-h.listening.Done():
-	}
-	return nil
+	defer context.AfterFunc(h.stopping, c.goAway)()
+	c.serve()
 }
 
-type http2Listener struct{ server *http2Server }
-
-func (l http2Listener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.server.accepted:
-		return connection, nil
-	case <-l.server.listening.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (l http2Listener) Close() error {
-	l.server.stopListening()
-	return nil
-}
-
-func (http2Listener) Addr() net.Addr { return &net.TCPAddr{} }
-
-// waitForHandlers also keeps new ones from running.
-func (h *http2Server) waitForHandlers() {
-	h.running.Lock()
-	defer h.running.Unlock()
-	h.isStopped = true
-}
-
-// http2Call is one stream.
+// http2Call is the request of one stream.
 type http2Call struct {
 	call
-	httpRequest *http.Request
-	writer      http.ResponseWriter
+	stream *http2Stream
+	writer streamWriter
+	// needsContinue means that the client waits for 100 Continue.
+	needsContinue bool
 }
 
-func (h *http2Server) handleStream(writer http.ResponseWriter, request *http.Request) {
-	recycle.GrowStack()
-	h.running.RLock()
-	defer h.running.RUnlock()
-	if h.isStopped {
-		panic(http.ErrAbortHandler)
+func (h *http2Server) handleStream(stream *http2Stream) {
+	c := h.calls.Get().(*http2Call)
+	c.stream, c.writer = stream, streamWriter{stream: stream, headers: c.writer.headers[:0]}
+	err := c.serveStream()
+	stream.body.discard(errBodyDiscarded)
+	if err == nil && !c.writer.endsStream {
+		stream.connection.ending.add(1)
+		c.writer.endsStream = true
+		err = c.writer.sendData(nil, true)
+		stream.connection.ending.add(-1)
 	}
-	connection := request.Context().Value(connectionKey{}).(*http2Connection)
+	if err != nil {
+		stream.reset(http2.ErrCodeInternal) // A short body must not look complete.
+	}
+	c.stream, c.writer.stream = nil, nil
+	h.calls.Put(c)
+}
+
+// serveStream leaves the end of the stream to its caller unless it sets c.writer.endsStream, also for the headers of an empty body.
+func (c *http2Call) serveStream() error {
+	h, connection := c.server.http2, c.stream.connection
 	freeCount, otherCount := maxStreamCount-h.streamCount.Add(1), connection.streamCount.Add(1)-1
 	defer h.streamCount.Add(-1)
 	defer connection.streamCount.Add(-1)
 	if otherCount > 0 && freeCount < -maxRefusedStreamCount {
-		panic(http.ErrAbortHandler)
+		return ErrLimit
 	}
-
-	c := h.calls.Get().(*http2Call)
-	c.httpRequest, c.writer = request, writer
 	c.begin(connection.socket)
-	c.readRequest()
-	if c.request.Err == nil {
-		c.request.Err = h.server.admitConnection(c.socket)
+	if c.request.Err = c.readRequest(); c.request.Err == nil {
+		c.request.Err = c.server.admitConnection(c.socket)
 	}
 	if c.request.Err == nil && otherCount > 0 && otherCount*streamHeadroom > freeCount {
 		c.request.Err = fmt.Errorf("%w of %d HTTP/2 streams", ErrLimit, maxStreamCount)
 	}
 	c.runHandler()
-	err := c.finishStream()
-	c.httpRequest, c.writer = nil, nil
-	h.calls.Put(c)
-	if err != nil {
-		// This resets the stream, so that a short body does not look complete.
-		panic(http.ErrAbortHandler)
+	if c.response.CloseConnection {
+		connection.goAway()
 	}
-	if request.Context().Err() == nil {
-		connection.ending.add(1)
-	}
+	return c.finishStream()
 }
 
-func (c *http2Call) readRequest() {
-	source, r := c.httpRequest, &c.request
-	r.Headers = append(r.Headers, sigv4.Field{Name: "host", Value: source.Host})
-	byteCount := len(source.RequestURI)
-	for name, values := range source.Header {
-		name = strings.ToLower(name)
-		for _, value := range values {
-			if name != "host" {
-				// A signature ignores the outer whitespace, so that must not change the meaning of a value.
-				r.Headers = append(r.Headers, sigv4.Field{Name: name, Value: strings.Trim(value, " \t")})
-				byteCount += len(name) + len(value)
-			}
+// readRequest returns the value of Request.Err.
+func (c *http2Call) readRequest() error {
+	head, r := c.stream.head, &c.request
+	method, target, host := head.PseudoValue("method"), head.PseudoValue("path"), head.PseudoValue("authority")
+	byteCount := len(target)
+	for _, field := range head.RegularFields() {
+		if isConnectionHeader(field.Name) || field.Name == "te" && field.Value != "trailers" {
+			return fmt.Errorf("%w: HTTP/2 does not allow the header %s", ErrMalformed, field.Name)
+		} else if field.Name == "host" {
+			host = cmp.Or(host, field.Value)
+		} else {
+			// A signature ignores the outer whitespace, so that must not change the meaning of a value.
+			r.Headers = append(r.Headers, sigv4.Field{Name: field.Name, Value: strings.Trim(field.Value, " \t")})
+			byteCount += len(field.Name) + len(field.Value)
 		}
 	}
+	r.Headers = append(r.Headers, sigv4.Field{Name: "host", Value: host})
 	slices.SortStableFunc(r.Headers, func(a, b sigv4.Field) int { return strings.Compare(a.Name, b.Name) })
-	if byteCount > MaxHeaderBytes {
-		r.Err = errHeadersExceedLimit
-		return
+	switch {
+	case byteCount > MaxHeaderBytes || head.Truncated:
+		return errHeadersExceedLimit
+	// A gateway writes these three into a request of HTTP/1.1. A method has the syntax of a header's name.
+	case !httpguts.ValidHeaderFieldName(method) || !httpguts.ValidHostHeader(host) || strings.ContainsAny(target, " \t"):
+		return fmt.Errorf("%w: :method, :authority or :path has an invalid character", ErrMalformed)
 	}
-	r.Method, r.Target, r.QueuedBytes = source.Method, source.RequestURI, http2StreamWindowBytes
-	if source.ContentLength >= 0 {
-		r.QueuedBytes = min(source.ContentLength, http2StreamWindowBytes)
+	r.Method, r.Target, r.QueuedBytes = method, target, http2StreamWindowBytes
+	if c.stream.contentLength >= 0 {
+		r.QueuedBytes = min(c.stream.contentLength, http2StreamWindowBytes)
 	}
-	// net/http removes this header, which a signature may list. Adding it needlessly costs a small PUT one round trip to the members.
-	if (r.Method == http.MethodPut || r.Method == http.MethodPost) && (strings.Contains(r.Headers.Get("authorization"), "expect") || strings.Contains(r.Target, "expect")) {
-		r.Headers = append(r.Headers, sigv4.Field{Name: "expect", Value: "100-continue"})
-	}
+	c.needsContinue = !head.StreamEnded() && strings.EqualFold(r.Headers.Get("expect"), "100-continue")
+	return nil
 }
 
-// readBody has its own timer, because a read deadline would also end the body while nothing waits for it.
 func (c *http2Call) readBody(buffer []byte, timeout time.Duration) (int, error) {
-	body := c.httpRequest.Body
-	timer := time.AfterFunc(timeout, func() { body.Close() })
-	count, err := body.Read(buffer)
-	if !timer.Stop() {
-		err = os.ErrDeadlineExceeded
+	if c.needsContinue {
+		c.needsContinue = false
+		c.writer.headers = append(c.writer.headers, sigv4.Field{Name: ":status", Value: strconv.Itoa(http.StatusContinue)})
+		if err := c.writer.sendData(nil, false); err != nil {
+			return 0, err
+		}
 	}
-	return count, err
+	return c.stream.readBody(buffer, timeout)
 }
 
-// finishStream writes the response. net/http resets a stream whose upload outlasts the handler, and curl 7.88 then drops
+// finishStream writes the response. A stream whose upload outlasts it is reset, and curl 7.88 then drops
 // the response. So the client of a refused upload gets refusalLingerDuration to stop sending.
 func (c *http2Call) finishStream() error {
-	// Closing the body frees what net/http has buffered of it.
-	body := c.httpRequest.Body
-	if c.reader.isAtEnd || c.reader.totalBytes == c.httpRequest.ContentLength || len(c.response.Chunk) == 0 {
-		body.Close()
+	s := c.stream
+	c.needsContinue = false
+	if c.reader.totalBytes == s.contentLength || len(c.response.Chunk) == 0 || s.body.hasClientFinished() {
+		s.body.discard(errBodyDiscarded)
 		defer c.end()
-		return c.writeResponse()
+		return c.writeResponse(true)
 	}
-	defer time.AfterFunc(refusalLingerDuration, func() { body.Close() }).Stop()
-	err := c.writeResponse()
+	defer time.AfterFunc(refusalLingerDuration, func() { s.body.discard(errBodyDiscarded) }).Stop()
+	err := c.writeResponse(false)
 	c.end()
 	if err == nil {
-		// After the response headers, a Read sends no 100 Continue.
-		_, _ = io.Copy(io.Discard, body)
+		discarded := recycle.GetBuffer(maxFrameBytes)
+		defer recycle.PutBuffer(discarded)
+		for readError := error(nil); readError == nil; {
+			_, readError = s.readBody(*discarded, refusalLingerDuration)
+		}
 	}
 	return err
 }
 
-func (c *http2Call) addHeaders(fields sigv4.Fields) {
-	header := c.writer.Header()
-	// A nil Content-Type keeps net/http from guessing one.
-	header["Server"], header["Content-Type"] = []string{serverName}, nil
-	for _, field := range fields {
-		header[field.Name] = append(header[field.Name], field.Value)
-	}
+func (c *http2Call) setHeaders(status int, date time.Time, headers sigv4.Fields) {
+	c.writer.headers = append(append(c.writer.headers[:0],
+		sigv4.Field{Name: ":status", Value: strconv.Itoa(status)}, sigv4.Field{Name: "server", Value: serverName},
+		sigv4.Field{Name: "date", Value: FormatDate(date)}), headers...)
 }
 
-func (c *http2Call) writeResponse() error {
+func (c *http2Call) writeResponse(endsStream bool) error {
 	if c.early != nil {
 		return c.sendEarlyResult()
 	}
-	response, header := &c.response, c.writer.Header()
-	c.addHeaders(response.Headers)
-	header["Date"] = []string{FormatDate(response.getDate())}
-	if response.Status != http.StatusNoContent && response.Status != http.StatusNotModified {
-		header["Content-Length"] = []string{strconv.FormatInt(response.ContentLength, 10)}
-	}
-	if response.CloseConnection {
-		// net/http sends GOAWAY instead of this header.
-		header["Connection"] = []string{"close"}
-	}
-	c.writer.WriteHeader(response.Status)
-	if len(response.Chunk) == 0 {
+	response := &c.response
+	c.setHeaders(response.Status, response.getDate(), response.Headers)
+	if response.Status == http.StatusNoContent || response.Status == http.StatusNotModified {
 		return nil
 	}
-	largePieces := c.server.http2.largePieces
-	if response.ContentLength <= maxFrameBytes || !largePieces.TryAcquire(1) {
-		return c.sender.sendEncrypted(flushingWriter{c}, maxFrameBytes)
+	c.writer.headers = append(c.writer.headers, sigv4.Field{Name: "content-length", Value: strconv.FormatInt(response.ContentLength, 10)})
+	if len(response.Chunk) == 0 || c.stream.head.PseudoValue("method") == http.MethodHead {
+		return nil
 	}
-	defer largePieces.Release(1)
-	return c.sender.sendEncrypted(flushingWriter{c}, largeFrameBytes)
+	c.writer.endsStream = endsStream
+	return c.sender.sendEncrypted(&c.writer)
 }
 
-// flushingWriter keeps all waiting for the client within the sender, which detects a stall.
-type flushingWriter struct{ call *http2Call }
-
-func (w flushingWriter) Write(data []byte) (int, error) {
-	count, err := w.call.writer.Write(data)
-	if err == nil {
-		err = w.call.writer.(interface{ FlushError() error }).FlushError()
-	}
-	return count, err
-}
-
-func (c *http2Call) abortResponse() {
-	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Unix(1, 0)) // HTTP/2 supports it.
-}
+func (c *http2Call) abortResponse() { c.stream.reset(http2.ErrCodeInternal) }

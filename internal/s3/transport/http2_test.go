@@ -25,11 +25,14 @@ import (
 )
 
 const (
-	clientPreface            = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-	settingInitialWindow     = 4
-	frameWindowUpdate        = 8
-	frameReset, frameUnknown = 3, 0xfe
-	flagsEndStreamAndHeaders = flagEndStream | flagEndHeaders
+	clientPreface        = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	settingInitialWindow = 4
+
+	frameData, frameHeaders, frameReset, frameSettings      = 0, 1, 3, 4
+	framePing, frameGoAway, frameWindowUpdate, frameUnknown = 6, 7, 8, 0xfe
+
+	flagEndStream, flagAcknowledgement, flagEndHeaders = 1, 1, 4
+	flagsEndStreamAndHeaders                           = flagEndStream | flagEndHeaders
 )
 
 // blockingHandler passes each request to the test, and returns when the test ends.
@@ -69,6 +72,12 @@ func startTLSServerWithTimeout(t *testing.T, handler Handler, transferTimeout ti
 }
 
 func startTLSServerWithLimits(t *testing.T, handler Handler, transferTimeout time.Duration, maxConnections int) *testServer {
+	return startTLSServerWithOptions(t, Options{
+		NewHandler: func() Handler { return handler }, MaxConnections: maxConnections, TransferTimeout: transferTimeout,
+	})
+}
+
+func startTLSServerWithOptions(t *testing.T, options Options) *testServer {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -83,11 +92,9 @@ func startTLSServerWithLimits(t *testing.T, handler Handler, transferTimeout tim
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
-	s.Server, err = NewServer(Options{
-		NewHandler:         func() Handler { return handler },
-		TLSCertificateFile: path, TLSKeyFile: path, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
-		HeaderTimeout: time.Minute, IdleTimeout: time.Minute, TransferTimeout: transferTimeout,
-	})
+	options.TLSCertificateFile, options.TLSKeyFile, options.Logger = path, path, slog.New(slog.DiscardHandler)
+	options.HeaderTimeout, options.IdleTimeout = time.Minute, time.Minute
+	s.Server, err = NewServer(options)
 	require.NoError(t, err)
 	served := make(chan error)
 	go func() { served <- s.Serve(listener) }()

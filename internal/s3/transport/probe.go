@@ -192,8 +192,8 @@ func (c *http1Call) sendAhead(text string) (isSent bool) {
 	return err == nil
 }
 
-// isClientDisconnected waits for the end of a backlog and for PING round trips. net/http has then processed every reset
-// that the client sent before the call.
+// isClientDisconnected waits for the end of a backlog and for PING round trips. Every reset that the client sent before
+// the call has then taken effect.
 func (c *http2Call) isClientDisconnected(mayWait WaitPolicy) bool {
 	connection, start := c.socket.http2, time.Now()
 	for range pingRoundCount {
@@ -219,7 +219,7 @@ func (c *http2Call) waitForClient(answered <-chan struct{}, start time.Time, may
 		select {
 		case <-answered:
 			return true
-		case <-c.httpRequest.Context().Done():
+		case <-c.stream.abandoned:
 			return false
 		case <-ticker.C:
 		}

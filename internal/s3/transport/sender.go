@@ -2,19 +2,18 @@ package transport
 
 import (
 	"errors"
-	"io"
 	"os"
 	"sync"
 	"time"
-
-	"plenum/internal/recycle"
 )
 
 const (
 	// releaseDelay is how long a response holds its buffer regardless of the client's speed.
 	releaseDelay = 20 * time.Millisecond
-	// maxPieceBytes is the most that sendEncrypted copies at once.
-	maxPieceBytes = SmallChunkBytes / 2
+	// A piece is what sendEncrypted encrypts for one system call. A blocked write holds its ciphertext, for which the memory
+	// budget reserves smallPieceBytes, so only maxLargePieceCount are larger at once.
+	smallPieceBytes, largePieceBytes = SmallChunkBytes / 2, 126 << 10
+	maxLargePieceCount               = 256
 	// downloadProgressBytes must cross the connection in each Options.TransferTimeout while a response waits for it.
 	downloadProgressBytes = 16 << 10
 	// progressCheckCount is the number of checks in one Options.TransferTimeout.
@@ -60,7 +59,7 @@ func (s *sender) sendDirectly(headers []byte) error {
 			if _, err := c.socket.Write(headers); err != nil {
 				return err
 			}
-			return s.sendPieces(c.socket, remainingBytes, nil)
+			return s.sendChunks(remainingBytes)
 		}
 		if err != nil || remainingBytes == 0 {
 			return err
@@ -72,19 +71,59 @@ func (s *sender) sendDirectly(headers []byte) error {
 	}
 }
 
-// sendEncrypted writes the body through TLS or HTTP/2, where a write cannot be interrupted and resumed. It writes
-// copies of small pieces, so that the timer can free the chunk during a write.
-func (s *sender) sendEncrypted(writer io.Writer, pieceBytes int64) error {
-	length := s.call.response.ContentLength
-	copied := recycle.GetBuffer(int(min(length, pieceBytes)))
-	s.startWatching(s.takeFirstChunk(), length > SmallChunkBytes)
+// pieceWriter is TLS, or a stream of HTTP/2.
+type pieceWriter interface {
+	// beginPiece waits until the client may get a piece, and returns its size, from 0 to length.
+	// Unless it fails, addPiece and sendPiece must follow without any other wait.
+	beginPiece(length int) (int, error)
+	// addPiece encrypts data, which may be shorter than that size. It never waits, and keeps no reference.
+	addPiece(data []byte, isLast bool)
+	sendPiece() error
+}
+
+// sendEncrypted writes the body through TLS. While it waits it refers only to ciphertext, so that the timer can free the chunk.
+func (s *sender) sendEncrypted(writer pieceWriter) error {
+	remainingBytes := s.call.response.ContentLength
+	s.startWatching(s.takeFirstChunk(), remainingBytes > SmallChunkBytes)
 	defer s.stopWatching()
-	err := s.sendPieces(writer, length, *copied)
-	// net/http may still read the data of a write that has failed.
-	if err == nil {
-		recycle.PutBuffer(copied)
+	for remainingBytes > 0 {
+		count, err := s.sendPiece(writer, remainingBytes)
+		if err != nil {
+			return err
+		}
+		remainingBytes -= int64(count)
 	}
-	return err
+	return nil
+}
+
+func (s *sender) sendPiece(writer pieceWriter, remainingBytes int64) (count int, err error) {
+	s.mutex.Lock()
+	err = s.loadChunk()
+	length := min(len(s.unsent), largePieceBytes)
+	s.mutex.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	if length, err = writer.beginPiece(length); err != nil {
+		return 0, err
+	}
+	if largePieceCount := &s.call.server.largePieceCount; length > smallPieceBytes {
+		if largePieceCount.Add(1) <= maxLargePieceCount {
+			defer largePieceCount.Add(-1)
+		} else {
+			largePieceCount.Add(-1)
+			length = smallPieceBytes
+		}
+	}
+	// The timer may be waiting for the handler, and other streams must not wait with it.
+	if s.mutex.TryLock() {
+		count = min(length, len(s.unsent))
+		writer.addPiece(s.takePiece(count), int64(count) == remainingBytes)
+		s.mutex.Unlock()
+	} else {
+		writer.addPiece(nil, false)
+	}
+	return count, writer.sendPiece()
 }
 
 // takeFirstChunk removes the response's reference, which would keep a freed chunk from the garbage collector.
@@ -93,35 +132,39 @@ func (s *sender) takeFirstChunk() (chunk []byte) {
 	return chunk
 }
 
-// sendPieces writes remainingBytes, through the buffer copied unless that is nil.
-func (s *sender) sendPieces(writer io.Writer, remainingBytes int64, copied []byte) error {
+// sendChunks writes remainingBytes to a socket without TLS, once the timer no longer frees a chunk.
+func (s *sender) sendChunks(remainingBytes int64) error {
 	for remainingBytes > 0 {
-		piece, err := s.takePiece(copied)
+		s.mutex.Lock()
+		err := s.loadChunk()
+		chunk := s.takePiece(len(s.unsent))
+		s.mutex.Unlock()
+		if err == nil {
+			_, err = s.call.socket.writer.WriteBuffers(nil, chunk)
+		}
 		if err != nil {
 			return err
 		}
-		if _, err := writer.Write(piece); err != nil {
-			return err
-		}
-		remainingBytes -= int64(len(piece))
+		remainingBytes -= int64(len(chunk))
 	}
 	return nil
 }
 
-func (s *sender) takePiece(copied []byte) (piece []byte, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// loadChunk and takePiece need the mutex.
+func (s *sender) loadChunk() (err error) {
 	if len(s.unsent) == 0 {
-		if s.unsent, err = s.call.handler.GetNextChunk(); err != nil {
-			return nil, err
-		}
+		s.unsent, err = s.call.handler.GetNextChunk()
 	}
-	if piece = s.unsent; copied != nil {
-		piece = copied[:copy(copied, piece)]
+	return err
+}
+
+func (s *sender) takePiece(length int) (piece []byte) {
+	if length > 0 {
+		s.call.server.recordProgress()
+		s.stall.checkCount = 0
 	}
-	s.call.server.recordProgress()
-	s.unsent, s.stall.checkCount = s.unsent[len(piece):], 0
-	return piece, nil
+	piece, s.unsent = s.unsent[:length], s.unsent[length:]
+	return piece
 }
 
 // releaseBuffer returns what remains of unsent.

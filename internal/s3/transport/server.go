@@ -36,7 +36,7 @@ type Options struct {
 	IgnorePauses bool
 }
 
-// Server accepts every connection with fasthttp, and passes those that negotiate HTTP/2 on to net/http.
+// Server accepts every connection with fasthttp, and passes those that negotiate HTTP/2 on to http2Server.
 // journal/http-server.md and journal/http2.md compare the libraries.
 type Server struct {
 	options     Options
@@ -47,6 +47,8 @@ type Server struct {
 	http1       fasthttp.Server
 	http1Calls  sync.Pool
 	http2       *http2Server
+	// largePieceCount counts the pieces above smallPieceBytes that are being sent.
+	largePieceCount atomic.Int64
 	// hasProgressed is the result of the next takeProgress.
 	hasProgressed atomic.Bool
 	// serving counts the running calls of Serve and the goroutines of their connections.
@@ -98,7 +100,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	if !s.options.IgnorePauses {
 		go s.pauses.detectPauses(s.ctx)
 	}
-	go s.http2.serve()
 	return s.http1.Serve(listener)
 }
 
@@ -113,7 +114,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Unlock()
 	s.connections.CloseAll()
 	s.serving.Wait()
-	s.http2.waitForHandlers()
 	return err
 }
 

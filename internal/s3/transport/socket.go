@@ -26,11 +26,13 @@ const maxUnsentBytes = 512 << 10
 // socket is a TCP connection, below its TLS layer if it has one.
 type socket struct {
 	*connections.Connection
-	tcp *net.TCPConn
-	raw syscall.RawConn
+	tcp    *net.TCPConn
+	raw    syscall.RawConn
 	reader *nonblocking.Reader
 	writer *nonblocking.Writer
-	// heldOutput, unless nil, receives what is written instead of the network.
+	// records is nil without TLS.
+	records *recordWriter
+	// heldOutput, unless nil, receives the plaintext that is written instead of the network.
 	heldOutput *[]byte
 	// http2 is nil for HTTP/1.1.
 	http2 *http2Connection
@@ -105,15 +107,24 @@ func (s *socket) readAvailable(buffer []byte) (count int, err error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	if s.heldOutput != nil {
-		*s.heldOutput = append(*s.heldOutput, data...)
-		return len(data), nil
+	if s.records != nil {
+		return s.records.Write(data)
 	}
-	if s.http2 != nil {
-		return s.http2.records.Write(data)
-	}
-	return s.tcp.Write(data)
+	return s.writeUnlessHeld(s.tcp, data)
 }
+
+func (s *socket) writeUnlessHeld(writer io.Writer, data []byte) (int, error) {
+	if s.heldOutput == nil {
+		return writer.Write(data)
+	}
+	*s.heldOutput = append(*s.heldOutput, data...)
+	return len(data), nil
+}
+
+// directSocket is the output of a socket below its recordWriter.
+type directSocket struct{ *socket }
+
+func (s directSocket) Write(data []byte) (int, error) { return s.writer.WriteBuffers(data, nil) }
 
 func (s *socket) CloseWrite() error { return s.tcp.CloseWrite() }
 

@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,8 +26,7 @@ func (d *stallDetector) countStalledChecks(totalBytes uint64) int {
 	return d.checkCount
 }
 
-// watchedSocket is the output of an HTTP/2 connection. net/http writes frames for which no handler waits, and which no
-// sender therefore watches.
+// watchedSocket is the output of an HTTP/2 connection. No sender watches the frames that are not part of a body.
 type watchedSocket struct {
 	*socket
 	timeout time.Duration
@@ -39,7 +37,7 @@ type watchedSocket struct {
 func (w watchedSocket) Write(data []byte) (written int, err error) {
 	for stall := (stallDetector{}); ; {
 		_ = w.SetWriteDeadline(time.Now().Add(blockedWriteInterval)) // Write fails too on a closed socket.
-		count, err := w.tcp.Write(data[written:])
+		count, err := w.writer.WriteBuffers(data[written:], nil)
 		if written += count; !errors.Is(err, os.ErrDeadlineExceeded) {
 			return written, err
 		}
@@ -52,42 +50,19 @@ func (w watchedSocket) Write(data []byte) (written int, err error) {
 	}
 }
 
-// endingStreams counts the streams of a connection whose handler has returned, and whose last frame is not yet
-// written. Until then net/http keeps their goroutine and their request.
+// endingStreams counts the streams of a connection whose handler has returned, and whose last frame is not yet written.
 type endingStreams struct {
 	// total is the sum over all connections.
 	total *atomic.Int64
-
-	mutex    sync.Mutex
-	count    int64
-	isClosed bool
+	count atomic.Int64
 }
 
-// add keeps the count in its range, because a stream that the client resets has no last frame.
 func (e *endingStreams) add(delta int64) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	count := min(max(e.count+delta, 0), maxStreamsPerConnection)
-	if e.isClosed {
-		count = 0
-	}
-	if count != e.count {
-		e.total.Add(count - e.count)
-		e.count = count
-	}
-}
-
-// reset is called when the connection has no stream. With isClosed it stays so.
-func (e *endingStreams) reset(isClosed bool) {
-	e.mutex.Lock()
-	e.isClosed = e.isClosed || isClosed
-	e.mutex.Unlock()
-	e.add(-maxStreamsPerConnection)
+	e.count.Add(delta)
+	e.total.Add(delta)
 }
 
 // isOverLimit spares the first stream of a connection, which the connection limit bounds.
 func (e *endingStreams) isOverLimit() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.count > 1 && e.total.Load() > maxStreamCount
+	return e.count.Load() > 1 && e.total.Load() > maxStreamCount
 }
