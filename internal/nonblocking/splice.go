@@ -9,8 +9,9 @@ import (
 
 const (
 	// All pipes together take a quarter of the default of fs.pipe-user-pages-soft.
-	maxPipeCount = 32
-	pipeBytes    = 512 << 10
+	maxPipeCount       = 32
+	pipeBytes          = 512 << 10
+	descriptorsPerPipe = 1024
 )
 
 // pipe passes references to pages from this process to a socket. It is empty while it is idle.
@@ -23,8 +24,12 @@ var pipes struct {
 	openCount int
 }
 
-// MaxDescriptorCount bounds the file descriptors of this package.
-const MaxDescriptorCount = 2*maxPipeCount + 1
+// getPipeLimit leaves a process with a low RLIMIT_NOFILE its descriptors.
+var getPipeLimit = sync.OnceValue(func() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int(min(maxPipeCount, limit.Cur/descriptorsPerPipe))
+})
 
 // openNullDevice returns the descriptor that takes what a socket has left in a pipe.
 var openNullDevice = sync.OnceValues(func() (int, error) { return unix.Open("/dev/null", unix.O_WRONLY|unix.O_CLOEXEC, 0) })
@@ -37,7 +42,7 @@ func acquirePipe() (p pipe, isAcquired bool) {
 		return p, true
 	}
 	var ends [2]int
-	if pipes.openCount == maxPipeCount || unix.Pipe2(ends[:], unix.O_NONBLOCK|unix.O_CLOEXEC) != nil {
+	if pipes.openCount == getPipeLimit() || unix.Pipe2(ends[:], unix.O_NONBLOCK|unix.O_CLOEXEC) != nil {
 		return p, false
 	}
 	pipes.openCount++

@@ -242,6 +242,7 @@ func (s *server) handleRequest(id uint64, buffer *[]byte) {
 	if s.ctx.Err() != nil {
 		// The caller must see ErrUnreachable, not the handler's cancellation.
 		s.releaseFrame(&reply)
+		content.Release()
 		return
 	}
 	s.sealer.forget(s.sealer.seal(&reply))

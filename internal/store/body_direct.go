@@ -10,6 +10,7 @@ import (
 
 	"plenum/internal/replica"
 	"plenum/internal/store/bodies"
+	"plenum/internal/store/extent"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/readqueue"
@@ -42,11 +43,13 @@ func (r uncachedReader) ReadAt(data []byte, offset int64) (int, error) {
 	return r.bodyReader.ReadAt(data, offset)
 }
 
-// readBodyUncached is readBody of a body file past the page cache, for a valid range. It leaves every failure for readBody to diagnose.
+// readBodyUncached is readBody of a body file past the page cache. It leaves every failure for readBody to diagnose.
 func (s *Store) readBodyUncached(e *schema.Entry, offset, length int64, buffer *[]byte) ([]byte, error) {
-	file := uncachedReader{bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.BufferedRead}}
-	if data, err := readBodyFile(s, e, file, offset, length, buffer); err == nil {
-		return data, nil
+	if extent.CheckRange(offset, length, e.BodySize()) == nil {
+		file := uncachedReader{bodyReader{s.bodies, bodies.FileID(e.Location.File), filecache.BufferedRead}}
+		if data, err := readBodyFile(s, e, file, offset, length, buffer); err == nil {
+			return data, nil
+		}
 	}
 	return s.readBody(e, offset, length, buffer)
 }
