@@ -138,6 +138,7 @@ func checkUnreadTiles(t *testing.T, mountPath string) {
 		for index := range 4 * len(sizes) {
 			key := fmt.Sprint(source, "/", index)
 			contents[key] = n.putTile(key, sizes[index%len(sizes)])
+			n.putTile("kept/"+key, 20_000) // The kernel zeroes a large folio that a hole covers only in part.
 		}
 		contents[source+"/large"] = n.putTile(source+"/large", 5<<20)
 	}
