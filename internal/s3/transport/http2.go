@@ -152,11 +152,12 @@ func (c *http2Call) readRequest() error {
 	method, target, host := head.PseudoValue("method"), head.PseudoValue("path"), head.PseudoValue("authority")
 	byteCount := len(target)
 	for _, field := range head.RegularFields() {
-		if isConnectionHeader(field.Name) || field.Name == "te" && field.Value != "trailers" {
+		switch {
+		case isConnectionHeader(field.Name) || field.Name == "te" && field.Value != "trailers":
 			return fmt.Errorf("%w: HTTP/2 does not allow the header %s", ErrMalformed, field.Name)
-		} else if field.Name == "host" {
+		case field.Name == "host":
 			host = cmp.Or(host, field.Value)
-		} else {
+		default:
 			// A signature ignores the outer whitespace, so that must not change the meaning of a value.
 			r.Headers = append(r.Headers, sigv4.Field{Name: field.Name, Value: strings.Trim(field.Value, " \t")})
 			byteCount += len(field.Name) + len(field.Value)

@@ -206,12 +206,12 @@ func (c *http2Connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	id := frame.StreamID
 	if id%2 == 0 || id <= c.lastStreamID || c.isGoingAway {
 		stream, err := c.findStream(id)
-		isRequest := len(frame.PseudoFields()) > 0
-		if stream == nil && isRequest && id <= c.lastStreamID {
+		switch isRequest := len(frame.PseudoFields()) > 0; {
+		case stream == nil && isRequest && id <= c.lastStreamID:
 			return http2.ConnectionError(http2.ErrCodeProtocol)
-		} else if stream == nil {
+		case stream == nil:
 			return err
-		} else if !frame.StreamEnded() || isRequest {
+		case !frame.StreamEnded() || isRequest:
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 		}
 		return stream.receiveData(nil, 0, true) // S3 has its trailers inside the body.
@@ -306,7 +306,8 @@ func (c *http2Connection) handleSettings(frame *http2.SettingsFrame) error {
 	err := frame.ForeachSetting(func(setting http2.Setting) error {
 		if setting.ID == http2.SettingInitialWindowSize {
 			c.initialSendWindow = int64(setting.Val)
-		} else if setting.ID == http2.SettingHeaderTableSize {
+		}
+		if setting.ID == http2.SettingHeaderTableSize {
 			c.output.headerTableBytes = min(c.output.headerTableBytes, setting.Val)
 		}
 		return setting.Valid()

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	frameHeaderBytes = 9
 	// maxFrameBytes is the payload size that every client accepts.
 	maxFrameBytes = 16 << 10
 	// maxControlBytes bounds the answers to a client that sends PINGs, SETTINGS or invalid streams and reads nothing.

@@ -159,7 +159,8 @@ func (s *sender) loadChunk() (err error) {
 }
 
 func (s *sender) takePiece(length int) (piece []byte) {
-	if length > 0 {
+	// A client that opens its HTTP/2 window a few bytes at a time makes no progress.
+	if length > 0 && length >= min(downloadProgressBytes, len(s.unsent)) {
 		s.call.server.recordProgress()
 		s.stall.checkCount = 0
 	}

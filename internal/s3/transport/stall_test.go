@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 
 	"plenum/internal/sigv4"
 )
@@ -117,4 +118,18 @@ func TestLastBytesOfAnEncryptedBodyHaveNoFixedDeadline(t *testing.T) {
 	}
 	close(mayFlush)
 	requireWholeResponse(t, response)
+}
+
+func TestWindowUpdatesOfOneByteAreNoProgress(t *testing.T) {
+	t.Parallel()
+	c := startTLSServerWithTimeout(t, bodyHandler{body: make([]byte, 1<<20)}, 300*time.Millisecond).connect(t)
+	c.send(formatSetting(http2.SettingInitialWindowSize, 0))
+	c.sendRequest()
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(20 * time.Millisecond) {
+			_, err = c.Write(formatNumberFrame(frameWindowUpdate, c.streamID, 1))
+		}
+	}()
+	require.NoError(t, c.SetReadDeadline(time.Now().Add(30*time.Second)))
+	c.receiveFrame(frameReset)
 }
