@@ -190,11 +190,12 @@ func (run *run) connectViewers(ctx context.Context, viewers []*viewer) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(connectConcurrency)
 	for _, viewer := range viewers {
-		if groupContext.Err() == nil {
+		if groupContext.Err() == nil || run.workload.healthPath != "" && ctx.Err() == nil {
 			group.Go(viewer.openConnections)
 		}
 	}
-	if err := group.Wait(); err != nil {
+	// With health checks, an endpoint may be down at the start. A viewer without a connection opens one at its first request.
+	if err := group.Wait(); err != nil && run.workload.healthPath == "" {
 		return fmt.Errorf("establish %d connections: %w", len(viewers), err)
 	}
 	if !startTime.IsZero() && time.Now().After(startTime) {
