@@ -251,7 +251,6 @@ func (w metricWriter) addStore(options *Options) {
 func (w metricWriter) addScheduler(nodeScheduler *scheduler.Scheduler) {
 	state := nodeScheduler.GetState()
 	w.addGauge("scheduler_speed", "Multiple of its floor at which other work may run; +Inf if unlimited.", state.Speed)
-	w.addGauge("scheduler_read_budget_seconds", "Latency that 99% of tile reads should meet.", state.Budget.Seconds())
 	for class := range scheduler.ClassCount {
 		w.addCounter("scheduler_delay_seconds", "Time that work has waited for the scheduler.",
 			nodeScheduler.GetTotalDelay(class).Seconds(), "class", class.String())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -24,10 +23,9 @@ func (c *Catalog) GetObject(ctx context.Context, caller *Caller, bucket, key str
 
 // GetVersion is GetObject for any version.
 func (c *Catalog) GetVersion(ctx context.Context, caller *Caller, source Source) (*Object, *quorum.Body, error) {
-	started := time.Now()
 	opened, err := c.openObject(ctx, caller, source, permissionRead)
 	if opened.body != nil && !opened.result.value.IsScanRange(opened.selected.Length) {
-		c.coordinator.GetScheduler().ObserveRead(started, opened.selected.Length)
+		c.coordinator.GetScheduler().ObserveRead()
 	}
 	if err == nil {
 		if opened.result.value.Key[0] == record.ObjectKeySpace {

@@ -338,7 +338,7 @@ func runRangeSeed(t *testing.T, seed uint64) {
 	workers.Go(func() { // These observations make the schedulers pace the deletes.
 		for ; seed%2 == 0 && ctx.Err() == nil; time.Sleep(40 * time.Millisecond) {
 			for _, node := range cluster.Nodes {
-				node.GetView().Scheduler.ObserveRead(time.Now().Add(-time.Millisecond), 0)
+				node.GetView().Scheduler.ObserveRead()
 			}
 		}
 	})

@@ -34,7 +34,8 @@ func observeBacklog(nodeScheduler *scheduler.Scheduler, items []replica.Item) {
 	if len(items) < 2 {
 		return
 	}
-	cost := scheduler.Cost{Records: len(items) - 1, Bytes: countBodyBytes(items[1:])}
+	// Records do not count, because their fixed floor is several times what a rig writes.
+	cost := scheduler.Cost{Bytes: countBodyBytes(items[1:])}
 	duration := GetTimeBetween(items[0].Version, items[len(items)-1].Version)
 	nodeScheduler.ObserveBacklog(scheduler.ClassCatchUp, cost, duration)
 }

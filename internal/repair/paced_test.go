@@ -10,27 +10,28 @@ import (
 	"plenum/internal/testcluster"
 )
 
-// startSensitiveReads gives every node tile reads that exceed their budget once its speed is above 2.
-func (h *harness) startSensitiveReads() (stop func()) {
+// startReads gives every node tile reads, and makes its speed rise from the minimum.
+func (h *harness) startReads() (stop func()) {
 	for _, node := range h.Nodes {
 		node.GetView().Scheduler.ObserveOverload()
 	}
 	return startWrites(func() {
 		for _, node := range h.Nodes {
-			nodeScheduler, latency := node.GetView().Scheduler, time.Millisecond
-			if state := nodeScheduler.GetState(); state.Speed > 2 {
-				latency = 2 * state.Budget
-			}
-			nodeScheduler.ObserveRead(time.Now().Add(-latency), 0)
+			node.GetView().Scheduler.ObserveRead()
 		}
 	})
 }
 
-func TestCatchUpBesideSensitiveReadsTakesNoLongerThanTheOutage(t *testing.T) {
+func TestCatchUpOnBusyCPUsTakesNoLongerThanTheOutage(t *testing.T) {
 	// As in the lab, the writes have 40 times the configured floor.
 	const tileCount, tileBytes, outage = 600, 64 << 10, time.Minute
 	scaleFloor := func(options *scheduler.Options) {
 		options.Limits[scheduler.ClassCatchUp].Floor.Bytes = tileCount * tileBytes / 60 / 40
+		// This utilization allows a speed of 2.
+		started := time.Now()
+		options.ProcessorCount, options.ReadCPUTimes = 1, func() scheduler.CPUTimes {
+			return scheduler.CPUTimes{Process: time.Since(started) * 82 / 100, Idle: time.Since(started) * 18 / 100}
+		}
 	}
 	options := testcluster.Options{Size: 3, ManualRepair: true, ConfigureScheduler: scaleFloor}
 	runCluster(t, options, func(t *testing.T, h *harness) {
@@ -39,7 +40,7 @@ func TestCatchUpBesideSensitiveReadsTakesNoLongerThanTheOutage(t *testing.T) {
 			h.write(h.getMembers(0), h.newItem(formatKey(index), make([]byte, tileBytes)))
 			time.Sleep(outage / tileCount)
 		}
-		defer h.startSensitiveReads()()
+		defer h.startReads()()
 		started := time.Now()
 		h.Nodes[0].StartRepair()
 		h.WaitUntil("all is pulled", func() bool { return h.getReport(0).Counters.RecordsPulled == tileCount })

@@ -5,121 +5,144 @@ import (
 	"cmp"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	unlimitedRate = 1 << 50
-	// A viewer also waits for its link, which the node cannot time. This is 1 Gbit/s.
-	viewerTimePerByte = 8 * time.Nanosecond
+	// A node has tile reads for readTimeout after the last one.
+	readTimeout = time.Second
 )
 
-// Options configure a Scheduler. Each zero field selects its default.
-type Options struct{ Limits [ClassCount]Limits }
+// Options configure a Scheduler.
+type Options struct {
+	// Each zero field of Limits selects its default.
+	Limits [ClassCount]Limits
+	// ProcessorCount is GOMAXPROCS. Zero turns tasks off, as virtual time needs.
+	ProcessorCount int
+	// ReadCPUTimes needs ProcessorCount. Without it, the CPUs count as idle.
+	ReadCPUTimes func() CPUTimes
+}
 
-// Scheduler lets all work run up to its ceiling while tile reads are within their budget. Otherwise it paces each class
-// at one common multiple of its floor, the speed. A nil Scheduler accepts Wait, Delay, HasReads and all
-// observations, and delays nothing.
+// Scheduler lets all work run up to its ceiling while the node has no tile reads, or idle CPUs. Otherwise it paces each class at one
+// common multiple of its floor, the speed. A nil Scheduler accepts Wait, Delay, HasReads, NewTask and all observations, and delays nothing.
 type Scheduler struct {
+	options   Options
+	createdAt time.Time
+	// readsEnd is the time from createdAt to readTimeout after the last tile read.
+	readsEnd atomic.Int64
+	// permits has an element for each running Task.
+	permits chan struct{}
+
+	// mutex guards the rest. Tile reads do not take it.
 	mutex sync.Mutex
-	// interval is the current one. The first call after its end replaces it.
-	interval sample
+	speed float64
+	// The current interval began at intervalStart, with cpuTimes. The first step after its end replaces it.
+	intervalStart time.Time
+	cpuTimes      CPUTimes
+	// overloadedAt is the time of the last ObserveOverload.
+	overloadedAt time.Time
 	// floorsMetAt is the end of the last interval in which the speed kept no work below its floor.
 	floorsMetAt time.Time
-	policy      policy
 	queues      [ClassCount]queue
 }
 
 // New returns the Scheduler of one node.
 func New(options Options) *Scheduler {
 	now := time.Now()
-	unlimited := controller{speed: math.Inf(1), credit: minCreditLimit}
-	s := &Scheduler{policy: policy{controller: unlimited, catchUp: unlimited}, floorsMetAt: now}
-	s.interval = sample{start: now, end: now.Add(minInterval)}
+	if options.ReadCPUTimes == nil {
+		options.ReadCPUTimes = func() CPUTimes { return CPUTimes{} }
+	}
+	s := &Scheduler{options: options, createdAt: now, speed: math.Inf(1), intervalStart: now, cpuTimes: options.ReadCPUTimes(), floorsMetAt: now}
+	if options.ProcessorCount > 0 {
+		s.permits = make(chan struct{}, max(options.ProcessorCount/2, 1))
+	}
 	for class := range s.queues {
 		s.queues[class].initialize(options.Limits[class].withDefaults(defaultLimits[class]))
 	}
 	return s
 }
 
-// ObserveRead records a tile read that began at started, and whose byteCount bytes are now ready to be sent.
-func (s *Scheduler) ObserveRead(started time.Time, byteCount int64) {
+// ObserveRead records a tile read.
+func (s *Scheduler) ObserveRead() {
 	if s == nil {
 		return
 	}
-	now := s.lockInterval()
-	defer s.mutex.Unlock()
-	s.interval.reads[getBucket(now.Sub(started)+time.Duration(byteCount)*viewerTimePerByte)]++
+	// Most reads store nothing, and so do not move the cache line between cores.
+	if end := int64(time.Since(s.createdAt) + readTimeout); end-s.readsEnd.Load() > int64(readTimeout/16) {
+		s.readsEnd.Store(end)
+	}
+}
+
+// HasReads reports whether the node has lately served a tile read.
+func (s *Scheduler) HasReads() bool {
+	return s != nil && int64(time.Since(s.createdAt)) < s.readsEnd.Load()
 }
 
 // ObserveOverload reports that clients' requests queue or are refused. All other work drops to its minimal rate at
-// once, and the reads' latency does not enter the baseline. Call it at least every 100 ms while the overload lasts.
+// once. Call it at least every 100 ms while the overload lasts.
 func (s *Scheduler) ObserveOverload() {
 	if s == nil {
 		return
 	}
-	s.lockInterval()
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.policy.speed, s.policy.isOverloaded = minSpeed, true
+	s.speed, s.overloadedAt = minSpeed, time.Now()
 }
 
 // lockInterval locks mutex, ends the current interval if its time has passed, and returns the time.
 func (s *Scheduler) lockInterval() time.Time {
 	s.mutex.Lock()
 	now := time.Now()
-	if !now.Before(s.interval.end) {
+	if now.Sub(s.intervalStart) >= interval {
 		s.endInterval(now)
 	}
 	return now
 }
 
 func (s *Scheduler) endInterval(now time.Time) {
-	measured := &s.interval
-	measured.end = now
-	measured.catchUpSpeed = s.queues[ClassCatchUp].usedTokens / now.Sub(measured.start).Seconds()
+	duration, cpuTimes, usedSpeed := now.Sub(s.intervalStart), s.options.ReadCPUTimes(), 0.0
 	for class := range s.queues {
-		// The scrub runs for weeks, so it belongs to the baseline.
-		if Class(class) != ClassScrub {
-			measured.usedSpeed = max(measured.usedSpeed, s.queues[class].usedTokens/now.Sub(measured.start).Seconds())
-		}
-		s.queues[class].usedTokens = 0
+		usedSpeed, s.queues[class].usedTokens = max(usedSpeed, s.queues[class].usedTokens/duration.Seconds()), 0
 	}
-	if s.policy.speed >= 1 || measured.usedSpeed == 0 {
+	if s.speed >= 1 || usedSpeed == 0 {
 		s.floorsMetAt = now
 	}
-	s.policy.update(measured)
-	s.interval = sample{start: now, end: now.Add(s.policy.getInterval())}
+	switch sinceOverload := now.Sub(s.overloadedAt); {
+	case sinceOverload < interval:
+	case s.HasReads():
+		utilization := computeUtilization(s.cpuTimes, cpuTimes, duration, s.options.ProcessorCount)
+		s.speed = computeSpeed(s.speed, usedSpeed, utilization, min(duration, sinceOverload))
+	default:
+		s.speed = computeSpeed(s.speed, usedSpeed, 0, min(duration, sinceOverload))
+	}
+	s.intervalStart, s.cpuTimes = now, cpuTimes
 }
 
-// State is what a Scheduler has concluded from the tile reads.
+// State describes the pace of the work.
 type State struct {
-	// Speed is the multiple of its floor at which each class may work between probes. It may be infinite.
+	// Speed is the multiple of its floor at which each class may work. It may be infinite.
 	Speed float64
-	// Budget is the latency that 99% of the tile reads should meet.
-	Budget time.Duration
 	// BelowFloors is how long work has been kept below its floor without interruption.
 	BelowFloors time.Duration
-	hasReads    bool
 }
 
 // GetState returns the current State.
 func (s *Scheduler) GetState() State {
 	s.lockInterval()
 	defer s.mutex.Unlock()
-	return State{s.policy.speed, s.policy.getBudget(), s.interval.start.Sub(s.floorsMetAt), s.policy.lastP99 > time.Microsecond}
+	return State{s.speed, s.intervalStart.Sub(s.floorsMetAt)}
 }
-
-// HasReads reports whether the last interval had tile reads.
-func (s *Scheduler) HasReads() bool { return s != nil && s.GetState().hasReads }
 
 // GetLimits returns the limits of class, with the defaults filled in.
 func (s *Scheduler) GetLimits(class Class) Limits { return s.queues[class].limits }
 
-// GetRate returns the rate that class may use between probes. A field without a limit is very large, not zero.
+// GetRate returns the rate that class may use. A field without a limit is very large, not zero.
 func (s *Scheduler) GetRate(class Class) Rate {
 	s.lockInterval()
 	defer s.mutex.Unlock()
-	limits, speed := s.GetLimits(class), s.queues[class].applyBacklog(s.policy.limitSpeed(class, s.policy.speed))
+	limits, speed := s.GetLimits(class), s.queues[class].applyBacklog(s.speed)
 	scale := func(floor, ceiling int64) int64 {
 		return int64(min(speed*float64(cmp.Or(floor, unlimitedRate)), float64(cmp.Or(ceiling, unlimitedRate))))
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,74 +14,66 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// workload is work of one class beside tile reads, in virtual time. Speeds are multiples of the class's floor.
+// workload is work of one class on a machine with processorCount CPUs, in virtual time. Speeds are multiples of the
+// class's floor, and shares are fractions of the machine's CPU time.
 type workload struct {
 	class Class
 	// idleSpeed is what the work reaches without the scheduler.
 	idleSpeed float64
-	readRate  int
-	// The reads start at once, and the work after idleDuration.
-	idleDuration, duration time.Duration
-	// getLatency returns the latency of a read that starts now, given the speed of the work in the last tick.
-	getLatency func(speed float64) time.Duration
+	// The node has tile reads if clientShare is positive. Other programs use otherShare.
+	clientShare, sharePerSpeed, otherShare float64
+	// noise is the standard deviation of the logarithm of clientShare in each tick.
+	noise    float64
+	duration time.Duration
 	// onTick, unless nil, is called in each tick.
-	onTick func(s *Scheduler, speed float64)
+	onTick func(s *Scheduler)
 }
 
-// outcome covers the duration of the work.
+// outcome has the means of a workload, and its final state.
 type outcome struct {
-	meanSpeed       float64
-	p99, meanBudget time.Duration
-	state           State
+	speed, nodeShare float64
+	state            State
 }
 
-const tickDuration = 20 * time.Millisecond
+const tickDuration, processorCount = 20 * time.Millisecond, 8
 
 func (w workload) run(t *testing.T) (result outcome) {
 	synctest.Test(t, func(t *testing.T) {
 		const workerCount, stepTokens = 4, 1.0 / 50
-		s, floor := New(Options{}), defaultLimits[w.class].Floor
+		var processTime, idleTime, stepCount atomic.Int64
+		s := New(Options{ProcessorCount: processorCount, ReadCPUTimes: func() CPUTimes {
+			return CPUTimes{time.Duration(processTime.Load()), time.Duration(idleTime.Load())}
+		}})
+		floor, random := defaultLimits[w.class].Floor, rand.New(rand.NewPCG(1, 2))
 		step := Cost{Records: int(float64(floor.Records) * stepTokens), Bytes: int64(float64(floor.Bytes) * stepTokens)}
 		ctx, cancel := context.WithCancel(t.Context())
-		var stepCount atomic.Int64
 		var workers sync.WaitGroup
 		for range workerCount {
 			workers.Go(func() {
-				for time.Sleep(w.idleDuration); s.Wait(ctx, w.class, step) == nil; stepCount.Add(1) {
+				for ; s.Wait(ctx, w.class, step) == nil; stepCount.Add(1) {
 					time.Sleep(scale(time.Second, workerCount*stepTokens/w.idleSpeed))
 				}
 			})
 		}
-		var latencies []time.Duration
-		endingReads := map[time.Duration][]time.Duration{}
-		for elapsed := time.Duration(0); elapsed < w.idleDuration+w.duration; elapsed += tickDuration {
+		for tickCount := w.duration / tickDuration; time.Since(s.createdAt) < w.duration; {
 			time.Sleep(tickDuration)
 			speed := float64(stepCount.Swap(0)) * stepTokens / tickDuration.Seconds()
-			result.meanSpeed += speed * tickDuration.Seconds() / w.duration.Seconds()
-			result.meanBudget += s.GetState().Budget / ((w.idleDuration + w.duration) / tickDuration)
+			share := w.clientShare*math.Exp(w.noise*random.NormFloat64()) + w.sharePerSpeed*speed
+			processTime.Add(int64(scale(processorCount*tickDuration, share)))
+			idleTime.Add(int64(scale(processorCount*tickDuration, max(1-share-w.otherShare, 0))))
+			result.speed, result.nodeShare = result.speed+speed/float64(tickCount), result.nodeShare+share/float64(tickCount)
+			if w.clientShare > 0 {
+				s.ObserveRead()
+			}
 			if w.onTick != nil {
-				w.onTick(s, speed)
+				w.onTick(s)
 			}
-			for range w.readRate / int(time.Second/tickDuration) {
-				latency := w.getLatency(speed)
-				end := (elapsed + latency).Truncate(tickDuration)
-				endingReads[end] = append(endingReads[end], latency)
-				if elapsed >= w.idleDuration {
-					latencies = append(latencies, latency)
-				}
-			}
-			for _, latency := range endingReads[elapsed] {
-				s.ObserveRead(time.Now().Add(-latency), 0)
-			}
-		}
-		if slices.Sort(latencies); len(latencies) > 0 {
-			result.p99 = latencies[len(latencies)*99/100]
 		}
 		result.state = s.GetState()
 		cancel()
 		workers.Wait()
 	})
-	t.Logf("mean speed %.2f, p99 %v, %+v", result.meanSpeed, result.p99, result.state)
+	t.Logf("%+v", result)
 	return result
 }
 
@@ -90,129 +81,88 @@ func scale(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// newNoise returns a source of log-normal factors whose 99th percentile is 1.
-func newNoise(deviation float64) func() float64 {
-	random := rand.New(rand.NewPCG(1, 2))
-	return func() float64 { return math.Exp(deviation * (random.NormFloat64() - 2.326)) }
-}
-
 func TestCatchUpReachesItsCeilingWithoutReads(t *testing.T) {
 	t.Parallel()
-	result := workload{class: ClassCatchUp, idleSpeed: 1000, duration: 10 * time.Second}.run(t)
-	require.InEpsilon(t, 500_000, result.meanSpeed*25_000, 0.02)
+	result := workload{class: ClassCatchUp, idleSpeed: 1000, sharePerSpeed: 0.05, duration: 10 * time.Second}.run(t)
+	require.InEpsilon(t, 500_000, result.speed*25_000, 0.02)
 }
 
-func TestHarmlessWorkStartsAndStaysAtFullSpeed(t *testing.T) {
+func TestWorkBesideIdleCPUsStartsAndStaysAtFullSpeed(t *testing.T) {
 	t.Parallel()
-	for _, p99 := range []time.Duration{3 * time.Millisecond, 200 * time.Millisecond} {
-		for _, duration := range []time.Duration{2 * time.Second, time.Minute} {
-			drawNoise := newNoise(0.5)
-			result := workload{
-				class: ClassScan, idleSpeed: 50, readRate: 50, idleDuration: 20 * time.Second, duration: duration,
-				getLatency: func(float64) time.Duration { return scale(p99, drawNoise()) },
-			}.run(t)
-			require.Greater(t, result.meanSpeed, 0.85*50, "p99 %v, duration %v", p99, duration)
-		}
+	for _, duration := range []time.Duration{2 * time.Second, time.Minute} {
+		result := workload{class: ClassScan, idleSpeed: 50, clientShare: 0.3, sharePerSpeed: 0.004, noise: 0.3, duration: duration}.run(t)
+		require.Greater(t, result.speed, 0.95*50, "duration %v", duration)
 	}
 }
 
-// A node that returns from an outage starts its catch-up before it has served a read, so it has no idle time.
-func TestHarmfulWorkUsesTheBudgetAndNoMore(t *testing.T) {
+// The work would saturate the CPUs at a speed of 20.
+func TestWorkTakesOnlyAPartOfTheIdleCPUTime(t *testing.T) {
 	t.Parallel()
-	for baseline, budget := range map[time.Duration]time.Duration{3e6: 8e6, 200e6: 250e6} {
-		for _, idleDuration := range []time.Duration{0, 10 * time.Second} {
-			t.Run(fmt.Sprintf("baseline=%v,idle=%v", baseline, idleDuration), func(t *testing.T) {
-				const speedAtBudget = 10
-				drawNoise := newNoise(0.5)
+	for _, clientShare := range []float64{0.05, 0.3, 0.6, 0.75} {
+		for _, noise := range []float64{0, 0.3} {
+			t.Run(fmt.Sprintf("clients=%g,noise=%g", clientShare, noise), func(t *testing.T) {
 				result := workload{
-					class: ClassScan, idleSpeed: 50, readRate: 1000, idleDuration: idleDuration, duration: 3 * time.Minute,
-					getLatency: func(speed float64) time.Duration {
-						return scale(baseline+scale(budget-baseline, speed/speedAtBudget), drawNoise())
-					},
+					class: ClassCatchUp, idleSpeed: 50, clientShare: clientShare, sharePerSpeed: 0.05, noise: noise, duration: time.Minute,
 				}.run(t)
-				require.Less(t, result.p99, scale(budget, 1.1))
-				require.Greater(t, result.meanSpeed, 0.6*speedAtBudget)
+				require.Less(t, result.nodeShare, 0.87)
+				require.Greater(t, result.nodeShare, 0.7)
+				require.Greater(t, result.speed, 1.0, "the floor")
 			})
 		}
 	}
 }
 
-// The disk has one queue, and the reads keep it half busy. The work would need all of it at a speed of 10.
-func TestQueueThatTheWorkLeavesDoesNotBecomeTheBaseline(t *testing.T) {
+// A read of an M/M/1 queue takes 1/(1 - share) of its service time. This catch-up would raise that by 60%
+// at its floor, and by 5% at its minimal rate.
+func TestCatchUpAtItsFloorLeavesReadLatencyUnharmed(t *testing.T) {
 	t.Parallel()
-	runBesideWork := func(diskSharePerSpeed float64) outcome {
-		random, queued := rand.New(rand.NewPCG(1, 2)), time.Duration(0)
-		return workload{
-			class: ClassScan, idleSpeed: 10, readRate: 50, idleDuration: time.Minute, duration: 10 * time.Minute,
-			onTick: func(_ *Scheduler, speed float64) {
-				queued = max(0, queued+scale(tickDuration, diskSharePerSpeed*speed-1))
-			},
-			getLatency: func(float64) time.Duration {
-				queued += scale(10*time.Millisecond, random.ExpFloat64())
-				return queued
-			},
+	const clientShare = 0.94
+	result := workload{class: ClassCatchUp, idleSpeed: 50, clientShare: clientShare, sharePerSpeed: 0.0225, duration: 5 * time.Minute}.run(t)
+	require.Less(t, (1-clientShare)/(1-result.nodeShare), 1.15)
+	require.GreaterOrEqual(t, result.speed, minSpeed)
+	require.Greater(t, result.state.BelowFloors, 4*time.Minute)
+}
+
+func TestOtherProgramsLeaveTheWorkAtLeastOneCore(t *testing.T) {
+	t.Parallel()
+	for otherShare, expectedShare := range map[float64]float64{0.5: 0.35, 1: 0.09} {
+		result := workload{
+			class: ClassScan, idleSpeed: 100, clientShare: 0.02, sharePerSpeed: 0.005, otherShare: otherShare, duration: time.Minute,
 		}.run(t)
+		require.InEpsilon(t, expectedShare, result.nodeShare, 0.15)
 	}
-	control, result := runBesideWork(0), runBesideWork(0.1)
-	require.Less(t, result.meanBudget, scale(control.meanBudget, 1.15))
-	require.Greater(t, result.meanSpeed, 0.5)
 }
 
-func TestLatencyWithAnotherCauseSlowsTheWorkOnlyBriefly(t *testing.T) {
-	t.Parallel()
-	drawNoise, latency := newNoise(0.5), 10*time.Millisecond
-	result := workload{
-		class: ClassScan, idleSpeed: 20, readRate: 1000, idleDuration: 10 * time.Second, duration: 2 * time.Minute,
-		getLatency: func(speed float64) time.Duration {
-			if speed > 0 {
-				latency = 100 * time.Millisecond
-			}
-			return scale(latency, drawNoise())
-		},
-	}.run(t)
-	require.Greater(t, result.meanSpeed, 0.8*20)
-}
-
-func TestBaselineFromColdCachesIsReplaced(t *testing.T) {
-	t.Parallel()
-	coldReadCount := 10_000
-	result := workload{
-		class: ClassScan, idleSpeed: 10, readRate: 1000, idleDuration: 10 * time.Second, duration: 5 * time.Minute,
-		getLatency: func(speed float64) time.Duration {
-			if coldReadCount--; coldReadCount > 0 {
-				return 100 * time.Millisecond
-			}
-			return scale(3*time.Millisecond, 1+speed)
-		},
-	}.run(t)
-	require.Less(t, result.state.Budget, 12*time.Millisecond)
-}
-
-func TestOverloadLeavesOnlyTheMinimalRateAndIsNoBaseline(t *testing.T) {
+func TestOverloadLeavesOnlyTheMinimalRate(t *testing.T) {
 	t.Parallel()
 	for _, class := range []Class{ClassScan, ClassCollection, ClassCatchUp} {
-		latency := 3 * time.Millisecond
 		result := workload{
-			class: class, idleSpeed: 10, readRate: 1000, idleDuration: time.Second, duration: time.Minute,
-			onTick: func(s *Scheduler, speed float64) {
+			class: class, idleSpeed: 10, clientShare: 0.1, duration: time.Minute,
+			onTick: func(s *Scheduler) {
 				s.ObserveBacklog(class, Cost{Records: 1e6, Bytes: 1e9}, time.Second)
-				if speed > 0 || latency == time.Second {
-					latency = time.Second
-					s.ObserveOverload()
-				}
+				s.ObserveOverload()
 			},
-			getLatency: func(float64) time.Duration { return latency },
 		}.run(t)
-		require.InEpsilon(t, minSpeed, result.meanSpeed, 0.1, class)
-		require.Less(t, result.state.Budget, 9*time.Millisecond)
+		require.InEpsilon(t, minSpeed, result.speed, 0.1, class)
 		require.Greater(t, result.state.BelowFloors, 55*time.Second)
 	}
+}
+
+func TestSpeedRecoversWithinSecondsOfAnOverload(t *testing.T) {
+	t.Parallel()
+	var overload sync.Once
+	result := workload{
+		class: ClassScan, idleSpeed: 50, clientShare: 0.3, duration: 20 * time.Second,
+		onTick: func(s *Scheduler) { overload.Do(s.ObserveOverload) },
+	}.run(t)
+	require.Greater(t, result.speed, 0.85*50)
+	require.Zero(t, result.state.BelowFloors)
 }
 
 func TestFloorFollowsTheRateAtWhichTheBacklogArose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Options{})
-		s.policy.speed = 1
+		s.speed = 1
 		for index := range 100 {
 			s.ObserveBacklog(ClassCatchUp, Cost{Records: 4, Bytes: 1_330_000}, time.Millisecond)
 			if index == 0 {
@@ -270,35 +220,8 @@ func TestWaitEndsWithItsContextAndDelayAtItsTimeout(t *testing.T) {
 }
 
 func BenchmarkObserveRead(b *testing.B) {
-	s, started := New(Options{}), time.Now()
+	s := New(Options{})
 	for b.Loop() {
-		s.ObserveRead(started, 0)
+		s.ObserveRead()
 	}
-}
-
-func TestReadsBesideTheScrubAreTheBaseline(t *testing.T) {
-	t.Parallel()
-	result := workload{
-		class: ClassScrub, idleSpeed: 2, readRate: 50, duration: 10 * time.Second,
-		getLatency: func(float64) time.Duration { return 100 * time.Millisecond },
-	}.run(t)
-	require.Greater(t, result.state.Budget, 120*time.Millisecond)
-	require.True(t, math.IsInf(result.state.Speed, 1))
-}
-
-// A tenth of the first reads of a returning node are slow. Its catch-up then stays within the budget that they set.
-func TestUnlimitedWorkDoesNotPreserveTheBaselineOfAStart(t *testing.T) {
-	t.Parallel()
-	readCount := 0
-	result := workload{
-		class: ClassScan, idleSpeed: 10, readRate: 3000, idleDuration: 2 * time.Second, duration: 50 * time.Second,
-		getLatency: func(float64) time.Duration {
-			if readCount++; readCount < 6000 && readCount%10 == 0 {
-				return 200 * time.Millisecond
-			}
-			return 15 * time.Millisecond
-		},
-	}.run(t)
-	require.Less(t, result.state.Budget, 25*time.Millisecond)
-	require.Greater(t, result.meanSpeed, 0.95*10)
 }

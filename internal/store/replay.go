@@ -23,6 +23,7 @@ func (s *Store) createLogIndexAndBlobs() {
 		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,
 		RunLength: o.RunLength, SlotCount: o.SlotCount, Member: o.Member, MaxUnflushedLogBytes: maxTailSegments * o.SegmentBytes,
 		Start: s.log.GetStart(), Log: s.log, Bodies: s.bodies, WriteBack: s.readQueues.getQueue(0).WriteBack,
+		Scheduler:           s.options.Scheduler,
 		MinHiddenTombstones: o.MinHiddenTombstones, AbridgeMetadata: o.AbridgeMetadata, DiskBytes: s.directory.MeasureSpace().TotalBytes,
 	})
 	s.blobs = blobs.New(s.directory, s.lifecycle, blobs.Options{

@@ -38,6 +38,8 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 	defer iterator.Close()
 	var indexKey, upper []byte
 	var e schema.Entry
+	task := r.newTask(len(keys))
+	defer task.End()
 	order := sortIndexesByKey(len(keys), func(index int) string { return keys[index] })
 	for runLength := 1; len(order) > 0; order, runLength = order[runLength:], 1 {
 		for runLength < len(order) && areNeighbors(keys[order[runLength-1]], keys[order[runLength]]) {
@@ -52,6 +54,7 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 			iterator.First()
 		}
 		for _, index := range order[:runLength] {
+			task.CountRecord()
 			e = schema.Entry{}
 			e.Key, indexKey = keys[index], appendRecordKey(indexKey[:0], recordSpace, keys[index])
 			if isScan && advanceToKey(iterator, indexKey) || !isScan && iterator.SeekPrefixGE(indexKey) {

@@ -15,6 +15,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
@@ -55,6 +56,7 @@ type Options struct {
 	Bodies BodyFiles
 	// WriteBack sends a range of a table to the disk as background work.
 	WriteBack func(file vfs.File, start, end int64) error
+	Scheduler *scheduler.Scheduler
 }
 
 // Index is the result of a prefix of the log, whose end it stores. It has no log of its own.

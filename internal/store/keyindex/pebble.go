@@ -65,7 +65,7 @@ func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Option
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10)},
+			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10), x.options.Scheduler},
 			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 		options.TargetFileSizes[level] = x.options.scaleToDisk(lowerFileBytes, minTablesPerDisk)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"plenum/internal/record"
+	"plenum/internal/scheduler"
 	"plenum/internal/store/commitlog"
 	"plenum/internal/store/schema"
 	"plenum/internal/wire"
@@ -19,6 +20,9 @@ import (
 
 // ErrStopScan ends a scan early and without an error.
 var ErrStopScan = commitlog.ErrStopScan
+
+// minTaskKeys is the size from which a read yields to tile reads.
+const minTaskKeys = 200
 
 // Reader reads the live index or a snapshot of it.
 type Reader struct {
@@ -90,6 +94,14 @@ func (r Reader) GetEntries(keys []string) ([]schema.Entry, error) {
 		return nil, err
 	}
 	return entries, nil
+}
+
+// newTask returns the task of a read of up to keyCount keys. Only under overload does a batch of tile reads or of PUTs get one.
+func (r Reader) newTask(keyCount int) *scheduler.Task {
+	if keyCount < minTaskKeys {
+		return nil
+	}
+	return r.index.options.Scheduler.NewTask()
 }
 
 // iterate runs use on an iterator over [lower, upper), and schedules a
@@ -172,7 +184,10 @@ func (r Reader) scanVersions(space byte, versions record.VersionRange, visit fun
 
 func (r Reader) listVersions(space byte, versions record.VersionRange, limit int) (keys []record.KeyVersion, end record.Version, err error) {
 	end = versions.End
+	task := r.newTask(limit)
+	defer task.End()
 	err = r.scanVersions(space, versions, func(version record.Version, key []byte) error {
+		task.CountRecord()
 		if len(keys) >= max(limit, 1) && version != keys[len(keys)-1].Version {
 			end = version
 			return ErrStopScan
