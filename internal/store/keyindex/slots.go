@@ -196,7 +196,7 @@ func (x *Index) LookUp(key string, e *schema.Entry) error {
 		return x.LookUp(key, e)
 	}
 	if reading.finish(e) && e.GetRecordSize() <= maxCachedRecordSize {
-		reading.stripe.insertEntry(reading.sequence, reading.tag, new(*e))
+		reading.stripe.insertEntry(reading.sequence, reading.tag, packEntry(e))
 	}
 	return nil
 }
