@@ -114,6 +114,7 @@ type Index struct {
 
 	// pebbleOptions are those of db.
 	pebbleOptions *pebble.Options
+	blockCache    blockCache
 
 	listingDeletions, backgroundDeletions deletionRanges
 	compactionCount, skippedKeyCount      atomic.Uint64
@@ -226,6 +227,7 @@ func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 	if x.unflushedIndexBytes > 0 {
 		x.flushingBytes.Add(x.unflushedIndexBytes)
 		x.unflushedIndexBytes, x.unflushedLogBytes = 0, 0
+		x.resizeBlockCache()
 		x.flushed, err = x.db.AsyncFlush()
 	}
 	return x.flushed, err

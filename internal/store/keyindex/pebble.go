@@ -36,7 +36,7 @@ func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Option
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		ReadOnly:           x.directory.IsReadOnly(),
 		DisableWAL:         true,
-		CacheSize:          x.options.CacheBytes,
+		Cache:              x.blockCache.Cache,
 		MaxOpenFiles:       x.options.MaxOpenFiles,
 		LoadBlockSema:      fifo.NewSemaphore(maxBlockReads),
 		// The committer flushes before a memtable is full, and applies its own
@@ -65,7 +65,7 @@ func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Option
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize: 4 << 10, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10), x.options.Scheduler},
+			BlockSize: blockBytes, IndexBlockSize: 16 << 10, FilterPolicy: lookupFilterPolicy{bloom.FilterPolicy(10), x.options.Scheduler},
 			Compression: func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 		options.TargetFileSizes[level] = x.options.scaleToDisk(lowerFileBytes, minTablesPerDisk)
@@ -171,6 +171,8 @@ func (x *Index) openPebble() (err error) {
 	}
 	scheduler := newCompactionScheduler()
 	scheduler.isPaused.Store(true)
+	x.blockCache = blockCache{Cache: pebble.NewCache(x.options.CacheBytes)}
+	defer x.blockCache.Unref() // An open database has a reference of its own.
 	x.pebbleOptions = x.makePebbleOptions(scheduler)
 	x.pebbleOptions.EnsureDefaults()
 	if x.db, err = pebble.Open(x.directory.GetPath(DirectoryName), x.pebbleOptions); err != nil {

@@ -72,6 +72,7 @@ func (x *Index) ReadMemberState() (state schema.MemberState, err error) {
 
 // loadOverview reads what is kept in memory.
 func (x *Index) loadOverview() error {
+	x.resizeBlockCache()
 	loaded := &Overview{Position: x.options.Start, AreScopesCounted: true}
 	if err := x.get([]byte{positionSpace}, loaded); err != nil {
 		return err

@@ -1,0 +1,31 @@
+package keyindex
+
+import "github.com/cockroachdb/pebble/v2"
+
+// Without cgo, the block cache is in the Go heap, and each GiB adds half a second of CPU time to every garbage collection.
+// That sets the latency of the worst second. The cache therefore holds little more than the blocks that locate
+// the data blocks, and leaves those to the kernel's page cache (journal/garbage-collection.md).
+const (
+	blockBytes = 8 << 10
+	// The index blocks and the upper levels' filters take under 1/tableBytesPerCachedByte of the tables.
+	tableBytesPerCachedByte = 64
+	minBlockCacheBytes      = 32 << 20
+	// Pebble charges its memtables to the cache, and can have maxMemTableCount of them.
+	maxMemTableCount = 3
+)
+
+// blockCache is a cache of Options.CacheBytes, of which it withholds what the index is too small for.
+type blockCache struct {
+	*pebble.Cache
+	releaseReservation func()
+}
+
+// resizeBlockCache adapts the cache to the size of the tables. It is a write.
+func (x *Index) resizeBlockCache() {
+	tableBytes := int64(x.db.Metrics().DiskSpaceUsage())
+	usableBytes := maxMemTableCount*int64(x.pebbleOptions.MemTableSize) + max(tableBytes/tableBytesPerCachedByte, minBlockCacheBytes)
+	if x.blockCache.releaseReservation != nil {
+		x.blockCache.releaseReservation()
+	}
+	x.blockCache.releaseReservation = x.blockCache.Reserve(int(max(x.options.CacheBytes-usableBytes, 0)))
+}
