@@ -46,6 +46,7 @@ func (m *machine) runCatchUp(ctx context.Context) {
 		healthy := m.measureHealthyLoad(ctx)
 		v := judgeCopy(fmt.Sprintf("catch-up %d", run), m.history.getLength()-m.history.getBaseLength(), minCatchUpRate, result, load)
 		v.addLatencyRatio(-1, load, healthy)
+		v.addFigure("worst second %.1f ms, healthy %.1f ms", load.WorstSecondMilliseconds, healthy.WorstSecondMilliseconds)
 		if m.gatewayPort == 0 {
 			v.addLatencyRatio(m.getVictimIndex(), load, healthy)
 		}
@@ -98,14 +99,22 @@ func (m *machine) runEmptyDisk(ctx context.Context) {
 	m.printVerdict(v)
 }
 
-// measureCopy starts the victim and then the load, and measures both until the victim has caught up.
+// measureCopy starts the victim and then the load, or with --warm the other way round, and measures both until the victim has caught up.
 func (m *machine) measureCopy(ctx context.Context) (copyResult, *measurement) {
-	started := time.Now()
-	if m.isVictim() {
+	started, warmUp := time.Now(), time.Duration(0)
+	if m.isLoadWarm {
+		warmUp = m.getWarmUp()
+	} else if m.isVictim() {
 		m.startOwnNode(ctx)
 	}
 	var own copyResult
-	load := m.measureLabLoad(ctx, 0, func() {
+	load := m.measureLabLoad(ctx, warmUp, func() {
+		if m.isVictim() && m.isLoadWarm {
+			stopped := started
+			started = time.Now()
+			m.startOwnNode(ctx)
+			m.server.downtimes = append(m.server.downtimes, interval{stopped, time.Now()})
+		}
 		if m.isVictim() {
 			var donorObjectCount uint64
 			err := m.pollStatus(ctx, m.timeLimit, func(status *admin.Status) error {

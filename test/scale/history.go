@@ -36,9 +36,9 @@ const (
 
 	// rigCount is the number of writers, each of which appends to its own key range.
 	rigCount = 8
-	// baseInterval separates the versions of 4,000 writes per second, in microseconds. recentInterval is
+	// labInterval separates the versions of 4,000 writes per second, in microseconds. denseInterval is
 	// shorter than a write takes to seed, so that no version is ahead of the clock afterwards.
-	baseInterval, recentInterval = 250, 4
+	labInterval, denseInterval = 250, 4
 	// scramblePrime is the multiplier of a hash function.
 	scramblePrime = 0x9e3779b97f4a7c55
 )
@@ -69,6 +69,8 @@ type history struct {
 	memberCount int
 	// isScattered spreads the overwrites over all base tiles, and shuffles them and the deletes.
 	isScattered bool
+	// hasLabSpacing separates the recent writes by labInterval, like the base writes, and not by denseInterval.
+	hasLabSpacing bool
 	// recentStart is the version time of the first recent write. The base writes end a day earlier.
 	recentStart time.Time
 }
@@ -86,15 +88,25 @@ func (h history) getBaseLength() uint64 { return h.cycleCount * baseCycleLength 
 
 func (h history) getLength() uint64 { return h.cycleCount * (baseCycleLength + recentCycleLength) }
 
+// getOutageDuration returns how far the clocks must be set back before seeding, for the recent writes to end in the past.
+func (h history) getOutageDuration() time.Duration {
+	if !h.hasLabSpacing {
+		return 0
+	}
+	return time.Duration(h.getLength()-h.getBaseLength())*labInterval*time.Microsecond + proposalBoundLeadTime
+}
+
 // getVersion returns the version of the write at position, with the jitter and the
 // mix of writers that limit compression in a real cluster.
 func (h history) getVersion(position uint64) record.Version {
 	random := position * scramblePrime
 	random = (random ^ random>>29) * scramblePrime >> 32
 	member := random % uint64(h.memberCount)
-	start, interval := h.recentStart, int64(recentInterval)
+	start, interval := h.recentStart, int64(denseInterval)
 	if position < h.getBaseLength() {
-		start, interval = start.Add(-24*time.Hour), baseInterval
+		start, interval = start.Add(-24*time.Hour), labInterval
+	} else if h.hasLabSpacing {
+		interval = labInterval
 	}
 	offset := (int64(position)-int64(h.getBaseLength()))*interval + int64(random>>8)%interval
 	return record.Version{Time: uint64(start.UnixMicro() + offset), Writer: record.NewWriter((member+1)*scramblePrime, int(member))}

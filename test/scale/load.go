@@ -23,8 +23,10 @@ const downtimeMargin = 2 * time.Second
 type measurement struct {
 	Window interval
 	// GetLatency covers the GETs that were scheduled outside the downtimes of their node.
-	GetLatency   map[int]*report.Histogram
-	RequestCount int64
+	GetLatency map[int]*report.Histogram
+	// WorstSecondMilliseconds is the highest p99 of those GETs in one second of one generator.
+	WorstSecondMilliseconds float64
+	RequestCount            int64
 	// Failures has the failed requests to nodes that were up, including those of the warm-up before Window.
 	Failures     map[string]int64
 	WrongAnswers []string
@@ -59,6 +61,7 @@ func (w *measurement) addResult(result *report.Result, endpoints []string, downt
 		examples := slices.DeleteFunc(result.ErrorExamples, func(text string) bool { return !strings.HasPrefix(text, report.KindWrongAnswer) })
 		w.WrongAnswers = append(w.WrongAnswers, fmt.Sprintf("%d wrong answers, such as %q", result.WrongAnswerCount, examples[:min(1, len(examples))]))
 	}
+	seconds := newMeasurement(w.Window) // Its keys are seconds, not members.
 	for _, s := range result.Samples {
 		member, start := slices.Index(endpoints, s.Endpoint), result.Start.Add(time.Duration(s.Second)*time.Second)
 		if member < 0 {
@@ -79,7 +82,11 @@ func (w *measurement) addResult(result *report.Result, endpoints []string, downt
 		w.RequestCount += s.Count
 		if s.Operation == "get" {
 			w.addLatency(member, &s.Latency)
+			seconds.addLatency(s.Second, &s.Latency)
 		}
+	}
+	for _, latency := range seconds.GetLatency {
+		w.WorstSecondMilliseconds = max(w.WorstSecondMilliseconds, latency.GetQuantile(0.99))
 	}
 }
 
@@ -103,6 +110,7 @@ func mergeMeasurements(parts []*measurement) *measurement {
 			total.Samples[member] = samples
 		}
 		total.PacerMilliseconds = max(total.PacerMilliseconds, part.PacerMilliseconds)
+		total.WorstSecondMilliseconds = max(total.WorstSecondMilliseconds, part.WorstSecondMilliseconds)
 		total.RequestCount += part.RequestCount
 		total.WrongAnswers = append(total.WrongAnswers, part.WrongAnswers...)
 	}
@@ -203,6 +211,10 @@ func (m *machine) measureUnderLoad(
 // waitForLoad passes the barrier after which the generators start, and waits until their requests arrive.
 // The victim gets none while it fails its health check.
 func (m *machine) waitForLoad(ctx context.Context) {
+	if !m.server.isRunning() {
+		m.waitForMachines(ctx)
+		return
+	}
 	initial := m.waitForSample(ctx, func(sample) bool { return true })
 	m.waitForMachines(ctx)
 	m.waitForSample(ctx, func(current sample) bool { return current.HeadCount > initial.HeadCount || m.isVictim() })

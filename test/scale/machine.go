@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -53,6 +54,9 @@ func newMachine(o options) (*machine, error) {
 		return nil, fmt.Errorf("--generators %d, --runs %d, --index %d: expected positive counts, and the index of one of %d members or of a generator",
 			o.generatorCount, o.runCount, o.index, len(paths))
 	}
+	if o.isLoadWarm && o.healthPath == "" && o.gatewayPort == 0 {
+		return nil, errors.New("--warm: expected --health-path or --gateway-port, since one node is down when the load starts")
+	}
 	m := &machine{options: o, configPath: paths[0], logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("machine", o.index)}
 	if o.index < len(paths) {
 		m.configPath, m.server = paths[o.index], &server{}
@@ -63,7 +67,7 @@ func newMachine(o options) (*machine, error) {
 	if m.history, err = newHistory(o.objectCount, len(paths)); err != nil {
 		return nil, err
 	}
-	m.history.isScattered = o.isScattered
+	m.history.isScattered, m.history.hasLabSpacing = o.isScattered, o.hasLabSpacing
 	for _, name := range m.settings.GetMemberNames() {
 		peer, err := config.ParseMember(name + "=" + m.settings.Members[name])
 		if err != nil {

@@ -22,7 +22,7 @@ type options struct {
 	loadScale                                     float64
 	phaseDuration, periodDuration, timeLimit      time.Duration
 	scanSize, healthPath                          string
-	isScattered                                   bool
+	isScattered, hasLabSpacing, isLoadWarm        bool
 }
 
 // steps begin and end with all nodes running.
@@ -69,6 +69,8 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&o.generatorCount, "generators", 1, "number of load generators")
 	flags.Uint64Var(&o.objectCount, "objects", 180_000_000, "objects on each node, rounded down to a multiple of 1,440")
 	flags.BoolVar(&o.isScattered, "scattered", false, "seed overwrites and deletes of random keys, not in key order")
+	flags.BoolVar(&o.hasLabSpacing, "lab-spacing", false, "seed the recent writes with versions 250 µs apart, not 4 µs")
+	flags.BoolVar(&o.isLoadWarm, "warm", false, "start the load half a phase before a catch-up; needs --health-path or --gateway-port")
 	flags.Float64Var(&o.loadScale, "load", 1, "factor on the lab's request rate and connection count")
 	flags.IntVar(&o.runCount, "runs", 3, "repetitions of a catch-up, a restart and a divergence")
 	flags.DurationVar(&o.phaseDuration, "phase", time.Minute, "length of a measurement of the healthy cluster")

@@ -73,6 +73,12 @@ func TestAllCasesRunWithoutWrongAnswersAtSmallSize(t *testing.T) {
 		require.Contains(t, rows["restart"], "repair of 30 keys")
 		require.Contains(t, rows["tombstones"], "through the returning node: DeleteBucket")
 	})
+	t.Run("lab spacing", func(t *testing.T) {
+		t.Parallel()
+		rows := runMachines(t, program, "--lab-spacing", "--warm", "--health-path", "/-/current", "--runs", "1", "catch-up", "scan")
+		require.Regexp(t, "6400 records.*worst second", rows["catch-up 1"])
+		require.Contains(t, rows["scan"], "7 stores")
+	})
 	t.Run("complete", func(t *testing.T) {
 		t.Parallel()
 		rows := runMachines(t, program, "--scattered", "seed", "day", "expiry", "scan")

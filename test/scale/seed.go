@@ -66,10 +66,8 @@ func seedStore(ctx context.Context, settings *config.Config, h history, length u
 
 // seedCluster stops a new cluster and fills its stores. If isVictimLagging, the victim gets only the base writes.
 func (m *machine) seedCluster(ctx context.Context, isVictimLagging bool) {
-	if m.server != nil {
-		if _, err := os.Stat(m.getNodePath(seedTimeName)); err == nil {
-			m.exitOnError(fmt.Errorf("%s is seeded already; seed and catch-up need a new cluster", m.settings.Name))
-		}
+	if m.server != nil && m.isSeeded() {
+		m.exitOnError(fmt.Errorf("%s is seeded already; seed and catch-up need a new cluster", m.settings.Name))
 	}
 	if m.isCoordinator() {
 		for _, bucket := range []string{tileBucket, rigBucket, expiryBucket, controlBucket} {
@@ -77,7 +75,7 @@ func (m *machine) seedCluster(ctx context.Context, isVictimLagging bool) {
 		}
 	}
 	m.waitUntilSettled(ctx)
-	m.history.recentStart = exchangeValues(ctx, m, time.Now().Add(proposalBoundLeadTime))[0]
+	m.history.recentStart = exchangeValues(ctx, m, time.Now().Add(proposalBoundLeadTime-m.history.getOutageDuration()))[0]
 	if m.stopCluster(ctx); m.server == nil {
 		return
 	}
@@ -88,6 +86,11 @@ func (m *machine) seedCluster(ctx context.Context, isVictimLagging bool) {
 	}
 	m.exitOnError(seedStore(ctx, m.settings, m.history, length, m.logger))
 	m.logger.Info("seeded", "write_count", length, "seconds", int(time.Since(started).Seconds()))
+}
+
+func (m *machine) isSeeded() bool {
+	_, err := os.Stat(m.getNodePath(seedTimeName))
+	return err == nil
 }
 
 // loadSeedTime restores history.recentStart, which an earlier run may have chosen.

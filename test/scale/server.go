@@ -29,6 +29,15 @@ type server struct {
 	samples []sample
 }
 
+func (s *server) isRunning() bool {
+	select {
+	case <-s.exited:
+		return false
+	default:
+		return true
+	}
+}
+
 type interval struct{ Start, End time.Time }
 
 func (i interval) contains(instant time.Time) bool {
@@ -64,6 +73,9 @@ func (m *machine) startNode() {
 	defer log.Close()
 	process, exited := m.newPlenumCommand("serve", "--config", m.configPath), make(chan struct{})
 	process.Env = append(process.Env, "PLENUM_REPLICA_SOCKET="+m.getNodePath("socket"))
+	if !m.isSeeded() {
+		process.Env = append(process.Env, "PLENUM_CLOCK_OFFSET="+(-m.history.getOutageDuration()).String())
+	}
 	process.Stderr = log
 	m.exitOnError(process.Start())
 	s.process, s.exited = process, exited
