@@ -28,10 +28,10 @@ func areNeighbors(a, b string) bool {
 	return min(len(a), len(b)) >= prefixLength && a[:prefixLength] == b[:prefixLength]
 }
 
-// visitEntries visits the state of keys in key order. Unlike a single lookup it uses the last
-// level's filters, since many may be absent. Each visit overwrites *e.
+// visitEntries visits the state of keys in key order. It does not use the last level's filters,
+// which exceed the block cache. Each visit overwrites *e.
 func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entry)) error {
-	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, err := r.source.NewIter(nil)
 	if err != nil {
 		return r.index.handleReadError(err)
 	}

@@ -7,7 +7,7 @@ import "github.com/cockroachdb/pebble/v2"
 // the data blocks, and leaves those to the kernel's page cache (journal/garbage-collection.md).
 const (
 	blockBytes = 8 << 10
-	// The index blocks and the upper levels' filters take under 1/tableBytesPerCachedByte of the tables.
+	// The index blocks and the filters above the last level take under 1/tableBytesPerCachedByte of the tables.
 	tableBytesPerCachedByte = 64
 	minBlockCacheBytes      = 32 << 20
 	// Pebble charges its memtables to the cache, and can have maxMemTableCount of them.
