@@ -22,7 +22,7 @@ start_reads() {
   "${generator[@]}" "${flags[@]}" --skip-prefill --mix get --rate "$GET_RATE" --warmup 0s --duration 1h \
     --output "$output_directory/$1.json" >"$output_directory/$1.txt" &
   load_pid=$! load_start_time=$EPOCHREALTIME
-  sleep 8 # The schedulers measure their baselines.
+  sleep 8 # The caches fill.
 }
 
 # Usage: stop_reads NAME START_TIME. Prints the reads since then, and those of the seconds before.

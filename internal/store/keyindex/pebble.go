@@ -25,8 +25,8 @@ const (
 	maxBlockReads = 256
 	// maxEditBytes exceeds what a flush or compaction appends to the MANIFEST. Losing a larger edit costs a rebuild.
 	maxEditBytes = 1 << 20
-	// maxManifestBytes is Pebble's default size from which it replaces its MANIFEST.
-	maxManifestBytes = 128 << 20
+	// maxManifestBytes is the size from which Pebble replaces its MANIFEST. A start replays it, at about 70 ms a MB.
+	maxManifestBytes = 4 << 20
 )
 
 func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Options {
