@@ -8,9 +8,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -101,6 +103,13 @@ func New(options Options) (*s3.Client, error) {
 		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
 			options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxAttemptCount, maxRetryDelay, ratelimit.None
 			options.Backoff = retry.NewExponentialJitterBackoff(maxRetryDelay)
+			// The body would fail to be read again.
+			options.Retryables = slices.Insert(options.Retryables, 0, retry.IsErrorRetryable(retry.IsErrorRetryableFunc(func(err error) aws.Ternary {
+				if errors.As(err, new(*fs.PathError)) {
+					return aws.FalseTernary
+				}
+				return aws.UnknownTernary
+			})))
 			options.Retryables = append(options.Retryables, retry.RetryableErrorCode{Codes: map[string]struct{}{"ConditionalRequestConflict": {}}})
 		}),
 		// An object gets exactly the checksum that its caller names.
