@@ -37,8 +37,8 @@ type BackupKey struct {
 	IsCurrentObject bool
 }
 
-// objectSpaces have the records of objects, each under its scope, a slash and its key.
-var objectSpaces = []string{objectSpace, tagSpace}
+// objectSpaces have the records of objects.
+var objectSpaces = []string{objectSpace, historySpace, tagSpace}
 
 // ParseBackupKey reports whether a backup needs the record with recordKey, and describes it.
 func ParseBackupKey(recordKey string) (parsed BackupKey, isBackedUp bool) {
@@ -46,18 +46,23 @@ func ParseBackupKey(recordKey string) (parsed BackupKey, isBackedUp bool) {
 		return parsed, false
 	}
 	space := recordKey[:1]
+	if space == historySpace {
+		recordKey, _ = record.SplitHistoryKey(recordKey)
+	}
 	scope, key := splitObjectKey(recordKey)
 	parsed = BackupKey{Bucket: GetBucketName(scope), ObjectKey: key, IsCurrentObject: space == objectSpace}
 	return parsed, slices.Contains(objectSpaces, space) || space == bucketSpace || slices.Contains(settingSpaces, space)
 }
 
 // IsNeededInBackup reports whether a restore needs committed, whose key ParseBackupKey accepts.
-func IsNeededInBackup(committed *record.Record) bool { return committed.IsLive() }
+func IsNeededInBackup(committed *record.Record) bool {
+	return committed.IsLive() || len(committed.GetPending()) > 0
+}
 
 // GetBackupKeyPrefixes returns prefixes that cover all records of the objects under keyPrefix in bucket, and those of the bucket itself.
 func GetBackupKeyPrefixes(bucket, keyPrefix string) (prefixes []string) {
-	for _, space := range objectSpaces {
-		prefixes = append(prefixes, space+bucket+"/"+keyPrefix, space+bucket+generationSeparator)
+	for _, objectPrefix := range []string{getObjectKey(bucket, keyPrefix), objectSpace + bucket + generationSeparator} {
+		prefixes = append(prefixes, objectPrefix, record.GetHistoryPrefix(objectPrefix), tagSpace+objectPrefix[1:])
 	}
 	for _, space := range append([]string{bucketSpace}, settingSpaces...) {
 		prefixes = append(prefixes, space+bucket)

@@ -23,7 +23,7 @@ import (
 const defaultListedCheckpoints = 20
 
 // bindBackup gives command the flags that name a backup, and makes it call run with that backup.
-func bindBackup(command *cobra.Command, prepare func(*archive.Archive), run func(ctx context.Context, files *archive.Catalog) error) *cobra.Command {
+func bindBackup(command *cobra.Command, run func(ctx context.Context, files *backupFiles) error) *cobra.Command {
 	from := command.Flags().String("from", "", "the `TARGET` of the backup: a directory, or s3://BUCKET[/PREFIX]")
 	path := command.Flags().String("config", "", "take the target and its [s3] table from the follower's configuration `FILE`")
 	storeFlags := addTargetFlags(command)
@@ -49,25 +49,30 @@ func bindBackup(command *cobra.Command, prepare func(*archive.Archive), run func
 		if err != nil {
 			return err
 		}
-		prepare(opened)
-		files, err := opened.LoadCatalog(ctx)
-		if err != nil {
+		files := &backupFiles{warnings: command.ErrOrStderr(), isReported: map[string]bool{}}
+		if files.Catalog, err = opened.LoadCatalog(ctx); err != nil {
 			return err
 		}
+		files.ReportRedundancyLoss = files.reportRedundancyLoss
 		return run(ctx, files)
 	}
 	return command
 }
 
-// warnOfRedundancyLoss returns a function for bindBackup that prints each damaged file once.
-func warnOfRedundancyLoss(command *cobra.Command) func(*archive.Archive) {
-	var printed sync.Map
-	return func(opened *archive.Archive) {
-		opened.ReportRedundancyLoss = func(err error) {
-			if _, isPrinted := printed.LoadOrStore(err.Error(), nil); !isPrinted {
-				fmt.Fprintf(command.ErrOrStderr(), "Warning: %s; other files replace it.\n", replaceControlCharacters(err.Error()))
-			}
-		}
+// backupFiles is a backup that prints a warning for each damaged file that others replace.
+type backupFiles struct {
+	*archive.Catalog
+	warnings   io.Writer
+	mutex      sync.Mutex
+	isReported map[string]bool
+}
+
+func (f *backupFiles) reportRedundancyLoss(loss error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isReported[loss.Error()] && !f.IsCopyInFlight(loss) {
+		f.isReported[loss.Error()] = true
+		fmt.Fprintf(f.warnings, "Warning: %s; other files replace it.\n", replaceControlCharacters(loss.Error()))
 	}
 }
 
@@ -134,12 +139,12 @@ func newBackupListCommand() *cobra.Command {
 	since := addTimeFlag(command, "since", "list all checkpoints from `TIME` on, instead of the last 20")
 	until := addTimeFlag(command, "until", "list no checkpoint after `TIME`")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	return bindBackup(command, warnOfRedundancyLoss(command), func(ctx context.Context, files *archive.Catalog) error {
+	return bindBackup(command, func(ctx context.Context, files *backupFiles) error {
 		limit := defaultListedCheckpoints
 		if !since.IsZero() {
 			limit = len(files.Segments)
 		}
-		listing, err := listBackup(ctx, files, *since, *until, limit)
+		listing, err := listBackup(ctx, files.Catalog, *since, *until, limit)
 		if err != nil {
 			return err
 		} else if *isJSON {
@@ -216,17 +221,14 @@ func newBackupVerifyCommand() *cobra.Command {
 		Use:   "verify --from TARGET",
 		Short: "Check that every checkpoint of a backup can be restored",
 		Long: `Read every file that a checkpoint needs, and check its checksums. The command changes nothing, and may run
-beside the follower. It names each object that cannot be restored, and then exits with 1.`,
+beside the follower. It names each object that cannot be restored and each damaged file, and then exits with 1.`,
 	}
 	parseFilter, workDirectory := addFilterFlags(command, "verify"), addWorkDirectoryFlag(command)
 	isQuick := command.Flags().Bool("quick", false, "check only that the packs exist and are long enough, and download no content")
-	prepare := func(opened *archive.Archive) {
-		opened.ChecksCopies = true
-		warnOfRedundancyLoss(command)(opened)
-	}
-	return bindBackup(command, prepare, func(ctx context.Context, files *archive.Catalog) (err error) {
+	return bindBackup(command, func(ctx context.Context, files *backupFiles) (err error) {
+		files.ChecksCopies = true
 		counter := &resultCounter{printer: newImportPrinter(command, "verify", "verified")}
-		verification := &restore.Verification{Files: files, SkipsContent: *isQuick, Report: counter.addResult}
+		verification := &restore.Verification{Files: files.Catalog, SkipsContent: *isQuick, Report: counter.addResult}
 		if verification.Filter, err = parseFilter(); err != nil {
 			return err
 		} else if verification.Workspace, err = restore.NewWorkspace(*workDirectory); err != nil {
@@ -244,6 +246,8 @@ beside the follower. It names each object that cannot be restored, and then exit
 		fmt.Fprintln(command.OutOrStdout(), describeIntact())
 		if summary := counter.getSummary(); summary.GetFailedCount() > 0 {
 			return fmt.Errorf("%w; the %d lines above name what cannot be restored", archive.ErrDamaged, summary.GetFailedCount())
+		} else if len(files.isReported) > 0 {
+			return fmt.Errorf("nothing is lost yet, but %d files are damaged or missing; replace each by its copy, NAME by copy/NAME or the reverse", len(files.isReported))
 		}
 		_, err = files.FindOldestCheckpoint(ctx)
 		return err
@@ -269,13 +273,15 @@ Run the command again to continue after an interruption. The exit status is 1 if
 	}
 	moment := addTimeFlag(command, "time", "restore the last checkpoint at or before `TIME`, such as 2031-05-04T09:30:00Z")
 	directory := command.Flags().String("to-dir", "", "write files to `DIR` instead of uploading")
+	isCurrentOnly := command.Flags().Bool("current-only", false, "leave out noncurrent versions and delete markers")
 	parseFilter, workDirectory, upload := addFilterFlags(command, "restore"), addWorkDirectoryFlag(command), addUploadFlags(command)
 	for _, name := range []string{"endpoint", "settings", "to-bucket", "replace", "dry-run"} {
 		command.MarkFlagsMutuallyExclusive("to-dir", name)
 	}
-	return bindBackup(command, warnOfRedundancyLoss(command), func(ctx context.Context, files *archive.Catalog) error {
+	return bindBackup(command, func(ctx context.Context, files *backupFiles) error {
 		printer := newImportPrinter(command, "restore", "restored")
 		filter, err := parseFilter()
+		filter.OmitsHistory = *isCurrentOnly
 		var destination *importer.Importer
 		if err == nil && *directory == "" {
 			destination, err = upload.newImporter(printer)
@@ -290,7 +296,7 @@ Run the command again to continue after an interruption. The exit status is 1 if
 			return err
 		}
 		defer workspace.Close()
-		plan, err := planRestore(ctx, printer, files, *moment, filter, workspace)
+		plan, err := planRestore(ctx, printer, files.Catalog, *moment, filter, workspace)
 		if err != nil {
 			return err
 		}

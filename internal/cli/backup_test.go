@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -211,6 +213,13 @@ func TestRestoreNamesDamagedObjectsAndResumes(t *testing.T) {
 	require.Equal(t, expected, readSortedExport(t, directory))
 	_, err = runCommand(restore...)
 	require.ErrorContains(t, err, "is not empty")
+
+	verify := []string{"backup", "verify", "--from", target, "--work-dir", t.TempDir()}
+	require.NoError(t, os.RemoveAll(filepath.Join(target, "copy/log")))
+	requireCommand(t, verify...) // The follower may be about to write the copy of the last segment.
+	require.NoError(t, os.RemoveAll(filepath.Join(target, "copy")))
+	_, err = runCommand(verify...)
+	require.ErrorContains(t, err, "nothing is lost yet, but 2 files")
 }
 
 func TestFollowerCredentialOnlyReadsObjectsUntilItIsRevoked(t *testing.T) {
@@ -276,4 +285,108 @@ func TestBackupCommandsNameBadInput(t *testing.T) {
 		_, err := runCommand(append([]string{"backup"}, arguments...)...)
 		require.ErrorContains(t, cmp.Or(err, errors.New("success")), expected)
 	}
+}
+
+// listVersionTexts returns the content of each version of key, oldest first, and "<marker>" for a delete marker.
+func (n *importTarget) listVersionTexts(bucket, key string) (texts []string) {
+	page, err := n.client.ListObjectVersions(n.t.Context(), &s3.ListObjectVersionsInput{Bucket: &bucket, Prefix: &key})
+	require.NoError(n.t, err)
+	textsByTime := map[time.Time]string{}
+	for _, marker := range page.DeleteMarkers {
+		textsByTime[*marker.LastModified] = "<marker>"
+	}
+	for _, version := range page.Versions {
+		output, err := n.client.GetObject(n.t.Context(), &s3.GetObjectInput{Bucket: &bucket, Key: &key, VersionId: version.VersionId})
+		require.NoError(n.t, err)
+		text, err := io.ReadAll(output.Body)
+		require.NoError(n.t, errors.Join(err, output.Body.Close()))
+		textsByTime[*version.LastModified] = string(text)
+	}
+	for _, modified := range slices.SortedFunc(maps.Keys(textsByTime), time.Time.Compare) {
+		texts = append(texts, textsByTime[modified])
+	}
+	return texts
+}
+
+func TestRestoreRepeatsTheVersionsOfEachKey(t *testing.T) {
+	node, target, ctx := startImportTarget(t), t.TempDir(), t.Context()
+	deleteKey := func(key string) {
+		node.requireSuccess(node.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new("tiles"), Key: &key}))
+	}
+	const edited = "edited + é"
+	putTile(t, node.client, edited)
+	node.requireSuccess(node.client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{
+		Bucket: new("tiles"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	}))
+	rules := []types.LifecycleRule{{
+		ID: new("old"), Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("x")},
+		Expiration:                  &types.LifecycleExpiration{ExpiredObjectDeleteMarker: new(true)},
+		NoncurrentVersionExpiration: &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(9)), NewerNoncurrentVersions: new(int32(2))},
+	}}
+	node.requireSuccess(node.client.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: new("tiles"), LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules},
+	}))
+	deleteKey(edited)
+	node.putText(edited, "second")
+	node.putText(edited, "the current version")
+	node.putText("deleted", "only")
+	deleteKey("deleted")
+	node.putText("single", "single")
+	requireCommand(t, "backup", "run", "--once", "--to", target, "--config", node.initFollower())
+	restore := func(flags ...string) (string, error) {
+		return runCommand(append([]string{"backup", "restore", "--from", target, "--work-dir", t.TempDir()}, flags...)...)
+	}
+	requireRestore := func(flags ...string) string {
+		output, err := restore(append(flags, "--endpoint", node.endpoint)...)
+		require.NoError(t, err, output)
+		return output
+	}
+	expected := map[string][]string{edited: {"tile", "<marker>", "second", "the current version"}, "deleted": {"only", "<marker>"}, "single": {"single"}}
+
+	require.Contains(t, requireRestore("--to-bucket", "copy", "--dry-run"), "Objects to restore: 7 ")
+	require.Contains(t, requireRestore("--to-bucket", "copy", "--settings", "lifecycle"), "Objects restored: 7 ")
+	require.Contains(t, requireRestore("--to-bucket", "copy"), "Objects that were there already: 7\n")
+	restoredRules, err := node.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new("copy")})
+	require.NoError(t, err)
+	require.Equal(t, rules, restoredRules.Rules)
+	// An interruption has left only the first three versions.
+	newest, err := node.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new("copy"), Key: new(edited)})
+	require.NoError(t, err)
+	node.requireSuccess(node.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new("copy"), Key: new(edited), VersionId: newest.VersionId}))
+	require.Contains(t, requireRestore("--to-bucket", "copy"), "Objects restored: 1 ")
+	for key, texts := range expected {
+		require.Equal(t, texts, node.listVersionTexts("copy", key))
+	}
+
+	// In the original bucket, the same state is the work of a client.
+	newest, err = node.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: new("tiles"), Key: new(edited)})
+	require.NoError(t, err)
+	node.requireSuccess(node.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: new("tiles"), Key: new(edited), VersionId: newest.VersionId}))
+	deleteKey("single")
+	require.Contains(t, requireRestore(), `Kept "tiles/`+edited+`": the existing object has another ETag`)
+	require.Equal(t, []string{"second", "single", "<absent>"}, []string{node.getText("tiles", edited), node.getText("tiles", "single"), node.getText("tiles", "deleted")})
+
+	node.requireSuccess(node.client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("plain")}))
+	_, err = restore("--endpoint", node.endpoint, "--to-bucket", "plain")
+	require.ErrorContains(t, err, "add --settings versioning, or --current-only")
+	require.Contains(t, requireRestore("--to-bucket", "plain", "--current-only"), "Objects restored: 2 ")
+	require.Equal(t, []string{"the current version"}, node.listVersionTexts("plain", edited))
+
+	directory := t.TempDir()
+	_, err = restore("--to-dir", directory)
+	require.NoError(t, err)
+	null, err := os.ReadFile(filepath.Join(directory, "_versions/tiles", edited, "null"))
+	require.NoError(t, err)
+	require.Equal(t, "tile", string(null))
+	require.NoFileExists(t, filepath.Join(directory, "tiles/deleted"))
+	require.Contains(t, node.requireImport(directory, "--to-bucket", "imported"), "Objects imported: 2 ")
+
+	packs, err := filepath.Glob(filepath.Join(target, "packs/*/*"))
+	require.NoError(t, err)
+	intact, err := os.ReadFile(packs[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(packs[0], []byte(strings.Replace(string(intact), "current", "damaged", 1)), 0o600))
+	_, err = restore("--endpoint", node.endpoint, "--to-bucket", "partial")
+	require.ErrorContains(t, err, "not restored: 1;")
+	require.Equal(t, "<absent>", node.getText("partial", edited), "an earlier version stands in for the current one")
 }

@@ -17,6 +17,9 @@ const (
 	// RecordListName and recordDirectoryName exist only in a quarantine.
 	RecordListName      = "_records.jsonl"
 	recordDirectoryName = "_records"
+	// VersionListName has the noncurrent versions and the delete markers, whose files are below versionDirectoryName.
+	VersionListName      = "_versions.jsonl"
+	versionDirectoryName = "_versions"
 )
 
 // ManifestEntry is one line of the manifest. The first release wrote only the fields before ETag, and Headers.
@@ -33,6 +36,9 @@ type ManifestEntry struct {
 	Tags          map[string]string `json:"tags,omitempty"`
 	Checksum      *ChecksumEntry    `json:"checksum,omitempty"`
 	Parts         []PartEntry       `json:"parts,omitempty"`
+	// VersionID is that in the source. An upload gets a new one. A delete marker has no ETag.
+	VersionID      string `json:"version_id,omitempty"`
+	IsDeleteMarker bool   `json:"delete_marker,omitempty"`
 }
 
 // ChecksumEntry is an S3 additional checksum.
@@ -63,6 +69,9 @@ func NewManifestEntry(filePath, bucket string, object *catalog.Object) (Manifest
 		ETag: object.GetETag(), Checksum: newChecksumEntry(object.Checksum),
 		Headers: map[string]string{}, BinaryHeaders: map[string][]byte{}, Tags: map[string]string{},
 	}
+	if entry.VersionID, entry.IsDeleteMarker = object.VersionID.String(), object.IsDeleteMarker; entry.IsDeleteMarker {
+		entry.ETag = ""
+	}
 	for _, header := range object.Headers {
 		if utf8.ValidString(header.Value) {
 			entry.Headers[header.Name] = header.Value
@@ -82,21 +91,25 @@ func NewManifestEntry(filePath, bucket string, object *catalog.Object) (Manifest
 
 // BucketEntry is one line of the bucket list.
 type BucketEntry struct {
-	Bucket    string           `json:"bucket"`
-	Created   time.Time        `json:"created"`
-	Policy    string           `json:"policy,omitempty"`
-	CORS      []CORSEntry      `json:"cors,omitempty"`
-	Lifecycle []LifecycleEntry `json:"lifecycle,omitempty"`
+	Bucket      string           `json:"bucket"`
+	Created     time.Time        `json:"created"`
+	IsVersioned bool             `json:"versioned,omitempty"`
+	Policy      string           `json:"policy,omitempty"`
+	CORS        []CORSEntry      `json:"cors,omitempty"`
+	Lifecycle   []LifecycleEntry `json:"lifecycle,omitempty"`
 }
 
 // LifecycleEntry is a catalog.LifecycleRule.
 type LifecycleEntry struct {
-	ID         string    `json:"id"`
-	Prefix     string    `json:"prefix"`
-	IsEnabled  bool      `json:"enabled"`
-	Days       int       `json:"days,omitempty"`
-	Date       time.Time `json:"date,omitzero"`
-	UploadDays int       `json:"upload_days,omitempty"`
+	ID                      string    `json:"id"`
+	Prefix                  string    `json:"prefix"`
+	IsEnabled               bool      `json:"enabled"`
+	Days                    int       `json:"days,omitempty"`
+	Date                    time.Time `json:"date,omitzero"`
+	UploadDays              int       `json:"upload_days,omitempty"`
+	NoncurrentDays          int       `json:"noncurrent_days,omitempty"`
+	NewerNoncurrentVersions int       `json:"newer_noncurrent_versions,omitempty"`
+	ExpiresLoneMarkers      bool      `json:"expires_lone_markers,omitempty"`
 	// HasNoFilter means that the client sent Prefix outside a Filter element.
 	HasNoFilter bool `json:"no_filter,omitempty"`
 }
@@ -110,7 +123,7 @@ type CORSEntry struct {
 
 // NewBucketEntry describes bucket.
 func NewBucketEntry(bucket catalog.StoredBucket) BucketEntry {
-	entry := BucketEntry{Bucket: bucket.Name, Created: bucket.Created.UTC()}
+	entry := BucketEntry{Bucket: bucket.Name, Created: bucket.Created.UTC(), IsVersioned: bucket.IsVersioned}
 	if bucket.Policy != nil {
 		entry.Policy = string(bucket.Policy.Document)
 	}
@@ -121,6 +134,7 @@ func NewBucketEntry(bucket catalog.StoredBucket) BucketEntry {
 		entry.Lifecycle = append(entry.Lifecycle, LifecycleEntry{
 			ID: rule.ID, Prefix: rule.Prefix, IsEnabled: rule.IsEnabled, Days: rule.Days, Date: rule.Date,
 			UploadDays: rule.UploadDays, HasNoFilter: !rule.HasFilter,
+			NoncurrentDays: rule.NoncurrentDays, NewerNoncurrentVersions: rule.NewerNoncurrentVersions, ExpiresLoneMarkers: rule.ExpiresLoneMarkers,
 		})
 	}
 	return entry

@@ -91,6 +91,8 @@ func (e *ManifestEntry) validate() error {
 		return fmt.Errorf(`"key" has %d bytes, expected 1 to %d`, len(e.Key), catalog.MaxObjectKeySize)
 	case !filepath.IsLocal(e.Path):
 		return fmt.Errorf(`"path" is %.200q, expected a relative path within the directory of the manifest`, e.Path)
+	case e.IsDeleteMarker:
+		return errors.New("the line is a delete marker, which cannot be imported")
 	case e.Size < 0:
 		return fmt.Errorf(`"size" is %d, expected a number of bytes`, e.Size)
 	}

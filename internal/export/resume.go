@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"plenum/internal/atomicfile"
-	"plenum/internal/catalog"
 	"plenum/internal/store/filesystem"
 )
 
@@ -54,7 +53,7 @@ func prepareResumption(directory, previousLabel, label string) error {
 		// The file of one key could be taken for a damaged file of another.
 		return fmt.Errorf("cannot continue in %s, because its file system ignores the case of names; choose an empty directory", directory)
 	}
-	for _, name := range []string{ManifestName, BucketListName} {
+	for _, name := range []string{ManifestName, BucketListName, VersionListName} {
 		if err := os.Remove(filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -62,27 +61,27 @@ func prepareResumption(directory, previousLabel, label string) error {
 	return nil
 }
 
-// KeepObject lists object in the manifest if its file exists and isIntact accepts it. Otherwise it makes room for WriteObject.
-func (w *ResumableWriter) KeepObject(bucket string, object *catalog.Object, isIntact func(content io.Reader) bool) (bool, error) {
+// KeepFile lists file if it exists and isIntact accepts it. Otherwise it makes room for WriteFile.
+func (w *ResumableWriter) KeepFile(file File, isIntact func(content io.Reader) bool) (bool, error) {
 	if !w.isResuming {
 		return false, nil
 	}
-	names := encodeKey(bucket + "/" + object.Key)
+	names := file.names
 	filePath := path.Join(w.resolveDirectory(names[:len(names)-1]), names[len(names)-1])
 	if !w.destination.IsFile(filePath) {
 		if filePath += conflictMarker; !w.destination.IsFile(filePath) {
 			return false, nil
 		}
 	}
-	file, err := w.root.Open(filePath)
+	content, err := w.root.Open(filePath)
 	if err != nil {
 		return false, err
 	}
-	defer file.Close()
-	if !isIntact(file) {
+	defer content.Close()
+	if !isIntact(content) {
 		return false, w.destination.Remove(filePath)
 	}
-	return true, w.listObject(filePath, bucket, object)
+	return true, w.listFile(filePath, file)
 }
 
 // Finish is Close, and then marks the directory as complete.

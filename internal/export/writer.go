@@ -33,7 +33,7 @@ type Destination interface {
 	Close() error
 }
 
-// Writer fills one Destination. It never replaces a file. Calls of WriteObject may overlap.
+// Writer fills one Destination. It never replaces a file. Calls of WriteFile may overlap.
 type Writer struct {
 	destination Destination
 	mutex       sync.Mutex
@@ -93,25 +93,49 @@ func (w *Writer) appendLine(name string, entry any) error {
 	return err
 }
 
-// WriteObject stores one object. If it fails, it leaves no partial file.
-func (w *Writer) WriteObject(bucket string, object *catalog.Object, content io.Reader) error {
-	filePath, err := w.writeFile(encodeKey(bucket+"/"+object.Key), content)
-	if err != nil {
-		return err
-	}
-	return w.listObject(filePath, bucket, object)
+// File is an object with its location in an export.
+type File struct {
+	bucket string
+	object *catalog.Object
+	// names are those of its directories and its own, and listName that of the list with its line.
+	names    []string
+	listName string
 }
 
-// listObject completes the file at filePath, which has the content of object.
-func (w *Writer) listObject(filePath, bucket string, object *catalog.Object) error {
-	if err := w.destination.SetModificationTime(filePath, object.Modified); err != nil {
-		return err
-	}
-	entry, err := NewManifestEntry(filePath, bucket, object)
+// NewObjectFile returns the file of a current object.
+func NewObjectFile(bucket string, object *catalog.Object) File {
+	return File{bucket, object, encodeKey(bucket + "/" + object.Key), ManifestName}
+}
+
+// NewVersionFile returns the file of a noncurrent version. That of a delete marker is empty.
+func NewVersionFile(bucket string, object *catalog.Object) File {
+	return File{bucket, object, encodeKey(versionDirectoryName + "/" + bucket + "/" + object.Key + "/" + object.VersionID.String()), VersionListName}
+}
+
+// WriteObject is WriteFile for a current object.
+func (w *Writer) WriteObject(bucket string, object *catalog.Object, content io.Reader) error {
+	return w.WriteFile(NewObjectFile(bucket, object), content)
+}
+
+// WriteFile stores one object. If it fails, it leaves no partial file.
+func (w *Writer) WriteFile(file File, content io.Reader) error {
+	filePath, err := w.writeFile(file.names, content)
 	if err != nil {
 		return err
 	}
-	return w.appendLine(ManifestName, entry)
+	return w.listFile(filePath, file)
+}
+
+// listFile completes file, whose content is at filePath.
+func (w *Writer) listFile(filePath string, file File) error {
+	if err := w.destination.SetModificationTime(filePath, file.object.Modified); err != nil {
+		return err
+	}
+	entry, err := NewManifestEntry(filePath, file.bucket, file.object)
+	if err != nil {
+		return err
+	}
+	return w.appendLine(file.listName, entry)
 }
 
 // WriteRecord stores the content of entry, sets entry.Path, and then adds entry to the record list.

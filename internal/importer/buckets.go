@@ -21,13 +21,15 @@ type Setting string
 
 // The settings.
 const (
-	SettingCORS      Setting = "cors"
-	SettingPolicy    Setting = "policy"
-	SettingLifecycle Setting = "lifecycle"
+	// SettingVersioning precedes the objects. It cannot be undone, so only a new bucket gets it by default.
+	SettingVersioning Setting = "versioning"
+	SettingCORS       Setting = "cors"
+	SettingPolicy     Setting = "policy"
+	SettingLifecycle  Setting = "lifecycle"
 )
 
-// AllSettings is in the order in which settings are restored.
-var AllSettings = []Setting{SettingCORS, SettingPolicy, SettingLifecycle}
+// AllSettings is in the order in which settings are restored after the objects.
+var AllSettings = []Setting{SettingCORS, SettingPolicy, SettingLifecycle, SettingVersioning}
 
 // createBuckets creates the selected buckets that the endpoint lacks.
 func (r *Importer) createBuckets(ctx context.Context, source *Source) error {
@@ -35,7 +37,8 @@ func (r *Importer) createBuckets(ctx context.Context, source *Source) error {
 		bucket := r.getTargetBucket(name)
 		// Unlike that of HeadBucket, this response says why a key is refused.
 		_, err := r.client.GetBucketLocation(ctx, &s3.GetBucketLocationInput{Bucket: &bucket}, withQuorum)
-		if s3client.GetStatusCode(err) == http.StatusNotFound {
+		isNew := s3client.GetStatusCode(err) == http.StatusNotFound
+		if isNew {
 			if err = nil; r.options.IsDryRun {
 				r.absentBuckets[bucket] = true
 			} else {
@@ -45,10 +48,41 @@ func (r *Importer) createBuckets(ctx context.Context, source *Source) error {
 				r.addResult(Result{Outcome: OutcomeCreated, Name: "bucket " + bucket, IsSetting: true})
 			}
 		}
-		if err != nil && s3client.GetErrorCode(err) != "BucketAlreadyOwnedByYou" {
+		if s3client.GetErrorCode(err) == "BucketAlreadyOwnedByYou" {
+			err = nil
+		}
+		if err == nil && (source.Buckets[name].IsVersioned || source.HasVersions[name]) {
+			err = r.restoreVersioning(ctx, bucket, isNew, source.HasVersions[name])
+		}
+		if err != nil {
 			return fmt.Errorf("bucket %s: %w", bucket, s3client.DescribeError(err))
 		}
 	}
+	return nil
+}
+
+// restoreVersioning fails if the bucket stays unversioned although it isNeeded, since each version would replace the one before.
+func (r *Importer) restoreVersioning(ctx context.Context, bucket string, isNew, isNeeded bool) error {
+	if !isNew {
+		current, err := r.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &bucket}, withQuorum)
+		switch {
+		case err != nil || current.Status == types.BucketVersioningStatusEnabled:
+			return err
+		case slices.Contains(r.options.Settings, SettingVersioning):
+		case isNeeded:
+			return errors.New("it is not versioned, but the backup has noncurrent versions for it; add --settings versioning, or --current-only")
+		default:
+			r.updateSummary(func(s *Summary) { s.OmittedSettings = []Setting{SettingVersioning} })
+			return nil
+		}
+	}
+	if !r.options.IsDryRun {
+		configuration := &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
+		if _, err := r.client.PutBucketVersioning(ctx, &s3.PutBucketVersioningInput{Bucket: &bucket, VersioningConfiguration: configuration}); err != nil {
+			return err
+		}
+	}
+	r.addResult(Result{Outcome: OutcomeCreated, Name: "versioning of bucket " + bucket, IsSetting: true})
 	return nil
 }
 
@@ -159,6 +193,14 @@ func convertLifecycle(entries []export.LifecycleEntry) *types.BucketLifecycleCon
 		}
 		if entry.Days != 0 || !entry.Date.IsZero() {
 			rule.Expiration = &types.LifecycleExpiration{Days: omitZero(int32(entry.Days)), Date: omitZero(entry.Date)}
+		}
+		if entry.ExpiresLoneMarkers {
+			rule.Expiration = &types.LifecycleExpiration{ExpiredObjectDeleteMarker: new(true)}
+		}
+		if entry.NoncurrentDays != 0 {
+			rule.NoncurrentVersionExpiration = &types.NoncurrentVersionExpiration{
+				NoncurrentDays: new(int32(entry.NoncurrentDays)), NewerNoncurrentVersions: omitZero(int32(entry.NewerNoncurrentVersions)),
+			}
 		}
 		if entry.UploadDays != 0 {
 			rule.AbortIncompleteMultipartUpload = &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: new(int32(entry.UploadDays))}

@@ -27,6 +27,8 @@ type Object struct {
 	Entry *export.ManifestEntry
 	// Open may complete Entry. Its error, and a *fs.PathError from a read of the content, fail only this object.
 	Open func() (Content, error)
+	// Earlier has the noncurrent versions of the key, oldest first. With those, Entry may be a delete marker.
+	Earlier []Object
 }
 
 // Content has the bytes of an Object.
@@ -41,6 +43,8 @@ type Source struct {
 	// Buckets has each bucket of the objects by its name in the source.
 	Buckets  map[string]*export.BucketEntry
 	Selected Amount
+	// HasVersions has the buckets in which an object has Earlier.
+	HasVersions map[string]bool
 	// Walk calls start with each object, until that fails. Objects of one name are uploaded in that order.
 	Walk func(start func(Object) error) error
 }
@@ -197,14 +201,26 @@ func (r *Importer) Run(ctx context.Context, source *Source) error {
 	return r.restoreSettings(ctx, source)
 }
 
+func (r *Importer) importKey(ctx context.Context, name string, object Object) error {
+	if len(object.Earlier) > 0 {
+		bucket := r.getTargetBucket(object.Entry.Bucket)
+		return (&versionUpload{r, bucket, object.Entry.Key, append(object.Earlier, object)}).run(ctx)
+	}
+	result, err := r.newObjectUpload(object).run(ctx)
+	if err == nil {
+		result.Name, result.Size = name, object.Entry.Size
+		r.addResult(result)
+	}
+	return err
+}
+
 func (r *Importer) importObjects(ctx context.Context, source *Source) error {
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(r.options.Concurrency)
 	// inFlight has a channel for each name, which is closed when its upload ends.
 	var inFlight sync.Map
 	walkError := source.Walk(func(object Object) error {
-		upload := &objectUpload{Importer: r, entry: object.Entry, open: object.Open, bucket: r.getTargetBucket(object.Entry.Bucket)}
-		name, done := upload.bucket+"/"+object.Entry.Key, make(chan struct{})
+		name, done := r.getTargetBucket(object.Entry.Bucket)+"/"+object.Entry.Key, make(chan struct{})
 		previous, hasPrevious := inFlight.Swap(name, done)
 		uploads.Go(func() error {
 			defer close(done)
@@ -212,12 +228,9 @@ func (r *Importer) importObjects(ctx context.Context, source *Source) error {
 			if hasPrevious {
 				<-previous.(chan struct{})
 			}
-			result, err := upload.run(uploadContext)
-			if err != nil {
+			if err := r.importKey(uploadContext, name, object); err != nil {
 				return fmt.Errorf("%q: %w", name, s3client.DescribeError(err))
 			}
-			result.Name, result.Size = name, object.Entry.Size
-			r.addResult(result)
 			return nil
 		})
 		return uploadContext.Err()

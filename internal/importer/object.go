@@ -35,6 +35,12 @@ type objectUpload struct {
 	// headers are those to store with the object.
 	headers http.Header
 	content Content
+	// predecessorETag, unless nil, adds a version on top of the object with that ETag, or of none if that is empty.
+	predecessorETag *string
+}
+
+func (r *Importer) newObjectUpload(object Object) *objectUpload {
+	return &objectUpload{Importer: r, entry: object.Entry, open: object.Open, bucket: r.getTargetBucket(object.Entry.Bucket)}
 }
 
 // run returns an error only if the import cannot continue.
@@ -66,6 +72,9 @@ func (u *objectUpload) importObject(ctx context.Context) (result Result, err err
 	}
 	if u.content, err = u.open(); err != nil {
 		return result, objectError{err}
+	}
+	if u.predecessorETag != nil {
+		return Result{Outcome: OutcomeCreated}, u.upload(ctx, *u.predecessorETag)
 	}
 	var existing existingObject
 	if u.options.IsDryRun || u.entry.Size > maxBlindPutBytes || u.expectsExisting.Load() {

@@ -14,6 +14,8 @@ import (
 type Filter struct {
 	// Include selects everything if it is empty. Exclude overrides it.
 	Include, Exclude []export.Selection
+	// OmitsHistory leaves out noncurrent versions and delete markers.
+	OmitsHistory bool
 }
 
 // ParseSelections parses a list of BUCKET[/PREFIX].
@@ -36,7 +38,8 @@ func (f *Filter) Selects(recordKey string) bool {
 	isIncluded := len(f.Include) == 0 || slices.ContainsFunc(f.Include, func(s export.Selection) bool {
 		return s.Includes(key.Bucket, key.ObjectKey) || key.ObjectKey == "" && s.Bucket == key.Bucket
 	})
-	return isBackedUp && isIncluded && !slices.ContainsFunc(f.Exclude, func(s export.Selection) bool { return s.Includes(key.Bucket, key.ObjectKey) })
+	return isBackedUp && isIncluded && (!f.OmitsHistory || recordKey[0] != record.HistoryKeySpace) &&
+		!slices.ContainsFunc(f.Exclude, func(s export.Selection) bool { return s.Includes(key.Bucket, key.ObjectKey) })
 }
 
 // MaySelectRange is true if f selects a record from firstKey to lastKey.
@@ -56,6 +59,9 @@ func (f *Filter) String() string {
 	}
 	if len(f.Exclude) > 0 {
 		text += " except " + strings.Trim(fmt.Sprintf("%q", f.Exclude), "[]")
+	}
+	if f.OmitsHistory {
+		text += " without noncurrent versions"
 	}
 	return text
 }

@@ -138,6 +138,11 @@ func (c *Catalog) newNoCheckpointError() error {
 	return fmt.Errorf("the backup in %s has no checkpoint yet: its first pass has not finished", c)
 }
 
+// IsCopyInFlight reports whether loss, which ReportRedundancyLoss has received, only says that the last segment has no copy yet.
+func (c *Catalog) IsCopyInFlight(loss error) bool {
+	return loss.Error() == describeFault(getNumberedName(copyDirectory+logDirectory, c.GetLastSegment()), fs.ErrNotExist)
+}
+
 // GetLastSegment returns the highest number in the log.
 func (c *Catalog) GetLastSegment() uint64 { return c.Segments[len(c.Segments)-1] }
 

@@ -64,6 +64,17 @@ func (r Reader) Get(key []byte, message wire.Message) (bool, error) {
 	return true, wire.Decode(bytes.Clone(value), message)
 }
 
+// Has reports whether key has a value.
+func (r Reader) Has(key []byte) (bool, error) {
+	_, closer, err := r.Source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, closer.Close()
+}
+
 // Scan visits the keys from lower to below upper, in order. Its arguments are valid only during a visit.
 func (r Reader) Scan(lower, upper []byte, visit func(key, value []byte) error) error {
 	iterator, err := r.Source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})

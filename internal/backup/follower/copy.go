@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -66,12 +67,35 @@ type copier struct {
 	openPack  *pack
 }
 
-// copyPending stores all pending keys but those that it returns, each with its cause. The changes of
-// the result are not in the log yet, so that they can share a segment with the checkpoint.
-func (f *Follower) copyPending(ctx context.Context, voters *voterSet) (last []*change, unreadable map[string]string, err error) {
+// copyChanges is copyPending for all keys. A versioned write that it reads may be newer than the snapshots, which then lack the version that
+// this write has replaced. That was committed in the history before the write was sent, so a second comparison finds it.
+func (f *Follower) copyChanges(ctx context.Context, voters *voterSet) ([]*change, map[string]string, error) {
+	last, unreadable, err := f.copyPending(ctx, voters, "")
+	if err != nil || !f.mayLackHistory && !slices.ContainsFunc(last, (*change).mayHaveHistory) {
+		return last, unreadable, err
+	} else if err := f.appendChanges(ctx, last, nil); err != nil {
+		return nil, nil, err
+	} else if _, err := f.compareWithCover(ctx, voters, false); err != nil {
+		return nil, nil, err
+	}
+	last, unreadableHistory, err := f.copyPending(ctx, voters, string(record.HistoryKeySpace))
+	maps.DeleteFunc(unreadable, func(key, _ string) bool { return key[0] == record.HistoryKeySpace })
+	maps.Copy(unreadable, unreadableHistory)
+	f.mayLackHistory = err != nil
+	return last, unreadable, err
+}
+
+// mayHaveHistory is also true for a key that has become absent, because the tombstone of a versioned delete may have been purged.
+func (c *change) mayHaveHistory() bool {
+	return c.entry.IsVersionedWrite() || c.entry.Key[0] == record.ObjectKeySpace && c.failure == "" && c.entry.Version.IsZero()
+}
+
+// copyPending stores all pending keys that start with prefix, but those that it returns, each with its cause. The
+// changes of the result are not in the log yet, so that they can share a segment with the checkpoint.
+func (f *Follower) copyPending(ctx context.Context, voters *voterSet, prefix string) (last []*change, unreadable map[string]string, err error) {
 	for round := 1; ; round++ {
 		f.failures = map[string]string{}
-		if last, err = f.runCopyRound(ctx, voters); err != nil {
+		if last, err = f.runCopyRound(ctx, voters, prefix); err != nil {
 			return nil, nil, err
 		} else if err := f.collectFailures(last); err != nil {
 			return nil, nil, err
@@ -95,7 +119,7 @@ func (f *Follower) collectFailures(changes []*change) error {
 	return nil
 }
 
-func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet) ([]*change, error) {
+func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, prefix string) ([]*change, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c := &copier{
@@ -112,7 +136,7 @@ func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet) ([]*chang
 			}
 		}
 	})
-	c.checkError(c.planPendingKeys(ctx))
+	c.checkError(c.planPendingKeys(ctx, pendingSpace+prefix))
 	c.closePack(ctx)
 	close(c.fullGroups)
 	_ = c.packWriters.Wait() // They call checkError.
@@ -128,11 +152,11 @@ func (c *copier) checkError(err error) {
 }
 
 // planPendingKeys opens an iterator for each batch, because one that lasts for a first copy would keep obsolete index files for days.
-func (c *copier) planPendingKeys(ctx context.Context) error {
-	for start := pendingSpace; ; {
+func (c *copier) planPendingKeys(ctx context.Context, prefix string) error {
+	for start := prefix; ; {
 		var keys []string
 		mustCopy := map[string]bool{}
-		err := c.index.Scan([]byte(start), []byte(record.GetPrefixEnd(pendingSpace)), func(key, value []byte) error {
+		err := c.index.Scan([]byte(start), []byte(record.GetPrefixEnd(prefix)), func(key, value []byte) error {
 			if keys = append(keys, string(key[1:])); string(value) == forcesCopy {
 				mustCopy[keys[len(keys)-1]] = true
 			}
@@ -206,14 +230,27 @@ func (c *copier) planChange(ctx context.Context, key string, result feed.Result,
 	if planned.entry.IsRemoval || planned.entry.Size == 0 {
 		return nil
 	}
-	if !mustCopy && planned.stored != nil && hasSameContent(planned.stored, &planned.entry) {
-		planned.entry.Extents = planned.stored.Extents
-		return nil
+	if !mustCopy {
+		if planned.entry.Extents, err = c.findContent(planned); err != nil || planned.entry.Extents != nil {
+			return err
+		}
 	}
 	c.planContent(ctx, planned, result.Record.Blobs)
 	return ctx.Err()
 }
 
-func hasSameContent(a, b *archive.Entry) bool {
-	return a.GetContentVersion() == b.GetContentVersion() && a.Size == b.Size
+// findContent returns the extents with the content of planned, if the backup has that under the same key, or
+// under the key from which the version has moved. History keys sort first, so they still find the object that they have replaced.
+func (c *copier) findContent(planned *change) (_ []archive.Extent, err error) {
+	entry, source := &planned.entry, planned.stored
+	hasContent := func() bool {
+		return source != nil && source.GetContentVersion() == entry.GetContentVersion() && source.Size == entry.Size
+	}
+	if siblingKey := entry.GetSiblingKey(); !hasContent() && siblingKey != "" {
+		source, err = c.index.GetEntry(siblingKey)
+	}
+	if !hasContent() {
+		return nil, err
+	}
+	return source.Extents, nil
 }

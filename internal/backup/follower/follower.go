@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,6 +85,8 @@ type Follower struct {
 	hasAppended bool
 	// isSynchronized means that the index includes every segment that this process may have written.
 	isSynchronized bool
+	// mayLackHistory means that the log has a change for which mayHaveHistory holds, and no comparison has followed it.
+	mayLackHistory bool
 	// failures has the keys that the current round could not copy, with the causes.
 	failures map[string]string
 
@@ -111,8 +114,10 @@ func Open(ctx context.Context, options Options) (_ *Follower, err error) {
 		f.members = append(f.members, &member{Node: node})
 	}
 	db, err := entrydb.Open(options.FS, options.IndexDirectory, false)
-	if err != nil {
-		return nil, fmt.Errorf("open the index in %s: %w; unless another follower uses it, delete that directory to rebuild it from the target", options.IndexDirectory, err)
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("another follower uses the index in %s; stop it first", options.IndexDirectory)
+	} else if err != nil {
+		return nil, fmt.Errorf("open the index in %s: %w; if it is damaged, delete that directory to rebuild it from the target", options.IndexDirectory, err)
 	}
 	if f.index, err = newIndex(db); err == nil {
 		err = f.openArchive(ctx)
@@ -249,7 +254,7 @@ func (f *Follower) writeCheckpoint(ctx context.Context, isRequired, recopiesAll 
 	} else if err := f.scheduleRecopies(recopiesAll); err != nil {
 		return err
 	}
-	changes, unreadable, err := f.copyPending(ctx, voters)
+	changes, unreadable, err := f.copyChanges(ctx, voters)
 	if err != nil {
 		return err
 	} else if err := voters.checkHistory(ctx); err != nil {

@@ -66,6 +66,9 @@ func (f *Follower) appendChanges(ctx context.Context, changes []*change, end *ch
 		header.WrittenCount, header.DeletedCount = 0, 0
 	}
 	for _, c := range changes {
+		if end == nil && c.mayHaveHistory() {
+			f.mayLackHistory = true
+		}
 		if c.isLogged() {
 			countChange(header, c)
 			segment.Entries = append(segment.Entries, c.entry)

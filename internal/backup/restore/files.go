@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -30,12 +31,15 @@ func (p *Plan) WriteFiles(ctx context.Context, directory string, concurrency int
 		writes.SetLimit(concurrency)
 		walkError := walk(func(object Object) error {
 			writes.Go(func() error {
-				result, err := writeFile(writer, object)
-				if err == nil {
+				for index, version := range slices.Concat(object.Earlier, []Object{object}) {
+					result, err := writeFile(writer, version, index == len(object.Earlier) && !version.Stored.IsDeleteMarker)
+					if err != nil {
+						return err
+					}
 					hasFailures.CompareAndSwap(false, result.Outcome == importer.OutcomeFailed)
 					report(result)
 				}
-				return err
+				return nil
 			})
 			return writeContext.Err()
 		})
@@ -47,16 +51,20 @@ func (p *Plan) WriteFiles(ctx context.Context, directory string, concurrency int
 	return writer.Finish()
 }
 
-func writeFile(writer *export.ResumableWriter, object Object) (importer.Result, error) {
+func writeFile(writer *export.ResumableWriter, object Object, isCurrent bool) (importer.Result, error) {
 	defer object.Content.Close()
 	result := importer.Result{Outcome: importer.OutcomeIdentical, Name: object.Bucket + "/" + object.Stored.Key, Size: object.Stored.Size}
-	isKept, err := writer.KeepObject(object.Bucket, object.Stored, object.Content.matches)
+	file := export.NewObjectFile(object.Bucket, object.Stored)
+	if !isCurrent {
+		file, result.Name = export.NewVersionFile(object.Bucket, object.Stored), result.Name+"?versionId="+object.Stored.VersionID.String()
+	}
+	isKept, err := writer.KeepFile(file, object.Content.matches)
 	if isKept || err != nil {
 		return result, err
 	}
 	content, err := object.Content.OpenRange(0, object.Stored.Size)
 	if result.Outcome = importer.OutcomeCreated; err == nil {
-		err = writer.WriteObject(object.Bucket, object.Stored, content)
+		err = writer.WriteFile(file, content)
 	}
 	if errors.Is(err, archive.ErrDamaged) {
 		result.Outcome, result.Cause, err = importer.OutcomeFailed, err, nil

@@ -22,6 +22,9 @@ type Plan struct {
 	// Losses name what the checkpoint lacks: objects that the cluster could not supply, and lost parts of its manifest.
 	Losses []error
 
+	// bucketsWithHistory has the buckets whose noncurrent versions are selected.
+	bucketsWithHistory map[string]bool
+
 	files     *archive.Catalog
 	filter    archive.Filter
 	workspace *Workspace
@@ -29,7 +32,7 @@ type Plan struct {
 
 // NewPlan reads the entries of checkpoint that filter selects into workspace, which must be empty.
 func NewPlan(ctx context.Context, files *archive.Catalog, checkpoint archive.Header, filter archive.Filter, workspace *Workspace) (*Plan, error) {
-	p := &Plan{Checkpoint: checkpoint, files: files, filter: filter, workspace: workspace}
+	p := &Plan{Checkpoint: checkpoint, bucketsWithHistory: map[string]bool{}, files: files, filter: filter, workspace: workspace}
 	err := files.Replay(ctx, checkpoint.Number, archive.Visitor{
 		NeedsRange: filter.MaySelectRange,
 		Apply:      p.applyEntries,
@@ -86,13 +89,22 @@ func (p *Plan) planObjects(ctx context.Context) error {
 		isListed[bucket.Name] = true
 		markMatches(bucket.Name, "")
 	}
-	_, err := catalog.WalkStoredObjects(p.workspace, "", "", func(bucket string, object *catalog.Object, _ *record.Record) error {
+	addObject := func(bucket string, object *catalog.Object) {
 		// An object can be newer than the checkpoint, and its bucket with it.
 		if !isListed[bucket] {
 			isListed[bucket], p.Buckets = true, append(p.Buckets, catalog.StoredBucket{Bucket: catalog.Bucket{Name: bucket}})
 		}
 		markMatches(bucket, object.Key)
 		p.Selected.Count, p.Selected.Bytes = p.Selected.Count+1, p.Selected.Bytes+object.Size
+	}
+	if err := p.planHistories(ctx, addObject); err != nil {
+		return err
+	}
+	_, err := catalog.WalkStoredObjects(p.workspace, "", "", func(bucket string, object *catalog.Object, stored *record.Record) error {
+		if hasHistory, err := p.hasHistory(bucket, stored.Key); hasHistory || err != nil {
+			return err
+		}
+		addObject(bucket, object)
 		return errors.Join(p.workspace.addToPlan(p.workspace.scanned), ctx.Err())
 	})
 	if err != nil {
@@ -105,41 +117,58 @@ func (p *Plan) planObjects(ctx context.Context) error {
 	return nil
 }
 
-// Object is one object of a checkpoint.
+// Object is one object of a checkpoint, or the delete marker that is the newest version of its key.
 type Object struct {
 	Bucket  string
 	Stored  *catalog.Object
 	Content *Content
+	// Earlier has the noncurrent versions of the key, oldest first.
+	Earlier []Object
 }
 
 // Walk calls run, whose walk visits each object, and must close its content. run must stop when its context ends.
 func (p *Plan) Walk(ctx context.Context, run func(ctx context.Context, walk func(visit func(Object) error) error) error) error {
 	reader := newPackReader(ctx, p.files.Archive)
 	return reader.finish(run(reader.ctx, func(visit func(Object) error) error {
-		return reader.walkPlan(p.workspace, func(content *Content) error {
+		err := reader.walkPlan(p.workspace, func(content *Content) error {
 			bucket, stored, err := catalog.ReadStoredObject(p.workspace, &content.Record)
 			if err != nil {
 				return err
 			}
-			return visit(Object{bucket, stored, content})
+			return visit(Object{Bucket: bucket, Stored: stored, Content: content})
 		})
+		if err != nil {
+			return err
+		}
+		return p.walkHistories(reader, visit)
 	}))
+}
+
+func (o *Object) convert() (converted importer.Object, _ error) {
+	entry, err := export.NewManifestEntry(o.Bucket+"/"+o.Stored.Key, o.Bucket, o.Stored)
+	converted = importer.Object{Entry: &entry, Open: func() (importer.Content, error) { return o.Content, nil }}
+	for index := 0; index < len(o.Earlier) && err == nil; index++ {
+		var earlier importer.Object
+		earlier, err = o.Earlier[index].convert()
+		converted.Earlier = append(converted.Earlier, earlier)
+	}
+	return converted, err
 }
 
 // Upload restores the plan through destination.
 func (p *Plan) Upload(ctx context.Context, destination *importer.Importer) error {
-	source := &importer.Source{Buckets: map[string]*export.BucketEntry{}, Selected: p.Selected}
+	source := &importer.Source{Buckets: map[string]*export.BucketEntry{}, Selected: p.Selected, HasVersions: p.bucketsWithHistory}
 	for _, bucket := range p.Buckets {
 		source.Buckets[bucket.Name] = new(export.NewBucketEntry(bucket))
 	}
 	return p.Walk(ctx, func(ctx context.Context, walk func(func(Object) error) error) error {
 		source.Walk = func(start func(importer.Object) error) error {
 			return walk(func(object Object) error {
-				entry, err := export.NewManifestEntry(object.Bucket+"/"+object.Stored.Key, object.Bucket, object.Stored)
+				converted, err := object.convert()
 				if err != nil {
 					return err
 				}
-				return start(importer.Object{Entry: &entry, Open: func() (importer.Content, error) { return object.Content, nil }})
+				return start(converted)
 			})
 		}
 		return destination.Run(ctx, source)

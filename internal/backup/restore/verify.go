@@ -52,7 +52,8 @@ func (v *Verification) Run(ctx context.Context) error {
 		checks.Go(func() error {
 			defer content.Close()
 			_, name := catalog.DescribeRecordKey(content.Key)
-			result := importer.Result{Outcome: importer.OutcomeIdentical, Name: name, Size: content.Size}
+			key, _ := catalog.ParseBackupKey(content.Key)
+			result := importer.Result{Outcome: importer.OutcomeIdentical, Name: name, Size: content.Size, IsSetting: key.ObjectKey == ""}
 			if err := v.checkContent(content, packs); errors.Is(err, archive.ErrDamaged) {
 				result.Outcome, result.Cause = importer.OutcomeFailed, describeVersion(content.Entry, err)
 			} else if err != nil {
