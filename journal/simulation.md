@@ -346,3 +346,18 @@ In the latter, six of seven nodes are restored from older copies, and the operat
 although its image was from 56.9 s. Only a delayed duplicate of the delete can have brought it, which the old disk had no fence against. Nodes 1 and 2 then dropped the object because an intact newer record existed, which is what the oracle itself allows.
 But the oracle knew only the records that the disks had when the incident began. It now also counts those on the disks when the loss is accepted, if their versions are from before the incident, and only against writes of the current timeline.
 So a record that recovery creates still excuses nothing. Waiting for the duplicates before each restore would have narrowed the faults instead. `TestRestoredObjectIsQuarantinedUnlessADelayedDeleteArrives` has both outcomes.
+
+## The safeguards of recovery at 39ed7c3f
+
+`scripts/check-safeguards.sh` had run only with `--compile-only` since the recovery was rebuilt, and had three defects: it took the failure of any seed range but the first for a scripted test,
+it left out the tests of `internal/repair`, and its timeout of 3 minutes was close to the 2 minutes of `test/interleaving`. With `TESTS=TestRecoverySeeds SEEDS=40`, one run each:
+
+| Rule | Removed | Failing seeds of 20 |
+|---|---|--:|
+| Forks | `forks` | 10 |
+| Conflicts | `history-conflict`; `fork-conflict` | 2; 8 |
+| No relay | `gossip-quorum` | 9 |
+| Known loss | `known-loss` | 8 |
+| Quarantine | `quarantine`; `joining-refuses-writes` | 15; 1 |
+
+The 13 finer safeguards of those rules, from `pending-fork` to `quarantine-batch-sync`, ran against selected scripted tests only. Each failed at least one.
