@@ -24,7 +24,7 @@ func (c *Catalog) DeleteObjects(ctx context.Context, caller *Caller, bucket stri
 	if err := validateDeletedKeys(keys); err != nil {
 		return err
 	}
-	_, err := c.deleteKeys(ctx, caller, bucket, slices.Compact(slices.Sorted(slices.Values(keys))), Condition{})
+	_, err := c.deleteKeys(ctx, caller, bucket, slices.Compact(slices.Sorted(slices.Values(keys))), Condition{}, false)
 	return err
 }
 
@@ -49,9 +49,10 @@ func (c *Catalog) waitForMassDelete(ctx context.Context, caller *Caller, keyCoun
 }
 
 // deleteKeys deletes distinct keys in one write. condition must be zero unless there is one key.
-// Without keys it only authorizes the caller. In a versioned bucket, it returns the new marker of each key.
+// Without keys it only authorizes the caller. In a versioned bucket, it returns the new marker of each key,
+// which would be the wrong effect with namesNullVersion.
 func (c *Catalog) deleteKeys(
-	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition,
+	ctx context.Context, caller *Caller, bucket string, keys []string, condition Condition, namesNullVersion bool,
 ) (markers []VersionID, err error) {
 	for _, key := range keys {
 		if err := c.CheckDeleteRight(ctx, caller, bucket, key); err != nil {
@@ -72,9 +73,13 @@ func (c *Catalog) deleteKeys(
 		return nil, err
 	}
 	err = repeatAfterLateRelease(func() (err error) {
-		if err := write.propose(ctx); err != nil || len(keys) == 0 {
+		switch err := write.propose(ctx); {
+		case err != nil || len(keys) == 0:
 			return err
-		} else if write.isVersioned && len(keys) > 1 {
+		case write.isVersioned && namesNullVersion:
+			return errBucketContended
+		}
+		if write.isVersioned && len(keys) > 1 {
 			markers, err = write.addMarkers(ctx)
 			return err
 		}
@@ -152,20 +157,21 @@ func (c *Catalog) deleteCurrent(ctx context.Context, caller *Caller, bucket stri
 	}
 	slices.Sort(plainKeys)
 	plainKeys = slices.Compact(plainKeys)
+	namesNullVersion := slices.ContainsFunc(indexes, func(index int) bool { return deletes[index].Version == NullVersion })
 	var group deleteGroup
 	group.SetLimit(maxParallelDeletes)
 	var plainResult error
 	var plainMarkers []VersionID
 	if len(plainKeys) > 0 || len(indexes) == 0 {
 		group.start(&plainResult, func() (err error) {
-			plainMarkers, err = c.deleteKeys(ctx, caller, bucket, plainKeys, Condition{})
+			plainMarkers, err = c.deleteKeys(ctx, caller, bucket, plainKeys, Condition{}, namesNullVersion)
 			return err
 		})
 	}
 	for _, index := range indexes {
 		if deleted := &deletes[index]; !deleted.Condition.isZero() {
 			group.start(&results[index], func() error {
-				markers, err := c.deleteKeys(ctx, caller, bucket, []string{deleted.Key}, deleted.Condition)
+				markers, err := c.deleteKeys(ctx, caller, bucket, []string{deleted.Key}, deleted.Condition, namesNullVersion)
 				if len(markers) > 0 {
 					deleted.MarkerID = markers[0]
 				}

@@ -103,6 +103,15 @@ func (c *Catalog) findNewestVersion(ctx context.Context, caller *Caller, consist
 	return versions[0].decode()
 }
 
+// readCurrent authorizes a read of source, and reads the record of its key.
+func (c *Catalog) readCurrent(ctx context.Context, caller *Caller, source Source, needed permission) (*readResult, error) {
+	result, err := c.readAuthorized(ctx, caller, source.Bucket, needed.on(source.Key), selectObjectKey(source.Key))
+	if err == nil && result.value.IsVersionedWrite() {
+		result.bucket.versioning = versioningOn // The record can be newer than that of its bucket.
+	}
+	return result, err
+}
+
 // explainAbsence returns the error of a read that has found no object in result.value.
 func (c *Catalog) explainAbsence(ctx context.Context, caller *Caller, result *readResult) error {
 	if !result.bucket.isVersioned() {
@@ -122,7 +131,7 @@ func (c *Catalog) explainAbsence(ctx context.Context, caller *Caller, result *re
 // readVersion is readObject for source.Version. The right to read the current version suffices to name it.
 func (c *Catalog) readVersion(ctx context.Context, caller *Caller, source Source, needed permission) (*readResult, error) {
 	needed.anyOf |= RightGetVersion
-	result, err := c.readAuthorized(ctx, caller, source.Bucket, needed.on(source.Key), selectObjectKey(source.Key))
+	result, err := c.readCurrent(ctx, caller, source, needed)
 	if err != nil {
 		return nil, err
 	}

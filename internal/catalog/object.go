@@ -40,19 +40,18 @@ func (c *Catalog) GetVersion(ctx context.Context, caller *Caller, source Source)
 
 // readObject authorizes an operation on an object, which must be live.
 func (c *Catalog) readObject(ctx context.Context, caller *Caller, source Source, needed permission) (*readResult, error) {
-	bucket, key := source.Bucket, source.Key
-	if err := validateObjectKey(key); err != nil {
+	if err := validateObjectKey(source.Key); err != nil {
 		return nil, err
 	} else if !source.Version.IsZero() {
 		return c.readVersion(ctx, caller, source, needed)
 	}
-	result, err := c.readAuthorized(ctx, caller, bucket, needed.on(key), selectObjectKey(key))
+	result, err := c.readCurrent(ctx, caller, source, needed)
 	if err != nil {
 		return nil, err
 	} else if !result.value.IsLive() {
 		return nil, c.explainAbsence(ctx, caller, result)
 	}
-	return result, c.confirmObjects(ctx, caller, bucket, result)
+	return result, c.confirmObjects(ctx, caller, source.Bucket, result)
 }
 
 // openedObject is one version of an object with a selected range of its content.
@@ -82,7 +81,7 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 			return opened, ErrNoSuchKey
 		}
 		_, opened.object, err = DecodeObject(&value.Record)
-		if opened.object.VersionID.isSet = opened.result.bucket.isVersioned(); err != nil || source.Select == nil {
+		if opened.object.VersionID.isSet = opened.result.bucket.isVersioned() || value.IsVersionedWrite(); err != nil || source.Select == nil {
 			return opened, err
 		}
 		caller.ContentVersion = value.GetContentVersion()

@@ -23,10 +23,18 @@ func (c *Catalog) ListVersions(ctx context.Context, caller *Caller, bucket strin
 	needed := permissionProbe
 	needed.anyOf |= RightListVersions
 	result, err := c.readAuthorized(ctx, caller, bucket, needed.on(options.Prefix), nil)
+	if err == nil && !result.bucket.isVersioned() {
+		var page *Page[ListedVersion]
+		if page, err = c.listNullVersions(ctx, caller, bucket, options); err != nil {
+			return nil, err
+		}
+		// Versioning may have begun during that listing, and have moved an object to the history.
+		if result, err = c.readAuthorized(ctx, caller, bucket, needed.on(options.Prefix), nil); err == nil && !result.bucket.isVersioned() {
+			return page, nil
+		}
+	}
 	if err != nil {
 		return nil, err
-	} else if !result.bucket.isVersioned() {
-		return c.listNullVersions(ctx, caller, bucket, options)
 	} else if err := c.checkRight(ctx, caller, bucket, permissionListVersions.on(options.Prefix)); err != nil {
 		return nil, err
 	}
@@ -64,7 +72,7 @@ func (c *Catalog) listNullVersions(ctx context.Context, caller *Caller, bucket s
 	}
 	page := &Page[ListedVersion]{CommonPrefixes: objects.CommonPrefixes, Truncated: objects.Truncated, Last: objects.Last}
 	for _, object := range objects.Items {
-		object.VersionID = newVersionID(object.VersionID.version)
+		object.VersionID = NullVersion
 		page.Items = append(page.Items, ListedVersion{Object: object, IsLatest: true})
 	}
 	return page, nil

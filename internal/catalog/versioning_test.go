@@ -345,3 +345,24 @@ func TestReplacedRuleRemovesNoFurtherVersion(t *testing.T) {
 		require.Equal(t, expected, f.listVersionIDs(""))
 	})
 }
+
+func TestListingThatOverlapsTheStartOfVersioningHasTheNullVersion(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		f.waitForReplicas()
+		held := f.Hold(testcluster.Requests("List").From(2))
+		var page *catalog.Page[catalog.ListedVersion]
+		listed := startCall(func() (err error) {
+			page, err = f.getCatalog(2).ListVersions(f.ctx, newRoot(), bucket, catalog.ListOptions{Limit: 10}, catalog.VersionID{})
+			return err
+		})
+		f.WaitForMessages(held, 1)
+		f.enableVersioning()
+		id := f.putVersion(0, "key", []byte("version"))
+		held.Disable()
+		held.Release()
+		require.NoError(t, <-listed)
+		require.Len(t, page.Items, 2)
+		require.Equal(t, []catalog.VersionID{id, catalog.NullVersion}, []catalog.VersionID{page.Items[0].VersionID, page.Items[1].VersionID})
+	})
+}

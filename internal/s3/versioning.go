@@ -3,7 +3,6 @@ package s3
 import (
 	"errors"
 	"slices"
-	"testing"
 
 	"plenum/internal/catalog"
 	"plenum/internal/s3/transport"
@@ -27,9 +26,6 @@ func (x *exchange) getVersioning() error {
 }
 
 func (x *exchange) putVersioning() error {
-	if !testing.Testing() {
-		return codeNotImplemented.newError("versioning is not implemented")
-	}
 	var request struct{ Status, MfaDelete string }
 	if err := x.readXML(catalog.ActionConfigure, maxXMLBytes, "VersioningConfiguration", &request); err != nil {
 		return err

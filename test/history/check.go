@@ -17,22 +17,26 @@ type Rule string
 
 // The rules.
 const (
-	RuleLostWrite       Rule = "P1 lost write"
-	RuleStaleRead       Rule = "P2 stale read"
-	RuleContent         Rule = "P2 content matches its ETag"
-	RuleResurrection    Rule = "P3 resurrection"
-	RuleLateWrite       Rule = "P3 failed write overrides a later write"
-	RuleConvergence     Rule = "P3, P5 convergence"
-	RuleLabel           Rule = "P4 label"
-	RuleMajority        Rule = "P4 answer without a majority"
-	RuleRefusalTime     Rule = "P4 refusal within 2 s"
-	RuleCondition       Rule = "P6 conditional write"
-	RuleRefusedWrite    Rule = "P6 refused write takes effect"
-	RuleLinearizability Rule = "P6 linearizability"
-	RuleListing         Rule = "P6 listing"
-	RuleBucket          Rule = "bucket"
-	RuleMultipart       Rule = "multipart"
-	RuleStatus          Rule = "unexpected status"
+	RuleLostWrite          Rule = "P1 lost write"
+	RuleStaleRead          Rule = "P2 stale read"
+	RuleContent            Rule = "P2 content matches its ETag"
+	RuleResurrection       Rule = "P3 resurrection"
+	RuleLateWrite          Rule = "P3 failed write overrides a later write"
+	RuleConvergence        Rule = "P3, P5 convergence"
+	RuleLabel              Rule = "P4 label"
+	RuleMajority           Rule = "P4 answer without a majority"
+	RuleRefusalTime        Rule = "P4 refusal within 2 s"
+	RuleCondition          Rule = "P6 conditional write"
+	RuleRefusedWrite       Rule = "P6 refused write takes effect"
+	RuleLinearizability    Rule = "P6 linearizability"
+	RuleListing            Rule = "P6 listing"
+	RuleBucket             Rule = "bucket"
+	RuleMultipart          Rule = "multipart"
+	RuleLostVersion        Rule = "lost version"
+	RuleReturnedVersion    Rule = "deleted version returns"
+	RuleUnexplainedVersion Rule = "version without a write"
+	RuleVersionOrder       Rule = "order of versions"
+	RuleStatus             Rule = "unexpected status"
 )
 
 // maxRefusalTime is the longest that a node without a majority may take to say so.
@@ -87,29 +91,34 @@ type checker struct {
 
 // Check checks a history against every rule.
 func Check(h *History) *Report {
+	// The current object of such a key is no register, because removals bring back earlier ones.
+	withoutVersions := &History{h.Header, slices.DeleteFunc(slices.Clone(h.Operations), func(operation Operation) bool {
+		return operation.isVersionRequest() || operation.Bucket == getVersionsBucket(h.Bucket)
+	})}
 	c := &checker{
-		History: h, report: Report{Counts: map[string]int{}},
+		History: withoutVersions, report: Report{Counts: map[string]int{}},
 		buckets: map[string]*bucket{}, contents: map[string]Value{}, hashes: map[[3]int64]uint64{},
 	}
-	for index := range h.Operations {
-		if operation := &h.Operations[index]; operation.isObjectWrite() {
+	for index := range c.Operations {
+		if operation := &c.Operations[index]; operation.isObjectWrite() {
 			c.addObjectWrite(operation)
 		}
 	}
-	for index := range h.Operations {
-		c.addBucketAccesses(&h.Operations[index])
+	for index := range c.Operations {
+		c.addBucketAccesses(&c.Operations[index])
 	}
 	for _, b := range c.buckets {
 		b.buildIndexes()
 	}
-	for index := range h.Operations {
-		c.checkOperation(&h.Operations[index])
+	for index := range c.Operations {
+		c.checkOperation(&c.Operations[index])
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.buckets)) {
 		for _, r := range c.buckets[name].getRegisters() {
 			c.checkRegister(r)
 		}
 	}
+	c.checkVersions(h.Operations)
 	return &c.report
 }
 

@@ -27,6 +27,9 @@ func (h *History) getWrittenNames() (objects []objectName, buckets []string) {
 	}
 	for index := range h.Operations {
 		operation := &h.Operations[index]
+		if operation.Bucket == getVersionsBucket(h.Bucket) {
+			continue
+		}
 		if name := (objectName{operation.Bucket, operation.Key}); operation.isPut() && !operation.NotSent && isNew(name) {
 			objects = append(objects, name)
 		}
@@ -60,6 +63,11 @@ func retryUntilAnswer(ctx context.Context, send func(context.Context) *Operation
 // expose the objects and policies that their deletion left behind.
 func (r *Recorder) ReadAll(ctx context.Context, isAvailable bool) error {
 	objects, buckets := r.GetHistory().getWrittenNames()
+	if !isAvailable {
+		if err := r.readAllVersions(ctx); err != nil {
+			return err
+		}
+	}
 	for _, name := range buckets {
 		for _, kind := range []Kind{KindGetPolicy, KindCreateBucket, KindGetPolicy} {
 			if isAvailable || name == r.bucket {

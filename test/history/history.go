@@ -40,15 +40,21 @@ const (
 	KindPutPolicy    Kind = "put-policy" // Value.WriteID identifies the policy.
 	KindDeletePolicy Kind = "delete-policy"
 	KindGetPolicy    Kind = "get-policy"
+
+	KindEnableVersioning Kind = "enable-versioning"
+	KindGetVersion       Kind = "get-version"
+	KindDeleteVersion    Kind = "delete-version"
+	KindListVersions     Kind = "list-versions" // All pages.
 )
 
 // The S3 error codes that the rules distinguish.
 const (
-	CodeNoSuchBucket = "NoSuchBucket"
-	CodeNoSuchKey    = "NoSuchKey"
-	CodeNoSuchUpload = "NoSuchUpload"
-	CodeNoSuchPolicy = "NoSuchBucketPolicy"
-	CodeInvalidPart  = "InvalidPart"
+	CodeNoSuchBucket  = "NoSuchBucket"
+	CodeNoSuchKey     = "NoSuchKey"
+	CodeNoSuchVersion = "NoSuchVersion"
+	CodeNoSuchUpload  = "NoSuchUpload"
+	CodeNoSuchPolicy  = "NoSuchBucketPolicy"
+	CodeInvalidPart   = "InvalidPart"
 )
 
 // The values of the x-plenum-consistency response header.
@@ -95,6 +101,12 @@ type Operation struct {
 	// BodyHash covers the bytes that a GET received.
 	BodyHash uint64 `json:",omitempty"`
 	Page     *Page  `json:",omitempty"`
+
+	// VersionID is the version that a request names, or else the one in its response.
+	VersionID string `json:",omitempty"`
+	// Versions is the result of KindListVersions. In a DeleteObjects it has the versions to remove, or the new markers. A
+	// Backend then removes those that a successful response does not list.
+	Versions []ListedVersion `json:",omitempty"`
 }
 
 // Condition is the precondition of a write. The zero value has none.
@@ -139,6 +151,14 @@ type Page struct {
 type Entry struct {
 	Key, ETag string
 	Size      int64
+}
+
+// ListedVersion is an object or a delete marker.
+type ListedVersion struct {
+	Entry
+	VersionID          string
+	IsMarker, IsLatest bool      `json:",omitempty"`
+	Modified           time.Time `json:",omitzero"`
 }
 
 // getNames returns the keys and common prefixes in byte order.
@@ -219,6 +239,7 @@ func (o *Operation) String() string {
 		}
 	}
 	appendIf(o.Value != Value{}, "value=%d:%.8s size=%d", o.Value.WriteID, o.Value.ETag, o.Value.Size)
+	appendIf(o.VersionID != "", "version=%s", o.VersionID)
 	appendIf(o.Condition.IfAbsent, "if-absent")
 	appendIf(o.Condition.IfMatch != "", "if-match=%.8s", o.Condition.IfMatch)
 	appendIf(o.Upload.ID != "", "upload=%s", o.Upload.ID)
@@ -236,6 +257,9 @@ func (o *Operation) String() string {
 		for _, entry := range page.Entries[:min(len(page.Entries), 32)] {
 			appendIf(true, "%s=%.8s", entry.Key, entry.ETag)
 		}
+	}
+	for _, version := range o.Versions[:min(len(o.Versions), 32)] {
+		appendIf(true, "%s@%s=%.8s", version.Key, version.VersionID, version.ETag)
 	}
 	return string(text)
 }

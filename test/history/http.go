@@ -53,13 +53,21 @@ func newHTTPBackend(options Options) *httpBackend {
 func (b *httpBackend) Close() { b.client.CloseIdleConnections() }
 
 func (b *httpBackend) Send(ctx context.Context, operation *Operation, body []byte) []byte {
-	status, header, responseBody, err := b.exchange(ctx, operation, encodeRequest(operation, body))
+	if operation.Kind == KindListVersions {
+		b.listVersions(ctx, operation)
+		return nil
+	}
+	return b.sendRequest(ctx, operation, encodeRequest(operation, body))
+}
+
+func (b *httpBackend) sendRequest(ctx context.Context, operation *Operation, r request) []byte {
+	status, header, responseBody, err := b.exchange(ctx, operation, r)
 	if err != nil {
 		failure, isNetworkError := errors.AsType[*net.OpError](err)
 		operation.Error, operation.NotSent = err.Error(), isNetworkError && failure.Op == "dial"
 		return nil
 	}
-	operation.Status = status
+	operation.Status, operation.VersionID = status, cmp.Or(operation.VersionID, header.Get("x-amz-version-id"))
 	operation.Label, operation.CacheControl = header.Get(consistencyHeader), header.Get("Cache-Control")
 	if !operation.IsSuccess() {
 		var document struct{ Code, Message string }
@@ -95,8 +103,10 @@ func encodeRequest(operation *Operation, body []byte) request {
 	case KindDelete, KindDeleteBucket, KindAbortUpload:
 		r.method = http.MethodDelete
 		if operation.Keys != nil {
-			r.setBatchDelete(operation.Keys)
+			r.setBatchDelete("<Object><Key>" + strings.Join(operation.Keys, "</Key></Object><Object><Key>") + "</Key></Object>")
 		}
+	case KindEnableVersioning, KindGetVersion, KindDeleteVersion:
+		r.setVersionRequest(operation)
 	case KindGet, KindHead:
 		r.method = strings.ToUpper(string(operation.Kind))
 		if operation.Length > 0 {
@@ -137,12 +147,10 @@ func encodeRequest(operation *Operation, body []byte) request {
 	return r
 }
 
-func (r *request) setBatchDelete(keys []string) {
+func (r *request) setBatchDelete(objects string) {
 	r.method = http.MethodPost
 	r.query.Set("delete", "")
-	r.body = []byte(
-		"<Delete><Object><Key>" + strings.Join(keys, "</Key></Object><Object><Key>") + "</Key></Object></Delete>",
-	)
+	r.body = []byte("<Delete>" + objects + "</Delete>")
 	sum := md5.Sum(r.body)
 	r.header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum[:]))
 }
@@ -168,7 +176,7 @@ func (r *request) setCompletion(partETags []string) {
 
 func (b *httpBackend) exchange(ctx context.Context, operation *Operation, r request) (int, http.Header, []byte, error) {
 	address := b.options.Endpoints[operation.Endpoint] + "/" + operation.Bucket
-	if operation.Key != "" && operation.Kind != KindList {
+	if operation.Key != "" && operation.Kind != KindList && operation.Kind != KindListVersions {
 		address += "/" + operation.Key
 	}
 	message, err := http.NewRequestWithContext(ctx, r.method, address, bytes.NewReader(r.body))
@@ -200,8 +208,8 @@ func trimETag(eTag string) string { return strings.Trim(eTag, `"`) }
 func decodeResponse(operation *Operation, header http.Header, body []byte) (err error) {
 	var document struct {
 		ETag                  string
-		UploadID              string   `xml:"UploadId"`
-		Deleted               []string `xml:"Deleted>Key"`
+		UploadID              string `xml:"UploadId"`
+		Deleted               []struct{ Key, VersionId, DeleteMarkerVersionId string }
 		Contents              []Entry
 		CommonPrefixes        []string `xml:"CommonPrefixes>Prefix"`
 		IsTruncated           bool
@@ -216,12 +224,18 @@ func decodeResponse(operation *Operation, header http.Header, body []byte) (err 
 	case KindCreateUpload:
 		err = xml.Unmarshal(body, &document)
 		operation.Upload.ID = document.UploadID
-	case KindDelete:
-		if operation.Keys != nil {
+	case KindDelete, KindDeleteVersion:
+		if operation.Keys != nil || operation.Versions != nil {
 			err = xml.Unmarshal(body, &document)
-			operation.Keys = document.Deleted
+			operation.Keys, operation.Versions = nil, nil
 		}
-	case KindGet, KindHead:
+		for _, deleted := range document.Deleted {
+			operation.Keys = append(operation.Keys, deleted.Key)
+			if id := cmp.Or(deleted.VersionId, deleted.DeleteMarkerVersionId); id != "" {
+				operation.Versions = append(operation.Versions, ListedVersion{Entry: Entry{Key: deleted.Key}, VersionID: id})
+			}
+		}
+	case KindGet, KindHead, KindGetVersion:
 		sizeText := header.Get("Content-Length")
 		if operation.Status == http.StatusPartialContent {
 			_, sizeText, _ = strings.Cut(header.Get("Content-Range"), "/")

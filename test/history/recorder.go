@@ -129,7 +129,7 @@ func (r *Recorder) send(ctx context.Context, operation *Operation, body []byte) 
 	operation.Start = r.GetTime()
 	content := r.backend.Send(ctx, operation, body)
 	operation.End = r.GetTime()
-	if operation.Kind == KindGet && operation.IsSuccess() {
+	if (operation.Kind == KindGet || operation.Kind == KindGetVersion) && operation.IsSuccess() {
 		operation.BodyHash = xxh3.Hash(content)
 	}
 }

@@ -103,7 +103,10 @@ func (r *Recorder) deleteKeys(ctx context.Context, target Target, keys []string)
 	r.send(ctx, batch, nil)
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		operation := *batch
-		operation.Key, operation.Keys = key, nil
+		operation.Key, operation.Keys, operation.Versions = key, nil, nil
+		if index := slices.IndexFunc(batch.Versions, func(marker ListedVersion) bool { return marker.Key == key }); index >= 0 {
+			operation.VersionID = batch.Versions[index].VersionID
+		}
 		if batch.IsSuccess() && !slices.Contains(batch.Keys, key) {
 			operation.Status, operation.Error = 0, "the DeleteObjects response does not list the key as deleted"
 		}

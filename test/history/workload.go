@@ -49,6 +49,8 @@ type Workload struct {
 	// DrawSize, unless nil, selects the size of each object. The default has bodies
 	// that a node keeps in its index, in a segment and in blobs.
 	DrawSize func(*rand.Rand) int64
+	// IsVersioned enables versioning in the history's bucket under the load, and adds requests for versions.
+	IsVersioned bool
 }
 
 // DrawDuration returns a log-uniform duration between low and high.
@@ -83,6 +85,8 @@ type client struct {
 	completed *Operation
 	// lastSeen has the condition that held when the client last read an object.
 	lastSeen map[objectName]Condition
+	// versions is shared by all clients.
+	versions *versionWorkload
 }
 
 // Run applies the workload to the history's bucket, which must exist, and to buckets
@@ -94,10 +98,11 @@ func (r *Recorder) Run(ctx context.Context, workload Workload) {
 	}
 	var clients sync.WaitGroup
 	var keyCount atomic.Int64
+	var versions versionWorkload
 	for index := range cmp.Or(workload.ClientCount, 2*r.endpointCount) {
 		c := &client{
 			Recorder: r, workload: workload, index: index, random: rand.New(rand.NewPCG(workload.Seed, uint64(index))),
-			keyCount: &keyCount, lastSeen: map[objectName]Condition{},
+			keyCount: &keyCount, lastSeen: map[objectName]Condition{}, versions: &versions,
 		}
 		clients.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(interval - time.Since(r.origin)%interval) {
@@ -125,6 +130,9 @@ func (c *client) runAction(ctx context.Context) *Operation {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, DrawDuration(c.random, 200*time.Microsecond, time.Second))
 		defer cancel()
+	}
+	if c.workload.IsVersioned && c.random.IntN(2) == 0 {
+		return c.runVersionAction(ctx)
 	}
 	if c.random.Float64() < c.workload.Contention {
 		return c.runContendedAction(ctx)

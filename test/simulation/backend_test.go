@@ -29,6 +29,8 @@ var outcomes = []struct {
 }{
 	{catalog.ErrNoSuchKey, http.StatusNotFound, history.CodeNoSuchKey},
 	{catalog.ErrNoSuchBucket, http.StatusNotFound, history.CodeNoSuchBucket},
+	{catalog.ErrNoSuchVersion, http.StatusNotFound, history.CodeNoSuchVersion},
+	{errDeleteMarker, http.StatusMethodNotAllowed, "MethodNotAllowed"},
 	{catalog.ErrNoSuchUpload, http.StatusNotFound, history.CodeNoSuchUpload},
 	{errNoPolicy, http.StatusNotFound, history.CodeNoSuchPolicy},
 	{catalog.ErrInvalidPart, http.StatusBadRequest, history.CodeInvalidPart},
@@ -54,6 +56,8 @@ type backend struct {
 	// handlers has the requests in progress, which can outlast their clients.
 	handlers     sync.WaitGroup
 	requestCount atomic.Uint64
+	// isVersioned means that the main bucket may be versioned.
+	isVersioned bool
 }
 
 func (b *backend) Close() { b.handlers.Wait() }
@@ -75,7 +79,7 @@ func (b *backend) Send(ctx context.Context, operation *history.Operation, body [
 	// A server may notice a disconnect at once, or only when it asks.
 	isDisconnectNoticed := b.requestCount.Add(1)%2 == 0
 	h.caller.SendsBodyImmediately = b.requestCount.Load()%5 < 2
-	if h.Bucket == mainBucket && b.requestCount.Load()%3 == 0 {
+	if h.Bucket == mainBucket && !b.isVersioned && b.requestCount.Load()%3 == 0 {
 		h.coordinator = server.GetCoordinator()
 	}
 	responded := make(chan struct{})
@@ -147,7 +151,13 @@ func (h *handler) callCatalog(body []byte) error {
 		return h.copyObject()
 	case history.KindDelete:
 		return h.deleteObjects()
-	case history.KindGet, history.KindHead:
+	case history.KindEnableVersioning:
+		return c.EnableVersioning(ctx, caller, h.Bucket)
+	case history.KindDeleteVersion:
+		return h.deleteVersions()
+	case history.KindListVersions:
+		return h.listVersions()
+	case history.KindGet, history.KindHead, history.KindGetVersion:
 		return h.readObject()
 	case history.KindList:
 		return h.listObjects()
@@ -215,7 +225,7 @@ func (h *handler) getCondition() catalog.Condition {
 
 func (h *handler) setWritten(object *catalog.Object, err error) error {
 	if err == nil {
-		h.ResponseETag = formatETag(object)
+		h.ResponseETag, h.VersionID = formatETag(object), object.VersionID.String()
 	}
 	return err
 }
@@ -235,23 +245,30 @@ func (h *handler) copyObject() error {
 }
 
 func (h *handler) deleteObjects() error {
-	switch {
-	case h.Keys != nil:
-		return h.catalog.DeleteObjects(h.ctx, h.caller, h.Bucket, h.Keys)
-	case h.Condition == history.Condition{}:
-		return h.catalog.DeleteObjects(h.ctx, h.caller, h.Bucket, []string{h.Key})
-	case h.coordinator != nil:
+	if h.coordinator != nil && h.Keys == nil && h.Condition != (history.Condition{}) {
 		return h.expireObject()
-	default:
-		deletes := []catalog.ConditionalDelete{{Key: h.Key, Condition: h.getCondition()}}
-		results, err := h.catalog.DeleteObjectsIf(h.ctx, h.caller, h.Bucket, deletes)
-		return errors.Join(append(results, err)...)
 	}
+	deletes := []catalog.ConditionalDelete{{Key: h.Key, Condition: h.getCondition()}}
+	if h.Keys != nil {
+		deletes = nil
+		for _, key := range h.Keys {
+			deletes = append(deletes, catalog.ConditionalDelete{Key: key})
+		}
+	}
+	results, err := h.catalog.DeleteObjectsIf(h.ctx, h.caller, h.Bucket, deletes)
+	for _, deleted := range deletes {
+		if id := deleted.MarkerID.String(); h.Keys == nil {
+			h.VersionID = id
+		} else if id != "" {
+			h.Versions = append(h.Versions, history.ListedVersion{Entry: history.Entry{Key: deleted.Key}, VersionID: id})
+		}
+	}
+	return errors.Join(append(results, err)...)
 }
 
 func (h *handler) readObject() error {
 	var selectRange catalog.Selector
-	if h.Kind == history.KindGet {
+	if h.Kind != history.KindHead {
 		selectRange = func(object *catalog.Object, _ bool) (catalog.Range, error) {
 			if h.Offset >= object.Size {
 				return catalog.Range{}, errInvalidRange
@@ -259,7 +276,7 @@ func (h *handler) readObject() error {
 			return catalog.Range{Offset: h.Offset, Length: min(cmp.Or(h.Length, object.Size), object.Size-h.Offset)}, nil
 		}
 	}
-	object, body, err := h.catalog.GetObject(h.ctx, h.caller, h.Bucket, h.Key, selectRange)
+	object, body, err := h.getVersion(selectRange)
 	if err != nil {
 		return err
 	}
@@ -267,7 +284,9 @@ func (h *handler) readObject() error {
 		defer body.Close()
 		h.content, err = io.ReadAll(body)
 	}
-	if err != nil {
+	if err != nil && h.Kind == history.KindGetVersion {
+		return fmt.Errorf("%w: %s", quorum.ErrBodyGone, err.Error())
+	} else if err != nil {
 		// The client has the header by now, and then a broken connection.
 		h.Kind, h.Error = history.KindHead, err.Error()
 	}

@@ -23,7 +23,9 @@ const (
 
 func TestHandoffSeeds(t *testing.T) { runSeeds(t, firstHandoffSeed, *seedCount/4) }
 
-func isHandoffSeed(seed uint64) bool { return firstHandoffSeed <= seed && seed < firstReproposalSeed }
+func isHandoffSeed(seed uint64) bool {
+	return firstHandoffSeed <= seed && seed < firstReproposalSeed || isVersioningSeed(seed) && seed%2 == 1
+}
 
 // gatewayBackend moves plain writes to other nodes, also where a real gateway would keep waiting. No
 // node learns that its attempt has been abandoned, except by the refusal of a release.

@@ -169,10 +169,10 @@ func (e *exchange) forwardWithoutCondition() {
 
 // checkBrokenCluster runs the workload with bug on one of three nodes, then cuts
 // that node off, and returns the checker's report.
-func checkBrokenCluster(t *testing.T, bug plantedBug, seed uint64) *history.Report {
+func checkBrokenCluster(t *testing.T, bug plantedBug, seed uint64, isVersioned bool) *history.Report {
 	var recorder *history.Recorder
 	synctest.Test(t, func(t *testing.T) {
-		b := &backend{cluster: testcluster.New(t, testcluster.Options{Size: 3, SyncDelay: time.Millisecond})}
+		b := &backend{cluster: testcluster.New(t, testcluster.Options{Size: 3, SyncDelay: time.Millisecond}), isVersioned: isVersioned}
 		recorder = history.NewRecorder(
 			history.Options{Endpoints: make([]string, 3), Backend: brokenBackend{b, func(e *exchange) {
 				if e.Kind == bug.kind && e.Endpoint == 0 {
@@ -186,7 +186,7 @@ func checkBrokenCluster(t *testing.T, bug plantedBug, seed uint64) *history.Repo
 		require.True(t, recorder.CreateBucket(t.Context(), history.Target{}).IsSuccess())
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
-		recorder.Run(ctx, history.Workload{Seed: seed, ClientCount: 12, DrawSize: drawSize})
+		recorder.Run(ctx, history.Workload{Seed: seed, ClientCount: 12, DrawSize: drawSize, IsVersioned: isVersioned})
 		time.Sleep(2 * time.Second)
 		b.cluster.WaitUntilConverged()
 		require.NoError(t, recorder.ReadAll(t.Context(), false))
@@ -199,16 +199,18 @@ func checkBrokenCluster(t *testing.T, bug plantedBug, seed uint64) *history.Repo
 	return history.Check(recorder.GetHistory())
 }
 
-func TestCheckerFindsPlantedBugs(t *testing.T) {
+func TestCheckerFindsPlantedBugs(t *testing.T) { requirePlantedBugsFound(t, plantedBugs, false) }
+
+func requirePlantedBugsFound(t *testing.T, bugs []plantedBug, isVersioned bool) {
 	const workloadCount = 30
 	t.Parallel()
-	require.Empty(t, checkBrokenCluster(t, plantedBug{}, 0).Violations, "without a bug")
-	for _, bug := range plantedBugs {
+	require.Empty(t, checkBrokenCluster(t, plantedBug{}, 0, isVersioned).Violations, "without a bug")
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			// Some bugs need a race, which not every short workload has.
 			for seed := range uint64(workloadCount) {
-				violations := checkBrokenCluster(t, bug, seed).Violations
+				violations := checkBrokenCluster(t, bug, seed, isVersioned).Violations
 				if slices.ContainsFunc(violations, func(v history.Violation) bool { return v.Rule == bug.rule }) {
 					return
 				}

@@ -211,7 +211,7 @@ func drawSize(random *rand.Rand) int64 {
 // simulate runs the clients through the fault episodes, heals everything, and
 // checks the final state.
 func (r *run) simulate(t *testing.T, seed uint64) {
-	options, b := drawOptions(seed), &backend{}
+	options, b := drawOptions(seed), &backend{isVersioned: isVersioningSeed(seed)}
 	clientOptions := history.Options{Endpoints: make([]string, options.Size), Backend: b, Bucket: mainBucket, Timeout: requestTimeout}
 	if isHandoffSeed(seed) {
 		clientOptions.Backend, r.hasGateway = gatewayBackend{b, seed}, true
@@ -240,7 +240,7 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	faults := newInjector(r, rand.New(rand.NewPCG(seed, 1<<32)))
 
 	workload := history.Workload{
-		Seed: seed, ClientCount: clientCount, DrawEndpoint: r.drawEndpoint, DrawSize: drawSize,
+		Seed: seed, ClientCount: clientCount, DrawEndpoint: r.drawEndpoint, DrawSize: drawSize, IsVersioned: b.isVersioned,
 		Interval:   faults.drawDuration(100*time.Millisecond, 600*time.Millisecond),
 		Contention: []float64{0, 0, 0.3, 0.7}[faults.random.IntN(4)],
 	}
