@@ -13,8 +13,8 @@ import (
 	"plenum/internal/wire"
 )
 
-// fetchAttempts bounds the fetches of a key whose apply was fenced or lacked
-// blobs. The next fetch has a newer epoch, a newer record or a damage flag.
+// fetchAttempts bounds the further fetches of a key whose apply was fenced or lacked
+// content. The next fetch has a newer epoch, a newer record or a damage flag.
 const fetchAttempts = 3
 
 var (
@@ -103,6 +103,8 @@ func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	}
 	recordLimit, byteLimit := s.getFetchLimits()
 	request.MaxBytes, request.Background = byteLimit, true
+	// The retry of a range is by key.
+	request.OmitsSharedBodies = (request.OmitsSharedBodies || request.Range != nil) && s.Status.ClusterVersion >= replica.Version5
 	if request.Range != nil {
 		request.Limit = recordLimit
 	} else {
@@ -165,7 +167,7 @@ func (s *Session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 	}
 	var refused []record.KeyVersion
 	for attempt := 0; len(keys) > 0; attempt++ {
-		if attempt == fetchAttempts {
+		if attempt > fetchAttempts {
 			if keys, err = s.markUnreadableBlobs(ctx, keys); err != nil {
 				return changedCount, err
 			} else if len(keys) == 0 {
@@ -173,11 +175,11 @@ func (s *Session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 			}
 			return changedCount, UnpulledKeysError{fmt.Errorf(
 				"%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
-				len(keys), keys[0], fetchAttempts, s.puller.cluster.Names[s.Member])}
+				len(keys), keys[0], attempt, s.puller.cluster.Names[s.Member])}
 		}
 		var failed []string
 		for len(keys) > 0 {
-			reply, err := s.Fetch(ctx, replica.FetchRequest{Keys: keys})
+			reply, err := s.Fetch(ctx, replica.FetchRequest{Keys: keys, OmitsSharedBodies: attempt == 0})
 			if err != nil {
 				return changedCount, err
 			}
@@ -216,6 +218,9 @@ func (s *Session) Apply(ctx context.Context, target replica.Applier, reply *repl
 		}
 	}
 	if err := puller.MarkSuspect(suspects); err != nil || len(request.Items) == 0 {
+		return 0, nil, err
+	}
+	if err := s.pullReplacedVersions(ctx, target, request.Items); err != nil {
 		return 0, nil, err
 	}
 	s.proveItems(ctx, request.Items, reply)

@@ -204,6 +204,8 @@ type FetchRequest struct {
 	// Background requests are throttled, and do not share a connection with
 	// client operations.
 	Background bool
+	// OmitsSharedBodies omits each large body that the receiver may hold under the item's sibling key. It needs Version5.
+	OmitsSharedBodies bool
 }
 
 // Code implements wire.Message.
@@ -212,7 +214,7 @@ func (r *FetchRequest) Code(c *wire.Codec) {
 	wire.Optional(c, &r.Range)
 	wire.Int(c, &r.Limit)
 	wire.Int(c, &r.MaxBytes)
-	c.Flags(&r.Background)
+	c.Flags(&r.Background, &r.OmitsSharedBodies)
 }
 
 // FetchReply has one item for each of the first len(Items) keys, and at least

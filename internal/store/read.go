@@ -232,7 +232,9 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 				entries = entries[:index]
 				break
 			}
-			size += entries[index].GetRecordSize() + entries[index].BodySize()
+			if size += entries[index].GetRecordSize(); !isBodyOmitted(request, &entries[index]) {
+				size += entries[index].BodySize()
+			}
 		}
 		reply.Items = reply.NewItems(len(entries))
 		for _, index := range sortByLocation(entries) {
@@ -274,7 +276,7 @@ func (s *Store) readItem(
 	buffers *replica.ContentBuffers,
 ) (err error) {
 	for {
-		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 {
+		if item.Entry = e.Entry; e.Damaged || e.BodySize() == 0 || isBodyOmitted(request, e) {
 			return nil
 		}
 		if e.Location.File == 0 {

@@ -89,3 +89,8 @@ func (item *preparedItem) precedesRemoval() bool {
 	isMarker := item.Key[0] == record.HistoryKeySpace && item.Size == 0
 	return isMarker || slices.ContainsFunc(item.GetPending(), func(change record.HistoryChange) bool { return change.IsRemoval })
 }
+
+// isBodyOmitted reports whether the reply to request has e without its body.
+func isBodyOmitted(request *replica.FetchRequest, e *schema.Entry) bool {
+	return request.OmitsSharedBodies && bodies.IsFileID(e.Location.File) && e.GetSiblingKey() != ""
+}
