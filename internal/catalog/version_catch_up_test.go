@@ -18,7 +18,7 @@ const sharedBodySize = 17 << 10
 
 // catchUp starts member 2, and returns the content bytes that it receives until it is up to date.
 func (f *fixture) catchUp() (byteCount int) {
-	replies := f.Network.Observe(testcluster.Replies("Fetch", "ReadBlob").From(2))
+	replies := f.Observe(testcluster.Replies("Fetch", "ReadBlob").From(2))
 	f.Nodes[2].Start()
 	f.StartRepair()
 	f.WaitUntilVoting()
@@ -75,7 +75,7 @@ func TestCatchUpKeepsTheContentOfVersionsThatMoved(t *testing.T) {
 				f.Nodes[2].Kill()
 				f.Nodes[2].WipeDisk()
 				require.Greater(t, f.catchUp(), keyCount*sharedBodySize, "on an empty disk")
-				f.Network.Refuse(testcluster.Requests("ReadBody", "ReadBlob"))
+				f.Refuse(testcluster.Requests("ReadBody", "ReadBlob"))
 				for key, expected := range bodies {
 					body, err := f.readVersion(2, key, ids[key])
 					require.NoError(t, err)
