@@ -46,6 +46,7 @@ interruption. The exit status is 1 if a line is invalid, or an object could not 
 	}
 	includes := command.Flags().StringArray("include", nil, "import only `BUCKET[/PREFIX]`; repeat it to add more")
 	upload := addUploadFlags(command)
+	command.Flags().BoolVar(&upload.options.IsCurrentOnly, "current-only", false, "leave out noncurrent versions and delete markers")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		for _, include := range *includes {
 			upload.options.Include = append(upload.options.Include, export.ParseSelection(include))

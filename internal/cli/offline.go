@@ -91,6 +91,9 @@ No data is modified. Damage that a start would not notice is listed in the file
 		printDirectoryReport(output, &report.DirectoryReport)
 		fmt.Fprintf(output, "Objects:     %d\nTombstones:  %d\nVerified:    %s\nDigest:      %s\n",
 			report.ObjectCount, report.TombstoneCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.Digest)
+		if report.HistoryCount > 0 {
+			fmt.Fprintf(output, "History:     %d versions and delete markers\n", report.HistoryCount)
+		}
 		switch {
 		case report.ProblemCount > 0:
 			return fmt.Errorf("problems found: %d; %s", report.ProblemCount, saveFindings(&report.Findings, options, *isReadOnly))
@@ -142,14 +145,16 @@ The data directory may be read-only.
 
 OUTPUT_DIR must be absent, or empty but for lost+found. Keys that cannot be paths are
 escaped. ` + export.ManifestName + ` has each file's key, headers, tags and checksums, and
-` + export.BucketListName + ` each bucket's settings. The exit status is 1 if damaged objects were
-skipped, or if the data directory is known to be stale or incomplete.`,
+` + export.BucketListName + ` each bucket's settings. ` + export.VersionListName + ` lists the noncurrent
+versions. The exit status is 1 if damaged objects were skipped,
+or if the data directory is known to be stale or incomplete.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var selection export.Options
 	command.Flags().StringVar(&selection.Bucket, "bucket", "", "export only this `BUCKET`")
 	command.Flags().StringVar(&selection.KeyPrefix, "prefix", "",
 		"export only the keys in --bucket that start with `PREFIX`")
+	command.Flags().BoolVar(&selection.IsCurrentOnly, "current-only", false, "leave out noncurrent versions and delete markers")
 	selection.ReportSkipped = func(bucket, key string, cause error) {
 		command.PrintErrf("Skipped %q: %v\n", bucket+"/"+key, cause)
 	}
@@ -200,6 +205,9 @@ func checkExportSource(output io.Writer, source *store.Reader) (isComplete bool,
 
 func printExportSummary(output io.Writer, summary *export.Summary) {
 	fmt.Fprintf(output, "Objects exported: %d (%s)\n", summary.ObjectCount, humanize.IBytes(uint64(summary.ByteCount)))
+	if summary.VersionCount > 0 {
+		fmt.Fprintf(output, "Noncurrent versions and delete markers exported: %d (%s)\n", summary.VersionCount, humanize.IBytes(uint64(summary.VersionBytes)))
+	}
 	if summary.ObsoleteCount > 0 {
 		fmt.Fprintf(output, "Objects of deleted buckets left out: %d\n", summary.ObsoleteCount)
 	}

@@ -39,7 +39,8 @@ func NewCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newGatewayCommand(), newStatusCommand(), newKeyCommand(), newShareCommand(),
 		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newHistoryCommand(),
-		newVerifyCommand(), newExportCommand(), newImportCommand(), newBackupCommand(), bench.NewCommand(), newVersionCommand(),
+		newVerifyCommand(), newExportCommand(), newImportCommand(), newUndeleteCommand(), newBackupCommand(),
+		bench.NewCommand(), newVersionCommand(),
 	)
 	return root
 }

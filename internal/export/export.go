@@ -22,6 +22,8 @@ type Options struct {
 	// Bucket is empty for all buckets. KeyPrefix applies to the keys of Bucket.
 	Bucket, KeyPrefix string
 	OutputDirectory   string
+	// IsCurrentOnly leaves out noncurrent versions and delete markers.
+	IsCurrentOnly bool
 	// ReportSkipped is called for each object whose content is damaged.
 	ReportSkipped func(bucket, key string, cause error)
 }
@@ -29,6 +31,8 @@ type Options struct {
 // Summary counts what Run exported, and what it left out.
 type Summary struct {
 	ObjectCount, ByteCount int64
+	// VersionCount counts noncurrent versions and delete markers.
+	VersionCount, VersionBytes int64
 	// SkippedCount objects were damaged, and ObsoleteCount were in a deleted bucket.
 	SkippedCount, ObsoleteCount int
 	// UploadCount multipart uploads were incomplete.
@@ -60,21 +64,29 @@ func Run(ctx context.Context, source *store.Reader, options Options) (summary Su
 		}
 		return errors.Join(os.WriteFile(incompletePath, nil, 0o644), writer.WriteBuckets(buckets))
 	}
-	exportObject := func(bucket string, object *catalog.Object, stored *record.Record) error {
-		content, err := source.OpenContent(stored.Key)
+	exportFile := func(file File, recordKey string, count, byteCount *int64) error {
+		content, err := source.OpenContent(recordKey)
 		if err := errors.Join(err, ctx.Err(), openWriter()); err != nil {
 			return err
 		}
-		err = writer.WriteObject(bucket, object, content)
+		err = writer.WriteFile(file, content)
 		if errors.As(err, new(ContentError)) {
 			summary.SkippedCount++
-			options.ReportSkipped(bucket, object.Key, err)
+			options.ReportSkipped(file.bucket, file.describeKey(), err)
 			return nil
 		}
-		summary.ObjectCount, summary.ByteCount = summary.ObjectCount+1, summary.ByteCount+object.Size
+		*count, *byteCount = *count+1, *byteCount+file.object.Size
 		return err
 	}
+	exportObject := func(bucket string, object *catalog.Object, stored *record.Record) error {
+		return exportFile(NewObjectFile(bucket, object), stored.Key, &summary.ObjectCount, &summary.ByteCount)
+	}
 	summary.ObsoleteCount, err = catalog.WalkStoredObjects(source, options.Bucket, options.KeyPrefix, exportObject)
+	if err == nil && !options.IsCurrentOnly {
+		err = walkNoncurrentVersions(ctx, source, &options, func(bucket string, version catalog.StoredVersion) error {
+			return exportFile(NewVersionFile(bucket, version.Object), version.RecordKey, &summary.VersionCount, &summary.VersionBytes)
+		})
+	}
 	if err == nil && len(buckets) > 0 {
 		err = openWriter()
 	}

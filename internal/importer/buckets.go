@@ -70,7 +70,7 @@ func (r *Importer) restoreVersioning(ctx context.Context, bucket string, isNew, 
 			return err
 		case slices.Contains(r.options.Settings, SettingVersioning):
 		case isNeeded:
-			return errors.New("it is not versioned, but the backup has noncurrent versions for it; add --settings versioning, or --current-only")
+			return errors.New("it is not versioned, but the source has noncurrent versions for it; add --settings versioning, or --current-only")
 		default:
 			r.updateSummary(func(s *Summary) { s.OmittedSettings = []Setting{SettingVersioning} })
 			return nil

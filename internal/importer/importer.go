@@ -53,6 +53,8 @@ type Source struct {
 type Options struct {
 	// Include applies to RunDirectory, and selects everything if it is empty.
 	Include []export.Selection
+	// IsCurrentOnly makes RunDirectory leave out noncurrent versions and delete markers.
+	IsCurrentOnly bool
 	// TargetBucket, unless empty, receives the objects of the one selected bucket.
 	TargetBucket string
 	// Settings are the bucket settings to restore after the objects.

@@ -21,6 +21,9 @@ type plan struct {
 	buckets map[string]*export.BucketEntry
 	// matched has the elements of Options.Include that select something.
 	matched map[export.Selection]bool
+	// versions has the version list of each directory, and hasVersions the buckets that they name.
+	versions    map[string]versionList
+	hasVersions map[string]bool
 }
 
 // isSelected reports whether Options.Include selects key of bucket.
@@ -39,9 +42,9 @@ func (r *Importer) RunDirectory(ctx context.Context, root string) error {
 	if !r.options.ReplacesExisting {
 		slices.Reverse(p.directories)
 	}
-	return r.Run(ctx, &Source{Buckets: p.buckets, Selected: r.GetSummary().Selected, Walk: func(start func(Object) error) error {
+	return r.Run(ctx, &Source{Buckets: p.buckets, HasVersions: p.hasVersions, Selected: r.GetSummary().Selected, Walk: func(start func(Object) error) error {
 		for _, directory := range p.directories {
-			if err := r.walkExport(ctx, directory, start); err != nil {
+			if err := r.walkExport(ctx, directory, p.versions[directory], start); err != nil {
 				return err
 			}
 		}
@@ -49,15 +52,19 @@ func (r *Importer) RunDirectory(ctx context.Context, root string) error {
 	}})
 }
 
-func (r *Importer) walkExport(ctx context.Context, directory string, start func(Object) error) error {
-	return readListFile(directory, export.ManifestName, func(list io.Reader) error {
+func (r *Importer) walkExport(ctx context.Context, directory string, versions versionList, start func(Object) error) error {
+	err := readListFile(directory, export.ManifestName, func(list io.Reader) error {
 		return export.ReadList(list, func(entry *export.ManifestEntry, _ *export.LineError) error {
 			if entry == nil || !r.isSelected(entry.Bucket, entry.Key) {
 				return ctx.Err()
 			}
-			return start(Object{Entry: entry, Open: func() (Content, error) { return openContent(directory, entry) }})
+			return start(newFileObject(directory, versions.takeVersions(entry)))
 		})
 	})
+	if err != nil {
+		return err
+	}
+	return r.walkDeletedKeys(directory, versions, start)
 }
 
 // makePlan reports each invalid line, and counts what is selected.
@@ -66,7 +73,10 @@ func (r *Importer) makePlan(ctx context.Context, root string) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{directories: directories, buckets: map[string]*export.BucketEntry{}, matched: map[export.Selection]bool{}}
+	p := &plan{
+		directories: directories, buckets: map[string]*export.BucketEntry{}, matched: map[export.Selection]bool{},
+		versions: map[string]versionList{}, hasVersions: map[string]bool{},
+	}
 	for _, directory := range directories {
 		if err := r.planExport(ctx, p, directory); err != nil {
 			return nil, err
@@ -99,20 +109,32 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 			p.matched[selection] = p.matched[selection] || selection.Includes(bucket, key)
 		}
 	}
+	addEntry := func(entry *export.ManifestEntry) {
+		markSelected(entry.Bucket, entry.Key)
+		if p.buckets[entry.Bucket] == nil {
+			p.buckets[entry.Bucket] = &export.BucketEntry{Bucket: entry.Bucket}
+		}
+		r.updateSummary(func(s *Summary) { s.Selected.add(entry.Size) })
+	}
 	err := readListFile(directory, export.ManifestName, func(list io.Reader) error {
 		return export.ReadList(list, func(entry *export.ManifestEntry, invalid *export.LineError) error {
 			if checkLine(export.ManifestName, invalid) && r.isSelected(entry.Bucket, entry.Key) {
-				markSelected(entry.Bucket, entry.Key)
-				if p.buckets[entry.Bucket] == nil {
-					p.buckets[entry.Bucket] = &export.BucketEntry{Bucket: entry.Bucket}
-				}
-				r.updateSummary(func(s *Summary) { s.Selected.add(entry.Size) })
+				addEntry(entry)
 			}
 			return ctx.Err()
 		})
 	})
 	if err != nil {
 		return err
+	}
+	if p.versions[directory], err = r.readVersionList(ctx, directory); err != nil {
+		return err
+	}
+	for _, entries := range p.versions[directory] {
+		p.hasVersions[entries[0].Bucket] = true
+		for _, entry := range entries {
+			addEntry(entry)
+		}
 	}
 	err = readListFile(directory, export.BucketListName, func(list io.Reader) error {
 		return export.ReadList(list, func(entry *export.BucketEntry, invalid *export.LineError) error {

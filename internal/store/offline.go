@@ -63,6 +63,14 @@ func (r *Reader) GetRecord(key string) (*record.Record, error) {
 	return &e.Record, nil
 }
 
+// GetAnyRecord is GetRecord, but returns a tombstone too, and for an absent key a record with the zero Version.
+func (r *Reader) GetAnyRecord(key string) (*record.Record, error) {
+	e := new(schema.Entry)
+	err := r.store.index.GetEntry(key, e)
+	e.Key = key
+	return &e.Record, err
+}
+
 // ScanRecords visits, in key order, the live records whose keys start with prefix.
 func (r *Reader) ScanRecords(prefix string, visit func(*record.Record) error) error {
 	return r.store.index.ScanEntries(prefix, func(e *schema.Entry) error {

@@ -19,6 +19,8 @@ type VerifyReport struct {
 	// RecordCount includes tombstones, and Digest covers the same records.
 	RecordCount, ObjectCount, TombstoneCount uint64
 	Digest                                   record.Digest
+	// HistoryCount counts the live history records.
+	HistoryCount uint64
 	// VerifiedBytes is the content that passed its checksums.
 	VerifiedBytes int64
 	// IsLogIncomplete means that the log cannot replace the index until the node has rewritten it.
@@ -127,10 +129,13 @@ func (r *Reader) verifyEntry(e *schema.Entry, report *VerifyReport) {
 		report.Digest = report.Digest.Add(record.HashRecord(e.Key, e.Version))
 		report.RecordCount++
 	}
-	if e.Tombstone {
+	switch {
+	case e.Tombstone:
 		report.TombstoneCount++
-	} else if e.IsLive() && e.Key[0] == record.ObjectKeySpace {
+	case e.IsLive() && e.Key[0] == record.ObjectKeySpace:
 		report.ObjectCount++
+	case e.IsLive() && e.Key[0] == record.HistoryKeySpace:
+		report.HistoryCount++
 	}
 	size, err := io.Copy(io.Discard, r.store.newContentReader(e, &r.buffer))
 	report.VerifiedBytes += size
