@@ -21,3 +21,18 @@ Hedges add traffic if the slow link is the coordinator's own. In single runs wit
 inbound, and 8.1 instead of 7.1 s at 100 Mbit/s. See `bug-core-hedged-copies-overload-slow-link.md` for the failures that this caused, and their fix.
 
 **Lead.** From the code, without a run: once an upload has dropped its stragglers, it follows the pace of the slowest remaining member.
+
+## The only holder of a write in flight
+
+**Found by** an independent model tester, twice on real processes at the start of a disk hang.
+
+**Symptom.** A GET through a healthy node took 10 s if its query had found a write on one node only, and that node or its body disk then hung.
+The six others had the write 5 ms later.
+
+**Cause.** The write-back fetched only from the holders that the query had seen, so it had nobody to hedge with.
+
+**Fix.** Once the fetch is late, all voters become candidates. If only silent members are left to answer, and the others are a majority, the read starts again
+without them. Asking the others at once after a failure was rejected: a new query costs one round trip, and they can cost six.
+A read still waits if the write reached no other node and only the holder's body disk hangs, since each query can then find that write again.
+
+**Tests.** `TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite` and `TestReadDoesNotWaitForTheFrozenOnlyHolderOfAWrite` took 10 s of virtual time without their part of the fix.

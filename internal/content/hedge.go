@@ -73,7 +73,7 @@ func readFromSource[R contentReply](
 	c := r.client
 	r.hedgeBudget.recordRead(read.Length)
 	a := &attempt[R]{reader: r, read: read}
-	a.Poll = members.NewMemberPoll(ctx, c, read.candidates, members.TransferTimeout, func(ctx context.Context, member int) (R, error) {
+	a.Poll = members.NewMemberPoll(ctx, c, read.candidates|read.laterHolders, members.TransferTimeout, func(ctx context.Context, member int) (R, error) {
 		reply, err := call(ctx, member)
 		if read.canRestart && read.holders.Contains(member) && errors.Is(err, replica.ErrGone) {
 			// After an overwrite, a new read is faster than a member that may have stalled.
@@ -81,6 +81,8 @@ func readFromSource[R contentReply](
 		}
 		return reply, err
 	})
+	a.Unasked = read.candidates
+	laterHolders := read.laterHolders
 	a.Finish = func() { a.releaseRepliesExcept(selected) }
 	defer a.Release()
 	defer a.Cancel()
@@ -92,8 +94,14 @@ func readFromSource[R contentReply](
 		if a.Voters != 0 || a.Context.Err() != nil {
 			break
 		}
+		if !hasReply {
+			a.Unasked, laterHolders = a.Unasked|laterHolders, 0
+		}
 		if a.Unasked != 0 {
 			a.askAnotherIfNeeded(hasReply)
+		}
+		if read.laterHolders != 0 && a.canQueryWithoutPending() {
+			break
 		}
 		timer.Reset(a.getCheckDelay())
 	}
@@ -111,6 +119,12 @@ type attempt[R contentReply] struct {
 	expectedTime time.Duration
 	// isGuess means that askedMember was chosen without an estimate.
 	isGuess bool
+}
+
+// canQueryWithoutPending reports whether only silent members are left to answer, and a new query does not need them.
+func (a *attempt[R]) canQueryWithoutPending() bool {
+	silent := a.reader.findStopped(nil)
+	return (a.Pending|a.Unasked)&^silent == 0 && a.IsMajority(a.Members&^a.reader.client.GetUnresponsive())
 }
 
 // releaseRepliesExcept recycles the memory of all other replies. No call is in flight.

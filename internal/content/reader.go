@@ -39,6 +39,8 @@ type contentRead struct {
 	replica.ReadBodyRequest
 	// Any of candidates may be asked. holders had the version during the query.
 	candidates, holders cluster.Set
+	// laterHolders may have received the version since. They become candidates once a call is late.
+	laterHolders cluster.Set
 	// entry is this member's copy, or nil.
 	entry *replica.LocalEntry
 	// isScan means that tile reads go first at the disk.

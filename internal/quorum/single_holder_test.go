@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // A read overlaps a write, which its query finds only on node 0. That node then stalls, while the write reaches all others.
@@ -47,9 +46,31 @@ func TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite(t *testing.T) 
 
 				startTime := time.Now()
 				requireBody(t, cluster.Nodes[1], content)
-				duration := time.Since(startTime)
-				xfail.ExpectFailure(t, `is not less than "250ms"`, func(t require.TestingT) { require.Less(t, duration, 250*time.Millisecond) })
+				require.Less(t, time.Since(startTime), 250*time.Millisecond)
 			})
+		})
+	}
+}
+
+// The write's coordinator freezes before any other node has the write, so the read must start again without it.
+func TestReadDoesNotWaitForTheFrozenOnlyHolderOfAWrite(t *testing.T) {
+	const linkDelay, stallDuration = time.Millisecond, 20 * time.Second
+	for _, nodeCount := range []int{3, 7} {
+		runCluster(t, nodeCount, func(t *testing.T, cluster *testcluster.Cluster) {
+			defer time.Sleep(stallDuration) // The stalled calls must end before the test.
+			cluster.SetAllLinks(testcluster.Link{Delay: linkDelay})
+			oldContent, nodes := generateContent(32<<10), []int{0, 1, 2, 3, 4, 5, 6}[:nodeCount]
+			applyItemsDirectly(t, cluster, nodes, 1, newItem("okey", oldContent))
+			applyItemsDirectly(t, cluster, []int{0}, 2, newItem("okey", generateContent(64<<10)))
+			lateQueries := cluster.Hold(testcluster.Requests().To(nodes[nodeCount/2+1:]...))
+			time.AfterFunc(3*linkDelay/2, func() {
+				time.AfterFunc(stallDuration, cluster.Hold(testcluster.Requests().To(0)).Release)
+				time.AfterFunc(5*linkDelay, lateQueries.Release)
+			})
+
+			startTime := time.Now()
+			requireBody(t, cluster.Nodes[1], oldContent)
+			require.Less(t, time.Since(startTime), 250*time.Millisecond)
 		})
 	}
 }
