@@ -8,8 +8,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
+	"plenum/test/xfail"
 )
+
+func hangBodyDisk(node *testcluster.Node, duration time.Duration) {
+	endTime := time.Now().Add(duration)
+	node.SetDiskHook(func(operation errorfs.Op) error {
+		if strings.HasSuffix(operation.Path, ".body") {
+			time.Sleep(time.Until(endTime))
+		}
+		return nil
+	})
+}
 
 // A read overlaps a write, which its query finds only on node 0. That node then stalls, while the write reaches all others.
 func TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite(t *testing.T) {
@@ -18,15 +30,7 @@ func TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite(t *testing.T) 
 		"frozen node": func(cluster *testcluster.Cluster) {
 			time.AfterFunc(stallDuration, cluster.Hold(testcluster.Requests().To(0)).Release)
 		},
-		"hung body disk": func(cluster *testcluster.Cluster) {
-			endTime := time.Now().Add(stallDuration)
-			cluster.Nodes[0].SetDiskHook(func(operation errorfs.Op) error {
-				if strings.HasSuffix(operation.Path, ".body") {
-					time.Sleep(time.Until(endTime))
-				}
-				return nil
-			})
-		},
+		"hung body disk": func(cluster *testcluster.Cluster) { hangBodyDisk(cluster.Nodes[0], stallDuration) },
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -73,4 +77,23 @@ func TestReadDoesNotWaitForTheFrozenOnlyHolderOfAWrite(t *testing.T) {
 			require.Less(t, time.Since(startTime), 250*time.Millisecond)
 		})
 	}
+}
+
+// A failed write has reached only node 0, whose body disk then hangs. That node still answers each query with the write.
+func TestReadDoesNotWaitForTheHungDiskOfAFailedWrite(t *testing.T) {
+	const stallDuration = time.Minute
+	runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
+		defer time.Sleep(stallDuration) // The stalled calls must end before the test.
+		applyItemsDirectly(t, cluster, []int{0, 1, 2}, 1, newItem("okey", generateContent(32)))
+		applyItemsDirectly(t, cluster, []int{0}, 2, newItem("okey", generateContent(64<<10)))
+		hangBodyDisk(cluster.Nodes[0], stallDuration)
+
+		startTime := time.Now()
+		_, _, err := readBody(t, cluster.Nodes[0], quorum.ConsistencyQuorum, "okey")
+		duration := time.Since(startTime)
+		xfail.ExpectFailure(t, `is not less than "2s"`, func(t require.TestingT) {
+			require.Less(t, duration, 2*time.Second)
+			require.NoError(t, err)
+		})
+	})
 }
