@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
 
 	"plenum/internal/config"
@@ -18,10 +17,12 @@ const (
 	minGCPercent = 75
 	// A collection scans the stack of every connection's goroutine, and with 1,300 of them delays the requests of
 	// about 20 ms. Each goroutine beyond those of an idle node therefore allows garbagePerGoroutine, up to
-	// 1/garbageLimitDivisor of memory_limit. See journal/garbage-collection.md.
+	// 1/garbageLimitDivisor of memory_limit. Such a node can then wait for its turn. See journal/garbage-collection.md.
 	idleGoroutineCount  = 384
-	garbagePerGoroutine = 768 << 10
-	garbageLimitDivisor = 4
+	garbagePerGoroutine = 1 << 20
+	garbageLimitDivisor = 3
+	// The arena takes at most 1/arenaLimitDivisor of memory_limit.
+	arenaLimitDivisor = 4
 )
 
 // version is set by the linker in a release build.
@@ -38,25 +39,24 @@ func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) i
 func TuneGarbageCollector(ctx context.Context, settings *config.Config) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		limit := settings.MemoryLimit.Bytes
-		debug.SetMemoryLimit(limit - min(recycle.ArenaBytes, limit/garbageLimitDivisor))
+		debug.SetMemoryLimit(limit - min(recycle.ArenaBytes, limit/arenaLimitDivisor))
 	}
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	debug.SetGCPercent(minGCPercent)
-	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for isFirst := true; ; isFirst = false {
+	schedule := collectionSchedule{member: settings.GetMemberIndex(), memberCount: len(settings.Members)}
+	for isFirst, delay := true, time.Second; ; isFirst, delay = false, time.Second-time.Duration(time.Now().Nanosecond()) {
 		select {
-		case <-time.After(time.Second):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}
 		// The buffers that open the store would double the first heap goal, and each new page costs a fault.
-		if isFirst {
+		if schedule.isDue(time.Now(), readHeapState()) || isFirst {
 			runtime.GC()
 		}
-		metrics.Read(liveBytes)
-		debug.SetGCPercent(computeGCPercent(runtime.NumGoroutine(), liveBytes[0].Value.Uint64(), settings.MemoryLimit.Bytes))
+		debug.SetGCPercent(computeGCPercent(runtime.NumGoroutine(), readHeapState().live, settings.MemoryLimit.Bytes))
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 func TestGarbageFollowsTheConnectionCountWithinItsShareOfTheMemoryLimit(t *testing.T) {
 	const mebibyte, memoryLimit = 1 << 20, 3 << 30
 	require.Equal(t, 75, computeGCPercent(250, 128*mebibyte, memoryLimit), "a scan has few connections")
-	require.Equal(t, 300, computeGCPercent(896, 128*mebibyte, memoryLimit))
-	require.Equal(t, 600, computeGCPercent(1e6, 128*mebibyte, memoryLimit))
-	require.Equal(t, 75, computeGCPercent(1e6, 1024*mebibyte, memoryLimit), "a large heap has enough garbage")
+	require.Equal(t, 400, computeGCPercent(896, 128*mebibyte, memoryLimit))
+	require.Equal(t, 800, computeGCPercent(1e6, 128*mebibyte, memoryLimit))
+	require.Equal(t, 75, computeGCPercent(1e6, 1536*mebibyte, memoryLimit), "a large heap has enough garbage")
 }
 
 func TestEnvironmentTakesPrecedenceOverTheCollectorSettings(t *testing.T) {
