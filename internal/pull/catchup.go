@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"slices"
 	"time"
 
 	"plenum/internal/meter"
@@ -41,10 +42,16 @@ func (s *trackedState) beginEstimate(donor, local *replica.StatusReply) {
 	}
 }
 
-// MeasureMissingBytes takes the status of the target, and finds the new content that missed deletes have hidden from beginEstimate.
-func (p *Puller) MeasureMissingBytes(local *replica.StatusReply) {
+// ObserveTargetStatus finds the new content that missed deletes have hidden from beginEstimate. It also ends a
+// catch-up whose records have arrived otherwise, as writes or by side passes, while its pass still waits or fetches.
+func (p *Puller) ObserveTargetStatus(local *replica.StatusReply) {
 	p.tracker.update(func(s *trackedState) {
 		s.pull.maxMissingBytes = max(s.pull.maxMissingBytes, s.pull.donorBytes-local.LiveBytes)
+		donors := p.selectPeersIn(s, (*peerState).IsDonor)
+		differs := func(member int) bool { return s.peers[member].Status.Digest != local.Digest }
+		if s.catchUp.IsActive() && len(donors) > 0 && !slices.ContainsFunc(donors, differs) {
+			s.endCatchUp()
+		}
 	})
 }
 

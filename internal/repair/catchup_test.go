@@ -161,3 +161,22 @@ func TestMemberThatAloneCatchesUpGetsNeitherQueriesNorClients(t *testing.T) {
 		require.False(t, h.Nodes[0].GetRepairer().IsAloneBehind())
 	})
 }
+
+// The pass waits for fetches that do not return, while the records arrive as writes do.
+func TestCatchUpEndsOnceTheDigestsAreEqual(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
+		items := h.newItems(0, 5000, 1)
+		h.write([]int{1, 2}, items...)
+		fetches := h.Hold(testcluster.Requests("Fetch").From(0))
+		defer fetches.Release()
+		h.Nodes[0].StartRepair()
+		h.WaitForMessages(fetches, 1)
+		time.Sleep(3 * time.Second)
+		require.NotNil(t, h.getReport(0).CatchUp)
+		h.write([]int{0}, items...)
+		for range 30 {
+			time.Sleep(3 * time.Second)
+			require.Nil(t, h.getReport(0).CatchUp)
+		}
+	})
+}

@@ -123,7 +123,7 @@ func (r *Repairer) runWatchdog(ctx context.Context) {
 		if local, err := r.getLocalStatus(ctx); err == nil && !local.Failed {
 			jobs = append(jobs, r.getJobStates(local)...)
 			r.tracker.update(func(state *trackedState) { state.measureCopyBack(local) })
-			r.puller.MeasureMissingBytes(local)
+			r.puller.ObserveTargetStatus(local)
 		}
 		begun, ended := w.observeJobs(append(jobs, w.getAddedJobStates()...))
 		for _, stall := range begun {
