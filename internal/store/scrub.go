@@ -11,6 +11,7 @@ import (
 	"plenum/internal/store/bodies"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/keyindex"
 	"plenum/internal/store/schema"
 )
 
@@ -110,6 +111,11 @@ func (step *scrubStep) verifyRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if !step.hasSkipped { // An abandoned read keeps its entry.
+			keyindex.ReleaseEntries(entries)
+		}
+	}()
 	for index := range entries {
 		e := &entries[index]
 		if e.Version != step.Version {
