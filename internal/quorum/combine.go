@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/members"
 	"plenum/internal/replica"
+	"plenum/internal/store/extent"
 )
 
 const (
@@ -47,6 +48,9 @@ func (c *Coordinator) sendOrCombine(ctx context.Context, request *replica.ApplyR
 	for index := range request.Items {
 		item := &request.Items[index]
 		write.size += len(item.Key) + len(item.Metadata) + len(item.Body)
+		if len(item.Body) > maxCombinedWriteSize {
+			item.Checksums = extent.ComputeBodyChecksums(item)
+		}
 		// A combined request can outlive this call, and has no reference to a buffer.
 		isCombinable = isCombinable && len(item.Blobs) == 0 && item.Buffer == nil
 	}

@@ -107,6 +107,8 @@ type Item struct {
 	// Buffer, unless nil, holds Body, which then has at least MinRecycledSize bytes. Whoever
 	// reads Body after the call that passed the item has returned needs a reference. It is not coded.
 	Buffer *recycle.Shared
+	// Checksums, unless nil, are those to store with Body, which the receiver computes otherwise. Versions below 5 omit them.
+	Checksums []byte
 	// Committed means that the sender has seen a majority hold this version as
 	// votes, or for a recovering receiver a cover. Every later prepare then finds it, so it gets a vote
 	// whatever the receiver has promised.
@@ -121,7 +123,10 @@ func (i *Item) IsBodyOmitted() bool { return len(i.Body) == 0 && i.BodySize() > 
 func (i *Item) Code(c *wire.Codec) {
 	i.Entry.Code(c)
 	c.Bytes(&i.Body)
-	c.Flags(&i.Committed)
+	hasChecksums := len(i.Checksums) > 0 && c.GetVersion() >= Version5
+	if c.Flags(&i.Committed, &hasChecksums); hasChecksums {
+		c.Bytes(&i.Checksums)
+	}
 }
 
 // QueryMode is the effect that a write's query has on a replica.

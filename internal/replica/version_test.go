@@ -61,3 +61,11 @@ func TestFirstStatusOfAConnectionHasAllFields(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, target.reply, status)
 }
+
+func TestChecksumsReachOnlyVersion5(t *testing.T) {
+	encode := func(version int, checksums []byte) []byte {
+		return slices.Concat(wire.Version(version).EncodeBuffers(nil, &Item{Body: []byte("body"), Checksums: checksums})...)
+	}
+	require.Equal(t, encode(Version5-1, nil), encode(Version5-1, []byte("CRC!")))
+	require.Contains(t, string(encode(Version5, []byte("CRC!"))), "CRC!")
+}

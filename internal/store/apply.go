@@ -36,7 +36,7 @@ var preparedItemPool recycle.SlicePool[preparedItem]
 
 func (item *preparedItem) computeChecksums() {
 	if item.checksums == nil {
-		item.checksums = extent.AppendChecksums(nil, extent.ComputeBodySeed(item.GetContentVersion()), item.Body)
+		item.checksums = extent.GetBodyChecksums(item.Item)
 	}
 }
 
