@@ -15,6 +15,8 @@ const (
 	MaxBatchSize = 512
 	// EfficientBatchSize elements share the cost of a batch so well that waiting for more only lowers the rate.
 	EfficientBatchSize = 16
+	// MaxBatchedWriteBytes cost more than their messages, so more bytes than that wait for nothing.
+	MaxBatchedWriteBytes = 64 << 10
 )
 
 // Batcher runs one batch at a time. What arrives meanwhile forms the next one,
@@ -24,17 +26,23 @@ const (
 // batches would spend all idle CPU time on those, so one that had concurrent
 // callers takes at least busyPeriod, and so do the next extraPacedCount, unless
 // EfficientBatchSize elements are waiting. See journal/batching.md.
+//
+// Writes of more than MaxBatchedWriteBytes in all start at once, beside the running batch. On a real disk
+// they would otherwise wait for its syncs before their own (journal/write-path.md).
 type Batcher[T any] struct {
-	pool            *WorkerPool
-	run             func(batch []T)
+	pool *WorkerPool
+	run  func(batch []T)
+	// getBytes is nil unless the elements are writes.
+	getBytes        func(element T) int
 	busyPeriod      time.Duration
 	extraPacedCount int
 	// remainingPacedCount belongs to the goroutine that runs the batches.
 	remainingPacedCount int
 
-	mutex   sync.Mutex
-	queue   []T
-	running bool
+	mutex       sync.Mutex
+	queue       []T
+	queuedBytes int
+	running     bool
 	// lastSize is the element count of the latest batch.
 	lastSize int
 	// filled, unless nil, is closed when queue reaches EfficientBatchSize.
@@ -47,8 +55,8 @@ func NewQueryBatcher[T any](c *Client, run func(batch []T)) *Batcher[T] {
 }
 
 // NewWriteBatcher returns a Batcher with the pacing of writes, which calls run on the pool of c.
-func NewWriteBatcher[T any](c *Client, run func(batch []T)) *Batcher[T] {
-	return &Batcher[T]{pool: &c.Pool, run: run, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites}
+func NewWriteBatcher[T any](c *Client, run func(batch []T), getBytes func(element T) int) *Batcher[T] {
+	return &Batcher[T]{pool: &c.Pool, run: run, getBytes: getBytes, busyPeriod: writePeriod, extraPacedCount: extraPacedWrites}
 }
 
 // Add never refuses: each element has a caller, and admission bounds those.
@@ -59,6 +67,13 @@ func (b *Batcher[T]) Add(element T) {
 		b.queue = make([]T, 0, 2*b.lastSize)
 	}
 	b.queue = append(b.queue, element)
+	if batch := b.queue; b.getBytes != nil {
+		if b.queuedBytes += b.getBytes(element); b.queuedBytes > MaxBatchedWriteBytes || len(batch) == MaxBatchSize {
+			b.queue, b.queuedBytes = nil, 0
+			b.pool.Start(func() { b.run(batch) })
+			return
+		}
+	}
 	if b.filled != nil && len(b.queue) >= EfficientBatchSize {
 		close(b.filled)
 		b.filled = nil
@@ -106,7 +121,7 @@ func (b *Batcher[T]) takeBatch() []T {
 	defer b.mutex.Unlock()
 	size := min(len(b.queue), MaxBatchSize)
 	batch := b.queue[:size:size]
-	b.lastSize = size
+	b.lastSize, b.queuedBytes = size, 0
 	if b.queue, b.running = b.queue[size:], size > 0; len(b.queue) == 0 {
 		b.queue = nil
 	}

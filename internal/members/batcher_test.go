@@ -2,6 +2,7 @@ package members
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,5 +80,34 @@ func TestEfficientBatchEndsThePeriod(t *testing.T) {
 				require.Equal(t, expectedStart+batchDuration, time.Since(started), "%d elements at %v", count, arrival)
 			})
 		}
+	}
+}
+
+func TestManyBytesWaitNeitherForTheRunningBatchNorForItsPeriod(t *testing.T) {
+	const writeBytes = MaxBatchedWriteBytes / 4
+	for count, expectedStart := range map[int]time.Duration{4: writePeriod, 5: batchDuration / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var batchCount atomic.Int32
+			b, started := newWriteBatcher(t, nil), time.Now()
+			b.getBytes, b.remainingPacedCount = func(chan struct{}) int { return writeBytes }, extraPacedWrites
+			b.run = func(batch []chan struct{}) {
+				batchCount.Add(1)
+				time.Sleep(batchDuration)
+				for _, finished := range batch {
+					close(finished)
+				}
+			}
+			b.Add(make(chan struct{}))
+			time.Sleep(batchDuration / 2)
+			var finished chan struct{}
+			for range count {
+				finished = make(chan struct{})
+				b.Add(finished)
+			}
+			<-finished
+			require.Equal(t, expectedStart+batchDuration, time.Since(started), "%d writes", count)
+			time.Sleep(time.Second)
+			require.EqualValues(t, 2, batchCount.Load())
+		})
 	}
 }

@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// A write above maxCombinedWriteSize is sent by itself, because its bytes
-	// cost more than its messages. maxCombinedSize bounds a combined request.
-	maxCombinedWriteSize = 64 << 10
-	maxCombinedSize      = 1 << 20
+	// A write above maxCombinedWriteSize is sent by itself. A batch has at most twice as many bytes.
+	maxCombinedWriteSize = members.MaxBatchedWriteBytes
 	// maxCombinedWait is how long a slow batch holds back the next one.
 	maxCombinedWait = 10 * time.Millisecond
 )
@@ -87,11 +85,11 @@ func (c *Coordinator) runWrites(writes []*pendingWrite) {
 	finished, groupCount := make(chan struct{}, len(writes)), 0
 	for ; len(writes) > 0; groupCount++ {
 		var group []*pendingWrite
-		first, size := writes[0].request, 0
+		first := writes[0].request
 		writes = slices.DeleteFunc(writes, func(write *pendingWrite) bool {
-			joins := size < maxCombinedSize && haveEqualChecks(write.request, first)
+			joins := haveEqualChecks(write.request, first)
 			if joins {
-				group, size = append(group, write), size+write.size
+				group = append(group, write)
 			}
 			return joins
 		})

@@ -163,7 +163,7 @@ func New(view *members.Cluster, options Options) *Coordinator {
 	c.members = members.NewClient(view, c.now)
 	c.content, c.space = content.NewReader(c.members), content.NewSpace(c.members)
 	c.queries, c.remoteQueries = members.NewQueryBatcher(c.members, c.runRound), members.NewQueryBatcher(c.members, c.runRound)
-	c.writes = members.NewWriteBatcher(c.members, c.runWrites)
+	c.writes = members.NewWriteBatcher(c.members, c.runWrites, func(write *pendingWrite) int { return write.size })
 	c.unchargedListSteps = make(chan struct{}, maxUnchargedListSteps)
 	c.minReproposalBatchSize = cmp.Or(options.MinReproposalBatchSize, maxParallelWriteBacks+1)
 	c.tombstoneGrace = cmp.Or(options.TombstoneGrace, replica.DefaultTombstoneGrace)
