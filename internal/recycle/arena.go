@@ -92,6 +92,15 @@ func GetHugeBuffer(size int) *[]byte {
 	return nil
 }
 
+// GetAlignedBuffer returns size bytes at a multiple of HugeBufferAlignment, from GetHugeBuffer or else from the heap.
+// The caller must pass buffer to PutBuffer.
+func GetAlignedBuffer(size int) (data []byte, buffer *[]byte) {
+	if buffer = GetHugeBuffer(size); buffer == nil {
+		buffer = GetBuffer(size + HugeBufferAlignment)
+	}
+	return (*buffer)[-getAddress(*buffer)%HugeBufferAlignment:][:size], buffer
+}
+
 // GetUsedArenaBytes returns the capacity of the results of GetHugeBuffer that have not been recycled.
 func GetUsedArenaBytes() int {
 	hugePages.mutex.Lock()

@@ -26,7 +26,7 @@ func TestConcurrentReadsEqualPreadWithAndWithoutAIO(t *testing.T) {
 		prerequisite.ReportMissing(t, "the file system of TMPDIR does not support O_DIRECT: %v", err)
 	}
 	defer unix.Close(descriptor)
-	blocks, buffer := getAlignedBuffer(readerCount * length)
+	blocks, buffer := recycle.GetAlignedBuffer(readerCount * length)
 	defer recycle.PutBuffer(buffer)
 	_, misalignedError := unix.Pread(descriptor, blocks[:length], 1)
 

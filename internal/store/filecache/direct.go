@@ -28,14 +28,6 @@ func getPadding(data []byte) uintptr {
 	return -uintptr(unsafe.Pointer(unsafe.SliceData(data))) % directAlignment
 }
 
-// getAlignedBuffer returns size bytes for a direct read, and the buffer to recycle afterwards.
-func getAlignedBuffer(size int) (data []byte, buffer *[]byte) {
-	if buffer = recycle.GetHugeBuffer(size); buffer == nil {
-		buffer = recycle.GetBuffer(size + directAlignment)
-	}
-	return (*buffer)[getPadding(*buffer):][:size], buffer
-}
-
 // DirectReader reads with O_DIRECT, so it sees what the device holds and displaces nothing from the page cache.
 // It reads File instead if the file system has no direct reads.
 type DirectReader struct {
@@ -68,7 +60,7 @@ func (r DirectReader) readDirectly(data []byte, offset int64) error {
 	if r.IsInPlace && offset%directAlignment == 0 && getPadding(data) == 0 && cap(data) >= alignLength(len(data)) {
 		return readAligned(descriptor, data, offset)
 	}
-	blocks, buffer := getAlignedBuffer(min(alignLength(int(offset%directAlignment)+len(data)), maxCopiedBytes))
+	blocks, buffer := recycle.GetAlignedBuffer(min(alignLength(int(offset%directAlignment)+len(data)), maxCopiedBytes))
 	defer recycle.PutBuffer(buffer)
 	for len(data) > 0 {
 		start := int(offset % directAlignment)

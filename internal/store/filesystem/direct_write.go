@@ -11,7 +11,7 @@ import (
 
 const (
 	// DirectAlignment divides the offset and the size of a direct write.
-	DirectAlignment = 4 << 10
+	DirectAlignment = recycle.HugeBufferAlignment
 	// maxDirectWriteBytes is the size of a huge page.
 	maxDirectWriteBytes = 2 << 20
 	// A file gets at least minExtentCount extents of up to maxExtentBytes. extentUnit is the largest block size of XFS.
@@ -48,12 +48,11 @@ func setExtentSize(file vfs.File, size int64) {
 }
 
 // WriteDirectly writes the concatenation of parts at offset, in calls of at most pieceBytes. Each of these three sizes
-// is a multiple of DirectAlignment. The parts are copied, so they need no alignment themselves.
+// is a multiple of DirectAlignment. The parts are copied into huge pages, so they need no alignment themselves.
 func WriteDirectly(file vfs.File, offset int64, parts [][]byte, pieceBytes int64) error {
 	size := int(min(pieceBytes, maxDirectWriteBytes))
-	pooled := recycle.GetBuffer(size + DirectAlignment)
+	buffer, pooled := recycle.GetAlignedBuffer(size)
 	defer recycle.PutBuffer(pooled)
-	buffer := (*pooled)[-uintptr(unsafe.Pointer(&(*pooled)[0]))%DirectAlignment:][:size]
 	for len(parts) > 0 {
 		length := 0
 		for len(parts) > 0 && (length < size || len(parts[0]) == 0) {
