@@ -34,5 +34,6 @@ The six others had the write 5 ms later.
 **Fix.** Once the fetch is late, all voters become candidates. If only silent members are left to answer, and the others are a majority, the read starts again
 without them. Asking the others at once after a failure was rejected: a new query costs one round trip, and they can cost six.
 A read still waits if the write reached no other node and only the holder's body disk hangs, since each query can then find that write again.
+Starting again in that case too gave a 503 after five attempts in 39 of 40 runs. The query would have to leave that member out.
 
 **Tests.** `TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite` and `TestReadDoesNotWaitForTheFrozenOnlyHolderOfAWrite` took 10 s of virtual time without their part of the fix.
