@@ -28,7 +28,7 @@ for architecture in ${ARCHITECTURES:-amd64 arm64}; do
     install -D "$output_directory/$binary" "$root/usr/bin/plenum"
     install -D -m 0644 -t "$root/lib/systemd/system" deploy/*.service
     install -D -m 0644 -t "$root/usr/share/doc/plenum" docs/*.*
-    install -D -m 0644 -t "$root/usr/share/plenum" deploy/alerts.yml deploy/*.service
+    install -D -m 0644 -t "$root/usr/share/plenum" deploy/alerts.yml deploy/keepalived.conf deploy/*.service
     # Links out of docs/ point to the installed file, or else name the file of the source tree.
     sed -i -E -e 's|\]\(\.\./deploy/|](../../plenum/|g' \
         -e 's|!?\[([^]]*)\]\(\.\./([^.][^)]*)\)|\1 (`\2` in the source tree)|g' "$root"/usr/share/doc/plenum/*.md

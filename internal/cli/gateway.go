@@ -22,6 +22,7 @@ import (
 	"plenum/internal/atomicfile"
 	"plenum/internal/config"
 	"plenum/internal/gateway"
+	"plenum/internal/gateway/takeover"
 	"plenum/internal/service"
 )
 
@@ -39,6 +40,7 @@ const (
 type gatewayOptions struct {
 	gateway.Options
 	listenAddress, adminAddress, nodesPath, nodeCAPath, pidPath string
+	peerAddresses                                               []string
 	bufferSize                                                  config.Size
 	drainDelay, drainTimeout                                    time.Duration
 }
@@ -66,6 +68,7 @@ Changes to the nodes file and to the TLS files take effect without a signal.`,
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM `FILE` with its private key")
 	flags.StringVar(&options.nodeCAPath, "node-ca", "", "PEM `FILE` with the authorities of https:// nodes (default: the system's)")
 	flags.StringVar(&options.adminAddress, "admin-listen", "", "`ADDRESS` for /metrics (default: none)")
+	flags.StringSliceVar(&options.peerAddresses, "peer-gateways", nil, "comma-separated admin `ADDRESSES` of the gateways that share a virtual address with this one")
 	flags.StringVar(&options.pidPath, "pid-file", "", "`FILE` that gets the ID of the process that serves")
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "client connections; a low limit on open files reduces it")
 	flags.TextVar(&options.bufferSize, "buffer-size", config.Size{Bytes: gateway.DefaultBufferBytes}, "`SIZE` of the memory for bodies")
@@ -97,6 +100,14 @@ func (o *gatewayOptions) complete() (err error) {
 	if o.BufferBytes = o.bufferSize.Bytes; o.MaxConnections < 1 || o.BufferBytes < 1 || o.IdleTimeout <= 0 || o.drainTimeout <= 0 {
 		return errors.New("--max-connections, --buffer-size, --idle-timeout and --drain-timeout must be positive")
 	}
+	for _, address := range o.peerAddresses {
+		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || !isPort(port) {
+			return fmt.Errorf("--peer-gateways has %.200q: expected HOST:PORT, the --admin-listen of another gateway", address)
+		}
+	}
+	if len(o.peerAddresses) > 0 && o.adminAddress == "" {
+		return errors.New("--peer-gateways needs --admin-listen, at which the other gateways read this one's connections")
+	}
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
@@ -118,6 +129,11 @@ func (o *gatewayOptions) complete() (err error) {
 		o.Nodes, err = gateway.ReadNodesFile(o.nodesPath)
 	}
 	return err
+}
+
+func isPort(text string) bool {
+	port, err := strconv.ParseUint(text, 10, 16)
+	return err == nil && port > 0
 }
 
 func (o *gatewayOptions) runGateway(ctx context.Context, restarts <-chan os.Signal) error {
@@ -149,7 +165,21 @@ func (o *gatewayOptions) runGateway(ctx context.Context, restarts <-chan os.Sign
 	if o.nodesPath != "" {
 		router.WatchNodesFile(o.nodesPath)
 	}
-	admin := newMetricsServer(router)
+	routes := http.NewServeMux()
+	if len(o.peerAddresses) > 0 {
+		if err := takeover.AllowResets(listener); err != nil {
+			return fmt.Errorf("--peer-gateways: %w", err)
+		}
+		announcer := takeover.NewAnnouncer(listener)
+		listener = announcer
+		routes.Handle("GET "+takeover.Path, announcer)
+	}
+	following, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	for _, address := range o.peerAddresses {
+		go takeover.FollowGateway(following, address, o.Logger)
+	}
+	admin := newAdminServer(router, routes)
 	defer admin.Close()
 	failures := make(chan error, 2)
 	go func() { failures <- router.Serve(listener) }()
@@ -175,6 +205,7 @@ func (o *gatewayOptions) runGateway(ctx context.Context, restarts <-chan os.Sign
 		}
 		o.Logger.Info("a new process serves; waiting for the clients of this one")
 		admin.Close()
+		stopFollowing()
 		router.Drain(ctx)
 		return nil
 	}
@@ -190,9 +221,9 @@ func (o *gatewayOptions) tuneGarbageCollector() {
 	}
 }
 
-func newMetricsServer(router *gateway.Gateway) *http.Server {
+// newAdminServer adds the metrics to routes.
+func newAdminServer(router *gateway.Gateway, routes *http.ServeMux) *http.Server {
 	const timeout = 10 * time.Second
-	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(router.GetMetrics(), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	server := &http.Server{Handler: routes, ReadTimeout: timeout, WriteTimeout: timeout}
 	server.SetKeepAlivesEnabled(false)

@@ -4,7 +4,7 @@
 # first visit, at the second, and while nodes fail. Needs root, chromium, haproxy, openssl, curl and jq.
 #
 #   ROUND_TRIP_MS   between Chromium and the front end (default 20)
-#   SCENARIOS       default "haproxy gateway kill pause". Also "gateway_host_loss", which needs keepalived and adds no round trip.
+#   SCENARIOS       default "haproxy gateway kill pause". Also "gateway_host_loss", which needs keepalived and nft, and adds no round trip.
 set -euo pipefail
 [[ -n ${HAS_OWN_NETWORK:-} ]] || HAS_OWN_NETWORK=1 exec unshare --net sh -c 'ip link set lo up && exec "$@"' sh "$0" "$@"
 CLUSTER_SIZE=7
@@ -54,23 +54,10 @@ start_gateway_host() {
   local enter=(nsenter --net="/proc/$!/ns/net") pid=$!
   wait_until test ! "/proc/$pid/ns/net" -ef /proc/self/ns/net
   ip link add "host$1" master bridge0 up type veth peer name eth0 netns "$pid"
-  # Its own loopback interface stays down, so 127.0.0.1 is the address of the nodes.
-  "${enter[@]}" sh -ec "ip address add 10.9.0.1$1/24 dev eth0; ip link set eth0 up
-    echo 1 >/proc/sys/net/ipv4/conf/eth0/route_localnet; ip route add 127.0.0.1 via 10.9.0.1"
-  "${enter[@]}" "$PLENUM" gateway --listen ":$GATEWAY_PORT" --nodes "$PLENUM_ENDPOINTS" "${tls_flags[@]}" --drain-timeout 1s \
-    2>"$output_directory/gateway-$1.log" &
-  cat >"$work_directory/keepalived-$1.conf" <<CONFIG
-vrrp_instance plenum {
-  version 3
-  interface eth0
-  virtual_router_id 1
-  priority $((200 - $1))
-  advert_int 0.1
-  virtual_ipaddress {
-    $VIRTUAL_ADDRESS/24
-  }
-}
-CONFIG
+  "${enter[@]}" sh -ec "ip address add 10.9.0.1$1/24 dev eth0; ip link set eth0 up; ip link set lo up"
+  "${enter[@]}" "$PLENUM" gateway --listen ":$GATEWAY_PORT" --nodes "${PLENUM_ENDPOINTS//127.0.0.1/10.9.0.1}" "${tls_flags[@]}" --drain-timeout 1s \
+    --admin-listen :9290 --peer-gateways 10.9.0.11:9290,10.9.0.12:9290 2>"$output_directory/gateway-$1.log" &
+  sed "s|10.0.0.100|$VIRTUAL_ADDRESS|" "$script_directory/../../deploy/keepalived.conf" >"$work_directory/keepalived-$1.conf"
   "${enter[@]}" keepalived --dont-fork --log-console --no-syslog --vrrp --use-file "$work_directory/keepalived-$1.conf" \
     --pid "$work_directory/keepalived-$1.pid" --vrrp_pid "$work_directory/vrrp-$1.pid" 2>"$output_directory/keepalived-$1.log" &
 }
@@ -79,10 +66,12 @@ measure_gateway_host_loss() {
   ip link add bridge0 up type bridge
   ip address add 10.9.0.1/24 dev bridge0
   echo 1 >/proc/sys/net/ipv4/conf/bridge0/route_localnet
+  nft "add table ip nodes; add chain ip nodes prerouting { type nat hook prerouting priority dstnat; };
+    add rule ip nodes prerouting ip daddr 10.9.0.1 tcp dport $BASE_PORT-$((BASE_PORT + CLUSTER_SIZE - 1)) dnat to 127.0.0.1"
   start_gateway_host 1
   wait_until is_front_end_ready "$VIRTUAL_ADDRESS:$GATEWAY_PORT"
   start_gateway_host 2
-  sleep 1
+  wait_until grep --quiet 'Entering BACKUP' "$output_directory/keepalived-2.log"
   run_fault gateway_host_loss "$VIRTUAL_ADDRESS:$GATEWAY_PORT" "ip link set host1 nomaster" --device bridge0
 }
 
