@@ -115,8 +115,10 @@ func (x *Index) readRun(h hint, lower, upper string, run *tombstoneRun) error {
 	lowerKey, upperKey := appendRecordKey(nil, recordSpace, lower), appendRecordKey(nil, recordSpace, upper)
 	return x.iterate(lowerKey, upperKey, func(iterator *pebble.Iterator) (err error) {
 		var e schema.Entry
+		task := x.newTask(maxGapLength)
+		defer task.End()
 		isAtTombstone := func() bool {
-			if !iterator.Valid() || err != nil {
+			if task.CountRecord(); !iterator.Valid() || err != nil {
 				return false
 			}
 			err = x.decodeListed(iterator.Key()[1:], iterator.Value(), &e, false)

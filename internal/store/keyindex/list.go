@@ -84,6 +84,10 @@ func cloneListed(borrowed *schema.Entry) replica.Entry {
 // scanPage sets the digest and extent of a page, and with materialize also its
 // entries. It reports whether all entries are votes.
 func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest, reply *replica.ListReply, materialize bool) (bool, error) {
+	task := x.newTask(MaxPageEntries)
+	defer task.End()
+	// A scan for the digest alone may have counted the entries.
+	expectedCount := max(min(request.Limit, MaxPageEntries), int(reply.Digest.Count))
 	*reply = replica.ListReply{}
 	areVotes, usesGaps := true, request.VerifiedEnd == "" && !request.IncludesTombstones
 	// A step stops at the next gap, whose deletion markers Pebble would otherwise read.
@@ -98,6 +102,9 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 	var size int64
 	var e schema.Entry
 	for state := seek(max(request.Prefix, request.Start)); state != pebble.IterExhausted; {
+		if entryCount >= minTaskKeys {
+			task.CountRecord()
+		}
 		// Pebble does not promise to respect the limit.
 		if state == pebble.IterAtLimit || nextGap != nil && bytes.Compare(iterator.Key(), nextGap) >= 0 {
 			state = seek(string(nextGap[1:]))
@@ -114,7 +121,7 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 		}
 		if materialize {
 			if len(reply.Entries) == shortPageEntries {
-				reply.Entries = slices.Grow(reply.Entries, max(min(request.Limit, MaxPageEntries)-shortPageEntries, 0))
+				reply.Entries = slices.Grow(reply.Entries, max(expectedCount-shortPageEntries, 0))
 			}
 			reply.Entries = append(reply.Entries, cloneListed(&e))
 		}

@@ -140,7 +140,10 @@ func (v Snapshot) readTombstones(writes []record.KeyVersion, entries []schema.En
 	lower, upper := getVersionBounds(tombstoneSpace, versions)
 	return v.iterate(lower, upper, func(iterator *pebble.Iterator) error {
 		var indexKey []byte
+		task := v.newTask(len(order))
+		defer task.End()
 		for _, index := range order {
+			task.CountRecord()
 			write := writes[index]
 			indexKey = appendVersionKey(indexKey[:0], tombstoneSpace, write.Version, write.Key)
 			// The next key is usually the one, and a step costs less than a seek.

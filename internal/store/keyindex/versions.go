@@ -105,7 +105,10 @@ func (r Reader) findLastVersion(space byte, minimum record.Version) (highest rec
 
 // ScanTombstones implements replica.LocalMaintenance.
 func (r Reader) ScanTombstones(start record.Version, limit int, visit func(version record.Version, key []byte)) error {
+	task := r.newTask(limit)
+	defer task.End()
 	return r.scanVersions(tombstoneSpace, record.VersionRange{Start: start, End: record.MaxVersion}, func(version record.Version, key []byte) error {
+		task.CountRecord()
 		visit(version, key)
 		if limit--; limit <= 0 {
 			return ErrStopScan
