@@ -236,6 +236,14 @@ A model that wrote none of these changes read each diff that removed lines from 
 | `TestWriteIsRefusedWithinTwoSecondsOnceAMajorityOfDisksIsKnownToHang` (39ed7c3) | Stricter than what passed before: the first write keeps its 12 s, and later ones have 2 s. The expected failure for the first write is withdrawn, not fixed. |
 | The oracles of `TestSeeds`, `TestRestoreSeeds` and `TestRecoverySeeds`, and the tests of the advice after a reset (39ed7c3) | Stricter: each excuses a subset of what it excused before. |
 | `requireTableRemoved` and `failFile` in the store (72c4145) | As strict. A rebuilt index reuses file names, so the test looks for the table's footer in every table. One more operation fails. |
+| The tests of `scheduler` (177b1b0) | **Less strict.** The scheduler now follows CPU time instead of read latency, so its tests have another model. Those in which the work delays reads through a queue at a disk or link went without replacement: `TestQueueThatTheWorkLeavesDoesNotBecomeTheBaseline`, `TestDelayedEffectsOfCatchUpDoNotRaiseTheBudget` and `TestHarmfulWorkUsesTheBudgetAndNoMore`. `TestCatchUpAtItsFloorLeavesReadLatencyUnharmed` keeps its 1.15, but passes on the new model, which does not show that its old case is fixed. Only benchmarks cover those cases now. |
+| `frames_test.go`, `frame_size_test.go` and `TestIdleHugePagesAreBounded` (56f9f47) | Removed with the code that they tested. The test of the client's frame size and window has moved, and the new HTTP/2 server and the arena have their own. |
+| `TestIdleLargeBuffersSurviveOneGarbageCollection` (56f9f47), and the percentages of the garbage collector (e5828e9) | They follow changed constants of the design, and still require that idle buffers are freed and garbage is bounded. |
+| `TestFileWhoseSyncFailedHoldsNoLaterBody` (586d096) | As strict. It checks where the bodies are, instead of the number of syncs, and still requires them after a crash. |
+| The lists of unimplemented requests and lifecycle rules (b0584d5) | As strict. Each entry that is now implemented was replaced by one that is not. |
+| `test/history` and the simulation, for versions (9eaefbd) and backups (c6f6348) | Only the new bucket and the requests that name a version bypass the register model, and have rules of their own. |
+| `test/scale` with `--warm` and `--lab-spacing` (177b1b0) | Unchanged without those flags |
+| `TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite` (73ac2fa) | It has lost its mark as an expected failure, and keeps its faults and its limit. |
 | `TestCollectedTombstonesAreRememberedInBoundedMemory`, `TestInvalidRequestsAreRefused` | As strict: a new argument, and a key that is one byte above the new limit |
 
 ## Changes after the sixth review
