@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: read_cost.sh OUTPUT_DIRECTORY [flags of plenum bench]
-# Measures the servers' CPU time per GB of uniform, verified GETs in a closed loop, with each program in turn.
+# Measures the servers' CPU time per GB of uniform, verified GETs in a closed loop, for each program.
+# All programs of a case run at once, and get the load in short turns, because a virtual machine's speed changes within seconds.
 # Needs jq, and nginx for that program. cluster.sh lists more variables.
 #
 #   PROGRAMS      Plenum binaries (default: built from this checkout), and "nginx", which serves files with sendfile
@@ -12,9 +13,8 @@
 #                   tls, http2  page-cache with TLS, over HTTP/1.1 and HTTP/2
 #                   http2-small small over HTTP/2
 #   KEY_COUNT     default 3000, which is 1 GB for each node
-#   RUN_SECONDS   length of each measurement (default 5)
-#   REPEAT_COUNT  measurements of each program and case (default 3)
-#   PROBE_COMMAND shell command that starts with each measurement, such as a profiler. It gets SERVER_PIDS and RUN_NAME.
+#   ROUND_COUNT   turns of one second for each program (default 10)
+#   PROBE_COMMAND shell command that starts with a program's last turn, such as a profiler. It gets SERVER_PIDS and RUN_NAME.
 set -euo pipefail
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
@@ -28,7 +28,7 @@ start_nginx() {
 daemon off; user $(id -un); worker_processes $(taskset -c "$SERVER_CPUS" nproc); pid nginx.pid; events { worker_connections 4096; }
 http {
   access_log off; sendfile on; tcp_nopush on; keepalive_requests 100000000; open_file_cache max=500;
-  ssl_certificate $work_directory/certificate.pem; ssl_certificate_key $work_directory/key.pem;
+  ${AWS_CA_BUNDLE:+ssl_certificate $AWS_CA_BUNDLE; ssl_certificate_key $work_directory/key.pem;}
   ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   client_max_body_size 0; client_body_temp_path uploads; root files;
   server {
@@ -43,55 +43,77 @@ CONFIG
   wait_until curl --silent --insecure --fail --noproxy '*' --output /dev/null "$PLENUM_ENDPOINTS/"
 }
 
-evict_continuously() { while sleep 0.25; do evict_files "$cluster_directory"; done; }
+evict_continuously() { while sleep 0.25; do evict_files "$disk_directory"; done; }
 
-# Usage: measure_case PROGRAM CASE RUN [FLAG]...
+# Usage: start_program PROGRAM CASE DIRECTORY. Writes DIRECTORY/env for run_generator, and adds to server_pids.
+start_program() {
+  local pids
+  cluster_directory=$3 PLENUM=$1 node_pids=() BASE_PORT=$((BASE_PORT + 300))
+  [[ $1 != nginx ]] || PLENUM=$GENERATOR
+  create_cluster "$CLUSTER_SIZE"
+  [[ $2 != @(tls|http2*) ]] || enable_tls "$CLUSTER_SIZE"
+  if [[ $1 == nginx ]]; then start_nginx "$2"; else start_nodes "$CLUSTER_SIZE"; fi
+  pids=$( (printf '%s\n' "${node_pids[@]}"; pgrep --parent "${node_pids[0]}" || true) | paste -s -d ,)
+  [[ -z ${AWS_CA_BUNDLE:-} ]] || cp "$AWS_CA_BUNDLE" "$3"
+  echo "export PLENUM_ENDPOINTS=$PLENUM_ENDPOINTS SERVER_PIDS=$pids AWS_CA_BUNDLE=${AWS_CA_BUNDLE:+$3/certificate.pem}" >>"$3/env"
+  server_pids+=("${node_pids[@]}")
+  run_generator "$3" --prefill-only --connections 14
+}
+
+# Usage: run_generator DIRECTORY [FLAG]...
+run_generator() (
+  # shellcheck source=/dev/null
+  source "$1/env"
+  [[ -z ${RUN_NAME:-} ]] || env --chdir "$output_directory" bash -c "${PROBE_COMMAND:-}" &
+  "${generator[@]}" --mix get --skew 0 --skip-etags --connections 112 --server-pids "$SERVER_PIDS" "${flags[@]}" "${@:2}" \
+    >/dev/null 2>>"$output_directory/generator.log"
+  wait
+)
+
+# Usage: measure_case CASE [FLAG]...
 measure_case() {
-  local name flags=(--sizes lab --keys "${KEY_COUNT:-3000}") warmup=3 pids eviction_pid=
-  name=$(basename "$1")-$2-$3 cluster_directory=$work_directory/cluster PLENUM=$1
-  case $2 in
+  local flags=(--sizes lab --keys "${KEY_COUNT:-3000}") parent=$work_directory server_pids=() BASE_PORT=$BASE_PORT program round name
+  case $1 in
     tile-cache) flags=(--sizes lab --keys 500) ;;
     page-cache | tls) ;;
-    cold) cluster_directory=$disk_directory/cluster ;;
+    cold) parent=$disk_directory ;;
     small) flags=(--sizes 4KiB --keys 3000) ;;
     http2) flags+=(--http2) ;;
     http2-small) flags=(--sizes 4KiB --keys 3000 --http2) ;;
-    *) exit_with_error "CASES has the unknown case $2" ;;
+    *) exit_with_error "CASES has the unknown case $1" ;;
   esac
-  flags+=(--mix get --skew 0 --skip-etags)
-  [[ $1 != nginx ]] || PLENUM=$GENERATOR
-  create_cluster "$CLUSTER_SIZE"
-  enable_tls "$([[ $2 == @(tls|http2*) ]] && echo "$CLUSTER_SIZE" || echo 0)"
-  [[ $2 == @(tls|http2*) ]] || PLENUM_ENDPOINTS=${PLENUM_ENDPOINTS//https:/http:}
-  if [[ $1 == nginx ]]; then start_nginx "$2"; else start_nodes "$CLUSTER_SIZE"; fi
-  "${generator[@]}" "${flags[@]}" --prefill-only --connections 14 &>>"$output_directory/generator.log"
-  if [[ $2 == cold ]]; then
-    evict_files "$cluster_directory"
+  for program in $PROGRAMS; do start_program "$program" "$1" "$parent/clusters/${program##*/}"; done
+  if [[ $1 == cold ]]; then
     evict_continuously &
-    eviction_pid=$!
+    server_pids+=($!)
   fi
-  pids=$( (printf '%s\n' "${node_pids[@]}"; pgrep --parent "${node_pids[0]}" || true) | paste -s -d ,)
-  (sleep "$warmup" && SERVER_PIDS=$pids RUN_NAME=$name env --chdir "$output_directory" bash -c "${PROBE_COMMAND:-}") &
-  "${generator[@]}" "${flags[@]}" --skip-prefill --connections 112 --warmup "${warmup}s" --duration "${RUN_SECONDS:-5}s" \
-    --server-pids "$pids" --output "$output_directory/$name.json" "${@:4}" >/dev/null 2>>"$output_directory/generator.log"
-  wait $!
-  echo "case=$2 program=$(basename "$1") $(jq --raw-output '.server_us_per_request as $time | .summary[-1]
-    | "core_seconds_per_gb=\($time * .rate / .megabytes_per_second | round / 1000) cpu_us_per_get=\($time * 10 | round / 10)"
-    + " rate=\(.rate | round) p99_ms=\(.p99_ms * 10 | round / 10) errors=\(.errors // 0)"' "$output_directory/$name.json")"
-  [[ -z $eviction_pid ]] || kill "$eviction_pid"
-  if [[ $1 == nginx ]]; then # Its workers would outlive SIGKILL.
-    kill "${node_pids[0]}"
-    wait "${node_pids[0]}"
-  fi
-  delete_cluster
+  for ((round = 0; round <= ${ROUND_COUNT:=10}; round++)); do
+    for program in $PROGRAMS; do
+      name=${program##*/}-$1
+      # Round 0 fills the caches.
+      RUN_NAME=$( ((round < ROUND_COUNT)) || echo "$name") run_generator "$parent/clusters/${program##*/}" --skip-prefill \
+        --warmup "$( ((round > 0)) && echo 200ms || echo 2s)" --duration 1s --output "$output_directory/$name.$round.json" "${@:2}"
+    done
+  done
+  for program in $PROGRAMS; do
+    name=${program##*/}-$1
+    echo "case=$1 program=${program##*/} $(seq -f "$output_directory/$name.%g.json" "$ROUND_COUNT" | xargs jq --slurp --raw-output '
+      def median: sort | (.[length / 2 | floor] + .[(length - 1) / 2 | floor]) / 2;
+      map(.summary[-1] + {time: .server_us_per_request}) | map(.time * .rate / .megabytes_per_second) as $costs
+      | "core_seconds_per_gb=\($costs | median | round / 1000) range=\($costs | min | round / 1000)-\($costs | max | round / 1000)"
+      + " cpu_us_per_get=\(map(.time) | median | round) rate=\(map(.rate) | median | round) errors=\([.[].errors[]?] | add // 0)"')"
+  done
+  kill "${server_pids[@]}"
+  wait
+  node_pids=()
+  rm -rf "$parent/clusters"
 }
 
 prepare_nodes "$@"
 create_disk_directory
 divide_cpus
 : "${PROGRAMS:=$PLENUM}"
-for ((run = 1; run <= ${REPEAT_COUNT:-3}; run++)); do
-  for case_name in ${CASES:-tile-cache page-cache cold small tls http2 http2-small}; do
-    for program in $PROGRAMS; do measure_case "$program" "$case_name" "$run" "${@:2}"; done
-  done
+for case_name in ${CASES:-tile-cache page-cache cold small tls http2 http2-small}; do
+  unset AWS_CA_BUNDLE
+  measure_case "$case_name" "${@:2}"
 done
