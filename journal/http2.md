@@ -97,6 +97,32 @@ without it, and 180, 174, 200 for 342780c. For single 4 KiB GETs at 8,000/s the 
 **The remaining profile:** the scheduler's sleeps and wake-ups 23%, socket writes 15%, AES-GCM 14%, copies 10%, the S3
 handler 8%, reading frames 7%. The first needs a library that writes frames from the handler's goroutine.
 
+## Frames from the handler
+
+The goal became 1.25 times the CPU per GB of nginx, from 1.7. `net/http` was 22% of the profile and its five copies 15%. Removing the two
+copies that were ours would have given about 1.4, and the two layers below the library already parsed and rewrote its frames. So 720b814 replaced it.
+
+`golang.org/x/net/http2` still parses and validates frames, and does HPACK with its limits. The project has the stream states and flow control:
+
+- One goroutine reads, and never waits for a write. Its answers go to a queue of 128 KiB, whose overflow closes the connection.
+- A handler takes the connection's turn, reserves from both windows, encrypts up to 126 KiB and writes that. It loads a chunk before its turn, so a slow disk delays no other stream.
+- A connection has at most 128 handlers. A reset stream frees its slot in the protocol at once, and a new one waits for the handler, as in `net/http`.
+- A request keeps its `expect` header, so none has to be invented.
+
+| Core-seconds per GB, three runs with Reno | 993034b | 720b814 | nginx 1.22 |
+|---|---|---|---|
+| Tiles | 2.44, 2.05, 2.04 | 1.63, 1.48, 1.47 | 2.21, 2.04, 2.27 |
+| The same over HTTP/1.1 with TLS | 2.59, 2.01, 2.06 | 1.98, 1.44, 1.46 | 1.77, 1.51, 1.51 |
+| 4 KiB, µs per GET | 161, 130, 139 | 93, 89, 88 | |
+
+HTTP/2 now costs what HTTP/1.1 with TLS does. The price is 850 lines of protocol code instead of 320, without a library's security updates for them.
+
+h2spec passed 132 of its 145 cases, against 137 with `net/http`. The new failures are frames for a closed stream, which are ignored as RFC 9113 allows, and priorities, which it has
+deprecated. A request on a lower stream ID was ignored too, and is now a connection error.
+
+**One mistake was found by reading.** Each piece counted as progress, and a piece can now be as small as the window. A client could thus have kept a stream
+forever with updates of one byte. Only 16 KiB count.
+
 ## Late writes
 
 On HTTP/1.1 the socket shows a close. A stream's reset is a frame, which may wait behind others, and `net/http` has no way to ask

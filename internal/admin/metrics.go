@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
 
+	"plenum/internal/recycle"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -238,6 +239,7 @@ func (w metricWriter) addStore(options *Options) {
 		float64(metrics.RebuildUnixTime))
 	w.addCounter("store_tile_cache_hits", "Body reads served by the cache of popular tiles.", float64(metrics.TileCacheHits))
 	w.addCounter("store_tile_cache_misses", "Other body reads for this node's clients.", float64(metrics.TileCacheMisses))
+	w.addGauge("huge_buffer_bytes", "Buffers for direct I/O in use, of 64 MiB. Further ones are slower.", float64(recycle.GetUsedArenaBytes()))
 	w.addCounter("store_cache_hits", "Index block reads served by the cache.", float64(metrics.CacheHits))
 	w.addCounter("store_cache_misses", "Index block reads served by the file system.", float64(metrics.CacheMisses))
 	w.addGauge("store_queued_requests", "Requests that wait for a commit.", float64(metrics.QueuedRequests))

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path"
 	"path/filepath"
@@ -44,8 +45,9 @@ type unreadTile struct {
 // tileNode has a small tile cache, frequent garbage collections, and its bodies under mountPath.
 type tileNode struct {
 	harness.Bucket
-	t         *testing.T
-	mountPath string
+	t          *testing.T
+	mountPath  string
+	metricsURL string
 }
 
 func startTileNode(t *testing.T, mountPath string) tileNode {
@@ -59,7 +61,7 @@ func startTileNode(t *testing.T, mountPath string) tileNode {
 	command.Env = append(command.Environ(), "GOGC=10")
 	node.StartCommand(command)
 	cluster.WaitUntilVoting()
-	n := tileNode{node.OpenBucket("tiles"), t, mountPath}
+	n := tileNode{node.OpenBucket("tiles"), t, mountPath, "http://" + node.Config.Admin.Listen + "/metrics"}
 	require.NoError(t, n.Create(t.Context()))
 	return n
 }
@@ -182,4 +184,21 @@ func checkUnreadTiles(t *testing.T, mountPath string) {
 		assert.NoError(t, tile.verify(0))
 	}
 	require.NoError(t, slowReaders.Wait())
+
+	// The garbage collector does not free the buffers of direct reads, whether their client reads them or leaves.
+	n.evictPageCache()
+	for offset := range 32 {
+		require.NoError(t, n.openTile("other", offset, other[offset:]).body.Close())
+	}
+	require.Eventually(t, n.hasReleasedHugeBuffers, time.Minute, 50*time.Millisecond)
+}
+
+func (n tileNode) hasReleasedHugeBuffers() bool {
+	response, err := http.Get(n.metricsURL)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(response.Body)
+	return bytes.Contains(metrics, []byte("\nplenum_huge_buffer_bytes 0\n"))
 }

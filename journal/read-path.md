@@ -1,0 +1,107 @@
+# The CPU time of a tile GET
+
+## Problem
+
+At 993034b a cached GET cost up to 3.7 times the CPU of nginx with `sendfile`, and a cold one half as much again. The quorum was 5% of that.
+The rest was passes over the bytes: a copy from the page cache or from a huge page, a CRC, a copy into the socket, and the page faults
+of buffers that each garbage collection had freed. Throwaway patches had reached 0.61 times for cold tiles and 0.67 for cached ones.
+They had a CRC in assembly, and a ring of buffers that was reused without knowing whether a socket still referred to it.
+
+## Method
+
+`scripts/bench/read_cost.sh`, in core-seconds per GB of verified answers, on EPYC virtual machines. **Whole runs in turn were useless:** on an
+otherwise idle machine one binary cost 1.10 to 1.42. All clusters of a case now stay up, and get the load in turns of one second.
+
+These hosts use BBR. Its pacing timer leaves the virtual machine twice for each 64 KiB, which was 11 to 27% of a node's profile, and
+nginx pays that too. A different congestion control for loopback clients would improve every figure here and nothing in a lab, so there is none.
+
+## Results
+
+RESULTS
+
+## What each change gains
+
+One binary with a switch for each mechanism, three server cores, medians of six turns. Cold tiles had one node, and the others three.
+
+| Cold tiles | Core-seconds per GB | GET/s |
+|---|---|--:|
+| 993034b | 1.13 (1.04–1.26) | 5,744 |
+| **All changes** | 0.86 (0.83–1.07) | 7,148 |
+| Direct reads into heap buffers instead of the arena of huge pages | 0.99 (0.89–1.21) | 6,028 |
+| Each collection frees the idle buffers | 0.92 (0.89–1.09) | 6,953 |
+| Socket calls that tell the scheduler | 0.96 (0.78–1.08) | 6,517 |
+| Not kept: the descriptor with `O_DIRECT` stays open | 0.85 (0.82–1.03) | 7,193 |
+| Not kept: one read in 64 fills the page cache, instead of one in 16 | 0.84 (0.74–0.90) | 7,157 |
+| Not kept: CRC-32 with the IEEE polynomial | 0.82 (0.75–0.88) | 7,679 |
+
+| Tiles that fit the tile cache | BBR | Reno |
+|---|---|---|
+| 993034b | 0.68 (0.62–0.75) | 0.64 (0.53–0.76) |
+| **All changes** | 0.52 (0.49–0.60) | 0.48 (0.44–0.62) |
+| Copied into the socket | 0.58 (0.51–0.66) | 0.55 (0.53–0.76) |
+| Not kept: `MADV_HUGEPAGE` on that part of the heap | 0.45 (0.42–0.66) | 0.46 (0.40–0.55) |
+| nginx | 0.37 (0.31–0.47) | |
+
+The raw socket calls have the widest range, but the runtime's monitor thread went from 3.8% of the profile to 0.2%.
+
+## Sending by reference (5842fd6)
+
+A socket can refer to pages long after the call that sent them. On loopback it does so until the receiver has read them, so even their
+acknowledgement proves nothing.
+
+| Option | Verdict |
+|---|---|
+| Verify the page cache in place, then `sendfile` | Wrong. A later hole zeroes the pages on ext4, but not on tmpfs, where benchmarks run. |
+| `vmsplice` of recycled buffers, reused once `SIOCOUTQ` is 0 | Wrong for a gateway on the same host |
+| `MSG_ZEROCOPY` | It reports completions, but loopback copies anyway, so no gain could be measured here. |
+| Cold reads into new huge pages, `vmsplice`, then `MADV_DONTNEED` | 108 µs for a tile in a bare program, against 124 with a copy and 81 with the unsafe reuse. That is 5% of a GET, and one stalled socket would pin 2 MiB that nothing accounts for. |
+| A tile cache outside the heap | Each reader would need a reference count, and a mistake sends zeros. |
+| **A tile cache in the heap, whose finalizer calls `MADV_DONTNEED`** | Chosen |
+
+The collector already knows when no Go code refers to an entry. The finalizer then unmaps its pages before the heap can reuse their addresses, and the
+kernel keeps them for any socket. So the cache counts toward the heap's limit as before, and no interface changed. After an eviction a socket pins
+only the pages that it would otherwise have copied, within the same socket buffer limits. The sender asks package `immutable` by address, so no caller can pass a wrong flag.
+
+A pipe is held only during one `vmsplice` and `splice`. What the socket refuses is dropped from it, so a slow client holds no descriptor.
+
+Pinning pages of 4 KiB is 10.6% of the profile, against 3.0% for huge ones. But an eviction splits a huge page for good, so the advice in the table helps only
+a fresh cache. Lasting huge pages need eviction by segments, and a budget for the segments that slow clients pin.
+
+`TestUnreadTilesSurviveHolesEvictionsAndBufferReuse` failed on ext4 and XFS without `MADV_DONTNEED`, and with references to every buffer. With references to the page cache it failed SENDFILE.
+
+## The arena (e793398)
+
+A cold read went into a huge page and was copied out. It now stays there until it has been sent. The 64 MiB that those pages had are one arena, from which
+a read takes the lowest free range when its turn at the disk comes. A waiting read has no buffer. This is the only memory that the collector does not
+free, so a forgotten reply would shrink it. That would cost speed and never an answer, and `plenum_huge_buffer_bytes` shows it. A cleanup
+that takes such buffers back was rejected, because a slice of one can outlive its reply.
+
+## TLS (720b814)
+
+HTTP/1.1 copied 32 KiB for the timer's sake, and then made a system call for each record. Now up to 126 KiB are encrypted into one write. The
+ciphertext is that copy. Pieces of 63 KiB cost the same within the noise. [HTTP/2](http2.md#frames-from-the-handler) uses the same sender.
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Profile-guided optimization | 75 µs for a 4 KiB GET with and without it, in eight turns. The first build took 260 s of CPU. |
+| A library's vector CRC-32C | There is none. `klauspost/crc32` uses AVX-512 only for the IEEE polynomial, as the standard library does. |
+| Touching a block's cache lines before its CRC | 24 µs instead of 27 for a tile from the disk, but 18 instead of 14 for one in the cache. IEEE takes 15 and 12. |
+
+## What stands in the way
+
+Percent of a cold GET on one node, which costs 0.86:
+
+| Part | Share | What would remove it |
+|---|--:|---|
+| TCP on loopback, with the receiver's side and the timers | 31 | Nothing. nginx has it too. |
+| The copy into the socket, and clearing its pages | 11 | `MSG_ZEROCOPY` on a real network card |
+| CRC-32C | 12 | Half of it: the IEEE polynomial in a later disk format |
+| The direct read, with its `open` | 8 | A third of it: open descriptors. A lab has 60,000 body files, so few would stay open. |
+| The buffered sixteenth of the reads, and the caches that it fills | 9 | A filter for tiles that are read only once. It needs more data than these machines hold to show a gain. |
+| Choosing a copy, the goroutine that a hung disk may keep, and the disk's queue | 13 | |
+| HTTP, the signature, the quorum, the scheduler and the collector | 16 | |
+
+A tile from a peer's disk cost 3.13 (2.75–3.75) on both nodes together, against 3.72 (3.42–4.37), with two busy cores and all reads forced to peers.
+Of that, the sockets between the peers are about 30%, AES-GCM 15%, and the scheduler with its monitor 14%. No copy in user space remains.
