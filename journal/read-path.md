@@ -64,8 +64,9 @@ only the pages that it would otherwise have copied, within the same socket buffe
 
 A pipe is held only during one `vmsplice` and `splice`. What the socket refuses is dropped from it, so a slow client holds no descriptor.
 
-Pinning pages of 4 KiB is 10.6% of the profile, against 3.0% for huge ones. But an eviction splits a huge page for good, so the advice in the table helps only
-a fresh cache. Lasting huge pages need eviction by segments, and a budget for the segments that slow clients pin.
+Pinning pages of 4 KiB is 10.6% of the profile, against 3.0% for huge ones. But each eviction splits a huge page, so the advice in the table helps mostly
+a fresh cache. It also stays on that part of the heap, where a page fault may then wait for the kernel to compact memory. Lasting huge pages need eviction by
+segments, and a budget for the segments that slow clients pin.
 
 `TestUnreadTilesSurviveHolesEvictionsAndBufferReuse` failed on ext4 and XFS without `MADV_DONTNEED`, and with references to every buffer. With references to the page cache it failed SENDFILE.
 
