@@ -15,10 +15,6 @@ otherwise idle machine one binary cost 1.10 to 1.42. All clusters of a case now 
 These hosts use BBR. Its pacing timer leaves the virtual machine twice for each 64 KiB, which was 11 to 27% of a node's profile, and
 nginx pays that too. A different congestion control for loopback clients would improve every figure here and nothing in a lab, so there is none.
 
-## Results
-
-RESULTS
-
 ## What each change gains
 
 One binary with a switch for each mechanism, three server cores, medians of six turns. Cold tiles had one node, and the others three.
@@ -68,7 +64,7 @@ Pinning pages of 4 KiB is 10.6% of the profile, against 3.0% for huge ones. But 
 a fresh cache. It also stays on that part of the heap, where a page fault may then wait for the kernel to compact memory. Lasting huge pages need eviction by
 segments, and a budget for the segments that slow clients pin.
 
-`TestUnreadTilesSurviveHolesEvictionsAndBufferReuse` failed on ext4 and XFS without `MADV_DONTNEED`, and with references to every buffer. With references to the page cache it failed SENDFILE.
+`TestUnreadTilesSurviveHolesEvictionsAndBufferReuse` failed on ext4 and XFS without `MADV_DONTNEED`, and with references to every buffer. With references to the page cache it failed on ext4.
 
 ## The arena (e793398)
 
