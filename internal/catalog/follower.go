@@ -59,6 +59,9 @@ func IsNeededInBackup(committed *record.Record) bool {
 	return committed.IsLive() || len(committed.GetPending()) > 0
 }
 
+// IsVersionedBucket takes the record of a bucket.
+func IsVersionedBucket(bucket *record.Record) bool { return isVersionedBucket(bucket) }
+
 // GetBackupKeyPrefixes returns prefixes that cover all records of the objects under keyPrefix in bucket, and those of the bucket itself.
 func GetBackupKeyPrefixes(bucket, keyPrefix string) (prefixes []string) {
 	for _, objectPrefix := range []string{getObjectKey(bucket, keyPrefix), objectSpace + bucket + generationSeparator} {

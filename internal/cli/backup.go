@@ -189,10 +189,10 @@ func runBackupOnce(ctx context.Context, command *cobra.Command, running *followe
 	} else if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Checkpoint %s: %s objects (%s), of which %s written and %s deleted. Copied %s in %s.\n",
+	fmt.Fprintf(command.OutOrStdout(), "Checkpoint %s: %s objects (%s), of which %s written and %s deleted. Copied %s in %s, with %s of traffic to the nodes.\n",
 		archive.FormatTime(checkpoint.Time), humanize.Comma(checkpoint.ObjectCount), humanize.IBytes(uint64(checkpoint.ByteCount)),
 		humanize.Comma(checkpoint.WrittenCount), humanize.Comma(checkpoint.DeletedCount),
-		humanize.IBytes(uint64(running.GetCopiedBytes())), time.Since(started).Round(10*time.Millisecond))
+		humanize.IBytes(uint64(running.GetCopiedBytes())), time.Since(started).Round(10*time.Millisecond), humanize.IBytes(uint64(running.GetExchangedBytes())))
 	if checkpoint.UnreadableCount > 0 {
 		return fmt.Errorf("objects whose newest version the cluster could not supply: %d; plenum backup verify names all of them", checkpoint.UnreadableCount)
 	}

@@ -20,8 +20,9 @@ import (
 const entrySpace = "e"
 
 const (
-	cacheBytes    = 64 << 20
-	memTableBytes = 16 << 20
+	memTableBytes, maxMemTableCount = 32 << 20, 3
+	// Pebble charges the memtables to the block cache.
+	cacheBytes = 64<<20 + maxMemTableCount*memTableBytes
 )
 
 // ErrStop ends a scan early and without an error.
@@ -39,13 +40,13 @@ func (silentLogger) Fatalf(format string, arguments ...any) {
 // Open opens or creates the database in directory. One that isTemporary does not survive a crash.
 func Open(fs vfs.FS, directory string, isTemporary bool) (*pebble.DB, error) {
 	options := &pebble.Options{
-		FS: fs, Logger: silentLogger{}, CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
-		DisableWAL: isTemporary, L0StopWritesThreshold: 24, FormatMajorVersion: pebble.FormatColumnarBlocks,
+		FS: fs, Logger: silentLogger{}, CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTableCount,
+		DisableWAL: isTemporary, L0CompactionThreshold: 6, L0StopWritesThreshold: 24, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		// Without a listener, Pebble ends the process when it finds a wrong checksum.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
-	options.Levels[0].FilterPolicy, options.Levels[0].BlockSize = bloom.FilterPolicy(10), 16<<10
+	options.Levels[0].FilterPolicy, options.Levels[0].BlockSize, options.TargetFileSizes[0] = bloom.FilterPolicy(10), 8<<10, 8<<20
 	return pebble.Open(directory, options)
 }
 
@@ -62,6 +63,32 @@ func (r Reader) Get(key []byte, message wire.Message) (bool, error) {
 	}
 	defer closer.Close()
 	return true, wire.Decode(bytes.Clone(value), message)
+}
+
+// GetEach visits the value of each of keys that has one in space. It shares an iterator, and is fastest if keys ascend.
+func (r Reader) GetEach(space string, keys []string, visit func(index int, value []byte) error) error {
+	iterator, err := r.Source.NewIter(&pebble.IterOptions{LowerBound: []byte(space), UpperBound: []byte(record.GetPrefixEnd(space))})
+	if err != nil {
+		return err
+	}
+	buffer := []byte(space)
+	for index := 0; index < len(keys) && err == nil; index++ {
+		if buffer = append(buffer[:len(space)], keys[index]...); iterator.SeekPrefixGE(buffer) {
+			err = visit(index, iterator.Value())
+		} else {
+			err = iterator.Error()
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// GetEntries is GetEntry for each of keys.
+func (r Reader) GetEntries(keys []string) ([]*archive.Entry, error) {
+	entries := make([]*archive.Entry, len(keys))
+	return entries, r.GetEach(entrySpace, keys, func(index int, value []byte) error {
+		entries[index] = new(archive.Entry)
+		return wire.Decode(bytes.Clone(value), entries[index])
+	})
 }
 
 // Has reports whether key has a value.

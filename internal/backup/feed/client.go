@@ -110,7 +110,13 @@ func (c Client) callForResults(ctx context.Context, method byte, request wire.Me
 
 // ReadRecords reads the first of keys at quorum, and at least one. Each read is linearizable.
 func (c Client) ReadRecords(ctx context.Context, keys []string) ([]Result, error) {
-	return c.callForResults(ctx, methodReadRecords, (*keyList)(&keys), len(keys))
+	results, err := c.callForResults(ctx, methodReadRecords, (*keyList)(&keys), len(keys))
+	for index := 0; index < len(results) && err == nil; index++ {
+		if result := &results[index]; result.Failure == "" && (result.Record == nil || result.Record.Key != keys[index]) {
+			err = fmt.Errorf("%w: result %d is not that of its key", wire.ErrMalformed, index)
+		}
+	}
+	return results, err
 }
 
 // ReadBodies returns the bodies of the first of contents, which pairs keys with content versions. In

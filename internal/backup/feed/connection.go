@@ -30,10 +30,12 @@ const (
 	// IdleTimeout is the time without a request after which a node closes a connection.
 	IdleTimeout = MaxSnapshotAge
 	// maxSessions bounds the connections of all followers to one node. Each may hold one reply.
-	maxSessions = 32
+	maxSessions = 64
 	// socketBufferBytes saves a system call for each TLS record.
 	socketBufferBytes = 256 << 10
-	frameHeaderSize   = 4
+	// recordBytes is the plaintext of a full TLS record.
+	recordBytes     = 16 << 10
+	frameHeaderSize = 4
 )
 
 var errOtherCredential = errors.New("the node does not accept the follower's credential: it has been revoked or " +
@@ -125,24 +127,36 @@ func (s *Server) GetTLSConfig(ctx context.Context, hello *tls.ClientHelloInfo) (
 }
 
 // ServeConnection answers the requests of an authenticated follower until the connection fails. flush follows each reply.
+// A connection whose credential has been revoked gets one reply, and takes no slot from the other followers.
 func (s *Server) ServeConnection(ctx context.Context, conn *tls.Conn, flush func() error) {
-	defer s.sessionCount.Add(-1)
-	isAdmitted := s.sessionCount.Add(1) <= maxSessions
 	session := s.Service.NewSession(getFollowerID(conn.ConnectionState().ServerName))
 	defer session.Close()
-	output := bufio.NewWriterSize(conn, 16<<10)
-	for conn.SetReadDeadline(time.Now().Add(IdleTimeout)) == nil {
+	refusal, timeout := session.checkCredential(ctx), dialTimeout
+	if refusal == nil {
+		defer s.sessionCount.Add(-1)
+		if s.sessionCount.Add(1) > maxSessions {
+			refusal = fmt.Errorf("the node already has %d connections of followers", maxSessions)
+		}
+	}
+	output := bufio.NewWriterSize(conn, recordBytes)
+	for ; conn.SetReadDeadline(time.Now().Add(timeout)) == nil; timeout = IdleTimeout {
 		request, err := readFrame(conn, maxRequestBytes)
 		if err != nil {
 			return
 		}
-		reply := [][]byte{fmt.Appendf([]byte{statusFailed}, "the node already has %d connections of followers", maxSessions)}
-		if isAdmitted {
+		var reply [][]byte
+		if refusal != nil {
+			reply = encodeError(refusal)
+		} else {
 			callContext, cancel := context.WithTimeout(ctx, contentTimeout)
 			reply = session.Serve(callContext, *request)
 			cancel()
 		}
-		if writeFrame(output, reply) != nil || output.Flush() != nil || flush() != nil || !isAdmitted {
+		if writeFrame(output, reply) != nil || output.Flush() != nil || flush() != nil {
+			return
+		} else if refusal != nil || reply[0][0] == statusRevoked {
+			_ = conn.SetReadDeadline(time.Now().Add(time.Second))
+			_, _ = conn.Read(make([]byte, 1)) // The close resets the connection, which could discard the reply.
 			return
 		}
 		recycle.PutBuffer(request)
@@ -192,7 +206,7 @@ func Dial(ctx context.Context, address string, credential Credential) (Transport
 		}
 		return nil, err
 	}
-	return &tlsTransport{conn: conn, output: bufio.NewWriterSize(conn, 16<<10)}, nil
+	return &tlsTransport{conn: conn, output: bufio.NewWriterSize(conn, recordBytes)}, nil
 }
 
 func (t *tlsTransport) RoundTrip(ctx context.Context, request [][]byte) (_ []byte, err error) {

@@ -71,10 +71,15 @@ func (s *Session) closeSnapshot() {
 func (s *Session) Serve(ctx context.Context, request []byte) [][]byte {
 	s.releaseContent()
 	reply, err := s.dispatch(ctx, request)
+	if err != nil {
+		return encodeError(err)
+	}
+	return wireVersion.EncodeBuffers([]byte{statusOK}, reply)
+}
+
+func encodeError(err error) [][]byte {
 	status := statusFailed
 	switch {
-	case err == nil:
-		return wireVersion.EncodeBuffers([]byte{statusOK}, reply)
 	case errors.Is(err, catalog.ErrNoSuchAccessKey):
 		status = statusRevoked
 	case errors.Is(err, replica.ErrGone), errors.Is(err, replica.ErrDamaged):

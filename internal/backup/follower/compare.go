@@ -206,12 +206,17 @@ func (c *comparison) comparePage(ctx context.Context, versions record.VersionRan
 
 // dropKeys forgets keys that may have been deleted and purged.
 func (c *comparison) dropKeys(keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
 	u := c.index.beginUpdate()
-	for _, key := range keys {
+	u.loadVersions(keys)
+	stored, err := u.GetEntries(keys)
+	u.check(err)
+	for index, key := range keys {
 		u.setVersion(key, record.Version{})
-		stored, err := u.GetEntry(key)
 		// In another history, a lower version may replace the key's.
-		if u.check(err); stored != nil || c.dropBelow == math.MaxUint64 && c.options.Filter.Selects(key) {
+		if stored[index] != nil || c.dropBelow == math.MaxUint64 && c.options.Filter.Selects(key) {
 			u.addPending(key, "")
 		}
 	}
@@ -220,7 +225,11 @@ func (c *comparison) dropKeys(keys []string) error {
 
 // raiseVersions takes writes that may not be committed. The read of a pending key sets its version anew.
 func (c *comparison) raiseVersions(writes []record.KeyVersion) error {
+	if len(writes) == 0 {
+		return nil
+	}
 	u := c.index.beginUpdate()
+	u.loadVersions(record.GetKeys(writes))
 	for _, write := range writes {
 		if u.getVersion(write.Key).Less(write.Version) {
 			if u.setVersion(write.Key, write.Version); c.options.Filter.Selects(write.Key) {

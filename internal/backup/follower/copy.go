@@ -27,6 +27,7 @@ const (
 	// maxUnreadableKeys bounds the keys that a checkpoint may leave out.
 	maxUnreadableKeys = 100_000
 	keysPerRead       = 1024
+	concurrentReads   = 4
 )
 
 // change is the outcome of reading one pending key.
@@ -57,6 +58,9 @@ func (g *group) isFull() bool {
 type copier struct {
 	*Follower
 	voters *voterSet
+	// onlyAddsHistory leaves each key pending but the missing predecessors of the versions that the backup has.
+	// A checkpoint from before a mass delete must not get the delete markers and removals that followed during its pass.
+	onlyAddsHistory bool
 	// firstSegment is the number of the next segment at the start of the round.
 	firstSegment uint64
 	packWriters  *errgroup.Group
@@ -70,32 +74,40 @@ type copier struct {
 // copyChanges is copyPending for all keys. A versioned write that it reads may be newer than the snapshots, which then lack the version that
 // this write has replaced. That was committed in the history before the write was sent, so a second comparison finds it.
 func (f *Follower) copyChanges(ctx context.Context, voters *voterSet) ([]*change, map[string]string, error) {
-	last, unreadable, err := f.copyPending(ctx, voters, "")
-	if err != nil || !f.mayLackHistory && !slices.ContainsFunc(last, (*change).mayHaveHistory) {
+	last, unreadable, err := f.copyPending(ctx, voters, false)
+	if err != nil || !f.mayLackHistory && !slices.ContainsFunc(last, f.mayHaveHistory) {
 		return last, unreadable, err
 	} else if err := f.appendChanges(ctx, last, nil); err != nil {
 		return nil, nil, err
 	} else if _, err := f.compareWithCover(ctx, voters, false); err != nil {
 		return nil, nil, err
 	}
-	last, unreadableHistory, err := f.copyPending(ctx, voters, string(record.HistoryKeySpace))
-	maps.DeleteFunc(unreadable, func(key, _ string) bool { return key[0] == record.HistoryKeySpace })
+	last, unreadableHistory, err := f.copyPending(ctx, voters, true)
 	maps.Copy(unreadable, unreadableHistory)
 	f.mayLackHistory = err != nil
 	return last, unreadable, err
 }
 
-// mayHaveHistory is also true for a key that has become absent, because the tombstone of a versioned delete may have been purged.
-func (c *change) mayHaveHistory() bool {
-	return c.entry.IsVersionedWrite() || c.entry.Key[0] == record.ObjectKeySpace && c.failure == "" && c.entry.Version.IsZero()
+// mayHaveHistory reports whether c can be a versioned write. The tombstone of one may have been purged, and the
+// index may not know yet that its bucket is versioned.
+func (f *Follower) mayHaveHistory(c *change) bool {
+	if c.failure != "" || c.entry.Key[0] == record.HistoryKeySpace {
+		return false
+	} else if c.entry.IsVersionedWrite() || c.entry.Key[0] == record.BucketKeySpace && catalog.IsVersionedBucket(&c.entry.Record) {
+		return true
+	} else if !c.entry.Version.IsZero() {
+		return false
+	}
+	bucket, err := f.index.GetEntry(string(record.BucketKeySpace) + catalog.GetRecordBucket(c.entry.Key))
+	return err != nil || bucket != nil && catalog.IsVersionedBucket(&bucket.Record)
 }
 
-// copyPending stores all pending keys that start with prefix, but those that it returns, each with its cause. The
-// changes of the result are not in the log yet, so that they can share a segment with the checkpoint.
-func (f *Follower) copyPending(ctx context.Context, voters *voterSet, prefix string) (last []*change, unreadable map[string]string, err error) {
+// copyPending stores the pending keys but those that it returns, each with its cause. The changes of the result are not
+// in the log yet, so that they can share a segment with the checkpoint. onlyAddsHistory is that field of the copier.
+func (f *Follower) copyPending(ctx context.Context, voters *voterSet, onlyAddsHistory bool) (last []*change, unreadable map[string]string, err error) {
 	for round := 1; ; round++ {
 		f.failures = map[string]string{}
-		if last, err = f.runCopyRound(ctx, voters, prefix); err != nil {
+		if last, err = f.runCopyRound(ctx, voters, onlyAddsHistory); err != nil {
 			return nil, nil, err
 		} else if err := f.collectFailures(last); err != nil {
 			return nil, nil, err
@@ -119,11 +131,11 @@ func (f *Follower) collectFailures(changes []*change) error {
 	return nil
 }
 
-func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, prefix string) ([]*change, error) {
+func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, onlyAddsHistory bool) ([]*change, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c := &copier{
-		Follower: f, voters: voters, firstSegment: f.index.state.header.Number + 1,
+		Follower: f, voters: voters, onlyAddsHistory: onlyAddsHistory, firstSegment: f.index.state.header.Number + 1,
 		packWriters: new(errgroup.Group), fullGroups: make(chan *group, 1), openGroup: new(group),
 	}
 	c.packWriters.SetLimit(f.options.Concurrency)
@@ -136,7 +148,7 @@ func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, prefix st
 			}
 		}
 	})
-	c.checkError(c.planPendingKeys(ctx, pendingSpace+prefix))
+	c.checkError(c.planPendingKeys(ctx))
 	c.closePack(ctx)
 	close(c.fullGroups)
 	_ = c.packWriters.Wait() // They call checkError.
@@ -151,58 +163,108 @@ func (c *copier) checkError(err error) {
 	}
 }
 
-// planPendingKeys opens an iterator for each batch, because one that lasts for a first copy would keep obsolete index files for days.
-func (c *copier) planPendingKeys(ctx context.Context, prefix string) error {
-	for start := prefix; ; {
-		var keys []string
-		mustCopy := map[string]bool{}
-		err := c.index.Scan([]byte(start), []byte(record.GetPrefixEnd(prefix)), func(key, value []byte) error {
-			if keys = append(keys, string(key[1:])); string(value) == forcesCopy {
-				mustCopy[keys[len(keys)-1]] = true
+// batch is some pending keys, in order. Its results are set when isRead is closed.
+type batch struct {
+	keys     []string
+	mustCopy []bool
+	results  []feed.Result
+	stored   []*archive.Entry
+	isRead   chan struct{}
+}
+
+// planPendingKeys reads several batches ahead.
+func (c *copier) planPendingKeys(ctx context.Context) error {
+	prefix := pendingSpace
+	if c.onlyAddsHistory {
+		prefix += string(record.HistoryKeySpace)
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	var queue []*batch
+	for start, hasMore := prefix, true; ; queue = queue[1:] {
+		for hasMore && len(queue) < concurrentReads {
+			next, err := c.listBatch(start, record.GetPrefixEnd(prefix))
+			if err != nil {
+				return err
+			} else if hasMore = len(next.keys) == keysPerRead; len(next.keys) > 0 {
+				start, queue = pendingSpace+next.keys[len(next.keys)-1]+"\x00", append(queue, next)
+				reads.Go(func() {
+					defer close(next.isRead)
+					c.checkError(c.readBatch(ctx, next))
+				})
 			}
-			if len(keys) == keysPerRead {
-				return entrydb.ErrStop
-			}
-			return nil
-		})
-		if err != nil || len(keys) == 0 {
-			return err
 		}
-		start = pendingSpace + keys[len(keys)-1] + "\x00"
-		if err := c.planKeys(ctx, keys, mustCopy); err != nil {
-			return err
+		if len(queue) == 0 {
+			return nil
+		}
+		first := queue[0]
+		<-first.isRead
+		for index := 0; index < len(first.keys) && ctx.Err() == nil; index++ {
+			c.checkError(c.planChange(ctx, first, index))
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
 	}
 }
 
-func (c *copier) planKeys(ctx context.Context, keys []string, mustCopy map[string]bool) error {
-	var selected []string
-	for _, key := range keys {
+// listBatch opens an iterator of its own, because one that lasts for a first copy would keep obsolete index files for days.
+func (c *copier) listBatch(start, end string) (*batch, error) {
+	b := &batch{isRead: make(chan struct{})}
+	return b, c.index.Scan([]byte(start), []byte(end), func(key, value []byte) error {
+		if b.keys, b.mustCopy = append(b.keys, string(key[1:])), append(b.mustCopy, string(value) == forcesCopy); len(b.keys) == keysPerRead {
+			return entrydb.ErrStop
+		}
+		return nil
+	})
+}
+
+// readBatch takes a key that the filter does not select for absent.
+func (c *copier) readBatch(ctx context.Context, b *batch) (err error) {
+	if b.stored, err = c.index.GetEntries(b.keys); err == nil && c.onlyAddsHistory {
+		err = c.keepMissingPredecessors(b)
+	}
+	b.results = make([]feed.Result, len(b.keys))
+	var selectedKeys []string
+	var selectedIndexes []int
+	for index, key := range b.keys {
 		if c.options.Filter.Selects(key) {
-			selected = append(selected, key)
-		} else if err := c.planChange(ctx, key, feed.Result{Record: &record.Record{Key: key}}, false); err != nil {
-			return err
+			selectedKeys, selectedIndexes = append(selectedKeys, key), append(selectedIndexes, index)
+		} else {
+			b.results[index].Record = &record.Record{Key: key}
 		}
 	}
-	for len(selected) > 0 {
-		var results []feed.Result
-		err := c.voters.callAny(ctx, func(client feed.Client) (err error) {
-			results, err = client.ReadRecords(ctx, selected)
-			for _, result := range results {
-				if err == nil && result.Record != nil {
+	for len(selectedKeys) > 0 && err == nil {
+		err = c.voters.callAny(ctx, func(client feed.Client) error {
+			results, err := client.ReadRecords(ctx, selectedKeys)
+			if err != nil {
+				return err
+			}
+			for position, result := range results {
+				if b.results[selectedIndexes[position]] = result; result.Record != nil {
 					result.Record.Metadata = slices.Clone(result.Record.Metadata)
 				}
 			}
-			return err
+			selectedKeys, selectedIndexes = selectedKeys[len(results):], selectedIndexes[len(results):]
+			return nil
 		})
-		for index := 0; index < len(results) && err == nil; index++ {
-			err = c.planChange(ctx, selected[index], results[index], mustCopy[selected[index]])
-		}
+	}
+	return err
+}
+
+// keepMissingPredecessors removes all other keys from b, which has only history keys.
+func (c *copier) keepMissingPredecessors(b *batch) error {
+	var kept []string
+	for index, key := range b.keys {
+		objectKey, id := record.SplitHistoryKey(key)
+		current, err := c.index.GetEntry(objectKey)
 		if err != nil {
 			return err
+		} else if b.stored[index] == nil && (current == nil || !current.Version.Less(id)) {
+			kept = append(kept, key)
 		}
-		selected = selected[len(results):]
 	}
+	b.keys, b.mustCopy, b.stored = kept, make([]bool, len(kept)), make([]*archive.Entry, len(kept))
 	return nil
 }
 
@@ -213,24 +275,25 @@ func newEntry(committed *record.Record) archive.Entry {
 	return entry
 }
 
-func (c *copier) planChange(ctx context.Context, key string, result feed.Result, mustCopy bool) (err error) {
+func (c *copier) planChange(ctx context.Context, b *batch, index int) (err error) {
+	key, result := b.keys[index], &b.results[index]
 	if c.openGroup.isFull() {
 		c.closePack(ctx)
 		c.fullGroups <- c.openGroup
 		c.openGroup = new(group)
 	}
-	planned := &change{failure: result.Failure}
+	planned := &change{failure: result.Failure, stored: b.stored[index]}
 	planned.entry.Key = key
 	c.openGroup.changes = append(c.openGroup.changes, planned)
-	if planned.stored, err = c.index.GetEntry(key); err != nil || result.Failure != "" {
-		return err
+	if result.Failure != "" {
+		return nil
 	}
 	planned.entry = newEntry(result.Record)
 	c.openGroup.recordBytes += int64(len(key) + len(planned.entry.Metadata))
 	if planned.entry.IsRemoval || planned.entry.Size == 0 {
 		return nil
 	}
-	if !mustCopy {
+	if !b.mustCopy[index] {
 		if planned.entry.Extents, err = c.findContent(planned); err != nil || planned.entry.Extents != nil {
 			return err
 		}

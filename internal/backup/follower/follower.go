@@ -209,6 +209,14 @@ func (f *Follower) RunOnce(ctx context.Context) (archive.Header, error) {
 // GetCopiedBytes returns the content that this process has stored.
 func (f *Follower) GetCopiedBytes() int64 { return f.copiedBytes.Load() }
 
+// GetExchangedBytes returns the size of this process's requests to the cluster, and of their replies.
+func (f *Follower) GetExchangedBytes() (byteCount int64) {
+	for _, m := range f.members {
+		byteCount += m.exchangedBytes.Load()
+	}
+	return byteCount
+}
+
 // runPass returns the last checkpoint, which is new if isRequired is set or something has changed. It reports the outcome to the cluster.
 func (f *Follower) runPass(ctx context.Context, isRequired, recopiesAll bool) (archive.Header, error) {
 	f.finishMaintenance(false)
@@ -309,7 +317,7 @@ func (f *Follower) reportProgress(ctx context.Context, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	for _, m := range f.members {
-		if !m.hasFailed.Load() && m.call(ctx, func(client feed.Client) error { return client.ReportProgress(ctx, f.progress) }) == nil {
+		if !m.hasFailedRecently() && m.call(ctx, func(client feed.Client) error { return client.ReportProgress(ctx, f.progress) }) == nil {
 			return
 		}
 	}

@@ -137,12 +137,12 @@ func TestTrafficOfAPassFollowsTheChange(t *testing.T) {
 			names = append(names, h.putMany("tiles/"+strings.Repeat("k", 100+group), 100, 1)...)
 		}
 		h.backUp()
-		firstBytes := h.exchangedBytes.Swap(0)
+		firstBytes := h.exchangedBytes
 		h.remove(names[100])
 		h.WaitUntilCollected()
 		h.put(names[2000], "replaced")
 		h.backUp()
-		require.Less(t, h.exchangedBytes.Load(), firstBytes/20)
+		require.Less(t, h.exchangedBytes, firstBytes/20)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +24,6 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/export"
 	"plenum/internal/testcluster"
-	"plenum/internal/wire"
 )
 
 // harness is a cluster in virtual time with a follower's credential, index and target. Objects are named BUCKET/KEY.
@@ -36,8 +34,8 @@ type harness struct {
 	options follower.Options
 	// credentialID is that of the next connection.
 	credentialID string
-	// exchangedBytes counts the follower's requests and replies.
-	exchangedBytes atomic.Int64
+	// exchangedBytes is the traffic of the last tryBackUp.
+	exchangedBytes int64
 	// beforeRequest, unless nil, runs before each request of the follower.
 	beforeRequest func()
 	// expected has the objects that put and remove have left.
@@ -81,9 +79,7 @@ func (t observedTransport) RoundTrip(ctx context.Context, request [][]byte) ([]b
 	if t.harness.beforeRequest != nil {
 		t.harness.beforeRequest()
 	}
-	reply, err := t.Transport.RoundTrip(ctx, request)
-	t.harness.exchangedBytes.Add(int64(wire.GetSize(request) + len(reply)))
-	return reply, err
+	return t.Transport.RoundTrip(ctx, request)
 }
 
 // getCatalog returns that of the first running node.
@@ -166,6 +162,7 @@ func (h *harness) tryBackUp() (checkpoint archive.Header, copiedBytes int64, err
 		return checkpoint, 0, err
 	}
 	checkpoint, err = running.RunOnce(h.t.Context())
+	h.exchangedBytes = running.GetExchangedBytes()
 	return checkpoint, running.GetCopiedBytes(), errors.Join(err, running.Close())
 }
 

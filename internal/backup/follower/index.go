@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -110,11 +111,14 @@ func getVersionKey(version record.Version, key string) []byte {
 	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, version.Time), version.Writer), key...)
 }
 
+func parseVersion(encoded []byte) record.Version {
+	return record.Version{Time: binary.BigEndian.Uint64(encoded), Writer: binary.BigEndian.Uint64(encoded[8:])}
+}
+
 // scanVersions visits the known keys of a range in version order.
 func (x *index) scanVersions(versions record.VersionRange, visit func(record.KeyVersion) error) error {
 	return x.Scan(getVersionKey(versions.Start, ""), getVersionKey(versions.End, ""), func(key, _ []byte) error {
-		version := record.Version{Time: binary.BigEndian.Uint64(key[1:]), Writer: binary.BigEndian.Uint64(key[9:])}
-		return visit(record.KeyVersion{Key: string(key[1+versionSize:]), Version: version})
+		return visit(record.KeyVersion{Key: string(key[1+versionSize:]), Version: parseVersion(key[1:])})
 	})
 }
 
@@ -149,6 +153,19 @@ func (u *update) check(err error) {
 	if u.err == nil {
 		u.err = err
 	}
+}
+
+// loadVersions makes getVersion fast for keys, which it sorts. It must precede all changes.
+func (u *update) loadVersions(keys []string) {
+	slices.Sort(keys)
+	u.versions = make(map[string]record.Version, len(keys))
+	for _, key := range keys {
+		u.versions[key] = record.Version{}
+	}
+	u.check(u.GetEach(knownSpace, keys, func(index int, value []byte) error {
+		u.versions[keys[index]] = parseVersion(value)
+		return nil
+	}))
 }
 
 // getVersion returns the zero Version for a key that is not known.
@@ -194,6 +211,11 @@ func (u *update) settleKey(key string, version record.Version) {
 
 // applyEntries is for entries that come from the target, and not from a read. A key that is pending stays so.
 func (u *update) applyEntries(entries []archive.Entry) {
+	keys := make([]string, len(entries))
+	for index := range entries {
+		keys[index] = entries[index].Key
+	}
+	u.loadVersions(keys)
 	for index := range entries {
 		u.check(entrydb.ApplyEntry(u.batch, &entries[index]))
 		u.setVersion(entries[index].Key, entries[index].Version)

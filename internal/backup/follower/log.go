@@ -66,7 +66,7 @@ func (f *Follower) appendChanges(ctx context.Context, changes []*change, end *ch
 		header.WrittenCount, header.DeletedCount = 0, 0
 	}
 	for _, c := range changes {
-		if end == nil && c.mayHaveHistory() {
+		if end == nil && !f.mayLackHistory && f.mayHaveHistory(c) {
 			f.mayLackHistory = true
 		}
 		if c.isLogged() {
@@ -85,7 +85,11 @@ func (f *Follower) appendChanges(ctx context.Context, changes []*change, end *ch
 		}
 		next.header, next.ancestry = *header, segment.Ancestry
 	}
-	u := f.index.beginUpdate()
+	u, keys := f.index.beginUpdate(), make([]string, len(changes))
+	for index, c := range changes {
+		keys[index] = c.entry.Key
+	}
+	u.loadVersions(keys)
 	for _, c := range changes {
 		if c.isLogged() {
 			u.check(entrydb.ApplyEntry(u.batch, &c.entry))

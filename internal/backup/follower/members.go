@@ -17,8 +17,12 @@ import (
 	"plenum/internal/wire"
 )
 
-// stragglerTimeout is how long a pass waits for the other nodes once a cover has answered.
-const stragglerTimeout = 250 * time.Millisecond
+const (
+	// stragglerTimeout is how long a pass waits for the other nodes once a cover has answered.
+	stragglerTimeout = 250 * time.Millisecond
+	// avoidanceTime is how long a member is the last choice after a failure. A first pass can take days.
+	avoidanceTime = 5 * time.Minute
+)
 
 // ancestryVersion selects the encoding of archive.Segment.Ancestry.
 const ancestryVersion = wire.Version(replica.Version5)
@@ -36,8 +40,10 @@ type Node struct {
 // member has the idle connections to one Node.
 type member struct {
 	Node
-	// hasFailed makes the member the last choice for the rest of a pass.
-	hasFailed atomic.Bool
+	// failureTime is nil unless a call has failed since the start of the pass.
+	failureTime atomic.Pointer[time.Time]
+	// exchangedBytes counts the requests and replies.
+	exchangedBytes atomic.Int64
 
 	mutex sync.Mutex
 	idle  []idleClient
@@ -46,6 +52,11 @@ type member struct {
 type idleClient struct {
 	feed.Client
 	since time.Time
+}
+
+func (m *member) hasFailedRecently() bool {
+	failureTime := m.failureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < avoidanceTime
 }
 
 // takeClient returns a connection, which the caller must pass to putClient or close.
@@ -59,8 +70,19 @@ func (m *member) takeClient(ctx context.Context) (client feed.Client, isReused b
 		return client, true, nil
 	}
 	m.closeIdleClients()
-	client.Transport, err = m.Dial(ctx)
-	return client, false, err
+	transport, err := m.Dial(ctx)
+	return feed.Client{Transport: countingTransport{transport, &m.exchangedBytes}}, false, err
+}
+
+type countingTransport struct {
+	feed.Transport
+	byteCount *atomic.Int64
+}
+
+func (t countingTransport) RoundTrip(ctx context.Context, request [][]byte) ([]byte, error) {
+	reply, err := t.Transport.RoundTrip(ctx, request)
+	t.byteCount.Add(int64(wire.GetSize(request) + len(reply)))
+	return reply, err
 }
 
 func (m *member) putClient(client feed.Client) {
@@ -92,7 +114,7 @@ func (m *member) openClient(ctx context.Context, use func(feed.Client) error) (f
 			_ = client.Close()
 		}
 		if m.closeIdleClients(); !isReused || !errors.Is(err, feed.ErrDisconnected) {
-			m.hasFailed.Store(true)
+			m.failureTime.Store(new(time.Now()))
 			return feed.Client{}, fmt.Errorf("node %s: %w", m.Name, err)
 		}
 	}
@@ -142,7 +164,7 @@ func pollMembers(ctx context.Context, members []*member) (voters []voter, _ erro
 	states, failures, finished := make([]*feed.State, len(members)), make([]error, len(members)), make(chan int)
 	for index, m := range members {
 		go func() {
-			m.hasFailed.Store(false)
+			m.failureTime.Store(nil)
 			failures[index] = m.call(ctx, func(client feed.Client) (err error) {
 				states[index], err = client.GetState(ctx)
 				return err
@@ -230,7 +252,7 @@ func (s *voterSet) getAncestry() []byte {
 func (s *voterSet) callAny(ctx context.Context, use func(feed.Client) error) error {
 	var healthy, others []voter
 	for _, v := range s.voters {
-		if v.state.IsImpaired || v.hasFailed.Load() {
+		if v.state.IsImpaired || v.hasFailedRecently() {
 			others = append(others, v)
 		} else {
 			healthy = append(healthy, v)

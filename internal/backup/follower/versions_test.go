@@ -2,13 +2,18 @@ package follower_test
 
 import (
 	"cmp"
+	"context"
 	"crypto/md5"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/backup/backuptest"
@@ -104,6 +109,36 @@ func TestVersionThatBecomesNoncurrentOrCurrentIsNotCopiedAgain(t *testing.T) {
 		h.expected["tiles/a"] = first
 		_, copiedBytes = h.backUp()
 		require.Zero(t, copiedBytes)
+	})
+}
+
+func TestCheckpointHasNoDeleteThatFollowsItsSnapshots(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, h *harness) {
+		h.enableVersioning()
+		h.put("tiles/a", "first")
+		h.put("tiles/a", "second")
+		h.backUp()
+		h.put("tiles/other", "other")
+		expected, target := maps.Clone(h.expected), h.options.Target
+		deleteAll := sync.OnceFunc(func() {
+			h.remove("tiles/a")
+			deletes := []catalog.ConditionalDelete{{Key: "a", Version: h.listClusterVersions()["a"][0].VersionID}}
+			_, err := h.getCatalog().DeleteObjectsIf(t.Context(), testcluster.NewRootCaller(), "tiles", deletes)
+			assert.NoError(t, err)
+			time.Sleep(5 * time.Second)
+		})
+		h.options.Target = backuptest.InterceptedTarget{Store: target, Intercept: func(_ context.Context, name string, run func() error) error {
+			if strings.HasPrefix(name, "packs/") {
+				deleteAll()
+			}
+			return run()
+		}}
+		checkpoint, _, err := h.tryBackUp()
+		require.NoError(t, err)
+		h.requireCheckpoint(checkpoint.Time, expected)
+		require.Len(t, h.listRestoredVersions("a"), 2)
+		require.NotContains(t, h.expected, "tiles/a")
+		h.backUp()
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"plenum/internal/backup/archive"
-	"plenum/internal/backup/entrydb"
 	"plenum/internal/catalog"
 	"plenum/internal/export"
 	"plenum/internal/importer"
@@ -54,7 +53,7 @@ func NewPlan(ctx context.Context, files *archive.Catalog, checkpoint archive.Hea
 func (p *Plan) applyEntries(entries []archive.Entry) error {
 	for index := range entries {
 		if p.filter.Selects(entries[index].Key) {
-			if err := entrydb.ApplyEntry(p.workspace.batch, &entries[index]); err != nil {
+			if err := p.workspace.applyEntry(&entries[index]); err != nil {
 				return err
 			}
 		}

@@ -33,6 +33,8 @@ type Workspace struct {
 	directory  string
 	batch      *pebble.Batch
 	writeCount atomic.Int64
+	// hasKeySpace is indexed by the first byte of a record's key. It saves a lookup of the tags of each object.
+	hasKeySpace [256]bool
 	// scanned is the entry whose record ScanRecords has visited last.
 	scanned *archive.Entry
 }
@@ -80,6 +82,12 @@ func (w *Workspace) flushBatch(minBytes int) error {
 	return w.batch.Commit(pebble.NoSync)
 }
 
+// applyEntry adds entry to the batch.
+func (w *Workspace) applyEntry(entry *archive.Entry) error {
+	w.hasKeySpace[entry.Key[0]] = true
+	return entrydb.ApplyEntry(w.batch, entry)
+}
+
 // addToPlan keeps one of the entries that have the same key and first extent.
 func (w *Workspace) addToPlan(entry *archive.Entry) error {
 	var first archive.Extent
@@ -107,6 +115,9 @@ func (w *Workspace) scanPlan(ctx context.Context, visit func(*archive.Entry) err
 
 // GetRecord implements catalog.RecordSource.
 func (w *Workspace) GetRecord(key string) (*record.Record, error) {
+	if !w.hasKeySpace[key[0]] {
+		return nil, nil
+	}
 	entry, err := w.GetEntry(key)
 	if entry == nil || !entry.IsLive() {
 		return nil, err
