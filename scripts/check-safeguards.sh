@@ -80,6 +80,10 @@ remove_safeguard() {
 		go test -overlay "$directory/overlay.json" -vet off ./internal/s3 -run 'Release|Hand(ed)?[Oo]ff|Resume' >"$directory/output" 2>&1 || true
 	elif [[ $name == router-* ]]; then
 		go test -overlay "$directory/overlay.json" -vet off ./internal/gateway >"$directory/output" 2>&1 || true
+	elif [[ $name == backup-* ]]; then
+		go test -overlay "$directory/overlay.json" -vet off ./internal/backup/follower >"$directory/output" 2>&1 || true
+		go test -overlay "$directory/overlay.json" -vet off ./test/simulation -run '(Backup|Versioning)Seeds' \
+			-seeds $((seed_count > 0 ? seed_count : 60)) >>"$directory/output" 2>&1 || true
 	elif [[ $name == s3-* ]]; then
 		go test -overlay "$directory/overlay.json" -vet off ./internal/{catalog,s3} -run 'Share|Earlier|Date|Damaged|SlowUpload|Guarded|PreviousRelease' \
 			>"$directory/output" 2>&1 || true
@@ -368,6 +372,19 @@ check_safeguard s3-expiry-from-commit internal/catalog/lifecycle.go 'object.GetC
 check_safeguard s3-delete-signed-before-write internal/catalog/guarded_delete.go 'lead <= maxRequestDelay' 'lead <= -maxRequestDelay'
 check_safeguard s3-share-signs-nothing internal/catalog/access_key.go 'if IsShareID(caller.AccessKeyID) {' 'if IsShareID("") {'
 check_safeguard s3-share-reads-only-objects internal/s3/share.go 'routes[x.operation].class != classRead || ' ''
+
+# Backups
+check_safeguard backup-cover internal/backup/follower/compare.go \
+	$'for _, c := range comparisons {\n\t\tif err := c.run(ctx)' $'for _, c := range comparisons[:1] {\n\t\tif err := c.run(ctx)'
+check_safeguard backup-purged-deletes internal/backup/follower/compare.go 'last.state.ClockFloor + 1' '0'
+check_safeguard backup-suspect-marks internal/backup/follower/compare.go 'c.raiseVersions(marks)' 'c.raiseVersions(nil)'
+check_safeguard backup-body-of-other-version internal/backup/feed/read.go \
+	'item.GetContentVersion() == content.Version' 'true'
+check_safeguard backup-pack-before-entry internal/backup/follower/copy.go 'g.packs.Wait(); ctx.Err() == nil' 'ctx.Err() == nil'
+check_safeguard backup-replaced-version internal/backup/follower/copy.go \
+	'if err != nil || !f.mayLackHistory &&' 'if true || !f.mayLackHistory &&'
+check_safeguard backup-pack-in-use internal/backup/archive/expiry.go \
+	'id.Segment <= base.Header.Number && !isUsed[id]' '!isUsed[id]'
 
 # Buckets and progress
 check_safeguard bucket-guard internal/quorum/replicate.go \

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -389,4 +390,34 @@ func TestRestoreRepeatsTheVersionsOfEachKey(t *testing.T) {
 	_, err = restore("--endpoint", node.endpoint, "--to-bucket", "partial")
 	require.ErrorContains(t, err, "not restored: 1;")
 	require.Equal(t, "<absent>", node.getText("partial", edited), "an earlier version stands in for the current one")
+}
+
+// Never write that backup anew. If this fails, the change breaks existing backups.
+func TestBackupOfFormat1StaysRestorable(t *testing.T) {
+	restoreFiles := func(flags ...string) map[string]string {
+		directory, files := t.TempDir(), map[string]string{}
+		requireCommand(t, append([]string{"backup", "restore", "--from", "testdata/backup-format-1", "--to-dir", directory, "--work-dir", t.TempDir()}, flags...)...)
+		require.NoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				content, readError := os.ReadFile(filepath.Join(directory, path))
+				files[path], err = string(content), readError
+			}
+			return err
+		}))
+		return files
+	}
+	first := restoreFiles("--time", "2027-01-10T08:26:26.100Z")
+	require.Equal(t, []string{"tile", "deleted", "part"}, []string{first["tiles/tile"], first["tiles/deleted"], first["tiles/scan"]})
+	require.Contains(t, first[export.ManifestName], `{"path":"tiles/tile","bucket":"tiles","key":"tile","size":4,"modified":"2027-01-10T08:26:25Z",`+
+		`"etag":"13181d8cc01e390bf64c9e4b0d7a79f3","headers":{"Content-Type":"image/png","x-amz-meta-rig":"3"},"tags":{"stain":"DAPI"},"checksum":{"algorithm":"SHA256"`)
+	require.Contains(t, first[export.ManifestName], `"etag":"1819d1a8700e59901a48215b8577ac07-1","parts":[{"number":3,"size":4,`)
+
+	last := restoreFiles()
+	require.Contains(t, last[export.BucketListName], `"versioned":true,"cors":[{"AllowedOrigins":["*"]`)
+	maps.DeleteFunc(last, func(path, _ string) bool { return strings.HasSuffix(path, ".jsonl") })
+	require.Equal(t, map[string]string{
+		"tiles/tile": "tile", "tiles/edited": "second", "_versions/tiles/edited/000664b2f277753b4717ab0985601a00": "first",
+		"_versions/tiles/scan/null": "part", "_versions/tiles/scan/000664b2f277753e4717ab0985601a00": "",
+	}, last)
+	requireCommand(t, "backup", "verify", "--from", "testdata/backup-format-1", "--work-dir", t.TempDir())
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -76,7 +77,7 @@ func newBackupRun(r *run, seed uint64, logger *slog.Logger) *backupRun {
 		Target:    backuptest.InterceptedTarget{Store: b.target, Intercept: b.interceptWrite},
 		Retention: []time.Duration{20 * time.Second, time.Hour}[b.random.IntN(2)], Interval: b.drawDuration(300*time.Millisecond, 4*time.Second),
 		Concurrency: 3, IndexDirectory: "/index", Logger: cmp.Or(logger, slog.New(slog.DiscardHandler)).With("node", "follower"), FS: vfs.NewCrashableMem(),
-		PackBytes: 2000 << b.random.IntN(5), MaxClockDifference: math.MaxInt64,
+		PackBytes: 2000 << b.random.IntN(5), SegmentKeys: []int{3, 20, 1000}[b.random.IntN(3)], MaxClockDifference: math.MaxInt64,
 	}
 	for _, node := range r.cluster.Nodes {
 		b.options.Nodes = append(b.options.Nodes, follower.Node{Name: strconv.Itoa(node.Member), Dial: func(context.Context) (feed.Transport, error) {
@@ -244,9 +245,13 @@ func (b *backupRun) readCheckpoint(files *archive.Catalog, checkpoint archive.He
 			names[operation.Bucket+"/"+operation.Key] = true
 		}
 	}
+	if len(segment.UnreadableKeys) == 0 {
+		b.checkVersions(restored, recorded, &template)
+	}
 	for _, key := range segment.UnreadableKeys {
 		_, name := catalog.DescribeRecordKey(key)
 		b.addNote("CHECK checkpoint %d lacks the newest version of %s", checkpoint.Number, name)
+		name, _, _ = strings.Cut(name, "?versionId=")
 		delete(names, name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
@@ -262,6 +267,38 @@ func (b *backupRun) readCheckpoint(files *archive.Catalog, checkpoint archive.He
 		reads = append(reads, read)
 	}
 	return reads
+}
+
+// checkVersions requires each version that was acknowledged before the checkpoint and not removed until its end, and none that was removed before it.
+func (b *backupRun) checkVersions(restored *backuptest.Restored, recorded *history.History, checkpoint *history.Operation) {
+	firstRemovalStarts, isRemoved := map[string]time.Duration{}, map[string]bool{}
+	for _, removal := range recorded.Operations {
+		if start, isKnown := firstRemovalStarts[removal.VersionID]; removal.Kind == history.KindDeleteVersion && (!isKnown || removal.Start < start) {
+			firstRemovalStarts[removal.VersionID] = removal.Start
+		}
+		if removal.Kind == history.KindDeleteVersion && removal.IsSuccess() && removal.End < checkpoint.Start {
+			isRemoved[removal.Key+removal.VersionID] = true
+		}
+	}
+	for _, write := range recorded.Operations {
+		if write.Kind != history.KindPut || !write.IsSuccess() || write.VersionID == "" || write.Bucket != mainBucket || write.End >= checkpoint.Start {
+			continue
+		}
+		name := write.Bucket + "/" + write.Key
+		newest, isLive := restored.Objects[name]
+		if !isLive {
+			newest = restored.Markers[name]
+		}
+		isPresent := newest.Object != nil && slices.ContainsFunc(append(newest.Earlier, newest), func(version backuptest.RestoredObject) bool {
+			return !version.IsDeleteMarker && version.Headers[0].Value == strconv.FormatUint(write.Value.WriteID, 10) &&
+				fmt.Sprintf("%x", md5.Sum(version.Content)) == write.Value.ETag
+		})
+		if start, hasRemoval := firstRemovalStarts[write.VersionID]; !hasRemoval || start > checkpoint.End {
+			require.True(b.t, isPresent, "%s lacks the version of %s", checkpoint.Error, &write)
+		} else if isRemoved[write.Key+write.VersionID] {
+			require.False(b.t, isPresent, "%s has the removed version of %s", checkpoint.Error, &write)
+		}
+	}
 }
 
 // addBackupReads returns h with reads.

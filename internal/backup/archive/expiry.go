@@ -29,9 +29,14 @@ func (c *Catalog) Expire(ctx context.Context, cutoff time.Time, packs PackSizes)
 	if err := c.ReadManifestEntries(ctx, base, Visitor{Apply: ignoreEntries, ReportLoss: FailAtLoss}); err != nil {
 		return nil, fmt.Errorf("expire checkpoints: %w", err)
 	}
-	// In this order, an interruption leaves no checkpoint that LoadCatalog lists but that is incomplete.
-	for _, directory := range []string{manifestDirectory, logDirectory, partDirectory} {
-		if err := c.deleteBelow(ctx, directory, base.Header.Number); err != nil {
+	// In this order, an interruption leaves no checkpoint that LoadCatalog lists but that is incomplete: without the first
+	// segment, it ignores those before the oldest manifest.
+	number := base.Header.Number
+	for _, step := range []struct {
+		directory string
+		below     uint64
+	}{{manifestDirectory, number}, {logDirectory, min(number, 2)}, {logDirectory, number}, {partDirectory, number}} {
+		if err := c.deleteBelow(ctx, step.directory, step.below); err != nil {
 			return nil, err
 		}
 	}

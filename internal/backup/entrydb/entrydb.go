@@ -41,7 +41,7 @@ func (silentLogger) Fatalf(format string, arguments ...any) {
 func Open(fs vfs.FS, directory string, isTemporary bool) (*pebble.DB, error) {
 	options := &pebble.Options{
 		FS: fs, Logger: silentLogger{}, CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTableCount,
-		DisableWAL: isTemporary, L0CompactionThreshold: 6, L0StopWritesThreshold: 24, LBaseMaxBytes: 256 << 20,
+		DisableWAL: isTemporary, FormatMajorVersion: pebble.FormatColumnarBlocks, L0CompactionThreshold: 6, L0StopWritesThreshold: 24, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		// Without a listener, Pebble ends the process when it finds a wrong checksum.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},

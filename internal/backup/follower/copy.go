@@ -19,7 +19,7 @@ import (
 
 const (
 	// A log segment ends at one of these bounds, which limit the work that an interruption repeats.
-	maxSegmentKeys         = 32 << 10
+	defaultSegmentKeys     = 32 << 10
 	maxSegmentRecordBytes  = 16 << 20
 	maxSegmentContentBytes = 2 << 30
 	// maxCopyRounds bounds the attempts of one pass at a key that is damaged, or whose blobs are replaced during each copy.
@@ -49,8 +49,8 @@ type group struct {
 	mutex sync.Mutex
 }
 
-func (g *group) isFull() bool {
-	return len(g.changes) >= maxSegmentKeys || g.recordBytes >= maxSegmentRecordBytes || g.contentBytes >= maxSegmentContentBytes
+func (g *group) isFull(maxKeyCount int) bool {
+	return len(g.changes) >= maxKeyCount || g.recordBytes >= maxSegmentRecordBytes || g.contentBytes >= maxSegmentContentBytes
 }
 
 // copier is one round over the pending keys. One goroutine reads their records and plans packs, several fill and
@@ -277,7 +277,7 @@ func newEntry(committed *record.Record) archive.Entry {
 
 func (c *copier) planChange(ctx context.Context, b *batch, index int) (err error) {
 	key, result := b.keys[index], &b.results[index]
-	if c.openGroup.isFull() {
+	if c.openGroup.isFull(c.options.SegmentKeys) {
 		c.closePack(ctx)
 		c.fullGroups <- c.openGroup
 		c.openGroup = new(group)

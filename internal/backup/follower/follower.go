@@ -71,6 +71,7 @@ type Options struct {
 	FS                 vfs.FS
 	Now                func() time.Time
 	PackBytes          int64
+	SegmentKeys        int
 	MaxClockDifference time.Duration
 }
 
@@ -105,7 +106,7 @@ type Follower struct {
 // Open opens the index, and the backup in the target. It starts a backup if the target is empty and the index has none.
 func Open(ctx context.Context, options Options) (_ *Follower, err error) {
 	options.FS, options.PackBytes = cmp.Or(options.FS, vfs.Default), cmp.Or(options.PackBytes, defaultPackBytes)
-	options.MaxClockDifference = cmp.Or(options.MaxClockDifference, defaultMaxClockDifference)
+	options.SegmentKeys, options.MaxClockDifference = cmp.Or(options.SegmentKeys, defaultSegmentKeys), cmp.Or(options.MaxClockDifference, defaultMaxClockDifference)
 	if options.Now == nil {
 		options.Now = time.Now
 	}

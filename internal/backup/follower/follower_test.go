@@ -244,7 +244,7 @@ func TestFollowerDoesNotStartOverInAnEmptyMountPoint(t *testing.T) {
 // Each write to the target fails in turn, before or after its effect, and the follower then loses power.
 func TestInterruptionAtEachWriteLosesNothing(t *testing.T) {
 	runWithCluster(t, oneNode, func(t *testing.T, h *harness) {
-		h.options.Retention, h.options.Concurrency = time.Minute, 1
+		h.options.Retention, h.options.Concurrency, h.options.SegmentKeys = time.Minute, 1, 6
 		names := h.putMany("tiles/", 12, 2000)
 		h.backUp()
 		h.remove(names[:8]...)
