@@ -91,11 +91,12 @@ func (f *Follower) copyChanges(ctx context.Context, voters *voterSet) ([]*change
 // mayHaveHistory reports whether c can be a versioned write. The tombstone of one may have been purged, and the
 // index may not know yet that its bucket is versioned.
 func (f *Follower) mayHaveHistory(c *change) bool {
-	if c.failure != "" || c.entry.Key[0] == record.HistoryKeySpace {
+	switch space := c.entry.Key[0]; {
+	case c.failure != "" || space == record.HistoryKeySpace:
 		return false
-	} else if c.entry.IsVersionedWrite() || c.entry.Key[0] == record.BucketKeySpace && catalog.IsVersionedBucket(&c.entry.Record) {
+	case c.entry.IsVersionedWrite() || space == record.BucketKeySpace && catalog.IsVersionedBucket(&c.entry.Record):
 		return true
-	} else if !c.entry.Version.IsZero() {
+	case !c.entry.Version.IsZero():
 		return false
 	}
 	bucket, err := f.index.GetEntry(string(record.BucketKeySpace) + catalog.GetRecordBucket(c.entry.Key))
