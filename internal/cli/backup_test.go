@@ -380,7 +380,10 @@ func TestRestoreRepeatsTheVersionsOfEachKey(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "tile", string(null))
 	require.NoFileExists(t, filepath.Join(directory, "tiles/deleted"))
-	require.Contains(t, node.requireImport(directory, "--to-bucket", "imported"), "Objects imported: 2 ")
+	require.Contains(t, node.requireImport(directory, "--to-bucket", "imported"), "Objects imported: 7 ")
+	for key, texts := range expected {
+		require.Equal(t, texts, node.listVersionTexts("imported", key))
+	}
 
 	packs, err := filepath.Glob(filepath.Join(target, "packs/*/*"))
 	require.NoError(t, err)

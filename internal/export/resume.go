@@ -42,7 +42,12 @@ func NewResumableWriter(directory, label string) (*ResumableWriter, error) {
 		return nil, err
 	}
 	w.root = destination.root
-	w.Writer, err = NewDestinationWriter(destination)
+	if w.Writer, err = NewDestinationWriter(destination); err == nil && w.isResuming {
+		w.isDirectory = func(path string) bool {
+			info, err := w.root.Lstat(path)
+			return err == nil && info.IsDir()
+		}
+	}
 	return w, err
 }
 

@@ -40,6 +40,8 @@ type Writer struct {
 	// lists has the open JSON Lines files by name.
 	lists       map[string]listFile
 	recordCount int
+	// isDirectory is nil unless the destination has the files of an earlier Writer.
+	isDirectory func(path string) bool
 }
 
 type listFile struct {
@@ -186,10 +188,11 @@ func (r contentReader) Read(output []byte) (int, error) {
 	return count, err
 }
 
-// resolveDirectory returns the path of the directory with names, each marked if a file has taken it.
+// resolveDirectory returns the path of the directory with names, each marked if a file has taken it, or had for an earlier Writer.
 func (w *Writer) resolveDirectory(names []string) (directory string) {
 	for _, name := range names {
-		if directory = path.Join(directory, name); w.destination.IsFile(directory) {
+		directory = path.Join(directory, name)
+		if w.destination.IsFile(directory) || w.isDirectory != nil && w.isDirectory(directory+conflictMarker) {
 			directory += conflictMarker
 		}
 	}
@@ -199,6 +202,9 @@ func (w *Writer) resolveDirectory(names []string) (directory string) {
 // createFile creates the directories and the file that names lists.
 func (w *Writer) createFile(names []string) (io.WriteCloser, string, error) {
 	directory, fileName := path.Join(names[:len(names)-1]...), names[len(names)-1]
+	if w.isDirectory != nil {
+		directory = w.resolveDirectory(names[:len(names)-1])
+	}
 	filePath := path.Join(directory, fileName)
 	file, err := w.destination.Create(filePath)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
