@@ -15,6 +15,9 @@ const (
 	floorUtilization, utilizationPerDoubling = 0.85, 0.03
 	// Other programs, which the kernel does not prefer to this one, cannot reduce its CPU time below minCoreCount.
 	minCoreCount = 1
+	// No client waits for a catch-up, so it has at most saturatedCatchUpSpeed while the CPUs are idle for less than
+	// saturatedIdleShare of the time, whoever uses them.
+	saturatedCatchUpSpeed, saturatedIdleShare = 0.25, 0.05
 )
 
 // CPUTimes are totals since any fixed instant.

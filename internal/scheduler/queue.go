@@ -122,7 +122,7 @@ func (s *Scheduler) takeTokens(class Class, owed, ceilingSpeed float64, hasWaite
 	now := s.lockInterval()
 	defer s.mutex.Unlock()
 	q := &s.queues[class]
-	speed := min(q.applyBacklog(s.speed), ceilingSpeed, unlimitedRate)
+	speed := min(s.getTokenRate(class), ceilingSpeed, unlimitedRate)
 	burst := max(speed*burstDuration.Seconds(), min(speed, 1)*minBurstTokens)
 	available := q.tokens + speed*now.Sub(q.refilledAt).Seconds()
 	if !hasWaited {

@@ -38,6 +38,8 @@ type Scheduler struct {
 	// mutex guards the rest. Tile reads do not take it.
 	mutex sync.Mutex
 	speed float64
+	// isSaturated means that the last interval had tile reads, and almost no idle CPU time.
+	isSaturated bool
 	// The current interval began at intervalStart, with cpuTimes. The first step after its end replaces it.
 	intervalStart time.Time
 	cpuTimes      CPUTimes
@@ -103,10 +105,11 @@ func (s *Scheduler) lockInterval() time.Time {
 
 func (s *Scheduler) endInterval(now time.Time) {
 	duration, cpuTimes, usedSpeed := now.Sub(s.intervalStart), s.options.ReadCPUTimes(), 0.0
+	isCatchUpLimited := s.isSaturated && s.queues[ClassCatchUp].usedTokens > saturatedCatchUpSpeed/2*duration.Seconds()
 	for class := range s.queues {
 		usedSpeed, s.queues[class].usedTokens = max(usedSpeed, s.queues[class].usedTokens/duration.Seconds()), 0
 	}
-	if s.speed >= 1 || usedSpeed == 0 {
+	if s.speed >= 1 && !isCatchUpLimited || usedSpeed == 0 {
 		s.floorsMetAt = now
 	}
 	switch sinceOverload := now.Sub(s.overloadedAt); {
@@ -117,7 +120,18 @@ func (s *Scheduler) endInterval(now time.Time) {
 	default:
 		s.speed = computeSpeed(s.speed, usedSpeed, 0, min(duration, sinceOverload))
 	}
+	idleCoreCount := (cpuTimes.Idle - s.cpuTimes.Idle).Seconds() / duration.Seconds()
+	s.isSaturated = s.HasReads() && idleCoreCount < saturatedIdleShare*float64(s.options.ProcessorCount)
 	s.intervalStart, s.cpuTimes = now, cpuTimes
+}
+
+// getTokenRate returns the tokens per second of class, apart from its ceiling. It needs the mutex.
+func (s *Scheduler) getTokenRate(class Class) float64 {
+	speed := s.speed
+	if class == ClassCatchUp && s.isSaturated {
+		speed = min(speed, saturatedCatchUpSpeed)
+	}
+	return s.queues[class].applyBacklog(speed)
 }
 
 // State describes the pace of the work.
@@ -142,7 +156,7 @@ func (s *Scheduler) GetLimits(class Class) Limits { return s.queues[class].limit
 func (s *Scheduler) GetRate(class Class) Rate {
 	s.lockInterval()
 	defer s.mutex.Unlock()
-	limits, speed := s.GetLimits(class), s.queues[class].applyBacklog(s.speed)
+	limits, speed := s.GetLimits(class), s.getTokenRate(class)
 	scale := func(floor, ceiling int64) int64 {
 		return int64(min(speed*float64(cmp.Or(floor, unlimitedRate)), float64(cmp.Or(ceiling, unlimitedRate))))
 	}

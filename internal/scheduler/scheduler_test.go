@@ -133,6 +133,13 @@ func TestOtherProgramsLeaveTheWorkAtLeastOneCore(t *testing.T) {
 	}
 }
 
+func TestCatchUpSlowsAtOnceOnCPUsThatOtherProgramsSaturate(t *testing.T) {
+	t.Parallel()
+	result := workload{class: ClassCatchUp, idleSpeed: 5, clientShare: 0.02, sharePerSpeed: 0.005, otherShare: 1, duration: time.Minute}.run(t)
+	require.InEpsilon(t, saturatedCatchUpSpeed, result.speed, 0.1)
+	require.Greater(t, result.state.BelowFloors, 55*time.Second)
+}
+
 func TestOverloadLeavesOnlyTheMinimalRate(t *testing.T) {
 	t.Parallel()
 	for _, class := range []Class{ClassScan, ClassCollection, ClassCatchUp} {

@@ -66,7 +66,7 @@ func (t *Task) Yield() {
 		t.yieldExcess = max(t.yieldExcess-now.Sub(t.resumedAt), 0)
 		if t.yieldExcess < yieldAllowance {
 			runtime.Gosched()
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail. RawSyscall would keep the processor meanwhile.
 			t.yieldExcess += time.Since(now)
 		}
 	}
