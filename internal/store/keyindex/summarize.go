@@ -7,6 +7,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // maxSummaries bounds how far Summarize divides the requested ranges.
@@ -21,7 +22,10 @@ type boundary struct {
 // Summarize returns the digests that request asks for.
 func (v Snapshot) Summarize(ctx context.Context, request *replica.SummarizeRequest) (summaries []replica.Summary, _ error) {
 	var end boundary
+	task := v.index.options.Scheduler.NewTask() // Each boundary can take a scan of half a run.
+	defer task.End()
 	for index, versions := range request.Ranges {
+		task.Yield()
 		if versions.Start.Less(end.version) || versions.End.Less(versions.Start) {
 			return nil, fmt.Errorf("summarize: range %d, [%s, %s), is not ascending", index, versions.Start, versions.End)
 		}
@@ -33,7 +37,7 @@ func (v Snapshot) Summarize(ctx context.Context, request *replica.SummarizeReque
 			return nil, err
 		}
 		split := min(request.Split, max(2, maxSummaries/len(request.Ranges)))
-		if summaries, err = v.appendSummaries(summaries, start, end, split); cmp.Or(err, ctx.Err()) != nil {
+		if summaries, err = v.appendSummaries(task, summaries, start, end, split); cmp.Or(err, ctx.Err()) != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
 	}
@@ -95,7 +99,9 @@ func (v Snapshot) advanceToRank(from boundary, rank uint64) (boundary, error) {
 }
 
 // appendSummaries divides [start, end) into at most split parts.
-func (v Snapshot) appendSummaries(summaries []replica.Summary, start, end boundary, split int) ([]replica.Summary, error) {
+func (v Snapshot) appendSummaries(
+	task *scheduler.Task, summaries []replica.Summary, start, end boundary, split int,
+) ([]replica.Summary, error) {
 	firstRank, count := start.below.Count, end.below.Count-start.below.Count
 	partCount := min(uint64(max(split, 1)), count)
 	appendPart := func(next boundary) {
@@ -105,10 +111,11 @@ func (v Snapshot) appendSummaries(summaries []replica.Summary, start, end bounda
 		start = next
 	}
 	for part := uint64(1); part < partCount; part++ {
+		task.Yield()
 		rank := firstRank + count*part/partCount
-		// Large parts end where a run starts, which needs no scan.
+		// Large parts, such as the chunks of a bulk copy, end where a run starts, which needs no scan.
 		next := start.skipTo(v.runs.findRank(rank))
-		if count/partCount < 4*uint64(v.index.options.RunLength) || next.below.Count == start.below.Count {
+		if count/partCount < 2*uint64(v.index.options.RunLength) || next.below.Count == start.below.Count {
 			var err error
 			if next, err = v.advanceToRank(start, rank); err != nil {
 				return nil, err
