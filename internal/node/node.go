@@ -342,7 +342,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		SpoolDirectory:     settings.Storage.DataDirectory,
 		TokenSecrets:       []string{settings.Cluster.PeerSecret, settings.Cluster.SecondaryPeerSecret},
 		IsReady:            func() bool { return n.admin.IsReady() },
-		IsBehind:           n.repairer.IsAloneBehind,
+		IsBehind:           func() bool { return n.repairer.IsAloneBehind() || n.repairer.MayHaveStartedBehind() },
 		IsVoting:           func() bool { return n.store.GetHeader().Voting },
 		Observe:            n.traffic.Observe,
 		Scheduler:          n.scheduler,

@@ -12,8 +12,8 @@ import (
 // it copies in bulk.
 const catchUpDelay = 2 * time.Second
 
-// longCatchUpRecordCount records take about catchUpDelay beside clients.
-const longCatchUpRecordCount = 250_000
+// LongCatchUpRecordCount records take about catchUpDelay beside clients.
+const LongCatchUpRecordCount = 250_000
 
 // pullEstimate is what the current pass is expected to pull.
 type pullEstimate struct {

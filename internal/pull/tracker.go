@@ -35,7 +35,7 @@ func (p *Puller) GetActivity() Activity {
 	state := p.tracker.getState()
 	return Activity{
 		Counters: state.counters, PassBytes: state.passBytes, Progress: state.getPullProgress(), IsCatchingUp: state.catchUp.IsActive(),
-		IsLong: state.pull.recordCount >= longCatchUpRecordCount || time.Since(state.pull.startedAt) >= catchUpDelay,
+		IsLong: state.pull.recordCount >= LongCatchUpRecordCount || time.Since(state.pull.startedAt) >= catchUpDelay,
 	}
 }
 
