@@ -21,14 +21,17 @@ const (
 	ActionDelete
 	// ActionConfigure changes the settings of a bucket.
 	ActionConfigure
+	// ActionLock changes the lock of a version.
+	ActionLock
 )
 
 // Authorize returns nil if bucket is live and caller may perform action in it. Only
-// ActionWrite uses key. It costs one round trip to a majority, and lets a server refuse
+// ActionWrite and ActionLock use key. It costs one round trip to a majority, and lets a server refuse
 // a request before it reads the body. The operation itself authorizes again.
 func (c *Catalog) Authorize(ctx context.Context, caller *Caller, bucket, key string, action Action) error {
 	needed := [...]permission{
 		ActionWrite: permissionWrite.on(key), ActionDelete: permissionAnyDelete.anywhere(), ActionConfigure: permissionConfigure,
+		ActionLock: permissionAnyLock.on(key),
 	}[action]
 	_, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, needed, nil)
 	return err

@@ -106,6 +106,15 @@ func (c *Catalog) CreateBucket(ctx context.Context, caller *Caller, bucket strin
 // a key that may write in a live bucket succeeds too, because some clients send
 // CreateBucket before each upload.
 func (c *Catalog) CreateBucketIfAbsent(ctx context.Context, caller *Caller, bucket string) (isCreated bool, err error) {
+	return c.createBucket(ctx, caller, bucket, false)
+}
+
+// CreateLockedBucket is CreateBucketIfAbsent for a versioned bucket with Object Lock. It returns ErrBucketExists for a live one without that.
+func (c *Catalog) CreateLockedBucket(ctx context.Context, caller *Caller, bucket string) (isCreated bool, err error) {
+	return c.createBucket(ctx, caller, bucket, true)
+}
+
+func (c *Catalog) createBucket(ctx context.Context, caller *Caller, bucket string, hasLocking bool) (isCreated bool, err error) {
 	if err := ValidateBucketName(bucket); err != nil {
 		return false, err
 	}
@@ -113,6 +122,8 @@ func (c *Catalog) CreateBucketIfAbsent(ctx context.Context, caller *Caller, buck
 		result, err := c.readAuthorized(ctx, newQuorumCaller(caller), bucket, permissionWrite.anywhere(), nil)
 		isCreated = errors.Is(err, ErrNoSuchBucket)
 		switch {
+		case err == nil && hasLocking && !result.bucket.locking.IsEnabled:
+			return ErrBucketExists
 		case err == nil && result.bucket.phase == phaseDeleting:
 			// The last write of a failed DeleteBucket must not take effect afterwards.
 			return c.changeBucket(ctx, caller, bucket, result.bucket, result.bucket.withPhase(phaseActive))
@@ -120,12 +131,18 @@ func (c *Catalog) CreateBucketIfAbsent(ctx context.Context, caller *Caller, buck
 			return err
 		case !c.IsRoot(caller):
 			return ErrAccessDenied
+		case hasLocking && c.getClusterVersion() < replica.Version5:
+			return errVersioningDuringUpgrade
 		}
 		previous := result.bucket
-		return c.changeBucket(ctx, caller, bucket, previous, bucketState{
+		next := bucketState{
 			phase: phaseActive, generation: previous.generation + 1, hasGenerationInKeys: previous.generation > 0,
 			created: uint64(c.options.Now().Unix()),
-		})
+		}
+		if hasLocking { // No write can be in flight in a new generation.
+			next.versioning, next.locking.IsEnabled = versioningOn, true
+		}
+		return c.changeBucket(ctx, caller, bucket, previous, next)
 	})
 	return isCreated && err == nil, err
 }

@@ -33,12 +33,14 @@ type bucketState struct {
 	// created is in seconds since the Unix epoch.
 	created    uint64
 	versioning versioningState
+	locking    LockConfiguration
 	// writeVersion identifies the write that produced this state.
 	writeVersion record.Version
 }
 
 // A bucket's metadata is bucketFormat, the phase, hasGenerationInKeys, and the
-// generation and the creation time as 8 bytes each. A versioned bucket adds its versioningState. Every request decodes it.
+// generation and the creation time as 8 bytes each. A versioned bucket adds its versioningState, and any LockConfiguration.
+// Every request decodes it.
 const (
 	bucketFormat       = 2
 	bucketMetadataSize = 19
@@ -60,7 +62,7 @@ func decodeBucket(source *record.Record) (bucketState, error) {
 		state.phase, state.hasGenerationInKeys = bucketPhase(metadata[1]), metadata[2] != 0
 		state.generation, state.created = binary.BigEndian.Uint64(metadata[3:]), binary.BigEndian.Uint64(metadata[11:])
 		if len(metadata) > bucketMetadataSize {
-			state.versioning = versioningState(metadata[bucketMetadataSize])
+			state.versioning, state.locking = versioningState(metadata[bucketMetadataSize]), decodeLockConfiguration(metadata[bucketMetadataSize+1:])
 		}
 	default:
 		if err := checkMetadataFormat(source); err != nil {
@@ -90,7 +92,7 @@ func (s bucketState) encode() []byte {
 	}
 	metadata = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(metadata, s.generation), s.created)
 	if s.isVersioned() {
-		metadata = append(metadata, byte(s.versioning))
+		metadata = s.locking.appendEncoding(append(metadata, byte(s.versioning)))
 	}
 	return metadata
 }
@@ -103,7 +105,7 @@ func (s bucketState) withPhase(phase bucketPhase) bucketState {
 }
 
 func (s bucketState) describe(bucket string) Bucket {
-	return Bucket{Name: bucket, Created: time.Unix(int64(s.created), 0).UTC(), IsVersioned: s.isVersioned()}
+	return Bucket{Name: bucket, Created: time.Unix(int64(s.created), 0).UTC(), IsVersioned: s.isVersioned(), Locking: s.locking}
 }
 
 // getScope returns what stands for this generation of bucket in the keys of its objects,

@@ -130,7 +130,7 @@ func (c *Catalog) readCopy(
 	copied := &objectCopy{source: &opened.result.value.Record, object: *opened.object}
 	object := &copied.object
 	if !options.isTagChange {
-		object.uploadID = ""
+		object.uploadID, object.Lock = "", options.Lock
 	}
 	if options.Headers != nil {
 		object.Headers = *options.Headers

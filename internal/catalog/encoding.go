@@ -69,6 +69,7 @@ const (
 	flagUploadDuration
 	flagMilliseconds
 	flagDeleteMarker
+	flagLock
 )
 
 func (o *objectMetadata) Code(c *wire.Codec) {
@@ -95,6 +96,9 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if o.IsDeleteMarker {
 		flags |= flagDeleteMarker
 	}
+	if !o.Lock.isZero() {
+		flags |= flagLock
+	}
 	wire.Int(c, &flags)
 	if c.IsDecoding() {
 		o.IsDeleteMarker = flags&flagDeleteMarker != 0
@@ -110,6 +114,9 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	}
 	if flags&flagUploadDuration != 0 {
 		o.codeUploadDuration(c)
+	}
+	if flags&flagLock != 0 {
+		o.Lock.code(c)
 	}
 	wire.SliceFunc(c, &o.Headers, codeHeader)
 	if flags&flagTags != 0 {

@@ -130,6 +130,9 @@ func (c *Catalog) PutObject(
 		authorize = c.authorizeLocally
 	}
 	write, err := authorize(ctx, caller, bucket, newObjectPlan(key, condition.convert()))
+	if err == nil && write.hasQueried() {
+		err = write.checkRequestedLock(ctx, &attributes.Lock)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -165,6 +168,8 @@ func newObjectPlan(key string, condition *quorum.Condition) writePlan {
 // storeObject proposes, dates and commits object.
 func (c *Catalog) storeObject(ctx context.Context, write *authorizedWrite, object *Object, content heldContent) (*Object, error) {
 	if err := write.propose(ctx); err != nil {
+		return nil, err
+	} else if err := write.checkRequestedLock(ctx, &object.Lock); err != nil {
 		return nil, err
 	}
 	write.dateObject(object, write.getRequestStart())

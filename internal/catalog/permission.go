@@ -25,12 +25,16 @@ const (
 	RightListVersions
 	// RightDeleteVersion removes versions and delete markers for good.
 	RightDeleteVersion
+	// RightRetain sets and extends retentions. RightLegalHold sets and releases legal holds.
+	RightRetain
+	RightLegalHold
+	RightBypassGovernance
 
 	RightNone  Right = 0
 	RightRead        = RightGet | RightList
 	RightWrite       = RightRead | RightPut | RightDelete
 	// RightAll has every right that an access key can have.
-	RightAll  = RightWrite | RightGetVersion | RightListVersions | RightDeleteVersion
+	RightAll  = RightWrite | RightGetVersion | RightListVersions | RightDeleteVersion | RightRetain | RightLegalHold | RightBypassGovernance
 	rightRoot = RightAll | rightConfigure
 )
 
@@ -63,12 +67,18 @@ var (
 	permissionListVersions  = permission{anyOf: RightListVersions}
 	permissionDeleteVersion = permission{anyOf: RightDeleteVersion}
 	permissionAnyDelete     = permission{anyOf: RightDelete | RightDeleteVersion}
+
+	permissionRetain    = permission{anyOf: RightRetain}
+	permissionLegalHold = permission{anyOf: RightLegalHold}
+	permissionAnyLock   = permission{anyOf: RightRetain | RightLegalHold}
+	permissionBypass    = permission{anyOf: RightBypassGovernance}
 )
 
 // RightNames has the name by which an administrator grants each right.
 var RightNames = map[Right]string{
 	RightGet: "get", RightList: "list", RightPut: "put", RightDelete: "delete",
 	RightGetVersion: "get-version", RightListVersions: "list-versions", RightDeleteVersion: "delete-version",
+	RightRetain: "retain", RightLegalHold: "legal-hold", RightBypassGovernance: "bypass-governance",
 }
 
 // on returns p for one key, or for a listing of that prefix.

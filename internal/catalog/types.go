@@ -67,6 +67,8 @@ type ConditionalDelete struct {
 	Condition Condition
 	// Version, unless zero, is removed for good. Otherwise a versioned bucket gets a delete marker.
 	Version VersionID
+	// AsksForBypass lets a caller with RightBypassGovernance remove a Version that has RetentionGovernance.
+	AsksForBypass bool
 	// MarkerID is set to the delete marker that the delete has added or removed, if any.
 	MarkerID VersionID
 }
@@ -91,6 +93,7 @@ type Bucket struct {
 	Name        string
 	Created     time.Time
 	IsVersioned bool
+	Locking     LockConfiguration
 }
 
 // Policy is a bucket's anonymous access.
@@ -120,6 +123,7 @@ type Attributes struct {
 	// Content-Type, and user metadata under lower-case x-amz-meta- names.
 	Headers []Pair
 	Tags    []Pair
+	Lock    Lock
 }
 
 // Checksum is an S3 additional checksum. The zero value means none.
@@ -245,6 +249,8 @@ type Completion struct {
 type CopyOptions struct {
 	// Headers and Tags, unless nil, replace those of the source.
 	Headers, Tags *[]Pair
+	// Lock is that of the copy, which never has that of its source.
+	Lock Lock
 	// Condition applies to the object that the copy replaces.
 	Condition Condition
 	// Algorithm, unless None, computes the copy's checksum.

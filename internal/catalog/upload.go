@@ -45,7 +45,10 @@ func (u *uploadState) Code(c *wire.Codec) {
 	wire.Int(c, &u.Checksum.Algorithm)
 	completed := u.result != nil
 	hasVersionID := completed && !u.result.VersionID.IsZero()
-	c.Flags(&u.Checksum.Composite, &completed, &hasVersionID)
+	hasLock := !completed && !u.attributes.Lock.isZero()
+	if c.Flags(&u.Checksum.Composite, &completed, &hasVersionID, &hasLock); hasLock {
+		u.attributes.Lock.code(c)
+	}
 	if !completed {
 		wire.SliceFunc(c, &u.attributes.Headers, codeHeader)
 		wire.SliceFunc(c, &u.attributes.Tags, codePair)
@@ -145,6 +148,8 @@ func (c *Catalog) CreateUpload(ctx context.Context, caller *Caller, bucket, key 
 	plan := writePlan{needed: permissionWrite.on(key), keySelectors: []keySelector{selectFixedKey(uploadKey)}}
 	write, err := c.beginWrite(ctx, caller, bucket, plan)
 	if err != nil {
+		return nil, err
+	} else if err := write.checkRequestedLock(ctx, &attributes.Lock); err != nil {
 		return nil, err
 	}
 	upload := &uploadState{

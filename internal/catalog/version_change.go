@@ -23,8 +23,9 @@ type modifier func(ctx context.Context, object *Object, isCurrent bool) error
 type versionEdit struct {
 	// id is zero for the current object.
 	id VersionID
-	// If modify is nil, the version is removed.
+	// If modify is nil, the version is removed, unless locks forbids that.
 	modify modifier
+	locks  *lockChecker
 
 	editResult
 }
@@ -55,9 +56,9 @@ type keyEdit struct {
 type editPlanner struct {
 	*Catalog
 	keys []*keyEdit
-	// checkRemoval, unless nil, may refuse the removal of an object. checkGuard, unless nil, follows each prepare.
-	checkRemoval func(ctx context.Context, object *Object) error
-	checkGuard   func(ctx context.Context) error
+	// checkGuard, unless nil, follows each prepare.
+	checkGuard func(ctx context.Context) error
+	bucket     bucketState
 }
 
 // editVersions runs the edits of the planner's keys, which are distinct and in bucket, and sets their results.
@@ -67,7 +68,7 @@ func (p *editPlanner) editVersions(ctx context.Context, caller *Caller, bucket b
 		objectKeys[index] = key.objectKey
 	}
 	batch := newVersionedBatch(caller, bucket, objectKeys, p)
-	batch.FinishesPending, batch.IsEdit = true, true
+	p.bucket, batch.FinishesPending, batch.IsEdit, batch.IsRefusable = bucket, true, true, bucket.locking.IsEnabled
 	for index, result := range p.coordinator.WriteVersions(ctx, batch) {
 		for position, edit := range p.keys[index].edits {
 			if result.Err == nil {
@@ -151,8 +152,8 @@ func (p *editPlanner) planEdit(ctx context.Context, key *keyEdit, edit *versionE
 		edit.err = &DeleteMarkerError{Marker: edit.found, IsRequested: true}
 	case edit.modify != nil:
 		edit.err = edit.modify(ctx, edit.found, version.Key == key.objectKey)
-	case p.checkRemoval != nil:
-		edit.err = p.checkRemoval(ctx, edit.found)
+	default:
+		edit.err = explainLockRefusal(p.bucket, edit.locks.checkRemoval(edit.found))
 	}
 	if edit.err != nil {
 		if errors.Is(edit.err, quorum.ErrNoQuorum) { // It is no refusal.
@@ -218,6 +219,8 @@ func (c *Catalog) removeVersions(
 		id  VersionID
 	}
 	planner, keys, edits := &editPlanner{Catalog: c}, map[string]*keyEdit{}, map[target]*versionEdit{}
+	bypassingLocks := c.newLockChecker(ctx, caller, bucket, true)
+	locks := map[bool]*lockChecker{true: &bypassingLocks, false: {getTime: bypassingLocks.getTime}}
 	for _, index := range indexes {
 		deleted := &deletes[index]
 		if !deleted.Condition.isZero() {
@@ -232,7 +235,7 @@ func (c *Catalog) removeVersions(
 			keys[deleted.Key] = &keyEdit{objectKey: getObjectKey(result.scope, deleted.Key)}
 			planner.keys = append(planner.keys, keys[deleted.Key])
 		}
-		edit := &versionEdit{id: deleted.Version}
+		edit := &versionEdit{id: deleted.Version, locks: locks[deleted.AsksForBypass]}
 		edits[target{deleted.Key, deleted.Version}], keys[deleted.Key].edits = edit, append(keys[deleted.Key].edits, edit)
 	}
 	planner.editVersions(ctx, caller, result.bucket)

@@ -68,12 +68,18 @@ func (e *expirer) scanVersionPage(
 		Catalog: e.Catalog, caller: new(Caller), consistency: quorum.ConsistencyQuorum,
 		prefix: getObjectKey(rules.getScope(), prefix), pageSize: expiryPageSize + 1,
 	}
+	// A marker can be removed again, but a removal is for good. So no minority of fast clocks may cause one.
+	locks := e.newLockChecker(ctx, nil, "", false)
+	lowestTime, err := locks.getTime()
+	if err != nil {
+		return nil, nil, err
+	}
 	var key *keyEdit
 	var successor *Object
 	var position, scannedCount int
 	finishKey := func() {
-		if position == 1 && successor.IsDeleteMarker && rules.isLoneMarkerExpired(successor, now) {
-			key.edits = append(key.edits, &versionEdit{id: successor.VersionID})
+		if position == 1 && successor.IsDeleteMarker && rules.isLoneMarkerExpired(successor, lowestTime) {
+			key.edits = append(key.edits, &versionEdit{id: successor.VersionID, locks: &locks})
 		}
 		if position > 0 && len(key.edits) > 0 {
 			removals = append(removals, key)
@@ -96,8 +102,8 @@ func (e *expirer) scanVersionPage(
 			if scanned.Key == scanned.key && rules.getObjectExpiration(version).isDue(now) {
 				expired = append(expired, *scanned.Record)
 			}
-		} else if rules.isNoncurrentExpired(successor, position-1, now) {
-			key.edits = append(key.edits, &versionEdit{id: version.VersionID})
+		} else if rules.isNoncurrentExpired(successor, position-1, lowestTime) && !version.Lock.isActive(lowestTime) {
+			key.edits = append(key.edits, &versionEdit{id: version.VersionID, locks: &locks})
 		}
 		successor, position, scannedCount = version, position+1, scannedCount+1
 	}
@@ -148,7 +154,7 @@ func (c *Catalog) countExpiredVersions(edits []*versionEdit) (failure error) {
 	for _, edit := range edits {
 		if edit.err == nil && edit.found != nil {
 			c.expiredCount.Add(1)
-		} else if !errors.Is(edit.err, quorum.ErrDamaged) {
+		} else if !errors.Is(edit.err, quorum.ErrDamaged) && !errors.Is(edit.err, ErrLocked) {
 			failure = cmp.Or(failure, edit.err)
 		}
 	}

@@ -92,7 +92,9 @@ func (w *authorizedWrite) buildVersion(own *replica.Item, base *record.Record) (
 	object.UploadDuration = max(0, commitTime.Sub(object.Modified.Truncate(time.Second)))
 	object.MayShareDate = object.MayShareDate && object.UploadDuration > 0
 	object.VersionID = newVersionID(own.Version)
-	own.Metadata, own.Lineage.HasVersionID = encodeMetadata((*objectMetadata)(object)), true
+	stored := objectMetadata(*object) // The next send starts from the requested lock again.
+	stored.Lock = w.bucket.locking.applyDefault(object.Lock, object.GetCommitTime().Truncate(time.Second))
+	own.Metadata, own.Lineage.HasVersionID = encodeMetadata(&stored), true
 	return base.IsLive()
 }
 

@@ -36,7 +36,7 @@ func newKeyCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&template.Write, "write", nil, "allow reading, writing and deleting in `BUCKET`; * means all buckets")
 	flags.StringArrayVar(&template.Allow, "allow", nil,
 		"allow `ACTIONS:BUCKET[/PREFIX]`, where ACTIONS is a comma-separated list of get, list, put, delete, "+
-			"get-version, list-versions and delete-version")
+			"get-version, list-versions, delete-version, retain, legal-hold and bypass-governance")
 	lifetime := addLifetimeFlag(command, "refuse the key after `DURATION`, such as 12h or 30d (default: never)")
 	flags.StringVar(&template.Consistency, "consistency", "quorum", "default for reads: quorum or available")
 	flags.BoolVar(&template.AllowAvailable, "allow-available", false,

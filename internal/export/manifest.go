@@ -39,6 +39,10 @@ type ManifestEntry struct {
 	// VersionID is that in the source. An upload gets a new one. A delete marker has no ETag.
 	VersionID      string `json:"version_id,omitempty"`
 	IsDeleteMarker bool   `json:"delete_marker,omitempty"`
+	// These describe the lock in the source. An upload does not set them.
+	RetentionMode string    `json:"retention_mode,omitempty"`
+	RetainUntil   time.Time `json:"retain_until,omitzero"`
+	LegalHold     string    `json:"legal_hold,omitempty"`
 }
 
 // ChecksumEntry is an S3 additional checksum.
@@ -67,6 +71,7 @@ func NewManifestEntry(filePath, bucket string, object *catalog.Object) (Manifest
 	entry := ManifestEntry{
 		Path: filePath, Bucket: bucket, Key: object.Key, Size: object.Size, Modified: object.Modified.UTC(),
 		ETag: object.GetETag(), Checksum: newChecksumEntry(object.Checksum),
+		RetentionMode: object.Lock.Mode.String(), RetainUntil: object.Lock.Until, LegalHold: object.Lock.LegalHold.String(),
 		Headers: map[string]string{}, BinaryHeaders: map[string][]byte{}, Tags: map[string]string{},
 	}
 	if entry.VersionID, entry.IsDeleteMarker = object.VersionID.String(), object.IsDeleteMarker; entry.IsDeleteMarker {
@@ -97,6 +102,14 @@ type BucketEntry struct {
 	Policy      string           `json:"policy,omitempty"`
 	CORS        []CORSEntry      `json:"cors,omitempty"`
 	Lifecycle   []LifecycleEntry `json:"lifecycle,omitempty"`
+	ObjectLock  *LockEntry       `json:"object_lock,omitempty"`
+}
+
+// LockEntry is the default retention of a bucket with Object Lock, which an upload does not restore.
+type LockEntry struct {
+	Mode  string `json:"mode,omitempty"`
+	Days  uint16 `json:"days,omitempty"`
+	Years uint16 `json:"years,omitempty"`
 }
 
 // LifecycleEntry is a catalog.LifecycleRule.
@@ -124,6 +137,9 @@ type CORSEntry struct {
 // NewBucketEntry describes bucket.
 func NewBucketEntry(bucket catalog.StoredBucket) BucketEntry {
 	entry := BucketEntry{Bucket: bucket.Name, Created: bucket.Created.UTC(), IsVersioned: bucket.IsVersioned}
+	if locking := bucket.Locking; locking.IsEnabled {
+		entry.ObjectLock = &LockEntry{locking.DefaultMode.String(), locking.Days, locking.Years}
+	}
 	if bucket.Policy != nil {
 		entry.Policy = string(bucket.Policy.Document)
 	}

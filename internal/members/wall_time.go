@@ -2,6 +2,7 @@ package members
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -111,6 +112,27 @@ func (c *Client) ComputeMedianTimes(
 // ReadWallTime returns a current time that no single fast clock makes late. It costs a
 // round trip to a majority.
 func (c *Client) ReadWallTime(ctx context.Context) (time.Time, error) {
+	return c.pollClocks(ctx, func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) int64 {
+		lower, _ := c.ComputeMedianTimes(voters, replies)
+		return lower
+	})
+}
+
+// ReadLowestWallTime is ReadWallTime for a time that no minority of fast clocks makes late.
+func (c *Client) ReadLowestWallTime(ctx context.Context) (time.Time, error) {
+	return c.pollClocks(ctx, func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) int64 {
+		lowest := int64(math.MaxInt64)
+		for member := range voters.All() {
+			lowest = min(lowest, replies[member].WallTime)
+		}
+		return lowest
+	})
+}
+
+// pollClocks returns the time that combine computes, in microseconds, from the replies of a majority.
+func (c *Client) pollClocks(
+	ctx context.Context, combine func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) int64,
+) (time.Time, error) {
 	p := NewPoll(ctx, c, c.GetConfiguration().Members, QueryTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 			return target.Query(ctx, &replica.QueryRequest{})
@@ -119,8 +141,7 @@ func (c *Client) ReadWallTime(ctx context.Context) (time.Time, error) {
 	if !p.Collect(p.IsMajority, c.GetHedgeDelay()) {
 		return time.Time{}, p.ExplainFailure(p.Voters)
 	}
-	lower, _ := c.ComputeMedianTimes(p.Voters, &p.Responses)
-	return time.UnixMicro(lower), nil
+	return time.UnixMicro(combine(p.Voters, &p.Responses)), nil
 }
 
 // ObserveWallClock advances the logical clock to the wall clock. If that is slow, it follows the clocks of the

@@ -176,3 +176,8 @@ func (c *Coordinator) commitWithBody(ctx context.Context, request *replica.Apply
 		return c.commitItem(ctx, request)
 	})
 }
+
+// ReadLowestWallTime returns a time that has passed, unless the clocks of a majority are fast (V10).
+func (c *Coordinator) ReadLowestWallTime(ctx context.Context) (time.Time, error) {
+	return c.members.ReadLowestWallTime(ctx)
+}

@@ -28,9 +28,11 @@ var contentHeaders = map[string]string{
 	"expires":             "Expires",
 }
 
-// parseAttributes returns the headers and tags to store with an object.
+// parseAttributes returns the headers, tags and lock to store with an object.
 func (x *exchange) parseAttributes() (attributes catalog.Attributes, err error) {
 	if attributes.Headers, err = x.parseStoredHeaders(); err != nil {
+		return attributes, err
+	} else if attributes.Lock, err = x.parseLockHeaders(); err != nil {
 		return attributes, err
 	}
 	attributes.Tags, err = parseTagHeader(x.Headers.Get("x-amz-tagging"))
@@ -118,7 +120,7 @@ func (x *exchange) addStoredHeaders(object *catalog.Object) error {
 	if len(object.Tags) > 0 && !x.isShare {
 		x.addHeader("x-amz-tagging-count", strconv.Itoa(len(object.Tags)))
 	}
-	if !x.responseHeaders.Has("Content-Type") {
+	if x.addLockHeaders(&object.Lock); !x.responseHeaders.Has("Content-Type") {
 		x.addHeader("Content-Type", defaultContentType)
 	}
 	for _, parameter := range x.Query {

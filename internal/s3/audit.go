@@ -44,9 +44,10 @@ func (x *exchange) auditRequest() {
 	case x.scope == scopeObject:
 		// A denied write is not told whether its key has an object.
 		isRefusedWrite := routes[x.operation].conditions != nil && slices.Contains(refusedWriteStatuses, x.status)
-		if x.audit.isOverwrite || isRefusedWrite || x.Method == http.MethodDelete || subresource == "tagging" {
+		changesVersion := subresource == "tagging" || subresource == "retention" || subresource == "legal-hold"
+		if x.audit.isOverwrite || isRefusedWrite || x.Method == http.MethodDelete || changesVersion {
 			var subjects auditSubjects
-			if subresource == "tagging" { // It adds no version.
+			if changesVersion { // It adds no version.
 				subjects.add(x.key, cmp.Or(x.audit.versionID, x.version.String()), "")
 			} else {
 				subjects.add(x.key, x.version.String(), x.audit.versionID)

@@ -19,8 +19,12 @@ func (x *exchange) createBucket() error {
 		}
 	}
 	x.addHeader("Location", "/"+x.bucket)
+	create := x.catalog.CreateBucketIfAbsent
+	if strings.EqualFold(x.Headers.Get(lockEnabledHeader), "true") {
+		create = x.catalog.CreateLockedBucket
+	}
 	// S3 reports a bucket that exists in every region but us-east-1.
-	if isCreated, err := x.catalog.CreateBucketIfAbsent(x.ctx, &x.caller, x.bucket); err != nil || isCreated || x.server.options.Region == defaultRegion {
+	if isCreated, err := create(x.ctx, &x.caller, x.bucket); err != nil || isCreated || x.server.options.Region == defaultRegion {
 		return err
 	}
 	return codeBucketExists.newError("the bucket already exists")

@@ -21,7 +21,7 @@ func (x *exchange) deleteObject() error {
 		signedAt, _ := time.Parse(sigv4.TimeFormat, x.Headers.Get("x-amz-date")) // Without that header, it is zero.
 		return x.setNoContent(x.catalog.DeleteUnlessRecent(x.ctx, &x.caller, x.bucket, x.key, signedAt))
 	}
-	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition, Version: x.version}}
+	deletes := []catalog.ConditionalDelete{{Key: x.key, Condition: condition, Version: x.version, AsksForBypass: x.asksForBypass()}}
 	results, err := x.catalog.DeleteObjectsIf(x.ctx, &x.caller, x.bucket, deletes)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func (x *exchange) deleteObjects() error {
 		if err == nil && parsed.Version.IsZero() {
 			err = x.catalog.CheckDeleteRight(x.ctx, &x.caller, x.bucket, object.Key)
 		}
-		if err == nil {
+		if parsed.AsksForBypass = x.asksForBypass(); err == nil {
 			deletes = append(deletes, parsed)
 		}
 		keyResults[index] = err

@@ -67,6 +67,8 @@ var sentinelCodes = []struct {
 	{catalog.ErrNoSuchAccessKey, errorCode{"InvalidAccessKeyId", 403}},
 	{catalog.ErrNoSuchBucket, errorCode{"NoSuchBucket", 404}},
 	{catalog.ErrBucketNotEmpty, errorCode{"BucketNotEmpty", 409}},
+	{catalog.ErrBucketExists, codeBucketExists},
+	{catalog.ErrNotVersioned, errorCode{"InvalidBucketState", 409}},
 	{catalog.ErrNoSuchVersion, errorCode{"NoSuchVersion", 404}},
 	{catalog.ErrMalformedVersionID, codeInvalidArgument},
 	{catalog.ErrConditionOnVersion, codeNotImplemented},

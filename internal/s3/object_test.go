@@ -273,7 +273,7 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	for _, test := range [][]string{
 		{"PUT", "/tiles/key?acl"}, {"PUT", "/tiles/key?partNumber=1"}, {"PUT", "/tiles/key?unknown"}, {"PUT", "/tiles?website"},
 		{"DELETE", "/tiles/key?retention"}, {"DELETE", "/tiles?replication"}, {"DELETE", "/tiles/key?tagging&uploadId=1"},
-		{"GET", "/tiles/key?torrent"}, {"GET", "/tiles?object-lock"}, {"POST", "/tiles/key?restore"}, {"POST", "/tiles"},
+		{"GET", "/tiles/key?torrent"}, {"GET", "/tiles?logging"}, {"POST", "/tiles/key?restore"}, {"POST", "/tiles"},
 		{"PUT", "/tiles/key", "If-None-Match", etag}, {"PUT", "/tiles/key", "If-None-Match", ""},
 		{"PUT", "/tiles/key", "If-Match", etag, "If-None-Match", "*"}, {"DELETE", "/tiles/key", "If-None-Match", "*"},
 		{"PUT", "/tiles/key", "If-Unmodified-Since", "Thu, 01 Jan 1970 00:00:00 GMT"},

@@ -10,7 +10,7 @@ import (
 type Operation uint8
 
 // OperationCount is the number of operations.
-const OperationCount = 45
+const OperationCount = 51
 
 // The operations that code refers to by name.
 const (
@@ -88,6 +88,8 @@ func init() {
 		{name: "ListParts", method: get, scope: object, subresource: "uploadId", run: (*exchange).listParts,
 			parameters: []string{"max-parts", "part-number-marker", "encoding-type"}},
 		{name: "GetObjectTagging", method: get, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).getTags},
+		{name: "GetObjectRetention", method: get, scope: object, subresource: "retention", parameters: versionParameters, run: (*exchange).getRetention},
+		{name: "GetObjectLegalHold", method: get, scope: object, subresource: "legal-hold", parameters: versionParameters, run: (*exchange).getLegalHold},
 		{name: "GetObjectAcl", method: get, scope: object, subresource: "acl", parameters: versionParameters, run: (*exchange).getObjectACL},
 		{name: "GetObjectAttributes", method: get, scope: object, subresource: "attributes", parameters: versionParameters,
 			run: (*exchange).getObjectAttributes},
@@ -97,6 +99,8 @@ func init() {
 		{name: "UploadPart", method: put, scope: object, subresource: "uploadId", parameters: partParameters,
 			class: classLargeWrite, run: (*exchange).uploadPart},
 		{name: "PutObjectTagging", method: put, scope: object, subresource: "tagging", parameters: versionParameters, run: (*exchange).putTags},
+		{name: "PutObjectRetention", method: put, scope: object, subresource: "retention", parameters: versionParameters, run: (*exchange).putRetention},
+		{name: "PutObjectLegalHold", method: put, scope: object, subresource: "legal-hold", parameters: versionParameters, run: (*exchange).putLegalHold},
 		{name: "PutObjectAcl", method: put, scope: object, subresource: "acl", parameters: versionParameters, run: (*exchange).putObjectACL},
 		{name: "CopyObject", method: put, scope: object, isCopy: true, hasAttributes: true,
 			conditions: writeConditions, class: classWrite, run: (*exchange).copyObject},
@@ -119,6 +123,7 @@ func init() {
 		{name: "GetBucketAcl", method: get, scope: bucket, subresource: "acl", run: (*exchange).getBucketACL},
 		{name: "GetBucketOwnershipControls", method: get, scope: bucket, subresource: "ownershipControls", run: (*exchange).getOwnership},
 		{name: "GetBucketVersioning", method: get, scope: bucket, subresource: "versioning", run: (*exchange).getVersioning},
+		{name: "GetObjectLockConfiguration", method: get, scope: bucket, subresource: "object-lock", run: (*exchange).getLockConfiguration},
 		{name: "GetBucketPolicy", method: get, scope: bucket, subresource: "policy", run: (*exchange).getPolicy},
 		{name: "GetBucketCors", method: get, scope: bucket, subresource: "cors", run: (*exchange).getCORS},
 		{name: "GetBucketLifecycleConfiguration", method: get, scope: bucket, subresource: "lifecycle", run: (*exchange).getLifecycle,
@@ -128,6 +133,7 @@ func init() {
 		{name: "PutBucketAcl", method: put, scope: bucket, subresource: "acl", run: (*exchange).putBucketACL},
 		{name: "PutBucketOwnershipControls", method: put, scope: bucket, subresource: "ownershipControls", run: (*exchange).putOwnership},
 		{name: "PutBucketVersioning", method: put, scope: bucket, subresource: "versioning", run: (*exchange).putVersioning},
+		{name: "PutObjectLockConfiguration", method: put, scope: bucket, subresource: "object-lock", run: (*exchange).putLockConfiguration},
 		{name: "PutBucketPolicy", method: put, scope: bucket, subresource: "policy", run: (*exchange).putPolicy},
 		{name: "PutBucketCors", method: put, scope: bucket, subresource: "cors", run: (*exchange).putCORS},
 		{name: "PutBucketLifecycleConfiguration", method: put, scope: bucket, subresource: "lifecycle", run: (*exchange).putLifecycle},

@@ -77,7 +77,7 @@ func (x *exchange) parseCopyOptions() (options catalog.CopyOptions, err error) {
 	if options.Tags, err = x.applyDirective("x-amz-tagging-directive", attributes.Tags); err != nil {
 		return options, err
 	}
-	options.Condition = x.getWriteCondition()
+	options.Condition, options.Lock = x.getWriteCondition(), attributes.Lock
 	options.Algorithm, err = x.getNamedAlgorithm("x-amz-checksum-algorithm")
 	return options, err
 }

@@ -78,6 +78,9 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 		{"PUT", "/tiles/key?tagging", "<Tagging><TagSet><Tag><Key>b</Key><Value>2</Value></Tag></TagSet></Tagging>"},
 		{"PUT", "/tiles/key", "a version"},
 		{"DELETE", "/tiles/key?versionId=null", ""},
+		{"PUT", "/tiles?object-lock", formatLockConfiguration("")},
+		{"PUT", "/tiles/key?retention", formatRetention("GOVERNANCE", earlyDate)},
+		{"PUT", "/tiles/key?legal-hold", holdOnXML},
 		{"POST", "/tiles?delete", "<Delete><Object><Key>key</Key></Object><Object><Key>absent</Key></Object></Delete>"},
 	} {
 		name, request := fields[0]+" "+fields[1], e.newForwardedRequest(rootCredentials, fields[0], fields[1], fields[2], fields[3:]...)

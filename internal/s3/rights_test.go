@@ -94,7 +94,16 @@ func listGuardedRequests(s *subject) []guardedRequest {
 		requests = append(requests, guardedRequest{mayProbe, "GET", "/tiles?" + name, "", ""})
 	}
 	if !s.isRoot { // It cannot be undone.
-		requests = append(requests, guardedRequest{false, "PUT", "/tiles?versioning", enableVersioningXML, ""})
+		requests = append(requests, guardedRequest{false, "PUT", "/tiles?versioning", enableVersioningXML, ""},
+			guardedRequest{false, "PUT", "/tiles?object-lock", formatLockConfiguration(""), ""},
+			guardedRequest{false, "PUT", object + "?retention", "<Retention/>", ""}, guardedRequest{false, "PUT", object + "?legal-hold", holdOnXML, ""})
+	}
+	// The bucket has no Object Lock, so these fail for those who may send them too.
+	if !s.has(get, "a/key") {
+		requests = append(requests, guardedRequest{false, "GET", object + "?retention", "", ""}, guardedRequest{false, "GET", object + "?legal-hold", "", ""})
+	}
+	if !mayProbe {
+		requests = append(requests, guardedRequest{false, "GET", "/tiles?object-lock", "", ""})
 	}
 	for _, setting := range [][2]string{{"cors", viewerCORS}, {"lifecycle", lifecycleXML}, {"policy", publicReadPolicy}} {
 		target := "/tiles?" + setting[0]

@@ -209,7 +209,9 @@ func (x *exchange) isAmazonHeaderAccepted(name, value string) bool {
 	case "object-ownership":
 		return value == objectOwnership
 	case "bucket-object-lock-enabled":
-		return strings.EqualFold(value, "false")
+		return strings.EqualFold(value, "false") || strings.EqualFold(value, "true") && x.operation == operationCreateBucket
+	case "object-lock-mode", "object-lock-retain-until-date", "object-lock-legal-hold":
+		return r.hasAttributes
 	}
 	if algorithm, isChecksum := strings.CutPrefix(name, "checksum-"); isChecksum {
 		// A copy has no body to verify.

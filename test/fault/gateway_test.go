@@ -193,7 +193,7 @@ func TestPromisesHoldThroughGateways(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			c := newGatewayCluster(t, seed)
 			stopLoad := c.startLoad(func(ctx context.Context) {
-				c.recorder.Run(ctx, history.Workload{Seed: seed, ClientCount: 12, Interval: *interval / 2, Contention: 0.1})
+				c.recorder.Run(ctx, history.Workload{Seed: seed, ClientCount: 12, Interval: *interval / 2, Contention: 0.1, IsVersioned: seed%2 == 0})
 			})
 			c.links.faultPercent.Store(4)
 			for range *roundCount {

@@ -58,7 +58,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			s := &schedule{cluster: newCluster(t, nodeCount, nil), random: rand.New(rand.NewPCG(seed, 0))}
 			s.badDisks = s.random.Perm(nodeCount)[:2]
 			stopLoad := s.startLoad(func(ctx context.Context) {
-				s.recorder.Run(ctx, history.Workload{Seed: seed, Interval: *interval, Contention: 0.1})
+				s.recorder.Run(ctx, history.Workload{Seed: seed, Interval: *interval, Contention: 0.1, IsVersioned: seed%2 == 0})
 			})
 			s.checkProgress(getIndexes(nodeCount))
 			faults := slices.Concat(processFaults, networkFaults, diskFaults)

@@ -35,6 +35,7 @@ const (
 	RuleLostVersion        Rule = "lost version"
 	RuleReturnedVersion    Rule = "deleted version returns"
 	RuleUnexplainedVersion Rule = "version without a write"
+	RuleLock               Rule = "lock"
 	RuleVersionOrder       Rule = "order of versions"
 	RuleStatus             Rule = "unexpected status"
 )

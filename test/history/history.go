@@ -45,6 +45,8 @@ const (
 	KindGetVersion       Kind = "get-version"
 	KindDeleteVersion    Kind = "delete-version"
 	KindListVersions     Kind = "list-versions" // All pages.
+	KindEnableLocking    Kind = "enable-locking"
+	KindLock             Kind = "lock"
 )
 
 // The S3 error codes that the rules distinguish.
@@ -107,6 +109,8 @@ type Operation struct {
 	// Versions is the result of KindListVersions. In a DeleteObjects it has the versions to remove, or the new markers. A
 	// Backend then removes those that a successful response does not list.
 	Versions []ListedVersion `json:",omitempty"`
+	// Lock is what KindLock sets.
+	Lock string `json:",omitempty"`
 }
 
 // Condition is the precondition of a write. The zero value has none.

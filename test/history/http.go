@@ -105,7 +105,7 @@ func encodeRequest(operation *Operation, body []byte) request {
 		if operation.Keys != nil {
 			r.setBatchDelete("<Object><Key>" + strings.Join(operation.Keys, "</Key></Object><Object><Key>") + "</Key></Object>")
 		}
-	case KindEnableVersioning, KindGetVersion, KindDeleteVersion:
+	case KindEnableVersioning, KindEnableLocking, KindLock, KindGetVersion, KindDeleteVersion:
 		r.setVersionRequest(operation)
 	case KindGet, KindHead:
 		r.method = strings.ToUpper(string(operation.Kind))

@@ -23,7 +23,7 @@ const (
 func getVersionsBucket(bucket string) string { return bucket + "-versions" }
 
 func (o *Operation) isVersionRequest() bool {
-	return slices.Contains([]Kind{KindEnableVersioning, KindGetVersion, KindDeleteVersion, KindListVersions}, o.Kind)
+	return slices.Contains([]Kind{KindEnableVersioning, KindEnableLocking, KindLock, KindGetVersion, KindDeleteVersion, KindListVersions}, o.Kind)
 }
 
 // versionWorkload is what the clients know about versions.
@@ -31,6 +31,8 @@ type versionWorkload struct {
 	actionCount atomic.Int64
 	// These are set once the history's bucket, and the versions bucket, are versioned.
 	isMainReady, isReady atomic.Bool
+	// hasLocking is set once the versions bucket has Object Lock.
+	hasLocking atomic.Bool
 
 	mutex  sync.Mutex
 	recent []ListedVersion
@@ -70,7 +72,9 @@ func (c *client) runVersionAction(ctx context.Context) (operation *Operation) {
 		}
 		return operation
 	}
-	switch choice := c.random.IntN(100); {
+	switch choice := c.random.IntN(115); {
+	case choice >= 100:
+		return c.lockVersion(ctx, target)
 	case choice < 25:
 		operation = c.Put(ctx, target, c.drawSize())
 	case choice < 35:
@@ -97,6 +101,21 @@ func (c *client) runVersionAction(ctx context.Context) (operation *Operation) {
 		}
 	}
 	w.addRecent(operation.Key, operation.VersionID)
+	return operation
+}
+
+func (c *client) lockVersion(ctx context.Context, target Target) (operation *Operation) {
+	if !c.versions.hasLocking.Load() {
+		operation = c.callBucket(ctx, KindEnableLocking, target)
+		c.versions.hasLocking.CompareAndSwap(false, operation.IsSuccess())
+		return operation
+	}
+	for _, version := range c.drawRecent(1) {
+		request := target.newOperation(KindLock)
+		request.Key, request.VersionID = version.Key, version.VersionID
+		request.Lock = []string{LockRetention, LockHoldOn, LockHoldOn, LockHoldOff, LockHoldOff, LockHoldOff}[c.random.IntN(6)]
+		operation = c.call(ctx, request, nil)
+	}
 	return operation
 }
 

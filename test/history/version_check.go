@@ -36,6 +36,8 @@ type versionedKey struct {
 	objectName
 	versions map[string]*keyVersion
 	writes   []*Operation
+	// lockOperations has the changes of locks, and the removals that a lock has refused.
+	lockOperations []*Operation
 	// reads has the answered quorum reads and listings that cover the key, with what each has shown of it.
 	reads []versionRead
 }
@@ -86,6 +88,7 @@ func (c *checker) checkVersions(operations []Operation) {
 		v.checkOrigins(key)
 		v.checkOrder(key)
 		v.checkReads(key)
+		v.checkLocks(key)
 	}
 }
 
@@ -108,7 +111,8 @@ func (v *versionChecker) addOperation(operation *Operation) {
 	if operation.isVersionRequest() || operation.Bucket != v.Bucket { // checkOperation has not seen it.
 		v.report.Counts[fmt.Sprintf("%s, versioned: %d", operation.Kind, operation.Status)]++
 		isAboutVersion := operation.Kind == KindGetVersion && (operation.Code == CodeNoSuchVersion || operation.Status == http.StatusMethodNotAllowed)
-		if !isAboutVersion && !v.isStatusAllowed(operation) && (operation.Kind != KindEnableVersioning || operation.Status != http.StatusConflict) {
+		if !isAboutVersion && !isLockAnswer(operation) && !v.isStatusAllowed(operation) &&
+			(operation.Kind != KindEnableVersioning || operation.Status != http.StatusConflict) {
 			v.addViolation(RuleStatus, "%s", operation)
 		}
 		v.checkOutages(operation)
@@ -124,6 +128,9 @@ func (v *versionChecker) addOperation(operation *Operation) {
 			v.contents[operation.Value.ETag] = operation.Value
 		}
 		v.addAcknowledgment(key, operation)
+	case operation.Kind == KindLock || isLockAnswer(operation):
+		key := v.getKey(operation.Bucket, operation.Key)
+		key.lockOperations = append(key.lockOperations, operation)
 	case operation.Kind == KindDeleteVersion && !operation.isRefused():
 		version := v.getKey(operation.Bucket, operation.Key).getVersion(operation.VersionID)
 		if version.removalStart = min(version.removalStart, operation.Start); operation.IsSuccess() {
@@ -331,7 +338,8 @@ func (v *versionChecker) checkShown(key *versionedKey, read versionRead) {
 		isMislabeled := listed.IsLatest != (position == 0) && (position == 0 || position < read.Page.Limit && key.key == read.Versions[0].Key)
 		if isMislabeled || position > 0 && compareIDs(read.shown[position-1].VersionID, listed.VersionID) <= 0 {
 			v.addViolation(RuleVersionOrder, "entry %d of key %s is out of order, or has the wrong IsLatest: %s", position, key.key, read)
-		} else if position > 0 && !listed.Modified.Before(read.shown[position-1].Modified) {
+		} else if position > 0 && !listed.Modified.Before(read.shown[position-1].Modified) && read.End < version.removalStart {
+			// A version need not be dated after one that was removed before it.
 			v.addViolation(RuleVersionOrder, "entry %d of key %s is dated %v, and the newer one %v: %s",
 				position, key.key, listed.Modified, read.shown[position-1].Modified, read)
 		}

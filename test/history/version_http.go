@@ -18,6 +18,17 @@ func (r *request) setVersionRequest(operation *Operation) {
 	case KindEnableVersioning:
 		r.query.Set("versioning", "")
 		r.body = []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	case KindEnableLocking:
+		r.query.Set("object-lock", "")
+		r.body = []byte("<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+	case KindLock:
+		if operation.Lock == LockRetention {
+			r.query.Set("retention", "")
+			r.body = fmt.Appendf(nil, "<Retention><Mode>%s</Mode><RetainUntilDate>%s</RetainUntilDate></Retention>", LockRetention, RetainUntil)
+		} else {
+			r.query.Set("legal-hold", "")
+			r.body = fmt.Appendf(nil, "<LegalHold><Status>%s</Status></LegalHold>", operation.Lock)
+		}
 	case KindGetVersion:
 		r.method = http.MethodGet
 	case KindDeleteVersion:

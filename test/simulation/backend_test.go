@@ -30,6 +30,7 @@ var outcomes = []struct {
 	{catalog.ErrNoSuchKey, http.StatusNotFound, history.CodeNoSuchKey},
 	{catalog.ErrNoSuchBucket, http.StatusNotFound, history.CodeNoSuchBucket},
 	{catalog.ErrNoSuchVersion, http.StatusNotFound, history.CodeNoSuchVersion},
+	{catalog.ErrLocked, http.StatusForbidden, "AccessDenied"},
 	{errDeleteMarker, http.StatusMethodNotAllowed, "MethodNotAllowed"},
 	{catalog.ErrNoSuchUpload, http.StatusNotFound, history.CodeNoSuchUpload},
 	{errNoPolicy, http.StatusNotFound, history.CodeNoSuchPolicy},
@@ -153,6 +154,10 @@ func (h *handler) callCatalog(body []byte) error {
 		return h.deleteObjects()
 	case history.KindEnableVersioning:
 		return c.EnableVersioning(ctx, caller, h.Bucket)
+	case history.KindEnableLocking:
+		return c.SetLockConfiguration(ctx, caller, h.Bucket, catalog.LockConfiguration{})
+	case history.KindLock:
+		return h.lockVersion()
 	case history.KindDeleteVersion:
 		return h.deleteVersions()
 	case history.KindListVersions:

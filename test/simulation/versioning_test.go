@@ -68,6 +68,23 @@ func (h *handler) deleteVersions() error {
 	return nil
 }
 
+func (h *handler) lockVersion() (err error) {
+	source := catalog.Source{Bucket: h.Bucket, Key: h.Key}
+	if source.Version, err = catalog.ParseVersionID(h.VersionID); err != nil {
+		return err
+	}
+	if h.Lock == history.LockRetention {
+		until, _ := time.Parse(time.RFC3339, history.RetainUntil) // It is a constant.
+		_, err = h.catalog.SetRetention(h.ctx, h.caller, source, catalog.Retention{Mode: catalog.RetentionCompliance, Until: until}, false)
+	} else {
+		_, err = h.catalog.SetLegalHold(h.ctx, h.caller, source, catalog.LegalHold(slices.Index(catalog.LegalHoldNames, h.Lock)))
+	}
+	if errors.As(err, new(*catalog.DeleteMarkerError)) {
+		return errDeleteMarker
+	}
+	return err
+}
+
 func (h *handler) listVersions() error {
 	options := catalog.ListOptions{Prefix: h.Key, Limit: h.Page.Limit}
 	for afterID := (catalog.VersionID{}); ; {
@@ -113,6 +130,12 @@ var plantedVersionBugs = []plantedBug{
 		e.forward()
 	}},
 	{"removal is discarded", history.RuleReturnedVersion, history.KindDeleteVersion, (*exchange).acknowledge},
+	{"lock is discarded", history.RuleLock, history.KindLock, (*exchange).acknowledge},
+	{"removal ends a legal hold", history.RuleLock, history.KindDeleteVersion, func(e *exchange) {
+		e.backend.Send(e.ctx, &history.Operation{Kind: history.KindLock, Bucket: e.Bucket, Key: e.Key, VersionID: e.VersionID, Lock: history.LockHoldOff}, nil)
+		e.forward()
+	}},
+	{"removal is refused without a lock", history.RuleLock, history.KindDeleteVersion, func(e *exchange) { e.Status = http.StatusForbidden }},
 	{"PUT makes two versions", history.RuleUnexplainedVersion, history.KindPut, func(e *exchange) {
 		e.send(history.KindPut, e.body)
 		e.forward()
