@@ -1,6 +1,6 @@
 # The protocol of versioned buckets, and its model
 
-Versioning is not built yet. This entry has the protocol that `test/model/versioning` checks, for whoever builds it.
+This entry has the protocol that `test/model/versioning` and `test/model/enabling` check. [versioned-buckets.md](versioned-buckets.md) has how it was built.
 
 ## Problem
 
@@ -107,29 +107,27 @@ Of 937,000 handoffs, 182,000 found an earlier attempt's version.
 Long suspensions and narrow request mixes fixed that. A pass is therefore evidence only for races about as deep as those in the table: V11's was never found at random, and needs a script.
 I also expected `finishPendingBeforeCommit` to remove a locked version. That is rare, since a later lock outranks the tombstone. Its usual symptom is a version that returns.
 
+## Enabling, and the null version
+
+A plain write is stored wherever its version is the highest, whatever was promised. So one that was admitted before versioning, and arrives late, could replace a version without archiving it.
+`test/model/enabling` has one key, members with arbitrary clocks, crashes and late messages. It requires that no acknowledged version is lost, that the `null` version is lost only to a plain delete, and that the newest version is the current one.
+
+| Rule | Mutation | Violation | Seed |
+|---|---|---|--:|
+| **V15** Enabling takes two commits of the bucket's record. Whoever finds the first committed has seen the clock of every admitted plain write, so the version of the second, the *start*, exceeds them all. | `enableInOneCommit` | A late plain write replaces a version. | 14,870 |
+| Every ballot is above the start. | `stampBelowStart` | The same. | 705 |
+| Each further proposal of a plain write reads the bucket again, and fails if that is versioned. | `restampWithoutBucket` | The same. | 23 |
+| **V16** A `null` base below the start is reproposed before it is archived. | `archiveNullInPlace` | The writer crashes, and a late plain DELETE leaves the object in the history without a marker. | 50,267 |
+
+The complete protocol passed 300,000 seeds. The rules came from reasoning, and this model was written after the code, but before a client could reach it.
+Its first form always began with an object, and passed `enableInOneCommit`: the reproposal of V16 happens to read the clocks too. The rule is needed for a key without one.
+
 ## Not modeled
 
-- **Enabling versioning,** with plain writes in flight, and the `null` version. Also DeleteBucket, and everything else that involves a second key, such as copies, multipart uploads and batches.
+- DeleteBucket, and everything else that involves a second key, such as copies, multipart uploads and batches.
 - **Clock skew in versions.** One counter stamps them all, so a later ballot is always higher. The write protocol's own model covers floors and marks.
 - **Recovery** of an empty or stale disk, damage, full disks and membership changes. A lost replica stays lost.
 - Epochs for each member: the model has one. Each request has its own member, so the key lock is not modeled either.
 - Blobs and space. A body is a flag that lives as long as a record refers to it. The oracle does not check that a catch-up avoids fetching a body twice.
 - Clients' conditions, tags, `GOVERNANCE` bypass, default retention, `Expiration` and the removal of a lone marker. Expiry is a delete by ID of a noncurrent version, without its age. Only a plain PUT or DELETE is handed off.
 - Version times, paging, rights, and progress under contention. The search is random, not exhaustive.
-
-## What must change in the code
-
-These points come from reading the code, and are not checked.
-
-| Package | Change |
-|---|---|
-| `record` | Add key space `h`, without promises. `Record.ContentVersion` is the version ID, and a history record must always set it, since its own version is another. Add the pending entry to `Record`, not to `Metadata`: the collector needs it, and `store.checkItem` refuses a tombstone with metadata or a content version. A reproposal must keep it. A marker is a live record in `h` without content. |
-| `register` | `Operation.Decide` returns `Send` on a base that is not committed. A versioned write needs `Repropose` and another prepare there (V2). V11 is already its `lastSent` test. `AdoptSent` serves only `Plain`. |
-| `quorum`, writes | Steps 2 and 3 go between the prepare and the send of *every* attempt. `Condition.Observe` runs too early, before the base is known to be committed. `DeleteUnchanged` and batch deletes need those steps too. |
-| `quorum`, versions | The model archives one below the ballot. Here that is `stampVersions(2)`, and the *lower* version must exceed the base's (V4): two members can stamp the same time. A pending entry takes exactly the version of its record in `o`, so two keys share that version. The version index has the key beside the version, and its pages never split one. |
-| `replica`, `quorum` | `QueryRequest.Origin` fences only proposals, and listings have none. V12 and V14 need a fenced read of `h` that returns tombstones. |
-| `members` | `ReadWallTime` gives the lower median of a majority, which resists one fast clock. Three of seven can move it. V10 needs the minimum, from the prepare's replies. |
-| `store` | `hasSameContent` shares a body only within one key. An archive shares from `o` to `h`, a promotion from `h` to `o`, and the body lives until both are gone. Without it, answer `BlobsMissing`, as now. |
-| `repair`, `pull` | The collector commits a tombstone's pending entry before it confirms. A pull copies `h` before `o`, to share bodies. A pending entry can reach `h` days after its version was stamped: check that against checkpoints, stale disks and the collector's schedule. |
-| `catalog` | Nothing sets `ContentVersion` yet. Tag changes, lock changes and promotions must, and must not archive. Treat a tag change as a lock change. A resend is a new ID, so answer with the one in `Lineage.Applied`. Take `NoncurrentDays` from the next newer version's time, since no record stores its replacement. |
-| `quorum.SentWrite`, `catalog.HandoffState` | `First` and `Last` become a bounded list of released versions. When it is full, the offer is final. `enableHandoff` refuses conditional writes today. |

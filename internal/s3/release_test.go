@@ -36,7 +36,7 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 	readState := func() (state []string) {
 		for _, target := range []string{
 			"/", "/tiles", "/tiles/key", "/tiles/key?tagging", "/tiles?policy", "/tiles?cors", "/tiles?lifecycle", "/tiles?uploads", upload,
-			"/tiles?versioning", "/tiles?versions",
+			"/tiles?versioning", "/tiles?versions", "/tiles?object-lock", "/tiles/key?retention", "/tiles/key?legal-hold",
 		} {
 			if actual := e.sendSigned("GET", target, ""); actual.status == http.StatusOK {
 				state = append(state, target, actual.header.Get("Cache-Control"), actual.body)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,7 @@ type contendedKey struct {
 	// The PUTs of path after the first setupCount wait until writerCount have arrived.
 	setupCount, writerCount int64
 	allArrived              chan struct{}
+	isVersioned             bool
 
 	putCount, unconditionalCount atomic.Int64
 }
@@ -69,6 +71,11 @@ func (k *contendedKey) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 func checkConcurrentWriters(t *testing.T, key *contendedKey, script string, arguments ...string) {
 	d := newDeployment(t, "http")
 	bucket := d.createBucket(t, "arrays")
+	if key.isVersioned {
+		configuration := &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
+		_, err := d.Nodes[0].NewClient().PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{Bucket: &bucket.Name, VersioningConfiguration: configuration})
+		require.NoError(t, err)
+	}
 	target := &url.URL{Scheme: "http", Host: d.startGateway(nil).Address}
 	key.next, key.allArrived = httputil.NewSingleHostReverseProxy(target), make(chan struct{})
 	server := httptest.NewServer(key)
@@ -96,8 +103,13 @@ func TestTensorStoreWritersOfOneShardKeepAllChunks(t *testing.T) {
 	t.Parallel()
 	python := cmp.Or(os.Getenv("PLENUM_TENSORSTORE_PYTHON"), "python")
 	requireOutput(t, "", python, "-c", "import tensorstore")
-	key := &contendedKey{path: "/arrays/array/c/0/0", writerCount: 16}
-	checkConcurrentWriters(t, key, `"$2" "$TESTDATA/tensorstore_client.py" "$1"`, python)
+	for name, isVersioned := range map[string]bool{"unversioned": false, "versioned": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			key := &contendedKey{path: "/arrays/array/c/0/0", writerCount: 16, isVersioned: isVersioned}
+			checkConcurrentWriters(t, key, `"$2" "$TESTDATA/tensorstore_client.py" "$1"`, python)
+		})
+	}
 }
 
 func TestExactlyTheAcknowledgedIcechunkCommitsExist(t *testing.T) {
@@ -105,10 +117,11 @@ func TestExactlyTheAcknowledgedIcechunkCommitsExist(t *testing.T) {
 	node := strings.Fields(cmp.Or(os.Getenv("PLENUM_ICECHUNK_NODE"), "node"))
 	requireOutput(t, "", node[0], slices.Concat(node[1:], []string{"-e", `require("@earthmover/icechunk")`})...)
 	// The second uses the Rust crate object_store, as Zarr's object store does.
-	for _, constructor := range []string{"newS3", "newS3ObjectStore"} {
-		t.Run(constructor, func(t *testing.T) {
+	for _, name := range []string{"newS3", "newS3ObjectStore", "newS3-versioned"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			key := &contendedKey{path: "/arrays/array/repo", setupCount: 1, writerCount: 4}
+			constructor, isVersioned := strings.CutSuffix(name, "-versioned")
+			key := &contendedKey{path: "/arrays/array/repo", setupCount: 1, writerCount: 4, isVersioned: isVersioned}
 			const script = `"${@:3}" "$TESTDATA/icechunk_client.js" "$1" "$2"`
 			checkConcurrentWriters(t, key, script, append([]string{constructor}, node...)...)
 		})
