@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"plenum/internal/quorum"
@@ -106,7 +106,17 @@ type lockChecker struct {
 
 // newLockChecker takes the request's x-amz-bypass-governance-retention as asksForBypass.
 func (c *Catalog) newLockChecker(ctx context.Context, caller *Caller, bucket string, asksForBypass bool) lockChecker {
-	checker := lockChecker{getTime: sync.OnceValues(func() (time.Time, error) { return c.coordinator.ReadLowestWallTime(ctx) })}
+	var known atomic.Pointer[time.Time]
+	checker := lockChecker{getTime: func() (time.Time, error) {
+		if now := known.Load(); now != nil {
+			return *now, nil
+		}
+		now, err := c.coordinator.ReadLowestWallTime(ctx)
+		if err == nil {
+			known.Store(&now)
+		}
+		return now, err
+	}}
 	if asksForBypass {
 		checker.checkBypass = func(key string) error { return c.checkRight(ctx, caller, bucket, permissionBypass.on(key)) }
 	}
