@@ -21,7 +21,8 @@ const (
 	versioningOn
 )
 
-var errVersioningDuringUpgrade = fmt.Errorf("%w: versioning is available once all nodes have been upgraded; see plenum status", ErrInvalidRequest)
+// errVersioningDuringUpgrade can be retried, because a node with a new disk has yet to learn the cluster version.
+var errVersioningDuringUpgrade = fmt.Errorf("%w: versioning is available once all nodes have been upgraded; see plenum status", quorum.ErrNoQuorum)
 
 func (s bucketState) isVersioned() bool { return s.versioning != versioningOff }
 
