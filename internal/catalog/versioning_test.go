@@ -366,3 +366,19 @@ func TestListingThatOverlapsTheStartOfVersioningHasTheNullVersion(t *testing.T) 
 		require.Equal(t, []catalog.VersionID{id, catalog.NullVersion}, []catalog.VersionID{page.Items[0].VersionID, page.Items[1].VersionID})
 	})
 }
+
+func TestOverwriteSucceedsBesideAFastMemberThatStoresNothing(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.enableVersioning()
+		f.waitForReplicas()
+		f.Drop(testcluster.Requests("Apply").To(2))
+		f.SetLink(0, 1, testcluster.Link{Delay: 50 * time.Millisecond})
+		var expected []catalog.VersionID
+		for range 20 {
+			start := time.Now()
+			expected = slices.Insert(expected, 0, f.putVersion(0, "key", []byte("content")))
+			require.Less(t, time.Since(start), time.Second)
+		}
+		require.Equal(t, expected, f.listVersionIDs("key"))
+	})
+}

@@ -31,6 +31,8 @@ type operation struct {
 	// versioning is nil outside a versioned bucket, and handoff also without a gateway.
 	versioning *Versioning
 	handoff    *versionedHandoff
+	// reproposed is the version under which a versioned write has last committed its base.
+	reproposed record.Version
 	// isBucketVersioned means that a proposal has found the bucket of RequireUnversioned versioned.
 	isBucketVersioned bool
 }

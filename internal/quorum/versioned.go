@@ -101,6 +101,10 @@ func appendPendingItems(items []replica.Item, committed *record.Record) []replic
 // advanceVersioned is the step register.Send. On success it sets base to the committed record.
 func (o *operation) advanceVersioned(ctx context.Context, base *Value) (isFinished bool, err error) {
 	c := o.coordinator
+	// The fastest majority may keep including a member that answers queries, but is slow to store.
+	if !o.reproposed.IsZero() && base.Version == o.reproposed {
+		base.certainty = register.Committed
+	}
 	if o.Proposal.Version.Less(o.versioning.Start) {
 		c.cluster.Local.ObserveClock(o.versioning.Start.Time)
 		return false, nil
@@ -109,7 +113,10 @@ func (o *operation) advanceVersioned(ctx context.Context, base *Value) (isFinish
 			return false, errDenied
 		}
 		c.counters.reproposals.Add(1)
-		return false, o.reproposeBase(ctx, base)
+		if err = o.reproposeBase(ctx, base); err == nil {
+			o.reproposed = o.Proposal.Version
+		}
+		return false, err
 	}
 	if err := o.checkClient(ctx); err != nil {
 		return false, err
