@@ -27,6 +27,7 @@ func TestAvailableModeWaitsForItsFirstVoter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, cluster *testcluster.Cluster) {
 				require.NoError(t, writeItems(t, cluster.Nodes[1], newItem("okey", "value")))
+				time.Sleep(time.Second) // Either peer may answer, and one may lack the write when it is acknowledged.
 				cluster.Nodes[0].WipeDisk()
 				cluster.Nodes[0].Start()
 				cluster.SetAllLinks(testcluster.Link{Delay: 200 * time.Millisecond})
