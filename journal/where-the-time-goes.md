@@ -56,3 +56,8 @@ No request failed and no answer was wrong in any phase. The shares of time are t
   Cold indexes and the gateways' first connections to the nodes are both suspects.
 - **At the highest rate the index lookups are the largest cost,** with 27% of a node's CPU time. Each GET is looked up on four nodes.
 - **Real tiles cannot be judged on these machines.** Their cost is measured as CPU time per GB on one machine ([byte-path.md](byte-path.md)).
+
+## The second question
+
+The scheduler now paces by idle CPU time, and the block cache follows the size of the index. Both were tuned with an index that fits in memory. Do they hold with
+180 million objects, when the missed writes have the lab's spacing and the load runs before the node returns? And what limits an expiry of 40 million objects there?
