@@ -207,6 +207,7 @@ func TestBodyThatTheCommitDoesNotUseIsFreed(t *testing.T) {
 			runStoreTest(t, oneDisk, func(t *testing.T, h *harness) {
 				h.apply(makeObject("okept", 1, tileSize))
 				apply(h)
+				synctest.Wait() // The write of a canceled body continues in the background.
 				require.NotZero(t, h.countDeadBytes())
 				time.Sleep(time.Minute)
 				require.Zero(t, h.countDeadBytes())
