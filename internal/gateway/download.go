@@ -123,6 +123,7 @@ func (x *exchange) resizeBuffer() {
 
 // ReleaseBuffer implements transport.Handler. It keeps the chunk, which only a resume could read again.
 func (x *exchange) ReleaseBuffer([]byte) (isFreed bool) {
+	x.reservation.Release()
 	x.download.isSlow = true
 	return false
 }

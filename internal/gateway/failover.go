@@ -26,6 +26,8 @@ const (
 	refusalRetryDuration = time.Second
 	// readTimeout bounds each wait of a read for a node that answers its probes.
 	readTimeout = time.Minute
+	// maxWindowWait is the wait for a node after which a read leaves the gateway's window, so that others do not queue behind it.
+	maxWindowWait = 500 * time.Millisecond
 	// clientWatchDelay is the wait from which a request checks whether its client has disconnected.
 	clientWatchDelay = 100 * time.Millisecond
 )
@@ -46,6 +48,9 @@ func (x *exchange) mayResend() bool {
 
 // checkWait implements waiter.
 func (x *exchange) checkWait(waitedTicks int64) error {
+	if waitedTicks >= countTicks(maxWindowWait) {
+		x.reservation.Release()
+	}
 	switch {
 	case x.gateway.ctx.Err() != nil:
 		return errStopped
@@ -129,6 +134,9 @@ func (x *exchange) mustRetryRefusal() bool {
 	if mayRetry && x.gateway.retryBudget.tryWithdraw() {
 		x.refusalRetryCount++
 		return true
+	}
+	if time.Since(x.startTime) >= refusalRetryDuration {
+		return false // The regular probes have shown the node's state meanwhile.
 	}
 	// The probe's answer arrives within the silence limit.
 	time.Sleep(time.Duration(n.silenceLimit.Load()) * tickInterval)
