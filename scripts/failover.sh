@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: failover.sh [OUTPUT_DIRECTORY]
 # Measures what clients see through gateways while seven local nodes are healthy, restarted in turn, killed and paused,
-# and while the gateways restart. Fails if a request fails or takes over a second. Needs curl and jq.
+# and while the gateways restart. Fails if a request fails or takes over a second. The one exception is a download that the
+# generator has begun to overwrite, and that the gateway has aborted for that reason. Needs curl and jq.
 # The scenario "upgrade" replaces OLD_PLENUM by PLENUM one node at a time. bench/cluster.sh lists more variables.
 #
 #   SCALE          share of the lab load (default 0.1)
@@ -44,6 +45,11 @@ count_failovers() {
   local index count=0
   for ((index = 0; index < GATEWAY_COUNT; index++)); do ((count += $(get_metric $((50 + index)) gateway_failovers_total), 1)); done
   echo "$count"
+}
+
+count_replaced_downloads() {
+  jq --raw-input --null-input '[inputs | fromjson? | select(.msg == "download aborted" and (.error | contains("the object has been replaced")))] | length' \
+    "$output_directory"/gateway-*.log
 }
 
 restart_node() {
@@ -160,7 +166,7 @@ exit_status=0
 for scenario in ${SCENARIOS:-healthy restart kill pause gateway_restart}; do
   report=$output_directory/$scenario.json
   "${generator[@]}" --skip-prefill --warmup 2s --duration 1h --output "$report" >"$output_directory/$scenario.txt" &
-  load_pid=$! earlier_failover_count=$(count_failovers)
+  load_pid=$! earlier_failover_count=$(count_failovers) earlier_replaced_count=$(count_replaced_downloads)
   [[ ${SLOW_CLIENTS:-0} == 0 ]] || start_slow_clients --skip-prefill --warmup 0s --duration 1h
   sleep 4
   "inject_$scenario"
@@ -175,11 +181,13 @@ for scenario in ${SCENARIOS:-healthy restart kill pause gateway_restart}; do
       exit_status=1
     fi
   fi
-  failover_count=$(count_failovers)
+  failover_count=$(count_failovers) replaced_count=$(($(count_replaced_downloads) - earlier_replaced_count))
   # The counter starts again with the process.
   [[ $scenario == gateway_restart ]] || ((failover_count -= earlier_failover_count, 1))
-  echo "scenario=$scenario $(summarize_report "$report" get) slowest_request_ms=$(get_figure "$report" total max_ms) failovers=$failover_count"
-  if ! jq --exit-status '.summary | length > 0 and all(.errors == null and .max_ms <= 1000)' "$report" >/dev/null; then
+  echo "scenario=$scenario $(summarize_report "$report" get) slowest_request_ms=$(get_figure "$report" total max_ms) failovers=$failover_count" \
+    "replaced_downloads=$replaced_count"
+  if ! jq --exit-status --argjson replaced_count "$replaced_count" '.summary | length > 0 and all(.max_ms <= 1000)
+    and (.[-1].errors // {}) == (if $replaced_count > 0 then {"replaced download": $replaced_count} else {} end)' "$report" >/dev/null; then
     echo "FAILED: a request failed or took over 1 s"
     exit_status=1
   fi

@@ -75,6 +75,13 @@ func (model *model) getAcknowledgedGeneration(index uint64) uint64 {
 	return shard.keys[index].acknowledgedGeneration
 }
 
+// mayBeReplaced reports whether an overwrite of index with a later generation has begun.
+func (model *model) mayBeReplaced(index, generation uint64) bool {
+	shard := model.lockShard(index)
+	defer shard.mutex.Unlock()
+	return shard.keys[index].latestGeneration > generation
+}
+
 // beginOverwrite returns the next generation of index, or false if an overwrite of it is in flight.
 func (model *model) beginOverwrite(index uint64) (generation uint64, ok bool) {
 	shard := model.lockShard(index)

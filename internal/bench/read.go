@@ -113,6 +113,8 @@ func (worker *worker) readObject(method string, object object, part byteRange) e
 		return worker.newWrongAnswer("body differs from generation %d", generation)
 	case worker.model.isStale(object.contentIndex, generation, object.minimumGeneration):
 		return worker.newWrongAnswer("stale generation %d after generation %d was acknowledged", generation, object.minimumGeneration)
+	case classifyError(err) == kindConnection && object.keys == object.content && worker.model.mayBeReplaced(object.contentIndex, generation):
+		return &responseError{kindReplaced, err.Error()}
 	case err != nil:
 		return err
 	case length != part.length:

@@ -143,3 +143,14 @@ func TestUnacknowledgedOverwriteMayTakeEffectLater(t *testing.T) {
 	require.False(t, model.isStale(7, generations[1], acknowledged))
 	require.False(t, model.isStale(7, generations[2], acknowledged))
 }
+
+func TestTruncatedBodyHasItsOwnKindOnlyAfterAnOverwriteHasBegun(t *testing.T) {
+	server := newTestServer()
+	worker := createWorker(t, createRun(t, "5KB", startServer(t, server)))
+	worker.model.keyCount = 1
+	require.NoError(t, performOperations(worker, "overwrite"))
+	server.plantBug("disconnect")
+	require.Equal(t, kindConnection, classifyError(performOperations(worker, "get")))
+	worker.model.beginOverwrite(0)
+	require.Equal(t, kindReplaced, classifyError(performOperations(worker, "get")))
+}

@@ -23,6 +23,8 @@ import (
 
 const (
 	kindConnection = "connection"
+	// kindReplaced is a body that ended early, of a generation whose overwrite had begun.
+	kindReplaced = "replaced download"
 	// maxDocumentSize bounds the memory of an XML response. A listing of 1,000 keys needs less than 1 MiB.
 	maxDocumentSize = 4 << 20
 )

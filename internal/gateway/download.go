@@ -101,7 +101,9 @@ func (x *exchange) resumeDownload() error {
 		case status >= http.StatusInternalServerError:
 			return errRefused
 		}
-		d.resumeToken = ""
+		if d.resumeToken = ""; x.head.status == http.StatusPreconditionFailed {
+			return errReplaced
+		}
 		return fmt.Errorf("the resume at byte %d of %d got the status %d", d.length-d.unreadBytes, d.length, x.head.status)
 	})
 }

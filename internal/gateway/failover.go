@@ -38,6 +38,7 @@ var (
 	errOverdue      = errors.New("the node's response is overdue")
 	errRefused      = errors.New("the node has answered 503")
 	errDisconnected = errors.New("the client has disconnected, or has not answered a probe")
+	errReplaced     = errors.New("the object has been replaced or deleted since the start of the download")
 	errStopped      = errors.New("the gateway is stopping")
 )
 

@@ -154,6 +154,7 @@ func TestDownloadThatCannotContinueEndsShort(t *testing.T) {
 			require.Equal(t, content[:len(actual.body)], actual.body)
 			require.LessOrEqual(t, c.attemptCount.Load(), int64(2))
 			require.Contains(t, c.log.String(), "download aborted")
+			require.Equal(t, name == "replaced", strings.Contains(c.log.String(), "the object has been replaced"), "scripts/failover.sh counts this text")
 		})
 	}
 }
