@@ -11,7 +11,6 @@ const (
 	maxIdleDuration = time.Minute
 	// maxDialCount bounds the connections that are being opened to one node. The other requests of a burst wait for whichever
 	// connection is free first, so that TLS handshakes do not take all CPU time.
-	maxDialCount = 16
 )
 
 // pool has the connections to one node.

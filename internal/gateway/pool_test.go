@@ -60,7 +60,7 @@ func TestBurstStartsFewHandshakesAtOnceAndSharesAFreeConnection(t *testing.T) {
 	p := &g.newNode(nodeURL).pool
 	defer p.close()
 
-	const requestCount = 10 * maxDialCount
+	var requestCount = 10 * maxDialCount
 	var requests sync.WaitGroup
 	for range requestCount {
 		requests.Go(func() {
