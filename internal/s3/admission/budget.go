@@ -158,7 +158,7 @@ func (b *Budget) grant(r *Reservation, class Class, size int64) {
 	b.assign(r, class, size)
 	if window := b.getWindow(class); window != nil {
 		r.work = &work{window: window}
-		if r.work.resize(size); class == classNewRead && window.activeBytes <= minReadBytes {
+		if r.work.resize(size); class == classNewRead && window.activeBytes <= window.getFloorBytes() {
 			r.work.startTime = time.Now()
 		}
 	}
@@ -211,7 +211,9 @@ func (r *Reservation) SetArrival(arrival Arrival) { r.arrival = arrival }
 func (r *Reservation) getReadTimeout() time.Duration {
 	timeout := maxQueueDelay
 	if r.arrival != nil {
-		timeout = min(timeout, max(minQueueDelay, maxReadAge+r.readDelay-time.Since(r.arrival.GetArrivalTime())))
+		if age := time.Since(r.arrival.GetArrivalTime()); age < readDeadline {
+			timeout = min(timeout, max(minQueueDelay, maxReadAge+r.readDelay-age))
+		}
 	}
 	return timeout - r.readDelay
 }

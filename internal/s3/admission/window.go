@@ -10,8 +10,9 @@ const (
 	// maxQueueDelay is how long a request waits before it is refused. No class has a shorter timeout. It also bounds the
 	// cost of refusals, since a connection or stream gets at most one in that time.
 	maxQueueDelay = time.Second
-	// A read that arrived earlier waits only until it is maxReadAge old, which leaves half a second to serve it within 2 s.
-	// minQueueDelay lets the backlog of a pause drain.
+	// A read that arrived earlier waits only until it is maxReadAge old, which leaves time to serve it within readDeadline,
+	// but for at least minQueueDelay. One that is already late, as after a pause, gains nothing by an early refusal.
+	readDeadline  = 2 * maxQueueDelay
 	maxReadAge    = 3 * maxQueueDelay / 2
 	minQueueDelay = maxQueueDelay / 4
 	// overloadDelay is longer than a burst waits for a window to grow.
@@ -49,7 +50,7 @@ type window struct {
 	// These decay exponentially with the time constant windowDuration, and were last decayed at updateTime.
 	completedBytes, completedCount, arrivedCount float64
 	updateTime                                   time.Time
-	// baseLatency is the moving average of the reads that began within minReadBytes, and so waited for few others.
+	// baseLatency is the moving average of the reads that began within getFloorBytes, and so waited for few others.
 	baseLatency time.Duration
 	sampleCount int
 }
@@ -65,7 +66,7 @@ func (w *window) addCompleted(finished *work) {
 	w.completedBytes, w.completedCount = w.completedBytes+float64(finished.bytes), w.completedCount+1
 	if !finished.startTime.IsZero() {
 		w.sampleCount = min(w.sampleCount+1, maxSampleCount)
-		w.baseLatency += (min(w.updateTime.Sub(finished.startTime), windowDuration) - w.baseLatency) / time.Duration(w.sampleCount)
+		w.baseLatency += (min(w.updateTime.Sub(finished.startTime), maxQueueDelay) - w.baseLatency) / time.Duration(w.sampleCount)
 	}
 }
 
@@ -86,7 +87,13 @@ func (w *window) isOpenUntil(deadline time.Time) bool {
 	w.applyDecay()
 	shrunkBytes := (float64(w.initialBytes) + w.completedBytes) * float64(deadline.Sub(w.updateTime)) / float64(maxQueueDelay)
 	busyBytes := w.completedBytes * float64(min(max(minReadDuration, 2*w.baseLatency), windowDuration)) / float64(windowDuration)
-	return float64(w.activeBytes) < max(shrunkBytes, busyBytes, minReadBytes)
+	return float64(w.activeBytes) < max(shrunkBytes, busyBytes, float64(w.getFloorBytes()))
+}
+
+// getFloorBytes grows with baseLatency. Where even a few reads are slow, as when refusals alone fill the CPUs, a smaller
+// window would only serve less.
+func (w *window) getFloorBytes() int64 {
+	return max(minReadBytes, w.initialBytes*int64(w.baseLatency)/int64(maxQueueDelay))
 }
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.

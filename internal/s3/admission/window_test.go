@@ -235,7 +235,9 @@ type fixedArrival time.Time
 func (a fixedArrival) GetArrivalTime() time.Time { return time.Time(a) }
 
 func TestTimeoutOfAReadStartsAtItsArrival(t *testing.T) {
-	for age, expected := range map[time.Duration]time.Duration{0: time.Second, 900 * time.Millisecond: 600 * time.Millisecond, time.Minute: minQueueDelay} {
+	for age, expected := range map[time.Duration]time.Duration{
+		0: time.Second, 900 * time.Millisecond: 600 * time.Millisecond, maxReadAge: minQueueDelay, time.Minute: time.Second,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			budget := NewBudget(1<<40, "")
 			budget.reads.activeBytes = 2 * minWindowBytes
