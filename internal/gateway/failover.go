@@ -26,8 +26,8 @@ const (
 	refusalRetryDuration = time.Second
 	// readTimeout bounds each wait of a read for a node that answers its probes.
 	readTimeout = time.Minute
-	// maxWindowWait is the wait for a node after which a read leaves the gateway's window, so that others do not queue behind it.
-	maxWindowWait = 500 * time.Millisecond
+	// maxWindowWait is the wait for a node after which a read leaves the gateway's window, because the node then is its limit.
+	maxWindowWait = 50 * time.Millisecond
 	// clientWatchDelay is the wait from which a request checks whether its client has disconnected.
 	clientWatchDelay = 100 * time.Millisecond
 )
