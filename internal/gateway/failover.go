@@ -49,7 +49,7 @@ func (x *exchange) mayResend() bool {
 
 // checkWait implements waiter.
 func (x *exchange) checkWait(waitedTicks int64) error {
-	if waitedTicks >= countTicks(maxWindowWait) {
+	if waitedTicks >= countTicks(maxWindowWait) && (x.connection == nil || !x.connection.socket.reader.IsReadable()) {
 		x.reservation.Release()
 	}
 	switch {

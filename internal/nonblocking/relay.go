@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,13 +73,4 @@ func (r *Relay) tryReceive(descriptor uintptr) (isDone bool) {
 func (r *Relay) trySend(descriptor uintptr) {
 	count, _ := r.pipe.spliceTo(descriptor, r.pipedCount)
 	r.pipedCount -= count
-}
-
-// WaitUntilWritable returns once the socket has room, or has failed.
-func (w *Writer) WaitUntilWritable() error { return w.socket.Write(isWritable) }
-
-func isWritable(descriptor uintptr) bool {
-	polled, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}, unix.Timespec{}
-	count, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-	return count != 0
 }

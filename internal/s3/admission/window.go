@@ -34,6 +34,8 @@ const (
 	// Writes keep their window while they are at most 1/arrivedShareDivisor of the reads that arrive, and 1/servedShareDivisor of
 	// those that are served. A rig cannot pause its camera, and the lab has one write for ten reads.
 	arrivedShareDivisor, servedShareDivisor = 8, 4
+	// Queued reads yield to such writes while the mean write takes over windowDuration/slowWriteDivisor.
+	slowWriteDivisor = 2
 
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
 	// clients cannot fill the window.
@@ -82,10 +84,14 @@ func (w *window) isWithin(divisor, baseBytes int64) bool {
 
 // isOpenUntil reports whether a read that is refused at deadline may begin. The window shrinks with the time that remains,
 // so that the wait and the work together take about maxQueueDelay. Under a lasting overload it holds just enough reads
-// to keep the bottleneck busy, and writes, probes and refusals do not wait behind the others.
-func (w *window) isOpenUntil(deadline time.Time) bool {
+// to keep the bottleneck busy, and writes, probes and refusals do not wait behind the others. With yieldsToWrites it
+// holds even fewer.
+func (w *window) isOpenUntil(deadline time.Time, yieldsToWrites bool) bool {
 	w.applyDecay()
 	shrunkBytes := (float64(w.initialBytes) + w.completedBytes) * float64(deadline.Sub(w.updateTime)) / float64(maxQueueDelay)
+	if yieldsToWrites {
+		return float64(w.activeBytes) < max(shrunkBytes/writeWindowDivisor, minReadBytes/2)
+	}
 	busyBytes := w.completedBytes * float64(min(max(minReadDuration, 2*w.baseLatency), windowDuration)) / float64(windowDuration)
 	return float64(w.activeBytes) < max(shrunkBytes, busyBytes, float64(w.getFloorBytes()))
 }
@@ -100,7 +106,8 @@ func (w *window) getFloorBytes() int64 {
 func (b *Budget) isWindowOpen(class Class) bool {
 	switch first := b.queues[class].Front(); {
 	case class == classNewRead && first != nil:
-		return b.reads.isOpenUntil(first.Value.(*waiter).deadline)
+		areWritesSlow := !b.writes.isWithin(slowWriteDivisor, 0)
+		return b.reads.isOpenUntil(first.Value.(*waiter).deadline, areWritesSlow && b.areWritesWithinShare())
 	case class == classNewWrite && !b.reads.isWithin(slowReadDivisor, 0) && !b.areWritesWithinShare():
 		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
 	}
@@ -108,8 +115,9 @@ func (b *Budget) isWindowOpen(class Class) bool {
 	return w.isWithin(1, w.initialBytes)
 }
 
-// areWritesWithinShare requires the mutex, and that the window of reads has just been decayed.
+// areWritesWithinShare requires the mutex.
 func (b *Budget) areWritesWithinShare() bool {
+	b.reads.applyDecay()
 	b.writes.applyDecay()
 	return b.writes.arrivedCount*arrivedShareDivisor <= b.reads.arrivedCount && b.writes.completedCount*servedShareDivisor <= b.reads.completedCount
 }

@@ -10,6 +10,7 @@ import (
 const (
 	// releaseDelay is how long a response holds its buffer regardless of the client's speed.
 	releaseDelay = 20 * time.Millisecond
+	maxTileBytes = 8 << 20
 	// A piece is what sendEncrypted encrypts for one system call. A blocked write holds its ciphertext, for which the memory
 	// budget reserves smallPieceBytes, so only maxLargePieceCount are larger at once.
 	smallPieceBytes, largePieceBytes = SmallChunkBytes / 2, 126 << 10
@@ -53,6 +54,11 @@ func (s *sender) sendDirectly(headers []byte) error {
 		headers, unsent = headers[headerBytes:], unsent[written-headerBytes:]
 		remainingBytes -= int64(written - headerBytes)
 		if hasReleaseDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
+			// If the client has taken everything, this process is the limit, and the handler keeps counting the tile as its work.
+			if c.response.ContentLength <= maxTileBytes && c.socket.writer.IsWritable() {
+				_ = c.socket.SetWriteDeadline(time.Now().Add(releaseDelay))
+				continue
+			}
 			_ = c.socket.SetWriteDeadline(time.Time{})
 			s.startWatching(s.releaseBuffer(unsent), false)
 			defer s.stopWatching()
