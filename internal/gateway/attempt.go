@@ -14,7 +14,7 @@ import (
 
 const (
 	continueExpectation = "100-continue"
-	// minReportedAge spares the usual request a header. Last-Modified has a precision of one second.
+	// minReportedAge spares the usual write a header. Last-Modified has a precision of one second.
 	minReportedAge = 50 * time.Millisecond
 )
 
@@ -117,7 +117,7 @@ func (x *exchange) appendRequestHead(text []byte, awaitsContinue bool) []byte {
 	if token := x.write.BeginAttempt(); token != "" {
 		text = appendHeader(text, gatewayprotocol.HandoffHeader, token)
 	}
-	if age := time.Since(x.startTime); !x.download.hasStarted && age >= minReportedAge {
+	if age := time.Since(x.startTime); x.isWrite && age >= minReportedAge {
 		text = appendHeader(text, gatewayprotocol.AgeHeader, strconv.FormatInt(age.Milliseconds(), 10))
 	}
 	if d := &x.download; d.hasStarted {

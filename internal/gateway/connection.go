@@ -39,7 +39,6 @@ type socket struct {
 	net.Conn
 	reader *nonblocking.Reader
 	writer *nonblocking.Writer
-	relay  nonblocking.Relay
 	tick   *atomic.Int64
 	// waiter is nil during the TLS handshake and between requests.
 	waiter waiter
@@ -55,17 +54,6 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	}
 	s.waitTick.Store(0)
 	return count, err
-}
-
-// relayBytes is Read that passes the bytes on to client, as nonblocking.Relay.Pass does.
-func (s *socket) relayBytes(client *nonblocking.Writer, buffer []byte) (sentCount, unsentCount int, err error) {
-	startTick := s.tick.Load()
-	s.waitTick.Store(startTick)
-	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
-		sentCount, unsentCount, err = s.relay.Pass(s.reader, client, buffer)
-	}
-	s.waitTick.Store(0)
-	return sentCount, unsentCount, err
 }
 
 func (s *socket) Write(data []byte) (written int, err error) {
@@ -124,9 +112,6 @@ func dialNode(n *node) (*connection, error) {
 	}
 	// A reset does not queue behind a body that a paused node has not read, and leaves no port in TIME_WAIT.
 	_ = tcp.(*net.TCPConn).SetLinger(0)
-	if receiveBufferBytes > 0 {
-		_ = tcp.(*net.TCPConn).SetReadBuffer(receiveBufferBytes)
-	}
 	raw, _ := tcp.(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
 	c := &connection{socket: socket{Conn: tcp, reader: nonblocking.NewReader(raw), writer: nonblocking.NewWriter(raw), tick: &n.gateway.tick}}
 	c.stream = &c.socket

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 
-	"plenum/internal/nonblocking"
 	"plenum/internal/record"
 )
 
@@ -52,48 +51,32 @@ func (x *exchange) beginDownload() ([]byte, error) {
 	if d.buffer.bytes == nil {
 		d.buffer = getSmallBuffer(length)
 	}
-	_, chunk, err := x.readChunk(nil)
-	return chunk, err
+	return x.readChunk()
 }
 
-// readChunk may return bytes together with an error. It frees the connection at the end of the body. Unless client is
-// nil, it may pass that the sentCount bytes which precede chunk.
-func (x *exchange) readChunk(client *nonblocking.Writer) (sentCount int, chunk []byte, err error) {
-	d, c := &x.download, x.connection
-	chunk = (*d.buffer.bytes)[:min(int64(len(*d.buffer.bytes)), d.unreadBytes)]
-	var count int
-	if !d.hasStarted && d.resumeToken != "" && len(chunk) > 3*firstChunkBytes/2 {
-		chunk = chunk[:firstChunkBytes]
-	}
-	if client != nil && x.node.tlsConfig == nil && c.reader.Buffered() == 0 && !isSpliceOff {
-		sentCount, count, err = c.socket.relayBytes(client, chunk)
-	} else {
-		count, err = io.ReadFull(c.reader, chunk)
-	}
-	if d.unreadBytes -= int64(sentCount + count); d.unreadBytes == 0 {
+// readChunk may return bytes together with an error. It frees the connection at the end of the body.
+func (x *exchange) readChunk() ([]byte, error) {
+	d := &x.download
+	chunk := (*d.buffer.bytes)[:min(int64(len(*d.buffer.bytes)), d.unreadBytes)]
+	count, err := io.ReadFull(x.connection.reader, chunk)
+	if d.unreadBytes -= int64(count); d.unreadBytes == 0 {
 		x.releaseConnection()
 	}
-	return sentCount, chunk[:count], err
+	return chunk[:count], err
 }
 
 // GetNextChunk implements transport.Handler.
 func (x *exchange) GetNextChunk() (chunk []byte, err error) {
-	_, chunk, err = x.RelayNextChunk(nil)
-	return chunk, err
-}
-
-// RelayNextChunk implements transport.Relayer. client may be nil.
-func (x *exchange) RelayNextChunk(client *nonblocking.Writer) (sentCount int, chunk []byte, err error) {
 	x.resizeBuffer()
-	for sentCount+len(chunk) == 0 {
+	for len(chunk) == 0 {
 		if x.connection == nil {
 			if err := x.resumeDownload(); err != nil {
 				x.gateway.metrics.abortedDownloads.Inc()
 				x.logAbortedDownload(err)
-				return 0, nil, err
+				return nil, err
 			}
 		}
-		if sentCount, chunk, err = x.readChunk(client); sentCount+len(chunk) > 0 {
+		if chunk, err = x.readChunk(); len(chunk) > 0 {
 			// A long download may outlast any number of failures.
 			x.triedNodes, x.silentNodeCount = append(x.triedNodes[:0], x.node), 0
 		}
@@ -101,7 +84,7 @@ func (x *exchange) RelayNextChunk(client *nonblocking.Writer) (sentCount int, ch
 			x.failAttempt(err)
 		}
 	}
-	return sentCount, chunk, nil
+	return chunk, nil
 }
 
 // resumeDownload continues the body on another connection. The node refuses if the content has been replaced.
@@ -142,7 +125,6 @@ func (x *exchange) resizeBuffer() {
 
 // ReleaseBuffer implements transport.Handler. It keeps the chunk, which only a resume could read again.
 func (x *exchange) ReleaseBuffer([]byte) (isFreed bool) {
-	x.reservation.Release()
 	x.download.isSlow = true
 	return false
 }

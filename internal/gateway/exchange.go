@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"plenum/internal/gatewayprotocol"
-	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
 )
 
@@ -23,8 +22,6 @@ type exchange struct {
 	startTime     time.Time
 	isWrite       bool
 	targetHash    uint64
-	// reservation is the part of Gateway.readWindow that a read occupies until it is sent, or waits for others.
-	reservation admission.Reservation
 
 	write    gatewayprotocol.Write
 	upload   upload
@@ -53,7 +50,7 @@ func (x *exchange) HandleRequest(request *transport.Request) transport.Response 
 	g := x.gateway
 	*x = exchange{
 		gateway: g, request: request, startTime: time.Now(), text: x.text, triedNodes: x.triedNodes[:0],
-		reservation: g.readWindow.NewReservation(0), head: x.head, upload: upload{pieces: x.upload.pieces},
+		head: x.head, upload: upload{pieces: x.upload.pieces},
 		isWrite: request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions,
 	}
 	response, err := x.serveRequest()
@@ -82,9 +79,6 @@ func (x *exchange) serveRequest() (transport.Response, error) {
 	if err := x.beginUpload(); err != nil {
 		return transport.Response{}, err
 	}
-	if err := x.admitRead(); err != nil {
-		return transport.Response{}, err
-	}
 	x.targetHash = hashTarget(x.request.Target, x.isWrite)
 	x.gateway.retryBudget.addCredit(creditPerRequest)
 	var chunk []byte
@@ -103,29 +97,8 @@ func (x *exchange) serveRequest() (transport.Response, error) {
 		return transport.Response{}, fmt.Errorf("its first node failed, and the next answered %d", x.head.status)
 	}
 	x.download.hasStarted = true
-	if x.download.length <= transport.SmallChunkBytes {
-		x.reservation.Release() // The transport does not call ReleaseBuffer, however slow the client is.
-	}
 	head := &x.head
 	return transport.Response{Status: head.status, Headers: head.headers, ContentLength: max(0, head.contentLength), Chunk: chunk, MinDate: head.date}, nil
-}
-
-// admitRead lets writes pass: the nodes limit them, and they do not wait behind the reads that queue here.
-func (x *exchange) admitRead() error {
-	if x.isWrite || isHealthCheck(x.request.Target) {
-		return nil
-	}
-	x.reservation.SetArrival(x)
-	if err := x.reservation.Admit(x.gateway.ctx, admission.ClassRead, 0); err != nil {
-		return newClientError(http.StatusServiceUnavailable, "SlowDown", "the gateway has too many concurrent reads; %v", admission.ErrOverloaded)
-	}
-	return nil
-}
-
-// GetArrivalTime implements admission.Arrival. It moves startTime back, so that the node learns the whole wait.
-func (x *exchange) GetArrivalTime() time.Time {
-	x.startTime = x.request.GetArrivalTime()
-	return x.startTime
 }
 
 // validateRequest refuses only what a node must not or could not receive.
@@ -233,7 +206,6 @@ func (x *exchange) releaseConnection() {
 
 // Release implements transport.Handler.
 func (x *exchange) Release() {
-	x.reservation.Release()
 	x.releaseConnection()
 	x.upload.discardPieces()
 	x.download.buffer.release()

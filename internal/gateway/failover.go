@@ -26,8 +26,6 @@ const (
 	refusalRetryDuration = time.Second
 	// readTimeout bounds each wait of a read for a node that answers its probes.
 	readTimeout = time.Minute
-	// maxWindowWait is the wait for a node after which a read leaves the gateway's window, because the node then is its limit.
-	maxWindowWait = 50 * time.Millisecond
 	// clientWatchDelay is the wait from which a request checks whether its client has disconnected.
 	clientWatchDelay = 100 * time.Millisecond
 )
@@ -49,9 +47,6 @@ func (x *exchange) mayResend() bool {
 
 // checkWait implements waiter.
 func (x *exchange) checkWait(waitedTicks int64) error {
-	if waitedTicks >= countTicks(maxWindowWait) && (x.connection == nil || !x.connection.socket.reader.IsReadable()) {
-		x.reservation.Release()
-	}
 	switch {
 	case x.gateway.ctx.Err() != nil:
 		return errStopped
@@ -135,9 +130,6 @@ func (x *exchange) mustRetryRefusal() bool {
 	if mayRetry && x.gateway.retryBudget.tryWithdraw() {
 		x.refusalRetryCount++
 		return true
-	}
-	if time.Since(x.startTime) >= refusalRetryDuration {
-		return false // The regular probes have shown the node's state meanwhile.
 	}
 	// The probe's answer arrives within the silence limit.
 	time.Sleep(time.Duration(n.silenceLimit.Load()) * tickInterval)

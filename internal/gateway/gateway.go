@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"plenum/internal/s3/admission"
 	"plenum/internal/s3/transport"
 )
 
@@ -59,8 +58,6 @@ type Gateway struct {
 	// a silent node.
 	tick atomic.Int64
 
-	// readWindow queues the reads that the gateway's own CPUs or links cannot take yet.
-	readWindow                   *admission.Budget
 	retryBudget                  retryBudget
 	uploadMemory, downloadMemory memoryBudget
 	metrics                      *metrics
@@ -82,7 +79,6 @@ func New(options Options) (*Gateway, error) {
 	g := &Gateway{options: options, requestLog: newRequestLog(options.Logger), nodeTLS: &tls.Config{RootCAs: options.NodeAuthorities}}
 	g.downloadMemory.limitBytes = options.BufferBytes / 2
 	g.uploadMemory.limitBytes = options.BufferBytes / 2
-	g.readWindow = admission.NewReadWindow(len(options.Nodes))
 	g.metrics = newMetrics(g)
 	g.nodes.Store(new([]*node))
 	g.tick.Store(1)

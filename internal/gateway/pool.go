@@ -11,6 +11,7 @@ const (
 	maxIdleDuration = time.Minute
 	// maxDialCount bounds the connections that are being opened to one node. The other requests of a burst wait for whichever
 	// connection is free first, so that TLS handshakes do not take all CPU time.
+	maxDialCount = 16
 )
 
 // pool has the connections to one node.

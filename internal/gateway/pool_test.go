@@ -60,7 +60,7 @@ func TestBurstStartsFewHandshakesAtOnceAndSharesAFreeConnection(t *testing.T) {
 	p := &g.newNode(nodeURL).pool
 	defer p.close()
 
-	var requestCount = 10 * maxDialCount
+	const requestCount = 10 * maxDialCount
 	var requests sync.WaitGroup
 	for range requestCount {
 		requests.Go(func() {

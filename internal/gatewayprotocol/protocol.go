@@ -57,8 +57,7 @@ const (
 	// ResumeHeader has a token in a response, and the result of FormatResume in a request. A gateway omits it from the
 	// response to its client.
 	ResumeHeader = "x-plenum-resume"
-	// AgeHeader has the milliseconds since the gateway received the headers of a request. An object is dated at that moment,
-	// and the timeout of a queued read starts then.
+	// AgeHeader has the milliseconds since the gateway received the headers of a write. An object is dated at that moment.
 	AgeHeader = "x-plenum-request-age-ms"
 	// OfferHeader has FinalOffer or a handoff token.
 	OfferHeader = "x-plenum-offer"

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"strconv"
-	"time"
 
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -37,7 +36,6 @@ func (x *exchange) admitRequest() error {
 	if class == classWrite {
 		bodyBytes, _ = strconv.ParseUint(x.Headers.Get("content-length"), 10, 63)
 	}
-	x.reservation.SetArrival(x)
 	err := x.reservation.Admit(x.ctx, class, int64(bodyBytes))
 	// A read of an object has its own timeouts, and ends when its response cannot be written.
 	if err == nil && class != classRead {
@@ -46,11 +44,6 @@ func (x *exchange) admitRequest() error {
 		x.ctx = quorum.WithSuspender(x.ctx, x)
 	}
 	return err
-}
-
-// GetArrivalTime implements admission.Arrival. It includes the time in a gateway.
-func (x *exchange) GetArrivalTime() time.Time {
-	return x.request.GetArrivalTime().Add(x.caller.StartTime.Sub(x.startTime))
 }
 
 // SuspendRequest implements quorum.Suspender. Other reads must not queue behind one that waits for a write-back.
@@ -105,13 +98,12 @@ func (x *exchange) admitResponseBody(length int64, isUnchunked bool) error {
 }
 
 // reduceReservation runs when the response is ready. ReleaseBuffer does the same for a larger body.
-// Until then it stays in its window, because sending is most of the work of a cached tile.
 func (x *exchange) reduceReservation() {
+	x.reservation.FinishWork()
 	switch {
 	case len(x.body) == 0 || x.contentLength <= unchargedBodyBytes:
 		x.reservation.Release()
 	case x.contentLength <= transport.SmallChunkBytes:
-		x.reservation.FinishWork()
 		x.reservation.KeepSmallBuffer()
 	}
 }
@@ -119,7 +111,6 @@ func (x *exchange) reduceReservation() {
 // ReleaseBuffer implements transport.Handler. Without room for its buffer, an object is read again in small chunks, and
 // a generated document is spooled.
 func (x *exchange) ReleaseBuffer(unsent []byte) (isFreed bool) {
-	x.reservation.FinishWork()
 	if x.stream != nil {
 		x.hasReleased, x.bufferBytes = true, max(x.bufferBytes, int64(len(x.body)), x.stream.GetLoadedBytes())
 		x.hasSmallChunks = !x.reservation.YieldDownload(x.bufferBytes)

@@ -21,7 +21,7 @@ func (x *exchange) addLastModified(object *catalog.Object) {
 	x.addHeader("Last-Modified", transport.FormatDate(x.minDate))
 }
 
-// applyRequestAge moves the start of a request back to when its gateway received it.
+// applyRequestAge moves the start of a write back to when its gateway received it.
 func (x *exchange) applyRequestAge() error {
 	text, found := x.Headers.Lookup(gatewayprotocol.AgeHeader)
 	if !found {

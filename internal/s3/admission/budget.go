@@ -101,7 +101,6 @@ type Budget struct {
 type waiter struct {
 	reservation *Reservation
 	size        int64
-	deadline    time.Time
 	// granted is closed once the reservation holds size bytes.
 	granted chan struct{}
 }
@@ -109,18 +108,9 @@ type waiter struct {
 // NewBudget returns a budget of capacityBytes. Slow transfers use an unnamed file in spoolDirectory, which is
 // os.TempDir if empty.
 func NewBudget(capacityBytes int64, spoolDirectory string) *Budget {
-	return &Budget{
-		ObserveOverload: func() {}, capacityBytes: capacityBytes, freeBytes: capacityBytes,
-		reads: window{initialBytes: minWindowBytes}, writes: window{initialBytes: minWindowBytes},
-		spool: spool{directory: cmp.Or(spoolDirectory, os.TempDir()), operations: make(chan struct{}, maxOperationCount), statFS: unix.Statfs},
-	}
-}
-
-// NewReadWindow returns a budget that limits no memory, and whose window of reads starts as large as those of nodeCount nodes.
-func NewReadWindow(nodeCount int) *Budget {
-	b := NewBudget(1<<56, "")
-	b.reads.initialBytes *= int64(nodeCount)
-	return b
+	return &Budget{ObserveOverload: func() {}, capacityBytes: capacityBytes, freeBytes: capacityBytes, spool: spool{
+		directory: cmp.Or(spoolDirectory, os.TempDir()), operations: make(chan struct{}, maxOperationCount), statFS: unix.Statfs,
+	}}
 }
 
 // Close frees the spool file. No reservation may be in use.
@@ -158,9 +148,7 @@ func (b *Budget) grant(r *Reservation, class Class, size int64) {
 	b.assign(r, class, size)
 	if window := b.getWindow(class); window != nil {
 		r.work = &work{window: window}
-		if r.work.resize(size); class == classNewRead && window.activeBytes <= window.getFloorBytes() {
-			r.work.startTime = time.Now()
-		}
+		r.work.resize(size)
 	}
 }
 
@@ -183,7 +171,6 @@ type Reservation struct {
 	budget *Budget
 	// queuedBytes is charged while the request waits.
 	queuedBytes int64
-	arrival     Arrival
 	class       Class
 	size        int64
 	// requestedBytes is what the last Reserve or move has asked for, before the minBytes of its class.
@@ -201,23 +188,6 @@ func (b *Budget) NewReservation(queuedBytes int64) Reservation {
 	return Reservation{budget: b, queuedBytes: queuedBytes}
 }
 
-// Arrival tells when a request reached the first host of the cluster. Only a read that must wait asks.
-type Arrival interface{ GetArrivalTime() time.Time }
-
-// SetArrival makes the time before Admit count toward the timeout of a read.
-func (r *Reservation) SetArrival(arrival Arrival) { r.arrival = arrival }
-
-// getReadTimeout returns how long a read may wait in its next queue.
-func (r *Reservation) getReadTimeout() time.Duration {
-	timeout := maxQueueDelay
-	if r.arrival != nil {
-		if age := time.Since(r.arrival.GetArrivalTime()); age < readDeadline {
-			timeout = min(timeout, max(minQueueDelay, maxReadAge+r.readDelay-age))
-		}
-	}
-	return timeout - r.readDelay
-}
-
 // Reserve replaces what r holds by size bytes of class. It waits for at most the timeout of that class.
 func (r *Reservation) Reserve(ctx context.Context, class Class, size int64) error {
 	return r.reserveWithin(ctx, class, size, classes[class].timeout)
@@ -231,9 +201,6 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 	}
 	b.mutex.Lock()
 	defer b.unlock()
-	if window := b.getWindow(class); window != nil {
-		window.arrivedCount++
-	}
 	// A request that grows within its class has had its turn.
 	hasTurn := r.class == class && r.size > 0 || b.queues[class].Len() == 0
 	b.assign(r, class, 0)
@@ -244,18 +211,15 @@ func (r *Reservation) reserveWithin(ctx context.Context, class Class, size int64
 	cause := ErrOverloaded
 	if r.queuedBytes == 0 || r.queuedBytes <= b.freeBytes/2 {
 		b.assign(r, classSmallBuffer, r.queuedBytes)
-		isRead := class == classNewRead || class == ClassRead || class == ClassTileDownload
-		if isRead {
-			timeout = r.getReadTimeout()
-		}
-		startTime := time.Now()
-		w := &waiter{reservation: r, size: size, deadline: startTime.Add(timeout), granted: make(chan struct{})}
+		w := &waiter{reservation: r, size: size, granted: make(chan struct{})}
 		element := b.queues[class].PushBack(w)
 		b.waiterCount++
 		b.unlock()
-		if isRead {
+		if class == classNewRead || class == ClassRead || class == ClassTileDownload {
 			defer time.AfterFunc(overloadDelay, b.ObserveOverload).Stop()
+			startTime := time.Now()
 			defer func() { r.readDelay += time.Since(startTime) }()
+			timeout -= r.readDelay
 		}
 		select {
 		case <-w.granted:

@@ -20,8 +20,6 @@ type workload struct {
 	downloadBytes int64
 	// A request receives its body for arrivalTime, occupies the node's resource for cost, and then waits for latency.
 	arrivalTime, cost, latency time.Duration
-	// furtherRoundCount is how often it occupies the resource again.
-	furtherRoundCount int
 
 	servedCount, refusedCount  int
 	maxDuration, totalDuration time.Duration
@@ -82,19 +80,12 @@ func (n *simulatedNode) runRequest(w *workload) error {
 		_, err := upload.Read(bodyBuffer)
 		assert.ErrorIs(n.t, err, io.EOF)
 	}
-	for range 1 + w.furtherRoundCount {
-		n.useResource(w.cost)
-	}
-	time.Sleep(w.latency)
-	return nil
-}
-
-func (n *simulatedNode) useResource(cost time.Duration) {
 	n.mutex.Lock()
-	delay := max(time.Until(n.busyUntil), 0) + cost
+	delay := max(time.Until(n.busyUntil), 0) + w.cost
 	n.busyUntil = time.Now().Add(delay)
 	n.mutex.Unlock()
-	time.Sleep(delay)
+	time.Sleep(delay + w.latency)
+	return nil
 }
 
 func (n *simulatedNode) sendRequest(w *workload) {
@@ -178,75 +169,6 @@ func TestReadWaitsOneSecondInTotalForItsWindowAndMemory(t *testing.T) {
 	require.Positive(t, reads.refusedCount)
 	require.Less(t, reads.maxDuration, 1100*time.Millisecond)
 	require.Greater(t, reads.servedCount, int(duration/reads.cost)*9/10)
-}
-
-func TestOverloadedReadEndsAfterOneSecond(t *testing.T) {
-	for _, factor := range []time.Duration{2, 10} {
-		reads := workload{class: ClassRead, cost: 2 * time.Millisecond}
-		simulateNode(t, func(n *simulatedNode) { n.startOpenLoop(&reads, reads.cost/factor) })
-		require.Positive(t, reads.refusedCount)
-		require.Less(t, reads.maxDuration, 1100*time.Millisecond)
-	}
-}
-
-func TestOverloadOfReadsRefusesNoWrite(t *testing.T) {
-	// The writes have the rate of a 10:1 mix that fills the resource, and each passes it three times.
-	reads := workload{class: ClassRead, cost: time.Millisecond}
-	writes := workload{class: ClassWrite, bodyBytes: 333_000, cost: 3 * time.Millisecond, furtherRoundCount: 2}
-	_, duration := simulateNode(t, func(n *simulatedNode) {
-		n.startOpenLoop(&reads, reads.cost/10)
-		n.startOpenLoop(&writes, 10*reads.cost+3*writes.cost)
-	})
-	require.Zero(t, writes.refusedCount)
-	require.Less(t, reads.maxDuration, 2*time.Second)
-	require.Greater(t, time.Duration(reads.servedCount)*reads.cost+time.Duration(writes.servedCount)*3*writes.cost, duration*9/10)
-}
-
-func TestOverloadOfBothServesReadsAndWrites(t *testing.T) {
-	reads := workload{class: ClassRead, cost: time.Millisecond}
-	writes := workload{class: ClassWrite, bodyBytes: 333_000, cost: 9 * time.Millisecond}
-	simulateNode(t, func(n *simulatedNode) {
-		n.startOpenLoop(&reads, reads.cost/4)
-		n.startOpenLoop(&writes, 10*reads.cost/4)
-	})
-	require.Greater(t, reads.servedCount, 3*writes.servedCount)
-	require.Greater(t, 10*writes.servedCount, reads.servedCount)
-}
-
-// The shrunken window must not limit reads whose latency does not come from their number.
-func TestOverloadOfDistantReadsIsServedAtTheHighestRate(t *testing.T) {
-	reads := workload{class: ClassRead, cost: 500 * time.Microsecond, latency: 100 * time.Millisecond}
-	_, duration := simulateNode(t, func(n *simulatedNode) { n.startOpenLoop(&reads, reads.cost/4) })
-	require.Greater(t, reads.servedCount, int(duration/reads.cost)*9/10)
-}
-
-func TestStallBelowOneSecondRefusesNoRead(t *testing.T) {
-	reads := workload{class: ClassRead, cost: 200 * time.Microsecond}
-	simulateNode(t, func(n *simulatedNode) {
-		n.startOpenLoop(&reads, reads.cost*10/8)
-		time.Sleep(time.Second)
-		n.useResource(900 * time.Millisecond)
-	})
-	require.Zero(t, reads.refusedCount)
-}
-
-type fixedArrival time.Time
-
-func (a fixedArrival) GetArrivalTime() time.Time { return time.Time(a) }
-
-func TestTimeoutOfAReadStartsAtItsArrival(t *testing.T) {
-	for age, expected := range map[time.Duration]time.Duration{
-		0: time.Second, 900 * time.Millisecond: 600 * time.Millisecond, maxReadAge: minQueueDelay, time.Minute: time.Second,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			budget := NewBudget(1<<40, "")
-			budget.reads.activeBytes = 2 * minWindowBytes
-			r, startTime := budget.NewReservation(0), time.Now()
-			r.SetArrival(fixedArrival(startTime.Add(-age)))
-			require.ErrorIs(t, r.Admit(t.Context(), ClassRead, 0), ErrQueueDelay)
-			require.Equal(t, expected, time.Since(startTime))
-		})
-	}
 }
 
 func TestViewersAreServedBeforeWriters(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 const (
 	// releaseDelay is how long a response holds its buffer regardless of the client's speed.
 	releaseDelay = 20 * time.Millisecond
-	maxTileBytes = 8 << 20
 	// A piece is what sendEncrypted encrypts for one system call. A blocked write holds its ciphertext, for which the memory
 	// budget reserves smallPieceBytes, so only maxLargePieceCount are larger at once.
 	smallPieceBytes, largePieceBytes = SmallChunkBytes / 2, 126 << 10
@@ -54,11 +53,6 @@ func (s *sender) sendDirectly(headers []byte) error {
 		headers, unsent = headers[headerBytes:], unsent[written-headerBytes:]
 		remainingBytes -= int64(written - headerBytes)
 		if hasReleaseDeadline && errors.Is(err, os.ErrDeadlineExceeded) {
-			// If the client has taken everything, this process is the limit, and the handler keeps counting the tile as its work.
-			if c.response.ContentLength <= maxTileBytes && c.socket.writer.IsWritable() {
-				_ = c.socket.SetWriteDeadline(time.Now().Add(releaseDelay))
-				continue
-			}
 			_ = c.socket.SetWriteDeadline(time.Time{})
 			s.startWatching(s.releaseBuffer(unsent), false)
 			defer s.stopWatching()
@@ -71,28 +65,10 @@ func (s *sender) sendDirectly(headers []byte) error {
 			return err
 		}
 		c.server.recordProgress()
-		s.waitForRelay()
-		if written, unsent, err = s.getDirectChunk(); err != nil {
+		if unsent, err = c.handler.GetNextChunk(); err != nil {
 			return err
 		}
-		remainingBytes -= int64(written)
 	}
-}
-
-// waitForRelay spares a Relayer the copy of what a full socket refuses. After an error, the next write fails too.
-func (s *sender) waitForRelay() {
-	if _, isRelayer := s.call.handler.(Relayer); isRelayer {
-		_ = s.call.socket.writer.WaitUntilWritable()
-	}
-}
-
-// getDirectChunk is Handler.GetNextChunk for a socket without TLS, which may already have got the preceding sentCount bytes.
-func (s *sender) getDirectChunk() (sentCount int, chunk []byte, err error) {
-	if relayer, isRelayer := s.call.handler.(Relayer); isRelayer {
-		return relayer.RelayNextChunk(s.call.socket.writer)
-	}
-	chunk, err = s.call.handler.GetNextChunk()
-	return 0, chunk, err
 }
 
 // pieceWriter is TLS, or a stream of HTTP/2.
@@ -159,16 +135,8 @@ func (s *sender) takeFirstChunk() (chunk []byte) {
 // sendChunks writes remainingBytes to a socket without TLS, once the timer no longer frees a chunk.
 func (s *sender) sendChunks(remainingBytes int64) error {
 	for remainingBytes > 0 {
-		var sentCount int
-		var err error
-		s.waitForRelay()
 		s.mutex.Lock()
-		if len(s.unsent) == 0 {
-			sentCount, s.unsent, err = s.getDirectChunk()
-		}
-		if sentCount > 0 {
-			s.recordProgress()
-		}
+		err := s.loadChunk()
 		chunk := s.takePiece(len(s.unsent))
 		s.mutex.Unlock()
 		if err == nil {
@@ -177,17 +145,12 @@ func (s *sender) sendChunks(remainingBytes int64) error {
 		if err != nil {
 			return err
 		}
-		remainingBytes -= int64(sentCount + len(chunk))
+		remainingBytes -= int64(len(chunk))
 	}
 	return nil
 }
 
-// recordProgress, loadChunk and takePiece need the mutex.
-func (s *sender) recordProgress() {
-	s.call.server.recordProgress()
-	s.stall.checkCount = 0
-}
-
+// loadChunk and takePiece need the mutex.
 func (s *sender) loadChunk() (err error) {
 	if len(s.unsent) == 0 {
 		s.unsent, err = s.call.handler.GetNextChunk()
@@ -198,7 +161,8 @@ func (s *sender) loadChunk() (err error) {
 func (s *sender) takePiece(length int) (piece []byte) {
 	// A client that opens its HTTP/2 window a few bytes at a time makes no progress.
 	if length > 0 && length >= min(downloadProgressBytes, len(s.unsent)) {
-		s.recordProgress()
+		s.call.server.recordProgress()
+		s.stall.checkCount = 0
 	}
 	piece, s.unsent = s.unsent[:length], s.unsent[length:]
 	return piece
