@@ -424,3 +424,42 @@ func TestBackupOfFormat1StaysRestorable(t *testing.T) {
 	}, last)
 	requireCommand(t, "backup", "verify", "--from", "testdata/backup-format-1", "--work-dir", t.TempDir())
 }
+
+func TestRestoreLocksVersionsOnlyOnRequest(t *testing.T) {
+	node, target, ctx := startImportTarget(t), t.TempDir(), t.Context()
+	node.requireSuccess(node.client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("tiles"), ObjectLockEnabledForBucket: new(true)}))
+	until := time.Now().Add(time.Hour).Truncate(time.Millisecond).UTC()
+	for _, input := range []*s3.PutObjectInput{
+		{Key: new("edited"), ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: &until},
+		{Key: new("edited")},
+		{Key: new("held"), ObjectLockLegalHoldStatus: types.ObjectLockLegalHoldStatusOn},
+	} {
+		input.Bucket, input.Body = new("tiles"), strings.NewReader("the same content")
+		node.requireSuccess(node.client.PutObject(ctx, input))
+	}
+	configuration := &types.ObjectLockConfiguration{ObjectLockEnabled: types.ObjectLockEnabledEnabled, Rule: &types.ObjectLockRule{
+		DefaultRetention: &types.DefaultRetention{Mode: types.ObjectLockRetentionModeGovernance, Days: new(int32(3))},
+	}}
+	node.requireSuccess(node.client.PutObjectLockConfiguration(ctx, &s3.PutObjectLockConfigurationInput{Bucket: new("tiles"), ObjectLockConfiguration: configuration}))
+	requireCommand(t, "backup", "run", "--once", "--to", target, "--config", node.initFollower())
+	describeLocks := func(bucket string) (locks []string) {
+		page, err := node.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: &bucket})
+		require.NoError(t, err)
+		for _, version := range page.Versions {
+			head, err := node.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: version.Key, VersionId: version.VersionId})
+			require.NoError(t, err)
+			locks = append(locks, fmt.Sprint(head.ObjectLockMode, head.ObjectLockLegalHoldStatus, head.ObjectLockRetainUntilDate))
+		}
+		return locks
+	}
+	restore := []string{"backup", "restore", "--from", target, "--endpoint", node.endpoint, "--work-dir", t.TempDir(), "--to-bucket"}
+	require.Contains(t, requireCommand(t, append(restore, "later")...), "--settings locks")
+	require.Equal(t, []string{"<nil>", "<nil>", "<nil>"}, describeLocks("later"))
+	for _, bucket := range []string{"later", "at-once", "tiles"} {
+		requireCommand(t, append(restore, bucket, "--settings", "locks")...)
+		require.Equal(t, []string{"<nil>", "COMPLIANCE" + until.String(), "ON<nil>"}, describeLocks(bucket), bucket)
+		restored, err := node.client.GetObjectLockConfiguration(ctx, &s3.GetObjectLockConfigurationInput{Bucket: &bucket})
+		require.NoError(t, err)
+		require.Equal(t, configuration, restored.ObjectLockConfiguration)
+	}
+}

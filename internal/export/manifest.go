@@ -39,7 +39,7 @@ type ManifestEntry struct {
 	// VersionID is that in the source. An upload gets a new one. A delete marker has no ETag.
 	VersionID      string `json:"version_id,omitempty"`
 	IsDeleteMarker bool   `json:"delete_marker,omitempty"`
-	// These describe the lock in the source. An upload does not set them.
+	// These describe the lock in the source.
 	RetentionMode string    `json:"retention_mode,omitempty"`
 	RetainUntil   time.Time `json:"retain_until,omitzero"`
 	LegalHold     string    `json:"legal_hold,omitempty"`
@@ -105,7 +105,7 @@ type BucketEntry struct {
 	ObjectLock  *LockEntry       `json:"object_lock,omitempty"`
 }
 
-// LockEntry is the default retention of a bucket with Object Lock, which an upload does not restore.
+// LockEntry is the default retention of a bucket with Object Lock.
 type LockEntry struct {
 	Mode  string `json:"mode,omitempty"`
 	Days  uint16 `json:"days,omitempty"`

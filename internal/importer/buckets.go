@@ -25,11 +25,13 @@ const (
 	SettingVersioning Setting = "versioning"
 	SettingCORS       Setting = "cors"
 	SettingPolicy     Setting = "policy"
-	SettingLifecycle  Setting = "lifecycle"
+	// SettingLocks is a bucket's Object Lock, and the retention and legal hold of each version.
+	SettingLocks     Setting = "locks"
+	SettingLifecycle Setting = "lifecycle"
 )
 
 // AllSettings is in the order in which settings are restored after the objects.
-var AllSettings = []Setting{SettingCORS, SettingPolicy, SettingLifecycle, SettingVersioning}
+var AllSettings = []Setting{SettingCORS, SettingPolicy, SettingLifecycle, SettingVersioning, SettingLocks}
 
 // createBuckets creates the selected buckets that the endpoint lacks.
 func (r *Importer) createBuckets(ctx context.Context, source *Source) error {
@@ -53,6 +55,9 @@ func (r *Importer) createBuckets(ctx context.Context, source *Source) error {
 		}
 		if err == nil && (source.Buckets[name].IsVersioned || source.HasVersions[name]) {
 			err = r.restoreVersioning(ctx, bucket, isNew, source.HasVersions[name])
+		}
+		if err == nil && source.Buckets[name].ObjectLock != nil && r.restoresLocks() {
+			err = r.enableLocking(ctx, bucket)
 		}
 		if err != nil {
 			return fmt.Errorf("bucket %s: %w", bucket, s3client.DescribeError(err))
@@ -86,9 +91,11 @@ func (r *Importer) restoreVersioning(ctx context.Context, bucket string, isNew, 
 	return nil
 }
 
+var errNoSetting = errors.New("the bucket lacks the setting")
+
 // settingRequests read and write one setting of one bucket.
 type settingRequests struct {
-	// get fails with status 404 if the bucket lacks the setting.
+	// get fails with status 404 or errNoSetting if the bucket lacks the setting.
 	get, put func() error
 }
 
@@ -107,6 +114,16 @@ func (r *Importer) getSettingRequests(ctx context.Context, entry *export.BucketE
 		return &settingRequests{
 			get: func() error { return getError(r.client.GetBucketPolicy(ctx, &s3.GetBucketPolicyInput{Bucket: bucket})) },
 			put: func() error { return getError(r.client.PutBucketPolicy(ctx, input)) },
+		}
+	case setting == SettingLocks && entry.ObjectLock != nil:
+		return &settingRequests{
+			get: func() error {
+				if rule, err := r.getLockRule(ctx, *bucket); err != nil || rule != nil {
+					return err
+				}
+				return errNoSetting
+			},
+			put: func() error { return r.putLockConfiguration(ctx, *bucket, *entry.ObjectLock) },
 		}
 	case setting == SettingLifecycle && len(entry.Lifecycle) > 0:
 		input := &s3.PutBucketLifecycleConfigurationInput{Bucket: bucket, LifecycleConfiguration: convertLifecycle(entry.Lifecycle)}
@@ -144,7 +161,7 @@ func (r *Importer) restoreSettings(ctx context.Context, source *Source) error {
 func (r *Importer) restoreSetting(requests *settingRequests) (result Result) {
 	err := requests.get()
 	switch {
-	case s3client.GetStatusCode(err) == http.StatusNotFound:
+	case s3client.GetStatusCode(err) == http.StatusNotFound, errors.Is(err, errNoSetting):
 		result.Outcome, err = OutcomeCreated, nil
 	case err == nil && !r.options.ReplacesExisting:
 		return Result{Outcome: OutcomeKept, Cause: errors.New("the bucket has that setting already")}

@@ -203,17 +203,19 @@ func (r *Importer) Run(ctx context.Context, source *Source) error {
 	return r.restoreSettings(ctx, source)
 }
 
-func (r *Importer) importKey(ctx context.Context, name string, object Object) error {
+func (r *Importer) importKey(ctx context.Context, name string, object Object) (err error) {
+	versions := &versionUpload{r, r.getTargetBucket(object.Entry.Bucket), object.Entry.Key, append(object.Earlier, object)}
+	var result Result
 	if len(object.Earlier) > 0 {
-		bucket := r.getTargetBucket(object.Entry.Bucket)
-		return (&versionUpload{r, bucket, object.Entry.Key, append(object.Earlier, object)}).run(ctx)
-	}
-	result, err := r.newObjectUpload(object).run(ctx)
-	if err == nil {
+		err = versions.run(ctx)
+	} else if result, err = r.newObjectUpload(object).run(ctx); err == nil {
 		result.Name, result.Size = name, object.Entry.Size
 		r.addResult(result)
 	}
-	return err
+	if err != nil || !r.restoresLocks() {
+		return err
+	}
+	return versions.restoreLocks(ctx)
 }
 
 func (r *Importer) importObjects(ctx context.Context, source *Source) error {

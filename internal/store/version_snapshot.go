@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"plenum/internal/record"
@@ -19,8 +18,8 @@ type VersionSnapshot struct {
 	Header replica.Header
 	cancel context.CancelFunc
 
-	// mutex is held for reading while view is in use.
-	mutex    sync.RWMutex
+	// lock has an element while view is in use. A wait for a mutex, behind a slow disk, would stop the virtual time of tests.
+	lock     chan struct{}
 	view     keyindex.Snapshot
 	isClosed bool
 }
@@ -31,13 +30,13 @@ func (s *Store) OpenVersionSnapshot(maxAge time.Duration) (*VersionSnapshot, err
 		return nil, err
 	}
 	before := s.votingState.Load()
-	v := &VersionSnapshot{view: s.index.TakeSnapshot()}
+	v := &VersionSnapshot{lock: make(chan struct{}, 1), view: s.index.TakeSnapshot()}
 	v.Header = s.getHeaderSince(before)
 	var lifetime context.Context
 	lifetime, v.cancel = context.WithTimeout(s.running, maxAge)
 	context.AfterFunc(lifetime, func() {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
+		v.lock <- struct{}{}
+		defer func() { <-v.lock }()
 		v.isClosed = true
 		v.view.Release()
 		s.releaseReference()
@@ -49,8 +48,8 @@ func (s *Store) OpenVersionSnapshot(maxAge time.Duration) (*VersionSnapshot, err
 func (v *VersionSnapshot) Close() { v.cancel() }
 
 func (v *VersionSnapshot) readView(read func() error) error {
-	v.mutex.RLock()
-	defer v.mutex.RUnlock()
+	v.lock <- struct{}{}
+	defer func() { <-v.lock }()
 	if v.isClosed {
 		return errSnapshotClosed
 	}
