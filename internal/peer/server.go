@@ -118,7 +118,7 @@ func (n *Network) serveConnection(
 	c.release = capacity.Release
 	s := &server{
 		connection: c, ctx: ctx, cancel: cancel, target: target, sender: sender,
-		sealer: &n.sealer, limit: laneLimits[lane], capacity: capacity,
+		sealer: &n.sealer, lane: lane, limit: laneLimits[lane], capacity: capacity,
 	}
 	s.run()
 }
@@ -137,6 +137,7 @@ type server struct {
 	target     replica.Replica
 	sender     *member
 	sealer     *sealer
+	lane       replica.Lane
 	limit      laneLimit
 	capacity   *semaphore.Weighted
 	goroutines sync.WaitGroup
@@ -165,6 +166,9 @@ func (s *server) runTick() error {
 	if s.inlineID.Swap(0) != 0 {
 		s.wasLastQuerySlow.Store(true)
 		s.goroutines.Go(s.readRequests)
+	}
+	if s.lane == replica.LaneRepair {
+		s.socket.limitLinkQueue(s.sender.network.options.Scheduler.HasReads())
 	}
 	err := s.checkSilence()
 	if s.silentTicks == 0 {

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,9 +16,6 @@ const (
 	// inputBufferSize is small enough that most of a segment bypasses the buffer.
 	inputBufferSize     = 64 << 10
 	handshakeBufferSize = 4 << 10
-	// limitedSendBufferSize, which the kernel doubles, bounds what a connection can queue in the network ahead of the
-	// queries of tile reads. See journal/scheduler.md.
-	limitedSendBufferSize = 96 << 10
 	// A TLS record starts with a type, a 2-byte version and the 2-byte size of the rest.
 	recordHeaderSize = 5
 )
@@ -68,21 +63,6 @@ func (s *socket) startBuffering() (err error) {
 		}
 	}
 	return err
-}
-
-// limitSendBuffer sets limitedSendBufferSize, or lets the kernel choose the size again. An error, such as that of a
-// kernel before 5.14 for the latter, only costs speed.
-func (s *socket) limitSendBuffer(isLimited bool) {
-	if s.raw == nil {
-		return
-	}
-	option, value := unix.SO_BUF_LOCK, 0
-	if isLimited {
-		option, value = unix.SO_SNDBUF, limitedSendBufferSize
-	}
-	_ = s.raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value)
-	})
 }
 
 // Read returns bytes of one TLS record.
