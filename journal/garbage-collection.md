@@ -106,3 +106,28 @@ With [paced writes](batching.md) too, the healthy p99 of thirty 2 s windows had 
 That phase had a worst second of 13.8 ms, about when the heaps first reached their goal. The growth was then predicted from the previous N seconds, which
 underestimates a load that has just begun; it now comes from the last second. The only run since then missed the aim: p99 10.2 ms and worst second 18.4, beside 3.4.
 Its vCPUs waited for the host 3.6% of their time, against 0.4% in the run before, and even its median was 2.2 ms instead of 1.2.
+
+## The heap that is marked
+
+The turns above were [deleted](scheduler.md#mechanisms-that-were-removed-or-not-added) after runs that were too noisy to show them. With 18 million objects, a collection took over 200 ms of CPU time, and
+[set the worst second](priority.md#the-worst-second-was-not-the-catch-up) at 60 ms. With 180 million it took 560 ms. Earlier runs had too few keys to fill the caches.
+
+Each goroutine that allocates must first mark 64 KiB, so the requests do half of that work at once, and saturate the CPUs. Go has no setting against it. What can change is the work, which follows the
+number of objects, at two or three cache misses each. One store after 600,000 random lookups, on a busy machine, with the sweep:
+
+| Heap | Objects | CPU time of a collection, ms |
+|---|--:|--:|
+| After the start | 28,000 | 9 |
+| A full entry cache | 425,000 | 60 to 71 |
+| The same with each entry, key and value in one object (**kept**) | 163,000 | 48 to 59 |
+| The first, and a block cache of 320 MiB | 690,000 | 187 to 211 |
+| The same on huge pages | | 131 |
+| 1 GiB, not yet full; the same with `GOEXPERIMENT=nogreenteagc` | 915,000 | 199; 401 |
+
+Without cgo, Pebble's block cache is three objects for each block, and one for each block that it has evicted. The first guess was a smaller default, but `plenum init` has written the old one into every
+configuration. **The cache now follows the index** (ffb5921): the blocks that locate data blocks took 1.3% of the tables, and from 1/54 on a lookup had one miss. Data blocks come from the page cache. They have 8 KiB,
+which halves both the objects and those index blocks. Batches no longer read the last level's filters, which are larger than that cache. A collection on a loaded donor then took 55 to 100 ms, and no longer grew.
+
+The price is a lookup of a cold key in an index that would have fit: 14 µs became 18 to 23. Huge pages were not kept, since Go has no way to ask for them but to guess its mappings.
+
+**The turns are back** (bdc73e8), with a third of `memory_limit` for garbage, which is less than the cache has freed. [priority.md](priority.md#results) has their own gain.

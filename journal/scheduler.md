@@ -1,8 +1,7 @@
 # One scheduler for everything but tile reads
 
-The last three sections have the [current controller](#the-second-controller-a-budget), the [priority at disks and links](#priority-where-the-work-queues)
-and the [latest figures](#threads-instead-of-yields-and-the-index-in-the-queue).
-The earlier ones describe 0.2.0 (342780c).
+[priority.md](priority.md) has the current controller and the priority at the CPU. This entry has the two that followed the latency of reads, and
+the [priority at disks and links](#priority-where-the-work-queues). Its first sections describe 0.2.0 (342780c).
 
 ## The problem
 

@@ -1,0 +1,82 @@
+# Priority at each resource, in place of latency feedback
+
+## The problem
+
+[Two controllers](scheduler.md) guessed a harmless rate from the latency of tile reads. A catch-up still raised the GET p99 up to 7.6 times, and its rate swung between
+2,000 and 208,000 records/s. A model tester's profiles blamed queueing for the CPU, and its prototype with `SCHED_IDLE` threads and spare processors had the best latency.
+
+All runs here have 18 million objects on each of seven nodes, of which one lacks 8 million writes. Each node has four of 32 quiet vCPUs, and its data on tmpfs. The
+load began before the node returned. A figure is from one run unless stated.
+
+## The worst second was not the catch-up
+
+The lab's load, diverted by `/-/current`, for the first 17 s of a catch-up. The load alone keeps 2.5 of a donor's four cores busy.
+
+| Variant | Thousand records/s | GET p99, ms | Worst second | Best second |
+|---|--:|--:|--:|--:|
+| **No catch-up** (a ceiling of 1,000 records/s) | 1 | 10 | **61** | 2.8 |
+| The two controllers | 104; 3 in the first 5 s | 46 | 90 | 3.5 |
+| No controller, a ceiling of 150,000 | 121 | 29 | 54 | 3.7 |
+| Also `GOMAXPROCS=10` | 124 | 33 | 86 | 3.8 |
+| Also `SCHED_IDLE` for fetches, lookups, flushes and compactions | 75 | 29 | 68 | 3.3 |
+| Yields every 0.2 ms instead of both | 135 | 18 | 50 | 1.9 |
+
+Each slow second had a garbage collection, with over 200 ms of marking, and the others were equally fast in all rows. So the controllers had been reacting to the
+collector, and no priority could help: a collection has the priority of the requests that assist it. A catch-up only made collections more frequent, and their heap
+larger. [garbage-collection.md](garbage-collection.md#the-heap-that-is-marked) has that fix.
+
+## The CPU
+
+The returning node's own clients do wait for its CPUs. A tenth of the load, which stays on that node, at a ceiling of 150,000:
+
+| Variant | Thousand records/s | Cores of the returning node | GET p99 through it, ms | Through the others |
+|---|--:|--:|--:|--:|
+| No priority | 138 | 2.9 | 70 | 3.9 |
+| Yields in index reads and in the writes of a table | 138 | 3.0 | 31 | 2.1 |
+| `GOMAXPROCS=10` | 133 | 3.0 | 12 | 5.5 |
+| Also `SCHED_IDLE` | 93 | 2.9 | 5.4 | 2.2 |
+
+**`SCHED_IDLE` had the best latency, and was not kept.** A record cost half as much again, probably because each block of a table passes between two threads, and the copy stood still for 5 of 15 s.
+A thread cannot leave that policy without `RLIMIT_NICE`. Beside another busy program it gets 0.3% of a CPU, while it may hold Pebble's mutex or delay a stop of the world. Spare processors
+also give the collector more threads than there are cores, which the third and fourth rows of the first table suggest is worse.
+
+**Plain yields failed** for two reasons, which we read in the sources and did not time apart. `Gosched` returns from the global queue before the processor polls the network, so while all
+processors run background work, a reply waits for the monitor thread's 10 ms. And Pebble calls `Write` on a second goroutine, so the one that computes never yielded.
+
+**Kept: tasks.** They take turns on half of the processors, so the others poll. A table's task runs in its filter writer, the only hook on the computing goroutine of both flushes and compactions.
+A permit expires after 5 ms, since a task may block in a disk, or end without notice. The yield to the kernel was first a raw system call, which keeps the Go processor while another program runs.
+
+## The rate
+
+One controller remains, and its signal needs no baseline: the share that the process uses of the CPU time that it can get. A fixed target would hold all work at the minimum on a node whose clients
+exceed it, so the target falls with the speed. The probes, the histogram, the debts and a mutex in each GET are gone.
+
+- The floor follows only the bytes of the missed writes. Versions 4 µs apart had raised it to the ceiling, which switched pacing off.
+- The first version (de19701) left a catch-up most of a core beside programs that saturate the CPUs. A model tester measured a GET p99 of 49 to 61 ms there, against 26 to 34 for 993034b, which copied a tenth as much.
+  A catch-up now drops to a quarter of its floor in the first interval without idle time. Other classes do not, since clients wait for them.
+
+The cost is that harm at a resource without priority no longer slows the work: the log's syncs, and a client's link. The earlier runs had shown [no gain](scheduler.md#disks) from the controller there.
+
+## The link
+
+A donor's replies had no limit in flight, since the fixed 190 KiB of uploads would hold a catch-up below the lab's write rate across rooms. The send buffer of the repair lane now follows
+`TCP_INFO`: twice what the link delivers in its shortest round trip and 1 ms. On a fast link that exceeds the kernel's own choice, which then applies.
+
+LINK
+
+## Results
+
+RESULTS
+
+## What stands in the way
+
+- **The returning node is bound by compaction.** In a trace at [full size](where-the-time-goes.md), its streams waited for level 0 for 90% of the time. So its small commits were an effect, and larger ones would not help.
+  Three levels cost at least 5.3 passes. [Tables that end at the gaps](catch-up.md#compaction) would save about 40% of the compaction, or a fifth of the node's CPU time. Only ingesting sorted runs beside the log would come near
+  the 1.8 µs of a rebuild, and the index would then no longer be a prefix of the log. Neither was built.
+- **Donors allocate about 550 bytes for a record,** of which 250 are Pebble's blocks: it has no read that bypasses its cache. The rest would be a tenth of a donor's garbage at the lab's load, and was left.
+- **After a power cut with two lagging members,** five nodes list each one's keys at the same time, so listing in parallel would not shorten the outage. That needs [an index in commit order](resume-quorum.md#the-lagging-member).
+
+## A catch-up at 0%
+
+Status once showed that for a minute while all digests were equal. A catch-up ended only with a finished pass, which may wait for a donor while the records arrive as writes or by side passes.
+`TestCatchUpEndsOnceTheDigestsAreEqual` reproduces that, and equal digests now end it. Whether the reported case had this cause is not known.
