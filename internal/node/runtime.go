@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"plenum/internal/config"
@@ -17,7 +18,7 @@ const (
 	minGCPercent = 75
 	// A collection scans the stack of every connection's goroutine, and with 1,300 of them delays the requests of
 	// about 20 ms. Each goroutine beyond those of an idle node therefore allows garbagePerGoroutine, up to
-	// 1/garbageLimitDivisor of memory_limit. Such a node can then wait for its turn. See journal/garbage-collection.md.
+	// 1/garbageLimitDivisor of memory_limit. See journal/garbage-collection.md.
 	idleGoroutineCount  = 384
 	garbagePerGoroutine = 1 << 20
 	garbageLimitDivisor = 3
@@ -45,18 +46,19 @@ func TuneGarbageCollector(ctx context.Context, settings *config.Config) {
 		return
 	}
 	debug.SetGCPercent(minGCPercent)
-	schedule := collectionSchedule{member: settings.GetMemberIndex(), memberCount: len(settings.Members)}
-	for isFirst, delay := true, time.Second; ; isFirst, delay = false, time.Second-time.Duration(time.Now().Nanosecond()) {
+	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for isFirst := true; ; isFirst = false {
 		select {
-		case <-time.After(delay):
+		case <-time.After(time.Second):
 		case <-ctx.Done():
 			return
 		}
 		// The buffers that open the store would double the first heap goal, and each new page costs a fault.
-		if schedule.isDue(time.Now(), readHeapState()) || isFirst {
+		if isFirst {
 			runtime.GC()
 		}
-		debug.SetGCPercent(computeGCPercent(runtime.NumGoroutine(), readHeapState().live, settings.MemoryLimit.Bytes))
+		metrics.Read(liveBytes)
+		debug.SetGCPercent(computeGCPercent(runtime.NumGoroutine(), liveBytes[0].Value.Uint64(), settings.MemoryLimit.Bytes))
 	}
 }
 
