@@ -130,4 +130,5 @@ which halves both the objects and those index blocks. Batches no longer read the
 
 The price is a lookup of a cold key in an index that would have fit: 14 µs became 18 to 23. Huge pages were not kept, since Go has no way to ask for them but to guess its mappings.
 
-**The turns are back** (bdc73e8), with a third of `memory_limit` for garbage, which is less than the cache has freed. [priority.md](priority.md#results) has their own gain.
+Garbage may now take a third of `memory_limit`, which adds less than the cache has freed. **The turns were tried again** (bdc73e8), and removed again: on a quiet machine the settled cluster had a p99 of 6.9 ms and a worst second
+of 14 with them, and 6.8 and 15 without, in one run each.

@@ -62,17 +62,47 @@ The cost is that harm at a resource without priority no longer slows the work: t
 A donor's replies had no limit in flight, since the fixed 190 KiB of uploads would hold a catch-up below the lab's write rate across rooms. The send buffer of the repair lane now follows
 `TCP_INFO`: twice what the link delivers in its shortest round trip and 1 ms. On a fast link that exceeds the kernel's own choice, which then applies.
 
-LINK
+Two donors shared a link behind a token bucket, beside 300 GET/s of 16 KiB through both, and sent 256 KiB tiles. Cells have the GET p50 and p99 in ms, and the seconds of the copy.
+
+| Link | Without a catch-up | The two controllers (aa2ada8) | With the limit |
+|---|---|---|---|
+| 200 Mbit/s, only one donor has reads | 0.6; 1.4 | 8.2; 13.6; 7.8 | 5.8; 12.8; 7.8 |
+| 200 Mbit/s | 1.2; 6.6 | 9.2; 18.4; 6.5 | 6.1; 16.9; 6.6 |
+| 1 Gbit/s | 1.3; 8.4 | 2.9; 16.4; 5.8 | 3.1; 18.9; 6.4 |
+
+**Both miss the target,** and the limit gains only at the median of the slower link. That queue was in the sender's own kernel, which already bounds each socket's share of it. The limit stays for a queue in a switch, where nothing else would.
 
 ## Results
 
-RESULTS
+The whole catch-up, shortly before b7491cb. *Settled* is 8 to 14 s of the same load, from 4 s after its end. In the first two runs the host withheld 2.5 to 3% of the CPU time, and in the others under 0.2%.
+
+| Load and version | Seconds | GET p99, ms | Settled | Worst second | Settled |
+|---|--:|--:|--:|--:|--:|
+| Lab, the two controllers; stopped at 39% | 30 | 48 | 42 before | 107, and 836 through the returning node | 70 before |
+| Lab, with the collector's turns | 42 | 39 | 7.8 | 225 | 31 |
+| Lab, without them (**kept**) | 36 | 7.8 | 6.8 | 38 | 15 |
+| Lab, with them and a ceiling of 170,000 | 50 | 8.5 | 6.9 | 50 | 14 |
+| A tenth, through the other nodes | 46 | 2.0 | 2.8 | 2.4 | 6.7 |
+| The same run, through the returning node | | 8.7 | 3.5 | 18 | 6.1 |
+
+The worst second of both quiet runs was the first. A node passed `/-/current` from its start until its catch-up had begun, so its clients connected, met cold caches and left again. It now compares record counts
+for those seconds. A lower rate did not lower the p99, so the ceiling stays.
+
+| Three nodes, one run each | The two controllers | Now |
+|---|---|---|
+| Other programs saturate the CPUs (`saturation.sh`): GET p99 before and during, ms; records copied in 5 s | 13, 32; 156,000 | 23, 21; 53,000 |
+| Clients saturate them | 8.2, 15.1; all 600,000 | 7.3, 13.6; all |
+| Disks of 30 MB/s at a third of their limit (`interference.sh`): ratio of the p99 beside a catch-up; its share of the outage | 1.33; 0.34 | 1.19; 0.21 |
+| The same beside scan downloads; MB/s | 1.11; 49 | 1.29; 50 |
+
+Beside saturating clients the GET rate fell by 28% before and by 38% now. The returning node shared the donors' cores there, and having no reads, was not paced.
 
 ## What stands in the way
 
-- **The returning node is bound by compaction.** In a trace at [full size](where-the-time-goes.md), its streams waited for level 0 for 90% of the time. So its small commits were an effect, and larger ones would not help.
-  Three levels cost at least 5.3 passes. [Tables that end at the gaps](catch-up.md#compaction) would save about 40% of the compaction, or a fifth of the node's CPU time. Only ingesting sorted runs beside the log would come near
+- **The returning node is bound by compaction.** In a trace of one second at [full size](where-the-time-goes.md), its streams waited for level 0 for 90% of the time. So its small commits were an effect, and larger ones would not help.
+  Three levels cost at least 5.3 passes. By the earlier runs, [tables that end at the gaps](catch-up.md#compaction) would save about 40% of the compaction, or a fifth of the node's CPU time. Only ingesting sorted runs beside the log would come near
   the 1.8 µs of a rebuild, and the index would then no longer be a prefix of the log. Neither was built.
+- **A collection still marks for 100 ms of CPU time** on a loaded node, and a second with one has a p99 of 10 to 30 ms against 3 to 4. By their object counts, the entry cache, the block cache and the connections have similar shares.
 - **Donors allocate about 550 bytes for a record,** of which 250 are Pebble's blocks: it has no read that bypasses its cache. The rest would be a tenth of a donor's garbage at the lab's load, and was left.
 - **After a power cut with two lagging members,** five nodes list each one's keys at the same time, so listing in parallel would not shorten the outage. That needs [an index in commit order](resume-quorum.md#the-lagging-member).
 
