@@ -40,6 +40,24 @@ One binary with a switch for each mechanism, three server cores, medians of six 
 
 The raw socket calls have the widest range, but the runtime's monitor thread went from 3.8% of the profile to 0.2%.
 
+## What it costs elsewhere
+
+9d64110 against 993034b, three runs in turn, while four such series shared one 32-vCPU machine. That commit has other changes too.
+
+| Case | 993034b | 9d64110 |
+|---|---|---|
+| `cold.sh` at 75% of 30 MB/s, p99 in ms | 147, 63, 61 | 57, 65, 64 |
+| `DISK=real LOAD=max`, 384 MiB and four times that data, core-seconds per GB | 2.26, 1.67, 1.73 | 1.78, 1.59, 1.54 |
+| Its GET/s, with the CPUs not saturated | 6,333, 9,287, 9,104 | 7,760, 9,158, 9,511 |
+| `overload.sh`, tile GETs, two runs: highest rate | 11,585, 13,866 | 14,945, 19,578 |
+| The viewer's p99 at twice that rate, ms | 1,147, 967 | 1,114, 688 |
+| `slow_clients.sh` on three nodes: p99 while 1,100 slow readers start, ms | 1,606, 410, 238 | 360, 672, 426 |
+| The p99 afterwards, two runs | 32, 25; 11, 18 | 11, 13; 9, 8 |
+| Peak memory in MiB, two runs | 1,452, 1,466 | 1,645, 1,893 |
+
+The peak memory is higher. The same commit allows 256 MiB more [garbage](garbage-collection.md), and the share of the idle buffers was not separated from that.
+With three nodes on three saturated cores, `DISK=real` served 4,351, 5,470 and 4,599 GET/s against 3,878, 3,680 and 3,228.
+
 ## Sending by reference (5842fd6)
 
 A socket can refer to pages long after the call that sent them. On loopback it does so until the receiver has read them, so even their
