@@ -22,6 +22,11 @@ can show the removed version below a newer one with an earlier time. The IDs do 
 `mc undo`, `mc cp --rewind`, `rclone --s3-version-at` and boto3 each restored 150 deleted or overwritten files, with one node down for the accident and three others for the restore.
 No earlier kind of key, public policy, share or presigned URL reached a noncurrent version.
 
+**Object Lock** kept every locked version in two runs under those faults, and against tag changes, promotions, lifecycle rules, `mc rb --force` and three of seven clocks that were ten days fast.
+With three clocks that were ten days slow and three other nodes down, a default retention was dated in the past, and protected nothing. One slow clock did no harm.
+
+`plenum undelete` brought back 1,306 of 1,307 keys, and reported all. The other had a control character, which a DeleteObjects request cannot carry.
+
 ## Backups
 
 The manual led from a destroyed cluster to a reader of a new one, and from a mass delete to the restored prefix, with MinIO as the target. Headers, tags, checksums, part sizes and ETags were equal.
@@ -55,4 +60,4 @@ After the loss of an index with 300,000 objects, nodes served after 0.8 to 2.3 s
 | The same before the catch-up | 28, 27, 25 | 20, 27, 37 |
 | Thousand records copied in 8 s | 81, 73, 52 | 605, 653, 621 |
 
-Beside other programs, the new scheduler copied about nine times as fast and doubled the p99.
+Beside other programs, the new scheduler copied about nine times as fast and doubled the p99. Commit 1c1d6a7 responds to that, and was not measured here.

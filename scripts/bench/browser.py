@@ -98,7 +98,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
         flags = [f"--user-data-dir={profile}", f"--ignore-certificate-errors-spki-list={options.key_hash}"]
         command = ["chromium", *CHROMIUM_FLAGS, *flags, f"http://127.0.0.1:{server.server_port}/"]
-        with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True) as browser:
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True, env={**os.environ, "TMPDIR": profile}) as browser:
             has_finished = server.finished.wait(TIMEOUT_SECONDS)
             os.killpg(browser.pid, signal.SIGKILL)
     if not has_finished:
