@@ -26,9 +26,28 @@ The remedy must not slow down unversioned buckets, and must not store a tile twi
   Locks and the removal of noncurrent versions use the lowest clock of a majority instead. The price is that one slow clock can delay them.
 - **Locks are not imported.** A wrong `COMPLIANCE` date from a file could never be undone.
 
+## Cost
+
+`scripts/bench/versioning.sh` with `OBJECT_COUNT=100000 DURATION=3s`, at commit 993eb91. Seven nodes shared 24 vCPUs and one disk of a busy host. Each cell has three alternating runs, in their order.
+
+| | Unversioned | Versioned |
+|---|--:|--:|
+| GET/s of 4 KiB, in thousands | 95, 160, 247 | 138, 250, 139 |
+| Listings/s | 2,198, 2,927, 4,020 | 2,365, 3,493, 2,231 |
+| A page behind the deleted keys, in ms | 8.0, 6.3, 4.9 | 7.7, 6.0, 6.3 |
+| PUT/s of new 64 KiB objects | 2,618, 3,283, 3,871 | 3,040, 2,952, 2,776 |
+| Overwrites/s | 124, 860, 1,028 | 2,359, 1,231, 2,639 |
+| Batch deletes of 100,000 keys, in s | 1.1, 0.8, 0.6 | 1.7, 1.7, 1.5 |
+
+The host's noise exceeds the targets of 5% for reads and 10% for PUTs, so those are not shown. Batch deletes run at 0.47 of the unversioned rate by the medians, just short of the target of a half.
+Why the unversioned overwrites were slower was not examined; only they free space.
+
 ## What failed
 
 - **A write reproposed its base for ever.** V2 builds only on a committed base. Beside a member that answered queries fast but stored nothing, each prepare found the base uncommitted again.
   The model has no notion of progress, and only the simulation showed it. A write now remembers the version under which it has committed its base.
 - A listing that overlapped the enabling lacked the `null` version, and a GET then lacked its version ID. Both had read the bucket before the objects. An independent check on real processes found them.
 - A node with a new disk refused PutBucketVersioning with 400, since it did not know the cluster version yet. That is now 503.
+- `plenum undelete` counted a key with a control character as restored. The SDK had replaced that character in its XML, and the delete of an unknown version succeeds. Such keys now get a request each.
+- Three slow clocks in a bare majority dated a default retention in the past. It now counts from the serving node's clock if that is later, which the client's signature has confirmed.
+  The highest clock of the majority would let one fast node lock a version for years.

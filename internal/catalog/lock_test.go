@@ -106,3 +106,18 @@ func TestDefaultRetentionOfAScanCountsFromItsCompletion(t *testing.T) {
 		require.ErrorIs(t, f.removeVersion(2, "scan", scan.VersionID), catalog.ErrLocked)
 	})
 }
+
+func TestSlowClocksOfOtherNodesDoNotShortenTheDefaultRetention(t *testing.T) {
+	runExpiryFixture(t, 7, func(t *testing.T, f *fixture) {
+		f.enableLocking(catalog.LockConfiguration{DefaultMode: catalog.RetentionCompliance, Days: 1})
+		for member := 1; member <= 3; member++ {
+			f.Nodes[member].SetClockOffset(-240 * time.Hour)
+			f.Nodes[member+3].Kill()
+		}
+		time.Sleep(time.Minute)
+		f.putObjects("key")
+		locked, err := f.getCatalog(0).GetLockedVersion(f.ctx, newRoot(), catalog.Source{Bucket: bucket, Key: "key"})
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(24*time.Hour), locked.Lock.Until, 2*time.Second)
+	})
+}

@@ -93,7 +93,9 @@ func (w *authorizedWrite) buildVersion(own *replica.Item, base *record.Record) (
 	object.MayShareDate = object.MayShareDate && object.UploadDuration > 0
 	object.VersionID = newVersionID(own.Version)
 	stored := objectMetadata(*object) // The next send starts from the requested lock again.
-	stored.Lock = w.bucket.locking.applyDefault(object.Lock, object.GetCommitTime().Truncate(time.Second))
+	// Slow clocks can date the commit early. The client's signature has confirmed this node's clock.
+	retentionStart := slices.MaxFunc([]time.Time{object.GetCommitTime(), w.catalog.options.Now()}, time.Time.Compare)
+	stored.Lock = w.bucket.locking.applyDefault(object.Lock, retentionStart.Truncate(time.Second))
 	own.Metadata, own.Lineage.HasVersionID = encodeMetadata(&stored), true
 	return base.IsLive()
 }

@@ -72,10 +72,10 @@ The exit status is 1 if a key was deleted since TIME and has no version left.`,
 func parseSince(text string) (time.Time, error) {
 	if age, err := time.ParseDuration(text); err == nil && age > 0 {
 		return time.Now().Add(-age), nil
-	} else if since, err := time.Parse(time.RFC3339, text); err == nil {
+	} else if since, err := time.Parse(time.RFC3339, text); err == nil && since.Before(time.Now()) {
 		return since, nil
 	}
-	return time.Time{}, fmt.Errorf("--since is %q, expected an age such as 2h, or a time such as 2027-01-10T14:00:00Z", text)
+	return time.Time{}, fmt.Errorf("--since is %q, expected an age such as 2h, or a past time such as 2027-01-10T14:00:00Z", text)
 }
 
 func printUndeleteSummary(output io.Writer, summary *undelete.Summary, isDryRun bool) {

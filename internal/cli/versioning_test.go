@@ -109,8 +109,28 @@ func TestUndeleteRemovesOnlyRecentMarkers(t *testing.T) {
 	n.requireSuccess(n.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("tiles"), Key: new("run/old"), VersionId: new("null")}))
 	_, err := runUndelete()
 	require.ErrorContains(t, err, "no version left: 1")
-	_, err = runUndelete("--since", "yesterday")
-	require.ErrorContains(t, err, "expected an age")
+	for _, invalid := range []string{"yesterday", "2200-01-01T00:00:00Z"} {
+		_, err = runUndelete("--since", invalid)
+		require.ErrorContains(t, err, "expected an age")
+	}
+}
+
+func TestUndeleteBringsBackKeysThatXMLCannotRepresent(t *testing.T) {
+	n := startVersionedTarget(t)
+	keys := []string{"a\x01", "b\x00", "c\uffff", "d\r\n", "e\ufffd"}
+	for _, key := range keys {
+		n.putText(key, "tile")
+		n.requireSuccess(n.client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("tiles"), Key: &key}))
+	}
+	output, err := runCommand("undelete", "tiles", "--endpoint", n.endpoint, "--since", "1h")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "Objects brought back: 5 ")
+	for _, key := range keys {
+		n.requireSuccess(n.client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("tiles"), Key: &key}))
+	}
+	n.requireSuccess(n.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("plain")}))
+	_, err = runCommand("undelete", "plain", "--endpoint", n.endpoint, "--since", "1h")
+	require.ErrorContains(t, err, "is not versioned")
 }
 
 func TestExportAndImportKeepTheOrderOfVersions(t *testing.T) {

@@ -87,6 +87,12 @@ func (u *Undeleter) GetSummary() Summary {
 
 // Run never removes or adds an object. After a failure, another run continues.
 func (u *Undeleter) Run(ctx context.Context) error {
+	versioning, err := u.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &u.options.Bucket}, withQuorum)
+	if err != nil {
+		return s3client.DescribeError(err)
+	} else if versioning.Status != types.BucketVersioningStatusEnabled {
+		return fmt.Errorf("bucket %s is not versioned, so only a backup has its deleted objects", u.options.Bucket)
+	}
 	removals, ctx := errgroup.WithContext(ctx)
 	removals.SetLimit(Concurrency)
 	var next batch
@@ -95,7 +101,7 @@ func (u *Undeleter) Run(ctx context.Context) error {
 		removals.Go(func() error { return u.removeMarkers(ctx, full) })
 		next = batch{}
 	}
-	err := u.walkKeys(ctx, func(versions []version) {
+	err = u.walkKeys(ctx, func(versions []version) {
 		markers := u.selectMarkers(versions)
 		if len(markers) == 0 {
 			return
@@ -206,8 +212,21 @@ func (u *Undeleter) selectMarkers(versions []version) []version {
 	return nil
 }
 
+// isUnsafeInXML reports whether the SDK would send character as U+FFFD, and so name another key.
+func isUnsafeInXML(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xFFFE || character == 0xFFFF
+}
+
 func (u *Undeleter) removeMarkers(ctx context.Context, b batch) error {
-	for markers := range slices.Chunk(b.markers, batchSize) {
+	var batched []types.ObjectIdentifier
+	for _, marker := range b.markers {
+		if u.options.IsDryRun || !strings.ContainsFunc(*marker.Key, isUnsafeInXML) {
+			batched = append(batched, marker)
+		} else if _, err := u.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &u.options.Bucket, Key: marker.Key, VersionId: marker.VersionId}); err != nil {
+			return err
+		}
+	}
+	for markers := range slices.Chunk(batched, batchSize) {
 		for attempt := 1; len(markers) > 0 && !u.options.IsDryRun; attempt++ {
 			input := &s3.DeleteObjectsInput{Bucket: &u.options.Bucket, Delete: &types.Delete{Objects: markers, Quiet: new(true)}}
 			output, err := u.client.DeleteObjects(ctx, input)
