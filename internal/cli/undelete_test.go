@@ -5,8 +5,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
 // XML 1.0 cannot carry this key, so a DeleteObjects request names another.
@@ -20,5 +18,5 @@ func TestUndeleteBringsBackAKeyWithAControlCharacter(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Contains(t, output, "Objects brought back: 1 ")
 	_, err = n.client.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("tiles"), Key: new(key)})
-	xfail.ExpectFailure(t, "StatusCode: 404", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
