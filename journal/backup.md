@@ -19,7 +19,7 @@ The first design reused `pull`. Reading it against the lab's load showed three p
 - **A certifying pass ascends, and overwrites outrun it.** It may accept a range only on a reply that follows all lower ones. Each overwrite of an old tile during the pass
   leaves a difference in an old range, which costs a descent of about five round trips, one after the other. At 1,000 overwrites a second it never catches up.
   With a snapshot, order does not matter. The follower goes from new to old, each new version removes its predecessor from the old range, and the old ranges are then equal without a descent.
-- **A record from one donor needs a proof,** an epoch check against purges, and a fallback to a quorum read. A quorum read alone gives all of that, for about 15 µs of the nodes' CPU.
+- **A record from one donor needs a proof,** an epoch check against purges, and a fallback to a quorum read. A quorum read alone gives all of that, for under 15 µs of the nodes' CPU.
   It also makes the guarantee easy to state and to test: for each key, a checkpoint equals a linearizable read during its pass.
 - **Its cursor delayed tombstone collection** by up to a day, so a dead follower cost the cluster space. A purge follows a commit on all members, so any snapshot that is opened after it
   lacks the deleted record. One comparison in the other direction finds those, and the clock floor tells them from what a lagging voter has yet to copy.
@@ -63,3 +63,18 @@ S3 can only append versions. A key without any gets the whole chain, and a secon
 and the version IDs tell the two apart. If the newest version is damaged, the restore adds a delete marker, so that no viewer takes an older tile for the current one.
 
 ## Speed
+
+[Performance](../docs/performance.md#backup) has the figures. Each is a single run.
+
+- **A pass costs what has changed.** Thirty changes transferred 45 KiB among 1 million objects, on an earlier build, and 47 KiB among 4 million.
+- **Flat memory has not been shown.** The first pass peaked at 509 MiB with 1 million objects and smaller caches, and at 795 MiB with 4 million. The table of packs, which a manifest needs, grows with their count. The planned run with 18 million objects was not made.
+- **A first backup misses the rate of a bare copy,** with 11 to 28% of it at 16 KiB and 37 to 63% for tiles. The bare copy reads from memory, and the nodes from a cold disk.
+  The likely cause, not verified, is that `Fetch` reads small bodies one at a time in each of eight streams. Try to merge adjacent reads first.
+- **A restore to a cluster is limited by its PUTs.** It has 63 to 88% of the rate of `plenum bench`, which at 16 KiB is itself only about twice that of rclone.
+- **A restore of tiles from MinIO to files** has 29% of a bare copy. A deeper prefetch has not been tried.
+
+| Tried, with 300,000 objects on a busy machine | Result |
+|---|---|
+| One iterator for the lookups of a batch in the follower's index | Kept. The follower's CPU time for each object fell from about 35 to 25 µs, of which compaction is 40%. |
+| No lookup of separately stored tags for each restored object | Kept. It cost 24 µs for each. |
+| Pebble's row format instead of its columnar one | No gain. Reverted. |
