@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	benchmarkRecords = flag.Int("store.records", 2_000_000, "records in BenchmarkLargeIndex")
+	benchmarkRecords = flag.Int("store.records", 2_000_000, "records in the benchmarks of the index")
 	benchmarkCache   = flag.Int64("store.cache", 0, "CacheBytes in benchmarks; 0 is the default")
 )
 
@@ -182,7 +182,8 @@ func benchmarkLookup(b *testing.B, s *Store, count int) {
 
 // BenchmarkSlotTable measures the time from Open until slot digests answer queries.
 func BenchmarkSlotTable(b *testing.B) {
-	const count, batchSize = 4_000_000, 1000
+	const batchSize = 1000
+	count := *benchmarkRecords
 	options := Options{Directory: b.TempDir()}
 	s := openBenchmarkStore(b, options)
 	runWorkers(b, 4, count/batchSize, func(batch int) error {
@@ -193,7 +194,7 @@ func BenchmarkSlotTable(b *testing.B) {
 		_, err := s.Apply(b.Context(), request)
 		return err
 	})
-	require.NoError(b, s.index.AdvanceSlotFile(b.Context(), s.index.GetOverview().Position.Segment, func() {}))
+	require.NoError(b, s.Compact(b.Context()))
 	require.NoError(b, s.Close())
 	for _, source := range []string{"file", "scan"} {
 		b.Run(source, func(b *testing.B) {

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// The slot file is replaced once the sealed segments after it have a change for each slotsPerTailChange slots (journal/growth.md).
+	slotsPerTailChange = 8
 	// fullDiskThreshold replaces Options.CompactionThreshold on a full disk.
 	fullDiskThreshold = 0.1
 	// maxDrainedSegments is how many segments share one index flush.
@@ -89,8 +91,8 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 	var victims []commitlog.Segment
 	var deadBytes int64
 	current := s.index.GetOverview().Position.Segment
-	if current > maxTailSegments {
-		s.advanceSlotFile(ctx, current-maxTailSegments)
+	if number := s.findLastSegmentBeforeSlotFile(current); number > 0 {
+		s.advanceSlotFile(ctx, number)
 	}
 	for _, g := range s.log.Segments.List() {
 		if g.Number > current || g.Number == current && g.Size < minCurrentBytes || isStuck(g) ||
@@ -120,6 +122,19 @@ func (s *Store) reclaimSpace(ctx context.Context, minCurrentBytes int64) error {
 
 // isStuck reports whether all bodies that g still has are damaged.
 func isStuck(g commitlog.Segment) bool { return g.LiveBytes > 0 && g.LiveBytes == g.StuckBytes }
+
+// findLastSegmentBeforeSlotFile returns the last segment from which on a start would read too much of the log to fill the slot table, or 0.
+func (s *Store) findLastSegmentBeforeSlotFile(current uint64) uint64 {
+	var changeCount int64
+	for number := current; number > 1; {
+		number--
+		changeCount += s.log.Segments.Get(number).ChangeCount
+		if current-number >= maxTailSegments || changeCount >= int64(s.options.SlotCount/slotsPerTailChange) {
+			return number
+		}
+	}
+	return 0
+}
 
 // advanceSlotFile only logs a failure, which costs the next start a scan.
 func (s *Store) advanceSlotFile(ctx context.Context, lastUnneeded uint64) {

@@ -280,3 +280,16 @@ func TestSlotBuildOutlastsALackOfDescriptorsThatFailsLookups(t *testing.T) {
 		require.Equal(t, expected, h.getSlotDigests(items))
 	})
 }
+
+func TestSlotFileFollowsASegmentWithManyChanges(t *testing.T) {
+	runStoreTest(t, Options{SlotCount: 1024, SegmentBytes: 1 << 20}, func(t *testing.T, h *harness) {
+		h.applyObjects(2*1024/slotsPerTailChange, 10)
+		require.NoError(t, h.sealSegment(background))
+		time.Sleep(time.Minute)
+		saved := h.readFile(h.directory.GetPath(keyindex.SlotFileName))
+		h.apply(makeObject("olater", 1000, 10_000))
+		require.NoError(t, h.sealSegment(background))
+		time.Sleep(time.Minute)
+		require.Equal(t, saved, h.readFile(h.directory.GetPath(keyindex.SlotFileName)), "a few changes must not replace the file")
+	})
+}

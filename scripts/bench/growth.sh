@@ -38,19 +38,22 @@ for object_count in "${@:2}"; do
   "$scale" seed-node --config "$cluster_directory/node-0/plenum.toml" --objects "$object_count" --recent-start $((EPOCHSECONDS - 3600)) \
     >/dev/null 2>>"$output_directory/seed.log"
   start_nodes 1
+  run_load warm-up --mix get --rate "$RATE" --duration 10s
   for run in 1 2 3; do
-    run_load latency --mix get=10,put=1 --rate "$RATE" --warmup 4s --duration 8s
-    run_load puts --mix put --warmup 1s --duration 4s
-    printf 'objects=%s run=%s get_p50_ms=%s get_p99_ms=%s puts_per_second=%.0f peak_mib=%s' "$object_count" "$run" \
+    run_load latency --mix get=10,put=1 --rate "$RATE" --duration 20s
+    run_load puts --mix put --warmup 1s --duration 5s
+    printf 'objects=%s run=%s get_p50_ms=%s get_p99_ms=%s puts_per_second=%.0f peak_mib=%s\n' "$object_count" "$run" \
       "$(get_figure "$output_directory/latency.json" get p50_ms)" "$(get_figure "$output_directory/latency.json" get p99_ms)" \
       "$(get_figure "$output_directory/puts.json" put rate)" "$(get_peak_memory_mib 0)"
+  done
+  printf 'objects=%s' "$object_count"
+  for run in 1 2 3; do
+    run_load puts --mix put --warmup 0s --duration 3s
     kill_node 0
     time_start start_seconds
-    echo
   done
   kill_node 0
   rm -r "$cluster_directory/node-0/data/index"
-  printf 'objects=%s' "$object_count"
   time_start rebuild_seconds
   echo " peak_mib=$(get_peak_memory_mib 0)"
 done
