@@ -189,3 +189,36 @@ One listing of all rules each second remains, because `x-amz-expiration` must fo
 
 Each of the safeguards `expiry-version`, `expiry-guard` and `median-clock` fails unit tests and 5 or 6 of 12 lifecycle seeds. The guard
 failed no seed until a client removed a rule and wrote under it at once.
+
+## The third round
+
+### Where the time goes
+
+Three nodes on two busy vCPUs expired 1.5 million of the 6.75 million objects of `test/scale`, without load. Each column is one profile, in µs for each object on each node.
+
+| Step | aa2ada8 | f56bc79 |
+|---|--:|--:|
+| Compactions | 10.8 | 7.1 |
+| Flushes | 2.2 | 2.1 |
+| The committer, and the encoding beside it | 7.8 | 7.6 |
+| Lookups | 1.9 | 2.0 |
+| Scans for the listing, its gaps, the sweep, the confirmation and the purge | 4.1 | 4.2 |
+| All, from the process's CPU time until the last purge | 36.1 to 37.8 in three runs | 30.5 |
+| KB allocated | 4.6 | 4.0 |
+
+**Compactions by tombstone density** wrote 243 of 537 MB. The deletions of one rig's version keys fill tables of 1 MB, each of which counted as dense and rewrote 20 MB of the last level.
+Earlier rounds saw no gain from turning them off, before the levels had their present sizes. Without them 421 MB are written, and that is all of the gain in CPU time above.
+
+**The garbage has no main source.** The largest of sixty is 4%. A sweep now copies only the keys that it collects (230 bytes), large requests are encoded into recycled buffers (270), and the table of collected tombstones and
+the lookups of a batch reuse their memory (220). About 900 bytes are Pebble's blocks and memtables, which a build without cgo allocates in the Go heap.
+
+Rejected without a measurement: one hint for neighboring tombstones in the search for gaps, because any number of live keys can lie between two neighbors.
+
+### Beside the lab's load
+
+EXPIRYRESULT
+
+### What stands in the way
+
+The three commits of an object cost 17 µs in the index and the committer alone. Only another protocol lowers that: a confirmation and a purge of version *ranges*, which would also replace two of the six index writes with
+range deletions. It needs a new log format, and a rule for a tombstone that arrives in a confirmed range.

@@ -57,3 +57,7 @@ Options that we rejected without building them:
 
 The [figures](../docs/performance.md#after-a-power-cut) are from `scripts/bench/power_cut.sh`. With one lagging member of seven, the outage is the 5 s
 timeout at any size. With two, or in a smaller cluster, it grows with the keys on the lagging member, at about a million keys a second in that run.
+
+Shorter messages, or a parallel scan that is repeated if the donor has changed, would gain a factor of about three, because the lagging member must still read its version index once for each peer.
+The outage ends its growth only with the last option above. Its index in commit order exists: the log. A voter would store, after a certifying pass, the donor's checkpoint from before that pass, and after a power cut
+ask only for the keys that the donor has changed since. That needs such passes in normal operation, and a fallback if those segments are gone. It is not built.

@@ -1,0 +1,33 @@
+# Growth to a billion objects and 500 TB
+
+## The problem
+
+Rates were level up to 100 million objects, but the file count of 500 TB had never run, and several tables have a fixed size. Each structure was checked for what it costs at a billion
+objects and 470,000 body files, and measured where that was possible.
+
+## What would have broken
+
+| Structure | Cause | Change |
+|---|---|---|
+| Reclaiming body files | Each file summed the dead bytes of all dirty files, under the lock that reads need, and each pass listed all of them. After a rebuild every file is dirty. With 20,000 files that pass took 15.8 s on two busy cores, and it was quadratic. | A sum for each disk, and at most 16,384 files in a pass (c64b6af). 470,000 files then took 55 s on those cores. |
+| Pebble's `MANIFEST` | A start replays it, at 70 ms a MB on a busy core, and it was replaced only at 128 MiB. The lab's load gets there in days, so no test had seen a start of up to 9 s. | 4 MiB (d8ed3ca) |
+| Filters of the last level | A batch of lookups read them, at 1.25 bytes an object and about 500 KB a table. They exceed a cache of 1 GiB from 800 million objects on, and each miss loads a whole filter. Found by calculation. | They are not read. |
+| The slot file | A start read up to four segments after it, which are ten million changes. Until then every query needs a lookup. | It is replaced after each segment with a million changes. SLOTRESULT |
+| The index rebuild | [Over two hours](index-rebuild.md) | An external sort |
+
+## What does not
+
+- **The slot table** has 119 keys in a slot at a billion. A slot differs between members only while a write to it is in flight, which depends on the write rate and not on the key count. The guess that a start still scans all records for 100 s
+  was out of date: only the loss of the slot file does that.
+- **The runs** are a million nodes of 112 bytes, which load in about 0.2 s (`BenchmarkLoadRuns`).
+- **The block cache** must hold the index blocks, a 64th of the tables. That is the default limit of 1 GiB at a billion objects, so a node then needs about 3 GiB.
+- **The log rewrite** copies one decision for each dead one, at any size. A cycle takes 21 hours at the lab's load, and the log up to 310 GB.
+
+## Measurements
+
+GROWTHRESULT
+
+## What still grows
+
+- A start calls `stat` on every body file [before it votes](bug-partial-copy-votes-for-missing-bodies.md). With uncached inodes that is bound by the disks.
+- The scrub's ceiling of 50 MB/s reads 500 TB in 116 days.
