@@ -216,7 +216,15 @@ Rejected without a measurement: one hint for neighboring tombstones in the searc
 
 ### Beside the lab's load
 
-EXPIRYRESULT
+The scans of a delete and of its collection are now [tasks](scheduler.md) (12c64d7), whose gain was not measured alone. Five nodes with four vCPUs each ran `scale --objects 9000000 --load 0.71 --phase 20s seed expiry` on tmpfs, once for each
+build. The new one also has the scheduler that paces by CPU time and the smaller block cache, but not yet a second for each member's garbage collection.
+
+| Build | Deleted/s | Until the last purge | GET p99 without and with expiry, ms | A garbage collection marks for |
+|---|--:|--:|---|---|
+| 993034b | 18,500 | 16,300 | 6.7, 31.7 | 65 to 167 ms, about every 5 s |
+| New | 30,800 | 25,000 | 7.4, 20.0 | 35 to 79 ms, every 3 to 5 s |
+
+Both targets are missed. A node that marks for 2% of the time sets the p99. The rate is presumably bound by the CPU time of the coordinator, which the scheduler limits to about 80% of its four vCPUs.
 
 ### What stands in the way
 

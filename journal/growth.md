@@ -12,7 +12,7 @@ objects and 470,000 body files, and measured where that was possible.
 | Reclaiming body files | Each file summed the dead bytes of all dirty files, under the lock that reads need, and each pass listed all of them. After a rebuild every file is dirty. With 20,000 files that pass took 15.8 s on two busy cores, and it was quadratic. | A sum for each disk, and at most 16,384 files in a pass (c64b6af). 470,000 files then took 55 s on those cores. |
 | Pebble's `MANIFEST` | A start replays it, at 70 ms a MB on a busy core, and it was replaced only at 128 MiB. The lab's load gets there in days, so no test had seen a start of up to 9 s. | 4 MiB (d8ed3ca) |
 | Filters of the last level | A batch of lookups read them, at 1.25 bytes an object and about 500 KB a table. They exceed a cache of 1 GiB from 800 million objects on, and each miss loads a whole filter. Found by calculation. | They are not read. |
-| The slot file | A start read up to four segments after it, which are ten million changes. Until then every query needs a lookup. | It is replaced after each segment with a million changes. SLOTRESULT |
+| The slot file | A start read up to four segments after it, which are ten million changes. Until then every query needs a lookup. | It is replaced after each segment with a million changes. The gain was not timed. |
 | The index rebuild | [Over two hours](index-rebuild.md) | An external sort |
 
 ## What does not
@@ -20,12 +20,30 @@ objects and 470,000 body files, and measured where that was possible.
 - **The slot table** has 119 keys in a slot at a billion. A slot differs between members only while a write to it is in flight, which depends on the write rate and not on the key count. The guess that a start still scans all records for 100 s
   was out of date: only the loss of the slot file does that.
 - **The runs** are a million nodes of 112 bytes, which load in about 0.2 s (`BenchmarkLoadRuns`).
-- **The block cache** must hold the index blocks, a 64th of the tables. That is the default limit of 1 GiB at a billion objects, so a node then needs about 3 GiB.
+- **The block cache** must hold the index blocks, a 64th of the tables. That is the default limit of 1 GiB at a billion objects, so memory stops growing there.
 - **The log rewrite** copies one decision for each dead one, at any size. A cycle takes 21 hours at the lab's load, and the log up to 310 GB.
 
 ## Measurements
 
-GROWTHRESULT
+One node on four vCPUs and tmpfs, with an early `scripts/bench/growth.sh`: 10,000 requests a second on uniform keys for 8 s, each run from 4 s after a kill. The build was f56bc79 with the scheduler's tasks.
+
+| Objects | GET p50, ms | GET p99, ms | Thousand PUT/s | Start, s | Peak MiB |
+|--:|---|---|---|---|--:|
+| 10 million | 0.83, 0.80, 0.80 | 12.8, 5.4, 5.0 | 32, 29, 37 | 0.90, 0.45, 0.79 | 976 |
+| 100 million | 0.93, 0.86, 0.85 | 135, 17.9, 13.8 | 24, 16, 23 | 1.41, 0.85, 1.15 | 1,247 |
+
+The start and the memory meet their limits, and the p99 and the PUT rate miss theirs of 1.25 times. The comparison is flawed, though. The larger node ran while another benchmark used the other 24 vCPUs, and one garbage
+collection decides the p99 of 8 s. The script now measures a warm node for 20 s.
+
+`BenchmarkManyBodyFiles` has one body in each file, on ext4, and leaves out S3. Each row is one run.
+
+| Files | Machine | Start, s | µs for a read | µs for a write |
+|--:|---|--:|--:|--:|
+| 20,000 | Two vCPUs of a busy host | 0.21 | 21 | 134 |
+| 470,000 | The same | 4.8 | 36 | 145 |
+| 47,000 | Four quiet vCPUs | 0.28 | 13 | 47 |
+
+The start is linear in the files, and most of it is `stat`. The last row suggests 2 to 3 s for 470,000. With 20,000 files the cache of descriptors still has 40% of them.
 
 ## What still grows
 

@@ -30,9 +30,13 @@ Memory is that of the buffers: four of 64 MiB while it sorts, and at most 512 fi
 
 ## Result
 
-`CGO_ENABLED=0 go test ./internal/store -run '^$' -bench Rebuild -benchtime 3x -store.records N`, on four cores of an EPYC VM:
+All on four vCPUs of an EPYC VM, with the log in the page cache:
 
-5 million objects took 1.77 µs each, and 4.3 µs of CPU time.
+| Objects | µs for each | Peak memory | Method |
+|--:|--:|--:|---|
+| 5 million | 1.77, and 4.3 of CPU time | | The mean of four rebuilds in `go test ./internal/store -run '^$' -bench Rebuild -store.records 5000000` |
+| 10 million | 1.82 | 942 MiB | One run of `scripts/bench/growth.sh` on tmpfs, from the start of the process until it votes |
+| 100 million | 1.45 | 1,094 MiB | The same |
 
 The serial part is 1.5 µs: 0.45 to read and decode the log, 0.75 to merge the entries and derive their keys, and 0.3 for the second merge. Three workers sort (1.75 µs, of which 0.7 are cache misses
 on the keys) and write tables (0.75 µs). Merging key ranges in parallel would approach the CPU time divided by the cores, and was not built.
