@@ -22,7 +22,7 @@ const (
 	idleGoroutineCount  = 384
 	garbagePerGoroutine = 1 << 20
 	garbageLimitDivisor = 3
-	// The arena takes at most 1/arenaLimitDivisor of memory_limit.
+	// The arenas take at most 1/arenaLimitDivisor of memory_limit.
 	arenaLimitDivisor = 4
 )
 
@@ -38,9 +38,9 @@ func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) i
 // TuneGarbageCollector applies the process's garbage collection settings until ctx ends. GOGC and GOMEMLIMIT in the
 // environment take precedence.
 func TuneGarbageCollector(ctx context.Context, settings *config.Config) {
+	arenaBytes := recycle.LimitArenas(settings.MemoryLimit.Bytes / arenaLimitDivisor)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limit := settings.MemoryLimit.Bytes
-		debug.SetMemoryLimit(limit - min(recycle.ArenaBytes, limit/arenaLimitDivisor))
+		debug.SetMemoryLimit(settings.MemoryLimit.Bytes - arenaBytes)
 	}
 	if os.Getenv("GOGC") != "" {
 		return

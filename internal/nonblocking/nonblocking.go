@@ -78,7 +78,13 @@ func NewWriter(socket syscall.RawConn) *Writer {
 // WriteBuffers writes first and then second, in one system call if the socket has room. A second buffer from package
 // immutable is not copied.
 func (w *Writer) WriteBuffers(first, second []byte) (written int, err error) {
-	w.unsent, w.errno, w.isImmutable = [2][]byte{first, second}, 0, immutable.IsImmutable(second)
+	return w.WriteByReference(first, second, immutable.IsImmutable(second))
+}
+
+// WriteByReference is WriteBuffers, but second is not copied if isImmutable. The socket then sends whatever its pages
+// hold at that time, so they must not change before the other end has read them.
+func (w *Writer) WriteByReference(first, second []byte, isImmutable bool) (written int, err error) {
+	w.unsent, w.errno, w.isImmutable = [2][]byte{first, second}, 0, isImmutable
 	if err = w.socket.Write(w.callback); err == nil && w.errno != 0 {
 		err = os.NewSyscallError("sendmsg", w.errno)
 	}
@@ -111,6 +117,12 @@ func (w *Writer) sendPrefix(descriptor uintptr) (count int, errno unix.Errno) {
 		}
 	}
 	return sendCopy(descriptor, w.unsent, 0)
+}
+
+// TryWrite writes the prefix of data for which socket has room, and returns its length. It leaves errors for a later call to find.
+func TryWrite(socket uintptr, data []byte) int {
+	count, _ := sendCopy(socket, [2][]byte{data}, 0)
+	return count
 }
 
 func sendCopy(descriptor uintptr, buffers [2][]byte, flags uintptr) (int, unix.Errno) {

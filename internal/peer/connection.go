@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"sync"
+
+	"plenum/internal/recycle"
 )
 
 const (
@@ -30,6 +32,8 @@ type connection struct {
 	counters  *laneCounters
 	// release, if set, receives the cost of each frame that leaves the queue.
 	release func(cost int64)
+	// sendsByReference means that the ciphertext of each frame stays unchanged until the peer has read it.
+	sendsByReference bool
 	// silentTicks belongs to the goroutine that calls checkSilence.
 	silentTicks int
 
@@ -102,7 +106,7 @@ func (c *connection) writeFrame(f *frame) error {
 			return err
 		}
 		for _, next := range buffer.segments {
-			if err := c.socket.writeSegment(*next.ciphertext); err != nil {
+			if err := c.socket.writeSegment(*next.ciphertext, c.sendsByReference && recycle.CiphertextArena.Contains(*next.ciphertext)); err != nil {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"plenum/internal/recycle"
 	"plenum/internal/wire"
 )
 
@@ -118,12 +119,18 @@ type sealedPayload struct {
 	descriptors []descriptor
 }
 
-// readPayload fills data, which has the size from readHeader and a capacity of tagSize more.
+// readPayload fills data, which has the size from readHeader and a capacity of tagSize more. In recycle.RequestArena the
+// capacity must have another recycle.HugeBufferAlignment bytes, and the payload moves so that its first segment is aligned.
 func (r *frameReader) readPayload(data []byte) (payload sealedPayload, err error) {
 	if payload.data = data; r.isSealed {
 		if payload.descriptors, err = r.readDescriptors(len(data)); err != nil {
 			return payload, err
 		}
+	}
+	if len(payload.descriptors) > 0 && recycle.RequestArena.Contains(data) {
+		start := -payload.descriptors[0].start & (recycle.HugeBufferAlignment - 1)
+		data = data[start : start+len(data)]
+		payload.data = data
 	}
 	offset := 0
 	for _, next := range payload.descriptors {

@@ -31,7 +31,11 @@ type call struct {
 	// replies receives the reply, or is closed when the session fails.
 	replies     chan receivedReply
 	requestSize int
+	// sealed keeps its references until the reply, because the socket sends that memory without a copy.
+	sealed []*sealedBuffer
 }
+
+func (c call) releaseCiphertext() { (&frame{sealed: c.sealed}).releaseCiphertext() }
 
 // outboundLane matches the replies on one lane with their calls.
 type outboundLane struct {
@@ -67,7 +71,10 @@ func (l *outboundLane) startCall(request frame) (<-chan receivedReply, error) {
 	}
 	l.lastID++
 	request.id = l.lastID
-	l.calls[request.id] = call{replies: replies, requestSize: request.size}
+	l.calls[request.id] = call{replies: replies, requestSize: request.size, sealed: request.sealed}
+	for _, buffer := range request.sealed {
+		buffer.referenceCount.Add(1)
+	}
 	l.callBytes += request.size
 	c := l.connections[0]
 	c.callCount++
@@ -96,6 +103,7 @@ func (l *outboundLane) readReplies(c *outboundConnection) error {
 		if !found {
 			return fmt.Errorf("%w: reply to unknown request %d", wire.ErrMalformed, id)
 		}
+		completed.releaseCiphertext()
 		completed.replies <- receivedReply{reply, c}
 	}
 }
@@ -113,6 +121,7 @@ func (l *outboundLane) failCalls() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, outstanding := range l.calls {
+		outstanding.releaseCiphertext() // What the closed socket still sends then fails its tag.
 		close(outstanding.replies)
 	}
 	l.calls = nil

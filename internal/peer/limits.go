@@ -29,6 +29,8 @@ const (
 	minEvictionAge = 10 * time.Millisecond
 	// replyWriteTimeout ends a connection whose client has stopped reading.
 	replyWriteTimeout = 30 * time.Second
+	// minArenaRequestSize is that of a write whose copy for the disk would cost more than an allocation in the arena.
+	minArenaRequestSize = 128 << 10
 	// maxInlineDuration is the longest handler run after which the next request
 	// on LaneQuery still runs on the reading goroutine.
 	maxInlineDuration = time.Millisecond

@@ -59,13 +59,13 @@ type sealedBuffer struct {
 	segments []segment
 	// userCount counts the calls between sealer.seal and sealer.forget. The sealer's mutex guards it.
 	userCount int
-	// referenceCount counts those calls, and the frames that have not been written or dropped.
+	// referenceCount counts those calls, the frames that have not been written or dropped, and the requests without a reply.
 	referenceCount atomic.Int32
 }
 
 func (b *sealedBuffer) encrypt(plaintext []byte) {
 	for part := range slices.Chunk(plaintext, maxSegmentSize) {
-		next := segment{ciphertext: recycle.GetBuffer(len(part) + tagSize)}
+		next := segment{ciphertext: recycle.CiphertextArena.GetBuffer(len(part) + tagSize)}
 		_, _ = rand.Read(next.secret[:]) // It never fails.
 		aead, nonce := next.secret.newCipher()
 		aead.Seal((*next.ciphertext)[:0], nonce, part, nil)

@@ -88,9 +88,9 @@ func (n *Network) Serve(listener net.Listener, target replica.Replica) error {
 
 // serveConnection removes c from handshakes after the handshake.
 func (n *Network) serveConnection(
-	ctx context.Context, c *connection, target replica.Replica, handshakes *handshakeTable,
+	lifetime context.Context, c *connection, target replica.Replica, handshakes *handshakeTable,
 ) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
 	c.socket.writeTimeout = replyWriteTimeout
 	sender, other, err := n.accept(ctx, c)
@@ -118,7 +118,7 @@ func (n *Network) serveConnection(
 	c.release = capacity.Release
 	s := &server{
 		connection: c, ctx: ctx, cancel: cancel, target: target, sender: sender,
-		sealer: &n.sealer, lane: lane, limit: laneLimits[lane], capacity: capacity,
+		lifetime: lifetime, sealer: &n.sealer, lane: lane, limit: laneLimits[lane], capacity: capacity,
 	}
 	s.run()
 }
@@ -141,6 +141,10 @@ type server struct {
 	limit      laneLimit
 	capacity   *semaphore.Weighted
 	goroutines sync.WaitGroup
+
+	// lifetime ends with Serve. The handler of a request in recycle.RequestArena runs until then, and not only until its
+	// connection ends, because no garbage collection would free the request of a canceled one.
+	lifetime context.Context
 
 	// inlineID is the ID of the request on the reading goroutine, or 0. Whoever
 	// resets it to 0 continues reading.
@@ -190,21 +194,22 @@ func (s *server) readRequests() {
 			s.goroutines.Go(s.readRequests)
 			if payload.open() != nil {
 				s.capacity.Release(s.limit.getHandlerCost(len(*request)))
+				recycle.PutBuffer(request)
 				s.cancel()
 				return
 			}
-			s.handleRequest(id, request)
+			s.handleRequest(id, payload.data, request)
 			return
 		}
 		if !replica.IsQuery(*request) || s.wasLastQuerySlow.Load() {
 			s.goroutines.Go(func() {
 				recycle.GrowStack()
-				s.handleRequest(id, request)
+				s.handleRequest(id, payload.data, request)
 			})
 			continue
 		}
 		s.inlineID.Store(id)
-		s.handleRequest(id, request)
+		s.handleRequest(id, payload.data, request)
 		if !s.inlineID.CompareAndSwap(id, 0) {
 			return
 		}
@@ -221,22 +226,31 @@ func (s *server) readRequest() (id uint64, request *[]byte, payload sealedPayloa
 	if err := s.capacity.Acquire(s.ctx, cost); err != nil {
 		return 0, nil, payload, err
 	}
-	request = recycle.GetBuffer(size + tagSize)
+	if s.lane == replica.LaneWrite && size >= minArenaRequestSize {
+		request = recycle.RequestArena.GetBuffer(size + tagSize + recycle.HugeBufferAlignment)
+	} else {
+		request = recycle.GetBuffer(size + tagSize)
+	}
 	*request = (*request)[:size]
 	if payload, err = s.receivePayload(*request); err != nil {
 		s.capacity.Release(cost)
+		recycle.PutBuffer(request)
 	}
 	return id, request, payload, err
 }
 
-func (s *server) handleRequest(id uint64, buffer *[]byte) {
-	request, started := *buffer, time.Now()
+// handleRequest answers request, which is in buffer.
+func (s *server) handleRequest(id uint64, request []byte, buffer *[]byte) {
+	ctx, started := s.ctx, time.Now()
+	if recycle.RequestArena.Contains(request) {
+		ctx = s.lifetime
+	}
 	var encoded [][]byte
 	var content replica.ContentBuffers
 	if s.sender.isRefused(request) {
 		encoded = replica.EncodeError(errExcluded)
 	} else {
-		encoded, content = replica.ServeRecyclable(s.ctx, s.target, request)
+		encoded, content = replica.ServeRecyclable(ctx, s.target, request)
 	}
 	reply := newFrame(id, encoded)
 	if replica.IsQuery(request) {
@@ -247,6 +261,9 @@ func (s *server) handleRequest(id uint64, buffer *[]byte) {
 		// The caller must see ErrUnreachable, not the handler's cancellation.
 		s.releaseFrame(&reply)
 		content.Release()
+		if ctx.Err() == nil { // A canceled handler may still read its request.
+			recycle.PutBuffer(buffer)
+		}
 		return
 	}
 	s.sealer.forget(s.sealer.seal(&reply))

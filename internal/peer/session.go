@@ -75,6 +75,7 @@ func (s *session) openConnection(lane *outboundLane) (*outboundConnection, *hell
 		cancel(err)
 		return nil, nil, err
 	}
+	dialed.sendsByReference = true
 	c := &outboundConnection{connection: dialed, cancel: cancel}
 	reportFailure := func(err error) {
 		if !errors.Is(context.Cause(ctx), errReplaced) {

@@ -3,11 +3,14 @@ package peer
 import (
 	"bufio"
 	"encoding/binary"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"plenum/internal/nonblocking"
 )
 
 const (
@@ -26,8 +29,12 @@ const (
 // the records, and so never lets TLS read beyond the end of a record.
 type socket struct {
 	net.Conn
-	raw   syscall.RawConn
-	input *bufio.Reader
+	// raw and writer are nil during the handshake, and unless Conn is TCP.
+	raw    syscall.RawConn
+	writer *nonblocking.Writer
+	// input buffers source.
+	source struct{ io.Reader }
+	input  *bufio.Reader
 	// recordBytes is the unread size of the current TLS record.
 	recordBytes int
 	// isBuffering is false during the handshake, whose writes are not buffered.
@@ -49,7 +56,9 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	return &socket{Conn: conn, input: bufio.NewReaderSize(conn, handshakeBufferSize)}
+	s := &socket{Conn: conn}
+	s.source.Reader, s.input = conn, bufio.NewReaderSize(&s.source, handshakeBufferSize)
+	return s
 }
 
 // startBuffering ends the handshake phase. From then on Close resets the
@@ -59,6 +68,7 @@ func (s *socket) startBuffering() (err error) {
 	s.readBytes.Store(0)
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		if s.raw, err = tcp.SyscallConn(); err == nil {
+			s.source.Reader, s.writer = nonblocking.NewReader(s.raw), nonblocking.NewWriter(s.raw)
 			err = tcp.SetLinger(0)
 		}
 	}
@@ -131,11 +141,11 @@ func (s *socket) flush() error {
 	if s.tryFlush() {
 		return nil
 	}
-	return s.writeSegment(nil)
+	return s.writeSegment(nil, false)
 }
 
-// writeSegment writes all buffered bytes and then ciphertext, without copying that.
-func (s *socket) writeSegment(ciphertext []byte) error {
+// writeSegment writes all buffered bytes and then ciphertext. With isByReference, that must not change before the peer has read it.
+func (s *socket) writeSegment(ciphertext []byte, isByReference bool) (err error) {
 	s.writtenBytes.Add(uint64(len(ciphertext)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -144,7 +154,11 @@ func (s *socket) writeSegment(ciphertext []byte) error {
 		_ = s.SetWriteDeadline(time.Now().Add(s.writeTimeout))
 		defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
 	}
-	_, err := (&net.Buffers{s.output, ciphertext}).WriteTo(s.Conn)
+	if s.writer != nil {
+		_, err = s.writer.WriteByReference(s.output, ciphertext, isByReference)
+	} else {
+		_, err = (&net.Buffers{s.output, ciphertext}).WriteTo(s.Conn)
+	}
 	s.output = s.output[:0]
 	return err
 }
@@ -161,7 +175,7 @@ func (s *socket) tryFlush() bool {
 }
 
 func (s *socket) writeOnce(descriptor uintptr) (done bool) {
-	if size, _ := syscall.Write(int(descriptor), s.output); size > 0 {
+	if size := nonblocking.TryWrite(descriptor, s.output); size > 0 {
 		s.output = s.output[:copy(s.output, s.output[size:])]
 	}
 	return true

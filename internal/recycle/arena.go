@@ -20,36 +20,59 @@ const (
 // span is a range of offsets in an arena.
 type span struct{ start, end int }
 
-// arena allocates the lowest free range, so that only as many pages become resident as are in use at once.
-type arena struct {
+// Arena is huge pages outside the Go heap. It allocates the lowest free range, so that only as many pages become resident
+// as are in use at once. It has no memory if the kernel refuses the mapping.
+type Arena struct {
 	memory []byte
 	mutex  sync.Mutex
+	// unusedBytes at the end of memory are not allocated.
+	unusedBytes int
 	// free is ascending, and none of its elements are adjacent.
 	free []span
 }
 
-// hugePages has no memory if the kernel refuses the mapping.
-var hugePages = newArena(ArenaBytes)
+// Each use has its own arena, so a slow disk or peer exhausts only one.
+var (
+	hugePages = newArena(ArenaBytes)
+	// RequestArena has the writes that peers have sent, which a disk can take from there.
+	RequestArena = newArena(64 << 20)
+	// CiphertextArena never holds anything else, because a socket may still refer to a page that is reused.
+	CiphertextArena = newArena(32 << 20)
+	arenas          = [...]*Arena{hugePages, RequestArena, CiphertextArena}
+)
 
-func newArena(size int) *arena {
+// LimitArenas shrinks all arenas by one factor if they exceed maxBytes together, and returns the memory that they can take.
+func LimitArenas(maxBytes int64) (totalBytes int64) {
+	for _, a := range arenas {
+		totalBytes += int64(len(a.memory))
+	}
+	for _, a := range arenas {
+		a.mutex.Lock()
+		a.unusedBytes = int(int64(len(a.memory)) * max(0, totalBytes-maxBytes) / max(1, totalBytes))
+		a.mutex.Unlock()
+	}
+	return min(totalBytes, maxBytes)
+}
+
+func newArena(size int) *Arena {
 	mapping, err := unix.Mmap(-1, 0, size+hugePageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
-		return new(arena)
+		return new(Arena)
 	}
 	memory := mapping[-getAddress(mapping)%hugePageSize:][:size]
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // It is only advice.
-	return &arena{memory: memory, free: []span{{0, size}}}
+	return &Arena{memory: memory, free: []span{{0, size}}}
 }
 
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
 // allocate returns nil if no free range has size bytes.
-func (a *arena) allocate(size int) []byte {
+func (a *Arena) allocate(size int) []byte {
 	capacity := max(size+HugeBufferAlignment-1, HugeBufferAlignment) &^ (HugeBufferAlignment - 1)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index, free := range a.free {
-		if end := free.start + capacity; end <= free.end {
+		if end := free.start + capacity; end <= min(free.end, len(a.memory)-a.unusedBytes) {
 			if a.free[index].start = end; end == free.end {
 				a.free = slices.Delete(a.free, index, index+1)
 			}
@@ -59,12 +82,36 @@ func (a *arena) allocate(size int) []byte {
 	return nil
 }
 
+// Contains reports whether data is in a.
+func (a *Arena) Contains(data []byte) bool {
+	return getAddress(data)-getAddress(a.memory) < uintptr(len(a.memory))
+}
+
+// GetBuffer is the function GetBuffer, but prefers the memory of a. The caller must pass the result to PutBuffer, and must not replace it.
+func (a *Arena) GetBuffer(size int) *[]byte {
+	if buffer := a.allocate(size); buffer != nil {
+		return &buffer
+	}
+	return GetBuffer(size)
+}
+
+// GetUsedBytes returns the capacity of the buffers of a that have not been recycled.
+func (a *Arena) GetUsedBytes() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	usedBytes := len(a.memory)
+	for _, free := range a.free {
+		usedBytes -= free.end - free.start
+	}
+	return usedBytes
+}
+
 // tryRelease returns false unless buffer is a result of allocate.
-func (a *arena) tryRelease(buffer []byte) bool {
-	offset := getAddress(buffer) - getAddress(a.memory)
-	if offset >= uintptr(len(a.memory)) {
+func (a *Arena) tryRelease(buffer []byte) bool {
+	if !a.Contains(buffer) {
 		return false
 	}
+	offset := getAddress(buffer) - getAddress(a.memory)
 	released := span{int(offset), int(offset) + cap(buffer)}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -102,12 +149,4 @@ func GetAlignedBuffer(size int) (data []byte, buffer *[]byte) {
 }
 
 // GetUsedArenaBytes returns the capacity of the results of GetHugeBuffer that have not been recycled.
-func GetUsedArenaBytes() int {
-	hugePages.mutex.Lock()
-	defer hugePages.mutex.Unlock()
-	usedBytes := len(hugePages.memory)
-	for _, free := range hugePages.free {
-		usedBytes -= free.end - free.start
-	}
-	return usedBytes
-}
+func GetUsedArenaBytes() int { return hugePages.GetUsedBytes() }

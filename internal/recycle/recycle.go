@@ -48,14 +48,16 @@ func GetBuffer(size int) (buffer *[]byte) {
 	return buffer
 }
 
-// PutBuffer recycles a buffer from GetHugeBuffer, or one from GetBuffer, which may have been replaced by a
+// PutBuffer recycles a buffer from an Arena, or one from GetBuffer, which may have been replaced by a
 // larger one. Nothing may refer to its bytes any more. Builds with the tag race
 // or testhooks overwrite them.
 func PutBuffer(buffer *[]byte) {
 	poisonBuffer(*buffer)
-	if hugePages.tryRelease(*buffer) {
-		*buffer = nil
-		return
+	for _, a := range arenas {
+		if a.tryRelease(*buffer) {
+			*buffer = nil
+			return
+		}
 	}
 	class := getClass(cap(*buffer) - slack)
 	if class < minStackedClass {

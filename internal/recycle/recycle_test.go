@@ -1,6 +1,7 @@
 package recycle
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -103,4 +104,18 @@ func TestArenaRefusesForeignAndFreeBuffers(t *testing.T) {
 	buffer := a.allocate(1)
 	require.True(t, a.tryRelease(buffer))
 	require.Panics(t, func() { a.tryRelease(buffer) })
+}
+
+func TestLimitedArenasAllocateAtMostTheirShare(t *testing.T) {
+	const maxBytes = 20 << 20
+	defer LimitArenas(math.MaxInt64)
+	require.EqualValues(t, maxBytes, LimitArenas(maxBytes))
+	allocatedBytes := 0
+	for _, a := range arenas {
+		for buffer := a.allocate(1 << 20); buffer != nil; buffer = a.allocate(1 << 20) {
+			allocatedBytes += len(buffer)
+			defer a.tryRelease(buffer)
+		}
+	}
+	require.Equal(t, maxBytes, allocatedBytes)
 }

@@ -1,6 +1,9 @@
 package filesystem
 
 import (
+	"errors"
+	"os"
+	"slices"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,8 +15,8 @@ import (
 const (
 	// DirectAlignment divides the offset and the size of a direct write.
 	DirectAlignment = recycle.HugeBufferAlignment
-	// maxDirectWriteBytes is the size of a huge page.
-	maxDirectWriteBytes = 2 << 20
+	// maxCopiedBytes is the size of a huge page.
+	maxCopiedBytes = 2 << 20
 	// A file gets at least minExtentCount extents of up to maxExtentBytes. extentUnit is the largest block size of XFS.
 	minExtentCount, maxExtentBytes, extentUnit = 8, 16 << 20, 64 << 10
 )
@@ -48,23 +51,69 @@ func setExtentSize(file vfs.File, size int64) {
 }
 
 // WriteDirectly writes the concatenation of parts at offset, in calls of at most pieceBytes. Each of these three sizes
-// is a multiple of DirectAlignment. The parts are copied into huge pages, so they need no alignment themselves.
+// is a multiple of DirectAlignment. The device reads the aligned blocks of recycle.RequestArena in place, and all else from a copy in huge pages.
 func WriteDirectly(file vfs.File, offset int64, parts [][]byte, pieceBytes int64) error {
-	size := int(min(pieceBytes, maxDirectWriteBytes))
-	buffer, pooled := recycle.GetAlignedBuffer(size)
-	defer recycle.PutBuffer(pooled)
-	for len(parts) > 0 {
-		length := 0
-		for len(parts) > 0 && (length < size || len(parts[0]) == 0) {
-			count := copy(buffer[length:], parts[0])
-			if length, parts[0] = length+count, parts[0][count:]; len(parts[0]) == 0 {
-				parts = parts[1:]
+	return alignParts(parts, int(pieceBytes), func(vector [][]byte) error {
+		for len(vector) > 0 {
+			count, err := unix.Pwritev(int(file.Fd()), vector, offset)
+			if errors.Is(err, unix.EINTR) {
+				continue
+			} else if err != nil {
+				return os.NewSyscallError("pwritev", err)
 			}
+			vector, offset = skipBytes(vector, count), offset+int64(count)
 		}
-		if _, err := file.WriteAt(buffer[:length], offset); err != nil {
+		return nil
+	})
+}
+
+// skipBytes removes count bytes from the start of parts, and then the empty parts there.
+func skipBytes(parts [][]byte, count int) [][]byte {
+	for ; len(parts) > 0 && count >= len(parts[0]); parts = parts[1:] {
+		count -= len(parts[0])
+	}
+	if len(parts) > 0 {
+		parts[0] = parts[0][count:]
+	}
+	return parts
+}
+
+// countInPlaceBytes returns the length of the prefix of part that needs no copy if it starts a block of the file.
+func countInPlaceBytes(part []byte) int {
+	if !recycle.RequestArena.Contains(part) || uintptr(unsafe.Pointer(unsafe.SliceData(part)))%DirectAlignment != 0 {
+		return 0
+	}
+	return len(part) &^ (DirectAlignment - 1)
+}
+
+// alignParts passes the concatenation of parts to write, as vectors of aligned blocks with at most pieceBytes each.
+func alignParts(parts [][]byte, pieceBytes int, write func(vector [][]byte) error) error {
+	copiedBytes := 0
+	for _, part := range parts {
+		copiedBytes += len(part) - countInPlaceBytes(part)
+	}
+	buffer, pooled := recycle.GetAlignedBuffer(min(max(copiedBytes, DirectAlignment), pieceBytes, maxCopiedBytes))
+	defer recycle.PutBuffer(pooled)
+	for parts = skipBytes(parts, 0); len(parts) > 0; {
+		var vector [][]byte
+		// The bytes of buffer from start to end are not in vector yet.
+		start, end := 0, 0
+		for remainingBytes := pieceBytes; len(parts) > 0 && remainingBytes > 0 && end < len(buffer); {
+			part := parts[0][:min(len(parts[0]), remainingBytes)]
+			count := countInPlaceBytes(part)
+			if count > 0 && end%DirectAlignment == 0 {
+				vector, start = append(vector, buffer[start:end], part[:count]), end
+			} else {
+				count = copy(buffer[end:], part)
+				end += count
+			}
+			parts, remainingBytes = skipBytes(parts, count), remainingBytes-count
+		}
+		// An empty element would have an unaligned address.
+		vector = slices.DeleteFunc(append(vector, buffer[start:end]), func(blocks []byte) bool { return len(blocks) == 0 })
+		if err := write(vector); err != nil {
 			return err
 		}
-		offset += int64(length)
 	}
 	return nil
 }
