@@ -10,9 +10,11 @@
 #                       chunked         tiles in unsigned chunks with a CRC32
 #                       signed-chunked  tiles in signed chunks
 #                       mix             10 GETs of 3,000 tiles for each PUT. The CPU time is that of one node for all requests.
+#                       lab             the lab's rates for each node with CLUSTER_SIZE=3, in an open loop (not by default)
+#                       lab-maximum     that mix in a closed loop (not by default)
 #                       4KiB, 16KiB     objects of that size
 #                     A case with the prefix "disk-" runs under DISK_DIRECTORY (default /var/tmp).
-#   CONNECTION_COUNT  default 112, but 256 for mix, 512 for 4KiB and 64 for 16KiB
+#   CONNECTION_COUNT  default 112, but 256 for mix, 1,024 for lab, 512 for 4KiB and 64 for 16KiB
 #   RUN_SECONDS       length of each measurement (default 3)
 #   REPEAT_COUNT      measurements of each program and case (default 3)
 set -euo pipefail
@@ -30,6 +32,10 @@ measure_case() {
     chunked) flags+=(--chunked-payload) ;;
     signed-chunked) flags+=(--signed-payload --chunked-payload) ;;
     mix) flags+=(--keys 3000 --mix 'get=10,put=1') connection_count=256 ;;
+    lab | lab-maximum)
+      flags+=(--keys 3000 --skew 0 --skip-etags --mix 'get=17143,overwrite=4000') connection_count=1024
+      [[ $2 == *maximum ]] || flags+=(--rate 21143)
+      ;;
     4KiB) flags+=(--sizes 4KiB --keys 70000) connection_count=512 ;; # small_objects.sh has the reason for that count.
     16KiB) flags+=(--sizes 16KiB --keys 5000) connection_count=64 ;;
     *) exit_with_error "CASES has the unknown case $2" ;;
@@ -40,7 +46,8 @@ measure_case() {
     --server-pids "$(IFS=,; echo "${node_pids[*]}")" --output "$report" "${@:4}" >/dev/null 2>>"$output_directory/generator.log"
   echo "case=$2 program=$(basename "$1") $(jq --raw-output --argjson node_count "$CLUSTER_SIZE" '.server_us_per_request as $time | .summary[-1]
     | "core_seconds_per_gb=\($time * .rate / .megabytes_per_second / $node_count | round / 1000) rate=\(.rate | round)"
-    + " megabytes_per_second=\(.megabytes_per_second | round) p99_ms=\(.p99_ms * 10 | round / 10) errors=\(.errors // 0)"' "$report")"
+    + " megabytes_per_second=\(.megabytes_per_second | round) p99_ms=\(.p99_ms * 10 | round / 10) errors=\(.errors // 0)"' "$report")" \
+    "$([[ $2 != *@(mix|lab)* ]] || summarize_report "$report" get)"
   delete_cluster
   sync --file-system "$disk_directory"
 }
