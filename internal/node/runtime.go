@@ -23,7 +23,7 @@ const (
 	garbagePerGoroutine = 1 << 20
 	garbageLimitDivisor = 3
 	// The arenas take at most 1/arenaLimitDivisor of memory_limit.
-	arenaLimitDivisor = 4
+	arenaLimitDivisor = 8
 )
 
 // version is set by the linker in a release build.
