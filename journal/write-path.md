@@ -1,0 +1,124 @@
+# The path of a PUT: fewer copies, and rounds of direct writes
+
+## Problem
+
+PUTs take two thirds of the CPU time of the 10:1 mix, because seven nodes store every byte. The aims, against 993034b, were 0.75 times the
+CPU per GB, 85% of a bare program on a real disk, and 1.4 times the 16 KiB PUTs on ext4.
+
+Unless a table says otherwise, its figures are from an otherwise idle 32-vCPU EPYC VM: seven nodes on 22 vCPUs, 112 connections, the lab's
+sizes, three alternating runs of 2 s. Its ext4 has no journal, and is on a virtual disk that all nodes share. The unit is core-seconds per GB on each node.
+EXPERIMENT has the scripts and the variants that lost.
+
+## The passes over a byte
+
+Shares of the nodes' CPU time before the changes, from `perf`. The tmpfs column is from the idle machine and has the rounds, which change nothing there, and the ext4 column from nine vCPUs of a shared one.
+
+| Pass | On how many nodes | tmpfs | ext4 | Needed? | Now |
+|---|--:|--:|--:|---|---|
+| Receive from the client | 1 | 1.3 | 0.8 | Yes | |
+| MD5 | 1 | 7.7 | 6.7 | For the ETag | |
+| Encrypt | 1 | 2.1 | 1.7 | Yes | |
+| Copy into six sockets, whose pages the kernel first clears | 1, six times | 13.2 | 9.7 | No | By reference |
+| Copy out of the socket | 6 | 7.5 | 4.6 | Yes | |
+| Decrypt in place | 6 | 9.9 | 7.8 | Yes | |
+| CRC-32C | 7 | 4.8 | 3.2 | Once | On the coordinator |
+| Clear and fill the page cache; on ext4 also write it back and evict it | 7 | 22.9 | 29.0 | Only on tmpfs | `O_DIRECT`, on followers in place |
+| Messages, commits, the index, HTTP and Go's scheduler | | 30.6 | 36.5 | | |
+
+A follower on a real disk made five passes with the CPU, and now makes the two that it needs: one out of the socket, and one to decrypt.
+The coordinator made eighteen, and now makes five. The fifth copies the body into huge pages, since a slow client could hold those for minutes.
+
+**The structure stays.** Every node holds every object, so each byte is received and decrypted six times whoever sends it. A chain or a tree
+would move the six sends to other nodes, which all coordinate equally, and would add hops and a dependence on particular peers.
+
+## What each change gained
+
+| Variant | tmpfs | ext4 |
+|---|---|---|
+| 993034b | 3.21, 3.23, 3.23 | 3.55, 3.47, 3.54 |
+| Rounds, direct writes from a copy, and the coordinator's checksums | 2.99, 2.97, 3.04 | 3.10, 3.18, 3.05 |
+| That, with nonblocking system calls on peer sockets | 2.97, 2.94, 2.99 | |
+| That, with ciphertext by reference | 2.75, 2.79, 2.79 | |
+| The second row, with large buffers on huge pages | 2.95, 2.93, 2.94 | |
+| The second row, with all three | 2.62, 2.74, 2.74 | |
+| The second row, with huge pages and direct writes in place | | 2.68, 2.66, 2.55 |
+| That, with nonblocking system calls | | 2.59, 2.63, 2.49 |
+
+In an earlier series the rounds alone gave 3.20 and 2.91 against 3.18 and 2.96 on tmpfs, so the second row's gain there is that of the checksums. On ext4
+the rounds with direct writes gave 3.24, 3.05 and 3.11 against 3.59, 3.66 and 3.56. Nonblocking calls gain only 1 to 3%, but did so in all six
+pairs, and sending by reference needs their package anyway. These figures omit the kernel's own threads, which also complete buffered writes.
+
+**Wrong guess: sending by reference gains nothing on loopback.** Two earlier trials had found [no gain](byte-path.md#further-attempts), on machines
+whose noise was larger than its 6%. A network card, which needs no receiver's copy on the same CPUs, was not measured.
+
+### Rounds
+
+A request used to write its own body to one of eight files, and then shared a sync. Direct writes had [lost](real-disks.md#ingest-evicted-the-index) in that design,
+because each of the eight waited for its own small request. Bodies now wait in one queue for each disk. A goroutine takes up to 2 MiB of them, gives them
+consecutive offsets, and makes one write and one sync. Another round starts if 1 MiB is waiting or all running ones are that large, so small bodies share
+syncs and never wait for an 8 MB tile. A body gets its range only when its round begins, so a canceled one is never written.
+
+| One node on ext4, 96 connections | MB/s in two runs |
+|---|---|
+| 993034b | 1,752, 1,742 |
+| Rounds from huge pages | 2,186, 2,114 |
+| The same without the pacing of small writes | 2,322, 2,059 |
+| That, from the heap's 4 KiB pages | 1,996, 1,765 |
+| That, with rounds of 4 to 8 MiB | 2,139, 2,054 |
+
+The third run of that series is void: the host withheld the CPUs for minutes.
+
+**XFS fragmented the files.** It preallocates only for buffered appends, so the eight files interleaved: 43 to 76 extents for 100 MB, against 6 to 9. An extent size hint
+brings that back to 9, and XFS frees the unused end by itself. `fallocate` would leave that end after a crash, or change the sizes by which a start finds old copies.
+
+**The cost** is that a new tile's first GET reads the disk. Before, the last 4 to 8 MiB of each open file stayed cached, which is 50 ms of the lab's ingest.
+Blobs stay buffered, because their chunks with checksums are not aligned.
+
+### Checksums from the coordinator
+
+The CRCs depend only on the content and its version. A follower checks their count and the last one, which exposes those of another version or a bug in a sender, and
+otherwise computes all. A bit that flips in a follower's memory after decryption used to be stored with a valid CRC, and is now found by the first read.
+
+### Arenas
+
+The prototype asked for huge pages in the Go heap, with `MADV_COLLAPSE`. That can compact memory inside a request, and makes the resident size differ from what the
+runtime counts; on a shared machine it cost a new cluster 40% of its rate. The product uses two fixed arenas instead, which count toward `memory_limit`, and the heap when they are full.
+
+| Hazard | Answer |
+|---|---|
+| A socket sends what a page holds later, and a retransmission can do so after the reply. Recycled as a tile's buffer, the page would put plaintext on the network. | The arena of ciphertext holds nothing else. |
+| Other ciphertext in that page fails the tag, and ends the connection. | A request keeps its reference until the reply, also when its caller has left. Replies have no such signal, and are copied. |
+| A canceled handler leaves its request to the garbage collector, which does not free an arena. | A handler whose request is in the arena outlasts its connection. |
+
+## Small writes on a real disk
+
+A node sent one combined write at a time, so a PUT of 16 KiB waited for the syncs of the previous one before its own. Writes that total more than 64 KiB now leave at once. Seven nodes on one ext4, 64 connections:
+
+| Variant | 16 KiB PUT/s | Ratio of medians |
+|---|---|--:|
+| 993034b | 5,176, 4,576, 4,749 | |
+| **At once from 64 KiB** | 5,876, 5,532, 5,950 | 1.24 |
+| That, with a direct write of the mirror file | 5,793, 5,928, 5,728 | 1.22 |
+| That, before the segment's sync and without its own | 6,889, 5,821, 6,231 | 1.31 |
+| That, from 32 KiB, with nonblocking calls | 6,977, 6,527, 6,644 | 1.40 |
+| No mirror file, which breaks its guarantee (another series, beside 5,234 and 4,859) | 7,872, 7,300 | 1.50 |
+
+4 KiB PUTs on tmpfs are unchanged: 42,762, 42,706 and 46,662 a second against 42,486, 44,596 and 45,780.
+
+The disk is the limit. Nine measurements fit a device that takes 25 µs for a request, 100 µs for a flush and 0.26 ms for a MB, and is 90 to 100% busy. The mirror doubles
+the bytes and adds a request and a flush to each commit.
+
+**The mirror keeps its own sync.** One flush can cover both files only if the mirror's blocks are allocated, both are on one device, and the file system passes
+a direct write straight to it. ZFS does not, and neither the simulation nor the crash tests model a device's cache. It also puts the two writes in sequence, which is slower where
+flushes are free, as on the SSDs that the manual recommends. A limit of 32 KiB would cut the batches of the lab's load, whose [period protects the GET p99](batching.md#removing-the-periods-and-restoring-them).
+
+## What did not help
+
+| Attempt | Result |
+|---|---|
+| Combining tiles of up to 1 MiB, without a copy | 2.86 and 2.93 against 3.20 and 2.91 on tmpfs, and 3.16, 3.09 and 3.26 against 3.24, 3.05 and 3.11 on ext4 |
+| No authorization round before a tile's body | Within the noise of two profiles, and a key that may not write could upload 8 MiB first |
+| Measuring free space only every 100 ms | Not timed. It failed the test that a full disk takes no body, for at most 1% of the profile. |
+| The kernel's AES-GCM, which has VAES | This kernel has neither kTLS nor `AF_ALG`. |
+| CUBIC instead of BBR | The test namespace refused the setting. The choice stays with the host. |
+| Huge pages for tmpfs | Not built: it would speed up only the benchmark. |
