@@ -7,12 +7,9 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/checksum"
-	"plenum/internal/knob"
 	"plenum/internal/s3/transport"
 	"plenum/internal/sigv4"
 )
-
-var immediateBytes = int64(knob.Get("AUTH", transport.SmallChunkBytes>>10)) << 10
 
 const copySourceHeader = "x-amz-copy-source"
 
@@ -26,7 +23,7 @@ func (x *exchange) putObject() error {
 		return err
 	}
 	// The transport receives a small body even after a refusal, to keep the connection.
-	x.caller.SendsBodyImmediately = body.size <= immediateBytes && !x.Headers.Has("expect")
+	x.caller.SendsBodyImmediately = body.size <= transport.SmallChunkBytes && !x.Headers.Has("expect")
 	condition := x.getWriteCondition()
 	if err := x.enableHandoff(!condition.IfAbsent && condition.IfMatch == nil); err != nil {
 		return err

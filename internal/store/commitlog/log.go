@@ -161,14 +161,7 @@ func (l *Log) syncFrame(end Position, f *Frame, data []byte) error {
 		}
 		if !mayHaveCopy { // A frame that lacks space is refused, and so must have no copy.
 			mayHaveCopy = true
-			if mirrorMode >= 3 {
-				if mirrorMode == 3 {
-					_ = filesystem.StartWriteback(l.file, l.offset+int64(len(data)))
-				}
-				l.writeMirror(end, f, data)
-			} else {
-				mirrorWrite.Go(func() { l.writeMirror(end, f, data) })
-			}
+			mirrorWrite.Go(func() { l.writeMirror(end, f, data) })
 		}
 		return l.syncSegment()
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"plenum/internal/knob"
 	"plenum/internal/store/filesystem"
 )
 
@@ -36,8 +35,6 @@ const (
 	trailerPositionOffset = 16
 	mirrorTrailerSize     = 32
 )
-
-var mirrorMode = knob.Get("MIRROR", 1)
 
 // mirroredFrame is the content of an intact mirror file.
 type mirroredFrame struct {
@@ -72,24 +69,12 @@ func (l *Log) encodeMirrorTrailer(header []byte, previous Position) []byte {
 // writeMirror makes a copy of data, the encoding of f, durable, unless the disk is full. The frame does not depend on that
 // copy, so an error only removes the file. Its replacement does not have a bad sector that a partial write would have to read.
 func (l *Log) writeMirror(previous Position, f *Frame, data []byte) {
-	if l.directory.HasWriteLackedSpace() || mirrorMode == 0 {
+	if l.directory.HasWriteLackedSpace() {
 		return
 	}
 	header := encodeWords(f.Segment, uint64(f.Offset), uint64(len(data)))
 	header = binary.LittleEndian.AppendUint64(header, l.checksumMirror(header, data))
 	file, err := l.openMirror(f)
-	if err == nil && mirrorMode >= 2 {
-		size := int64(mirrorHeaderSize + len(data) + mirrorTrailerSize)
-		padded := (size + 4095) &^ 4095
-		err = filesystem.WriteDirectly(file, 0, [][]byte{header, data, l.encodeMirrorTrailer(header, previous), make([]byte, padded-size)}, padded)
-		if err == nil && mirrorMode == 2 {
-			err = file.SyncData()
-		}
-		if err != nil {
-			panic(err)
-		}
-		return
-	}
 	if err == nil {
 		_, err = file.WriteAt(data, mirrorHeaderSize)
 	}
@@ -128,9 +113,6 @@ func (l *Log) openMirror(f *Frame) (vfs.File, error) {
 		return nil, err
 	}
 	l.mirrors[f.Commit%mirrorCount] = file
-	if mirrorMode >= 2 {
-		filesystem.EnableDirectWrites(file, 0)
-	}
 	return file, filesystem.SyncDirectory(l.options.MirrorFS, l.directory.GetPath())
 }
 
