@@ -24,7 +24,7 @@ The remedy must not slow down unversioned buckets, and must not store a tile twi
   a time that is too early then restores more, whereas "as of" would also undo the acquisition's own writes. An overwrite is undone by `mc cp --rewind`.
 - **Clocks.** Expiry compares with a median of a majority, which three fast clocks of seven can move. They removed noncurrent versions ten days early in a test on real processes.
   Locks and the removal of noncurrent versions use the lowest clock of a majority instead. The price is that one slow clock can delay them.
-- **Locks are not imported.** A wrong `COMPLIANCE` date from a file could never be undone.
+- **Locks are imported only on request.** A wrong `COMPLIANCE` date from a file could never be undone.
 
 ## Cost
 
