@@ -39,6 +39,7 @@ type socket struct {
 	net.Conn
 	reader *nonblocking.Reader
 	writer *nonblocking.Writer
+	relay  nonblocking.Relay
 	tick   *atomic.Int64
 	// waiter is nil during the TLS handshake and between requests.
 	waiter waiter
@@ -54,6 +55,17 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	}
 	s.waitTick.Store(0)
 	return count, err
+}
+
+// relayBytes is Read that passes the bytes on to client, as nonblocking.Relay.Pass does.
+func (s *socket) relayBytes(client *nonblocking.Writer, buffer []byte) (sentCount, unsentCount int, err error) {
+	startTick := s.tick.Load()
+	s.waitTick.Store(startTick)
+	for isWaiting := true; isWaiting; isWaiting, err = s.continueWait(err, startTick) {
+		sentCount, unsentCount, err = s.relay.Pass(s.reader, client, buffer)
+	}
+	s.waitTick.Store(0)
+	return sentCount, unsentCount, err
 }
 
 func (s *socket) Write(data []byte) (written int, err error) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 
+	"plenum/internal/nonblocking"
 	"plenum/internal/record"
 )
 
@@ -51,32 +52,45 @@ func (x *exchange) beginDownload() ([]byte, error) {
 	if d.buffer.bytes == nil {
 		d.buffer = getSmallBuffer(length)
 	}
-	return x.readChunk()
+	_, chunk, err := x.readChunk(nil)
+	return chunk, err
 }
 
-// readChunk may return bytes together with an error. It frees the connection at the end of the body.
-func (x *exchange) readChunk() ([]byte, error) {
-	d := &x.download
-	chunk := (*d.buffer.bytes)[:min(int64(len(*d.buffer.bytes)), d.unreadBytes)]
-	count, err := io.ReadFull(x.connection.reader, chunk)
-	if d.unreadBytes -= int64(count); d.unreadBytes == 0 {
+// readChunk may return bytes together with an error. It frees the connection at the end of the body. Unless client is
+// nil, it may pass that the sentCount bytes which precede chunk.
+func (x *exchange) readChunk(client *nonblocking.Writer) (sentCount int, chunk []byte, err error) {
+	d, c := &x.download, x.connection
+	chunk = (*d.buffer.bytes)[:min(int64(len(*d.buffer.bytes)), d.unreadBytes)]
+	var count int
+	if client != nil && x.node.tlsConfig == nil && c.reader.Buffered() == 0 {
+		sentCount, count, err = c.socket.relayBytes(client, chunk)
+	} else {
+		count, err = io.ReadFull(c.reader, chunk)
+	}
+	if d.unreadBytes -= int64(sentCount + count); d.unreadBytes == 0 {
 		x.releaseConnection()
 	}
-	return chunk[:count], err
+	return sentCount, chunk[:count], err
 }
 
 // GetNextChunk implements transport.Handler.
 func (x *exchange) GetNextChunk() (chunk []byte, err error) {
+	_, chunk, err = x.RelayNextChunk(nil)
+	return chunk, err
+}
+
+// RelayNextChunk implements transport.Relayer. client may be nil.
+func (x *exchange) RelayNextChunk(client *nonblocking.Writer) (sentCount int, chunk []byte, err error) {
 	x.resizeBuffer()
-	for len(chunk) == 0 {
+	for sentCount+len(chunk) == 0 {
 		if x.connection == nil {
 			if err := x.resumeDownload(); err != nil {
 				x.gateway.metrics.abortedDownloads.Inc()
 				x.logAbortedDownload(err)
-				return nil, err
+				return 0, nil, err
 			}
 		}
-		if chunk, err = x.readChunk(); len(chunk) > 0 {
+		if sentCount, chunk, err = x.readChunk(client); sentCount+len(chunk) > 0 {
 			// A long download may outlast any number of failures.
 			x.triedNodes, x.silentNodeCount = append(x.triedNodes[:0], x.node), 0
 		}
@@ -84,7 +98,7 @@ func (x *exchange) GetNextChunk() (chunk []byte, err error) {
 			x.failAttempt(err)
 		}
 	}
-	return chunk, nil
+	return sentCount, chunk, nil
 }
 
 // resumeDownload continues the body on another connection. The node refuses if the content has been replaced.

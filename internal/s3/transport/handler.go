@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"plenum/internal/nonblocking"
 	"plenum/internal/sigv4"
 )
 
@@ -88,4 +89,10 @@ type Handler interface {
 	ReleaseBuffer(unsent []byte) (isFreed bool)
 	// Release follows each HandleRequest, once the response is sent or has failed. It may be repeated.
 	Release()
+}
+
+// Relayer is a Handler whose body comes from a socket. For a client without TLS, RelayNextChunk replaces GetNextChunk.
+type Relayer interface {
+	// RelayNextChunk writes sentCount bytes to client without waiting for it, and returns those that follow as a chunk.
+	RelayNextChunk(client *nonblocking.Writer) (sentCount int, chunk []byte, err error)
 }

@@ -65,10 +65,28 @@ func (s *sender) sendDirectly(headers []byte) error {
 			return err
 		}
 		c.server.recordProgress()
-		if unsent, err = c.handler.GetNextChunk(); err != nil {
+		s.waitForRelay()
+		if written, unsent, err = s.getDirectChunk(); err != nil {
 			return err
 		}
+		remainingBytes -= int64(written)
 	}
+}
+
+// waitForRelay spares a Relayer the copy of what a full socket refuses. After an error, the next write fails too.
+func (s *sender) waitForRelay() {
+	if _, isRelayer := s.call.handler.(Relayer); isRelayer {
+		_ = s.call.socket.writer.WaitUntilWritable()
+	}
+}
+
+// getDirectChunk is Handler.GetNextChunk for a socket without TLS, which may already have got the preceding sentCount bytes.
+func (s *sender) getDirectChunk() (sentCount int, chunk []byte, err error) {
+	if relayer, isRelayer := s.call.handler.(Relayer); isRelayer {
+		return relayer.RelayNextChunk(s.call.socket.writer)
+	}
+	chunk, err = s.call.handler.GetNextChunk()
+	return 0, chunk, err
 }
 
 // pieceWriter is TLS, or a stream of HTTP/2.
@@ -135,8 +153,16 @@ func (s *sender) takeFirstChunk() (chunk []byte) {
 // sendChunks writes remainingBytes to a socket without TLS, once the timer no longer frees a chunk.
 func (s *sender) sendChunks(remainingBytes int64) error {
 	for remainingBytes > 0 {
+		var sentCount int
+		var err error
+		s.waitForRelay()
 		s.mutex.Lock()
-		err := s.loadChunk()
+		if len(s.unsent) == 0 {
+			sentCount, s.unsent, err = s.getDirectChunk()
+		}
+		if sentCount > 0 {
+			s.recordProgress()
+		}
 		chunk := s.takePiece(len(s.unsent))
 		s.mutex.Unlock()
 		if err == nil {
@@ -145,12 +171,17 @@ func (s *sender) sendChunks(remainingBytes int64) error {
 		if err != nil {
 			return err
 		}
-		remainingBytes -= int64(len(chunk))
+		remainingBytes -= int64(sentCount + len(chunk))
 	}
 	return nil
 }
 
-// loadChunk and takePiece need the mutex.
+// recordProgress, loadChunk and takePiece need the mutex.
+func (s *sender) recordProgress() {
+	s.call.server.recordProgress()
+	s.stall.checkCount = 0
+}
+
 func (s *sender) loadChunk() (err error) {
 	if len(s.unsent) == 0 {
 		s.unsent, err = s.call.handler.GetNextChunk()
@@ -161,8 +192,7 @@ func (s *sender) loadChunk() (err error) {
 func (s *sender) takePiece(length int) (piece []byte) {
 	// A client that opens its HTTP/2 window a few bytes at a time makes no progress.
 	if length > 0 && length >= min(downloadProgressBytes, len(s.unsent)) {
-		s.call.server.recordProgress()
-		s.stall.checkCount = 0
+		s.recordProgress()
 	}
 	piece, s.unsent = s.unsent[:length], s.unsent[length:]
 	return piece
