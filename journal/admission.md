@@ -296,3 +296,34 @@ They are from `overload.sh` with `WARMUP_SECONDS=4 RUN_SECONDS=6`, four clusters
 
 The long window is what lets reads displace writes. A short one gains half a second if nobody writes, and otherwise refuses viewers
 while it serves writers. The median wait of 0.7 s is the same in all variants: 9,000 connections divided by 12,500 GET/s.
+
+## Reads at ten times the highest rate beside writes
+
+The target: no write at the lab's share is refused, and a read is served or refused within 2 s of its arrival, also through a gateway. **This attempt missed it, and was removed.** Commits ff10431 to 7f9394c have it.
+
+| Part | In the simulation of `window_test.go` |
+|---|---|
+| The window of reads shrinks with the time that its first waiter has left, down to 16 reads or twice the unloaded latency | `TestOverloadedReadEndsAfterOneSecond` passed, at 2 x and 10 x. A stall of 0.9 s refused nothing. |
+| The unloaded latency is a running mean of the reads that began in an almost empty window | As a slow moving average from zero, it served half of the reads with a latency of 100 ms. |
+| Writes keep their window while at most one arrives for eight reads, and one is served for four | No write refused, against 126 without it |
+| A read stays in its window while it is sent; its timeout counts from the kernel's receive time and the gateway's | The timeout was tested alone. |
+| The gateway has such a window, which a read leaves when it waits for its node | Not simulated |
+
+With real processes it failed. These are single runs of `CASES=lab:get LOAD_FACTORS=10 WRITE_SHARE=0.091 FRONT_ENDS="direct gateway" overload.sh`, on a machine with a load average above 100, and **without a control**:
+the one comparison on an idle machine exceeded its time limit.
+
+| Version, cores of all servers | Path | Reads served per second | Viewer's slowest read, s | Refused writes |
+|---|---|--:|--:|--:|
+| 6058049, 3 | Direct | 3,300, where the 10:1 mix serves 2,800 | 2.5 | 11 of 1,427 |
+| | Gateway | 2,100 | 6.0, with timeouts | 0 |
+| 7f9394c, 2 | Direct | 970, where the mix serves 1,900 | 3.8 | 19 |
+| | Gateway | 1,600 at first, and then **0** | 6.5, with timeouts | 0 |
+
+What that shows, or suggests:
+
+- **The writes alone need about 80% of the CPUs** at their share of the highest mix: 3,070 requests a second of the mix take as much as 14,800 GETs. Refusing 9,000 connections once a second competes for the remainder.
+- **A small window is unsafe where the CPUs are shared with work that it does not limit.** Probably the few admitted reads waited behind writes and refusals at each step, so that offering more served less. The simulation has
+  neither a cost of refusals nor a run queue, and so could not show it.
+- **A read leaves its window after 20 ms of sending,** and under load the large tiles, which have most of the bytes, probably all do. 7f9394c keeps them while the client's socket has room.
+- **A limit of 1.1 s conflicts with bursts.** `TestBurstFailsNoReadBehindTheGatewayWithNodeTLS` allows no refusal while reads wait for seconds, and failed in one of two runs; its cause was not captured.
+  A queue timeout near 1.7 s from the arrival would fit the 2 s, spare such bursts and refuse 40% less often. It is untried, and contradicts the tests of a refusal at 1 s.

@@ -31,9 +31,32 @@ the first chunk can no longer be covered by repeating the whole read. It was rem
 **The Go scheduler took about 9%.** A write of 256 KiB on loopback runs the receiver's TCP too, and takes longer than the 20 µs after which the runtime's monitor thread passes the processor on. The monitor then polls at its highest rate:
 5.7% of the profile was that thread, and about 3% the handoffs. These calls never sleep, so package `nonblocking` makes them without telling the scheduler. That alone saves 3 to 7% in the table.
 
-## What remains
+The gateway then took about 1.2 times nginx's CPU time. In one profile of both, the kernel's time per request was equal within 2%. The whole difference was user time, 58 µs against 26 µs, and it was diffuse: no function had
+over 1.3% of the samples.
 
-The gateway takes about 1.2 times nginx's CPU time, which misses the target. In one profile of both, the kernel's time per request was equal within 2%. The whole difference is user time, 58 µs against 26 µs, and it is diffuse: no function has
-over 1.3% of the samples, and the code runs with cold caches between system calls. Profile-guided optimization, and a request parser without fasthttp's copies, are the untried candidates.
+## The second trial, on 22 cores
 
-A node would probably gain from `nonblocking` too, but it has not been measured.
+Two things had changed: a GB cost every proxy twice as much on 22 cores as on four, and the nodes sent cached tiles by reference. This splice also differs. The first chunk is still copied, so a failure within it still
+repeats the whole read. No pipe is held during a wait: the sender first waits until the client's socket has room, and copies out whatever that then refuses.
+
+Commit 8b02522 has the switches. Seven nodes and the front end shared 22 vCPUs of an idle EPYC machine, and the generator had 10. Three rounds of 3 s, the variants in turn:
+
+| Variant | Thousand GET/s | Core-s/GB |
+|---|---|---|
+| Direct | 55.6, 61.2, 58.6 | |
+| Copy | 28.8, 29.9, 28.8 | 1.18, 1.14, 1.18 |
+| **Splice after 256 KiB** (1252026) | 31.1, 36.0, 34.6 | 1.01, 0.88, 0.91 |
+| Splice after 64 KiB | 35.3, 36.0, 39.2 | 0.86, 0.83, 0.78 |
+| Splice after 256 KiB, 8 threads instead of 22 | 29.0, 29.8, 34.0 | 0.86, 0.84, 0.75 |
+| Splice after 256 KiB, a fixed receive buffer of 2 MiB | 31.0, 33.9, 35.2 | 1.00, 0.95, 0.91 |
+| nginx | 30.9, 31.2, 32.7 | 1.05, 1.03, 0.98 |
+| HAProxy | 19.0, 18.5, 20.8 | 2.09, 2.19, 1.96 |
+
+Splice gains 8 to 20%, and takes 0.86 to 0.96 of nginx's CPU time. Eight threads are cheaper per GB, but become the limit. A first chunk of 64 KiB gains another 0 to 13%. It was not taken, because more downloads
+of overwritten tiles would then end short when a node fails. All of this is on loopback, where the pages are the node's own.
+
+**The limit.** Directly, a GET takes 375 µs of the 22 cores. With a proxy that takes P, the rate is 22 s / (375 µs + P): 34,200 for the measured 269 µs, against 34,600 observed. The target of 2.5 times HAProxy is
+47,400 a second, and needs a P of 89 µs. That is a third of nginx's, and the best variant here took 220. So the target is missed, at 1.6 to 1.9 times.
+
+**The 10:1 mix** ran once: 8,600 GET/s directly, and then 11,900 through the gateway, which took 328 µs a request, or about 4 of the 22 cores. So the gateway is not why the mix has a third of the rate of GETs alone.
+The direct run was the first to touch that much memory, which may explain its lower rate. Neither was profiled.

@@ -24,6 +24,11 @@ Only the chosen one was built. The new holder needs two things: the addresses of
 
 The trigger is an address that appears on the host, not a message of keepalived. So it also covers a planned move, and any other program that moves addresses.
 
+## Result
+
+Eight runs at once, each on four vCPUs of an otherwise idle machine, with the shipped configuration. The slowest screen took 423, 454, 475, 521, 576, 584, 589 and 604 ms, against a median of 115 to 156.
+The address needs 360 ms of that. Between 2 and 46 tiles failed, because Chromium reports a reset to the page once a response has begun.
+
 ## Limits
 
 Only Linux clients were tested. A firewall that drops a SYN on an established connection defeats the reset. After SIGHUP, the connections that the old process is still draining leave the list within 10 s.

@@ -85,3 +85,15 @@ A model that had not written the gateway measured aa2ada8. [Performance](../docs
   without the gateway. On ten idle cores the same run had no failure.
 - **keepalived alone misses the 2 s.** With advertisements every 100 ms, Chromium waited for the page's timeout of 30 s in four of nine runs. In the others the slowest screen took about 0.5 s, and up to 31 tiles failed.
 - The kernel had no netem, so `scripts/bench/delay` delays packets through a TUN device. A TCP relay would have hidden the handshakes and the congestion window.
+
+## The start of a load
+
+On seven machines with 180 million objects, the first second of 9,000 clients had GETs of up to 1.7 s. The logs and the machines' samples of that run point to the nodes:
+
+- **Failovers did not amplify it.** One of the first gateway's 212 logged slow requests had a second attempt.
+- **The nodes were saturated.** The three whose samples were read had 0.2 to 0.7 of 8 cores idle in the second after the start, and read 570 to 620 MB from their disks, twice as much as two seconds later. Their indexes were
+  cold, and the catch-up of the seventh node began in the same second. Of 426 logged slow requests, 336 were on one node.
+- **The gateways were not.** They took up to 3.0 cores against 2.3 to 2.5 later, and their hosts had at least 1.6 idle.
+
+One amplifier is possible, and unmeasured: a gateway opens at most 16 connections to a node at once, which is 3,200 a second at a round trip of 5 ms, about the rate of its requests to that node. `scripts/bench/gateway_start.sh`
+compares a start with and without a gateway, and 8b02522 has a switch for that limit.
