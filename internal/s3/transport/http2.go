@@ -88,9 +88,9 @@ func (h *http2Server) drain(ctx context.Context) error {
 // serveConnection returns when the connection has closed, and its handlers have returned.
 func (h *http2Server) serveConnection(encrypted *encryptedConnection) {
 	c := newHTTP2Connection(h, encrypted)
-	defer c.handlers.Wait()
 	h.connectionCount.Add(1)
 	defer h.connectionCount.Add(-1)
+	defer c.handlers.Wait()
 	defer context.AfterFunc(h.draining, c.announceDrain)()
 	defer context.AfterFunc(h.stopping, c.goAway)()
 	c.serve()
