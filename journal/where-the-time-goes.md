@@ -61,3 +61,25 @@ No request failed and no answer was wrong in any phase. The shares of time are t
 
 The scheduler now paces by idle CPU time, and the block cache follows the size of the index. Both were tuned with an index that fits in memory. Do they hold with
 180 million objects, when the missed writes have the lab's spacing and the load runs before the node returns? And what limits an expiry of 40 million objects there?
+
+## The table after the new scheduler
+
+The build was b7491cb without its change to `/-/current`, with unmerged work on expiry and on slow links. The flags were `--lab-spacing --warm --phase 60s`. These machines had newer
+processors and much busier hosts, which stole 30 to 70% of the time of two servers and about 35% of one generator's. **So its latencies cannot be compared with those above.** It is instead a test
+with slow machines, and the system failed it. No answer was wrong.
+
+| Phase | Took | Limit | Half / 90% / last | Computing, on disk, idle, stolen | Why the last were last |
+|---|---|---|---|---|---|
+| Seeding on six machines | 1,423 s | 73 s | 741 / 1,423 / 1,423 s | Not recorded | Slower machines: 42 and 51% stolen in a spot check |
+| The load starts on six nodes with cold caches | p50 3 to 5 s for 45 s. **About 18,000 of 20 million requests got 503** in the run, nearly all in its first 15 s. | | | Four nodes: 31 to 52%, 4 to 13%, 7 to 13%, 22 to 57% | Too little CPU for the load. Three nodes read 280 MB/s of index. |
+| One node copies 80 million missed writes | 431 s | 32 s | Of the records: 226 / 394 / 431 s | The returning node: 58%, 6%, 33%, 3% | No tail |
+| GET during that catch-up, once the backlog had gone | p50 15 to 56 ms and p99 150 to 570 ms in most periods of 15 s, and seconds in three | 6.8 ms, 16 | | Donors: 30 to 53%, 3 to 6%, 24 to 37%, 10 to 43% | Waiting for the slow nodes and the slow generator |
+| GET in the settled cluster | p50 11.5 ms, p99 156 | The same | Worst second 500 ms | One node: 19%, 3%, 12%, 66%. The others: 42 to 47%, 6 to 8%, 32 to 42%, 6 to 19% | **The gateways still sent 5% of the reads to that node,** where they took 46 ms against 5 to 9 |
+
+- **The catch-up is faster, and still 13 times its limit.** A record takes 20 µs of the returning node's CPU time instead of 28, partly because of the processor. Compaction is 37% of that, and lookups 21%.
+  The throttle again delayed it for 2% of the time, and a third of its CPU time was idle. It writes 108 MB/s, and its committer is in `fsync` for 59% of the time.
+  What stands in the way is that each record is looked up, logged, and merged into the index one by one. Sorted tables that are ingested whole would avoid that.
+- **The scheduler did not slow the catch-up for donors whose time was stolen.** It delayed their steps for under 1% of the time.
+- **One slow node sets the p99.** A gateway moves reads away only from a node with 1.5 times the mean number of unanswered requests, so a node that is ten times slower keeps a part of them.
+  That is a known issue now. The next step is to route by measured latency, or to repeat late reads within a budget.
+- **An overload refused writes too:** 6,600 of the 12,700 `SlowDown` responses.
