@@ -75,6 +75,7 @@ with slow machines, and the system failed it. No answer was wrong.
 | One node copies 80 million missed writes | 431 s | 32 s | Of the records: 226 / 394 / 431 s | The returning node: 58%, 6%, 33%, 3% | No tail |
 | GET during that catch-up, once the backlog had gone | p50 15 to 56 ms and p99 150 to 570 ms in most periods of 15 s, and seconds in three | 6.8 ms, 16 | | Donors: 30 to 53%, 3 to 6%, 24 to 37%, 10 to 43% | Waiting for the slow nodes and the slow generator |
 | GET in the settled cluster | p50 11.5 ms, p99 156 | The same | Worst second 500 ms | One node: 19%, 3%, 12%, 66%. The others: 42 to 47%, 6 to 8%, 32 to 42%, 6 to 19% | **The gateways still sent 5% of the reads to that node,** where they took 46 ms against 5 to 9 |
+| Expiry of 40 million objects under the lab's load, **stopped after 5.1 million** | 23,000 a second; collection purged only 0.4 million | Not counted; the target is 50,000 | The slowest node was up to 1.2 million tombstones behind | Five nodes: 53 to 57%, 5 to 7%, 22 to 35%, 5 to 18% | Two slower machines. Collection needs every member, and ran only while they had caught up. The GET p99 was 238 and 786 ms on the two generators, against 164 and 188 before. |
 
 - **The catch-up is faster, and still 13 times its limit.** A record takes 20 µs of the returning node's CPU time instead of 28, partly because of the processor. Compaction is 37% of that, and lookups 21%.
   The throttle again delayed it for 2% of the time, and a third of its CPU time was idle. It writes 108 MB/s, and its committer is in `fsync` for 59% of the time.
