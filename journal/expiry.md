@@ -226,6 +226,16 @@ build. The new one also has the scheduler that paces by CPU time and the smaller
 
 Both targets are missed. A node that marks for 2% of the time sets the p99. The rate is presumably bound by the CPU time of the coordinator, which the scheduler limits to about 80% of its four vCPUs.
 
+262e72d, which has that second, ran once in each of two layouts, with 2 million expiring objects. A store was being seeded on seven other vCPUs during all of these runs. The time until the last purge includes 13 s of sweep delay and grace.
+
+| Nodes and load | Deleted/s | Until the last purge | GET p99 without and with expiry, ms |
+|---|--:|--:|---|
+| Five with four vCPUs, 0.71 | 28,600 | 24,200 | 18.4, 26.6 |
+| Three with seven vCPUs, 0.43 | 62,500 | 43,700 | 3.9, 5.6 |
+
+The first run was disturbed: its median without expiry was 2.05 ms instead of 1.09, and the generator sent 1.5 ms late. The cause was not found. In the second, collection kept up with the deletes, and a garbage collection
+still came every 3 s. Its p99 rose 1.44 times. The next thing to try is a limit of about 50,000 a second beside reads, since the scheduler sees CPU time and not garbage.
+
 ### What stands in the way
 
 The three commits of an object cost 17 µs in the index and the committer alone. Only another protocol lowers that: a confirmation and a purge of version *ranges*, which would also replace two of the six index writes with

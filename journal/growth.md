@@ -33,7 +33,14 @@ One node on four vCPUs and tmpfs, with an early `scripts/bench/growth.sh`: 10,00
 | 100 million | 0.93, 0.86, 0.85 | 135, 17.9, 13.8 | 24, 16, 23 | 1.41, 0.85, 1.15 | 1,247 |
 
 The start and the memory meet their limits, and the p99 and the PUT rate miss theirs of 1.25 times. The comparison is flawed, though. The larger node ran while another benchmark used the other 24 vCPUs, and one garbage
-collection decides the p99 of 8 s. The script now measures a warm node for 20 s.
+collection decides the p99 of 8 s. The script now measures a warm node for 20 s. With it, at 262e72d, both sizes were measured on one machine, in overlapping periods:
+
+| Objects | GET p50, ms | GET p99, ms | Thousand PUT/s | Start, s | Peak MiB |
+|--:|---|---|---|---|--:|
+| 6 million | 0.72, 0.75, 0.77 | 2.2, 3.2, 3.7 | 40, 35, 33 | 0.51, 0.68, 0.99 | 1,062 |
+| 60 million | 0.83, 0.86, 0.80 | 5.4, 7.2, 5.4 | 26, 23, 30 | 0.57, 0.65, 1.07 | 1,089 |
+
+So the misses are probably real: 1.7 times the p99, and 1/1.33 of the PUT rate. The larger node was not profiled. Its further level of compactions, and the smaller share of its blocks in the cache, are the first suspects.
 
 `BenchmarkManyBodyFiles` has one body in each file, on ext4, and leaves out S3. Each row is one run.
 
