@@ -248,6 +248,8 @@ A model that wrote none of these changes read each diff that removed lines from 
 | The workloads of `test/fault` (993eb91) | Even seeds now use a versioned bucket. The default is seed 1 alone, so it is unchanged, and runs no versions on real processes. |
 | `TestAvailableModeWaitsForItsFirstVoter` (9c4f6b3), `TestBodyThatTheCommitDoesNotUseIsFreed` (19ea4c9) | Only their set-up waits longer. The first could get a stale answer, which available mode allows. |
 | The tests of the follower and of an import of versions (37d43d6, e563e38), of unread tiles (0a3ddd1), and of concurrent writers (993eb91) | As strict or stricter. They have smaller log segments, more metrics, or a versioned case too. |
+| The tests of direct writes (473f18b), of the send buffer, and of undelete (a8105a4) | As strict. Alignment and piece sizes are checked on the vectors instead of the file, the buffer's size is the same under a new name, and the expected failure is now a plain test. |
+| The tests of the garbage collector's turns (d64f51b) | Removed with that mechanism |
 | `TestCollectedTombstonesAreRememberedInBoundedMemory`, `TestInvalidRequestsAreRefused` | As strict: a new argument, and a key that is one byte above the new limit |
 
 ## Changes after the sixth review

@@ -3,6 +3,8 @@
 A model that wrote none of these features tested them on seven real processes, with a recorder and a checker that share no code with the product or with `test/history`.
 The machine was heavily loaded, so these runs say little about latency.
 
+The last check was of 01fa41b: 176,000 requests of three workloads under faults, through nodes and gateways, and two runs of the test of the byte path. No answer was wrong.
+
 ## Versions
 
 **Method.** About 30 clients write, delete, copy, complete, tag, list and remove versions of a few keys, which change every second. Meanwhile nodes are killed, paused, partitioned, wiped and restored, their clocks
@@ -23,9 +25,9 @@ can show the removed version below a newer one with an earlier time. The IDs do 
 No earlier kind of key, public policy, share or presigned URL reached a noncurrent version.
 
 **Object Lock** kept every locked version in two runs under those faults, and against tag changes, promotions, lifecycle rules, `mc rb --force` and three of seven clocks that were ten days fast.
-With three clocks that were ten days slow and three other nodes down, a default retention was dated in the past, and protected nothing. One slow clock did no harm.
+With three clocks that were ten days slow and three other nodes down, a default retention was dated in the past, and protected nothing. One slow clock did no harm. Since 514f63a the serving node's clock counts too, which does not help if it is among the slow ones.
 
-`plenum undelete` brought back 1,306 of 1,307 keys, and reported all. The other had a control character, which a DeleteObjects request cannot carry.
+`plenum undelete` brought back 1,306 of 1,307 keys, and reported all. The other had a control character, which a DeleteObjects request cannot carry. Commit 514f63a fixed that.
 
 ## Backups
 
