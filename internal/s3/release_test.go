@@ -13,6 +13,8 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/gatewayprotocol"
+	"plenum/internal/record"
+	"plenum/internal/replica"
 	"plenum/internal/s3"
 	"plenum/internal/sigv4"
 	"plenum/internal/testcluster"
@@ -26,6 +28,17 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 			refusedOperations.Store(operation, nil)
 		}
 	}})
+	// An earlier write may still be on its way to its last member, so the test compares records instead of counting messages.
+	applies := e.cluster.Observe(testcluster.Requests("Apply").From(0))
+	listSentRecords := func() map[record.KeyVersion]bool {
+		records := map[record.KeyVersion]bool{}
+		for _, message := range applies.GetMessages() {
+			for _, item := range message.Request.(*replica.ApplyRequest).Items {
+				records[item.KeyVersion()] = true
+			}
+		}
+		return records
+	}
 	etag := e.putBytes("key", []byte("content"))
 	for _, key := range []string{"source", "deleted", "matched", "listed", "tensorstore"} {
 		e.putBytes(key, []byte("content"))
@@ -85,12 +98,12 @@ func TestEveryWriteOperationWaitsForItsRelease(t *testing.T) {
 	} {
 		name, request := fields[0]+" "+fields[1], e.newForwardedRequest(rootCredentials, fields[0], fields[1], fields[2], fields[3:]...)
 		expected := readState()
-		applies := e.cluster.Observe(testcluster.Requests("Apply").From(0))
+		earlierRecords := listSentRecords()
+		require.NotEmpty(t, earlierRecords)
 		c := e.forwardRequest(request)
 		c.receiveOffer()
 		require.Equal(t, "ServiceUnavailable", c.refuseOffer().code, name)
-		require.Empty(t, applies.GetMessages(), "%s sent a record without a release", name)
-		applies.Disable()
+		require.Equal(t, earlierRecords, listSentRecords(), "%s sent a record without a release", name)
 
 		// An operation with several writes shows nothing before its last release.
 		for releaseCount, isFinished := 1, false; !isFinished; releaseCount++ {
