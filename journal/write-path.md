@@ -7,7 +7,7 @@ CPU per GB, 85% of a bare program on a real disk, and 1.4 times the 16 KiB PUTs 
 
 Unless a table says otherwise, its figures are from an otherwise idle 32-vCPU EPYC VM: seven nodes on 22 vCPUs, 112 connections, the lab's
 sizes, three alternating runs of 2 s. Its ext4 has no journal, and is on a virtual disk that all nodes share. The unit is core-seconds per GB on each node.
-EXPERIMENT has the scripts and the variants that lost.
+b4569f6 has the scripts and the variants that lost.
 
 ## The passes over a byte
 
@@ -111,6 +111,37 @@ the bytes and adds a request and a flush to each commit.
 **The mirror keeps its own sync.** One flush can cover both files only if the mirror's blocks are allocated, both are on one device, and the file system passes
 a direct write straight to it. ZFS does not, and neither the simulation nor the crash tests model a device's cache. It also puts the two writes in sequence, which is slower where
 flushes are free, as on the SSDs that the manual recommends. A limit of 32 KiB would cut the batches of the lab's load, whose [period protects the GET p99](batching.md#removing-the-periods-and-restoring-them).
+
+## The result
+
+`scripts/bench/write_cost.sh` at 01fa41b, which has other changes too, in three alternating runs. No request failed. The host withheld 108 s of CPU time in the first run of 993034b, and 2 to 22 s in the others.
+
+| Case | 993034b | 01fa41b | Ratio of medians | Aim |
+|---|---|---|--:|--:|
+| Tiles on ext4 | 3.68, 3.32, 3.64 | 2.77, 2.87, 2.63 | 0.76 | 0.75 |
+| The same in signed chunks | 3.84, 3.50, 3.71 | 2.90, 3.02, 2.94 | 0.79 | 0.75 |
+| Tiles on tmpfs | 3.19, 3.03, 3.10 | 2.71, 2.89, 2.85 | 0.92 | 0.75 |
+| The 10:1 mix on tmpfs, GET/s | 16,807, 17,697, 16,142 | 17,570, 18,044, 16,439 | 1.05 | 1.35 |
+| 4 KiB on tmpfs, PUT/s | 44,127, 60,739, 56,821 | 51,577, 52,842, 52,178 | 0.92 | 1 |
+| 16 KiB on ext4, PUT/s | 4,229, 5,140, 4,435 | 6,430, 5,813, 5,589 | 1.31 | 1.4 |
+| Three nodes at the lab's rates for 5 s, GET p99 in ms | 1,507, 344, 573 | 90, 54, 369 | | 20 ms |
+| Their highest rate, of 21,143 offered there | 18,107, 19,710, 21,169 | 21,398, 20,625, 20,411 | 1.05 | 31,700/s |
+| One node on ext4, MB/s | 1,761, 1,788, 1,663 | 2,426, 2,119, 2,051 | 1.20 | |
+| One node on XFS over a loop device | 1,240, 1,301, 1,323 | 1,634, 1,340, 1,368 | 1.05 | |
+
+One node has 151% of the bare program with the same 96 requests on ext4, and 81% on XFS. Of the bare program with requests of 8 MiB it has 81% and 44%.
+
+**What stands in the way.** In the best prototype on tmpfs, the file write took 24% of the CPU time, cryptography 21% and the sockets 22%. That is 0.56 of 993034b's total,
+so 0.75 needs the rest to fall from 0.28 to 0.19, and no part of that rest exceeds 3 points. On tmpfs the kernel allocates, clears and fills each 4 KiB page. The mix and the three nodes
+are memory-backed too, so direct writes gain nothing there, and three nodes are saturated at the lab's rates. They did not run for ten minutes.
+
+Three gaps were found too late for a profile:
+
+- The product has 0.92 on tmpfs, where the prototype had 0.85. One guess is that members which trail fill the 32 MiB of ciphertext, so that sends copy again.
+- 4 KiB PUTs are slower than in the two undisturbed runs of 993034b. Sending from 64 KiB and nonblocking calls showed no such cost when each was switched alone.
+- XFS gains little. Its journal commits each round's extent and size, and the loop device adds a thread to each request.
+
+The cold GET p99 beside PUTs, slow clients and overload were not measured again.
 
 ## What did not help
 
