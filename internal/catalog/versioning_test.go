@@ -275,7 +275,9 @@ func TestDamagedVersionBlocksOverwritesUntilItIsRemoved(t *testing.T) {
 		f.enableVersioning()
 		body := generateBody(5000)
 		intact, damaged := f.putVersion(0, "key", []byte("intact")), f.putVersion(0, "key", body)
+		f.StartRepair() // Only a majority must get the noncurrent version from the write.
 		f.waitForReplicas()
+		f.StopRepair()
 		for _, node := range f.Nodes {
 			require.Positive(t, node.CorruptContent(body))
 		}
