@@ -264,3 +264,15 @@ A model that wrote none of these changes read each diff that removed lines from 
 | `TestWriteIsRefusedWithinTwoSecondsIfAMajorityOfDisksHangs`, `TestRefusedWriteDoesNotWaitLongForAStalledNode` | Each contradicted another test. They keep their 2 s for the cases that [the chosen promise](bug-stalled-disks-delay-refusal.md) covers; the first write to a disk that has just hung takes 10 s. |
 | `TestAdviceAfterAResetNeverUndoesIt` | It required no command. It now requires the join of the other members to the reset history. |
 | Two tests of the store | Their store votes before it is written to, since one without a history refuses writes. |
+
+## Races in tests that the full CI found
+
+| Test | Change | Verdict of a model that did not write it |
+|---|---|---|
+| `TestEveryWriteOperationWaitsForItsRelease` | It compares the records sent instead of counting messages, since the previous write's last copy can be late. | As strict. It fails for a planted write without a release. |
+| `TestBodyThatTheCommitDoesNotUseIsFreed` | It waits for the canceled write before it reads the file. | As strict |
+| `TestDamagedVersionBlocksOverwritesUntilItIsRemoved` | Repair runs during its set-up. Without that, the third member lacked one record in 13% of the runs, probably the noncurrent version. Waiting between the two writes did not help, and why that member does not store it is not known. | Not reviewed; the assertions are unchanged. |
+| The tests of the sorted rebuild and of `ScanTombstones` | They compare the contents of tables instead of their names. | As strict, by reading |
+
+`TestCatchUpKeepsTheContentOfVersionsThatMoved` is unchanged, and failed in 2 of 240 runs on busy CPUs, and in at least 4 of 120 on busier ones. In both runs that were traced, `fetchKeys` repeated its fetch of four
+history records with their bodies. So their first apply was fenced, or found no sibling to share with. Tentative records were a wrong guess: the test waits until there are none.
