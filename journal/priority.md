@@ -69,8 +69,10 @@ Two donors shared a link behind a token bucket, beside 300 GET/s of 16 KiB throu
 | 200 Mbit/s, only one donor has reads | 0.6; 1.4 | 8.2; 13.6; 7.8 | 5.8; 12.8; 7.8 |
 | 200 Mbit/s | 1.2; 6.6 | 9.2; 18.4; 6.5 | 6.1; 16.9; 6.6 |
 | 1 Gbit/s | 1.3; 8.4 | 2.9; 16.4; 5.8 | 3.1; 18.9; 6.4 |
+| 200 Mbit/s, with the token bucket in a router; against a61c090 | 0.8; 1.8 to 2.9 | 8.7; 20.5; 6.5 | 9.0; 23.0; 6.5 |
 
-**Both miss the target,** and the limit gains only at the median of the slower link. That queue was in the sender's own kernel, which already bounds each socket's share of it. The limit stays for a queue in a switch, where nothing else would.
+**Both miss the target,** and the limit gains only at the median of the first two rows. We guessed that the sender's own kernel had already bounded the queue there, and kept the limit for a queue in a switch. The last row came
+later, and refutes that gain. The cause was not examined: either the limit does not take effect, or the queue fills in the 150 ms between its updates. Unless that is fixed, `limitLinkQueue` should be removed.
 
 ## Results
 
@@ -85,8 +87,16 @@ The whole catch-up, shortly before b7491cb. *Settled* is 8 to 14 s of the same l
 | A tenth, through the other nodes | 46 | 2.0 | 2.8 | 2.4 | 6.7 |
 | The same run, through the returning node | | 8.7 | 3.5 | 18 | 6.1 |
 
-The worst second of both quiet runs was the first. A node passed `/-/current` from its start until its catch-up had begun, so its clients connected, met cold caches and left again. It now compares record counts
+The worst second of both quiet runs was the first, probably for this reason. A node passed `/-/current` from its start until its catch-up had begun, so its clients connected, met cold caches and left again. It now compares record counts
 for those seconds. A lower rate did not lower the p99, so the ceiling stays.
+
+**`test/scale` itself misses its limits at the lab's spacing.** These are two runs of 01fa41b with `--objects 18000000 --load 1 --health-path /-/current --lab-spacing --warm --phase 10s`. The host withheld a tenth of the CPU time
+over both, and the generator's own delay shows that in the first. No request failed. The returning node did get some GETs; we did not find out whether at its start or at the end of its catch-up.
+
+| Seconds | GET p99, ms | Healthy | Worst second | Healthy | p99 through the returning node | The generator's own p99 |
+|--:|--:|--:|--:|--:|--:|--:|
+| 77 | 639 | 6.3 | 950 | 32 | 41 | 21 |
+| 40 | 11.0 | 4.7 | 53 | 19 | 47 | 0.2 |
 
 | Three nodes, one run each | The two controllers | Now |
 |---|---|---|
