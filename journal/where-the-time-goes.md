@@ -64,7 +64,7 @@ The scheduler now paces by idle CPU time, and the block cache follows the size o
 
 ## The table after the new scheduler
 
-The build was b7491cb without its change to `/-/current`, with unmerged work on expiry and on slow links. The flags were `--lab-spacing --warm --phase 60s`. These machines had newer
+The build was b7491cb without its change to `/-/current`, with unmerged work on expiry and on slow links. It still had the turns of the garbage collector, which d64f51b removed. The flags were `--lab-spacing --warm --phase 60s`. These machines had newer
 processors and much busier hosts, which stole 30 to 70% of the time of two servers and about 35% of one generator's. **So its latencies cannot be compared with those above.** It is instead a test
 with slow machines, and the system failed it. No answer was wrong.
 
