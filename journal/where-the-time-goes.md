@@ -84,3 +84,9 @@ with slow machines, and the system failed it. No answer was wrong.
 - **One slow node sets the p99.** A gateway moves reads away only from a node with 1.5 times the mean number of unanswered requests, so a node that is ten times slower keeps a part of them.
   That is a known issue now. The next step is to route by measured latency, or to repeat late reads within a budget.
 - **An overload refused writes too:** 6,600 of the 12,700 `SlowDown` responses.
+
+## The third question
+
+The second run could not separate slow hosts from a regression by the smaller block cache, and no run has lasted an hour. With 180 million objects on each of seven machines,
+does the load start without a refusal? Do memory, disk use and index depth level off during `day`, does expiry keep up there, and does a request fail in one of its six faults?
+One machine cannot hold those objects, so the cluster is again seven servers and two generators.
