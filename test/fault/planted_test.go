@@ -5,13 +5,13 @@ import (
 	"context"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -76,7 +76,27 @@ func startProxy(t *testing.T, node *harness.Node, bug serverBug) string {
 }
 
 func hasViolation(recorder *history.Recorder, rule history.Rule) bool {
-	return slices.ContainsFunc(history.Check(recorder.GetHistory()).Violations, func(v history.Violation) bool { return v.Rule == rule })
+	return history.Check(recorder.GetHistory()).HasViolation(rule)
+}
+
+func TestCheckerFindsErrorsPlantedInAVersionedHistory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	stopLoad := c.startLoad(func(ctx context.Context) {
+		c.recorder.Run(ctx, history.Workload{Seed: 1, Interval: 20 * time.Millisecond, IsVersioned: true})
+	})
+	c.WaitUntil("the history has 4,000 operations", func() bool { return len(c.recorder.GetHistory().Operations) >= 4000 })
+	stopLoad()
+	c.WaitUntilConverged()
+	require.NoError(t, c.recorder.ReadAll(t.Context(), false))
+	require.NoError(t, c.recorder.RemoveLockedVersions(t.Context()))
+	report := history.Check(c.recorder.GetHistory())
+	require.Empty(t, report.Violations, "%s", report)
+	for _, plantedError := range history.PlantedErrors {
+		planted := plantedError.Plant(c.recorder.GetHistory(), rand.New(rand.NewPCG(1, 0)))
+		require.NotNil(t, planted, plantedError.Name)
+		require.True(t, history.Check(planted).HasViolation(plantedError.Rule), plantedError.Name)
+	}
 }
 
 func TestCheckerFindsBugsOfBrokenServers(t *testing.T) {

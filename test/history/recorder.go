@@ -42,6 +42,8 @@ type Options struct {
 	Bucket string
 	// Timeout bounds each request. Default 15 s.
 	Timeout time.Duration
+	// ReadsVersionsEverywhere makes ReadAll read each version through every endpoint.
+	ReadsVersionsEverywhere bool
 }
 
 // Recorder sends requests and appends them to a History. It never sends a write
@@ -51,6 +53,8 @@ type Recorder struct {
 	endpointCount int
 	timeout       time.Duration
 	bucket        string
+
+	readsVersionsEverywhere bool
 	// origin is the zero of the monotonic clock.
 	origin      time.Time
 	lastWriteID atomic.Uint64
@@ -73,7 +77,7 @@ func NewRecorder(options Options) *Recorder {
 func Resume(options Options, h *History) *Recorder {
 	r := &Recorder{
 		backend: options.Backend, endpointCount: len(options.Endpoints), timeout: cmp.Or(options.Timeout, 15*time.Second),
-		bucket: h.Bucket, history: *h,
+		bucket: h.Bucket, history: *h, readsVersionsEverywhere: options.ReadsVersionsEverywhere,
 	}
 	if r.backend == nil {
 		r.backend = newHTTPBackend(options)

@@ -154,7 +154,21 @@ func (r *Recorder) deleteVersions(ctx context.Context, target Target, versions [
 	return batch
 }
 
-// readAllVersions lists the versioned buckets through every endpoint, and reads each version through one.
+// RemoveLockedVersions tries to remove each version for which a lock was acknowledged, so that Check sees whether that lock still holds.
+func (r *Recorder) RemoveLockedVersions(ctx context.Context) error {
+	for index, lock := range r.GetHistory().Operations {
+		if lock.Kind != KindLock || !lock.IsSuccess() || lock.Lock == LockHoldOff {
+			continue
+		}
+		removal := Operation{Kind: KindDeleteVersion, Endpoint: index % r.endpointCount, Bucket: lock.Bucket, Key: lock.Key, VersionID: lock.VersionID}
+		if result := r.call(ctx, removal, nil); !result.isAnswer() && !isLockAnswer(result) {
+			return fmt.Errorf("remove a locked version: %s", result)
+		}
+	}
+	return nil
+}
+
+// readAllVersions lists the versioned buckets through every endpoint, and reads each version through one, or through all with Options.ReadsVersionsEverywhere.
 func (r *Recorder) readAllVersions(ctx context.Context) error {
 	var buckets []string
 	for _, operation := range r.GetHistory().Operations {
@@ -172,7 +186,7 @@ func (r *Recorder) readAllVersions(ctx context.Context) error {
 				return err
 			}
 			for index, version := range listing.Versions {
-				if index%r.endpointCount == endpoint && !version.IsMarker {
+				if (r.readsVersionsEverywhere || index%r.endpointCount == endpoint) && !version.IsMarker {
 					reads.Go(func() error {
 						_, err := retryUntilAnswer(ctx, func(ctx context.Context) *Operation { return r.getVersion(ctx, target, version) })
 						return err

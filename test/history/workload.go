@@ -73,6 +73,17 @@ func drawDefaultSize(random *rand.Rand) int64 {
 	}
 }
 
+// DrawTileSize returns a size from 16 KiB to 8 MiB, with a mean of about 150 KiB.
+func DrawTileSize(random *rand.Rand) int64 {
+	low, high := 16<<10, 64<<10
+	if choice := random.IntN(100); choice < 2 {
+		low, high = 1<<20, 8<<20
+	} else if choice < 15 {
+		low, high = 64<<10, 1<<20
+	}
+	return int64(float64(low) * math.Pow(float64(high/low), random.Float64()))
+}
+
 // client is one sequential source of requests.
 type client struct {
 	*Recorder

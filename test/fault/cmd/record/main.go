@@ -21,7 +21,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "record", Short: "Record and check S3 client histories", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newVerifyCommand(), newCheckCommand())
+	root.AddCommand(newRunCommand(), newVerifyCommand(), newCheckCommand(), newPlantCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -53,10 +53,15 @@ func newRunCommand() *cobra.Command {
 	command.Flags().Uint64Var(&workload.Seed, "seed", 1, "seed of the workload")
 	clientsPerEndpoint := command.Flags().Int("clients", 2, "clients per endpoint")
 	command.Flags().DurationVar(&workload.Interval, "interval", 100*time.Millisecond, "time between a client's bursts of three actions")
+	command.Flags().BoolVar(&workload.IsVersioned, "versions", false, "enable versioning under the load, and add requests for versions and locks")
+	hasTiles := command.Flags().Bool("tiles", false, "write bodies of 16 KiB to 8 MiB, instead of mostly under 32 KiB")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options, err := getOptions()
 		if err != nil {
 			return err
+		}
+		if *hasTiles {
+			workload.DrawSize = history.DrawTileSize
 		}
 		if *clientsPerEndpoint < 1 || workload.Interval <= 0 {
 			return errors.New("--clients and --interval must be positive")
@@ -77,10 +82,12 @@ func newRunCommand() *cobra.Command {
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify FILE", Args: cobra.ExactArgs(1),
-		Short: "Once all digests are equal, read every key through every endpoint and add the reads to the history",
+		Short: "Once all digests are equal, read every key and version through every endpoint, test the locks, and add that to the history",
 	}
 	getOptions := bindOptions(command)
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "timeout of all reads together")
+	isIsolated := command.Flags().Bool("isolated", false,
+		"the endpoints are nodes that are cut off from each other; read each one's own disk in available mode. Run a plain verify first")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options, err := getOptions()
 		if err != nil {
@@ -92,8 +99,20 @@ func newVerifyCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
+		options.ReadsVersionsEverywhere = true
 		recorder := history.Resume(options, h)
-		return errors.Join(recorder.ReadAll(ctx, false), recorder.GetHistory().Save(arguments[0]))
+		start := recorder.GetTime()
+		if err = recorder.ReadAll(ctx, *isIsolated); *isIsolated {
+			var indexes []int
+			for index := range options.Endpoints {
+				indexes = append(indexes, index)
+			}
+			recorder.AddOutage(start, indexes)
+		} else if err == nil {
+			err = recorder.RemoveLockedVersions(ctx)
+		}
+		fmt.Printf("%d requests in %v\n", len(recorder.GetHistory().Operations)-len(h.Operations), (recorder.GetTime() - start).Round(time.Millisecond))
+		return errors.Join(err, recorder.GetHistory().Save(arguments[0]))
 	}
 	return command
 }
@@ -115,6 +134,7 @@ func newCheckCommand() *cobra.Command {
 			h.Outages = append(h.Outages, outage)
 		}
 		report := history.Check(h)
+		printTimeline(h)
 		fmt.Println(report)
 		if len(report.Violations) > 0 {
 			return errors.New("the history breaks a promise")
