@@ -271,8 +271,5 @@ A model that wrote none of these changes read each diff that removed lines from 
 |---|---|---|
 | `TestEveryWriteOperationWaitsForItsRelease` | It compares the records sent instead of counting messages, since the previous write's last copy can be late. | As strict. It fails for a planted write without a release. |
 | `TestBodyThatTheCommitDoesNotUseIsFreed` | It waits for the canceled write before it reads the file. | As strict |
-| `TestDamagedVersionBlocksOverwritesUntilItIsRemoved` | Repair runs during its set-up. Without that, the third member lacked one record in 13% of the runs, probably the noncurrent version. Waiting between the two writes did not help, and why that member does not store it is not known. | Not reviewed; the assertions are unchanged. |
+| `TestDamagedVersionBlocksOverwritesUntilItIsRemoved` | It waits for all replicas between its two writes. For a while it ran repair instead, which hid [a bug](versioned-buckets.md#a-write-that-overtakes-its-history-record). | Not reviewed; the assertions are unchanged. |
 | The tests of the sorted rebuild and of `ScanTombstones` | They compare the contents of tables instead of their names. | As strict, by reading |
-
-`TestCatchUpKeepsTheContentOfVersionsThatMoved` is unchanged, and failed in 2 of 240 runs on busy CPUs, and in at least 4 of 120 on busier ones. In both runs that were traced, `fetchKeys` repeated its fetch of four
-history records with their bodies. So their first apply was fenced, or found no sibling to share with. Tentative records were a wrong guess: the test waits until there are none.

@@ -26,6 +26,22 @@ The remedy must not slow down unversioned buckets, and must not store a tile twi
   Locks and the removal of noncurrent versions use the lowest clock of a majority instead. The price is that one slow clock can delay them.
 - **Locks are imported only on request.** A wrong `COMPLIANCE` date from a file could never be undone.
 
+## A write that overtakes its history record
+
+`TestCatchUpKeepsTheContentOfVersionsThatMoved` failed in 7 of 384 runs on busy CPUs. The guess was a fenced apply in `pull`. A trace of every apply showed that the pull was innocent:
+the delete's own request to the third member was still in flight when that member restarted. It delivered the tombstone without the history record, which had been refused a moment earlier.
+The same happens without a restart, since a write waits only for a majority to store the history record, and a member serves requests concurrently. That member then drops the body, and anti-entropy fetches it again.
+
+| Option | Verdict |
+|---|---|
+| Send the history record again with its successor | Not built. It misses reproposals, read repair and tombstone collection, and one traced failure was a reproposal. |
+| Create the history record locally | The model's `archiveLocallyOnPull`, which revives a purged version |
+| Share the replaced body again | Not built. A reclaim assumes that a dead range never gets a reference. |
+| **Remember where the replaced body was, and copy it** | Chosen. The read is verified, so a reclaimed body only costs the fetch. It needs no pin and no new message, and at most 32,768 entries. |
+
+The test then passed 384 of 384 runs. `TestDamagedVersionBlocksOverwritesUntilItIsRemoved`, whose third member lacked the history record in 13% of the runs, had this cause and a second one:
+the history record, which has no body, overtook the *object's* write. That was left in 18 of 384 runs, and in none of 384 once the test waited between its writes. A member that never had the body gets it from anti-entropy, like any missed write.
+
 ## Cost
 
 `scripts/bench/versioning.sh` with `OBJECT_COUNT=100000 DURATION=3s`, at commit 993eb91. Seven nodes shared 24 vCPUs and one disk of a busy host. Each cell has three alternating runs, in their order.

@@ -274,10 +274,10 @@ func TestDamagedVersionBlocksOverwritesUntilItIsRemoved(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.enableVersioning()
 		body := generateBody(5000)
-		intact, damaged := f.putVersion(0, "key", []byte("intact")), f.putVersion(0, "key", body)
-		f.StartRepair() // Only a majority must get the noncurrent version from the write.
+		intact := f.putVersion(0, "key", []byte("intact"))
+		f.waitForReplicas() // A history record has no body, so a member needs the object first.
+		damaged := f.putVersion(0, "key", body)
 		f.waitForReplicas()
-		f.StopRepair()
 		for _, node := range f.Nodes {
 			require.Positive(t, node.CorruptContent(body))
 		}

@@ -160,28 +160,36 @@ func (s *Store) Apply(ctx context.Context, request *replica.ApplyRequest) (*repl
 				return err
 			}
 		}
-		var guard record.KeyVersion
-		if request.Guard != nil {
-			guard = *request.Guard
+		if err := s.applyItems(ctx, request, reply); err != nil {
+			return err
 		}
-		reply.Results = make([]replica.ApplyResult, len(request.Items))
-		nextIndex := 0
-		return s.commitItems(ctx, request, guard.Key, func(t *transaction, p keyindex.Prefetch, items []preparedItem) error {
-			reply.IsGuardOutdated = reply.IsGuardOutdated || guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
-			return t.decideEach(p, &nextIndex, len(items), func(index int, current *schema.Entry) {
-				item := &items[index]
-				switch t.findSharedBody(p, item, current); {
-				case item.Tombstone && item.Confirmed && t.voting && current.IsEmpty():
-					reply.Results[index].Outcome = replica.Stored
-				case supersedes(item.Item, current) && !t.hasSpaceFor(request, item, current):
-					reply.Results[index].Outcome = replica.NoSpace
-				default:
-					reply.Results[index] = t.applyItem(item, current, current)
-					if request.WriteBack {
-						s.blobs.MarkWriteBack(reply.Results[index].MissingBlobs, item.lacksBlobSpace)
-					}
+		return s.repeatOvertakenItems(ctx, request, reply)
+	})
+}
+
+// applyItems commits request, and sets the results in reply.
+func (s *Store) applyItems(ctx context.Context, request *replica.ApplyRequest, reply *replica.ApplyReply) error {
+	var guard record.KeyVersion
+	if request.Guard != nil {
+		guard = *request.Guard
+	}
+	reply.Results = make([]replica.ApplyResult, len(request.Items))
+	nextIndex := 0
+	return s.commitItems(ctx, request, guard.Key, func(t *transaction, p keyindex.Prefetch, items []preparedItem) error {
+		reply.IsGuardOutdated = reply.IsGuardOutdated || guard.Key != "" && guard.Version.Less(t.get(p, len(items)).GetHighestVersion())
+		return t.decideEach(p, &nextIndex, len(items), func(index int, current *schema.Entry) {
+			item := &items[index]
+			switch t.findSharedBody(p, item, current); {
+			case item.Tombstone && item.Confirmed && t.voting && current.IsEmpty():
+				reply.Results[index].Outcome = replica.Stored
+			case supersedes(item.Item, current) && !t.hasSpaceFor(request, item, current):
+				reply.Results[index].Outcome = replica.NoSpace
+			default:
+				reply.Results[index] = t.applyItem(item, current, current)
+				if request.WriteBack {
+					s.blobs.MarkWriteBack(reply.Results[index].MissingBlobs, item.lacksBlobSpace)
 				}
-			})
+			}
 		})
 	})
 }
@@ -203,6 +211,7 @@ func (t *transaction) applyItem(item *preparedItem, current, base *schema.Entry)
 	// A reproposal or a repair of a write that is known to be committed stays so.
 	next.Provisional = item.Provisional && !item.Committed && !next.Confirmed && (base.Provisional || base.GetWriteVersion() != item.GetWriteVersion())
 	t.store.predecessors.observeChange(base, &next)
+	t.store.replacedBodies.observeChange(base, &next)
 	if item.Version.Less(base.Suspect) {
 		next.Suspect, next.SuspectAfterLoss = base.Suspect, base.SuspectAfterLoss
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +54,7 @@ func (t *transaction) findSharedBody(p keyindex.Prefetch, item *preparedItem, cu
 	}
 }
 
-// copySiblingBodies gives each item without a body that of its sibling, if it needs one and cannot share that.
+// copySiblingBodies gives each item without a body the one that its sibling has or recently had, if it needs one and cannot share that.
 func (s *Store) copySiblingBodies(items []preparedItem, entries []schema.Entry) {
 	var reads *errgroup.Group
 	var byteCount int64
@@ -62,8 +63,13 @@ func (s *Store) copySiblingBodies(items []preparedItem, entries []schema.Entry) 
 		if item.siblingIndex == 0 || !item.IsBodyOmitted() || !supersedes(item.Item, current) || hasSameContent(item.Item, current) {
 			continue
 		}
-		sibling := &entries[item.siblingIndex]
-		if !hasSameContent(item.Item, sibling) || bodies.IsFileID(sibling.Location.File) || byteCount >= maxCopiedBytes {
+		source := &entries[item.siblingIndex]
+		if !hasSameContent(item.Item, source) {
+			source = s.replacedBodies.findBody(item.Item)
+		} else if bodies.IsFileID(source.Location.File) {
+			continue
+		}
+		if source == nil || byteCount >= maxCopiedBytes {
 			continue
 		}
 		if byteCount += item.Size; reads == nil {
@@ -72,7 +78,7 @@ func (s *Store) copySiblingBodies(items []preparedItem, entries []schema.Entry) 
 		}
 		reads.Go(func() error {
 			// After a failure, the sender has to supply the body.
-			if body, err := s.readBody(sibling, 0, sibling.Size, new([]byte)); err == nil {
+			if body, err := s.readBody(source, 0, source.Size, new([]byte)); err == nil {
 				item.Item = new(*item.Item)
 				item.Body, item.isCopiedFromSibling = body, true
 			}
@@ -82,6 +88,30 @@ func (s *Store) copySiblingBodies(items []preparedItem, entries []schema.Entry) 
 	if reads != nil {
 		_ = reads.Wait()
 	}
+}
+
+// repeatOvertakenItems applies those items of request again whose sibling was replaced between its lookup and the commit.
+func (s *Store) repeatOvertakenItems(ctx context.Context, request *replica.ApplyRequest, reply *replica.ApplyReply) error {
+	var indexes []int
+	var items []replica.Item
+	for index, result := range reply.Results {
+		if item := &request.Items[index]; result.Outcome == replica.BlobsMissing && item.IsBodyOmitted() && s.replacedBodies.findBody(item) != nil {
+			indexes, items = append(indexes, index), append(items, *item)
+		}
+	}
+	if len(items) == 0 {
+		return nil
+	}
+	repeated := &replica.ApplyRequest{Origin: request.Origin, Guard: request.Guard, Background: request.Background, WriteBack: request.WriteBack, Items: items}
+	repeatedReply := new(replica.ApplyReply)
+	if err := s.applyItems(ctx, repeated, repeatedReply); err != nil {
+		return err
+	}
+	for position, index := range indexes {
+		reply.Results[index] = repeatedReply.Results[position]
+	}
+	reply.IsGuardOutdated = reply.IsGuardOutdated || repeatedReply.IsGuardOutdated
+	return nil
 }
 
 // precedesRemoval reports whether a version cannot be removed without item, which is live.

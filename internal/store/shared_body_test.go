@@ -83,3 +83,50 @@ func TestSiblingSharesABodyThatIsSentUnlessThatIsDamaged(t *testing.T) {
 		h.requireStored(archive)
 	})
 }
+
+func makeVersionedTombstone(key string, time uint64) replica.Item {
+	tombstone := makeTombstone(key, time)
+	tombstone.Lineage = &record.Lineage{Applied: []record.Version{tombstone.Version}, IsVersioned: true}
+	return tombstone
+}
+
+func TestHistoryRecordThatFollowsItsSuccessorGetsTheReplacedBody(t *testing.T) {
+	for name, options := range layouts {
+		for _, size := range []int{100, 5000, 100_000} {
+			t.Run(name, func(t *testing.T) {
+				runStoreTest(t, options, func(t *testing.T, h *harness) {
+					separate, combined := makeObject("ob/separate", 10, size), makeObject("ob/combined", 11, size)
+					h.apply(separate)
+					h.apply(combined)
+					h.apply(makeVersionedTombstone(separate.Key, 20))
+					require.Equal(t, replica.Stored, h.apply(omitBody(makeArchive(separate, 20))).Outcome)
+
+					// The sibling is live at the lookup, and replaced at the decision.
+					reply, err := h.Apply(background, &replica.ApplyRequest{
+						Items: []replica.Item{makeVersionedTombstone(combined.Key, 21), omitBody(makeArchive(combined, 21))},
+					})
+					require.NoError(t, err)
+					require.Equal(t, replica.Stored, reply.Results[1].Outcome)
+
+					require.NoError(t, h.Compact(background))
+					time.Sleep(time.Minute)
+					h.crash()
+					require.Empty(t, h.verify().Problems)
+					h.requireStored(makeArchive(separate, 20))
+					h.requireStored(makeArchive(combined, 21))
+				})
+			})
+		}
+	}
+}
+
+func TestHistoryRecordGetsNoReclaimedBody(t *testing.T) {
+	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
+		original := makeObject("ob/k", 10, 100_000)
+		h.apply(original)
+		h.apply(makeVersionedTombstone(original.Key, 20))
+		time.Sleep(time.Minute)
+		require.Equal(t, replica.BlobsMissing, h.apply(omitBody(makeArchive(original, 20))).Outcome)
+		require.Empty(t, h.verify().Problems)
+	})
+}

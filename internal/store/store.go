@@ -101,7 +101,8 @@ type Store struct {
 	proposalBoundDue chan struct{}
 	activeGroup      atomic.Pointer[commitGroupState]
 
-	predecessors predecessorTable
+	predecessors   predecessorTable
+	replacedBodies replacedBodyTable
 
 	abandoned abandonedBodies
 	queue     commitQueue
