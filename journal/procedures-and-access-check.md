@@ -80,3 +80,25 @@ The gateway logged the token of a failed request for the mistyped path `/share/T
 - `plenum wait` seemed to return too early, because status still showed `Copy-back` with 10 records left. But a node that was killed at that moment passed `verify` without
   its retired disk. The progress line lags.
 - A handoff token does not bind an unsigned body, so one version might have had two contents. In four tries, all nodes served the body that was released first.
+
+## A second check, of db1d095
+
+Another model that wrote none of the code followed the restore procedures again, this time with versions, delete markers and a legal hold among the objects.
+Each host was a mount namespace with the manual's own paths, mounted disks, and a user `plenum` with another ID on each host. So the `sh` blocks ran as root with only their IDs, prefixes and times filled in,
+and `mount` and `chown` had their effect. A script stood in for `systemctl`. Afterwards no file of a node belonged to root.
+
+All of these ended with the expected bytes, ETags, metadata, tag counts and holds, through every node:
+
+| Page | Procedures |
+|---|---|
+| Operations, seven nodes | Back up, export and import; one node and the whole cluster return to a backup; a backup from before a reset or an upgrade; a body disk, a data disk and a host; the quarantine; six, five and three nodes after a power loss; five lost disks; a mistaken vouch, ended by a reset and by joins; a dead member during an upgrade; `recover` |
+| Backup, three nodes, a directory as the target | Deleted objects; a destroyed cluster; another history, after a reset and after an accepted loss |
+| Versioning | `plenum undelete` |
+
+Six nodes served 31 s after their start. `--revert-damaged` was left to `TestKeyWhoseFailedOverwriteWasOnADeadDiskIsReverted`.
+
+Every running node named the same next command in each state that needs one, with two exceptions. A conflict without a voting majority has none, on purpose. The command for a dead member during an upgrade is only in the `Upgrade` line.
+The manual had one gap: a cluster that has lost the follower's credential refuses it, so the follower cannot report another history until `backup init` has run again.
+
+**Old data.** The real programs of cca5136, 342780c, 4560ac0 and 993034b each wrote 258 objects on three nodes, with overwrites, deletes and a multipart upload. One node was then killed, one stopped and one lost power.
+The current program served all of them through each node, and `verify` passed. A recorded history of 27,865 operations with tiles had no violation across a rolling upgrade of seven nodes from 993034b, a kill and a power loss of all.
