@@ -244,8 +244,8 @@ A model that wrote none of these changes read each diff that removed lines from 
 | `test/history` and the simulation, for versions (9eaefbd) and backups (c6f6348) | Only the new bucket and the requests that name a version bypass the register model, and have rules of their own. |
 | `test/scale` with `--warm` and `--lab-spacing` (177b1b0) | Unchanged without those flags |
 | `TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite` (73ac2fa) | It has lost its mark as an expected failure, and keeps its faults and its limit. |
-| The order of times in `test/history/version_check.go` (993eb91) | **Less strict.** A listing may now date a version after a newer one while its removal is in progress. The product does that, as [an independent check](independent-checks.md#versions) found. |
-| The workloads of `test/fault` (993eb91) | Even seeds now use a versioned bucket. The default is seed 1 alone, so it is unchanged, and runs no versions on real processes. |
+| The order of times in `test/history/version_check.go` (993eb91) | **Less strict.** A listing may now date a version after a newer one while its removal is in progress. The product did that, as [an independent check](independent-checks.md#versions) found. [Both are fixed](versioned-buckets.md#reads-that-overlap-writes), and the check is strict again. |
+| The workloads of `test/fault` (993eb91) | Even seeds now use a versioned bucket. The default was seed 1 alone, and is now seeds 1 and 2. |
 | `TestAvailableModeWaitsForItsFirstVoter` (9c4f6b3), `TestBodyThatTheCommitDoesNotUseIsFreed` (19ea4c9) | Only their set-up waits longer. The first could get a stale answer, which available mode allows. |
 | The tests of the follower and of an import of versions (37d43d6, e563e38), of unread tiles (0a3ddd1), and of concurrent writers (993eb91) | As strict or stricter. They have smaller log segments, more metrics, or a versioned case too. |
 | The tests of direct writes (473f18b), of the send buffer, and of undelete (a8105a4) | As strict. Alignment and piece sizes are checked on the vectors instead of the file, the buffer's size is the same under a new name, and the expected failure is now a plain test. |

@@ -59,3 +59,9 @@ Four older tests had asserted the bug's side effects, that a frozen disk is `ok`
   `TestKilledNodeStartsBesideAFrozenBodyDisk` is expected to fail.
 - `bodies/` has no lock of its own, so a hang there keeps the data directory locked. So does one during the check of a restored body disk, which reads the index.
 - The scrub does not return to the records that it has skipped before its next pass.
+
+## The only holder of a failed write
+
+A read that finds a write on one member must commit it, and so needs its body. If that member's body disk hangs, it still answers every query with the write, and the read waited 10 s or more.
+Any majority may answer a read, though. After 250 ms the read now also asks the members without that write, and returns their record if they agree. Ending the fetch instead would punish a slow link,
+on which the write-back does succeed. The read of `TestReadDoesNotWaitForTheHungDiskOfAFailedWrite` takes under 0.5 s, also through the holder itself.

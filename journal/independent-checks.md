@@ -19,7 +19,7 @@ appearance until a removal starts and never after one has ended, and that its po
 - A GET returned a versioned write without its ID, so it passed for the `null` version.
 
 **Wrong guess.** The checker first ordered versions by `LastModified`, and reported three false violations. A version's time exceeds only those of the versions that still exist. So a listing that overlaps a removal
-can show the removed version below a newer one with an earlier time. The IDs do give the order.
+can show the removed version below a newer one with an earlier time. The IDs do give the order. The listing [no longer does that](versioned-buckets.md#reads-that-overlap-writes).
 
 `mc undo`, `mc cp --rewind`, `rclone --s3-version-at` and boto3 each restored 150 deleted or overwritten files, with one node down for the accident and three others for the restore.
 No earlier kind of key, public policy, share or presigned URL reached a noncurrent version.

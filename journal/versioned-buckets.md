@@ -19,7 +19,7 @@ The remedy must not slow down unversioned buckets, and must not store a tile twi
 - **Bodies.** A history record shares a body in a body file. It copies one from the log, because compaction finds only one key for each body there.
 - **Catch-up.** A pass goes from new to old, so it would apply a tombstone, free the body, and then fetch that body again as history. A member now asks for the history record first, and a fetch
   omits the bodies that the receiver may have. An empty disk pays a second request for those. In the test, 602 deleted objects and their return cost less than one body.
-- **Time.** Versions are dated in milliseconds, each after its predecessor, because rclone names and merges them by time. A listing that overlaps a removal can show the removed version with a later time than its successor.
+- **Time.** Versions are dated in milliseconds, each after its predecessor, because rclone names and merges them by time.
 - **Undoing a delete** removes markers through the S3 API, in batches of 1,000. It copies nothing, keeps IDs and ETags, and needs no state on the nodes. The command takes "deleted since", not "as of":
   a time that is too early then restores more, whereas "as of" would also undo the acquisition's own writes. An overwrite is undone by `mc cp --rewind`.
 - **Clocks.** Expiry compares with a median of a majority, which three fast clocks of seven can move. They removed noncurrent versions ten days early in a test on real processes.
@@ -41,6 +41,33 @@ The same happens without a restart, since a write waits only for a majority to s
 
 The test then passed 384 of 384 runs. `TestDamagedVersionBlocksOverwritesUntilItIsRemoved`, whose third member lacked the history record in 13% of the runs, had this cause and a second one:
 the history record, which has no body, overtook the *object's* write. That was left in 18 of 384 runs, and in none of 384 once the test waited between its writes. A member that never had the body gets it from anti-entropy, like any missed write.
+
+## Slow clocks in a bare majority
+
+A write was dated by the median of the four clocks that answered first. Three slow ones dated it ten days early, also with all seven nodes up, so a rule removed its predecessor at once and a default retention protected nothing.
+If at most a minority of the clocks is wrong, every cover has a right one. So the true time is at most the lowest value that the clocks of a cover have not passed, and that is the best bound there is.
+The heartbeats supply the clocks of the members that did not answer: with all up, the bound is the median of seven. In a bare majority it is the highest clock.
+
+| Option | Verdict |
+|---|---|
+| Date the version with the bound | One fast clock beside three dead nodes would change `Last-Modified`, and with it the times of all later versions of the key. |
+| Count from the version ID, whose logical clock follows the fastest member | That clock never goes back. One wrong year would stop expiry for a year. |
+| **Keep the date, and store the distance to the bound** | Chosen. It takes no byte while the clocks agree within a second. |
+
+A late expiry only costs space, but a `COMPLIANCE` lock that is years too long cannot be undone. Such a write is refused if the bound is over a day after both the lower bound and the serving node's clock.
+What remains is a fast serving node in a bare majority, whose client signs with the same time. The nodes then see exactly what they see with one right clock beside three slow ones, where the long lock is the right one.
+The `Expiration` of current objects still uses medians, so it tolerates one wrong clock and not three.
+
+## Reads that overlap writes
+
+A read takes the key's record first, and the history later. The checker had been loosened for two results of that.
+
+- **A 404 without its marker.** One cause was a read that had lost its body twice, and then found a tombstone. The other was a PUT and a removal of the marker between the two reads. A 404 that depends on the history now reads the record again,
+  and starts over if that has changed. That is a third round trip for a key whose tombstone is collected, and none for one that never existed or was just deleted.
+- **Times out of order.** The listing had a removed version from the first read, and later versions from the second. Dropping the older entry by its time would hide a real version if any date were ever wrong.
+  Omitting what is newer than the record fails for a key without one. So the page is read again, and a version that is out of order twice is listed.
+
+The checker now requires descending times without exception. A 404 shows the absence of all versions above its marker, or of all if it names none.
 
 ## Cost
 
@@ -65,5 +92,4 @@ Why the unversioned overwrites were slower was not examined; only they free spac
 - A listing that overlapped the enabling lacked the `null` version, and a GET then lacked its version ID. Both had read the bucket before the objects. An independent check on real processes found them.
 - A node with a new disk refused PutBucketVersioning with 400, since it did not know the cluster version yet. That is now 503.
 - `plenum undelete` counted a key with a control character as restored. The SDK had replaced that character in its XML, and the delete of an unknown version succeeds. Such keys now get a request each.
-- Three slow clocks in a bare majority dated a default retention in the past. It now counts from the serving node's clock if that is later, which the client's signature has confirmed.
-  The highest clock of the majority would let one fast node lock a version for years.
+- Three slow clocks in a bare majority dated a default retention in the past. Counting from the serving node's clock, if that was later, did not help when that one was slow too.

@@ -70,6 +70,7 @@ const (
 	flagMilliseconds
 	flagDeleteMarker
 	flagLock
+	flagMaxDateError
 )
 
 func (o *objectMetadata) Code(c *wire.Codec) {
@@ -99,6 +100,9 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	if !o.Lock.isZero() {
 		flags |= flagLock
 	}
+	if o.MaxDateError != 0 {
+		flags |= flagMaxDateError
+	}
 	wire.Int(c, &flags)
 	if c.IsDecoding() {
 		o.IsDeleteMarker = flags&flagDeleteMarker != 0
@@ -117,6 +121,9 @@ func (o *objectMetadata) Code(c *wire.Codec) {
 	}
 	if flags&flagLock != 0 {
 		o.Lock.code(c)
+	}
+	if flags&flagMaxDateError != 0 {
+		codeSeconds(c, &o.MaxDateError)
 	}
 	wire.SliceFunc(c, &o.Headers, codeHeader)
 	if flags&flagTags != 0 {

@@ -87,20 +87,24 @@ func (c *Catalog) listHistory(
 	return newKeyHistory(page.Records), !page.Truncated, nil
 }
 
-// findNewestVersion returns the newest version of the key of current, which is not live, or nil.
-func (c *Catalog) findNewestVersion(ctx context.Context, caller *Caller, consistency quorum.Consistency, current *record.Record) (*Object, error) {
+// findNewestVersion returns the newest version of the key of current, which is not live, or nil. hasListed means that the
+// result depends on the history, and holds only if the key has not been written since current was read.
+func (c *Catalog) findNewestVersion(
+	ctx context.Context, caller *Caller, consistency quorum.Consistency, current *record.Record,
+) (newest *Object, hasListed bool, err error) {
 	// A tombstone is purged only once all members have its marker. So a key that never existed costs no second round trip.
-	if current.Version.IsZero() && !c.coordinator.MayHaveLiveKey(ctx, record.GetKeyHistoryPrefix(current.Key)) {
-		return nil, nil
+	if current.Version.IsZero() && !c.coordinator.MayHaveRecord(ctx, record.GetKeyHistoryPrefix(current.Key)) {
+		return nil, false, nil
 	}
 	versions := keyHistory(nil).overlay(current)
-	if len(versions) == 0 { // Otherwise current has created that marker.
+	if hasListed = len(versions) == 0; hasListed { // Otherwise current has created that marker.
 		stored, _, err := c.listHistory(ctx, caller, consistency, current.Key, 1+len(current.GetPending()))
 		if versions = stored.overlay(current); err != nil || len(versions) == 0 {
-			return nil, err
+			return nil, true, err
 		}
 	}
-	return versions[0].decode()
+	newest, err = versions[0].decode()
+	return newest, hasListed, err
 }
 
 // readCurrent authorizes a read of source, and reads the record of its key.
@@ -112,20 +116,28 @@ func (c *Catalog) readCurrent(ctx context.Context, caller *Caller, source Source
 	return result, err
 }
 
-// explainAbsence returns the error of a read that has found no object in result.value.
-func (c *Catalog) explainAbsence(ctx context.Context, caller *Caller, result *readResult) error {
+// absenceAnswer is the error of a read that has found no object.
+type absenceAnswer struct {
+	err error
+	// needsConfirmation means that err holds only if a later read finds writeVersion in the key's record again.
+	needsConfirmation bool
+	writeVersion      record.Version
+}
+
+// explainAbsence returns the answer to a read that has found no object in result.value.
+func (c *Catalog) explainAbsence(ctx context.Context, caller *Caller, result *readResult) absenceAnswer {
+	answer := absenceAnswer{err: ErrNoSuchKey, writeVersion: result.value.GetWriteVersion()}
 	if !result.bucket.isVersioned() {
-		return ErrNoSuchKey
+		return answer
 	}
-	newest, err := c.findNewestVersion(ctx, caller, result.consistency, &result.value.Record)
-	switch {
-	case err != nil:
-		return err
-	case newest != nil && newest.IsDeleteMarker:
-		return &DeleteMarkerError{Marker: newest}
-	default:
-		return ErrNoSuchKey
+	newest, hasListed, err := c.findNewestVersion(ctx, caller, result.consistency, &result.value.Record)
+	if err != nil {
+		return absenceAnswer{err: err}
+	} else if newest != nil && newest.IsDeleteMarker {
+		answer.err = &DeleteMarkerError{Marker: newest}
 	}
+	answer.needsConfirmation = hasListed && !caller.PossiblyStale
+	return answer
 }
 
 // readVersion is readObject for source.Version. The right to read the current version suffices to name it.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"plenum/internal/quorum"
 )
 
 // The limits of a default retention.
@@ -13,6 +15,9 @@ const (
 	MaxRetentionDays  = 36500
 	MaxRetentionYears = 100
 )
+
+// maxRetentionExcess is the unit of a default retention, and exceeds the error from a wrong time zone.
+const maxRetentionExcess = 24 * time.Hour
 
 // lockConfigurationSize is that of the mode, and of the days and the years as 2 bytes each.
 const lockConfigurationSize = 5
@@ -47,9 +52,23 @@ func decodeLockConfiguration(data []byte) LockConfiguration {
 	return LockConfiguration{true, min(RetentionMode(data[0]), RetentionCompliance), binary.BigEndian.Uint16(data[1:]), binary.BigEndian.Uint16(data[3:])}
 }
 
+func (l LockConfiguration) appliesDefault(requested Lock) bool {
+	return requested.Mode == RetentionNone && l.DefaultMode != RetentionNone
+}
+
+// checkRetentionClocks returns an error if a default retention, which counts from the latest possible time, could exceed
+// its period by more than maxRetentionExcess. The client's signature has confirmed ownTime, which is this node's clock.
+func checkRetentionClocks(clocks quorum.ClockReading, ownTime time.Time) error {
+	if excess := min(clocks.GetLatest().Sub(ownTime), clocks.GetLatest().Sub(clocks.GetEarliest())); excess > maxRetentionExcess {
+		return fmt.Errorf("%w: the default retention has no date, because the nodes' clocks differ by %s and too few are up to show which are right",
+			quorum.ErrNoQuorum, excess.Round(time.Second))
+	}
+	return nil
+}
+
 // applyDefault returns the lock of a version that its writer has given requested.
 func (l LockConfiguration) applyDefault(requested Lock, commitTime time.Time) Lock {
-	if requested.Mode == RetentionNone && l.DefaultMode != RetentionNone {
+	if l.appliesDefault(requested) {
 		// The commit time is rounded down to a second.
 		requested.Retention = Retention{l.DefaultMode, commitTime.UTC().Add(time.Second).AddDate(int(l.Years), 0, int(l.Days))}
 	}

@@ -45,13 +45,22 @@ func (c *Catalog) readObject(ctx context.Context, caller *Caller, source Source,
 	} else if !source.Version.IsZero() {
 		return c.readVersion(ctx, caller, source, needed)
 	}
-	result, err := c.readCurrent(ctx, caller, source, needed)
-	if err != nil {
-		return nil, err
-	} else if !result.value.IsLive() {
-		return nil, c.explainAbsence(ctx, caller, result)
+	var absence absenceAnswer
+	for range maxReadAttempts {
+		result, err := c.readCurrent(ctx, caller, source, needed)
+		switch {
+		case err != nil:
+			return nil, err
+		case result.value.IsLive():
+			return result, c.confirmObjects(ctx, caller, source.Bucket, result)
+		case absence.needsConfirmation && absence.writeVersion == result.value.GetWriteVersion():
+			return nil, absence.err
+		}
+		if absence = c.explainAbsence(ctx, caller, result); !absence.needsConfirmation {
+			return nil, absence.err
+		}
 	}
-	return result, c.confirmObjects(ctx, caller, source.Bucket, result)
+	return nil, errObjectContended
 }
 
 // openedObject is one version of an object with a selected range of its content.
@@ -67,7 +76,8 @@ func (c *Catalog) openObject(ctx context.Context, caller *Caller, source Source,
 	for attempt := range maxReadAttempts {
 		opened = openedObject{result: opened.result}
 		// The first repetition is an ordinary read, which writes nothing.
-		if attempt < 2 || !source.Version.IsZero() || c.coordinator.ReadNewer(ctx, opened.result.value) != nil {
+		if attempt < 2 || !source.Version.IsZero() || c.coordinator.ReadNewer(ctx, opened.result.value) != nil ||
+			opened.result.value.Tombstone && opened.result.value.IsVersionedWrite() { // Only readObject finds the marker.
 			if opened.result, err = c.readObject(ctx, caller, source, needed); err != nil {
 				return opened, err
 			}

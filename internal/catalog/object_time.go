@@ -10,6 +10,16 @@ import (
 // GetCommitTime returns when the object became readable. Its age counts from then.
 func (o *Object) GetCommitTime() time.Time { return o.Modified.Add(o.UploadDuration) }
 
+// getLatestCommitTime returns a time that no minority of slow clocks has made earlier than the commit of a version.
+func (o *Object) getLatestCommitTime() time.Time { return o.GetCommitTime().Add(o.MaxDateError) }
+
+// setMaxDateError must follow the other times of o. Clocks that agree within a second add nothing to its record.
+func (o *Object) setMaxDateError(clocks quorum.ClockReading) {
+	if o.MaxDateError = 0; clocks.GetLatest().Sub(clocks.GetMedian()) > time.Second {
+		o.MaxDateError = max(0, clocks.GetLatest().Sub(o.GetCommitTime()).Truncate(time.Second)+time.Second)
+	}
+}
+
 // IsModifiedSince reports whether a client that has the key's state as of date may have another object. A date during the
 // upload may belong to the previous one, unless it is this object's own.
 func (o *Object) IsModifiedSince(date time.Time) bool {
@@ -37,7 +47,7 @@ func (w *authorizedWrite) getRequestStart() time.Time {
 // A program that syncs files takes one that is older than its object for unchanged, so the object must not be newer than
 // its first byte. It is dated after the write that it replaces, if that is earlier than the commit.
 func (w *authorizedWrite) dateObject(object *Object, start time.Time) {
-	if object.VersionID = (VersionID{}); w.version != nil {
+	if object.VersionID, object.MaxDateError = (VersionID{}), 0; w.version != nil {
 		w.version.object, w.version.start = object, start
 	}
 	w.setObjectTimes(object, start)

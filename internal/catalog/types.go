@@ -158,6 +158,8 @@ type Object struct {
 	UploadDuration time.Duration
 	// MayShareDate means that an object with the same Modified may have been written and deleted during the upload.
 	MayShareDate bool
+	// MaxDateError is, in whole seconds, how much later the commit of a version may have been because the members' clocks differed.
+	MaxDateError time.Duration
 	MD5          [16]byte
 	// Parts is empty unless the object came from a multipart upload, whose
 	// ETag is MD5 followed by the part count. Listings set only PartCount.
@@ -170,7 +172,7 @@ type Object struct {
 	// Expiration is not stored. GetObject and writes set it, from rules that may be a second old.
 	Expiration Expiration
 
-	// VersionID is zero in an unversioned bucket. A delete marker has only that, Key and Modified.
+	// VersionID is zero in an unversioned bucket. A delete marker has only that, Key, Modified and MaxDateError.
 	VersionID      VersionID
 	IsDeleteMarker bool
 

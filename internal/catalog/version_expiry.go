@@ -27,7 +27,7 @@ func (l *lifecycle) isNoncurrentExpired(successor *Object, newerCount int, now t
 		if newerCount < rule.NewerNoncurrentVersions {
 			return time.Time{}
 		}
-		return l.addDays(successor.GetCommitTime(), rule.NoncurrentDays)
+		return l.addDays(successor.getLatestCommitTime(), rule.NoncurrentDays)
 	}).isDue(now)
 }
 
@@ -166,7 +166,7 @@ type expiryPlanner struct {
 	*Catalog
 	rules   *lifecycle
 	expired []record.Record
-	now     time.Time
+	clocks  quorum.ClockReading
 }
 
 func (p *expiryPlanner) Observe(ctx context.Context, _ []int, _ []*record.Record) error {
@@ -181,14 +181,14 @@ func (p *expiryPlanner) Check(index int, base *record.Record) error {
 }
 
 func (p *expiryPlanner) Build(_ int, own *replica.Item, base *record.Record) (archivesBase bool) {
-	return buildMarker(own, base, p.now)
+	return buildMarker(own, base, p.clocks)
 }
 
 // markExpired is quorum.Coordinator.DeleteUnchanged in a versioned bucket.
 func (c *Catalog) markExpired(
 	ctx context.Context, rules *lifecycle, bucket bucketState, expired []record.Record,
 ) (deletedCount int, undecidedKeys []string, failure error) {
-	now, err := c.coordinator.ReadWallTime(ctx)
+	clocks, err := c.coordinator.ReadClocks(ctx)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -196,7 +196,7 @@ func (c *Catalog) markExpired(
 	for index := range expired {
 		keys[index] = expired[index].Key
 	}
-	planner := &expiryPlanner{Catalog: c, rules: rules, expired: expired, now: now}
+	planner := &expiryPlanner{Catalog: c, rules: rules, expired: expired, clocks: clocks}
 	for index, result := range c.coordinator.WriteVersions(ctx, newVersionedBatch(new(Caller), bucket, keys, planner)) {
 		switch {
 		case result.Err == nil:

@@ -100,9 +100,36 @@ type scannedVersion struct {
 	keyVersion
 }
 
-// fillPage adds the entries from start on. rootLength bytes of a record's key precede the object's key.
+// fillPage sets page to the entries from start on. rootLength bytes of a record's key precede the object's key.
+//
+// A version is dated after all that exist. So two with ascending times never existed together: the scan has overlapped the
+// removal of the older one, and is repeated. Only a wrongly dated version can appear like that twice, and it is then listed.
 func (s *versionScan) fillPage(ctx context.Context, page *Page[ListedVersion], start versionPosition, rootLength int) error {
-	page.Items = make([]ListedVersion, 0, min(s.pageSize, 64))
+	type versionName struct {
+		key string
+		id  VersionID
+	}
+	misordered := map[versionName]bool{}
+	for range maxReadAttempts {
+		if err := s.scanPage(ctx, page, start, rootLength); err != nil {
+			return err
+		}
+		knownCount := len(misordered)
+		for index := 1; index < len(page.Items); index++ {
+			if newer, older := &page.Items[index-1], &page.Items[index]; newer.Key == older.Key && !older.Modified.Before(newer.Modified) {
+				misordered[versionName{older.Key, older.VersionID}] = true
+			}
+		}
+		if len(misordered) == knownCount {
+			return nil
+		}
+	}
+	return errKeyContended
+}
+
+// scanPage is one attempt of fillPage.
+func (s *versionScan) scanPage(ctx context.Context, page *Page[ListedVersion], start versionPosition, rootLength int) error {
+	*page = Page[ListedVersion]{Items: make([]ListedVersion, 0, min(s.pageSize, 64))}
 	for scanned, err := range s.scanVersions(ctx, start) {
 		if err != nil {
 			return err

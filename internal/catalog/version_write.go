@@ -52,7 +52,7 @@ func (w *authorizedWrite) beginVersionedWrite(ctx context.Context, readKeys []st
 func (w *authorizedWrite) observeBase(ctx context.Context, base *record.Record) error {
 	v := w.version
 	if v.object != nil && !base.IsLive() {
-		newest, err := w.catalog.findNewestVersion(ctx, new(Caller), quorum.ConsistencyQuorum, base)
+		newest, _, err := w.catalog.findNewestVersion(ctx, new(Caller), quorum.ConsistencyQuorum, base)
 		if err != nil {
 			return err
 		} else if newest != nil {
@@ -68,6 +68,11 @@ func (w *authorizedWrite) observeBase(ctx context.Context, base *record.Record) 
 // commitVersion is Commit in a versioned bucket.
 func (w *authorizedWrite) commitVersion(ctx context.Context, guard *record.KeyVersion, items []replica.Item) error {
 	v := w.version
+	if v.object != nil && w.bucket.locking.appliesDefault(v.object.Lock) {
+		if err := checkRetentionClocks(v.write.GetClocks(), w.catalog.options.Now()); err != nil {
+			return err
+		}
+	}
 	v.write.Versioning = &quorum.Versioning{Start: w.bucket.writeVersion, Build: w.buildVersion, IsRefusable: w.condition != nil}
 	err := w.Commit(ctx, guard, items)
 	if errors.Is(err, quorum.ErrConflict) && (w.condition == nil || w.isChecked) {
@@ -82,7 +87,7 @@ func (w *authorizedWrite) commitVersion(ctx context.Context, guard *record.KeyVe
 func (w *authorizedWrite) buildVersion(own *replica.Item, base *record.Record) (archivesBase bool) {
 	v := w.version
 	if v.object == nil {
-		if !buildMarker(own, base, w.GetWallTime()) {
+		if !buildMarker(own, base, v.write.GetClocks()) {
 			v.sendsWithoutMarker = append(v.sendsWithoutMarker, own.Version)
 		}
 		return base.IsLive()
@@ -92,10 +97,9 @@ func (w *authorizedWrite) buildVersion(own *replica.Item, base *record.Record) (
 	object.UploadDuration = max(0, commitTime.Sub(object.Modified.Truncate(time.Second)))
 	object.MayShareDate = object.MayShareDate && object.UploadDuration > 0
 	object.VersionID = newVersionID(own.Version)
+	object.setMaxDateError(v.write.GetClocks())
 	stored := objectMetadata(*object) // The next send starts from the requested lock again.
-	// Slow clocks can date the commit early. The client's signature has confirmed this node's clock.
-	retentionStart := slices.MaxFunc([]time.Time{object.GetCommitTime(), w.catalog.options.Now()}, time.Time.Compare)
-	stored.Lock = w.bucket.locking.applyDefault(object.Lock, retentionStart.Truncate(time.Second))
+	stored.Lock = w.bucket.locking.applyDefault(object.Lock, v.write.GetClocks().GetLatest().Truncate(time.Second))
 	own.Metadata, own.Lineage.HasVersionID = encodeMetadata(&stored), true
 	return base.IsLive()
 }
@@ -120,9 +124,10 @@ func dateVersion(base *record.Record, wallTime time.Time) time.Time {
 }
 
 // buildMarker makes own a tombstone. If base is live, it adds a delete marker and returns true.
-func buildMarker(own *replica.Item, base *record.Record, wallTime time.Time) bool {
+func buildMarker(own *replica.Item, base *record.Record, clocks quorum.ClockReading) bool {
 	if own.Tombstone = true; base.IsLive() {
-		marker := Object{VersionID: newVersionID(own.Version), IsDeleteMarker: true, Modified: dateVersion(base, wallTime)}
+		marker := Object{VersionID: newVersionID(own.Version), IsDeleteMarker: true, Modified: dateVersion(base, clocks.GetMedian())}
+		marker.setMaxDateError(clocks)
 		own.Lineage.Pending = []record.HistoryChange{{ID: own.Version, Metadata: encodeMetadata((*objectMetadata)(&marker))}}
 	}
 	return base.IsLive()
@@ -130,7 +135,7 @@ func buildMarker(own *replica.Item, base *record.Record, wallTime time.Time) boo
 
 // markerPlanner implements quorum.VersionPlanner for deletes without a version ID.
 type markerPlanner struct {
-	getWallTime func() time.Time
+	clocks quorum.ClockReading
 	// markerIDs has, for each key, the versions of the sends that had a marker.
 	markerIDs [][]record.Version
 }
@@ -140,7 +145,7 @@ func (*markerPlanner) Observe(context.Context, []int, []*record.Record) error { 
 func (*markerPlanner) Check(int, *record.Record) error { return nil }
 
 func (p *markerPlanner) Build(index int, own *replica.Item, base *record.Record) (archivesBase bool) {
-	if archivesBase = buildMarker(own, base, p.getWallTime()); archivesBase {
+	if archivesBase = buildMarker(own, base, p.clocks); archivesBase {
 		p.markerIDs[index] = append(p.markerIDs[index], own.Version)
 	}
 	return archivesBase
@@ -156,12 +161,11 @@ func newVersionedBatch(caller *Caller, bucket bucketState, keys []string, planne
 
 // addMarkers deletes the write keys of w, which has been proposed in a versioned bucket, and returns their markers.
 func (w *authorizedWrite) addMarkers(ctx context.Context) ([]VersionID, error) {
-	now, err := w.catalog.coordinator.ReadWallTime(ctx)
+	clocks, err := w.catalog.coordinator.ReadClocks(ctx)
 	if err != nil {
 		return nil, err
 	}
-	readTime := time.Now()
-	planner := &markerPlanner{getWallTime: func() time.Time { return now.Add(time.Since(readTime)) }, markerIDs: make([][]record.Version, len(w.writeKeys))}
+	planner := &markerPlanner{clocks: clocks, markerIDs: make([][]record.Version, len(w.writeKeys))}
 	markers := make([]VersionID, len(w.writeKeys))
 	for index, result := range w.catalog.coordinator.WriteVersions(ctx, newVersionedBatch(w.caller, w.bucket, w.writeKeys, planner)) {
 		if result.Err != nil {

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -82,66 +83,106 @@ func (c *Client) HasWrongClock() bool {
 	return c.GetConfiguration().IsMajority(ahead) || c.GetConfiguration().IsMajority(behind)
 }
 
-// ComputeMedianTimes returns the lower and upper median of the wall clocks of voters, which
-// is not empty. Whatever one of two or more clocks says, lower is not above every other
-// clock, and upper is not below every other clock. This member may have no element in replies.
-func (c *Client) ComputeMedianTimes(
-	voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply,
-) (lower, upper int64) {
+// WallTimes summarizes the wall clocks of a majority, in microseconds since the Unix epoch.
+type WallTimes struct {
+	// Whatever one of two or more clocks says, LowerMedian is not above every other clock, and UpperMedian is not below every other.
+	LowerMedian, UpperMedian int64
+	// The true time is between Earliest and Latest if the clocks of a majority of all members are right.
+	Earliest, Latest int64
+}
+
+// clockOffset is the wall clock of member minus this member's, in microseconds.
+type clockOffset struct {
+	member int
+	offset int64
+}
+
+func compareOffsets(a, b clockOffset) int { return cmp.Compare(a.offset, b.offset) }
+
+// ComputeWallTimes summarizes the clocks of voters, which are a majority. This member may have no element in replies.
+func (c *Client) ComputeWallTimes(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) WallTimes {
 	clocks, now, hasJumped := &c.clocks, c.now().UnixMicro(), false
-	offsets := make([]int64, 0, record.MaxMembers)
+	offsets := make([]clockOffset, 0, record.MaxMembers)
 	for member := range voters.All() {
 		var offset int64
 		if member != c.Self {
 			offset = replies[member].WallTime - now
 		}
-		offsets, hasJumped = append(offsets, offset), hasJumped || clocks.hasJumped(member, offset)
+		offsets, hasJumped = append(offsets, clockOffset{member, offset}), hasJumped || clocks.hasJumped(member, offset)
 	}
-	// Two clocks cannot show which is wrong, so the heartbeats supply a third.
-	if len(offsets) == 2 && !hasJumped {
+	slices.SortFunc(offsets, compareOffsets)
+	count := len(offsets)
+	lower, upper := offsets[(count-1)/2].offset, offsets[count/2].offset
+	// The heartbeats supply the clocks of the other voters.
+	if !hasJumped && (count == 2 || offsets[count-1].offset-offsets[0].offset > maxOffsetChange) {
 		for member := range (c.GetVoters() &^ voters).All() {
 			if member == c.Self || clocks.jumpCounts[member].Load() == clocks.jumpCount.Load() {
-				offsets = append(offsets, clocks.offsets[member].Load())
+				offsets = append(offsets, clockOffset{member, clocks.offsets[member].Load()})
 			}
 		}
+		slices.SortFunc(offsets, compareOffsets)
 	}
-	slices.Sort(offsets)
-	return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]
+	if count == 2 { // Two clocks cannot show which is wrong.
+		lower, upper = offsets[(len(offsets)-1)/2].offset, offsets[len(offsets)/2].offset
+	}
+	times := WallTimes{LowerMedian: now + lower, UpperMedian: now + upper, Latest: now + c.findCoverOffset(offsets)}
+	slices.Reverse(offsets)
+	times.Earliest = now + c.findCoverOffset(offsets)
+	return times
 }
 
-// ReadWallTime returns a current time that no single fast clock makes late. It costs a
-// round trip to a majority.
-func (c *Client) ReadWallTime(ctx context.Context) (time.Time, error) {
-	return c.pollClocks(ctx, func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) int64 {
-		lower, _ := c.ComputeMedianTimes(voters, replies)
-		return lower
+// findCoverOffset returns the last element of the shortest prefix of offsets that has a cover, and therefore a right clock.
+func (c *Client) findCoverOffset(offsets []clockOffset) int64 {
+	configuration := c.GetConfiguration()
+	var prefix cluster.Set
+	for _, clock := range offsets {
+		if prefix.Add(clock.member); configuration.IsCover(prefix) {
+			return clock.offset
+		}
+	}
+	return offsets[len(offsets)-1].offset
+}
+
+// ReadWallTimes costs a round trip to a majority.
+func (c *Client) ReadWallTimes(ctx context.Context) (times WallTimes, err error) {
+	err = c.pollClocks(ctx, func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) {
+		times = c.ComputeWallTimes(voters, replies)
 	})
+	return times, err
 }
 
-// ReadLowestWallTime is ReadWallTime for a time that no minority of fast clocks makes late.
+// ReadWallTime returns a current time that no single fast clock makes late.
+func (c *Client) ReadWallTime(ctx context.Context) (time.Time, error) {
+	times, err := c.ReadWallTimes(ctx)
+	return time.UnixMicro(times.LowerMedian), err
+}
+
+// ReadLowestWallTime is ReadWallTime for a time that no minority of fast clocks makes late. It relies on no heartbeat.
 func (c *Client) ReadLowestWallTime(ctx context.Context) (time.Time, error) {
-	return c.pollClocks(ctx, func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) int64 {
-		lowest := int64(math.MaxInt64)
+	lowest := int64(math.MaxInt64)
+	err := c.pollClocks(ctx, func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) {
 		for member := range voters.All() {
 			lowest = min(lowest, replies[member].WallTime)
 		}
-		return lowest
 	})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.UnixMicro(lowest), nil
 }
 
-// pollClocks returns the time that combine computes, in microseconds, from the replies of a majority.
-func (c *Client) pollClocks(
-	ctx context.Context, combine func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply) int64,
-) (time.Time, error) {
+// pollClocks passes the replies of a majority to visit.
+func (c *Client) pollClocks(ctx context.Context, visit func(voters cluster.Set, replies *[record.MaxMembers]*replica.QueryReply)) error {
 	p := NewPoll(ctx, c, c.GetConfiguration().Members, QueryTimeout,
 		func(ctx context.Context, target replica.Replica) (*replica.QueryReply, error) {
 			return target.Query(ctx, &replica.QueryRequest{})
 		})
 	defer p.Cancel()
 	if !p.Collect(p.IsMajority, c.GetHedgeDelay()) {
-		return time.Time{}, p.ExplainFailure(p.Voters)
+		return p.ExplainFailure(p.Voters)
 	}
-	return time.UnixMicro(combine(p.Voters, &p.Responses)), nil
+	visit(p.Voters, &p.Responses)
+	return nil
 }
 
 // ObserveWallClock advances the logical clock to the wall clock. If that is slow, it follows the clocks of the

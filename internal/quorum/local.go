@@ -114,8 +114,8 @@ func (c *Coordinator) StoreLocally(value *Value) error {
 	return applyError
 }
 
-// MayHaveLiveKey reports false if this member votes, and its disk has neither a record nor a suspect mark under prefix.
-func (c *Coordinator) MayHaveLiveKey(ctx context.Context, prefix string) bool {
-	page, err := c.listLocally(ctx, &replica.ListRequest{Prefix: prefix, Limit: 1})
+// MayHaveRecord reports false if this member votes, and its disk has no record, tombstone or suspect mark under prefix.
+func (c *Coordinator) MayHaveRecord(ctx context.Context, prefix string) bool {
+	page, err := c.listLocally(ctx, &replica.ListRequest{Prefix: prefix, Limit: 1, IncludesTombstones: true})
 	return err != nil || len(page.Entries) > 0
 }

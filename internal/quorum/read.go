@@ -8,6 +8,7 @@ import (
 
 	"plenum/internal/cluster"
 	"plenum/internal/content"
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
@@ -38,8 +39,8 @@ type Value struct {
 	// If the key had a proposal, isBelowFloor means that a voter had seen a higher one, and highest is the highest version held.
 	isBelowFloor bool
 	highest      record.Version
-	// wallTime and lowerWallTime are the upper and the lower median of the voters' clocks, if the key is the first with a proposal.
-	wallTime, lowerWallTime int64
+	// wallTimes has the voters' clocks, if the key is the first with a proposal.
+	wallTimes members.WallTimes
 	// isWinnerLive is set for a key with a proposal, whose entry may be only the local one.
 	isWinnerLive bool
 	// lastWrite is set if the key had a proposal.
@@ -137,7 +138,9 @@ func (c *Coordinator) read(ctx context.Context, keys []string, values []Value, o
 		q := &query{values: values, proposals: options.proposals, origin: options.origin, available: options.available}
 		q.needsOwnRound = len(q.proposals) > 0 && q.origin.Member != c.cluster.Self
 		err = c.runQuery(q, keys)
-		if err == nil {
+		if err == nil && len(options.proposals) == 0 {
+			err = c.commitOrQueryOthers(ctx, keys, values, options)
+		} else if err == nil {
 			err = c.commitValues(ctx, values[len(options.proposals):], options)
 		}
 		switch {

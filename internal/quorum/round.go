@@ -229,7 +229,7 @@ func (r *round) finishQuery(q *query, required register.Certainty) bool {
 	if !isMajority(voters) {
 		q.err = r.ExplainFailure(voters, replica.ErrFenced, replica.ErrTooLarge, ErrDiskFull, ErrOverloaded)
 	} else if len(q.proposals) > 0 {
-		q.values[0].lowerWallTime, q.values[0].wallTime = c.members.ComputeMedianTimes(voters, &r.Responses)
+		q.values[0].wallTimes = c.members.ComputeWallTimes(voters, &r.Responses)
 	}
 	q.done.Done()
 	return true

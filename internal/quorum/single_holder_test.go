@@ -10,7 +10,6 @@ import (
 
 	"plenum/internal/quorum"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 const holderStallDuration = 20 * time.Second
@@ -59,7 +58,7 @@ func TestReadDoesNotWaitForTheStalledFirstHolderOfACompletedWrite(t *testing.T) 
 }
 
 // readBesideOnlyHolder reads a key whose last write has reached only node 0. That node stalls after the query.
-func readBesideOnlyHolder(t *testing.T, nodeCount int, faultName string) (duration time.Duration, err error) {
+func readBesideOnlyHolder(t *testing.T, nodeCount, reader int, faultName string) (duration time.Duration, err error) {
 	const linkDelay = time.Millisecond
 	runCluster(t, nodeCount, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer time.Sleep(holderStallDuration) // The stalled calls must end before the test.
@@ -75,7 +74,7 @@ func readBesideOnlyHolder(t *testing.T, nodeCount int, faultName string) (durati
 
 		startTime := time.Now()
 		var body string
-		body, _, err = readBody(t, cluster.Nodes[1], quorum.ConsistencyQuorum, "okey")
+		body, _, err = readBody(t, cluster.Nodes[reader], quorum.ConsistencyQuorum, "okey")
 		duration = time.Since(startTime)
 		require.True(t, err != nil || body == oldContent || body == newContent, "read %d other bytes", len(body))
 	})
@@ -84,7 +83,7 @@ func readBesideOnlyHolder(t *testing.T, nodeCount int, faultName string) (durati
 
 func TestReadDoesNotWaitForTheFrozenOnlyHolderOfAWrite(t *testing.T) {
 	for _, nodeCount := range []int{3, 7} {
-		duration, err := readBesideOnlyHolder(t, nodeCount, "frozen node")
+		duration, err := readBesideOnlyHolder(t, nodeCount, 1, "frozen node")
 		require.NoError(t, err)
 		require.Less(t, duration, 250*time.Millisecond)
 	}
@@ -92,9 +91,11 @@ func TestReadDoesNotWaitForTheFrozenOnlyHolderOfAWrite(t *testing.T) {
 
 // Node 0 still answers each query with the write.
 func TestReadDoesNotWaitForTheHungDiskOfAFailedWrite(t *testing.T) {
-	duration, err := readBesideOnlyHolder(t, 3, "hung body disk")
-	xfail.ExpectFailure(t, `is not less than "2s"`, func(t require.TestingT) {
-		require.Less(t, duration, 2*time.Second)
-		require.NoError(t, err)
-	})
+	for _, nodeCount := range []int{3, 7} {
+		for _, reader := range []int{0, 1} {
+			duration, err := readBesideOnlyHolder(t, nodeCount, reader, "hung body disk")
+			require.NoError(t, err)
+			require.Less(t, duration, 500*time.Millisecond, "through node %d of %d", reader, nodeCount)
+		}
+	}
 }

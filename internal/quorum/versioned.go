@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/register"
 	"plenum/internal/replica"
@@ -182,6 +183,34 @@ func (c *Coordinator) commitWithBody(ctx context.Context, request *replica.Apply
 		request.WriteBack = true
 		return c.commitItem(ctx, request)
 	})
+}
+
+// ClockReading has the clocks of a majority, and advances with this member's monotonic clock.
+type ClockReading struct {
+	times    members.WallTimes
+	readTime time.Time
+}
+
+// ReadClocks costs a round trip to a majority.
+func (c *Coordinator) ReadClocks(ctx context.Context) (ClockReading, error) {
+	times, err := c.members.ReadWallTimes(ctx)
+	return ClockReading{times, time.Now()}, err
+}
+
+// GetClocks returns the clocks of the write's first query.
+func (p *pendingCommit) GetClocks() ClockReading { return ClockReading{p.wallTimes, p.queried} }
+
+// GetMedian returns a time that no single slow clock makes early.
+func (r ClockReading) GetMedian() time.Time { return r.advanceTime(r.times.UpperMedian) }
+
+// GetEarliest returns a time that has passed, unless the clocks of a majority are wrong.
+func (r ClockReading) GetEarliest() time.Time { return r.advanceTime(r.times.Earliest) }
+
+// GetLatest returns a time that has not passed, unless the clocks of a majority are wrong.
+func (r ClockReading) GetLatest() time.Time { return r.advanceTime(r.times.Latest) }
+
+func (r ClockReading) advanceTime(microseconds int64) time.Time {
+	return time.UnixMicro(microseconds).Add(time.Since(r.readTime))
 }
 
 // ReadLowestWallTime returns a time that has passed, unless the clocks of a majority are fast (V10).

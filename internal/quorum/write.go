@@ -41,9 +41,9 @@ type pendingCommit struct {
 	origin      replica.Origin
 	started     time.Time
 	clientCheck ClientCheck
-	// wallTime and lowerWallTime are the upper and lower median of the voters' clocks in the first query, which ended at queried.
-	wallTime, lowerWallTime int64
-	queried                 time.Time
+	// wallTimes has the voters' clocks in the first query, which ended at queried.
+	wallTimes members.WallTimes
+	queried   time.Time
 	// lastWrite covers the write keys before the commit.
 	lastWrite lastWrite
 	// updateMetadata, unless nil, is from SetMetadataUpdate.
@@ -71,7 +71,7 @@ func (p *pendingCommit) AbandonIfOvertaken(mayHaveTimedOutBefore func(time.Time)
 	c := p.coordinator
 	localEstimate := p.getLastWriteTime(requestStart, c.now())
 	isOvertaken := mayHaveTimedOutBefore(localEstimate)
-	majorityEstimate := p.getLastWriteTime(requestStart, time.UnixMicro(p.lowerWallTime).Add(time.Since(p.started)))
+	majorityEstimate := p.getLastWriteTime(requestStart, time.UnixMicro(p.wallTimes.LowerMedian).Add(time.Since(p.started)))
 	if !isOvertaken && mayHaveTimedOutBefore(majorityEstimate) {
 		isLate := func(bound time.Time) bool { return bound.After(majorityEstimate) || mayHaveTimedOutBefore(bound) }
 		contactStart := c.members.GetContactStart()
@@ -108,7 +108,7 @@ func (p *pendingCommit) queryKeys(ctx context.Context, keys []string, proposals 
 	values := make([]Value, len(keys))
 	_, err := p.coordinator.read(ctx, keys, values, readOptions{origin: p.origin, proposals: proposals})
 	if p.queried.IsZero() && len(proposals) > 0 {
-		p.wallTime, p.lowerWallTime, p.queried = values[0].wallTime, values[0].lowerWallTime, time.Now()
+		p.wallTimes, p.queried = values[0].wallTimes, time.Now()
 	}
 	return values, err
 }
@@ -297,5 +297,5 @@ func (c *Coordinator) stampVersions(count int) record.Version {
 // GetWallTime returns a time to date the write with, which no single slow clock makes early.
 // It comes from the replies to the write's first query.
 func (p *pendingCommit) GetWallTime() time.Time {
-	return time.UnixMicro(p.wallTime).Add(time.Since(p.queried))
+	return p.GetClocks().GetMedian()
 }

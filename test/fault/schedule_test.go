@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed  = flag.Uint64("seed", 1, "first seed of the fault schedule and the workload")
-	seedCount  = flag.Uint64("seeds", 1, "number of seeds, each on a new cluster")
+	seedCount  = flag.Uint64("seeds", 2, "number of seeds, each on a new cluster; the even ones use versioning")
 	roundCount = flag.Int("rounds", 1, "number of times that each seed injects every fault")
 	holdTime   = flag.Duration("hold", time.Second, "least duration of each fault")
 	interval   = flag.Duration("interval", 100*time.Millisecond, "time between a client's bursts of requests")
@@ -55,6 +55,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
 			s := &schedule{cluster: newCluster(t, nodeCount, nil), random: rand.New(rand.NewPCG(seed, 0))}
 			s.badDisks = s.random.Perm(nodeCount)[:2]
 			stopLoad := s.startLoad(func(ctx context.Context) {

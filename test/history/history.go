@@ -106,6 +106,8 @@ type Operation struct {
 
 	// VersionID is the version that a request names, or else the one in its response.
 	VersionID string `json:",omitempty"`
+	// OmitsMarker means that a 404 is no S3 response, and never names its delete marker.
+	OmitsMarker bool `json:",omitempty"`
 	// Versions is the result of KindListVersions. In a DeleteObjects it has the versions to remove, or the new markers. A
 	// Backend then removes those that a successful response does not list.
 	Versions []ListedVersion `json:",omitempty"`

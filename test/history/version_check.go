@@ -219,8 +219,9 @@ func (k *versionedKey) findAbsent(read versionRead) (absent []*keyVersion) {
 		isShown[listed.VersionID] = true
 	}
 	for id, version := range k.versions {
-		// A read of the current version shows the absence of all newer ones. A 404 that names no marker says too little.
-		isCovered := read.Kind == KindListVersions || len(read.shown) > 0 && compareIDs(id, read.shown[0].VersionID) > 0 && read.IsSuccess()
+		// A read of the current version shows the absence of all newer ones, and a 404 that names no marker that of all.
+		isCovered := read.Kind == KindListVersions || len(read.shown) == 0 && !read.IsSuccess() && !read.OmitsMarker ||
+			len(read.shown) > 0 && compareIDs(id, read.shown[0].VersionID) > 0
 		if isCovered && !isShown[id] {
 			absent = append(absent, version)
 		}
@@ -338,8 +339,7 @@ func (v *versionChecker) checkShown(key *versionedKey, read versionRead) {
 		isMislabeled := listed.IsLatest != (position == 0) && (position == 0 || position < read.Page.Limit && key.key == read.Versions[0].Key)
 		if isMislabeled || position > 0 && compareIDs(read.shown[position-1].VersionID, listed.VersionID) <= 0 {
 			v.addViolation(RuleVersionOrder, "entry %d of key %s is out of order, or has the wrong IsLatest: %s", position, key.key, read)
-		} else if position > 0 && !listed.Modified.Before(read.shown[position-1].Modified) && read.End < version.removalStart {
-			// A version need not be dated after one that was removed before it.
+		} else if position > 0 && !listed.Modified.Before(read.shown[position-1].Modified) {
 			v.addViolation(RuleVersionOrder, "entry %d of key %s is dated %v, and the newer one %v: %s",
 				position, key.key, listed.Modified, read.shown[position-1].Modified, read)
 		}

@@ -234,7 +234,8 @@ func (b *backupRun) readCheckpoint(files *archive.Catalog, checkpoint archive.He
 	recorded := b.recorder.GetHistory()
 	template := history.Operation{
 		Kind: history.KindGet, Endpoint: backupEndpoint, Label: history.LabelQuorum, Error: fmt.Sprint("checkpoint ", checkpoint.Number),
-		Start: checkpoint.Time.Sub(recorded.StartTime), End: b.creationTimes[fmt.Sprintf("log/%012d", checkpoint.Number)],
+		OmitsMarker: true, // A restore drops the markers that follow no object.
+		Start:       checkpoint.Time.Sub(recorded.StartTime), End: b.creationTimes[fmt.Sprintf("log/%012d", checkpoint.Number)],
 	}
 	names := map[string]bool{}
 	for name := range restored.Objects {
